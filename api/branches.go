@@ -1,0 +1,73 @@
+package api
+
+import "time"
+
+// Branch is the reply to GET {R}/branch?name= and to RegisterBranchRequest.
+type Branch struct {
+	Name  string `json:"name"`
+	Scope string `json:"scope"`
+	// Tip is empty for a branch that is registered but not pushed.
+	Tip string `json:"tip"`
+}
+
+// RegisterBranchRequest is the body of POST {R}/branches. It lets an unpushed
+// branch take locks, by fixing its scope. An existing branch is returned as it is.
+type RegisterBranchRequest struct {
+	Name string `json:"name"`
+	// Parent is the branch whose scope to join, unless a name pattern gives
+	// another. If it is empty, BaseRevision decides as it would in a push.
+	Parent string `json:"parent,omitempty"`
+	// BaseRevision is the branch's newest pushed ancestor.
+	BaseRevision string `json:"base_revision"`
+}
+
+// Scope is a set of branches that share locks and chains. A scope is created
+// by pushing its trunk with the option scope=NAME.
+type Scope struct {
+	Name     string `json:"name"`
+	Trunk    string `json:"trunk"`
+	Archived bool   `json:"archived"`
+}
+
+// ScopePattern assigns new branches to a scope by name.
+type ScopePattern struct {
+	// Pattern is a glob over branch names, such as "release/*".
+	Pattern string `json:"pattern"`
+	// Scope is the scope to join. If it is empty, each match of Pattern names
+	// a scope of its own.
+	Scope string `json:"scope,omitempty"`
+}
+
+// ScopeList is the reply to GET {R}/scopes, and to the two requests below.
+type ScopeList struct {
+	Scopes   []Scope        `json:"scopes"`
+	Patterns []ScopePattern `json:"patterns"`
+}
+
+// SetPatternsRequest is the body of PUT {R}/scopes/patterns, for admins. The
+// first pattern that matches a branch applies.
+type SetPatternsRequest struct {
+	Patterns []ScopePattern `json:"patterns"`
+}
+
+// ArchiveScopeRequest is the body of POST {R}/scopes/archive, for admins. An
+// archived scope refuses locks and pushes.
+type ArchiveScopeRequest struct {
+	Scope    string `json:"scope"`
+	Archived bool   `json:"archived"`
+}
+
+// DivergedRef holds a provisional push that could not be replayed.
+type DivergedRef struct {
+	Ref      string    `json:"ref"`
+	Revision string    `json:"revision"`
+	Branch   string    `json:"branch"`
+	Author   string    `json:"author"`
+	Cause    string    `json:"cause"`
+	Time     time.Time `json:"time"`
+}
+
+// DivergedList is the reply to GET {R}/diverged?author=.
+type DivergedList struct {
+	Refs []DivergedRef `json:"refs"`
+}

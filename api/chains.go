@@ -1,0 +1,87 @@
+package api
+
+import "time"
+
+// Link is one accepted edit of an unmergeable file.
+type Link struct {
+	Index    int    `json:"index"`
+	Revision string `json:"revision"`
+	// Path is the spelling of the file's path at Revision.
+	Path string `json:"path"`
+	// Content is a blob id, or empty for a delete.
+	Content string    `json:"content"`
+	Author  string    `json:"author"`
+	Branch  string    `json:"branch"`
+	Time    time.Time `json:"time,omitzero"`
+	Void    bool      `json:"void"`
+}
+
+// Chain is the reply to GET {R}/chain?scope=&branch=&path=. Without scope, the
+// scope is that of branch, or the default scope.
+type Chain struct {
+	Path  string `json:"path"`
+	Scope string `json:"scope"`
+	// Links is oldest first, without link 0.
+	Links []Link `json:"links"`
+	// Base is link 0, if the file has a record.
+	Base *Link `json:"base,omitempty"`
+	Lock *Lock `json:"lock,omitempty"`
+}
+
+// CheckRequest is the body of POST {R}/files/check, which changes nothing.
+type CheckRequest struct {
+	Branch       string   `json:"branch"`
+	BaseRevision string   `json:"base_revision,omitempty"`
+	Paths        []string `json:"paths"`
+}
+
+// CheckReply is the reply to CheckRequest. Files is in the order of Paths.
+type CheckReply struct {
+	Scope string       `json:"scope"`
+	Files []FileStatus `json:"files"`
+}
+
+// FileStatus is the standing of a branch and a working copy in a file's chain.
+type FileStatus struct {
+	// Path is the real spelling, where the file exists.
+	Path string `json:"path"`
+	// IsMergeable reports an existing file that takes no locks.
+	IsMergeable bool  `json:"is_mergeable"`
+	Lock        *Lock `json:"lock,omitempty"`
+	// Head is the file's head, which is link 0 for a file without edits.
+	Head           *Link `json:"head,omitempty"`
+	IsBranchBehind bool  `json:"is_branch_behind"`
+	IsBaseBehind   bool  `json:"is_base_behind"`
+}
+
+// RetractRequest is the body of POST {R}/retract. The reply is a Chain.
+type RetractRequest struct {
+	// Scope, or else the scope of Branch, or else the default scope.
+	Scope  string `json:"scope,omitempty"`
+	Branch string `json:"branch,omitempty"`
+	Path   string `json:"path"`
+	// Revision names the oldest link to void, along with all later ones. If it
+	// is empty, only the head is voided.
+	Revision string `json:"revision,omitempty"`
+	// ExpectedHead, if set, must be the revision of the current head.
+	ExpectedHead string `json:"expected_head,omitempty"`
+	Reason       string `json:"reason,omitempty"`
+}
+
+// AuditEntry records a privileged action.
+type AuditEntry struct {
+	Sequence uint64    `json:"sequence"`
+	Time     time.Time `json:"time"`
+	Actor    string    `json:"actor"`
+	Action   string    `json:"action"`
+	Scope    string    `json:"scope,omitempty"`
+	Path     string    `json:"path,omitempty"`
+	// Subject is the user whom the action affected.
+	Subject string `json:"subject,omitempty"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+// AuditLog is the reply to GET {R}/audit?before=SEQUENCE&limit=, newest first.
+type AuditLog struct {
+	Entries []AuditEntry `json:"entries"`
+}

@@ -1,0 +1,122 @@
+package api
+
+import "time"
+
+// Owner names a lock's holder by login.
+type Owner struct {
+	Name string `json:"name"`
+}
+
+// Lock is a live lock. It extends the lock object of the Git LFS locking API.
+type Lock struct {
+	ID       string    `json:"id"`
+	Path     string    `json:"path"`
+	LockedAt time.Time `json:"locked_at"`
+	Owner    Owner     `json:"owner"`
+	Scope    string    `json:"scope"`
+	Branch   string    `json:"branch"`
+}
+
+// LockRequest is the body of POST {R}/locks. It locks all of its paths or none.
+type LockRequest struct {
+	// Branch is a branch name, with or without "refs/heads/".
+	Branch string `json:"branch"`
+	// BaseRevision is the newest pushed ancestor of the working copy.
+	BaseRevision string   `json:"base_revision,omitempty"`
+	Paths        []string `json:"paths"`
+	// SkipMergeable leaves out mergeable files instead of refusing the request.
+	SkipMergeable bool `json:"skip_mergeable,omitempty"`
+}
+
+// LockList is the reply to LockRequest, and to
+// GET {R}/locks?scope=&branch=&prefix=&path=&owner=&id=.
+type LockList struct {
+	Locks []Lock `json:"locks"`
+}
+
+// QueueRequest is the body of POST {R}/locks/queue, a long poll. It joins the
+// first-come, first-served queue of each path, or renews the caller's entry.
+// The entry lapses unless the caller polls again or takes the locks promptly.
+type QueueRequest struct {
+	Branch string   `json:"branch"`
+	Paths  []string `json:"paths"`
+	// Leave removes the caller from the queues.
+	Leave bool `json:"leave,omitempty"`
+}
+
+// QueueReply is the reply to QueueRequest.
+type QueueReply struct {
+	// IsTurn reports that every path is free and reserved for the caller, who
+	// should now catch up and lock.
+	IsTurn bool `json:"is_turn"`
+	// WaitersAhead is the largest number of earlier waiters on one path.
+	WaitersAhead int `json:"waiters_ahead"`
+	// Lock is one of the locks that the caller waits for.
+	Lock *Lock `json:"lock,omitempty"`
+}
+
+// ReleaseRequest is the body of POST {R}/locks/release. Each id is released by
+// compare-and-swap, so a late or repeated request never releases a newer lock.
+type ReleaseRequest struct {
+	LockIDs []string `json:"lock_ids"`
+	// Force lets an admin release other users' locks, which is audited.
+	Force  bool   `json:"force,omitempty"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// ReleaseReply is the reply to ReleaseRequest.
+type ReleaseReply struct {
+	Released []Lock `json:"released"`
+	// Gone lists the ids that named no live lock.
+	Gone []GoneLock `json:"gone"`
+}
+
+// GoneLock is a lock id that is not live. GET {R}/locks/history?id=&id= replies
+// with a ReleaseReply that has only these, without releasing anything.
+type GoneLock struct {
+	ID string `json:"id"`
+	// ForcedBy is the admin who released the lock, if it was forced.
+	ForcedBy string `json:"forced_by,omitempty"`
+	Reason   string `json:"reason,omitempty"`
+}
+
+// LockState is the state of a Record.
+type LockState string
+
+// States of a Record.
+const (
+	StateHeld     LockState = "held"
+	StateReleased LockState = "released"
+)
+
+// Record is one version of a file's lock state in a scope. A record in state
+// released is a release marker. Of two records of a file, the one with the
+// higher Version is newer.
+type Record struct {
+	Path    string    `json:"path"`
+	Version uint64    `json:"version"`
+	State   LockState `json:"state"`
+	// Owner is the holder's login, or empty in a release marker.
+	Owner    string    `json:"owner"`
+	Scope    string    `json:"scope"`
+	LockID   string    `json:"lock_id,omitempty"`
+	Branch   string    `json:"branch,omitempty"`
+	LockedAt time.Time `json:"locked_at,omitzero"`
+	// HeadRevision and HeadContent identify the file's head once it is above
+	// link 0. HeadContent is a blob id, or empty for a delete.
+	HeadRevision string `json:"head_revision,omitempty"`
+	HeadContent  string `json:"head_content,omitempty"`
+}
+
+// Changes is the reply to GET {R}/changes?scope=&prefix=&cursor=, and the data
+// of an event from GET {R}/watch with the same parameters.
+type Changes struct {
+	Records []Record `json:"records"`
+	// Cursor resumes after these records, at any replica.
+	Cursor string `json:"cursor"`
+	// Reset tells the client to empty its view first: the request had no
+	// cursor, or one from before a restore. Records are then the live locks.
+	Reset bool `json:"reset,omitempty"`
+	// HasMore reports that the reply was cut at a size limit.
+	HasMore bool `json:"has_more,omitempty"`
+}
