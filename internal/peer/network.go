@@ -1,0 +1,206 @@
+// Package peer connects the replicas of one cluster.
+//
+// Each replica has one mutual-TLS listener. Both ends present a certificate
+// that the cluster's authority signed and that names the replica, so every
+// connection has an authenticated name at each end.
+//
+// ALPN separates three kinds of traffic, which never share a TCP connection,
+// so that a large transfer cannot delay a vote:
+//
+//   - raw streams for Raft (DialRaft, RaftListener);
+//   - small JSON calls, multiplexed over HTTP/2 (Call, HandleCall);
+//   - bulk transfers, one per pooled HTTP/1.1 connection (Do, Handle).
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// raftProtocol is the ALPN name of Raft streams. The suffix is its version.
+	raftProtocol = "causal-raft/1"
+	callProtocol = "h2"
+	bulkProtocol = "http/1.1"
+
+	// handshakeTimeout bounds the TCP and TLS handshakes together.
+	handshakeTimeout = 5 * time.Second
+	// acceptRetryDelay is the pause after a failed accept, such as EMFILE.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Address identifies a replica and its peer listener.
+type Address struct {
+	Name     string `json:"name"`
+	HostPort string `json:"host_port"`
+}
+
+// String returns the address as NAME@HOST:PORT.
+func (a Address) String() string { return a.Name + "@" + a.HostPort }
+
+// Config holds the parameters of Listen.
+type Config struct {
+	// ListenAddress is the HOST:PORT to bind. Port 0 selects a free port.
+	ListenAddress string
+	// Credentials name this replica and the authority that it trusts.
+	Credentials Credentials
+	// AddressOverrides maps a replica name to the HOST:PORT to dial in place of
+	// its Address.HostPort, for a replica behind NAT or a proxy.
+	AddressOverrides map[string]string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Network is one replica's endpoint. Its methods are safe for concurrent use.
+type Network struct {
+	identity  *identity
+	overrides map[string]string
+	logger    *slog.Logger
+
+	listener     net.Listener
+	raftListener *channelListener
+	httpListener *channelListener
+	mux          *http.ServeMux
+	httpServer   *http.Server
+
+	ctx        context.Context // canceled by Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex      sync.Mutex
+	transports map[transportKey]*http.Transport
+}
+
+// Listen binds the peer port and starts to accept connections. A request for a
+// path with no handler yet gets 404.
+func Listen(config Config) (*Network, error) {
+	identity, err := config.Credentials.parse()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	n := &Network{
+		identity:     identity,
+		overrides:    config.AddressOverrides,
+		logger:       config.Logger,
+		listener:     listener,
+		raftListener: newChannelListener(listener.Addr()),
+		httpListener: newChannelListener(listener.Addr()),
+		mux:          http.NewServeMux(),
+		transports:   make(map[transportKey]*http.Transport),
+	}
+	if n.logger == nil {
+		n.logger = slog.Default()
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.httpServer = n.newHTTPServer()
+	n.goroutines.Go(n.acceptConnections)
+	n.goroutines.Go(func() { _ = n.httpServer.Serve(n.httpListener) }) // Only Close ends Serve.
+	return n, nil
+}
+
+// GetName returns the replica name in this endpoint's certificate.
+func (n *Network) GetName() string { return n.identity.name }
+
+// GetAddress returns this replica's name and the address that it is bound to.
+func (n *Network) GetAddress() Address {
+	return Address{Name: n.identity.name, HostPort: n.listener.Addr().String()}
+}
+
+// RaftListener returns the listener of incoming Raft streams, whose handshakes
+// are complete. The caller owns the connections that it accepts.
+func (n *Network) RaftListener() net.Listener { return n.raftListener }
+
+// DialRaft opens a Raft stream and verifies that the remote end is address.Name.
+// The caller owns the connection.
+func (n *Network) DialRaft(ctx context.Context, address Address) (net.Conn, error) {
+	return n.dial(ctx, address, raftProtocol)
+}
+
+// Close stops the listener, cancels the requests being served and closes the
+// idle outgoing HTTP connections.
+func (n *Network) Close() error {
+	n.cancel()
+	err := errors.Join(n.listener.Close(), n.raftListener.Close(), n.httpServer.Close())
+	n.goroutines.Wait()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, transport := range n.transports {
+		transport.CloseIdleConnections()
+	}
+	return err
+}
+
+// GetRemoteName returns the authenticated replica name at the other end of a
+// connection from DialRaft or RaftListener.
+func GetRemoteName(conn net.Conn) string {
+	tlsConn, ok := conn.(*tls.Conn)
+	if !ok {
+		return ""
+	}
+	state := tlsConn.ConnectionState()
+	return getCertificateName(&state)
+}
+
+func (n *Network) dial(ctx context.Context, address Address, protocol string) (net.Conn, error) {
+	hostPort := address.HostPort
+	if override, ok := n.overrides[address.Name]; ok {
+		hostPort = override
+	}
+	dialer := tls.Dialer{
+		NetDialer: &net.Dialer{Timeout: handshakeTimeout},
+		Config:    n.identity.newClientConfig(address.Name, protocol),
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", hostPort)
+	if err != nil {
+		return nil, fmt.Errorf("connect to replica %s at %s: %w", address.Name, hostPort, err)
+	}
+	return conn, nil
+}
+
+func (n *Network) acceptConnections() {
+	tlsConfig := n.identity.newServerConfig(raftProtocol, callProtocol, bulkProtocol)
+	for {
+		conn, err := n.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			n.logger.Warn("accept on the peer port failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		n.goroutines.Go(func() { n.routeConnection(tls.Server(conn, tlsConfig)) })
+	}
+}
+
+// routeConnection completes the handshake and passes conn to the listener of
+// its ALPN protocol.
+func (n *Network) routeConnection(conn *tls.Conn) {
+	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		level := slog.LevelDebug
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+			level = slog.LevelWarn
+		}
+		n.logger.Log(ctx, level, "peer handshake failed", "remote", conn.RemoteAddr().String(), "error", err)
+		conn.Close()
+		return
+	}
+	if conn.ConnectionState().NegotiatedProtocol == raftProtocol {
+		n.raftListener.deliver(ctx, conn)
+	} else {
+		n.httpListener.deliver(ctx, conn)
+	}
+}
