@@ -1,0 +1,205 @@
+package blobstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	directoryMode = 0o700
+	spoolsName    = "incoming"
+
+	// syncSegmentSize is how many bytes a Put writes between fsyncs. Syncing as
+	// it goes overlaps the disk with the network, and bounds the dirty pages that
+	// an fsync of the Raft log on the same disk can have to wait for.
+	syncSegmentSize = 8 << 20
+)
+
+// Directory is a Store on a local file system, used by one process at a time.
+type Directory struct {
+	root string
+	id   string
+	// shardLocks, indexed by the first byte of an id, hide a renamed file from
+	// Stat until its directory entry is durable.
+	shardLocks [256]sync.RWMutex
+}
+
+// OpenDirectory opens the store at root, creating it if necessary.
+func OpenDirectory(root string) (*Directory, error) {
+	if err := resetSpoolDirectory(filepath.Join(root, spoolsName)); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Join(root, objectsName), directoryMode); err != nil {
+		return nil, err
+	}
+	manifestPath := filepath.Join(root, manifestName)
+	data, err := os.ReadFile(manifestPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		data = generateManifest()
+		err = errors.Join(renameio.WriteFile(manifestPath, data, 0o600), syncDirectories(root, filepath.Dir(root)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	id, err := parseManifest(data)
+	if err != nil {
+		return nil, fmt.Errorf("open LFS store %s: %w", root, err)
+	}
+	return &Directory{root: root, id: id}, nil
+}
+
+// GetID implements Store.
+func (d *Directory) GetID(context.Context) (string, error) { return d.id, nil }
+
+// GetPath returns the name of the file that holds an object.
+func (d *Directory) GetPath(namespace string, id ID) string {
+	return filepath.Join(d.root, formatObjectKey(namespace, id))
+}
+
+// CreateSpool implements Store.
+func (d *Directory) CreateSpool(object Object) (*Spool, error) {
+	return createSpool(filepath.Join(d.root, spoolsName), object)
+}
+
+// Put implements Store. The spool file becomes the object's file.
+func (d *Directory) Put(ctx context.Context, namespace string, spool *Spool, body io.Reader) error {
+	if err := checkNamespaces(namespace); err != nil {
+		return err
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(1)
+	err := spool.fill(ctx, body, syncSegmentSize, func(*io.SectionReader) { syncs.Go(spool.file.Sync) })
+	if err := errors.Join(err, syncs.Wait()); err != nil {
+		return err
+	}
+	return d.renameDurably(spool.file.Name(), namespace, spool.object.ID)
+}
+
+func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {
+	d.shardLocks[id[0]].Lock()
+	defer d.shardLocks[id[0]].Unlock()
+	path := d.GetPath(namespace, id)
+	shard := filepath.Dir(path)
+	if _, err := os.Stat(shard); err != nil {
+		if err := os.MkdirAll(shard, directoryMode); err != nil {
+			return err
+		}
+		if err := syncDirectories(filepath.Dir(shard), filepath.Join(d.root, objectsName)); err != nil {
+			return err
+		}
+	}
+	if err := os.Rename(sourcePath, path); err != nil {
+		return err
+	}
+	return syncDirectories(shard)
+}
+
+func syncDirectories(paths ...string) error {
+	for _, path := range paths {
+		directory, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func translateFileError(err error, id ID) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s", ErrNotFound, id)
+	}
+	return err
+}
+
+// Stat implements Store.
+func (d *Directory) Stat(_ context.Context, namespace string, id ID) (Info, error) {
+	if err := checkNamespaces(namespace); err != nil {
+		return Info{}, err
+	}
+	d.shardLocks[id[0]].RLock()
+	defer d.shardLocks[id[0]].RUnlock()
+	file, err := os.Stat(d.GetPath(namespace, id))
+	if err != nil {
+		return Info{}, translateFileError(err, id)
+	}
+	return Info{Object: Object{ID: id, Size: file.Size()}, ModifiedAt: file.ModTime()}, nil
+}
+
+// Open implements Store. The reader is an *os.File, so net/http can use sendfile.
+func (d *Directory) Open(_ context.Context, namespace string, id ID) (io.ReadSeekCloser, int64, error) {
+	if err := checkNamespaces(namespace); err != nil {
+		return nil, 0, err
+	}
+	file, err := os.Open(d.GetPath(namespace, id))
+	if err != nil {
+		return nil, 0, translateFileError(err, id)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+// Move implements Store.
+func (d *Directory) Move(_ context.Context, source, destination string, id ID) error {
+	if err := checkNamespaces(source, destination); err != nil {
+		return err
+	}
+	return translateFileError(d.renameDurably(d.GetPath(source, id), destination, id), id)
+}
+
+// Delete implements Store.
+func (d *Directory) Delete(_ context.Context, namespace string, id ID) error {
+	if err := checkNamespaces(namespace); err != nil {
+		return err
+	}
+	if err := os.Remove(d.GetPath(namespace, id)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// List implements Store. It holds one shard's file names in memory at a time.
+func (d *Directory) List(ctx context.Context, namespace string) iter.Seq2[Info, error] {
+	return func(yield func(Info, error) bool) {
+		if err := checkNamespaces(namespace); err != nil {
+			yield(Info{}, err)
+			return
+		}
+		visit := func(_ string, entry fs.DirEntry, err error) error {
+			if err != nil {
+				return err
+			}
+			if id, err := ParseID(entry.Name()); err == nil && !entry.IsDir() {
+				info, err := d.Stat(ctx, namespace, id)
+				if !errors.Is(err, ErrNotFound) && (!yield(info, err) || err != nil) {
+					return fs.SkipAll
+				}
+			}
+			return ctx.Err()
+		}
+		err := filepath.WalkDir(filepath.Join(d.root, objectsName, namespace), visit)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			yield(Info{}, err)
+		}
+	}
+}
+
+// DeleteAbandonedUploads implements Store. There are never any: a failed Put
+// removes its spool, and OpenDirectory removes those of a crashed process.
+func (d *Directory) DeleteAbandonedUploads(context.Context, time.Time) (int, error) { return 0, nil }

@@ -1,0 +1,185 @@
+package blobstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+)
+
+const copyBufferSize = 256 << 10
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+
+// copyBuffered is io.Copy with a large pooled buffer. It hides ReadFrom and
+// WriteTo, whose fallbacks allocate small buffers of their own.
+func copyBuffered(destination io.Writer, source io.Reader) (int64, error) {
+	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
+	defer copyBuffers.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer[:])
+}
+
+// Spool is the temporary file that receives one object. Readers follow the
+// writer, each at its own speed, so hashing, storing and forwarding to other
+// replicas overlap and a slow reader delays nobody.
+type Spool struct {
+	object Object
+	file   *os.File
+
+	mu             sync.Mutex
+	size           int64         // bytes written so far
+	err            error         // why the content will never be complete and valid
+	changed        chan struct{} // closed and replaced when size or err changes
+	referenceCount int           // the owner and open readers
+}
+
+// resetSpoolDirectory creates directory and removes the spools that an earlier
+// process left in it.
+func resetSpoolDirectory(directory string) error {
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	return os.MkdirAll(directory, directoryMode)
+}
+
+func createSpool(directory string, object Object) (*Spool, error) {
+	if object.Size < 0 || object.Size > MaxObjectSize {
+		return nil, fmt.Errorf("%w: size %d is not between 0 and %d", ErrInvalidContent, object.Size, int64(MaxObjectSize))
+	}
+	file, err := os.CreateTemp(directory, "upload-")
+	if err != nil {
+		return nil, err
+	}
+	return &Spool{object: object, file: file, changed: make(chan struct{}), referenceCount: 1}, nil
+}
+
+// GetError returns the reason why the spool did not receive the whole, valid
+// object. After Put, nil means that any error was the store's.
+func (s *Spool) GetError() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+// NewReader returns a reader of the object from offset 0, whose Read blocks
+// until bytes arrive or ctx ends. The bytes are not verified. Call it before
+// Close; the reader stays usable afterwards.
+func (s *Spool) NewReader(ctx context.Context) io.ReadCloser {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.referenceCount++
+	return &spoolReader{ctx: ctx, spool: s, release: sync.OnceFunc(s.release)}
+}
+
+// Close gives up the owner's reference. The file's disk space is freed when
+// the last reader closes too.
+func (s *Spool) Close() {
+	s.mu.Lock()
+	isIncomplete := s.size < s.object.Size
+	s.mu.Unlock()
+	if isIncomplete {
+		s.recordProgress(0, io.ErrUnexpectedEOF)
+	}
+	_ = os.Remove(s.file.Name()) // Absent if a Directory has renamed it.
+	s.release()
+}
+
+func (s *Spool) release() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.referenceCount--; s.referenceCount == 0 {
+		_ = s.file.Close() // Write errors were reported by Sync.
+	}
+}
+
+func (s *Spool) recordProgress(byteCount int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.size += int64(byteCount)
+	if s.err == nil {
+		s.err = err
+	}
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// fill copies body to the file and verifies it. It calls onSegment after each
+// segmentSize bytes and after the remainder, at least once and before the
+// verdict; onSegment may block to slow the copy.
+func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onSegment func(*io.SectionReader)) error {
+	verdict := make(chan error, 1)
+	reader := s.NewReader(ctx)
+	go func() {
+		defer reader.Close()
+		verdict <- VerifyContent(s.object, reader)
+	}()
+	err := s.copySegments(body, segmentSize, onSegment)
+	if err == nil {
+		err = <-verdict
+	}
+	s.recordProgress(0, err)
+	return err
+}
+
+func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*io.SectionReader)) error {
+	for offset := int64(0); offset == 0 || offset < s.object.Size; offset += segmentSize {
+		length := min(segmentSize, s.object.Size-offset)
+		copied, err := copyBuffered(spoolWriter{s}, io.LimitReader(body, length))
+		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		if copied < length {
+			return fmt.Errorf("%w: body ends after %d of %d bytes", ErrInvalidContent, offset+copied, s.object.Size)
+		}
+		onSegment(io.NewSectionReader(s.file, offset, length))
+	}
+	if extraCount, _ := io.ReadFull(body, make([]byte, 1)); extraCount > 0 {
+		return fmt.Errorf("%w: body is longer than %d bytes", ErrInvalidContent, s.object.Size)
+	}
+	return nil
+}
+
+type spoolWriter struct{ spool *Spool }
+
+func (w spoolWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.spool.file.Write(data)
+	w.spool.recordProgress(byteCount, err)
+	return byteCount, err
+}
+
+type spoolReader struct {
+	ctx     context.Context
+	spool   *Spool
+	offset  int64
+	release func()
+}
+
+func (r *spoolReader) Read(buffer []byte) (int, error) {
+	for {
+		r.spool.mu.Lock()
+		available, err, changed := r.spool.size-r.offset, r.spool.err, r.spool.changed
+		r.spool.mu.Unlock()
+		switch {
+		case err != nil:
+			return 0, err
+		case r.offset == r.spool.object.Size:
+			return 0, io.EOF
+		case available > 0:
+			byteCount, err := r.spool.file.ReadAt(buffer[:min(int64(len(buffer)), available)], r.offset)
+			r.offset += int64(byteCount)
+			return byteCount, err
+		}
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+			return 0, context.Cause(r.ctx)
+		}
+	}
+}
+
+func (r *spoolReader) Close() error {
+	r.release()
+	return nil
+}
