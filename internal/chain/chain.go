@@ -1,0 +1,214 @@
+// Package chain decides lock requests, pushes, retracts and imports.
+//
+// Each unmergeable file has one chain of edits per scope. The package reads Git
+// objects through History and replicated state through Ledger, and returns the
+// writes that the caller commits. It has no I/O and no clock, and equal inputs
+// give equal outputs.
+//
+// Invariants:
+//
+//  1. Links are only appended. A retract marks trailing links void and never
+//     removes or renumbers one. Link 0 is never void.
+//  2. A link is appended only by a commit that has a parent at the head.
+//  3. A lock check and a push use the same position function.
+//  4. No accepted commit or fast-forward lowers a file's position.
+//  5. A request whose commits contain the head reads the file's Record and no
+//     other link.
+package chain
+
+import (
+	"time"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+)
+
+const (
+	// DefaultBranch is the trunk of DefaultScope and the source of attributes.
+	DefaultBranch = "main"
+	// DefaultScope is the scope that the first push of DefaultBranch creates.
+	DefaultScope = "default"
+	// OffChain is the position of a commit whose content matches no link.
+	OffChain = -1
+)
+
+// Rules evaluates requests against one consistent view of one repository.
+// Branch names have no "refs/heads/" prefix anywhere in this package.
+type Rules struct {
+	History History
+	Ledger  Ledger
+	// Attributes caches the attributes of the default branch. The caller may
+	// share one value between requests until a Plan has ChangesAttributes set.
+	// If it is nil, each call reads the attribute files that it needs.
+	Attributes *Attributes
+}
+
+// History reads Git objects, including those of the push under evaluation.
+//
+// A file is a tree entry that names a blob: a regular file or a symbolic link.
+// Directories and submodules are not files, so replacing a file with one of
+// them is a delete.
+type History interface {
+	// ReadCommit returns the parents and trailers of a commit.
+	ReadCommit(commit oid.ID) (Commit, error)
+	// IsAncestor reports whether descendant is ancestor or descends from it.
+	// Neither argument is oid.Zero.
+	IsAncestor(ancestor, descendant oid.ID) (bool, error)
+	// FindFiles returns the files in the tree of commit whose path has key.
+	// There are several only if paths clash. commit is not oid.Zero.
+	FindFiles(commit oid.ID, key filekey.Key) ([]Entry, error)
+	// Diff calls visit for each path whose blob differs between the trees of
+	// two commits, and stops at the first error. oid.Zero is the empty tree.
+	// visit may call other methods of History.
+	Diff(oldCommit, newCommit oid.ID, visit func(Change) error) error
+	// IsOpaque reports whether blob is an LFS pointer or binary content.
+	IsOpaque(blob oid.ID) (bool, error)
+	// HasPointerConflict reports whether blob, or the LFS object that it points
+	// to, consists of conflict markers around LFS pointers.
+	HasPointerConflict(blob oid.ID) (bool, error)
+	// ReadBlob returns the first maxSize bytes of blob, or more.
+	ReadBlob(blob oid.ID, maxSize int) ([]byte, error)
+	// IsNew reports whether only the push under evaluation has this commit or
+	// blob. It must be false for every object of an accepted commit. It is an
+	// optimization: false is always a correct answer.
+	IsNew(object oid.ID) (bool, error)
+}
+
+// Commit is the part of a Git commit that the rules read.
+type Commit struct {
+	Parents []oid.ID
+	// CarriedRevisions are the values of the Causal-Carry trailers.
+	CarriedRevisions []oid.ID
+}
+
+// Entry is a file in a tree.
+type Entry struct {
+	Path string
+	Blob oid.ID
+}
+
+// Change is a path whose blob differs between two trees. oid.Zero is absent.
+type Change struct {
+	Path             string
+	OldBlob, NewBlob oid.ID
+}
+
+// Ledger reads the replicated state of one repository. The rules report the
+// files that a push depends on in Plan.ReadSet, so GetRecord must not add a
+// file to the read set of a push by itself.
+type Ledger interface {
+	// GetScope returns a scope, or false if it does not exist.
+	GetScope(name string) (Scope, bool, error)
+	// ListScopes returns all scopes in name order.
+	ListScopes() ([]Scope, error)
+	// ListScopePatterns returns the name patterns. The first match applies.
+	ListScopePatterns() ([]ScopePattern, error)
+	// GetBranch returns a branch that has a tip or is registered in a scope.
+	// It returns false for an unknown or deleted branch.
+	GetBranch(name string) (Branch, bool, error)
+	// ListBranchTips returns the tips of the existing branches of scope. It is
+	// called only when a fork point is in several scopes and not on the default
+	// branch.
+	ListBranchTips(scope string) ([]oid.ID, error)
+	// HasMembership reports whether a Plan recorded commit in scope.
+	HasMembership(commit oid.ID, scope string) (bool, error)
+
+	// GetRecord returns the record of file, or false if it has none.
+	GetRecord(file FileID) (Record, bool, error)
+	// GetLink returns the link at index, for 0 <= index < Record.LinkCount.
+	GetLink(file FileID, index int) (Link, error)
+	// ListLinkIndexes returns the indexes of the links that have content, in
+	// ascending order, including link 0 and void links.
+	ListLinkIndexes(file FileID, content oid.ID) ([]int, error)
+	// ListAnchors returns the commits that plans added as anchors of a link.
+	ListAnchors(file FileID, index int) ([]oid.ID, error)
+	// ListRepeatedKeys returns the keys in scope that have a link with
+	// IsRepeated set whose Revision is revision.
+	ListRepeatedKeys(scope string, revision oid.ID) ([]filekey.Key, error)
+}
+
+// Scope is a set of branches that share one chain and one lock per file.
+type Scope struct {
+	Name  string
+	Trunk string
+	// Base is the tip of Trunk when the scope was created. Its ancestors are in
+	// the scope without a Membership.
+	Base oid.ID
+	// TrunkTip is the tip of Trunk, or its last tip if Trunk is deleted.
+	TrunkTip oid.ID
+	// IsArchived refuses every update of the scope's branches except deletion.
+	IsArchived bool
+}
+
+// ScopePattern assigns a scope to new branches by name.
+type ScopePattern struct {
+	// Pattern has the syntax of path.Match, for example "release/*".
+	Pattern string
+	// Scope names the scope. If it is empty, each matching branch is the trunk
+	// of a scope that has the branch's name.
+	Scope string
+}
+
+// Branch is the state of a branch. Tip is oid.Zero for a branch that is
+// registered in a scope but not yet pushed.
+type Branch struct {
+	Scope string
+	Tip   oid.ID
+}
+
+// Membership records that a branch of Scope had Commit in its history.
+type Membership struct {
+	Commit oid.ID
+	Scope  string
+}
+
+// FileID identifies one chain and its lock.
+type FileID struct {
+	Scope string
+	Key   filekey.Key
+}
+
+// Record is the state of a file that was ever locked or edited in a scope.
+type Record struct {
+	// Path is the latest spelling of the path.
+	Path string
+	// Holder is the user who holds the lock, or "".
+	Holder string
+	// Head is the last link that is not void.
+	Head Link
+	// LinkCount counts all links, including link 0 and void links.
+	LinkCount int
+}
+
+// Link is one accepted edit. Link 0 is the content at the trunk's tip when the
+// record was created: its Revision is that tip, its Branch is the trunk, and it
+// has no Author or Time.
+type Link struct {
+	Index    int
+	Revision oid.ID
+	// Content is a blob, or oid.Zero if the file is absent.
+	Content oid.ID
+	// Author is the user who pushed Revision.
+	Author string
+	Branch string
+	Time   time.Time
+	// IsRepeated is set if Content alone does not identify the link.
+	IsRepeated bool
+	IsVoid     bool
+}
+
+// Anchor is a commit that carried a repeated link.
+type Anchor struct {
+	File      FileID
+	LinkIndex int
+	Commit    oid.ID
+}
+
+// FileUpdate is the new state of one file.
+type FileUpdate struct {
+	File   FileID
+	Record Record
+	// Links are written at their Index. They start with link 0 if the file had
+	// no record.
+	Links []Link
+}

@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"time"
+
+	"causal.example/causal/internal/oid"
+)
+
+// Push is a request to update branches atomically.
+type Push struct {
+	// Updates name each branch at most once. Their order has no effect.
+	Updates []BranchUpdate
+	Pusher  string
+	IsAdmin bool
+	// Time is copied to new links.
+	Time time.Time
+	// Scope is the value of the push option "scope". It applies to new branches.
+	Scope string
+	// Overwrite is the push option "overwrite".
+	Overwrite bool
+}
+
+// BranchUpdate moves Branch from its tip in the Ledger to NewTip, a commit.
+// oid.Zero deletes the branch.
+type BranchUpdate struct {
+	Branch string
+	NewTip oid.ID
+}
+
+// Plan holds the writes of an accepted push and the files that it depends on.
+// All slices have a deterministic order.
+type Plan struct {
+	// Branches has one element per update, in the order of evaluation.
+	Branches []BranchPlan
+	// NewScopes are the scopes that the push creates.
+	NewScopes []Scope
+	// NewCommits were not accepted before. Parents precede their children.
+	NewCommits []oid.ID
+	// Memberships lists the commits that enter an existing scope.
+	Memberships []Membership
+	// Files have new links. All of them are in ReadSet.
+	Files []FileUpdate
+	// Anchors are written without a change of the file's record or version.
+	Anchors []Anchor
+	// ReadSet lists the files whose record, or lack of one, must be unchanged
+	// when the plan commits: all changed files except those that are carried.
+	ReadSet []FileID
+	// MergeableTrunkChanges lists the files without a record whose content at
+	// the trunk's tip changes. A concurrent request that stores link 0 of one
+	// of them must conflict with this push.
+	MergeableTrunkChanges []FileID
+	// PushedLocks lists the pushed files, edited or carried, that the pusher
+	// holds. The push option "unlock" releases them.
+	PushedLocks []FileID
+	// ChangesAttributes is set if the push creates the default branch or changes
+	// an attributes file on it.
+	ChangesAttributes bool
+	// ChangesUnmergeable is set if an unmergeable file is edited, or differs
+	// between a new tip and the old tip (for a new branch, the fork point).
+	ChangesUnmergeable bool
+}
+
+// BranchPlan is the outcome of one BranchUpdate.
+type BranchPlan struct {
+	Branch         string
+	Scope          string
+	OldTip, NewTip oid.ID
+	// IsTrunk means that a NewTip other than oid.Zero becomes Scope.TrunkTip.
+	IsTrunk bool
+	// IsForced means that NewTip is a commit that does not descend from OldTip.
+	IsForced bool
+}
+
+// LockQuery asks whether a user may edit a file on a branch.
+type LockQuery struct {
+	// Scope must exist.
+	Scope string
+	// Path is a result of filekey.CleanPath.
+	Path string
+	// Tip is the tip of the branch.
+	Tip oid.ID
+	// Base is the commit of the working copy, or oid.Zero if it is unknown.
+	Base oid.ID
+}
+
+// LockCheck answers a LockQuery. A lock is granted if IsMergeable is false,
+// Record.Holder is empty or the requester, and both commits contain the head.
+type LockCheck struct {
+	File FileID
+	// Record is the stored record if HasRecord is set. Otherwise it is the
+	// record to store with a grant, and Record.Head is link 0. Record.Path is
+	// the spelling at the tip if the file exists there.
+	Record    Record
+	HasRecord bool
+	// IsMergeable is set for an existing file that needs no lock. An absent
+	// path is not mergeable.
+	IsMergeable     bool
+	TipContainsHead bool
+	// BaseContainsHead is also set if the query has no Base.
+	BaseContainsHead bool
+}
+
+// Retract is a request to void the trailing links of a chain.
+type Retract struct {
+	File FileID
+	// Revision names the oldest link to void. oid.Zero names the head.
+	Revision oid.ID
+	User     string
+	IsAdmin  bool
+}
+
+// ImportPlan is the outcome of an import. Imports are never refused because of
+// a file.
+type ImportPlan struct {
+	Plan
+	// Forks are the files with unlanded edits that do not form one line. Their
+	// chains stay as they are.
+	Forks []Fork
+	// Clashes have the cause CauseKeyClash.
+	Clashes []Violation
+}
+
+// Fork is a file that Branches edited independently of each other or of the
+// trunk.
+type Fork struct {
+	Scope    string
+	Path     string
+	Branches []string
+}

@@ -1,0 +1,91 @@
+package chain
+
+import (
+	"fmt"
+
+	"causal.example/causal/internal/oid"
+)
+
+// Cause is the reason for a Violation.
+type Cause string
+
+// Causes that concern a file. Each sets Violation.Path.
+const (
+	// CauseHeld means that Holder, another user, holds the lock. Link is the
+	// head if the commit also lacks it.
+	CauseHeld Cause = "held"
+	// CauseBehind means that the edit is not on top of the head, which is Link.
+	CauseBehind Cause = "behind"
+	// CauseNoLock means that the edit needs the lock, which is free.
+	CauseNoLock Cause = "no_lock"
+	// CauseDiscards means that a merge or fast-forward drops the edit in Link.
+	CauseDiscards Cause = "discards"
+	// CauseKeyClash means that Path and OtherPath have one key in one tree.
+	CauseKeyClash Cause = "key_clash"
+	// CausePointerConflict means that the content is an unresolved conflict.
+	CausePointerConflict Cause = "pointer_conflict"
+	// CauseMakesMergeable means that a user who is not an admin changed the
+	// attributes so that Path, a file or a pattern, would become mergeable.
+	CauseMakesMergeable Cause = "makes_mergeable"
+	// CauseInvalidAttributes means that Path is an attributes file that cannot
+	// be parsed, for the reason in Detail.
+	CauseInvalidAttributes Cause = "invalid_attributes"
+)
+
+// Causes that concern a branch.
+const (
+	// CauseForcedTrunk means that the new tip of a trunk does not descend from
+	// its last tip, which is Commit.
+	CauseForcedTrunk Cause = "forced_trunk"
+	// CauseAmbiguousScope means that the fork point is in each of ScopeChoices.
+	CauseAmbiguousScope Cause = "ambiguous_scope"
+	// CauseInvalidScope means that Scope is not a valid name, as Detail explains.
+	CauseInvalidScope Cause = "invalid_scope"
+	// CauseArchivedScope means that Scope is archived.
+	CauseArchivedScope Cause = "archived_scope"
+	// CauseNoDefaultBranch means that the branch would join DefaultScope before
+	// DefaultBranch was ever pushed.
+	CauseNoDefaultBranch Cause = "no_default_branch"
+)
+
+// Causes that refuse a retract, besides CauseHeld.
+const (
+	// CauseNoSuchLink means that no live link after link 0 matches the request.
+	CauseNoSuchLink Cause = "no_such_link"
+	// CauseOnTrunk means that the trunk contains Link.
+	CauseOnTrunk Cause = "on_trunk"
+	// CauseNotAuthor means that another user pushed Link.
+	CauseNotAuthor Cause = "not_author"
+)
+
+// Violation is one reason to refuse a request. Fields that do not apply to its
+// Cause are zero.
+type Violation struct {
+	Cause        Cause
+	Branch       string
+	Scope        string
+	Commit       oid.ID
+	Path         string
+	OtherPath    string
+	Holder       string
+	Link         *Link
+	ScopeChoices []string
+	Detail       string
+}
+
+// Refusal is the error that reports violations. It lists a file at most once
+// per scope. Any other error from this package comes from History or Ledger.
+type Refusal struct {
+	Violations []Violation
+}
+
+// Error summarizes the first violation for logs.
+func (r *Refusal) Error() string {
+	first := r.Violations[0]
+	return fmt.Sprintf("refused with %d violations; the first has cause %s, branch %q, path %q",
+		len(r.Violations), first.Cause, first.Branch, first.Path)
+}
+
+func newRefusal(violation Violation) error {
+	return &Refusal{Violations: []Violation{violation}}
+}
