@@ -1,0 +1,127 @@
+// Package client calls the HTTP API of a cluster: the JSON routes that package
+// api describes, the lock feed, and the Git LFS locking and transfer APIs.
+//
+// An error from a call wraps an *api.Refusal, so api.GetCode classifies it.
+// api.CodeOutcomeUnknown means that a write may have taken effect; every other
+// code means that it did not. A failure to get any reply is a *TransportError.
+//
+// A call tries each replica once, starting with the last one that answered, and
+// repeats that until Config.RetryTimeout. All attempts of a write carry one
+// request id, so it takes effect at most once. With one replica URL and no
+// RetryTimeout, a call is exactly one attempt.
+//
+// Reads also return isStale, which reports that a replica without a majority
+// answered from its local state.
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// DialTimeout limits each connection attempt of the default HTTP client.
+const DialTimeout = 3 * time.Second
+
+// Config is the configuration of a Client.
+type Config struct {
+	// ReplicaURLs are base URLs such as "https://git.example:7400", nearest first.
+	ReplicaURLs []string
+	Repository  string
+	User        string
+	Token       string
+	// HTTPClient defaults to a client with NewTransport that all Clients share.
+	HTTPClient *http.Client
+	// RetryTimeout is how long a call keeps retrying after every replica failed.
+	RetryTimeout time.Duration
+	// AttemptTimeout limits the wait for one replica's response headers, except
+	// in uploads. Zero means no limit.
+	AttemptTimeout time.Duration
+}
+
+// Client calls one repository as one user. It is safe for concurrent use.
+type Client struct {
+	config Config
+	// preferredIndex is the index in ReplicaURLs of the replica to try first.
+	preferredIndex atomic.Int64
+}
+
+var defaultHTTPClient = &http.Client{Transport: NewTransport()}
+
+// NewTransport returns the default transport, for callers that adjust its TLS
+// or proxy settings.
+func NewTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: DialTimeout}).DialContext,
+		ForceAttemptHTTP2:   true,
+		TLSHandshakeTimeout: DialTimeout,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     30 * time.Second,
+	}
+}
+
+// New returns a client. It opens no connection.
+func New(config Config) (*Client, error) {
+	if len(config.ReplicaURLs) == 0 {
+		return nil, errors.New("Config.ReplicaURLs is empty")
+	}
+	replicaURLs := make([]string, len(config.ReplicaURLs))
+	for index, replicaURL := range config.ReplicaURLs {
+		parsed, err := url.Parse(replicaURL)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("Config.ReplicaURLs[%d] is not an http or https URL", index)
+		}
+		parsed.User = nil
+		replicaURLs[index] = strings.TrimRight(parsed.String(), "/")
+	}
+	config.ReplicaURLs = replicaURLs
+	if config.HTTPClient == nil {
+		config.HTTPClient = defaultHTTPClient
+	}
+	return &Client{config: config}, nil
+}
+
+// GetUser returns the login that the client authenticates with.
+func (c *Client) GetUser() string { return c.config.User }
+
+// GetReplicaURL returns the base URL of the replica that answered last, or of
+// the first replica before any call.
+func (c *Client) GetReplicaURL() string {
+	return c.config.ReplicaURLs[c.preferredIndex.Load()]
+}
+
+// GetGitURL returns the repository's Git URL at the replica of GetReplicaURL,
+// without credentials.
+func (c *Client) GetGitURL() string {
+	return c.GetReplicaURL() + "/" + url.PathEscape(c.config.Repository) + ".git"
+}
+
+// formatAPIPath returns the URL path of a JSON route of the repository.
+// queryPairs alternates names and values; empty values are omitted.
+func (c *Client) formatAPIPath(route string, queryPairs ...string) string {
+	return "/api/v1/repos/" + url.PathEscape(c.config.Repository) + route + formatQuery(queryPairs)
+}
+
+// formatLFSPath is like formatAPIPath for a route of the Git LFS API.
+func (c *Client) formatLFSPath(route string, queryPairs ...string) string {
+	return "/" + url.PathEscape(c.config.Repository) + ".git/info/lfs" + route + formatQuery(queryPairs)
+}
+
+func formatQuery(pairs []string) string {
+	values := url.Values{}
+	for index := 0; index < len(pairs); index += 2 {
+		if pairs[index+1] != "" {
+			values.Add(pairs[index], pairs[index+1])
+		}
+	}
+	if len(values) == 0 {
+		return ""
+	}
+	return "?" + values.Encode()
+}

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"io"
+	"net/http"
+	"strings"
+
+	"causal.example/causal/api"
+)
+
+// Operation is the direction of a Git LFS batch request.
+type Operation string
+
+// Operations of the Git LFS batch API.
+const (
+	OperationUpload   Operation = "upload"
+	OperationDownload Operation = "download"
+)
+
+// Object identifies a Git LFS object.
+type Object struct {
+	// OID is the SHA-256 of the content in lower-case hexadecimal.
+	OID  string `json:"oid"`
+	Size int64  `json:"size"`
+}
+
+// HashObject returns the identity of content.
+func HashObject(content []byte) Object {
+	digest := sha256.Sum256(content)
+	return Object{OID: hex.EncodeToString(digest[:]), Size: int64(len(content))}
+}
+
+// BatchResult is one object's part of a batch reply. An upload without actions
+// is an object that the server already has.
+type BatchResult struct {
+	Object
+	Actions map[Operation]Action `json:"actions"`
+	Error   *ObjectError         `json:"error"`
+}
+
+// Action says where to transfer an object.
+type Action struct {
+	Href   string            `json:"href"`
+	Header map[string]string `json:"header"`
+}
+
+// ObjectError is the reason why an object cannot be transferred.
+type ObjectError struct {
+	// Code is an HTTP status.
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+// RequestBatch asks how to transfer objects.
+func (c *Client) RequestBatch(ctx context.Context, operation Operation, objects []Object) ([]BatchResult, error) {
+	type batchReply struct {
+		Objects []BatchResult `json:"objects"`
+	}
+	input := struct {
+		Operation Operation `json:"operation"`
+		Objects   []Object  `json:"objects"`
+	}{operation, objects}
+	reply, err := postLFS[batchReply](ctx, c, "/objects/batch", input, false)
+	return reply.Objects, err
+}
+
+// UploadObject stores an object unless the server has it. Only its batch
+// request fails over; an upload is idempotent, so callers may repeat the call.
+func (c *Client) UploadObject(ctx context.Context, object Object, content io.Reader) error {
+	action, err := c.requestAction(ctx, OperationUpload, object)
+	if err != nil || action.Href == "" {
+		return err
+	}
+	request, err := c.newTransferRequest(ctx, http.MethodPut, action, io.NopCloser(content))
+	if err != nil {
+		return err
+	}
+	request.ContentLength = object.Size
+	response, err := c.send(request, true, 0)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// DownloadObject writes an object's content to destination and verifies its
+// hash. After an error, destination may have received wrong or partial content.
+func (c *Client) DownloadObject(ctx context.Context, object Object, destination io.Writer) error {
+	action, err := c.requestAction(ctx, OperationDownload, object)
+	if err != nil {
+		return err
+	}
+	request, err := c.newTransferRequest(ctx, http.MethodGet, action, nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.send(request, false, c.config.AttemptTimeout)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	hasher := sha256.New()
+	if _, err := io.Copy(io.MultiWriter(destination, hasher), io.LimitReader(response.Body, object.Size+1)); err != nil {
+		return &TransportError{Cause: err}
+	}
+	if digest := hex.EncodeToString(hasher.Sum(nil)); digest != object.OID {
+		return api.Refusef(api.CodeInternal, "the download of LFS object %s has SHA-256 %s", object.OID, digest)
+	}
+	return nil
+}
+
+func (c *Client) requestAction(ctx context.Context, operation Operation, object Object) (Action, error) {
+	results, err := c.RequestBatch(ctx, operation, []Object{object})
+	if err != nil {
+		return Action{}, err
+	}
+	if len(results) != 1 {
+		return Action{}, api.Refusef(api.CodeInternal, "the batch reply has %d objects; expected 1", len(results))
+	}
+	if objectError := results[0].Error; objectError != nil {
+		code := api.CodeInvalid
+		switch {
+		case objectError.Code == http.StatusNotFound:
+			code = api.CodeNotFound
+		case objectError.Code >= http.StatusInternalServerError:
+			code = api.CodeUnavailable
+		}
+		return Action{}, api.Refusef(code, "LFS object %s: %s", object.OID, objectError.Message)
+	}
+	return results[0].Actions[operation], nil
+}
+
+// newTransferRequest sends the token only to the configured replicas, because
+// an action may name a third party such as an object store.
+func (c *Client) newTransferRequest(ctx context.Context, method string, action Action, body io.Reader) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, action.Href, body)
+	if err != nil {
+		return nil, api.Refusef(api.CodeInternal, "the batch reply has an invalid href: %v", err)
+	}
+	for _, replicaURL := range c.config.ReplicaURLs {
+		if strings.HasPrefix(action.Href, replicaURL+"/") {
+			request.SetBasicAuth(c.config.User, c.config.Token)
+		}
+	}
+	for name, value := range action.Header {
+		request.Header.Set(name, value)
+	}
+	return request, nil
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"causal.example/causal/api"
+)
+
+const (
+	// maxPollDuration is an upper bound on how long the server holds a queue poll.
+	maxPollDuration = time.Minute
+	// historyBatchSize is the number of lock ids in the URL of one request.
+	historyBatchSize = 200
+)
+
+// Lock locks all of request.Paths or none of them.
+func (c *Client) Lock(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
+	reply, err := write[api.LockList](ctx, c, http.MethodPost, c.formatAPIPath("/locks"), request)
+	return reply.Locks, err
+}
+
+// Release releases locks by id.
+func (c *Client) Release(ctx context.Context, request api.ReleaseRequest) (api.ReleaseReply, error) {
+	return write[api.ReleaseReply](ctx, c, http.MethodPost, c.formatAPIPath("/locks/release"), request)
+}
+
+// WaitInQueue makes one long poll of the lock queue. Callers repeat it until
+// the reply has IsTurn.
+func (c *Client) WaitInQueue(ctx context.Context, request api.QueueRequest) (api.QueueReply, error) {
+	reply, _, err := exchange[api.QueueReply](ctx, c, call{
+		method: http.MethodPost, path: c.formatAPIPath("/locks/queue"), input: request, extraTimeout: maxPollDuration,
+	})
+	return reply, err
+}
+
+// LockFilter selects live locks. An empty field matches every lock.
+type LockFilter struct {
+	Scope string
+	// Branch selects the scope of that branch.
+	Branch string
+	Prefix string
+	Path   string
+	Owner  string
+	ID     string
+}
+
+// ListLocks returns the live locks that match filter.
+func (c *Client) ListLocks(ctx context.Context, filter LockFilter) (locks []api.Lock, isStale bool, err error) {
+	reply, isStale, err := read[api.LockList](ctx, c, c.formatAPIPath("/locks",
+		"scope", filter.Scope, "branch", filter.Branch, "prefix", filter.Prefix,
+		"path", filter.Path, "owner", filter.Owner, "id", filter.ID))
+	return reply.Locks, isStale, err
+}
+
+// GetLockHistory returns how each of lockIDs that is no longer live was released.
+func (c *Client) GetLockHistory(ctx context.Context, lockIDs []string) (gone []api.GoneLock, isStale bool, err error) {
+	for batch := range slices.Chunk(lockIDs, historyBatchSize) {
+		var queryPairs []string
+		for _, lockID := range batch {
+			queryPairs = append(queryPairs, "id", lockID)
+		}
+		reply, isBatchStale, err := read[api.ReleaseReply](ctx, c, c.formatAPIPath("/locks/history", queryPairs...))
+		if err != nil {
+			return nil, false, err
+		}
+		gone, isStale = append(gone, reply.Gone...), isStale || isBatchStale
+	}
+	return gone, isStale, nil
+}

@@ -1,0 +1,262 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"causal.example/causal/api"
+)
+
+const (
+	// MaxReplySize is the limit in bytes on one JSON reply or feed event.
+	MaxReplySize = 512 << 20
+
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+	jsonMediaType = "application/json"
+)
+
+// TransportError reports that no complete reply arrived. It wraps its cause and
+// a refusal with api.CodeOutcomeUnknown or api.CodeUnavailable.
+type TransportError struct {
+	Cause error
+	// IsOutcomeUnknown reports a write that may have reached the replica.
+	IsOutcomeUnknown bool
+}
+
+// Error describes the cause and the outcome.
+func (e *TransportError) Error() string {
+	if e.IsOutcomeUnknown {
+		return "the server did not reply, so the request may or may not have taken effect: " + e.Cause.Error()
+	}
+	return "cannot reach the server: " + e.Cause.Error()
+}
+
+// Unwrap returns the refusal and the cause.
+func (e *TransportError) Unwrap() []error {
+	code := api.CodeUnavailable
+	if e.IsOutcomeUnknown {
+		code = api.CodeOutcomeUnknown
+	}
+	return []error{&api.Refusal{Code: code, Message: e.Error()}, e.Cause}
+}
+
+// IsRetryable reports whether err is a failure of a replica or of the network,
+// as opposed to a decision about the request.
+func IsRetryable(err error) bool {
+	return api.GetCode(err).GetHTTPStatus() == http.StatusServiceUnavailable
+}
+
+type requestIDKey struct{}
+
+// WithRequestID makes writes under the returned context carry requestID, so
+// that the caller can repeat a write whose outcome is unknown.
+func WithRequestID(ctx context.Context, requestID string) context.Context {
+	return context.WithValue(ctx, requestIDKey{}, requestID)
+}
+
+// call is one request, which may take several attempts.
+type call struct {
+	method    string
+	path      string
+	mediaType string
+	// input is encoded as the JSON body, unless it is nil.
+	input   any
+	isWrite bool
+	// extraTimeout is added to Config.AttemptTimeout.
+	extraTimeout time.Duration
+}
+
+// read performs a GET request and decodes its JSON reply.
+func read[Reply any](ctx context.Context, c *Client, path string) (Reply, bool, error) {
+	return exchange[Reply](ctx, c, call{method: http.MethodGet, path: path})
+}
+
+// write performs a request that may change state and decodes its JSON reply.
+func write[Reply any](ctx context.Context, c *Client, method, path string, input any) (Reply, error) {
+	reply, _, err := exchange[Reply](ctx, c, call{method: method, path: path, input: input, isWrite: true})
+	return reply, err
+}
+
+func exchange[Reply any](ctx context.Context, c *Client, request call) (reply Reply, isStale bool, err error) {
+	err = c.perform(ctx, request, func(response *http.Response) error {
+		defer func() { _ = response.Body.Close() }()
+		var decoded Reply
+		if err := decodeBody(response.Body, &decoded); err != nil {
+			return &TransportError{Cause: err, IsOutcomeUnknown: request.isWrite}
+		}
+		reply, isStale = decoded, response.Header.Get(api.StaleHeader) == "true"
+		return nil
+	})
+	return reply, isStale, err
+}
+
+func decodeBody(body io.Reader, output any) error {
+	encoded, err := io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), MaxReplySize))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, output)
+}
+
+// perform runs request with failover. consume receives each successful
+// response and owns its body.
+func (c *Client) perform(ctx context.Context, request call, consume func(*http.Response) error) error {
+	var body []byte
+	if request.input != nil {
+		var err error
+		if body, err = json.Marshal(request.input); err != nil {
+			return api.Refusef(api.CodeInvalid, "encode request: %v", err)
+		}
+	}
+	requestID, _ := ctx.Value(requestIDKey{}).(string)
+	if requestID == "" && (len(c.config.ReplicaURLs) > 1 || c.config.RetryTimeout > 0) {
+		requestID = rand.Text()
+	}
+	var timeout time.Duration
+	if c.config.AttemptTimeout > 0 {
+		timeout = c.config.AttemptTimeout + request.extraTimeout
+	}
+	return c.failOver(ctx, func(replicaURL string) error {
+		httpRequest, err := http.NewRequestWithContext(ctx, request.method, replicaURL+request.path, bytes.NewReader(body))
+		if err != nil {
+			return api.Refusef(api.CodeInvalid, "build request: %v", err)
+		}
+		mediaType := cmp.Or(request.mediaType, jsonMediaType)
+		httpRequest.Header.Set("Accept", mediaType)
+		if body != nil {
+			httpRequest.Header.Set("Content-Type", mediaType)
+		}
+		if request.isWrite && requestID != "" {
+			httpRequest.Header.Set(api.RequestIDHeader, requestID)
+		}
+		httpRequest.SetBasicAuth(c.config.User, c.config.Token)
+		response, err := c.send(httpRequest, request.isWrite, timeout)
+		if err != nil {
+			return err
+		}
+		return consume(response)
+	})
+}
+
+// failOver calls attempt for one replica after another until it succeeds or
+// gets a final refusal. Otherwise it returns the most significant failure.
+func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string) error) error {
+	deadline := time.Now().Add(c.config.RetryTimeout)
+	replicaCount := int64(len(c.config.ReplicaURLs))
+	var failure error
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		firstIndex := c.preferredIndex.Load()
+		for offset := range replicaCount {
+			index := (firstIndex + offset) % replicaCount
+			err := attempt(c.config.ReplicaURLs[index])
+			if !IsRetryable(err) {
+				c.preferredIndex.Store(index)
+				if err != nil && api.GetCode(failure) == api.CodeOutcomeUnknown && !isEvaluated(err) {
+					return failure
+				}
+				return err
+			}
+			if failure == nil || rankFailure(err) > rankFailure(failure) {
+				failure = err
+			}
+			if ctx.Err() != nil {
+				return failure
+			}
+		}
+		if time.Until(deadline) < delay {
+			return failure
+		}
+		select {
+		case <-ctx.Done():
+			return failure
+		case <-time.After(delay):
+		}
+	}
+}
+
+// isEvaluated reports whether the server refused after it looked up the
+// request id, which settles an earlier attempt's unknown outcome.
+func isEvaluated(err error) bool {
+	status := api.GetCode(err).GetHTTPStatus()
+	return status == http.StatusConflict || status == http.StatusUnprocessableEntity
+}
+
+// rankFailure orders retryable errors. An unknown outcome must never be hidden
+// by a later attempt, and a replica's reply says more than a failed connection.
+func rankFailure(err error) int {
+	if api.GetCode(err) == api.CodeOutcomeUnknown {
+		return 2
+	}
+	if _, isTransport := errors.AsType[*TransportError](err); isTransport {
+		return 0
+	}
+	return 1
+}
+
+// send makes one attempt and returns a response with a 2xx status. A nonzero
+// headerTimeout limits the wait for the response headers.
+func (c *Client) send(request *http.Request, isWrite bool, headerTimeout time.Duration) (*http.Response, error) {
+	var isConnected atomic.Bool
+	ctx, cancel := context.WithCancelCause(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) },
+	}))
+	if headerTimeout > 0 {
+		timer := time.AfterFunc(headerTimeout, func() { cancel(fmt.Errorf("no response within %v", headerTimeout)) })
+		defer timer.Stop()
+	}
+	response, err := c.config.HTTPClient.Do(request.WithContext(ctx))
+	if err != nil {
+		cancel(nil)
+		return nil, &TransportError{Cause: err, IsOutcomeUnknown: isWrite && isConnected.Load()}
+	}
+	response.Body = &cancelingBody{ReadCloser: response.Body, cancel: cancel}
+	if response.StatusCode/100 == 2 {
+		return response, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	var refusal api.Refusal
+	if decodeBody(response.Body, &refusal) != nil || refusal.Code == "" {
+		return nil, convertStatus(response, isWrite)
+	}
+	return nil, &refusal
+}
+
+// convertStatus classifies an error reply that is not a refusal, such as a
+// proxy's. A proxy may fail after it forwarded the request.
+func convertStatus(response *http.Response, isWrite bool) error {
+	cause := fmt.Errorf("%s replied with HTTP status %d", response.Request.URL.Redacted(), response.StatusCode)
+	code := api.CodeInvalid
+	switch status := response.StatusCode; {
+	case status >= http.StatusInternalServerError:
+		return &TransportError{Cause: cause, IsOutcomeUnknown: isWrite}
+	case status == http.StatusUnauthorized:
+		code = api.CodeUnauthenticated
+	case status == http.StatusForbidden:
+		code = api.CodeForbidden
+	case status == http.StatusNotFound:
+		code = api.CodeNotFound
+	}
+	return &api.Refusal{Code: code, Message: cause.Error()}
+}
+
+// cancelingBody releases an attempt's context when its body is closed.
+type cancelingBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b *cancelingBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
