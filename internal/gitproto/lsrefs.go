@@ -1,0 +1,86 @@
+package gitproto
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+)
+
+// ListRefsRequest holds the arguments of the version 2 command ls-refs.
+type ListRefsRequest struct {
+	// Prefixes is sorted, and no element is a prefix of another. It is empty
+	// if the client asks for all refs.
+	Prefixes []string
+
+	includesSymrefs bool
+	includesPeeled  bool
+	includesUnborn  bool
+}
+
+func (l *ListRefsRequest) addArgument(line []byte) error {
+	if prefix, ok := bytes.CutPrefix(line, []byte("ref-prefix ")); ok {
+		l.Prefixes = append(l.Prefixes, string(prefix))
+		return nil
+	}
+	switch string(line) {
+	case "symrefs":
+		l.includesSymrefs = true
+	case "peel":
+		l.includesPeeled = true
+	case "unborn":
+		l.includesUnborn = true
+	default:
+		return newMalformedError("unknown ls-refs argument %.80q", line)
+	}
+	return nil
+}
+
+// removeRedundantPrefixes establishes the invariant of Prefixes.
+func (l *ListRefsRequest) removeRedundantPrefixes() {
+	slices.Sort(l.Prefixes)
+	kept := l.Prefixes[:0]
+	for _, prefix := range l.Prefixes {
+		if len(kept) == 0 || !strings.HasPrefix(prefix, kept[len(kept)-1]) {
+			kept = append(kept, prefix)
+		}
+	}
+	l.Prefixes = kept
+}
+
+// matchesName reports whether the client asked for the ref with this name.
+// Only the greatest prefix that is not above name can match it.
+func (l *ListRefsRequest) matchesName(name string) bool {
+	if len(l.Prefixes) == 0 {
+		return true
+	}
+	index, isEqual := slices.BinarySearch(l.Prefixes, name)
+	return isEqual || index > 0 && strings.HasPrefix(name, l.Prefixes[index-1])
+}
+
+// WriteReply writes the refs of listing that the client asked for.
+func (l *ListRefsRequest) WriteReply(destination io.Writer, listing Listing) error {
+	writer := listingWriter{destination: destination}
+	if l.matchesName("HEAD") {
+		target := ""
+		if l.includesSymrefs {
+			target = " symref-target:" + listing.Head.Name
+		}
+		if !listing.Head.ID.IsZero() {
+			writer.writeLine(listing.Head.ID, "HEAD", target)
+		} else if l.includesUnborn && l.includesSymrefs {
+			writer.buffer = AppendPacket(writer.buffer, "unborn HEAD", target, "\n")
+		}
+	}
+	for ref := range listing.Refs {
+		if !l.matchesName(ref.Name) {
+			continue
+		}
+		peeled := ""
+		if l.includesPeeled && !ref.Peeled.IsZero() {
+			peeled = " peeled:" + ref.Peeled.String()
+		}
+		writer.writeLine(ref.ID, ref.Name, peeled)
+	}
+	return writer.finish()
+}
