@@ -1,0 +1,57 @@
+package state
+
+import "time"
+
+// Role is a user's access to a repository. Each role includes the lower ones.
+type Role uint8
+
+// Roles, lowest first.
+const (
+	RoleNone Role = iota
+	RoleRead
+	RoleWrite
+	RoleAdmin
+)
+
+// String returns the role's name.
+func (r Role) String() string { return [...]string{"none", "read", "write", "admin"}[r] }
+
+// User is an account.
+type User struct {
+	Name string `cbor:"1,keyasint"`
+	// IsAdmin makes the user an admin of the cluster and of every repository.
+	IsAdmin bool            `cbor:"2,keyasint,omitempty"`
+	Roles   map[string]Role `cbor:"3,keyasint,omitempty"`
+	Tokens  []Token         `cbor:"4,keyasint,omitempty"`
+}
+
+// GetRole returns the user's role in a repository.
+func (u User) GetRole(repository string) Role {
+	if u.IsAdmin {
+		return RoleAdmin
+	}
+	return u.Roles[repository]
+}
+
+// Token is a credential, of which only the SHA-256 is stored.
+type Token struct {
+	ID        string    `cbor:"1,keyasint"`
+	Hash      [32]byte  `cbor:"2,keyasint"`
+	Label     string    `cbor:"3,keyasint,omitempty"`
+	CreatedAt time.Time `cbor:"4,keyasint,omitzero"`
+	// ExpiresAt is zero for a token that never expires.
+	ExpiresAt time.Time `cbor:"5,keyasint,omitzero"`
+}
+
+// Caller is an authenticated user and the token that they presented.
+type Caller struct {
+	Name    string
+	TokenID string
+}
+
+// Repository holds a repository's settings.
+type Repository struct {
+	Name string `cbor:"1,keyasint"`
+	// RequiresBase refuses lock requests that carry no base revision.
+	RequiresBase bool `cbor:"2,keyasint,omitempty"`
+}

@@ -1,0 +1,115 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// commandFormat is the first byte of every command in the replicated log.
+const commandFormat = 1
+
+// MaxCommandSize is the limit on an encoded command in bytes.
+const MaxCommandSize = 64 << 20
+
+type operationKind uint8
+
+const (
+	operationNone operationKind = iota // only compares the version
+	operationPut
+	operationDelete
+	operationAppend // puts at key + sequence number + index of the operation
+
+	requiredFlag = 0x80
+)
+
+// operation is one key's expected version and write.
+type operation struct {
+	kind       operationKind
+	isRequired bool
+	version    uint64
+	key        string
+	value      []byte
+}
+
+// command is a compare-and-swap over several keys.
+type command struct {
+	// readSequence is the sequence number at which the versions were read.
+	readSequence uint64
+	isCheckpoint bool
+	operations   []operation
+}
+
+// encode returns the format byte, readSequence and isCheckpoint, then for each
+// operation its kind and flag, version, key and value.
+func (c *command) encode() []byte {
+	const framingSize = 16
+	size := framingSize
+	for _, next := range c.operations {
+		size += framingSize + len(next.key) + len(next.value)
+	}
+	encoded := append(make([]byte, 0, size), commandFormat)
+	encoded = protowire.AppendVarint(encoded, c.readSequence)
+	encoded = protowire.AppendVarint(encoded, protowire.EncodeBool(c.isCheckpoint))
+	for _, next := range c.operations {
+		header := uint64(next.kind)
+		if next.isRequired {
+			header |= requiredFlag
+		}
+		encoded = protowire.AppendVarint(encoded, header)
+		encoded = protowire.AppendVarint(encoded, next.version)
+		encoded = protowire.AppendString(encoded, next.key)
+		encoded = protowire.AppendBytes(encoded, next.value)
+	}
+	return encoded
+}
+
+var errMalformedCommand = errors.New("malformed command in the replicated log")
+
+// decode replaces c, reusing its slice. The values alias encoded.
+func (c *command) decode(encoded []byte) error {
+	if len(encoded) == 0 {
+		return errMalformedCommand
+	}
+	if encoded[0] != commandFormat {
+		return fmt.Errorf("%w: the log has command format %d, and this causald reads %d", ErrNewerFormat, encoded[0], commandFormat)
+	}
+	fields := fieldReader{remaining: encoded[1:]}
+	c.readSequence = readField(&fields, protowire.ConsumeVarint)
+	c.isCheckpoint = protowire.DecodeBool(readField(&fields, protowire.ConsumeVarint))
+	c.operations = c.operations[:0]
+	for len(fields.remaining) > 0 {
+		header := readField(&fields, protowire.ConsumeVarint)
+		next := operation{
+			kind:       operationKind(header & (requiredFlag - 1)),
+			isRequired: header&requiredFlag != 0,
+			version:    readField(&fields, protowire.ConsumeVarint),
+			key:        readField(&fields, protowire.ConsumeString),
+			value:      readField(&fields, protowire.ConsumeBytes),
+		}
+		if next.key == "" || next.kind > operationAppend {
+			return errMalformedCommand
+		}
+		c.operations = append(c.operations, next)
+	}
+	if fields.isTruncated {
+		return errMalformedCommand
+	}
+	return nil
+}
+
+type fieldReader struct {
+	remaining   []byte
+	isTruncated bool
+}
+
+func readField[T any](reader *fieldReader, consume func([]byte) (T, int)) T {
+	value, length := consume(reader.remaining)
+	if length < 0 {
+		reader.remaining, reader.isTruncated = nil, true
+		return value
+	}
+	reader.remaining = reader.remaining[length:]
+	return value
+}

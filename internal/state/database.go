@@ -1,0 +1,112 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
+)
+
+// logTimeout bounds one wait for the replicated log. It is below the 30 s
+// after which git-lfs abandons a request.
+const logTimeout = 20 * time.Second
+
+// Log is the replicated log that applies commands to a Store.
+type Log interface {
+	Propose(ctx context.Context, command []byte) (result uint64, err error)
+	ReadBarrier(ctx context.Context) error
+}
+
+// Database gives linearizable access to a Store. Failures of the log are
+// returned as an *api.Refusal with CodeNoQuorum or CodeOutcomeUnknown.
+type Database struct {
+	*Store
+	log Log
+}
+
+// NewDatabase returns the Database of a store to which log applies.
+func NewDatabase(store *Store, log Log) *Database { return &Database{Store: store, log: log} }
+
+// Update runs evaluate and commits its writes atomically. It returns the
+// command's sequence number, or 0 if there were no writes.
+//
+// evaluate first runs on the local state, and again whenever a key that it
+// read changes before the commit, so it must be repeatable. If it fails or
+// writes nothing, that result is returned only from a current view.
+func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint64, error) {
+	for isCurrent := false; ; isCurrent = true {
+		encoded, err := d.evaluate(isCurrent, evaluate)
+		switch {
+		case encoded != nil:
+			// A conflict is ordered after the request began, so it serves as a barrier.
+			if result, err := d.propose(ctx, encoded); err != nil || result != ResultConflict {
+				return result, err
+			}
+		case isCurrent:
+			return 0, err
+		default:
+			if err := d.ReadBarrier(ctx); err != nil {
+				return 0, err
+			}
+		}
+		if ctx.Err() != nil {
+			return 0, api.Refusef(api.CodeUnavailable, "The request ended before it could be committed. Nothing was changed.")
+		}
+	}
+}
+
+func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) {
+	if len(encoded) > MaxCommandSize {
+		return 0, api.Refusef(api.CodeTooLarge,
+			"The request changes %d MiB of lock state; the limit is %d MiB. Split it into smaller ones.",
+			len(encoded)>>20, MaxCommandSize>>20)
+	}
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	result, err := d.log.Propose(ctx, encoded)
+	switch {
+	case err == nil:
+		return result, nil
+	case errors.Is(err, consensus.ErrNoQuorum):
+		return 0, RefuseWithoutQuorum(err)
+	default:
+		return 0, api.Refusef(api.CodeOutcomeUnknown,
+			"The request may or may not take effect: this office's replica did not get a confirmation (%v).\n"+
+				"It is safe to repeat the command.", err)
+	}
+}
+
+// RefuseWithoutQuorum returns the refusal of a request that needs a majority.
+func RefuseWithoutQuorum(cause error) *api.Refusal {
+	return api.Refusef(api.CodeNoQuorum,
+		"This office's replica cannot reach a majority of the replicas (%v). Nothing was changed.\n"+
+			"Locks and edits of unmergeable files resume when it reconnects.", cause)
+}
+
+// ReadBarrier returns once the local state includes every command that was
+// acknowledged, at any replica, before the call.
+func (d *Database) ReadBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	if err := d.log.ReadBarrier(ctx); err != nil {
+		return RefuseWithoutQuorum(err)
+	}
+	return nil
+}
+
+// ReadCurrent calls read after a barrier.
+func (d *Database) ReadCurrent(ctx context.Context, read func(*View) error) error {
+	if err := d.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	return d.Read(read)
+}
+
+// ReadAvailable is ReadCurrent while there is a majority. Without one it calls
+// read on the local state and reports that it is stale.
+func (d *Database) ReadAvailable(ctx context.Context, read func(*View) error) (isStale bool, err error) {
+	isStale = d.ReadBarrier(ctx) != nil
+	return isStale, d.Read(read)
+}

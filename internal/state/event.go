@@ -1,0 +1,81 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Event describes the commands of one applied batch, in order. Its contents
+// are shared and must not be changed.
+type Event struct {
+	// Sequence is that of the last command. Views include it when the event is delivered.
+	Sequence uint64
+	// IsReset reports that a snapshot replaced the state, so that the changes
+	// since the previous event are not listed.
+	IsReset bool
+	Files   []*VersionedFile
+	Refs    []RefChange
+	// Queues lists the files whose wait queue changed.
+	Queues     []FileID
+	LFSObjects []LFSChange
+	// HasPacks reports new packs in the outbox.
+	HasPacks bool
+}
+
+// RefChange is a ref's new value. Its Tip is zero after a deletion.
+type RefChange struct {
+	Repository string
+	Ref
+}
+
+// LFSChange is a newly referenced LFS object.
+type LFSChange struct {
+	Repository string
+	LFSObject
+}
+
+// addResident lists a write to a resident table. record is nil for a delete.
+func (e *Event) addResident(key string, record any) {
+	switch key[0] {
+	case tableRef:
+		components := splitKey(key, 2)
+		change := RefChange{Repository: components[0], Ref: Ref{Name: components[1]}}
+		if ref, ok := record.(*Ref); ok {
+			change.Ref = *ref
+		}
+		e.Refs = append(e.Refs, change)
+	case tableQueue:
+		e.Queues = append(e.Queues, parseFileID(key))
+	}
+}
+
+func (e *Event) addLFSObject(key string, encoded []byte) error {
+	change := LFSChange{Repository: splitKey(key, 1)[0]}
+	if err := recordDecoder.Unmarshal(encoded, &change.LFSObject); err != nil {
+		return fmt.Errorf("%w: decode record %q: %w", ErrCorrupt, key, err)
+	}
+	e.LFSObjects = append(e.LFSObjects, change)
+	return nil
+}
+
+// Subscribe calls listener after each batch that changes the state, in order,
+// until the returned function is called. listener runs on the applying
+// goroutine: it must not block, subscribe or unsubscribe.
+func (s *Store) Subscribe(listener func(*Event)) (unsubscribe func()) {
+	s.listenersMutex.Lock()
+	defer s.listenersMutex.Unlock()
+	s.listeners = append(s.listeners, &listener)
+	return func() {
+		s.listenersMutex.Lock()
+		defer s.listenersMutex.Unlock()
+		s.listeners = slices.DeleteFunc(s.listeners, func(other *func(*Event)) bool { return other == &listener })
+	}
+}
+
+func (s *Store) notifyListeners(event *Event) {
+	s.listenersMutex.Lock()
+	defer s.listenersMutex.Unlock()
+	for _, listener := range s.listeners {
+		(*listener)(event)
+	}
+}

@@ -1,0 +1,100 @@
+package state
+
+import (
+	"iter"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/filekey"
+)
+
+// VersionedFile is a File with its identity and version.
+type VersionedFile struct {
+	FileID
+	File
+	Version uint64
+}
+
+// ScanLocks yields the held files of a repository whose keys start with prefix,
+// ordered by scope and key. An empty scope selects all scopes. The files are
+// shared and must not be changed.
+func (v *View) ScanLocks(repository, scope string, prefix filekey.Key) iter.Seq[*VersionedFile] {
+	return v.revision.memory.scanLocks(repository, scope, prefix)
+}
+
+// FindLock returns the file that the lock with this id holds, or nil.
+func (v *View) FindLock(repository, lockID string) *VersionedFile {
+	if file := v.revision.memory.findLock(lockID); file != nil && file.Repository == repository {
+		return file
+	}
+	return nil
+}
+
+// CountLocks returns the number of live locks in all repositories.
+func (v *View) CountLocks() int { return v.revision.memory.locksByKey.Len() }
+
+// ScanFiles yields every file record of a scope whose key starts with prefix.
+func (v *View) ScanFiles(repository, scope string, prefix filekey.Key) iter.Seq[*VersionedFile] {
+	return func(yield func(*VersionedFile) bool) {
+		start := joinKey(tableFile, repository, scope) + string(prefix)
+		for key, found := range v.scan(start, getPrefixEnd(start)) {
+			file, ok := decodeItem[File](v, key, found)
+			if !ok || !yield(&VersionedFile{FileID: parseFileID(key), File: file, Version: found.version}) {
+				return
+			}
+		}
+	}
+}
+
+// ScanChanges yields, in order of version, each file of a repository that has
+// a version above afterSequence and satisfies isSelected. The files that one
+// command wrote share a version.
+func (v *View) ScanChanges(repository string, afterSequence uint64, isSelected func(FileID) bool) iter.Seq[*VersionedFile] {
+	return func(yield func(*VersionedFile) bool) {
+		if afterSequence >= v.GetSequence() {
+			return
+		}
+		prefix := joinKey(tableChange, repository)
+		for key, found := range v.scan(prefix+encodeNumber(afterSequence+1), getPrefixEnd(prefix)) {
+			// splitKey skips one leading byte, here the last of the version.
+			components := splitKey(key[len(prefix)+versionSize-1:], 2)
+			id := FileID{Repository: repository, Scope: components[0], Key: filekey.Key(components[1])}
+			if !isSelected(id) {
+				continue
+			}
+			file, ok := id.Record().Get(v)
+			if !ok || !yield(&VersionedFile{FileID: id, File: file, Version: found.version}) {
+				return
+			}
+		}
+	}
+}
+
+func getChangeKey(id FileID, version uint64) string {
+	return joinKey(tableChange, id.Repository) + encodeNumber(version) + joinKey(0, id.Scope, string(id.Key))[1:]
+}
+
+// AppendAudit adds entry to a repository's audit log when txn commits.
+func (t *Txn) AppendAudit(repository string, entry api.AuditEntry) {
+	t.appends = append(t.appends, operation{kind: operationAppend, key: joinKey(tableAudit, repository), value: t.encode(entry)})
+}
+
+// ScanAudit yields a repository's audit entries with a sequence number below
+// beforeSequence, newest first. Zero selects all.
+func (v *View) ScanAudit(repository string, beforeSequence uint64) iter.Seq[api.AuditEntry] {
+	if beforeSequence == 0 {
+		beforeSequence = math.MaxUint64
+	}
+	return func(yield func(api.AuditEntry) bool) {
+		prefix := joinKey(tableAudit, repository)
+		for key, found := range v.scanDisk(prefix, prefix+encodeNumber(beforeSequence), (*pebble.Iterator).Last, (*pebble.Iterator).Prev) {
+			entry, ok := decodeItem[api.AuditEntry](v, key, found)
+			entry.Sequence = found.version
+			if !ok || !yield(entry) {
+				return
+			}
+		}
+	}
+}

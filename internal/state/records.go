@@ -1,0 +1,122 @@
+package state
+
+import (
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/oid"
+)
+
+// The numbers in the field tags below are the disk and log format. Never reuse
+// one. Times are stored in whole seconds.
+
+// Marker is a record without content, of which only the version matters.
+type Marker struct{}
+
+// Ref is a Git ref.
+type Ref struct {
+	Name string `cbor:"1,keyasint"`
+	Tip  oid.ID `cbor:"2,keyasint"`
+	// Peeled is the object that an annotated tag finally names.
+	Peeled oid.ID `cbor:"3,keyasint,omitzero"`
+}
+
+// Branch records a branch's scope. Its version is the branch's epoch: it is
+// rewritten by creation and by a forced update, and not by a fast-forward.
+type Branch struct {
+	Scope string `cbor:"1,keyasint"`
+}
+
+// Scope is a set of branches that share locks and chains.
+type Scope struct {
+	Name string `cbor:"1,keyasint"`
+	// Trunk is the full ref name of the scope's first branch.
+	Trunk string `cbor:"2,keyasint"`
+	// Base is the trunk's tip at creation. All its ancestors are in the scope.
+	Base oid.ID `cbor:"3,keyasint"`
+	// DeletedTip is the trunk's tip when the trunk was last deleted.
+	DeletedTip oid.ID `cbor:"4,keyasint,omitzero"`
+	IsArchived bool   `cbor:"5,keyasint,omitempty"`
+}
+
+// ScopePatterns assigns new branches to scopes by name.
+type ScopePatterns struct {
+	Patterns []api.ScopePattern `cbor:"1,keyasint"`
+}
+
+// Attributes lists the default branch's .gitattributes files. Its version is
+// the repository's attributes epoch.
+type Attributes struct {
+	// Blobs maps a file's path to its blob id.
+	Blobs map[string]oid.ID `cbor:"1,keyasint"`
+}
+
+// File is the lock state and the head of one file in one scope.
+type File struct {
+	// Path is the latest known spelling.
+	Path string `cbor:"1,keyasint"`
+	// Lock is nil in a release marker.
+	Lock *Lock `cbor:"2,keyasint,omitempty"`
+	Head Link  `cbor:"3,keyasint"`
+	// LinkCount includes link 0 and void links. While it is 1, Head is the
+	// only copy of link 0.
+	LinkCount int `cbor:"4,keyasint"`
+}
+
+// Lock is a grant. Its ID is never reused.
+type Lock struct {
+	ID     string    `cbor:"1,keyasint"`
+	Holder string    `cbor:"2,keyasint"`
+	Branch string    `cbor:"3,keyasint"`
+	Time   time.Time `cbor:"4,keyasint"`
+}
+
+// Link is one entry of a file's chain.
+type Link struct {
+	Index    int    `cbor:"1,keyasint,omitempty"`
+	Revision oid.ID `cbor:"2,keyasint"`
+	// Content is oid.Zero for an absent file.
+	Content    oid.ID    `cbor:"3,keyasint,omitzero"`
+	Author     string    `cbor:"4,keyasint,omitempty"`
+	Branch     string    `cbor:"5,keyasint,omitempty"`
+	Time       time.Time `cbor:"6,keyasint,omitzero"`
+	IsRepeated bool      `cbor:"7,keyasint,omitempty"`
+	IsVoid     bool      `cbor:"8,keyasint,omitempty"`
+	// Path is the spelling at Revision.
+	Path string `cbor:"9,keyasint,omitempty"`
+}
+
+// Queue lists the users who wait for a file, in order of arrival.
+type Queue struct {
+	Waiters []Waiter `cbor:"1,keyasint"`
+}
+
+// Waiter is an entry of a Queue. It is ignored after Deadline.
+type Waiter struct {
+	User     string    `cbor:"1,keyasint"`
+	Deadline time.Time `cbor:"2,keyasint"`
+}
+
+// ForcedRelease tells a former holder who released their lock.
+type ForcedRelease struct {
+	Actor  string `cbor:"1,keyasint"`
+	Reason string `cbor:"2,keyasint,omitempty"`
+}
+
+// LFSObject records that an accepted commit references an LFS object, which
+// was durable on a majority at that time.
+type LFSObject struct {
+	// OID is the SHA-256 of the content.
+	OID  [32]byte `cbor:"1,keyasint"`
+	Size int64    `cbor:"2,keyasint"`
+}
+
+// Outcome is the reply to an accepted request, kept for retries of it.
+type Outcome struct {
+	User      string    `cbor:"1,keyasint"`
+	RequestID string    `cbor:"2,keyasint"`
+	Time      time.Time `cbor:"3,keyasint"`
+	// Fingerprint is a hash of the request, which detects a reused id.
+	Fingerprint []byte `cbor:"4,keyasint"`
+	Reply       []byte `cbor:"5,keyasint"`
+}

@@ -1,0 +1,274 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// diskFormat is the version of the keys and records on disk and in snapshots.
+const diskFormat = 1
+
+var (
+	// ErrCorrupt reports stored state that cannot be decoded. See IsCorrupt.
+	ErrCorrupt = errors.New("state is corrupt")
+	// ErrNewerFormat reports data from a later release.
+	ErrNewerFormat = errors.New("data was written by a newer causald; upgrade this replica")
+	// ErrClosed reports a read after Close.
+	ErrClosed = errors.New("state store is closed")
+)
+
+// IsCorrupt reports whether err means that the state directory is damaged.
+func IsCorrupt(err error) bool { return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err) }
+
+// meta is the record that every batch rewrites.
+type meta struct {
+	Format       int    `cbor:"1,keyasint"`
+	AppliedIndex uint64 `cbor:"2,keyasint"`
+	// PartialCount is the number of commands after AppliedIndex that are applied.
+	PartialCount int    `cbor:"3,keyasint"`
+	Sequence     uint64 `cbor:"4,keyasint"`
+	Epoch        uint64 `cbor:"5,keyasint"`
+}
+
+var metaKey = joinKey(tableMeta)
+
+func decodeMeta(encoded []byte) (meta, error) {
+	var decoded meta
+	if err := recordDecoder.Unmarshal(encoded, &decoded); err != nil {
+		return meta{}, fmt.Errorf("%w: decode metadata: %w", ErrCorrupt, err)
+	}
+	if decoded.Format > diskFormat {
+		return meta{}, fmt.Errorf("%w: state format is %d, and this causald reads %d", ErrNewerFormat, decoded.Format, diskFormat)
+	}
+	return decoded, nil
+}
+
+func commitWithMeta(batch *pebble.Batch, current meta) error {
+	defer batch.Close()
+	encoded, err := recordEncoder.Marshal(current)
+	if err != nil {
+		return err
+	}
+	if err := setItem(batch, metaKey, 0, encoded); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// Options configures a Store. Every field is optional.
+type Options struct {
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// CacheSize and MemTableSize are in bytes.
+	CacheSize    int64
+	MemTableSize uint64
+	Logger       *slog.Logger
+	// OnCorruption is called when a read or a compaction finds damaged data.
+	OnCorruption func(error)
+}
+
+// Store is one replica's copy of the state. Apply, OpenSnapshot and the
+// installation of a snapshot run on one goroutine; the other methods are safe
+// for concurrent use.
+type Store struct {
+	directory string
+	options   *pebble.Options
+	db        *pebble.DB
+
+	// These belong to the applying goroutine.
+	meta   meta
+	memory memoryIndex
+	recent recentWrites
+
+	current       atomic.Pointer[revision]
+	openRevisions sync.WaitGroup
+	checkpoints   checkpoints
+
+	listenersMutex sync.Mutex
+	listeners      []*func(*Event)
+
+	prepareInstall atomic.Pointer[SnapshotHook]
+}
+
+// Open opens or creates the store in directory.
+func Open(directory string, options Options) (*Store, error) {
+	store := &Store{directory: directory, options: buildPebbleOptions(options), memory: newMemoryIndex()}
+	var err error
+	if store.db, err = pebble.Open(directory, store.options); err != nil {
+		return nil, fmt.Errorf("open state in %s: %w", directory, err)
+	}
+	if err := errors.Join(store.removeStagedFiles(), store.loadMemory()); err != nil {
+		return nil, errors.Join(fmt.Errorf("load state from %s: %w", directory, err), store.db.Close())
+	}
+	store.recent = newRecentWrites(store.meta.Sequence)
+	store.publish(&Event{})
+	return store, nil
+}
+
+func buildPebbleOptions(options Options) *pebble.Options {
+	const (
+		defaultCacheSize    = 128 << 20
+		defaultMemTableSize = 32 << 20
+		filterBitsPerKey    = 10
+	)
+	logger := cmp.Or(options.Logger, slog.Default())
+	built := &pebble.Options{
+		FS:                          options.FS,
+		CacheSize:                   cmp.Or(options.CacheSize, defaultCacheSize),
+		MemTableSize:                cmp.Or(options.MemTableSize, defaultMemTableSize),
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       32,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		Logger:                      pebbleLogger{logger},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			logger.Error("state is corrupt", "path", info.Path, "error", info.Details)
+			if options.OnCorruption != nil {
+				options.OnCorruption(fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
+			}
+		}},
+	}
+	built.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+	built.EnsureDefaults()
+	return built
+}
+
+func (s *Store) loadMemory() error {
+	s.meta = meta{Format: diskFormat, Epoch: 1}
+	stored, err := readItem(s.db, metaKey)
+	if err != nil || !stored.exists() {
+		return err
+	}
+	if s.meta, err = decodeMeta(stored.encoded); err != nil {
+		return err
+	}
+	view := &View{revision: &revision{snapshot: s.db.NewSnapshot()}}
+	defer view.revision.snapshot.Close()
+	for key, stored := range view.scanTables(tableMeta, tableResidentEnd) {
+		if err := s.memory.loadStored(key, stored); err != nil {
+			return err
+		}
+	}
+	return view.getError(nil)
+}
+
+// publish makes the applied state visible to new views, then delivers event.
+func (s *Store) publish(event *Event) {
+	next := &revision{meta: s.meta, snapshot: s.db.NewSnapshot(), memory: s.memory.clone(), onClose: s.openRevisions.Done}
+	next.refCount.Store(1)
+	s.openRevisions.Add(1)
+	previous := s.current.Swap(next)
+	if previous == nil {
+		return
+	}
+	previous.release()
+	if event.IsReset || previous.meta.Sequence != s.meta.Sequence {
+		event.Sequence = s.meta.Sequence
+		s.notifyListeners(event)
+	}
+}
+
+func (s *Store) acquireRevision() (*revision, error) {
+	for {
+		current := s.current.Load()
+		if current == nil {
+			return nil, ErrClosed
+		}
+		if current.tryAcquire() {
+			return current, nil
+		}
+	}
+}
+
+// Read calls read with this replica's latest state, which may be behind the
+// cluster's. A storage error takes precedence over the error from read.
+func (s *Store) Read(read func(*View) error) error {
+	current, err := s.acquireRevision()
+	if err != nil {
+		return err
+	}
+	defer current.release()
+	view := &View{revision: current}
+	return view.getError(read(view))
+}
+
+// Evaluate runs evaluate on this replica's latest state and returns the
+// command to propose, or nil if it wrote nothing or failed.
+func (s *Store) Evaluate(evaluate func(*Txn) error) ([]byte, error) {
+	return s.evaluate(false, evaluate)
+}
+
+func (s *Store) evaluate(isCurrent bool, evaluate func(*Txn) error) ([]byte, error) {
+	var encoded []byte
+	err := s.Read(func(view *View) error {
+		txn := newTxn(view, isCurrent)
+		if err := evaluate(txn); err != nil {
+			return err
+		}
+		encoded = txn.buildCommand()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return encoded, nil
+}
+
+func (s *Store) getMeta() meta {
+	if current := s.current.Load(); current != nil {
+		return current.meta
+	}
+	return meta{}
+}
+
+// GetAppliedIndex returns the index of the last applied log entry.
+func (s *Store) GetAppliedIndex() uint64 { return s.getMeta().AppliedIndex }
+
+// GetSequence returns the sequence number of the last accepted command.
+func (s *Store) GetSequence() uint64 { return s.getMeta().Sequence }
+
+// Flush makes the applied state durable, and returns a log index up to which it is.
+func (s *Store) Flush() (uint64, error) {
+	index := s.GetAppliedIndex()
+	if err := s.db.Flush(); err != nil {
+		return 0, fmt.Errorf("flush state: %w", err)
+	}
+	return index, nil
+}
+
+// Close waits for running reads and closes the store. Commands applied since
+// the last Flush may be missing when it is opened again.
+func (s *Store) Close() error {
+	current := s.current.Swap(nil)
+	if current == nil {
+		return nil
+	}
+	current.release()
+	s.checkpoints.releaseAll()
+	s.openRevisions.Wait()
+	return s.db.Close()
+}
+
+// pebbleLogger sends Pebble's messages to a structured log.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("state store failed: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,151 @@
+package state
+
+import "fmt"
+
+// Txn evaluates one command. Reads see its own writes, and every key that it
+// reads must be unchanged when the command is applied. It is not safe for
+// concurrent use.
+type Txn struct {
+	view    *View
+	indexes map[string]int // key -> index in slots
+	slots   []slot
+	appends []operation
+	undoLog []undoEntry // non-nil during Try
+
+	isCheckpoint bool
+	isCurrent    bool
+}
+
+// slot is what a Txn knows of one key.
+type slot struct {
+	key        string
+	stored     item
+	isLoaded   bool
+	isRequired bool
+	kind       operationKind
+	record     any // the pending value of operationPut
+}
+
+type undoEntry struct {
+	index  int
+	kind   operationKind
+	record any
+}
+
+func newTxn(view *View, isCurrent bool) *Txn {
+	const usualKeyCount = 8
+	return &Txn{
+		view: view, isCurrent: isCurrent,
+		indexes: make(map[string]int, usualKeyCount), slots: make([]slot, 0, usualKeyCount),
+	}
+}
+
+// GetView returns the state that t reads, without t's writes.
+func (t *Txn) GetView() *View { return t.view }
+
+// IsCurrent reports whether t's view includes every command that was
+// acknowledged before the request began. If not, a refusal is tentative: the
+// request is evaluated again on a current view.
+func (t *Txn) IsCurrent() bool { return t.isCurrent }
+
+// Untracked returns a Reader that sees t's writes and adds nothing to its read set.
+func (t *Txn) Untracked() Reader { return untrackedReader{t} }
+
+type untrackedReader struct{ *Txn }
+
+func (r untrackedReader) load(key string) item {
+	if _, isKnown := r.indexes[key]; !isKnown && isResident(key[0]) {
+		return r.view.load(key)
+	}
+	return r.read(r.getSlot(key))
+}
+
+// Try runs step, and discards its writes if it fails. Its reads stay in the
+// read set. Calls do not nest.
+func (t *Txn) Try(step func() error) error {
+	appendCount := len(t.appends)
+	t.undoLog = []undoEntry{}
+	err := step()
+	if err != nil {
+		for index := len(t.undoLog) - 1; index >= 0; index-- {
+			entry := t.undoLog[index]
+			t.slots[entry.index].kind, t.slots[entry.index].record = entry.kind, entry.record
+		}
+		t.appends = t.appends[:appendCount]
+	}
+	t.undoLog = nil
+	return err
+}
+
+func (t *Txn) fail(err error) { t.view.fail(err) }
+
+func (t *Txn) getSlot(key string) int {
+	index, ok := t.indexes[key]
+	if !ok {
+		index = len(t.slots)
+		t.indexes[key] = index
+		t.slots = append(t.slots, slot{key: key})
+	}
+	return index
+}
+
+func (t *Txn) load(key string) item {
+	index := t.getSlot(key)
+	t.slots[index].isRequired = true
+	return t.read(index)
+}
+
+func (t *Txn) read(index int) item {
+	known := &t.slots[index]
+	if !known.isLoaded {
+		known.stored, known.isLoaded = t.view.load(known.key), true
+	}
+	if known.kind == operationNone {
+		return known.stored
+	}
+	return item{version: known.stored.version, decoded: known.record}
+}
+
+func (t *Txn) write(key string, kind operationKind, record any) {
+	if key[0] == tableFile {
+		if kind == operationDelete {
+			t.fail(fmt.Errorf("file record %q must not be deleted", key))
+		}
+		t.load(key) // Apply needs the replaced version to maintain the change index.
+	}
+	index := t.getSlot(key)
+	if t.undoLog != nil {
+		t.undoLog = append(t.undoLog, undoEntry{index, t.slots[index].kind, t.slots[index].record})
+	}
+	t.slots[index].kind, t.slots[index].record = kind, record
+}
+
+func (t *Txn) encode(record any) []byte {
+	encoded, err := recordEncoder.Marshal(record)
+	if err != nil {
+		t.fail(fmt.Errorf("encode %T: %w", record, err))
+	}
+	return encoded
+}
+
+// buildCommand returns the encoded command, or nil if t writes nothing.
+func (t *Txn) buildCommand() []byte {
+	hasWrites := len(t.appends) > 0 || t.isCheckpoint
+	operations := make([]operation, 0, len(t.slots)+len(t.appends))
+	for _, known := range t.slots {
+		if !known.isRequired && known.kind == operationNone {
+			continue
+		}
+		next := operation{kind: known.kind, key: known.key, isRequired: known.isRequired, version: known.stored.version}
+		if known.kind == operationPut {
+			next.value = t.encode(known.record)
+		}
+		hasWrites = hasWrites || known.kind != operationNone
+		operations = append(operations, next)
+	}
+	if !hasWrites {
+		return nil
+	}
+	built := command{readSequence: t.view.GetSequence(), isCheckpoint: t.isCheckpoint, operations: append(operations, t.appends...)}
+	return built.encode()
+}
