@@ -82,3 +82,9 @@ func formatNonzero(value uint64) string {
 	}
 	return strconv.FormatUint(value, 10)
 }
+
+// ListReplicas returns the replicas that clients can fail over to.
+func (c *Client) ListReplicas(ctx context.Context) ([]api.Replica, error) {
+	reply, _, err := read[api.ReplicaList](ctx, c, "/api/v1/replicas")
+	return reply.Replicas, err
+}
