@@ -1,0 +1,125 @@
+package api
+
+import "time"
+
+// The routes in this file are for cluster admins unless they say otherwise.
+// They ignore RequestIDHeader: a repeated creation is refused with
+// CodeConflict, and a repeated CreateTokenRequest creates another token.
+
+// Role is a user's access to a repository. Each role includes the lower ones.
+type Role string
+
+// Roles, lowest first.
+const (
+	RoleNone  Role = "none"
+	RoleRead  Role = "read"  // fetch, download, list and watch
+	RoleWrite Role = "write" // lock, push and retract one's own links
+	RoleAdmin Role = "admin" // force releases, and change scopes, settings and roles
+)
+
+// User is the reply to GET /api/v1/user, which describes the caller, and to the
+// requests that change a user.
+type User struct {
+	Name string `json:"name"`
+	// IsAdmin makes the user an admin of the cluster and of every repository.
+	IsAdmin bool `json:"is_admin"`
+	// Roles is keyed by repository name.
+	Roles  map[string]Role `json:"roles"`
+	Tokens []Token         `json:"tokens"`
+}
+
+// UserList is the reply to GET /api/v1/users.
+type UserList struct {
+	Users []User `json:"users"`
+}
+
+// CreateUserRequest is the body of POST /api/v1/users.
+type CreateUserRequest struct {
+	Name    string `json:"name"`
+	IsAdmin bool   `json:"is_admin,omitempty"`
+}
+
+// SetAdminRequest is the body of PUT /api/v1/users/{user}/admin.
+type SetAdminRequest struct {
+	IsAdmin bool `json:"is_admin"`
+}
+
+// Token describes a credential. DELETE /api/v1/users/{user}/tokens/{id} revokes
+// one, which users may do to their own.
+type Token struct {
+	ID        string    `json:"id"`
+	Label     string    `json:"label,omitempty"`
+	CreatedAt time.Time `json:"created_at"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// Secret is the Basic password. Only the reply to CreateTokenRequest has it.
+	Secret string `json:"secret,omitempty"`
+}
+
+// CreateTokenRequest is the body of POST /api/v1/users/{user}/tokens.
+type CreateTokenRequest struct {
+	Label string `json:"label,omitempty"`
+	// ExpiresAt is zero for a token that never expires.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// OffboardReply is the reply to POST /api/v1/users/{user}/offboard, which
+// removes the user's tokens and roles and then releases their locks.
+type OffboardReply struct {
+	ReleasedLockCount int `json:"released_lock_count"`
+}
+
+// Repository is the body of POST /api/v1/repos, and the reply to GET {R}.
+type Repository struct {
+	Name string `json:"name"`
+	RepositorySettings
+}
+
+// RepositorySettings is the body of PUT {R}/settings, for the repository's admins.
+type RepositorySettings struct {
+	// RequiresBase refuses lock requests that carry no base revision.
+	RequiresBase bool `json:"requires_base"`
+}
+
+// RepositoryList is the reply to GET /api/v1/repos, which lists the
+// repositories that the caller can read.
+type RepositoryList struct {
+	Repositories []Repository `json:"repositories"`
+}
+
+// SetRoleRequest is the body of PUT {R}/roles/{user}, for the repository's admins.
+type SetRoleRequest struct {
+	Role Role `json:"role"`
+}
+
+// RoleList is the reply to GET {R}/roles and to SetRoleRequest.
+type RoleList struct {
+	// Roles is keyed by user name. It includes the cluster admins.
+	Roles map[string]Role `json:"roles"`
+}
+
+// Member is the body of POST /api/v1/members. DELETE /api/v1/members/{name}
+// removes one.
+type Member struct {
+	Name string `json:"name"`
+	// Address is the HOST:PORT of the replica's peer listener.
+	Address string `json:"address"`
+	// Role is "voter" or "reader".
+	Role string `json:"role"`
+}
+
+// MemberStatus is the answering replica's view of a member.
+type MemberStatus struct {
+	Member
+	IsLeader bool `json:"is_leader"`
+	// IsLearner is true until the member has joined and caught up.
+	IsLearner   bool `json:"is_learner"`
+	IsReachable bool `json:"is_reachable"`
+	// Lag is the number of committed log entries that the member has not applied.
+	Lag              uint64  `json:"lag"`
+	RoundTripSeconds float64 `json:"round_trip_seconds"`
+}
+
+// MemberList is the reply to GET /api/v1/members and to a membership change.
+type MemberList struct {
+	Members []MemberStatus `json:"members"`
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"causal.example/causal/api"
+)
+
+const (
+	usersPath        = "/api/v1/users"
+	repositoriesPath = "/api/v1/repos"
+	membersPath      = "/api/v1/members"
+)
+
+func formatUserPath(user, route string) string {
+	return usersPath + "/" + url.PathEscape(user) + route
+}
+
+// GetCurrentUser describes the user that the client authenticates as.
+func (c *Client) GetCurrentUser(ctx context.Context) (user api.User, isStale bool, err error) {
+	return read[api.User](ctx, c, "/api/v1/user")
+}
+
+// ListUsers returns all users.
+func (c *Client) ListUsers(ctx context.Context) (users []api.User, isStale bool, err error) {
+	reply, isStale, err := read[api.UserList](ctx, c, usersPath)
+	return reply.Users, isStale, err
+}
+
+// CreateUser creates a user without tokens or roles.
+func (c *Client) CreateUser(ctx context.Context, request api.CreateUserRequest) (api.User, error) {
+	return write[api.User](ctx, c, http.MethodPost, usersPath, request)
+}
+
+// SetAdmin makes user a cluster admin, or ends that.
+func (c *Client) SetAdmin(ctx context.Context, user string, isAdmin bool) (api.User, error) {
+	return write[api.User](ctx, c, http.MethodPut, formatUserPath(user, "/admin"), api.SetAdminRequest{IsAdmin: isAdmin})
+}
+
+// CreateToken creates a token for user. No later call returns its Secret.
+func (c *Client) CreateToken(ctx context.Context, user string, request api.CreateTokenRequest) (api.Token, error) {
+	return write[api.Token](ctx, c, http.MethodPost, formatUserPath(user, "/tokens"), request)
+}
+
+// RevokeToken deletes one of user's tokens.
+func (c *Client) RevokeToken(ctx context.Context, user, tokenID string) (api.User, error) {
+	return write[api.User](ctx, c, http.MethodDelete, formatUserPath(user, "/tokens/"+url.PathEscape(tokenID)), nil)
+}
+
+// OffboardUser removes user's tokens and roles, and releases their locks in
+// every repository.
+func (c *Client) OffboardUser(ctx context.Context, user string) (api.OffboardReply, error) {
+	return write[api.OffboardReply](ctx, c, http.MethodPost, formatUserPath(user, "/offboard"), nil)
+}
+
+// ListRepositories returns the repositories that the user can read.
+func (c *Client) ListRepositories(ctx context.Context) (repositories []api.Repository, isStale bool, err error) {
+	reply, isStale, err := read[api.RepositoryList](ctx, c, repositoriesPath)
+	return reply.Repositories, isStale, err
+}
+
+// CreateRepository creates the empty repository that Config.Repository names.
+func (c *Client) CreateRepository(ctx context.Context, settings api.RepositorySettings) (api.Repository, error) {
+	return write[api.Repository](ctx, c, http.MethodPost, repositoriesPath, api.Repository{Name: c.config.Repository, RepositorySettings: settings})
+}
+
+// GetRepository returns the repository's settings.
+func (c *Client) GetRepository(ctx context.Context) (repository api.Repository, isStale bool, err error) {
+	return read[api.Repository](ctx, c, c.formatAPIPath(""))
+}
+
+// SetSettings replaces the repository's settings.
+func (c *Client) SetSettings(ctx context.Context, settings api.RepositorySettings) (api.Repository, error) {
+	return write[api.Repository](ctx, c, http.MethodPut, c.formatAPIPath("/settings"), settings)
+}
+
+// ListRoles returns the role of each user who has access to the repository.
+func (c *Client) ListRoles(ctx context.Context) (roles map[string]api.Role, isStale bool, err error) {
+	reply, isStale, err := read[api.RoleList](ctx, c, c.formatAPIPath("/roles"))
+	return reply.Roles, isStale, err
+}
+
+// SetRole sets user's role in the repository.
+func (c *Client) SetRole(ctx context.Context, user string, role api.Role) error {
+	_, err := write[api.RoleList](ctx, c, http.MethodPut, c.formatAPIPath("/roles/"+url.PathEscape(user)), api.SetRoleRequest{Role: role})
+	return err
+}
+
+// ListMembers returns the answering replica's view of the cluster's members.
+func (c *Client) ListMembers(ctx context.Context) (members []api.MemberStatus, isStale bool, err error) {
+	reply, isStale, err := read[api.MemberList](ctx, c, membersPath)
+	return reply.Members, isStale, err
+}
+
+// AddMember lets a new replica join the cluster.
+func (c *Client) AddMember(ctx context.Context, member api.Member) ([]api.MemberStatus, error) {
+	reply, err := write[api.MemberList](ctx, c, http.MethodPost, membersPath, member)
+	return reply.Members, err
+}
+
+// RemoveMember removes the replica name from the cluster.
+func (c *Client) RemoveMember(ctx context.Context, name string) ([]api.MemberStatus, error) {
+	reply, err := write[api.MemberList](ctx, c, http.MethodDelete, membersPath+"/"+url.PathEscape(name), nil)
+	return reply.Members, err
+}
