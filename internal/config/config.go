@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/url"
 	"os"
 	"slices"
 
@@ -51,6 +52,7 @@ type Log struct {
 // HTTP configures the listener for clients.
 type HTTP struct {
 	Listen          string `toml:"listen"`
+	PublicURL       string `toml:"public_url" comment:"The URL that clients use for this replica. Clones learn it for failover."`
 	CertificateFile string `toml:"certificate_file" comment:"With key_file, enables TLS. Both are reloaded when they change."`
 	KeyFile         string `toml:"key_file"`
 	AllowPlainHTTP  bool   `toml:"allow_plain_http" comment:"Allows a listener off loopback without TLS, for use behind a TLS proxy."`
@@ -125,6 +127,9 @@ func (h HTTP) IsTLSEnabled() bool { return h.CertificateFile != "" }
 func (h HTTP) validate() error {
 	if err := ValidateHostPort(h.Listen); err != nil {
 		return wrapSettingError("http.listen", err)
+	}
+	if parsed, err := url.Parse(h.PublicURL); h.PublicURL != "" && (err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("http.public_url %.300q is not an http or https URL", h.PublicURL)
 	}
 	if (h.CertificateFile == "") != (h.KeyFile == "") {
 		return errors.New("http.certificate_file and http.key_file must be set together")

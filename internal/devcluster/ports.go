@@ -1,0 +1,86 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+)
+
+// PortCount is the size of a cluster's port range.
+const PortCount = 50
+
+// Offsets into the port range. The replica with index i adds i to the first two.
+const (
+	httpPortOffset  = 0
+	peerPortOffset  = 10
+	proxyPortOffset = 20
+	// guardPortOffset is bound for as long as the range is reserved, so that no
+	// other cluster takes the ports of a replica that is down.
+	guardPortOffset = MaxReplicaCount
+)
+
+// Free ranges are sought below the ephemeral ports of Linux and macOS, where no
+// outgoing connection can take a port between the check and its use.
+const (
+	firstFreePort  = 20000
+	freeRangeCount = 240
+)
+
+// portRange is the first port of a range of PortCount loopback ports.
+type portRange int
+
+func (r portRange) getAddress(offset int) string { return fmt.Sprintf("127.0.0.1:%d", int(r)+offset) }
+
+func (r portRange) getHTTPAddress(index int) string { return r.getAddress(httpPortOffset + index) }
+
+func (r portRange) getPeerAddress(index int) string { return r.getAddress(peerPortOffset + index) }
+
+// getProxyAddress returns where replica from dials replica to.
+func (r portRange) getProxyAddress(from, to int) string {
+	if to > from {
+		to--
+	}
+	return r.getAddress(proxyPortOffset + from*(MaxProxiedReplicaCount-1) + to)
+}
+
+// reservePorts reserves the range at basePort, or a free one if basePort is 0,
+// until guard is closed.
+func reservePorts(basePort int) (ports portRange, guard io.Closer, err error) {
+	if basePort < 0 || basePort+PortCount-1 > math.MaxUint16 {
+		return 0, nil, fmt.Errorf("base port %d is outside 0 to %d", basePort, math.MaxUint16-PortCount+1)
+	}
+	if basePort != 0 {
+		ports = portRange(basePort)
+		if guard, err = net.Listen("tcp", ports.getAddress(guardPortOffset)); err != nil {
+			return 0, nil, fmt.Errorf("the ports from %d are in use, perhaps by another cluster; choose another base port: %w", basePort, err)
+		}
+		return ports, guard, nil
+	}
+	for _, index := range rand.Perm(freeRangeCount) {
+		if ports, guard, err = reservePorts(firstFreePort + index*PortCount); err != nil {
+			continue
+		}
+		if ports.isFree() {
+			return ports, guard, nil
+		}
+		guard.Close()
+	}
+	return 0, nil, errors.New("no range of loopback ports is free")
+}
+
+func (r portRange) isFree() bool {
+	for offset := range PortCount {
+		if offset == guardPortOffset {
+			continue
+		}
+		listener, err := net.Listen("tcp", r.getAddress(offset))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
+}
