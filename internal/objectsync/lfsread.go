@@ -1,0 +1,78 @@
+package objectsync
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"causal.example/causal/internal/blobstore"
+)
+
+// StatLFS answers a download batch from the records, then from the stores. A
+// size is -1 if no reachable replica has the object.
+func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
+	objects := make([]blobstore.Object, len(ids))
+	for index, id := range ids {
+		objects[index].ID = id
+	}
+	if objects, err = s.readLFSRecords(repository, objects); err != nil {
+		return nil, err
+	}
+	unrecorded := selectByIndex(objects, func(index int) bool { return objects[index].Size == unknownSize })
+	var copies [][]lfsCopy
+	for batch := range slices.Chunk(unrecorded, lfsBatchSize) {
+		located, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: batch}, hasAnyCopy)
+		if err != nil && s.getStatus().HasQuorum {
+			return nil, err
+		}
+		copies = append(copies, located...)
+	}
+	sizes = make([]int64, len(ids))
+	for index, object := range objects {
+		if sizes[index] = object.Size; object.Size == unknownSize {
+			if hasAnyCopy(copies[0]) {
+				sizes[index] = copies[0][0].size
+			}
+			copies = copies[1:]
+		}
+	}
+	return sizes, nil
+}
+
+// OpenLFS returns an object's content and size, or blobstore.ErrNotFound. If the
+// local store lacks the object or is down, the content comes from the nearest
+// peer that has it, and the local copy is repaired in the background.
+func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	recorded, err := s.readLFSRecords(repository, []blobstore.Object{{ID: id}})
+	if err != nil {
+		return nil, 0, err
+	}
+	object := recorded[0]
+	isRecorded := object.Size != unknownSize
+	if content, size, err := s.config.LFS.Open(ctx, repository, id); err == nil {
+		if !isRecorded || size == object.Size {
+			return content, size, nil
+		}
+		_ = content.Close() // A truncated copy counts as absent.
+	}
+	copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: recorded}, hasAnyCopy)
+	switch {
+	case hasAnyCopy(copies[0]) && copies[0][0].address.Name != s.config.Name:
+		if isRecorded {
+			s.enqueueLFSRepair(repository, object)
+		}
+		source := copies[0][0]
+		return blobstore.NewRangeReader(source.size, func(offset int64) (io.ReadCloser, error) {
+			return s.openPeerLFS(ctx, source.address, repository, id, offset)
+		}), source.size, nil
+	case hasAnyCopy(copies[0]), isRecorded && s.restoreFromTrash(ctx, repository, id):
+		return s.config.LFS.Open(ctx, repository, id)
+	case err != nil:
+		return nil, 0, err
+	case isRecorded:
+		return nil, 0, fmt.Errorf("%w: no reachable replica has LFS object %s", ErrUnavailable, id)
+	default:
+		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
+	}
+}

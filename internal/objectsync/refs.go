@@ -1,0 +1,239 @@
+package objectsync
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/google/btree"
+
+	"causal.example/causal/internal/gitstore"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/state"
+)
+
+const (
+	refTreeDegree     = 32
+	refMirrorInterval = 10 * time.Second
+	// retiredPrefix holds the retired tips in the mirror. It is never advertised.
+	retiredPrefix = "refs/causal-retired/"
+)
+
+// Ref is a ref whose objects this replica has.
+type Ref struct {
+	Name string
+	ID   oid.ID
+	// Peeled is the object that an annotated tag finally names, and otherwise zero.
+	Peeled oid.ID
+}
+
+// RefList is an immutable set of refs.
+type RefList struct{ tree *btree.BTreeG[Ref] }
+
+func newRefTree() *btree.BTreeG[Ref] {
+	return btree.NewG(refTreeDegree, func(left, right Ref) bool { return left.Name < right.Name })
+}
+
+// All yields the refs in name order.
+func (l *RefList) All() iter.Seq[Ref] { return l.ListPrefix("") }
+
+// ListPrefix yields the refs whose names start with prefix, in name order.
+func (l *RefList) ListPrefix(prefix string) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		l.tree.AscendGreaterOrEqual(Ref{Name: prefix}, func(ref Ref) bool { return strings.HasPrefix(ref.Name, prefix) && yield(ref) })
+	}
+}
+
+// Get returns the ref with a full name.
+func (l *RefList) Get(name string) (Ref, bool) { return l.tree.Get(Ref{Name: name}) }
+
+// refTracker maintains a repository's servable refs at a cost proportional to
+// the number that change: each list shares the rest with the previous one.
+type refTracker struct {
+	// changesMutex is taken by the goroutine that applies the log.
+	changesMutex sync.Mutex
+	// changedNames are the refs that may differ between list and the state. nil means all.
+	changedNames map[string]struct{}
+
+	refreshMutex sync.Mutex
+	list         *RefList
+
+	mirrorMutex  sync.Mutex
+	mirroredList *RefList
+}
+
+func (t *refTracker) markChanged(name string) {
+	t.changesMutex.Lock()
+	defer t.changesMutex.Unlock()
+	if t.changedNames != nil {
+		t.changedNames[name] = struct{}{}
+	}
+}
+
+func (t *refTracker) markAllChanged() {
+	t.changesMutex.Lock()
+	defer t.changesMutex.Unlock()
+	t.changedNames = nil
+}
+
+func (t *refTracker) takeChanges() (names []string, isAll bool) {
+	t.changesMutex.Lock()
+	changed := t.changedNames
+	t.changedNames = map[string]struct{}{}
+	t.changesMutex.Unlock()
+	return slices.Collect(maps.Keys(changed)), changed == nil
+}
+
+// ListServableRefs returns a repository's refs as of local state at the call or
+// later. It waits for the objects of a tip while a peer can supply them.
+// Otherwise that ref has the last tip that this replica can serve, if any.
+func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		list, absent, err := s.refreshRefs(ctx, repository)
+		if err != nil || len(absent) == 0 {
+			return list, err
+		}
+		if err := s.EnsureObjects(ctx, name, absent...); err != nil {
+			if ctx.Err() != nil {
+				return nil, err
+			}
+			s.logger.Debug("serving older refs", "repository", name, "error", err)
+			list, _, err = s.refreshRefs(ctx, repository)
+			return list, err
+		}
+	}
+}
+
+// refreshRefs returns the servable refs, and the tips in the state that it had
+// to leave out. It contacts no peer.
+func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (list *RefList, absent []oid.ID, err error) {
+	tracker := &repository.refs
+	tracker.refreshMutex.Lock()
+	defer tracker.refreshMutex.Unlock()
+	if tracker.list == nil {
+		tracker.list = s.readRefMirror(repository)
+	}
+	names, isAll := tracker.takeChanges()
+	if len(names) == 0 && !isAll {
+		return tracker.list, nil, nil
+	}
+	targets, err := s.readRefs(repository.name, names, isAll)
+	isAbsent := func(ref Ref) bool { return !ref.ID.IsZero() && !repository.HasObject(ref.ID) }
+	if err == nil && slices.ContainsFunc(targets, isAbsent) {
+		err = s.ingestOutbox(ctx)
+	}
+	if err != nil {
+		tracker.markAllChanged()
+		return nil, nil, err
+	}
+	tree := newRefTree()
+	if !isAll {
+		tree = tracker.list.tree.Clone()
+	}
+	isChanged := isAll
+	for _, target := range targets {
+		previous, _ := tracker.list.Get(target.Name)
+		next := target
+		if isAbsent(target) {
+			absent = append(absent, target.ID)
+			tracker.markChanged(target.Name)
+			next = previous
+		}
+		if next.ID.IsZero() || isAbsent(next) {
+			next = Ref{}
+			tree.Delete(target)
+		} else {
+			tree.ReplaceOrInsert(next)
+		}
+		isChanged = isChanged || next != previous
+	}
+	if isChanged {
+		tracker.list = &RefList{tree}
+	}
+	return tracker.list, absent, nil
+}
+
+// readRefs returns the named refs, with a zero ID if deleted, or all refs.
+func (s *Service) readRefs(repository string, names []string, isAll bool) (refs []Ref, err error) {
+	keys := state.RepositoryKeys(repository)
+	err = s.config.State.Read(func(view *state.View) error {
+		if isAll {
+			for ref := range keys.Refs("").Scan(view) {
+				refs = append(refs, Ref{Name: ref.Name, ID: ref.Tip, Peeled: ref.Peeled})
+			}
+		}
+		for _, name := range names {
+			ref, _ := keys.Ref(name).Get(view)
+			refs = append(refs, Ref{Name: name, ID: ref.Tip, Peeled: ref.Peeled})
+		}
+		return nil
+	})
+	return refs, err
+}
+
+// readRefMirror returns the refs that were servable before a restart.
+func (s *Service) readRefMirror(repository *gitRepository) *RefList {
+	tree := newRefTree()
+	mirrored, err := repository.ReadRefs()
+	if err != nil {
+		s.logger.Warn("cannot read the ref mirror", "repository", repository.name, "error", err)
+	}
+	for _, stored := range mirrored {
+		ref := Ref{Name: stored.Name, ID: stored.ID}
+		if strings.HasPrefix(ref.Name, "refs/tags/") {
+			if peeled, _, err := repository.PeelTag(ref.ID); err == nil && peeled != ref.ID {
+				ref.Peeled = peeled
+			}
+		}
+		tree.ReplaceOrInsert(ref)
+	}
+	return &RefList{tree}
+}
+
+// SyncRefMirror writes the servable refs and the retired tips to the bare
+// repository, for the git program, unless they have not changed.
+func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return err
+	}
+	tracker := &repository.refs
+	tracker.mirrorMutex.Lock()
+	defer tracker.mirrorMutex.Unlock()
+	list, _, err := s.refreshRefs(ctx, repository)
+	if err != nil || list == tracker.mirroredList {
+		return err
+	}
+	refs := make([]gitstore.Ref, 0, list.tree.Len())
+	for ref := range list.All() {
+		if !strings.HasPrefix(ref.Name, retiredPrefix) {
+			refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.ID})
+		}
+	}
+	err = s.config.State.Read(func(view *state.View) error {
+		for tip := range state.RepositoryKeys(name).RetiredTips().Scan(view) {
+			refs = append(refs, gitstore.Ref{Name: retiredPrefix + tip.String(), ID: tip})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := repository.WriteRefs(refs); err != nil {
+		return err
+	}
+	tracker.mirroredList = list
+	return nil
+}
+
+func (s *Service) syncRefMirrors(ctx context.Context) error {
+	return s.forEachRepository(func(name string) error { return s.SyncRefMirror(ctx, name) })
+}
