@@ -57,9 +57,12 @@ type History interface {
 	// FindFiles returns the files in the tree of commit whose path has key.
 	// There are several only if paths clash. commit is not oid.Zero.
 	FindFiles(commit oid.ID, key filekey.Key) ([]Entry, error)
-	// Diff calls visit for each path whose blob differs between the trees of
-	// two commits, and stops at the first error. oid.Zero is the empty tree.
-	// visit may call other methods of History.
+	// ListAttributeFiles returns the regular files named .gitattributes in the
+	// tree of commit, in path order. commit is not oid.Zero.
+	ListAttributeFiles(commit oid.ID) ([]Entry, error)
+	// Diff calls visit for each file whose blob or mode differs between the
+	// trees of two commits, and stops at the first error. oid.Zero is the empty
+	// tree. visit may call other methods of History.
 	Diff(oldCommit, newCommit oid.ID, visit func(Change) error) error
 	// IsOpaque reports whether blob is an LFS pointer or binary content.
 	IsOpaque(blob oid.ID) (bool, error)
@@ -87,7 +90,7 @@ type Entry struct {
 	Blob oid.ID
 }
 
-// Change is a path whose blob differs between two trees. oid.Zero is absent.
+// Change is a file that differs between two trees. oid.Zero is absent.
 type Change struct {
 	Path             string
 	OldBlob, NewBlob oid.ID

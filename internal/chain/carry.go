@@ -1,0 +1,119 @@
+package chain
+
+import (
+	"slices"
+
+	"causal.example/causal/internal/oid"
+)
+
+// applyRule accepts a change that is unchanged or a carry, and checks any other
+// as an edit. It does not classify the file first, so a merge reads no blob of
+// a file that it takes from the trunk.
+func (e *evaluation) applyRule(step *step, chain *fileChain, change fileChange) error {
+	parents := change.parents
+	if !step.isNewCommit {
+		parents = change.listSnapshots()
+	}
+	content := change.result.getContent()
+	floor, isUnchanged, err := chain.findFloor(parents, content)
+	if err != nil || isUnchanged {
+		return err
+	}
+	var carriedIndex int
+	if step.isMerge {
+		carriedIndex, err = chain.getPosition(change.result)
+	} else {
+		carriedIndex, err = chain.findLinkAbove(floor, content, oid.Zero)
+	}
+	if err != nil {
+		return err
+	}
+	if carriedIndex > floor {
+		return e.carryLink(chain, change.result, carriedIndex)
+	}
+	return e.checkEdit(step, chain, fileChange{change.key, change.result, parents}, floor)
+}
+
+// findFloor returns the highest position of parents, and whether a parent at
+// that position has content.
+func (c *fileChain) findFloor(parents []snapshot, content oid.ID) (floor int, hasContent bool, err error) {
+	floor = OffChain
+	// Parents that have content go first. One of them is usually at the head,
+	// and then the positions of the others need no lookup.
+	for _, isSameContent := range []bool{true, false} {
+		for _, parent := range parents {
+			if floor == c.record.Head.Index || (parent.getContent() == content) != isSameContent {
+				continue
+			}
+			position, err := c.getPosition(parent)
+			if err != nil {
+				return OffChain, false, err
+			}
+			if isSameContent || position > floor {
+				floor, hasContent = max(floor, position), isSameContent
+			}
+		}
+	}
+	return floor, hasContent, nil
+}
+
+// carryLink makes the commit an anchor of the link at index, unless its
+// position is already that high.
+func (e *evaluation) carryLink(chain *fileChain, at snapshot, index int) error {
+	position, err := chain.getPosition(at)
+	if err != nil || position >= index {
+		return err
+	}
+	chain.addAnchor(index, at.commit)
+	e.chains[chain.file] = chain
+	e.plan.Anchors = append(e.plan.Anchors, Anchor{chain.file, index, at.commit})
+	e.notePushedFile(chain)
+	return nil
+}
+
+// applyTrailers carries the links of revisions that have the commit's content.
+// Only repeated links need this: content alone places a commit at any other.
+func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
+	var applied orderedSet[oid.ID]
+	for _, revision := range revisions {
+		if revision.IsZero() || !applied.add(revision) {
+			continue
+		}
+		storedKeys, err := e.Ledger.ListRepeatedKeys(step.scope.Name, revision)
+		if err != nil {
+			return err
+		}
+		for _, key := range slices.Concat(storedKeys, e.repeatedKeys[Membership{revision, step.scope.Name}]) {
+			chain, err := e.getChain(step.scope, key)
+			if err != nil {
+				return err
+			}
+			if err := e.applyTrailer(step, chain, revision); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *evaluation) applyTrailer(step *step, chain *fileChain, revision oid.ID) error {
+	result, err := e.readSnapshot(step.commit, chain.file.Key)
+	if err != nil {
+		return err
+	}
+	parents := make([]snapshot, len(step.parents))
+	for index, parent := range step.parents {
+		if parents[index], err = e.readSnapshot(parent, chain.file.Key); err != nil {
+			return err
+		}
+	}
+	floor, _, err := chain.findFloor(parents, result.getContent())
+	if err != nil {
+		return err
+	}
+	index, err := chain.findLinkAbove(floor, result.getContent(), revision)
+	if err != nil || index == OffChain {
+		return err
+	}
+	return e.carryLink(chain, result, index)
+}

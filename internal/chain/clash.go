@@ -1,0 +1,100 @@
+package chain
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/gitattr"
+	"causal.example/causal/internal/oid"
+)
+
+// checkClash refuses a commit that has several paths with one unmergeable key.
+// It tolerates a clash that the commit takes unchanged from a parent or from
+// the trunk, because an import can leave one behind.
+func (e *evaluation) checkClash(step *step, chain *fileChain, change fileChange) error {
+	entries := change.result.entries
+	if len(entries) < 2 {
+		return nil
+	}
+	trunk, err := e.readSnapshot(step.scope.TrunkTip, change.key)
+	isInherited := func(source snapshot) bool { return slices.Equal(source.entries, entries) }
+	if err != nil || isInherited(trunk) || slices.ContainsFunc(change.parents, isInherited) {
+		return err
+	}
+	isUnmergeable, err := chain.isUnmergeable(change.result)
+	if isUnmergeable {
+		e.addClash(step.branch, change.key, change.result)
+	}
+	return err
+}
+
+func (e *evaluation) addClash(branch *BranchPlan, key filekey.Key, at snapshot) {
+	e.addViolation(branch, key, Violation{
+		Cause: CauseKeyClash, Commit: at.commit, Path: at.entries[0].Path, OtherPath: at.entries[1].Path,
+	})
+}
+
+// checkTreeClashes refuses the clashes anywhere in the tree of branch.NewTip
+// that are unmergeable under matcher. Unless oldMatcher is nil, it skips those
+// that were unmergeable under oldMatcher.
+func (e *evaluation) checkTreeClashes(branch *BranchPlan, matcher, oldMatcher *gitattr.Matcher) error {
+	keys, err := e.listDuplicateKeys(branch.NewTip)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		at, err := e.readSnapshot(branch.NewTip, key)
+		if err != nil {
+			return err
+		}
+		contents := appendContents(nil, at)
+		isRefused, err := e.isUnmergeable(matcher.Lookup(key), contents...)
+		if isRefused && oldMatcher != nil {
+			var wasUnmergeable bool
+			wasUnmergeable, err = e.isUnmergeable(oldMatcher.Lookup(key), contents...)
+			isRefused = !wasUnmergeable
+		}
+		if err != nil {
+			return err
+		}
+		if isRefused && len(at.entries) > 1 {
+			e.addClash(branch, key, at)
+		}
+	}
+	return nil
+}
+
+// listDuplicateKeys returns every key that several files of commit have, and
+// rarely another key. It keeps 8 bytes per file instead of the keys.
+func (e *evaluation) listDuplicateKeys(commit oid.ID) ([]filekey.Key, error) {
+	var hashes []uint64
+	err := e.History.Diff(oid.Zero, commit, func(change Change) error {
+		hashes = append(hashes, hashKey(filekey.FromPath(change.Path)))
+		return nil
+	})
+	slices.Sort(hashes)
+	duplicates := map[uint64]bool{}
+	for index := 1; index < len(hashes); index++ {
+		if hashes[index] == hashes[index-1] {
+			duplicates[hashes[index]] = true
+		}
+	}
+	if err != nil || len(duplicates) == 0 {
+		return nil, err
+	}
+	var keys orderedSet[filekey.Key]
+	err = e.History.Diff(oid.Zero, commit, func(change Change) error {
+		if key := filekey.FromPath(change.Path); duplicates[hashKey(key)] {
+			keys.add(key)
+		}
+		return nil
+	})
+	return keys.values, err
+}
+
+func hashKey(key filekey.Key) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(key))
+	return hash.Sum64()
+}

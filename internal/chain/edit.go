@@ -1,0 +1,211 @@
+package chain
+
+import (
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+)
+
+// Limits on searching the history of a commit for a blob. Every caller has a
+// safe answer for a search that ends early, so the cost of a push does not grow
+// with the age of the repository.
+const (
+	maxSearchedCommitsPerFile = 2_000
+	maxSearchedCommitsPerPush = 20_000
+)
+
+// checkEdit appends a link for a change of an unmergeable file that is not a
+// carry, or records why it cannot.
+func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, floor int) error {
+	e.readSet.add(chain.file)
+	wasUnmergeable, err := chain.isUnmergeable(change.parents...)
+	if err != nil {
+		return err
+	}
+	if !wasUnmergeable {
+		if isUnmergeable, err := chain.isUnmergeable(change.result); err != nil || !isUnmergeable {
+			return err
+		}
+	}
+	e.plan.ChangesUnmergeable = true
+	isOnHead := floor == chain.record.Head.Index
+	isLockWaived := chain.isLockWaived || e.isImport
+	if !step.isMerge {
+		parent := change.parents[0]
+		isLockWaived = isLockWaived || !wasUnmergeable || parent.getContent().IsZero()
+		if !isOnHead && !wasUnmergeable {
+			if isOnHead, err = e.includesTrunkContent(chain, parent); err != nil {
+				return err
+			}
+		}
+	}
+	violation := findLockViolation(chain.record, e.push.Pusher, isOnHead, isLockWaived)
+	if violation.Cause == "" {
+		if violation, err = e.findContentViolation(step, chain, change); err != nil {
+			return err
+		}
+	}
+	if violation.Cause != "" {
+		violation.Commit, violation.Path = step.commit, change.getPath()
+		e.addViolation(step.branch, change.key, violation)
+		return nil
+	}
+	chain.isLockWaived = isLockWaived
+	return e.appendEdit(step, chain, change)
+}
+
+// includesTrunkContent reports whether parent, where the file is still
+// mergeable, was derived from link 0. Edits of a mergeable file are not links,
+// so such a parent lacks nothing although it is off-chain.
+func (e *evaluation) includesTrunkContent(chain *fileChain, parent snapshot) (bool, error) {
+	trunkContent := chain.record.Head.Content
+	if trunkContent.IsZero() {
+		return true, nil
+	}
+	result, err := e.searchHistory(parent.commit, chain.file.Key, trunkContent)
+	return result == blobFound, err
+}
+
+// findLockViolation returns the zero Violation if pusher may append a link.
+func findLockViolation(record Record, pusher string, isOnHead, isLockWaived bool) Violation {
+	var missing *Link
+	if !isOnHead {
+		missing = new(record.Head)
+	}
+	switch {
+	case record.Holder != "" && record.Holder != pusher:
+		return Violation{Cause: CauseHeld, Holder: record.Holder, Link: missing}
+	case !isOnHead:
+		return Violation{Cause: CauseBehind, Link: missing}
+	case record.Holder == "" && !isLockWaived:
+		return Violation{Cause: CauseNoLock}
+	default:
+		return Violation{}
+	}
+}
+
+// findContentViolation returns the zero Violation if the content may be a link.
+func (e *evaluation) findContentViolation(step *step, chain *fileChain, change fileChange) (Violation, error) {
+	if content := change.result.getContent(); !content.IsZero() {
+		if hasConflict, err := e.History.HasPointerConflict(content); err != nil || hasConflict {
+			return Violation{Cause: CausePointerConflict}, err
+		}
+	}
+	if !step.isMerge || e.push.Overwrite {
+		return Violation{}, nil
+	}
+	var violation Violation
+	for _, parent := range change.parents {
+		if parent.getContent() != change.result.getContent() {
+			continue
+		}
+		if supersedes, err := e.supersedesHead(step.scope, chain, parent); err != nil || supersedes {
+			return Violation{}, err
+		}
+		violation = Violation{Cause: CauseDiscards, Link: new(chain.record.Head)}
+	}
+	return violation, nil
+}
+
+// supersedesHead reports whether parent brings in commits from another scope
+// whose chain has the head's content below the position of parent.
+func (e *evaluation) supersedesHead(scope Scope, chain *fileChain, parent snapshot) (bool, error) {
+	sources, err := e.listSourceScopes(parent.commit, scope)
+	if err != nil {
+		return false, err
+	}
+	return containsMatch(sources, func(source Scope) (bool, error) {
+		sourceChain, err := e.getChain(source, chain.file.Key, parent)
+		if err != nil {
+			return false, err
+		}
+		index, err := sourceChain.findLinkAbove(OffChain, chain.record.Head.Content, oid.Zero)
+		if err != nil || index == OffChain {
+			return false, err
+		}
+		position, err := sourceChain.getPosition(parent)
+		return index < position, err
+	})
+}
+
+func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange) error {
+	content := change.result.getContent()
+	isRepeated, err := e.isRepeated(chain, content)
+	if err != nil {
+		return err
+	}
+	chain.appendLink(Link{
+		Revision: step.commit, Content: content, IsRepeated: isRepeated,
+		Author: e.push.Pusher, Branch: step.branch.Branch, Time: e.push.Time,
+	}, change.getPath())
+	e.chains[chain.file] = chain
+	e.editedFiles.add(chain.file)
+	if isRepeated {
+		revision := Membership{step.commit, step.scope.Name}
+		e.repeatedKeys[revision] = append(e.repeatedKeys[revision], change.key)
+	}
+	return nil
+}
+
+// isRepeated reports whether the file may have had content before. Marking a
+// link as repeated is always safe: it only adds the requirement of an anchor.
+func (e *evaluation) isRepeated(chain *fileChain, content oid.ID) (bool, error) {
+	if content.IsZero() {
+		return true, nil
+	}
+	isNew, err := e.History.IsNew(content)
+	if err != nil {
+		return false, err
+	}
+	if isNew && chain.storedLinkCount > 0 {
+		return len(chain.newIndexes[content]) > 0, nil
+	}
+	if indexes, err := chain.listIndexes(content); err != nil || len(indexes) > 0 {
+		return true, err
+	}
+	first, err := chain.getLink(0)
+	// A new blob can be in the history of link 0 only if this push brings that too.
+	if err != nil || isNew && !e.newCommits.contains(first.Revision) {
+		return false, err
+	}
+	result, err := e.searchHistory(first.Revision, chain.file.Key, content)
+	return result != blobNotFound, err
+}
+
+type searchResult int
+
+const (
+	blobNotFound searchResult = iota
+	blobFound
+	searchLimitReached
+)
+
+// searchHistory looks for blob as the content of key in tip and its ancestors,
+// nearest first.
+func (e *evaluation) searchHistory(tip oid.ID, key filekey.Key, blob oid.ID) (searchResult, error) {
+	if tip.IsZero() {
+		return blobNotFound, nil
+	}
+	if e.searchedCommitCount >= maxSearchedCommitsPerPush {
+		return searchLimitReached, nil
+	}
+	var queue orderedSet[oid.ID]
+	queue.add(tip)
+	for index := 0; index < len(queue.values); index++ {
+		if index == maxSearchedCommitsPerFile {
+			return searchLimitReached, nil
+		}
+		e.searchedCommitCount++
+		at, err := e.readSnapshot(queue.values[index], key)
+		if err != nil || at.getContent() == blob {
+			return blobFound, err
+		}
+		commit, err := e.History.ReadCommit(at.commit)
+		if err != nil {
+			return blobNotFound, err
+		}
+		for _, parent := range commit.Parents {
+			queue.add(parent)
+		}
+	}
+	return blobNotFound, nil
+}

@@ -1,0 +1,107 @@
+package chain
+
+import (
+	"slices"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+)
+
+// evaluation is the state of one push or import: the Ledger overlaid with the
+// effects of the branches and commits that were checked so far.
+type evaluation struct {
+	Rules
+	push Push
+	// isImport lets the pusher edit any file that nobody else holds.
+	isImport bool
+	plan     Plan
+
+	// scopes caches the scopes that were read, created or moved.
+	scopes       map[string]Scope
+	hasAllScopes bool
+	memberships  orderedSet[Membership]
+	newCommits   orderedSet[oid.ID]
+	// sourceScopes caches listSourceScopes while one branch is checked.
+	sourceScopes map[oid.ID][]Scope
+
+	// chains holds only the files with new links or anchors.
+	chains       map[FileID]*fileChain
+	editedFiles  orderedSet[FileID]
+	repeatedKeys map[Membership][]filekey.Key
+	readSet      orderedSet[FileID]
+	pushedLocks  orderedSet[FileID]
+	// searchedCommitCount counts against maxSearchedCommitsPerPush.
+	searchedCommitCount int
+
+	violations   []Violation
+	refusedFiles orderedSet[FileID]
+}
+
+func newEvaluation(rules Rules, push Push) *evaluation {
+	return &evaluation{
+		Rules:        rules,
+		push:         push,
+		scopes:       map[string]Scope{},
+		sourceScopes: map[oid.ID][]Scope{},
+		chains:       map[FileID]*fileChain{},
+		repeatedKeys: map[Membership][]filekey.Key{},
+	}
+}
+
+// getChain returns the chain of key with the links and anchors added so far.
+func (e *evaluation) getChain(scope Scope, key filekey.Key, known ...snapshot) (*fileChain, error) {
+	if chain := e.chains[FileID{scope.Name, key}]; chain != nil {
+		return chain, nil
+	}
+	return e.openChain(scope, key, known...)
+}
+
+// addViolation records the first violation of each file.
+func (e *evaluation) addViolation(branch *BranchPlan, key filekey.Key, violation Violation) {
+	if e.refusedFiles.add(FileID{branch.Scope, key}) {
+		violation.Branch, violation.Scope = branch.Branch, branch.Scope
+		e.violations = append(e.violations, violation)
+	}
+}
+
+// buildPlan returns the plan without the links and anchors of excludedFiles.
+func (e *evaluation) buildPlan(excludedFiles map[FileID]int) *Plan {
+	plan := e.plan
+	plan.NewCommits, plan.Memberships = e.newCommits.values, e.memberships.values
+	plan.ReadSet, plan.PushedLocks = e.readSet.values, e.pushedLocks.values
+	plan.Files = make([]FileUpdate, 0, len(e.editedFiles.values))
+	for _, file := range e.editedFiles.values {
+		if _, isExcluded := excludedFiles[file]; !isExcluded {
+			plan.Files = append(plan.Files, FileUpdate{file, e.chains[file].record, e.chains[file].newLinks})
+		}
+	}
+	plan.Anchors = slices.DeleteFunc(plan.Anchors, func(anchor Anchor) bool {
+		_, isExcluded := excludedFiles[anchor.File]
+		return isExcluded && anchor.LinkIndex >= e.chains[anchor.File].storedLinkCount
+	})
+	return &plan
+}
+
+// orderedSet is a set that keeps insertion order. The zero value is empty.
+type orderedSet[T comparable] struct {
+	values  []T
+	members map[T]struct{}
+}
+
+// add inserts value and reports whether it is new.
+func (s *orderedSet[T]) add(value T) bool {
+	if s.contains(value) {
+		return false
+	}
+	if s.members == nil {
+		s.members = map[T]struct{}{}
+	}
+	s.members[value] = struct{}{}
+	s.values = append(s.values, value)
+	return true
+}
+
+func (s *orderedSet[T]) contains(value T) bool {
+	_, isMember := s.members[value]
+	return isMember
+}

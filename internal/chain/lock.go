@@ -1,0 +1,70 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+)
+
+// CheckLock answers a lock request or a status query. It returns no *Refusal:
+// the caller decides from the result.
+func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
+	key := filekey.FromPath(query.Path)
+	tip, chain, err := r.openFile(FileID{query.Scope, key}, query.Tip)
+	if err != nil {
+		return LockCheck{}, err
+	}
+	check := LockCheck{File: chain.file, Record: chain.record, HasRecord: chain.hasRecord(), BaseContainsHead: true}
+	check.Record.Path = cmp.Or(tip.getPath(), chain.record.Path, query.Path)
+	if check.TipContainsHead, err = chain.containsHead(tip); err != nil {
+		return LockCheck{}, err
+	}
+	if !query.Base.IsZero() {
+		base, err := r.readSnapshot(query.Base, key, tip)
+		if err != nil {
+			return LockCheck{}, err
+		}
+		if check.BaseContainsHead, err = chain.containsHead(base); err != nil {
+			return LockCheck{}, err
+		}
+	}
+	if check.HasRecord || tip.getContent().IsZero() && chain.record.Head.Content.IsZero() {
+		return check, nil
+	}
+	isUnmergeable, err := chain.isUnmergeable(tip)
+	check.IsMergeable = !isUnmergeable
+	return check, err
+}
+
+// GetPosition returns the index of the link that commit is at, or OffChain.
+func (r Rules) GetPosition(file FileID, commit oid.ID) (int, error) {
+	at, chain, err := r.openFile(file, commit)
+	if err != nil {
+		return OffChain, err
+	}
+	return chain.getPosition(at)
+}
+
+// openFile reads the chain of file, and its content at commit.
+func (r *Rules) openFile(file FileID, commit oid.ID) (snapshot, *fileChain, error) {
+	scope, err := r.getExistingScope(file.Scope)
+	if err != nil {
+		return snapshot{}, nil, err
+	}
+	at, err := r.readSnapshot(commit, file.Key)
+	if err != nil {
+		return snapshot{}, nil, err
+	}
+	chain, err := r.openChain(scope, file.Key, at)
+	return at, chain, err
+}
+
+func (r *Rules) getExistingScope(name string) (Scope, error) {
+	scope, exists, err := r.Ledger.GetScope(name)
+	if err == nil && !exists {
+		err = fmt.Errorf("scope %q does not exist", name)
+	}
+	return scope, err
+}

@@ -1,0 +1,171 @@
+package chain
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/oid"
+)
+
+// IsAccepted reports whether commit is in any scope.
+func (r Rules) IsAccepted(commit oid.ID) (bool, error) {
+	return newEvaluation(r, Push{}).isAccepted(commit)
+}
+
+func (e *evaluation) getScope(name string) (Scope, bool, error) {
+	if scope, isCached := e.scopes[name]; isCached {
+		return scope, true, nil
+	}
+	scope, exists, err := e.Ledger.GetScope(name)
+	if exists {
+		e.scopes[name] = scope
+	}
+	return scope, exists, err
+}
+
+// listScopes returns the stored and the new scopes in name order.
+func (e *evaluation) listScopes() ([]Scope, error) {
+	if !e.hasAllScopes {
+		stored, err := e.Ledger.ListScopes()
+		if err != nil {
+			return nil, err
+		}
+		for _, scope := range stored {
+			if _, isCached := e.scopes[scope.Name]; !isCached {
+				e.scopes[scope.Name] = scope
+			}
+		}
+		e.hasAllScopes = true
+	}
+	return slices.SortedFunc(maps.Values(e.scopes), func(left, right Scope) int {
+		return strings.Compare(left.Name, right.Name)
+	}), nil
+}
+
+// isUnseen reports whether commit arrives with this push and no branch that was
+// checked so far has it. Such a commit is in no scope.
+func (e *evaluation) isUnseen(commit oid.ID) (bool, error) {
+	if e.newCommits.contains(commit) {
+		return false, nil
+	}
+	return e.History.IsNew(commit)
+}
+
+// isInScope reports whether a branch of scope ever had commit in its history.
+func (e *evaluation) isInScope(commit oid.ID, scope Scope) (bool, error) {
+	if commit == scope.TrunkTip || e.memberships.contains(Membership{commit, scope.Name}) {
+		return true, nil
+	}
+	if isUnseen, err := e.isUnseen(commit); err != nil || isUnseen {
+		return false, err
+	}
+	if isRecorded, err := e.Ledger.HasMembership(commit, scope.Name); err != nil || isRecorded {
+		return isRecorded, err
+	}
+	return e.History.IsAncestor(commit, scope.Base)
+}
+
+func (e *evaluation) isAccepted(commit oid.ID) (bool, error) {
+	if e.newCommits.contains(commit) {
+		return true, nil
+	}
+	if isNew, err := e.History.IsNew(commit); err != nil || isNew {
+		return false, err
+	}
+	scopes, err := e.listScopes()
+	if err != nil {
+		return false, err
+	}
+	return containsMatch(scopes, func(scope Scope) (bool, error) { return e.isInScope(commit, scope) })
+}
+
+// listSourceScopes returns the scopes from which parent brings commits into scope.
+func (e *evaluation) listSourceScopes(parent oid.ID, scope Scope) ([]Scope, error) {
+	if sources, isCached := e.sourceScopes[parent]; isCached {
+		return sources, nil
+	}
+	commits, err := e.listCommits(parent, func(commit oid.ID) (bool, error) { return e.isInScope(commit, scope) })
+	if err != nil {
+		return nil, err
+	}
+	scopes, err := e.listScopes()
+	if err != nil {
+		return nil, err
+	}
+	sources, err := selectMatches(scopes, func(source Scope) (bool, error) {
+		return containsMatch(commits, func(commit oid.ID) (bool, error) { return e.isInScope(commit, source) })
+	})
+	e.sourceScopes[parent] = sources
+	return sources, err
+}
+
+// listCommits returns the commits that tip reaches without passing one for
+// which isBoundary is true. Parents precede children, and first parents precede
+// other parents.
+func (e *evaluation) listCommits(tip oid.ID, isBoundary func(oid.ID) (bool, error)) ([]oid.ID, error) {
+	type frame struct {
+		commit     oid.ID
+		isExpanded bool
+	}
+	var commits []oid.ID
+	visited := map[oid.ID]bool{}
+	for stack := []frame{{commit: tip}}; len(stack) > 0; {
+		top := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if top.isExpanded {
+			commits = append(commits, top.commit)
+		}
+		if visited[top.commit] {
+			continue
+		}
+		visited[top.commit] = true
+		isExcluded, err := isBoundary(top.commit)
+		if err != nil {
+			return nil, err
+		}
+		if isExcluded {
+			continue
+		}
+		commit, err := e.History.ReadCommit(top.commit)
+		if err != nil {
+			return nil, err
+		}
+		stack = append(stack, frame{top.commit, true})
+		for _, parent := range slices.Backward(commit.Parents) {
+			stack = append(stack, frame{commit: parent})
+		}
+	}
+	return commits, nil
+}
+
+// findFirstParentAncestor returns the nearest commit on the first-parent line
+// of tip, tip included, for which isMatch is true, or oid.Zero.
+func (e *evaluation) findFirstParentAncestor(tip oid.ID, isMatch func(oid.ID) (bool, error)) (oid.ID, error) {
+	for current := tip; !current.IsZero(); {
+		if found, err := isMatch(current); err != nil || found {
+			return current, err
+		}
+		commit, err := e.History.ReadCommit(current)
+		if err != nil || len(commit.Parents) == 0 {
+			return oid.Zero, err
+		}
+		current = commit.Parents[0]
+	}
+	return oid.Zero, nil
+}
+
+// selectMatches returns the values for which isMatch is true.
+func selectMatches[T any](values []T, isMatch func(T) (bool, error)) ([]T, error) {
+	var matches []T
+	for _, value := range values {
+		found, err := isMatch(value)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			matches = append(matches, value)
+		}
+	}
+	return matches, nil
+}

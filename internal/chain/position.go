@@ -1,0 +1,227 @@
+package chain
+
+import (
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+)
+
+// fileChain is the chain of one file: the stored links, followed by the links
+// and anchors that the current request adds.
+type fileChain struct {
+	rules  *Rules
+	file   FileID
+	record Record
+	// storedLinkCount is 0 if the Ledger has no record.
+	storedLinkCount int
+	// newLinks starts at index storedLinkCount.
+	newLinks []Link
+	// newIndexes and newAnchors are keyed by content and by link index.
+	newIndexes map[oid.ID][]int
+	newAnchors map[int][]oid.ID
+	// isLockWaived is set once the current push has created the file or made it
+	// unmergeable.
+	isLockWaived bool
+}
+
+// snapshot is the content of one file at one commit.
+type snapshot struct {
+	commit oid.ID
+	// entries are in path order. There are several only if paths clash, and then
+	// the first one counts.
+	entries []Entry
+}
+
+func (s snapshot) getContent() oid.ID {
+	if len(s.entries) == 0 {
+		return oid.Zero
+	}
+	return s.entries[0].Blob
+}
+
+func (s snapshot) getPath() string {
+	if len(s.entries) == 0 {
+		return ""
+	}
+	return s.entries[0].Path
+}
+
+func compareEntries(left, right Entry) int { return strings.Compare(left.Path, right.Path) }
+
+// readSnapshot looks key up at commit, unless one of known is at that commit.
+func (r *Rules) readSnapshot(commit oid.ID, key filekey.Key, known ...snapshot) (snapshot, error) {
+	if commit.IsZero() {
+		return snapshot{}, nil
+	}
+	for _, candidate := range known {
+		if candidate.commit == commit {
+			return candidate, nil
+		}
+	}
+	entries, err := r.History.FindFiles(commit, key)
+	if len(entries) > 1 {
+		entries = slices.SortedFunc(slices.Values(entries), compareEntries)
+	}
+	return snapshot{commit, entries}, err
+}
+
+// openChain reads the record of key. Without one, link 0 is the content at the
+// tip of the trunk, which known may provide.
+func (r *Rules) openChain(scope Scope, key filekey.Key, known ...snapshot) (*fileChain, error) {
+	chain := &fileChain{rules: r, file: FileID{scope.Name, key}}
+	record, hasRecord, err := r.Ledger.GetRecord(chain.file)
+	if err != nil {
+		return nil, err
+	}
+	if hasRecord {
+		chain.record, chain.storedLinkCount = record, record.LinkCount
+		return chain, nil
+	}
+	trunk, err := r.readSnapshot(scope.TrunkTip, key, known...)
+	if err != nil {
+		return nil, err
+	}
+	head := Link{Revision: scope.TrunkTip, Content: trunk.getContent(), Branch: scope.Trunk}
+	chain.record = Record{Path: trunk.getPath(), Head: head, LinkCount: 1}
+	return chain, nil
+}
+
+// hasRecord reports whether the file has a record, or gets one from this request.
+func (c *fileChain) hasRecord() bool { return c.storedLinkCount+len(c.newLinks) > 0 }
+
+func (c *fileChain) getLink(index int) (Link, error) {
+	switch {
+	case index == c.record.Head.Index:
+		return c.record.Head, nil
+	case index >= c.storedLinkCount:
+		return c.newLinks[index-c.storedLinkCount], nil
+	default:
+		return c.rules.Ledger.GetLink(c.file, index)
+	}
+}
+
+// listIndexes returns the ascending indexes of the links that have content.
+func (c *fileChain) listIndexes(content oid.ID) ([]int, error) {
+	if c.record.LinkCount == 1 {
+		if content == c.record.Head.Content {
+			return []int{0}, nil
+		}
+		return nil, nil
+	}
+	if c.storedLinkCount == 0 {
+		return c.newIndexes[content], nil
+	}
+	stored, err := c.rules.Ledger.ListLinkIndexes(c.file, content)
+	return append(slices.Clip(stored), c.newIndexes[content]...), err
+}
+
+// isAtLink reports whether the snapshot has the content of link and, if that is
+// ambiguous, descends from one of its anchors.
+func (c *fileChain) isAtLink(at snapshot, link Link) (bool, error) {
+	if link.IsVoid || at.getContent() != link.Content {
+		return false, nil
+	}
+	if !link.IsRepeated {
+		return true, nil
+	}
+	if at.commit.IsZero() {
+		return false, nil
+	}
+	isAnchored, err := c.rules.descendsFromAny(at.commit, append([]oid.ID{link.Revision}, c.newAnchors[link.Index]...))
+	if err != nil || isAnchored || link.Index >= c.storedLinkCount {
+		return isAnchored, err
+	}
+	anchors, err := c.rules.Ledger.ListAnchors(c.file, link.Index)
+	if err != nil {
+		return false, err
+	}
+	return c.rules.descendsFromAny(at.commit, anchors)
+}
+
+func (r *Rules) descendsFromAny(commit oid.ID, ancestors []oid.ID) (bool, error) {
+	return containsMatch(ancestors, func(ancestor oid.ID) (bool, error) { return r.History.IsAncestor(ancestor, commit) })
+}
+
+// containsHead is the one test that grants and pushes share.
+func (c *fileChain) containsHead(at snapshot) (bool, error) { return c.isAtLink(at, c.record.Head) }
+
+// getPosition returns the highest link that the snapshot is at, or OffChain.
+func (c *fileChain) getPosition(at snapshot) (int, error) {
+	if isAtHead, err := c.containsHead(at); err != nil || isAtHead {
+		return c.record.Head.Index, err
+	}
+	indexes, err := c.listIndexes(at.getContent())
+	if err != nil {
+		return OffChain, err
+	}
+	for _, index := range slices.Backward(indexes) {
+		if index >= c.record.Head.Index {
+			continue
+		}
+		link, err := c.getLink(index)
+		if err != nil {
+			return OffChain, err
+		}
+		if isAtLink, err := c.isAtLink(at, link); err != nil || isAtLink {
+			return index, err
+		}
+	}
+	return OffChain, nil
+}
+
+// findLinkAbove returns the index of the lowest live link above floor that has
+// content and, unless it is oid.Zero, revision. It returns OffChain for none.
+func (c *fileChain) findLinkAbove(floor int, content, revision oid.ID) (int, error) {
+	if floor >= c.record.Head.Index {
+		return OffChain, nil
+	}
+	indexes, err := c.listIndexes(content)
+	if err != nil {
+		return OffChain, err
+	}
+	start, _ := slices.BinarySearch(indexes, floor+1)
+	for _, index := range indexes[start:] {
+		link, err := c.getLink(index)
+		if err != nil || !link.IsVoid && (revision.IsZero() || link.Revision == revision) {
+			return index, err
+		}
+	}
+	return OffChain, nil
+}
+
+// appendLink makes link the head. The first link also stores link 0.
+func (c *fileChain) appendLink(link Link, path string) {
+	if !c.hasRecord() {
+		c.addLink(c.record.Head)
+	}
+	link.Index = c.record.LinkCount
+	c.addLink(link)
+	c.record.Path, c.record.Head, c.record.LinkCount = path, link, link.Index+1
+}
+
+func (c *fileChain) addLink(link Link) {
+	if c.newIndexes == nil {
+		c.newIndexes = map[oid.ID][]int{}
+	}
+	c.newLinks = append(c.newLinks, link)
+	c.newIndexes[link.Content] = append(c.newIndexes[link.Content], link.Index)
+}
+
+func (c *fileChain) addAnchor(index int, commit oid.ID) {
+	if c.newAnchors == nil {
+		c.newAnchors = map[int][]oid.ID{}
+	}
+	c.newAnchors[index] = append(c.newAnchors[index], commit)
+}
+
+// containsMatch is slices.ContainsFunc for a predicate that can fail.
+func containsMatch[T any](values []T, isMatch func(T) (bool, error)) (bool, error) {
+	for _, value := range values {
+		if found, err := isMatch(value); err != nil || found {
+			return found, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,269 @@
+package chain
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+)
+
+// branchGroup orders the branches of one push. An edit is thus linked on its
+// own branch before a squash of it reaches the trunk, and is checked in an
+// existing scope before a new scope accepts it unchecked.
+type branchGroup int
+
+const (
+	ordinaryGroup branchGroup = iota
+	trunkGroup
+	scopeCreatingGroup
+	groupCount
+)
+
+// EvaluatePush returns the plan of push, or a *Refusal.
+func (r Rules) EvaluatePush(push Push) (*Plan, error) {
+	e := newEvaluation(r, push)
+	branches, err := e.startPush()
+	if err != nil {
+		return nil, err
+	}
+	var groups [groupCount][]BranchPlan
+	for _, branch := range branches {
+		group, err := e.assignGroup(&branch)
+		if err != nil {
+			return nil, err
+		}
+		groups[group] = append(groups[group], branch)
+	}
+	for _, branch := range slices.Concat(groups[:]...) {
+		if err := e.checkBranch(branch); err != nil {
+			return nil, err
+		}
+	}
+	if len(e.violations) > 0 {
+		return nil, &Refusal{Violations: e.violations}
+	}
+	return e.buildPlan(nil), nil
+}
+
+// startPush creates DefaultScope if this is the first push of DefaultBranch,
+// and returns the other branches in name order.
+func (e *evaluation) startPush() ([]BranchPlan, error) {
+	var branches []BranchPlan
+	for _, update := range e.push.Updates {
+		branch, err := e.resolveBranch(update)
+		if err != nil {
+			return nil, err
+		}
+		branches = append(branches, branch)
+	}
+	slices.SortFunc(branches, func(left, right BranchPlan) int { return strings.Compare(left.Branch, right.Branch) })
+	index := slices.IndexFunc(branches, func(branch BranchPlan) bool { return branch.Branch == DefaultBranch })
+	if index < 0 {
+		return branches, nil
+	}
+	if _, exists, err := e.getScope(DefaultScope); err != nil || exists {
+		return branches, err
+	}
+	err := e.checkBranch(branches[index])
+	return slices.Delete(branches, index, index+1), err
+}
+
+// assignGroup completes the scope of branch and returns its group.
+func (e *evaluation) assignGroup(branch *BranchPlan) (group branchGroup, err error) {
+	if branch.Scope == "" {
+		if branch.Scope, err = e.inheritScope(branch.Branch, branch.NewTip); err != nil {
+			return 0, err
+		}
+	}
+	switch scope, exists, err := e.getScope(branch.Scope); {
+	case !exists:
+		return scopeCreatingGroup, err
+	case scope.Trunk == branch.Branch:
+		return trunkGroup, nil
+	default:
+		return ordinaryGroup, nil
+	}
+}
+
+// checkBranch checks one update and adds it to the plan.
+func (e *evaluation) checkBranch(branch BranchPlan) error {
+	scope, exists, err := e.getScope(branch.Scope)
+	branch.IsTrunk = exists && scope.Trunk == branch.Branch
+	switch {
+	case err != nil:
+	case branch.NewTip.IsZero():
+	case !exists:
+		err = e.createScope(&branch)
+	case scope.IsArchived:
+		err = newRefusal(Violation{Cause: CauseArchivedScope, Branch: branch.Branch, Scope: scope.Name})
+	case branch.IsTrunk:
+		err = e.updateTrunk(&branch, scope)
+	default:
+		err = e.updateOrdinaryBranch(&branch, scope)
+	}
+	e.plan.Branches = append(e.plan.Branches, branch)
+	return err
+}
+
+// createScope accepts the history of a scope's first branch without checking it
+// against any chain.
+func (e *evaluation) createScope(branch *BranchPlan) error {
+	if branch.Scope == DefaultScope {
+		if branch.Branch != DefaultBranch {
+			return newRefusal(Violation{Cause: CauseNoDefaultBranch, Branch: branch.Branch, Scope: DefaultScope})
+		}
+		e.Attributes, e.plan.ChangesAttributes = NewAttributes(branch.NewTip), true
+	}
+	branch.IsTrunk = true
+	commits, err := e.listCommits(branch.NewTip, e.isAccepted)
+	if err != nil {
+		return err
+	}
+	forkPoint, err := e.findFirstParentAncestor(branch.NewTip, e.isAccepted)
+	if err != nil {
+		return err
+	}
+	scope := Scope{Name: branch.Scope, Trunk: branch.Branch, Base: branch.NewTip, TrunkTip: forkPoint}
+	if forkPoint.IsZero() {
+		err = e.checkUnrelatedTree(branch)
+	} else {
+		err = e.checkStep(&step{branch: branch, scope: scope, commit: branch.NewTip, parents: []oid.ID{forkPoint}, spansUpdate: true})
+	}
+	for _, commit := range commits {
+		e.newCommits.add(commit)
+	}
+	scope.TrunkTip = branch.NewTip
+	e.scopes[scope.Name] = scope
+	e.plan.NewScopes = append(e.plan.NewScopes, scope)
+	return err
+}
+
+// errStopDiff ends a Diff early.
+var errStopDiff = errors.New("diff stopped by its visitor")
+
+// checkUnrelatedTree checks the tip of a new scope that has no fork point. The
+// tree can have millions of files, so nothing is looked up or stored per file.
+func (e *evaluation) checkUnrelatedTree(branch *BranchPlan) error {
+	matcher, err := e.loadAttributes()
+	if err != nil {
+		return err
+	}
+	err = e.History.Diff(oid.Zero, branch.NewTip, func(change Change) error {
+		isUnmergeable, err := e.isUnmergeable(matcher.Lookup(filekey.FromPath(change.Path)), change.NewBlob)
+		if isUnmergeable {
+			e.plan.ChangesUnmergeable = true
+			return errStopDiff
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, errStopDiff) {
+		return err
+	}
+	return e.checkTreeClashes(branch, matcher, nil)
+}
+
+// updateTrunk checks a fast-forward from the trunk's last tip, which a deleted
+// trunk keeps.
+func (e *evaluation) updateTrunk(branch *BranchPlan, scope Scope) error {
+	isFastForward, err := e.History.IsAncestor(scope.TrunkTip, branch.NewTip)
+	if err != nil {
+		return err
+	}
+	if !isFastForward {
+		return newRefusal(Violation{Cause: CauseForcedTrunk, Branch: branch.Branch, Scope: scope.Name, Commit: scope.TrunkTip})
+	}
+	if err := e.checkUpdate(branch, scope, scope.TrunkTip); err != nil {
+		return err
+	}
+	scope.TrunkTip = branch.NewTip
+	e.scopes[scope.Name] = scope
+	if branch.Branch == DefaultBranch && e.plan.ChangesAttributes {
+		return e.checkAttributeChange(branch)
+	}
+	return nil
+}
+
+func (e *evaluation) updateOrdinaryBranch(branch *BranchPlan, scope Scope) error {
+	if branch.OldTip.IsZero() {
+		return e.checkUpdate(branch, scope, oid.Zero)
+	}
+	isFastForward, err := e.History.IsAncestor(branch.OldTip, branch.NewTip)
+	if err != nil {
+		return err
+	}
+	if isFastForward {
+		return e.checkUpdate(branch, scope, branch.OldTip)
+	}
+	branch.IsForced = true
+	return e.checkUpdate(branch, scope, oid.Zero)
+}
+
+// checkUpdate checks the commits that were not accepted before, and then the
+// new tip. previousTip is the old tip of a fast-forward, or else oid.Zero.
+func (e *evaluation) checkUpdate(branch *BranchPlan, scope Scope, previousTip oid.ID) error {
+	clear(e.sourceScopes)
+	isInScope := func(commit oid.ID) (bool, error) {
+		if commit == previousTip {
+			return true, nil
+		}
+		return e.isInScope(commit, scope)
+	}
+	incoming, err := e.listCommits(branch.NewTip, isInScope)
+	if err != nil {
+		return err
+	}
+	newCommits, err := selectMatches(incoming, func(commit oid.ID) (bool, error) {
+		isAccepted, err := e.isAccepted(commit)
+		return !isAccepted, err
+	})
+	if err != nil {
+		return err
+	}
+	tipStep := &step{branch: branch, scope: scope, commit: branch.NewTip, spansUpdate: true, isMerge: true}
+	tipStep.appliesRule = !previousTip.IsZero() || len(newCommits) < len(incoming)
+	base := previousTip
+	if base.IsZero() {
+		if base, err = e.findFirstParentAncestor(branch.NewTip, isInScope); err != nil {
+			return err
+		}
+	}
+	tipStep.parents = []oid.ID{base}
+	if err := e.checkCommits(newCommits, tipStep); err != nil {
+		return err
+	}
+	for _, commit := range newCommits {
+		e.newCommits.add(commit)
+	}
+	for _, commit := range incoming {
+		e.memberships.add(Membership{commit, scope.Name})
+	}
+	return nil
+}
+
+// checkCommits checks each of commits and then tipStep.
+func (e *evaluation) checkCommits(commits []oid.ID, tipStep *step) error {
+	for _, id := range commits {
+		commit, err := e.History.ReadCommit(id)
+		if err != nil {
+			return err
+		}
+		current := &step{
+			branch: tipStep.branch, scope: tipStep.scope, commit: id, parents: commit.Parents,
+			appliesRule: true, isMerge: len(commit.Parents) > 1, isNewCommit: true,
+		}
+		if len(current.parents) == 0 {
+			current.parents = []oid.ID{oid.Zero}
+		}
+		// One commit on top of the old tip has the diff of tipStep and implies it.
+		current.spansUpdate = id == tipStep.commit && slices.Equal(current.parents, tipStep.parents)
+		if err := e.applyTrailers(current, commit.CarriedRevisions); err != nil {
+			return err
+		}
+		if err := e.checkStep(current); err != nil || current.spansUpdate {
+			return err
+		}
+	}
+	return e.checkStep(tipStep)
+}

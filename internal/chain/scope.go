@@ -1,0 +1,152 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"causal.example/causal/internal/oid"
+)
+
+// MaxScopeNameLength is the limit on the length of a scope name in bytes.
+const MaxScopeNameLength = 255
+
+// ValidateScopeName returns an error that explains why name cannot name a scope.
+func ValidateScopeName(name string) error {
+	if name == "" || len(name) > MaxScopeNameLength {
+		return fmt.Errorf("scope name %.80q has %d bytes; expected 1 to %d", name, len(name), MaxScopeNameLength)
+	}
+	isForbidden := func(character rune) bool { return unicode.IsSpace(character) || unicode.IsControl(character) }
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, isForbidden) {
+		return fmt.Errorf("scope name %q must be UTF-8 without spaces or control characters", name)
+	}
+	return nil
+}
+
+// ChooseScope returns the scope that branch is in, or would join if it were
+// pushed at tip with the push option requestedScope, or a *Refusal. tip may be
+// oid.Zero. The scope may not exist yet.
+func (r Rules) ChooseScope(branch string, tip oid.ID, requestedScope string) (string, error) {
+	e := newEvaluation(r, Push{Scope: requestedScope})
+	plan, err := e.resolveBranch(BranchUpdate{branch, tip})
+	if err != nil || plan.Scope != "" {
+		return plan.Scope, err
+	}
+	return e.inheritScope(branch, tip)
+}
+
+// resolveBranch returns the old tip of a branch and the scope that its state,
+// the push option or a name pattern gives. Otherwise the scope is empty.
+func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
+	plan := BranchPlan{Branch: update.Branch, NewTip: update.NewTip}
+	branch, exists, err := e.Ledger.GetBranch(update.Branch)
+	if err != nil {
+		return plan, err
+	}
+	plan.OldTip = branch.Tip
+	if !branch.Tip.IsZero() {
+		plan.Scope = branch.Scope
+		return plan, nil
+	}
+	scopes, err := e.listScopes()
+	if err != nil {
+		return plan, err
+	}
+	trunkIndex := slices.IndexFunc(scopes, func(scope Scope) bool { return scope.Trunk == update.Branch })
+	switch {
+	case update.Branch == DefaultBranch:
+		plan.Scope = DefaultScope
+	case trunkIndex >= 0:
+		plan.Scope = scopes[trunkIndex].Name
+	case e.push.Scope != "":
+		plan.Scope = e.push.Scope
+	case exists:
+		plan.Scope = branch.Scope
+	default:
+		if plan.Scope, err = e.matchScopePattern(update.Branch); err != nil || plan.Scope == "" {
+			return plan, err
+		}
+	}
+	if err := ValidateScopeName(plan.Scope); err != nil {
+		return plan, newRefusal(Violation{Cause: CauseInvalidScope, Branch: update.Branch, Scope: plan.Scope, Detail: err.Error()})
+	}
+	return plan, nil
+}
+
+// matchScopePattern returns the scope that a name pattern gives branch, or "".
+func (e *evaluation) matchScopePattern(branch string) (string, error) {
+	patterns, err := e.Ledger.ListScopePatterns()
+	for _, pattern := range patterns {
+		// A malformed pattern matches no branch.
+		if isMatch, _ := path.Match(pattern.Pattern, branch); isMatch {
+			return cmp.Or(pattern.Scope, branch), nil
+		}
+	}
+	return "", err
+}
+
+// inheritScope returns the scope of the branches that have the fork point of tip.
+func (e *evaluation) inheritScope(branch string, tip oid.ID) (string, error) {
+	choices, err := e.listForkScopes(tip)
+	switch {
+	case err != nil:
+		return "", err
+	case len(choices) == 0 || slices.Contains(choices, DefaultScope):
+		return DefaultScope, nil
+	case len(choices) == 1 || e.isImport:
+		return choices[0], nil
+	default:
+		return "", newRefusal(Violation{Cause: CauseAmbiguousScope, Branch: branch, ScopeChoices: choices})
+	}
+}
+
+// listForkScopes returns the scopes that have the fork point of tip. Of several,
+// it prefers those that are not archived and still have it on a branch.
+func (e *evaluation) listForkScopes(tip oid.ID) ([]string, error) {
+	forkPoint, err := e.findFirstParentAncestor(tip, e.isAccepted)
+	if err != nil || forkPoint.IsZero() {
+		return nil, err
+	}
+	scopes, err := e.listScopes()
+	if err != nil {
+		return nil, err
+	}
+	scopes, err = selectMatches(scopes, func(scope Scope) (bool, error) { return e.isInScope(forkPoint, scope) })
+	if err != nil {
+		return nil, err
+	}
+	var all, current []string
+	for _, scope := range scopes {
+		all = append(all, scope.Name)
+		if len(scopes) == 1 || scope.IsArchived {
+			continue
+		}
+		isOnBranch, err := e.isOnBranch(forkPoint, scope)
+		if err != nil || isOnBranch && scope.Name == DefaultScope {
+			return []string{DefaultScope}, err
+		}
+		if isOnBranch {
+			current = append(current, scope.Name)
+		}
+	}
+	if len(current) > 0 {
+		return current, nil
+	}
+	return all, nil
+}
+
+// isOnBranch reports whether a branch of scope has commit in its history now.
+func (e *evaluation) isOnBranch(commit oid.ID, scope Scope) (bool, error) {
+	if isOnTrunk, err := e.History.IsAncestor(commit, scope.TrunkTip); err != nil || isOnTrunk {
+		return isOnTrunk, err
+	}
+	tips, err := e.Ledger.ListBranchTips(scope.Name)
+	if err != nil {
+		return false, err
+	}
+	return containsMatch(tips, func(tip oid.ID) (bool, error) { return e.History.IsAncestor(commit, tip) })
+}

@@ -1,0 +1,143 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+)
+
+// step is the transition from parents to commit: either a new commit, or a
+// whole update from its old tip to its new tip.
+type step struct {
+	branch *BranchPlan
+	scope  Scope
+	commit oid.ID
+	// parents is not empty. oid.Zero is the empty tree.
+	parents []oid.ID
+	// isNewCommit is false for a whole update, which is checked as a merge of
+	// parents[0] and commit itself.
+	isNewCommit bool
+	isMerge     bool
+	// appliesRule is false for an update whose tip needs no check against chains.
+	appliesRule bool
+	// spansUpdate is set if the step leads from the old tip to the new tip.
+	spansUpdate bool
+}
+
+// fileChange is one file at a step's commit and at each of its parents.
+type fileChange struct {
+	key     filekey.Key
+	result  snapshot
+	parents []snapshot
+}
+
+// getPath returns the spelling in the commit, or in a parent for a delete.
+func (c fileChange) getPath() string {
+	path := c.result.getPath()
+	for _, parent := range c.parents {
+		path = cmp.Or(path, parent.getPath())
+	}
+	return path
+}
+
+// listSnapshots returns the parents followed by the result.
+func (c fileChange) listSnapshots() []snapshot { return append(slices.Clip(c.parents), c.result) }
+
+// parentChange is a Change relative to the parent at parentIndex.
+type parentChange struct {
+	Change
+	parentIndex int
+}
+
+// checkStep checks each file that differs from any parent.
+func (e *evaluation) checkStep(step *step) error {
+	var keys []filekey.Key
+	changesByKey := map[filekey.Key][]parentChange{}
+	for parentIndex, parent := range step.parents {
+		if parent == step.commit {
+			continue
+		}
+		err := e.History.Diff(parent, step.commit, func(change Change) error {
+			key := filekey.FromPath(change.Path)
+			if changesByKey[key] == nil {
+				keys = append(keys, key)
+			}
+			changesByKey[key] = append(changesByKey[key], parentChange{change, parentIndex})
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, key := range keys {
+		// The diff omits an unchanged path that has the same key, so look the key up.
+		result, err := e.readSnapshot(step.commit, key)
+		if err != nil {
+			return err
+		}
+		change := fileChange{key: key, result: result, parents: make([]snapshot, len(step.parents))}
+		for parentIndex, parent := range step.parents {
+			change.parents[parentIndex] = snapshot{parent, revertChanges(result.entries, changesByKey[key], parentIndex)}
+		}
+		if err := e.checkFile(step, change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// revertChanges derives the entries of one parent from those of its child.
+func revertChanges(childEntries []Entry, changes []parentChange, parentIndex int) []Entry {
+	entries := slices.Clone(childEntries)
+	for _, change := range changes {
+		if change.parentIndex != parentIndex {
+			continue
+		}
+		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Path == change.Path })
+		if !change.OldBlob.IsZero() {
+			entries = append(entries, Entry{change.Path, change.OldBlob})
+		}
+	}
+	slices.SortFunc(entries, compareEntries)
+	return entries
+}
+
+func (e *evaluation) checkFile(step *step, change fileChange) error {
+	chain, err := e.getChain(step.scope, change.key, change.parents...)
+	if err != nil {
+		return err
+	}
+	if err := e.checkClash(step, chain, change); err != nil {
+		return err
+	}
+	if step.appliesRule {
+		if err := e.applyRule(step, chain, change); err != nil {
+			return err
+		}
+	}
+	if step.spansUpdate && step.branch.Branch == DefaultBranch && isAttributesFile(change.key) {
+		e.plan.ChangesAttributes = true
+	}
+	if change.result.getContent() == change.parents[0].getContent() {
+		return nil
+	}
+	e.notePushedFile(chain)
+	if !step.spansUpdate {
+		return nil
+	}
+	if step.branch.IsTrunk && step.appliesRule && !chain.hasRecord() {
+		e.plan.MergeableTrunkChanges = append(e.plan.MergeableTrunkChanges, chain.file)
+	}
+	if !e.plan.ChangesUnmergeable {
+		e.plan.ChangesUnmergeable, err = chain.isUnmergeable(change.listSnapshots()...)
+	}
+	return err
+}
+
+func (e *evaluation) notePushedFile(chain *fileChain) {
+	if chain.record.Holder != "" && chain.record.Holder == e.push.Pusher {
+		e.pushedLocks.add(chain.file)
+	}
+}
