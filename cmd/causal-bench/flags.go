@@ -1,0 +1,118 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"causal.example/causal/internal/bench/load"
+	"causal.example/causal/internal/bench/machine"
+	"causal.example/causal/internal/bench/scenario"
+	"causal.example/causal/internal/bench/testbed"
+	"causal.example/causal/internal/devcluster"
+)
+
+// repositoryFlags select a scale and replace single values of it.
+type repositoryFlags struct {
+	set       *pflag.FlagSet
+	scaleName string
+	seed      uint64
+	overrides []func(*load.Scale)
+}
+
+// addOverride defines a flag that, if given, replaces one value of the scale.
+func addOverride[T any](flags *repositoryFlags, define func(string, T, string) *T, name, usage string, selectValue func(*load.Scale) *T) {
+	var zero T
+	value := define(name, zero, usage+" (default: that of the scale)")
+	flags.overrides = append(flags.overrides, func(scale *load.Scale) {
+		if flags.set.Changed(name) {
+			*selectValue(scale) = *value
+		}
+	})
+}
+
+func addRepositoryFlags(command *cobra.Command) *repositoryFlags {
+	set := command.Flags()
+	set.SortFlags = false
+	flags := &repositoryFlags{set: set}
+	set.StringVar(&flags.scaleName, "scale", "small", "small, studio or 10x")
+	set.Uint64Var(&flags.seed, "seed", 1, "seed of the repository and of the request sequence")
+	addOverride(flags, set.Int, "files", "number of files", func(s *load.Scale) *int { return &s.Size.FileCount })
+	addOverride(flags, set.Int, "branches", "number of branches", func(s *load.Scale) *int { return &s.Size.BranchCount })
+	addOverride(flags, set.Int, "commits", "number of commits", func(s *load.Scale) *int { return &s.Size.CommitCount })
+	addOverride(flags, set.Int, "wide-directories", "number of wide directories", func(s *load.Scale) *int { return &s.Size.WideDirectoryCount })
+	addOverride(flags, set.Int, "directory-width", "minimum files per wide directory", func(s *load.Scale) *int { return &s.Size.DirectoryWidth })
+	return flags
+}
+
+func (f *repositoryFlags) getScale() (load.Scale, error) {
+	scale, err := load.GetScale(f.scaleName)
+	if err != nil {
+		return scale, err
+	}
+	for _, override := range f.overrides {
+		override(&scale)
+	}
+	scale.Size.WorkingBranchCount = min(scale.Size.WorkingBranchCount, scale.Size.BranchCount/2)
+	return scale, scale.Size.Validate()
+}
+
+// benchmarkFlags describe the cluster, the load and the output.
+type benchmarkFlags struct {
+	*repositoryFlags
+	manifestPath string
+	local        testbed.LocalOptions
+	scenario     scenario.Options
+	isJSON       bool
+}
+
+// noLinks is the value of --rtt for links without delay.
+const noLinks = "none"
+
+func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags {
+	flags := &benchmarkFlags{repositoryFlags: addRepositoryFlags(command)}
+	base, set := flags.repositoryFlags, flags.set
+	addOverride(base, set.Int, "standing-locks", "locks held throughout", func(s *load.Scale) *int { return &s.StandingLockCount })
+	addOverride(base, set.Int, "watchers", "connected watchers", func(s *load.Scale) *int { return &s.Workload.WatcherCount })
+	addOverride(base, set.Float64, "lock-rate", "lock requests/s", func(s *load.Scale) *float64 { return &s.Workload.LockRate })
+	addOverride(base, set.Float64, "push-rate", "pushes of locked files/s", func(s *load.Scale) *float64 { return &s.Workload.PushRate })
+	addOverride(base, set.Float64, "fetch-rate", "fetches/s", func(s *load.Scale) *float64 { return &s.Workload.FetchRate })
+	addOverride(base, set.Float64, "list-rate", "lists of all locks/s", func(s *load.Scale) *float64 { return &s.Workload.ListRate })
+	addOverride(base, set.Duration, "warmup", "load before each measured period", func(s *load.Scale) *time.Duration { return &s.Workload.Warmup })
+	addOverride(base, set.Duration, "duration", "measured period", func(s *load.Scale) *time.Duration { return &s.Workload.Duration })
+
+	defaultLinks := load.OfficeLinks
+	if hasNoLinks {
+		defaultLinks = noLinks
+	}
+	set.StringVar(&flags.local.Links, "rtt", defaultLinks, `round-trip times between replicas, or "`+noLinks+`"`)
+	set.IntVar(&flags.local.VoterCount, "replicas", devcluster.DefaultVoterCount, "voting replicas")
+	set.IntVar(&flags.local.ReaderCount, "read-replicas", 0, "non-voting replicas")
+	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
+	set.StringVar(&flags.local.Executable, "causald", "", "path of causald (default: beside this program, else built from the checkout, else on PATH)")
+	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
+	set.StringVar(&flags.manifestPath, "cluster", "", "cluster.json of a running cluster to use, with the replicas' URLs and the admin's token")
+	for _, name := range []string{"rtt", "replicas", "read-replicas", "cores", "causald", "data-dir"} {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+	}
+	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch, kill the leader halfway through")
+	command.MarkFlagsMutuallyExclusive("cluster", "kill-leader")
+	set.BoolVar(&flags.isJSON, "json", false, "print each report as one line of JSON")
+	return flags
+}
+
+func (f *benchmarkFlags) getTestbedOptions(benchmarks []scenario.Benchmark) (testbed.Options, error) {
+	scale, err := f.getScale()
+	options := testbed.Options{Scale: scale, Seed: f.seed, ManifestPath: f.manifestPath, Local: f.local}
+	if f.local.Links == noLinks {
+		options.Local.Links = ""
+	}
+	for _, benchmark := range benchmarks {
+		if benchmark.NeedsLocalCluster && f.manifestPath != "" {
+			return options, errors.New(benchmark.Name + " stops replicas or changes links, so it cannot use --cluster")
+		}
+	}
+	return options, errors.Join(err, scale.Workload.Validate())
+}

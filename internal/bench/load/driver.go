@@ -1,0 +1,143 @@
+// Package load drives the workload "crunch" against a loaded repository and
+// checks every answer.
+//
+// The load is open loop: requests start at the times of a Poisson process,
+// however slowly the server answers, and latency counts from the scheduled
+// time. A request that fails without a decision is repeated at the next office
+// with the same request id, and the repetitions count toward its latency.
+//
+// A Driver must be the repository's only writer.
+package load
+
+import (
+	"crypto/rand"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/bench/protocol"
+	"causal.example/causal/internal/bench/record"
+	"causal.example/causal/internal/bench/repogen"
+)
+
+// LockService is a lock server as one office sees it. Errors are as package protocol describes them.
+type LockService interface {
+	Lock(user *protocol.User, request protocol.LockRequest) (lockID string, err error)
+	Release(user *protocol.User, lockID, requestID string) error
+}
+
+// Office is a replica together with the clients that use it.
+type Office struct {
+	Name  string
+	Locks LockService
+	// Endpoint and URL are unset in a Target with IsLockOnly.
+	Endpoint *protocol.Endpoint
+	URL      string
+}
+
+// Target is a running server.
+type Target struct {
+	Offices    []Office
+	Repository string
+	// Users have the write role. StandingUser has it too, and is not among them.
+	Users        []*protocol.User
+	StandingUser *protocol.User
+	// IsLockOnly marks another product, which has locks but no chains.
+	IsLockOnly bool
+}
+
+// NewClient returns an API client of one office that does not retry.
+func (t *Target) NewClient(office int, user *protocol.User) *client.Client {
+	apiClient, err := client.New(client.Config{
+		ReplicaURLs: []string{t.Offices[office].URL}, Repository: t.Repository,
+		User: user.Name, Token: user.Token, HTTPClient: sharedHTTPClient,
+	})
+	if err != nil {
+		panic(err) // protocol.NewEndpoint has accepted the URL.
+	}
+	return apiClient
+}
+
+// sharedHTTPClient asks for no compression: inflating each watcher's copy of
+// the feed would cost the driver more than sending it costs the server.
+var sharedHTTPClient = &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 512, IdleConnTimeout: 20 * time.Second}}
+
+// Driver holds the state that outlives one run: the record and the working branches.
+type Driver struct {
+	Target
+	Repository *repogen.Repository
+	Record     *record.Record
+
+	// workingBranches is parallel to the start of Repository.Branches.
+	workingBranches []*Branch
+	branchesByName  map[string]*Branch
+	// idleBranches holds the working branches that no edit cycle uses.
+	idleBranches chan *Branch
+
+	standingGrants  []*record.LockRequest
+	standingFiles   map[int]bool
+	requestIDPrefix string
+	serialNumber    atomic.Uint64
+}
+
+// NewDriver returns a driver for a target that holds exactly the generated repository.
+func NewDriver(target Target, repository *repogen.Repository) *Driver {
+	driver := &Driver{
+		Target: target, Repository: repository, Record: record.New(),
+		standingFiles:   map[int]bool{},
+		branchesByName:  map[string]*Branch{},
+		idleBranches:    make(chan *Branch, repository.Size.WorkingBranchCount),
+		requestIDPrefix: rand.Text()[:10] + "-",
+	}
+	for _, generated := range repository.Branches[:repository.Size.WorkingBranchCount] {
+		branch := NewBranch(generated.Name, Commit{ID: generated.Tip, Tree: generated.Tree})
+		branch.Origin = generated
+		driver.workingBranches = append(driver.workingBranches, branch)
+		driver.branchesByName[branch.Name] = branch
+		driver.idleBranches <- branch
+	}
+	return driver
+}
+
+// NewRequestID returns an id that no other request has.
+func (d *Driver) NewRequestID() string {
+	return d.requestIDPrefix + strconv.FormatUint(d.serialNumber.Add(1), 36)
+}
+
+// OpenFile returns the history of a file in the default scope.
+func (d *Driver) OpenFile(file int) *record.File {
+	return d.Record.OpenFile(record.FileKey{Scope: api.DefaultScope, File: file}, d.Repository.GetPath)
+}
+
+const (
+	// retryTimeout is the time after which an undecided request is abandoned.
+	retryTimeout = 90 * time.Second
+	retryDelay   = 20 * time.Millisecond
+)
+
+// Retry calls attempt for office and then for the following offices, until the
+// server decides. isUncertain reports that an attempt had an unknown outcome.
+func (d *Driver) Retry(office int, attempt func(office int) error) (isUncertain bool, err error) {
+	start := time.Now()
+	for attemptCount := 1; ; attemptCount++ {
+		err = attempt(office)
+		if !isUndecided(err) {
+			return isUncertain, err
+		}
+		isUncertain = isUncertain || api.GetCode(err) == api.CodeOutcomeUnknown
+		if time.Since(start) > retryTimeout {
+			return isUncertain, err
+		}
+		if office = (office + 1) % len(d.Offices); attemptCount%len(d.Offices) == 0 {
+			time.Sleep(retryDelay)
+		}
+	}
+}
+
+func isUndecided(err error) bool {
+	code := api.GetCode(err)
+	return code == api.CodeOutcomeUnknown || code == api.CodeNoQuorum || code == api.CodeUnavailable
+}

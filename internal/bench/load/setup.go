@@ -1,0 +1,191 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/bench/protocol"
+	"causal.example/causal/internal/bench/record"
+	"causal.example/causal/internal/bench/repogen"
+	"causal.example/causal/internal/gitproto"
+)
+
+const (
+	setupConcurrency = 128
+	// branchPushConcurrency is the number of bulk branch pushes in flight.
+	branchPushConcurrency = 4
+	// BulkPushTimeout bounds a push of a whole repository.
+	BulkPushTimeout = time.Hour
+	// standingBatchSize is the number of standing locks per request.
+	standingBatchSize = 5_000
+)
+
+// RunConcurrently calls work for each index below count, at most limit at a time, and stops at the first error.
+func RunConcurrently(ctx context.Context, count, limit int, work func(ctx context.Context, index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return work(groupContext, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// UploadObjects uploads the generated repository's LFS objects.
+func (d *Driver) UploadObjects(ctx context.Context) error {
+	return RunConcurrently(ctx, d.Repository.LFSObjectCount, setupConcurrency, func(ctx context.Context, number int) error {
+		return d.Upload(ctx, 0, d.StandingUser, repogen.NewLFSObject(d.Repository.Seed, uint64(number)))
+	})
+}
+
+// PushBatches pushes generated batches through the first office as user.
+func (d *Driver) PushBatches(ctx context.Context, user *protocol.User, batches []*repogen.Batch) error {
+	return RunConcurrently(ctx, len(batches), branchPushConcurrency, func(_ context.Context, index int) error {
+		batch := batches[index]
+		push := protocol.Push{Pack: batch.Pack, RequestID: d.NewRequestID(), Timeout: BulkPushTimeout}
+		for _, branch := range batch.Branches {
+			push.Commands = append(push.Commands, gitproto.Command{Ref: "refs/heads/" + branch.Name, New: branch.Tip})
+			if branch.Scope != "" {
+				push.Options = []string{"scope=" + branch.Scope}
+			}
+		}
+		if _, err := d.Retry(0, func(int) error { _, err := d.Offices[0].Endpoint.Push(user, push); return err }); err != nil {
+			return fmt.Errorf("push %d branches from %s on: %w", len(batch.Branches), batch.Branches[0].Name, err)
+		}
+		batch.Pack = nil // The first pack is a large part of the driver's memory.
+		return nil
+	})
+}
+
+// WaitForObjects returns once every office serves the generated branches. A push waits only for a majority.
+func (d *Driver) WaitForObjects(ctx context.Context) error {
+	return RunConcurrently(ctx, len(d.Offices), len(d.Offices), func(ctx context.Context, office int) error {
+		for _, batch := range d.Repository.Batches {
+			branch := batch.Branches[len(batch.Branches)-1]
+			err := WaitUntil(ctx, BulkPushTimeout, func() error {
+				tip, _, err := d.Offices[office].Endpoint.FindTip(d.StandingUser, "refs/heads/"+branch.Name, branch.Name)
+				if err == nil && tip != branch.Tip {
+					return fmt.Errorf("replica %s has %s at %s; expected %s", d.Offices[office].Name, branch.Name, tip, branch.Tip)
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// WaitUntil repeats attempt until it succeeds, and returns its last error after timeout.
+func WaitUntil(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(retryDelay) {
+		if err := attempt(); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// LockFiles locks files on main in one request as user, and records the grants.
+func (d *Driver) LockFiles(ctx context.Context, office int, user *protocol.User, files []int) ([]*record.LockRequest, error) {
+	request := api.LockRequest{Branch: api.DefaultBranch, BaseRevision: d.GetMain().GetTip().ID.String()}
+	for _, file := range files {
+		request.Paths = append(request.Paths, d.Repository.GetPath(file))
+	}
+	interval := record.Interval{Sent: d.Record.GetTime()}
+	locks, err := d.NewClient(office, user).Lock(ctx, request)
+	interval.Received = d.Record.GetTime()
+	if err != nil || len(locks) != len(files) {
+		return nil, fmt.Errorf("lock %d files in one request: got %d locks: %w", len(files), len(locks), err)
+	}
+	grants := make([]*record.LockRequest, len(locks))
+	for index, lock := range locks {
+		file, isGenerated := d.Repository.ParsePath(lock.Path)
+		if !isGenerated {
+			return nil, fmt.Errorf("a batch was granted the lock of %q, which it did not request", lock.Path)
+		}
+		grants[index] = &record.LockRequest{Interval: interval, User: user.Name, Outcome: record.Granted, LockID: lock.ID}
+		d.OpenFile(file).AddRequest(grants[index])
+	}
+	return grants, nil
+}
+
+// PickUnusedFiles returns count distinct assets that are not editable and have no standing lock.
+func (d *Driver) PickUnusedFiles(count int) ([]int, error) {
+	if available := d.Repository.AssetCount - d.Repository.GetEditableCount() - len(d.standingFiles); count > available*3/4 {
+		return nil, fmt.Errorf("%d files are more than three quarters of the %d unused assets", count, available)
+	}
+	random := rand.New(rand.NewPCG(d.Repository.Seed, d.serialNumber.Add(1)))
+	isPicked := map[int]bool{}
+	files := make([]int, 0, count)
+	for len(files) < count {
+		file := random.IntN(d.Repository.AssetCount)
+		if _, isEditable := d.Repository.FindEditableRank(file); !isEditable && !isPicked[file] && !d.standingFiles[file] {
+			isPicked[file], files = true, append(files, file)
+		}
+	}
+	slices.Sort(files)
+	return files, nil
+}
+
+// TakeStandingLocks makes StandingUser hold count locks until ReleaseStandingLocks.
+func (d *Driver) TakeStandingLocks(ctx context.Context, count int) error {
+	files, err := d.PickUnusedFiles(count)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(files, standingBatchSize) {
+		grants, err := d.LockFiles(ctx, 0, d.StandingUser, batch)
+		if err != nil {
+			return err
+		}
+		d.standingGrants = append(d.standingGrants, grants...)
+	}
+	for _, file := range files {
+		d.standingFiles[file] = true
+	}
+	return nil
+}
+
+// ReleaseStandingLocks undoes TakeStandingLocks.
+func (d *Driver) ReleaseStandingLocks(ctx context.Context) error {
+	for batch := range slices.Chunk(d.standingGrants, standingBatchSize) {
+		if err := d.ReleaseLocks(ctx, 0, d.StandingUser, batch); err != nil {
+			return err
+		}
+	}
+	d.standingGrants, d.standingFiles = nil, map[int]bool{}
+	return nil
+}
+
+// ReleaseLocks releases grants of user in one request, and records that.
+func (d *Driver) ReleaseLocks(ctx context.Context, office int, user *protocol.User, grants []*record.LockRequest) error {
+	var request api.ReleaseRequest
+	for _, grant := range grants {
+		request.LockIDs = append(request.LockIDs, grant.LockID)
+	}
+	interval := record.Interval{Sent: d.Record.GetTime()}
+	var reply api.ReleaseReply
+	ctx = client.WithRequestID(ctx, d.NewRequestID())
+	_, err := d.Retry(office, func(office int) (err error) {
+		reply, err = d.NewClient(office, user).Release(ctx, request)
+		return err
+	})
+	if err != nil || len(reply.Gone) > 0 {
+		return fmt.Errorf("release %d locks in one request: %d were gone: %w", len(grants), len(reply.Gone), err)
+	}
+	interval.Received = d.Record.GetTime()
+	for _, grant := range grants {
+		grant.Release = interval
+	}
+	return nil
+}

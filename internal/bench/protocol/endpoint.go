@@ -1,0 +1,214 @@
+// Package protocol speaks the Git LFS locking API and Git smart HTTP as stock
+// clients do, at a fraction of their cost.
+//
+// A load driver must be much cheaper than the server that it measures, so a
+// request runs on the caller's goroutine over a pooled HTTP/1.1 connection,
+// without net/http's two goroutines per connection. Every call is one attempt.
+// Its error wraps an *api.Refusal unless the reply was malformed: a failure to
+// connect is api.CodeUnavailable, and a lost reply is api.CodeOutcomeUnknown.
+package protocol
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"causal.example/causal/api"
+)
+
+const (
+	// maxConnectionCount bounds the requests in flight at one Endpoint. Others wait.
+	maxConnectionCount = 8192
+	dialTimeout        = 3 * time.Second
+	// DefaultTimeout is the time after which git-lfs abandons a lock request.
+	DefaultTimeout = 30 * time.Second
+	// idleTimeout is below the time after which servers close an idle connection.
+	idleTimeout    = 20 * time.Second
+	maxRefusalSize = 1 << 20
+)
+
+// User is a login with its token.
+type User struct {
+	Name, Token   string
+	authorization string
+}
+
+// NewUser returns a user who authenticates with HTTP Basic.
+func NewUser(name, token string) *User {
+	return &User{name, token, "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(name+":"+token)) + "\r\n"}
+}
+
+// Endpoint is one repository at one server. It is safe for concurrent use.
+type Endpoint struct {
+	gitURL *url.URL
+	slots  chan struct{}
+
+	mutex           sync.Mutex
+	idleConnections []*connection
+}
+
+type connection struct {
+	net.Conn
+	reader   *bufio.Reader
+	buffer   []byte
+	lastUsed time.Time
+}
+
+// NewEndpoint returns the endpoint with a URL such as "http://127.0.0.1:7400/game.git".
+func NewEndpoint(gitURL string) (*Endpoint, error) {
+	parsed, err := url.Parse(gitURL)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Port() == "" {
+		return nil, fmt.Errorf("repository URL %q is not of the form http[s]://HOST:PORT/PATH", gitURL)
+	}
+	return &Endpoint{gitURL: parsed, slots: make(chan struct{}, maxConnectionCount)}, nil
+}
+
+// Close closes the idle connections. The endpoint remains usable.
+func (e *Endpoint) Close() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, idle := range e.idleConnections {
+		_ = idle.Close()
+	}
+	e.idleConnections = nil
+}
+
+func (e *Endpoint) acquireConnection() (*connection, error) {
+	e.mutex.Lock()
+	for len(e.idleConnections) > 0 {
+		last := len(e.idleConnections) - 1
+		idle := e.idleConnections[last]
+		e.idleConnections = e.idleConnections[:last]
+		if time.Since(idle.lastUsed) < idleTimeout {
+			e.mutex.Unlock()
+			return idle, nil
+		}
+		_ = idle.Close()
+	}
+	e.mutex.Unlock()
+	dialer := &net.Dialer{Timeout: dialTimeout}
+	dial := dialer.Dial
+	if e.gitURL.Scheme == "https" {
+		dial = (&tls.Dialer{NetDialer: dialer}).Dial
+	}
+	socket, err := dial("tcp", e.gitURL.Host)
+	if err != nil {
+		return nil, err
+	}
+	return &connection{Conn: socket, reader: bufio.NewReader(socket)}, nil
+}
+
+// request is one HTTP request. It is a POST if it has a body.
+type request struct {
+	user *User
+	// path follows the repository's URL.
+	path string
+	// headers holds complete header lines.
+	headers   string
+	requestID string
+	body      []byte
+	// bulkBody follows body, and is not copied.
+	bulkBody [][]byte
+	timeout  time.Duration
+}
+
+func (e *Endpoint) appendHead(buffer []byte, request *request) []byte {
+	method := "GET "
+	if request.body != nil {
+		method = "POST "
+	}
+	for _, part := range []string{
+		method, e.gitURL.Path, request.path, " HTTP/1.1\r\nHost: ", e.gitURL.Host, "\r\n", request.user.authorization, request.headers,
+	} {
+		buffer = append(buffer, part...)
+	}
+	if request.requestID != "" {
+		buffer = append(append(append(buffer, api.RequestIDHeader+": "...), request.requestID...), "\r\n"...)
+	}
+	if request.body != nil {
+		length := len(request.body)
+		for _, part := range request.bulkBody {
+			length += len(part)
+		}
+		buffer = append(strconv.AppendInt(append(buffer, "Content-Length: "...), int64(length), 10), "\r\n"...)
+	}
+	return append(buffer, "\r\n"...)
+}
+
+// exchange sends request and passes the whole body of a successful reply to
+// parseReply, which must not keep it.
+func (e *Endpoint) exchange(request *request, parseReply func(header http.Header, body []byte) error) error {
+	e.slots <- struct{}{}
+	defer func() { <-e.slots }()
+	conn, err := e.acquireConnection()
+	if err != nil {
+		return api.Refusef(api.CodeUnavailable, "connect: %v", err)
+	}
+	body := getBuffer()
+	defer bodyBuffers.Put(body)
+	response, err := e.roundTrip(conn, request, body) //nolint:bodyclose // roundTrip has read the body.
+	if err != nil {
+		_ = conn.Close()
+		e.Close() // The other connections to a server that crashed are dead too.
+		return api.Refusef(api.CodeOutcomeUnknown, "%s%s: %v", e.gitURL, request.path, err)
+	}
+	if response.Close {
+		_ = conn.Close()
+	} else {
+		conn.lastUsed = time.Now()
+		e.mutex.Lock()
+		e.idleConnections = append(e.idleConnections, conn)
+		e.mutex.Unlock()
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return parseRefusal(response.StatusCode, body.Bytes())
+	}
+	return parseReply(response.Header, body.Bytes())
+}
+
+func (e *Endpoint) roundTrip(conn *connection, request *request, body io.ReaderFrom) (*http.Response, error) {
+	if err := conn.SetDeadline(time.Now().Add(max(request.timeout, DefaultTimeout))); err != nil {
+		return nil, err
+	}
+	conn.buffer = append(e.appendHead(conn.buffer[:0], request), request.body...)
+	parts := net.Buffers(slices.Concat([][]byte{conn.buffer}, request.bulkBody))
+	_, writeErr := parts.WriteTo(conn.Conn)
+	// A server may refuse a large request without reading all of it.
+	response, err := http.ReadResponse(conn.reader, nil)
+	if err != nil {
+		return nil, err
+	}
+	response.Close = response.Close || writeErr != nil
+	_, err = body.ReadFrom(response.Body)
+	return response, err
+}
+
+// parseRefusal decodes an error reply. Other Git LFS servers send no code, and Git routes send text.
+func parseRefusal(status int, body []byte) error {
+	refusal := &api.Refusal{}
+	if json.Unmarshal(body, refusal) != nil {
+		refusal.Message = fmt.Sprintf("HTTP %d: %s", status, body[:min(len(body), maxRefusalSize)])
+	}
+	switch {
+	case refusal.Code != "":
+	case refusal.Lock != nil:
+		refusal.Code = api.CodeHeld
+	case status == http.StatusNotFound:
+		refusal.Code = api.CodeNotFound
+	case status == http.StatusServiceUnavailable:
+		refusal.Code = api.CodeOutcomeUnknown
+	default:
+		refusal.Code = api.CodeInternal
+	}
+	return refusal
+}
