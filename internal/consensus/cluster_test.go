@@ -1,0 +1,250 @@
+package consensus_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/netem"
+	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/peer/peertest"
+)
+
+const testTimeout = 20 * time.Second
+
+type replica struct {
+	config     consensus.Config
+	peerConfig peer.Config
+	ledger     *ledger
+	// node is nil while the replica is down.
+	node *consensus.Node
+}
+
+// cluster runs replicas in this process, connected through proxies that can be cut or delayed.
+type cluster struct {
+	t            testing.TB
+	replicas     map[string]*replica
+	links        map[[2]string]*netem.Link
+	commandCount atomic.Int64
+}
+
+// newCluster prepares a replica for each name, and starts none.
+func newCluster(t testing.TB, names ...string) *cluster {
+	c := &cluster{t: t, replicas: map[string]*replica{}, links: map[[2]string]*netem.Link{}}
+	authority := peertest.NewCluster(t)
+	var seeds []peer.Address
+	for _, name := range names {
+		r := &replica{peerConfig: authority.NewConfig(name), ledger: &ledger{}}
+		r.peerConfig.ListenAddress = reserveAddress(t)
+		r.peerConfig.AddressOverrides = map[string]string{}
+		seeds = append(seeds, peer.Address{Name: name, HostPort: r.peerConfig.ListenAddress})
+		c.replicas[name] = r
+	}
+	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
+	for name, r := range c.replicas {
+		r.config = consensus.Config{Name: name, Directory: filepath.Join(t.TempDir(), "log"), Seeds: seeds, Logger: logger.With("replica", name)}
+		r.peerConfig.Logger = slog.New(slog.DiscardHandler)
+		for _, seed := range seeds {
+			proxy, err := netem.Listen("127.0.0.1:0", seed.HostPort, c.getLink(name, seed.Name), c.getLink(seed.Name, name))
+			requireNoError(t, err)
+			t.Cleanup(func() { proxy.Close() })
+			r.peerConfig.AddressOverrides[seed.Name] = proxy.GetAddress()
+		}
+	}
+	t.Cleanup(func() { c.crashReplicas(c.getRunningNames()...) })
+	return c
+}
+
+// startCluster starts a complete cluster of voters.
+func startCluster(t testing.TB, names ...string) *cluster {
+	c := newCluster(t, names...)
+	c.formCluster(names...)
+	return c
+}
+
+func (c *cluster) formCluster(voterNames ...string) {
+	var members []consensus.Member
+	for _, name := range voterNames {
+		members = append(members, c.getMember(name, consensus.RoleVoter))
+	}
+	founder := c.replicas[voterNames[0]]
+	founder.config.StateMachine = founder.ledger
+	requireNoError(c.t, consensus.Bootstrap(founder.config, members))
+	c.startReplicas(voterNames...)
+	c.waitUntilReady(voterNames...)
+}
+
+func (c *cluster) getMember(name string, role consensus.Role) consensus.Member {
+	return consensus.Member{Name: name, Address: c.replicas[name].peerConfig.ListenAddress, Role: role}
+}
+
+func (c *cluster) getLink(from, to string) *netem.Link {
+	key := [2]string{from, to}
+	if c.links[key] == nil {
+		c.links[key] = &netem.Link{}
+	}
+	return c.links[key]
+}
+
+func (c *cluster) setRoundTrip(first, second string, roundTrip time.Duration) {
+	for _, link := range []*netem.Link{c.getLink(first, second), c.getLink(second, first)} {
+		link.Update(func(conditions *netem.Conditions) { conditions.Delay = roundTrip / 2 })
+	}
+}
+
+// setCuts cuts or heals the links from and to a replica.
+func (c *cluster) setCuts(name string, isOutgoingCut, isIncomingCut bool) {
+	for other := range c.replicas {
+		c.getLink(name, other).SetCut(isOutgoingCut)
+		c.getLink(other, name).SetCut(isIncomingCut)
+	}
+}
+
+func (c *cluster) getNode(name string) *consensus.Node { return c.replicas[name].node }
+
+func (c *cluster) getRunningNames() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.replicas)), func(name string) bool { return c.getNode(name) == nil })
+}
+
+func (c *cluster) getOtherNames(excluded string) []string {
+	return slices.DeleteFunc(c.getRunningNames(), func(name string) bool { return name == excluded })
+}
+
+func (c *cluster) tryStartReplica(name string) error {
+	r := c.replicas[name]
+	network, err := peer.Listen(r.peerConfig)
+	if err != nil {
+		return err
+	}
+	r.config.Network, r.config.StateMachine = network, r.ledger
+	if r.node, err = consensus.Start(r.config); err != nil {
+		return errors.Join(err, network.Close())
+	}
+	return nil
+}
+
+func (c *cluster) startReplicas(names ...string) {
+	for _, name := range names {
+		requireNoError(c.t, c.tryStartReplica(name))
+	}
+}
+
+func (c *cluster) stopReplica(ctx context.Context, name string) {
+	r := c.replicas[name]
+	requireNoError(c.t, errors.Join(r.node.Stop(ctx), r.config.Network.Close()))
+	r.node, r.ledger = nil, r.ledger.cloneDurable()
+}
+
+// crashReplicas stops replicas without a handover and drops their unflushed state.
+func (c *cluster) crashReplicas(names ...string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	for _, name := range names {
+		c.stopReplica(ctx, name)
+	}
+}
+
+func (c *cluster) waitUntil(description string, isTrue func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for _, name := range c.getRunningNames() {
+				c.t.Logf("%+v", c.getNode(name).GetStatus())
+			}
+			c.t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// waitUntilReady waits until the replicas serve under one leader among them, and returns its name.
+func (c *cluster) waitUntilReady(names ...string) (leader string) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprint(names, " are ready"), func() bool {
+		leader = c.getNode(names[0]).GetStatus().Leader
+		return slices.Contains(names, leader) && !slices.ContainsFunc(names, func(name string) bool {
+			status := c.getNode(name).GetStatus()
+			return !status.IsCaughtUp || !status.HasQuorum || status.Leader != leader
+		})
+	})
+	return leader
+}
+
+func (c *cluster) newCommand() []byte {
+	return fmt.Appendf(nil, "command %0300d", c.commandCount.Add(1))
+}
+
+func (c *cluster) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// commitCommands commits count new commands through one replica, one after another.
+func (c *cluster) commitCommands(name string, count int) {
+	c.t.Helper()
+	ctx := c.newContext()
+	for range count {
+		command := c.newCommand()
+		result, err := c.getNode(name).Propose(ctx, command)
+		requireNoError(c.t, err)
+		c.requireApplied(name, command, result)
+	}
+}
+
+func (c *cluster) requireApplied(name string, command []byte, result uint64) {
+	c.t.Helper()
+	if checksums := c.replicas[name].ledger.getState().Checksums; result > uint64(len(checksums)) || checksums[result-1] != crc32.ChecksumIEEE(command) {
+		c.t.Fatalf("replica %s does not hold the command with result %d", name, result)
+	}
+}
+
+// requireEqualLedgers checks that after a barrier every running replica holds the same commands.
+func (c *cluster) requireEqualLedgers(expectedCount int) {
+	c.t.Helper()
+	names := c.getRunningNames()
+	c.waitUntilReady(names...)
+	for _, name := range names {
+		requireNoError(c.t, c.getNode(name).ReadBarrier(c.newContext()))
+		checksums := c.replicas[name].ledger.getState().Checksums
+		if len(checksums) != expectedCount || !slices.Equal(checksums, c.replicas[names[0]].ledger.getState().Checksums) {
+			c.t.Fatalf("replica %s holds %d commands, expected the same %d as replica %s", name, len(checksums), expectedCount, names[0])
+		}
+	}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t testing.TB, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("got error %v, expected %v", err, expected)
+	}
+}
+
+// reserveAddress returns a loopback address that stays reserved while its replica is down. A socket
+// that is bound with SO_REUSEADDR and never listens keeps the kernel from assigning the port again.
+func reserveAddress(t testing.TB) string {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	requireNoError(t, err)
+	t.Cleanup(func() { syscall.Close(socket) })
+	requireNoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	requireNoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{}))
+	address, err := syscall.Getsockname(socket)
+	requireNoError(t, err)
+	return fmt.Sprintf("127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port)
+}

@@ -1,0 +1,110 @@
+package core
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"causal.example/causal/internal/consensus/wire"
+)
+
+const (
+	defaultRetainedLogBytes = 32 << 20
+	// The log is compacted at compactionFactor times the retained size. While a reachable follower
+	// needs the entries, for example during a snapshot, it may grow to maxLogFactor times that size.
+	compactionFactor   = 2
+	maxLogFactor       = 16
+	compactionInterval = 250 * time.Millisecond
+)
+
+type compactionState struct {
+	retainedBytes int
+	nextCheckAt   time.Duration
+	isFlushing    bool
+}
+
+func newCompactionState(retainedBytes int) compactionState {
+	return compactionState{retainedBytes: cmp.Or(retainedBytes, defaultRetainedLogBytes)}
+}
+
+// startCompaction asks for a flush if the log can be shortened afterwards.
+func (c *Core) startCompaction() {
+	state := &c.compaction
+	if state.isFlushing || c.now < state.nextCheckAt || c.log.byteCount < compactionFactor*state.retainedBytes {
+		return
+	}
+	state.nextCheckAt = c.now + compactionInterval
+	if c.chooseCompactionIndex() > c.log.baseIndex {
+		state.isFlushing, c.output.ShouldFlush = true, true
+	}
+}
+
+// FinishFlush reports that the state machine is durable up to flushedIndex.
+func (c *Core) FinishFlush(flushedIndex uint64) {
+	c.compaction.isFlushing = false
+	index := min(flushedIndex, c.chooseCompactionIndex())
+	if c.haltReason != nil || index <= c.log.baseIndex {
+		return
+	}
+	term, err := c.log.Term(index)
+	if err == nil {
+		err = c.log.Compact(index)
+	}
+	if err != nil {
+		c.Halt(err)
+		return
+	}
+	table := c.log.getTableAt(index)
+	c.log.baseIndex, c.log.tables = index, c.log.tables[slices.Index(c.log.tables, table):]
+	c.log.byteCount = sumEntryBytes(c.log.getDurableEntries())
+	c.writer.next.base = &wire.LogBase{Index: index, Term: term, Table: table}
+}
+
+// chooseCompactionIndex returns the index of the last entry to discard, or 0 to discard none.
+func (c *Core) chooseCompactionIndex() uint64 {
+	if c.applier.acceptedSnapshot != nil {
+		return 0
+	}
+	var index uint64
+	retainedBytes := 0
+	for _, entry := range slices.Backward(c.log.getDurableEntries()) {
+		if retainedBytes += entryOverheadBytes + len(entry.Data); retainedBytes > c.compaction.retainedBytes {
+			index = min(entry.GetIndex(), c.log.applied.index)
+			break
+		}
+	}
+	if c.log.byteCount < maxLogFactor*c.compaction.retainedBytes && c.isNeededByFollower(index) {
+		return 0
+	}
+	return index
+}
+
+// isNeededByFollower reports whether compaction up to index would force a reachable follower to
+// receive a snapshot, or a second one.
+func (c *Core) isNeededByFollower(index uint64) (isNeeded bool) {
+	if !c.isLeader() {
+		return false
+	}
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		storedIndex := progress.Next - 1
+		if progress.State == tracker.StateReplicate {
+			storedIndex = progress.Match
+		}
+		if c.isReachable(c.getPeerByID(id), quorumTimeout) && storedIndex >= c.log.baseIndex && storedIndex < index {
+			isNeeded = true
+		}
+	})
+	return isNeeded
+}
+
+func (l *memoryLog) getDurableEntries() []*raftpb.Entry {
+	// Neither call can fail for this range, except that an empty log reports no entries as an error.
+	lastIndex, _ := l.LastIndex()
+	entries, _ := l.Entries(l.baseIndex+1, lastIndex+1, math.MaxUint64)
+	return entries
+}

@@ -1,0 +1,117 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"causal.example/causal/internal/consensus/wire"
+)
+
+// entryOverheadBytes approximates the memory that an entry takes in addition to its data.
+const entryOverheadBytes = 160
+
+// entryID identifies a log entry.
+type entryID struct{ term, index uint64 }
+
+func getEntryID(entry *raftpb.Entry) entryID {
+	return entryID{term: entry.GetTerm(), index: entry.GetIndex()}
+}
+
+// isBehind reports whether a log that ends at id is less up to date than one that ends at other.
+func (id entryID) isBehind(other entryID) bool {
+	return cmp.Or(cmp.Compare(id.term, other.term), cmp.Compare(id.index, other.index)) < 0
+}
+
+func sumEntryBytes(entries []*raftpb.Entry) int {
+	total := 0
+	for _, entry := range entries {
+		total += entryOverheadBytes + len(entry.Data)
+	}
+	return total
+}
+
+// memoryLog holds every durable entry that is not compacted, so that Raft never reads the disk.
+type memoryLog struct {
+	*raft.MemoryStorage
+	baseIndex uint64
+	// last is the last entry, durable or not.
+	last    entryID
+	applied entryID
+	// byteCount is an upper bound of the entries' size.
+	byteCount int
+	// tables holds the table at baseIndex and every one applied since, in order.
+	tables []*wire.MemberTable
+}
+
+// InitialState returns the configuration as of the applied index, because Raft does not replay the
+// membership entries below it.
+func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hardState, _, err := l.MemoryStorage.InitialState()
+	return hardState, buildConfState(l.getTableAt(l.applied.index)), err
+}
+
+// Snapshot returns a lower bound of the snapshot that will be sent. StartSnapshot describes the
+// actual one.
+func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
+	return buildSnapshot(l.applied, nil), nil
+}
+
+func buildSnapshot(id entryID, table *wire.MemberTable) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &id.index, Term: &id.term, ConfState: buildConfState(table)}}
+}
+
+func (l *memoryLog) getTableAt(index uint64) (result *wire.MemberTable) {
+	for _, table := range l.tables {
+		if table.Index <= index {
+			result = table
+		}
+	}
+	return result
+}
+
+// resetToBase discards all entries and makes base the applied entry.
+func (l *memoryLog) resetToBase(base *wire.LogBase) error {
+	l.applied = entryID{term: base.Term, index: base.Index}
+	l.baseIndex, l.byteCount, l.tables = base.Index, 0, []*wire.MemberTable{base.Table}
+	return l.ApplySnapshot(buildSnapshot(l.applied, base.Table))
+}
+
+func (l *memoryLog) appendEntries(entries []*raftpb.Entry) error {
+	l.byteCount += sumEntryBytes(entries)
+	return l.Append(entries)
+}
+
+// restoreLog loads the recovered log and derives the member table at the applied index.
+func (c *Core) restoreLog(recovered Recovered, state *wire.ReplicaState) error {
+	c.log = &memoryLog{MemoryStorage: raft.NewMemoryStorage()}
+	if recovered.Base == nil {
+		return nil
+	}
+	if err := errors.Join(c.log.resetToBase(recovered.Base), c.log.appendEntries(recovered.Entries)); err != nil {
+		return err
+	}
+	c.log.last = c.log.applied
+	for _, entry := range recovered.Entries {
+		c.log.last = getEntryID(entry)
+		if entry.GetIndex() > recovered.AppliedIndex {
+			continue
+		}
+		c.log.applied = c.log.last
+		if entry.GetType() == raftpb.EntryConfChange {
+			table, err := decodeTableEntry(entry)
+			if err != nil {
+				return err
+			}
+			c.log.tables = append(c.log.tables, table)
+		}
+	}
+	c.table = c.log.getTableAt(c.log.applied.index)
+	// The commit index is stored lazily, so the state machine can be ahead of it.
+	commit := max(state.Commit, recovered.AppliedIndex)
+	c.writer = writerState{term: state.Term, vote: state.Vote, commit: commit}
+	c.applier.replayIndex = commit
+	return c.log.SetHardState(&raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: &commit})
+}

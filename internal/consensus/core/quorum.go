@@ -1,0 +1,100 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// quorumTimeout is how long a replica keeps waiting without evidence of a leader with a majority.
+	quorumTimeout = 1500 * time.Millisecond
+	// recentContactTimeout is how long a ping describes the present.
+	recentContactTimeout = 500 * time.Millisecond
+	// maxElectionDuration is how long a reachable majority without a leader counts as a quorum.
+	maxElectionDuration = 5 * time.Second
+	// startupTimeout is how long requests wait for a new process to find its peers.
+	startupTimeout = 2 * time.Second
+)
+
+// quorumState decides whether requests wait or fail. Safety does not depend on it.
+type quorumState struct {
+	// confirmedAt is the latest time at which a leader was reachable and could reach a majority.
+	confirmedAt time.Duration
+	// A majority of the voters was reachable and had no leader from electionStartedAt to electionSeenAt.
+	electionStartedAt time.Duration
+	electionSeenAt    time.Duration
+	isAvailable       bool
+	wasEverAvailable  bool
+}
+
+// hasQuorum reports whether commands can be expected to commit.
+func (c *Core) hasQuorum() bool {
+	return c.haltReason == nil && c.quorum.isAvailable && !c.table.IsForming
+}
+
+// isStarting reports whether the replica has not had the time to find its peers.
+func (c *Core) isStarting() bool {
+	return !c.quorum.wasEverAvailable && c.now < startupTimeout
+}
+
+// mayWaitForQuorum reports whether requests wait instead of failing at once.
+func (c *Core) mayWaitForQuorum() bool {
+	return c.haltReason == nil && (c.quorum.isAvailable || c.isStarting())
+}
+
+func (c *Core) updateQuorum() {
+	quorum := &c.quorum
+	if c.disk.isChecked && !c.isJoining() {
+		voterIDs := getVoterIDs(c.table)
+		quorum.confirmedAt = max(quorum.confirmedAt, c.getLeaderConfirmedAt(voterIDs))
+		if c.countLeaderlessVoters(voterIDs) >= getMajority(len(voterIDs)) {
+			if c.now-quorum.electionSeenAt > quorumTimeout {
+				quorum.electionStartedAt = c.now
+			}
+			quorum.electionSeenAt = c.now
+		}
+	}
+	isElecting := c.now-quorum.electionSeenAt < quorumTimeout &&
+		c.now-max(quorum.electionStartedAt, quorum.confirmedAt) < maxElectionDuration
+	isAvailable := isElecting || c.now-quorum.confirmedAt < quorumTimeout
+	if isAvailable != quorum.isAvailable {
+		c.logger.Info("quorum changed", "is_reachable", isAvailable)
+	}
+	quorum.isAvailable = isAvailable
+	quorum.wasEverAvailable = quorum.wasEverAvailable || c.hasQuorum()
+	if !c.mayWaitForQuorum() {
+		c.failRequests()
+	} else if !c.hasQuorum() && !c.isStarting() {
+		// A forming cluster answers barriers, which learners need, but takes no commands.
+		c.failProposals()
+	}
+}
+
+// getLeaderConfirmedAt returns when the current leader was last known to be reachable from here and
+// to reach a majority.
+func (c *Core) getLeaderConfirmedAt(voterIDs []uint64) time.Duration {
+	if c.isLeader() {
+		times := make([]time.Duration, len(voterIDs))
+		for i, memberID := range voterIDs {
+			times[i] = c.getReachableAt(memberID)
+		}
+		slices.Sort(times)
+		return times[len(times)-getMajority(len(times))]
+	}
+	leader := c.getPeerByID(c.leaderID)
+	if leader == nil || leader.ping.GetLeaderId() != c.leaderID {
+		return distantPast
+	}
+	return min(c.getReachableAt(c.leaderID), leader.pingReceivedAt-time.Duration(leader.ping.QuorumAge))
+}
+
+func (c *Core) countLeaderlessVoters(voterIDs []uint64) int {
+	count := 0
+	for _, memberID := range voterIDs {
+		ping := c.getRecentPing(memberID, recentContactTimeout)
+		if memberID == c.id && c.leaderID == 0 || ping != nil && ping.LeaderId == 0 {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,149 @@
+package core
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"causal.example/causal/internal/consensus/wire"
+)
+
+// maxProbeBytes limits the entries in a probe. Raft repeats a probe after every heartbeat response,
+// which would fill a slow link with copies of one large entry.
+const maxProbeBytes = 64 << 10
+
+func (c *Core) receiveRaftMessage(senderID uint64, message *raftpb.Message) {
+	if message.GetFrom() != senderID || message.GetTo() != c.id || raft.IsLocalMsg(message.GetType()) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgProp:
+		return
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !c.mayVoteFor(entryID{term: message.GetLogTerm(), index: message.GetIndex()}) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		// A heartbeat's commit index never exceeds what this replica has acknowledged.
+		if message.GetTerm() >= c.term && message.GetCommit() > c.log.last.index {
+			c.Halt(fmt.Errorf("%w: its log ends at index %d but it had acknowledged index %d",
+				ErrMustRejoin, c.log.last.index, message.GetCommit()))
+			return
+		}
+	}
+	c.stepRaft(message)
+	if senderID == c.leaderID && message.GetTerm() == c.term {
+		c.election.leaderContactAt = c.now
+	}
+}
+
+func (c *Core) stepRaft(message *raftpb.Message) {
+	// Step fails only for a response from a removed member, which is correctly ignored.
+	_ = c.raft.Step(message)
+	c.observeLeader()
+}
+
+// observeLeader updates term and leaderID. It follows every call that may change them.
+func (c *Core) observeLeader() {
+	status := c.raft.BasicStatus()
+	if status.GetTerm() == c.term && status.Lead == c.leaderID {
+		return
+	}
+	c.term, c.leaderID = status.GetTerm(), status.Lead
+	c.inbox = inboxState{}
+	c.membership.proposedTableIndex = 0
+	c.proposer.hasUnsentBatches = true
+	c.barrier.needsRound = true
+	c.resetElectionTimers()
+	c.schedulePings()
+	if c.leaderID != 0 {
+		c.logger.Info("leader changed", "leader", c.getMemberName(c.leaderID), "term", c.term)
+	}
+}
+
+// processReady runs Raft until it has no more work.
+func (c *Core) processReady() {
+	for c.haltReason == nil {
+		if c.raft.HasReady() {
+			c.dispatchReady(c.raft.Ready())
+		} else if !c.startWrite() {
+			return
+		}
+	}
+}
+
+func (c *Core) dispatchReady(ready raft.Ready) {
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			c.queueWrite(message)
+		case raftpb.MsgStorageApply:
+			c.queueApply(message)
+		case raftpb.MsgSnap:
+			c.applier.snapshotRecipients = append(c.applier.snapshotRecipients, message.GetTo())
+		case raftpb.MsgVote:
+			// Otherwise a replica could win a term, crash, and win the same term again.
+			c.writer.next.responses = append(c.writer.next.responses, message)
+		default:
+			c.sendRaftMessage(message)
+		}
+	}
+	for _, state := range ready.ReadStates {
+		c.receiveReadState(state)
+	}
+}
+
+// deliverResponses delivers the messages that waited for a write or an apply.
+func (c *Core) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == c.id {
+			c.stepRaft(response)
+		} else {
+			c.sendRaftMessage(response)
+		}
+	}
+}
+
+func (c *Core) sendRaftMessage(message *raftpb.Message) {
+	isAppend := message.GetType() == raftpb.MsgApp
+	if isAppend && sumEntryBytes(message.Entries) > maxProbeBytes && c.getProgress(message.GetTo()).State == tracker.StateProbe {
+		message.Entries = nil
+	}
+	c.sendToMember(message.GetTo(), isAppend, &wire.Envelope{Body: &wire.Envelope_Raft{Raft: message}})
+}
+
+// getProgress returns the leader's view of a member's log.
+func (c *Core) getProgress(memberID uint64) (result tracker.Progress) {
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == memberID {
+			result = progress
+		}
+	})
+	return result
+}
+
+// raftLogger adapts slog to Raft, whose informational messages are debugging detail here.
+type raftLogger struct{ logger *slog.Logger }
+
+func (l raftLogger) writeLine(level slog.Level, format string, values ...any) {
+	if ctx := context.Background(); l.logger.Enabled(ctx, level) {
+		l.logger.Log(ctx, level, "raft", "detail", fmt.Sprintf(format, values...))
+	}
+}
+
+func (l raftLogger) Debug(...any)                   {}
+func (l raftLogger) Debugf(string, ...any)          {}
+func (l raftLogger) Info(values ...any)             { l.Infof("%s", fmt.Sprint(values...)) }
+func (l raftLogger) Infof(f string, values ...any)  { l.writeLine(slog.LevelDebug, f, values...) }
+func (l raftLogger) Warning(values ...any)          { l.Warningf("%s", fmt.Sprint(values...)) }
+func (l raftLogger) Warningf(f string, v ...any)    { l.writeLine(slog.LevelWarn, f, v...) }
+func (l raftLogger) Error(values ...any)            { l.Errorf("%s", fmt.Sprint(values...)) }
+func (l raftLogger) Errorf(f string, values ...any) { l.writeLine(slog.LevelError, f, values...) }
+func (l raftLogger) Fatal(values ...any)            { l.Panic(values...) }
+func (l raftLogger) Fatalf(f string, values ...any) { l.Panicf(f, values...) }
+func (l raftLogger) Panic(values ...any)            { panic(fmt.Sprint(values...)) }
+func (l raftLogger) Panicf(f string, values ...any) { panic(fmt.Sprintf(f, values...)) }

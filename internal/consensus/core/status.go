@@ -1,0 +1,98 @@
+package core
+
+import (
+	"errors"
+	"time"
+)
+
+var (
+	// ErrNoQuorum reports that the replica cannot reach a majority of the voters. A command that
+	// fails with it was not applied and never will be.
+	ErrNoQuorum = errors.New("this replica cannot reach a majority of the voters")
+	// ErrOutcomeUnknown reports that a command may have been applied, or may be applied later.
+	ErrOutcomeUnknown = errors.New("the outcome of the command is unknown")
+	// ErrInvalidMembership reports a member list or a membership change that is refused.
+	ErrInvalidMembership = errors.New("invalid membership")
+	// ErrRemoved is the Status.Err of a replica whose name is not in the member table.
+	ErrRemoved = errors.New("this replica is not a member of the cluster")
+)
+
+// Role is the configured function of a member.
+type Role string
+
+const (
+	// RoleVoter votes and counts toward the majority once it has caught up.
+	RoleVoter Role = "voter"
+	// RoleReader is a read replica: it takes any request but never votes.
+	RoleReader Role = "reader"
+)
+
+// Member is a replica as an administrator configures it.
+type Member struct {
+	Name string
+	// Address is the host:port of the replica's peer listener.
+	Address string
+	Role    Role
+}
+
+// MemberStatus is one replica's view of a member.
+type MemberStatus struct {
+	Member
+	// IsLearner is true until the member has joined and caught up. A learner does not vote.
+	IsLearner bool
+	// IsReachable is true if messages recently passed in both directions, and for the replica itself.
+	IsReachable bool
+	// Lag is the number of committed entries that the member had not applied at its last report.
+	Lag uint64
+	// RoundTrip is the measured round-trip time to the member, or 0 if there is no measurement.
+	RoundTrip time.Duration
+}
+
+// Status is an immutable description of a replica.
+type Status struct {
+	Name string
+	// Leader is the name of the leader, or "" if none is known.
+	Leader string
+	// HasQuorum is true while a majority is reachable, including during an ordinary election.
+	HasQuorum bool
+	// IsCaughtUp is false while the replica must not answer clients: its disk has not been checked
+	// against its peers yet, or it is a learner. It stays true while the replica is cut off.
+	IsCaughtUp   bool
+	AppliedIndex uint64
+	Term         uint64
+	// Members is sorted by name. It is empty until a replica with an empty disk has reached a peer.
+	Members []MemberStatus
+	// Err is the reason why the replica takes no writes: a disk failure or ErrRemoved.
+	Err error
+}
+
+// GetStatus describes the replica.
+func (c *Core) GetStatus() Status {
+	status := Status{
+		Name:      c.name,
+		HasQuorum: c.hasQuorum(),
+		IsCaughtUp: c.disk.isChecked && c.isActive() && c.log.applied.index >= c.applier.replayIndex &&
+			!c.isStarting() && !errors.Is(c.haltReason, ErrMustRejoin),
+		AppliedIndex: c.log.applied.index,
+		Term:         c.term,
+		Members:      make([]MemberStatus, len(c.knownTable.GetMembers())),
+		Err:          c.haltReason,
+	}
+	if c.haltReason == nil {
+		status.Leader = c.getMemberName(c.leaderID)
+		if c.knownTable != nil && findMemberByName(c.knownTable, c.name) == nil {
+			status.Err = ErrRemoved
+		}
+	}
+	for i, record := range c.knownTable.GetMembers() {
+		member := MemberStatus{Member: describeMember(record), IsLearner: !record.IsActive, IsReachable: true}
+		appliedIndex := c.log.applied.index
+		if peer := c.getPeer(record.Name); peer != nil {
+			member.IsReachable = c.haltReason == nil && c.isReachable(peer, quorumTimeout)
+			member.RoundTrip, appliedIndex = peer.roundTrip, peer.ping.GetAppliedIndex()
+		}
+		member.Lag = c.writer.commit - min(appliedIndex, c.writer.commit)
+		status.Members[i] = member
+	}
+	return status
+}

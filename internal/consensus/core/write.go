@@ -1,0 +1,113 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"causal.example/causal/internal/consensus/wire"
+)
+
+// lazyWriteDelay is how long a change of the commit index or of the peers' marks waits for a write
+// that is needed anyway.
+const lazyWriteDelay = 200 * time.Millisecond
+
+// writeTask is the merged content of consecutive Raft storage messages.
+type writeTask struct {
+	entries    []*raftpb.Entry
+	base       *wire.LogBase
+	isSnapshot bool
+	// isCounted is true if the task changes something that peers rely on.
+	isCounted bool
+	// responses are delivered once the task is durable.
+	responses []*raftpb.Message
+}
+
+type writerState struct {
+	// term, vote and commit are the hard state as of the end of next.
+	term, vote, commit uint64
+	next               writeTask
+	running            *writeTask
+	// lazyWriteAt is the deadline of a lazy write, or 0 if none is needed.
+	lazyWriteAt time.Duration
+}
+
+func (c *Core) scheduleLazyWrite() {
+	if c.writer.lazyWriteAt == 0 {
+		c.writer.lazyWriteAt = c.now + lazyWriteDelay
+	}
+}
+
+// queueWrite merges a MsgStorageAppend into the next task.
+func (c *Core) queueWrite(message *raftpb.Message) {
+	writer, task := &c.writer, &c.writer.next
+	if message.Term != nil {
+		task.isCounted = task.isCounted || message.GetTerm() != writer.term || message.GetVote() != writer.vote
+		writer.term, writer.vote, writer.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+		c.scheduleLazyWrite()
+	}
+	if message.Snapshot != nil {
+		base := c.applier.acceptedSnapshot
+		task.entries, task.base, task.isSnapshot, task.isCounted = nil, base, true, true
+		c.log.last = entryID{term: base.Term, index: base.Index}
+	}
+	if count := len(message.Entries); count > 0 {
+		task.entries, task.isCounted = wire.MergeEntries(task.entries, message.Entries), true
+		c.log.last = getEntryID(message.Entries[count-1])
+	}
+	task.responses = append(task.responses, message.Responses...)
+}
+
+// startWrite starts the next task if none is running. It reports whether it delivered responses that
+// needed no write, which may give Raft more work.
+func (c *Core) startWrite() bool {
+	writer, task := &c.writer, c.writer.next
+	if writer.running != nil {
+		return false
+	}
+	if !task.isCounted && len(task.responses) > 0 {
+		writer.next.responses = nil
+		c.deliverResponses(task.responses)
+		return true
+	}
+	if task.isSnapshot && (c.applier.running != nil || len(c.applier.next.entries) > 0 || c.compaction.isFlushing) {
+		return false
+	}
+	if !task.isCounted && task.base == nil && (writer.lazyWriteAt == 0 || c.now < writer.lazyWriteAt) {
+		return false
+	}
+	writer.running, writer.next, writer.lazyWriteAt = &task, writeTask{}, 0
+	state := &wire.ReplicaState{
+		MemberId:   c.id,
+		WriteCount: c.disk.writeCount,
+		Term:       writer.term,
+		Vote:       writer.vote,
+		Commit:     writer.commit,
+		PeerMarks:  c.getPeerMarks(),
+		IsCopy:     c.disk.isCopy,
+	}
+	if task.isCounted {
+		state.WriteCount++
+	}
+	c.output.Write = &wire.LogRecord{State: state, Base: task.base, IsSnapshot: task.isSnapshot, Entries: task.entries}
+	return false
+}
+
+// FinishWrite reports that Output.Write is durable.
+func (c *Core) FinishWrite() {
+	task := c.writer.running
+	c.writer.running = nil
+	if c.haltReason != nil {
+		return
+	}
+	if task.isCounted {
+		c.disk.writeCount++
+	}
+	if task.isSnapshot {
+		c.finishSnapshotInstall(task.base)
+	}
+	if err := c.log.appendEntries(task.entries); err != nil {
+		c.Halt(err)
+	}
+	c.deliverResponses(task.responses)
+}

@@ -1,0 +1,149 @@
+package consensus_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"causal.example/causal/internal/consensus"
+)
+
+// copyDisk copies a stopped replica's log and state, and returns a function that restores the copy.
+func (c *cluster) copyDisk(name string) (restore func()) {
+	r := c.replicas[name]
+	directory, state := filepath.Join(c.t.TempDir(), "copy"), r.ledger.cloneDurable()
+	requireNoError(c.t, os.CopyFS(directory, os.DirFS(r.config.Directory)))
+	return func() {
+		requireNoError(c.t, errors.Join(os.RemoveAll(r.config.Directory), os.Rename(directory, r.config.Directory)))
+		r.ledger = state
+	}
+}
+
+func TestDamagedDiskRejoinsFromASnapshot(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(t *testing.T, r *replica, restoreOldCopy func()){
+		"empty": func(t *testing.T, r *replica, _ func()) {
+			requireNoError(t, os.RemoveAll(r.config.Directory))
+			r.ledger = &ledger{}
+		},
+		"old copy":     func(_ *testing.T, _ *replica, restoreOldCopy func()) { restoreOldCopy() },
+		"missing log":  func(t *testing.T, r *replica, _ func()) { requireNoError(t, os.RemoveAll(r.config.Directory)) },
+		"lost state":   func(_ *testing.T, r *replica, _ func()) { r.ledger = &ledger{} },
+		"flipped byte": func(t *testing.T, r *replica, _ func()) { editSegment(t, r, flipMiddleByte) },
+		"truncated log": func(t *testing.T, r *replica, _ func()) {
+			editSegment(t, r, func(data []byte) []byte { return data[:getUsedLength(data)/2] })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "a", "b", "c")
+			c.crashReplicas("a")
+			restoreOldCopy := c.copyDisk("a")
+			c.startReplicas("a")
+			c.waitUntilReady("a", "b", "c")
+			c.commitCommands("a", 30)
+			c.crashReplicas("a")
+			damage(t, c.replicas["a"], restoreOldCopy)
+			c.startReplicas("a")
+			c.requireEqualLedgers(30)
+			if c.replicas["a"].ledger.getInstallCount() == 0 {
+				t.Fatal("the replica continued with its damaged disk")
+			}
+			c.crashReplicas("b")
+			c.waitUntilReady("a", "c")
+			c.commitCommands("a", 1)
+		})
+	}
+}
+
+func getUsedLength(data []byte) int {
+	length := len(data)
+	for data[length-1] == 0 {
+		length--
+	}
+	return length
+}
+
+func flipMiddleByte(data []byte) []byte {
+	data[getUsedLength(data)/2] ^= 1
+	return data
+}
+
+// editSegment rewrites the replica's first segment in place.
+func editSegment(t *testing.T, r *replica, edit func([]byte) []byte) {
+	paths, err := filepath.Glob(filepath.Join(r.config.Directory, "*.log"))
+	requireNoError(t, err)
+	data, err := os.ReadFile(paths[0])
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(paths[0], edit(data), 0o600))
+}
+
+func TestOldCopyDoesNotFormAMajorityWithThePeerThatMissedItsWrites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a", "b", "c")
+	c.crashReplicas("b", "c")
+	restoreOldCopy := c.copyDisk("b")
+	c.startReplicas("b")
+	c.waitUntilReady("a", "b")
+	c.commitCommands("a", 5)
+	c.crashReplicas("a", "b")
+	restoreOldCopy()
+	c.startReplicas("b", "c")
+	c.waitUntil("c has given up on a quorum", func() bool { return c.getNode("c").GetStatus().IsCaughtUp })
+	_, err := c.getNode("c").Propose(c.newContext(), c.newCommand())
+	requireError(t, err, consensus.ErrNoQuorum)
+	if c.getNode("b").GetStatus().IsCaughtUp {
+		t.Fatal("the old copy answers clients")
+	}
+	c.startReplicas("a")
+	c.requireEqualLedgers(5)
+}
+
+func TestWholeClusterCanBeMovedToOtherDisks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a", "b", "c")
+	c.commitCommands("b", 5)
+	c.crashReplicas("a", "b", "c")
+	for name := range c.replicas {
+		c.copyDisk(name)()
+	}
+	c.startReplicas("a", "b", "c")
+	c.requireEqualLedgers(5)
+}
+
+func TestDiskFailureStopsOneReplicaAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for failure, kind := range map[syscall.Errno]errorfs.OpKind{syscall.ENOSPC: errorfs.OpFileWriteAt, syscall.EIO: errorfs.OpFileSyncData} {
+		t.Run(failure.Error(), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, "a", "b", "c")
+			var isFailing atomic.Bool
+			c.replicas["a"].config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFailing.Load() && operation.Kind == kind {
+					return failure
+				}
+				return nil
+			}))
+			c.formCluster("a", "b", "c")
+			node := c.getNode("a")
+			count := c.runLoad([]string{"b", "c"}, func() {
+				isFailing.Store(true)
+				c.waitUntil("the replica reports the failure", func() bool { return errors.Is(node.GetStatus().Err, failure) })
+				c.waitUntilReady("b", "c")
+			})
+			_, err := node.Propose(c.newContext(), c.newCommand())
+			requireError(t, err, consensus.ErrNoQuorum)
+			requireError(t, err, failure)
+			c.crashReplicas("a")
+			isFailing.Store(false)
+			c.startReplicas("a")
+			c.requireEqualLedgers(count)
+		})
+	}
+}

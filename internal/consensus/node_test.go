@@ -1,0 +1,225 @@
+package consensus_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/storage"
+)
+
+func TestSingleReplicaReplaysItsLogAfterACrash(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a")
+	c.commitCommands("a", 20)
+	c.crashReplicas("a")
+	c.startReplicas("a")
+	// The barrier is called before the replica has elected itself.
+	requireNoError(t, c.getNode("a").ReadBarrier(c.newContext()))
+	if count := len(c.replicas["a"].ledger.getState().Checksums); count != 20 {
+		t.Fatalf("the barrier returned with %d commands applied, expected 20", count)
+	}
+}
+
+func TestBootstrapIsExplicitAndHappensOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a")
+	requireError(t, c.tryStartReplica("a"), storage.ErrUnusable)
+	voter := c.getMember("a", consensus.RoleVoter)
+	for _, members := range [][]consensus.Member{
+		nil,
+		{voter, voter},
+		{c.getMember("a", consensus.RoleReader)},
+		{voter, {Name: "b", Address: "no port", Role: consensus.RoleVoter}},
+		{voter, {Name: "b", Address: "b:1", Role: "owner"}},
+		{voter, {Name: "b/c", Address: "b:1", Role: consensus.RoleVoter}},
+	} {
+		requireError(t, consensus.Bootstrap(c.replicas["a"].config, members), consensus.ErrInvalidMembership)
+	}
+	c.formCluster("a")
+	c.crashReplicas("a")
+	if consensus.Bootstrap(c.replicas["a"].config, []consensus.Member{voter}) == nil {
+		t.Fatal("a second Bootstrap succeeded")
+	}
+}
+
+func TestClusterStartsFromARestoredStateMachine(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b", "c")
+	_, err := c.replicas["a"].ledger.Apply(1000, [][]byte{c.newCommand(), c.newCommand()})
+	requireNoError(t, err)
+	c.formCluster("a", "b", "c")
+	c.commitCommands("c", 1)
+	c.requireEqualLedgers(3)
+}
+
+func TestFounderTakesNoCommandUntilAMajorityHasJoined(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b", "c")
+	founder := c.replicas["a"]
+	founder.config.StateMachine = founder.ledger
+	requireNoError(t, consensus.Bootstrap(founder.config, []consensus.Member{
+		c.getMember("a", consensus.RoleVoter), c.getMember("b", consensus.RoleVoter), c.getMember("c", consensus.RoleVoter),
+	}))
+	c.startReplicas("a")
+	_, err := c.getNode("a").Propose(c.newContext(), c.newCommand())
+	requireError(t, err, consensus.ErrNoQuorum)
+	c.startReplicas("b")
+	c.waitUntilReady("a", "b")
+	c.commitCommands("b", 1)
+	c.requireEqualLedgers(1)
+}
+
+func TestBarrierSeesACommandFromAnotherReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a", "b", "c")
+	c.setRoundTrip("a", "c", 20*time.Millisecond)
+	c.setRoundTrip("b", "c", 40*time.Millisecond)
+	for i := range 15 {
+		c.commitCommands(c.getRunningNames()[i%3], 1)
+		c.requireEqualLedgers(i + 1)
+	}
+}
+
+// runLoad proposes from several goroutines per replica while action runs, requires every command to
+// succeed, and returns their number.
+func (c *cluster) runLoad(names []string, action func()) int {
+	var workers sync.WaitGroup
+	var count atomic.Int64
+	var isDone atomic.Bool
+	ctx := c.newContext()
+	for _, name := range slices.Repeat(names, 4) {
+		node := c.getNode(name)
+		workers.Go(func() {
+			for ; !isDone.Load(); count.Add(1) {
+				if _, err := node.Propose(ctx, c.newCommand()); err != nil {
+					c.t.Errorf("replica %s: %v", name, err)
+					return
+				}
+			}
+		})
+	}
+	func() {
+		defer workers.Wait()
+		defer isDone.Store(true)
+		c.waitUntil("the load runs", func() bool { return count.Load() > 100 })
+		action()
+	}()
+	return int(count.Load())
+}
+
+func TestCommandsInFlightSurviveALeaderCrashAndApplyOnce(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{"a", "b", "c"}, {"a", "b", "c", "d", "e"}} {
+		c := startCluster(t, names...)
+		leader := c.waitUntilReady(names...)
+		survivors := c.getOtherNames(leader)
+		count := c.runLoad(survivors, func() {
+			c.crashReplicas(leader)
+			c.waitUntilReady(survivors...)
+		})
+		c.startReplicas(leader)
+		c.requireEqualLedgers(count)
+	}
+}
+
+func TestStopHandsLeadershipOver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a", "b", "c")
+	leader := c.waitUntilReady("a", "b", "c")
+	survivors, node := c.getOtherNames(leader), c.getNode(leader)
+	count := c.runLoad(survivors, func() {
+		c.stopReplica(c.newContext(), leader)
+		if !slices.ContainsFunc(survivors, func(name string) bool { return c.getNode(name).GetStatus().Leader == name }) {
+			t.Error("no other replica leads after Stop")
+		}
+	})
+	c.requireEqualLedgers(count)
+	_, err := node.Propose(c.newContext(), c.newCommand())
+	requireError(t, err, consensus.ErrNoQuorum)
+	requireError(t, node.ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
+}
+
+func TestCutOffReplicaRefusesAndRecovers(t *testing.T) {
+	t.Parallel()
+	for name, cut := range map[string]struct{ isLeader, isOutgoing, isIncoming bool }{
+		"leader":               {true, true, true},
+		"leader cannot send":   {true, true, false},
+		"leader cannot hear":   {true, false, true},
+		"follower cannot send": {false, true, false},
+		"follower cannot hear": {false, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "a", "b", "c")
+			victim := c.waitUntilReady("a", "b", "c")
+			if !cut.isLeader {
+				victim = c.getOtherNames(victim)[0]
+			}
+			node, others := c.getNode(victim), c.getOtherNames(victim)
+			c.setCuts(victim, cut.isOutgoing, cut.isIncoming)
+			c.waitUntil("the replica reports no quorum", func() bool { return !node.GetStatus().HasQuorum })
+			_, err := node.Propose(c.newContext(), c.newCommand())
+			requireError(t, err, consensus.ErrNoQuorum)
+			requireError(t, node.ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
+			if !node.GetStatus().IsCaughtUp {
+				t.Error("a cut-off replica must keep serving reads")
+			}
+			c.waitUntilReady(others...)
+			c.commitCommands(others[0], 3)
+			c.setCuts(victim, false, false)
+			c.requireEqualLedgers(3)
+		})
+	}
+}
+
+func TestCanceledCommandHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a", "b", "c")
+	c.setCuts("b", true, true)
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Millisecond)
+	defer cancel()
+	_, err := c.getNode("b").Propose(ctx, c.newCommand())
+	requireError(t, err, consensus.ErrOutcomeUnknown)
+	requireError(t, err, context.DeadlineExceeded)
+}
+
+func TestCommandSizeLimit(t *testing.T) {
+	c := startCluster(t, "a", "b", "c")
+	follower := c.getOtherNames(c.waitUntilReady("a", "b", "c"))[0]
+	command := bytes.Repeat([]byte{7}, consensus.MaxCommandBytes+1)
+	_, err := c.getNode(follower).Propose(c.newContext(), command)
+	requireError(t, err, consensus.ErrCommandTooLarge)
+	result, err := c.getNode(follower).Propose(c.newContext(), command[1:])
+	requireNoError(t, err)
+	c.requireApplied(follower, command[1:], result)
+	c.requireEqualLedgers(1)
+}
+
+func TestReplicaBehindTheCompactedLogReceivesASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b", "c")
+	for _, r := range c.replicas {
+		r.config.RetainedLogBytes = 1024
+	}
+	c.formCluster("a", "b", "c")
+	c.crashReplicas("c")
+	c.waitUntilReady("a", "b")
+	count := c.runLoad([]string{"a", "b"}, func() {
+		stoppedIndex := c.getNode("a").GetStatus().AppliedIndex + 100
+		c.waitUntil("the others have compacted", func() bool {
+			return min(c.replicas["a"].ledger.cloneDurable().current.Index, c.replicas["b"].ledger.cloneDurable().current.Index) > stoppedIndex
+		})
+		c.startReplicas("c")
+		c.waitUntil("a snapshot is installed", func() bool { return c.replicas["c"].ledger.getInstallCount() > 0 })
+	})
+	c.requireEqualLedgers(count)
+	c.crashReplicas("a", "b", "c")
+	c.startReplicas("a", "b", "c")
+	c.requireEqualLedgers(count)
+}

@@ -1,0 +1,240 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"causal.example/causal/internal/consensus/core"
+	"causal.example/causal/internal/consensus/storage"
+	"causal.example/causal/internal/consensus/wire"
+)
+
+const (
+	// maxClockStep limits how far the core's clock advances at once. A process that was paused or
+	// starved must not conclude that its peers were silent.
+	maxClockStep = 100 * time.Millisecond
+	// retryDelay separates attempts to send a snapshot or to catch up.
+	retryDelay = 500 * time.Millisecond
+)
+
+// session runs one Core, that is one member id, from its start until it halts. Only the event loop
+// uses its fields.
+type session struct {
+	node    *Node
+	core    *core.Core
+	storage *storage.Storage
+	// ctx ends when the core halts.
+	ctx              context.Context
+	cancel           context.CancelFunc
+	runningTaskCount int
+	// staged is the snapshot that the core has accepted but not yet asked to install.
+	staged StagedSnapshot
+}
+
+func (n *Node) getSeeds() []core.Destination {
+	var seeds []core.Destination
+	for _, seed := range n.config.Seeds {
+		if seed.Name != n.config.Name {
+			seeds = append(seeds, core.Destination{Name: seed.Name, Address: seed.HostPort})
+		}
+	}
+	return seeds
+}
+
+func (n *Node) openFirstSession() (*session, error) {
+	store, recovered, err := storage.Open(n.config.getLogOptions(), n.config.StateMachine)
+	switch {
+	case err == nil:
+		return n.newSession(store, recovered, nil)
+	case !errors.Is(err, storage.ErrUnusable):
+		return nil, err
+	case len(n.getSeeds()) == 0:
+		return nil, fmt.Errorf("%w, and no peer to join is configured; initialize the cluster or restore a backup", err)
+	default:
+		return n.openEmptySession(err, nil)
+	}
+}
+
+// openEmptySession erases the log and starts under a new member id.
+func (n *Node) openEmptySession(reason error, knownTable *wire.MemberTable) (*session, error) {
+	n.config.Logger.Warn("joining the cluster as a learner", "reason", reason)
+	store, err := storage.OpenEmpty(n.config.getLogOptions(), n.config.StateMachine)
+	if err != nil {
+		return nil, err
+	}
+	return n.newSession(store, core.Recovered{}, knownTable)
+}
+
+func (n *Node) newSession(store *storage.Storage, recovered core.Recovered, knownTable *wire.MemberTable) (*session, error) {
+	replica, err := core.New(core.Config{
+		Name:             n.config.Name,
+		Recovered:        recovered,
+		Seeds:            n.getSeeds(),
+		KnownTable:       knownTable,
+		RetainedLogBytes: n.config.RetainedLogBytes,
+		Random:           newRandom(),
+		Logger:           n.config.Logger,
+	})
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	s := &session{node: n, core: replica, storage: store}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.publishStatus()
+	return s, nil
+}
+
+// runSessions is the event loop. It ends after Stop or a disk failure.
+func (n *Node) runSessions(s *session) {
+	for {
+		s.runUntilHalted()
+		err := s.storage.Close()
+		reason := s.core.GetHaltReason()
+		if err == nil && errors.Is(reason, core.ErrMustRejoin) && !n.isStopRequested {
+			if s, err = n.openEmptySession(reason, s.core.GetKnownTable()); err == nil {
+				continue
+			}
+			n.config.Logger.Error("cannot rejoin the cluster", "error", err)
+			n.status.Store(&Status{Name: n.config.Name, Err: err})
+		}
+		close(n.loopDone)
+		n.closeErr = errors.Join(err, n.transport.Close())
+		close(n.stopped)
+		return
+	}
+}
+
+// runUntilHalted returns when the core has halted and its tasks have ended.
+func (s *session) runUntilHalted() {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	events, previousTime := s.node.events, time.Now()
+	for s.ctx.Err() == nil || s.runningTaskCount > 0 {
+		var event func(*session)
+		select {
+		case event = <-events:
+		case <-ticker.C:
+		}
+		now := time.Now()
+		s.core.AdvanceClock(min(now.Sub(previousTime), maxClockStep))
+		previousTime = now
+		if event != nil {
+			event(s)
+		}
+		// Everything that is already queued shares one batch, one write and one barrier round.
+		for range len(events) {
+			(<-events)(s)
+		}
+		s.performOutput(s.core.Drain())
+		if s.core.GetHaltReason() != nil {
+			s.cancel()
+		}
+	}
+	if s.staged != nil {
+		s.node.discardSnapshot(s.staged)
+	}
+}
+
+func (s *session) publishStatus() {
+	s.node.status.Store(new(s.core.GetStatus()))
+}
+
+func (s *session) performOutput(output core.Output) {
+	if output.Write != nil {
+		s.startWrite(output.Write)
+	}
+	if output.Apply != nil {
+		s.startApply(output.Apply)
+	}
+	for _, message := range output.Messages {
+		s.node.transport.Send(message)
+	}
+	if output.ShouldFlush {
+		s.startFlush()
+	}
+	if output.ShouldCatchUp {
+		s.startCatchUp()
+	}
+	// A caller that reads the status after its reply sees the effect of its request.
+	s.publishStatus()
+	for _, reply := range output.Replies {
+		reply.Callback(reply.Result, reply.Err)
+	}
+}
+
+// startTask runs work on its own goroutine and then, on the event loop, finish. If work fails, the
+// replica halts instead.
+func (s *session) startTask(work func() error, finish func()) {
+	s.runningTaskCount++
+	go func() {
+		err := work()
+		s.node.postEvent(func(*session) {
+			s.runningTaskCount--
+			if err == nil {
+				finish()
+			} else if s.core.GetHaltReason() == nil {
+				s.node.config.Logger.Error("storage failed; this replica takes no writes until it is restarted", "error", err)
+				s.core.Halt(fmt.Errorf("storage failed: %w", err))
+			}
+		})
+	}()
+}
+
+func (s *session) startWrite(record *wire.LogRecord) {
+	var staged StagedSnapshot
+	if record.IsSnapshot {
+		staged, s.staged = s.staged, nil
+	}
+	s.startTask(func() error {
+		if staged != nil {
+			defer s.node.stagingSlot.Release(1)
+		}
+		return s.storage.Write(record, staged)
+	}, s.core.FinishWrite)
+}
+
+func (s *session) startApply(task *core.ApplyTask) {
+	var batches []core.AppliedBatch
+	var snapshot Snapshot
+	s.startTask(func() (err error) {
+		batches, snapshot, err = s.storage.Apply(task)
+		return err
+	}, func() {
+		s.core.FinishApply(batches)
+		if snapshot != nil {
+			s.startSnapshotTransfer(task.SnapshotRecipient, snapshot)
+		}
+	})
+}
+
+func (s *session) startFlush() {
+	var index uint64
+	s.startTask(func() (err error) {
+		index, err = s.node.config.StateMachine.Flush()
+		return err
+	}, func() { s.core.FinishFlush(index) })
+}
+
+func (s *session) startCatchUp() {
+	config := s.node.config
+	s.startTask(func() error {
+		for config.CatchUp != nil {
+			err := config.CatchUp(s.ctx)
+			if err == nil || s.ctx.Err() != nil {
+				return err
+			}
+			config.Logger.Warn("catching up failed; retrying", "error", err)
+			s.waitBeforeRetry()
+		}
+		return nil
+	}, s.core.FinishCatchUp)
+}
+
+func (s *session) waitBeforeRetry() {
+	select {
+	case <-s.ctx.Done():
+	case <-time.After(retryDelay):
+	}
+}

@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"causal.example/causal/internal/consensus/core"
+	"causal.example/causal/internal/consensus/wire"
+)
+
+const (
+	// maxQueueBytes limits the envelopes that wait for one connection.
+	maxQueueBytes = 256 << 20
+	redialDelay   = 50 * time.Millisecond
+	// linkIdleTimeout closes the connections to a former member. Members are pinged far more often.
+	linkIdleTimeout = 10 * time.Second
+)
+
+// link is the pair of connections to one peer. Both are kept open, so that a new leader does not
+// wait for a handshake.
+type link struct {
+	control, bulk queue
+	cancel        context.CancelFunc
+	// isUsed records a Send since the last idle check. Transport.mutex guards it.
+	isUsed bool
+}
+
+// queue holds the envelopes that wait for one connection.
+type queue struct {
+	mutex     sync.Mutex
+	envelopes []*wire.Envelope
+	byteCount int
+	// isNotEmpty has a capacity of one.
+	isNotEmpty chan struct{}
+}
+
+func (q *queue) pushEnvelope(envelope *wire.Envelope) {
+	size := proto.Size(envelope)
+	q.mutex.Lock()
+	if q.byteCount+size <= maxQueueBytes {
+		q.envelopes, q.byteCount = append(q.envelopes, envelope), q.byteCount+size
+	}
+	q.mutex.Unlock()
+	select {
+	case q.isNotEmpty <- struct{}{}:
+	default:
+	}
+}
+
+func (q *queue) takeEnvelopes() []*wire.Envelope {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	envelopes := q.envelopes
+	q.envelopes, q.byteCount = nil, 0
+	return envelopes
+}
+
+// Send queues message without blocking.
+func (t *Transport) Send(message core.Message) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	l := t.links[message.Destination]
+	if l == nil {
+		l = t.openLink(message.Destination)
+		t.links[message.Destination] = l
+	}
+	l.isUsed = true
+	if message.IsBulk {
+		l.bulk.pushEnvelope(message.Envelope)
+	} else {
+		l.control.pushEnvelope(message.Envelope)
+	}
+}
+
+func (t *Transport) openLink(destination core.Destination) *link {
+	ctx, cancel := context.WithCancel(t.ctx)
+	l := &link{cancel: cancel}
+	for _, q := range []*queue{&l.control, &l.bulk} {
+		q.isNotEmpty = make(chan struct{}, 1)
+		t.workers.Go(func() { t.serveQueue(ctx, destination, q) })
+	}
+	return l
+}
+
+func (t *Transport) closeIdleLinks() {
+	for sleepUnlessDone(t.ctx, linkIdleTimeout) {
+		t.mutex.Lock()
+		for destination, l := range t.links {
+			if !l.isUsed {
+				l.cancel()
+				delete(t.links, destination)
+			}
+			l.isUsed = false
+		}
+		t.mutex.Unlock()
+	}
+}
+
+// serveQueue keeps one connection open and writes q to it.
+func (t *Transport) serveQueue(ctx context.Context, destination core.Destination, q *queue) {
+	for {
+		stream, err := t.dialStream(ctx, destination, messageStream)
+		if err == nil {
+			err = writeQueue(stream, q)
+			stream.cancel(err)
+		}
+		t.logger.Debug("peer connection failed", "peer", destination.Name, "error", err)
+		q.takeEnvelopes()
+		if !sleepUnlessDone(ctx, redialDelay) {
+			return
+		}
+	}
+}
+
+// writeQueue writes envelopes until the stream fails, joining those that wait into one write.
+func writeQueue(s *stream, q *queue) error {
+	reusable := make([]byte, 0, bufferBytes)
+	for {
+		select {
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		case <-q.isNotEmpty:
+		}
+		buffer, envelopes := reusable, q.takeEnvelopes()
+		for i, envelope := range envelopes {
+			var err error
+			if buffer, err = appendEnvelope(buffer, envelope); err != nil {
+				return err
+			}
+			if len(buffer) >= bufferBytes/2 || i == len(envelopes)-1 {
+				if _, err := s.Write(buffer); err != nil {
+					return err
+				}
+				buffer = reusable
+			}
+		}
+	}
+}

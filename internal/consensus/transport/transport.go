@@ -1,0 +1,181 @@
+// Package transport carries envelopes and snapshots between replicas.
+//
+// Data flows from the dialing end to the accepting end. A replica keeps two connections to each peer,
+// so that a large entry never delays a heartbeat or a vote, and opens a third for a snapshot. The
+// accepting end writes only keepalive bytes, by which the dialing end notices a dead path long before
+// TCP would. Envelopes are dropped when a connection fails or its queue is full.
+//
+// Package peer authenticates names, this package checks the protocol version, and package core checks
+// the cluster id and the member id in each envelope.
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"causal.example/causal/internal/consensus/core"
+	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/peer"
+)
+
+const (
+	keepaliveInterval = 250 * time.Millisecond
+	// keepaliveTimeout also limits a dial.
+	keepaliveTimeout = 2 * time.Second
+	// snapshotTimeout limits the time without progress in a snapshot transfer.
+	snapshotTimeout = time.Minute
+	// protocolErrorDelay slows the reconnects, and so the log lines, of an incompatible peer.
+	protocolErrorDelay = 5 * time.Second
+
+	keepaliveByte      = 0
+	snapshotStagedByte = 1
+)
+
+// Handler receives what peers send. Its methods are called concurrently.
+type Handler interface {
+	ReceiveEnvelope(senderName string, envelope *wire.Envelope)
+	// ReceiveSnapshot consumes the snapshot that envelope announces.
+	ReceiveSnapshot(ctx context.Context, senderName string, envelope *wire.Envelope, data io.Reader) error
+}
+
+// Transport is one replica's endpoint. Its methods are safe for concurrent use.
+type Transport struct {
+	network *peer.Network
+	handler Handler
+	logger  *slog.Logger
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mutex sync.Mutex
+	links map[core.Destination]*link
+}
+
+// Start accepts Raft streams from network until Close.
+func Start(network *peer.Network, handler Handler, logger *slog.Logger) *Transport {
+	t := &Transport{network: network, handler: handler, logger: logger, links: map[core.Destination]*link{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.workers.Go(t.acceptConnections)
+	t.workers.Go(t.closeIdleLinks)
+	return t
+}
+
+// Close closes the Raft listener and all connections, and waits for the calls of the handler.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	err := t.network.RaftListener().Close()
+	t.workers.Wait()
+	return err
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		conn, err := t.network.RaftListener().Accept()
+		if err != nil {
+			return
+		}
+		t.workers.Go(func() { t.serveConnection(conn) })
+	}
+}
+
+func (t *Transport) serveConnection(conn net.Conn) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	t.workers.Go(func() {
+		defer cancel()
+		writeKeepalives(ctx, conn)
+	})
+	if err := t.readStream(ctx, conn); errors.Is(err, errProtocol) {
+		t.logger.Error("refusing a peer connection", "peer", peer.GetRemoteName(conn), "error", err)
+		sleepUnlessDone(ctx, protocolErrorDelay)
+	}
+}
+
+func writeKeepalives(ctx context.Context, conn net.Conn) {
+	for sleepUnlessDone(ctx, keepaliveInterval) {
+		if _, err := conn.Write([]byte{keepaliveByte}); err != nil {
+			return
+		}
+	}
+}
+
+func (t *Transport) readStream(ctx context.Context, conn net.Conn) error {
+	senderName := peer.GetRemoteName(conn)
+	kind, err := readPreamble(conn)
+	if err != nil {
+		return err
+	}
+	if kind == snapshotStream {
+		return t.readSnapshot(ctx, senderName, conn)
+	}
+	frames := &frameReader{source: bufio.NewReaderSize(conn, bufferBytes)}
+	for {
+		envelope, err := frames.readEnvelope()
+		if err != nil {
+			return err
+		}
+		t.handler.ReceiveEnvelope(senderName, envelope)
+	}
+}
+
+// stream is the dialing end of a connection.
+type stream struct {
+	net.Conn
+	// ctx ends, and the connection closes, when the peer's keepalives stop or cancel is called.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// errSnapshotStaged ends a snapshot stream successfully.
+var errSnapshotStaged = errors.New("the peer has staged the snapshot")
+
+func (t *Transport) dialStream(ctx context.Context, destination core.Destination, kind streamKind) (*stream, error) {
+	dialContext, cancelDial := context.WithTimeout(ctx, keepaliveTimeout)
+	defer cancelDial()
+	conn, err := t.network.DialRaft(dialContext, peer.Address{Name: destination.Name, HostPort: destination.Address})
+	if err != nil {
+		return nil, err
+	}
+	s := &stream{Conn: conn}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(s.ctx, func() { conn.Close() })
+	go func() { s.cancel(readKeepalives(conn)) }()
+	if _, err := conn.Write(buildPreamble(kind)); err != nil {
+		s.cancel(err)
+		return nil, err
+	}
+	return s, nil
+}
+
+// readKeepalives returns the reason why the stream on conn is over.
+func readKeepalives(conn net.Conn) error {
+	var reply [1]byte
+	for reply[0] != snapshotStagedByte {
+		if err := conn.SetReadDeadline(time.Now().Add(keepaliveTimeout)); err != nil {
+			return err
+		}
+		if _, err := conn.Read(reply[:]); err != nil && reply[0] != snapshotStagedByte {
+			return err
+		}
+	}
+	return errSnapshotStaged
+}
+
+// sleepUnlessDone waits for duration and reports whether ctx is still live.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

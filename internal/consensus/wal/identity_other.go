@@ -1,0 +1,8 @@
+//go:build !linux
+
+package wal
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// getFileIdentity returns 0: on this platform only the peers detect a restored log.
+func getFileIdentity(vfs.File) uint64 { return 0 }
