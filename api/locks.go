@@ -97,8 +97,9 @@ type Record struct {
 	Version uint64    `json:"version"`
 	State   LockState `json:"state"`
 	// Owner is the holder's login, or empty in a release marker.
-	Owner    string    `json:"owner"`
-	Scope    string    `json:"scope"`
+	Owner string `json:"owner"`
+	Scope string `json:"scope"`
+	// LockID is, in a release marker, the id of the released lock.
 	LockID   string    `json:"lock_id,omitempty"`
 	Branch   string    `json:"branch,omitempty"`
 	LockedAt time.Time `json:"locked_at,omitzero"`

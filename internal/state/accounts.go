@@ -47,6 +47,9 @@ type Token struct {
 type Caller struct {
 	Name    string
 	TokenID string
+	// IsDeferred marks work that the user asked for earlier, such as the replay
+	// of a provisional push. It needs the user's role, but no live token.
+	IsDeferred bool
 }
 
 // Repository holds a repository's settings.

@@ -99,7 +99,7 @@ func (w *batchWriter) writeCommand(next *command) error {
 			err = w.deleteRecord(write.key)
 		case operationAppend:
 			w.event.HasPacks = w.event.HasPacks || write.key[0] == tableOutbox
-			err = w.set(write.key+encodeNumber(sequence)+encodeNumber(uint64(index)), sequence, write.value) //nolint:gosec // Indexes are not negative.
+			err = w.set(write.key+encodeNumber(sequence)+encodeNumber(uint64(index)), sequence, write.value)
 		}
 		if err != nil {
 			return err

@@ -10,8 +10,8 @@ import (
 // revoked since it was presented. In a Txn the account joins the read set, so
 // no write commits after a revocation.
 func (c Caller) GetUser(reader Reader) (User, error) {
-	user, _ := UserKey(c.Name).Get(reader)
-	if !slices.ContainsFunc(user.Tokens, func(token Token) bool { return token.ID == c.TokenID }) {
+	user, exists := UserKey(c.Name).Get(reader)
+	if !exists || !c.IsDeferred && !slices.ContainsFunc(user.Tokens, func(token Token) bool { return token.ID == c.TokenID }) {
 		return User{}, api.Refusef(api.CodeUnauthenticated, "The token of %s has been revoked. Ask an admin for a new one.", c.Name)
 	}
 	return user, nil

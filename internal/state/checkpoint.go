@@ -116,6 +116,6 @@ func (v *View) ComputeDigest() Digest {
 // appendFrame appends a key and its stored value, each preceded by its length.
 func appendFrame(frame []byte, key string, stored item) []byte {
 	frame = protowire.AppendString(frame, key)
-	frame = protowire.AppendVarint(frame, uint64(versionSize+len(stored.encoded))) //nolint:gosec // Lengths are not negative.
+	frame = protowire.AppendVarint(frame, uint64(versionSize+len(stored.encoded)))
 	return append(append(frame, encodeNumber(stored.version)...), stored.encoded...)
 }

@@ -80,7 +80,7 @@ func (r Range[T]) IsEmpty(view *View) bool {
 
 func decodeItem[T any](reader Reader, key string, found item) (record T, ok bool) {
 	if found.decoded != nil {
-		return *found.decoded.(*T), true //nolint:forcetypeassert // Key[T] fixes the type of its table.
+		return *found.decoded.(*T), true
 	}
 	if found.encoded == nil {
 		return record, false

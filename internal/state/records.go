@@ -25,6 +25,8 @@ type Ref struct {
 // rewritten by creation and by a forced update, and not by a fast-forward.
 type Branch struct {
 	Scope string `cbor:"1,keyasint"`
+	// Base stands for the tip of a branch that is registered but not pushed.
+	Base oid.ID `cbor:"2,keyasint,omitzero"`
 }
 
 // Scope is a set of branches that share locks and chains.
@@ -44,13 +46,6 @@ type ScopePatterns struct {
 	Patterns []api.ScopePattern `cbor:"1,keyasint"`
 }
 
-// Attributes lists the default branch's .gitattributes files. Its version is
-// the repository's attributes epoch.
-type Attributes struct {
-	// Blobs maps a file's path to its blob id.
-	Blobs map[string]oid.ID `cbor:"1,keyasint"`
-}
-
 // File is the lock state and the head of one file in one scope.
 type File struct {
 	// Path is the latest known spelling.
@@ -61,6 +56,8 @@ type File struct {
 	// LinkCount includes link 0 and void links. While it is 1, Head is the
 	// only copy of link 0.
 	LinkCount int `cbor:"4,keyasint"`
+	// ReleasedLockID is, in a release marker, the id of the last lock.
+	ReleasedLockID string `cbor:"5,keyasint,omitempty"`
 }
 
 // Lock is a grant. Its ID is never reused.

@@ -25,7 +25,7 @@ func (f *File) RenderLock(scope string) *api.Lock {
 
 // RenderRecord returns the file as the lock feed sends it.
 func (f *VersionedFile) RenderRecord() api.Record {
-	record := api.Record{Path: f.Path, Version: f.Version, State: api.StateReleased, Scope: f.Scope}
+	record := api.Record{Path: f.Path, Version: f.Version, State: api.StateReleased, Scope: f.Scope, LockID: f.ReleasedLockID}
 	if f.Lock != nil {
 		record.State, record.Owner, record.LockID = api.StateHeld, f.Lock.Holder, f.Lock.ID
 		record.Branch, record.LockedAt = f.Lock.Branch, f.Lock.Time.UTC()

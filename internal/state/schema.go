@@ -19,9 +19,8 @@ const (
 	tableBranch       byte = 0x13
 	tableScope        byte = 0x14
 	tablePatterns     byte = 0x15
-	tableAttributes   byte = 0x16
-	tableEpoch        byte = 0x17
-	tableQueue        byte = 0x18
+	tableEpoch        byte = 0x16
+	tableQueue        byte = 0x17
 	tableHeld         byte = 0x1f // a copy of each File that has a Lock, to load the lock index at start
 	tableResidentEnd  byte = 0x20
 	tableFile         byte = 0x20
@@ -29,7 +28,7 @@ const (
 	tableLink         byte = 0x22
 	tableContent      byte = 0x23
 	tableAnchor       byte = 0x24
-	tableCommit       byte = 0x25
+	tableMembership   byte = 0x25
 	tableRetiredTip   byte = 0x26
 	tableLFSObject    byte = 0x27
 	tableAudit        byte = 0x28
@@ -37,6 +36,7 @@ const (
 	tableOutcome      byte = 0x2a
 	tableDiverged     byte = 0x2b
 	tableReplayedPush byte = 0x2c
+	tableRepeatedLink byte = 0x2d
 
 	// Tables from tableLocalStart on differ between replicas.
 	tableLocalStart byte = 0xf0
@@ -51,7 +51,6 @@ var residentRecords = [tableResidentEnd]func() any{
 	tableBranch:     newRecord[Branch],
 	tableScope:      newRecord[Scope],
 	tablePatterns:   newRecord[ScopePatterns],
-	tableAttributes: newRecord[Attributes],
 	tableEpoch:      newRecord[Marker],
 	tableQueue:      newRecord[Queue],
 }
@@ -124,15 +123,20 @@ func (r RepositoryKeys) Patterns() Key[ScopePatterns] {
 	return Key[ScopePatterns]{joinKey(tablePatterns, string(r))}
 }
 
-// Attributes names the list of the default branch's attribute files.
-func (r RepositoryKeys) Attributes() Key[Attributes] {
-	return Key[Attributes]{joinKey(tableAttributes, string(r))}
+// Membership names the marker that a push brought commit into scope. A commit
+// is also in each scope whose Base descends from it.
+func (r RepositoryKeys) Membership(scope string, commit oid.ID) Key[Marker] {
+	return Key[Marker]{joinKey(tableMembership, string(r), scope) + string(commit[:])}
 }
 
-// CommitScopes names the list of scopes that a commit entered by a push. A
-// commit is also in each scope whose Base descends from it.
-func (r RepositoryKeys) CommitScopes(commit oid.ID) Key[[]string] {
-	return Key[[]string]{joinKey(tableCommit, string(r)) + string(commit[:])}
+// RepeatedLink names the entry that revision made a repeated link of a file.
+func (r RepositoryKeys) RepeatedLink(scope string, revision oid.ID, key filekey.Key) Key[filekey.Key] {
+	return Key[filekey.Key]{r.RepeatedLinks(scope, revision).start + string(key)}
+}
+
+// RepeatedLinks is the range of the files of which revision made a repeated link.
+func (r RepositoryKeys) RepeatedLinks(scope string, revision oid.ID) Range[filekey.Key] {
+	return newRange[filekey.Key](joinKey(tableRepeatedLink, string(r), scope) + string(revision[:]))
 }
 
 // LFSObject names the record of a referenced LFS object.
@@ -172,8 +176,8 @@ func (r RepositoryKeys) ReplayedPush(pushID string) Key[Marker] {
 // object confirmations of pushes in flight.
 func (r RepositoryKeys) GCEpoch() Key[Marker] { return r.epoch("gc") }
 
-// ScopesEpoch is rewritten when a scope is created.
-func (r RepositoryKeys) ScopesEpoch() Key[Marker] { return r.epoch("scopes") }
+// AttributesEpoch is rewritten when the default branch's attributes change.
+func (r RepositoryKeys) AttributesEpoch() Key[Marker] { return r.epoch("attributes") }
 
 // RetractEpoch is rewritten by each retract in a scope.
 func (r RepositoryKeys) RetractEpoch(scope string) Key[Marker] { return r.epoch("retract", scope) }
@@ -225,7 +229,7 @@ func (f FileID) Queue() Key[Queue] { return Key[Queue]{f.join(tableQueue)} }
 
 // Link names one link.
 func (f FileID) Link(index int) Key[Link] {
-	return Key[Link]{f.join(tableLink) + encodeNumber(uint64(index))} //nolint:gosec // Indexes are not negative.
+	return Key[Link]{f.join(tableLink) + encodeNumber(uint64(index))}
 }
 
 // Links is the range of the file's links, oldest first.
@@ -243,5 +247,5 @@ func (f FileID) Anchor(index int, commit oid.ID) Key[oid.ID] {
 
 // Anchors is the range of a link's anchors, other than its revision.
 func (f FileID) Anchors(index int) Range[oid.ID] {
-	return newRange[oid.ID](f.join(tableAnchor) + encodeNumber(uint64(index))) //nolint:gosec // Indexes are not negative.
+	return newRange[oid.ID](f.join(tableAnchor) + encodeNumber(uint64(index)))
 }

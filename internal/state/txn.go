@@ -1,6 +1,9 @@
 package state
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Txn evaluates one command. Reads see its own writes, and every key that it
 // reads must be unchanged when the command is applied. It is not safe for
@@ -128,9 +131,17 @@ func (t *Txn) encode(record any) []byte {
 	return encoded
 }
 
+// HasWrites reports whether committing t would change anything.
+func (t *Txn) HasWrites() bool {
+	isWrite := func(known slot) bool { return known.kind != operationNone }
+	return len(t.appends) > 0 || t.isCheckpoint || slices.ContainsFunc(t.slots, isWrite)
+}
+
 // buildCommand returns the encoded command, or nil if t writes nothing.
 func (t *Txn) buildCommand() []byte {
-	hasWrites := len(t.appends) > 0 || t.isCheckpoint
+	if !t.HasWrites() {
+		return nil
+	}
 	operations := make([]operation, 0, len(t.slots)+len(t.appends))
 	for _, known := range t.slots {
 		if !known.isRequired && known.kind == operationNone {
@@ -140,11 +151,7 @@ func (t *Txn) buildCommand() []byte {
 		if known.kind == operationPut {
 			next.value = t.encode(known.record)
 		}
-		hasWrites = hasWrites || known.kind != operationNone
 		operations = append(operations, next)
-	}
-	if !hasWrites {
-		return nil
 	}
 	built := command{readSequence: t.view.GetSequence(), isCheckpoint: t.isCheckpoint, operations: append(operations, t.appends...)}
 	return built.encode()

@@ -1,0 +1,82 @@
+package explain
+
+import (
+	"fmt"
+	"path"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+)
+
+// RefuseHeldLock refuses a lock that another user holds. missing is the head if
+// the branch or the working copy also lacks it, and otherwise nil.
+func RefuseHeldLock(lock *api.Lock, branch string, missing *api.Link) *api.Refusal {
+	lines := []string{describeLock(lock)}
+	if missing == nil {
+		lines = append(lines, "Wait for your turn:  git causal lock --wait "+quotePath(lock.Path))
+	} else {
+		lines = append(lines, "It also has a newer edit that you do not have.", describeLink(missing),
+			"Wait for your turn and take the edit:  git causal lock --wait --sync "+quotePath(lock.Path))
+	}
+	refusal := newFileRefusal(api.CodeHeld, lock.Path, branch, missing, lines...)
+	refusal.Lock = lock
+	return refusal
+}
+
+// RefuseBranchBehind refuses a lock on a branch that lacks the file's head.
+func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {
+	return newFileRefusal(api.CodeBehind, filePath, branch, head,
+		fmt.Sprintf("%s has a newer edit that branch %s does not contain.", FormatName(filePath), branch),
+		describeLink(head),
+		"Take only this file:  git causal lock --sync "+quotePath(filePath),
+		fmt.Sprintf("Or merge the edit:    git fetch origin %[1]s && git merge %[1]s && git push", head.Revision))
+}
+
+// RefuseWorkingCopyBehind refuses a lock from a working copy that lacks a head
+// which its branch has.
+func RefuseWorkingCopyBehind(filePath, branch string, head *api.Link) *api.Refusal {
+	return newFileRefusal(api.CodeBehind, filePath, branch, head,
+		FormatName(filePath)+" has a newer edit that your working copy does not contain.",
+		describeLink(head),
+		"Take only this file:  git causal lock --sync "+quotePath(filePath),
+		"Or update everything: git pull")
+}
+
+// RefuseQueuedLock refuses a free lock that is reserved for a waiting user.
+func RefuseQueuedLock(filePath, branch, waiter string) *api.Refusal {
+	return newFileRefusal(api.CodeQueued, filePath, branch, nil,
+		fmt.Sprintf("%s is reserved for %s, who has been waiting for it.", FormatName(filePath), waiter),
+		"Wait for your turn:  git causal lock --wait --sync "+quotePath(filePath))
+}
+
+// RefuseMergeableLock refuses a lock on a file that Git can merge.
+func RefuseMergeableLock(filePath, branch string) *api.Refusal {
+	pattern := "*" + path.Ext(filePath)
+	if pattern == "*" {
+		pattern = "/" + filePath
+	}
+	return newFileRefusal(api.CodeMergeable, filePath, branch, nil,
+		FormatName(filePath)+" is mergeable, so it needs no lock.",
+		fmt.Sprintf("To make it lockable, add this line to .gitattributes on %s:", api.DefaultBranch),
+		"  "+FormatName(strings.ReplaceAll(pattern, " ", "[[:space:]]"))+" lockable")
+}
+
+// RefuseUnknownBranch refuses a request that names no branch of the server.
+func RefuseUnknownBranch(branch string) *api.Refusal {
+	if branch == "" || branch == "HEAD" {
+		return newFileRefusal(api.CodeUnknownBranch, "", branch, nil,
+			"Locks are taken on a branch, and this working copy is not on one.",
+			"Finish the rebase, or return to a branch:  git switch "+api.DefaultBranch)
+	}
+	return newFileRefusal(api.CodeUnknownBranch, "", branch, nil,
+		fmt.Sprintf("Branch %s is not on the server yet.", FormatName(branch)),
+		"Push it first:  git push -u origin "+shellescape.Quote(FormatName(branch)))
+}
+
+// RefuseArchivedScope refuses a change in an archived scope.
+func RefuseArchivedScope(scope string) *api.Refusal {
+	return api.Refusef(api.CodeConflict, "Scope %s is archived, so it takes no locks or pushes.\n"+
+		"An admin can reopen it:  git causal scope archive --undo %s", scope, shellescape.Quote(scope))
+}

@@ -1,0 +1,79 @@
+// Package explain renders the facts of a refusal as an *api.Refusal whose
+// message an artist can act on: the cause, the evidence and the next command.
+//
+// Git, Git LFS, the JSON API and the command line all show this one text. The
+// first line of a message stands alone, because Git shows only that line beside
+// a rejected ref. Paths and branch names in commands are quoted for a shell.
+package explain
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"al.essio.dev/pkg/shellescape"
+	"github.com/dustin/go-humanize"
+
+	"causal.example/causal/api"
+)
+
+// maxListedFiles is the number of files whose refusal a message spells out.
+// Refusal.Files always has all of them.
+const maxListedFiles = 100
+
+// FormatName returns a path or branch name as one line of printable text.
+func FormatName(name string) string {
+	if strings.ContainsFunc(name, unicode.IsControl) {
+		return strconv.Quote(name)
+	}
+	return name
+}
+
+// quotePath returns path as one shell word that no program takes for an option.
+func quotePath(path string) string {
+	if strings.HasPrefix(path, "-") {
+		path = "./" + path
+	}
+	return shellescape.Quote(FormatName(path))
+}
+
+func describeLink(link *api.Link) string {
+	if link.Author == "" {
+		return fmt.Sprintf("  revision %s on branch %s", link.Revision, link.Branch)
+	}
+	return fmt.Sprintf("  revision %s by %s on branch %s, %s", link.Revision, link.Author, link.Branch, humanize.Time(link.Time))
+}
+
+func describeLock(lock *api.Lock) string {
+	return fmt.Sprintf("%s is locked by %s on branch %s, taken %s.",
+		FormatName(lock.Path), lock.Owner.Name, lock.Branch, humanize.Time(lock.LockedAt))
+}
+
+func newFileRefusal(code api.Code, path, branch string, missing *api.Link, lines ...string) *api.Refusal {
+	refusal := &api.Refusal{Code: code, Path: path, Branch: branch, MissingLink: missing, Message: strings.Join(lines, "\n")}
+	if missing != nil {
+		refusal.MissingRevision = missing.Revision
+	}
+	return refusal
+}
+
+// CombineFiles returns one refusal for a request that files refused, of which
+// there is at least one. consequence is a sentence such as "Nothing was locked."
+func CombineFiles(files []*api.Refusal, consequence string) *api.Refusal {
+	combined := *files[0]
+	combined.Files = files
+	if len(files) == 1 {
+		return &combined
+	}
+	firstLine, _, _ := strings.Cut(files[0].Message, "\n")
+	paragraphs := []string{fmt.Sprintf("%d files were refused. %s %s", len(files), consequence, firstLine)}
+	for _, file := range files[:min(len(files), maxListedFiles)] {
+		paragraphs = append(paragraphs, file.Message)
+	}
+	if len(files) > maxListedFiles {
+		paragraphs = append(paragraphs, fmt.Sprintf("%d more files are not listed.", len(files)-maxListedFiles))
+	}
+	combined.Message = strings.Join(paragraphs, "\n\n")
+	return &combined
+}

@@ -1,0 +1,123 @@
+package explain
+
+import (
+	"fmt"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+)
+
+// RefuseViolation renders one violation of the chain rule. link is the API form
+// of violation.Link, and lock is the file's current lock; either may be nil.
+func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) *api.Refusal {
+	name, word := FormatName(violation.Path), quotePath(violation.Path)
+	refuse := func(code api.Code, missing *api.Link, lines ...string) *api.Refusal {
+		return newFileRefusal(code, violation.Path, violation.Branch, missing, lines...)
+	}
+	switch violation.Cause {
+	case chain.CauseHeld:
+		return refuseHeldEdit(violation, link, lock)
+	case chain.CauseBehind:
+		return refuse(api.CodeBehind, link,
+			fmt.Sprintf("%s has a newer edit that your change on branch %s is not based on.", name, violation.Branch),
+			describeLink(link),
+			"Save your version and make the branch pushable:  git causal rescue "+word,
+			"If you are replacing your own edit, void it first:  git causal retract "+word)
+	case chain.CauseNoLock:
+		return refuse(api.CodeNoLock, nil,
+			fmt.Sprintf("%s was changed without holding its lock.", name),
+			"  commit "+violation.Commit.String(),
+			"Lock it, then push again:  git causal lock "+word)
+	case chain.CauseDiscards:
+		return refuse(api.CodeDiscardsEdit, link,
+			fmt.Sprintf("%s: this push discards an edit by keeping older content.", name),
+			describeLink(link),
+			"Undo the merge, and redo it keeping the later edit:  git causal merge "+shellescape.Quote(link.Branch),
+			"Or discard the edit on purpose, holding the lock:  git push -o overwrite")
+	case chain.CauseKeyClash:
+		return refuse(api.CodeKeyClash, nil,
+			fmt.Sprintf("%s and %s clash: they are one file on Windows and macOS.", name, FormatName(violation.OtherPath)),
+			"Rename or remove one of them in commit "+violation.Commit.String()+", then push again.")
+	case chain.CausePointerConflict:
+		return refuse(api.CodeConflictMarkers, nil,
+			name+" contains conflict markers from an unresolved merge, not an asset.",
+			"Undo commit "+violation.Commit.String()+", and redo the merge with:  git causal merge BRANCH")
+	case chain.CauseMakesMergeable:
+		return refuse(api.CodeForbidden, nil,
+			"This change to .gitattributes would make "+name+" mergeable, which only an admin may do.",
+			"Restore the attribute, or ask an admin to push the change.")
+	case chain.CauseInvalidAttributes:
+		return refuse(api.CodeInvalid, nil, name+" cannot be read: "+violation.Detail)
+	case chain.CauseNoSuchLink:
+		return refuse(api.CodeNotFound, nil, name+" has no such edit to retract.", "List its edits:  git causal log "+word)
+	case chain.CauseOnTrunk:
+		return refuse(api.CodeConflict, nil,
+			name+" has this edit on the trunk, so it cannot be retracted.", describeLink(link),
+			"Lock the file and push the earlier content as a new edit:  git causal lock "+word)
+	case chain.CauseNotAuthor:
+		return refuse(api.CodeForbidden, nil, name+" has an edit by another user, which only an admin may retract.", describeLink(link))
+	default:
+		return refuseBranchViolation(violation)
+	}
+}
+
+func refuseHeldEdit(violation chain.Violation, missing *api.Link, lock *api.Lock) *api.Refusal {
+	lines := []string{fmt.Sprintf("%s is locked by %s.", FormatName(violation.Path), violation.Holder)}
+	if lock != nil {
+		lines[0] = describeLock(lock)
+	}
+	word := quotePath(violation.Path)
+	if missing == nil {
+		lines = append(lines, "Wait for the lock, then try again:  git causal lock --wait "+word)
+	} else {
+		lines = append(lines, "It also has a newer edit that your change is not based on.", describeLink(missing))
+	}
+	if !violation.Commit.IsZero() {
+		lines = append(lines, "Save your version and make the branch pushable:  git causal rescue "+word)
+	}
+	refusal := newFileRefusal(api.CodeHeld, violation.Path, violation.Branch, missing, lines...)
+	refusal.Lock = lock
+	return refusal
+}
+
+func refuseBranchViolation(violation chain.Violation) *api.Refusal {
+	refuse := func(code api.Code, lines ...string) *api.Refusal {
+		return newFileRefusal(code, "", violation.Branch, nil, lines...)
+	}
+	switch violation.Cause {
+	case chain.CauseForcedTrunk:
+		return refuse(api.CodeConflict,
+			fmt.Sprintf("Branch %s is the trunk of scope %s, and refuses forced updates.", violation.Branch, violation.Scope),
+			fmt.Sprintf("Build on its last tip:  git fetch origin %[1]s && git merge %[1]s", violation.Commit))
+	case chain.CauseAmbiguousScope:
+		return refuse(api.CodeAmbiguousScope,
+			fmt.Sprintf("The scope of branch %s is ambiguous: it could join %s.", violation.Branch, strings.Join(violation.ScopeChoices, " or ")),
+			fmt.Sprintf("Choose one:  git push -o %s origin %s",
+				shellescape.Quote("scope="+violation.ScopeChoices[0]), shellescape.Quote(violation.Branch)))
+	case chain.CauseArchivedScope:
+		return RefuseArchivedScope(violation.Scope)
+	case chain.CauseNoDefaultBranch:
+		return refuse(api.CodeConflict,
+			fmt.Sprintf("This repository has no branch %s yet, and it must come first.", api.DefaultBranch),
+			fmt.Sprintf("Push your work there:  git push origin %s", shellescape.Quote(violation.Branch+":"+api.DefaultBranch)))
+	default:
+		return refuse(api.CodeInvalid, fmt.Sprintf("Branch %s cannot join scope %q: %s", violation.Branch, violation.Scope, violation.Detail))
+	}
+}
+
+// RefuseMissingLFSObject refuses a push whose file points to an object that was never uploaded.
+func RefuseMissingLFSObject(path, objectID string) *api.Refusal {
+	return newFileRefusal(api.CodeMissingObject, path, "", nil,
+		fmt.Sprintf("%s points to LFS object %s, which is missing on the server.", FormatName(path), objectID),
+		"Upload it, then push again:  git lfs push --object-id origin "+objectID)
+}
+
+// RefuseOverlap refuses a submit that changes a file which also changed on the branch.
+func RefuseOverlap(path, branch string) *api.Refusal {
+	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
+		fmt.Sprintf("%s also changed on branch %s since your work began.", FormatName(path), branch),
+		"Bring in that change, then submit again:  git pull --rebase origin "+shellescape.Quote(branch))
+}

@@ -1,0 +1,183 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/blobstore"
+	"causal.example/causal/internal/gitproto"
+	"causal.example/causal/internal/objectsync"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/pushjournal"
+	"causal.example/causal/internal/state"
+)
+
+// pushProvisionally journals a push that found no majority, if it affects no
+// unmergeable file. cause is the refusal of the ordinary path. A push in doubt
+// is journaled too: if it did commit, its replay finds nothing to do.
+func (s *Service) pushProvisionally(ctx context.Context, request Request, attempt *pushAttempt, cause error) ([]string, error) {
+	if ctx.Err() != nil {
+		return nil, cause
+	}
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	entry := pushjournal.Entry{
+		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
+		Time: time.Now(), Scope: attempt.options.scope,
+	}
+	err := s.database.Read(func(view *state.View) (err error) {
+		current := s.newSession(ctx, request, view)
+		if current.role, err = checkRole(view, request, state.RoleWrite); err != nil {
+			return err
+		}
+		return current.checkProvisionalPush(attempt, &entry)
+	})
+	if refusal, isRefused := errors.AsType[*api.Refusal](convertError(err)); isRefused {
+		// The local state may be stale, so its verdict is only a detail of the cause.
+		return nil, api.Refusef(api.GetCode(cause), "%v\n\nUntil then it takes only fast-forward pushes of mergeable files.\n%v", cause, refusal)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.storeProvisionalPush(attempt, entry); err != nil {
+		return nil, err
+	}
+	return []string{fmt.Sprintf(
+		"This push is provisional: it is stored in this office only, because replica %s cannot reach a majority.\n"+
+			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, entry.ID)}, nil
+}
+
+func (s *Service) storeProvisionalPush(attempt *pushAttempt, entry pushjournal.Entry) error {
+	repository, err := s.objects.GetRepository(entry.Repository)
+	if err != nil {
+		return err
+	}
+	if err := attempt.incoming.Commit(); err != nil {
+		return err
+	}
+	if err := repository.Flush(); err != nil {
+		return err
+	}
+	return s.journal.Append(entry)
+}
+
+// checkProvisionalPush fills in entry. It checks the new tips against the
+// committed ones, which covers the earlier provisional pushes again.
+func (s *session) checkProvisionalPush(attempt *pushAttempt, entry *pushjournal.Entry) error {
+	rules, objects, err := s.openRules(attempt.incoming)
+	if err != nil {
+		return err
+	}
+	provisionalTips := s.listProvisionalTips(s.request.Repository)
+	for _, command := range attempt.commands {
+		if err := objects.checkProvisionalUpdate(command, provisionalTips); err != nil {
+			return err
+		}
+		entry.Updates = append(entry.Updates, pushjournal.Update{
+			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New,
+			BranchEpoch: s.keys.Branch(command.Ref).GetVersion(s.view),
+		})
+	}
+	plan, err := attempt.planBranches(objects, rules, attempt.commands)
+	if err != nil {
+		return err
+	}
+	if plan.ChangesUnmergeable || len(plan.NewScopes) > 0 {
+		return api.Refusef(api.CodeNoQuorum, "This push changes an unmergeable file or creates a scope.")
+	}
+	added, err := objects.listNewObjects(rules, listNewTips(attempt.commands))
+	if err != nil {
+		return err
+	}
+	lfsObjects, err := objects.confirmLFSObjects(added.ids, func(needed []blobstore.Object) ([]blobstore.Object, error) {
+		return s.objects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
+	})
+	for _, needed := range lfsObjects {
+		entry.LFSObjects = append(entry.LFSObjects, needed.ID)
+	}
+	return err
+}
+
+// checkProvisionalUpdate requires a new branch, or a fast-forward from the tip
+// that this office sees.
+func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTips map[string]oid.ID) error {
+	if !isBranchRef(command.Ref) || command.New.IsZero() {
+		return api.Refusef(api.CodeNoQuorum, "This push deletes a ref, or updates one that is not a branch.")
+	}
+	if err := h.checkBranchTip(command); err != nil {
+		return refuseMissingObject(err)
+	}
+	committed, _ := h.keys.Ref(command.Ref).Get(h.view)
+	provisional := provisionalTips[command.Ref]
+	if command.Old != committed.Tip && command.Old != provisional {
+		return refuseMovedRef(command.Ref)
+	}
+	if command.Old.IsZero() {
+		if other := h.findClashingRef(command.Ref, provisionalTips); other != "" {
+			return refuseRefClash(command.Ref, other)
+		}
+	}
+	visibleTip := cmp.Or(provisional, committed.Tip)
+	if visibleTip.IsZero() {
+		return nil
+	}
+	isFastForward, err := h.IsAncestor(visibleTip, command.New)
+	if err == nil && !isFastForward {
+		return api.Refusef(api.CodeNoQuorum, "This push is not a fast-forward of %s.", state.GetBranchName(command.Ref))
+	}
+	return err
+}
+
+// findClashingRef returns a visible ref that is a directory of name or below it, or "".
+func (s *session) findClashingRef(name string, provisionalTips map[string]oid.ID) string {
+	others := slices.Collect(maps.Keys(provisionalTips))
+	for ref := range s.keys.Refs(state.BranchPrefix).Scan(s.view) {
+		others = append(others, ref.Name)
+	}
+	for _, other := range others {
+		if strings.HasPrefix(other, name+"/") || strings.HasPrefix(name, other+"/") {
+			return other
+		}
+	}
+	return ""
+}
+
+// listProvisionalTips returns the newest journaled tip of each branch.
+func (s *Service) listProvisionalTips(repository string) map[string]oid.ID {
+	tips := map[string]oid.ID{}
+	for _, entry := range s.journal.List() {
+		if entry.Repository == repository {
+			for _, update := range entry.Updates {
+				tips[string(update.Ref)] = update.NewTip
+			}
+		}
+	}
+	return tips
+}
+
+// listProvisionalRoots tells garbage collection what the journal needs.
+func (s *Service) listProvisionalRoots(repository string) (objectsync.Roots, error) {
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	var roots objectsync.Roots
+	for _, entry := range s.journal.List() {
+		if entry.Repository == repository {
+			for _, update := range entry.Updates {
+				roots.Git = append(roots.Git, update.NewTip)
+			}
+			roots.LFS = append(roots.LFS, entry.LFSObjects...)
+		}
+	}
+	return roots, nil
+}
+
+// CountProvisionalPushes returns the number of pushes that await replay.
+func (s *Service) CountProvisionalPushes() int { return len(s.journal.List()) }

@@ -1,0 +1,199 @@
+package repo
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/state"
+)
+
+// The queues are replicated, so a waiter keeps their turn across replicas and
+// failovers. Their deadlines use the replicas' clocks, which therefore affect
+// fairness and never who holds a lock.
+const (
+	// QueueLease is how long a queue entry lasts after its last poll.
+	QueueLease = 12 * time.Second
+	// queuePollTime is the longest wait of one poll.
+	queuePollTime = 4 * time.Second
+	// queueLapseInterval is how often a poll looks for entries that have lapsed.
+	queueLapseInterval = 500 * time.Millisecond
+)
+
+// WaitInQueue joins or renews the caller's entries in the queues of body.Paths,
+// and waits a few seconds at most for their turn. One command joins all the
+// queues, so overlapping requests are in the same order in each and cannot deadlock.
+func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.QueueRequest) (api.QueueReply, error) {
+	paths, err := cleanPaths(body.Paths)
+	if err != nil {
+		return api.QueueReply{}, err
+	}
+	files, err := s.updateQueues(ctx, request, body, paths)
+	if err != nil || body.Leave {
+		return api.QueueReply{}, err
+	}
+	reply, err := s.waitForTurn(ctx, request, files)
+	if ctx.Err() != nil {
+		// The client is gone: free its turn now instead of when the lease ends.
+		body.Leave = true
+		_, err = s.updateQueues(s.ctx, request, body, paths)
+	}
+	return reply, err
+}
+
+func (s *Service) updateQueues(ctx context.Context, request Request, body api.QueueRequest, paths []string) ([]state.FileID, error) {
+	files := make([]state.FileID, len(paths))
+	err := s.update(ctx, request, state.RoleWrite, func(current *session) error {
+		branch, err := current.findBranch(getBranchRef(body.Branch))
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		for index, path := range paths {
+			files[index] = state.FileID{Repository: request.Repository, Scope: branch.Scope, Key: filekey.FromPath(path)}
+			if body.Leave {
+				current.leaveQueue(files[index], now)
+			} else {
+				current.joinQueue(files[index], now)
+			}
+		}
+		return nil
+	})
+	return files, err
+}
+
+// listLiveWaiters returns a copy of the queue without lapsed entries. A deadline
+// that is too far away came from a wrong clock, and counts as lapsed too.
+func (s *session) listLiveWaiters(id state.FileID, now time.Time) []state.Waiter {
+	queue, _ := id.Queue().Get(s.reader)
+	return slices.DeleteFunc(slices.Clone(queue.Waiters), func(waiter state.Waiter) bool {
+		return waiter.Deadline.Before(now) || waiter.Deadline.After(now.Add(4*QueueLease))
+	})
+}
+
+func (s *session) isCaller(waiter state.Waiter) bool { return waiter.User == s.request.Caller.Name }
+
+func (s *session) joinQueue(id state.FileID, now time.Time) {
+	id.Queue().Require(s.txn)
+	waiters := s.listLiveWaiters(id, now)
+	entry := state.Waiter{User: s.request.Caller.Name, Deadline: now.Add(QueueLease)}
+	if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 {
+		waiters[index] = entry
+	} else {
+		waiters = append(waiters, entry)
+	}
+	id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+}
+
+// leaveQueue removes the caller's entry and any that have lapsed.
+func (s *session) leaveQueue(id state.FileID, now time.Time) {
+	queue, _ := id.Queue().Get(s.reader)
+	waiters := slices.DeleteFunc(s.listLiveWaiters(id, now), s.isCaller)
+	if len(waiters) == len(queue.Waiters) {
+		return
+	}
+	id.Queue().Require(s.txn)
+	if len(waiters) == 0 {
+		id.Queue().Delete(s.txn)
+	} else {
+		id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+	}
+}
+
+func (s *Service) waitForTurn(ctx context.Context, request Request, files []state.FileID) (reply api.QueueReply, err error) {
+	changed, stopWatching := s.watchers.watch(files)
+	defer stopWatching()
+	pollEnd := time.After(queuePollTime)
+	for {
+		err = s.database.Read(func(view *state.View) error {
+			reply = s.newSession(ctx, request, view).getQueueStanding(files)
+			return nil
+		})
+		if err != nil || reply.IsTurn {
+			return reply, err
+		}
+		select {
+		case <-changed:
+		case <-time.After(queueLapseInterval):
+		case <-pollEnd:
+			return reply, nil
+		case <-ctx.Done():
+			return reply, nil
+		}
+	}
+}
+
+func (s *session) getQueueStanding(files []state.FileID) api.QueueReply {
+	var reply api.QueueReply
+	now := time.Now()
+	for _, id := range files {
+		file, _ := id.Record().Get(s.reader)
+		if file.Lock != nil && file.Lock.Holder == s.request.Caller.Name {
+			continue
+		}
+		waiters := s.listLiveWaiters(id, now)
+		if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 {
+			waiters = waiters[:index]
+		}
+		reply.WaitersAhead = max(reply.WaitersAhead, len(waiters))
+		if reply.Lock == nil {
+			reply.Lock = file.RenderLock(id.Scope)
+		}
+	}
+	reply.IsTurn = reply.Lock == nil && reply.WaitersAhead == 0
+	return reply
+}
+
+// fileWatchers wakes polls when the lock or the queue of one of their files changes.
+type fileWatchers struct {
+	mutex    sync.Mutex
+	channels map[state.FileID][]chan struct{}
+}
+
+func (w *fileWatchers) watch(files []state.FileID) (changed <-chan struct{}, stop func()) {
+	channel := make(chan struct{}, 1)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.channels == nil {
+		w.channels = map[state.FileID][]chan struct{}{}
+	}
+	for _, id := range files {
+		w.channels[id] = append(w.channels[id], channel)
+	}
+	return channel, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		for _, id := range files {
+			w.channels[id] = slices.DeleteFunc(w.channels[id], func(other chan struct{}) bool { return other == channel })
+			if len(w.channels[id]) == 0 {
+				delete(w.channels, id)
+			}
+		}
+	}
+}
+
+func (w *fileWatchers) notify(event *state.Event) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.channels) == 0 {
+		return
+	}
+	for _, file := range event.Files {
+		w.wake(file.FileID)
+	}
+	for _, id := range event.Queues {
+		w.wake(id)
+	}
+}
+
+func (w *fileWatchers) wake(id state.FileID) {
+	for _, channel := range w.channels[id] {
+		select {
+		case channel <- struct{}{}:
+		default:
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/gitproto"
+	"causal.example/causal/internal/gitstore"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/pushjournal"
+	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/treemerge"
+)
+
+const replayInterval = 250 * time.Millisecond
+
+func (s *Service) runReplayLoop() {
+	s.runPeriodically(replayInterval, "replay provisional pushes", func() error { return s.replayJournal(s.ctx) })
+}
+
+// awaitReplay lets a request see this office's earlier pushes as committed.
+func (s *Service) awaitReplay(ctx context.Context, repository string) {
+	if slices.ContainsFunc(s.journal.List(), func(entry *pushjournal.Entry) bool { return entry.Repository == repository }) {
+		_ = s.replayJournal(ctx) // The replay loop retries and logs.
+	}
+}
+
+// replayJournal replays the journal in order while there is a majority.
+func (s *Service) replayJournal(ctx context.Context) error {
+	for {
+		if status := s.getStatus(); !status.HasQuorum || !status.IsCaughtUp {
+			return nil
+		}
+		if isEmpty, err := s.replayOldest(ctx); isEmpty || err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) replayOldest(ctx context.Context) (isEmpty bool, err error) {
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	entries := s.journal.List()
+	if len(entries) == 0 {
+		return true, nil
+	}
+	entry := entries[0]
+	repository, err := s.objects.GetRepository(entry.Repository)
+	if err != nil {
+		return false, err
+	}
+	request := Request{Repository: entry.Repository, Caller: state.Caller{Name: entry.User, IsDeferred: true}}
+	_, err = s.database.Update(ctx, func(txn *state.Txn) error {
+		marker := request.getKeys().ReplayedPush(entry.ID)
+		if _, isReplayed := marker.Get(txn); isReplayed {
+			return nil
+		}
+		if !txn.IsCurrent() {
+			return errNeedsCurrentView
+		}
+		marker.Put(txn, state.Marker{})
+		workspace := repository.NewIncoming()
+		defer workspace.Discard()
+		current, err := s.beginWrite(ctx, request, txn, state.RoleWrite)
+		if err == nil {
+			err = txn.Try(func() error { return current.replayPush(entry, workspace) })
+		}
+		if err = convertError(err); isPermanentRefusal(err) {
+			return current.keepDiverged(entry, repository, err)
+		}
+		return err
+	})
+	if err != nil {
+		return false, fmt.Errorf("replay push %s: %w", entry.ID, err)
+	}
+	return false, s.journal.Remove(entry)
+}
+
+// isPermanentRefusal reports whether err would recur if the request were repeated.
+func isPermanentRefusal(err error) bool {
+	code := api.GetCode(err)
+	return code != "" && code.GetHTTPStatus() < http.StatusInternalServerError
+}
+
+func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incoming) error {
+	_, objects, err := s.openRules(workspace)
+	if err != nil {
+		return err
+	}
+	attempt := &pushAttempt{options: pushOptions{scope: entry.Scope}, incoming: workspace, isServerMade: true}
+	for _, update := range entry.Updates {
+		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
+		newTip, err := objects.buildReplayedTip(update, ref.Tip, workspace)
+		if err != nil {
+			return err
+		}
+		attempt.commands = append(attempt.commands, gitproto.Command{Ref: string(update.Ref), Old: ref.Tip, New: newTip})
+	}
+	return attempt.evaluate(s)
+}
+
+// buildReplayedTip returns the tip that has both the branch's tip and update.
+func (h *history) buildReplayedTip(update pushjournal.Update, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
+	if tip == update.OldTip {
+		return update.NewTip, nil
+	}
+	refName := string(update.Ref)
+	rewritten := api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", state.GetBranchName(refName))
+	if tip.IsZero() {
+		return oid.Zero, rewritten
+	}
+	if isLanded, err := h.IsAncestor(update.NewTip, tip); isLanded || err != nil {
+		return tip, err
+	}
+	// Epoch 0 with an old tip is a branch that an earlier journal entry created.
+	epoch := h.keys.Branch(refName).GetVersion(h.txn)
+	if update.OldTip.IsZero() || update.BranchEpoch != 0 && update.BranchEpoch != epoch {
+		return oid.Zero, rewritten
+	}
+	if hasOldTip, err := h.IsAncestor(update.OldTip, tip); !hasOldTip || err != nil {
+		return oid.Zero, cmp.Or(err, error(api.Refusef(api.CodeRefMoved, "The push that it builds on could not be replayed.")))
+	}
+	if isFastForward, err := h.IsAncestor(tip, update.NewTip); isFastForward || err != nil {
+		return update.NewTip, err
+	}
+	merger := treemerge.Merger{Workspace: workspace, Source: workspace.Reader, MergesText: true}
+	message := fmt.Sprintf("Merge a provisional push to %s from replica %s\n", state.GetBranchName(refName), h.getStatus().Name)
+	merge, err := merger.Merge(h.ctx, tip, update.NewTip, message)
+	if _, isOverlap := errors.AsType[*treemerge.OverlapError](err); isOverlap || errors.Is(err, treemerge.ErrNoMergeBase) {
+		return oid.Zero, api.Refusef(api.CodeRefMoved, "It conflicts with work from another office: %v.", err)
+	}
+	return merge, err
+}
+
+// keepDiverged stores the commits of entry, unchecked, under DivergedPrefix.
+func (s *session) keepDiverged(entry *pushjournal.Entry, repository *gitstore.Repository, cause error) error {
+	attempt := &pushAttempt{incoming: repository.NewIncoming(), isServerMade: true}
+	defer attempt.incoming.Discard()
+	firstLine, _, _ := strings.Cut(cause.Error(), "\n")
+	for index, update := range entry.Updates {
+		name := DivergedPrefix + s.getStatus().Name + "/" + entry.ID
+		if len(entry.Updates) > 1 {
+			name += fmt.Sprintf("-%d", index+1)
+		}
+		attempt.commands = append(attempt.commands, gitproto.Command{Ref: name, New: update.NewTip})
+		s.keys.DivergedRef(entry.User, name).Put(s.txn, api.DivergedRef{
+			Ref: name, Revision: update.NewTip.String(), Branch: state.GetBranchName(string(update.Ref)),
+			Author: entry.User, Cause: firstLine, Time: entry.Time,
+		})
+	}
+	return attempt.evaluate(s)
+}

@@ -1,0 +1,197 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/explain"
+	"causal.example/causal/internal/gitproto"
+	"causal.example/causal/internal/gitstore"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/treemerge"
+)
+
+// SubmittedPrefix precedes the new revision in the reply to a submit.
+const SubmittedPrefix = "submitted as "
+
+// submit is a request to land a commit on a branch, wherever its tip is by then.
+type submit struct {
+	request  Request
+	refName  string
+	tip      oid.ID
+	options  pushOptions
+	incoming *gitstore.Incoming
+
+	// attempt is the push that the latest evaluation made of the submit.
+	attempt *pushAttempt
+}
+
+// runSubmit lands a submit through this replica's sequencer. Only a submit from
+// this replica's own office can become provisional.
+func (s *Service) runSubmit(ctx context.Context, request Request, push Push, options pushOptions, isFromOffice bool) ([]string, error) {
+	incoming, isSmall, err := s.receivePack(ctx, request.Repository, push)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Discard()
+	command := push.Commands[0]
+	next := &submit{
+		request: request, refName: getBranchRef(strings.TrimPrefix(command.Ref, SubmitPrefix)),
+		tip: command.New, options: options, incoming: incoming,
+	}
+	isShared, err := s.prepareSubmit(ctx, next)
+	if err == nil {
+		err = s.sequenceSubmit(next, isSmall && isShared)
+	}
+	if errors.Is(err, errNotInBatch) {
+		err = s.update(ctx, request, state.RoleWrite, func(current *session) error { return next.evaluate(current, incoming) })
+	}
+	if isFromOffice && api.GetCode(err) == api.CodeNoQuorum {
+		return s.submitProvisionally(ctx, next, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append(next.attempt.messages, SubmittedPrefix+next.attempt.commands[0].New.String()), nil
+}
+
+// prepareSubmit does the slow work before the submit can delay others: it
+// confirms the LFS objects. It reports whether the submit can share a batch,
+// which needs a history without merges.
+func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatch bool, err error) {
+	err = s.database.Read(func(view *state.View) error {
+		current := s.newSession(ctx, next.request, view)
+		rules, objects, err := current.openRules(next.incoming)
+		if err != nil {
+			return err
+		}
+		if err := objects.ensureObjects(next.tip); err != nil {
+			return refuseMissingObject(err)
+		}
+		if err := objects.checkBranchTip(gitproto.Command{Ref: next.refName, New: next.tip}); err != nil {
+			return err
+		}
+		added, err := objects.listNewObjects(rules, []oid.ID{next.tip})
+		if err != nil {
+			return err
+		}
+		if canShareBatch, err = isLinearHistory(objects.git, added.ids); err != nil {
+			return err
+		}
+		gcEpoch := current.keys.GCEpoch().GetVersion(view)
+		_, err = objects.confirmLFSObjects(added.ids, current.newLFSConfirmer(gcEpoch))
+		return err
+	})
+	if err != nil {
+		return false, errNotInBatch // The evaluation on a current view finds the cause again.
+	}
+	return canShareBatch, nil
+}
+
+// evaluate rebuilds the submit on the branch's tip in s, in workspace, and
+// pushes the result.
+func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
+	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
+	newTip := u.tip
+	if exists {
+		_, objects, err := s.openRules(workspace)
+		if err != nil {
+			return err
+		}
+		if newTip, err = u.rebuild(objects, ref.Tip, workspace); err != nil {
+			return u.explainRebuildError(err)
+		}
+	} else if _, err := s.findBranch(u.refName); err != nil {
+		return err
+	}
+	command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: newTip}
+	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
+		u.attempt = &pushAttempt{commands: []gitproto.Command{command}, options: u.options, incoming: workspace}
+	}
+	return u.attempt.evaluate(s)
+}
+
+func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
+	if err := objects.ensureObjects(tip); err != nil {
+		return oid.Zero, err
+	}
+	if workspace == u.incoming {
+		if err := objects.ensureObjects(u.tip); err != nil {
+			return oid.Zero, refuseMissingObject(err)
+		}
+		if err := objects.checkBranchTip(gitproto.Command{Ref: u.refName, New: u.tip}); err != nil {
+			return oid.Zero, err
+		}
+		if isFastForward, err := objects.IsAncestor(tip, u.tip); isFastForward || err != nil {
+			return u.tip, err
+		}
+	}
+	commits, err := u.incoming.ListCommits(objects.ctx, []oid.ID{u.tip}, func(commit oid.ID) (bool, error) {
+		return objects.IsAncestor(commit, tip)
+	})
+	if err != nil {
+		return oid.Zero, err
+	}
+	merger := treemerge.Merger{Workspace: workspace, Source: u.incoming.Reader}
+	switch isLinear, err := isLinearHistory(u.incoming.Reader, commits); {
+	case err != nil:
+		return oid.Zero, err
+	case isLinear:
+		return merger.Rebase(objects.ctx, tip, commits)
+	case workspace != u.incoming:
+		return oid.Zero, errNotInBatch
+	default:
+		return merger.Merge(objects.ctx, tip, u.tip, "Merge a submit into "+state.GetBranchName(u.refName)+"\n")
+	}
+}
+
+func isLinearHistory(git *gitstore.Reader, commits []oid.ID) (bool, error) {
+	for _, commit := range commits {
+		if parents, err := git.GetParents(commit); err != nil || len(parents) != 1 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (u *submit) explainRebuildError(err error) error {
+	branch := state.GetBranchName(u.refName)
+	if overlap, ok := errors.AsType[*treemerge.OverlapError](err); ok {
+		return explain.RefuseOverlap(overlap.Path, branch)
+	}
+	if errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
+		return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  git pull", branch, err)
+	}
+	return err
+}
+
+// submitProvisionally handles a submit without a majority as a push to the tip
+// that this office sees.
+func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause error) ([]string, error) {
+	command := gitproto.Command{Ref: next.refName, Old: s.listProvisionalTips(next.request.Repository)[next.refName]}
+	err := s.database.Read(func(view *state.View) error {
+		current := s.newSession(ctx, next.request, view)
+		committed, _ := current.keys.Ref(next.refName).Get(view)
+		if command.Old = cmp.Or(command.Old, committed.Tip); command.Old.IsZero() {
+			return cause
+		}
+		_, objects, err := current.openRules(next.incoming)
+		if err == nil {
+			command.New, err = next.rebuild(objects, command.Old, next.incoming)
+		}
+		return next.explainRebuildError(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	attempt := &pushAttempt{commands: []gitproto.Command{command}, options: next.options, incoming: next.incoming}
+	messages, err := s.pushProvisionally(ctx, next.request, attempt, cause)
+	if err != nil {
+		return nil, err
+	}
+	return append(messages, SubmittedPrefix+command.New.String()), nil
+}
