@@ -17,8 +17,8 @@ const (
 	RoleAdmin Role = "admin" // force releases, and change scopes, settings and roles
 )
 
-// User is the reply to GET /api/v1/user, which describes the caller, and to the
-// requests that change a user.
+// User is the reply to GET /api/v1/users/{user}, which users may request for
+// themselves, and to the requests that change a user.
 type User struct {
 	Name string `json:"name"`
 	// IsAdmin makes the user an admin of the cluster and of every repository.
@@ -86,12 +86,13 @@ type RepositoryList struct {
 	Repositories []Repository `json:"repositories"`
 }
 
-// SetRoleRequest is the body of PUT {R}/roles/{user}, for the repository's admins.
+// SetRoleRequest is the body and the reply of PUT {R}/roles/{user}, for the
+// repository's admins.
 type SetRoleRequest struct {
 	Role Role `json:"role"`
 }
 
-// RoleList is the reply to GET {R}/roles and to SetRoleRequest.
+// RoleList is the reply to GET {R}/roles, for the repository's admins.
 type RoleList struct {
 	// Roles is keyed by user name. It includes the cluster admins.
 	Roles map[string]Role `json:"roles"`

@@ -18,9 +18,9 @@ func formatUserPath(user, route string) string {
 	return usersPath + "/" + url.PathEscape(user) + route
 }
 
-// GetCurrentUser describes the user that the client authenticates as.
-func (c *Client) GetCurrentUser(ctx context.Context) (user api.User, isStale bool, err error) {
-	return read[api.User](ctx, c, "/api/v1/user")
+// GetUserAccount returns a user's roles and tokens. Users may read their own.
+func (c *Client) GetUserAccount(ctx context.Context, user string) (account api.User, isStale bool, err error) {
+	return read[api.User](ctx, c, formatUserPath(user, ""))
 }
 
 // ListUsers returns all users.
@@ -84,7 +84,7 @@ func (c *Client) ListRoles(ctx context.Context) (roles map[string]api.Role, isSt
 
 // SetRole sets user's role in the repository.
 func (c *Client) SetRole(ctx context.Context, user string, role api.Role) error {
-	_, err := write[api.RoleList](ctx, c, http.MethodPut, c.formatAPIPath("/roles/"+url.PathEscape(user)), api.SetRoleRequest{Role: role})
+	_, err := write[api.SetRoleRequest](ctx, c, http.MethodPut, c.formatAPIPath("/roles/"+url.PathEscape(user)), api.SetRoleRequest{Role: role})
 	return err
 }
 

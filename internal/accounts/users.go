@@ -17,10 +17,13 @@ const (
 	tokenIDLength = 12
 )
 
-// GetCurrentUser describes the caller.
-func (s *Service) GetCurrentUser(ctx context.Context, caller state.Caller) (described api.User, isStale bool, err error) {
+// GetUser describes a user, to that user or to a cluster admin.
+func (s *Service) GetUser(ctx context.Context, caller state.Caller, userName string) (described api.User, isStale bool, err error) {
 	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) error {
-		user, err := caller.GetUser(view)
+		if err := authorizeOwnerOrAdmin(view, caller, userName); err != nil {
+			return err
+		}
+		user, err := getUser(view, userName)
 		described = describeUser(user)
 		return err
 	})
@@ -124,13 +127,7 @@ func (s *Service) CreateToken(ctx context.Context, caller state.Caller, userName
 
 // RevokeToken deletes a token. Users may revoke their own.
 func (s *Service) RevokeToken(ctx context.Context, caller state.Caller, userName, tokenID string) (api.User, error) {
-	authorize := caller.AuthorizeClusterAdmin
-	if strings.ToLower(userName) == caller.Name {
-		authorize = func(reader state.Reader) error {
-			_, err := caller.GetUser(reader)
-			return err
-		}
-	}
+	authorize := func(reader state.Reader) error { return authorizeOwnerOrAdmin(reader, caller, userName) }
 	return s.editUser(ctx, caller, userName, "token revoked", authorize, func(user *state.User) error {
 		remaining := slices.DeleteFunc(slices.Clone(user.Tokens), func(token state.Token) bool { return strings.EqualFold(token.ID, tokenID) })
 		if len(remaining) == len(user.Tokens) {
@@ -163,6 +160,14 @@ func (s *Service) editUser(ctx context.Context, caller state.Caller, userName, e
 	}
 	s.logger.Info(event, "actor", caller.Name, "user", user.Name, "is_admin", user.IsAdmin, "token_count", len(user.Tokens))
 	return describeUser(user), nil
+}
+
+func authorizeOwnerOrAdmin(reader state.Reader, caller state.Caller, userName string) error {
+	if strings.ToLower(userName) != caller.Name {
+		return caller.AuthorizeClusterAdmin(reader)
+	}
+	_, err := caller.GetUser(reader)
+	return err
 }
 
 func getUser(reader state.Reader, userName string) (state.User, error) {

@@ -31,6 +31,7 @@ const (
 	PartState       Part = "state"       // replicated state
 	PartGit         Part = "git"         // bare repositories
 	PartLFS         Part = "lfs"         // LFS objects, unless they are in S3
+	PartObjectSync  Part = "objectsync"  // bookkeeping of object replication
 	PartSpool       Part = "spool"       // uploads on their way to S3
 	PartProvisional Part = "provisional" // pushes accepted without a majority
 	PartCorrupt     Part = "corrupt"     // see SetAside

@@ -4,6 +4,7 @@
 // The cluster's directory holds:
 //
 //	cluster.json   the Manifest, written when the cluster is ready
+//	urls.sh        shell variables with each user's clone URL
 //	a/, b/, ...    the data directories
 //	config/        the authority, and each replica's configuration and credentials
 //	logs/          each replica's log

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 )
@@ -14,6 +16,9 @@ import (
 // ManifestName is the file in the cluster's directory that appears when the
 // cluster is ready.
 const ManifestName = "cluster.json"
+
+// urlScriptName is the shell script beside it that sets ALICE_URL and the like.
+const urlScriptName = "urls.sh"
 
 // Manifest tells other programs how to use a running cluster.
 type Manifest struct {
@@ -44,7 +49,21 @@ func (c *Cluster) writeManifest() error {
 			Name: replica.Name, URL: replica.URL, PID: replica.GetPID(), DataDirectory: replica.DataDirectory, Command: replica.Command,
 		})
 	}
+	var script []byte
+	for _, user := range WriterNames {
+		script = fmt.Appendf(script, "%s_URL=%s\n", strings.ToUpper(user), c.GetCloneURL(user))
+	}
+	if err := renameio.WriteFile(filepath.Join(c.Directory, urlScriptName), script, 0o600); err != nil {
+		return err
+	}
 	return writeJSON(filepath.Join(c.Directory, ManifestName), manifest)
+}
+
+// GetCloneURL returns the URL of RepositoryName with the credentials of one of
+// WriterNames. Each of them gets another replica, as if in another office.
+func (c *Cluster) GetCloneURL(user string) string {
+	replica := c.Replicas[slices.Index(WriterNames, user)%len(c.Replicas)]
+	return strings.Replace(replica.URL, "://", "://"+user+":"+c.Tokens[user]+"@", 1) + "/" + RepositoryName + ".git"
 }
 
 // savedCluster is what a restart needs. Its file exists once the cluster has

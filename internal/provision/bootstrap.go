@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"os"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/accounts"
@@ -14,6 +15,31 @@ import (
 )
 
 const adminTokenPath = "/provision/v1/admin-token"
+
+// CreateCluster writes a new cluster directory at root and bootstraps the first
+// replica of configs. If that fails, it removes the authority's key, so that the
+// call can be repeated.
+func CreateCluster(root string, configs []*config.Config, members []consensus.Member) (_ *Directory, err error) {
+	directory, err := Create(root)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.Remove(directory.GetAuthorityKeyPath()))
+		}
+	}()
+	for _, settings := range configs {
+		if err := directory.WriteReplica(settings); err != nil {
+			return nil, err
+		}
+	}
+	first, err := config.Load(directory.GetConfigPath(configs[0].Name))
+	if err != nil {
+		return nil, err
+	}
+	return directory, Bootstrap(first, members)
+}
 
 // Bootstrap starts the log of a new cluster of members in the data directory of
 // one voter, with the state that is already there. The other members join with

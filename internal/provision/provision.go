@@ -53,6 +53,9 @@ func Open(root string) (*Directory, error) {
 	return &Directory{root: root, authority: peer.Authority{Certificate: certificate, Key: key}}, nil
 }
 
+// GetAuthorityKeyPath returns the path of the authority's private key.
+func (d *Directory) GetAuthorityKeyPath() string { return filepath.Join(d.root, authorityKeyName) }
+
 // GetConfigPath returns the path of the configuration file of the replica name.
 func (d *Directory) GetConfigPath(name string) string {
 	return filepath.Join(d.root, name, config.FileName)

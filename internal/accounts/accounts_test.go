@@ -1,0 +1,209 @@
+package accounts_test
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/accounts"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/state"
+)
+
+// twoReplicaLog applies each command to leader at once, and to follower at the
+// next read barrier.
+type twoReplicaLog struct {
+	leader, follower *state.Store
+	commands         [][]byte
+	barrierCount     int
+	isCutOff         bool
+}
+
+func (l *twoReplicaLog) Propose(_ context.Context, command []byte) (uint64, error) {
+	l.commands = append(l.commands, command)
+	results, err := l.leader.Apply(uint64(len(l.commands)), [][]byte{command})
+	if err != nil {
+		return 0, err
+	}
+	return results[0], nil
+}
+
+func (l *twoReplicaLog) ReadBarrier(context.Context) error {
+	if l.isCutOff {
+		return consensus.ErrNoQuorum
+	}
+	l.barrierCount++
+	_, err := l.follower.Apply(uint64(len(l.commands)), l.commands[l.follower.GetAppliedIndex():])
+	return err
+}
+
+type fixture struct {
+	t                *testing.T
+	log              *twoReplicaLog
+	leader, follower *accounts.Service
+	admin            state.Caller
+}
+
+func newFixture(t *testing.T) *fixture {
+	openStore := func() *state.Store {
+		store, err := state.Open("state", state.Options{FS: vfs.NewMem()})
+		requireCode(t, err, "")
+		t.Cleanup(func() { store.Close() })
+		return store
+	}
+	log := &twoReplicaLog{leader: openStore(), follower: openStore()}
+	logger := slog.New(slog.DiscardHandler)
+	f := &fixture{
+		t: t, log: log,
+		leader:   accounts.New(state.NewDatabase(log.leader, log), logger),
+		follower: accounts.New(state.NewDatabase(log.follower, log), logger),
+	}
+	token, err := f.leader.BootstrapAdmin(t.Context(), "admin")
+	requireCode(t, err, "")
+	f.admin = state.Caller{Name: "admin", TokenID: token.ID}
+	return f
+}
+
+// requireCode fails unless err is a refusal with the expected code, or nil for "".
+func requireCode(t *testing.T, err error, expected api.Code) {
+	t.Helper()
+	if api.GetCode(err) != expected || expected == "" && err != nil {
+		t.Fatalf("error = %v with code %q, expected code %q", err, api.GetCode(err), expected)
+	}
+}
+
+func (f *fixture) createUser(name string, request api.CreateTokenRequest) (state.Caller, string) {
+	f.t.Helper()
+	_, err := f.leader.CreateUser(f.t.Context(), f.admin, api.CreateUserRequest{Name: name})
+	requireCode(f.t, err, "")
+	token, err := f.leader.CreateToken(f.t.Context(), f.admin, name, request)
+	requireCode(f.t, err, "")
+	return state.Caller{Name: name, TokenID: token.ID}, token.Secret
+}
+
+func TestNewTokenWorksAtALaggingReplicaAndThenNeedsNoBarrier(t *testing.T) {
+	f := newFixture(t)
+	alice, secret := f.createUser("alice", api.CreateTokenRequest{})
+	for range 2 {
+		caller, baseRevision, err := f.follower.Authenticate(t.Context(), "Alice", api.JoinPassword(secret, "abc"))
+		if err != nil || caller != alice || baseRevision != "abc" || f.log.barrierCount != 1 {
+			t.Fatalf("Authenticate = %v, %q, %v after %d barriers", caller, baseRevision, err, f.log.barrierCount)
+		}
+	}
+	if bytes.Contains(bytes.Join(f.log.commands, nil), []byte(secret)) {
+		t.Error("the log contains a token's secret")
+	}
+}
+
+func TestWrongCredentialsAreRefused(t *testing.T) {
+	f := newFixture(t)
+	_, secret := f.createUser("alice", api.CreateTokenRequest{})
+	for _, credentials := range [][2]string{{"alice", ""}, {"alice", secret + "x"}, {"admin", secret}, {"nobody", secret}, {"", ""}, {"alice\x00", secret}} {
+		_, _, err := f.leader.Authenticate(t.Context(), credentials[0], credentials[1])
+		requireCode(t, err, api.CodeUnauthenticated)
+	}
+}
+
+func TestCutOffReplicaAcceptsKnownTokensAndDoesNotJudgeOthers(t *testing.T) {
+	f := newFixture(t)
+	_, secret := f.createUser("alice", api.CreateTokenRequest{})
+	f.log.isCutOff = true
+	_, _, err := f.leader.Authenticate(t.Context(), "alice", secret)
+	requireCode(t, err, "")
+	_, _, err = f.follower.Authenticate(t.Context(), "alice", secret)
+	requireCode(t, err, api.CodeNoQuorum)
+}
+
+func TestExpiredTokenIsRefused(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{ExpiresAt: time.Now().Add(-time.Second)})
+	requireCode(t, err, api.CodeInvalid)
+
+	_, secret := f.createUser("alice", api.CreateTokenRequest{ExpiresAt: time.Now().Add(time.Hour)})
+	_, _, err = f.leader.Authenticate(t.Context(), "alice", secret)
+	requireCode(t, err, "")
+	_, err = state.NewDatabase(f.log.leader, f.log).Update(t.Context(), func(txn *state.Txn) error {
+		user, _ := state.UserKey("alice").Get(txn)
+		token := user.Tokens[0]
+		token.ExpiresAt = time.Now().Add(-time.Second)
+		state.UserKey("alice").Put(txn, state.User{Name: "alice", Tokens: []state.Token{token}})
+		return nil
+	})
+	requireCode(t, err, "")
+	if _, _, err = f.leader.Authenticate(t.Context(), "alice", secret); api.GetCode(err) != api.CodeUnauthenticated || !strings.Contains(err.Error(), "expired") {
+		t.Errorf("Authenticate = %v, expected an expiry refusal", err)
+	}
+}
+
+func TestRevokedTokenCannotFinishARequest(t *testing.T) {
+	f := newFixture(t)
+	alice, secret := f.createUser("alice", api.CreateTokenRequest{})
+	_, err := f.leader.RevokeToken(t.Context(), alice, "admin", f.admin.TokenID)
+	requireCode(t, err, api.CodeForbidden)
+	_, err = f.leader.RevokeToken(t.Context(), alice, "alice", alice.TokenID)
+	requireCode(t, err, "")
+	_, _, err = f.leader.Authenticate(t.Context(), "alice", secret)
+	requireCode(t, err, api.CodeUnauthenticated)
+	_, _, err = f.leader.ListRepositories(t.Context(), alice)
+	requireCode(t, err, api.CodeUnauthenticated)
+}
+
+func TestRolesLimitAccess(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	alice, _ := f.createUser("alice", api.CreateTokenRequest{})
+	_, err := f.leader.CreateRepository(ctx, alice, api.Repository{Name: "game"})
+	requireCode(t, err, api.CodeForbidden)
+	_, err = f.leader.CreateRepository(ctx, f.admin, api.Repository{Name: "game"})
+	requireCode(t, err, "")
+
+	for _, step := range []struct {
+		role     api.Role
+		expected api.Code
+	}{{api.RoleRead, api.CodeForbidden}, {api.RoleWrite, api.CodeForbidden}, {api.RoleAdmin, ""}, {api.RoleNone, api.CodeNotFound}} {
+		requireCode(t, f.leader.SetRole(ctx, f.admin, "game", "alice", step.role), "")
+		_, err = f.leader.SetSettings(ctx, alice, "game", api.RepositorySettings{RequiresBase: true})
+		requireCode(t, err, step.expected)
+		list, _, err := f.leader.ListRepositories(ctx, alice)
+		if isListed := len(list.Repositories) == 1; err != nil || isListed != (step.role != api.RoleNone) {
+			t.Errorf("with role %s, ListRepositories = %v, %v", step.role, list, err)
+		}
+	}
+	requireCode(t, f.leader.SetRole(ctx, f.admin, "game", "alice", "owner"), api.CodeInvalid)
+	requireCode(t, f.leader.SetRole(ctx, f.admin, "game", "nobody", api.RoleRead), api.CodeNotFound)
+}
+
+func TestLastAdminCannotRemoveThemselves(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.leader.SetAdmin(t.Context(), f.admin, "admin", false)
+	requireCode(t, err, api.CodeConflict)
+	_, err = f.leader.DisableUser(t.Context(), f.admin, "ADMIN")
+	requireCode(t, err, api.CodeConflict)
+}
+
+func TestInvalidAndDuplicateNamesAreRefused(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"", "..", "-x", "a:b", "a/b", "a b", "a\n", strings.Repeat("a", accounts.MaxNameLength+1)} {
+		_, err := f.leader.CreateUser(t.Context(), f.admin, api.CreateUserRequest{Name: name})
+		requireCode(t, err, api.CodeInvalid)
+		_, err = f.leader.CreateRepository(t.Context(), f.admin, api.Repository{Name: name})
+		requireCode(t, err, api.CodeInvalid)
+	}
+	_, err := f.leader.CreateUser(t.Context(), f.admin, api.CreateUserRequest{Name: "Admin"})
+	requireCode(t, err, api.CodeConflict)
+}
+
+func TestTokenCountIsLimited(t *testing.T) {
+	f := newFixture(t)
+	for range accounts.MaxTokensPerUser - 1 {
+		_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{})
+		requireCode(t, err, "")
+	}
+	_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{})
+	requireCode(t, err, api.CodeTooLarge)
+}

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// certificateReloadInterval is how soon a renewed certificate takes effect.
+const certificateReloadInterval = 2 * time.Second
+
+// certificateSource serves the newest valid pair of a certificate file and a key file.
+type certificateSource struct {
+	certificateFile, keyFile string
+	current                  atomic.Pointer[tls.Certificate]
+}
+
+func openCertificateSource(certificateFile, keyFile string) (*certificateSource, error) {
+	source := &certificateSource{certificateFile: certificateFile, keyFile: keyFile}
+	_, err := source.reload()
+	return source, err
+}
+
+// reload keeps the current certificate if the files are invalid, as they are
+// between the replacement of one and of the other.
+func (s *certificateSource) reload() (isChanged bool, err error) {
+	loaded, err := tls.LoadX509KeyPair(s.certificateFile, s.keyFile)
+	if err != nil {
+		return false, fmt.Errorf("load http.certificate_file %s and http.key_file %s: %w", s.certificateFile, s.keyFile, err)
+	}
+	previous := s.current.Swap(&loaded)
+	return previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, slices.Equal), nil
+}
+
+// runReloadLoop reloads until ctx ends, and logs each change of outcome.
+func (s *certificateSource) runReloadLoop(ctx context.Context, logger *slog.Logger) {
+	var wasFailing bool
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(certificateReloadInterval):
+		}
+		isChanged, err := s.reload()
+		switch {
+		case isChanged:
+			logger.Info("TLS certificate reloaded", "not_after", s.current.Load().Leaf.NotAfter)
+		case err != nil && !wasFailing:
+			logger.Warn("keeping the previous TLS certificate", "error", err)
+		}
+		wasFailing = err != nil
+	}
+}
+
+func (s *certificateSource) newTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.current.Load(), nil },
+	}
+}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"causal.example/causal/internal/httpapi"
+)
+
+const (
+	// drainTimeout is how long a stopping replica lets running requests finish.
+	drainTimeout = 5 * time.Second
+	// quorumProbeTimeout bounds the read barrier of /readyz?quorum.
+	quorumProbeTimeout = 3 * time.Second
+)
+
+func (r *replica) listenToClients() error {
+	metrics := newMetrics()
+	handler := httpapi.New(httpapi.Config{
+		Database: r.database, Accounts: r.accounts, Objects: r.objects, Repo: r.repo, Node: r.node, Logger: r.logger,
+		ListReplicas:   newURLDirectory(r.network, r.node.GetStatus, r.settings.HTTP.PublicURL).listReplicas,
+		Metrics:        metrics.newHandler(),
+		ObserveRequest: metrics.observeRequest,
+	})
+	metrics.registerReplica(r, handler.CountWatchers)
+	server := httpapi.NewServer(r.addHealthChecks(handler), r.logger)
+	r.addStop(func() error {
+		handler.Close()
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		defer cancel()
+		if server.Shutdown(ctx) != nil {
+			r.logger.Warn("closing connections whose requests did not finish", "timeout", drainTimeout)
+		}
+		return server.Close()
+	})
+
+	serve := server.Serve
+	if r.settings.HTTP.IsTLSEnabled() {
+		certificates, err := openCertificateSource(r.settings.HTTP.CertificateFile, r.settings.HTTP.KeyFile)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		server.RegisterOnShutdown(cancel)
+		go certificates.runReloadLoop(ctx, r.logger)
+		server.TLSConfig = certificates.newTLSConfig()
+		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+	}
+	listener, err := net.Listen("tcp", r.settings.HTTP.Listen)
+	if err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	go func() {
+		if err := serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			r.fail(fmt.Errorf("serve clients: %w", err))
+		}
+	}()
+	r.logger.Info("listening", "clients", listener.Addr().String(), "tls", r.settings.HTTP.IsTLSEnabled(), "peers", r.network.GetAddress().HostPort)
+	return nil
+}
+
+// addHealthChecks serves the only two anonymous paths in front of next.
+func (r *replica) addHealthChecks(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var problem string
+		switch request.URL.Path {
+		case "/healthz":
+			problem = r.checkHealth()
+		case "/readyz":
+			problem = r.checkReadiness(request.Context(), request.URL.Query().Has("quorum"))
+		default:
+			next.ServeHTTP(writer, request)
+			return
+		}
+		if problem != "" {
+			http.Error(writer, problem, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	})
+}
+
+// checkHealth describes a failure that needs an operator, or returns "". It
+// leaves out the details, since the caller is anonymous.
+func (r *replica) checkHealth() string {
+	if r.node.GetStatus().Err != nil {
+		return "this replica has stopped taking writes; its log has the cause"
+	}
+	return ""
+}
+
+// checkReadiness says why clients should use another replica, or returns "". A
+// cut-off replica is ready, unless needsQuorum: its office depends on it for reads.
+func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
+	if problem := r.checkHealth(); problem != "" {
+		return problem
+	}
+	if !r.node.GetStatus().IsCaughtUp {
+		return "this replica is catching up"
+	}
+	if needsQuorum {
+		ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+		defer cancel()
+		if r.node.ReadBarrier(ctx) != nil {
+			return "this replica cannot reach a majority"
+		}
+	}
+	return ""
+}

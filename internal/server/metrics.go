@@ -1,0 +1,110 @@
+package server
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/state"
+)
+
+// latencyBuckets are in seconds, and densest around the round trips between offices.
+var latencyBuckets = []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10, 60}
+
+// metrics is a replica's Prometheus registry. No label holds a user, path or
+// repository, so the number of series is bounded and every user may read them.
+type metrics struct {
+	registry         *prometheus.Registry
+	requestDurations *prometheus.HistogramVec
+	// observers caches the children of requestDurations by requestClass.
+	observers sync.Map
+}
+
+type requestClass struct {
+	pattern string
+	status  int
+}
+
+func newMetrics() *metrics {
+	m := &metrics{
+		registry: prometheus.NewRegistry(),
+		requestDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "causal_http_request_duration_seconds", Help: "Duration of client requests, by route and HTTP status.", Buckets: latencyBuckets,
+		}, []string{"route", "status"}),
+	}
+	m.registry.MustRegister(m.requestDurations, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+func (m *metrics) newHandler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
+
+func (m *metrics) observeRequest(pattern string, status int, duration time.Duration) {
+	class := requestClass{pattern, status}
+	observer, ok := m.observers.Load(class)
+	if !ok {
+		observer = m.requestDurations.WithLabelValues(pattern, strconv.Itoa(status))
+		m.observers.Store(class, observer)
+	}
+	observer.(prometheus.Observer).Observe(duration.Seconds())
+}
+
+// registerReplica adds the values that are read from r at each scrape.
+func (m *metrics) registerReplica(r *replica, countWatchers func() int) {
+	m.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		samples := sampleWriter(output)
+		samples.writeConsensus(r.node.GetStatus())
+		samples.writeGauge("causal_watchers", "Open streams of the lock feed.", float64(countWatchers()))
+		samples.writeGauge("causal_provisional_pushes", "Pushes stored in this office only, which await a majority.", float64(r.repo.CountProvisionalPushes()))
+		// Read fails only while the replica stops, and these two are then omitted.
+		_ = r.store.Read(func(view *state.View) error {
+			samples.writeGauge("causal_locks", "Live locks in all repositories.", float64(view.CountLocks()))
+			samples.writeCounter("causal_commands_total", "Commands that the cluster has accepted.", view.GetSequence())
+			return nil
+		})
+	}))
+}
+
+// sampleWriter emits constant metrics during a scrape.
+type sampleWriter chan<- prometheus.Metric
+
+func (w sampleWriter) writeGauge(name, help string, value float64) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (w sampleWriter) writeCounter(name, help string, value uint64) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (w sampleWriter) writeMemberGauge(name, help, member string, value float64) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, []string{"member"}, nil), prometheus.GaugeValue, value, member)
+}
+
+func (w sampleWriter) writeConsensus(status consensus.Status) {
+	w.writeGauge("causal_raft_has_quorum", "1 while this replica reaches a majority.", encodeBool(status.HasQuorum))
+	w.writeGauge("causal_raft_is_leader", "1 while this replica leads.", encodeBool(status.Leader == status.Name))
+	w.writeGauge("causal_raft_is_caught_up", "1 once this replica answers clients.", encodeBool(status.IsCaughtUp))
+	w.writeGauge("causal_raft_has_failed", "1 after a disk failure or removal has stopped this replica's writes.", encodeBool(status.Err != nil))
+	w.writeGauge("causal_raft_term", "The current term, which rises at each election.", float64(status.Term))
+	w.writeGauge("causal_raft_applied_index", "Index of the last applied log entry.", float64(status.AppliedIndex))
+	for _, member := range status.Members {
+		w.writeMemberGauge("causal_member_is_reachable", "1 while messages pass in both directions.", member.Name, encodeBool(member.IsReachable))
+		w.writeMemberGauge("causal_member_is_learner", "1 until the member has joined and caught up.", member.Name, encodeBool(member.IsLearner))
+		w.writeMemberGauge("causal_member_lag_entries", "Committed entries that the member has not applied.", member.Name, float64(member.Lag))
+		w.writeMemberGauge("causal_member_round_trip_seconds", "Measured round-trip time to the member.", member.Name, member.RoundTrip.Seconds())
+	}
+}
+
+func encodeBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

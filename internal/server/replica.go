@@ -1,0 +1,175 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"causal.example/causal/internal/accounts"
+	"causal.example/causal/internal/blobstore"
+	"causal.example/causal/internal/config"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/datadir"
+	"causal.example/causal/internal/gitstore"
+	"causal.example/causal/internal/objectsync"
+	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/provision"
+	"causal.example/causal/internal/repo"
+	"causal.example/causal/internal/state"
+)
+
+// handoverTimeout is how long a stopping leader waits for its successor.
+const handoverTimeout = 3 * time.Second
+
+// replica holds the running parts.
+type replica struct {
+	settings  *config.Config
+	directory *datadir.Directory
+	logger    *slog.Logger
+
+	store    *state.Store
+	git      *gitstore.Store
+	lfs      blobstore.Store
+	network  *peer.Network
+	objects  *objectsync.Service
+	node     *consensus.Node
+	database *state.Database
+	accounts *accounts.Service
+	repo     *repo.Service
+
+	// failures holds the first error that ends the replica.
+	failures chan error
+	// stops has one function per started part, in starting order.
+	stops []func() error
+}
+
+// runReplica starts all parts, waits for ctx or a failure, and stops them.
+func runReplica(ctx context.Context, settings *config.Config, directory *datadir.Directory, logger *slog.Logger) (err error) {
+	r := &replica{settings: settings, directory: directory, logger: logger, failures: make(chan error, 1)}
+	defer func() {
+		for _, stop := range slices.Backward(r.stops) {
+			err = errors.Join(err, stop())
+		}
+	}()
+	for _, start := range []func() error{r.openState, r.openObjectStores, r.listenToPeers, r.joinCluster, r.startServices, r.listenToClients} {
+		if err := start(); err != nil {
+			return err
+		}
+	}
+	select {
+	case <-ctx.Done():
+		logger.Info("stopping")
+		return nil
+	case err := <-r.failures:
+		return err
+	}
+}
+
+func (r *replica) fail(err error) {
+	select {
+	case r.failures <- err:
+	default:
+	}
+}
+
+func (r *replica) addStop(stop func() error) { r.stops = append(r.stops, stop) }
+
+func (r *replica) openState() (err error) {
+	budget := divideMemory(r.settings.MemoryLimit)
+	r.store, err = state.Open(r.directory.GetPath(datadir.PartState), state.Options{
+		CacheSize: budget.stateCache, MemTableSize: uint64(budget.stateMemTable), Logger: r.logger, OnCorruption: r.fail,
+	})
+	if err != nil {
+		return err
+	}
+	r.addStop(func() error {
+		_, err := r.store.Flush() // It spares the next start a replay of the log.
+		return errors.Join(err, r.store.Close())
+	})
+	return nil
+}
+
+func (r *replica) openObjectStores() (err error) {
+	if r.settings.S3 != nil {
+		r.lfs, err = blobstore.OpenS3(*r.settings.S3, r.directory.GetPath(datadir.PartSpool))
+	} else {
+		r.lfs, err = blobstore.OpenDirectory(r.directory.GetPath(datadir.PartLFS))
+	}
+	if err != nil {
+		return err
+	}
+	r.git, err = gitstore.Open(gitstore.Config{
+		Directory: r.directory.GetPath(datadir.PartGit), CacheBytes: divideMemory(r.settings.MemoryLimit).gitCache, Logger: r.logger,
+	})
+	if err != nil {
+		return err
+	}
+	r.addStop(r.git.Close)
+	return nil
+}
+
+func (r *replica) listenToPeers() error {
+	credentials, err := r.settings.Peer.ReadCredentials()
+	if err != nil {
+		return err
+	}
+	r.network, err = peer.Listen(peer.Config{
+		ListenAddress: r.settings.Peer.Listen, Credentials: credentials, AddressOverrides: r.settings.Peer.AddressOverrides, Logger: r.logger,
+	})
+	if err != nil {
+		return err
+	}
+	r.addStop(r.network.Close)
+	if name := r.network.GetName(); name != r.settings.Name {
+		return fmt.Errorf("name is %q, but peer.certificate_file %s belongs to replica %q", r.settings.Name, r.settings.Peer.CertificateFile, name)
+	}
+	return nil
+}
+
+// joinCluster starts object replication and consensus, each of which needs the other.
+func (r *replica) joinCluster() (err error) {
+	r.objects, err = objectsync.New(objectsync.Config{
+		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartObjectSync),
+		State: r.store, Git: r.git, LFS: r.lfs, Network: r.network, Logger: r.logger,
+	})
+	if err != nil {
+		return err
+	}
+	r.addStop(r.objects.Close)
+	r.node, err = consensus.Start(consensus.Config{
+		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartLog), StateMachine: r.store,
+		Network: r.network, Seeds: r.settings.Peer.GetSeeds(), CatchUp: r.objects.CatchUp, Logger: r.logger,
+	})
+	if err != nil {
+		return err
+	}
+	r.addStop(func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+		defer cancel()
+		return r.node.Stop(ctx)
+	})
+	return nil
+}
+
+func (r *replica) startServices() (err error) {
+	r.database = state.NewDatabase(r.store, r.node)
+	r.accounts = accounts.New(r.database, r.logger)
+	provision.ServeAdminTokens(r.network, r.accounts)
+	r.repo, err = repo.New(repo.Config{
+		Database: r.database, Objects: r.objects, GetStatus: r.node.GetStatus, Network: r.network,
+		JournalDirectory: r.directory.GetPath(datadir.PartProvisional), Logger: r.logger,
+	})
+	if err != nil {
+		return err
+	}
+	r.addStop(func() error {
+		r.repo.Close()
+		return nil
+	})
+	// Garbage collection must not run before the provisional pushes are among its roots.
+	r.objects.Start(r.node)
+	return nil
+}
