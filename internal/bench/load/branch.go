@@ -66,6 +66,13 @@ func (b *Branch) GetTip() Commit {
 	return b.tip
 }
 
+// Advance records that the branch moved to tip by other means than PushCommit.
+func (b *Branch) Advance(tip Commit) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.tip, b.revisions = tip, append(b.revisions, tip.ID)
+}
+
 // findRevision returns the number of tips before revision, or -1 if it never was one, and the tip just before it.
 func (b *Branch) findRevision(revision oid.ID) (index int, previous oid.ID) {
 	b.mutex.Lock()
@@ -88,21 +95,34 @@ func (d *Driver) GetMain() *Branch { return d.workingBranches[0] }
 // PushCommit fast-forwards branch to commit, retrying until the server decides.
 func (d *Driver) PushCommit(office int, user *protocol.User, branch *Branch, commit Commit, pack [][]byte) error {
 	branch.mutex.Lock()
-	command := gitproto.Command{Ref: "refs/heads/" + branch.Name, Old: branch.tip.ID, New: commit.ID}
+	command := gitproto.Command{Old: branch.tip.ID, New: commit.ID}
 	branch.revisions = append(branch.revisions, commit.ID)
 	branch.mutex.Unlock()
 
-	push := protocol.Push{Commands: []gitproto.Command{command}, Pack: pack, RequestID: d.NewRequestID()}
-	isUncertain, err := d.Retry(office, func(office int) error {
-		_, err := d.Offices[office].Endpoint.Push(user, push)
+	if err := d.pushRef(office, user, branch.Name, command, pack, nil); err != nil {
 		return err
-	})
-	if err != nil && (!isUncertain || !d.hasTip(office, user, branch.Name, commit.ID)) {
-		return fmt.Errorf("push %s to %s: %w", commit.ID, branch.Name, err)
 	}
 	branch.mutex.Lock()
 	defer branch.mutex.Unlock()
 	branch.tip = commit
+	return nil
+}
+
+// CreateBranch pushes a new branch at tip, retrying until the server decides.
+func (d *Driver) CreateBranch(office int, user *protocol.User, name string, tip oid.ID, pack [][]byte, options ...string) error {
+	return d.pushRef(office, user, name, gitproto.Command{New: tip}, pack, options)
+}
+
+func (d *Driver) pushRef(office int, user *protocol.User, branch string, command gitproto.Command, pack [][]byte, options []string) error {
+	command.Ref = "refs/heads/" + branch
+	push := protocol.Push{Commands: []gitproto.Command{command}, Options: options, Pack: pack, RequestID: d.NewRequestID()}
+	isUncertain, err := d.Retry(office, func(office int) error {
+		_, err := d.Offices[office].Endpoint.Push(user, push)
+		return err
+	})
+	if err != nil && (!isUncertain || !d.hasTip(office, user, branch, command.New)) {
+		return fmt.Errorf("push %s to %s: %w", command.New, branch, err)
+	}
 	return nil
 }
 
@@ -112,14 +132,15 @@ func (d *Driver) hasTip(office int, user *protocol.User, branch string, expected
 	_, err := d.Retry(office, func(office int) (err error) {
 		var isStale bool
 		if tip, isStale, err = d.Offices[office].Endpoint.FindTip(user, "refs/heads/"+branch, branch); isStale {
-			return errStale
+			return ErrStale
 		}
 		return err
 	})
 	return err == nil && tip == expected
 }
 
-var errStale = api.Refusef(api.CodeNoQuorum, "the replica answered from its local state")
+// ErrStale makes Retry repeat a read that a replica answered without a majority.
+var ErrStale = api.Refusef(api.CodeNoQuorum, "the replica answered from its local state")
 
 // NewLFSObject returns content that no other object has.
 func (d *Driver) NewLFSObject() repogen.LFSObject {

@@ -10,7 +10,7 @@
 package load
 
 import (
-	"crypto/rand"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -78,8 +78,9 @@ type Driver struct {
 	idleBranches chan *Branch
 
 	standingGrants  []*record.LockRequest
-	standingFiles   map[int]bool
+	fileUses        map[int]fileUse
 	requestIDPrefix string
+	randomCount     uint64
 	serialNumber    atomic.Uint64
 }
 
@@ -87,10 +88,10 @@ type Driver struct {
 func NewDriver(target Target, repository *repogen.Repository) *Driver {
 	driver := &Driver{
 		Target: target, Repository: repository, Record: record.New(),
-		standingFiles:   map[int]bool{},
+		fileUses:        map[int]fileUse{},
 		branchesByName:  map[string]*Branch{},
 		idleBranches:    make(chan *Branch, repository.Size.WorkingBranchCount),
-		requestIDPrefix: rand.Text()[:10] + "-",
+		requestIDPrefix: strconv.FormatUint(rand.Uint64(), 36) + "-",
 	}
 	for _, generated := range repository.Branches[:repository.Size.WorkingBranchCount] {
 		branch := NewBranch(generated.Name, Commit{ID: generated.Tip, Tree: generated.Tree})
@@ -105,6 +106,12 @@ func NewDriver(target Target, repository *repogen.Repository) *Driver {
 // NewRequestID returns an id that no other request has.
 func (d *Driver) NewRequestID() string {
 	return d.requestIDPrefix + strconv.FormatUint(d.serialNumber.Add(1), 36)
+}
+
+// newRandom returns the next of the generators that the seed determines.
+func (d *Driver) newRandom() *rand.Rand {
+	d.randomCount++
+	return rand.New(rand.NewPCG(d.Repository.Seed, d.randomCount))
 }
 
 // OpenFile returns the history of a file in the default scope.

@@ -113,7 +113,9 @@ func (d *Driver) planLock(random *rand.Rand) task {
 	repository := d.Repository
 	file := random.IntN(repogen.HotFileCount)
 	if random.Float64() >= hotProbability {
-		file = repository.PickAsset(random)
+		for file = repository.PickAsset(random); d.fileUses[file] == useReserved; {
+			file = repository.PickAsset(random)
+		}
 	}
 	branchCount := len(repository.Branches)
 	if random.Float64() < workingProbability {

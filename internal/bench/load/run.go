@@ -67,8 +67,7 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	}
 	d.Record.CheckLocks(d.getRules())
 	d.Record.Compact()
-	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(d.Repository.Seed, d.serialNumber.Add(1))) }
-	watchers, err := d.startWatchers(ctx, workload.WatcherCount, newRandom())
+	watchers, err := d.startWatchers(ctx, workload.WatcherCount, d.newRandom())
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +84,7 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 		{workload.FetchRate, d.planFetch},
 		{workload.ListRate, d.planList},
 	} {
-		if random := newRandom(); stream.rate > 0 {
+		if random := d.newRandom(); stream.rate > 0 {
 			run.clients.Go(func() { run.scheduleArrivals(ctx, stream.rate, random, stream.plan) })
 		}
 	}

@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -119,27 +118,46 @@ func (d *Driver) LockFiles(ctx context.Context, office int, user *protocol.User,
 	return grants, nil
 }
 
-// PickUnusedFiles returns count distinct assets that are not editable and have no standing lock.
-func (d *Driver) PickUnusedFiles(count int) ([]int, error) {
-	if available := d.Repository.AssetCount - d.Repository.GetEditableCount() - len(d.standingFiles); count > available*3/4 {
-		return nil, fmt.Errorf("%d files are more than three quarters of the %d unused assets", count, available)
+// fileUse says why other clients must leave an asset alone.
+type fileUse uint8
+
+const (
+	useStanding fileUse = iota + 1
+	useReserved
+)
+
+// claimFiles marks count assets that are not editable and have no use yet. It takes its candidates from next.
+func (d *Driver) claimFiles(count int, use fileUse, next func() int) ([]int, error) {
+	if available := d.Repository.AssetCount - d.Repository.GetEditableCount() - len(d.fileUses); count < 0 || count > available*3/4 {
+		return nil, fmt.Errorf("the file count %d is not between 0 and three quarters of the %d unused assets", count, available)
 	}
-	random := rand.New(rand.NewPCG(d.Repository.Seed, d.serialNumber.Add(1)))
-	isPicked := map[int]bool{}
 	files := make([]int, 0, count)
 	for len(files) < count {
-		file := random.IntN(d.Repository.AssetCount)
-		if _, isEditable := d.Repository.FindEditableRank(file); !isEditable && !isPicked[file] && !d.standingFiles[file] {
-			isPicked[file], files = true, append(files, file)
+		file := next() % d.Repository.AssetCount
+		if _, isEditable := d.Repository.FindEditableRank(file); !isEditable && d.fileUses[file] == 0 {
+			d.fileUses[file], files = use, append(files, file)
 		}
 	}
 	slices.Sort(files)
 	return files, nil
 }
 
+// ReserveFiles returns count assets that no run will touch from now on: one in
+// every stride, outside the wide directories if they fit. No run may be active.
+func (d *Driver) ReserveFiles(count, stride int) ([]int, error) {
+	file := d.Repository.AssetCount / 2
+	return d.claimFiles(count, useReserved, func() int {
+		if file += stride; file >= d.Repository.AssetCount {
+			file = (file + 1) % stride // The next pass takes other files.
+		}
+		return file
+	})
+}
+
 // TakeStandingLocks makes StandingUser hold count locks until ReleaseStandingLocks.
 func (d *Driver) TakeStandingLocks(ctx context.Context, count int) error {
-	files, err := d.PickUnusedFiles(count)
+	random := d.newRandom()
+	files, err := d.claimFiles(count, useStanding, random.Int)
 	if err != nil {
 		return err
 	}
@@ -149,9 +167,6 @@ func (d *Driver) TakeStandingLocks(ctx context.Context, count int) error {
 			return err
 		}
 		d.standingGrants = append(d.standingGrants, grants...)
-	}
-	for _, file := range files {
-		d.standingFiles[file] = true
 	}
 	return nil
 }
@@ -163,7 +178,7 @@ func (d *Driver) ReleaseStandingLocks(ctx context.Context) error {
 			return err
 		}
 	}
-	d.standingGrants, d.standingFiles = nil, map[int]bool{}
+	d.standingGrants = nil
 	return nil
 }
 

@@ -40,7 +40,7 @@ func readCurrent[T any](ctx context.Context, read func() (T, bool, error)) (valu
 	err = WaitUntil(ctx, retryTimeout, func() (err error) {
 		var isStale bool
 		if value, isStale, err = read(); isStale {
-			return errStale
+			return ErrStale
 		}
 		return err
 	})

@@ -111,8 +111,9 @@ func (e *Endpoint) acquireConnection() (*connection, error) {
 // request is one HTTP request. It is a POST if it has a body.
 type request struct {
 	user *User
-	// path follows the repository's URL.
-	path string
+	// path follows the repository's URL, unless isPathAbsolute.
+	path           string
+	isPathAbsolute bool
 	// headers holds complete header lines.
 	headers   string
 	requestID string
@@ -120,15 +121,20 @@ type request struct {
 	// bulkBody follows body, and is not copied.
 	bulkBody [][]byte
 	timeout  time.Duration
+	// readStream, if set, consumes the start of a successful reply without buffering it.
+	readStream func(io.Reader) error
 }
 
 func (e *Endpoint) appendHead(buffer []byte, request *request) []byte {
-	method := "GET "
+	method, pathPrefix := "GET ", e.gitURL.Path
+	if request.isPathAbsolute {
+		pathPrefix = ""
+	}
 	if request.body != nil {
 		method = "POST "
 	}
 	for _, part := range []string{
-		method, e.gitURL.Path, request.path, " HTTP/1.1\r\nHost: ", e.gitURL.Host, "\r\n", request.user.authorization, request.headers,
+		method, pathPrefix, request.path, " HTTP/1.1\r\nHost: ", e.gitURL.Host, "\r\n", request.user.authorization, request.headers,
 	} {
 		buffer = append(buffer, part...)
 	}
@@ -160,7 +166,7 @@ func (e *Endpoint) exchange(request *request, parseReply func(header http.Header
 	if err != nil {
 		_ = conn.Close()
 		e.Close() // The other connections to a server that crashed are dead too.
-		return api.Refusef(api.CodeOutcomeUnknown, "%s%s: %v", e.gitURL, request.path, err)
+		return api.Refusef(api.CodeOutcomeUnknown, "%s, %s: %v", e.gitURL.Host, request.path, err)
 	}
 	if response.Close {
 		_ = conn.Close()
@@ -189,6 +195,11 @@ func (e *Endpoint) roundTrip(conn *connection, request *request, body io.ReaderF
 		return nil, err
 	}
 	response.Close = response.Close || writeErr != nil
+	if request.readStream != nil && response.StatusCode == http.StatusOK {
+		if err := request.readStream(response.Body); err != nil {
+			return nil, err
+		}
+	}
 	_, err = body.ReadFrom(response.Body)
 	return response, err
 }

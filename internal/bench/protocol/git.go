@@ -1,12 +1,13 @@
 package protocol
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha1"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -119,12 +120,7 @@ func (e *Endpoint) FetchPack(user *User, expected, known oid.ID) error {
 	body := encodeUploadCommand("fetch", "thin-pack", "ofs-delta", "no-progress", "want "+expected.String(), "have "+known.String(), "done")
 	return e.exchange(&request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body}, func(_ http.Header, body []byte) error {
 		var pack bytes.Buffer
-		var messages strings.Builder
-		reader := gitproto.NewReader(bytes.NewReader(body))
-		if _, line, err := reader.ReadLine(); err != nil || string(line) != "packfile" {
-			return fmt.Errorf("the fetch of %s has the body %.300q", expected, body)
-		}
-		if err := reader.CopySideband(&pack, &messages); err != nil {
+		if err := copyPack(bytes.NewReader(body), &pack); err != nil {
 			return fmt.Errorf("fetch %s: %w", expected, err)
 		}
 		end := max(pack.Len()-sha1.Size, 0)
@@ -133,4 +129,21 @@ func (e *Endpoint) FetchPack(user *User, expected, known oid.ID) error {
 		}
 		return nil
 	})
+}
+
+// DownloadClone downloads and discards the whole history of tip.
+func (e *Endpoint) DownloadClone(user *User, tip oid.ID, timeout time.Duration) error {
+	body := encodeUploadCommand("fetch", "thin-pack", "ofs-delta", "no-progress", "want "+tip.String(), "done")
+	request := &request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body, timeout: timeout}
+	request.readStream = func(stream io.Reader) error { return copyPack(bufio.NewReaderSize(stream, 1<<16), io.Discard) }
+	return e.exchange(request, ignoreReply)
+}
+
+// copyPack extracts the pack from the reply to a fetch command.
+func copyPack(reply io.Reader, pack io.Writer) error {
+	reader := gitproto.NewReader(reply)
+	if _, line, err := reader.ReadLine(); err != nil || string(line) != "packfile" {
+		return fmt.Errorf("the reply to a fetch starts with %.300q: %w", line, err)
+	}
+	return reader.CopySideband(pack, io.Discard)
 }

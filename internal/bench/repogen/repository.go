@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -186,4 +187,9 @@ func (r *Repository) newCommit(random *rand.Rand, commitTime int, message string
 		Time: historyStart.Add(historyDuration / time.Duration(r.Size.CommitCount) * time.Duration(commitTime)),
 	}
 	return &object.Commit{Tree: tree.ID, Parents: parents, Author: signature, Committer: signature, Message: message + "\n"}
+}
+
+// FindStalestWorkingBranch returns the working branch with the oldest fork.
+func (r *Repository) FindStalestWorkingBranch() *Branch {
+	return slices.MinFunc(r.Branches[:r.Size.WorkingBranchCount], func(left, right *Branch) int { return left.forkTime - right.forkTime })
 }

@@ -25,3 +25,7 @@ func measureCrunch(ctx context.Context, s *session) error {
 	s.Figures = append(s.Figures, s.LoadFigures...)
 	return nil
 }
+
+func measureSaturation(ctx context.Context, s *session) error {
+	return s.AddSaturation(ctx, s.Driver, "causal", s.Scale.Workload.LockRate, s.ListProcesses())
+}

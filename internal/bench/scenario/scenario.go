@@ -6,16 +6,21 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
+	"causal.example/causal/internal/bench/latency"
 	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/report"
 	"causal.example/causal/internal/bench/testbed"
+	"causal.example/causal/internal/devcluster"
 )
 
 // Options adjust the benchmarks.
 type Options struct {
 	// KillsLeader makes crunch kill the leader halfway through.
 	KillsLeader bool
+	// LargeAssetBytes is the size of the largest LFS objects. 0 selects the scale's.
+	LargeAssetBytes int64
 }
 
 // Benchmark is one benchmark.
@@ -32,6 +37,14 @@ type Benchmark struct {
 // Benchmarks lists all benchmarks.
 var Benchmarks = []Benchmark{
 	{Name: "crunch", Summary: "Lock, push and release under a studio's whole load", measure: measureCrunch},
+	{Name: "saturate", Summary: "Find the highest rate of lock requests with p99 under 50 ms", HasNoLinks: true, measure: measureSaturation},
+	{Name: "batch-lock", Summary: "Lock 10,000 files in one request during crunch", measure: measureBatchLock},
+	{Name: "push", Summary: "Time one-file pushes, and count them per second on separate branches", measure: measurePushes},
+	{Name: "submit", Summary: "Count one-file submits per second to main from all offices", measure: measureSubmits},
+	{Name: "failover", Summary: "Kill the leader during crunch while 300 clones reconnect", NeedsLocalCluster: true, measure: measureFailover},
+	{Name: "state-size", Summary: "Measure the state per new branch and per new scope", NeedsLocalCluster: true, measure: measureStateSize},
+	{Name: "restart", Summary: "Time a replica's restart until it grants a lock", NeedsLocalCluster: true, measure: measureRestart},
+	{Name: "interference", Summary: "Measure grants during each slow path", NeedsLocalCluster: true, measure: measureInterference},
 }
 
 // session is one execution of a benchmark.
@@ -39,11 +52,13 @@ type session struct {
 	*testbed.Testbed
 	*report.Report
 	options Options
+	// stoppedOffice names the replica that the current slow path stops, if any.
+	stoppedOffice string
 }
 
 // Run measures, restarts any replica that the benchmark stopped, and compares every replica with the driver's record.
 func (b Benchmark) Run(ctx context.Context, bed *testbed.Testbed, options Options) (*report.Report, error) {
-	session := &session{bed, &report.Report{Benchmark: b.Name, Setup: bed.Setup}, options}
+	session := &session{Testbed: bed, Report: &report.Report{Benchmark: b.Name, Setup: bed.Setup}, options: options}
 	err := b.measure(ctx, session)
 	if err == nil && bed.Local != nil {
 		err = bed.Local.StartStoppedReplicas(ctx)
@@ -66,6 +81,42 @@ func (s *session) runLoad(ctx context.Context, name string, workload load.Worklo
 	}
 	s.AddRun(run)
 	return run.Result, nil
+}
+
+// pickByScale returns full, unless the repository is too small for it, as that of the scale small is.
+func pickByScale[T any](s *session, small, full T) T {
+	if s.Scale.Size.FileCount < minFullFileCount {
+		return small
+	}
+	return full
+}
+
+const minFullFileCount = 500_000
+
+// newName returns a name for a branch, scope or directory that nothing else has.
+func (s *session) newName(kind string) string { return kind + "-" + s.NewRequestID() }
+
+// findFollower returns the index of the last voter that is not the leader.
+func (s *session) findFollower(ctx context.Context) (int, error) {
+	leader, err := s.FindLeader(ctx)
+	voterCount := s.Local.VoterCount
+	if err == nil && voterCount < devcluster.DefaultVoterCount {
+		err = fmt.Errorf("the benchmark needs %d voters, and the cluster has %d", devcluster.DefaultVoterCount, voterCount)
+	}
+	if leader == voterCount-1 {
+		return voterCount - 2, err
+	}
+	return voterCount - 1, err
+}
+
+// timeCall adds the duration of a successful call to histogram.
+func timeCall(histogram *latency.Histogram, call func() error) error {
+	start := time.Now()
+	if err := call(); err != nil {
+		return err
+	}
+	histogram.Add(time.Since(start))
+	return nil
 }
 
 // killLeader sends the leader SIGKILL.

@@ -23,8 +23,6 @@ type LocalOptions struct {
 	VoterCount, ReaderCount int
 	// Links is a list of round-trip times, as devcluster.ParseRoundTrips reads it.
 	Links string
-	// ProxyAllLinks lets a benchmark limit the bandwidth of links without delay.
-	ProxyAllLinks bool
 	// CoreCount is the cores per replica, 0 or machine.AutomaticCores.
 	CoreCount int
 }
@@ -32,7 +30,9 @@ type LocalOptions struct {
 // LocalCluster is a cluster of child processes.
 type LocalCluster struct {
 	*devcluster.Cluster
-	cores []machine.Cores
+	// VoterCount is the number of leading Replicas that vote.
+	VoterCount int
+	cores      []machine.Cores
 	// scratchDirectory is removed at the end.
 	scratchDirectory string
 }
@@ -66,7 +66,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions) (_ *LocalClust
 	if options.Links == load.OfficeLinks && options.VoterCount+options.ReaderCount < devcluster.DefaultVoterCount {
 		return nil, fmt.Errorf("the office links need %d replicas; choose other links for %d", devcluster.DefaultVoterCount, options.VoterCount)
 	}
-	cluster := &LocalCluster{}
+	cluster := &LocalCluster{VoterCount: options.VoterCount}
 	if cluster.scratchDirectory, err = os.MkdirTemp("", "causal-bench-"); err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions) (_ *LocalClust
 	cluster.Cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: options.Directory, Executable: options.Executable,
 		VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
-		RoundTrips: roundTrips, ProxyAllLinks: options.ProxyAllLinks,
+		RoundTrips:     roundTrips,
 		GetEnvironment: func(string) []string { return make(machine.Cores, coreCount).GetEnvironment() },
 	})
 	if err != nil {
