@@ -12,8 +12,8 @@
 //  2. A link is appended only by a commit that has a parent at the head.
 //  3. A lock check and a push use the same position function.
 //  4. No accepted commit or fast-forward lowers a file's position.
-//  5. A request whose commits contain the head reads the file's Record and no
-//     other link.
+//  5. A lock or an edit on top of the head reads the file's Record and no other
+//     link, however long the chain is.
 package chain
 
 import (
@@ -72,8 +72,8 @@ type History interface {
 	// ReadBlob returns the first maxSize bytes of blob, or more.
 	ReadBlob(blob oid.ID, maxSize int) ([]byte, error)
 	// IsNew reports whether only the push under evaluation has this commit or
-	// blob. It must be false for every object of an accepted commit. It is an
-	// optimization: false is always a correct answer.
+	// blob. It must be false for an accepted commit and for a blob in the history
+	// of a trunk. It is an optimization: false is always a correct answer.
 	IsNew(object oid.ID) (bool, error)
 }
 

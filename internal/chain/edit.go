@@ -152,15 +152,12 @@ func (e *evaluation) isRepeated(chain *fileChain, content oid.ID) (bool, error) 
 	if content.IsZero() {
 		return true, nil
 	}
-	isNew, err := e.History.IsNew(content)
-	if err != nil {
-		return false, err
-	}
-	if isNew && chain.storedLinkCount > 0 {
-		return len(chain.newIndexes[content]) > 0, nil
-	}
 	if indexes, err := chain.listIndexes(content); err != nil || len(indexes) > 0 {
 		return true, err
+	}
+	isNew, err := e.History.IsNew(content)
+	if err != nil || isNew && chain.storedLinkCount > 0 {
+		return false, err
 	}
 	first, err := chain.getLink(0)
 	// A new blob can be in the history of link 0 only if this push brings that too.
@@ -190,9 +187,9 @@ func (e *evaluation) searchHistory(tip oid.ID, key filekey.Key, blob oid.ID) (se
 	}
 	var queue orderedSet[oid.ID]
 	queue.add(tip)
-	for index := 0; index < len(queue.values); index++ {
-		if index == maxSearchedCommitsPerFile {
-			return searchLimitReached, nil
+	for index := range maxSearchedCommitsPerFile {
+		if index == len(queue.values) {
+			return blobNotFound, nil
 		}
 		e.searchedCommitCount++
 		at, err := e.readSnapshot(queue.values[index], key)
@@ -207,5 +204,5 @@ func (e *evaluation) searchHistory(tip oid.ID, key filekey.Key, blob oid.ID) (se
 			queue.add(parent)
 		}
 	}
-	return blobNotFound, nil
+	return searchLimitReached, nil
 }

@@ -17,8 +17,9 @@ type evaluation struct {
 	plan     Plan
 
 	// scopes caches the scopes that were read, created or moved.
-	scopes       map[string]Scope
-	hasAllScopes bool
+	scopes map[string]Scope
+	// sortedScopes is nil until listScopes has read all scopes.
+	sortedScopes []Scope
 	memberships  orderedSet[Membership]
 	newCommits   orderedSet[oid.ID]
 	// sourceScopes caches listSourceScopes while one branch is checked.

@@ -26,21 +26,26 @@ func (e *evaluation) getScope(name string) (Scope, bool, error) {
 
 // listScopes returns the stored and the new scopes in name order.
 func (e *evaluation) listScopes() ([]Scope, error) {
-	if !e.hasAllScopes {
-		stored, err := e.Ledger.ListScopes()
-		if err != nil {
-			return nil, err
-		}
-		for _, scope := range stored {
-			if _, isCached := e.scopes[scope.Name]; !isCached {
-				e.scopes[scope.Name] = scope
-			}
-		}
-		e.hasAllScopes = true
+	if e.sortedScopes != nil {
+		return e.sortedScopes, nil
 	}
-	return slices.SortedFunc(maps.Values(e.scopes), func(left, right Scope) int {
-		return strings.Compare(left.Name, right.Name)
-	}), nil
+	stored, err := e.Ledger.ListScopes()
+	if err != nil {
+		return nil, err
+	}
+	for _, scope := range stored {
+		if _, isCached := e.scopes[scope.Name]; !isCached {
+			e.scopes[scope.Name] = scope
+		}
+	}
+	e.sortedScopes = slices.AppendSeq([]Scope{}, maps.Values(e.scopes))
+	slices.SortFunc(e.sortedScopes, func(left, right Scope) int { return strings.Compare(left.Name, right.Name) })
+	return e.sortedScopes, nil
+}
+
+// putScope records a new scope or the new tip of a trunk.
+func (e *evaluation) putScope(scope Scope) {
+	e.scopes[scope.Name], e.sortedScopes = scope, nil
 }
 
 // isUnseen reports whether commit arrives with this push and no branch that was

@@ -135,7 +135,7 @@ func (e *evaluation) createScope(branch *BranchPlan) error {
 		e.newCommits.add(commit)
 	}
 	scope.TrunkTip = branch.NewTip
-	e.scopes[scope.Name] = scope
+	e.putScope(scope)
 	e.plan.NewScopes = append(e.plan.NewScopes, scope)
 	return err
 }
@@ -178,7 +178,7 @@ func (e *evaluation) updateTrunk(branch *BranchPlan, scope Scope) error {
 		return err
 	}
 	scope.TrunkTip = branch.NewTip
-	e.scopes[scope.Name] = scope
+	e.putScope(scope)
 	if branch.Branch == DefaultBranch && e.plan.ChangesAttributes {
 		return e.checkAttributeChange(branch)
 	}

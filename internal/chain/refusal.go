@@ -75,7 +75,7 @@ type Violation struct {
 
 // Refusal is the error that reports violations. It lists a file at most once
 // per scope. Any other error from this package comes from History or Ledger.
-type Refusal struct {
+type Refusal struct { //nolint:errname // The project uses one word for this concept.
 	Violations []Violation
 }
 

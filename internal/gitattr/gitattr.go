@@ -217,8 +217,7 @@ func (m *Matcher) applyDirectory(source *directory, relativePath, extension stri
 // assignStates fills the states that no rule of higher precedence has decided.
 // Each attribute is assigned once, so cyclic macros terminate.
 func (m *Matcher) assignStates(assignments []assignment, states []State) {
-	for index := len(assignments) - 1; index >= 0; index-- {
-		current := assignments[index]
+	for _, current := range slices.Backward(assignments) {
 		if states[current.attributeIndex] != "" {
 			continue
 		}
