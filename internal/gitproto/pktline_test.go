@@ -93,3 +93,24 @@ func FuzzReadPacket(f *testing.F) {
 		}
 	})
 }
+
+func TestInjectMessagesPrecedeTheFirstMultiplexedPacket(t *testing.T) {
+	negotiation := string(encodePackets("acknowledgments\n", "ready\n", DelimiterPacket, "packfile\n"))
+	pack := string(AppendSideband(nil, BandData, []byte("PACK"))) + FlushPacket
+	for input, expected := range map[string]string{
+		negotiation + pack:        negotiation + "0008\x02hi\n" + pack,
+		negotiation + FlushPacket: negotiation + FlushPacket,
+		"0008NAK\nPACK\x00\x00":   "0008NAK\nPACK\x00\x00",
+	} {
+		var actual strings.Builder
+		injector := InjectMessages(&actual, []string{"hi"})
+		for index := range len(input) {
+			if _, err := injector.Write([]byte{input[index]}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if actual.String() != expected {
+			t.Errorf("output = %q, expected %q", actual.String(), expected)
+		}
+	}
+}

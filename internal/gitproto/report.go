@@ -31,9 +31,7 @@ func (p *PushRequest) AppendReport(buffer []byte, report Report) []byte {
 	if !p.HasSideband {
 		return append(buffer, status...)
 	}
-	for _, message := range report.Messages {
-		buffer = AppendSideband(buffer, BandMessage, []byte(SanitizeMessage(message)+"\n"))
-	}
+	buffer = appendMessages(buffer, report.Messages)
 	return append(AppendSideband(buffer, BandData, status), FlushPacket...)
 }
 

@@ -1,0 +1,124 @@
+// Package feed tells clones which lock records changed.
+//
+// A reader that is behind is served from the state's change index. A watcher
+// that is current follows a topic: one list of events per (repository, scope,
+// prefix), each encoded and compressed once for all of the topic's watchers.
+//
+// Guarantees:
+//
+//  1. A client that has applied everything up to a cursor has, for each
+//     selected file, a record at least as new as the file was at that cursor.
+//     The cursor is valid at every replica.
+//  2. Versions of one file never decrease within a stream. Intermediate
+//     versions may be skipped, and a version may be repeated.
+//  3. A stream ends within 3 s after its replica stops being current.
+//  4. No watcher can delay the state machine or another watcher.
+package feed
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/state"
+)
+
+const (
+	// barrierInterval and barrierTimeout add up to the longest time for which
+	// a stream can outlive its replica's majority.
+	barrierInterval = 500 * time.Millisecond
+	barrierTimeout  = 2 * time.Second
+)
+
+var errClosed = api.Refusef(api.CodeUnavailable, "This replica is shutting down. Resume at another one.")
+
+// Feed serves the lock changes of one replica. It is safe for concurrent use.
+type Feed struct {
+	database *state.Database
+	// scanSlots bounds the cores that catching up takes in a reconnect storm.
+	scanSlots *semaphore.Weighted
+	pending   pendingBatch
+
+	// publishedSequence is a sequence number up to which every topic has its events.
+	publishedSequence atomic.Uint64
+
+	mutex    sync.Mutex
+	topics   map[filter]*topic
+	watchers map[*watcher]struct{}
+	isClosed bool
+
+	stop  func()
+	loops sync.WaitGroup
+}
+
+// New starts the feed of database.
+func New(database *state.Database) *Feed {
+	feed := &Feed{
+		database:  database,
+		scanSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		pending:   pendingBatch{ready: make(chan struct{}, 1)},
+		topics:    map[filter]*topic{},
+		watchers:  map[*watcher]struct{}{},
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	unsubscribe := database.Subscribe(feed.pending.addEvent)
+	feed.stop = func() { cancel(); unsubscribe() }
+	feed.loops.Go(func() { feed.runPublisher(ctx) })
+	feed.loops.Go(func() { feed.runBarrierCheck(ctx) })
+	return feed
+}
+
+// Close ends all streams and refuses new ones. It may be called more than once.
+func (f *Feed) Close() {
+	f.mutex.Lock()
+	f.isClosed = true
+	f.mutex.Unlock()
+	f.endStreams(errClosed)
+	f.stop()
+	f.loops.Wait()
+}
+
+// CountWatchers returns the number of open streams.
+func (f *Feed) CountWatchers() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.watchers)
+}
+
+func (f *Feed) endStreams(cause error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for watcher := range f.watchers {
+		watcher.cancel(cause)
+	}
+}
+
+// runBarrierCheck ends all streams whenever a read barrier fails. Unlike a
+// quorum flag, a barrier also detects a connected replica that stopped applying.
+func (f *Feed) runBarrierCheck(ctx context.Context) {
+	for sleepUnlessDone(ctx, barrierInterval) {
+		if f.CountWatchers() == 0 {
+			continue
+		}
+		barrierContext, cancel := context.WithTimeout(ctx, barrierTimeout)
+		if err := f.database.ReadBarrier(barrierContext); err != nil {
+			f.endStreams(err)
+		}
+		cancel()
+	}
+}
+
+// sleepUnlessDone reports whether duration passed before ctx ended.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,162 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/gzip"
+
+	"causal.example/causal/api"
+)
+
+const (
+	// maxSmallBodySize is the limit on a JSON body that names one file or object.
+	maxSmallBodySize = 256 << 10
+	// maxBatchBodySize is the limit on a JSON body that lists files or objects.
+	maxBatchBodySize = 32 << 20
+	// minCompressedSize is the size from which a JSON reply is compressed.
+	minCompressedSize = 4 << 10
+
+	lfsMediaType = "application/vnd.git-lfs+json"
+)
+
+var (
+	buffers     = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	gzipWriters = sync.Pool{New: func() any {
+		writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // Only an invalid level fails.
+		return writer
+	}}
+)
+
+func acquireBuffer() *bytes.Buffer { return buffers.Get().(*bytes.Buffer) }
+
+func releaseBuffer(buffer *bytes.Buffer) {
+	if buffer.Cap() <= maxSmallBodySize {
+		buffer.Reset()
+		buffers.Put(buffer)
+	}
+}
+
+// readBody calls use with the whole of source, which is the request's body.
+// The bytes are valid only during that call. A body above maxSmallBodySize is
+// held inside largeBodies, which bounds the replica's memory.
+func (e *exchange) readBody(source io.Reader, sizeLimit int64, largeBodies *gate, use func(body []byte) error) error {
+	tooLarge := func() error {
+		return api.Refusef(api.CodeTooLarge, "The request's body exceeds the limit of %d KiB.", sizeLimit>>10)
+	}
+	if e.request.ContentLength > sizeLimit {
+		return tooLarge()
+	}
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	if _, err := buffer.ReadFrom(io.LimitReader(source, maxSmallBodySize+1)); err != nil {
+		return err
+	}
+	if buffer.Len() <= maxSmallBodySize {
+		return use(buffer.Bytes())
+	}
+	return largeBodies.run(e.ctx, func() error {
+		if _, err := buffer.ReadFrom(io.LimitReader(source, sizeLimit+1-int64(buffer.Len()))); err != nil {
+			return err
+		}
+		if int64(buffer.Len()) > sizeLimit {
+			return tooLarge()
+		}
+		return use(buffer.Bytes())
+	})
+}
+
+// serveJSON returns a handler that decodes a body of at most sizeLimit bytes,
+// calls serve and encodes its reply. An empty body is the zero Request.
+func serveJSON[Request, Reply any](h *Handler, sizeLimit int64, serve func(*exchange, Request) (Reply, error)) handlerFunc {
+	return withJSONBody(h, sizeLimit, func(call *exchange, request Request) error {
+		reply, err := serve(call, request)
+		if err != nil {
+			return err
+		}
+		return call.writeJSON(http.StatusOK, reply)
+	})
+}
+
+// withJSONBody is serveJSON for a handler that writes its own reply.
+func withJSONBody[Request any](h *Handler, sizeLimit int64, handle func(*exchange, Request) error) handlerFunc {
+	return func(call *exchange) error {
+		return call.readBody(call, sizeLimit, h.gates.largeJSONBody, func(body []byte) error {
+			var request Request
+			// The decoder would replace invalid bytes, and so name another file.
+			if !utf8.Valid(body) {
+				return api.Refusef(api.CodeInvalid, "The request's body is not valid UTF-8.")
+			}
+			if len(body) > 0 {
+				if err := json.Unmarshal(body, &request); err != nil {
+					return api.Refusef(api.CodeInvalid, "The request's body is not the expected JSON: %.300s.", err.Error())
+				}
+			}
+			return handle(call, request)
+		})
+	}
+}
+
+// serveQuery returns a handler for a read, whose reply may be stale.
+func serveQuery[Reply any](serve func(*exchange) (reply Reply, isStale bool, err error)) handlerFunc {
+	return func(call *exchange) error {
+		reply, isStale, err := serve(call)
+		if err != nil {
+			return err
+		}
+		call.markStale(isStale)
+		return call.writeJSON(http.StatusOK, reply)
+	}
+}
+
+func (e *exchange) setJSONContentType() {
+	if e.dialect == dialectLFS {
+		e.setContentType(lfsMediaType)
+	} else {
+		e.setContentType("application/json")
+	}
+}
+
+func (e *exchange) writeJSON(status int, reply any) error {
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	if err := newJSONEncoder(buffer).Encode(reply); err != nil {
+		return err
+	}
+	e.setJSONContentType()
+	if buffer.Len() >= minCompressedSize && e.negotiateGzip() {
+		e.WriteHeader(status)
+		return writeGzip(e, func(destination io.Writer) error {
+			_, err := destination.Write(buffer.Bytes())
+			return err
+		})
+	}
+	e.Header()["Content-Length"] = []string{strconv.Itoa(buffer.Len())}
+	e.WriteHeader(status)
+	_, err := e.Write(buffer.Bytes())
+	return err
+}
+
+// newJSONEncoder leaves "&&" in a suggested command readable. No JSON reply is
+// ever interpreted as HTML: see setContentType.
+func newJSONEncoder(destination io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(destination)
+	encoder.SetEscapeHTML(false)
+	return encoder
+}
+
+// writeGzip compresses what write produces into destination.
+func writeGzip(destination io.Writer, write func(io.Writer) error) error {
+	compressor := gzipWriters.Get().(*gzip.Writer)
+	defer gzipWriters.Put(compressor)
+	compressor.Reset(destination)
+	if err := write(compressor); err != nil {
+		return err
+	}
+	return compressor.Close()
+}

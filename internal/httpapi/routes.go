@@ -1,0 +1,83 @@
+package httpapi
+
+import "causal.example/causal/api"
+
+// Path prefixes of the routes.
+const (
+	gitSuffix      = ".git"
+	gitRoot        = "/{repository}" + gitSuffix
+	lfsRoot        = gitRoot + "/info/lfs"
+	apiRoot        = "/api/v1"
+	repositoryRoot = apiRoot + "/repos/{repository}"
+
+	// statusPattern is served while a replica catches up.
+	statusPattern = "GET " + apiRoot + "/status"
+)
+
+// handlerFunc serves an authorized request. If it returns an error before
+// writing anything, the error becomes the reply.
+type handlerFunc func(*exchange) error
+
+// route is one row of the routing table.
+type route struct {
+	pattern string
+	access  access
+	gate    *gate
+	handle  handlerFunc
+}
+
+// listRoutes returns the routing table.
+func (h *Handler) listRoutes() []route {
+	gates, service := h.gates, h.config.Repo
+	return []route{
+		{statusPattern, accessUser, gates.small, serveQuery(h.getStatus)},
+
+		// The advertisement for a push, and an upload batch, also require accessWrite.
+		{"GET " + gitRoot + "/info/refs", accessRead, gates.fetch, h.advertiseRefs},
+		{"POST " + gitRoot + "/git-upload-pack", accessRead, gates.fetch, h.uploadPack},
+		{"POST " + gitRoot + "/git-receive-pack", accessWrite, gates.push, h.receivePack},
+
+		{"POST " + lfsRoot + "/objects/batch", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.planTransfers)},
+		{"GET " + lfsRoot + "/objects/{oid}", accessRead, gates.download, h.downloadObject},
+		{"PUT " + lfsRoot + "/objects/{oid}", accessWrite, gates.upload, h.uploadObject},
+
+		{"POST " + lfsRoot + "/locks", accessWrite, gates.small, withJSONBody(h, maxSmallBodySize, h.createLFSLock)},
+		{"POST " + lfsRoot + "/locks/{id}/unlock", accessWrite, gates.small, serveJSON(h, maxSmallBodySize, h.releaseLFSLock)},
+		{"GET " + lfsRoot + "/locks", accessRead, gates.list, h.listLFSLocks},
+		{"POST " + lfsRoot + "/locks/verify", accessWrite, gates.list, withJSONBody(h, maxSmallBodySize, h.verifyLFSLocks)},
+
+		{"POST " + repositoryRoot + "/locks", accessWrite, gates.small, serveJSON(h, maxBatchBodySize, h.lockFiles)},
+		{"POST " + repositoryRoot + "/locks/release", accessWrite, gates.small, serveUpdate(h, maxBatchBodySize, service.Release)},
+		{"POST " + repositoryRoot + "/locks/queue", accessWrite, gates.idle, serveUpdate(h, maxBatchBodySize, service.WaitInQueue)},
+		{"GET " + repositoryRoot + "/locks", accessRead, gates.list, h.listLocks},
+		{"GET " + repositoryRoot + "/locks/history", accessRead, gates.batch, serveQuery(h.listGoneLocks)},
+		{"GET " + repositoryRoot + "/changes", accessRead, gates.changes, serveQuery(h.getChanges)},
+		{"GET " + repositoryRoot + "/watch", accessRead, gates.idle, h.watchChanges},
+
+		{"POST " + repositoryRoot + "/files/check", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.checkFiles)},
+		{"GET " + repositoryRoot + "/chain", accessRead, gates.batch, serveQuery(h.getChain)},
+		{"POST " + repositoryRoot + "/retract", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.Retract)},
+
+		{"GET " + repositoryRoot + "/branch", accessRead, gates.small, serveQuery(h.getBranch)},
+		{"POST " + repositoryRoot + "/branches", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.RegisterBranch)},
+		{"GET " + repositoryRoot + "/scopes", accessRead, gates.batch, serveQuery(h.listScopes)},
+		{"PUT " + repositoryRoot + "/scopes/patterns", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.SetPatterns)},
+		{"POST " + repositoryRoot + "/scopes/archive", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.ArchiveScope)},
+		{"GET " + repositoryRoot + "/diverged", accessRead, gates.batch, serveQuery(h.listDiverged)},
+		{"GET " + repositoryRoot + "/audit", accessRead, gates.batch, serveQuery(h.listAudit)},
+
+		{gitRoot + "/", accessUser, gates.small, refuseUnknownRoute},
+		{apiRoot + "/", accessUser, gates.small, refuseUnknownRoute},
+	}
+}
+
+func (h *Handler) getStatus(*exchange) (api.Status, bool, error) {
+	status := h.config.Node.GetStatus()
+	return api.Status{
+		Name: status.Name, Leader: status.Leader, HasQuorum: status.HasQuorum && status.IsCaughtUp, AppliedIndex: status.AppliedIndex,
+	}, false, nil
+}
+
+func refuseUnknownRoute(call *exchange) error {
+	return api.Refusef(api.CodeNotFound, "There is no route %.20s %.200q.", call.request.Method, call.request.URL.Path)
+}

@@ -1,0 +1,112 @@
+package httpapi
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/feed"
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/gzipsegment"
+)
+
+const (
+	// watchStallTimeout drops a watcher that stops reading. It resumes from its cursor.
+	watchStallTimeout = 5 * time.Second
+	// watchAccessInterval is how often an open stream checks the caller's token and role again.
+	watchAccessInterval = time.Second
+)
+
+// parsePrefix converts a typed path prefix to the start of a file key.
+func parsePrefix(typedPrefix string) (filekey.Key, error) {
+	if strings.Trim(typedPrefix, `/\`) == "" || typedPrefix == "./" {
+		return "", nil
+	}
+	// The added character keeps a trailing separator or dot from being cleaned away.
+	cleaned, err := filekey.CleanPath(typedPrefix + "_")
+	if err != nil {
+		return "", api.Refusef(api.CodeInvalid, "Prefix %.200q does not begin a path inside the repository.", typedPrefix)
+	}
+	return filekey.FromPath(strings.TrimSuffix(cleaned, "_")), nil
+}
+
+func parseFeedQuery(call *exchange) (feed.Query, error) {
+	prefix, err := parsePrefix(call.getParameter("prefix"))
+	return feed.Query{
+		Repository: call.repository, Scope: call.getParameter("scope"), Prefix: prefix,
+		// An EventSource reconnects to its first URL, so the header is the newer cursor.
+		Cursor: cmp.Or(call.request.Header.Get("Last-Event-ID"), call.getParameter("cursor")),
+	}, err
+}
+
+func (h *Handler) getChanges(call *exchange) (api.Changes, bool, error) {
+	query, err := parseFeedQuery(call)
+	if err != nil {
+		return api.Changes{}, false, err
+	}
+	return h.feed.GetChanges(call.ctx, query)
+}
+
+func (h *Handler) watchChanges(call *exchange) error {
+	query, err := parseFeedQuery(call)
+	if err != nil {
+		return err
+	}
+	stream := &eventStream{handler: h, call: call}
+	err = h.feed.Watch(call.ctx, query, stream.sendMessage)
+	if call.status == 0 {
+		return err
+	}
+	// The client reconnects whatever the cause, and is then told it if it persists.
+	h.config.Logger.Debug("watch ended", "user", call.caller.Name, "cause", err)
+	if stream.compressor != nil {
+		_ = stream.compressor.Close()
+	}
+	return nil
+}
+
+// eventStream is the reply to a watch.
+type eventStream struct {
+	handler      *Handler
+	call         *exchange
+	compressor   *gzipsegment.Writer
+	authorizedAt time.Time
+}
+
+func (s *eventStream) sendMessage(message *feed.Message) (err error) {
+	if s.call.status == 0 {
+		s.writeHeader()
+	} else if err := s.checkAccess(); err != nil {
+		return err
+	}
+	if s.compressor != nil {
+		err = s.compressor.WriteSegment(message.GetSegment())
+	} else {
+		_, err = s.call.Write(message.Text)
+	}
+	if err != nil {
+		return err
+	}
+	return s.call.flush()
+}
+
+func (s *eventStream) writeHeader() {
+	s.call.writeTimeout = watchStallTimeout
+	s.call.setContentType("text/event-stream")
+	s.call.Header().Set("X-Accel-Buffering", "no") // Disables buffering in nginx.
+	if s.call.negotiateGzip() {
+		s.compressor = gzipsegment.NewWriter(s.call)
+	}
+}
+
+func (s *eventStream) checkAccess() error {
+	if time.Since(s.authorizedAt) < watchAccessInterval {
+		return nil
+	}
+	s.authorizedAt = time.Now()
+	if err := s.handler.authenticate(s.call); err != nil {
+		return err
+	}
+	return s.handler.authorize(s.call, accessRead)
+}
