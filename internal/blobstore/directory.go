@@ -139,7 +139,7 @@ func (d *Directory) Stat(_ context.Context, namespace string, id ID) (Info, erro
 	return Info{Object: Object{ID: id, Size: file.Size()}, ModifiedAt: file.ModTime()}, nil
 }
 
-// Open implements Store. The reader is an *os.File, so net/http can use sendfile.
+// Open implements Store.
 func (d *Directory) Open(_ context.Context, namespace string, id ID) (io.ReadSeekCloser, int64, error) {
 	if err := checkNamespaces(namespace); err != nil {
 		return nil, 0, err

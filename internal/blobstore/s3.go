@@ -24,6 +24,9 @@ const (
 	s3MaxCopySize    = 5 << 30 // S3's limit for one CopyObject request
 	s3ListPageSize   = 1000
 	maxManifestBytes = 4096
+	// s3QueryTimeout bounds the requests that precede every transfer, so that a
+	// bucket that has gone silent is given up in time to use a peer instead.
+	s3QueryTimeout = 5 * time.Second
 )
 
 // S3Config locates a bucket. Endpoint and keys are required: the store never
@@ -81,6 +84,8 @@ func (s *S3) GetID(ctx context.Context) (string, error) {
 	if id := s.id.Load(); id != nil {
 		return *id, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, s3QueryTimeout)
+	defer cancel()
 	id, err := s.readID(ctx)
 	if isNoSuchKey(err) {
 		if err = s.createManifest(ctx); err == nil {
@@ -151,6 +156,8 @@ func (s *S3) Stat(ctx context.Context, namespace string, id ID) (Info, error) {
 	if err := s.checkAccess(ctx, namespace); err != nil {
 		return Info{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, s3QueryTimeout)
+	defer cancel()
 	stored, err := s.client.StatObject(ctx, s.bucket, s.formatKey(namespace, id), minio.StatObjectOptions{})
 	if err != nil {
 		return Info{}, s.translateError(err, id)
@@ -239,7 +246,7 @@ func (s *S3) DeleteAbandonedUploads(ctx context.Context, cutoff time.Time) (int,
 			return deletedCount, fmt.Errorf("list multipart uploads in S3 bucket %q: %w", s.bucket, err)
 		}
 		for _, upload := range page.Uploads {
-			if !upload.Initiated.Before(cutoff) {
+			if startTime := s.findStartTime(ctx, upload); startTime.IsZero() || !startTime.Before(cutoff) {
 				continue
 			}
 			if err := s.client.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID); err != nil {
@@ -249,4 +256,15 @@ func (s *S3) DeleteAbandonedUploads(ctx context.Context, cutoff time.Time) (int,
 		}
 	}
 	return deletedCount, nil
+}
+
+// findStartTime returns when a multipart upload began, or zero if that is unknown.
+// SeaweedFS does not report it, so the time of the first part stands in.
+func (s *S3) findStartTime(ctx context.Context, upload minio.ObjectMultipartInfo) time.Time {
+	if upload.Initiated.IsZero() {
+		if page, err := s.client.ListObjectParts(ctx, s.bucket, upload.Key, upload.UploadID, 0, 1); err == nil && len(page.ObjectParts) > 0 {
+			return page.ObjectParts[0].LastModified
+		}
+	}
+	return upload.Initiated
 }

@@ -5,8 +5,8 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"io"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
@@ -16,7 +16,6 @@ const (
 	s3MinPartSize       = 16 << 20
 	s3MaxPartCount      = 10_000 // S3's limit
 	s3ParallelPartCount = 4
-	s3AbortTimeout      = 5 * time.Second
 )
 
 // CreateSpool implements Store.
@@ -25,7 +24,8 @@ func (s *S3) CreateSpool(object Object) (*Spool, error) { return createSpool(s.s
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, namespace string, spool *Spool, body io.Reader) error {
 	key := s.formatKey(namespace, spool.object.ID)
-	if err := s.checkAccess(ctx, namespace); err != nil {
+	// Stat notices a silent bucket much sooner than a transfer would.
+	if _, err := s.Stat(ctx, namespace, spool.object.ID); err != nil && !errors.Is(err, ErrNotFound) {
 		return cmp.Or(fillWithoutStoring(ctx, spool, body), err)
 	}
 	if spool.object.Size > s3MinPartSize {
@@ -68,7 +68,7 @@ func (s *S3) putMultipart(ctx context.Context, key string, spool *Spool, body io
 		_, err = s.client.CompleteMultipartUpload(ctx, s.bucket, key, uploadID, parts, minio.PutObjectOptions{})
 	}
 	if err = cmp.Or(fillErr, s.translateError(err, spool.object.ID)); err != nil {
-		abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s3AbortTimeout)
+		abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s3QueryTimeout)
 		defer cancel()
 		_ = s.client.AbortMultipartUpload(abortCtx, s.bucket, key, uploadID) // DeleteAbandonedUploads retries.
 	}

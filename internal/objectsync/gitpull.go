@@ -36,14 +36,11 @@ func (s *Service) ReplicateGit(ctx context.Context, name string, wants, haves []
 	if err != nil {
 		return err
 	}
-	if absent := repository.listAbsent(wants); len(absent) > 0 {
-		return &gitstore.MissingObjectError{ID: absent[0]}
-	}
 	current := s.getCluster()
 	if !current.HasQuorum {
 		return errQuorumLost
 	}
-	if err := repository.Flush(); err != nil {
+	if err := repository.confirmObjects(ctx, wants); err != nil {
 		return err
 	}
 	ctx, cancel := s.cancelOnQuorumLoss(ctx)
@@ -56,8 +53,7 @@ func (s *Service) ReplicateGit(ctx context.Context, name string, wants, haves []
 	for voterCount := current.countVoters(s.config.Name); voterCount < current.getMajoritySize(); {
 		answer, ok := <-replies
 		if !ok {
-			err := fmt.Errorf("%w: %d of %d voters stored the Git objects", ErrUnavailable, voterCount, len(current.voters))
-			return errors.Join(err, context.Cause(ctx), failures)
+			return s.newUnavailableError(ctx, failures, "%d of %d voters stored the Git objects", voterCount, len(current.voters))
 		}
 		if failures = errors.Join(failures, answer.err); answer.err == nil {
 			voterCount++
@@ -89,7 +85,20 @@ func (s *Service) handleReplicateGit(ctx context.Context, callerName string, req
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, repository.Flush()
+	return struct{}{}, repository.confirmObjects(ctx, request.Wants)
+}
+
+// confirmObjects checks that ids are present and makes them durable. It waits for
+// a running prune, which may have raised the GC epoch before the push read it.
+func (r *gitRepository) confirmObjects(ctx context.Context, ids []oid.ID) error {
+	if err := r.pruneSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	r.pruneSlot.Release(1)
+	if absent := r.listAbsent(ids); len(absent) > 0 {
+		return &gitstore.MissingObjectError{ID: absent[0]}
+	}
+	return r.Flush()
 }
 
 // runPull runs pull once slotCount slots are free. A pull that has begun outlives
@@ -105,7 +114,7 @@ func (s *Service) runPull(ctx context.Context, repository *gitRepository, slotCo
 			return err
 		}
 	}
-	return fmt.Errorf("%w: still fetching Git objects: %w", ErrUnavailable, context.Cause(ctx))
+	return s.newUnavailableError(ctx, nil, "this replica is still fetching Git objects")
 }
 
 // pullFromPeers fetches those of wants that are absent, nearest peer first. The
@@ -143,7 +152,7 @@ func (s *Service) pullFromPeers(ctx context.Context, repository *gitRepository, 
 	if hasLeaderAnswered && pullErr == nil && ctx.Err() == nil {
 		return &gitstore.MissingObjectError{ID: wants[0]}
 	}
-	return errors.Join(fmt.Errorf("%w: no reachable replica supplied Git object %s", ErrUnavailable, wants[0]), pullErr)
+	return s.newUnavailableError(ctx, pullErr, "no reachable replica supplied Git object %s", wants[0])
 }
 
 // handleFindGit returns those of the wants that this replica has.

@@ -24,6 +24,7 @@ type gitRepository struct {
 	name      string
 	refs      refTracker
 	pullSlots *semaphore.Weighted
+	pruneSlot *semaphore.Weighted // held during garbage collection
 	// completeAt is when the store last had every root, or nil if it may not.
 	completeAt atomic.Pointer[time.Time]
 	// lastPulled are the wants of the latest pull, which no ref may name yet.
@@ -38,7 +39,9 @@ func (s *Service) openGitRepository(name string) (*gitRepository, error) {
 	if err != nil {
 		return nil, err
 	}
-	repository, _ := s.repositories.LoadOrStore(name, &gitRepository{Repository: opened, name: name, pullSlots: semaphore.NewWeighted(pullSlotCount)})
+	repository, _ := s.repositories.LoadOrStore(name, &gitRepository{
+		Repository: opened, name: name, pullSlots: semaphore.NewWeighted(pullSlotCount), pruneSlot: semaphore.NewWeighted(1),
+	})
 	return repository.(*gitRepository), nil
 }
 
@@ -186,7 +189,7 @@ func (s *Service) fetchSnapshotObjects(ctx context.Context, rootsByRepository ma
 // leader. Waiting would not bring it back, and if it is in an inline pack, that
 // is still in the leader's outbox, which is part of a snapshot.
 func (s *Service) tolerateLoss(err error) error {
-	if errors.Is(err, gitstore.ErrMissingObject) && !errors.Is(err, ErrUnavailable) {
+	if errors.Is(err, gitstore.ErrMissingObject) {
 		s.logger.Warn("joining without a Git object that no reachable replica has", "error", err)
 		return nil
 	}

@@ -148,7 +148,7 @@ func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnoug
 	switch {
 	case request.ShouldFetch:
 		peers, timeout = current.listVotingPeers(), nil
-	case !current.HasQuorum:
+	case current.IsCaughtUp && !current.HasQuorum:
 		timeout = time.After(stragglerTimeout)
 	}
 	replies := s.broadcastFindLFS(ctx, peers, request)
@@ -172,7 +172,7 @@ func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnoug
 		}
 	}
 	if voterCount < current.getMajoritySize() || ctx.Err() != nil {
-		return copies, errors.Join(fmt.Errorf("%w: %d of %d voters answered", ErrUnavailable, voterCount, len(current.voters)), context.Cause(ctx), failures)
+		return copies, s.newUnavailableError(ctx, failures, "%d of %d voters answered a search for LFS objects", voterCount, len(current.voters))
 	}
 	return copies, nil
 }

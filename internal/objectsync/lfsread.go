@@ -50,7 +50,7 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 	}
 	object := recorded[0]
 	isRecorded := object.Size != unknownSize
-	if content, size, err := s.config.LFS.Open(ctx, repository, id); err == nil {
+	if content, size, err := s.openLocalLFS(ctx, repository, id); err == nil {
 		if !isRecorded || size == object.Size {
 			return content, size, nil
 		}
@@ -67,7 +67,7 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 			return s.openPeerLFS(ctx, source.address, repository, id, offset)
 		}), source.size, nil
 	case hasAnyCopy(copies[0]), isRecorded && s.restoreFromTrash(ctx, repository, id):
-		return s.config.LFS.Open(ctx, repository, id)
+		return s.openLocalLFS(ctx, repository, id)
 	case err != nil:
 		return nil, 0, err
 	case isRecorded:
@@ -75,4 +75,21 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 	default:
 		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
 	}
+}
+
+// openLocalLFS opens the local copy so that reading it also checks it. A corrupt
+// copy fails that read and is replaced, so the client's retry succeeds.
+func (s *Service) openLocalLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	content, size, err := s.config.LFS.Open(ctx, repository, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	object := blobstore.Object{ID: id, Size: size}
+	return blobstore.NewVerifyingReader(object, content, func() {
+		s.spawn(func() {
+			if _, err := s.scrubLFSObject(s.ctx, repository, object, nil); err != nil {
+				s.logger.Error("cannot replace a corrupt LFS object", "repository", repository, "oid", id, "error", err)
+			}
+		})
+	}), size, nil
 }

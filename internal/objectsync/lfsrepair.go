@@ -100,12 +100,12 @@ func (s *Service) fetchUnderReplicatedLFS(ctx context.Context, repository string
 }
 
 // scanLFSRecords yields the objects that a repository's accepted commits refer
-// to, in id order and in batches. Each batch comes from the state of its moment,
+// to and whose ids are above after, in id order and in batches. Each batch comes from the state of its moment,
 // so that a slow caller does not hold a view.
-func (s *Service) scanLFSRecords(repository string) iter.Seq2[[]blobstore.Object, error] {
+func (s *Service) scanLFSRecords(repository string, after blobstore.ID) iter.Seq2[[]blobstore.Object, error] {
 	return func(yield func([]blobstore.Object, error) bool) {
 		keys := state.RepositoryKeys(repository)
-		for remaining := keys.LFSObjects(); ; {
+		for remaining := keys.LFSObjects().After(keys.LFSObject(after)); ; {
 			var batch []blobstore.Object
 			err := s.config.State.Read(func(view *state.View) error {
 				for record := range remaining.Scan(view) {
@@ -130,7 +130,7 @@ func (s *Service) scanAbsentLFS(ctx context.Context, repository string, visit fu
 	defer stop()
 	var stored blobstore.Info
 	hasMore := true
-	for batch, err := range s.scanLFSRecords(repository) {
+	for batch, err := range s.scanLFSRecords(repository, blobstore.ID{}) {
 		var absent []blobstore.Object
 		for _, object := range batch {
 			for hasMore && err == nil && slices.Compare(stored.ID[:], object.ID[:]) < 0 {
@@ -216,16 +216,4 @@ func (s *Service) downloadLFS(ctx context.Context, repository string, object blo
 		failures = errors.Join(failures, err)
 	}
 	return failures
-}
-
-// formatTrashNamespace names where a replica's garbage collection keeps objects
-// between choosing and deleting them.
-func formatTrashNamespace(repository, replica string) string { return repository + "@trash-" + replica }
-
-// restoreFromTrash takes back an object that a running or interrupted garbage
-// collection has set aside in the local store, and reports whether there was one.
-func (s *Service) restoreFromTrash(ctx context.Context, repository string, id blobstore.ID) bool {
-	return slices.ContainsFunc(s.storeIDs.listSharing(s.config.Name), func(replica string) bool {
-		return s.config.LFS.Move(ctx, formatTrashNamespace(repository, replica), repository, id) == nil
-	})
 }

@@ -108,7 +108,7 @@ func (s *Service) handleGetLFS(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	content, _, err := s.config.LFS.Open(request.Context(), request.PathValue("repository"), id)
+	content, _, err := s.openLocalLFS(request.Context(), request.PathValue("repository"), id)
 	switch {
 	case errors.Is(err, blobstore.ErrNotFound):
 		http.Error(writer, err.Error(), http.StatusNotFound)

@@ -3,7 +3,6 @@ package objectsync
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -169,8 +168,7 @@ func (u *upload) waitForMajority(ctx context.Context, current cluster, localErr 
 	for !s.isDurable(current, copies) {
 		found, ok := receiveBefore(ctx, u.replies, nil)
 		if !ok {
-			err := fmt.Errorf("%w: %d of %d voters stored LFS object %s", ErrUnavailable, len(copies), len(current.voters), u.object.ID)
-			return nil, errors.Join(err, context.Cause(ctx), failures)
+			return nil, s.newUnavailableError(ctx, failures, "%d of %d voters stored LFS object %s", len(copies), len(current.voters), u.object.ID)
 		}
 		u.pendingCount--
 		if failures = errors.Join(failures, found.err); found.err == nil {

@@ -24,7 +24,10 @@ const outboxFlushInterval = 5 * time.Second
 // until repair has fetched the base.
 type outbox struct {
 	arrivals    signal
-	needsRewind atomic.Bool // a snapshot replaced the outbox
+	needsRewind atomic.Bool // every pack must be ingested again
+
+	// trimMutex is held by a trim, and by a prune to keep trims out.
+	trimMutex sync.Mutex
 
 	mutex sync.Mutex
 	// cursor is the sequence number up to which every pack was attempted.
@@ -118,8 +121,13 @@ func (s *Service) retryFailedPacks(repository string, completeSequence uint64) e
 // trimOutbox makes the ingested packs durable and then drops them from the state.
 func (s *Service) trimOutbox(context.Context) error {
 	box := &s.outbox
+	box.trimMutex.Lock()
+	defer box.trimMutex.Unlock()
 	box.mutex.Lock()
 	sequence, hasUntrimmed := box.cursor, box.hasUntrimmed
+	if box.needsRewind.Load() {
+		sequence = 0
+	}
 	for _, first := range box.firstFailures {
 		sequence = min(sequence, first-1)
 	}

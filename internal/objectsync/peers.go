@@ -2,6 +2,7 @@ package objectsync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +20,7 @@ const (
 	pathPack         = "/objects/v1/git/pack"
 	pathReplicateGit = "/objects/v1/git/replicate"
 	pathFindLFS      = "/objects/v1/lfs/find"
+	pathFindPinned   = "/objects/v1/lfs/pinned"
 	pathLFSContent   = "/objects/v1/lfs/content/"
 )
 
@@ -38,12 +40,26 @@ const (
 
 var errQuorumLost = fmt.Errorf("%w: %w", ErrUnavailable, consensus.ErrNoQuorum)
 
+// newUnavailableError returns an ErrUnavailable whose text is safe to show to a
+// client. The cause, which may name paths and addresses, goes to the log.
+func (s *Service) newUnavailableError(ctx context.Context, cause error, format string, arguments ...any) error {
+	if errors.Is(context.Cause(ctx), errQuorumLost) {
+		return errQuorumLost
+	}
+	detail := fmt.Sprintf(format, arguments...)
+	if cause != nil && ctx.Err() == nil {
+		s.logger.Warn("object replication failed", "detail", detail, "error", cause)
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, detail)
+}
+
 func (s *Service) registerHandlers() {
 	network := s.config.Network
 	peer.HandleCall(network, pathPing, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	peer.HandleCall(network, pathFindGit, s.handleFindGit)
 	peer.HandleCall(network, pathReplicateGit, s.handleReplicateGit)
 	peer.HandleCall(network, pathFindLFS, s.handleFindLFS)
+	peer.HandleCall(network, pathFindPinned, s.handleFindPinned)
 	network.Handle("POST "+pathPack, http.HandlerFunc(s.handlePack))
 	network.Handle("GET "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handleGetLFS))
 	network.Handle("PUT "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handlePutLFS))

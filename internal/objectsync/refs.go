@@ -19,8 +19,8 @@ import (
 const (
 	refTreeDegree     = 32
 	refMirrorInterval = 10 * time.Second
-	// retiredPrefix holds the retired tips in the mirror. It is never advertised.
-	retiredPrefix = "refs/causal-retired/"
+	// RetiredPrefix holds the retired tips in the mirror. It is never advertised.
+	RetiredPrefix = "refs/causal-retired/"
 )
 
 // Ref is a ref whose objects this replica has.
@@ -214,13 +214,13 @@ func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
 	}
 	refs := make([]gitstore.Ref, 0, list.tree.Len())
 	for ref := range list.All() {
-		if !strings.HasPrefix(ref.Name, retiredPrefix) {
+		if !strings.HasPrefix(ref.Name, RetiredPrefix) {
 			refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.ID})
 		}
 	}
 	err = s.config.State.Read(func(view *state.View) error {
 		for tip := range state.RepositoryKeys(name).RetiredTips().Scan(view) {
-			refs = append(refs, gitstore.Ref{Name: retiredPrefix + tip.String(), ID: tip})
+			refs = append(refs, gitstore.Ref{Name: RetiredPrefix + tip.String(), ID: tip})
 		}
 		return nil
 	})

@@ -96,7 +96,10 @@ type Service struct {
 	repositories sync.Map // name -> *gitRepository
 	outbox       outbox
 
-	storeIDs         *storeIDTable
+	notes        *notesFile
+	collectMutex sync.Mutex // one garbage collection at a time
+
+	storeIDs         storeIDTable
 	confirmations    *otter.Cache[objectKey, confirmation]
 	leases           *otter.Cache[objectKey, time.Time]
 	transfers        sync.Map // objectKey -> chan struct{}, closed when the transfer ends
@@ -116,7 +119,7 @@ type objectKey struct {
 // New returns a service that answers peers. Call it before the consensus node
 // starts, so that it sees every applied command and snapshot, and then call Start.
 func New(config Config) (*Service, error) {
-	storeIDs, err := loadStoreIDTable(config.Directory)
+	notes, err := loadNotesFile(config.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +128,8 @@ func New(config Config) (*Service, error) {
 		logger:           cmp.Or(config.Logger, slog.Default()),
 		started:          make(chan struct{}),
 		outbox:           outbox{firstFailures: map[string]uint64{}, arrivals: newSignal()},
-		storeIDs:         storeIDs,
+		storeIDs:         storeIDTable{notes},
+		notes:            notes,
 		confirmations:    otter.Must(&otter.Options[objectKey, confirmation]{MaximumSize: maxCachedObjectCount}),
 		leases:           otter.Must(&otter.Options[objectKey, time.Time]{MaximumSize: maxCachedObjectCount}),
 		fetchSlots:       semaphore.NewWeighted(fetchSlotCount),
@@ -151,6 +155,8 @@ func (s *Service) Start(node Consensus) {
 	s.startJob("learn store ids", storeIDInterval, nil, s.refreshStoreIDs)
 	s.startJob("repair LFS objects", sweepInterval, s.lfsRepairs.arrivals, s.repairQueuedLFS)
 	s.startJob("sweep LFS objects", sweepInterval, s.lfsSweeps, s.sweepLFS)
+	s.startJob("collect garbage", scheduleCheckInterval, nil, s.collectGarbageIfDue)
+	s.startJob("scrub", scheduleCheckInterval, nil, s.scrubIfDue)
 }
 
 // Close stops the background work. The caller closes the stores afterwards.
