@@ -24,6 +24,7 @@ const (
 	CodeMissingObject   Code = "missing_object"   // A Git or LFS object was not uploaded.
 	CodeRefMoved        Code = "ref_moved"        // A ref is not at the tip that the push expects.
 	CodeConflict        Code = "conflict"         // The current state does not allow the request.
+	CodeDryRun          Code = "dry_run"          // The request would be accepted, and asked not to be.
 	CodeInvalid         Code = "invalid"          // The request is malformed.
 	CodeTooLarge        Code = "too_large"        // The request exceeds a documented limit.
 	CodeUnauthenticated Code = "unauthenticated"  // The user name or token is missing or wrong.

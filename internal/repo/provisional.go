@@ -97,7 +97,7 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, entry *pushjournal.
 	if err != nil {
 		return err
 	}
-	lfsObjects, err := objects.confirmLFSObjects(added.ids, func(needed []blobstore.Object) ([]blobstore.Object, error) {
+	lfsObjects, err := objects.confirmLFSObjects(added.ids, attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
 		return s.objects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
 	})
 	for _, needed := range lfsObjects {

@@ -31,6 +31,8 @@ type pushOptions struct {
 	scope     string
 	unlock    bool
 	overwrite bool
+	// The rest is for "causald import".
+	isImport, isDryRun, allowsMissingLFS bool
 }
 
 func parsePushOptions(values []string) (pushOptions, error) {
@@ -44,6 +46,10 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.overwrite = true
 		case name == "scope" && argument != "":
 			options.scope = argument
+		case name == api.PushOptionImport && (argument == "" || argument == api.ImportDryRun || argument == api.ImportAllowMissingLFS):
+			options.isImport = true
+			options.isDryRun = options.isDryRun || argument == api.ImportDryRun
+			options.allowsMissingLFS = options.allowsMissingLFS || argument == api.ImportAllowMissingLFS
 		default:
 			return options, api.Refusef(api.CodeInvalid, "Push option %q is unknown. The options are unlock, overwrite and scope=NAME.", value)
 		}
@@ -69,9 +75,14 @@ func (s *Service) Push(ctx context.Context, request Request, push Push) (message
 		return nil, err
 	}
 	s.awaitReplay(ctx, request.Repository)
-	if isSubmit {
+	switch {
+	case options.isImport && isSubmit:
+		err = api.Refusef(api.CodeInvalid, "An import cannot be a submit.")
+	case options.isImport:
+		messages, err = s.importRefs(ctx, request, push, options)
+	case isSubmit:
 		messages, err = s.routeSubmit(ctx, request, push, options)
-	} else {
+	default:
 		messages, err = s.pushRefs(ctx, request, push, options)
 	}
 	return append(messages, s.ListNotices(request)...), convertError(err)

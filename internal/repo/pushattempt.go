@@ -46,11 +46,14 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if p.plan, err = p.planBranches(objects, rules, commands); err != nil {
 		return err
 	}
+	if p.options.isDryRun {
+		return api.Refusef(api.CodeDryRun, "This was a dry run, and nothing was changed.")
+	}
 	// This reads which commits are accepted, so it precedes the writes.
 	if err := p.secureObjects(objects, rules); err != nil {
 		return err
 	}
-	p.messages = describePlan(p.plan)
+	p.messages = append(p.messages, describePlan(p.plan)...)
 	s.writePlan(p.plan)
 	if err := s.writeRefs(objects.git, commands); err != nil {
 		return err
@@ -113,6 +116,9 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	}
 	if len(push.Updates) == 0 {
 		return &chain.Plan{}, nil
+	}
+	if p.options.isImport {
+		return p.planImport(objects, rules, push)
 	}
 	plan, err := rules.EvaluatePush(push)
 	return plan, objects.explainViolations(err)

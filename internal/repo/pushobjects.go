@@ -66,7 +66,7 @@ func (p *pushAttempt) replicateObjects(objects *history, rules chain.Rules, gcEp
 	if err != nil {
 		return nil, err
 	}
-	lfsObjects, err := objects.confirmLFSObjects(added.ids, objects.newLFSConfirmer(gcEpoch))
+	lfsObjects, err := objects.confirmLFSObjects(added.ids, p.options, objects.newLFSConfirmer(gcEpoch))
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (s *session) newLFSConfirmer(gcEpoch uint64) lfsConfirmer {
 
 // confirmLFSObjects returns the LFS objects without a record that roots
 // introduce. It refuses the push if confirm reports any of them missing.
-func (h *history) confirmLFSObjects(roots []oid.ID, confirm lfsConfirmer) ([]blobstore.Object, error) {
+func (h *history) confirmLFSObjects(roots []oid.ID, options pushOptions, confirm lfsConfirmer) ([]blobstore.Object, error) {
 	paths := map[blobstore.Object]string{}
 	err := h.git.ListIntroduced(h.ctx, roots, func(file gitstore.File) error {
 		class, err := h.git.ClassifyBlob(file.ID)
@@ -144,6 +144,12 @@ func (h *history) confirmLFSObjects(roots []oid.ID, confirm lfsConfirmer) ([]blo
 	missing, err := confirm(needed)
 	if err != nil || len(missing) == 0 {
 		return needed, err
+	}
+	if options.allowsMissingLFS {
+		for _, absent := range missing {
+			delete(paths, absent)
+		}
+		return slices.Collect(maps.Keys(paths)), nil
 	}
 	refusals := make([]*api.Refusal, len(missing))
 	for index, absent := range missing {

@@ -16,6 +16,7 @@ const (
 	ActionForceRelease = "force_release"
 	ActionRetract      = "retract"
 	ActionOverwrite    = "overwrite"
+	ActionImport       = "import"
 	ActionSetPatterns  = "set_scope_patterns"
 	ActionArchiveScope = "archive_scope"
 	ActionReopenScope  = "reopen_scope"

@@ -83,7 +83,7 @@ func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatc
 			return err
 		}
 		gcEpoch := current.keys.GCEpoch().GetVersion(view)
-		_, err = objects.confirmLFSObjects(added.ids, current.newLFSConfirmer(gcEpoch))
+		_, err = objects.confirmLFSObjects(added.ids, next.options, current.newLFSConfirmer(gcEpoch))
 		return err
 	})
 	if err != nil {

@@ -137,6 +137,8 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		}},
 	}
 	built.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+	// Otherwise Ingest leaves a snapshot's durability to the disabled write-ahead log.
+	built.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	built.EnsureDefaults()
 	return built
 }
