@@ -26,39 +26,42 @@ func (t *replicaTemplate) addFlags(command *cobra.Command) {
 	defaults := config.NewDefault()
 	flags := command.Flags()
 	flags.StringVar(&t.dataDirectory, "data-dir", defaults.DataDirectory, "data `DIR` on each replica's machine; relative to its configuration file")
-	flags.StringVar(&t.http.Listen, "listen", defaults.HTTP.Listen, "`HOST:PORT` for clients; replicas that share a host get consecutive ports")
+	flags.StringVar(&t.http.Listen, "listen", defaults.HTTP.Listen, "`HOST:PORT` for clients")
+	flags.StringVar(&t.http.PublicURL, "public-url", "", "`URL` that clients use; {name} stands for the replica's name")
 	flags.StringVar(&t.http.CertificateFile, "tls-certificate", "", "`FILE` on each replica's machine with its certificate chain for clients")
 	flags.StringVar(&t.http.KeyFile, "tls-key", "", "`FILE` on each replica's machine with that certificate's key")
 	flags.BoolVar(&t.http.AllowPlainHTTP, "allow-plain-http", false, "allow --listen off loopback without TLS, for use behind a TLS proxy")
 }
 
-// buildConfig returns the valid configuration of the last of members. seeds
-// are all the members of the cluster.
-func (t *replicaTemplate) buildConfig(members, seeds []consensus.Member) (*config.Config, error) {
-	member := members[len(members)-1]
+// buildConfig returns the valid configuration of member, whose cluster has members.
+func (t *replicaTemplate) buildConfig(member consensus.Member, members []consensus.Member) (*config.Config, error) {
 	settings := config.NewDefault()
 	settings.Name, settings.DataDirectory, settings.HTTP, settings.Peer.Listen = member.Name, t.dataDirectory, t.http, member.Address
+	settings.HTTP.PublicURL = strings.ReplaceAll(t.http.PublicURL, "{name}", member.Name)
 	settings.Peer.Seeds = make(map[string]string)
-	for _, seed := range seeds {
+	for _, seed := range members {
 		settings.Peer.Seeds[seed.Name] = seed.Address
 	}
-	if err := settings.Validate(); err != nil {
-		return nil, err
-	}
+	return settings, settings.Validate()
+}
 
-	host, portText, _ := net.SplitHostPort(t.http.Listen) // Validate has checked both addresses.
+// separateFromEarlier moves the client port of settings up by one for each of
+// earlier that is on the same host. All addresses are valid.
+func separateFromEarlier(settings *config.Config, earlier []*config.Config) error {
+	host, portText, _ := net.SplitHostPort(settings.HTTP.Listen)
 	port, _ := net.LookupPort("tcp", portText)
-	peerHost, _, _ := net.SplitHostPort(member.Address)
-	for _, earlier := range members[:len(members)-1] {
-		if earlierHost, _, _ := net.SplitHostPort(earlier.Address); earlierHost == peerHost {
-			port++
-			if filepath.IsAbs(t.dataDirectory) {
-				return nil, fmt.Errorf("replicas %s and %s share a host, so they cannot share --data-dir %s", earlier.Name, member.Name, t.dataDirectory)
-			}
+	peerHost, _, _ := net.SplitHostPort(settings.Peer.Listen)
+	for _, other := range earlier {
+		if otherHost, _, _ := net.SplitHostPort(other.Peer.Listen); otherHost != peerHost {
+			continue
 		}
+		if filepath.IsAbs(settings.DataDirectory) {
+			return fmt.Errorf("replicas %s and %s share a host, so they cannot share --data-dir %s", other.Name, settings.Name, settings.DataDirectory)
+		}
+		port++
 	}
 	settings.HTTP.Listen = net.JoinHostPort(host, strconv.Itoa(port))
-	return settings, nil
+	return nil
 }
 
 // parseMember parses NAME=HOST:PORT.
@@ -78,7 +81,8 @@ func newInitCommand() *cobra.Command {
 		Long: "Create a cluster of voters, each given by its name and peer address.\n\n" +
 			"Run it once, on the machine of the first replica, whose data directory it\n" +
 			"bootstraps. It writes the cluster's certificate authority to DIR, and each\n" +
-			"replica's configuration and credentials to DIR/NAME.",
+			"replica's configuration and credentials to DIR/NAME. Replicas that share a\n" +
+			"host get consecutive client ports.",
 		Example: "  causald init cluster london=10.0.1.5:7410 montreal=10.0.2.5:7410 seattle=10.0.3.5:7410",
 		Args: func(command *cobra.Command, arguments []string) error {
 			return requireArguments(max(2, len(arguments)))(command, arguments)
@@ -103,12 +107,16 @@ func runInit(command *cobra.Command, template *replicaTemplate, root string, mem
 		}
 		members = append(members, member)
 	}
-	configs := make([]*config.Config, len(members))
-	for index := range members {
-		var err error
-		if configs[index], err = template.buildConfig(members[:index+1], members); err != nil {
+	var configs []*config.Config
+	for _, member := range members {
+		settings, err := template.buildConfig(member, members)
+		if err != nil {
 			return err
 		}
+		if err := separateFromEarlier(settings, configs); err != nil {
+			return err
+		}
+		configs = append(configs, settings)
 	}
 	directory, err := provision.CreateCluster(root, configs, members)
 	if err != nil {

@@ -1,7 +1,6 @@
 package admincli
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
@@ -57,20 +56,14 @@ func addMember(command *cobra.Command, server *client.Client, template *replicaT
 	}
 	var members []consensus.Member
 	for _, other := range current {
-		if other.Name != member.Name {
-			members = append(members, consensus.Member{Name: other.Name, Address: other.Address})
-		}
+		members = append(members, consensus.Member{Name: other.Name, Address: other.Address})
 	}
-	members = append(members, member)
-	settings, err := template.buildConfig(members, members)
+	settings, err := template.buildConfig(member, members)
 	if err != nil {
 		return err
 	}
-	request := api.Member{Name: member.Name, Address: member.Address, Role: string(member.Role)}
-	if !slices.ContainsFunc(current, func(other api.MemberStatus) bool { return other.Member == request }) {
-		if _, err := server.AddMember(command.Context(), request); err != nil {
-			return err
-		}
+	if _, err := server.AddMember(command.Context(), api.Member{Name: member.Name, Address: member.Address, Role: string(member.Role)}); err != nil {
+		return err
 	}
 	if err := directory.WriteReplica(settings); err != nil {
 		return err

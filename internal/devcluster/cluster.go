@@ -42,7 +42,7 @@ type Cluster struct {
 	Tokens map[string]string
 
 	options   Options
-	ports     portRange
+	ports     PortRange
 	links     map[[2]string]*netem.Link // by the names of sender and receiver
 	provision *provision.Directory
 	closers   []io.Closer
@@ -154,7 +154,7 @@ func (c *Cluster) startNetwork(replicaCount int) error {
 	if err := c.createLinks(replicaCount); err != nil {
 		return err
 	}
-	ports, guard, err := reservePorts(c.options.BasePort)
+	ports, guard, err := ReservePorts(c.options.BasePort)
 	if err != nil {
 		return err
 	}
@@ -169,12 +169,12 @@ func (c *Cluster) configureReplica(index, seedCount int) (*Replica, error) {
 	settings := config.NewDefault()
 	settings.Name = name
 	settings.DataDirectory = filepath.Join(c.Directory, name)
-	settings.HTTP.Listen = c.ports.getHTTPAddress(index)
-	settings.Peer.Listen = c.ports.getPeerAddress(index)
+	settings.HTTP.Listen = c.ports.GetHTTPAddress(index)
+	settings.Peer.Listen = c.ports.GetPeerAddress(index)
 	settings.Peer.AddressOverrides = c.getAddressOverrides(index)
 	settings.Peer.Seeds = make(map[string]string)
 	for seed := range seedCount {
-		settings.Peer.Seeds[getReplicaName(seed)] = c.ports.getPeerAddress(seed)
+		settings.Peer.Seeds[getReplicaName(seed)] = c.ports.GetPeerAddress(seed)
 	}
 	if c.options.EditConfig != nil {
 		c.options.EditConfig(settings)

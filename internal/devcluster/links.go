@@ -61,7 +61,7 @@ func (c *Cluster) createLinks(replicaCount int) error {
 func (c *Cluster) startProxies() error {
 	for pair, forward := range c.links {
 		from, to := int(pair[0][0]-'a'), int(pair[1][0]-'a')
-		proxy, err := netem.Listen(c.ports.getProxyAddress(from, to), c.ports.getPeerAddress(to), forward, c.GetLink(pair[1], pair[0]))
+		proxy, err := netem.Listen(c.ports.getProxyAddress(from, to), c.ports.GetPeerAddress(to), forward, c.GetLink(pair[1], pair[0]))
 		if err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (c *Cluster) getAddressOverrides(from int) map[string]string {
 	overrides := make(map[string]string)
 	for to := range MaxReplicaCount {
 		name := getReplicaName(to)
-		overrides[name] = c.ports.getPeerAddress(to)
+		overrides[name] = c.ports.GetPeerAddress(to)
 		if c.GetLink(getReplicaName(from), name) != nil {
 			overrides[name] = c.ports.getProxyAddress(from, to)
 		}

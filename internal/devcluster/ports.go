@@ -29,38 +29,40 @@ const (
 	freeRangeCount = 240
 )
 
-// portRange is the first port of a range of PortCount loopback ports.
-type portRange int
+// PortRange is the first port of a range of PortCount loopback ports.
+type PortRange int
 
-func (r portRange) getAddress(offset int) string { return fmt.Sprintf("127.0.0.1:%d", int(r)+offset) }
+func (r PortRange) getAddress(offset int) string { return fmt.Sprintf("127.0.0.1:%d", int(r)+offset) }
 
-func (r portRange) getHTTPAddress(index int) string { return r.getAddress(httpPortOffset + index) }
+// GetHTTPAddress returns the client address of the replica with this index.
+func (r PortRange) GetHTTPAddress(index int) string { return r.getAddress(httpPortOffset + index) }
 
-func (r portRange) getPeerAddress(index int) string { return r.getAddress(peerPortOffset + index) }
+// GetPeerAddress returns the peer address of the replica with this index.
+func (r PortRange) GetPeerAddress(index int) string { return r.getAddress(peerPortOffset + index) }
 
 // getProxyAddress returns where replica from dials replica to.
-func (r portRange) getProxyAddress(from, to int) string {
+func (r PortRange) getProxyAddress(from, to int) string {
 	if to > from {
 		to--
 	}
 	return r.getAddress(proxyPortOffset + from*(MaxProxiedReplicaCount-1) + to)
 }
 
-// reservePorts reserves the range at basePort, or a free one if basePort is 0,
+// ReservePorts reserves the range at basePort, or a free one if basePort is 0,
 // until guard is closed.
-func reservePorts(basePort int) (ports portRange, guard io.Closer, err error) {
+func ReservePorts(basePort int) (ports PortRange, guard io.Closer, err error) {
 	if basePort < 0 || basePort+PortCount-1 > math.MaxUint16 {
 		return 0, nil, fmt.Errorf("base port %d is outside 0 to %d", basePort, math.MaxUint16-PortCount+1)
 	}
 	if basePort != 0 {
-		ports = portRange(basePort)
+		ports = PortRange(basePort)
 		if guard, err = net.Listen("tcp", ports.getAddress(guardPortOffset)); err != nil {
 			return 0, nil, fmt.Errorf("the ports from %d are in use, perhaps by another cluster; choose another base port: %w", basePort, err)
 		}
 		return ports, guard, nil
 	}
 	for _, index := range rand.Perm(freeRangeCount) {
-		if ports, guard, err = reservePorts(firstFreePort + index*PortCount); err != nil {
+		if ports, guard, err = ReservePorts(firstFreePort + index*PortCount); err != nil {
 			continue
 		}
 		if ports.isFree() {
@@ -71,7 +73,7 @@ func reservePorts(basePort int) (ports portRange, guard io.Closer, err error) {
 	return 0, nil, errors.New("no range of loopback ports is free")
 }
 
-func (r portRange) isFree() bool {
+func (r PortRange) isFree() bool {
 	for offset := range PortCount {
 		if offset == guardPortOffset {
 			continue

@@ -40,6 +40,9 @@ type Options = devcluster.Options
 // Partition, Heal and GetLink, and each replica's Kill, Stop, Pause and Wipe.
 type Cluster struct {
 	*devcluster.Cluster
+	// ShellEnvironment is added to the environment of each user's shell.
+	ShellEnvironment []string
+
 	t testing.TB
 }
 

@@ -70,6 +70,7 @@ func (c *Cluster) NewUserShell(user string) *Shell {
 		fmt.Fprintln(&credentials, &url.URL{Scheme: scheme, Host: host, User: url.UserPassword(user, c.Tokens[user])})
 	}
 	shell := NewShell(c.t)
+	shell.Environment = append(shell.Environment, c.ShellEnvironment...)
 	shell.WriteFile(filepath.Join(shell.Home, ".gitconfig"), fmt.Sprintf(gitConfigFormat, user))
 	shell.WriteFile(filepath.Join(shell.Home, ".git-credentials"), credentials.String())
 	return shell
