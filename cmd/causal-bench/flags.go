@@ -68,9 +68,6 @@ type benchmarkFlags struct {
 	isJSON       bool
 }
 
-// noLinks is the value of --rtt for links without delay.
-const noLinks = "none"
-
 func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags {
 	flags := &benchmarkFlags{repositoryFlags: addRepositoryFlags(command)}
 	base, set := flags.repositoryFlags, flags.set
@@ -85,9 +82,9 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 
 	defaultLinks := load.OfficeLinks
 	if hasNoLinks {
-		defaultLinks = noLinks
+		defaultLinks = load.NoLinks
 	}
-	set.StringVar(&flags.local.Links, "rtt", defaultLinks, `round-trip times between replicas, or "`+noLinks+`"`)
+	set.StringVar(&flags.local.Links, "rtt", defaultLinks, `round-trip times between replicas, or "`+load.NoLinks+`"`)
 	set.IntVar(&flags.local.VoterCount, "replicas", devcluster.DefaultVoterCount, "voting replicas")
 	set.IntVar(&flags.local.ReaderCount, "read-replicas", 0, "non-voting replicas")
 	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
@@ -106,7 +103,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 func (f *benchmarkFlags) getTestbedOptions(benchmarks []scenario.Benchmark) (testbed.Options, error) {
 	scale, err := f.getScale()
 	options := testbed.Options{Scale: scale, Seed: f.seed, ManifestPath: f.manifestPath, Local: f.local}
-	if f.local.Links == noLinks {
+	if f.local.Links == load.NoLinks {
 		options.Local.Links = ""
 	}
 	for _, benchmark := range benchmarks {

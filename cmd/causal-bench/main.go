@@ -9,21 +9,18 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/scenario"
 	"causal.example/causal/internal/bench/testbed"
 )
 
-// gcPercent trades memory for fewer collections, which would delay requests and emulated links.
-const gcPercent = 300
-
 func main() {
-	debug.SetGCPercent(gcPercent)
+	debug.SetGCPercent(load.GCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
@@ -63,11 +60,11 @@ func newSuiteCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, names []string) error {
 		var benchmarks []scenario.Benchmark
 		for _, name := range names {
-			index := slices.IndexFunc(scenario.Benchmarks, func(benchmark scenario.Benchmark) bool { return benchmark.Name == name })
-			if index < 0 {
-				return fmt.Errorf("there is no benchmark called %q; see causal-bench --help", name)
+			benchmark, err := scenario.FindBenchmark(name)
+			if err != nil {
+				return err
 			}
-			benchmarks = append(benchmarks, scenario.Benchmarks[index])
+			benchmarks = append(benchmarks, benchmark)
 		}
 		return runBenchmarks(command, flags, benchmarks)
 	}

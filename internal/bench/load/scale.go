@@ -7,8 +7,22 @@ import (
 	"causal.example/causal/internal/bench/repogen"
 )
 
-// OfficeLinks is the round-trip times between the three offices.
-const OfficeLinks = "a-b=66ms,a-c=81ms,b-c=140ms"
+// OfficeRoundTrips holds the round-trip time between each two of the offices a, b and c.
+var OfficeRoundTrips = [3][3]time.Duration{
+	{0, 66 * time.Millisecond, 81 * time.Millisecond},
+	{66 * time.Millisecond, 0, 140 * time.Millisecond},
+	{81 * time.Millisecond, 140 * time.Millisecond, 0},
+}
+
+// OfficeLinks is OfficeRoundTrips as a value of the flag --rtt.
+var OfficeLinks = fmt.Sprintf("a-b=%v,a-c=%v,b-c=%v", OfficeRoundTrips[0][1], OfficeRoundTrips[0][2], OfficeRoundTrips[1][2])
+
+const (
+	// NoLinks is the value of --rtt for links without delay.
+	NoLinks = "none"
+	// GCPercent suits a driver. It trades memory for fewer collections, which delay requests and emulated links.
+	GCPercent = 300
+)
 
 // Scale is a repository together with the load that its studio puts on it.
 type Scale struct {

@@ -47,6 +47,16 @@ var Benchmarks = []Benchmark{
 	{Name: "interference", Summary: "Measure grants during each slow path", NeedsLocalCluster: true, measure: measureInterference},
 }
 
+// FindBenchmark returns the benchmark with a name.
+func FindBenchmark(name string) (Benchmark, error) {
+	for _, benchmark := range Benchmarks {
+		if benchmark.Name == name {
+			return benchmark, nil
+		}
+	}
+	return Benchmark{}, fmt.Errorf("there is no benchmark called %q", name)
+}
+
 // session is one execution of a benchmark.
 type session struct {
 	*testbed.Testbed

@@ -90,7 +90,7 @@ func Start(ctx context.Context, options Options) (_ *Testbed, err error) {
 		return nil, err
 	}
 	if bed.Local != nil {
-		bed.Setup.Links, bed.Setup.CoresPerReplica = cmp.Or(options.Local.Links, "without delay"), len(bed.Local.cores[0])
+		bed.Setup.Links, bed.Setup.CoresPerReplica = cmp.Or(options.Local.Links, load.NoLinks), len(bed.Local.cores[0])
 	}
 	return bed, nil
 }
