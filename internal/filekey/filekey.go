@@ -57,3 +57,11 @@ func IsASCII[T ~string | ~[]byte](text T) bool {
 	}
 	return true
 }
+
+// LowerASCII returns character in lower case if it is an ASCII letter, else unchanged.
+func LowerASCII(character byte) byte {
+	if character >= 'A' && character <= 'Z' {
+		return character + 'a' - 'A'
+	}
+	return character
+}

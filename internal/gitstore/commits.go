@@ -1,0 +1,173 @@
+package gitstore
+
+import (
+	"context"
+	"errors"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/gitstore/commitgraph"
+	"causal.example/causal/internal/gitstore/object"
+	"causal.example/causal/internal/oid"
+)
+
+// ReadCommit decodes a commit.
+func (r *Reader) ReadCommit(id oid.ID) (*object.Commit, error) {
+	content, err := r.readTyped(id, object.TypeCommit, wholeContent)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := object.ParseCommit(content)
+	if err != nil {
+		return nil, newCorruptionError(id, err)
+	}
+	return commit, nil
+}
+
+func (r *Reader) readCommitLinks(id oid.ID) (links commitLinks, isQuarantined bool, err error) {
+	found, err := r.getTypedLocation(id, object.TypeCommit)
+	if err != nil {
+		return links, false, err
+	}
+	_, content, err := r.readLocation(found, wholeContent)
+	if err != nil {
+		return links, false, err
+	}
+	if links.tree, links.parents, err = object.ParseCommitLinks(content); err != nil {
+		return links, false, newCorruptionError(id, err)
+	}
+	return links, found.isQuarantined, nil
+}
+
+// getCommitLinks is readCommitLinks through the cache. Success proves that the commit is present.
+func (r *Reader) getCommitLinks(id oid.ID) (commitLinks, error) {
+	key := commitKey{historySerial: r.repository.history.Load().serial, id: id}
+	if links, isCached := r.caches.commits.GetIfPresent(key); isCached {
+		return links, nil
+	}
+	links, isQuarantined, err := r.readCommitLinks(id)
+	if err == nil && !isQuarantined {
+		r.caches.commits.Set(key, links)
+	}
+	return links, err
+}
+
+// GetParents returns the parents of a commit, faster than ReadCommit.
+func (r *Reader) GetParents(commit oid.ID) ([]oid.ID, error) {
+	links, err := r.getCommitLinks(commit)
+	return links.parents, err
+}
+
+// GetTree returns the tree of a commit, faster than ReadCommit. It returns oid.Zero for oid.Zero.
+func (r *Reader) GetTree(commit oid.ID) (oid.ID, error) {
+	if commit.IsZero() {
+		return oid.Zero, nil
+	}
+	links, err := r.getCommitLinks(commit)
+	return links.tree, err
+}
+
+// getGraph returns the commit graph after checking that commits are present: the
+// graph also has commits of other quarantines.
+func (r *Reader) getGraph(commits ...oid.ID) (*commitgraph.Graph, error) {
+	for _, commit := range commits {
+		if _, err := r.getCommitLinks(commit); err != nil {
+			return nil, err
+		}
+	}
+	return r.repository.history.Load().graph.Load(), nil
+}
+
+// loadGraphCommit is the commitgraph.Loader. It bypasses the cache, which a whole history would flood.
+func (r *Reader) loadGraphCommit(commit oid.ID) ([]oid.ID, error) {
+	links, isQuarantined, err := r.readCommitLinks(commit)
+	if isQuarantined {
+		r.incoming.graphCommitCount.Add(1)
+	}
+	return links.parents, err
+}
+
+// GetGeneration returns 1 for a root commit, else 1 + the highest generation of the parents.
+func (r *Reader) GetGeneration(commit oid.ID) (uint32, error) {
+	graph, err := r.getGraph(commit)
+	if err != nil {
+		return 0, err
+	}
+	return graph.GetGeneration(commit, r.loadGraphCommit)
+}
+
+// IsAncestor reports whether ancestor is descendant or one of its ancestors. The
+// first query loads the history. After that, repeated queries on one descendant take constant time.
+func (r *Reader) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
+	graph, err := r.getGraph(ancestor, descendant)
+	if err != nil {
+		return false, err
+	}
+	return graph.IsAncestor(ancestor, descendant, r.loadGraphCommit)
+}
+
+// FindMergeBases returns the best common ancestors, as "git merge-base --all" does, in no defined order.
+func (r *Reader) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
+	graph, err := r.getGraph(left, right)
+	if err != nil {
+		return nil, err
+	}
+	return graph.FindMergeBases(left, right, r.loadGraphCommit)
+}
+
+// ListCommits returns, parents first, the commits that tips reach without passing
+// a commit for which isKnown is true. isKnown is called once for each commit.
+func (r *Reader) ListCommits(ctx context.Context, tips []oid.ID, isKnown func(oid.ID) (bool, error)) ([]oid.ID, error) {
+	var commits []oid.ID
+	visited := make(idSet)
+	isDone := func(commit oid.ID) (bool, error) {
+		if err := ctx.Err(); err != nil || !visited.add(commit) {
+			return true, err
+		}
+		return isKnown(commit)
+	}
+	err := commitgraph.WalkParentsFirst(tips, isDone, r.GetParents, func(commit oid.ID, _ []oid.ID) {
+		commits = append(commits, commit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return commits, nil
+}
+
+// errStopWalk ends a walk early. It never leaves this package.
+var errStopWalk = errors.New("stop the walk")
+
+// HasBlobInHistory reports whether a file with the key has content blob in commit or in any of its ancestors.
+func (r *Reader) HasBlobInHistory(ctx context.Context, commit oid.ID, key filekey.Key, blob oid.ID) (bool, error) {
+	if commit.IsZero() || !r.HasObject(blob) {
+		return false, nil
+	}
+	graph, err := r.getGraph(commit)
+	if err != nil {
+		return false, err
+	}
+	ancestors, err := graph.ListAncestors(commit, r.loadGraphCommit)
+	if err != nil {
+		return false, err
+	}
+	// Most commits change another directory, so a search ends at the first tree that it has seen.
+	search := fileSearch{reader: r, visited: make(map[searchStep]bool)}
+	for ancestor := range ancestors {
+		links, _, err := r.readCommitLinks(ancestor)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return false, err
+		}
+		err = search.searchTree(links.tree, key, nil, func(_ []byte, entry Entry) error {
+			if entry.ID == blob {
+				return errStopWalk
+			}
+			return nil
+		})
+		if errors.Is(err, errStopWalk) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}

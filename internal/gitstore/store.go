@@ -1,0 +1,168 @@
+// Package gitstore stores Git objects in ordinary bare repositories, and reads,
+// checks and compares them in Go at a cost that follows the change, not the repository.
+//
+// Invariants:
+//
+//  1. Closure: every object that a stored object references is stored, with the
+//     expected type, and every stored object passes "git fsck --strict". New
+//     objects wait in a quarantine (Incoming) until they are checked and committed.
+//  2. Order: packs are numbered consecutively, and the packs up to any number
+//     satisfy closure by themselves. The memory buffer comes after all of them. So
+//     a crash, or the loss of a pack, is repaired by dropping a suffix.
+//  3. Durability: a committed object is readable at once, and durable after Flush.
+//  4. Only Prune and Scrub remove objects. Readers take no part in maintenance: a
+//     pack stays mapped for as long as one of them uses it.
+//
+// The git program runs only to generate large packs and to repack. Refs are not
+// kept here; the refs in the directory are a mirror for that program.
+package gitstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// DefaultCacheBytes holds the trees of a commit with 2.5 million files, with room to spare.
+const DefaultCacheBytes = 384 << 20
+
+const (
+	directoryMode   = 0o700
+	fileMode        = 0o600
+	minGitPrograms  = 4
+	directorySuffix = ".git"
+	removedSuffix   = ".removed"
+)
+
+var repositoryNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-][A-Za-z0-9._-]{0,199}$`)
+
+// Config configures a Store. Zero values select defaults.
+type Config struct {
+	Directory string
+	// CacheBytes bounds the caches of all repositories together.
+	CacheBytes int64
+	// MaxGitPrograms bounds the git processes that generate packs at one time.
+	MaxGitPrograms int
+	Logger         *slog.Logger
+}
+
+// Store is a directory of repositories with shared caches. It is safe for concurrent use.
+type Store struct {
+	directory string
+	logger    *slog.Logger
+	caches    *caches
+	gitSlots  *semaphore.Weighted
+
+	mutex        sync.Mutex
+	repositories map[string]func() (*Repository, error) // each opens once; nil after Close
+}
+
+// Open opens or creates a store. Only one process may have a directory open.
+func Open(config Config) (*Store, error) {
+	directory, err := filepath.Abs(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return nil, wrapStorageError(err)
+	}
+	// A crash can interrupt RemoveRepository.
+	err = removeEntries(directory, func(name string) bool { return filepath.Ext(name) == removedSuffix })
+	if err != nil {
+		return nil, wrapStorageError(err)
+	}
+	return &Store{
+		directory:    directory,
+		logger:       cmp.Or(config.Logger, slog.Default()),
+		caches:       newCaches(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		gitSlots:     semaphore.NewWeighted(int64(cmp.Or(config.MaxGitPrograms, max(minGitPrograms, runtime.GOMAXPROCS(0))))),
+		repositories: make(map[string]func() (*Repository, error)),
+	}, nil
+}
+
+func (s *Store) getRepositoryDirectory(name string) (string, error) {
+	if !repositoryNamePattern.MatchString(name) {
+		return "", newInvalidError("repository name %.80q does not match %s", name, repositoryNamePattern)
+	}
+	return filepath.Join(s.directory, name+directorySuffix), nil
+}
+
+// OpenRepository opens or creates a repository. Later calls with the same name
+// return the same value at the cost of a map lookup.
+func (s *Store) OpenRepository(name string) (*Repository, error) {
+	s.mutex.Lock()
+	if s.repositories == nil {
+		s.mutex.Unlock()
+		return nil, ErrClosed
+	}
+	open, isKnown := s.repositories[name]
+	if !isKnown {
+		open = sync.OnceValues(func() (*Repository, error) { return s.loadRepository(name) })
+		s.repositories[name] = open
+	}
+	s.mutex.Unlock()
+	return open()
+}
+
+// loadRepository forgets name on failure, so that the next OpenRepository tries again.
+func (s *Store) loadRepository(name string) (repository *Repository, err error) {
+	directory, err := s.getRepositoryDirectory(name)
+	if err == nil {
+		repository, err = openRepository(context.Background(), s, directory)
+	}
+	if err != nil {
+		s.takeRepository(name)
+	}
+	return repository, err
+}
+
+func (s *Store) takeRepository(name string) func() (*Repository, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	open := s.repositories[name]
+	delete(s.repositories, name)
+	return open
+}
+
+// RemoveRepository deletes a repository, if it exists. Later writes through its
+// Repository fail with ErrClosed. The caller must not open name concurrently.
+func (s *Store) RemoveRepository(name string) error {
+	directory, err := s.getRepositoryDirectory(name)
+	if err != nil {
+		return err
+	}
+	if open := s.takeRepository(name); open != nil {
+		if repository, err := open(); err == nil {
+			_ = repository.close() // The objects that a failed flush loses are being deleted.
+		}
+	}
+	// The rename is atomic, so a crash cannot leave part of a repository under its name.
+	err = errors.Join(os.RemoveAll(directory+removedSuffix), os.Rename(directory, directory+removedSuffix))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return wrapStorageError(cmp.Or(err, os.RemoveAll(directory+removedSuffix)))
+}
+
+// Close stops background work and flushes every repository.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	repositories := s.repositories
+	s.repositories = nil
+	s.mutex.Unlock()
+	var failures []error
+	for _, open := range repositories {
+		if repository, err := open(); err == nil {
+			failures = append(failures, repository.close())
+		}
+	}
+	return errors.Join(failures...)
+}
