@@ -32,6 +32,10 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		newUserCommand(),
 		newRepoCommand(),
 		newImportCommand(),
+		newVerifyCommand(),
+		newGCCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newVersionCommand(),
 	)
 	root.SetArgs(arguments)

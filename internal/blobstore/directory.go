@@ -47,7 +47,7 @@ func OpenDirectory(root string) (*Directory, error) {
 	data, err := os.ReadFile(manifestPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		data = generateManifest()
-		err = errors.Join(renameio.WriteFile(manifestPath, data, 0o600), syncDirectories(root, filepath.Dir(root)))
+		err = errors.Join(renameio.WriteFile(manifestPath, data, 0o600), SyncDirectories(root, filepath.Dir(root)))
 	}
 	if err != nil {
 		return nil, err
@@ -95,17 +95,18 @@ func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {
 		if err := os.MkdirAll(shard, directoryMode); err != nil {
 			return err
 		}
-		if err := syncDirectories(filepath.Dir(shard), filepath.Join(d.root, objectsName)); err != nil {
+		if err := SyncDirectories(filepath.Dir(shard), filepath.Join(d.root, objectsName)); err != nil {
 			return err
 		}
 	}
 	if err := os.Rename(sourcePath, path); err != nil {
 		return err
 	}
-	return syncDirectories(shard)
+	return SyncDirectories(shard)
 }
 
-func syncDirectories(paths ...string) error {
+// SyncDirectories makes the entries of directories durable.
+func SyncDirectories(paths ...string) error {
 	for _, path := range paths {
 		directory, err := os.Open(path)
 		if err != nil {

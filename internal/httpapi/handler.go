@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"causal.example/causal/internal/accounts"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/feed"
+	"causal.example/causal/internal/maintenance"
 	"causal.example/causal/internal/objectsync"
 	"causal.example/causal/internal/repo"
 	"causal.example/causal/internal/state"
@@ -45,6 +47,8 @@ type Config struct {
 	Objects  *objectsync.Service
 	Node     *consensus.Node
 	Logger   *slog.Logger
+	// Maintenance serves verification and garbage collection.
+	Maintenance *maintenance.Service
 	// ListReplicas returns the members' public URLs.
 	ListReplicas func(context.Context) api.ReplicaList
 	// Metrics serves /metrics.
@@ -69,7 +73,7 @@ func New(config Config) *Handler {
 		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
 		gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
 	}
-	for _, row := range append(handler.listRoutes(), handler.listAdminRoutes()...) {
+	for _, row := range slices.Concat(handler.listRoutes(), handler.listAdminRoutes(), handler.listMaintenanceRoutes()) {
 		handler.addRoute(row)
 	}
 	return handler

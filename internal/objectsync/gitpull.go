@@ -200,7 +200,7 @@ func (s *Service) pullPack(ctx context.Context, repository *gitRepository, sourc
 		return err
 	}
 	defer pack.Close()
-	if err := receivePack(ctx, repository.Repository, pack); err != nil {
+	if err := ReceivePack(ctx, repository.Repository, pack); err != nil {
 		return fmt.Errorf("pack from replica %s: %w", source.Name, err)
 	}
 	if absent = repository.listAbsent(absent); len(absent) > 0 {

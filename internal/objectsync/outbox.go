@@ -72,7 +72,7 @@ func (s *Service) ingestPackLocked(pack state.InlinePack) {
 	s.outbox.hasUntrimmed = true
 	repository, err := s.openGitRepository(pack.Repository)
 	if err == nil {
-		err = receivePack(s.ctx, repository.Repository, bytes.NewReader(pack.Data))
+		err = ReceivePack(s.ctx, repository.Repository, bytes.NewReader(pack.Data))
 	}
 	if err == nil {
 		return
@@ -87,7 +87,8 @@ func (s *Service) ingestPackLocked(pack state.InlinePack) {
 	}
 }
 
-func receivePack(ctx context.Context, repository *gitstore.Repository, pack io.Reader) error {
+// ReceivePack checks a pack and adds its objects to repository.
+func ReceivePack(ctx context.Context, repository *gitstore.Repository, pack io.Reader) error {
 	incoming, err := repository.Receive(ctx, pack)
 	if err != nil {
 		return err

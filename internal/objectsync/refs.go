@@ -219,9 +219,7 @@ func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
 		}
 	}
 	err = s.config.State.Read(func(view *state.View) error {
-		for tip := range state.RepositoryKeys(name).RetiredTips().Scan(view) {
-			refs = append(refs, gitstore.Ref{Name: RetiredPrefix + tip.String(), ID: tip})
-		}
+		refs = append(refs, ListRetiredRefs(view, name)...)
 		return nil
 	})
 	if err != nil {
@@ -236,4 +234,13 @@ func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
 
 func (s *Service) syncRefMirrors(ctx context.Context) error {
 	return s.forEachRepository(func(name string) error { return s.SyncRefMirror(ctx, name) })
+}
+
+// ListRetiredRefs returns the refs that keep a repository's retired tips
+// reachable in a bare repository.
+func ListRetiredRefs(view *state.View, repository string) (refs []gitstore.Ref) {
+	for tip := range state.RepositoryKeys(repository).RetiredTips().Scan(view) {
+		refs = append(refs, gitstore.Ref{Name: RetiredPrefix + tip.String(), ID: tip})
+	}
+	return refs
 }

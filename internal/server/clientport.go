@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/httpapi"
+	"causal.example/causal/internal/maintenance"
 )
 
 const (
@@ -22,6 +23,7 @@ func (r *replica) listenToClients() error {
 	metrics := newMetrics()
 	handler := httpapi.New(httpapi.Config{
 		Database: r.database, Accounts: r.accounts, Objects: r.objects, Repo: r.repo, Node: r.node, Logger: r.logger,
+		Maintenance:    maintenance.New(maintenance.Config{Database: r.database, Objects: r.objects, Network: r.network, GetStatus: r.node.GetStatus}),
 		ListReplicas:   newURLDirectory(r.network, r.node.GetStatus, r.settings.HTTP.PublicURL).listReplicas,
 		Metrics:        metrics.newHandler(),
 		ObserveRequest: metrics.observeRequest,

@@ -93,11 +93,7 @@ func (r *replica) openState() (err error) {
 }
 
 func (r *replica) openObjectStores() (err error) {
-	if r.settings.S3 != nil {
-		r.lfs, err = blobstore.OpenS3(*r.settings.S3, r.directory.GetPath(datadir.PartSpool))
-	} else {
-		r.lfs, err = blobstore.OpenDirectory(r.directory.GetPath(datadir.PartLFS))
-	}
+	r.lfs, err = r.directory.OpenLFSStore(r.settings.S3)
 	if err != nil {
 		return err
 	}
