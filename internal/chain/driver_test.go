@@ -180,8 +180,8 @@ func (d *memoryDriver) Push(user string, refs, options []string) scenario.Outcom
 	return scenario.Outcome{}
 }
 
-func (d *memoryDriver) Import(branches []string) scenario.Outcome {
-	plan, err := d.rules.PlanImport(d.buildPush("admin", branches, nil))
+func (d *memoryDriver) Import() scenario.Outcome {
+	plan, err := d.rules.PlanImport(d.buildPush("admin", slices.Collect(maps.Keys(d.localTips)), nil))
 	if err != nil {
 		return d.describeRefusal(err)
 	}

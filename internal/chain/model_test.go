@@ -45,7 +45,8 @@ type modelScope struct {
 	// seenContents has each content that the file ever had in the scope.
 	seenContents map[string]bool
 	// hasRepeats is set once content alone stops identifying a link.
-	hasRepeats bool
+	hasRepeats    bool
+	hasOverwrites bool
 }
 
 func (s *modelScope) getHead() modelLink { return s.links[len(s.links)-1] }
@@ -219,13 +220,10 @@ func (w *walk) pushCommit(branch string, tip oid.ID, isHolder, overwrites bool) 
 	result, head, record := w.versions[tip], scope.getHead(), w.lastPlan.Files[0].Record
 	w.require(isHolder || head.content == scenario.Absent, "a link was appended without the lock")
 	w.require(record.Head.Revision == tip, "the new head has revision %s; expected the new tip", record.Head.Revision)
-	_, isDerived := w.ancestorEdits[tip][head.content]
 	dropsEdits := !overwrites && head.edits&^scope.waivedEdits&^result.edits != 0
-	// Chains of different scopes are compared by bytes, so a version from another
-	// scope may replace a repeated head whose bytes it was derived from.
-	isExcused := scope.hasRepeats && isDerived && w.isLinkOfOtherScope(scope, result.content)
-	w.require(!dropsEdits || isExcused, "link %v drops edits of the head %v", result, head.version)
-	w.countIf(dropsEdits, "links from another scope that skip an edit and its revert")
+	w.require(!dropsEdits || w.isExcused(scope, tip), "link %v drops edits of the head %v", result, head.version)
+	w.countIf(dropsEdits, "excused links from another scope")
+	scope.hasOverwrites = scope.hasOverwrites || overwrites
 	// The edits that another scope made on the way to this version are not edits of this scope.
 	scope.waivedEdits |= result.edits &^ head.edits &^ (1 << w.step)
 	_, isInTrunkHistory := w.ancestorEdits[w.ledger.links[file][0].Revision][result.content]
@@ -251,20 +249,27 @@ func (w *walk) markEdit(revision oid.ID) {
 	}
 }
 
-func (w *walk) isLinkOfOtherScope(scope *modelScope, content string) bool {
+// isExcused reports whether tip may drop edits of the head without the overwrite
+// option. It must have a version from the other scope that started from the
+// head's bytes. Then the dropped edits either cancel out, or the holder in the
+// other scope has overwritten them.
+func (w *walk) isExcused(scope *modelScope, tip oid.ID) bool {
+	_, isDerived := w.ancestorEdits[tip][scope.getHead().content]
 	return slices.ContainsFunc(slices.Collect(maps.Values(w.scopes)), func(other *modelScope) bool {
-		return other != scope && other.getRank(content) > 0
+		isForeign := other != scope && other.getRank(w.versions[tip].content) > 0
+		return isForeign && (scope.hasRepeats && isDerived || other.hasOverwrites)
 	})
 }
 
 // editAsHolder makes a new edit, a revert or a delete if the lock is granted.
 func (w *walk) editAsHolder(branch string) {
 	scope, tip := w.getModelScope(branch), w.getTip(branch)
-	content := fmt.Sprint("v", w.step)
+	content, edits := fmt.Sprint("v", w.step), w.versions[tip].edits|1<<w.step
 	if choice := w.random.IntN(8); w.allowsRepeat && choice == 0 {
 		content = scenario.Absent
 	} else if w.allowsRepeat && choice == 1 {
-		content = scope.links[w.random.IntN(len(scope.links))].content
+		restored := scope.links[w.random.IntN(len(scope.links))]
+		content, edits = restored.content, edits|restored.edits
 	}
 	if content == w.versions[tip].content {
 		return
@@ -273,7 +278,7 @@ func (w *walk) editAsHolder(branch string) {
 	if !isGranted && content != fmt.Sprint("v", w.step) {
 		return // From a branch that is behind, old content can be a carry.
 	}
-	commit := w.createCommit(version{content, w.versions[tip].edits | 1<<w.step}, oid.Zero, tip)
+	commit := w.createCommit(version{content, edits}, oid.Zero, tip)
 	isAccepted, isLinked := w.pushCommit(branch, commit, true, false)
 	w.require(isAccepted == isGranted && isLinked == isGranted, "granted is %t, but accepted is %t and linked is %t", isGranted, isAccepted, isLinked)
 	w.countIf(isLinked, "edits")

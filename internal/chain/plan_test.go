@@ -58,6 +58,8 @@ func TestPlanOfTheLastPush(t *testing.T) {
 			planSummary{NewCommitCount: 2, MembershipCount: 2, ReadSet: keys{"f"}, ChangesUnmergeable: true}},
 		{"merge from the trunk reads no carried file", "start; fork A; edit bob main f v1 -; commit main a.txt=t; push bob main; merge A main; push bob A",
 			planSummary{NewCommitCount: 1, MembershipCount: 1, ChangesUnmergeable: true}},
+		{"squashed edit is no anchor", "start; fork A; edit bob A f v1; squash main A; push bob main",
+			planSummary{NewCommitCount: 1, MembershipCount: 1, ChangesUnmergeable: true}},
 		{"squashed delete is an anchor", "start; fork A; edit bob A f -; squash main A; push bob main",
 			planSummary{NewCommitCount: 1, MembershipCount: 1, AnchorCount: 1, ChangesUnmergeable: true}},
 		{"fast-forward to another scope records its commits", "start; release R; commit R a.txt=t; push bob R; branch main R; push bob main",
@@ -233,5 +235,20 @@ func (d faultDriver) Push(user string, refs, options []string) scenario.Outcome 
 func TestFailedReadIsNeverAnAcceptanceOrARefusal(t *testing.T) {
 	for _, script := range scenario.ListScripts(t) {
 		t.Run(script.Name, func(t *testing.T) { scenario.Run(t, faultDriver{runScript(t, "")}, script.Text) })
+	}
+}
+
+func TestImportWritesNothingForAForkedFile(t *testing.T) {
+	driver := runScript(t, `
+		commit main f=v0
+		branch A main
+		branch B main
+		branch C main
+		commit A f=-
+		commit B f=-
+		commit C f=c1
+		import => forked`)
+	if plan := driver.lastPlan; len(plan.Files)+len(plan.Anchors) > 0 {
+		t.Errorf("plan has files %v and anchors %v; expected none", plan.Files, plan.Anchors)
 	}
 }

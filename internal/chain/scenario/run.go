@@ -110,7 +110,7 @@ func (r runner) runCommand(words []string) Outcome {
 	case "retract":
 		return r.driver.Retract(names[0], names[1], names[2], r.resolveOptional(getWord(names, 3)))
 	case "import":
-		return r.driver.Import(names)
+		return r.driver.Import()
 	case "chain":
 		r.checkChain(names[0], names[1], names[2:])
 	case "scope":

@@ -27,7 +27,7 @@
 //	lock    USER BRANCH PATH [BASE]
 //	unlock  USER BRANCH PATH
 //	retract USER BRANCH PATH [REV]
-//	import  BRANCH... [=> forked WORD...]
+//	import                             all local branches; may report "=> forked"
 //
 // Assertions:
 //
@@ -134,7 +134,8 @@ type Driver interface {
 	Unlock(user, branch, path string)
 	// Retract voids the links from revisionID on, or the head if it is "".
 	Retract(user, branch, path, revisionID string) Outcome
-	Import(branches []string) Outcome
+	// Import imports all local branches.
+	Import() Outcome
 
 	ListLinks(branch, path string) []Link
 	GetScope(branch string) string
