@@ -1,0 +1,233 @@
+package repo_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/netem"
+	"causal.example/causal/internal/testcluster"
+)
+
+func startPartitionableCluster(t *testing.T) *testcluster.Cluster {
+	t.Helper()
+	return testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+}
+
+func cutOff(cluster *testcluster.Cluster, name string) {
+	cluster.Partition(name)
+	cluster.WaitForQuorumLoss(name)
+}
+
+func pushProvisionally(t *testing.T, clone *testcluster.Shell, arguments ...string) {
+	t.Helper()
+	if output := clone.RunGit(append([]string{"push", "origin"}, arguments...)...); !strings.Contains(output, "stored in this office only") {
+		t.Fatalf("the push was not announced as provisional:\n%s", output)
+	}
+}
+
+// waitForCommit fetches until branch contains commit.
+func waitForCommit(t *testing.T, clone *testcluster.Shell, branch, commit string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "commit "+commit+" on "+branch, func() bool {
+		clone.RunGit("fetch")
+		_, err := clone.TryRun("git", "merge-base", "--is-ancestor", commit, "origin/"+branch)
+		return err == nil
+	})
+}
+
+func TestCutOffReplicaRefusesWhatNeedsAMajorityAndServesTheRest(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	clone, carol := repository.Clone("carol", "c"), repository.NewClient("carol", "c")
+	held := lockPaths(t, carol, harborMap)
+	clone.CommitFile(script, "side\n")
+	clone.RunGit("push", "origin", "HEAD:refs/heads/side")
+	clone.RunGit("reset", "--hard", base)
+	cutOff(cluster, "c")
+
+	_, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap}})
+	requireCode(t, err, api.CodeNoQuorum)
+	_, err = carol.Release(t.Context(), api.ReleaseRequest{LockIDs: []string{held[0].ID}})
+	requireCode(t, err, api.CodeNoQuorum)
+	for _, refspec := range []string{":side", "+HEAD:side", "HEAD:refs/tags/v1", "HEAD:refs/heads/side/nested"} {
+		clone.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", refspec)
+	}
+	clone.CommitFile(harborMap, "harbor 1")
+	for _, refspec := range []string{"main", "HEAD:refs/heads/new", "HEAD:refs/for/main"} {
+		clone.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", refspec)
+	}
+	requireHolders(t, carol, "carol "+harborMap)
+	requireContent(t, repository.Clone("bob", "c"), harborMap, "harbor 0")
+
+	cluster.Heal()
+	cluster.WaitForReplicas("c")
+	requireChain(t, carol, harborMap)
+}
+
+func TestProvisionalPushesSurviveARestartAndAreReplayed(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	alice.RunGit("push", "origin", "main:refs/heads/quiet")
+	carol.RunGit("fetch")
+	cutOff(cluster, "c")
+
+	// One branch does not move, one is new, and main moves in the same text file.
+	fastForward := carol.CommitFile("quiet.txt", "quiet\n")
+	pushProvisionally(t, carol, "HEAD:quiet")
+	carol.CommitFile("new.txt", "1\n")
+	pushProvisionally(t, carol, "HEAD:refs/heads/new")
+	created := carol.CommitFile("new.txt", "2\n")
+	pushProvisionally(t, carol, "HEAD:new")
+	carol.RunGit("reset", "--hard", base)
+	carol.CommitFile(script, "one\n2\n3\n4\n5\n6\n7\n8\n9\n")
+	pushProvisionally(t, carol, "main")
+	merged := carol.CommitFile("second.txt", "second\n")
+	pushProvisionally(t, carol, "HEAD:refs/for/main")
+	alice.RunGit("lfs", "lock", harborMap)
+	edit := alice.CommitFile(harborMap, "harbor 1")
+	alice.CommitFile(script, "1\n2\n3\n4\n5\n6\n7\n8\nnine\n")
+	alice.RunGit("push")
+	if tip := repository.Clone("bob", "c").GetRevision("HEAD"); tip != merged {
+		t.Fatalf("the cut-off office sees main at %s; expected %s", tip, merged)
+	}
+
+	cluster.GetReplica("c").Kill()
+	cluster.Heal()
+	cluster.Restart("c")
+	waitForCommit(t, alice, "main", merged)
+	alice.RunGit("merge", "--ff-only")
+	requireContent(t, alice, script, "one\n2\n3\n4\n5\n6\n7\n8\nnine\n")
+	requireContent(t, alice, harborMap, "harbor 1")
+	requireChain(t, repository.NewClient("bob", "b"), harborMap, edit)
+	if quiet, added := alice.GetRevision("origin/quiet"), alice.GetRevision("origin/new"); quiet != fastForward || added != created {
+		t.Errorf("quiet = %s and new = %s; expected %s and %s", quiet, added, fastForward, created)
+	}
+}
+
+func TestProvisionalPushThatCannotBeReplayedIsKeptAndItsAuthorIsTold(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	alice.RunGit("push", "origin", "main:refs/heads/deleted", "main:refs/heads/locked")
+	carol.RunGit("fetch")
+	cutOff(cluster, "c")
+
+	expectedBranches := map[string]string{}
+	for branch, path := range map[string]string{"main": script, "deleted": "a.txt", "locked": "b.txt"} {
+		carol.RunGit("reset", "--hard", base)
+		expectedBranches[carol.CommitFile(path, "carol\n")] = branch
+		pushProvisionally(t, carol, "HEAD:"+branch)
+	}
+	tip := alice.CommitFile(script, "alice\n")
+	alice.RunGit("push", "origin", "main", ":deleted")
+	alice.RunGit("lfs", "lock", "b.txt")
+	cluster.Heal()
+
+	var diverged []api.DivergedRef
+	testcluster.WaitUntil(t, "three diverged refs", func() bool {
+		diverged, _, _ = repository.NewClient("carol", "b").ListDiverged(t.Context(), "carol")
+		return len(diverged) == len(expectedBranches)
+	})
+	for _, kept := range diverged {
+		alice.RunGit("fetch", "origin", kept.Ref)
+		if !strings.HasPrefix(kept.Ref, "refs/diverged/c/") || expectedBranches[alice.GetRevision("FETCH_HEAD")] != kept.Branch {
+			t.Errorf("diverged ref %+v is none of %v", kept, expectedBranches)
+		}
+	}
+	if output := carol.RunGit("fetch"); !strings.Contains(output, diverged[0].Ref) || carol.GetRevision("origin/main") != tip {
+		t.Errorf("the fetch did not name %s, or main is not at %s:\n%s", diverged[0].Ref, tip, output)
+	}
+	alice.RunExpectingFailure("Only its author", "git", "push", "origin", ":"+diverged[0].Ref)
+	if output := carol.RunGit("push", "origin", ":"+diverged[0].Ref); !strings.Contains(output, "kept at "+diverged[1].Ref) {
+		t.Errorf("the push did not name %s:\n%s", diverged[1].Ref, output)
+	}
+	repository.Clone("bob", "b").RunGit("fetch", "origin", diverged[0].Revision)
+}
+
+// The cut begins between a follower's proposal and its confirmation, so the
+// majority commits a push that the follower also journals.
+func TestPushInDoubtLandsOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	leader, follower := cluster.WaitForLeader("a"), "c"
+	if leader == follower {
+		follower = "b"
+	}
+	clone, witness := repository.Clone("carol", follower), repository.Clone("alice", leader)
+	commit := clone.CommitFile(script, "in doubt\n")
+	// The hook runs after the advertisement and holds the push until the cut.
+	clone.WriteFile(".git/hooks/pre-push", "#!/bin/sh\ntouch advertised\nwhile [ ! -e cut ]; do sleep 0.01; done\n")
+	clone.Run("chmod", "+x", ".git/hooks/pre-push")
+	result := make(chan error, 1)
+	go func() {
+		_, err := clone.TryRun("git", "push")
+		result <- err
+	}()
+	clone.Run("sh", "-c", "while [ ! -e advertised ]; do sleep 0.01; done")
+	for _, other := range cluster.Replicas {
+		if other.Name != follower {
+			cluster.GetLink(other.Name, follower).SetCut(true)
+		}
+	}
+	clone.WriteFile("cut", "")
+	if err := <-result; err != nil {
+		t.Fatalf("push: %v", err)
+	}
+
+	cluster.Heal()
+	cluster.WaitForReplicas(follower)
+	clone.RunGit("fetch") // waits for the replay
+	witness.RunGit("fetch")
+	if listing := witness.RunGit("ls-remote", "--refs", "origin"); listing != commit+"\trefs/heads/main" {
+		t.Errorf("refs = %q; expected only main at %s", listing, commit)
+	}
+}
+
+func TestCrashesDuringReplayLandEachPushOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOff(cluster, "c")
+	const pushCount = 8
+	var last string
+	for index := range pushCount {
+		last = carol.CommitFile(fmt.Sprintf("carol/%d.txt", index), "text\n")
+		pushProvisionally(t, carol, "main")
+	}
+	alice.CommitFile("alice.txt", "text\n")
+	alice.RunGit("push")
+
+	// The delay makes the replay last long enough for each kill to fall inside it.
+	for _, other := range []string{"a", "b"} {
+		cluster.GetLink(other, "c").Update(func(conditions *netem.Conditions) { conditions.Delay = 60 * time.Millisecond })
+	}
+	cluster.Heal()
+	watcher := repository.NewClient("alice", "a")
+	for tip, crashCount := alice.GetRevision("HEAD"), 0; crashCount < 2; crashCount++ {
+		testcluster.WaitUntil(t, "a replayed push", func() bool {
+			branch, _, err := watcher.GetBranch(t.Context(), "main")
+			isAdvanced := err == nil && branch.Tip != tip
+			if isAdvanced {
+				cluster.GetReplica("c").Kill()
+				tip = branch.Tip
+			}
+			return isAdvanced
+		})
+		if err := cluster.GetReplica("c").Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	waitForCommit(t, alice, "main", last)
+	if count := alice.RunGit("rev-list", "--count", "--merges", "origin/main"); count != fmt.Sprint(pushCount) {
+		t.Errorf("main has %s merges; expected one per push, %d", count, pushCount)
+	}
+}

@@ -1,0 +1,47 @@
+package repo_test
+
+import (
+	"strings"
+	"testing"
+
+	"causal.example/causal/internal/testcluster"
+)
+
+func TestRefNamesThatClashOrAreReservedAreRefused(t *testing.T) {
+	t.Parallel()
+	repository, base := seedRepository(testcluster.GetShared(t))
+	clone := repository.Clone("alice", "a")
+	clone.RunGit("push", "origin", "HEAD:refs/heads/props/crate")
+	for refspecs, expectedText := range map[string]string{
+		"HEAD:refs/heads/props":                 "refs/heads/props/crate exists",
+		"HEAD:refs/heads/props/crate/lid":       "refs/heads/props/crate exists",
+		"HEAD:refs/heads/x HEAD:refs/heads/x/y": "refs/heads/x exists",
+		"HEAD:refs/heads/HEAD":                  "not a valid branch name",
+		"HEAD:refs/diverged/a/forged":           "can only be deleted",
+		"HEAD:refs/replace/" + base:             "cannot be pushed",
+		"HEAD:refs/for/main HEAD:refs/heads/x":  "can name no other ref",
+		"-o unlok HEAD:refs/heads/x":            `"unlok" is unknown`,
+		"-o import HEAD:refs/heads/x":           "needs the admin role",
+	} {
+		clone.RunExpectingFailure(expectedText, "git", append([]string{"push", "origin"}, strings.Fields(refspecs)...)...)
+	}
+	clone.RunGit("push", "origin", ":props/crate", "HEAD:refs/heads/props")
+	expected := base + "\trefs/heads/main\n" + base + "\trefs/heads/props"
+	if listing := clone.RunGit("ls-remote", "--refs", "origin"); listing != expected {
+		t.Errorf("refs = %q; expected %q", listing, expected)
+	}
+}
+
+// A commit that only a tag reaches was never checked, so it is not accepted.
+func TestEditReachableFromATagIsStillCheckedOnABranch(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	clone := repository.Clone("alice", "a")
+	edit := clone.CommitFile(harborMap, "harbor 1")
+	clone.RunGit("push", "origin", "HEAD:refs/tags/draft")
+	clone.RunGit("remote", "set-url", "origin", repository.GetURL("b"))
+	clone.RunExpectingFailure("without holding its lock", "git", "push")
+	clone.RunGit("lfs", "lock", harborMap)
+	clone.RunGit("push")
+	requireChain(t, repository.NewClient("bob", "c"), harborMap, edit)
+}

@@ -1,0 +1,115 @@
+package repo_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"causal.example/causal/internal/repo"
+	"causal.example/causal/internal/testcluster"
+)
+
+// submitHead submits the clone's HEAD to main and returns the revision that landed.
+func submitHead(t *testing.T, clone *testcluster.Shell, options ...string) string {
+	t.Helper()
+	output := clone.RunGit(append(append([]string{"push"}, options...), "origin", "HEAD:refs/for/main")...)
+	_, revision, _ := strings.Cut(output, repo.SubmittedPrefix)
+	if len(revision) < 40 {
+		t.Fatalf("the submit named no revision:\n%s", output)
+	}
+	return revision[:40]
+}
+
+func TestSubmitsFromThreeOfficesAllLandWithoutARetry(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	const clonesPerUser = 4
+	var clones []*testcluster.Shell
+	for user, replica := range replicaOfUser {
+		for range clonesPerUser {
+			clone := repository.Clone(user, replica)
+			clone.CommitFile(fmt.Sprintf("Props/%d.uasset", len(clones)), fmt.Sprint("prop ", len(clones)))
+			clones = append(clones, clone)
+		}
+	}
+	var submits sync.WaitGroup
+	for _, clone := range clones {
+		submits.Go(func() {
+			if output, err := clone.TryRun("git", "push", "origin", "HEAD:refs/for/main"); err != nil {
+				t.Errorf("submit failed: %v\n%s", err, output)
+			}
+		})
+	}
+	submits.Wait()
+
+	result := repository.Clone("alice", "b")
+	result.RunGit("fsck", "--strict")
+	if count := result.RunGit("rev-list", "--count", "--no-merges", "main"); count != fmt.Sprint(len(clones)+1) {
+		t.Errorf("main has %s commits; expected %d", count, len(clones)+1)
+	}
+	for index := range clones {
+		path := fmt.Sprintf("Props/%d.uasset", index)
+		requireContent(t, result, path, fmt.Sprint("prop ", index))
+		requireChain(t, repository.NewClient("bob", "c"), path, result.RunGit("log", "-1", "--format=%H", "--", path))
+	}
+}
+
+func TestRebuiltSubmitIsTheLinkReleasesItsLockAndLandsOnce(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	bob.RunGit("lfs", "lock", harborMap)
+	bob.CommitFile(harborMap, "harbor 1")
+	bob.CommitFile(harborMap, "harbor 2")
+	alice.CommitFile(script, "unrelated\n")
+	alice.RunGit("push")
+
+	landed := submitHead(t, bob, "-o", "unlock")
+	if repeated := submitHead(t, bob, "-o", "unlock"); repeated != landed {
+		t.Errorf("the repeated submit gave %s; expected %s", repeated, landed)
+	}
+	alice.RunGit("pull")
+	requireChain(t, repository.NewClient("carol", "b"), harborMap, alice.GetRevision("HEAD~"), landed)
+	requireHolders(t, repository.NewClient("carol", "b"))
+	requireContent(t, alice, script, "unrelated\n")
+	if author := alice.RunGit("log", "-1", "--format=%an"); author != bob.RunGit("log", "-1", "--format=%an") {
+		t.Errorf("author = %q; expected bob's name", author)
+	}
+}
+
+func TestSubmitIsRefusedForOverlapOrAMissingLock(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	tip := alice.CommitFile(script, "alice\n")
+	alice.RunGit("push")
+
+	bob.CommitFile(script, "bob\n")
+	bob.RunExpectingFailure(script+" also changed on branch main", "git", "push", "origin", "HEAD:refs/for/main")
+	bob.RunGit("reset", "--hard", "HEAD~")
+	bob.CommitFile(harborMap, "harbor 1")
+	bob.RunExpectingFailure("without holding its lock", "git", "push", "origin", "HEAD:refs/for/main")
+	bob.RunExpectingFailure("not on the server", "git", "push", "origin", "HEAD:refs/for/absent")
+	if listing := bob.RunGit("ls-remote", "--refs", "origin"); listing != tip+"\trefs/heads/main" {
+		t.Errorf("refs = %q; expected only main at %s", listing, tip)
+	}
+}
+
+func TestSubmitWithAMergeLandsAsAMerge(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	bob.CommitFile("bob.txt", "bob\n")
+	alice.CommitFile(script, "first\n")
+	alice.RunGit("push")
+	bob.RunGit("pull", "--no-rebase", "--no-edit")
+	alice.CommitFile(script, "second\n")
+	alice.RunGit("push")
+
+	submitHead(t, bob)
+	alice.RunGit("pull")
+	alice.RunGit("merge-base", "--is-ancestor", bob.GetRevision("HEAD"), "HEAD")
+	requireContent(t, alice, script, "second\n")
+	requireContent(t, alice, "bob.txt", "bob\n")
+}
