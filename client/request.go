@@ -141,7 +141,7 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 			httpRequest.Header.Set(api.RequestIDHeader, requestID)
 		}
 		httpRequest.SetBasicAuth(c.config.User, c.config.Token)
-		response, err := c.send(httpRequest, request.isWrite, timeout)
+		response, err := c.send(httpRequest, request.isWrite, timeout) //nolint:bodyclose // consume owns the body.
 		if err != nil {
 			return err
 		}

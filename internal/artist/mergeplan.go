@@ -1,0 +1,242 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/lfspointer"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/workcopy"
+)
+
+// maxChainRequests bounds the concurrent requests for chains.
+const maxChainRequests = 16
+
+// mergeContext is what the merges of one command have in common.
+type mergeContext struct {
+	// branch is the current branch, as findBranch returns it.
+	branch api.Branch
+	// source is the merged branch, if it is in another scope.
+	source *api.Branch
+	// keepsOurs and takesTheirs are the user's choices for true conflicts.
+	keepsOurs, takesTheirs workcopy.Matcher
+}
+
+// pendingMerge is a merge that the server has not seen.
+type pendingMerge struct {
+	ours, theirs oid.ID
+	// tree is Git's result, or the user's if the merge is already committed.
+	tree      oid.ID
+	conflicts []string
+}
+
+// mergePlan corrects a pendingMerge.
+type mergePlan struct {
+	// fixes replace files in the merge's tree.
+	fixes []workcopy.File
+	// carriedRevisions are the links that the fixes take over.
+	carriedRevisions []string
+	// lockPaths are the files whose result is an edit in the current scope.
+	lockPaths []string
+	// undecidedPaths are unmergeable files that both sides edited.
+	undecidedPaths []string
+	// textConflicts are mergeable files with conflicts.
+	textConflicts []string
+	// isOverwrite reports that the user chose to discard an edit.
+	isOverwrite bool
+}
+
+// mergedFile is one file that differs between the sides of a merge.
+type mergedFile struct {
+	ancestor, ours, theirs, result workcopy.File
+	isConflict                     bool
+	status                         api.FileStatus
+}
+
+// verdict is the result that the chain rule expects for a mergedFile.
+type verdict struct {
+	// file is nil to keep the merge's result.
+	file        *workcopy.File
+	link        *api.Link
+	needsLock   bool
+	isUndecided bool
+	isOverwrite bool
+}
+
+func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared mergeContext) (mergePlan, error) {
+	var plan mergePlan
+	files, err := s.listUnmergeableFiles(ctx, merge, shared)
+	if err != nil {
+		return plan, err
+	}
+	verdicts := make([]verdict, len(files))
+	advance, finish := s.reporter.StartProgress("Comparing versions", len(files))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxChainRequests)
+	for index, file := range files {
+		group.Go(func() (err error) {
+			defer advance()
+			verdicts[index], err = s.judgeFile(groupContext, merge, shared, file)
+			return err
+		})
+	}
+	err = group.Wait()
+	finish()
+	isUnmergeable := map[filekey.Key]bool{}
+	for index, file := range files {
+		isUnmergeable[filekey.FromPath(file.ours.Path)] = true
+		plan.add(file, verdicts[index])
+	}
+	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.conflicts), func(path string) bool { return isUnmergeable[filekey.FromPath(path)] })
+	return plan, err
+}
+
+func (p *mergePlan) add(file mergedFile, result verdict) {
+	p.isOverwrite = p.isOverwrite || result.isOverwrite
+	if result.isUndecided {
+		p.undecidedPaths = append(p.undecidedPaths, file.ours.Path)
+	}
+	if result.needsLock {
+		p.lockPaths = append(p.lockPaths, file.theirs.Path)
+	}
+	if result.file != nil && (file.isConflict || result.file.ID != file.result.ID) {
+		p.fixes = append(p.fixes, *result.file)
+		if result.link != nil && result.link.Index > 0 {
+			p.carriedRevisions = append(p.carriedRevisions, result.link.Revision)
+		}
+	}
+}
+
+// listUnmergeableFiles returns the files that differ between the sides and for
+// which Git's result may be wrong.
+func (s *Session) listUnmergeableFiles(ctx context.Context, merge pendingMerge, shared mergeContext) ([]mergedFile, error) {
+	differences, err := s.workingCopy.Diff(ctx, merge.ours, merge.theirs)
+	if err != nil {
+		return nil, err
+	}
+	differing := localFiles{}
+	for _, difference := range differences {
+		differing.add(difference.New.Path)
+	}
+	paths := differing.listPaths()
+	statuses, isStale, err := s.checkFiles(ctx, shared.branch, "", paths)
+	if err := requireCurrent(isStale, err); err != nil {
+		return nil, err
+	}
+	// A file that only the source has is classified there.
+	sourceStatuses := statuses
+	if shared.source != nil {
+		if sourceStatuses, _, err = s.checkFiles(ctx, *shared.source, "", paths); err != nil {
+			return nil, err
+		}
+	}
+	ancestor, err := s.workingCopy.FindMergeBase(ctx, merge.ours, merge.theirs)
+	if err != nil {
+		return nil, err
+	}
+	isConflict := map[filekey.Key]bool{}
+	for _, path := range merge.conflicts {
+		isConflict[filekey.FromPath(path)] = true
+	}
+	var files []mergedFile
+	for index, path := range paths {
+		status := statuses[index]
+		hasEdits := status.Head != nil && status.Head.Index > 0
+		if status.IsMergeable || (!hasEdits && sourceStatuses[index].IsMergeable) {
+			continue
+		}
+		versions, err := s.workingCopy.LookUpVersions(path, ancestor, merge.ours, merge.theirs)
+		result, resultError := s.workingCopy.LookUpInTree(merge.tree, path)
+		if err := cmp.Or(err, resultError); err != nil {
+			return nil, err
+		}
+		file := mergedFile{versions[0], versions[1], versions[2], result, isConflict[filekey.FromPath(path)], status}
+		// A path that the scope has never had may be text, so within a scope Git decides it.
+		isKnown := hasEdits || (status.Head != nil && status.Head.Content != "") || shared.source != nil
+		if file.ours.ID != file.theirs.ID && isKnown {
+			files = append(files, file)
+		}
+	}
+	return files, nil
+}
+
+// judgeFile keeps the later link. Content from another scope is an edit, which
+// needs the lock.
+func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared mergeContext, file mergedFile) (verdict, error) {
+	head := file.status.Head
+	if !file.isConflict && file.result.ID != file.ours.ID && file.result.ID != file.theirs.ID {
+		// The user's own resolution is an edit to keep, unless it is Git's conflict text.
+		content, err := s.workingCopy.ReadSmallFile(ctx, file.result, lfspointer.MaxConflictSize)
+		if err != nil || !lfspointer.HasConflictMarkers(content) {
+			return verdict{}, err
+		}
+		file.isConflict = true
+	}
+	if !file.isConflict && formatID(file.result.ID) == head.Content && (shared.source == nil || file.theirs.ID == file.ancestor.ID) {
+		return verdict{}, nil
+	}
+	links := linkList{*head}
+	if head.Index > 0 {
+		var err error
+		if links, err = s.readLinks(ctx, shared.branch.Scope, file.ours.Path); err != nil {
+			return verdict{}, err
+		}
+	}
+	ourPosition, ourError := s.findPosition(ctx, links, merge.ours, file.ours.ID)
+	theirPosition, theirError := s.findPosition(ctx, links, merge.theirs, file.theirs.ID)
+	isOurEdit, editError := s.isUnpushedEdit(file.ours, ourPosition)
+	if err := cmp.Or(ourError, theirError, editError); err != nil {
+		return verdict{}, err
+	}
+	switch isForeign := shared.source != nil && file.theirs.ID != file.ancestor.ID; {
+	case isOurEdit && (!isForeign || theirPosition != offChain):
+		return verdict{file: &file.ours}, nil
+	case theirPosition > ourPosition:
+		return verdict{file: &file.theirs, link: &links[theirPosition]}, nil
+	case isForeign:
+		return s.judgeForeignEdit(ctx, shared, file, theirPosition)
+	case ourPosition > theirPosition:
+		return verdict{file: &file.ours, link: &links[ourPosition]}, nil
+	case file.isConflict:
+		return applyChoice(shared, file), nil
+	}
+	return verdict{}, nil
+}
+
+// isUnpushedEdit reports content that is neither a link nor the base revision's.
+func (s *Session) isUnpushedEdit(file workcopy.File, position int) (bool, error) {
+	baseFile, err := s.workingCopy.LookUpFile(s.base, file.Path)
+	return position == offChain && baseFile.ID != file.ID, err
+}
+
+// judgeForeignEdit decides a file that the source changed in its own scope.
+func (s *Session) judgeForeignEdit(ctx context.Context, shared mergeContext, file mergedFile, theirPosition int) (verdict, error) {
+	if file.ours.ID == file.ancestor.ID {
+		return verdict{file: &file.theirs, needsLock: true}, nil
+	}
+	sourceLinks, err := s.readLinks(ctx, shared.source.Scope, file.theirs.Path)
+	switch {
+	case err != nil:
+		return verdict{}, err
+	case sourceLinks.isLater(file.theirs.ID, file.ours.ID):
+		return verdict{file: &file.theirs, needsLock: true}, nil
+	case theirPosition != offChain:
+		return verdict{file: &file.ours}, nil
+	}
+	return applyChoice(shared, file), nil
+}
+
+func applyChoice(shared mergeContext, file mergedFile) verdict {
+	switch {
+	case shared.keepsOurs.Match(file.ours.Path):
+		return verdict{file: &file.ours}
+	case shared.takesTheirs.Match(file.ours.Path):
+		return verdict{file: &file.theirs, needsLock: true, isOverwrite: true}
+	}
+	return verdict{isUndecided: true}
+}

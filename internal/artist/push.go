@@ -1,0 +1,71 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/workcopy"
+)
+
+const (
+	submitRefPrefix = "refs/for/"
+	branchRefPrefix = "refs/heads/"
+	// submittedPrefix precedes the new revision in the server's reply to a submit.
+	submittedPrefix = "submitted as "
+)
+
+// push sends request to the replica that answered last, and returns the revision
+// that the commit became.
+func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
+	s.followReplica()
+	result, err := s.workingCopy.Push(ctx, request)
+	if err != nil {
+		return oid.Zero, refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",
+			err.Error(), "Your work is unchanged, and it is safe to run the command again.")
+	}
+	if result.Reason != "" {
+		return oid.Zero, parseRefusedPush(result)
+	}
+	revision := request.Commit
+	var notices []string
+	for _, message := range result.Messages {
+		submitted, isRevision := strings.CutPrefix(message, submittedPrefix)
+		if !isRevision {
+			notices = append(notices, message)
+		} else if revision, err = oid.Parse(submitted); err != nil {
+			return oid.Zero, err
+		}
+	}
+	s.notifyInfo(notices...)
+	return revision, nil
+}
+
+// parseRefusedPush decodes a reason of the form "code: text". Any other reason
+// is Git's own, which refuses a push that is not a fast-forward.
+func parseRefusedPush(result workcopy.PushResult) *api.Refusal {
+	code, text, hasCode := strings.Cut(result.Reason, ": ")
+	if !hasCode {
+		return refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", "Try again:  git causal submit")
+	}
+	return refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
+}
+
+// pushToBranch submits request.Commit to branch, or creates the branch. After
+// an accepted push the remote-tracking ref contains the resulting revision.
+func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request workcopy.PushRequest) (oid.ID, error) {
+	request.Ref = submitRefPrefix + branch.Name
+	if branch.Tip == "" {
+		request.Ref = branchRefPrefix + branch.Name
+	}
+	revision, err := s.push(ctx, request)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if revision != request.Commit {
+		return revision, s.workingCopy.Fetch(ctx, []string{branch.Name}, nil)
+	}
+	return revision, s.workingCopy.RecordPush(ctx, branch.Name, revision)
+}

@@ -1,0 +1,219 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/explain"
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/workcopy"
+)
+
+// SubmitOptions are the arguments of Submit.
+type SubmitOptions struct {
+	// Message, if set, commits the changes to Paths first, or all changes without Paths.
+	Message   string
+	Paths     []string
+	KeepLocks bool
+	// Overwrite lets a merge discard an edit on purpose.
+	Overwrite bool
+}
+
+// SubmitResult is the result of Submit.
+type SubmitResult struct {
+	Branch string `json:"branch"`
+	// Revision is what HEAD became on the server. It is empty if there was nothing to push.
+	Revision string     `json:"revision,omitempty"`
+	Released []api.Lock `json:"released"`
+	// Kept are the user's remaining locks in the branch's scope.
+	Kept []api.Lock `json:"kept"`
+}
+
+// Submit pushes the current branch and releases the locks of the pushed files,
+// except those that still have uncommitted changes.
+func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResult, error) {
+	result := SubmitResult{Branch: s.workingCopy.Branch, Released: []api.Lock{}, Kept: []api.Lock{}}
+	if err := s.commitForSubmit(ctx, options); err != nil {
+		return result, err
+	}
+	// A replica without a majority still takes a push of mergeable files.
+	own, err := s.connect(ctx)
+	isCutOff := api.GetCode(err) == api.CodeNoQuorum
+	if err != nil && !isCutOff {
+		return result, explainOfflineSubmit(err)
+	}
+	branch, err := s.registerBranch(ctx)
+	// The first branch of a repository or of a scope can only be created by a push.
+	if code := api.GetCode(err); code == api.CodeUnknownBranch || code == api.CodeNoQuorum || (code == api.CodeInvalid && s.base.IsZero()) {
+		branch, err = api.Branch{Name: s.workingCopy.Branch}, nil
+	}
+	if err != nil {
+		return result, explainOfflineSubmit(err)
+	}
+	locks := slices.DeleteFunc(own.locks, func(lock api.Lock) bool { return lock.Scope != branch.Scope })
+	plan, err := s.planRelease(ctx, locks, options.KeepLocks || isCutOff)
+	if err != nil {
+		return result, err
+	}
+	if !s.workingCopy.Head.IsZero() && (s.workingCopy.Head != s.base || branch.Tip == "") {
+		revision, err := s.land(ctx, branch, plan.listPushOptions(options.Overwrite))
+		if err != nil {
+			return result, err
+		}
+		result.Revision = revision.String()
+		if err := s.followSubmit(ctx, revision); err != nil {
+			return result, err
+		}
+	} else if plan.hasUncommitted {
+		return result, refuse(CodeUsage, "Your changes are not committed, so there is nothing to push.",
+			"Commit and submit them:  git causal submit -m \"Describe the change\"")
+	}
+	if isCutOff {
+		result.Kept = append(result.Kept, locks...)
+		return result, nil
+	}
+	return result, s.finishRelease(ctx, locks, plan, &result)
+}
+
+func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) error {
+	if err := s.requireBranch("git causal submit"); err != nil {
+		return err
+	}
+	if options.Message == "" {
+		if len(options.Paths) > 0 {
+			return refuse(CodeUsage, "Paths choose what to commit, which needs a message.",
+				"Add one:  git causal submit -m \"Describe the change\" "+explain.QuotePaths(options.Paths...))
+		}
+		return nil
+	}
+	matcher, err := s.parseFilter(options.Paths)
+	if err == nil {
+		_, err = s.workingCopy.CommitFiles(ctx, options.Message, matcher.Match)
+	}
+	return err
+}
+
+func explainOfflineSubmit(err error) error {
+	if !isOffline(err) {
+		return err
+	}
+	return refuse(api.GetCode(err), "You are offline, so nothing was pushed. Your commits and locks are kept.",
+		"  "+err.Error(), "Once you are connected:  git causal submit")
+}
+
+// releasePlan says which locks a submit releases.
+type releasePlan struct {
+	// locks are those of the files that unpushed commits change, and that have
+	// no uncommitted changes.
+	locks []api.Lock
+	// isInPush reports that the push itself can release them: it releases every
+	// file that it changes.
+	isInPush       bool
+	hasUncommitted bool
+}
+
+func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks bool) (releasePlan, error) {
+	files, err := s.scanChanges(ctx)
+	if err != nil {
+		return releasePlan{}, err
+	}
+	isPushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	if err != nil {
+		return releasePlan{}, err
+	}
+	plan := releasePlan{isInPush: !keepsLocks}
+	for _, lock := range locks {
+		switch change := files.getChange(lock.Path); {
+		case change == ChangeUncommitted:
+			plan.isInPush, plan.hasUncommitted = false, true
+		case !keepsLocks && (change == ChangeUnpushed || isPushed[filekey.FromPath(lock.Path)]):
+			plan.locks = append(plan.locks, lock)
+		}
+	}
+	return plan, nil
+}
+
+func (p releasePlan) listPushOptions(overwrites bool) []string {
+	var options []string
+	if p.isInPush {
+		options = append(options, "unlock")
+	}
+	if overwrites {
+		options = append(options, "overwrite")
+	}
+	return options
+}
+
+// land pushes HEAD and returns the revision that it became. The server rebuilds
+// it over unrelated work. If the same text file changed there too, or an earlier
+// attempt has already landed, land rebuilds it here.
+func (s *Session) land(ctx context.Context, branch api.Branch, options []string) (oid.ID, error) {
+	commit := s.workingCopy.Head
+	for attempt := 1; ; attempt++ {
+		revision, failure := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: commit, Options: options})
+		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !client.IsRetryable(failure)) {
+			return revision, failure
+		}
+		replicaURL := s.server.GetReplicaURL()
+		current, _, err := s.server.GetBranch(ctx, branch.Name)
+		if err != nil {
+			return oid.Zero, failure
+		}
+		tip, err := s.fetchBranch(ctx, current)
+		rebuilt := commit
+		if err == nil && !tip.IsZero() {
+			rebuilt, err = s.integrate(ctx, current.Scope, commit, tip)
+		}
+		switch {
+		case err != nil:
+			return oid.Zero, s.explainConflict(ctx, err)
+		case rebuilt == tip:
+			return tip, nil
+		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL:
+			return oid.Zero, failure
+		}
+		branch, commit = current, rebuilt
+	}
+}
+
+// explainConflict tells conflicts in unmergeable files, which need a rescue,
+// from those in text files.
+func (s *Session) explainConflict(ctx context.Context, err error) error {
+	if !isObstructed(err) {
+		return err
+	}
+	reports, assessError := s.assessChanges(ctx)
+	return cmp.Or(assessError, refuseStrandedFiles(reports, "Nothing was pushed."), explainObstruction(err))
+}
+
+// followSubmit moves the branch to the revision that it became. If that fails,
+// the next submit or sync recognizes the commits as landed and drops them.
+func (s *Session) followSubmit(ctx context.Context, revision oid.ID) error {
+	err := s.moveBranch(ctx, revision)
+	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
+		s.notifyInfo("The working copy was not updated, because the branch has newer changes to files that you are editing: " +
+			explain.QuotePaths(blocked.Paths...) + ".")
+		return nil
+	}
+	return err
+}
+
+// finishRelease releases the planned locks, and sorts locks into result. The
+// push may have released them already, which makes the request change nothing.
+func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
+	if _, err := s.releaseOwnLocks(ctx, plan.locks); err != nil && !isOffline(err) {
+		return err
+	}
+	isReleased := map[string]bool{}
+	for _, lock := range plan.locks {
+		isReleased[lock.ID] = true
+	}
+	result.Released = append(result.Released, plan.locks...)
+	result.Kept = append(result.Kept, slices.DeleteFunc(locks, func(lock api.Lock) bool { return isReleased[lock.ID] })...)
+	return nil
+}

@@ -1,0 +1,59 @@
+// Package lockview stores what a clone knows about locks, for use offline.
+//
+// A view is a cache of one scope's versioned records plus a feed cursor. The
+// record with the higher version wins, release markers included, and a view is
+// never sent to the server. The ledger lists the user's own locks and the
+// releases that the server has not confirmed. Those are compare-and-swaps on
+// lock ids, so replaying them from an old copy of the clone is harmless.
+//
+// Several processes may use one store; a file lock serializes their writes.
+package lockview
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+)
+
+// formatVersion is the version of both file formats.
+const formatVersion = 1
+
+// errNewerFormat reports a file that a newer release wrote.
+var errNewerFormat = errors.New("its format is newer than this git-causal supports; upgrade git-causal")
+
+// Store is the directory that holds a clone's views and its ledger.
+type Store struct{ directory string }
+
+// NewStore returns the store inside a clone's common Git directory.
+func NewStore(gitDirectory string) *Store {
+	return &Store{directory: filepath.Join(gitDirectory, "causal")}
+}
+
+// withFileLock runs action while no other process or goroutine writes path.
+func (s *Store) withFileLock(path string, action func() error) error {
+	if err := os.MkdirAll(s.directory, 0o777); err != nil {
+		return err
+	}
+	fileLock := flock.New(path + ".lock")
+	if err := fileLock.Lock(); err != nil {
+		return fmt.Errorf("lock %s: %w", fileLock.Path(), err)
+	}
+	defer fileLock.Close()
+	return action()
+}
+
+// replaceFile writes path atomically. The caller holds its file lock.
+func replaceFile(path string, content []byte) error {
+	file, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,71 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"os"
+
+	"causal.example/causal/client"
+)
+
+// HelperName is the value of remote.NAME.vcs that routes stock Git through
+// RunTransport.
+const HelperName = "causal"
+
+// SelectReplica returns the first replica that has a majority, or else the first
+// that answers, or else the first.
+func (r *Remote) SelectReplica(ctx context.Context, credentials Credentials) (string, error) {
+	if len(r.ReplicaURLs) == 1 {
+		return r.ReplicaURLs[0], nil
+	}
+	httpClient, err := r.newHTTPClient(ctx)
+	if err != nil {
+		return "", err
+	}
+	fallbackURL := ""
+	for _, replicaURL := range r.ReplicaURLs {
+		replica, err := client.New(client.Config{
+			ReplicaURLs: []string{replicaURL}, User: credentials.User, Token: credentials.Token,
+			HTTPClient: httpClient, AttemptTimeout: probeTimeout,
+		})
+		if err != nil {
+			return "", err
+		}
+		status, err := replica.GetStatus(ctx)
+		// A replica that refuses the credentials is up, and Git reports the refusal.
+		if status.HasQuorum || (err != nil && !client.IsRetryable(err)) {
+			return replicaURL, nil
+		}
+		if err == nil && fallbackURL == "" {
+			fallbackURL = replicaURL
+		}
+	}
+	return cmp.Or(fallbackURL, r.ReplicaURLs[0]), nil
+}
+
+// RedirectLFS points stock git-lfs at a replica. git-lfs has no transport hook,
+// so the choice is stored in the clone until the first replica is selected again.
+func (r *Remote) RedirectLFS(ctx context.Context, remoteName, replicaURL string) error {
+	key := "remote." + remoteName + ".lfsurl"
+	switch current := r.config.Get(key); {
+	case r.config.Get("remote."+remoteName+".vcs") != HelperName:
+		return nil
+	case replicaURL == r.ReplicaURLs[0] && current != "":
+		return r.git.WriteConfig(ctx, key)
+	case replicaURL != r.ReplicaURLs[0] && current != r.GetLFSURL(replicaURL):
+		return r.git.WriteConfig(ctx, key, r.GetLFSURL(replicaURL))
+	}
+	return nil
+}
+
+// RunTransport serves Git's remote helper protocol on the standard streams, by
+// running Git's HTTP helper against a replica.
+func (r *Remote) RunTransport(remoteName, replicaURL string) error {
+	gitURL := r.configuredURL
+	if replicaURL != r.ReplicaURLs[0] {
+		gitURL = r.GetGitURL(replicaURL)
+	}
+	command := r.git.NewCommand("remote-http", remoteName, gitURL)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return command.Run()
+}

@@ -1,0 +1,193 @@
+package workcopy
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/gitcli"
+	"causal.example/causal/internal/oid"
+)
+
+// RescuePrefix starts the names of branches that only preserve edits. A commit
+// that is on no other branch still counts as unpushed.
+const RescuePrefix = "rescue/"
+
+// getUnpushedOptions returns the revision options that exclude pushed commits.
+func (c *Copy) getUnpushedOptions() []string {
+	if strings.HasPrefix(c.Branch, RescuePrefix) {
+		return []string{"--not", "--remotes=" + c.Remote}
+	}
+	return []string{"--not", "--exclude=" + c.Remote + "/" + RescuePrefix + "*", "--remotes=" + c.Remote}
+}
+
+// ResolveCommit returns the commit that revision names, or zero if there is none.
+func (c *Copy) ResolveCommit(ctx context.Context, revision string) (oid.ID, error) {
+	return readID(ctx, c.Git, "rev-parse", "--verify", "--quiet", "--end-of-options", revision+"^{commit}")
+}
+
+// GetTrackingRef returns the name of the remote-tracking ref of branch.
+func (c *Copy) GetTrackingRef(branch string) string {
+	return "refs/remotes/" + c.Remote + "/" + branch
+}
+
+// GetUpstream returns the server's branch that the local branch tracks, or "".
+func (c *Copy) GetUpstream(branch string) string {
+	if c.Config.Get("branch."+branch+".remote") != c.Remote {
+		return ""
+	}
+	return strings.TrimPrefix(c.Config.Get("branch."+branch+".merge"), "refs/heads/")
+}
+
+// FindBaseRevision returns the newest pushed ancestor of HEAD, or zero if it
+// has none. On a pushed branch only that branch counts, which avoids reading
+// thousands of remote-tracking refs.
+func (c *Copy) FindBaseRevision(ctx context.Context) (oid.ID, error) {
+	if c.Head.IsZero() {
+		return oid.Zero, nil
+	}
+	for _, branch := range []string{c.Branch, c.GetUpstream(c.Branch)} {
+		if branch == "" {
+			continue
+		}
+		tip, err := c.ResolveCommit(ctx, c.GetTrackingRef(branch))
+		if err != nil || tip == c.Head {
+			return tip, err
+		}
+		if tip.IsZero() {
+			continue
+		}
+		base, err := c.FindMergeBase(ctx, c.Head, tip)
+		if err != nil || branch == c.Branch || base == c.Head {
+			return base, err
+		}
+	}
+	return c.FindForkPoint(ctx, c.Head)
+}
+
+// FindForkPoint returns the nearest first-parent ancestor of tip that is on
+// any of the server's branches, or zero if there is none.
+func (c *Copy) FindForkPoint(ctx context.Context, tip oid.ID) (oid.ID, error) {
+	unpushed, err := c.ListUnpushed(ctx, tip, "--first-parent")
+	if err != nil || len(unpushed) == 0 {
+		return tip, err
+	}
+	oldest, err := c.ReadCommit(unpushed[0])
+	if err != nil || len(oldest.Parents) == 0 {
+		return oid.Zero, err
+	}
+	return oldest.Parents[0], nil
+}
+
+// ListUnpushed returns the ancestors of tip that are on none of the server's
+// branches, parents first. options are further options of "git rev-list".
+func (c *Copy) ListUnpushed(ctx context.Context, tip oid.ID, options ...string) ([]oid.ID, error) {
+	return c.listCommits(ctx, slices.Concat(options, []string{tip.String()}, c.getUnpushedOptions())...)
+}
+
+func (c *Copy) listCommits(ctx context.Context, arguments ...string) ([]oid.ID, error) {
+	return readIDs(ctx, c.Git, append([]string{"rev-list", "--topo-order", "--reverse"}, arguments...)...)
+}
+
+// FindMergeBase returns a best common ancestor, or zero if there is none.
+func (c *Copy) FindMergeBase(ctx context.Context, left, right oid.ID) (oid.ID, error) {
+	return readID(ctx, c.Git, "merge-base", left.String(), right.String())
+}
+
+// ListMissingCommits returns those of commits that are not in the clone. Unlike
+// most git commands it does not make a partial clone download them.
+func (c *Copy) ListMissingCommits(ctx context.Context, commits ...oid.ID) ([]oid.ID, error) {
+	var input strings.Builder
+	for _, commit := range commits {
+		input.WriteString(commit.String() + "\n")
+	}
+	found, err := readIDs(ctx, c.Git.WithInput(input.String()), "rev-list", "--missing=allow-any", "--ignore-missing", "--no-walk", "--stdin")
+	isPresent := make(map[oid.ID]bool, len(found))
+	for _, commit := range found {
+		isPresent[commit] = true
+	}
+	return slices.DeleteFunc(slices.Clone(commits), func(commit oid.ID) bool { return isPresent[commit] }), err
+}
+
+// IsAncestor reports whether descendant is, or descends from, ancestor, which
+// need not be in the clone.
+func (c *Copy) IsAncestor(ctx context.Context, ancestor, descendant oid.ID) (bool, error) {
+	if missing, err := c.ListMissingCommits(ctx, ancestor); len(missing) > 0 {
+		return false, err
+	}
+	err := c.Git.Run(ctx, "merge-base", "--is-ancestor", ancestor.String(), descendant.String())
+	if gitcli.HasExitCode(err, 1) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// HadContent reports whether a commit in base..tip gave path that content.
+func (c *Copy) HadContent(ctx context.Context, base, tip oid.ID, path string, content oid.ID) (bool, error) {
+	if base == tip || base.IsZero() {
+		return false, nil
+	}
+	commits, err := c.listCommits(ctx, "--full-history", tip.String(), "^"+base.String(), "--", ":(literal)"+path)
+	if err != nil {
+		return false, err
+	}
+	for _, commit := range commits {
+		if entry, err := c.LookUpFile(commit, path); err != nil || entry.ID == content {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// ListUnpushedPaths returns the paths that the unpushed commits of a local
+// branch change, or nothing if there is no such branch.
+func (c *Copy) ListUnpushedPaths(ctx context.Context, branch string) ([]string, error) {
+	arguments := []string{"log", "--ignore-missing", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z", "refs/heads/" + branch}
+	output, err := c.Git.Read(ctx, slices.Concat(arguments, c.getUnpushedOptions(), []string{"--"})...)
+	return gitcli.SplitFields(output), err
+}
+
+// FindParentBranch returns the branch that branch was created from according to
+// its upstream or the reflogs, or "" if they do not say.
+func (c *Copy) FindParentBranch(ctx context.Context, branch string) (string, error) {
+	if upstream := c.GetUpstream(branch); upstream != "" && upstream != branch {
+		return upstream, nil
+	}
+	entries, err := c.readReflog(ctx, "refs/heads/"+branch)
+	if err != nil || len(entries) == 0 {
+		return "", err
+	}
+	startCommit, startPoint, isCreation := strings.Cut(entries[len(entries)-1], " branch: Created from ")
+	if !isCreation {
+		return "", nil
+	}
+	if startPoint != "HEAD" {
+		return c.TrimBranchPrefix(startPoint), nil
+	}
+	if entries, err = c.readReflog(ctx, "HEAD"); err != nil {
+		return "", err
+	}
+	for _, entry := range slices.Backward(entries) {
+		move, isCheckout := strings.CutPrefix(entry, startCommit+" checkout: moving from ")
+		if parent, isMatch := strings.CutSuffix(move, " to "+branch); isCheckout && isMatch {
+			return parent, nil
+		}
+	}
+	return "", nil
+}
+
+// readReflog returns the commit and subject of each entry, newest first.
+func (c *Copy) readReflog(ctx context.Context, ref string) ([]string, error) {
+	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--walk-reflogs", "-z", "--format=%H %gs", ref, "--")
+	return gitcli.SplitFields(output), err
+}
+
+// TrimBranchPrefix converts "origin/x" or a full ref name to the branch name "x".
+func (c *Copy) TrimBranchPrefix(name string) string {
+	for _, prefix := range []string{"refs/heads/", c.GetTrackingRef(""), c.Remote + "/"} {
+		if branch, ok := strings.CutPrefix(name, prefix); ok {
+			return branch
+		}
+	}
+	return name
+}

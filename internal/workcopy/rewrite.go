@@ -1,0 +1,139 @@
+package workcopy
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"causal.example/causal/internal/gitstore/object"
+	"causal.example/causal/internal/oid"
+)
+
+// CreateCommit stores a commit by the current user, without moving any ref.
+func (c *Copy) CreateCommit(ctx context.Context, tree oid.ID, message string, parents ...oid.ID) (oid.ID, error) {
+	arguments := []string{"commit-tree", tree.String()}
+	for _, parent := range parents {
+		arguments = append(arguments, "-p", parent.String())
+	}
+	return readID(ctx, c.Git.WithInput(message), arguments...)
+}
+
+// CopyCommit stores a commit with the author and message of original.
+func (c *Copy) CopyCommit(ctx context.Context, original *object.Commit, tree oid.ID, parents ...oid.ID) (oid.ID, error) {
+	copied := *original
+	copied.Tree, copied.Parents = tree, parents
+	ids, err := c.writeObjects(ctx, object.TypeCommit, copied.Encode())
+	if err != nil {
+		return oid.Zero, err
+	}
+	return ids[0], nil
+}
+
+// RemoveEdits returns a copy of tip in which no unpushed commit changes paths.
+// Commits that changed nothing else are dropped. Merges take their first
+// parent's content.
+func (c *Copy) RemoveEdits(ctx context.Context, tip oid.ID, paths []string) (oid.ID, error) {
+	commits, err := c.ListUnpushed(ctx, tip)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.rewrite(ctx, tip, commits, map[oid.ID]oid.ID{}, paths, true)
+}
+
+// ReplaceCommit returns a copy of tip that has replacement in place of its
+// ancestor original. Each descendant inherits the differences between the two,
+// except in the files that it changes itself.
+func (c *Copy) ReplaceCommit(ctx context.Context, tip, original, replacement oid.ID) (oid.ID, error) {
+	commits, err := c.listCommits(ctx, "--ancestry-path", original.String()+".."+tip.String())
+	if err != nil {
+		return oid.Zero, err
+	}
+	differences, err := c.Diff(ctx, original, replacement)
+	if err != nil {
+		return oid.Zero, err
+	}
+	paths := make([]string, len(differences))
+	for index, difference := range differences {
+		paths[index] = difference.New.Path
+	}
+	return c.rewrite(ctx, tip, commits, map[oid.ID]oid.ID{original: replacement}, paths, false)
+}
+
+// rewrite copies commits, parents first, and records each copy in copies. A
+// copy takes paths from its new first parent: all of them if isForced, else
+// those that the commit did not change.
+func (c *Copy) rewrite(ctx context.Context, tip oid.ID, commits []oid.ID, copies map[oid.ID]oid.ID, paths []string, isForced bool) (oid.ID, error) {
+	for _, id := range commits {
+		original, err := c.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		var parents []oid.ID
+		for _, parent := range original.Parents {
+			if copied := cmp.Or(copies[parent], parent); !slices.Contains(parents, copied) {
+				parents = append(parents, copied)
+			}
+		}
+		files, err := c.listInheritedFiles(id, getFirst(original.Parents), getFirst(parents), paths, isForced)
+		if err != nil {
+			return oid.Zero, err
+		}
+		tree, err := c.ReplaceFiles(ctx, original.Tree, files)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if copies[id], err = c.copyUnlessEmptied(ctx, original, tree, parents); err != nil {
+			return oid.Zero, err
+		}
+	}
+	return cmp.Or(copies[tip], tip), nil
+}
+
+func getFirst(ids []oid.ID) oid.ID {
+	if len(ids) == 0 {
+		return oid.Zero
+	}
+	return ids[0]
+}
+
+func (c *Copy) listInheritedFiles(commit, oldParent, newParent oid.ID, paths []string, isForced bool) ([]File, error) {
+	var files []File
+	for _, path := range paths {
+		versions, err := c.LookUpVersions(path, commit, oldParent, newParent)
+		if err != nil {
+			return nil, err
+		}
+		if isForced || versions[0].ID == versions[1].ID {
+			files = append(files, versions[2])
+		}
+	}
+	return files, nil
+}
+
+// LookUpVersions returns the file at path in each of commits.
+func (c *Copy) LookUpVersions(path string, commits ...oid.ID) ([]File, error) {
+	versions := make([]File, len(commits))
+	for index, commit := range commits {
+		var err error
+		if versions[index], err = c.LookUpFile(commit, path); err != nil {
+			return nil, err
+		}
+	}
+	return versions, nil
+}
+
+// copyUnlessEmptied returns the only parent in place of a copy that has lost
+// all of its changes. A commit that never had any is kept for its trailers.
+func (c *Copy) copyUnlessEmptied(ctx context.Context, original *object.Commit, tree oid.ID, parents []oid.ID) (oid.ID, error) {
+	if len(parents) == 1 {
+		newParentTree, newError := c.GetTreeID(parents[0])
+		oldParentTree, oldError := c.GetTreeID(getFirst(original.Parents))
+		if err := cmp.Or(newError, oldError); err != nil {
+			return oid.Zero, err
+		}
+		if tree == newParentTree && original.Tree != oldParentTree {
+			return parents[0], nil
+		}
+	}
+	return c.CopyCommit(ctx, original, tree, parents...)
+}
