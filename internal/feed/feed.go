@@ -9,8 +9,8 @@
 //  1. A client that has applied everything up to a cursor has, for each
 //     selected file, a record at least as new as the file was at that cursor.
 //     The cursor is valid at every replica.
-//  2. Versions of one file never decrease within a stream. Intermediate
-//     versions may be skipped, and a version may be repeated.
+//  2. Versions of one file increase within a stream. Intermediate versions may
+//     be skipped.
 //  3. A stream ends within 3 s after its replica stops being current.
 //  4. No watcher can delay the state machine or another watcher.
 package feed

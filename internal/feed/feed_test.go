@@ -158,7 +158,7 @@ func (s *subscriber) applyChanges(changes api.Changes) {
 		clear(s.versions)
 	}
 	for _, record := range changes.Records {
-		if record.Version < s.versions[record.Path] {
+		if record.Version <= s.versions[record.Path] {
 			s.t.Errorf("%s went from version %d to %d", record.Path, s.versions[record.Path], record.Version)
 		}
 		s.versions[record.Path], s.holders[record.Path] = record.Version, record.Owner
@@ -264,6 +264,7 @@ func TestAStreamThatBreaksInsideTheLiveLocksCanResume(t *testing.T) {
 	if !errors.Is(err, errBroken) || len(reader.holders) != pageSize {
 		t.Fatalf("Watch() = %v after %d records", err, len(reader.holders))
 	}
+	clear(reader.versions) // The interrupted command is sent again, whole.
 	if reader.applyChanges(r.getChanges(Query{Cursor: reader.cursor})); len(reader.holders) != pageSize+10 {
 		t.Errorf("%d holders after resuming, expected %d", len(reader.holders), pageSize+10)
 	}

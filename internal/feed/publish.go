@@ -27,10 +27,11 @@ const (
 	maxPendingFiles = 1 << 20
 )
 
-// batch holds the changes up to sequence that are not yet published.
+// batch holds the changes after previousSequence, up to sequence.
 type batch struct {
-	sequence uint64
-	files    []*state.VersionedFile
+	previousSequence, sequence uint64
+
+	files []*state.VersionedFile
 	// hasGap reports that some changes are not in files.
 	hasGap bool
 }
@@ -67,7 +68,7 @@ func (p *pendingBatch) takeBatch(ctx context.Context) (batch, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	taken := p.batch
-	p.batch = batch{sequence: taken.sequence}
+	p.batch = batch{previousSequence: taken.sequence, sequence: taken.sequence}
 	return taken, true
 }
 
@@ -86,9 +87,7 @@ type event struct {
 	ready       chan struct{}
 	next        *event
 	publishedAt time.Time
-	sequence    uint64
-	hasGap      bool
-	files       []*state.VersionedFile
+	batch
 
 	encodeOnce sync.Once
 	messages   []*Message
@@ -97,26 +96,36 @@ type event struct {
 
 func newEvent() *event { return &event{ready: make(chan struct{})} }
 
-// getMessages encodes the event on the first call. Every caller passes the same
-// epoch, because the epoch changes only across a gap.
-func (e *event) getMessages(epoch uint64) ([]*Message, error) {
-	e.encodeOnce.Do(func() {
-		whole := page{files: slices.SortedFunc(slices.Values(e.files), compareVersions), end: cursor{epoch, e.sequence}}
-		for part := range whole.split() {
-			var message *Message
-			if message, e.err = part.encodeMessage(); e.err != nil {
-				return
-			}
-			e.messages = append(e.messages, message)
-		}
-	})
+// getMessages returns the event's changes after position. Callers share one
+// encoding, except one that has just caught up to the middle of the batch. All
+// are in one epoch, because the epoch changes only across a gap.
+func (e *event) getMessages(position cursor) ([]*Message, error) {
+	if position.sequence > e.previousSequence {
+		return e.encodeMessages(position)
+	}
+	e.encodeOnce.Do(func() { e.messages, e.err = e.encodeMessages(position) })
 	return e.messages, e.err
+}
+
+func (b batch) encodeMessages(position cursor) (messages []*Message, err error) {
+	files := slices.DeleteFunc(slices.Clone(b.files), func(file *state.VersionedFile) bool { return file.Version <= position.sequence })
+	if len(files) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(files, compareVersions)
+	for part := range (page{files: files, end: cursor{position.epoch, b.sequence}}).split() {
+		message, err := part.encodeMessage()
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, message)
+	}
+	return messages, nil
 }
 
 func (t *topic) appendEvent(changes batch) {
 	filled := t.tail.Load()
-	filled.next, filled.publishedAt = newEvent(), time.Now()
-	filled.sequence, filled.hasGap, filled.files = changes.sequence, changes.hasGap, changes.files
+	filled.next, filled.publishedAt, filled.batch = newEvent(), time.Now(), changes
 	t.tail.Store(filled.next)
 	close(filled.ready)
 }

@@ -144,11 +144,8 @@ func (w *watcher) sendNextEvent(ctx context.Context) error {
 		return w.catchUp(ctx)
 	}
 	w.nextEvent = current.next
-	if current.sequence <= w.position.sequence {
-		return nil
-	}
-	messages, err := current.getMessages(w.position.epoch)
-	if err != nil {
+	messages, err := current.getMessages(w.position)
+	if err != nil || len(messages) == 0 {
 		return err
 	}
 	return w.sendMessages(cursor{w.position.epoch, current.sequence}, messages...)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -31,6 +32,9 @@ var gitSettings = []string{
 	"pack.windowMemory=64m",
 	"pack.deltaCacheSize=32m",
 }
+
+// requestErrorPattern matches the messages with which git upload-pack rejects a client's arguments.
+var requestErrorPattern = regexp.MustCompile(`(?im)^fatal: (.*(?:deepen|shallow|filter|unexpected line|protocol error).*)`)
 
 // gitCommand is one run of the git program in a repository.
 type gitCommand struct {
@@ -69,6 +73,9 @@ func (r *Repository) runGit(ctx context.Context, command gitCommand) error {
 	if err := process.Run(); err != nil {
 		if ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if cause := requestErrorPattern.FindSubmatch(stderr.data); cause != nil {
+			return newInvalidError("%.200q", cause[1])
 		}
 		return fmt.Errorf("git %s: %w: %q", command.arguments[0], err, strings.TrimSpace(string(stderr.data)))
 	}

@@ -1,0 +1,114 @@
+package e2e_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/testcluster"
+)
+
+// eventReader parses server-sent events without the client package.
+type eventReader struct {
+	t      *testing.T
+	lines  *bufio.Reader
+	cursor string
+}
+
+func (f *httpFixture) openWatch(user, replicaName, query string, headerPairs ...string) *eventReader {
+	f.t.Helper()
+	response := f.openRequest(user, http.MethodGet, f.getAPIURL(replicaName)+"/watch?"+query, nil, headerPairs...) //nolint:bodyclose // Cleanup closes it.
+	f.t.Cleanup(func() { response.Body.Close() })
+	requireEqual(f.t, "media type", response.Header.Get("Content-Type"), "text/event-stream")
+	return &eventReader{t: f.t, lines: bufio.NewReader(response.Body)}
+}
+
+// requireEvent reads one event, whose records must match expected, each as "PATH STATE OWNER".
+func (r *eventReader) requireEvent(expected ...string) {
+	r.t.Helper()
+	for {
+		line, err := r.lines.ReadString('\n')
+		requireSuccess(r.t, err)
+		switch field, value, _ := strings.Cut(strings.TrimSpace(line), ": "); field {
+		case "id":
+			r.cursor = value
+		case "data":
+			var actual []string
+			for _, record := range decodeJSON[api.Changes](r.t, value).Records {
+				actual = append(actual, strings.TrimSpace(fmt.Sprint(record.Path, " ", record.State, " ", record.Owner)))
+			}
+			requireEqual(r.t, "records", strings.Join(actual, ", "), strings.Join(expected, ", "))
+			return
+		}
+	}
+}
+
+// requireEnd reads to a clean end of the stream, and returns what was left.
+func (r *eventReader) requireEnd() string {
+	r.t.Helper()
+	rest, err := io.ReadAll(r.lines)
+	requireSuccess(r.t, err)
+	return string(rest)
+}
+
+func TestAWatchFollowsItsPrefixAndResumesAtAnotherReplica(t *testing.T) {
+	fixture := newHTTPFixture(t)
+	harbor := fixture.lockPaths("alice", "main", mapPath, "Props/Crate.uasset")[0]
+	// Go's client asks for gzip unless the header is set.
+	compressed := fixture.openWatch("bob", "b", "scope=default&prefix=MAPS/")
+	plain := fixture.openWatch("bob", "c", "prefix=Maps", "Accept-Encoding", "identity")
+	compressed.requireEvent(mapPath + " held alice")
+	plain.requireEvent(mapPath + " held alice")
+	firstCursor := plain.cursor
+
+	fixture.lockPaths("alice", "main", "Props/Other.uasset")
+	_, err := fixture.NewClient("alice", "a").UnlockLFS(t.Context(), harbor.ID, false)
+	requireSuccess(t, err)
+	compressed.requireEvent(mapPath + " released")
+	plain.requireEvent(mapPath + " released")
+
+	fixture.lockPaths("carol", "main", "Maps/New.umap")
+	fixture.openWatch("bob", "a", "prefix=Maps/&cursor="+firstCursor).requireEvent(mapPath+" released", "Maps/New.umap held carol")
+	fixture.openWatch("bob", "b", "prefix=Maps/&cursor="+firstCursor, "Last-Event-ID", plain.cursor).requireEvent("Maps/New.umap held carol")
+	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+"/changes?cursor="+plain.cursor, "").expect(t, http.StatusOK, "Maps/New.umap")
+	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+"/watch?cursor=x", "").expect(t, http.StatusUnprocessableEntity, "Cursor")
+}
+
+func TestAWatchEndsWhenItsUserLosesAccess(t *testing.T) {
+	fixture := newHTTPFixture(t)
+	watch := fixture.openWatch("bob", "b", "")
+	watch.requireEvent()
+	fixture.sendRequest("admin", http.MethodPut, fixture.getAPIURL("a")+"/roles/bob", `{"role": "none"}`).expect(t, http.StatusOK)
+	watch.requireEnd()
+	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("b")+"/watch", "").expect(t, http.StatusNotFound)
+}
+
+func TestACutOffReplicaEndsWatchesRefusesLocksAndStillServesReads(t *testing.T) {
+	t.Parallel()
+	fixture := seedHTTPFixture(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	fixture.lockPaths("alice", "main", mapPath)
+	clone := fixture.Clone("bob", "c")
+	watch := fixture.openWatch("bob", "c", "")
+	watch.requireEvent(mapPath + " held alice")
+
+	fixture.cluster.Partition("c")
+	watch.requireEnd()
+	fixture.cluster.WaitForQuorumLoss("c")
+	url := fixture.getLFSURL("c") + "/locks"
+	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+"/watch", "").expect(t, http.StatusServiceUnavailable, "no_quorum")
+	fixture.sendRequest("bob", http.MethodPost, url, formatLockBody("New.umap", "refs/heads/main")).expect(t, http.StatusServiceUnavailable, "no_quorum")
+	verified := fixture.sendRequest("bob", http.MethodPost, url+"/verify", "{}").expect(t, http.StatusOK, mapPath)
+	requireEqual(t, "stale header", verified.header.Get(api.StaleHeader), "true")
+	requireContains(t, clone.RunGit("lfs", "locks"), mapPath)
+	requireContains(t, fixture.cluster.NewUserShell("carol").RunGit("clone", fixture.GetURL("c")), "cannot reach a majority")
+
+	fixture.cluster.WaitForLeader("a")
+	fixture.lockPaths("carol", "main", "New.umap")
+	fixture.cluster.Heal()
+	fixture.cluster.WaitForReplicas("c")
+	fixture.openWatch("bob", "c", "cursor="+watch.cursor).requireEvent("New.umap held carol")
+}
