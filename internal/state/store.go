@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -103,7 +104,7 @@ func Open(directory string, options Options) (*Store, error) {
 	store := &Store{directory: directory, options: buildPebbleOptions(options), memory: newMemoryIndex()}
 	var err error
 	if store.db, err = pebble.Open(directory, store.options); err != nil {
-		return nil, fmt.Errorf("open state in %s: %w", directory, err)
+		return nil, fmt.Errorf("open state in %s: %w", directory, classifyOpenError(err))
 	}
 	if err := errors.Join(store.removeStagedFiles(), store.loadMemory()); err != nil {
 		return nil, errors.Join(fmt.Errorf("load state from %s: %w", directory, err), store.db.Close())
@@ -111,6 +112,16 @@ func Open(directory string, options Options) (*Store, error) {
 	store.recent = newRecentWrites(store.meta.Sequence)
 	store.publish(&Event{})
 	return store, nil
+}
+
+// classifyOpenError marks err as corruption unless a system call failed for a
+// reason such as permissions or space. Pebble does not mark a missing or
+// truncated file itself.
+func classifyOpenError(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && errno != syscall.EIO {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 func buildPebbleOptions(options Options) *pebble.Options {

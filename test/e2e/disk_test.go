@@ -1,0 +1,147 @@
+package e2e_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testcluster"
+)
+
+// editFiles calls edit for each regular file that matches a pattern below directory.
+func editFiles(t *testing.T, directory string, patterns []string, edit func(path string) error) {
+	t.Helper()
+	for _, pattern := range patterns {
+		paths, err := filepath.Glob(filepath.Join(directory, pattern))
+		if err != nil || len(paths) == 0 {
+			t.Fatalf("no file matches %s in %s: %v", pattern, directory, err)
+		}
+		for _, path := range paths {
+			if info, err := os.Stat(path); err != nil || info.IsDir() {
+				continue
+			}
+			if err := edit(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// corruptFiles inverts every seventh byte of the matching files.
+func corruptFiles(t *testing.T, directory string, patterns ...string) {
+	t.Helper()
+	editFiles(t, directory, patterns, func(path string) error {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for offset := 0; offset < len(content); offset += 7 {
+			content[offset] ^= 0xff
+		}
+		return os.WriteFile(path, content, 0o600)
+	})
+}
+
+// requireRecovered restarts replica c, and checks that it has everything and
+// that it votes: replica a, where the edits were pushed, is down meanwhile.
+func requireRecovered(t *testing.T, cluster *testcluster.Cluster, w *workload) {
+	t.Helper()
+	cluster.Restart("c")
+	cluster.GetReplica("a").Kill()
+	cluster.WaitForLeader("c")
+	cluster.WaitForReplicas("b", "c")
+	w.requireIntact("c")
+	cluster.Restart("a")
+}
+
+func TestWipedReplicaNeitherVotesNorAnswersUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	// Only a and c store the workload. Then c loses it, and a is down.
+	cluster.GetReplica("b").Kill()
+	cluster.WaitForLeader("a")
+	w := startWorkload(t, cluster, "a")
+	cluster.GetReplica("a").Kill()
+	if err := cluster.GetReplica("c").Wipe(); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"b", "c"} {
+		if err := cluster.GetReplica(name).Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	waitForStatus(t, cluster.GetReplica("b").URL+"/readyz", http.StatusOK)
+	waitForStatus(t, cluster.GetReplica("c").URL+"/readyz", http.StatusServiceUnavailable)
+	for _, name := range []string{"c", "b"} {
+		_, err := cluster.NewClient("admin", name, "").CreateUser(t.Context(), api.CreateUserRequest{Name: "dave"})
+		requireCode(t, err, api.CodeNoQuorum)
+	}
+	_, _, err := w.NewClient("bob", "c").ListLocks(t.Context(), client.LockFilter{})
+	requireCode(t, err, api.CodeNoQuorum)
+
+	cluster.Restart("a")
+	cluster.WaitForReplicas("b", "c")
+	requireRecovered(t, cluster, w)
+}
+
+func TestReplicaWithAnOldDiskCatchesUp(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w := startWorkload(t, cluster, "a")
+	replica, oldCopy := cluster.GetReplica("c"), filepath.Join(t.TempDir(), "c")
+	replica.Kill()
+	if err := os.CopyFS(oldCopy, os.DirFS(replica.DataDirectory)); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Restart("c")
+	cluster.GetReplica("b").Kill()
+	cluster.WaitForLeader("a")
+	w.pushEdit("stored by a and c only")
+
+	if err := replica.Wipe(); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.CopyFS(replica.DataDirectory, os.DirFS(oldCopy)); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Restart("b")
+	requireRecovered(t, cluster, w)
+	requireContains(t, replica.ReadLog(), "a peer remembers")
+}
+
+func TestReplicaWithDamagedFilesRecovers(t *testing.T) {
+	t.Parallel()
+	removeFiles := func(t *testing.T, directory string, patterns ...string) {
+		editFiles(t, directory, patterns, os.Remove)
+	}
+	truncateFiles := func(t *testing.T, directory string, patterns ...string) {
+		editFiles(t, directory, patterns, func(path string) error { return os.Truncate(path, 100) })
+	}
+	for _, damage := range []struct {
+		name    string
+		apply   func(t *testing.T, directory string, patterns ...string)
+		pattern string
+	}{
+		{"corrupt tables", corruptFiles, "state/*.sst"},
+		{"missing tables", removeFiles, "state/*.sst"},
+		{"truncated tables", truncateFiles, "state/*.sst"},
+		{"corrupt manifest", corruptFiles, "state/MANIFEST-*"},
+		{"missing manifest", removeFiles, "state/MANIFEST-*"},
+		{"corrupt log", corruptFiles, "raft/*"},
+	} {
+		t.Run(damage.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{})
+			w := startWorkload(t, cluster, "a")
+			replica := cluster.GetReplica("c")
+			if err := replica.Stop(); err != nil {
+				t.Fatal(err)
+			}
+			damage.apply(t, replica.DataDirectory, damage.pattern)
+			requireRecovered(t, cluster, w)
+		})
+	}
+}

@@ -1,0 +1,36 @@
+package e2e_test
+
+import (
+	"net/http"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testcluster"
+)
+
+func TestFullDiskStopsOneReplicasWritesAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	leader := cluster.WaitForLeader("a")
+	survivors := listOtherReplicas(cluster, leader)
+	w := startWorkload(t, cluster, survivors[0])
+
+	// A file size limit fails every write as a full disk does, and needs no privilege.
+	replica := cluster.GetReplica(leader)
+	if err := unix.Prlimit(replica.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil); err != nil {
+		t.Fatal(err)
+	}
+	w.pushEdit("while a disk is full")
+	waitForStatus(t, replica.URL+"/healthz", http.StatusServiceUnavailable)
+	_, err := w.NewClient("bob", leader).LockLFS(t.Context(), client.LFSLockRequest{Path: "Maps/New.umap", Ref: "refs/heads/main"})
+	if !client.IsRetryable(err) {
+		t.Fatalf("lock at the failed replica = %v, expected status 503", err)
+	}
+	requireContains(t, err.Error(), unix.EFBIG.Error())
+	w.requireIntact(survivors[1])
+
+	cluster.Restart(leader)
+	w.requireIntact(leader)
+}
