@@ -18,6 +18,7 @@ import (
 	"causal.example/causal/internal/consensus/storage"
 	"causal.example/causal/internal/consensus/transport"
 	"causal.example/causal/internal/consensus/wal"
+	"causal.example/causal/internal/consensus/wire"
 	"causal.example/causal/internal/peer"
 )
 
@@ -102,8 +103,8 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-// Propose replicates command, which the caller must not modify afterwards, and returns its result
-// after this replica has applied it. The command is applied at most once, also across leader changes.
+// Propose replicates command and returns its result after this replica has applied it. The command is
+// applied at most once, also across leader changes.
 // After ErrNoQuorum or ErrCommandTooLarge it is never applied. Every other error is ErrOutcomeUnknown.
 func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 	if len(command) > MaxCommandBytes {
@@ -116,8 +117,9 @@ func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 	if err := n.pendingBytes.Acquire(ctx, weight); err != nil {
 		return 0, wrapContextError(ctx, err)
 	}
+	encoded := wire.EncodeCommand(command)
 	result, err := n.runRequest(ctx, func(c *core.Core, callback core.Callback) {
-		c.Propose(command, func(result uint64, err error) {
+		c.Propose(encoded, func(result uint64, err error) {
 			n.pendingBytes.Release(weight)
 			callback(result, err)
 		})

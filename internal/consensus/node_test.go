@@ -189,16 +189,17 @@ func TestCanceledCommandHasAnUnknownOutcome(t *testing.T) {
 	requireError(t, err, context.DeadlineExceeded)
 }
 
-func TestCommandSizeLimit(t *testing.T) {
-	c := startCluster(t, "a", "b", "c")
-	follower := c.getOtherNames(c.waitUntilReady("a", "b", "c"))[0]
-	command := bytes.Repeat([]byte{7}, consensus.MaxCommandBytes+1)
-	_, err := c.getNode(follower).Propose(c.newContext(), command)
-	requireError(t, err, consensus.ErrCommandTooLarge)
-	result, err := c.getNode(follower).Propose(c.newContext(), command[1:])
-	requireNoError(t, err)
-	c.requireApplied(follower, command[1:], result)
-	c.requireEqualLedgers(1)
+func TestLargeCommands(t *testing.T) {
+	for size, names := range map[int][]string{consensus.MaxCommandBytes: {"a"}, 5 << 20: {"a", "b", "c"}} {
+		c, last := startCluster(t, names...), names[len(names)-1]
+		_, err := c.getNode(last).Propose(c.newContext(), make([]byte, consensus.MaxCommandBytes+1))
+		requireError(t, err, consensus.ErrCommandTooLarge)
+		command := bytes.Repeat([]byte{7}, size)
+		result, err := c.getNode(last).Propose(c.newContext(), command)
+		requireNoError(t, err)
+		c.requireApplied(last, command, result)
+		c.requireEqualLedgers(1)
+	}
 }
 
 func TestReplicaBehindTheCompactedLogReceivesASnapshot(t *testing.T) {

@@ -11,13 +11,8 @@ import (
 	"causal.example/causal/internal/consensus/wire"
 )
 
-const (
-	// maxClockStep limits how far the core's clock advances at once. A process that was paused or
-	// starved must not conclude that its peers were silent.
-	maxClockStep = 100 * time.Millisecond
-	// retryDelay separates attempts to send a snapshot or to catch up.
-	retryDelay = 500 * time.Millisecond
-)
+// retryDelay separates attempts to send a snapshot or to catch up.
+const retryDelay = 500 * time.Millisecond
 
 // session runs one Core, that is one member id, from its start until it halts. Only the event loop
 // uses its fields.
@@ -118,7 +113,7 @@ func (s *session) runUntilHalted() {
 		case <-ticker.C:
 		}
 		now := time.Now()
-		s.core.AdvanceClock(min(now.Sub(previousTime), maxClockStep))
+		s.core.AdvanceClock(now.Sub(previousTime))
 		previousTime = now
 		if event != nil {
 			event(s)

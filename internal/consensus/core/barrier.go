@@ -41,8 +41,7 @@ func (c *Core) ReadBarrier(callback Callback) {
 
 func (c *Core) startBarrierRound() {
 	barrier := &c.barrier
-	// A sole voter answers with its commit index even before it has committed in its own term.
-	if !barrier.needsRound || len(barrier.unanswered) == 0 || c.leaderID == 0 || c.isLeader() && c.log.applied.term != c.term {
+	if !barrier.needsRound || len(barrier.unanswered) == 0 || c.leaderID == 0 || c.isNewLeader() {
 		return
 	}
 	barrier.lastRound++
@@ -90,3 +89,7 @@ func (c *Core) failBarriers() {
 	}
 	c.barrier.answered, c.barrier.unanswered = nil, nil
 }
+
+// isNewLeader reports whether this replica leads but has applied no entry of its term. Raft lets a
+// sole voter answer a read index request in that state, with a commit index that may be too low.
+func (c *Core) isNewLeader() bool { return c.isLeader() && c.log.applied.term != c.term }

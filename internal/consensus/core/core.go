@@ -16,6 +16,8 @@ import (
 const (
 	// TickInterval is the longest time that should pass between calls of AdvanceClock and Drain.
 	TickInterval = 10 * time.Millisecond
+	// maxClockStep keeps a process that was paused or starved from concluding that its peers were silent.
+	maxClockStep = 100 * time.Millisecond
 	// maxBatchBytes limits a batch, an entry and a Raft message, unless it holds a single larger item.
 	maxBatchBytes = 1 << 20
 	// The limits of unacknowledged entries per follower cover a long round trip at peak load.
@@ -146,9 +148,9 @@ func generateID(random *rand.Rand) uint64 {
 	return 1 + random.Uint64N(1<<63)
 }
 
-// AdvanceClock moves the clock forward by elapsed.
+// AdvanceClock moves the clock forward by elapsed, but at most by maxClockStep.
 func (c *Core) AdvanceClock(elapsed time.Duration) {
-	c.now += elapsed
+	c.now += min(elapsed, maxClockStep)
 }
 
 // Drain processes the inputs since the last call and returns the work that follows from them.
@@ -203,7 +205,7 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 			c.receiveRaftMessage(envelope.Sender.MemberId, body.Raft)
 		}
 	case *wire.Envelope_Forward:
-		c.acceptForward(body.Forward)
+		c.acceptForward(envelope.Sender.Incarnation, body.Forward)
 	case *wire.Envelope_MemberChange:
 		c.acceptMemberChange(body.MemberChange)
 	}

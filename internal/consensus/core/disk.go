@@ -24,7 +24,6 @@ const diskCheckTimeout = 1500 * time.Millisecond
 // Marks cannot help if all replicas that remember them are unreachable. So a log whose files are
 // known to be copies takes no part in Raft until every other voter has answered.
 type diskState struct {
-	writeCount          uint64
 	recoveredWriteCount uint64
 	// marks is keyed by member id. The values are immutable.
 	marks map[uint64]*wire.DiskMark
@@ -39,7 +38,6 @@ type diskState struct {
 
 func newDiskState(state *wire.ReplicaState, isEmpty bool) diskState {
 	disk := diskState{
-		writeCount:          state.WriteCount,
 		recoveredWriteCount: state.WriteCount,
 		marks:               map[uint64]*wire.DiskMark{},
 		isChecked:           isEmpty,
@@ -53,7 +51,7 @@ func newDiskState(state *wire.ReplicaState, isEmpty bool) diskState {
 }
 
 func (c *Core) getOwnMark() *wire.DiskMark {
-	return &wire.DiskMark{MemberId: c.id, Incarnation: c.incarnation, WriteCount: c.disk.writeCount}
+	return &wire.DiskMark{MemberId: c.id, Incarnation: c.incarnation, WriteCount: c.writer.durableState.GetWriteCount()}
 }
 
 // getPeerMarks returns the marks of the current members, in table order.
@@ -133,7 +131,7 @@ func (c *Core) checkDisk() {
 	case disk.isChecked:
 		if c.log.applied.term >= disk.resumeTerm {
 			disk.isCopy = false
-			c.scheduleLazyWrite()
+			c.scheduleStateWrite()
 		}
 	case hasAllAnswers && c.table.Index == c.knownTable.Index:
 		c.resumeCopy(pings)

@@ -111,7 +111,8 @@ func (c *Core) restoreLog(recovered Recovered, state *wire.ReplicaState) error {
 	c.table = c.log.getTableAt(c.log.applied.index)
 	// The commit index is stored lazily, so the state machine can be ahead of it.
 	commit := max(state.Commit, recovered.AppliedIndex)
-	c.writer = writerState{term: state.Term, vote: state.Vote, commit: commit}
+	c.writer = writerState{term: state.Term, vote: state.Vote, commit: commit, durableState: state}
 	c.applier.replayIndex = commit
+	c.membership.isPromoted = c.isActive()
 	return c.log.SetHardState(&raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: &commit})
 }

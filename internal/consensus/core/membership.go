@@ -42,6 +42,8 @@ type membershipState struct {
 	catchUp            catchUpPhase
 	// catchUpIndex is the leader's applied index when catchUpApplying began.
 	catchUpIndex uint64
+	// isPromoted is true once the replica is active and would still know that after a crash.
+	isPromoted bool
 }
 
 // AddMember adds member to the table, and succeeds if an equal member is there already. The caller
@@ -246,6 +248,7 @@ func (c *Core) applyTableEntry(entry *raftpb.Entry) {
 		}
 	}
 	c.table, c.log.tables = table, append(c.log.tables, table)
+	c.scheduleStateWrite()
 	c.learnTable(table)
 	c.observeLeader()
 }
@@ -277,6 +280,7 @@ func (c *Core) isActive() bool {
 
 func (c *Core) advanceCatchUp() {
 	state := &c.membership
+	state.isPromoted = state.isPromoted || c.isActive() && c.writer.durableState.GetCommit() >= c.table.Index
 	if c.isJoining() || c.isActive() || !c.quorum.isAvailable {
 		return
 	}

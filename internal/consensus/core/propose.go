@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"causal.example/causal/internal/consensus/wire"
 )
 
@@ -16,16 +13,15 @@ const (
 	// slowLinkBytesPerSecond. Only a broken connection loses one.
 	resendDelay            = 500 * time.Millisecond
 	slowLinkBytesPerSecond = 1 << 20
-	// commandOverheadBytes bounds the encoding of a command apart from its data.
-	commandOverheadBytes = 8
 )
 
 // pendingBatch is a batch of this replica whose outcome is not known yet.
 type pendingBatch struct {
-	batch *wire.Batch
+	sequence uint64
+	// payload is an encoded wire.EntryPayload. It is immutable once the batch is sealed.
+	payload []byte
 	// callbacks has one element per command. It is nil once the batch is finished.
 	callbacks []Callback
-	byteCount int
 	// term is the only term in which the batch may be in a log, or 0 if it is certainly in none that
 	// can commit it.
 	term     uint64
@@ -41,23 +37,35 @@ type proposerState struct {
 	hasUnsentBatches bool
 }
 
-// Propose replicates command. callback receives its result after the local apply, or ErrNoQuorum or
-// ErrOutcomeUnknown.
-func (c *Core) Propose(command []byte, callback Callback) {
-	if !c.mayWaitForQuorum() {
+// Propose replicates command, and takes ownership of it. callback receives its result after the local
+// apply, or ErrNoQuorum or ErrOutcomeUnknown.
+func (c *Core) Propose(command wire.Command, callback Callback) {
+	proposer := &c.proposer
+	if proposer.open != nil && len(proposer.open.payload)+len(command) > maxBatchBytes {
+		c.sealBatch()
+	}
+	switch {
+	case !c.mayWaitForQuorum():
 		c.sendReply(callback, 0, c.getRefusal())
-		return
-	}
-	proposer, byteCount := &c.proposer, len(command)+commandOverheadBytes
-	if proposer.open == nil || proposer.open.byteCount+byteCount > maxBatchBytes {
+	case proposer.open == nil:
 		proposer.lastSequence++
-		proposer.open = &pendingBatch{batch: &wire.Batch{Incarnation: c.incarnation, Sequence: proposer.lastSequence}}
+		proposer.open = &pendingBatch{sequence: proposer.lastSequence, payload: command, callbacks: []Callback{callback}}
 		proposer.batches = append(proposer.batches, proposer.open)
+	default:
+		proposer.open.payload = append(proposer.open.payload, command...)
+		proposer.open.callbacks = append(proposer.open.callbacks, callback)
 	}
-	open := proposer.open
-	open.batch.Commands = append(open.batch.Commands, command)
-	open.callbacks = append(open.callbacks, callback)
-	open.byteCount += byteCount
+}
+
+// sealBatch closes the open batch.
+func (c *Core) sealBatch() {
+	open := c.proposer.open
+	c.proposer.open = nil
+	header := &wire.BatchHeader{Incarnation: c.incarnation, Sequence: open.sequence, CommandCount: uint32(len(open.callbacks))}
+	var err error
+	if open.payload, err = wire.AppendBatchHeader(open.payload, header); err != nil {
+		c.Halt(err)
+	}
 }
 
 // sendProposals addresses the unsent batches to the current term.
@@ -66,6 +74,9 @@ func (c *Core) sendProposals() {
 	if c.leaderID == 0 || !c.hasQuorum() {
 		proposer.hasUnsentBatches = true
 		return
+	}
+	if proposer.open != nil {
+		c.sealBatch()
 	}
 	// New batches form a suffix, so the list is scanned only if an older batch may be unsent.
 	start := len(proposer.batches)
@@ -78,7 +89,7 @@ func (c *Core) sendProposals() {
 			c.forwardBatch(pending)
 		}
 	}
-	proposer.open, proposer.hasUnsentBatches = nil, false
+	proposer.hasUnsentBatches = false
 }
 
 func (c *Core) resendProposals() {
@@ -90,10 +101,10 @@ func (c *Core) resendProposals() {
 }
 
 func (c *Core) forwardBatch(pending *pendingBatch) {
-	pending.resendAt = c.now + resendDelay + time.Duration(pending.byteCount)*time.Second/slowLinkBytesPerSecond
-	forward := &wire.Forward{Term: pending.term, Batch: pending.batch, LowestPendingSequence: c.proposer.batches[0].batch.Sequence}
+	pending.resendAt = c.now + resendDelay + time.Duration(len(pending.payload))*time.Second/slowLinkBytesPerSecond
+	forward := &wire.Forward{Term: pending.term, Sequence: pending.sequence, Payload: pending.payload, LowestPendingSequence: c.proposer.batches[0].sequence}
 	if c.isLeader() {
-		c.acceptForward(forward)
+		c.acceptForward(c.incarnation, forward)
 	} else {
 		c.sendToMember(c.leaderID, true, &wire.Envelope{Body: &wire.Envelope_Forward{Forward: forward}})
 	}
@@ -106,7 +117,7 @@ func (c *Core) finishBatch(applied AppliedBatch) {
 	}
 	batches := c.proposer.batches
 	index, isFound := slices.BinarySearchFunc(batches, applied.Sequence, func(pending *pendingBatch, sequence uint64) int {
-		return cmp.Compare(pending.batch.Sequence, sequence)
+		return cmp.Compare(pending.sequence, sequence)
 	})
 	if !isFound {
 		return
@@ -157,72 +168,4 @@ func (c *Core) failBatch(pending *pendingBatch) {
 		c.sendReply(callback, 0, err)
 	}
 	pending.callbacks = nil
-}
-
-// acceptedSequences records which batches of one incarnation the leader has accepted in its term.
-// Sequences below floor count as accepted.
-type acceptedSequences struct {
-	floor  uint64
-	sorted []uint64
-}
-
-// addSequence records sequence and reports whether it was new.
-func (a *acceptedSequences) addSequence(sequence, floor uint64) bool {
-	a.floor = max(a.floor, floor)
-	start, _ := slices.BinarySearch(a.sorted, a.floor)
-	a.sorted = a.sorted[start:]
-	index, isFound := slices.BinarySearch(a.sorted, sequence)
-	if isFound || sequence < a.floor {
-		return false
-	}
-	a.sorted = slices.Insert(a.sorted, index, sequence)
-	return true
-}
-
-// inboxState is the leader's side of forwarding. It lasts for one term.
-type inboxState struct {
-	accepted map[uint64]*acceptedSequences
-	batches  []*wire.Batch
-}
-
-func (c *Core) acceptForward(forward *wire.Forward) {
-	if !c.isLeader() || forward.Term != c.term || forward.Batch == nil {
-		return
-	}
-	if c.inbox.accepted == nil {
-		c.inbox.accepted = map[uint64]*acceptedSequences{}
-	}
-	accepted := c.inbox.accepted[forward.Batch.Incarnation]
-	if accepted == nil {
-		accepted = &acceptedSequences{}
-		c.inbox.accepted[forward.Batch.Incarnation] = accepted
-	}
-	if accepted.addSequence(forward.Batch.Sequence, forward.LowestPendingSequence) {
-		c.inbox.batches = append(c.inbox.batches, forward.Batch)
-	}
-}
-
-// appendInbox appends the accepted batches to the log, in as few entries as their size allows.
-func (c *Core) appendInbox() {
-	if len(c.inbox.batches) == 0 || c.isTransferringLeadership() {
-		return
-	}
-	var entries []*raftpb.Entry
-	for batches := c.inbox.batches; len(batches) > 0; {
-		count, byteCount := 1, proto.Size(batches[0])
-		for ; count < len(batches); count++ {
-			if byteCount += proto.Size(batches[count]); byteCount > maxBatchBytes {
-				break
-			}
-		}
-		data, err := proto.Marshal(&wire.EntryPayload{Batches: batches[:count]})
-		if err != nil {
-			c.Halt(err)
-			return
-		}
-		entries, batches = append(entries, &raftpb.Entry{Data: data}), batches[count:]
-	}
-	if c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.id), Entries: entries}) == nil {
-		c.inbox.batches = nil
-	}
 }

@@ -23,6 +23,10 @@ func (c *Core) receiveRaftMessage(senderID uint64, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgProp:
 		return
+	case raftpb.MsgReadIndex:
+		if c.isNewLeader() {
+			return
+		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !c.mayVoteFor(entryID{term: message.GetLogTerm(), index: message.GetIndex()}) {
 			return

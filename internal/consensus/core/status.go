@@ -66,13 +66,17 @@ type Status struct {
 	Err error
 }
 
+func (c *Core) isCaughtUp() bool {
+	return c.disk.isChecked && !c.writer.durableState.GetIsCopy() && c.membership.isPromoted &&
+		c.log.applied.index >= c.applier.replayIndex && !c.isStarting() && !errors.Is(c.haltReason, ErrMustRejoin)
+}
+
 // GetStatus describes the replica.
 func (c *Core) GetStatus() Status {
 	status := Status{
-		Name:      c.name,
-		HasQuorum: c.hasQuorum(),
-		IsCaughtUp: c.disk.isChecked && c.isActive() && c.log.applied.index >= c.applier.replayIndex &&
-			!c.isStarting() && !errors.Is(c.haltReason, ErrMustRejoin),
+		Name:         c.name,
+		HasQuorum:    c.hasQuorum(),
+		IsCaughtUp:   c.isCaughtUp(),
 		AppliedIndex: c.log.applied.index,
 		Term:         c.term,
 		Members:      make([]MemberStatus, len(c.knownTable.GetMembers())),

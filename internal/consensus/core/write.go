@@ -19,6 +19,8 @@ type writeTask struct {
 	isSnapshot bool
 	// isCounted is true if the task changes something that peers rely on.
 	isCounted bool
+	// state is set when the task starts.
+	state *wire.ReplicaState
 	// responses are delivered once the task is durable.
 	responses []*raftpb.Message
 }
@@ -28,6 +30,8 @@ type writerState struct {
 	term, vote, commit uint64
 	next               writeTask
 	running            *writeTask
+	// durableState is the state in the last finished write, or nil on an empty disk.
+	durableState *wire.ReplicaState
 	// lazyWriteAt is the deadline of a lazy write, or 0 if none is needed.
 	lazyWriteAt time.Duration
 }
@@ -37,6 +41,9 @@ func (c *Core) scheduleLazyWrite() {
 		c.writer.lazyWriteAt = c.now + lazyWriteDelay
 	}
 }
+
+// scheduleStateWrite stores the commit index and the copy flag without the lazy delay.
+func (c *Core) scheduleStateWrite() { c.writer.lazyWriteAt = distantPast }
 
 // queueWrite merges a MsgStorageAppend into the next task.
 func (c *Core) queueWrite(message *raftpb.Message) {
@@ -77,9 +84,9 @@ func (c *Core) startWrite() bool {
 		return false
 	}
 	writer.running, writer.next, writer.lazyWriteAt = &task, writeTask{}, 0
-	state := &wire.ReplicaState{
+	task.state = &wire.ReplicaState{
 		MemberId:   c.id,
-		WriteCount: c.disk.writeCount,
+		WriteCount: writer.durableState.GetWriteCount(),
 		Term:       writer.term,
 		Vote:       writer.vote,
 		Commit:     writer.commit,
@@ -87,9 +94,9 @@ func (c *Core) startWrite() bool {
 		IsCopy:     c.disk.isCopy,
 	}
 	if task.isCounted {
-		state.WriteCount++
+		task.state.WriteCount++
 	}
-	c.output.Write = &wire.LogRecord{State: state, Base: task.base, IsSnapshot: task.isSnapshot, Entries: task.entries}
+	c.output.Write = &wire.LogRecord{State: task.state, Base: task.base, IsSnapshot: task.isSnapshot, Entries: task.entries}
 	return false
 }
 
@@ -100,9 +107,7 @@ func (c *Core) FinishWrite() {
 	if c.haltReason != nil {
 		return
 	}
-	if task.isCounted {
-		c.disk.writeCount++
-	}
+	c.writer.durableState = task.state
 	if task.isSnapshot {
 		c.finishSnapshotInstall(task.base)
 	}

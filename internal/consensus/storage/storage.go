@@ -144,9 +144,12 @@ func (s *Storage) applyEntries(entries []*raftpb.Entry) ([]core.AppliedBatch, er
 			return nil, err
 		}
 	}
-	var commands [][]byte
+	commands, commandCount := payload.Commands, 0
 	for _, batch := range payload.Batches {
-		commands = append(commands, batch.Commands...)
+		commandCount += int(batch.CommandCount)
+	}
+	if commandCount != len(commands) {
+		return nil, fmt.Errorf("the batch headers describe %d of %d commands", commandCount, len(commands))
 	}
 	results, err := s.machine.Apply(entries[len(entries)-1].GetIndex(), commands)
 	if err != nil {
@@ -157,7 +160,7 @@ func (s *Storage) applyEntries(entries []*raftpb.Entry) ([]core.AppliedBatch, er
 	}
 	batches := make([]core.AppliedBatch, len(payload.Batches))
 	for i, batch := range payload.Batches {
-		count := len(batch.Commands)
+		count := batch.CommandCount
 		batches[i] = core.AppliedBatch{Incarnation: batch.Incarnation, Sequence: batch.Sequence, Results: results[:count]}
 		results = results[count:]
 	}

@@ -491,30 +491,30 @@ func (x *LogRecord) GetPendingSnapshot() *LogBase {
 	return nil
 }
 
-// Batch is a group of commands from one process, identified by (incarnation, sequence).
-type Batch struct {
+// BatchHeader identifies a group of consecutive commands from one process.
+type BatchHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Commands      [][]byte               `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	CommandCount  uint32                 `protobuf:"varint,3,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Batch) Reset() {
-	*x = Batch{}
+func (x *BatchHeader) Reset() {
+	*x = BatchHeader{}
 	mi := &file_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Batch) String() string {
+func (x *BatchHeader) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Batch) ProtoMessage() {}
+func (*BatchHeader) ProtoMessage() {}
 
-func (x *Batch) ProtoReflect() protoreflect.Message {
+func (x *BatchHeader) ProtoReflect() protoreflect.Message {
 	mi := &file_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -526,36 +526,39 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
-func (*Batch) Descriptor() ([]byte, []int) {
+// Deprecated: Use BatchHeader.ProtoReflect.Descriptor instead.
+func (*BatchHeader) Descriptor() ([]byte, []int) {
 	return file_consensus_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Batch) GetIncarnation() uint64 {
+func (x *BatchHeader) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Batch) GetSequence() uint64 {
+func (x *BatchHeader) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *Batch) GetCommands() [][]byte {
+func (x *BatchHeader) GetCommandCount() uint32 {
 	if x != nil {
-		return x.Commands
+		return x.CommandCount
 	}
-	return nil
+	return 0
 }
 
-// EntryPayload is the data of a normal log entry.
+// EntryPayload is the data of a normal log entry. The concatenation of two encoded payloads is the
+// encoding of their union, so the leader builds entries without decoding anything.
 type EntryPayload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batches       []*Batch               `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Commands [][]byte               `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Partition commands, in order.
+	Batches       []*BatchHeader `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,20 +593,29 @@ func (*EntryPayload) Descriptor() ([]byte, []int) {
 	return file_consensus_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *EntryPayload) GetBatches() []*Batch {
+func (x *EntryPayload) GetCommands() [][]byte {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+func (x *EntryPayload) GetBatches() []*BatchHeader {
 	if x != nil {
 		return x.Batches
 	}
 	return nil
 }
 
-// Forward asks the leader of term to append batch.
+// Forward asks the leader of term to append one batch of the envelope's sender.
 type Forward struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Batch *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Term     uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// An encoded EntryPayload.
+	Payload []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The sender no longer waits for any batch with a lower sequence.
-	LowestPendingSequence uint64 `protobuf:"varint,3,opt,name=lowest_pending_sequence,json=lowestPendingSequence,proto3" json:"lowest_pending_sequence,omitempty"`
+	LowestPendingSequence uint64 `protobuf:"varint,4,opt,name=lowest_pending_sequence,json=lowestPendingSequence,proto3" json:"lowest_pending_sequence,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -645,9 +657,16 @@ func (x *Forward) GetTerm() uint64 {
 	return 0
 }
 
-func (x *Forward) GetBatch() *Batch {
+func (x *Forward) GetSequence() uint64 {
 	if x != nil {
-		return x.Batch
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Forward) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
 	}
 	return nil
 }
@@ -1089,17 +1108,19 @@ const file_consensus_proto_rawDesc = "" +
 	"\vis_snapshot\x18\x03 \x01(\bR\n" +
 	"isSnapshot\x12'\n" +
 	"\aentries\x18\x04 \x03(\v2\r.raftpb.EntryR\aentries\x12D\n" +
-	"\x10pending_snapshot\x18\x05 \x01(\v2\x19.causal.consensus.LogBaseR\x0fpendingSnapshot\"a\n" +
-	"\x05Batch\x12 \n" +
+	"\x10pending_snapshot\x18\x05 \x01(\v2\x19.causal.consensus.LogBaseR\x0fpendingSnapshot\"p\n" +
+	"\vBatchHeader\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bcommands\x18\x03 \x03(\fR\bcommands\"A\n" +
-	"\fEntryPayload\x121\n" +
-	"\abatches\x18\x01 \x03(\v2\x17.causal.consensus.BatchR\abatches\"\x84\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
+	"\rcommand_count\x18\x03 \x01(\rR\fcommandCount\"c\n" +
+	"\fEntryPayload\x12\x1a\n" +
+	"\bcommands\x18\x01 \x03(\fR\bcommands\x127\n" +
+	"\abatches\x18\x02 \x03(\v2\x1d.causal.consensus.BatchHeaderR\abatches\"\x8b\x01\n" +
 	"\aForward\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12-\n" +
-	"\x05batch\x18\x02 \x01(\v2\x17.causal.consensus.BatchR\x05batch\x126\n" +
-	"\x17lowest_pending_sequence\x18\x03 \x01(\x04R\x15lowestPendingSequence\"\x86\x01\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x126\n" +
+	"\x17lowest_pending_sequence\x18\x04 \x01(\x04R\x15lowestPendingSequence\"\x86\x01\n" +
 	"\fMemberChange\x12\x1f\n" +
 	"\vtable_index\x18\x01 \x01(\x04R\n" +
 	"tableIndex\x126\n" +
@@ -1162,7 +1183,7 @@ var file_consensus_proto_goTypes = []any{
 	(*DiskMark)(nil),       // 3: causal.consensus.DiskMark
 	(*ReplicaState)(nil),   // 4: causal.consensus.ReplicaState
 	(*LogRecord)(nil),      // 5: causal.consensus.LogRecord
-	(*Batch)(nil),          // 6: causal.consensus.Batch
+	(*BatchHeader)(nil),    // 6: causal.consensus.BatchHeader
 	(*EntryPayload)(nil),   // 7: causal.consensus.EntryPayload
 	(*Forward)(nil),        // 8: causal.consensus.Forward
 	(*MemberChange)(nil),   // 9: causal.consensus.MemberChange
@@ -1179,22 +1200,21 @@ var file_consensus_proto_depIdxs = []int32{
 	2,  // 4: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
 	12, // 5: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
 	2,  // 6: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
-	6,  // 7: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.Batch
-	6,  // 8: causal.consensus.Forward.batch:type_name -> causal.consensus.Batch
-	0,  // 9: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
-	1,  // 10: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
-	3,  // 11: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
-	3,  // 12: causal.consensus.Envelope.sender:type_name -> causal.consensus.DiskMark
-	3,  // 13: causal.consensus.Envelope.recipient:type_name -> causal.consensus.DiskMark
-	13, // 14: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	10, // 15: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
-	8,  // 16: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
-	9,  // 17: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 7: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
+	0,  // 8: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
+	1,  // 9: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
+	3,  // 10: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
+	3,  // 11: causal.consensus.Envelope.sender:type_name -> causal.consensus.DiskMark
+	3,  // 12: causal.consensus.Envelope.recipient:type_name -> causal.consensus.DiskMark
+	13, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	10, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	8,  // 15: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
+	9,  // 16: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }

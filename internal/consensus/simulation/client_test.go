@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"fmt"
+
+	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/state"
+)
+
+const repositoryName = "game"
+
+var fileNames = []string{"harbor.umap", "hero.uasset", "sky.uasset"}
+
+func getFileKey(name string) state.Key[state.File] {
+	return state.FileID{Repository: repositoryName, Scope: "default", Key: filekey.Key(name)}.Record()
+}
+
+// proposeCommand grants or releases file according to the local state, which may be stale. If file
+// is "", it proposes a command that cannot conflict.
+func (p *process) proposeCommand(file string, onReply func(error)) {
+	p.handleInput(func() {
+		checker := p.replica.world.checker
+		op := &operation{id: fmt.Sprint("op", len(checker.operations)), file: file}
+		command, err := p.machine.Evaluate(func(txn *state.Txn) error {
+			state.RepositoryKeys(repositoryName).ForcedRelease("last").Put(txn, state.ForcedRelease{Reason: op.id})
+			if file != "" {
+				toggleLock(txn, op)
+			}
+			return nil
+		})
+		requireNoError(err)
+		checker.operations[string(command)] = op
+		p.core.Propose(wire.EncodeCommand(command), func(result uint64, err error) {
+			checker.checkReply(op, result, err, p.machine.GetSequence())
+			onReply(err)
+		})
+	})
+}
+
+func toggleLock(txn *state.Txn, op *operation) {
+	record, _ := getFileKey(op.file).Get(txn)
+	if record.Lock == nil {
+		record.Lock = &state.Lock{ID: op.id, Holder: op.id}
+	} else {
+		op.releasedLockID, record.Lock = record.Lock.ID, nil
+	}
+	getFileKey(op.file).Put(txn, record)
+}
+
+func (p *process) callBarrier(onReply func(error)) {
+	p.handleInput(func() {
+		check := p.replica.world.checker.startBarrier()
+		p.core.ReadBarrier(func(_ uint64, err error) {
+			if err == nil {
+				check(p.machine.GetSequence())
+			}
+			onReply(err)
+		})
+	})
+}
+
+func (p *process) getLockIDs() map[string]string {
+	lockIDs := map[string]string{}
+	requireNoError(p.machine.Read(func(view *state.View) error {
+		for _, name := range fileNames {
+			if record, _ := getFileKey(name).Get(view); record.Lock != nil {
+				lockIDs[name] = record.Lock.ID
+			}
+		}
+		return nil
+	}))
+	return lockIDs
+}
