@@ -18,7 +18,7 @@ const (
 	// interrupted push need not upload it again. Safety does not depend on it.
 	DefaultGracePeriod = 24 * time.Hour
 
-	collectionInterval    = 24 * time.Hour
+	collectionInterval    = 7 * 24 * time.Hour
 	scheduleCheckInterval = 10 * time.Minute
 	// minAbandonedAge keeps a short grace period from aborting running uploads.
 	minAbandonedAge = 24 * time.Hour
@@ -89,7 +89,7 @@ func (s *Service) listExtraRoots(repository string) (Roots, error) {
 // is ingested again.
 func (c collection) collectGit(ctx context.Context) error {
 	s := c.service
-	// Without a root, the prune would drop the part of its history that is here.
+	// The prune needs every root. Fetching them first keeps pushes from waiting for that.
 	if err := s.repairGit(ctx, c.repository); err != nil {
 		return err
 	}
@@ -104,20 +104,20 @@ func (c collection) collectGit(ctx context.Context) error {
 	s.outbox.trimMutex.Lock()
 	defer s.outbox.trimMutex.Unlock()
 
+	if err := c.raiseEpoch(ctx); err != nil {
+		return err
+	}
 	// A replayed provisional push enters the state before it leaves the journal,
 	// so in this order at least one of the two reads sees it.
 	extra, err := s.listExtraRoots(c.repository)
 	if err != nil {
 		return err
 	}
-	if err := c.raiseEpoch(ctx); err != nil {
-		return err
-	}
 	roots, _, err := s.readRoots(c.repository)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.fetchRoots(ctx, repository, roots), s.SyncRefMirror(ctx, c.repository)); err != nil {
+	if err := s.fetchRoots(ctx, repository, roots); err != nil {
 		return err
 	}
 	prunedCount, err := repository.Prune(ctx, append(roots, extra.Git...), c.gracePeriod)

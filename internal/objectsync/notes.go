@@ -59,8 +59,8 @@ func loadNotesFile(directory string) (*notesFile, error) {
 		// Random first times keep the replicas from doing heavy work together.
 		loaded = notes{
 			Version: notesVersion, StoreIDs: map[string]string{},
-			NextCollection: time.Now().Add(collectionInterval + rand.N(collectionInterval)),
-			NextScrub:      time.Now().Add(collectionInterval + rand.N(scrubInterval)),
+			NextCollection: time.Now().Add(DefaultGracePeriod + rand.N(collectionInterval)),
+			NextScrub:      time.Now().Add(DefaultGracePeriod + rand.N(scrubInterval)),
 		}
 	}
 	file.current.Store(&loaded)
