@@ -143,7 +143,7 @@ func TestDiffAndEditMatchGit(t *testing.T) {
 		for range 60 {
 			oldCommit, newCommit := f.pickCommit(), f.pickCommit()
 			var actual, expected []Change
-			output := strings.Split(f.source.run(t, "", "diff-tree", "-rz", "--no-renames", oldCommit.String(), newCommit.String()), "\x00")
+			output := strings.Split(f.source.run(t, "", "diff-tree", "-r", "-z", "--no-renames", oldCommit.String(), newCommit.String()), "\x00")
 			for pair := range slices.Chunk(output[:len(output)-1], 2) {
 				fields := strings.Fields(pair[0][1:])
 				expected = append(expected, Change{Path: pair[1], Old: parseEntry(fields[0], fields[2]), New: parseEntry(fields[1], fields[3])})
@@ -174,7 +174,7 @@ func TestAncestryMatchesGit(t *testing.T) {
 			}
 			var expected []oid.ID
 			output, _ := f.source.try("", "merge-base", "--all", left.String(), right.String()) // It fails if there is none.
-			for _, base := range strings.Fields(output) {
+			for base := range strings.FieldsSeq(output) {
 				expected = append(expected, must(oid.Parse(base)))
 			}
 			expectEqual(t, "FindMergeBases", sortIDs(must(f.repository.FindMergeBases(left, right))), sortIDs(expected))

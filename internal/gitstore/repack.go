@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,11 +59,11 @@ func (r *Repository) Repack(ctx context.Context) error {
 // selectMergeInputs returns the longest run of newest packs whose oldest is not much larger than the rest.
 func selectMergeInputs(packs []*storedPack) []*storedPack {
 	start, newerByteCount := len(packs), int64(0)
-	for index := len(packs) - 1; index >= 0; index-- {
-		if packs[index].GetByteCount() < geometricFactor*newerByteCount {
+	for index, stored := range slices.Backward(packs) {
+		if stored.GetByteCount() < geometricFactor*newerByteCount {
 			start = index
 		}
-		newerByteCount += packs[index].GetByteCount()
+		newerByteCount += stored.GetByteCount()
 	}
 	return packs[start:]
 }

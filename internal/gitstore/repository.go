@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -130,9 +131,9 @@ func (r *Repository) locate(id oid.ID) (location, bool) {
 
 // locateInPacks searches the newest pack first: it is the smallest, and has the most requested objects.
 func locateInPacks(packs []*storedPack, id oid.ID) (location, bool) {
-	for index := len(packs) - 1; index >= 0; index-- {
-		if offset, isFound := packs[index].FindOffset(id); isFound {
-			return location{file: packs[index].File, offset: offset}, true
+	for _, stored := range slices.Backward(packs) {
+		if offset, isFound := stored.FindOffset(id); isFound {
+			return location{file: stored.File, offset: offset}, true
 		}
 	}
 	return location{}, false

@@ -41,11 +41,12 @@ func (r *Repository) Scrub(ctx context.Context) (report ScrubReport, err error) 
 			err = file.Verify(ctx)
 		}
 		var pathError *os.PathError
-		if ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
 			return report, ctx.Err()
-		} else if errors.As(err, &pathError) && !errors.Is(err, os.ErrNotExist) {
+		case errors.As(err, &pathError) && !errors.Is(err, os.ErrNotExist):
 			return report, wrapStorageError(err) // The pack could not be examined, which says nothing about it.
-		} else if err != nil {
+		case err != nil:
 			r.logger.Error("pack is corrupt", "pack", stored.pathStem, "error", err)
 			report.CorruptPacks = append(report.CorruptPacks, filepath.Base(stored.pathStem)+pack.DataExtension)
 			intactCount = min(intactCount, index)

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// A pack may expand to ExpansionAllowance bytes plus MaxExpansionRatio times its
-	// length. The ratio is high because a 60-byte delta yields a whole wide tree.
+	// ExpansionAllowance is the number of bytes that any pack may expand to.
 	ExpansionAllowance = 4 << 30
-	// MaxExpansionRatio is explained at ExpansionAllowance.
+	// MaxExpansionRatio is the number of further bytes for each byte of the pack.
+	// It is high because a 60-byte delta yields a whole wide tree.
 	MaxExpansionRatio = 16384
 
 	// maxRetainedBytes bounds the bases that one worker holds for their later deltas.

@@ -4,6 +4,7 @@ package treeindex
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 	"strings"
 
 	"causal.example/causal/internal/filekey"
@@ -51,10 +52,10 @@ func New(content []byte) (*Index, error) {
 	for bucket := 1; bucket < len(index.starts); bucket++ {
 		index.starts[bucket] += index.starts[bucket-1]
 	}
-	for position := len(entries) - 1; position >= 0; position-- {
-		start := &index.starts[index.getBucket(entries[position].hash)]
+	for _, entry := range slices.Backward(entries) {
+		start := &index.starts[index.getBucket(entry.hash)]
 		*start--
-		index.slots[*start] = entries[position]
+		index.slots[*start] = entry
 	}
 	return index, nil
 }
