@@ -19,6 +19,9 @@ import (
 const (
 	// idleTimeout limits one read of a request body or one write of a reply.
 	idleTimeout = time.Minute
+	// packTimeout replaces it in a push: Git sends the commands and then builds
+	// the pack, which takes minutes for a first push of millions of objects.
+	packTimeout = 30 * time.Minute
 	// writeChunkSize is the largest write, so that a timeout limits stalls and not size.
 	writeChunkSize = 256 << 10
 )
@@ -47,6 +50,7 @@ type exchange struct {
 
 	writer       http.ResponseWriter
 	controller   *http.ResponseController
+	readTimeout  time.Duration
 	writeTimeout time.Duration
 	// status is 0 until the reply has begun.
 	status int
@@ -60,7 +64,8 @@ type exchange struct {
 func newExchange(writer http.ResponseWriter, request *http.Request, dialect dialect) *exchange {
 	call := &exchange{
 		ctx: request.Context(), request: request, dialect: dialect, repository: request.PathValue("repository"),
-		writer: writer, controller: http.NewResponseController(writer), writeTimeout: idleTimeout,
+		writer: writer, controller: http.NewResponseController(writer),
+		readTimeout: idleTimeout, writeTimeout: idleTimeout,
 	}
 	if dialect != dialectJSON {
 		call.repository = strings.TrimSuffix(call.repository, gitSuffix)
@@ -101,7 +106,7 @@ func (e *exchange) Read(buffer []byte) (byteCount int, err error) {
 	if e.readErr != nil {
 		return 0, e.readErr
 	}
-	_ = e.controller.SetReadDeadline(time.Now().Add(idleTimeout))
+	_ = e.controller.SetReadDeadline(time.Now().Add(e.readTimeout))
 	byteCount, e.readErr = e.request.Body.Read(buffer)
 	_ = e.controller.SetReadDeadline(time.Time{})
 	e.readByteCount.Add(int64(byteCount))

@@ -27,6 +27,7 @@ func (h *Handler) receivePack(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	call.readTimeout = packTimeout
 	body := bufio.NewReader(source)
 	request, err := gitproto.ReadPushRequest(body)
 	if err != nil {
