@@ -60,7 +60,7 @@ func (c Code) GetHTTPStatus() int {
 
 // Refusal is the body of every error reply, and an error that is safe to show
 // to the caller.
-type Refusal struct {
+type Refusal struct { //nolint:errname // "Refusal" is the product's term in code, API and docs.
 	Code Code `json:"code"`
 	// Message is the complete text for a person: the cause, the facts and the
 	// next command. It may have several lines.

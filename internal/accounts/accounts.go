@@ -88,7 +88,7 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 // without a majority it refuses from local state.
 func (s *Service) Authorize(ctx context.Context, caller state.Caller, repository string, minimum state.Role) (state.Role, error) {
 	var role state.Role
-	err := s.checkAccess(ctx, func(view *state.View) (err error) {
+	err := s.database.CheckAccess(ctx, func(view *state.View) (err error) {
 		role, err = caller.Authorize(view, repository, minimum)
 		return err
 	})
@@ -97,15 +97,7 @@ func (s *Service) Authorize(ctx context.Context, caller state.Caller, repository
 
 // AuthorizeClusterAdmin is Authorize for the cluster as a whole.
 func (s *Service) AuthorizeClusterAdmin(ctx context.Context, caller state.Caller) error {
-	return s.checkAccess(ctx, func(view *state.View) error { return caller.AuthorizeClusterAdmin(view) })
-}
-
-func (s *Service) checkAccess(ctx context.Context, check func(*state.View) error) error {
-	if s.database.Read(check) == nil {
-		return nil
-	}
-	_, err := s.database.ReadAvailable(ctx, check)
-	return err
+	return s.database.CheckAccess(ctx, func(view *state.View) error { return caller.AuthorizeClusterAdmin(view) })
 }
 
 func hashSecret(secret string) [sha256.Size]byte { return sha256.Sum256([]byte(secret)) }

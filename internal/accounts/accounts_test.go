@@ -78,8 +78,9 @@ func requireCode(t *testing.T, err error, expected api.Code) {
 	}
 }
 
-func (f *fixture) createUser(name string, request api.CreateTokenRequest) (state.Caller, string) {
+func (f *fixture) createAlice(request api.CreateTokenRequest) (state.Caller, string) {
 	f.t.Helper()
+	const name = "alice"
 	_, err := f.leader.CreateUser(f.t.Context(), f.admin, api.CreateUserRequest{Name: name})
 	requireCode(f.t, err, "")
 	token, err := f.leader.CreateToken(f.t.Context(), f.admin, name, request)
@@ -89,7 +90,7 @@ func (f *fixture) createUser(name string, request api.CreateTokenRequest) (state
 
 func TestNewTokenWorksAtALaggingReplicaAndThenNeedsNoBarrier(t *testing.T) {
 	f := newFixture(t)
-	alice, secret := f.createUser("alice", api.CreateTokenRequest{})
+	alice, secret := f.createAlice(api.CreateTokenRequest{})
 	for range 2 {
 		caller, baseRevision, err := f.follower.Authenticate(t.Context(), "Alice", api.JoinPassword(secret, "abc"))
 		if err != nil || caller != alice || baseRevision != "abc" || f.log.barrierCount != 1 {
@@ -103,7 +104,7 @@ func TestNewTokenWorksAtALaggingReplicaAndThenNeedsNoBarrier(t *testing.T) {
 
 func TestWrongCredentialsAreRefused(t *testing.T) {
 	f := newFixture(t)
-	_, secret := f.createUser("alice", api.CreateTokenRequest{})
+	_, secret := f.createAlice(api.CreateTokenRequest{})
 	for _, credentials := range [][2]string{{"alice", ""}, {"alice", secret + "x"}, {"admin", secret}, {"nobody", secret}, {"", ""}, {"alice\x00", secret}} {
 		_, _, err := f.leader.Authenticate(t.Context(), credentials[0], credentials[1])
 		requireCode(t, err, api.CodeUnauthenticated)
@@ -112,7 +113,7 @@ func TestWrongCredentialsAreRefused(t *testing.T) {
 
 func TestCutOffReplicaAcceptsKnownTokensAndDoesNotJudgeOthers(t *testing.T) {
 	f := newFixture(t)
-	_, secret := f.createUser("alice", api.CreateTokenRequest{})
+	_, secret := f.createAlice(api.CreateTokenRequest{})
 	f.log.isCutOff = true
 	_, _, err := f.leader.Authenticate(t.Context(), "alice", secret)
 	requireCode(t, err, "")
@@ -125,7 +126,7 @@ func TestExpiredTokenIsRefused(t *testing.T) {
 	_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{ExpiresAt: time.Now().Add(-time.Second)})
 	requireCode(t, err, api.CodeInvalid)
 
-	_, secret := f.createUser("alice", api.CreateTokenRequest{ExpiresAt: time.Now().Add(time.Hour)})
+	_, secret := f.createAlice(api.CreateTokenRequest{ExpiresAt: time.Now().Add(time.Hour)})
 	_, _, err = f.leader.Authenticate(t.Context(), "alice", secret)
 	requireCode(t, err, "")
 	_, err = state.NewDatabase(f.log.leader, f.log).Update(t.Context(), func(txn *state.Txn) error {
@@ -143,7 +144,7 @@ func TestExpiredTokenIsRefused(t *testing.T) {
 
 func TestRevokedTokenCannotFinishARequest(t *testing.T) {
 	f := newFixture(t)
-	alice, secret := f.createUser("alice", api.CreateTokenRequest{})
+	alice, secret := f.createAlice(api.CreateTokenRequest{})
 	_, err := f.leader.RevokeToken(t.Context(), alice, "admin", f.admin.TokenID)
 	requireCode(t, err, api.CodeForbidden)
 	_, err = f.leader.RevokeToken(t.Context(), alice, "alice", alice.TokenID)
@@ -156,7 +157,7 @@ func TestRevokedTokenCannotFinishARequest(t *testing.T) {
 
 func TestRolesLimitAccess(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	alice, _ := f.createUser("alice", api.CreateTokenRequest{})
+	alice, _ := f.createAlice(api.CreateTokenRequest{})
 	_, err := f.leader.CreateRepository(ctx, alice, api.Repository{Name: "game"})
 	requireCode(t, err, api.CodeForbidden)
 	_, err = f.leader.CreateRepository(ctx, f.admin, api.Repository{Name: "game"})

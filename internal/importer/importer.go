@@ -76,12 +76,17 @@ func listRefspecs(ctx context.Context, options Options) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	isBare, err := readGit(ctx, options.Source, "rev-parse", "--is-bare-repository")
+	if err != nil {
+		return nil, err
+	}
 	isListed := map[string]bool{}
 	for name := range strings.Lines(listing) {
 		isListed[strings.TrimSuffix(name, "\n")] = true
 	}
 	for name := range isListed {
-		if branch, isRemote := strings.CutPrefix(name, "refs/remotes/origin/"); isRemote && branch != "HEAD" && !isListed[prefix+branch] {
+		branch, isRemote := strings.CutPrefix(name, "refs/remotes/origin/")
+		if isRemote && isBare != "true" && branch != "HEAD" && !isListed[prefix+branch] {
 			return nil, fmt.Errorf("%s has branch %q only as a remote-tracking ref, which would be left out; import from: git clone --mirror URL", options.Source, branch)
 		}
 	}

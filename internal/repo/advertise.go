@@ -45,7 +45,7 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	advertisement := &Advertisement{}
 	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
 		advertisement.IsStale = true
-		err = s.Authorize(ctx, request, required)
+		err = s.authorize(ctx, request, required)
 	}
 	if err != nil {
 		return nil, err

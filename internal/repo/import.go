@@ -14,7 +14,7 @@ import (
 // importRefs is an admin's push that the chain rule adopts instead of checking.
 // It is never provisional.
 func (s *Service) importRefs(ctx context.Context, request Request, push Push, options pushOptions) ([]string, error) {
-	if err := s.Authorize(ctx, request, state.RoleAdmin); err != nil {
+	if err := s.authorize(ctx, request, state.RoleAdmin); err != nil {
 		return nil, err
 	}
 	incoming, _, err := s.receivePack(ctx, request.Repository, push)

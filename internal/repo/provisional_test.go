@@ -16,9 +16,9 @@ func startPartitionableCluster(t *testing.T) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
 }
 
-func cutOff(cluster *testcluster.Cluster, name string) {
-	cluster.Partition(name)
-	cluster.WaitForQuorumLoss(name)
+func cutOffReplicaC(cluster *testcluster.Cluster) {
+	cluster.Partition("c")
+	cluster.WaitForQuorumLoss("c")
 }
 
 func pushProvisionally(t *testing.T, clone *testcluster.Shell, arguments ...string) {
@@ -47,7 +47,7 @@ func TestCutOffReplicaRefusesWhatNeedsAMajorityAndServesTheRest(t *testing.T) {
 	clone.CommitFile(script, "side\n")
 	clone.RunGit("push", "origin", "HEAD:refs/heads/side")
 	clone.RunGit("reset", "--hard", base)
-	cutOff(cluster, "c")
+	cutOffReplicaC(cluster)
 
 	_, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap}})
 	requireCode(t, err, api.CodeNoQuorum)
@@ -75,7 +75,7 @@ func TestProvisionalPushesSurviveARestartAndAreReplayed(t *testing.T) {
 	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
 	alice.RunGit("push", "origin", "main:refs/heads/quiet")
 	carol.RunGit("fetch")
-	cutOff(cluster, "c")
+	cutOffReplicaC(cluster)
 
 	// One branch does not move, one is new, and main moves in the same text file.
 	fastForward := carol.CommitFile("quiet.txt", "quiet\n")
@@ -117,7 +117,7 @@ func TestProvisionalPushThatCannotBeReplayedIsKeptAndItsAuthorIsTold(t *testing.
 	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
 	alice.RunGit("push", "origin", "main:refs/heads/deleted", "main:refs/heads/locked")
 	carol.RunGit("fetch")
-	cutOff(cluster, "c")
+	cutOffReplicaC(cluster)
 
 	expectedBranches := map[string]string{}
 	for branch, path := range map[string]string{"main": script, "deleted": "a.txt", "locked": "b.txt"} {
@@ -196,7 +196,7 @@ func TestCrashesDuringReplayLandEachPushOnce(t *testing.T) {
 	cluster := startPartitionableCluster(t)
 	repository, _ := seedRepository(cluster)
 	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
-	cutOff(cluster, "c")
+	cutOffReplicaC(cluster)
 	const pushCount = 8
 	var last string
 	for index := range pushCount {

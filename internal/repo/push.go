@@ -63,7 +63,7 @@ func parsePushOptions(values []string) (pushOptions, error) {
 // A push to SubmitPrefix + branch is a submit. Without a majority, a push that
 // affects no unmergeable file is accepted as provisional.
 func (s *Service) Push(ctx context.Context, request Request, push Push) (messages []string, err error) {
-	if err := s.Authorize(ctx, request, state.RoleWrite); err != nil {
+	if err := s.authorize(ctx, request, state.RoleWrite); err != nil {
 		return nil, err
 	}
 	options, err := parsePushOptions(push.Options)

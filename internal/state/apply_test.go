@@ -74,12 +74,7 @@ func TestReplicasAgreeWithAModelWhateverTheyCache(t *testing.T) {
 				restarting = openTestStore(t, fs)
 			},
 		})
-		var expectedIDs []string
-		for _, name := range slices.Sorted(maps.Keys(holders)) {
-			if holders[name] != "" {
-				expectedIDs = append(expectedIDs, holders[name])
-			}
-		}
+		expectedIDs := slices.DeleteFunc([]string{holders["a"], holders["b"], holders["c"]}, func(id string) bool { return id == "" })
 		if ids := readValue(t, restarting, listLockIDs); !slices.Equal(ids, expectedIDs) {
 			rt.Errorf("live locks = %v; expected %v", ids, expectedIDs)
 		}

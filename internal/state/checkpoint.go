@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"sync"
 	"time"
 
@@ -101,7 +100,7 @@ func (v *View) ComputeDigest() Digest {
 	var digest Digest
 	var frame []byte
 	for key, stored := range v.scanTables(tableMeta+1, tableLocalStart) {
-		var section hash.Hash = other
+		section := other
 		if tableFile <= key[0] && key[0] <= tableAnchor {
 			section = chains
 		}

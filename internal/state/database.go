@@ -110,3 +110,13 @@ func (d *Database) ReadAvailable(ctx context.Context, read func(*View) error) (i
 	isStale = d.ReadBarrier(ctx) != nil
 	return isStale, d.Read(read)
 }
+
+// CheckAccess calls check on the local state, and takes a barrier only to
+// confirm a failure: access that was just granted elsewhere works at once.
+func (d *Database) CheckAccess(ctx context.Context, check func(*View) error) error {
+	if d.Read(check) == nil {
+		return nil
+	}
+	_, err := d.ReadAvailable(ctx, check)
+	return err
+}

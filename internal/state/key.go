@@ -39,7 +39,7 @@ func (k Key[T]) Get(reader Reader) (T, bool) {
 func (k Key[T]) GetVersion(reader Reader) uint64 { return reader.load(k.raw).version }
 
 // Require makes txn commit only if the record is unchanged.
-func (k Key[T]) Require(txn *Txn) { txn.load(k.raw) }
+func (k Key[T]) Require(txn *Txn) { txn.require(k.raw) }
 
 // Put writes the record when txn commits.
 func (k Key[T]) Put(txn *Txn, record T) { txn.write(k.raw, operationPut, &record) }

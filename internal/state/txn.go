@@ -70,8 +70,7 @@ func (t *Txn) Try(step func() error) error {
 	t.undoLog = []undoEntry{}
 	err := step()
 	if err != nil {
-		for index := len(t.undoLog) - 1; index >= 0; index-- {
-			entry := t.undoLog[index]
+		for _, entry := range slices.Backward(t.undoLog) {
 			t.slots[entry.index].kind, t.slots[entry.index].record = entry.kind, entry.record
 		}
 		t.appends = t.appends[:appendCount]
@@ -92,10 +91,14 @@ func (t *Txn) getSlot(key string) int {
 	return index
 }
 
-func (t *Txn) load(key string) item {
+func (t *Txn) load(key string) item { return t.read(t.require(key)) }
+
+// require adds key to the read set, and returns the index of its slot.
+func (t *Txn) require(key string) int {
 	index := t.getSlot(key)
 	t.slots[index].isRequired = true
-	return t.read(index)
+	t.read(index)
+	return index
 }
 
 func (t *Txn) read(index int) item {
@@ -114,7 +117,7 @@ func (t *Txn) write(key string, kind operationKind, record any) {
 		if kind == operationDelete {
 			t.fail(fmt.Errorf("file record %q must not be deleted", key))
 		}
-		t.load(key) // Apply needs the replaced version to maintain the change index.
+		t.require(key) // Apply needs the replaced version to maintain the change index.
 	}
 	index := t.getSlot(key)
 	if t.undoLog != nil {
