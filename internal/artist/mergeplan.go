@@ -193,14 +193,17 @@ func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared merg
 	if err := cmp.Or(ourError, theirError, editError); err != nil {
 		return verdict{}, err
 	}
-	switch isForeign := shared.source != nil && file.theirs.ID != file.ancestor.ID; {
-	case isOurEdit && (!isForeign || theirPosition != offChain):
+	isTheirChange := file.theirs.ID != file.ancestor.ID
+	// The chain cannot order a change that it has never seen, not even as a void link.
+	isTheirEdit := isTheirChange && !slices.ContainsFunc(links, func(link api.Link) bool { return link.Content == formatID(file.theirs.ID) })
+	switch {
+	case isOurEdit && !isTheirEdit:
 		return verdict{file: &file.ours}, nil
 	case theirPosition > ourPosition:
 		return verdict{file: &file.theirs, link: &links[theirPosition]}, nil
-	case isForeign:
+	case isTheirChange && shared.source != nil:
 		return s.judgeForeignEdit(ctx, shared, file, theirPosition)
-	case ourPosition > theirPosition:
+	case ourPosition > theirPosition && !isTheirEdit:
 		return verdict{file: &file.ours, link: &links[ourPosition]}, nil
 	case file.isConflict:
 		return applyChoice(shared, file), nil
@@ -216,16 +219,16 @@ func (s *Session) isUnpushedEdit(file workcopy.File, position int) (bool, error)
 
 // judgeForeignEdit decides a file that the source changed in its own scope.
 func (s *Session) judgeForeignEdit(ctx context.Context, shared mergeContext, file mergedFile, theirPosition int) (verdict, error) {
-	if file.ours.ID == file.ancestor.ID {
-		return verdict{file: &file.theirs, needsLock: true}, nil
-	}
 	sourceLinks, err := s.readLinks(ctx, shared.source.Scope, file.theirs.Path)
 	switch {
 	case err != nil:
 		return verdict{}, err
 	case sourceLinks.isLater(file.theirs.ID, file.ours.ID):
 		return verdict{file: &file.theirs, needsLock: true}, nil
-	case theirPosition != offChain:
+	case file.ours.ID == file.ancestor.ID && file.status.Head.Index == 0:
+		// The change predates the source's chain, and this scope has no edit to lose.
+		return verdict{file: &file.theirs, needsLock: true, isOverwrite: !file.ours.ID.IsZero()}, nil
+	case file.ours.ID != file.ancestor.ID && theirPosition != offChain:
 		return verdict{file: &file.ours}, nil
 	}
 	return applyChoice(shared, file), nil

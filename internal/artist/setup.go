@@ -69,6 +69,9 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
 		return SetupResult{}, err
 	}
+	if err := installLFS(ctx, workingCopy.Git, reporter); err != nil {
+		return SetupResult{}, err
+	}
 	s, err := newSession(ctx, workingCopy, origin, credentials, reporter)
 	if err != nil {
 		return SetupResult{}, err
@@ -151,18 +154,29 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	}
 	// The alias sorts first, so an interrupted setup never leaves a remote without its helper.
 	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if slices.Equal(workingCopy.Config.GetAll(key), values[key]) {
+			continue
+		}
 		if err := workingCopy.Git.WriteConfig(ctx, key, values[key]...); err != nil {
 			return err
 		}
 	}
-	return installLFS(ctx, workingCopy.Git)
+	return nil
 }
 
-func installLFS(ctx context.Context, git gitcli.Runner) error {
+// installLFS configures the LFS filter and hooks. It leaves the user's own hooks alone.
+func installLFS(ctx context.Context, git gitcli.Runner, reporter Reporter) error {
 	if git.Run(ctx, "lfs", "version") != nil {
 		return refuse(CodeUsage, "Git LFS is not installed. Get it from https://git-lfs.com, then run:  git causal setup")
 	}
-	return git.Run(ctx, "lfs", "install", "--local")
+	if err := git.Run(ctx, "lfs", "install", "--local", "--skip-repo"); err != nil {
+		return err
+	}
+	if git.Run(ctx, "lfs", "update") != nil {
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: "The Git LFS hooks were not installed, because other hooks are in the way.\n" +
+			"See what to add to them:  git lfs update --manual"})
+	}
+	return nil
 }
 
 // findProgram returns this program as a shell word. It is an absolute path,

@@ -29,12 +29,7 @@ func (s *Session) waitAndLock(ctx context.Context, request api.LockRequest, time
 	if !isWaitable() {
 		return err
 	}
-	for _, file := range listRefusedFiles(err) {
-		if file.Code != api.CodeBehind {
-			s.notifyInfo(describeWait(api.QueueReply{Lock: file.Lock}))
-			break
-		}
-	}
+	s.notifyInfo("Joining the queue.")
 	queue := api.QueueRequest{Branch: request.Branch, Paths: request.Paths}
 	waitContext := ctx
 	if timeout > 0 {
@@ -90,10 +85,7 @@ func describeWait(reply api.QueueReply) string {
 	if reply.Lock != nil {
 		message = fmt.Sprintf("Waiting for %s, which %s holds.", explain.FormatName(reply.Lock.Path), reply.Lock.Owner.Name)
 	}
-	if reply.WaitersAhead == 0 {
-		return message
-	}
-	return fmt.Sprintf("%s Ahead of you in the queue: %d.", message, reply.WaitersAhead)
+	return fmt.Sprintf("%s You are number %d in the queue.", message, reply.WaitersAhead+1)
 }
 
 // sleep reports whether the whole duration passed before ctx ended.

@@ -39,9 +39,16 @@ func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, 
 		}
 	}
 	violation := findLockViolation(chain.record, e.push.Pusher, isOnHead, isLockWaived)
-	if violation.Cause == "" {
-		if violation, err = e.findContentViolation(step, chain, change); err != nil {
+	if violation.Cause == "" || violation.Cause == CauseNoLock {
+		contentViolation, err := e.findContentViolation(step, chain, change)
+		if err != nil {
 			return err
+		}
+		// Taking the lock would cure neither content violation, so both are reported.
+		if violation.Cause == CauseNoLock && contentViolation.Cause != CausePointerConflict {
+			violation.Link = contentViolation.Link
+		} else {
+			violation = contentViolation
 		}
 	}
 	if violation.Cause != "" {

@@ -16,7 +16,8 @@ const (
 	CauseHeld Cause = "held"
 	// CauseBehind means that the edit is not on top of the head, which is Link.
 	CauseBehind Cause = "behind"
-	// CauseNoLock means that the edit needs the lock, which is free.
+	// CauseNoLock means that the edit needs the lock, which is free. Link is the
+	// head if the edit is a merge that also discards it.
 	CauseNoLock Cause = "no_lock"
 	// CauseDiscards means that a merge or fast-forward drops the edit in Link.
 	CauseDiscards Cause = "discards"

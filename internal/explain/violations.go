@@ -27,6 +27,12 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			"Save your version and make the branch pushable:  git causal rescue "+word,
 			"If you are replacing your own edit, void it first:  git causal retract "+word)
 	case chain.CauseNoLock:
+		if link != nil {
+			return refuse(api.CodeNoLock, link,
+				fmt.Sprintf("%s was changed without holding its lock, by a merge that discards an edit.", name),
+				describeLink(link),
+				"Correct the merge, keeping the later edit:  git causal merge")
+		}
 		return refuse(api.CodeNoLock, nil,
 			fmt.Sprintf("%s was changed without holding its lock.", name),
 			"  commit "+violation.Commit.String(),
@@ -35,7 +41,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeDiscardsEdit, link,
 			fmt.Sprintf("%s: this push discards an edit by keeping older content.", name),
 			describeLink(link),
-			"Undo the merge, and redo it keeping the later edit:  git causal merge "+shellescape.Quote(link.Branch),
+			"Correct the merge, keeping the later edit:  git causal merge",
 			"Or discard the edit on purpose, holding the lock:  git push -o overwrite")
 	case chain.CauseKeyClash:
 		return refuse(api.CodeKeyClash, nil,
@@ -44,7 +50,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CausePointerConflict:
 		return refuse(api.CodeConflictMarkers, nil,
 			name+" contains conflict markers from an unresolved merge, not an asset.",
-			"Undo commit "+violation.Commit.String()+", and redo the merge with:  git causal merge BRANCH")
+			"  commit "+violation.Commit.String(),
+			"Correct the merge, keeping the later edit:  git causal merge")
 	case chain.CauseMakesMergeable:
 		return refuse(api.CodeForbidden, nil,
 			"This change to .gitattributes would make "+name+" mergeable, which only an admin may do.",

@@ -1,0 +1,245 @@
+package artist_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"causal.example/causal/api"
+)
+
+func TestMainJobIsTwoCommands(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+
+	expectText(t, alice.runCausal("lock", harbor), "Locked "+harbor)
+	expectText(t, bob.expectRefusal(exitHeld, "lock", harbor), "alice")
+	alice.WriteFile(harbor, "harbor v1")
+	expectText(t, alice.runCausal("submit", "-m", "Light the harbor"), "Submitted to main", "Unlocked "+harbor)
+	studio.expectLocks()
+
+	refusal := bob.expectRefusal(exitBehind, "lock", harbor)
+	expectText(t, refusal, alice.GetRevision("HEAD"))
+	bob.enter("Props").runCure(refusal)
+	bob.expectFile(harbor, "harbor v1")
+	studio.expectLocks(harbor + ":bob")
+}
+
+func TestPathsWorkFromAnyDirectoryInAnySpelling(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.CommitFile("Props/Caf\u00e9 [1].uasset", "sign")
+	alice.RunGit("push")
+	for _, testCase := range []struct{ directory, argument, expected string }{
+		{".", `maps\HARBOR.umap`, harbor},
+		{"Maps", "harbor.UMAP", harbor},
+		{"Props", `..\Maps\Harbor.umap`, harbor},
+		{"Props", harbor, harbor},
+		{"Props", alice.GetPath("maps/harbor.umap"), harbor},
+		{"Maps", "h*.UMAP", harbor},
+		{".", "**/cr?te.*", crate},
+		{".", "props/CAFE\u0301 [1].uasset", "Props/Caf\u00e9 [1].uasset"},
+		{"maps/../Maps", "New.umap", "Maps/New.umap"},
+		{"Props", "maps/New.umap", "Maps/New.umap"},
+	} {
+		inDirectory := alice.enter(testCase.directory)
+		inDirectory.runCausal("lock", testCase.argument)
+		studio.expectLocks(testCase.expected + ":alice")
+		inDirectory.runCausal("unlock", testCase.argument)
+		studio.expectLocks()
+	}
+	for _, argument := range []string{"../outside.umap", alice.Home, "", "*.nothing"} {
+		alice.expectRefusal(exitUsage, "lock", argument)
+	}
+}
+
+func TestDirectoryLockIsAllOrNothingAndSkipsText(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	bob.runCausal("lock", docks)
+	alice.WriteFile("Maps/untracked.txt", "text")
+
+	var refusal api.Refusal
+	if alice.readJSON(&refusal, "lock", "Maps", crate); refusal.Code != api.CodeHeld || refusal.Lock.Owner.Name != "bob" {
+		t.Fatalf("the refusal is %+v; expected bob's lock", refusal)
+	}
+	studio.expectLocks(docks + ":bob")
+
+	bob.runCausal("unlock", "--all")
+	expectText(t, alice.runCausal("lock", "Maps", crate), "Skipped mergeable files")
+	studio.expectLocks(docks+":alice", harbor+":alice", crate+":alice")
+	expectText(t, alice.expectRefusal(exitRefused, "lock", notes), "mergeable")
+}
+
+func TestLockMakesAReadOnlyFileWritable(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	if err := os.Chmod(alice.GetPath(harbor), 0o444); err != nil {
+		t.Fatal(err)
+	}
+	alice.runCausal("lock", harbor)
+	if info, err := os.Stat(alice.GetPath(harbor)); err != nil || info.Mode()&0o200 == 0 {
+		t.Fatalf("%s is not writable: %v, %v", harbor, info, err)
+	}
+}
+
+func TestUnpushedBranchJoinsItsParentsScope(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	bob.runCausal("lock", harbor)
+	// The release has no commit of its own, so a stock push would join the default scope.
+	alice.runCure(alice.runCausal("scope", "create", "release"))
+	alice.RunGit("switch", "-c", "fix")
+	alice.RunGit("switch", "-c", "fix-detail")
+
+	expectText(t, alice.runCausal("lock", harbor), "scope release")
+	if refs := alice.RunGit("ls-remote", "origin", "fix*"); refs != "" {
+		t.Fatalf("locking pushed %s", refs)
+	}
+	alice.WriteFile(harbor, "harbor r1")
+	alice.runCausal("submit", "-m", "Fix the harbor")
+	studio.expectPushed("fix-detail", harbor, "harbor r1")
+	studio.expectLocks(harbor + ":bob")
+}
+
+func TestSyncTakesOnlyTheMissingFileAndPublishesNoLocalWork(t *testing.T) {
+	for _, branch := range []string{"main", "unpushed"} {
+		t.Run(branch, func(t *testing.T) {
+			studio := newStudio(t)
+			alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "b")
+			alice.RunGit("switch", "-c", "props")
+			alice.edit(crate, "crate v1")
+			revision := alice.edit(harbor, "harbor v1")
+			bob.RunGit("checkout", "-B", branch)
+			bob.CommitFile("private.txt", "unpushed")
+			bob.WriteFile(notes, "staged")
+			bob.RunGit("add", notes)
+			bob.WriteFile(notes, "uncommitted")
+
+			bob.runCausal("lock", "--sync", harbor)
+
+			bob.expectFile(harbor, "harbor v1")
+			bob.expectFile(crate, "crate v0")
+			bob.expectFile("private.txt", "unpushed")
+			bob.expectChanges("MM " + notes)
+			expectText(t, bob.RunGit("log", "-1", "origin/"+branch), "Causal-Carry: "+revision)
+			if pushed := bob.RunGit("ls-tree", "--name-only", "origin/"+branch); strings.Contains(pushed, "private.txt") {
+				t.Fatal("the sync published an unpushed commit")
+			}
+			bob.WriteFile(harbor, "harbor v2")
+			bob.runCausal("submit", "-m", "Edit the harbor", harbor)
+			bob.expectChanges("MM " + notes)
+			studio.expectPushed(branch, harbor, "harbor v2")
+		})
+	}
+}
+
+func TestSyncCarriesRevertsDeletesAndNewFiles(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(harbor, "harbor v1")
+	alice.edit(harbor, "harbor v0")
+	alice.runCausal("lock", docks)
+	alice.RunGit("mv", docks, "Props/Pier.umap")
+	alice.runCausal("submit", "-m", "Rename the docks")
+
+	bob.runCausal("lock", "--sync", harbor, docks, "props/pier.umap")
+
+	bob.expectFile(harbor, "harbor v0")
+	bob.expectFile("Props/Pier.umap", "docks v0")
+	if _, err := os.Stat(bob.GetPath(docks)); err == nil {
+		t.Fatalf("%s still exists", docks)
+	}
+	studio.expectLocks(harbor+":bob", docks+":bob", "Props/Pier.umap:bob")
+}
+
+func TestSyncWorksWhenOtherLocalChangesBlockAPull(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.CommitFile(notes, "alice\n"+seededNotes)
+	alice.edit(harbor, "harbor v1")
+	bob.WriteFile(notes, seededNotes+"bob\n")
+
+	bob.runCausal("lock", "--sync", harbor)
+	bob.expectFile(harbor, "harbor v1")
+	bob.expectFile(notes, seededNotes+"bob\n")
+
+	bob.WriteFile(harbor, "harbor v2")
+	expectText(t, bob.runCausal("submit", "-m", "Edit the harbor", harbor), "was not updated")
+	studio.expectLocks()
+	bob.runCausal("submit", "-m", "Add a note")
+	bob.expectChanges()
+	studio.expectPushed("main", notes, "alice\n"+seededNotes+"bob\n")
+	studio.expectPushed("main", harbor, "harbor v2")
+	if count := strings.Count(bob.RunGit("log", "--format=%s"), "Edit the harbor"); count != 1 {
+		t.Fatalf("the edit landed %d times", count)
+	}
+}
+
+func TestSyncNeverOverwritesALocalEdit(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.edit(harbor, "harbor v1")
+	bob.WriteFile(harbor, "bob's only copy")
+
+	expectText(t, bob.expectRefusal(exitLocalEdits, "lock", harbor), "git causal rescue")
+	refusal := bob.expectRefusal(exitLocalEdits, "lock", "--sync", harbor)
+	bob.expectFile(harbor, "bob's only copy")
+	studio.expectLocks()
+
+	bob.runCure(refusal)
+	bob.runCausal("lock", harbor)
+	bob.expectFile(harbor, "harbor v1")
+}
+
+func TestSyncResumesAfterAnInterruptedCheckout(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.edit(harbor, "harbor v1")
+	alice.edit(docks, "docks v1")
+	// A checkout that dies has written some files and removed others.
+	bob.WriteFile(harbor, "harbor v1")
+	if err := os.Remove(bob.GetPath(docks)); err != nil {
+		t.Fatal(err)
+	}
+
+	bob.runCausal("lock", "--sync", harbor, docks)
+
+	bob.expectFile(docks, "docks v1")
+	bob.expectChanges()
+}
+
+func TestSyncAfterAnUnpushedMergeKeepsTheEditOnTop(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(harbor, "harbor v1")
+	bob.RunGit("pull", "origin", "props")
+	bob.CommitFile(harbor, "harbor v2")
+
+	bob.runCure(bob.expectRefusal(exitBehind, "lock", harbor))
+	bob.runCausal("submit")
+
+	studio.expectPushed("main", harbor, "harbor v2")
+	studio.expectLocks()
+}
+
+func TestUnlockRefusesWhileEditsAreUnpushed(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "work")
+	alice.runCausal("lock", harbor, docks)
+	alice.WriteFile(docks, "docks v1")
+	alice.expectRefusal(exitLocalEdits, "unlock", docks)
+	alice.runCausal("unlock", "--force", docks)
+	alice.expectFile(docks, "docks v1")
+
+	alice.CommitFile(harbor, "harbor v1")
+	alice.expectRefusal(exitLocalEdits, "unlock", "--all")
+	bob.expectRefusal(exitHeld, "unlock", harbor)
+	bob.expectRefusal(exitDenied, "unlock", "--force", harbor)
+	alice.RunGit("switch", "main")
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "unlock", harbor))
+	studio.expectLocks()
+	studio.expectPushed("work", harbor, "harbor v1")
+}

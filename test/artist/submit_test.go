@@ -1,0 +1,81 @@
+package artist_test
+
+import (
+	"testing"
+)
+
+func TestSubmitLandsOverUnrelatedWork(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	bob.runCausal("lock", harbor, docks)
+	bob.CommitFile(harbor, "harbor v1")
+	bob.WriteFile("scratch.txt", "uncommitted")
+	alice.edit(crate, "crate v1")
+
+	expectText(t, bob.runCausal("submit"), "Unlocked "+harbor, "You still hold "+docks)
+
+	bob.expectFile(crate, "crate v1")
+	bob.expectChanges("?? scratch.txt")
+	if bob.GetRevision("HEAD") != bob.GetRevision("origin/main") {
+		t.Fatal("the branch is not at the submitted revision")
+	}
+	studio.expectLocks(docks + ":bob")
+	expectText(t, bob.runCausal("submit"), "Nothing to submit")
+}
+
+func TestSubmitKeepsTheLockOfAFileThatIsStillBeingEdited(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.runCausal("lock", harbor, docks, crate)
+	alice.WriteFile(crate, "crate v1")
+	alice.runCure(alice.expectRefusal(exitUsage, "submit"))
+	alice.CommitFile(harbor, "harbor v1")
+	alice.CommitFile(docks, "docks v1")
+	alice.WriteFile(harbor, "harbor v2")
+
+	alice.runCausal("submit")
+	studio.expectLocks(harbor + ":alice")
+
+	alice.runCausal("submit", "--keep-locks", "-m", "Continue")
+	studio.expectLocks(harbor + ":alice")
+	studio.expectPushed("main", harbor, "harbor v2")
+}
+
+func TestSubmitWithoutTheLockIsCuredByLocking(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.WriteFile(harbor, "harbor v1")
+	alice.WriteFile("Maps/New.umap", "new")
+
+	alice.runCure(alice.expectRefusal(exitRefused, "submit", "-m", "Edit"))
+	alice.runCausal("submit")
+
+	studio.expectPushed("main", "Maps/New.umap", "new")
+	studio.expectLocks()
+}
+
+func TestSubmitMergesTextAndReportsItsConflicts(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.WriteFile(notes, "alice\n"+seededNotes)
+	alice.runCausal("submit", "-m", "Add a first line")
+	bob.WriteFile(notes, seededNotes+"bob\n")
+	bob.runCausal("submit", "-m", "Add a last line")
+	bob.expectFile(notes, "alice\n"+seededNotes+"bob\n")
+
+	alice.WriteFile(notes, "alice\n"+seededNotes+"alice\n")
+	expectText(t, alice.expectRefusal(exitLocalEdits, "submit", "-m", "Add a last line too"), "git causal merge")
+	refusal := alice.expectRefusal(exitLocalEdits, "merge")
+	alice.WriteFile(notes, "resolved\n")
+	alice.runCure(refusal)
+	studio.expectPushed("main", notes, "resolved\n")
+}
+
+func TestSubmitCreatesTheFirstBranchOfARepository(t *testing.T) {
+	studio := newStudio(t)
+	studio.Repository = studio.cluster.NewRepository()
+	admin := studio.joinWithClone("admin", "a")
+	admin.WriteFile(notes, "first")
+	admin.runCausal("submit", "-m", "Start")
+	studio.expectPushed("main", notes, "first")
+}
