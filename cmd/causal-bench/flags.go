@@ -62,10 +62,11 @@ func (f *repositoryFlags) getScale() (load.Scale, error) {
 // benchmarkFlags describe the cluster, the load and the output.
 type benchmarkFlags struct {
 	*repositoryFlags
-	manifestPath string
-	local        testbed.LocalOptions
-	scenario     scenario.Options
-	isJSON       bool
+	manifestPath   string
+	cacheDirectory string
+	local          testbed.LocalOptions
+	scenario       scenario.Options
+	isJSON         bool
 }
 
 func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags {
@@ -90,8 +91,9 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
 	set.StringVar(&flags.local.Executable, "causald", "", "path of causald (default: beside this program, else built from the checkout, else on PATH)")
 	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
+	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it")
 	set.StringVar(&flags.manifestPath, "cluster", "", "cluster.json of a running cluster to use, with the replicas' URLs and the admin's token")
-	for _, name := range []string{"rtt", "replicas", "read-replicas", "cores", "causald", "data-dir"} {
+	for _, name := range []string{"rtt", "replicas", "read-replicas", "cores", "causald", "data-dir", "cache-dir"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch, kill the leader halfway through")
@@ -102,7 +104,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 
 func (f *benchmarkFlags) getTestbedOptions(benchmarks []scenario.Benchmark) (testbed.Options, error) {
 	scale, err := f.getScale()
-	options := testbed.Options{Scale: scale, Seed: f.seed, ManifestPath: f.manifestPath, Local: f.local}
+	options := testbed.Options{Scale: scale, Seed: f.seed, ManifestPath: f.manifestPath, Local: f.local, CacheDirectory: f.cacheDirectory}
 	if f.local.Links == load.NoLinks {
 		options.Local.Links = ""
 	}

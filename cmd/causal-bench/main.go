@@ -14,12 +14,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/bench/load"
+	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/scenario"
 	"causal.example/causal/internal/bench/testbed"
 )
 
 func main() {
+	relay.ServeIfChild()
 	debug.SetGCPercent(load.GCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.

@@ -122,13 +122,15 @@ func (d *Driver) OpenFile(file int) *record.File {
 const (
 	// retryTimeout is the time after which an undecided request is abandoned.
 	retryTimeout = 90 * time.Second
-	retryDelay   = 20 * time.Millisecond
+	// The delay after each round of all offices doubles from retryDelay to maxRetryDelay, so that retries do not overload the driver.
+	retryDelay    = 20 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
 )
 
 // Retry calls attempt for office and then for the following offices, until the
 // server decides. isUncertain reports that an attempt had an unknown outcome.
 func (d *Driver) Retry(office int, attempt func(office int) error) (isUncertain bool, err error) {
-	start := time.Now()
+	start, delay := time.Now(), retryDelay
 	for attemptCount := 1; ; attemptCount++ {
 		err = attempt(office)
 		if !isUndecided(err) {
@@ -139,7 +141,8 @@ func (d *Driver) Retry(office int, attempt func(office int) error) (isUncertain 
 			return isUncertain, err
 		}
 		if office = (office + 1) % len(d.Offices); attemptCount%len(d.Offices) == 0 {
-			time.Sleep(retryDelay)
+			time.Sleep(delay/2 + rand.N(delay/2))
+			delay = min(2*delay, maxRetryDelay)
 		}
 	}
 }

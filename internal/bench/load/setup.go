@@ -60,7 +60,6 @@ func (d *Driver) PushBatches(ctx context.Context, user *protocol.User, batches [
 		if _, err := d.Retry(0, func(int) error { _, err := d.Offices[0].Endpoint.Push(user, push); return err }); err != nil {
 			return fmt.Errorf("push %d branches from %s on: %w", len(batch.Branches), batch.Branches[0].Name, err)
 		}
-		batch.Pack = nil // The first pack is a large part of the driver's memory.
 		return nil
 	})
 }

@@ -3,6 +3,7 @@
 package machine
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -55,8 +56,8 @@ func ResolveCoreCount(serverCount, coreCount int) int {
 }
 
 // AllocateCores gives each of serverCount servers coreCount cores of its own,
-// and confines this process to the rest. With a coreCount of 0, all share all cores.
-func AllocateCores(serverCount, coreCount int) ([]Cores, error) {
+// and confines this process and driverPIDs to the rest. With a coreCount of 0, all share all cores.
+func AllocateCores(serverCount, coreCount int, driverPIDs ...int) ([]Cores, error) {
 	coreCount = ResolveCoreCount(serverCount, coreCount)
 	allocations := make([]Cores, serverCount)
 	if coreCount == 0 {
@@ -73,7 +74,10 @@ func AllocateCores(serverCount, coreCount int) ([]Cores, error) {
 		allocations[index], available = available[:coreCount], available[coreCount:]
 	}
 	runtime.GOMAXPROCS(len(available))
-	return allocations, available.Confine(os.Getpid())
+	for _, pid := range append(driverPIDs, os.Getpid()) {
+		err = errors.Join(err, available.Confine(pid))
+	}
+	return allocations, err
 }
 
 // listInitialCores returns the affinity that this process had at the first call.

@@ -10,6 +10,7 @@ package protocol
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/json"
@@ -36,6 +37,11 @@ const (
 	idleTimeout    = 20 * time.Second
 	maxRefusalSize = 1 << 20
 )
+
+// Replies of megabytes have a pool of their own, or thousands of small requests in flight would each hold such a buffer.
+var smallBuffers, largeBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+
+func newBuffer() any { return new(bytes.Buffer) }
 
 // User is a login with its token.
 type User struct {
@@ -119,8 +125,9 @@ type request struct {
 	requestID string
 	body      []byte
 	// bulkBody follows body, and is not copied.
-	bulkBody [][]byte
-	timeout  time.Duration
+	bulkBody     [][]byte
+	timeout      time.Duration
+	isReplyLarge bool
 	// readStream, if set, consumes the start of a successful reply without buffering it.
 	readStream func(io.Reader) error
 }
@@ -160,8 +167,13 @@ func (e *Endpoint) exchange(request *request, parseReply func(header http.Header
 	if err != nil {
 		return api.Refusef(api.CodeUnavailable, "connect: %v", err)
 	}
-	body := getBuffer()
-	defer bodyBuffers.Put(body)
+	pool := &smallBuffers
+	if request.isReplyLarge {
+		pool = &largeBuffers
+	}
+	body := pool.Get().(*bytes.Buffer)
+	defer pool.Put(body)
+	body.Reset()
 	response, err := e.roundTrip(conn, request, body) //nolint:bodyclose // roundTrip has read the body.
 	if err != nil {
 		_ = conn.Close()

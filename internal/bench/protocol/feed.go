@@ -24,7 +24,7 @@ type ChangePage struct {
 func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err error) {
 	repository := strings.TrimSuffix(path.Base(e.gitURL.Path), ".git")
 	route := "/api/v1/repos/" + repository + "/changes?scope=" + api.DefaultScope + "&cursor=" + url.QueryEscape(cursor)
-	err = e.exchange(&request{user: user, path: route, isPathAbsolute: true}, func(header http.Header, body []byte) error {
+	err = e.exchange(&request{user: user, path: route, isPathAbsolute: true, isReplyLarge: true}, func(header http.Header, body []byte) error {
 		// The fields of api.Changes from the cursor on follow the records.
 		start := bytes.LastIndex(body, []byte(`"cursor":`))
 		if start < 0 || json.Unmarshal(append([]byte("{"), body[start:]...), &page) != nil {

@@ -34,7 +34,12 @@ type Push struct {
 
 // AdvertiseForPush downloads the ref advertisement that Git reads before each push.
 func (e *Endpoint) AdvertiseForPush(user *User) error {
-	return e.exchange(&request{user: user, path: "/info/refs?service=git-receive-pack", headers: "Accept-Encoding: gzip\r\n"}, ignoreReply)
+	request := &request{user: user, path: "/info/refs?service=git-receive-pack", headers: "Accept-Encoding: gzip\r\n"}
+	request.readStream = func(stream io.Reader) error {
+		_, err := io.Copy(io.Discard, stream)
+		return err
+	}
+	return e.exchange(request, ignoreReply)
 }
 
 // Push sends a push and returns the server's messages.
@@ -105,7 +110,8 @@ func (e *Endpoint) FindTip(user *User, refPrefix, branch string) (tip oid.ID, is
 		return oid.Zero, false, err
 	}
 	body := encodeUploadCommand("ls-refs", "peel", "ref-prefix "+refPrefix)
-	err = e.exchange(&request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body}, func(header http.Header, body []byte) error {
+	request := &request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body, isReplyLarge: true}
+	err = e.exchange(request, func(header http.Header, body []byte) error {
 		isStale = isStaleReply(header)
 		if end := bytes.Index(body, []byte(" refs/heads/"+branch+"\n")); end >= 2*oid.Size {
 			return tip.UnmarshalText(body[end-2*oid.Size : end])

@@ -6,20 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"sync"
 
 	"causal.example/causal/api"
 )
 
 const lfsHeaders = "Accept: application/vnd.git-lfs+json\r\nContent-Type: application/vnd.git-lfs+json\r\n"
-
-var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func getBuffer() *bytes.Buffer {
-	buffer := bodyBuffers.Get().(*bytes.Buffer)
-	buffer.Reset()
-	return buffer
-}
 
 // LockRequest asks for the lock of one file. Its fields must need no escaping in JSON.
 type LockRequest struct {
@@ -68,7 +59,7 @@ func ignoreReply(http.Header, []byte) error { return nil }
 // CountLocks lists all locks in the default scope, as an editor plugin does,
 // and counts those whose owner's name starts with ownerPrefix.
 func (e *Endpoint) CountLocks(user *User, ownerPrefix string) (count int, isStale bool, err error) {
-	request := &request{user: user, path: "/info/lfs/locks?refspec=refs%2Fheads%2F" + api.DefaultBranch, headers: lfsHeaders}
+	request := &request{user: user, path: "/info/lfs/locks?refspec=refs%2Fheads%2F" + api.DefaultBranch, headers: lfsHeaders, isReplyLarge: true}
 	err = e.exchange(request, func(header http.Header, body []byte) error {
 		count, isStale = bytes.Count(body, []byte(`{"name":"`+ownerPrefix)), isStaleReply(header)
 		return nil

@@ -8,7 +8,6 @@ import (
 
 	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/repogen"
-	"causal.example/causal/internal/netem"
 )
 
 // slowPath is work that must not stall grants. It runs once during crunch.
@@ -139,21 +138,14 @@ const cappedBytesPerSecond = 125_000_000
 // prepareCappedUploads uploads two large assets while every link has a bandwidth limit.
 func prepareCappedUploads(_ context.Context, s *session) (slowPath, error) {
 	assets := []largeAsset{s.newLargeAsset(s.getLargeAssetSize()), s.newLargeAsset(s.getLargeAssetSize())}
-	setBandwidth := func(bytesPerSecond int64) {
-		for _, from := range s.Offices {
-			for _, to := range s.Offices {
-				if link := s.Local.GetLink(from.Name, to.Name); link != nil {
-					link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = bytesPerSecond })
-				}
-			}
-		}
-	}
 	return func(ctx context.Context) error {
-		setBandwidth(cappedBytesPerSecond)
-		defer setBandwidth(0)
-		return load.RunConcurrently(ctx, len(assets), len(assets), func(ctx context.Context, index int) error {
+		if err := s.Local.Relay.SetBandwidth(cappedBytesPerSecond); err != nil {
+			return err
+		}
+		err := load.RunConcurrently(ctx, len(assets), len(assets), func(ctx context.Context, index int) error {
 			return s.NewClient(index%len(s.Offices), s.Users[0]).UploadObject(ctx, assets[index].Object, assets[index].open())
 		})
+		return errors.Join(err, s.Local.Relay.SetBandwidth(0))
 	}, nil
 }
 

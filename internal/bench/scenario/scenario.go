@@ -45,6 +45,7 @@ var Benchmarks = []Benchmark{
 	{Name: "state-size", Summary: "Measure the state per new branch and per new scope", NeedsLocalCluster: true, measure: measureStateSize},
 	{Name: "restart", Summary: "Time a replica's restart until it grants a lock", NeedsLocalCluster: true, measure: measureRestart},
 	{Name: "interference", Summary: "Measure grants during each slow path", NeedsLocalCluster: true, measure: measureInterference},
+	{Name: "clients", Summary: "Time what people wait for in git, git-lfs and git causal", measure: measureClients},
 }
 
 // FindBenchmark returns the benchmark with a name.

@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"causal.example/causal/internal/bench/load"
+	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/report"
 	"causal.example/causal/internal/bench/testbed"
 	"causal.example/causal/internal/testcluster"
 )
 
-func TestMain(m *testing.M) { testcluster.Main(m) }
+func TestMain(m *testing.M) {
+	relay.ServeIfChild()
+	testcluster.Main(m)
+}
 
 func startTestbed(t *testing.T, links string, editScale func(*load.Scale)) *testbed.Testbed {
 	t.Helper()

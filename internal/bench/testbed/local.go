@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/machine"
+	"causal.example/causal/internal/bench/relay"
+	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/devcluster"
 )
 
@@ -30,6 +32,7 @@ type LocalOptions struct {
 // LocalCluster is a cluster of child processes.
 type LocalCluster struct {
 	*devcluster.Cluster
+	Relay *relay.Relay
 	// VoterCount is the number of leading Replicas that vote.
 	VoterCount int
 	cores      []machine.Cores
@@ -58,25 +61,26 @@ func FindProgram(ctx context.Context, name, outputDirectory string) (string, err
 	return installed, nil
 }
 
-func startLocalCluster(ctx context.Context, options LocalOptions) (_ *LocalCluster, err error) {
-	roundTrips, err := devcluster.ParseRoundTrips(options.Links)
+// startLocalCluster starts a new cluster, or a copy of the stopped one in templateDirectory if that is set.
+func startLocalCluster(ctx context.Context, options LocalOptions, templateDirectory string) (_ *LocalCluster, err error) {
+	roundTrips, err := parseLinks(options)
 	if err != nil {
 		return nil, err
 	}
-	if options.Links == load.OfficeLinks && options.VoterCount+options.ReaderCount < devcluster.DefaultVoterCount {
-		return nil, fmt.Errorf("the office links need %d replicas; choose other links for %d", devcluster.DefaultVoterCount, options.VoterCount)
-	}
 	cluster := &LocalCluster{VoterCount: options.VoterCount}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, cluster.stop())
+		}
+	}()
 	if cluster.scratchDirectory, err = os.MkdirTemp("", "causal-bench-"); err != nil {
 		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, os.RemoveAll(cluster.scratchDirectory))
+	options.Directory = cmp.Or(options.Directory, filepath.Join(cluster.scratchDirectory, "cluster"))
+	if templateDirectory != "" {
+		if err := copyDirectory(ctx, templateDirectory, options.Directory); err != nil {
+			return nil, err
 		}
-	}()
-	if options.Directory == "" {
-		options.Directory = filepath.Join(cluster.scratchDirectory, "cluster")
 	}
 	if options.Executable == "" {
 		options.Executable, err = FindProgram(ctx, "causald", cluster.scratchDirectory)
@@ -86,22 +90,51 @@ func startLocalCluster(ctx context.Context, options LocalOptions) (_ *LocalClust
 	if err != nil {
 		return nil, err
 	}
-	coreCount := machine.ResolveCoreCount(options.VoterCount+options.ReaderCount, options.CoreCount)
-	cluster.Cluster, err = devcluster.Start(ctx, devcluster.Options{
-		Directory: options.Directory, Executable: options.Executable,
-		VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
-		RoundTrips:     roundTrips,
-		GetEnvironment: func(string) []string { return make(machine.Cores, coreCount).GetEnvironment() },
-	})
-	if err != nil {
+	if cluster.Relay, err = relay.Start(); err != nil {
 		return nil, err
 	}
-	return cluster, nil
+	var linkErr error
+	coreCount := machine.ResolveCoreCount(options.VoterCount+options.ReaderCount, options.CoreCount)
+	cluster.Cluster, err = devcluster.Start(ctx, devcluster.Options{
+		Directory: options.Directory, Executable: options.Executable, VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
+		GetEnvironment: func(string) []string { return make(machine.Cores, coreCount).GetEnvironment() },
+		EditConfig: func(settings *config.Config) {
+			linkErr = errors.Join(linkErr, cluster.routeLinks(settings, roundTrips))
+		},
+	})
+	return cluster, errors.Join(err, linkErr)
+}
+
+func parseLinks(options LocalOptions) ([]devcluster.RoundTrip, error) {
+	roundTrips, err := devcluster.ParseRoundTrips(options.Links)
+	lastName := string(rune('a' + options.VoterCount + options.ReaderCount - 1))
+	for _, link := range roundTrips {
+		if len(link.First) != 1 || len(link.Second) != 1 || min(link.First, link.Second) < "a" || max(link.First, link.Second) > lastName {
+			return nil, fmt.Errorf("the link %s-%s names a replica outside a to %s; choose other round-trip times", link.First, link.Second, lastName)
+		}
+	}
+	return roundTrips, err
+}
+
+// routeLinks makes one replica reach its peers through the relay, where roundTrips has a link to them.
+func (c *LocalCluster) routeLinks(settings *config.Config, roundTrips []devcluster.RoundTrip) (err error) {
+	addresses := settings.Peer.AddressOverrides
+	for _, link := range roundTrips {
+		peer, isEnd := map[string]string{link.First: link.Second, link.Second: link.First}[settings.Name]
+		if !isEnd {
+			continue
+		}
+		route := relay.Route{From: settings.Name, To: peer, Target: addresses[peer], RoundTrip: link.Duration}
+		if addresses[peer], err = c.Relay.Listen(route); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // confineReplicas gives each replica its own cores, now and after restarts.
 func (c *LocalCluster) confineReplicas(coreCount int) (err error) {
-	if c.cores, err = machine.AllocateCores(len(c.Replicas), coreCount); err != nil {
+	if c.cores, err = machine.AllocateCores(len(c.Replicas), coreCount, c.Relay.GetPID()); err != nil {
 		return err
 	}
 	for index, replica := range c.Replicas {
@@ -123,4 +156,12 @@ func (c *LocalCluster) StartStoppedReplicas(ctx context.Context) error {
 	return c.WaitUntilReady(ctx, c.Replicas...)
 }
 
-func (c *LocalCluster) stop() error { return errors.Join(c.Stop(), os.RemoveAll(c.scratchDirectory)) }
+func (c *LocalCluster) stop() (err error) {
+	if c.Cluster != nil {
+		err = c.Stop()
+	}
+	if c.Relay != nil {
+		c.Relay.Stop()
+	}
+	return errors.Join(err, os.RemoveAll(c.scratchDirectory))
+}

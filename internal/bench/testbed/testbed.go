@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -39,6 +40,8 @@ type Options struct {
 	// ManifestPath, if set, is the cluster.json of a running cluster to use instead of Local.
 	ManifestPath string
 	Local        LocalOptions
+	// CacheDirectory, if set, keeps a copy of each freshly loaded local cluster, from which later runs start.
+	CacheDirectory string
 }
 
 // Testbed is a loaded cluster with its driver.
@@ -51,11 +54,19 @@ type Testbed struct {
 	Admin       *protocol.User
 	// Local is nil unless Start started the cluster.
 	Local *LocalCluster
+
+	cache cacheEntry
+	// cachedAccounts is set if the cluster is a copy from the cache.
+	cachedAccounts *accounts
 }
 
 // Start generates the repository, starts or finds the cluster, and loads it. Call Close at the end.
 func Start(ctx context.Context, options Options) (_ *Testbed, err error) {
-	bed := &Testbed{}
+	bed := &Testbed{cache: getCacheEntry(options)}
+	templateDirectory := ""
+	if bed.cachedAccounts = bed.cache.readAccounts(); bed.cachedAccounts != nil {
+		templateDirectory = bed.cache.getClusterPath()
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, bed.Close())
@@ -73,7 +84,7 @@ func Start(ctx context.Context, options Options) (_ *Testbed, err error) {
 	group.Go(func() (err error) {
 		if options.ManifestPath != "" {
 			manifest, err = readManifest(options.ManifestPath)
-		} else if bed.Local, err = startLocalCluster(ctx, options.Local); err == nil {
+		} else if bed.Local, err = startLocalCluster(ctx, options.Local, templateDirectory); err == nil {
 			manifest, err = devcluster.ReadManifest(bed.Local.Directory)
 		}
 		return err
@@ -150,8 +161,8 @@ func (t *Testbed) loadCluster(ctx context.Context, manifest *devcluster.Manifest
 		ReplicaCount: len(manifest.Replicas), Links: "of the running cluster", Hardware: machine.Describe(),
 	}
 	// A running cluster may have the repositories and users of earlier runs.
-	suffix := strings.ToLower(rand.Text()[:4])
-	target := load.Target{Repository: "crunch-" + suffix, Users: make([]*protocol.User, scale.UserCount)}
+	names := cmp.Or(t.cachedAccounts, &accounts{Suffix: strings.ToLower(rand.Text()[:4])})
+	target := load.Target{Repository: "crunch-" + names.Suffix}
 	for _, replica := range manifest.Replicas {
 		endpoint, err := protocol.NewEndpoint(replica.URL + "/" + target.Repository + ".git")
 		if err != nil {
@@ -160,48 +171,74 @@ func (t *Testbed) loadCluster(ctx context.Context, manifest *devcluster.Manifest
 		target.Offices = append(target.Offices, load.Office{Name: replica.Name, Locks: endpoint, Endpoint: endpoint, URL: replica.URL})
 	}
 	t.Driver = load.NewDriver(target, repository)
+	if t.cachedAccounts != nil {
+		t.setUsers(names)
+	} else if err := t.pushRepository(ctx, names); err != nil {
+		return err
+	}
+	for _, batch := range repository.Batches {
+		batch.Pack = nil
+	}
+	runtime.GC() // The next collection's target would otherwise count the packs.
+	return t.timeStep("take the standing locks", func() error { return t.TakeStandingLocks(ctx, scale.StandingLockCount) })
+}
+
+func (t *Testbed) pushRepository(ctx context.Context, names *accounts) error {
 	for _, step := range []struct {
 		name string
 		run  func() error
 	}{
-		{"create the users", func() error { return t.createAccounts(ctx, suffix) }},
+		{"create the users", func() error { return t.createAccounts(ctx, names) }},
 		{"upload the LFS objects", func() error { return t.UploadObjects(ctx) }},
-		{"push main", func() error { return t.PushBatches(ctx, t.Admin, repository.Batches[:1]) }},
-		{"push the other branches", func() error { return t.PushBatches(ctx, t.StandingUser, repository.Batches[1:]) }},
+		{"push main", func() error { return t.PushBatches(ctx, t.Admin, t.Repository.Batches[:1]) }},
+		{"push the other branches", func() error { return t.PushBatches(ctx, t.StandingUser, t.Repository.Batches[1:]) }},
 		{"wait for all replicas", func() error { return t.WaitForObjects(ctx) }},
-		{"take the standing locks", func() error { return t.TakeStandingLocks(ctx, scale.StandingLockCount) }},
 	} {
 		if err := t.timeStep(step.name, step.run); err != nil {
 			return err
 		}
 	}
-	return nil
+	if t.cache == "" {
+		return nil
+	}
+	return t.timeStep("fill the cache", func() error { return t.cache.save(ctx, t.Local, names) })
 }
 
-func (t *Testbed) createAccounts(ctx context.Context, suffix string) (err error) {
-	if _, err := t.NewClient(0, t.Admin).CreateRepository(ctx, api.RepositorySettings{}); err != nil {
-		return err
+func (a *accounts) getUserName(index int) string {
+	if index == 0 {
+		return "standing-" + a.Suffix
 	}
-	if t.StandingUser, err = t.CreateUser(ctx, "standing-"+suffix); err != nil {
-		return err
-	}
-	return load.RunConcurrently(ctx, len(t.Users), accountConcurrency, func(ctx context.Context, index int) (err error) {
-		t.Users[index], err = t.CreateUser(ctx, fmt.Sprintf("artist%d-%s", index, suffix))
-		return err
-	})
+	return fmt.Sprintf("artist%d-%s", index, a.Suffix)
 }
 
-// CreateUser creates a user with the write role.
-func (t *Testbed) CreateUser(ctx context.Context, name string) (*protocol.User, error) {
+func (t *Testbed) setUsers(names *accounts) {
+	var users []*protocol.User
+	for index, token := range names.Tokens {
+		users = append(users, protocol.NewUser(names.getUserName(index), token))
+	}
+	t.StandingUser, t.Users = users[0], users[1:]
+}
+
+// createAccounts creates the repository and its writers, and fills names.Tokens.
+func (t *Testbed) createAccounts(ctx context.Context, names *accounts) error {
 	admin := t.NewClient(0, t.Admin)
-	if _, err := admin.CreateUser(ctx, api.CreateUserRequest{Name: name}); err != nil {
-		return nil, err
+	if _, err := admin.CreateRepository(ctx, api.RepositorySettings{}); err != nil {
+		return err
 	}
-	token, err := admin.CreateToken(ctx, name, api.CreateTokenRequest{Label: "benchmark"})
-	if err != nil {
-		return nil, err
-	}
-	return protocol.NewUser(name, token.Secret), admin.SetRole(ctx, name, api.RoleWrite)
+	names.Tokens = make([]string, 1+t.Scale.UserCount)
+	defer t.setUsers(names)
+	return load.RunConcurrently(ctx, len(names.Tokens), accountConcurrency, func(ctx context.Context, index int) error {
+		name := names.getUserName(index)
+		if _, err := admin.CreateUser(ctx, api.CreateUserRequest{Name: name}); err != nil {
+			return err
+		}
+		token, err := admin.CreateToken(ctx, name, api.CreateTokenRequest{Label: "benchmark"})
+		if err != nil {
+			return err
+		}
+		names.Tokens[index] = token.Secret
+		return admin.SetRole(ctx, name, api.RoleWrite)
+	})
 }
 
 // FindLeader returns the index of the leader's office.
@@ -225,6 +262,7 @@ func (t *Testbed) ListProcesses() []machine.Process {
 		for _, replica := range t.Local.Replicas {
 			processes = append(processes, machine.Process{Name: "replica " + replica.Name, GetPID: replica.GetPID})
 		}
+		processes = append(processes, machine.Process{Name: "links", GetPID: t.Local.Relay.GetPID})
 	}
 	return append(processes, machine.Process{Name: "driver", GetPID: os.Getpid})
 }
