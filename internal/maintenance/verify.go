@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/gitstore"
@@ -14,13 +13,8 @@ import (
 	"causal.example/causal/internal/state"
 )
 
-const (
-	// A replica gets catchUpTimeout to apply the checkpoint.
-	catchUpTimeout      = 30 * time.Second
-	catchUpPollInterval = 10 * time.Millisecond
-	// maxProblemCount bounds the problems that one replica reports.
-	maxProblemCount = 100
-)
+// maxProblemCount bounds the problems that one replica reports.
+const maxProblemCount = 100
 
 type verifyRequest struct {
 	api.VerifyRequest
@@ -76,8 +70,8 @@ func compareDigests(subject string, replicas []api.ReplicaVerification, getDiges
 
 func (s *Service) verifyReplica(ctx context.Context, _ string, request verifyRequest) (api.ReplicaVerification, error) {
 	database := s.config.Database
-	for deadline := time.Now().Add(catchUpTimeout); database.GetSequence() < request.Sequence && time.Now().Before(deadline) && ctx.Err() == nil; {
-		time.Sleep(catchUpPollInterval)
+	if err := database.ReadBarrier(ctx); err != nil {
+		return api.ReplicaVerification{}, err
 	}
 	check := replicaCheck{
 		objects: s.config.Objects, report: api.ReplicaVerification{Name: s.config.GetStatus().Name}, absentLinks: map[string][]oid.ID{},

@@ -1,0 +1,76 @@
+package maintenance
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/gitstore"
+	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/state"
+)
+
+func TestProblemsNameTheReplicasThatDiffer(t *testing.T) {
+	actual := listProblems([]api.ReplicaVerification{
+		{Name: "a", ChainsDigest: "1", StateDigest: "2"},
+		{Name: "b", ChainsDigest: "3", StateDigest: "2"},
+		{Name: "c", ChainsDigest: "1", StateDigest: "2"},
+		{Name: "d", Problems: []string{"not verified"}},
+	})
+	expected := []string{"the replicas differ in locks and chains: a, c against b", "replica d: not verified"}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("problems are %q, expected %q", actual, expected)
+	}
+}
+
+func TestChainCheckFindsGapsWrongHeadsAndAbsentRevisions(t *testing.T) {
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	store, err := state.Open(t.TempDir(), state.Options{})
+	requireNoError(err)
+	defer store.Close()
+	git, err := gitstore.Open(gitstore.Config{Directory: t.TempDir()})
+	requireNoError(err)
+	defer git.Close()
+	repository, err := git.OpenRepository("game")
+	requireNoError(err)
+
+	revision := oid.ID{1}
+	command, err := store.Evaluate(func(txn *state.Txn) error {
+		putChain := func(id state.FileID, head state.Link, links ...state.Link) {
+			id.Repository, id.Scope = "game", "default"
+			id.Record().Put(txn, state.File{Path: string(id.Key), Head: head, LinkCount: 2})
+			for _, link := range links {
+				id.Link(link.Index).Put(txn, link)
+			}
+		}
+		first, second := state.Link{}, state.Link{Index: 1, Revision: revision}
+		putChain(state.FileID{Key: "gap"}, second, second)
+		putChain(state.FileID{Key: "head"}, second, first, state.Link{Index: 1})
+		putChain(state.FileID{Key: "intact"}, second, first, second)
+		return nil
+	})
+	requireNoError(err)
+	_, err = store.Apply(1, [][]byte{command})
+	requireNoError(err)
+
+	check := replicaCheck{absentLinks: map[string][]oid.ID{}}
+	requireNoError(store.Read(func(view *state.View) error {
+		for file := range view.ScanFiles("game", "default", "") {
+			check.checkChain(view, repository, file)
+		}
+		return nil
+	}))
+	problems := check.report.Problems
+	if len(problems) != 2 || !strings.Contains(problems[0], `"gap"`) || !strings.Contains(problems[1], `"head"`) {
+		t.Errorf("problems are %q, expected one each about gap and head", problems)
+	}
+	if absent := check.absentLinks["game"]; !slices.Equal(absent, []oid.ID{revision}) {
+		t.Errorf("absent objects are %v, expected %v", absent, revision)
+	}
+}

@@ -1,0 +1,131 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testcluster"
+)
+
+// runPushLoad has a user push new assets to a branch of their own until stop is
+// called. pushCount counts the acknowledged pushes.
+func runPushLoad(t *testing.T, repository *testcluster.Repository, user, replicaName string) (pushCount *atomic.Int64, stop func()) {
+	shell := repository.Clone(user, replicaName)
+	shell.RunGit("switch", "-c", user)
+	pushCount = new(atomic.Int64)
+	var isStopped atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		const script = `echo "$1" > "$1.uasset" && git add . && git commit -qm "$1" && git push -q origin HEAD`
+		for !isStopped.Load() {
+			if output, err := shell.TryRun("sh", "-c", script, "sh", fmt.Sprint(user, pushCount.Load())); err != nil {
+				t.Errorf("push as %s: %v\n%s", user, err, output)
+				return
+			}
+			pushCount.Add(1)
+		}
+	})
+	stop = func() {
+		isStopped.Store(true)
+		running.Wait()
+	}
+	t.Cleanup(stop)
+	return pushCount, stop
+}
+
+// restoreCluster destroys all replicas and restores them from a backup.
+func restoreCluster(t *testing.T, cluster *testcluster.Cluster, arguments ...string) {
+	t.Helper()
+	for _, replica := range cluster.Replicas {
+		requireSuccess(t, replica.Wipe())
+	}
+	testcluster.NewShell(t).Run("causald", append([]string{"restore", "--config", cluster.GetReplica("b").ConfigPath}, arguments...)...)
+	cluster.Restart("a", "b", "c")
+}
+
+func TestRestoreFromABackupTakenUnderLoadPassesVerify(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w := startWorkload(t, cluster, "a")
+	admin, directory := newAdminShell(t, cluster, "c"), filepath.Join(t.TempDir(), "backup")
+	first := admin.Run("causald", "backup", directory)
+	requireContains(t, first, "and 2 LFS objects")
+	requireContains(t, admin.Run("causald", "backup", directory), "Copied 0 B of Git objects and 0 LFS objects")
+
+	bobCount, stopBob := runPushLoad(t, w.Repository, "bob", "b")
+	_, stopCarol := runPushLoad(t, w.Repository, "carol", "c")
+	testcluster.WaitUntil(t, "the load runs", func() bool { return bobCount.Load() >= 2 || t.Failed() })
+	acknowledgedCount := bobCount.Load()
+	admin.Run("causald", "backup", directory)
+	runVerify(t, cluster)
+	admin.Run("causald", "gc")
+	stopBob()
+	stopCarol()
+
+	// This lock and this cursor are newer than the backup.
+	lateLocks, err := w.NewClient("bob", "b").Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{"Late.umap"}})
+	requireSuccess(t, err)
+	lateChanges, _, err := w.NewClient("bob", "b").GetChanges(t.Context(), client.FeedQuery{})
+	requireSuccess(t, err)
+	restoreCluster(t, cluster, directory)
+
+	for _, replica := range runVerify(t, cluster).Replicas {
+		requireEqual(t, "objects that a voter lacked", replica.FetchedCount, 0)
+	}
+	w.requireIntact("a")
+	bob := w.Clone("bob", "c", "--branch", "bob")
+	lastAsset := fmt.Sprint("bob", acknowledgedCount-1)
+	requireEqual(t, "the last asset before the backup", bob.ReadFile(lastAsset+".uasset"), lastAsset+"\n")
+
+	carol := w.NewClient("carol", "a")
+	locks, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{"Late.umap"}})
+	requireSuccess(t, err)
+	if locks[0].ID == lateLocks[0].ID {
+		t.Fatalf("lock id %s was issued twice", locks[0].ID)
+	}
+	changes, _, err := carol.GetChanges(t.Context(), client.FeedQuery{Cursor: lateChanges.Cursor})
+	if err != nil || !changes.Reset {
+		t.Fatalf("cursor %s from before the restore gave %+v, %v; expected a reset", lateChanges.Cursor, changes, err)
+	}
+
+	lines := strings.Fields(first)
+	restoreCluster(t, cluster, directory, "--snapshot", lines[len(lines)-1])
+	requireEqual(t, "branches of the first backup", w.requireReadable("a").RunGit("branch", "--remotes", "--list", "*/bob"), "")
+}
+
+func TestBackupAndRestoreRefuseToDamageData(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	admin, replica := newAdminShell(t, cluster, "a"), cluster.GetReplica("a")
+	admin.WriteFile("documents/letter.txt", "not a backup")
+	admin.RunExpectingFailure("neither empty nor a backup", "causald", "backup", "documents")
+	admin.RunExpectingFailure("no complete backup", "causald", "restore", "documents", "--config", replica.ConfigPath)
+	_, err := w.NewClient("alice", "a").OpenBackupState(t.Context())
+	requireCode(t, err, api.CodeForbidden)
+
+	admin.Run("causald", "backup", "backup")
+	admin.RunGit("--git-dir", filepath.Join("backup", "git", w.Name+".git"), "fsck", "--strict")
+	restore := []string{"restore", "backup", "--config", replica.ConfigPath}
+	admin.RunExpectingFailure("in use by another process", "causald", restore...)
+	replica.Kill()
+	admin.RunExpectingFailure("never overwrites", "causald", restore...)
+
+	// A damaged backup is refused, and the restore can be repeated once it is repaired.
+	requireSuccess(t, replica.Wipe())
+	id := client.HashObject([]byte(w.content)).OID
+	objectPath := admin.GetPath(filepath.Join("backup", "lfs", "objects", w.Name, id[:2], id))
+	corruptFiles(t, "/", objectPath)
+	admin.RunExpectingFailure(id, "causald", restore...)
+	requireSuccess(t, os.WriteFile(objectPath, []byte(w.content), 0o600))
+	admin.Run("causald", restore...)
+	cluster.Restart("a")
+	w.requireIntact("a")
+}
