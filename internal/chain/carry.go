@@ -10,6 +10,10 @@ import (
 // as an edit. It does not classify the file first, so a merge reads no blob of
 // a file that it takes from the trunk.
 func (e *evaluation) applyRule(step *step, chain *fileChain, change fileChange) error {
+	// No parent is above the head, so this is unchanged or a carry without a new anchor.
+	if isAtHead, err := chain.containsHead(change.result); err != nil || isAtHead {
+		return err
+	}
 	parents := change.parents
 	if !step.isNewCommit {
 		parents = change.listSnapshots()
@@ -31,28 +35,23 @@ func (e *evaluation) applyRule(step *step, chain *fileChain, change fileChange) 
 	if carriedIndex > floor {
 		return e.carryLink(chain, change.result, carriedIndex)
 	}
-	return e.checkEdit(step, chain, fileChange{change.key, change.result, parents}, floor)
+	change.parents = parents
+	return e.checkEdit(step, chain, change, floor)
 }
 
 // findFloor returns the highest position of parents, and whether a parent at
 // that position has content.
 func (c *fileChain) findFloor(parents []snapshot, content oid.ID) (floor int, hasContent bool, err error) {
 	floor = OffChain
-	// Parents that have content go first. One of them is usually at the head,
-	// and then the positions of the others need no lookup.
-	for _, isSameContent := range []bool{true, false} {
-		for _, parent := range parents {
-			if floor == c.record.Head.Index || (parent.getContent() == content) != isSameContent {
-				continue
-			}
-			position, err := c.getPosition(parent)
-			if err != nil {
-				return OffChain, false, err
-			}
-			if isSameContent || position > floor {
-				floor, hasContent = max(floor, position), isSameContent
-			}
+	for _, parent := range parents {
+		position, err := c.getPosition(parent)
+		if err != nil {
+			return OffChain, false, err
 		}
+		if position > floor {
+			floor, hasContent = position, false
+		}
+		hasContent = hasContent || position == floor && parent.getContent() == content
 	}
 	return floor, hasContent, nil
 }

@@ -19,7 +19,11 @@ func (e *evaluation) checkClash(step *step, chain *fileChain, change fileChange)
 	}
 	trunk, err := e.readSnapshot(step.scope.TrunkTip, change.key)
 	isInherited := func(source snapshot) bool { return slices.Equal(source.entries, entries) }
-	if err != nil || isInherited(trunk) || slices.ContainsFunc(change.parents, isInherited) {
+	parents := change.parents
+	if step.spansUpdate {
+		parents = parents[:1] // An update must not spread another branch's clash.
+	}
+	if err != nil || isInherited(trunk) || slices.ContainsFunc(parents, isInherited) {
 		return err
 	}
 	isUnmergeable, err := chain.isUnmergeable(change.result)

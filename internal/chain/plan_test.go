@@ -66,6 +66,8 @@ func TestPlanOfTheLastPush(t *testing.T) {
 			planSummary{MembershipCount: 1, ReadSet: keys{"a.txt"}, MergeableTrunkChanges: keys{"a.txt"}}},
 		{"reset is forced", "start; fork A; commit A a.txt=t; push bob A; branch A main; push bob A",
 			planSummary{IsForced: true}},
+		{"merge of a branch with older attributes", "start; fork A; commit A a.txt=t; commit main .gitattributes=x; push bob A main; merge main A; push bob main",
+			planSummary{NewCommitCount: 1, MembershipCount: 1, ReadSet: keys{"a.txt"}, MergeableTrunkChanges: keys{"a.txt"}}},
 		{"nested attributes on the default branch", "start; commit main d/.gitattributes=x; push bob main",
 			planSummary{NewCommitCount: 1, MembershipCount: 1, ReadSet: keys{"d/.gitattributes"}, MergeableTrunkChanges: keys{"d/.gitattributes"}, ChangesAttributes: true}},
 	} {

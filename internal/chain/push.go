@@ -256,8 +256,8 @@ func (e *evaluation) checkCommits(commits []oid.ID, tipStep *step) error {
 		if len(current.parents) == 0 {
 			current.parents = []oid.ID{oid.Zero}
 		}
-		// One commit on top of the old tip has the diff of tipStep and implies it.
-		current.spansUpdate = id == tipStep.commit && slices.Equal(current.parents, tipStep.parents)
+		// A new tip whose first parent is the old tip checks all that tipStep would.
+		current.spansUpdate = id == tipStep.commit && current.parents[0] == tipStep.parents[0]
 		if err := e.applyTrailers(current, commit.CarriedRevisions); err != nil {
 			return err
 		}

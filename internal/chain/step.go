@@ -22,7 +22,7 @@ type step struct {
 	isMerge     bool
 	// appliesRule is false for an update whose tip needs no check against chains.
 	appliesRule bool
-	// spansUpdate is set if the step leads from the old tip to the new tip.
+	// spansUpdate is set if parents[0] is the old tip and commit is the new tip.
 	spansUpdate bool
 }
 
@@ -31,6 +31,8 @@ type fileChange struct {
 	key     filekey.Key
 	result  snapshot
 	parents []snapshot
+	// differsFromFirstParent is set for a change of content, mode or spelling.
+	differsFromFirstParent bool
 }
 
 // getPath returns the spelling in the commit, or in a parent for a delete.
@@ -78,6 +80,7 @@ func (e *evaluation) checkStep(step *step) error {
 			return err
 		}
 		change := fileChange{key: key, result: result, parents: make([]snapshot, len(step.parents))}
+		change.differsFromFirstParent = changesByKey[key][0].parentIndex == 0
 		for parentIndex, parent := range step.parents {
 			change.parents[parentIndex] = snapshot{parent, revertChanges(result.entries, changesByKey[key], parentIndex)}
 		}
@@ -117,7 +120,7 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 			return err
 		}
 	}
-	if step.spansUpdate && step.branch.Branch == DefaultBranch && isAttributesFile(change.key) {
+	if step.spansUpdate && change.differsFromFirstParent && step.branch.Branch == DefaultBranch && isAttributesFile(change.key) {
 		e.plan.ChangesAttributes = true
 	}
 	if change.result.getContent() == change.parents[0].getContent() {
