@@ -18,11 +18,24 @@ const (
 	// accessUser admits every user. The handler limits what each one sees.
 	accessUser
 	accessClusterAdmin
+	// accessDelegated leaves authentication to the handler, for pages with a sign-in form.
+	accessDelegated
 )
 
 var minimumRoles = map[access]state.Role{accessRead: state.RoleRead, accessWrite: state.RoleWrite, accessAdmin: state.RoleAdmin}
 
 var crossOriginProtection http.CrossOriginProtection
+
+// checkAccess authenticates and authorizes the caller.
+func (h *Handler) checkAccess(call *exchange, required access) error {
+	if required == accessDelegated {
+		return nil
+	}
+	if err := h.authenticate(call); err != nil {
+		return err
+	}
+	return h.authorize(call, required)
+}
 
 func (h *Handler) authenticate(call *exchange) (err error) {
 	// A browser attaches remembered Basic credentials to requests from any site.

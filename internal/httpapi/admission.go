@@ -29,14 +29,14 @@ type gates struct {
 	batch *gate
 	// idle requests are long polls and streams.
 	idle                          *gate
-	list, changes                 *gate
+	list, changes, page           *gate
 	push, fetch, upload, download *gate
 
 	// Handlers enter the remaining gates around the part of a request that
 	// takes a whole core or much memory.
 	largeJSONBody, largeFetchBody *gate
 	lockEncoding, refEncoding     *gate
-	clone                         *gate
+	clone, rendering              *gate
 }
 
 func newGates() gates {
@@ -53,6 +53,7 @@ func newGates() gates {
 		idle:           newGate("waiting", 65_536, time.Second),
 		list:           newGate("lock list", 1024, lfsTimeout),
 		changes:        newGate("change list", 128, lfsTimeout),
+		page:           newGate("page", 1024, lfsTimeout),
 		push:           newGate("push", 1024, gitTimeout),
 		fetch:          newGate("fetch", 1024, gitTimeout),
 		upload:         newGate("upload", 512, lfsTimeout),
@@ -61,6 +62,7 @@ func newGates() gates {
 		largeFetchBody: newGate("large fetch", 16, gitTimeout),
 		lockEncoding:   newGate("lock list", quarterOfCores, lfsTimeout),
 		refEncoding:    newGate("ref list", max(2, quarterOfCores), gitTimeout),
+		rendering:      newGate("page", max(4, quarterOfCores), lfsTimeout),
 		clone:          newGate("clone", max(2, quarterOfCores), gitTimeout),
 	}
 }

@@ -73,7 +73,7 @@ func New(config Config) *Handler {
 		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
 		gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
 	}
-	for _, row := range slices.Concat(handler.listRoutes(), handler.listAdminRoutes(), handler.listMaintenanceRoutes()) {
+	for _, row := range slices.Concat(handler.listRoutes(), handler.listAdminRoutes(), handler.listMaintenanceRoutes(), handler.listPageRoutes()) {
 		handler.addRoute(row)
 	}
 	return handler
@@ -137,10 +137,7 @@ func (h *Handler) serveRoute(call *exchange, row route) error {
 			return err
 		}
 	}
-	if err := h.authenticate(call); err != nil {
-		return err
-	}
-	if err := h.authorize(call, row.access); err != nil {
+	if err := h.checkAccess(call, row.access); err != nil {
 		return err
 	}
 	if err := row.gate.enter(call.ctx); err != nil {

@@ -105,8 +105,5 @@ func (s *eventStream) checkAccess() error {
 		return nil
 	}
 	s.authorizedAt = time.Now()
-	if err := s.handler.authenticate(s.call); err != nil {
-		return err
-	}
-	return s.handler.authorize(s.call, accessRead)
+	return s.handler.checkAccess(s.call, accessRead)
 }

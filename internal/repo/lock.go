@@ -23,7 +23,7 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 	if err != nil {
 		return api.LockList{}, err
 	}
-	return updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
+	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
 		if err != nil {
 			return api.LockList{}, err
@@ -33,6 +33,8 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		}
 		return origin.lockFiles(paths, body.SkipMergeable)
 	})
+	s.refusals.addRefusal(request.Repository, err, time.Now())
+	return reply, err
 }
 
 // requireLockable adds what all grants on the branch depend on to the read set.

@@ -55,6 +55,8 @@ type Service struct {
 	attributes sync.Map // repository name -> cachedAttributes
 	watchers   fileWatchers
 	sequencers sequencers
+	refusals   refusalCounter
+	unlanded   sync.Map // repository name -> *unlandedIndex
 
 	journal *pushjournal.Journal
 	// journalMutex orders provisional pushes and their replay.
@@ -90,6 +92,7 @@ func New(config Config) (*Service, error) {
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
 	service.objects.SetExtraRoots(service.listProvisionalRoots)
 	service.network.Handle("POST "+submitPath, service.newSubmitHandler())
+	peer.HandleCall(service.network, contentionPath, service.handleContentionCall)
 	service.background.Go(service.runReplayLoop)
 	service.background.Go(service.runOutcomeExpiry)
 	return service, nil

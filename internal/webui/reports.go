@@ -1,0 +1,78 @@
+package webui
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"causal.example/causal/api"
+)
+
+func (s *site) showRepositories(v *visit) error {
+	list, isStale, err := s.Accounts.ListRepositories(v.ctx, v.identity.Caller)
+	if err != nil {
+		return err
+	}
+	v.page.IsStale = isStale
+	return v.render("repositories", "Repositories", list.Repositories)
+}
+
+func (s *site) showUnlandedHeads(v *visit) error {
+	heads, isStale, err := s.Repo.ListUnlandedHeads(v.ctx, v.identity)
+	if err != nil {
+		return err
+	}
+	v.page.IsStale = isStale
+	return renderTable(v, "unlanded", "Unlanded heads", heads)
+}
+
+func (s *site) showContendedFiles(v *visit) error {
+	contention, isStale, err := s.Repo.GetContention(v.ctx, v.identity)
+	if err != nil {
+		return err
+	}
+	v.page.IsStale = isStale
+	return v.render("contended", "Contended files", contention)
+}
+
+func (s *site) showDivergedRefs(v *visit) error {
+	list, isStale, err := s.Repo.ListDiverged(v.ctx, v.identity, "")
+	if err != nil {
+		return err
+	}
+	v.page.IsStale = isStale
+	slices.SortStableFunc(list.Refs, func(left, right api.DivergedRef) int { return right.Time.Compare(left.Time) })
+	return renderTable(v, "diverged", "Diverged refs", list.Refs)
+}
+
+// showAuditLog pages by sequence number, and within one command by a row count:
+// an offboarding can write thousands of entries under one sequence number.
+func (s *site) showAuditLog(v *visit) error {
+	beforeSequence, beforeErr := strconv.ParseUint(cmp.Or(v.getField("before"), "0"), 10, 64)
+	skippedCount, skipErr := strconv.ParseUint(cmp.Or(v.getField("skip"), "0"), 10, 20)
+	if cmp.Or(beforeErr, skipErr) != nil {
+		return api.Refusef(api.CodeInvalid, "Parameters before and skip must be non-negative integers.")
+	}
+	end := int(skippedCount) + rowsPerPage
+	log, isStale, err := s.Repo.ListAudit(v.ctx, v.identity, beforeSequence, end+1)
+	if err != nil {
+		return err
+	}
+	v.page.IsStale = isStale
+	content := struct {
+		Entries   []api.AuditEntry
+		OlderLink string
+	}{Entries: log.Entries[min(int(skippedCount), len(log.Entries)):min(end, len(log.Entries))]}
+	if end < len(log.Entries) {
+		sequence := log.Entries[end].Sequence
+		shownCount := end - slices.IndexFunc(log.Entries, func(entry api.AuditEntry) bool { return entry.Sequence == sequence })
+		content.OlderLink = formatLink("audit", "before", strconv.FormatUint(sequence+1, 10), "skip", strconv.Itoa(shownCount))
+	}
+	return v.render("audit", "Audit log", content)
+}
+
+func (s *site) showReplicas(v *visit) error {
+	status := s.GetStatus()
+	v.page.IsStale = !status.HasQuorum
+	return v.render("replicas", "Replicas", status)
+}
