@@ -68,6 +68,9 @@ func runDev(command *cobra.Command, options devcluster.Options) error {
 	startCtx, cancelStart := context.WithTimeout(ctx, devStartTimeout)
 	defer cancelStart()
 	cluster, err := devcluster.Start(startCtx, options)
+	if errors.Is(err, context.Canceled) {
+		return errors.New("interrupted before the cluster was ready")
+	}
 	if err != nil {
 		return err
 	}

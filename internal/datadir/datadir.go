@@ -17,6 +17,7 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 )
 
 // FormatVersion is the version of the layout that this program writes.
@@ -96,6 +97,15 @@ func (d *Directory) SetAside(part Part) (string, error) {
 		return "", err
 	}
 	return destination, os.Rename(d.GetPath(part), destination)
+}
+
+// GetFreeBytes returns the space that an unprivileged process can still write.
+func (d *Directory) GetFreeBytes() (uint64, error) {
+	var usage unix.Statfs_t
+	if err := unix.Statfs(d.root, &usage); err != nil {
+		return 0, fmt.Errorf("read the free space of %s: %w", d.root, err)
+	}
+	return usage.Bavail * uint64(usage.Bsize), nil
 }
 
 // Close releases the lock.

@@ -137,6 +137,9 @@ func (c *Cluster) prepareReplicas() (*savedCluster, error) {
 		members, c.Replicas = append(members, member), append(c.Replicas, replica)
 	}
 	if saved != nil {
+		if !slices.ContainsFunc(c.Replicas, (*Replica).hasData) {
+			return nil, fmt.Errorf("every data directory in %s is empty: delete %[1]s to create a new cluster", c.Directory)
+		}
 		return saved, nil
 	}
 	settings, err := config.Load(c.Replicas[0].ConfigPath)

@@ -158,6 +158,11 @@ func (r *Replica) Wipe() error {
 	return errors.Join(os.RemoveAll(r.DataDirectory), os.Mkdir(r.DataDirectory, 0o700))
 }
 
+func (r *Replica) hasData() bool {
+	entries, _ := os.ReadDir(r.DataDirectory) // A missing directory has no data.
+	return len(entries) > 0
+}
+
 // ReadLog returns the replica's log, or the reason why it cannot be read.
 func (r *Replica) ReadLog() string {
 	text, err := os.ReadFile(r.LogPath)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"syscall"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/blobstore"
@@ -48,7 +49,11 @@ func (h *Handler) convertError(call *exchange, err error) *api.Refusal {
 		h.config.Logger.Error("request failed",
 			"method", call.request.Method, "path", call.request.URL.Path, "user", call.caller.Name, "error", err)
 	}
-	return api.Refusef(api.CodeInternal, "Replica %s failed to serve the request. Its log has the cause.", h.config.Node.GetStatus().Name)
+	replicaName := h.config.Node.GetStatus().Name
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full. Tell an admin, and use another replica meanwhile.", replicaName)
+	}
+	return api.Refusef(api.CodeInternal, "Replica %s failed to serve the request. Its log has the cause.", replicaName)
 }
 
 func (h *Handler) writeError(call *exchange, err error) {

@@ -211,6 +211,7 @@ func (s *Service) downloadLFS(ctx context.Context, repository string, object blo
 			_ = content.Close()
 		}
 		if err == nil {
+			s.counters.repairedBytes.Add(uint64(object.Size))
 			return nil
 		}
 		failures = errors.Join(failures, err)

@@ -60,7 +60,12 @@ func (s *Service) ListNeededUploads(ctx context.Context, repository string, obje
 // returns when a majority has the object, which need not include this replica,
 // or, while this replica is cut off, when the local store has it. Bytes that do
 // not match object give blobstore.ErrInvalidContent.
-func (s *Service) UploadLFS(ctx context.Context, repository string, object blobstore.Object, body io.Reader) error {
+func (s *Service) UploadLFS(ctx context.Context, repository string, object blobstore.Object, body io.Reader) (err error) {
+	defer func() {
+		if err == nil {
+			s.counters.uploadedBytes.Add(uint64(object.Size))
+		}
+	}()
 	gcEpoch, err := s.readGCEpoch(repository)
 	if err != nil {
 		return err

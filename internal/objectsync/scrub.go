@@ -72,6 +72,7 @@ func (s *Service) scrubGit(ctx context.Context, name string) (corruptCount int, 
 	}
 	report, err := repository.Scrub(ctx)
 	if len(report.CorruptPacks) > 0 {
+		s.counters.corruptCount.Add(uint64(len(report.CorruptPacks)))
 		s.logger.Error("found corrupt Git packs", "repository", name, "packs", report.CorruptPacks, "dropped_objects", report.DroppedObjectCount)
 		err = errors.Join(err, s.recheckGit(ctx, repository))
 	}
@@ -94,6 +95,7 @@ func (s *Service) scrubLFSObject(ctx context.Context, repository string, object 
 	if !errors.Is(err, blobstore.ErrInvalidContent) && !errors.Is(err, syscall.EIO) {
 		return false, err
 	}
+	s.counters.corruptCount.Add(1)
 	s.logger.Error("found a corrupt LFS object", "repository", repository, "oid", object.ID, "error", err)
 	if err := store.Move(ctx, repository, formatCorruptNamespace(repository), object.ID); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
 		return true, err

@@ -83,6 +83,8 @@ type Service struct {
 	config Config
 	logger *slog.Logger
 
+	counters counters
+
 	node       atomic.Pointer[Consensus] // nil until Start
 	started    chan struct{}
 	extraRoots atomic.Pointer[func(repository string) (Roots, error)]
@@ -278,6 +280,7 @@ func (s *Service) startJob(name string, interval time.Duration, wake signal, job
 			} else if s.ctx.Err() == nil {
 				// A slow job that keeps failing takes at most half of the time.
 				delay, retryDelay = max(retryDelay, time.Since(startTime)), min(2*retryDelay, maxRetryDelay)
+				s.counters.failedJobCount.Add(1)
 				s.logger.Warn("background job failed", "job", name, "retry_in", delay, "error", err)
 			}
 			select {

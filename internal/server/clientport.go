@@ -17,6 +17,9 @@ const (
 	drainTimeout = 5 * time.Second
 	// quorumProbeTimeout bounds the read barrier of /readyz?quorum.
 	quorumProbeTimeout = 3 * time.Second
+	// minFreeBytes is the free space below which the replica reports itself
+	// unhealthy. Its log is preallocated, so locks may work for a while longer.
+	minFreeBytes = 32 << 20
 )
 
 func (r *replica) listenToClients() error {
@@ -91,6 +94,9 @@ func (r *replica) addHealthChecks(next http.Handler) http.Handler {
 func (r *replica) checkHealth() string {
 	if r.node.GetStatus().Err != nil {
 		return "this replica has stopped taking writes; its log has the cause"
+	}
+	if freeBytes, err := r.directory.GetFreeBytes(); err != nil || freeBytes < minFreeBytes {
+		return "this replica's disk is full or unreadable"
 	}
 	return ""
 }

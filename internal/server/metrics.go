@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/objectsync"
 	"causal.example/causal/internal/state"
 )
 
@@ -61,8 +62,12 @@ func (m *metrics) registerReplica(r *replica, countWatchers func() int) {
 	m.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		samples := sampleWriter(output)
 		samples.writeConsensus(r.node.GetStatus())
+		samples.writeObjects(r.objects.GetStatistics())
 		samples.writeGauge("causal_watchers", "Open streams of the lock feed.", float64(countWatchers()))
 		samples.writeGauge("causal_provisional_pushes", "Pushes stored in this office only, which await a majority.", float64(r.repo.CountProvisionalPushes()))
+		if freeBytes, err := r.directory.GetFreeBytes(); err == nil {
+			samples.writeGauge("causal_data_free_bytes", "Free space in the data directory's file system.", float64(freeBytes))
+		}
 		// Read fails only while the replica stops, and these two are then omitted.
 		_ = r.store.Read(func(view *state.View) error {
 			samples.writeGauge("causal_locks", "Live locks in all repositories.", float64(view.CountLocks()))
@@ -100,6 +105,14 @@ func (w sampleWriter) writeConsensus(status consensus.Status) {
 		w.writeMemberGauge("causal_member_lag_entries", "Committed entries that the member has not applied.", member.Name, float64(member.Lag))
 		w.writeMemberGauge("causal_member_round_trip_seconds", "Measured round-trip time to the member.", member.Name, member.RoundTrip.Seconds())
 	}
+}
+
+func (w sampleWriter) writeObjects(statistics objectsync.Statistics) {
+	w.writeCounter("causal_lfs_uploaded_bytes_total", "LFS bytes that clients uploaded to this replica.", statistics.UploadedBytes)
+	w.writeCounter("causal_lfs_repaired_bytes_total", "LFS bytes that this replica fetched because it lacked them.", statistics.RepairedBytes)
+	w.writeGauge("causal_lfs_is_incomplete", "1 while this replica lacks an LFS object that it failed to fetch.", encodeBool(statistics.IsLFSIncomplete))
+	w.writeCounter("causal_objects_corrupt_total", "LFS objects and Git packs that failed a scrub.", statistics.CorruptCount)
+	w.writeCounter("causal_objects_failed_jobs_total", "Failed runs of object repair, scrubbing and garbage collection.", statistics.FailedJobCount)
 }
 
 func encodeBool(value bool) float64 {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 
@@ -14,6 +15,9 @@ const ResultConflict = 0
 // Apply applies the commands of the log entries that end at index, and returns
 // one result per command. After an error the store must not be used.
 func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
+	if s.diskFailure.Err() != nil {
+		return nil, context.Cause(s.diskFailure)
+	}
 	results := make([]uint64, len(commands))
 	// A checkpoint commits part of a run, which a replay must not repeat.
 	skipCount := min(s.meta.PartialCount, len(commands))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -83,6 +84,8 @@ type Store struct {
 	directory string
 	options   *pebble.Options
 	db        *pebble.DB
+	// diskFailure ends when a flush has failed. Apply and Flush then return its cause.
+	diskFailure context.Context
 
 	// These belong to the applying goroutine.
 	meta   meta
@@ -102,6 +105,7 @@ type Store struct {
 // Open opens or creates the store in directory.
 func Open(directory string, options Options) (*Store, error) {
 	store := &Store{directory: directory, options: buildPebbleOptions(options), memory: newMemoryIndex()}
+	store.diskFailure = watchForDiskFailure(store.options)
 	var err error
 	if store.db, err = pebble.Open(directory, store.options); err != nil {
 		return nil, fmt.Errorf("open state in %s: %w", directory, classifyOpenError(err))
@@ -251,8 +255,8 @@ func (s *Store) GetSequence() uint64 { return s.getMeta().Sequence }
 // Flush makes the applied state durable, and returns a log index up to which it is.
 func (s *Store) Flush() (uint64, error) {
 	index := s.GetAppliedIndex()
-	if err := s.db.Flush(); err != nil {
-		return 0, fmt.Errorf("flush state: %w", err)
+	if err := s.flushMemTables(); err != nil {
+		return 0, err
 	}
 	return index, nil
 }

@@ -36,7 +36,7 @@ func TestMetricsDescribeRequestsLocksAndMembers(t *testing.T) {
 		`causal_http_request_duration_seconds_count{route="POST /{repository}.git/info/lfs/locks",status="201"} 1`,
 		`causal_http_request_duration_seconds_count{route="POST /{repository}.git/info/lfs/locks",status="409"} 1`,
 		"\ncausal_locks 1\n", "\ncausal_watchers 0\n", "\ncausal_raft_has_quorum 1\n", "\ncausal_provisional_pushes 0\n",
-		`causal_member_is_reachable{member="c"} 1`, "\ngo_goroutines ")
+		`causal_member_is_reachable{member="c"} 1`, "\ncausal_lfs_uploaded_bytes_total 12\n", "\ngo_goroutines ")
 }
 
 func TestReplicasListEachOthersURLs(t *testing.T) {

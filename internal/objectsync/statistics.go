@@ -1,0 +1,32 @@
+package objectsync
+
+import "sync/atomic"
+
+// Statistics describes a Service's work since it was created.
+type Statistics struct {
+	// UploadedBytes counts the valid LFS bytes that clients sent to this replica.
+	UploadedBytes uint64
+	// RepairedBytes counts the LFS bytes that this replica fetched because it lacked them.
+	RepairedBytes uint64
+	// CorruptCount counts the LFS objects and Git packs that failed a scrub.
+	CorruptCount uint64
+	// FailedJobCount counts the failed runs of background jobs.
+	FailedJobCount uint64
+	// IsLFSIncomplete reports that the last sweep could not fetch every recorded object.
+	IsLFSIncomplete bool
+}
+
+type counters struct {
+	uploadedBytes, repairedBytes, corruptCount, failedJobCount atomic.Uint64
+}
+
+// GetStatistics returns the current values.
+func (s *Service) GetStatistics() Statistics {
+	return Statistics{
+		UploadedBytes:   s.counters.uploadedBytes.Load(),
+		RepairedBytes:   s.counters.repairedBytes.Load(),
+		CorruptCount:    s.counters.corruptCount.Load(),
+		FailedJobCount:  s.counters.failedJobCount.Load(),
+		IsLFSIncomplete: s.isSweepFailing.Load(),
+	}
+}

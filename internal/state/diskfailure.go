@@ -1,0 +1,45 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fullDiskRetryDelay spaces Pebble's attempts to write to a full disk, which it
+// would otherwise repeat without a pause.
+const fullDiskRetryDelay = 500 * time.Millisecond
+
+// watchForDiskFailure returns a context that ends, with the error as its cause,
+// when a flush under options fails because of the disk. Pebble itself retries
+// such a flush forever, and blocks its callers meanwhile.
+func watchForDiskFailure(options *pebble.Options) context.Context {
+	ctx, fail := context.WithCancelCause(context.Background())
+	options.FS = vfs.OnDiskFull(options.FS, func() { time.Sleep(fullDiskRetryDelay) })
+	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		switch errno, _ := errors.AsType[syscall.Errno](info.Err); errno {
+		case syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO:
+			fail(fmt.Errorf("flush state: %w", info.Err))
+		}
+	}
+	return ctx
+}
+
+// flushMemTables waits for a flush, or for a disk failure.
+func (s *Store) flushMemTables() error {
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return fmt.Errorf("flush state: %w", err)
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.diskFailure.Done():
+		return context.Cause(s.diskFailure)
+	}
+}
