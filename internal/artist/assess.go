@@ -188,7 +188,7 @@ func (s *Session) assessFile(ctx context.Context, scope string, file localFile, 
 	if standing.lacksHead {
 		report.MissingLink = status.Head
 	}
-	report.IsSafeToPush = !standing.isEdited
+	report.IsSafeToPush = !standing.isEdited && (!standing.lacksHead || file.change != ChangeUncommitted)
 	lockOption := ""
 	if status.IsBaseBehind || status.IsBranchBehind {
 		lockOption = "--sync "

@@ -180,12 +180,12 @@ func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared merg
 	if !file.isConflict && formatID(file.result.ID) == head.Content && (shared.source == nil || file.theirs.ID == file.ancestor.ID) {
 		return verdict{}, nil
 	}
-	links := linkList{*head}
-	if head.Index > 0 {
-		var err error
-		if links, err = s.readLinks(ctx, shared.branch.Scope, file.ours.Path); err != nil {
-			return verdict{}, err
-		}
+	links, err := s.readLinks(ctx, shared.branch.Scope, file.ours.Path)
+	if err != nil {
+		return verdict{}, err
+	}
+	if len(links) == 0 {
+		links = linkList{*head} // A file without a record has only link 0.
 	}
 	ourPosition, ourError := s.findPosition(ctx, links, merge.ours, file.ours.ID)
 	theirPosition, theirError := s.findPosition(ctx, links, merge.theirs, file.theirs.ID)

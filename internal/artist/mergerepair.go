@@ -7,7 +7,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/oid"
-	"causal.example/causal/internal/workcopy"
 )
 
 // repairMerges returns tip with its unpushed merges corrected.
@@ -83,7 +82,7 @@ func (s *Session) findForeignSource(ctx context.Context, shared mergeContext, co
 		trunk := api.Branch{Name: scope.Trunk, Scope: scope.Name}
 		if scope.Name == shared.branch.Scope {
 			candidates = slices.Insert(candidates, 0, trunk)
-		} else if !strings.HasPrefix(scope.Trunk, workcopy.RescuePrefix) {
+		} else if !strings.HasPrefix(scope.Trunk, rescuePrefix) {
 			candidates = append(candidates, trunk)
 		}
 	}

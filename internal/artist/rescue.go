@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/explain"
@@ -11,6 +12,9 @@ import (
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/workcopy"
 )
+
+// rescuePrefix starts the names of rescue branches and their scopes.
+const rescuePrefix = "rescue/"
 
 // RescueResult is the result of Rescue. Files is empty if nothing needed saving.
 type RescueResult struct {
@@ -53,10 +57,9 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	if err != nil {
 		return result, err
 	}
-	if result.Branch, err = s.saveEdits(ctx, paths); err != nil {
+	if result.Branch, result.Revision, err = s.saveEdits(ctx, paths); err != nil {
 		return result, err
 	}
-	result.Revision = s.workingCopy.Head.String()
 	for index, path := range paths {
 		result.Files = append(result.Files, RescuedFile{Path: path, Head: statuses[index].Head})
 	}
@@ -91,28 +94,32 @@ func (s *Session) selectRescuedPaths(ctx context.Context, arguments []string) ([
 	return selected.listPaths(), err
 }
 
-// saveEdits commits the uncommitted changes to paths, and pushes HEAD as the
-// trunk of a new scope, which the server checks against no chain. The name
-// depends only on HEAD, so a repeated attempt reuses the branch.
-func (s *Session) saveEdits(ctx context.Context, paths []string) (string, error) {
+// saveEdits commits the uncommitted changes to paths, and pushes a copy of HEAD
+// as the trunk of a new scope, which the server checks against no chain. The
+// result depends only on HEAD, so a repeated attempt reuses the branch.
+func (s *Session) saveEdits(ctx context.Context, paths []string) (branch, revision string, err error) {
 	selectors := make([]workcopy.Selector, len(paths))
 	for index, path := range paths {
 		selectors[index] = workcopy.Selector{Path: path, Kind: workcopy.KindFile}
 	}
-	message := "Save edits that could not land on " + s.workingCopy.Branch
-	if _, err := s.workingCopy.CommitFiles(ctx, message, workcopy.NewMatcher(selectors).Match, "--no-verify", "--allow-empty"); err != nil {
-		return "", err
+	if err := s.workingCopy.CommitFiles(ctx, "Save edits that could not land", workcopy.NewMatcher(selectors).Match, "--no-verify"); err != nil {
+		return "", "", err
 	}
-	head := s.workingCopy.Head
-	commit, err := s.workingCopy.ReadCommit(head)
+	// The commits that stay on the working branch must not become another scope's,
+	// or the server would take their later push for a cross-scope merge.
+	saved, err := s.workingCopy.AnnotateUnpushed(ctx, s.workingCopy.Head, "Rescued from branch "+s.workingCopy.Branch+".")
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
-	name := fmt.Sprintf("%s%s/%s-%.8s", workcopy.RescuePrefix, s.credentials.User, commit.Committer.Time.Format("2006-01-02"), head)
-	if _, err := s.push(ctx, workcopy.PushRequest{Commit: head, Ref: branchRefPrefix + name, Options: []string{"scope=" + name}}); err != nil {
-		return "", err
+	commit, err := s.workingCopy.ReadCommit(saved)
+	if err != nil {
+		return "", "", err
 	}
-	return name, s.workingCopy.Git.Run(ctx, "update-ref", branchRefPrefix+name, head.String())
+	branch = fmt.Sprintf("%s%s/%s-%.8s", rescuePrefix, s.credentials.User, commit.Committer.Time.Format(time.DateOnly), saved)
+	if _, err := s.push(ctx, workcopy.PushRequest{Commit: saved, Ref: branchRefPrefix + branch, Options: []string{"scope=" + branch}}); err != nil {
+		return "", "", err
+	}
+	return branch, saved.String(), s.workingCopy.Git.Run(ctx, "update-ref", branchRefPrefix+branch, saved.String())
 }
 
 // removeEdits rewrites the unpushed commits without paths, and brings the result

@@ -13,6 +13,7 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/api"
+	"causal.example/causal/client"
 	"causal.example/causal/internal/gitcli"
 	"causal.example/causal/internal/remote"
 	"causal.example/causal/internal/workcopy"
@@ -94,17 +95,12 @@ func signIn(ctx context.Context, origin *remote.Remote, options SetupOptions) (r
 	if err := origin.AddReplicas(options.ReplicaURLs); err != nil {
 		return remote.Credentials{}, refuse(CodeUsage, "A replica's URL must start with http:// or https://.")
 	}
-	credentials, err := origin.FindCredentials(ctx, options.Credentials, true)
-	if err != nil {
-		return credentials, explainMissingCredentials(err)
-	}
-	server, err := origin.NewClient(ctx, credentials)
-	if err != nil {
-		return credentials, err
-	}
-	if _, _, err = server.ListScopes(ctx); api.GetCode(err) == api.CodeUnauthenticated {
-		// Forgetting a refused token makes the next attempt ask for a new one.
-		return credentials, cmp.Or(origin.EraseCredentials(ctx, credentials), err)
+	credentials, server, err := tryCredentials(ctx, origin, options.Credentials)
+	if api.GetCode(err) == api.CodeUnauthenticated && credentials.Token != "" && options.Credentials.Token == "" {
+		// Forgetting a stored token that was refused makes Git ask for a new one.
+		if err = origin.EraseCredentials(ctx, credentials); err == nil {
+			credentials, server, err = tryCredentials(ctx, origin, options.Credentials)
+		}
 	}
 	if err != nil || len(options.ReplicaURLs) > 0 {
 		return credentials, err
@@ -117,6 +113,18 @@ func signIn(ctx context.Context, origin *remote.Remote, options SetupOptions) (r
 		}
 	}
 	return credentials, err
+}
+
+func tryCredentials(ctx context.Context, origin *remote.Remote, given remote.Credentials) (remote.Credentials, *client.Client, error) {
+	credentials, err := origin.FindCredentials(ctx, given, true)
+	if err != nil {
+		return credentials, nil, explainMissingCredentials(err)
+	}
+	server, err := origin.NewClient(ctx, credentials)
+	if err == nil {
+		_, _, err = server.ListScopes(ctx)
+	}
+	return credentials, server, err
 }
 
 func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, user string) error {

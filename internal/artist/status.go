@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/explain"
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/workcopy"
 )
@@ -34,6 +35,7 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	local.Go(func() (err error) { files, err = s.scanChanges(ctx); return err })
 	network.Go(func() (err error) { own, err = s.reconcile(ctx); return err })
 	network.Go(func() (err error) { branch, _, err = s.findBranch(ctx); return err })
+	network.Go(func() error { return s.reportDiverged(ctx) })
 	networkError := network.Wait()
 	if err := local.Wait(); err != nil {
 		return StatusResult{}, err
@@ -53,6 +55,17 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		return s.getOfflineStatus(ctx, files, arguments)
 	}
 	return result, err
+}
+
+// reportDiverged tells of the user's pushes to a cut-off office that could not be replayed.
+func (s *Session) reportDiverged(ctx context.Context) error {
+	refs, _, err := s.server.ListDiverged(ctx, s.credentials.User)
+	for _, ref := range refs {
+		words := explain.QuotePaths(s.workingCopy.Remote, ref.Ref)
+		s.notifyInfo("Your push to "+ref.Branch+" while your office was cut off could not be applied: "+ref.Cause,
+			"Merge it again:  git pull --no-rebase "+words, "Then drop this notice:  git push --delete "+words)
+	}
+	return err
 }
 
 // selectFiles adds the user's locks in scope to the changed files, and applies arguments.

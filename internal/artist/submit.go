@@ -93,7 +93,7 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	}
 	matcher, err := s.parseFilter(options.Paths)
 	if err == nil {
-		_, err = s.workingCopy.CommitFiles(ctx, options.Message, matcher.Match)
+		err = s.workingCopy.CommitFiles(ctx, options.Message, matcher.Match)
 	}
 	return err
 }

@@ -9,18 +9,6 @@ import (
 	"causal.example/causal/internal/oid"
 )
 
-// RescuePrefix starts the names of branches that only preserve edits. A commit
-// that is on no other branch still counts as unpushed.
-const RescuePrefix = "rescue/"
-
-// getUnpushedOptions returns the revision options that exclude pushed commits.
-func (c *Copy) getUnpushedOptions() []string {
-	if strings.HasPrefix(c.Branch, RescuePrefix) {
-		return []string{"--not", "--remotes=" + c.Remote}
-	}
-	return []string{"--not", "--exclude=" + c.Remote + "/" + RescuePrefix + "*", "--remotes=" + c.Remote}
-}
-
 // ResolveCommit returns the commit that revision names, or zero if there is none.
 func (c *Copy) ResolveCommit(ctx context.Context, revision string) (oid.ID, error) {
 	return readID(ctx, c.Git, "rev-parse", "--verify", "--quiet", "--end-of-options", revision+"^{commit}")
@@ -82,7 +70,7 @@ func (c *Copy) FindForkPoint(ctx context.Context, tip oid.ID) (oid.ID, error) {
 // ListUnpushed returns the ancestors of tip that are on none of the server's
 // branches, parents first. options are further options of "git rev-list".
 func (c *Copy) ListUnpushed(ctx context.Context, tip oid.ID, options ...string) ([]oid.ID, error) {
-	return c.listCommits(ctx, slices.Concat(options, []string{tip.String()}, c.getUnpushedOptions())...)
+	return c.listCommits(ctx, slices.Concat(options, []string{tip.String(), "--not", "--remotes=" + c.Remote})...)
 }
 
 func (c *Copy) listCommits(ctx context.Context, arguments ...string) ([]oid.ID, error) {
@@ -142,8 +130,8 @@ func (c *Copy) HadContent(ctx context.Context, base, tip oid.ID, path string, co
 // ListUnpushedPaths returns the paths that the unpushed commits of a local
 // branch change, or nothing if there is no such branch.
 func (c *Copy) ListUnpushedPaths(ctx context.Context, branch string) ([]string, error) {
-	arguments := []string{"log", "--ignore-missing", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z", "refs/heads/" + branch}
-	output, err := c.Git.Read(ctx, slices.Concat(arguments, c.getUnpushedOptions(), []string{"--"})...)
+	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
+		"refs/heads/"+branch, "--not", "--remotes="+c.Remote, "--")
 	return gitcli.SplitFields(output), err
 }
 
@@ -178,7 +166,7 @@ func (c *Copy) FindParentBranch(ctx context.Context, branch string) (string, err
 
 // readReflog returns the commit and subject of each entry, newest first.
 func (c *Copy) readReflog(ctx context.Context, ref string) ([]string, error) {
-	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--walk-reflogs", "-z", "--format=%H %gs", ref, "--")
+	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--walk-reflogs", "--no-show-signature", "-z", "--format=%H %gs", ref, "--")
 	return gitcli.SplitFields(output), err
 }
 

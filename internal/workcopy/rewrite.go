@@ -37,7 +37,17 @@ func (c *Copy) RemoveEdits(ctx context.Context, tip oid.ID, paths []string) (oid
 	if err != nil {
 		return oid.Zero, err
 	}
-	return c.rewrite(ctx, tip, commits, map[oid.ID]oid.ID{}, paths, true)
+	return c.rewrite(ctx, tip, commits, rewriting{copies: map[oid.ID]oid.ID{}, paths: paths, dropsChanges: true})
+}
+
+// AnnotateUnpushed returns a copy of tip in which each unpushed commit's message
+// ends with note, so that the two histories share no unpushed commit.
+func (c *Copy) AnnotateUnpushed(ctx context.Context, tip oid.ID, note string) (oid.ID, error) {
+	commits, err := c.ListUnpushed(ctx, tip)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.rewrite(ctx, tip, commits, rewriting{copies: map[oid.ID]oid.ID{}, messageSuffix: "\n" + note + "\n"})
 }
 
 // ReplaceCommit returns a copy of tip that has replacement in place of its
@@ -56,37 +66,60 @@ func (c *Copy) ReplaceCommit(ctx context.Context, tip, original, replacement oid
 	for index, difference := range differences {
 		paths[index] = difference.New.Path
 	}
-	return c.rewrite(ctx, tip, commits, map[oid.ID]oid.ID{original: replacement}, paths, false)
+	return c.rewrite(ctx, tip, commits, rewriting{copies: map[oid.ID]oid.ID{original: replacement}, paths: paths})
 }
 
-// rewrite copies commits, parents first, and records each copy in copies. A
-// copy takes paths from its new first parent: all of them if isForced, else
-// those that the commit did not change.
-func (c *Copy) rewrite(ctx context.Context, tip oid.ID, commits []oid.ID, copies map[oid.ID]oid.ID, paths []string, isForced bool) (oid.ID, error) {
+// rewriting describes how to copy a series of commits.
+type rewriting struct {
+	// copies maps each commit to its replacement so far.
+	copies map[oid.ID]oid.ID
+	// paths are the files that a copy takes from its new first parent, unless
+	// the commit changes them itself.
+	paths []string
+	// dropsChanges takes them from that parent in any case.
+	dropsChanges  bool
+	messageSuffix string
+}
+
+// rewrite copies commits, which are listed parents first, and returns the copy of tip.
+func (c *Copy) rewrite(ctx context.Context, tip oid.ID, commits []oid.ID, plan rewriting) (oid.ID, error) {
 	for _, id := range commits {
-		original, err := c.ReadCommit(id)
-		if err != nil {
-			return oid.Zero, err
-		}
-		var parents []oid.ID
-		for _, parent := range original.Parents {
-			if copied := cmp.Or(copies[parent], parent); !slices.Contains(parents, copied) {
-				parents = append(parents, copied)
-			}
-		}
-		files, err := c.listInheritedFiles(id, getFirst(original.Parents), getFirst(parents), paths, isForced)
-		if err != nil {
-			return oid.Zero, err
-		}
-		tree, err := c.ReplaceFiles(ctx, original.Tree, files)
-		if err != nil {
-			return oid.Zero, err
-		}
-		if copies[id], err = c.copyUnlessEmptied(ctx, original, tree, parents); err != nil {
+		var err error
+		if plan.copies[id], err = c.rewriteCommit(ctx, id, plan); err != nil {
 			return oid.Zero, err
 		}
 	}
-	return cmp.Or(copies[tip], tip), nil
+	return cmp.Or(plan.copies[tip], tip), nil
+}
+
+func (c *Copy) rewriteCommit(ctx context.Context, id oid.ID, plan rewriting) (oid.ID, error) {
+	original, err := c.ReadCommit(id)
+	if err != nil {
+		return oid.Zero, err
+	}
+	var parents []oid.ID
+	for _, parent := range original.Parents {
+		if copied := cmp.Or(plan.copies[parent], parent); !slices.Contains(parents, copied) {
+			parents = append(parents, copied)
+		}
+	}
+	var inherited []File
+	for _, path := range plan.paths {
+		versions, err := c.LookUpVersions(path, id, getFirst(original.Parents), getFirst(parents))
+		if err != nil {
+			return oid.Zero, err
+		}
+		if plan.dropsChanges || versions[0].ID == versions[1].ID {
+			inherited = append(inherited, versions[2])
+		}
+	}
+	tree, err := c.ReplaceFiles(ctx, original.Tree, inherited)
+	if err != nil || (tree == original.Tree && slices.Equal(parents, original.Parents) && plan.messageSuffix == "") {
+		return id, err
+	}
+	annotated := *original
+	annotated.Message += plan.messageSuffix
+	return c.copyUnlessEmptied(ctx, &annotated, tree, parents)
 }
 
 func getFirst(ids []oid.ID) oid.ID {
@@ -94,20 +127,6 @@ func getFirst(ids []oid.ID) oid.ID {
 		return oid.Zero
 	}
 	return ids[0]
-}
-
-func (c *Copy) listInheritedFiles(commit, oldParent, newParent oid.ID, paths []string, isForced bool) ([]File, error) {
-	var files []File
-	for _, path := range paths {
-		versions, err := c.LookUpVersions(path, commit, oldParent, newParent)
-		if err != nil {
-			return nil, err
-		}
-		if isForced || versions[0].ID == versions[1].ID {
-			files = append(files, versions[2])
-		}
-	}
-	return files, nil
 }
 
 // LookUpVersions returns the file at path in each of commits.

@@ -58,38 +58,43 @@ func (c *Copy) stageFiles(ctx context.Context, paths []string) error {
 	return c.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "update-index", "--add", "--remove", "--replace", "-z", "--stdin")
 }
 
-// CommitFiles commits the changes that isSelected accepts and reports whether
-// there were any. options are further options of "git commit".
-func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(path string) bool, options ...string) (bool, error) {
+// CommitFiles commits the changes that isSelected accepts, if there are any.
+// options are further options of "git commit".
+func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(path string) bool, options ...string) error {
 	changes, err := c.ListChanges(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	var paths []string
-	hasOtherStaged := false
 	for _, change := range changes {
-		if isSelected(change.Path) {
+		// Git lists a nested repository as a directory, and it is never added.
+		if isSelected(change.Path) && !strings.HasSuffix(change.Path, "/") {
 			paths = append(paths, change.Path)
-		} else {
-			hasOtherStaged = hasOtherStaged || change.IsStaged
 		}
 	}
 	if len(paths) == 0 {
-		return false, nil
+		return nil
 	}
 	if err := c.stageFiles(ctx, paths); err != nil {
-		return false, err
+		return err
+	}
+	// Staging a file can also undo its change.
+	output, err := c.Git.Read(ctx, "diff", "--cached", "--name-only", "--no-renames", "-z")
+	staged := gitcli.SplitFields(output)
+	paths = slices.DeleteFunc(slices.Clone(staged), func(path string) bool { return !isSelected(path) })
+	if err != nil || len(paths) == 0 {
+		return err
 	}
 	git, arguments := c.Git, append([]string{"commit", "--quiet", "--message=" + message}, options...)
-	if hasOtherStaged {
-		// --only reads all of HEAD into a second index, so it is used only when needed.
+	if len(paths) < len(staged) {
+		// With paths, Git reads all of HEAD into a second index, so they are given only when needed.
 		git, arguments = withPathspecs(git, arguments, paths)
 	}
 	if err := git.Run(ctx, arguments...); err != nil {
-		return false, err
+		return err
 	}
 	c.Head, err = c.ResolveCommit(ctx, "HEAD")
-	return true, err
+	return err
 }
 
 func withPathspecs(git gitcli.Runner, arguments, paths []string) (gitcli.Runner, []string) {

@@ -94,10 +94,11 @@ func TestEightHourAbsenceWithAForcedRelease(t *testing.T) {
 
 	alice.goOffline()
 	alice.ageView(8 * time.Hour)
+	alice.CommitFile(docks, "alice's docks")
+	alice.CommitFile("Maps/New.umap", "alice's new map")
 	alice.WriteFile(notes, "written on the train")
 	alice.WriteFile(harbor, "alice's harbor, draft")
 	expectText(t, alice.expectRefusal(exitOffline, "submit", "-m", "Work offline"), "offline")
-	alice.CommitFile(docks, "alice's docks")
 	alice.WriteFile(harbor, "alice's harbor")
 	alice.WriteFile("scratch.txt", "uncommitted")
 	expectText(t, alice.runCausal("locks"), "8 hours ago", "Props/Barrel.uasset", "bob", harbor)
@@ -111,7 +112,8 @@ func TestEightHourAbsenceWithAForcedRelease(t *testing.T) {
 
 	alice.goOnline()
 	expectText(t, alice.runCausal("locks"), "Released "+crate, "Your lock on "+harbor+" was forced: admin", "milestone", "conflicts with a newer edit")
-	alice.expectStatus(harbor+" conflict", docks+" locked edit push", notes+" mergeable edit push", "scratch.txt new edit push")
+	alice.expectStatus(harbor+" conflict", docks+" locked edit push", notes+" mergeable edit push", "scratch.txt new edit push",
+		"Maps/New.umap new edit push")
 	refusal := alice.expectRefusal(exitLocalEdits, "submit")
 	expectText(t, alice.runCure(refusal), "rescue/alice/", revision)
 

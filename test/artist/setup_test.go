@@ -144,3 +144,21 @@ func TestCutOffOfficeGrantsNothingAndTakesText(t *testing.T) {
 	alice.expectStatus()
 	studio.expectLocks()
 }
+
+func TestSetupAsksAgainForARefusedToken(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.Run("sed", "-i.old", "s/alice:[^@]*@/alice:expired@/", filepath.Join(alice.Home, ".git-credentials"))
+	refusal := alice.expectRefusal(exitDenied, "lock", harbor)
+	alice.RunExpectingFailure("", "git", "lfs", "lock", harbor)
+
+	askPass := filepath.Join(alice.Home, "askpass")
+	if err := os.WriteFile(askPass, []byte("#!/bin/sh\necho "+studio.cluster.Tokens["alice"]), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	prompted := alice.enter(".")
+	prompted.Environment = append(prompted.Environment, "GIT_ASKPASS="+askPass)
+	prompted.runCure(refusal)
+
+	alice.runCausal("lock", harbor)
+}
