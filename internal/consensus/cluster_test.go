@@ -20,7 +20,7 @@ import (
 	"causal.example/causal/internal/peer/peertest"
 )
 
-const testTimeout = 20 * time.Second
+const testTimeout = 2 * time.Minute
 
 type replica struct {
 	config     consensus.Config

@@ -86,7 +86,8 @@ func (c *Core) StartSnapshot(recipientID uint64) (Message, bool) {
 	snapshot := buildSnapshot(c.log.applied, c.table)
 	snapshot.Data = table
 	message := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(c.id), To: &recipientID, Term: new(c.term), Snapshot: snapshot}
-	return c.buildMessage(recipient, true, &wire.Envelope{Body: &wire.Envelope_Raft{Raft: message}}), true
+	envelope := &wire.Envelope{Body: &wire.Envelope_Raft{Raft: message}, LastAcceptedBatch: c.getLastAcceptedBatch(recipient.incarnation)}
+	return c.buildMessage(recipient, true, envelope), true
 }
 
 // FinishSnapshot reports whether the recipient received the whole snapshot.
@@ -122,6 +123,7 @@ func (c *Core) ReceiveSnapshot(senderName string, envelope *wire.Envelope) bool 
 	isAccepted := !raft.IsEmptySnap(ready.Snapshot)
 	if isAccepted {
 		c.applier.acceptedSnapshot = base
+		c.abandonBatches(base.Term, envelope.LastAcceptedBatch)
 	}
 	c.dispatchReady(ready)
 	return isAccepted
@@ -135,7 +137,6 @@ func (c *Core) finishSnapshotInstall(base *wire.LogBase) {
 	}
 	c.logger.Info("installed a snapshot", "index", base.Index)
 	c.table = base.Table
-	c.abandonBatchesThrough(base.Term)
 	c.finishBarriers()
 	c.learnTable(base.Table)
 }

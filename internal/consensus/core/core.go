@@ -205,7 +205,10 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 			c.receiveRaftMessage(envelope.Sender.MemberId, body.Raft)
 		}
 	case *wire.Envelope_Forward:
-		c.acceptForward(envelope.Sender.Incarnation, body.Forward)
+		// A sender that needs a snapshot could not learn the results. It repeats the batch later.
+		if c.getPeer(senderName).ping.GetLastIndex() >= c.log.baseIndex {
+			c.acceptForward(envelope.Sender.Incarnation, body.Forward)
+		}
 	case *wire.Envelope_MemberChange:
 		c.acceptMemberChange(body.MemberChange)
 	}

@@ -11,8 +11,9 @@ import (
 // acceptedSequences records which batches of one incarnation the leader has accepted in its term.
 // Sequences below floor count as accepted.
 type acceptedSequences struct {
-	floor  uint64
-	sorted []uint64
+	floor   uint64
+	highest uint64
+	sorted  []uint64
 }
 
 // addSequence records sequence and reports whether it was new.
@@ -24,7 +25,7 @@ func (a *acceptedSequences) addSequence(sequence, floor uint64) bool {
 	if isFound || sequence < a.floor {
 		return false
 	}
-	a.sorted = slices.Insert(a.sorted, index, sequence)
+	a.sorted, a.highest = slices.Insert(a.sorted, index, sequence), max(a.highest, sequence)
 	return true
 }
 
@@ -55,6 +56,14 @@ func (c *Core) acceptForward(incarnation uint64, forward *wire.Forward) {
 	} else {
 		inbox.entries = append(inbox.entries, &raftpb.Entry{Data: slices.Clip(forward.Payload)})
 	}
+}
+
+func (c *Core) getLastAcceptedBatch(incarnation uint64) *wire.BatchHeader {
+	header := &wire.BatchHeader{Incarnation: incarnation}
+	if accepted := c.inbox.accepted[incarnation]; accepted != nil {
+		header.Sequence = accepted.highest
+	}
+	return header
 }
 
 // appendInbox appends the accepted batches to the log. They wait during a leadership transfer.

@@ -142,10 +142,12 @@ func (c *Core) reviveBatches() {
 	}
 }
 
-// abandonBatchesThrough fails the batches that an installed snapshot of term may contain.
-func (c *Core) abandonBatchesThrough(term uint64) {
+// abandonBatches fails the batches that an accepted snapshot may contain, since it holds no results.
+// snapshotTerm is the term of its last entry, and lastAccepted comes from the current leader.
+func (c *Core) abandonBatches(snapshotTerm uint64, lastAccepted *wire.BatchHeader) {
 	c.proposer.batches = slices.DeleteFunc(c.proposer.batches, func(pending *pendingBatch) bool {
-		if pending.term != 0 && pending.term <= term {
+		isAfterSnapshot := pending.term == c.term && lastAccepted.GetIncarnation() == c.incarnation && pending.sequence > lastAccepted.Sequence
+		if pending.term != 0 && pending.term <= snapshotTerm && !isAfterSnapshot {
 			c.failBatch(pending)
 		}
 		return pending.callbacks == nil

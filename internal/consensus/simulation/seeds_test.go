@@ -89,11 +89,11 @@ func (s *scenario) drawLinks() {
 
 func (s *scenario) drawConditions() {
 	s.conditions = conditions{
-		jitter:        drawElement[time.Duration](s.world, 0, 5, 50) * time.Millisecond,
+		jitter:        drawElement(s.world, 0, 5*time.Millisecond, 50*time.Millisecond),
 		lossRate:      drawElement(s.world, 0, 0.01, 0.1),
 		duplicateRate: drawElement(s.world, 0, 0.05),
 		reorderRate:   drawElement(s.world, 0, 0.05),
-		syncLatency:   drawElement[time.Duration](s.world, 1, 1, 30) * time.Millisecond,
+		syncLatency:   drawElement(s.world, time.Millisecond, time.Millisecond, 30*time.Millisecond),
 	}
 }
 

@@ -928,9 +928,11 @@ type Envelope struct {
 	//	*Envelope_Ping
 	//	*Envelope_Forward
 	//	*Envelope_MemberChange
-	Body          isEnvelope_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isEnvelope_Body `protobuf_oneof:"body"`
+	// With a snapshot: the recipient's highest batch that the leader has accepted in its term.
+	LastAcceptedBatch *BatchHeader `protobuf:"bytes,9,opt,name=last_accepted_batch,json=lastAcceptedBatch,proto3" json:"last_accepted_batch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -1030,6 +1032,13 @@ func (x *Envelope) GetMemberChange() *MemberChange {
 		if x, ok := x.Body.(*Envelope_MemberChange); ok {
 			return x.MemberChange
 		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetLastAcceptedBatch() *BatchHeader {
+	if x != nil {
+		return x.LastAcceptedBatch
 	}
 	return nil
 }
@@ -1150,7 +1159,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\rapplied_index\x18\x0e \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x0f \x01(\bR\tisJoining\x12#\n" +
-	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\"\xa6\x03\n" +
+	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\"\xf5\x03\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -1160,7 +1169,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04raft\x18\x05 \x01(\v2\x0f.raftpb.MessageH\x00R\x04raft\x12,\n" +
 	"\x04ping\x18\x06 \x01(\v2\x16.causal.consensus.PingH\x00R\x04ping\x125\n" +
 	"\aforward\x18\a \x01(\v2\x19.causal.consensus.ForwardH\x00R\aforward\x12E\n" +
-	"\rmember_change\x18\b \x01(\v2\x1e.causal.consensus.MemberChangeH\x00R\fmemberChangeB\x06\n" +
+	"\rmember_change\x18\b \x01(\v2\x1e.causal.consensus.MemberChangeH\x00R\fmemberChange\x12M\n" +
+	"\x13last_accepted_batch\x18\t \x01(\v2\x1d.causal.consensus.BatchHeaderR\x11lastAcceptedBatchB\x06\n" +
 	"\x04bodyB/Z-causal.example/causal/internal/consensus/wireb\x06proto3"
 
 var (
@@ -1210,11 +1220,12 @@ var file_consensus_proto_depIdxs = []int32{
 	10, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
 	8,  // 15: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
 	9,  // 16: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 17: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }

@@ -1,0 +1,91 @@
+package consensus_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func startQuietCluster(b *testing.B, hasOfficeLinks bool) *cluster {
+	c := newCluster(b, "a", "b", "c")
+	for _, r := range c.replicas {
+		r.config.Logger = slog.New(slog.DiscardHandler)
+		if !hasOfficeLinks {
+			r.peerConfig.AddressOverrides = nil
+		}
+	}
+	c.setRoundTrip("a", "b", 66*time.Millisecond)
+	c.setRoundTrip("a", "c", 81*time.Millisecond)
+	c.setRoundTrip("b", "c", 140*time.Millisecond)
+	c.formCluster("a", "b", "c")
+	return c
+}
+
+// measureRequests shares b.N requests among clientCount goroutines and reports rate and latency.
+func measureRequests(b *testing.B, clientCount int, request func(client int) error) {
+	latencies := make([]time.Duration, b.N)
+	var next atomic.Int64
+	var clients sync.WaitGroup
+	b.ResetTimer()
+	for client := range clientCount {
+		clients.Go(func() {
+			for i := next.Add(1) - 1; i < int64(b.N); i = next.Add(1) - 1 {
+				start := time.Now()
+				if err := request(client); err != nil {
+					b.Error(err)
+					return
+				}
+				latencies[i] = time.Since(start)
+			}
+		})
+	}
+	clients.Wait()
+	b.StopTimer()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "requests/s")
+	b.ReportMetric(latencies[b.N/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
+}
+
+func (c *cluster) getRequests() map[string]func(name string) error {
+	command := c.newCommand()
+	return map[string]func(string) error{
+		"command": func(name string) error {
+			_, err := c.getNode(name).Propose(context.Background(), command)
+			return err
+		},
+		"barrier": func(name string) error { return c.getNode(name).ReadBarrier(context.Background()) },
+	}
+}
+
+// BenchmarkLoopback spreads requests over three replicas without link delay.
+func BenchmarkLoopback(b *testing.B) {
+	c := startQuietCluster(b, false)
+	names := c.getRunningNames()
+	for kind, request := range c.getRequests() {
+		for _, clientCount := range []int{3, 48, 1536} {
+			b.Run(fmt.Sprintf("%s/clients=%d", kind, clientCount), func(b *testing.B) {
+				measureRequests(b, clientCount, func(client int) error { return request(names[client%len(names)]) })
+			})
+		}
+	}
+}
+
+// BenchmarkOffices measures each office's latency while another client keeps committing.
+func BenchmarkOffices(b *testing.B) {
+	c := startQuietCluster(b, true)
+	c.runLoad(c.getRunningNames(), func() {
+		for kind, request := range c.getRequests() {
+			for _, name := range c.getRunningNames() {
+				b.Run(kind+"/office="+name, func(b *testing.B) {
+					measureRequests(b, 32, func(int) error { return request(name) })
+				})
+			}
+		}
+	})
+}

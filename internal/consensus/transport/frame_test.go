@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"causal.example/causal/internal/consensus/wire"
+)
+
+func buildFrame(t testing.TB, payload []byte) []byte {
+	frame, err := appendEnvelope(nil, &wire.Envelope{ClusterId: 1, Body: &wire.Envelope_Forward{Forward: &wire.Forward{Payload: payload}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return frame
+}
+
+func TestPreambleOfAnotherVersionIsRefused(t *testing.T) {
+	preamble := buildPreamble(messageStream)
+	preamble[preambleBytes-2]++
+	if _, err := readPreamble(bytes.NewReader(preamble)); !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 2, expected 1") {
+		t.Fatalf("got error %v, expected one that names both versions", err)
+	}
+}
+
+func TestFrameSizeLimit(t *testing.T) {
+	const largestCommandBytes = 64 << 20
+	frames := frameReader{source: io.MultiReader(bytes.NewReader(buildFrame(t, make([]byte, largestCommandBytes))), strings.NewReader("\xff\xff\xff\xff"))}
+	if envelope, err := frames.readEnvelope(); err != nil || len(envelope.GetForward().GetPayload()) != largestCommandBytes {
+		t.Fatalf("the largest command did not fit in a frame: %v", err)
+	}
+	if _, err := frames.readEnvelope(); !errors.Is(err, errProtocol) {
+		t.Fatalf("got error %v for an oversized frame, expected errProtocol", err)
+	}
+}
+
+func TestTruncatedSnapshotNeverEndsWithEOF(t *testing.T) {
+	snapshot := bytes.Repeat([]byte("state"), bufferBytes/2)
+	var stream bytes.Buffer
+	if err := writeSnapshot(&stream, nil, bytes.NewReader(snapshot)); err != nil {
+		t.Fatal(err)
+	}
+	for _, length := range []int{0, 2, lengthBytes, lengthBytes + bufferBytes, stream.Len() - lengthBytes, stream.Len()} {
+		data, err := io.ReadAll(&chunkReader{frames: &frameReader{source: bytes.NewReader(stream.Bytes()[:length])}})
+		if length == stream.Len() && (err != nil || !bytes.Equal(data, snapshot)) || length < stream.Len() && !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("%d of %d bytes gave %d bytes and error %v", length, stream.Len(), len(data), err)
+		}
+	}
+}
+
+// FuzzStream checks that any bytes give an error or envelopes that survive another encoding.
+func FuzzStream(f *testing.F) {
+	frame := buildFrame(f, []byte("command"))
+	f.Add(slices.Concat(buildPreamble(messageStream), frame, frame))
+	f.Add(slices.Concat(buildPreamble(snapshotStream), frame, frame, make([]byte, lengthBytes)))
+	f.Add(slices.Concat(buildPreamble(messageStream), frame[:7]))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		source := bytes.NewReader(data)
+		kind, err := readPreamble(source)
+		for frames := (&frameReader{source: source}); err == nil; {
+			var envelope *wire.Envelope
+			if envelope, err = frames.readEnvelope(); err != nil {
+				break
+			}
+			encoded, encodeErr := appendEnvelope(nil, envelope)
+			decoded, decodeErr := (&frameReader{source: bytes.NewReader(encoded)}).readEnvelope()
+			if encodeErr != nil || decodeErr != nil || !proto.Equal(envelope, decoded) {
+				t.Fatalf("envelope %v became %v (errors %v, %v)", envelope, decoded, encodeErr, decodeErr)
+			}
+			if kind == snapshotStream {
+				_, err = io.Copy(io.Discard, &chunkReader{frames: frames})
+			}
+		}
+		if !errors.Is(err, errProtocol) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Fatalf("unexpected error %v", err)
+		}
+	})
+}

@@ -1,0 +1,217 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"causal.example/causal/internal/consensus/wire"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func buildEntries(term, firstIndex, lastIndex uint64) (entries []*raftpb.Entry) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		entries = append(entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Repeat([]byte{byte(index)}, 40)})
+	}
+	return entries
+}
+
+// writeLog creates a log with base index 1 and one record for each entry from index 2 to lastIndex.
+func writeLog(t testing.TB, segmentBytes int64, lastIndex uint64) Options {
+	options := Options{FS: vfs.NewMem(), Directory: "/log", SegmentBytes: segmentBytes}
+	appendRecords(t, options, &wire.LogRecord{State: &wire.ReplicaState{MemberId: 7}, Base: &wire.LogBase{Index: 1, Term: 1}})
+	for index := uint64(2); index <= lastIndex; index++ {
+		appendRecords(t, options, &wire.LogRecord{Entries: buildEntries(1, index, index)})
+	}
+	return options
+}
+
+func appendRecords(t testing.TB, options Options, records ...*wire.LogRecord) {
+	t.Helper()
+	log, _, err := Open(options)
+	requireNoError(t, err)
+	for _, record := range records {
+		requireNoError(t, log.Append(record))
+	}
+	requireNoError(t, log.Close())
+}
+
+func readContents(options Options) (*Contents, error) {
+	log, contents, err := Open(options)
+	if err != nil {
+		return nil, err
+	}
+	return contents, log.Close()
+}
+
+func requireTerms(t *testing.T, options Options, baseIndex uint64, expected ...uint64) {
+	t.Helper()
+	contents, err := readContents(options)
+	requireNoError(t, err)
+	var terms []uint64
+	for _, entry := range contents.Entries {
+		terms = append(terms, entry.GetTerm())
+	}
+	if contents.Base.Index != baseIndex || !slices.Equal(terms, expected) || contents.State.MemberId != 7 {
+		t.Fatalf("got base %d, terms %v and state %v; expected base %d and terms %v", contents.Base.Index, terms, contents.State, baseIndex, expected)
+	}
+}
+
+// readSegment returns a segment's bytes up to the end of its last record.
+func readSegment(t testing.TB, options Options, number uint64) []byte {
+	data, err := readFile(options.FS, options.getSegmentPath(number))
+	requireNoError(t, err)
+	segment, err := decodeSegment(data)
+	requireNoError(t, err)
+	return data[:segment.length]
+}
+
+func writeSegment(t testing.TB, options Options, number uint64, data []byte) {
+	file, err := options.FS.Create(options.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.Write(slices.Clone(data))
+	requireNoError(t, errors.Join(err, file.Close()))
+}
+
+func TestLaterEntriesReplaceTheSuffixAcrossSegments(t *testing.T) {
+	options := writeLog(t, 200, 8)
+	appendRecords(t, options, &wire.LogRecord{Entries: buildEntries(2, 4, 5)})
+	requireTerms(t, options, 1, 1, 1, 2, 2)
+}
+
+func TestCompactionDeletesSegmentsAndKeepsTheState(t *testing.T) {
+	options := writeLog(t, 200, 20)
+	appendRecords(t, options, &wire.LogRecord{Base: &wire.LogBase{Index: 18, Term: 1}})
+	requireTerms(t, options, 18, 1, 1)
+	if numbers, err := listSegments(options); err != nil || len(numbers) > 3 {
+		t.Fatalf("segments %v remain (error %v), expected at most 3", numbers, err)
+	}
+}
+
+func TestSnapshotDiscardsEntriesAboveItsIndex(t *testing.T) {
+	options := writeLog(t, 200, 20)
+	appendRecords(t, options, &wire.LogRecord{Base: &wire.LogBase{Index: 10, Term: 3}, IsSnapshot: true, Entries: buildEntries(3, 11, 11)})
+	requireTerms(t, options, 10, 3)
+}
+
+func TestTornLastRecordIsDroppedAndOverwritten(t *testing.T) {
+	lastRecordOffset := len(readSegment(t, writeLog(t, 1024, 3), 1))
+	options := writeLog(t, 1024, 4)
+	data := readSegment(t, options, 1)
+	for offset := lastRecordOffset; offset < len(data); offset++ {
+		// Either part of the record may be the one that reached the disk.
+		withoutStart := slices.Clone(data)
+		clear(withoutStart[lastRecordOffset:max(offset, lastRecordOffset+saltBytes)])
+		for _, torn := range [][]byte{data[:offset], withoutStart} {
+			writeSegment(t, options, 1, torn)
+			requireTerms(t, options, 1, 1, 1)
+			appendRecords(t, options, &wire.LogRecord{Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(4))}}})
+			requireTerms(t, options, 1, 1, 1, 2)
+		}
+	}
+}
+
+func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
+	lastRecordOffset := len(readSegment(t, writeLog(t, 1024, 3), 1))
+	options := writeLog(t, 1024, 4)
+	data := readSegment(t, options, 1)
+	for offset := range lastRecordOffset {
+		damaged := slices.Clone(data)
+		damaged[offset] ^= 0x10
+		writeSegment(t, options, 1, damaged)
+		if _, err := readContents(options); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("damage at offset %d gave error %v, expected ErrCorrupt", offset, err)
+		}
+	}
+}
+
+func TestMissingOrTruncatedSegmentIsCorruption(t *testing.T) {
+	for name, damage := range map[string]func(Options){
+		"first missing":  func(options Options) { requireNoError(t, options.removeSegment(1)) },
+		"middle missing": func(options Options) { requireNoError(t, options.removeSegment(2)) },
+		"middle truncated": func(options Options) {
+			data := readSegment(t, options, 2)
+			writeSegment(t, options, 2, data[:len(data)-1])
+		},
+	} {
+		options := writeLog(t, 200, 10)
+		damage(options)
+		if _, err := readContents(options); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: got error %v, expected ErrCorrupt", name, err)
+		}
+	}
+}
+
+func TestNewerFormatIsRefusedAndNotTakenForCorruption(t *testing.T) {
+	options := writeLog(t, 1024, 2)
+	data := readSegment(t, options, 1)
+	byteOrder.PutUint32(data[len(segmentMagic):], formatVersion+1)
+	byteOrder.PutUint32(data[headerBytes-4:], crc32.Checksum(data[:headerBytes-4], checksumTable))
+	writeSegment(t, options, 1, data)
+	if _, err := readContents(options); !errors.Is(err, ErrUnsupportedVersion) || errors.Is(err, ErrCorrupt) {
+		t.Fatalf("got error %v, expected ErrUnsupportedVersion", err)
+	}
+}
+
+func TestCopiedFilesAreMarkedButRenamedOnesAreNot(t *testing.T) {
+	root := t.TempDir()
+	getOptions := func(name string) Options {
+		return Options{FS: vfs.Default, Directory: filepath.Join(root, name), SegmentBytes: 1024}
+	}
+	appendRecords(t, getOptions("original"), &wire.LogRecord{State: &wire.ReplicaState{MemberId: 7}, Base: &wire.LogBase{Index: 1, Term: 1}})
+	requireNoError(t, os.CopyFS(filepath.Join(root, "copy"), os.DirFS(filepath.Join(root, "original"))))
+	requireNoError(t, os.Rename(filepath.Join(root, "original"), filepath.Join(root, "renamed")))
+	for name, expected := range map[string]bool{"copy": runtime.GOOS == "linux", "renamed": false} {
+		// The second Open shows that the mark is durable.
+		for range 2 {
+			contents, err := readContents(getOptions(name))
+			requireNoError(t, err)
+			if contents.State.IsCopy != expected {
+				t.Fatalf("%s: IsCopy is %t, expected %t", name, contents.State.IsCopy, expected)
+			}
+		}
+	}
+}
+
+// FuzzOpen feeds Open arbitrary bytes as a segment, and as the payload of a record with a valid checksum.
+func FuzzOpen(f *testing.F) {
+	valid := readSegment(f, writeLog(f, 1024, 4), 1)
+	header, err := decodeHeader(valid)
+	requireNoError(f, err)
+	f.Add(valid)
+	f.Add(valid[:len(valid)-5])
+	f.Add(getPayload(valid[headerBytes:], header.Salt))
+	f.Add([]byte{0x22, 0x04, 0x10, 0x02, 0x18, 0x04})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		record := byteOrder.AppendUint32(slices.Concat(valid, header.Salt[:]), uint32(len(data)))
+		record = append(byteOrder.AppendUint32(record, crc32.Checksum(data, checksumTable)), data...)
+		for _, segment := range [][]byte{data, record} {
+			options := Options{FS: vfs.NewMem(), Directory: "/", SegmentBytes: 1024}
+			writeSegment(t, options, 1, segment)
+			contents, err := readContents(options)
+			if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnsupportedVersion) {
+				continue
+			}
+			requireNoError(t, err)
+			for i, entry := range contents.Entries {
+				if entry.GetIndex() != contents.Base.GetIndex()+1+uint64(i) {
+					t.Fatalf("entry %d has index %d after base %d", i, entry.GetIndex(), contents.Base.GetIndex())
+				}
+			}
+		}
+	})
+}
