@@ -2,9 +2,7 @@ package gitstore
 
 import (
 	"context"
-	"errors"
 
-	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/gitstore/commitgraph"
 	"causal.example/causal/internal/gitstore/object"
 	"causal.example/causal/internal/oid"
@@ -134,40 +132,3 @@ func (r *Reader) ListCommits(ctx context.Context, tips []oid.ID, isKnown func(oi
 	return commits, nil
 }
 
-// errStopWalk ends a walk early. It never leaves this package.
-var errStopWalk = errors.New("stop the walk")
-
-// HasBlobInHistory reports whether a file with the key has content blob in commit or in any of its ancestors.
-func (r *Reader) HasBlobInHistory(ctx context.Context, commit oid.ID, key filekey.Key, blob oid.ID) (bool, error) {
-	if commit.IsZero() || !r.HasObject(blob) {
-		return false, nil
-	}
-	graph, err := r.getGraph(commit)
-	if err != nil {
-		return false, err
-	}
-	ancestors, err := graph.ListAncestors(commit, r.loadGraphCommit)
-	if err != nil {
-		return false, err
-	}
-	// Most commits change another directory, so a search ends at the first tree that it has seen.
-	search := fileSearch{reader: r, visited: make(map[searchStep]bool)}
-	for ancestor := range ancestors {
-		links, _, err := r.readCommitLinks(ancestor)
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return false, err
-		}
-		err = search.searchTree(links.tree, key, nil, func(_ []byte, entry Entry) error {
-			if entry.ID == blob {
-				return errStopWalk
-			}
-			return nil
-		})
-		if errors.Is(err, errStopWalk) {
-			return true, nil
-		} else if err != nil {
-			return false, err
-		}
-	}
-	return false, nil
-}

@@ -186,32 +186,6 @@ func TestAncestryMatchesGit(t *testing.T) {
 	})
 }
 
-func TestBlobHistoryMatchesExhaustiveSearch(t *testing.T) {
-	runWithHistories(t, func(t *testing.T, f *fixture) {
-		type version struct {
-			key  filekey.Key
-			blob oid.ID
-		}
-		holders := make(map[version][]oid.ID)
-		var candidates []version
-		for _, commit := range f.commits {
-			for _, file := range listFiles(t, f.repository.Reader, commit) {
-				found := version{filekey.FromPath(file.Path), file.ID}
-				if holders[found] = append(holders[found], commit); len(holders[found]) == 1 && file.Mode.IsBlob() {
-					candidates = append(candidates, found)
-				}
-			}
-		}
-		for _, candidate := range candidates[len(candidates)-80:] {
-			commit := f.pickCommit()
-			expected := slices.ContainsFunc(holders[candidate], func(holder oid.ID) bool { return must(f.repository.IsAncestor(holder, commit)) })
-			if actual := must(f.repository.HasBlobInHistory(t.Context(), commit, candidate.key, candidate.blob)); actual != expected {
-				t.Fatalf("HasBlobInHistory(%s, %q, %s) = %v", commit, candidate.key, candidate.blob, actual)
-			}
-		}
-	})
-}
-
 func TestThinPacksReplicateHistoryToRepositoryAndToGit(t *testing.T) {
 	runWithHistories(t, func(t *testing.T, f *fixture) {
 		replica, clone := newTestRepository(t), newGitDirectory(t)

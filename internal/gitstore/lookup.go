@@ -84,29 +84,15 @@ func (r *Reader) getTreeIndex(id oid.ID) (*treeindex.Index, error) {
 	return index, nil
 }
 
-// searchStep is a tree in which the rest of a key, identified by its length, is looked up.
-type searchStep struct {
-	tree      oid.ID
-	keyLength int
-}
-
 // fileSearch finds the entries at every spelling of one key.
 type fileSearch struct {
-	reader *Reader
-	// visited, if not nil, skips the subtrees that an earlier searchTree has covered.
-	visited    map[searchStep]bool
+	reader     *Reader
+	entries    []File
 	matchCount int
 }
 
-// searchTree calls visit for each entry, file or subtree, whose path below tree has the key.
-func (s *fileSearch) searchTree(tree oid.ID, key filekey.Key, directory []byte, visit func(path []byte, entry Entry) error) error {
-	if len(directory) == 0 {
-		s.matchCount = 0
-	} else if step := (searchStep{tree, len(key)}); s.visited[step] {
-		return nil
-	} else if s.visited != nil {
-		s.visited[step] = true
-	}
+// searchTree collects each entry, file or subtree, whose path below tree has the key.
+func (s *fileSearch) searchTree(tree oid.ID, key filekey.Key, directory []byte) error {
 	index, err := s.reader.getTreeIndex(tree)
 	if err != nil {
 		return err
@@ -117,32 +103,27 @@ func (s *fileSearch) searchTree(tree oid.ID, key filekey.Key, directory []byte, 
 			return newInvalidError("a path has more than %d spellings that differ only in letter case or Unicode form", MaxSpellingCount)
 		}
 		path := append(directory, match.Name...) //nolint:gocritic // Siblings reuse the buffer.
-		switch {
-		case match.Rest == "":
-			err = visit(path, newEntry(match.TreeEntry))
-		case match.Mode == object.ModeTree:
-			err = s.searchTree(match.ID, match.Rest, append(path, '/'), visit)
-		}
-		if err != nil {
-			return err
+		if match.Rest == "" {
+			s.entries = append(s.entries, File{Path: string(path), Entry: newEntry(match.TreeEntry)})
+		} else if match.Mode == object.ModeTree {
+			if err := s.searchTree(match.ID, match.Rest, append(path, '/')); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // findEntries returns the files and subtrees of commit whose path has the key, in path order.
-func (r *Reader) findEntries(commit oid.ID, key filekey.Key) (entries []File, err error) {
+func (r *Reader) findEntries(commit oid.ID, key filekey.Key) ([]File, error) {
 	tree, err := r.GetTree(commit)
 	if err != nil {
 		return nil, err
 	}
 	search := fileSearch{reader: r}
-	err = search.searchTree(tree, key, make([]byte, 0, len(key)), func(path []byte, entry Entry) error {
-		entries = append(entries, File{Path: string(path), Entry: entry})
-		return nil
-	})
-	slices.SortFunc(entries, func(left, right File) int { return strings.Compare(left.Path, right.Path) })
-	return entries, err
+	err = search.searchTree(tree, key, make([]byte, 0, len(key)))
+	slices.SortFunc(search.entries, func(left, right File) int { return strings.Compare(left.Path, right.Path) })
+	return search.entries, err
 }
 
 // FindFiles returns all files of commit whose path has the key, in path order.

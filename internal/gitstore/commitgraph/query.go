@@ -1,7 +1,6 @@
 package commitgraph
 
 import (
-	"iter"
 	"slices"
 
 	"causal.example/causal/internal/oid"
@@ -79,23 +78,6 @@ func (g *Graph) getAncestorSet(graph *snapshot, start uint32) bitset {
 	}
 	g.ancestorSets.Set(start, set)
 	return set
-}
-
-// ListAncestors returns commit and its ancestors, children first.
-func (g *Graph) ListAncestors(commit oid.ID, load Loader) (iter.Seq[oid.ID], error) {
-	start, err := g.loadCommit(commit, load)
-	if err != nil {
-		return nil, err
-	}
-	graph := g.getSnapshot()
-	set := g.getAncestorSet(&graph, start)
-	return func(yield func(oid.ID) bool) {
-		for index := int(start); index >= 0; index-- {
-			if set.has(uint32(index)) && !yield(graph.ids[index]) {
-				return
-			}
-		}
-	}, nil
 }
 
 // painter propagates flags from commits to their ancestors, children first.
