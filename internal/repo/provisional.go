@@ -60,7 +60,7 @@ func (s *Service) storeProvisionalPush(attempt *pushAttempt, entry pushjournal.E
 	if err != nil {
 		return err
 	}
-	if err := attempt.incoming.Commit(); err != nil {
+	if err := attempt.storeObjects(); err != nil {
 		return err
 	}
 	if err := repository.Flush(); err != nil {

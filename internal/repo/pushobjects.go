@@ -73,7 +73,7 @@ func (p *pushAttempt) replicateObjects(objects *history, rules chain.Rules, gcEp
 	secured := &securedObjects{gcEpoch: gcEpoch}
 	secured.inlinePack, err = objects.git.BuildThinPack(objects.ctx, added.ids, inlinePackSize)
 	if errors.Is(err, gitstore.ErrPackTooLarge) {
-		if err = p.incoming.Commit(); err == nil {
+		if err = p.storeObjects(); err == nil {
 			err = objects.objects.ReplicateGit(objects.ctx, objects.request.Repository, tips, added.boundary)
 		}
 	}
@@ -82,6 +82,17 @@ func (p *pushAttempt) replicateObjects(objects *history, rules chain.Rules, gcEp
 	}
 	secured.lfsObjects, err = objects.commitExcessLFSRecords(lfsObjects, gcEpoch)
 	return secured, err
+}
+
+// storeObjects moves the quarantine into the repository. A tip that was already
+// there as garbage starts a new grace period.
+func (p *pushAttempt) storeObjects() error {
+	for _, tip := range listNewTips(p.commands) {
+		if err := p.incoming.RefreshObject(tip); err != nil {
+			return err
+		}
+	}
+	return p.incoming.Commit()
 }
 
 func (h *history) listNewObjects(rules chain.Rules, tips []oid.ID) (newObjects, error) {
