@@ -162,7 +162,7 @@ func (e *etcdCluster) start(ctx context.Context, c *comparison) (err error) {
 	for index, member := range e.members {
 		initialCluster = append(initialCluster, officeNames[index]+"=http://"+member.advertisedAddress)
 		if c.hasLinks() {
-			if err := e.emulateLinksTo(index); err != nil {
+			if err := e.emulateLinksTo(c, index); err != nil {
 				return err
 			}
 		}
@@ -175,14 +175,14 @@ func (e *etcdCluster) start(ctx context.Context, c *comparison) (err error) {
 	return load.WaitUntil(ctx, startTimeout, func() error { return e.moveLeaderToFirst(ctx) })
 }
 
-func (e *etcdCluster) emulateLinksTo(to int) error {
+func (e *etcdCluster) emulateLinksTo(c *comparison, to int) error {
 	targets := map[string]string{}
 	for from, sender := range e.members {
-		proxy, err := listenAcrossLink(from, to, e.members[to].peerAddress)
+		address, err := c.listenAcrossLink(from, to, e.members[to].peerAddress)
 		if err != nil {
 			return err
 		}
-		e.closers, targets["http://"+sender.advertisedAddress] = append(e.closers, proxy), proxy.GetAddress()
+		targets["http://"+sender.advertisedAddress] = address
 	}
 	listener, err := net.Listen("tcp", e.members[to].advertisedAddress)
 	if err != nil {

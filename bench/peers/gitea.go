@@ -99,12 +99,9 @@ func (c *comparison) measureGitea(ctx context.Context, result *report.Report) er
 	for index, name := range officeNames {
 		address := instance.address
 		if c.hasLinks() && index > 0 {
-			proxy, err := listenAcrossLink(index, 0, address)
-			if err != nil {
+			if address, err = c.listenAcrossLink(index, 0, address); err != nil {
 				return err
 			}
-			defer proxy.Close()
-			address = proxy.GetAddress()
 		}
 		endpoint, err := protocol.NewEndpoint("http://" + address + giteaRepository + ".git")
 		if err != nil {

@@ -25,21 +25,23 @@ import (
 
 	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/machine"
+	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/report"
 )
 
 // options holds the flags.
 type options struct {
-	products     []string
-	scaleName    string
-	seed         uint64
-	links        string
-	coreCount    int
-	duration     time.Duration
-	checkoutPath string
-	giteaPath    string
-	isJSON       bool
+	products       []string
+	scaleName      string
+	seed           uint64
+	roundTrips     string
+	coreCount      int
+	duration       time.Duration
+	checkoutPath   string
+	cacheDirectory string
+	giteaPath      string
+	isJSON         bool
 }
 
 // comparison is what every peer gets.
@@ -51,12 +53,14 @@ type comparison struct {
 	workload load.Workload
 	// cores has one set per office.
 	cores            []machine.Cores
+	links            *relay.Relay
 	scratchDirectory string
 }
 
 var officeNames = []string{"a", "b", "c"}
 
 func main() {
+	relay.ServeIfChild()
 	debug.SetGCPercent(load.GCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
@@ -69,10 +73,11 @@ func main() {
 	root.Flags().StringSliceVar(&flags.products, "products", []string{"causal", "etcd", "gitea"}, "products to measure")
 	root.Flags().StringVar(&flags.scaleName, "scale", "small", "small, studio or 10x")
 	root.Flags().Uint64Var(&flags.seed, "seed", 1, "seed of the repository and of the request sequence")
-	root.Flags().StringVar(&flags.links, "rtt", load.NoLinks, `"`+load.NoLinks+`", which adds the search for saturation, or "offices"`)
+	root.Flags().StringVar(&flags.roundTrips, "rtt", load.NoLinks, `"`+load.NoLinks+`", which adds the search for saturation, or "offices"`)
 	root.Flags().IntVar(&flags.coreCount, "cores", machine.AutomaticCores, "cores for each replica or member; Gitea gets those of all three")
 	root.Flags().DurationVar(&flags.duration, "duration", 15*time.Second, "measured period at the scale's lock rate")
 	root.Flags().StringVar(&flags.checkoutPath, "checkout", "../..", "the product's source tree")
+	root.Flags().StringVar(&flags.cacheDirectory, "cache-dir", "", "absolute path that causal-bench gets as its --cache-dir")
 	root.Flags().StringVar(&flags.giteaPath, "gitea", "gitea", "path of the Gitea program")
 	root.Flags().BoolVar(&flags.isJSON, "json", false, "print each report as one line of JSON")
 	root.AddCommand(newEtcdMemberCommand())
@@ -81,11 +86,11 @@ func main() {
 	}
 }
 
-func (o options) hasLinks() bool { return o.links != load.NoLinks }
+func (o options) hasLinks() bool { return o.roundTrips != load.NoLinks }
 
 func (o options) validate() error {
-	if o.hasLinks() && o.links != "offices" {
-		return fmt.Errorf("--rtt %q is not %s or offices", o.links, load.NoLinks)
+	if o.hasLinks() && o.roundTrips != "offices" {
+		return fmt.Errorf("--rtt %q is not %s or offices", o.roundTrips, load.NoLinks)
 	}
 	for _, product := range o.products {
 		switch product {
@@ -122,6 +127,10 @@ func compareProducts(ctx context.Context, flags options) (err error) {
 	if c.cores, err = machine.AllocateCores(len(officeNames), flags.coreCount); err != nil {
 		return err
 	}
+	if c.links, err = relay.Start(); err != nil {
+		return err
+	}
+	defer c.links.Stop()
 	if c.scratchDirectory, err = os.MkdirTemp("", "causal-peers-"); err != nil {
 		return err
 	}
@@ -166,7 +175,7 @@ func (c *comparison) measureCausal(ctx context.Context) error {
 	arguments := []string{
 		"run", "./cmd/causal-bench", "suite", "--scale", c.scaleName, "--seed", strconv.FormatUint(c.seed, 10),
 		"--rtt", c.getLinks(), "--cores", strconv.Itoa(c.coreCount), "--duration", c.duration.String(), "--json=" + strconv.FormatBool(c.isJSON),
-		"--push-rate=0", "--fetch-rate=0", "--list-rate=0", "--watchers=0", "crunch",
+		"--cache-dir", c.cacheDirectory, "--push-rate=0", "--fetch-rate=0", "--list-rate=0", "--watchers=0", "crunch",
 	}
 	if !c.hasLinks() {
 		arguments = append(arguments, "saturate", "push")

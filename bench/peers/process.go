@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -10,7 +9,7 @@ import (
 
 	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/machine"
-	"causal.example/causal/internal/netem"
+	"causal.example/causal/internal/bench/relay"
 )
 
 const startTimeout = time.Minute
@@ -57,15 +56,7 @@ func findFreeAddress() (string, error) {
 	return listener.Addr().String(), listener.Close()
 }
 
-// listenAcrossLink returns a proxy to target with the delay between two offices.
-func listenAcrossLink(from, to int, target string) (*netem.Proxy, error) {
-	var link netem.Link
-	link.Update(func(conditions *netem.Conditions) { conditions.Delay = load.OfficeRoundTrips[from][to] / 2 })
-	var backward netem.Link
-	backward.Update(func(conditions *netem.Conditions) { *conditions = link.GetConditions() })
-	proxy, err := netem.Listen("127.0.0.1:0", target, &link, &backward)
-	if err != nil {
-		return nil, fmt.Errorf("emulate the link from %s to %s: %w", officeNames[from], officeNames[to], err)
-	}
-	return proxy, nil
+// listenAcrossLink returns an address that leads to target with the delay between two offices.
+func (c *comparison) listenAcrossLink(from, to int, target string) (string, error) {
+	return c.links.Listen(relay.Route{From: officeNames[from], To: officeNames[to], Target: target, RoundTrip: load.OfficeRoundTrips[from][to]})
 }

@@ -13,8 +13,8 @@ func TestPercentilesAreWithinThePrecision(t *testing.T) {
 		}
 		merged.Merge(&histogram)
 		summary := merged.Summarize()
-		for multiple, actual := range map[time.Duration]float64{500: summary.P50, 990: summary.P99, 1000: summary.Max} {
-			if exact := ToMilliseconds(multiple * unit); actual < exact || actual > exact*1.004 || summary.Count != 1000 {
+		for multiple, actual := range map[int]float64{500: summary.P50, 990: summary.P99, 1000: summary.Max} {
+			if exact := ToMilliseconds(time.Duration(multiple) * unit); actual < exact || actual > exact*1.004 || summary.Count != 1000 {
 				t.Errorf("unit %v: rank %d of %d is %v ms; expected %v ms", unit, multiple, summary.Count, actual, exact)
 			}
 		}

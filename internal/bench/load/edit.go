@@ -44,7 +44,7 @@ func (d *Driver) runEditCycle(ctx context.Context, metrics *metrics, office, fil
 	session, err := d.OpenSession(office, d.OpenFile(file))
 	if err != nil {
 		metrics.addDropped()
-		return nil //nolint:nilerr // The run is void, but no answer was wrong.
+		return nil // The run is void, but no answer was wrong.
 	}
 	defer session.Close()
 	session.metrics = metrics

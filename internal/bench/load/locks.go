@@ -129,7 +129,7 @@ func (d *Driver) planLock(random *rand.Rand) task {
 		session, err := d.OpenSession(office, d.Record.OpenFile(key, repository.GetPath))
 		if err != nil {
 			metrics.addDropped()
-			return nil //nolint:nilerr // The run is void, but no answer was wrong.
+			return nil // The run is void, but no answer was wrong.
 		}
 		defer session.Close()
 		session.metrics = metrics

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"hash/adler32"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -20,6 +21,7 @@ const (
 	maxDeltaDepth = 50
 	// minCompressedLength is the length below which content is stored uncompressed.
 	minCompressedLength = 512
+	typeOffsetDelta     = 6
 	typeReferenceDelta  = 7
 	segmentLength       = 4 << 20
 )
@@ -29,18 +31,24 @@ var compressors = sync.Pool{New: func() any {
 	return writer
 }}
 
-// Pack accumulates a pack in memory. Its deltas name their bases by ID, so it
-// may be thin. The zero Pack is empty. It is not safe for concurrent use.
+// Pack accumulates a pack in memory. As in Git's packs, a delta names a base
+// in the pack by offset, and any other base by ID. The zero Pack is empty. It is not safe for concurrent use.
 //
 // A Pack hashes without collision detection, because its content is generated.
 type Pack struct {
 	// IsUnlimitedDepth stores every tree as a delta, as a small push does.
 	IsUnlimitedDepth bool
 
-	segments    [][]byte
-	objectCount int
-	// deltaDepths has the objects in the pack, except those of merged packs.
-	deltaDepths map[oid.ID]int
+	segments  [][]byte
+	byteCount int
+	entries   map[oid.ID]packEntry
+}
+
+// packEntry locates an object in a Pack.
+type packEntry struct {
+	// offset does not count the pack's header.
+	offset     int
+	deltaDepth int
 }
 
 func computeID(objectType object.Type, content []byte) oid.ID {
@@ -60,7 +68,7 @@ func (p *Pack) AddCommit(commit *object.Commit) oid.ID {
 
 func (p *Pack) addObject(objectType object.Type, content []byte) oid.ID {
 	id := computeID(objectType, content)
-	if _, isPresent := p.deltaDepths[id]; !isPresent {
+	if _, isPresent := p.entries[id]; !isPresent {
 		p.addEntry(id, 0, byte(objectType), nil, content)
 	}
 	return id
@@ -69,36 +77,52 @@ func (p *Pack) addObject(objectType object.Type, content []byte) oid.ID {
 // addTree sets the ID of tree and adds it, preferably as delta against base.
 func (p *Pack) addTree(tree, base *Tree, delta []byte) {
 	tree.ID = computeID(object.TypeTree, tree.content)
-	depth, isPresent := p.deltaDepths[tree.ID]
+	entry, isPresent := p.entries[tree.ID]
 	switch {
 	case tree.ID == base.ID:
 		tree.deltaDepth = base.deltaDepth
 	case isPresent:
-		tree.deltaDepth = depth
+		tree.deltaDepth = entry.deltaDepth
 	case len(base.content) == 0 || (base.deltaDepth >= maxDeltaDepth && !p.IsUnlimitedDepth):
 		p.addEntry(tree.ID, 0, byte(object.TypeTree), nil, tree.content)
 	default:
 		tree.deltaDepth = base.deltaDepth + 1
-		p.addEntry(tree.ID, tree.deltaDepth, typeReferenceDelta, base.ID[:], delta)
+		if baseEntry, isInPack := p.entries[base.ID]; isInPack {
+			p.addEntry(tree.ID, tree.deltaDepth, typeOffsetDelta, encodeDistance(p.byteCount-baseEntry.offset), delta)
+		} else {
+			p.addEntry(tree.ID, tree.deltaDepth, typeReferenceDelta, base.ID[:], delta)
+		}
 	}
 }
 
-func (p *Pack) addEntry(id oid.ID, deltaDepth int, entryType byte, baseID, content []byte) {
-	if p.deltaDepths == nil {
-		p.deltaDepths = map[oid.ID]int{}
+// encodeDistance encodes how far before an offset delta its base starts; see gitformat-pack(5).
+func encodeDistance(distance int) []byte {
+	encoded := []byte{byte(distance & 0x7f)}
+	for distance >>= 7; distance > 0; distance >>= 7 {
+		distance--
+		encoded = append(encoded, 0x80|byte(distance&0x7f))
 	}
-	p.deltaDepths[id] = deltaDepth
-	p.objectCount++
+	slices.Reverse(encoded)
+	return encoded
+}
+
+func (p *Pack) addEntry(id oid.ID, deltaDepth int, entryType byte, baseName, content []byte) {
+	if p.entries == nil {
+		p.entries = map[oid.ID]packEntry{}
+	}
+	p.entries[id] = packEntry{p.byteCount, deltaDepth}
 	if len(p.segments) == 0 || len(p.segments[len(p.segments)-1]) > segmentLength {
 		p.segments = append(p.segments, nil)
 	}
 	segment := &p.segments[len(p.segments)-1]
+	previousLength := len(*segment)
 	if first := entryType<<4 | byte(len(content)&0xf); len(content) <= 0xf {
 		*segment = append(*segment, first)
 	} else {
 		*segment = binary.AppendUvarint(append(*segment, first|0x80), uint64(len(content)>>4))
 	}
-	*segment = appendZlib(append(*segment, baseID...), content)
+	*segment = appendZlib(append(*segment, baseName...), content)
+	p.byteCount += len(*segment) - previousLength
 }
 
 func appendZlib(buffer, content []byte) []byte {
@@ -116,15 +140,18 @@ func appendZlib(buffer, content []byte) []byte {
 	return output.Bytes()
 }
 
-// merge moves the entries of other into p. The two must have no object in common.
+// merge appends the entries of other. p must not be empty, and the two must have no object in common.
 func (p *Pack) merge(other *Pack) {
 	p.segments = append(p.segments, other.segments...)
-	p.objectCount += other.objectCount
+	for id, entry := range other.entries {
+		p.entries[id] = packEntry{p.byteCount + entry.offset, entry.deltaDepth}
+	}
+	p.byteCount += other.byteCount
 }
 
 // Encode returns the pack file as consecutive byte slices.
 func (p *Pack) Encode() [][]byte {
-	header := binary.BigEndian.AppendUint32([]byte("PACK\x00\x00\x00\x02"), uint32(p.objectCount))
+	header := binary.BigEndian.AppendUint32([]byte("PACK\x00\x00\x00\x02"), uint32(len(p.entries)))
 	parts := append([][]byte{header}, p.segments...)
 	checksum := sha1.New()
 	for _, part := range parts {

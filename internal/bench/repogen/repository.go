@@ -143,10 +143,10 @@ func (g *generator) writeFirstTree() *Tree {
 	for index := range packs {
 		g.pack.merge(&packs[index])
 	}
-	return new(Tree).Apply(append(edits,
-		Edit{Path: ".gitattributes", Blob: g.pack.AddBlob([]byte(attributesFile))},
-		Edit{Path: ".lfsconfig", Blob: g.pack.AddBlob([]byte(lfsConfigFile))},
-	), &g.pack)
+	return new(Tree).Apply(slices.Concat(edits, []Edit{
+		{Path: ".gitattributes", Blob: g.pack.AddBlob([]byte(attributesFile))},
+		{Path: ".lfsconfig", Blob: g.pack.AddBlob([]byte(lfsConfigFile))},
+	}), &g.pack)
 }
 
 func (g *generator) writeDirectory(source *directory, pack *Pack) *Tree {

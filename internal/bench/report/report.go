@@ -39,6 +39,8 @@ type Figure struct {
 // Run is one run of the open-loop load.
 type Run struct {
 	Name string `json:"name"`
+	// Leader is the replica that led when the run began.
+	Leader string `json:"leader,omitempty"`
 	*load.Result
 	Processes []machine.Usage `json:"processes,omitempty"`
 }
@@ -126,6 +128,9 @@ func (r *Report) WriteText(output io.Writer) error {
 func (r Run) writeText(table io.Writer) {
 	fmt.Fprintf(table, "%s: %.0f s, %.0f lock requests/s, %d refused as held, %d as behind, %d watchers, longest gap in grants %.0f ms\n",
 		r.Name, r.Seconds, r.LockRequestsPerSecond, r.HeldCount, r.BehindCount, r.Workload.WatcherCount, r.LongestGrantGap)
+	if r.Leader != "" {
+		fmt.Fprintf(table, "  leader at the start: %s\n", r.Leader)
+	}
 	fmt.Fprintln(table, "  ms\tcount\tp50\tp90\tp99\tp99.9\tmax")
 	writeRow := func(name string, summary latency.Summary) {
 		if summary.Count > 0 {

@@ -85,11 +85,16 @@ func (b Benchmark) Run(ctx context.Context, bed *testbed.Testbed, options Option
 
 // runLoad runs a workload, measures the processes during it, and adds it to the report.
 func (s *session) runLoad(ctx context.Context, name string, workload load.Workload) (*load.Result, error) {
+	leader, err := s.FindLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
 	slog.Info("running", "load", name)
 	run, err := report.MeasureRun(ctx, s.Driver, name, workload, s.ListProcesses())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
+	run.Leader = s.Offices[leader].Name
 	s.AddRun(run)
 	return run.Result, nil
 }

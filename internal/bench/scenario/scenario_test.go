@@ -62,6 +62,7 @@ func runBenchmark(t *testing.T, bed *testbed.Testbed, name string, options Optio
 }
 
 func TestKillingTheLeaderDuringCrunchLosesNothing(t *testing.T) {
+	t.Parallel()
 	bed := startTestbed(t, load.OfficeLinks, func(scale *load.Scale) { scale.Workload.Duration = 6 * time.Second })
 	leader, err := bed.FindLeader(t.Context())
 	if err != nil {
@@ -93,11 +94,13 @@ func TestKillingTheLeaderDuringCrunchLosesNothing(t *testing.T) {
 }
 
 func TestOtherBenchmarksGetRightAnswers(t *testing.T) {
+	t.Parallel()
 	bed := startTestbed(t, "", func(scale *load.Scale) {
 		scale.Size.CommitCount, scale.Size.BranchCount, scale.Size.WorkingBranchCount = 200, 60, 30
 		scale.Workload = load.Workload{Duration: 500 * time.Millisecond, LockRate: 100, PushRate: 4, WatcherCount: 5}
 	})
-	for _, name := range []string{"push", "submit", "batch-lock", "failover", "state-size", "restart", "interference"} {
+	// The benchmark of clients finds git-causal by building it from the checkout.
+	for _, name := range []string{"push", "submit", "batch-lock", "failover", "state-size", "restart", "clients", "interference"} {
 		runBenchmark(t, bed, name, Options{LargeAssetBytes: mebibyte})
 	}
 }
