@@ -137,6 +137,6 @@ func (c *Core) finishSnapshotInstall(base *wire.LogBase) {
 	}
 	c.logger.Info("installed a snapshot", "index", base.Index)
 	c.table = base.Table
-	c.finishBarriers()
+	c.restartBarriers()
 	c.learnTable(base.Table)
 }

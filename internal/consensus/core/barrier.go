@@ -1,11 +1,10 @@
 package core
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
+	"causal.example/causal/internal/consensus/wire"
 )
 
 // barrierWaiter is one call of ReadBarrier.
@@ -13,19 +12,32 @@ type barrierWaiter struct {
 	callback Callback
 	// round is the first round that starts after the call. Any round from it on can answer the call.
 	round uint64
-	// index is the index to apply before the reply, once a round has answered.
-	index uint64
+	// readIndex is the index to apply before the reply.
+	readIndex uint64
 }
 
 // barrierState batches barriers into rounds. Rounds overlap, so that no barrier waits for the round
 // trip of an earlier one.
+//
+// A round needs two facts, both established after the call: the leader's read index, and that a
+// majority of the voters has seen no later term. The caller collects them itself and in parallel.
+// With three voters, a follower and the leader are that majority, so a round takes one round trip.
 type barrierState struct {
-	// unanswered is sorted by round.
-	unanswered []barrierWaiter
-	answered   []barrierWaiter
-	lastRound  uint64
-	needsRound bool
-	resendAt   time.Duration
+	// waiters is sorted by round. The first indexedCount have their read index.
+	waiters      []barrierWaiter
+	indexedCount int
+	// confirmedRounds holds, by member id, the last round in which a voter had seen no later term.
+	confirmedRounds map[uint64]uint64
+	// majorityRound is the last round that a majority has confirmed.
+	majorityRound uint64
+	lastRound     uint64
+	needsRound    bool
+	resendAt      time.Duration
+}
+
+// restartBarriers discards what rounds have established, because the leader or the voters changed.
+func (c *Core) restartBarriers() {
+	c.barrier = barrierState{waiters: c.barrier.waiters, lastRound: c.barrier.lastRound, needsRound: true}
 }
 
 // ReadBarrier calls callback once this replica has applied every entry that any replica has applied
@@ -35,18 +47,27 @@ func (c *Core) ReadBarrier(callback Callback) {
 		c.sendReply(callback, 0, c.getRefusal())
 		return
 	}
-	c.barrier.unanswered = append(c.barrier.unanswered, barrierWaiter{callback: callback, round: c.barrier.lastRound + 1})
+	c.barrier.waiters = append(c.barrier.waiters, barrierWaiter{callback: callback, round: c.barrier.lastRound + 1})
 	c.barrier.needsRound = true
 }
 
 func (c *Core) startBarrierRound() {
 	barrier := &c.barrier
-	if !barrier.needsRound || len(barrier.unanswered) == 0 || c.leaderID == 0 || c.isNewLeader() {
+	if !barrier.needsRound || len(barrier.waiters) == 0 || c.leaderID == 0 || c.isJoining() {
 		return
 	}
 	barrier.lastRound++
 	barrier.needsRound, barrier.resendAt = false, c.now+resendDelay
-	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.incarnation), barrier.lastRound))
+	request := &wire.BarrierRequest{Round: barrier.lastRound}
+	voterIDs := getVoterIDs(c.table)
+	isLeaderEnough := !c.isLeader() && getMajority(len(voterIDs)) == 2 && slices.Contains(voterIDs, c.id)
+	for _, memberID := range voterIDs {
+		if memberID == c.id {
+			c.receiveBarrierReply(c.id, c.buildBarrierReply(c.incarnation, request))
+		} else if memberID == c.leaderID || !isLeaderEnough {
+			c.sendToMember(memberID, false, &wire.Envelope{Body: &wire.Envelope_BarrierRequest{BarrierRequest: request}})
+		}
+	}
 }
 
 // resendBarrierRound replaces a round whose messages were lost.
@@ -56,40 +77,52 @@ func (c *Core) resendBarrierRound() {
 	}
 }
 
-func (c *Core) receiveReadState(state raft.ReadState) {
-	if len(state.RequestCtx) == 16 && binary.BigEndian.Uint64(state.RequestCtx) == c.incarnation {
-		c.answerBarriers(binary.BigEndian.Uint64(state.RequestCtx[8:]), state.Index)
+func (c *Core) buildBarrierReply(incarnation uint64, request *wire.BarrierRequest) *wire.BarrierReply {
+	reply := &wire.BarrierReply{Incarnation: incarnation, Round: request.GetRound(), Term: c.term}
+	if c.isLeader() {
+		reply.ReadIndex, reply.TableIndex = c.getReadIndex(), c.table.Index
 	}
+	return reply
 }
 
-// answerBarriers gives index to the barriers that were called before round started.
-func (c *Core) answerBarriers(round, index uint64) {
-	barrier := &c.barrier
-	for len(barrier.unanswered) > 0 && barrier.unanswered[0].round <= round {
-		waiter := barrier.unanswered[0]
-		waiter.index = index
-		barrier.unanswered, barrier.answered = barrier.unanswered[1:], append(barrier.answered, waiter)
+// getReadIndex bounds what any replica has applied in the leader's term or an earlier one.
+func (c *Core) getReadIndex() uint64 {
+	if c.log.applied.term != c.term {
+		// A new leader does not know yet how much of its log is committed.
+		return c.log.last.index
 	}
+	return c.writer.commit
+}
+
+func (c *Core) receiveBarrierReply(senderID uint64, reply *wire.BarrierReply) {
+	barrier := &c.barrier
+	if reply.GetIncarnation() != c.incarnation || reply.Term > c.term || c.isJoining() {
+		return
+	}
+	if senderID == c.leaderID && reply.Term == c.term && reply.TableIndex == c.table.Index {
+		for ; barrier.indexedCount < len(barrier.waiters) && barrier.waiters[barrier.indexedCount].round <= reply.Round; barrier.indexedCount++ {
+			barrier.waiters[barrier.indexedCount].readIndex = reply.ReadIndex
+		}
+	}
+	if barrier.confirmedRounds == nil {
+		barrier.confirmedRounds = map[uint64]uint64{}
+	}
+	barrier.confirmedRounds[senderID] = max(barrier.confirmedRounds[senderID], reply.Round)
+	barrier.majorityRound = getMajorityValue(getVoterIDs(c.table), func(memberID uint64) uint64 { return barrier.confirmedRounds[memberID] })
 	c.finishBarriers()
 }
 
 func (c *Core) finishBarriers() {
-	c.barrier.answered = slices.DeleteFunc(c.barrier.answered, func(waiter barrierWaiter) bool {
-		if waiter.index > c.log.applied.index {
-			return false
-		}
-		c.sendReply(waiter.callback, 0, nil)
-		return true
-	})
+	barrier := &c.barrier
+	for barrier.indexedCount > 0 && barrier.waiters[0].round <= barrier.majorityRound && barrier.waiters[0].readIndex <= c.log.applied.index {
+		c.sendReply(barrier.waiters[0].callback, 0, nil)
+		barrier.waiters, barrier.indexedCount = barrier.waiters[1:], barrier.indexedCount-1
+	}
 }
 
 func (c *Core) failBarriers() {
-	for _, waiter := range slices.Concat(c.barrier.answered, c.barrier.unanswered) {
+	for _, waiter := range c.barrier.waiters {
 		c.sendReply(waiter.callback, 0, c.getRefusal())
 	}
-	c.barrier.answered, c.barrier.unanswered = nil, nil
+	c.barrier.waiters, c.barrier.indexedCount = nil, 0
 }
-
-// isNewLeader reports whether this replica leads but has applied no entry of its term. Raft lets a
-// sole voter answer a read index request in that state, with a commit index that may be too low.
-func (c *Core) isNewLeader() bool { return c.isLeader() && c.log.applied.term != c.term }

@@ -209,6 +209,11 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 		if c.getPeer(senderName).ping.GetLastIndex() >= c.log.baseIndex {
 			c.acceptForward(envelope.Sender.Incarnation, body.Forward)
 		}
+	case *wire.Envelope_BarrierRequest:
+		reply := c.buildBarrierReply(envelope.Sender.Incarnation, body.BarrierRequest)
+		c.sendToMember(envelope.Sender.MemberId, false, &wire.Envelope{Body: &wire.Envelope_BarrierReply{BarrierReply: reply}})
+	case *wire.Envelope_BarrierReply:
+		c.receiveBarrierReply(envelope.Sender.MemberId, body.BarrierReply)
 	case *wire.Envelope_MemberChange:
 		c.acceptMemberChange(body.MemberChange)
 	}

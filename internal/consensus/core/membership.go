@@ -249,6 +249,7 @@ func (c *Core) applyTableEntry(entry *raftpb.Entry) {
 	}
 	c.table, c.log.tables = table, append(c.log.tables, table)
 	c.scheduleStateWrite()
+	c.restartBarriers()
 	c.learnTable(table)
 	c.observeLeader()
 }

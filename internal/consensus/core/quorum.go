@@ -1,9 +1,6 @@
 package core
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// quorumTimeout is how long a replica keeps waiting without evidence of a leader with a majority.
@@ -74,12 +71,7 @@ func (c *Core) updateQuorum() {
 // to reach a majority.
 func (c *Core) getLeaderConfirmedAt(voterIDs []uint64) time.Duration {
 	if c.isLeader() {
-		times := make([]time.Duration, len(voterIDs))
-		for i, memberID := range voterIDs {
-			times[i] = c.getReachableAt(memberID)
-		}
-		slices.Sort(times)
-		return times[len(times)-getMajority(len(times))]
+		return getMajorityValue(voterIDs, c.getReachableAt)
 	}
 	leader := c.getPeerByID(c.leaderID)
 	if leader == nil || leader.ping.GetLeaderId() != c.leaderID {

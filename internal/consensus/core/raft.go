@@ -21,12 +21,8 @@ func (c *Core) receiveRaftMessage(senderID uint64, message *raftpb.Message) {
 		return
 	}
 	switch message.GetType() {
-	case raftpb.MsgProp:
+	case raftpb.MsgProp, raftpb.MsgReadIndex:
 		return
-	case raftpb.MsgReadIndex:
-		if c.isNewLeader() {
-			return
-		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !c.mayVoteFor(entryID{term: message.GetLogTerm(), index: message.GetIndex()}) {
 			return
@@ -61,7 +57,7 @@ func (c *Core) observeLeader() {
 	c.inbox = inboxState{}
 	c.membership.proposedTableIndex = 0
 	c.proposer.hasUnsentBatches = true
-	c.barrier.needsRound = true
+	c.restartBarriers()
 	c.resetElectionTimers()
 	c.schedulePings()
 	if c.leaderID != 0 {
@@ -95,9 +91,6 @@ func (c *Core) dispatchReady(ready raft.Ready) {
 		default:
 			c.sendRaftMessage(message)
 		}
-	}
-	for _, state := range ready.ReadStates {
-		c.receiveReadState(state)
 	}
 }
 

@@ -22,6 +22,16 @@ const (
 
 func getMajority(count int) int { return count/2 + 1 }
 
+// getMajorityValue returns the highest value that a majority of voterIDs has reached.
+func getMajorityValue[T cmp.Ordered](voterIDs []uint64, getValue func(memberID uint64) T) T {
+	values := make([]T, len(voterIDs))
+	for i, memberID := range voterIDs {
+		values[i] = getValue(memberID)
+	}
+	slices.Sort(values)
+	return values[len(values)-getMajority(len(values))]
+}
+
 func findMemberByName(table *wire.MemberTable, name string) *wire.MemberRecord {
 	for _, member := range table.GetMembers() {
 		if member.Name == name {

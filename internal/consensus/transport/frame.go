@@ -21,7 +21,7 @@ import (
 // the others are the snapshot's bytes, and an empty one ends the stream.
 const (
 	preambleMagic   = "CAUSRAFT"
-	protocolVersion = 1
+	protocolVersion = 2
 	preambleBytes   = len(preambleMagic) + 5
 	lengthBytes     = 4
 	// MaxFrameBytes exceeds the largest command by more than its envelope.

@@ -24,7 +24,7 @@ func buildFrame(t testing.TB, payload []byte) []byte {
 func TestPreambleOfAnotherVersionIsRefused(t *testing.T) {
 	preamble := buildPreamble(messageStream)
 	preamble[preambleBytes-2]++
-	if _, err := readPreamble(bytes.NewReader(preamble)); !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 2, expected 1") {
+	if _, err := readPreamble(bytes.NewReader(preamble)); !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 3, expected 2") {
 		t.Fatalf("got error %v, expected one that names both versions", err)
 	}
 }

@@ -739,6 +739,130 @@ func (x *MemberChange) GetIsRemoval() bool {
 	return false
 }
 
+// BarrierRequest asks a voter for its term, and the leader also for a read index.
+type BarrierRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BarrierRequest) Reset() {
+	*x = BarrierRequest{}
+	mi := &file_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarrierRequest) ProtoMessage() {}
+
+func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
+func (*BarrierRequest) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BarrierRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// BarrierReply answers the BarrierRequest of one round of one process.
+type BarrierReply struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Round       uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Set by a leader: no replica has applied an entry above read_index in this or an earlier term.
+	ReadIndex uint64 `protobuf:"varint,4,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	// Set by a leader: the member table whose voters must confirm the term.
+	TableIndex    uint64 `protobuf:"varint,5,opt,name=table_index,json=tableIndex,proto3" json:"table_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BarrierReply) Reset() {
+	*x = BarrierReply{}
+	mi := &file_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarrierReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarrierReply) ProtoMessage() {}
+
+func (x *BarrierReply) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
+func (*BarrierReply) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BarrierReply) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *BarrierReply) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *BarrierReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *BarrierReply) GetReadIndex() uint64 {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return 0
+}
+
+func (x *BarrierReply) GetTableIndex() uint64 {
+	if x != nil {
+		return x.TableIndex
+	}
+	return 0
+}
+
 // Ping is the periodic report of every replica to every other. Times are nanoseconds.
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -771,7 +895,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +907,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +920,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -928,6 +1052,8 @@ type Envelope struct {
 	//	*Envelope_Ping
 	//	*Envelope_Forward
 	//	*Envelope_MemberChange
+	//	*Envelope_BarrierRequest
+	//	*Envelope_BarrierReply
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With a snapshot: the recipient's highest batch that the leader has accepted in its term.
 	LastAcceptedBatch *BatchHeader `protobuf:"bytes,9,opt,name=last_accepted_batch,json=lastAcceptedBatch,proto3" json:"last_accepted_batch,omitempty"`
@@ -937,7 +1063,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1075,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1088,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -1036,6 +1162,24 @@ func (x *Envelope) GetMemberChange() *MemberChange {
 	return nil
 }
 
+func (x *Envelope) GetBarrierRequest() *BarrierRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_BarrierRequest); ok {
+			return x.BarrierRequest
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetBarrierReply() *BarrierReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_BarrierReply); ok {
+			return x.BarrierReply
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetLastAcceptedBatch() *BatchHeader {
 	if x != nil {
 		return x.LastAcceptedBatch
@@ -1063,6 +1207,14 @@ type Envelope_MemberChange struct {
 	MemberChange *MemberChange `protobuf:"bytes,8,opt,name=member_change,json=memberChange,proto3,oneof"`
 }
 
+type Envelope_BarrierRequest struct {
+	BarrierRequest *BarrierRequest `protobuf:"bytes,10,opt,name=barrier_request,json=barrierRequest,proto3,oneof"`
+}
+
+type Envelope_BarrierReply struct {
+	BarrierReply *BarrierReply `protobuf:"bytes,11,opt,name=barrier_reply,json=barrierReply,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Ping) isEnvelope_Body() {}
@@ -1070,6 +1222,10 @@ func (*Envelope_Ping) isEnvelope_Body() {}
 func (*Envelope_Forward) isEnvelope_Body() {}
 
 func (*Envelope_MemberChange) isEnvelope_Body() {}
+
+func (*Envelope_BarrierRequest) isEnvelope_Body() {}
+
+func (*Envelope_BarrierReply) isEnvelope_Body() {}
 
 var File_consensus_proto protoreflect.FileDescriptor
 
@@ -1135,7 +1291,17 @@ const file_consensus_proto_rawDesc = "" +
 	"tableIndex\x126\n" +
 	"\x06member\x18\x02 \x01(\v2\x1e.causal.consensus.MemberRecordR\x06member\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x03 \x01(\bR\tisRemoval\"\xa2\x04\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\"&\n" +
+	"\x0eBarrierRequest\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"\x9a\x01\n" +
+	"\fBarrierReply\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"read_index\x18\x04 \x01(\x04R\treadIndex\x12\x1f\n" +
+	"\vtable_index\x18\x05 \x01(\x04R\n" +
+	"tableIndex\"\xa2\x04\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -1159,7 +1325,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\rapplied_index\x18\x0e \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x0f \x01(\bR\tisJoining\x12#\n" +
-	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\"\xf5\x03\n" +
+	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\"\x89\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -1169,7 +1335,10 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04raft\x18\x05 \x01(\v2\x0f.raftpb.MessageH\x00R\x04raft\x12,\n" +
 	"\x04ping\x18\x06 \x01(\v2\x16.causal.consensus.PingH\x00R\x04ping\x125\n" +
 	"\aforward\x18\a \x01(\v2\x19.causal.consensus.ForwardH\x00R\aforward\x12E\n" +
-	"\rmember_change\x18\b \x01(\v2\x1e.causal.consensus.MemberChangeH\x00R\fmemberChange\x12M\n" +
+	"\rmember_change\x18\b \x01(\v2\x1e.causal.consensus.MemberChangeH\x00R\fmemberChange\x12K\n" +
+	"\x0fbarrier_request\x18\n" +
+	" \x01(\v2 .causal.consensus.BarrierRequestH\x00R\x0ebarrierRequest\x12E\n" +
+	"\rbarrier_reply\x18\v \x01(\v2\x1e.causal.consensus.BarrierReplyH\x00R\fbarrierReply\x12M\n" +
 	"\x13last_accepted_batch\x18\t \x01(\v2\x1d.causal.consensus.BatchHeaderR\x11lastAcceptedBatchB\x06\n" +
 	"\x04bodyB/Z-causal.example/causal/internal/consensus/wireb\x06proto3"
 
@@ -1185,7 +1354,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_consensus_proto_goTypes = []any{
 	(*MemberRecord)(nil),   // 0: causal.consensus.MemberRecord
 	(*MemberTable)(nil),    // 1: causal.consensus.MemberTable
@@ -1197,10 +1366,12 @@ var file_consensus_proto_goTypes = []any{
 	(*EntryPayload)(nil),   // 7: causal.consensus.EntryPayload
 	(*Forward)(nil),        // 8: causal.consensus.Forward
 	(*MemberChange)(nil),   // 9: causal.consensus.MemberChange
-	(*Ping)(nil),           // 10: causal.consensus.Ping
-	(*Envelope)(nil),       // 11: causal.consensus.Envelope
-	(*raftpb.Entry)(nil),   // 12: raftpb.Entry
-	(*raftpb.Message)(nil), // 13: raftpb.Message
+	(*BarrierRequest)(nil), // 10: causal.consensus.BarrierRequest
+	(*BarrierReply)(nil),   // 11: causal.consensus.BarrierReply
+	(*Ping)(nil),           // 12: causal.consensus.Ping
+	(*Envelope)(nil),       // 13: causal.consensus.Envelope
+	(*raftpb.Entry)(nil),   // 14: raftpb.Entry
+	(*raftpb.Message)(nil), // 15: raftpb.Message
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: causal.consensus.MemberTable.members:type_name -> causal.consensus.MemberRecord
@@ -1208,7 +1379,7 @@ var file_consensus_proto_depIdxs = []int32{
 	3,  // 2: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
 	4,  // 3: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
 	2,  // 4: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
-	12, // 5: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
+	14, // 5: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
 	2,  // 6: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
 	6,  // 7: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
 	0,  // 8: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
@@ -1216,16 +1387,18 @@ var file_consensus_proto_depIdxs = []int32{
 	3,  // 10: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
 	3,  // 11: causal.consensus.Envelope.sender:type_name -> causal.consensus.DiskMark
 	3,  // 12: causal.consensus.Envelope.recipient:type_name -> causal.consensus.DiskMark
-	13, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	10, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	15, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	12, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
 	8,  // 15: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
 	9,  // 16: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	6,  // 17: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 17: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
+	11, // 18: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
+	6,  // 19: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1233,11 +1406,13 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
-	file_consensus_proto_msgTypes[11].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[13].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Forward)(nil),
 		(*Envelope_MemberChange)(nil),
+		(*Envelope_BarrierRequest)(nil),
+		(*Envelope_BarrierReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1245,7 +1420,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
