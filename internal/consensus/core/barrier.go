@@ -91,7 +91,8 @@ func (c *Core) getReadIndex() uint64 {
 		// A new leader does not know yet how much of its log is committed.
 		return c.log.last.index
 	}
-	return c.writer.commit
+	// A follower may commit up to the announced index before the leader does.
+	return max(c.writer.commit, c.leaderDurableIndex)
 }
 
 func (c *Core) receiveBarrierReply(senderID uint64, reply *wire.BarrierReply) {

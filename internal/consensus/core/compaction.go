@@ -103,8 +103,7 @@ func (c *Core) isNeededByFollower(index uint64) (isNeeded bool) {
 }
 
 func (l *memoryLog) getDurableEntries() []*raftpb.Entry {
-	// Neither call can fail for this range, except that an empty log reports no entries as an error.
-	lastIndex, _ := l.LastIndex()
-	entries, _ := l.Entries(l.baseIndex+1, lastIndex+1, math.MaxUint64)
+	// For this range the only error is that of an empty log.
+	entries, _ := l.Entries(l.baseIndex+1, l.getDurableIndex()+1, math.MaxUint64)
 	return entries
 }

@@ -74,6 +74,8 @@ type Core struct {
 	// term and leaderID mirror raft. leaderID is 0 if no leader is known.
 	term     uint64
 	leaderID uint64
+	// leaderDurableIndex is the highest index that the current leader has announced as durable.
+	leaderDurableIndex uint64
 	// table is the member table as of the applied index, which Raft uses. knownTable is the newest
 	// committed table that any peer has reported, which decides addresses and valid ids. Both are
 	// immutable, and nil on an empty disk.
@@ -209,6 +211,8 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 		if c.getPeer(senderName).ping.GetLastIndex() >= c.log.baseIndex {
 			c.acceptForward(envelope.Sender.Incarnation, body.Forward)
 		}
+	case *wire.Envelope_DurableIndex:
+		c.receiveDurableIndex(envelope.Sender.MemberId, body.DurableIndex)
 	case *wire.Envelope_BarrierRequest:
 		reply := c.buildBarrierReply(envelope.Sender.Incarnation, body.BarrierRequest)
 		c.sendToMember(envelope.Sender.MemberId, false, &wire.Envelope{Body: &wire.Envelope_BarrierReply{BarrierReply: reply}})

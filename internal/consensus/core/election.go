@@ -80,38 +80,6 @@ func (c *Core) mayCampaign() bool {
 	return c.disk.isChecked && !c.election.isRetiring && slices.Contains(getVoterIDs(c.table), c.id) && c.mayVoteFor(c.log.last)
 }
 
-// commitKnownTable commits the log up to the known table, if the leader that committed it failed
-// before it told this replica. Otherwise the only electable log could wait for a removed voter.
-func (c *Core) commitKnownTable() {
-	index := c.knownTable.GetIndex()
-	if index <= c.writer.commit || index > c.log.last.index || c.applier.acceptedSnapshot != nil {
-		return
-	}
-	if term, err := c.log.Term(index); err == nil && term == c.knownTable.Term && c.isDurableIndexStable() {
-		c.advanceCommit(index)
-	}
-}
-
-// isDurableIndexStable reports whether the durable entries are the same as Raft's.
-func (c *Core) isDurableIndexStable() bool {
-	return c.writer.running == nil && len(c.writer.next.entries) == 0 && !c.raft.HasReady()
-}
-
-// advanceCommit raises a follower's commit index to an entry of its log that is known to be committed.
-func (c *Core) advanceCommit(index uint64) {
-	// Raft has no call for this, but a heartbeat does nothing else. Its sender becomes the leader, so
-	// without a leader an id that no member has stands in, and is forgotten again.
-	const placeholderID = 1<<63 + 1
-	senderID := c.leaderID
-	if senderID == 0 {
-		senderID = placeholderID
-	}
-	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &senderID, Term: new(c.term), Commit: &index})
-	if senderID == placeholderID {
-		c.forgetLeader()
-	}
-}
-
 func (c *Core) isTransferringLeadership() bool {
 	return c.raft.BasicStatus().LeadTransferee != raft.None
 }

@@ -40,6 +40,8 @@ type memoryLog struct {
 	// last is the last entry, durable or not.
 	last    entryID
 	applied entryID
+	// lastTableIndex is at least the index of the last unapplied member table, and at most last.index.
+	lastTableIndex uint64
 	// byteCount is an upper bound of the entries' size.
 	byteCount int
 	// tables holds the table at baseIndex and every one applied since, in order.
@@ -84,6 +86,27 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) error {
 	return l.Append(entries)
 }
 
+// trackEntries accounts for entries that replace or extend the end of Raft's log.
+func (l *memoryLog) trackEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		l.last, l.lastTableIndex = getEntryID(entry), min(l.lastTableIndex, entry.GetIndex()-1)
+		if entry.GetType() == raftpb.EntryConfChange {
+			l.lastTableIndex = entry.GetIndex()
+		}
+	}
+}
+
+func (l *memoryLog) getDurableIndex() uint64 {
+	// MemoryStorage.LastIndex never fails.
+	index, _ := l.LastIndex()
+	return index
+}
+
+func (l *memoryLog) hasDurableEntry(id entryID) bool {
+	term, err := l.Term(id.index)
+	return err == nil && term == id.term
+}
+
 // restoreLog loads the recovered log and derives the member table at the applied index.
 func (c *Core) restoreLog(recovered Recovered, state *wire.ReplicaState) error {
 	c.log = &memoryLog{MemoryStorage: raft.NewMemoryStorage()}
@@ -94,12 +117,9 @@ func (c *Core) restoreLog(recovered Recovered, state *wire.ReplicaState) error {
 		return err
 	}
 	c.log.last = c.log.applied
-	for _, entry := range recovered.Entries {
-		c.log.last = getEntryID(entry)
-		if entry.GetIndex() > recovered.AppliedIndex {
-			continue
-		}
-		c.log.applied = c.log.last
+	c.log.trackEntries(recovered.Entries)
+	for _, entry := range recovered.Entries[:recovered.AppliedIndex-recovered.Base.Index] {
+		c.log.applied = getEntryID(entry)
 		if entry.GetType() == raftpb.EntryConfChange {
 			table, err := decodeTableEntry(entry)
 			if err != nil {

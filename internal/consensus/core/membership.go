@@ -37,9 +37,7 @@ type membershipState struct {
 	// ownAddress is this replica's address in the last known table that listed it.
 	ownAddress string
 	requests   []*memberRequest
-	// proposedTableIndex is an index at or above the last table that this leader proposed.
-	proposedTableIndex uint64
-	catchUp            catchUpPhase
+	catchUp    catchUpPhase
 	// catchUpIndex is the leader's applied index when catchUpApplying began.
 	catchUpIndex uint64
 	// isPromoted is true once the replica is active and would still know that after a crash.
@@ -146,9 +144,11 @@ func (c *Core) changeTable(table *wire.MemberTable, change *wire.MemberChange) (
 
 // mayProposeTable reports whether the applied table is the newest one in this leader's log.
 func (c *Core) mayProposeTable() bool {
-	return c.isLeader() && c.log.applied.term == c.term && c.log.applied.index >= c.membership.proposedTableIndex &&
-		c.table.Index == c.knownTable.Index
+	return c.isLeader() && c.log.applied.term == c.term && !c.hasUnappliedTable() && c.table.Index == c.knownTable.Index
 }
+
+// hasUnappliedTable reports whether a membership change may be in progress.
+func (c *Core) hasUnappliedTable() bool { return c.log.lastTableIndex > c.log.applied.index }
 
 func (c *Core) acceptMemberChange(change *wire.MemberChange) {
 	if !c.mayProposeTable() || change.TableIndex != c.table.Index {
@@ -175,8 +175,8 @@ func (c *Core) proposeTable(table *wire.MemberTable) {
 	}
 	// Raft only orders the entry. applyTableEntry derives the configuration changes from the table.
 	if c.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: data}) == nil {
+		// This updates hasUnappliedTable before anything else can be proposed.
 		c.processReady()
-		c.membership.proposedTableIndex = c.log.last.index
 	}
 }
 

@@ -55,7 +55,7 @@ func (c *Core) observeLeader() {
 	}
 	c.term, c.leaderID = status.GetTerm(), status.Lead
 	c.inbox = inboxState{}
-	c.membership.proposedTableIndex = 0
+	c.leaderDurableIndex = 0
 	c.proposer.hasUnsentBatches = true
 	c.restartBarriers()
 	c.resetElectionTimers()
@@ -106,6 +106,9 @@ func (c *Core) deliverResponses(responses []*raftpb.Message) {
 }
 
 func (c *Core) sendRaftMessage(message *raftpb.Message) {
+	if isLocalHeartbeatResponse(message) {
+		return
+	}
 	isAppend := message.GetType() == raftpb.MsgApp
 	if isAppend && sumEntryBytes(message.Entries) > maxProbeBytes && c.getProgress(message.GetTo()).State == tracker.StateProbe {
 		message.Entries = nil

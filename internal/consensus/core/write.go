@@ -56,11 +56,11 @@ func (c *Core) queueWrite(message *raftpb.Message) {
 	if message.Snapshot != nil {
 		base := c.applier.acceptedSnapshot
 		task.entries, task.base, task.isSnapshot, task.isCounted = nil, base, true, true
-		c.log.last = entryID{term: base.Term, index: base.Index}
+		c.log.last, c.log.lastTableIndex = entryID{term: base.Term, index: base.Index}, base.Index
 	}
-	if count := len(message.Entries); count > 0 {
+	if len(message.Entries) > 0 {
 		task.entries, task.isCounted = wire.MergeEntries(task.entries, message.Entries), true
-		c.log.last = getEntryID(message.Entries[count-1])
+		c.log.trackEntries(message.Entries)
 	}
 	task.responses = append(task.responses, message.Responses...)
 }
@@ -115,4 +115,6 @@ func (c *Core) FinishWrite() {
 		c.Halt(err)
 	}
 	c.deliverResponses(task.responses)
+	c.announceDurableIndex()
+	c.commitDurableEntries()
 }

@@ -31,7 +31,9 @@ func (p *process) proposeCommand(file string, onReply func(error)) {
 		})
 		requireNoError(err)
 		checker.operations[string(command)] = op
+		p.pendingCount++
 		p.core.Propose(wire.EncodeCommand(command), func(result uint64, err error) {
+			p.pendingCount--
 			checker.checkReply(op, result, err, p.machine.GetSequence())
 			onReply(err)
 		})
@@ -51,7 +53,9 @@ func toggleLock(txn *state.Txn, op *operation) {
 func (p *process) callBarrier(onReply func(error)) {
 	p.handleInput(func() {
 		check := p.replica.world.checker.startBarrier()
+		p.pendingCount++
 		p.core.ReadBarrier(func(_ uint64, err error) {
+			p.pendingCount--
 			if err == nil {
 				check(p.machine.GetSequence())
 			}

@@ -105,6 +105,8 @@ type process struct {
 	logFS   *failingFS
 	staged  storage.StagedSnapshot
 	status  core.Status
+	// pendingCount is the number of commands and barriers without a reply.
+	pendingCount int
 	// clock is the time of the last input.
 	clock       time.Duration
 	pausedUntil time.Duration

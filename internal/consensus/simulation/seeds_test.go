@@ -128,6 +128,9 @@ func (s *scenario) requireProgress() {
 	s.healFaults()
 	s.runFor(3 * time.Second)
 	s.waitUntilReady(s.members)
+	s.requireWithin(10*time.Second, "every request has a reply", func() bool {
+		return !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.process != nil && r.process.pendingCount != 0 })
+	})
 	for _, r := range s.members {
 		s.requireSuccess("a command at "+r.name, func(onReply func(error)) { r.process.proposeCommand("", onReply) })
 	}

@@ -739,6 +739,60 @@ func (x *MemberChange) GetIsRemoval() bool {
 	return false
 }
 
+// DurableIndex tells a voter that the leader of term has stored its log up to index, and that the
+// two of them are a majority.
+type DurableIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DurableIndex) Reset() {
+	*x = DurableIndex{}
+	mi := &file_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DurableIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DurableIndex) ProtoMessage() {}
+
+func (x *DurableIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DurableIndex.ProtoReflect.Descriptor instead.
+func (*DurableIndex) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DurableIndex) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DurableIndex) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // BarrierRequest asks a voter for its term, and the leader also for a read index.
 type BarrierRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -749,7 +803,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +815,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +828,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BarrierRequest) GetRound() uint64 {
@@ -800,7 +854,7 @@ type BarrierReply struct {
 
 func (x *BarrierReply) Reset() {
 	*x = BarrierReply{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +866,7 @@ func (x *BarrierReply) String() string {
 func (*BarrierReply) ProtoMessage() {}
 
 func (x *BarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +879,7 @@ func (x *BarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
 func (*BarrierReply) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BarrierReply) GetIncarnation() uint64 {
@@ -895,7 +949,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +961,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +974,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -1054,6 +1108,7 @@ type Envelope struct {
 	//	*Envelope_MemberChange
 	//	*Envelope_BarrierRequest
 	//	*Envelope_BarrierReply
+	//	*Envelope_DurableIndex
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With a snapshot: the recipient's highest batch that the leader has accepted in its term.
 	LastAcceptedBatch *BatchHeader `protobuf:"bytes,9,opt,name=last_accepted_batch,json=lastAcceptedBatch,proto3" json:"last_accepted_batch,omitempty"`
@@ -1063,7 +1118,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1130,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1143,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -1180,6 +1235,15 @@ func (x *Envelope) GetBarrierReply() *BarrierReply {
 	return nil
 }
 
+func (x *Envelope) GetDurableIndex() *DurableIndex {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_DurableIndex); ok {
+			return x.DurableIndex
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetLastAcceptedBatch() *BatchHeader {
 	if x != nil {
 		return x.LastAcceptedBatch
@@ -1215,6 +1279,10 @@ type Envelope_BarrierReply struct {
 	BarrierReply *BarrierReply `protobuf:"bytes,11,opt,name=barrier_reply,json=barrierReply,proto3,oneof"`
 }
 
+type Envelope_DurableIndex struct {
+	DurableIndex *DurableIndex `protobuf:"bytes,12,opt,name=durable_index,json=durableIndex,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Ping) isEnvelope_Body() {}
@@ -1226,6 +1294,8 @@ func (*Envelope_MemberChange) isEnvelope_Body() {}
 func (*Envelope_BarrierRequest) isEnvelope_Body() {}
 
 func (*Envelope_BarrierReply) isEnvelope_Body() {}
+
+func (*Envelope_DurableIndex) isEnvelope_Body() {}
 
 var File_consensus_proto protoreflect.FileDescriptor
 
@@ -1291,7 +1361,10 @@ const file_consensus_proto_rawDesc = "" +
 	"tableIndex\x126\n" +
 	"\x06member\x18\x02 \x01(\v2\x1e.causal.consensus.MemberRecordR\x06member\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x03 \x01(\bR\tisRemoval\"&\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\"8\n" +
+	"\fDurableIndex\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"&\n" +
 	"\x0eBarrierRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"\x9a\x01\n" +
 	"\fBarrierReply\x12 \n" +
@@ -1325,7 +1398,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\rapplied_index\x18\x0e \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x0f \x01(\bR\tisJoining\x12#\n" +
-	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\"\x89\x05\n" +
+	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\"\xd0\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -1338,7 +1411,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\rmember_change\x18\b \x01(\v2\x1e.causal.consensus.MemberChangeH\x00R\fmemberChange\x12K\n" +
 	"\x0fbarrier_request\x18\n" +
 	" \x01(\v2 .causal.consensus.BarrierRequestH\x00R\x0ebarrierRequest\x12E\n" +
-	"\rbarrier_reply\x18\v \x01(\v2\x1e.causal.consensus.BarrierReplyH\x00R\fbarrierReply\x12M\n" +
+	"\rbarrier_reply\x18\v \x01(\v2\x1e.causal.consensus.BarrierReplyH\x00R\fbarrierReply\x12E\n" +
+	"\rdurable_index\x18\f \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\fdurableIndex\x12M\n" +
 	"\x13last_accepted_batch\x18\t \x01(\v2\x1d.causal.consensus.BatchHeaderR\x11lastAcceptedBatchB\x06\n" +
 	"\x04bodyB/Z-causal.example/causal/internal/consensus/wireb\x06proto3"
 
@@ -1354,7 +1428,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_consensus_proto_goTypes = []any{
 	(*MemberRecord)(nil),   // 0: causal.consensus.MemberRecord
 	(*MemberTable)(nil),    // 1: causal.consensus.MemberTable
@@ -1366,12 +1440,13 @@ var file_consensus_proto_goTypes = []any{
 	(*EntryPayload)(nil),   // 7: causal.consensus.EntryPayload
 	(*Forward)(nil),        // 8: causal.consensus.Forward
 	(*MemberChange)(nil),   // 9: causal.consensus.MemberChange
-	(*BarrierRequest)(nil), // 10: causal.consensus.BarrierRequest
-	(*BarrierReply)(nil),   // 11: causal.consensus.BarrierReply
-	(*Ping)(nil),           // 12: causal.consensus.Ping
-	(*Envelope)(nil),       // 13: causal.consensus.Envelope
-	(*raftpb.Entry)(nil),   // 14: raftpb.Entry
-	(*raftpb.Message)(nil), // 15: raftpb.Message
+	(*DurableIndex)(nil),   // 10: causal.consensus.DurableIndex
+	(*BarrierRequest)(nil), // 11: causal.consensus.BarrierRequest
+	(*BarrierReply)(nil),   // 12: causal.consensus.BarrierReply
+	(*Ping)(nil),           // 13: causal.consensus.Ping
+	(*Envelope)(nil),       // 14: causal.consensus.Envelope
+	(*raftpb.Entry)(nil),   // 15: raftpb.Entry
+	(*raftpb.Message)(nil), // 16: raftpb.Message
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: causal.consensus.MemberTable.members:type_name -> causal.consensus.MemberRecord
@@ -1379,7 +1454,7 @@ var file_consensus_proto_depIdxs = []int32{
 	3,  // 2: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
 	4,  // 3: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
 	2,  // 4: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
-	14, // 5: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
+	15, // 5: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
 	2,  // 6: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
 	6,  // 7: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
 	0,  // 8: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
@@ -1387,18 +1462,19 @@ var file_consensus_proto_depIdxs = []int32{
 	3,  // 10: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
 	3,  // 11: causal.consensus.Envelope.sender:type_name -> causal.consensus.DiskMark
 	3,  // 12: causal.consensus.Envelope.recipient:type_name -> causal.consensus.DiskMark
-	15, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	12, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	16, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	13, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
 	8,  // 15: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
 	9,  // 16: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	10, // 17: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
-	11, // 18: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
-	6,  // 19: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 17: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
+	12, // 18: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
+	10, // 19: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
+	6,  // 20: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1406,13 +1482,14 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
-	file_consensus_proto_msgTypes[13].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[14].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Forward)(nil),
 		(*Envelope_MemberChange)(nil),
 		(*Envelope_BarrierRequest)(nil),
 		(*Envelope_BarrierReply)(nil),
+		(*Envelope_DurableIndex)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1420,7 +1497,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,72 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"causal.example/causal/internal/consensus/wire"
+)
+
+// This file holds the two cases in which a follower commits without the leader's commit index.
+
+// announceDurableIndex lets voters commit half a round trip after an append instead of one and a half.
+// Where two voters are a majority, an entry of the current term that the leader and one follower have
+// stored is committed, whether or not the leader knows it yet.
+func (c *Core) announceDurableIndex() {
+	voterIDs := getVoterIDs(c.table)
+	index := c.log.getDurableIndex()
+	if !c.isLeader() || index <= c.leaderDurableIndex || getMajority(len(voterIDs)) != 2 || c.hasUnappliedTable() {
+		return
+	}
+	c.leaderDurableIndex = index
+	body := &wire.Envelope_DurableIndex{DurableIndex: &wire.DurableIndex{Term: c.term, Index: index}}
+	for _, memberID := range voterIDs {
+		c.sendToMember(memberID, false, &wire.Envelope{Body: body})
+	}
+}
+
+func (c *Core) receiveDurableIndex(senderID uint64, announcement *wire.DurableIndex) {
+	if senderID == c.leaderID && announcement.GetTerm() == c.term {
+		c.leaderDurableIndex = max(c.leaderDurableIndex, announcement.GetIndex())
+		c.commitDurableEntries()
+	}
+}
+
+// commitDurableEntries commits what both this follower and the leader have stored.
+func (c *Core) commitDurableEntries() {
+	index := min(c.leaderDurableIndex, c.log.getDurableIndex())
+	// An entry of an earlier term can still be replaced although a majority has stored it.
+	if !c.isLeader() && index > c.writer.commit && c.log.hasDurableEntry(entryID{term: c.term, index: index}) {
+		c.advanceCommit(index)
+	}
+}
+
+// commitKnownTable commits the log up to the known table, if the leader that committed it failed
+// before it told this replica. Otherwise the only electable log could wait for a removed voter.
+func (c *Core) commitKnownTable() {
+	id := entryID{term: c.knownTable.GetTerm(), index: c.knownTable.GetIndex()}
+	// While a write is pending, Raft may have replaced the durable entry.
+	isLogDurable := c.writer.running == nil && !c.writer.next.isCounted && !c.raft.HasReady()
+	if id.index > c.writer.commit && isLogDurable && c.log.hasDurableEntry(id) {
+		c.advanceCommit(id.index)
+	}
+}
+
+// advanceCommit raises a follower's commit index to an entry of its log that is known to be committed.
+func (c *Core) advanceCommit(index uint64) {
+	// Raft has no call for this, but a heartbeat does nothing else. Its sender becomes the leader, so
+	// without a leader an id that no member has stands in, and is forgotten again.
+	const placeholderID = 1<<63 + 1
+	senderID := c.leaderID
+	if senderID == 0 {
+		senderID = placeholderID
+	}
+	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &senderID, Term: new(c.term), Commit: &index, Context: []byte{0}})
+	if senderID == placeholderID {
+		c.forgetLeader()
+	}
+}
+
+// isLocalHeartbeatResponse reports whether message answers advanceCommit. Real heartbeats have no context.
+func isLocalHeartbeatResponse(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgHeartbeatResp && len(message.Context) > 0
+}
