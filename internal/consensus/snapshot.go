@@ -36,6 +36,10 @@ func (h peerHandler) ReceiveEnvelope(senderName string, envelope *wire.Envelope)
 	h.node.postEvent(func(s *session) { s.core.Receive(senderName, envelope) })
 }
 
+func (h peerHandler) ReportDisconnect(senderName string) {
+	h.node.postEvent(func(s *session) { s.core.ReportDisconnect(senderName) })
+}
+
 // ReceiveSnapshot stages the snapshot on the connection's goroutine, so the event loop keeps running.
 func (h peerHandler) ReceiveSnapshot(ctx context.Context, senderName string, envelope *wire.Envelope, data io.Reader) error {
 	n, isAccepted := h.node, false

@@ -89,6 +89,7 @@ type Core struct {
 	peers      []*peerState
 	disk       diskState
 	election   electionState
+	placement  placementState
 	quorum     quorumState
 	proposer   proposerState
 	inbox      inboxState
@@ -153,6 +154,7 @@ func generateID(random *rand.Rand) uint64 {
 // AdvanceClock moves the clock forward by elapsed, but at most by maxClockStep.
 func (c *Core) AdvanceClock(elapsed time.Duration) {
 	c.now += min(elapsed, maxClockStep)
+	c.election.ownSilence.recordGap(c.now, elapsed)
 }
 
 // Drain processes the inputs since the last call and returns the work that follows from them.
@@ -182,6 +184,7 @@ func (c *Core) runTimers() {
 		return
 	}
 	c.runElectionTimers()
+	c.placeLeader()
 	c.updateQuorum()
 	c.resendProposals()
 	c.resendBarrierRound()

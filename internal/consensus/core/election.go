@@ -4,17 +4,19 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
-	// leaderTimeout is the silence after which a follower gives up its leader.
-	leaderTimeout = time.Second
-	// A replica without a leader campaigns after a random delay of up to campaignJitter. After a
-	// campaign or a vote it also waits for campaignTimeout.
-	campaignJitter  = 500 * time.Millisecond
-	campaignTimeout = 500 * time.Millisecond
+	// A follower gives up its leader after a silence of minLeaderTimeout plus one round trip, which is
+	// what a TCP retransmission costs. The timeout grows to silenceFactor times the longest recent
+	// silence of a live leader or of this process, up to maxLeaderTimeout.
+	minLeaderTimeout = 300 * time.Millisecond
+	maxLeaderTimeout = time.Second
+	silenceFactor    = 2
+	// A replica campaigns again after campaignTimeout and a random delay of up to campaignJitter.
+	campaignTimeout = 400 * time.Millisecond
+	campaignJitter  = 400 * time.Millisecond
 	// checkQuorumInterval is the period in which a leader must hear from a majority, and the time
 	// limit of a leadership transfer.
 	checkQuorumInterval = 600 * time.Millisecond
@@ -22,21 +24,59 @@ const (
 
 // electionState replaces Raft's election timer, whose randomness cannot be seeded. Only a leader
 // ticks Raft. A follower therefore rejects candidates until it forgets its leader.
+//
+// Followers campaign as soon as they lose the leader, without a random delay. In that first attempt
+// the one with the better log, or else the lower id, withholds its pre-vote from the other, which
+// yields. So votes do not split. Later attempts are randomized as usual.
 type electionState struct {
 	leaderContactAt time.Duration
 	campaignAt      time.Duration
 	nextHeartbeatAt time.Duration
-	// isRetiring is true if the replica is about to stop, and so avoids leadership.
-	isRetiring bool
+	// firstAttemptEndsAt is the end of the first attempt after the loss of a leader.
+	firstAttemptEndsAt time.Duration
+	hasYielded         bool
+	// earlyPreVote is the last pre-vote request that arrived while this replica still had a leader.
+	earlyPreVote   *raftpb.Message
+	earlyPreVoteAt time.Duration
+	// ownSilence tracks the gaps between this process's own clock readings.
+	ownSilence silenceTracker
+}
+
+// silenceTracker estimates the longest recent gap between events.
+type silenceTracker struct {
+	peak   time.Duration
+	peakAt time.Duration
+}
+
+// getLongest returns the peak, reduced linearly with its age.
+func (s *silenceTracker) getLongest(now time.Duration) time.Duration {
+	const decayRatio = 100
+	return max(s.peak-(now-s.peakAt)/decayRatio, 0)
+}
+
+// recordGap ignores a gap that is an outage, which no timeout should cover.
+func (s *silenceTracker) recordGap(now, gap time.Duration) {
+	if gap <= maxLeaderTimeout && gap > s.getLongest(now) {
+		s.peak, s.peakAt = gap, now
+	}
+}
+
+func (c *Core) getLeaderTimeout() time.Duration {
+	leader := c.getPeerByID(c.leaderID)
+	if leader == nil {
+		return minLeaderTimeout
+	}
+	silence := max(leader.silence.getLongest(c.now), c.election.ownSilence.getLongest(c.now))
+	return min(max(minLeaderTimeout+leader.roundTrip, silenceFactor*silence), maxLeaderTimeout)
 }
 
 func (c *Core) resetElectionTimers() {
 	c.election.leaderContactAt = c.now
-	c.scheduleCampaign(campaignTimeout)
+	c.postponeCampaign()
 }
 
-func (c *Core) scheduleCampaign(delay time.Duration) {
-	c.election.campaignAt = c.now + delay + time.Duration(c.random.Int64N(int64(campaignJitter)))
+func (c *Core) postponeCampaign() {
+	c.election.campaignAt = c.now + campaignTimeout + time.Duration(c.random.Int64N(int64(campaignJitter)))
 }
 
 func (c *Core) runElectionTimers() {
@@ -47,20 +87,14 @@ func (c *Core) runElectionTimers() {
 			c.raft.Tick()
 			c.observeLeader()
 		}
-		if c.election.isRetiring {
-			c.transferLeadership()
-		}
 	case c.leaderID != 0:
-		if c.now-c.election.leaderContactAt > leaderTimeout || c.hasLeaderResigned() {
-			c.forgetLeader()
-			c.scheduleCampaign(0)
+		if c.now-c.election.leaderContactAt > c.getLeaderTimeout() || c.hasLeaderResigned() {
+			c.abandonLeader()
 		}
 	default:
 		c.commitKnownTable()
 		if c.now >= c.election.campaignAt && c.mayCampaign() {
-			// Campaign only fails for a message that is not MsgHup.
-			_ = c.raft.Campaign()
-			c.scheduleCampaign(campaignTimeout)
+			c.startCampaign()
 		}
 	}
 }
@@ -72,52 +106,60 @@ func (c *Core) hasLeaderResigned() bool {
 		leader.ping.GetLeaderId() != c.leaderID
 }
 
+// ReportDisconnect reports that a connection from the replica called name has ended, as it does at once
+// when a process is killed. A false report is harmless, because the other voters keep their leader.
+func (c *Core) ReportDisconnect(name string) {
+	if c.haltReason == nil && c.leaderID != 0 && !c.isLeader() && c.getMemberName(c.leaderID) == name {
+		c.abandonLeader()
+	}
+}
+
+// abandonLeader starts the first attempt at an election.
+func (c *Core) abandonLeader() {
+	election := &c.election
+	c.forgetLeader()
+	election.firstAttemptEndsAt, election.hasYielded = c.now+campaignTimeout, false
+	if early := election.earlyPreVote; early != nil && c.now-election.earlyPreVoteAt < campaignTimeout && c.admitPreVote(early) {
+		c.stepRaft(early)
+	}
+	election.earlyPreVote = nil
+	if !election.hasYielded && c.mayCampaign() {
+		c.startCampaign()
+	}
+}
+
+// admitPreVote breaks ties during the first attempt, and reports whether Raft should see request.
+func (c *Core) admitPreVote(request *raftpb.Message) bool {
+	election := &c.election
+	if c.leaderID != 0 {
+		election.earlyPreVote, election.earlyPreVoteAt = request, c.now
+		return true
+	}
+	if c.now >= election.firstAttemptEndsAt || request.GetTerm() <= c.term {
+		return true
+	}
+	last := entryID{term: request.GetLogTerm(), index: request.GetIndex()}
+	if last.isBehind(c.log.last) || last == c.log.last && c.id < request.GetFrom() && c.mayCampaign() {
+		return false
+	}
+	election.hasYielded = true
+	c.postponeCampaign()
+	return true
+}
+
+func (c *Core) startCampaign() {
+	c.election.hasYielded = false
+	// Campaign never returns an error.
+	_ = c.raft.Campaign()
+	c.postponeCampaign()
+}
+
 func (c *Core) forgetLeader() {
 	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.disk.isChecked && !c.election.isRetiring && slices.Contains(getVoterIDs(c.table), c.id) && c.mayVoteFor(c.log.last)
-}
-
-func (c *Core) isTransferringLeadership() bool {
-	return c.raft.BasicStatus().LeadTransferee != raft.None
-}
-
-// chooseSuccessor returns the reachable voter with the longest log, or 0.
-func (c *Core) chooseSuccessor() (successorID uint64) {
-	var highestIndex uint64
-	for _, memberID := range getVoterIDs(c.table) {
-		if index := c.getProgress(memberID).Match; c.getRecentPing(memberID, recentContactTimeout) != nil && index > highestIndex {
-			successorID, highestIndex = memberID, index
-		}
-	}
-	return successorID
-}
-
-func (c *Core) transferLeadership() {
-	if successorID := c.chooseSuccessor(); successorID != 0 && c.isLeader() && !c.isTransferringLeadership() {
-		c.raft.TransferLeader(successorID)
-	}
-}
-
-// Retire makes the replica hand leadership over and stop campaigning.
-func (c *Core) Retire() {
-	c.election.isRetiring = true
-}
-
-// IsRetired reports whether the replica can stop without causing an election or an unknown outcome,
-// or waiting would not help.
-func (c *Core) IsRetired() bool {
-	if !c.hasQuorum() {
-		return true
-	}
-	if len(c.proposer.batches) > 0 {
-		return false
-	}
-	if c.isLeader() {
-		return c.chooseSuccessor() == 0
-	}
-	// The successor may still need this replica's vote.
-	return c.leaderID != 0
+	voterIDs := getVoterIDs(c.table)
+	return c.disk.isChecked && !c.placement.isRetiring && slices.Contains(voterIDs, c.id) && c.mayVoteFor(c.log.last) &&
+		c.now-getMajorityValue(voterIDs, c.getReachableAt) < quorumTimeout
 }

@@ -160,7 +160,7 @@ func (c *Core) acceptMemberChange(change *wire.MemberChange) {
 		// The sender makes the same check, and so ends the request.
 	case findMemberByID(next, c.id) == nil:
 		// The sender repeats the request to the next leader.
-		c.transferLeadership()
+		c.handOverLeadership()
 	default:
 		c.proposeTable(next)
 	}
@@ -281,7 +281,10 @@ func (c *Core) isActive() bool {
 
 func (c *Core) advanceCatchUp() {
 	state := &c.membership
-	state.isPromoted = state.isPromoted || c.isActive() && c.writer.durableState.GetCommit() >= c.table.Index
+	if !state.isPromoted && c.isActive() && c.writer.durableState.GetCommit() >= c.table.Index {
+		state.isPromoted = true
+		c.schedulePings()
+	}
 	if c.isJoining() || c.isActive() || !c.quorum.isAvailable {
 		return
 	}

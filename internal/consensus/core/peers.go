@@ -28,7 +28,9 @@ type peerState struct {
 	// reachableAt is when a ping last proved that messages pass in both directions.
 	reachableAt time.Duration
 	roundTrip   time.Duration
-	nextPingAt  time.Duration
+	// silence tracks the gaps between the peer's pings.
+	silence    silenceTracker
+	nextPingAt time.Duration
 	// isForeign is true if the peer's last envelope named another cluster.
 	isForeign bool
 }
@@ -137,6 +139,7 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		LastIndex:       c.log.last.index,
 		LastTerm:        c.log.last.term,
 		AppliedIndex:    c.log.applied.index,
+		LeaderCost:      int64(c.getLeaderCost()),
 		IsJoining:       c.isJoining(),
 		IsPromotable:    c.membership.catchUp == catchUpFinished,
 	}
@@ -155,12 +158,15 @@ func (c *Core) receivePing(senderName string, sender *wire.DiskMark, ping *wire.
 	if findMemberByName(c.knownTable, senderName) == nil && ping.Address != "" {
 		peer.address = ping.Address
 	}
-	if peer.incarnation != sender.Incarnation {
+	switch {
+	case peer.incarnation != sender.Incarnation:
 		// Answer a new process at once, because it waits for this replica to check its disk.
 		*peer = peerState{name: peer.name, address: peer.address, reachableAt: distantPast,
 			memberID: sender.MemberId, incarnation: sender.Incarnation}
-	} else if ping.SentAt < peer.ping.GetSentAt() {
+	case ping.SentAt < peer.ping.GetSentAt():
 		return
+	default:
+		peer.silence.recordGap(c.now, c.now-peer.pingReceivedAt)
 	}
 	// A ping counts as a round trip only if the peer received a recent one shortly before.
 	roundTrip := c.now - time.Duration(ping.EchoSentAt) - time.Duration(ping.EchoDelay)

@@ -44,11 +44,11 @@ func (c *Core) updateQuorum() {
 	if c.disk.isChecked && !c.isJoining() {
 		voterIDs := getVoterIDs(c.table)
 		quorum.confirmedAt = max(quorum.confirmedAt, c.getLeaderConfirmedAt(voterIDs))
-		if c.countLeaderlessVoters(voterIDs) >= getMajority(len(voterIDs)) {
-			if c.now-quorum.electionSeenAt > quorumTimeout {
-				quorum.electionStartedAt = c.now
+		if seenAt := getMajorityValue(voterIDs, c.getLeaderlessAt); seenAt > quorum.electionSeenAt {
+			if seenAt-quorum.electionSeenAt > quorumTimeout {
+				quorum.electionStartedAt = seenAt
 			}
-			quorum.electionSeenAt = c.now
+			quorum.electionSeenAt = seenAt
 		}
 	}
 	isElecting := c.now-quorum.electionSeenAt < quorumTimeout &&
@@ -80,13 +80,11 @@ func (c *Core) getLeaderConfirmedAt(voterIDs []uint64) time.Duration {
 	return min(c.getReachableAt(c.leaderID), leader.pingReceivedAt-time.Duration(leader.ping.QuorumAge))
 }
 
-func (c *Core) countLeaderlessVoters(voterIDs []uint64) int {
-	count := 0
-	for _, memberID := range voterIDs {
-		ping := c.getRecentPing(memberID, recentContactTimeout)
-		if memberID == c.id && c.leaderID == 0 || ping != nil && ping.LeaderId == 0 {
-			count++
-		}
+// getLeaderlessAt returns when a voter was last reachable, provided that it had no leader then.
+func (c *Core) getLeaderlessAt(memberID uint64) time.Duration {
+	ping := c.getRecentPing(memberID, recentContactTimeout)
+	if memberID == c.id && c.leaderID == 0 || ping != nil && ping.LeaderId == 0 {
+		return c.getReachableAt(memberID)
 	}
-	return count
+	return distantPast
 }

@@ -27,6 +27,13 @@ func (c *Core) receiveRaftMessage(senderID uint64, message *raftpb.Message) {
 		if !c.mayVoteFor(entryID{term: message.GetLogTerm(), index: message.GetIndex()}) {
 			return
 		}
+		if message.GetType() == raftpb.MsgPreVote && !c.admitPreVote(message) {
+			return
+		}
+	case raftpb.MsgPreVoteResp:
+		if c.election.hasYielded && !message.GetReject() {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		// A heartbeat's commit index never exceeds what this replica has acknowledged.
 		if message.GetTerm() >= c.term && message.GetCommit() > c.log.last.index {

@@ -19,8 +19,9 @@ type writeTask struct {
 	isSnapshot bool
 	// isCounted is true if the task changes something that peers rely on.
 	isCounted bool
-	// state is set when the task starts.
-	state *wire.ReplicaState
+	// state and startedAt are set when the task starts.
+	state     *wire.ReplicaState
+	startedAt time.Duration
 	// responses are delivered once the task is durable.
 	responses []*raftpb.Message
 }
@@ -84,6 +85,7 @@ func (c *Core) startWrite() bool {
 		return false
 	}
 	writer.running, writer.next, writer.lazyWriteAt = &task, writeTask{}, 0
+	task.startedAt = c.now
 	task.state = &wire.ReplicaState{
 		MemberId:   c.id,
 		WriteCount: writer.durableState.GetWriteCount(),

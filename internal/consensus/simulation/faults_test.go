@@ -48,7 +48,7 @@ func (s *scenario) injectFault() {
 	}
 	drawElement(s.world,
 		s.crashReplica, s.crashReplica, s.cutAllPower, s.failWrite, s.pauseProcess, s.slowDisk, s.stopGracefully,
-		s.isolateReplica, s.isolateReplica, s.cutOneLink, s.healAndWait, s.healAndWait,
+		s.isolateReplica, s.isolateReplica, s.cutOneLink, (*replica).resetConnections, s.healAndWait, s.healAndWait,
 		s.takeBackup, s.takeBackup, s.damageDisk, s.damageDisk, s.damageDisk, s.rollBackVolume, s.changeMembers,
 	)(s.drawVictim())
 }

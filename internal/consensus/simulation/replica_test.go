@@ -83,17 +83,33 @@ func (r *replica) startSession(machine observedMachine, previous *core.Core) {
 	p.scheduleTick()
 }
 
-// killProcess ends the process, if any. What it wrote stays in the page cache.
-func (r *replica) killProcess() {
+// endProcess ends the process, if any, without a sign to its peers. What it wrote stays in the page cache.
+func (r *replica) endProcess() {
 	if p := r.process; p != nil {
 		r.process = nil
 		requireNoError(errors.Join(p.storage.Close(), p.machine.Close()))
 	}
 }
 
+func (r *replica) killProcess() {
+	r.endProcess()
+	r.resetConnections()
+}
+
 func (r *replica) cutPower() {
-	r.killProcess()
+	r.endProcess()
 	r.disk = r.disk.cloneDurable()
+}
+
+// resetConnections lets the peers see the end of each connection from r.
+func (r *replica) resetConnections() {
+	for _, other := range r.world.replicas {
+		if p, path := other.process, r.world.getLink(r.name, other.name); p != nil && !path.isCut {
+			for _, isBulk := range []bool{false, true} {
+				p.scheduleInput(r.world.drawDelay(path, isBulk, false), func() { p.core.ReportDisconnect(r.name) })
+			}
+		}
+	}
 }
 
 // process performs one Core's output in virtual time.

@@ -20,7 +20,7 @@ func runThreeVoters(t *testing.T, seed uint64, hasOfficeLinks bool, body func(w 
 		w.runFor(time.Second + w.drawDuration(time.Second))
 		body(w)
 	}); err != nil {
-		t.Fatalf("seed %d: %v", seed, err)
+		t.Errorf("seed %d: %v", seed, err)
 	}
 }
 
@@ -83,10 +83,98 @@ func measureFailover(t *testing.T, hasOfficeLinks bool, fail func(*replica)) []t
 	return gaps
 }
 
-func TestElectionIsWaitedOut(t *testing.T) {
+func TestFailoverGap(t *testing.T) {
 	t.Parallel()
-	measureFailover(t, false, (*replica).cutPower)
-	measureFailover(t, true, (*replica).cutPower)
+	for name, test := range map[string]struct {
+		hasOfficeLinks bool
+		fail           func(*replica)
+		limit          time.Duration
+	}{
+		"kill":                         {false, (*replica).killProcess, 100 * time.Millisecond},
+		"power loss":                   {false, (*replica).cutPower, 500 * time.Millisecond},
+		"kill with office links":       {true, (*replica).killProcess, 700 * time.Millisecond},
+		"power loss with office links": {true, (*replica).cutPower, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if gap := slices.Max(measureFailover(t, test.hasOfficeLinks, test.fail)); gap > test.limit {
+				t.Errorf("the longest gap between commits is %v, limit %v", gap, test.limit)
+			}
+		})
+	}
+}
+
+func TestEveryOfficeWaitsOneRoundTripAfterLeadershipHasMovedBack(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		w.startCommitStream(20 * time.Millisecond)
+		central := w.getReplica("a")
+		central.cutPower()
+		w.runFor(3 * time.Second)
+		central.startProcess()
+		w.requireWithin(10*time.Second, "replica a leads again", func() bool { return areReady(w.replicas) && w.getLeader() == central })
+		w.runFor(time.Second)
+		for i, roundTrip := range []time.Duration{66 * time.Millisecond, 66 * time.Millisecond, 81 * time.Millisecond} {
+			p := w.replicas[i].process
+			for range 20 {
+				commandLatency := w.requireSuccess("a command", func(onReply func(error)) { p.proposeCommand("", onReply) })
+				barrierLatency := w.requireSuccess("a barrier", p.callBarrier)
+				if max(commandLatency, barrierLatency) > roundTrip+5*time.Millisecond {
+					failRun("at %s a command took %v and a barrier %v, expected about %v", p.replica.name, commandLatency, barrierLatency, roundTrip)
+				}
+			}
+		}
+	})
+}
+
+func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		stream := w.startCommitStream(20 * time.Millisecond)
+		w.getLeader().syncDelay = time.Minute
+		w.runFor(8 * time.Second)
+		if leader, gap := w.getReplica("b").getStatus().Leader, stream.getLongestGap(); leader == "a" || leader == "" || gap > time.Second {
+			failRun("the leader is %q after a gap of %v", leader, gap)
+		}
+	})
+}
+
+// stallProcess keeps pausing r for up to maxStall, as a starved machine does.
+func (w *world) stallProcess(r *replica, maxStall time.Duration) {
+	stall := w.drawDuration(maxStall)
+	r.process.pausedUntil = w.now + stall
+	w.scheduleEvent(stall+w.drawDuration(time.Second), func() { w.stallProcess(r, maxStall) })
+}
+
+func TestNoSpuriousElections(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(w *world){
+		"140 ms links with jitter and loss": func(w *world) {
+			w.setRoundTrip("a", "b", 140*time.Millisecond)
+			w.setRoundTrip("a", "c", 140*time.Millisecond)
+			w.jitter, w.retransmitRate = 20*time.Millisecond, 0.02
+		},
+		"starved processes": func(w *world) {
+			w.setRoundTrip("a", "b", 0)
+			w.setRoundTrip("a", "c", 0)
+			w.setRoundTrip("b", "c", 0)
+			for _, r := range w.replicas {
+				w.stallProcess(r, 250*time.Millisecond)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seedCount / 4 {
+				runThreeVoters(t, seed, true, func(w *world) {
+					disturb(w)
+					stream, termCount := w.startCommitStream(100*time.Millisecond), len(w.checker.leaders)
+					w.runFor(time.Minute)
+					if count := len(w.checker.leaders) - termCount; count > 0 || stream.failureCount > 0 {
+						failRun("%d elections and %d failed commands", count, stream.failureCount)
+					}
+				})
+			}
+		})
+	}
 }
 
 func TestCutOffReplicaRefusesWithinTwoSeconds(t *testing.T) {

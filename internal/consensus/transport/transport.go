@@ -40,6 +40,8 @@ const (
 // Handler receives what peers send. Its methods are called concurrently.
 type Handler interface {
 	ReceiveEnvelope(senderName string, envelope *wire.Envelope)
+	// ReportDisconnect follows the last envelope of a connection.
+	ReportDisconnect(senderName string)
 	// ReceiveSnapshot consumes the snapshot that envelope announces.
 	ReceiveSnapshot(ctx context.Context, senderName string, envelope *wire.Envelope, data io.Reader) error
 }
@@ -117,6 +119,7 @@ func (t *Transport) readStream(ctx context.Context, conn net.Conn) error {
 	if kind == snapshotStream {
 		return t.readSnapshot(ctx, senderName, conn)
 	}
+	defer t.handler.ReportDisconnect(senderName)
 	frames := &frameReader{source: bufio.NewReaderSize(conn, bufferBytes)}
 	for {
 		envelope, err := frames.readEnvelope()

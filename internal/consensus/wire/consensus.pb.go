@@ -942,7 +942,9 @@ type Ping struct {
 	// True until the sender has installed its first snapshot.
 	IsJoining bool `protobuf:"varint,15,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// True when the sender is a learner that has caught up.
-	IsPromotable  bool `protobuf:"varint,16,opt,name=is_promotable,json=isPromotable,proto3" json:"is_promotable,omitempty"`
+	IsPromotable bool `protobuf:"varint,16,opt,name=is_promotable,json=isPromotable,proto3" json:"is_promotable,omitempty"`
+	// The sender's worst round trip to a voter, or 0 if the sender should not lead.
+	LeaderCost    int64 `protobuf:"varint,17,opt,name=leader_cost,json=leaderCost,proto3" json:"leader_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1089,13 @@ func (x *Ping) GetIsPromotable() bool {
 		return x.IsPromotable
 	}
 	return false
+}
+
+func (x *Ping) GetLeaderCost() int64 {
+	if x != nil {
+		return x.LeaderCost
+	}
+	return 0
 }
 
 // Envelope is the unit of peer traffic. The transport authenticates the sender's name.
@@ -1374,7 +1383,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"read_index\x18\x04 \x01(\x04R\treadIndex\x12\x1f\n" +
 	"\vtable_index\x18\x05 \x01(\x04R\n" +
-	"tableIndex\"\xa2\x04\n" +
+	"tableIndex\"\xc3\x04\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -1398,7 +1407,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\rapplied_index\x18\x0e \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x0f \x01(\bR\tisJoining\x12#\n" +
-	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\"\xd0\x05\n" +
+	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\x12\x1f\n" +
+	"\vleader_cost\x18\x11 \x01(\x03R\n" +
+	"leaderCost\"\xd0\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +

@@ -1,0 +1,130 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// Leadership moves to a voter whose worst round trip has been lower than the leader's, by
+	// minPlacementGain and by a fifth, for placementDelay.
+	minPlacementGain = 10 * time.Millisecond
+	placementDelay   = 2 * time.Second
+	// A replica whose log write takes longer than stalledWriteTimeout avoids leadership for stallPenalty.
+	stalledWriteTimeout = time.Second
+	stallPenalty        = 10 * time.Second
+	// transferRetryDelay follows each attempt, because commands wait while a transfer is in progress.
+	transferRetryDelay = 5 * time.Second
+)
+
+// placementState decides when the leader hands leadership to another voter.
+type placementState struct {
+	// isRetiring is true if the replica is about to stop.
+	isRetiring bool
+	// stalledUntil is the end of the penalty for a stalled write.
+	stalledUntil   time.Duration
+	nextTransferAt time.Duration
+	// candidateID has been the better leader since candidateSince, when candidateIndex was committed.
+	candidateID    uint64
+	candidateSince time.Duration
+	candidateIndex uint64
+}
+
+// getLeaderCost returns the longest round trip to another voter, which is the worst wait for a commit
+// if this replica leads. A voter that is not reachable counts as quorumTimeout, so a replica that
+// reaches more voters always costs less. The result is 0 if the replica should not lead.
+func (c *Core) getLeaderCost() time.Duration {
+	if c.placement.isRetiring || c.now < c.placement.stalledUntil || !c.isCaughtUp() {
+		return 0
+	}
+	worstRoundTrip, penalty := time.Nanosecond, time.Duration(0)
+	for _, memberID := range getVoterIDs(c.table) {
+		if c.getRecentPing(memberID, quorumTimeout) != nil {
+			worstRoundTrip = max(worstRoundTrip, c.getPeerByID(memberID).roundTrip)
+		} else if memberID != c.id {
+			penalty += quorumTimeout
+		}
+	}
+	return worstRoundTrip + penalty
+}
+
+// chooseSuccessor returns the reachable voter with the lowest cost among those that have applied
+// minIndex, or 0.
+func (c *Core) chooseSuccessor(minIndex uint64) (successorID uint64, lowestCost time.Duration) {
+	for _, memberID := range getVoterIDs(c.table) {
+		ping := c.getRecentPing(memberID, recentContactTimeout)
+		if cost := time.Duration(ping.GetLeaderCost()); cost > 0 && ping.AppliedIndex >= minIndex && (successorID == 0 || cost < lowestCost) {
+			successorID, lowestCost = memberID, cost
+		}
+	}
+	return successorID, lowestCost
+}
+
+func (c *Core) placeLeader() {
+	state := &c.placement
+	if c.writer.running != nil && c.now-c.writer.running.startedAt > stalledWriteTimeout {
+		state.stalledUntil = c.now + stallPenalty
+	}
+	if !c.isLeader() {
+		state.candidateID = 0
+		return
+	}
+	if state.isRetiring || c.now < state.stalledUntil && c.now >= state.nextTransferAt {
+		c.handOverLeadership()
+		return
+	}
+	ownCost := c.getLeaderCost()
+	successorID, cost := c.chooseSuccessor(0)
+	if ownRoundTrip := ownCost % quorumTimeout; ownCost-cost < max(minPlacementGain, ownRoundTrip/5) {
+		successorID = 0
+	}
+	if successorID != state.candidateID {
+		state.candidateID, state.candidateSince, state.candidateIndex = successorID, c.now, c.writer.commit
+	}
+	if successorID == 0 || c.now-state.candidateSince < placementDelay || c.now < state.nextTransferAt {
+		return
+	}
+	// A candidate that lags by more than placementDelay would stall the transfer.
+	if c.getPeerByID(successorID).ping.AppliedIndex >= state.candidateIndex {
+		c.transferLeadership(successorID)
+	}
+	state.candidateID = 0
+}
+
+// handOverLeadership makes the best available voter the leader without delay.
+func (c *Core) handOverLeadership() {
+	if successorID, _ := c.chooseSuccessor(c.log.baseIndex); successorID != 0 {
+		c.transferLeadership(successorID)
+	}
+}
+
+func (c *Core) transferLeadership(successorID uint64) {
+	if c.raft.BasicStatus().LeadTransferee == raft.None {
+		c.logger.Info("handing leadership over", "successor", c.getMemberName(successorID))
+		c.placement.nextTransferAt = c.now + transferRetryDelay
+		c.raft.TransferLeader(successorID)
+	}
+}
+
+// Retire makes the replica hand leadership over and stop campaigning.
+func (c *Core) Retire() {
+	c.placement.isRetiring = true
+}
+
+// IsRetired reports whether the replica can stop without causing an election or an unknown outcome,
+// or waiting would not help.
+func (c *Core) IsRetired() bool {
+	if !c.hasQuorum() {
+		return true
+	}
+	if len(c.proposer.batches) > 0 {
+		return false
+	}
+	if c.isLeader() {
+		successorID, _ := c.chooseSuccessor(c.log.baseIndex)
+		return successorID == 0
+	}
+	// The successor may still need this replica's vote.
+	return c.leaderID != 0
+}
