@@ -55,7 +55,8 @@ type exchange struct {
 	// status is 0 until the reply has begun.
 	status int
 
-	// readByteCount may be loaded while another goroutine reads the body.
+	// isReading and readByteCount may be loaded while another goroutine reads the body.
+	isReading     atomic.Bool
 	readByteCount atomic.Int64
 	readErr       error
 	query         url.Values
@@ -107,6 +108,8 @@ func (e *exchange) Read(buffer []byte) (byteCount int, err error) {
 		return 0, e.readErr
 	}
 	_ = e.controller.SetReadDeadline(time.Now().Add(e.readTimeout))
+	e.isReading.Store(true)
+	defer e.isReading.Store(false)
 	byteCount, e.readErr = e.request.Body.Read(buffer)
 	_ = e.controller.SetReadDeadline(time.Time{})
 	e.readByteCount.Add(int64(byteCount))

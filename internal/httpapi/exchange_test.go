@@ -40,16 +40,13 @@ func TestAFullGateQueuesThenRefuses(t *testing.T) {
 func TestKeepalivesStartOnlyAfterTheBodyStopsArriving(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := httptest.NewRecorder()
-		call := newExchange(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader("abc")), dialectGit)
+		body, client := io.Pipe()
+		call := newExchange(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body), dialectGit)
 		stop := startKeepalives(call, keepaliveInterval)
-		time.Sleep(keepaliveInterval / 2)
-		for range 3 {
-			if _, err := io.CopyN(io.Discard, call, 1); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(keepaliveInterval)
-		}
-		time.Sleep(2 * keepaliveInterval)
+		time.AfterFunc(10*keepaliveInterval+time.Second, func() { _, _ = io.WriteString(client, "PACK") })
+		_, err := io.CopyN(io.Discard, call, 4)
+		requireSuccess(t, err)
+		time.Sleep(3 * keepaliveInterval)
 		stop()
 		time.Sleep(2 * keepaliveInterval)
 		if expected := strings.Repeat(gitproto.KeepalivePacket, 2); recorder.Body.String() != expected {

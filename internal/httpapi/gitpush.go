@@ -62,8 +62,9 @@ func (h *Handler) runPush(call *exchange, request *gitproto.PushRequest, pack io
 	return h.config.Repo.Push(call.ctx, call.getRepoRequest(), push)
 }
 
-// startKeepalives writes a keepalive packet after each interval in which no
-// request bytes arrived, until stop is called.
+// startKeepalives writes a keepalive packet after each interval in which the
+// server neither read nor awaited request bytes, until stop is called. A proxy
+// may stop forwarding the request once the reply has begun.
 func startKeepalives(call *exchange, interval time.Duration) (stop func()) {
 	// HTTP/2 is always full duplex, and reports that it cannot be enabled.
 	_ = call.controller.EnableFullDuplex()
@@ -79,7 +80,7 @@ func startKeepalives(call *exchange, interval time.Duration) (stop func()) {
 		if isStopped {
 			return
 		}
-		if byteCount := call.readByteCount.Load(); byteCount != lastByteCount {
+		if byteCount := call.readByteCount.Load(); byteCount != lastByteCount || call.isReading.Load() {
 			lastByteCount = byteCount
 		} else if _, err := (flushingWriter{call}).Write([]byte(gitproto.KeepalivePacket)); err != nil {
 			return

@@ -14,7 +14,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -73,7 +72,7 @@ func New(config Config) *Handler {
 		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
 		gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
 	}
-	for _, row := range slices.Concat(handler.listRoutes(), handler.listAdminRoutes(), handler.listMaintenanceRoutes(), handler.listPageRoutes()) {
+	for _, row := range append(handler.listAPIRoutes(), handler.listPageRoutes()...) {
 		handler.addRoute(row)
 	}
 	return handler

@@ -1,6 +1,10 @@
 package httpapi
 
-import "causal.example/causal/api"
+import (
+	"slices"
+
+	"causal.example/causal/api"
+)
 
 // Path prefixes of the routes.
 const (
@@ -26,8 +30,13 @@ type route struct {
 	handle  handlerFunc
 }
 
-// listRoutes returns the routing table.
-func (h *Handler) listRoutes() []route {
+// listAPIRoutes returns the routing table, except for the web pages.
+func (h *Handler) listAPIRoutes() []route {
+	return slices.Concat(h.listRepositoryRoutes(), h.listAdminRoutes(), h.listMaintenanceRoutes())
+}
+
+// listRepositoryRoutes returns the routes that clones use.
+func (h *Handler) listRepositoryRoutes() []route {
 	gates, service := h.gates, h.config.Repo
 	return []route{
 		{statusPattern, accessUser, gates.small, serveQuery(h.getStatus)},

@@ -36,7 +36,7 @@ func startBrowser(t *testing.T) *browser {
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	t.Cleanup(func() { cancelTab(); cancelAllocator(); cancelTimeout() })
 	b := &browser{t, ctx}
-	requireSuccess(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 800)))
+	requireSuccess(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 880)))
 	return b
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/repo"
 )
 
@@ -152,6 +153,8 @@ func describeLane(branch repo.BranchPosition, links []api.Link, y int) lane {
 	switch {
 	case branch.IsDeleted:
 		described.Standing, described.Class = "branch deleted", "deleted"
+	case branch.Position == chain.OffChain:
+		described.Standing = "has older or retracted content"
 	case missingCount == 0:
 		described.Standing, described.Class = "has the head", "current"
 	case missingCount == 1:

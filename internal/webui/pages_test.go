@@ -150,7 +150,7 @@ func TestALeadFollowsAChainAndRetractsItsHead(t *testing.T) {
 	b.navigate(http.StatusOK, click(".file"))
 	b.checkLayout("chain")
 	b.requireText(".lane .name", "main | art/lighting | design/quests | art/props")
-	b.requireTextContains(".lane .standing", "3 edits behind | has the head |", "| 2 edits behind")
+	b.requireText(".lane .standing", "3 edits behind | has the head | has older or retracted content | 2 edits behind")
 	b.requireText("tbody .badge", "head | unlanded | unlanded | retracted | unlanded | on trunk | on trunk | on trunk | on trunk")
 
 	s.resetBranch("alice", "main", "art/lighting")
@@ -170,8 +170,11 @@ func TestPagesShowAPartitionAndTheDivergedPushAfterIt(t *testing.T) {
 	cluster.Partition("c")
 	cluster.WaitForQuorumLoss("c")
 	cluster.WaitForReplicas("a")
-	b.navigate(http.StatusOK, chromedp.Reload())
-	b.requireTextContains("main", "cannot reach a majority", "unreachable")
+	testcluster.WaitUntil(t, "both peers are shown as unreachable", func() bool {
+		b.navigate(http.StatusOK, chromedp.Reload())
+		return b.getText(".badge.danger") == "unreachable | unreachable"
+	})
+	b.requireTextContains("[role=alert]", "cannot reach a majority")
 	for index, clone := range []*testcluster.Shell{alice, bob} {
 		clone.CommitFile("README.md", fmt.Sprintln("conflicting line", index))
 		clone.RunGit("push")

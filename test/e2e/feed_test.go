@@ -112,3 +112,22 @@ func TestACutOffReplicaEndsWatchesRefusesLocksAndStillServesReads(t *testing.T) 
 	fixture.cluster.WaitForReplicas("c")
 	fixture.openWatch("bob", "c", "cursor="+watch.cursor).requireEvent("New.umap held carol")
 }
+
+func TestAWatcherThatStopsReadingIsDropped(t *testing.T) {
+	t.Parallel()
+	fixture := seedHTTPFixture(t, testcluster.Start(t, testcluster.Options{VoterCount: 1}))
+	fixture.openWatch("bob", "a", "", "Accept-Encoding", "identity")
+	hasWatcher := func() bool {
+		metrics := fixture.sendRequest("bob", http.MethodGet, fixture.cluster.GetReplica("a").URL+"/metrics", "").expect(t, http.StatusOK)
+		return strings.Contains(metrics.body, "watchers 1\n")
+	}
+	requireEqual(t, "has a watcher", hasWatcher(), true)
+
+	// 16 MB of events exceed the socket buffers.
+	paths := make([]string, 4000)
+	for index := range paths {
+		paths[index] = fmt.Sprint(strings.Repeat("x", 4000), index)
+	}
+	fixture.lockPaths("alice", "main", paths...)
+	testcluster.WaitUntil(t, "the watcher is dropped", func() bool { return !hasWatcher() })
+}
