@@ -103,7 +103,7 @@ func (c *comparison) measureGitea(ctx context.Context, result *report.Report) er
 				return err
 			}
 		}
-		endpoint, err := protocol.NewEndpoint("http://" + address + giteaRepository + ".git")
+		endpoint, err := protocol.NewEndpoint("http://"+address+giteaRepository+".git", len(officeNames))
 		if err != nil {
 			return err
 		}

@@ -8,12 +8,10 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/scenario"
@@ -22,7 +20,6 @@ import (
 
 func main() {
 	relay.ServeIfChild()
-	debug.SetGCPercent(load.GCPercent)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {

@@ -61,9 +61,8 @@ func (t *Target) NewClient(office int, user *protocol.User) *client.Client {
 	return apiClient
 }
 
-// sharedHTTPClient asks for no compression: inflating each watcher's copy of
-// the feed would cost the driver more than sending it costs the server.
-var sharedHTTPClient = &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 512, IdleConnTimeout: 20 * time.Second}}
+// sharedHTTPClient keeps enough idle connections for the concurrent uploads.
+var sharedHTTPClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: 20 * time.Second}}
 
 // Driver holds the state that outlives one run: the record and the working branches.
 type Driver struct {

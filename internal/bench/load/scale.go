@@ -17,12 +17,8 @@ var OfficeRoundTrips = [3][3]time.Duration{
 // OfficeLinks is OfficeRoundTrips as a value of the flag --rtt.
 var OfficeLinks = fmt.Sprintf("a-b=%v,a-c=%v,b-c=%v", OfficeRoundTrips[0][1], OfficeRoundTrips[0][2], OfficeRoundTrips[1][2])
 
-const (
-	// NoLinks is the value of --rtt for links without delay.
-	NoLinks = "none"
-	// GCPercent suits a driver. It trades memory for fewer collections, which delay requests and emulated links.
-	GCPercent = 300
-)
+// NoLinks is the value of --rtt for links without delay.
+const NoLinks = "none"
 
 // Scale is a repository together with the load that its studio puts on it.
 type Scale struct {

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/bench/latency"
+	"causal.example/causal/internal/bench/protocol"
 	"causal.example/causal/internal/bench/record"
 )
 
@@ -57,7 +58,7 @@ func (d *Driver) startWatchers(ctx context.Context, count int, random *rand.Rand
 	var connecting errgroup.Group
 	connecting.SetLimit(connectConcurrency)
 	for index := range count {
-		query := client.FeedQuery{Scope: api.DefaultScope, Cursor: cursor}
+		query := client.FeedQuery{Cursor: cursor}
 		if index%wholeScopeDivisor != 0 {
 			query.Prefix = d.pickWatchedDirectory(random) + "/"
 		}
@@ -98,10 +99,10 @@ func (d *Driver) pickWatchedDirectory(random *rand.Rand) string {
 	return directory
 }
 
-func (g *watcherGroup) connect(ctx context.Context, index int, query client.FeedQuery) (stream *client.Stream, err error) {
+func (g *watcherGroup) connect(ctx context.Context, index int, query client.FeedQuery) (stream *protocol.Stream, err error) {
 	driver := g.driver
 	_, err = driver.Retry(index%len(driver.Offices), func(office int) (err error) {
-		if stream, err = driver.NewClient(office, driver.Users[index%len(driver.Users)]).Watch(ctx, query); ctx.Err() != nil {
+		if stream, err = driver.Offices[office].Endpoint.Watch(ctx, driver.Users[index%len(driver.Users)], query.Prefix, query.Cursor); ctx.Err() != nil {
 			return ctx.Err()
 		}
 		return err
@@ -110,9 +111,9 @@ func (g *watcherGroup) connect(ctx context.Context, index int, query client.Feed
 }
 
 // follow logs the events of one watcher until ctx ends, resuming from its cursor whenever its stream ends.
-func (g *watcherGroup) follow(ctx context.Context, index int, query client.FeedQuery, stream *client.Stream) {
+func (g *watcherGroup) follow(ctx context.Context, index int, query client.FeedQuery, stream *protocol.Stream) {
 	for {
-		cursor, data, err := stream.ReadRawEvent()
+		cursor, data, err := stream.ReadEvent()
 		if err == nil {
 			received := g.driver.Record.GetTime()
 			query.Cursor = cursor
@@ -122,7 +123,7 @@ func (g *watcherGroup) follow(ctx context.Context, index int, query client.FeedQ
 			g.mutex.RUnlock()
 			continue
 		}
-		_ = stream.Close()
+		stream.Close()
 		if stream, err = g.connect(ctx, index, query); err != nil {
 			if ctx.Err() == nil {
 				g.driver.Record.AddViolation("a watcher could not resume from cursor %q: %v", query.Cursor, err)

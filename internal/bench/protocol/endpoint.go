@@ -28,8 +28,9 @@ import (
 )
 
 const (
-	// maxConnectionCount bounds the requests in flight at one Endpoint. Others wait.
-	maxConnectionCount = 8192
+	// maxConnectionCount bounds the requests in flight over all endpoints of a
+	// cluster, below common limits on open files. Further requests wait.
+	maxConnectionCount = 12_000
 	dialTimeout        = 3 * time.Second
 	// DefaultTimeout is the time after which git-lfs abandons a lock request.
 	DefaultTimeout = 30 * time.Second
@@ -71,12 +72,13 @@ type connection struct {
 }
 
 // NewEndpoint returns the endpoint with a URL such as "http://127.0.0.1:7400/game.git".
-func NewEndpoint(gitURL string) (*Endpoint, error) {
+// It is one of endpointCount that share the limit on connections.
+func NewEndpoint(gitURL string, endpointCount int) (*Endpoint, error) {
 	parsed, err := url.Parse(gitURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Port() == "" {
 		return nil, fmt.Errorf("repository URL %q is not of the form http[s]://HOST:PORT/PATH", gitURL)
 	}
-	return &Endpoint{gitURL: parsed, slots: make(chan struct{}, maxConnectionCount)}, nil
+	return &Endpoint{gitURL: parsed, slots: make(chan struct{}, maxConnectionCount/endpointCount)}, nil
 }
 
 // Close closes the idle connections. The endpoint remains usable.
@@ -102,6 +104,10 @@ func (e *Endpoint) acquireConnection() (*connection, error) {
 		_ = idle.Close()
 	}
 	e.mutex.Unlock()
+	return e.connect()
+}
+
+func (e *Endpoint) connect() (*connection, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout}
 	dial := dialer.Dial
 	if e.gitURL.Scheme == "https" {
@@ -109,7 +115,7 @@ func (e *Endpoint) acquireConnection() (*connection, error) {
 	}
 	socket, err := dial("tcp", e.gitURL.Host)
 	if err != nil {
-		return nil, err
+		return nil, api.Refusef(api.CodeUnavailable, "connect: %v", err)
 	}
 	return &connection{Conn: socket, reader: bufio.NewReader(socket)}, nil
 }
@@ -165,7 +171,7 @@ func (e *Endpoint) exchange(request *request, parseReply func(header http.Header
 	defer func() { <-e.slots }()
 	conn, err := e.acquireConnection()
 	if err != nil {
-		return api.Refusef(api.CodeUnavailable, "connect: %v", err)
+		return err
 	}
 	pool := &smallBuffers
 	if request.isReplyLarge {
@@ -194,7 +200,8 @@ func (e *Endpoint) exchange(request *request, parseReply func(header http.Header
 	return parseReply(response.Header, body.Bytes())
 }
 
-func (e *Endpoint) roundTrip(conn *connection, request *request, body io.ReaderFrom) (*http.Response, error) {
+// sendRequest returns the reply with its body unread.
+func (e *Endpoint) sendRequest(conn *connection, request *request) (*http.Response, error) {
 	if err := conn.SetDeadline(time.Now().Add(max(request.timeout, DefaultTimeout))); err != nil {
 		return nil, err
 	}
@@ -207,6 +214,14 @@ func (e *Endpoint) roundTrip(conn *connection, request *request, body io.ReaderF
 		return nil, err
 	}
 	response.Close = response.Close || writeErr != nil
+	return response, nil
+}
+
+func (e *Endpoint) roundTrip(conn *connection, request *request, body io.ReaderFrom) (*http.Response, error) {
+	response, err := e.sendRequest(conn, request)
+	if err != nil {
+		return nil, err
+	}
 	if request.readStream != nil && response.StatusCode == http.StatusOK {
 		if err := request.readStream(response.Body); err != nil {
 			return nil, err

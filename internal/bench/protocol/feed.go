@@ -1,15 +1,21 @@
 package protocol
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/client"
 )
 
 // ChangePage is a page of lock changes without its records.
@@ -22,8 +28,7 @@ type ChangePage struct {
 // SkipChanges downloads one page of the default scope's changes since cursor.
 // It leaves the records undecoded, since each real clone has a processor of its own for that.
 func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err error) {
-	repository := strings.TrimSuffix(path.Base(e.gitURL.Path), ".git")
-	route := "/api/v1/repos/" + repository + "/changes?scope=" + api.DefaultScope + "&cursor=" + url.QueryEscape(cursor)
+	route := e.formatFeedPath("changes", "", cursor)
 	err = e.exchange(&request{user: user, path: route, isPathAbsolute: true, isReplyLarge: true}, func(header http.Header, body []byte) error {
 		// The fields of api.Changes from the cursor on follow the records.
 		start := bytes.LastIndex(body, []byte(`"cursor":`))
@@ -34,4 +39,61 @@ func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err 
 		return nil
 	})
 	return page, err
+}
+
+func (e *Endpoint) formatFeedPath(route, prefix, cursor string) string {
+	query := url.Values{"scope": {api.DefaultScope}, "prefix": {prefix}, "cursor": {cursor}}
+	return "/api/v1/repos/" + strings.TrimSuffix(path.Base(e.gitURL.Path), ".git") + "/" + route + "?" + query.Encode()
+}
+
+// Stream is an open watch. Unlike client.Stream it does not copy events, which
+// 1,800 watchers receive at hundreds of megabytes per second.
+type Stream struct {
+	conn        *connection
+	lines       *bufio.Scanner
+	stopClosing func() bool
+}
+
+// Watch follows the default scope from cursor, uncompressed, until ctx ends.
+func (e *Endpoint) Watch(ctx context.Context, user *User, prefix, cursor string) (*Stream, error) {
+	conn, err := e.connect()
+	if err != nil {
+		return nil, err
+	}
+	stream := &Stream{conn: conn, stopClosing: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	response, err := e.sendRequest(conn, &request{user: user, path: e.formatFeedPath("watch", prefix, cursor), isPathAbsolute: true}) //nolint:bodyclose // Close closes the connection.
+	if err != nil {
+		stream.Close()
+		return nil, api.Refusef(api.CodeUnavailable, "watch: %v", err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer stream.Close()
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize)) // The status is the error either way.
+		return nil, parseRefusal(response.StatusCode, body)
+	}
+	stream.lines = bufio.NewScanner(response.Body)
+	stream.lines.Buffer(nil, client.MaxReplySize)
+	return stream, conn.SetDeadline(time.Time{})
+}
+
+// ReadEvent returns the next event's id and its one line of data, which is valid until the next call.
+func (s *Stream) ReadEvent() (cursor string, data []byte, err error) {
+	for s.lines.Scan() {
+		// At the end of a broken stream, Scan yields the incomplete last line.
+		if s.lines.Err() != nil {
+			break
+		}
+		if id, isID := bytes.CutPrefix(s.lines.Bytes(), []byte("id: ")); isID {
+			cursor = string(id)
+		} else if data, isData := bytes.CutPrefix(s.lines.Bytes(), []byte("data: ")); isData {
+			return cursor, data, nil
+		}
+	}
+	return "", nil, cmp.Or(s.lines.Err(), io.EOF)
+}
+
+// Close ends the stream.
+func (s *Stream) Close() {
+	s.stopClosing()
+	_ = s.conn.Close()
 }

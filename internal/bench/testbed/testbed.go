@@ -164,7 +164,7 @@ func (t *Testbed) loadCluster(ctx context.Context, manifest *devcluster.Manifest
 	names := cmp.Or(t.cachedAccounts, &accounts{Suffix: strings.ToLower(rand.Text()[:4])})
 	target := load.Target{Repository: "crunch-" + names.Suffix}
 	for _, replica := range manifest.Replicas {
-		endpoint, err := protocol.NewEndpoint(replica.URL + "/" + target.Repository + ".git")
+		endpoint, err := protocol.NewEndpoint(replica.URL+"/"+target.Repository+".git", len(manifest.Replicas))
 		if err != nil {
 			return err
 		}
