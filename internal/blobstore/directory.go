@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -45,7 +46,8 @@ func OpenDirectory(root string) (*Directory, error) {
 	}
 	manifestPath := filepath.Join(root, manifestName)
 	data, err := os.ReadFile(manifestPath)
-	if errors.Is(err, fs.ErrNotExist) {
+	// A damaged manifest costs only the store's id, which peers learn again.
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !json.Valid(data) {
 		data = generateManifest()
 		err = errors.Join(renameio.WriteFile(manifestPath, data, 0o600), SyncDirectories(root, filepath.Dir(root)))
 	}

@@ -77,7 +77,11 @@ func (r *Repository) runGit(ctx context.Context, command gitCommand) error {
 		if cause := requestErrorPattern.FindSubmatch(stderr.data); cause != nil {
 			return newInvalidError("%.200q", cause[1])
 		}
-		return fmt.Errorf("git %s: %w: %q", command.arguments[0], err, strings.TrimSpace(string(stderr.data)))
+		err = fmt.Errorf("git %s: %w: %q", command.arguments[0], err, strings.TrimSpace(string(stderr.data)))
+		if bytes.Contains(stderr.data, []byte("corrupt")) {
+			return r.noteReadError(err)
+		}
+		return err
 	}
 	return nil
 }

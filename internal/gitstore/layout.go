@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -35,14 +36,16 @@ var initialFiles = map[string]string{
 	"config": "[core]\n\trepositoryformatversion = 0\n\tbare = true\n[gc]\n\tauto = 0\n",
 }
 
-// prepareDirectory creates a repository if there is none, and removes temporary files.
+// prepareDirectory creates a repository if there is none, rewrites damaged
+// initial files, and removes temporary files.
 func prepareDirectory(directory string) error {
-	version, err := os.ReadFile(filepath.Join(directory, formatFile))
-	isNew := errors.Is(err, os.ErrNotExist)
-	if err != nil && !isNew {
+	text, err := os.ReadFile(filepath.Join(directory, formatFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if !isNew && strings.TrimSpace(string(version)) != formatVersion {
+	version := strings.TrimSpace(string(text))
+	_, parseErr := strconv.Atoi(version)
+	if parseErr == nil && version != formatVersion {
 		return fmt.Errorf("repository %s has format version %.20q; this program reads version %s", directory, version, formatVersion)
 	}
 	if err := os.RemoveAll(filepath.Join(directory, temporaryDirectory)); err != nil {
@@ -53,7 +56,7 @@ func prepareDirectory(directory string) error {
 			return err
 		}
 	}
-	if !isNew {
+	if parseErr == nil && hasInitialFiles(directory) {
 		return nil
 	}
 	for name, content := range initialFiles {
@@ -66,6 +69,15 @@ func prepareDirectory(directory string) error {
 		return err
 	}
 	return syncPaths(filepath.Join(directory, "objects"), directory, filepath.Dir(directory))
+}
+
+func hasInitialFiles(directory string) bool {
+	for name, expected := range initialFiles {
+		if content, err := os.ReadFile(filepath.Join(directory, name)); err != nil || string(content) != expected {
+			return false
+		}
+	}
+	return true
 }
 
 // replaceFile atomically replaces a file of the repository in directory.

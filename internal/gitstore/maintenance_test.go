@@ -271,7 +271,7 @@ func TestStoreLifecycle(t *testing.T) {
 	mustSucceed(store.Close())
 	mustSucceed(os.WriteFile(repository.getPath(formatFile), []byte("2\n"), fileMode))
 	_, err := must(Open(Config{Directory: store.directory})).OpenRepository("game")
-	if err == nil || !strings.Contains(err.Error(), `format version "2\n"`) {
+	if err == nil || !strings.Contains(err.Error(), `format version "2"`) {
 		t.Errorf("OpenRepository of a newer format returned %v", err)
 	}
 }

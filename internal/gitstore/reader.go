@@ -80,7 +80,7 @@ func (r *Reader) getTypedLocation(id oid.ID, expectedType object.Type) (location
 	}
 	actualType, err := found.getType()
 	if err != nil {
-		return found, err
+		return found, r.repository.noteReadError(err)
 	}
 	return found, checkType(id, actualType, expectedType)
 }
@@ -154,7 +154,7 @@ func (r *Reader) readLocation(found location, length int64) (object.Type, []byte
 		return found.buffered.Type, content, err
 	}
 	objectType, content, err := found.file.ReadPrefix(found.offset, length)
-	return objectType, content, wrapStorageError(err)
+	return objectType, content, r.repository.noteReadError(wrapStorageError(err))
 }
 
 // readBuffered follows a chain of buffered deltas to a cached, whole or packed object.

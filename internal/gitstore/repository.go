@@ -21,6 +21,8 @@ type Repository struct {
 	directory string
 	logger    *slog.Logger
 	history   atomic.Pointer[history]
+	// hasFailedRead is set by a read that suggests a corrupt pack.
+	hasFailedRead atomic.Bool
 
 	// maintenanceMutex serializes the operations that replace or remove packs.
 	maintenanceMutex sync.Mutex

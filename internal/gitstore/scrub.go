@@ -164,3 +164,15 @@ func (r *Repository) attachPack(ctx context.Context, pathStem string) error {
 	r.removePackFiles(pathStem)
 	return nil
 }
+
+// noteReadError returns err, and makes TakeFailedRead report it unless it is nil.
+func (r *Repository) noteReadError(err error) error {
+	if err != nil {
+		r.hasFailedRead.Store(true)
+	}
+	return err
+}
+
+// TakeFailedRead reports whether a read has failed since the previous call in a
+// way that calls for a Scrub.
+func (r *Repository) TakeFailedRead() bool { return r.hasFailedRead.Swap(false) }

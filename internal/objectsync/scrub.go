@@ -18,6 +18,8 @@ const (
 	scrubBytesPerSecond = 64 << 20
 	// minScrubCost is what opening an object counts for, in bytes.
 	minScrubCost = 128 << 10
+	// failedReadCheckInterval is how soon a failed read of a Git pack starts a scrub.
+	failedReadCheckInterval = time.Second
 )
 
 // scrubIfDue continues the background scrub, or starts one when it is due.
@@ -61,6 +63,22 @@ func (s *Service) scrubLFSSlowly(ctx context.Context, repository string, after b
 		s.updateNotes(func(next *notes) { next.ScrubRepository, next.ScrubbedID = repository, batch[len(batch)-1].ID })
 	}
 	return nil
+}
+
+// scrubAfterFailedReads scrubs each repository in which a read has failed. A
+// false alarm is an error, so that the job backs off.
+func (s *Service) scrubAfterFailedReads(ctx context.Context) error {
+	return s.forEachRepository(func(name string) error {
+		repository, err := s.openGitRepository(name)
+		if err != nil || !repository.TakeFailedRead() {
+			return err
+		}
+		corruptCount, err := s.scrubGit(ctx, name)
+		if err == nil && corruptCount == 0 {
+			return errors.New("a read failed, but no pack is corrupt")
+		}
+		return err
+	})
 }
 
 // scrubGit verifies a repository's packs, and returns how many were corrupt.

@@ -159,6 +159,7 @@ func (s *Service) Start(node Consensus) {
 	s.startJob("sweep LFS objects", sweepInterval, s.lfsSweeps, s.sweepLFS)
 	s.startJob("collect garbage", scheduleCheckInterval, nil, s.collectGarbageIfDue)
 	s.startJob("scrub", scheduleCheckInterval, nil, s.scrubIfDue)
+	s.startJob("scrub after failed reads", failedReadCheckInterval, nil, s.scrubAfterFailedReads)
 }
 
 // Close stops the background work. The caller closes the stores afterwards.

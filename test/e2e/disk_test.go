@@ -1,9 +1,11 @@
 package e2e_test
 
 import (
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"causal.example/causal/api"
@@ -11,10 +13,11 @@ import (
 	"causal.example/causal/internal/testcluster"
 )
 
-// editFiles calls edit for each regular file that matches a pattern below directory.
-func editFiles(t *testing.T, directory string, patterns []string, edit func(path string) error) {
+// editFiles calls edit for each regular file that is below directory and
+// matches one of the space-separated patterns.
+func editFiles(t *testing.T, directory, patterns string, edit func(path string) error) {
 	t.Helper()
-	for _, pattern := range patterns {
+	for pattern := range strings.FieldsSeq(patterns) {
 		paths, err := filepath.Glob(filepath.Join(directory, pattern))
 		if err != nil || len(paths) == 0 {
 			t.Fatalf("no file matches %s in %s: %v", pattern, directory, err)
@@ -30,20 +33,30 @@ func editFiles(t *testing.T, directory string, patterns []string, edit func(path
 	}
 }
 
-// corruptFiles inverts every seventh byte of the matching files.
+// invertBytes inverts every stride-th byte of a file, from getOffset on.
+func invertBytes(path string, getOffset func(size int) int, stride int) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	for offset := getOffset(len(content)); offset < len(content); offset += stride {
+		content[offset] ^= 0xff
+	}
+	return os.WriteFile(path, content, 0o600)
+}
+
+func corruptWholeFile(path string) error { return invertBytes(path, func(int) int { return 0 }, 7) }
+
 func corruptFiles(t *testing.T, directory string, patterns ...string) {
 	t.Helper()
-	editFiles(t, directory, patterns, func(path string) error {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		for offset := 0; offset < len(content); offset += 7 {
-			content[offset] ^= 0xff
-		}
-		return os.WriteFile(path, content, 0o600)
-	})
+	editFiles(t, directory, strings.Join(patterns, " "), corruptWholeFile)
 }
+
+func corruptMiddleByte(path string) error {
+	return invertBytes(path, func(size int) int { return size / 2 }, math.MaxInt32)
+}
+
+func truncateFile(path string) error { return os.Truncate(path, 100) }
 
 // requireRecovered restarts replica c, and checks that it has everything and
 // that it votes: replica a, where the edits were pushed, is down meanwhile.
@@ -53,6 +66,12 @@ func requireRecovered(t *testing.T, cluster *testcluster.Cluster, w *workload) {
 	cluster.GetReplica("a").Kill()
 	cluster.WaitForLeader("c")
 	cluster.WaitForReplicas("b", "c")
+	// Damage inside a pack shows at the first read, which fails and starts the repair.
+	shell := cluster.NewUserShell("bob")
+	testcluster.WaitUntil(t, "replica c serves a clone", func() bool {
+		_, err := shell.TryRun("git", "clone", "--bare", w.GetURL("c"), "clone.git")
+		return err == nil
+	})
 	w.requireIntact("c")
 	cluster.Restart("a")
 }
@@ -114,23 +133,20 @@ func TestReplicaWithAnOldDiskCatchesUp(t *testing.T) {
 
 func TestReplicaWithDamagedFilesRecovers(t *testing.T) {
 	t.Parallel()
-	removeFiles := func(t *testing.T, directory string, patterns ...string) {
-		editFiles(t, directory, patterns, os.Remove)
-	}
-	truncateFiles := func(t *testing.T, directory string, patterns ...string) {
-		editFiles(t, directory, patterns, func(path string) error { return os.Truncate(path, 100) })
-	}
+	const everyFile = "* */* */*/* */*/*/* */*/*/*/*"
 	for _, damage := range []struct {
-		name    string
-		apply   func(t *testing.T, directory string, patterns ...string)
-		pattern string
+		name     string
+		edit     func(path string) error
+		patterns string
 	}{
-		{"corrupt tables", corruptFiles, "state/*.sst"},
-		{"missing tables", removeFiles, "state/*.sst"},
-		{"truncated tables", truncateFiles, "state/*.sst"},
-		{"corrupt manifest", corruptFiles, "state/MANIFEST-*"},
-		{"missing manifest", removeFiles, "state/MANIFEST-*"},
-		{"corrupt log", corruptFiles, "raft/*"},
+		{"corrupt tables", corruptWholeFile, "state/*.sst"},
+		{"missing tables", os.Remove, "state/*.sst"},
+		{"missing manifest", os.Remove, "state/MANIFEST-*"},
+		{"corrupt log", corruptWholeFile, "raft/*"},
+		{"one bad byte in each pack", corruptMiddleByte, "git/*/objects/pack/*.pack"},
+		{"one bad byte in every file", corruptMiddleByte, everyFile},
+		{"every file corrupt", corruptWholeFile, everyFile},
+		{"every file truncated", truncateFile, everyFile},
 	} {
 		t.Run(damage.name, func(t *testing.T) {
 			t.Parallel()
@@ -140,7 +156,7 @@ func TestReplicaWithDamagedFilesRecovers(t *testing.T) {
 			if err := replica.Stop(); err != nil {
 				t.Fatal(err)
 			}
-			damage.apply(t, replica.DataDirectory, damage.pattern)
+			editFiles(t, replica.DataDirectory, damage.patterns, damage.edit)
 			requireRecovered(t, cluster, w)
 		})
 	}
