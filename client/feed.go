@@ -20,6 +20,9 @@ type FeedQuery struct {
 	Scope  string
 	Prefix string
 	Cursor string
+	// MaxSize, if set, makes GetChanges return api.CodeTooLarge instead of
+	// reading a page of more bytes.
+	MaxSize int64
 }
 
 func (c *Client) formatFeedPath(route string, query FeedQuery) string {
@@ -29,7 +32,7 @@ func (c *Client) formatFeedPath(route string, query FeedQuery) string {
 // GetChanges returns one page of changes. Callers repeat it with the returned
 // cursor while the reply has HasMore.
 func (c *Client) GetChanges(ctx context.Context, query FeedQuery) (changes api.Changes, isStale bool, err error) {
-	return read[api.Changes](ctx, c, c.formatFeedPath("/changes", query))
+	return exchange[api.Changes](ctx, c, call{method: http.MethodGet, path: c.formatFeedPath("/changes", query), maxReplySize: query.MaxSize})
 }
 
 // Stream is an open watch at one replica. It does not reconnect: after an

@@ -75,6 +75,8 @@ type call struct {
 	isWrite bool
 	// extraTimeout is added to Config.AttemptTimeout.
 	extraTimeout time.Duration
+	// maxReplySize defaults to MaxReplySize.
+	maxReplySize int64
 }
 
 // read performs a GET request and decodes its JSON reply.
@@ -92,7 +94,11 @@ func exchange[Reply any](ctx context.Context, c *Client, request call) (reply Re
 	err = c.perform(ctx, request, func(response *http.Response) error {
 		defer func() { _ = response.Body.Close() }()
 		var decoded Reply
-		if err := decodeBody(response.Body, &decoded); err != nil {
+		err := decodeBody(response.Body, cmp.Or(request.maxReplySize, MaxReplySize), &decoded)
+		if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok && !request.isWrite {
+			return api.Refusef(api.CodeTooLarge, "the reply has more than %d bytes", tooLarge.Limit)
+		}
+		if err != nil {
 			return &TransportError{Cause: err, IsOutcomeUnknown: request.isWrite}
 		}
 		reply, isStale = decoded, response.Header.Get(api.StaleHeader) == "true"
@@ -101,8 +107,8 @@ func exchange[Reply any](ctx context.Context, c *Client, request call) (reply Re
 	return reply, isStale, err
 }
 
-func decodeBody(body io.Reader, output any) error {
-	encoded, err := io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), MaxReplySize))
+func decodeBody(body io.ReadCloser, maxSize int64, output any) error {
+	encoded, err := io.ReadAll(http.MaxBytesReader(nil, body, maxSize))
 	if err != nil {
 		return err
 	}
@@ -226,7 +232,7 @@ func (c *Client) send(request *http.Request, isWrite bool, headerTimeout time.Du
 	}
 	defer func() { _ = response.Body.Close() }()
 	var refusal api.Refusal
-	if decodeBody(response.Body, &refusal) != nil || refusal.Code == "" {
+	if decodeBody(response.Body, MaxReplySize, &refusal) != nil || refusal.Code == "" {
 		return nil, convertStatus(response, isWrite)
 	}
 	return nil, &refusal

@@ -62,14 +62,13 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	if err != nil {
 		return result, err
 	}
-	workingCopy, origin, err := openClone(ctx, destination)
+	s, err := openAs(ctx, destination, options.Credentials, reporter)
 	if err != nil {
 		return result, err
 	}
-	defer workingCopy.Close()
-	workingCopy.Git = origin.ConfigureGit(workingCopy.Git, workingCopy.Remote, replicaURL, options.Credentials)
-	workingCopy.Progress = reporter.GetTerminal()
-	result.OmittedDirectories, err = checkOutDirectories(ctx, workingCopy, options, reporter)
+	defer s.Close()
+	s.useReplica(replicaURL)
+	result.OmittedDirectories, err = checkOutDirectories(ctx, s.workingCopy, options, reporter)
 	return result, err
 }
 

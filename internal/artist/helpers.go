@@ -22,7 +22,7 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	}
 	defer workingCopy.Close()
 	given := remote.ParseCredentials(message)
-	stored, err := origin.FindCredentials(ctx, remote.Credentials{User: given.User}, false)
+	stored, base, err := findCredentialsAndBase(ctx, workingCopy, origin, remote.Credentials{User: given.User}, false)
 	if err != nil && !errors.Is(err, remote.ErrNoCredentials) {
 		return "", err
 	}
@@ -36,10 +36,6 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	}
 	// git-lfs has already chosen its URL, so a failover helps its next attempt.
 	if _, err := selectReplica(ctx, origin, workingCopy.Remote, stored); err != nil {
-		return "", err
-	}
-	base, err := workingCopy.FindBaseRevision(ctx)
-	if err != nil {
 		return "", err
 	}
 	return strings.Join([]string{"username=" + stored.User, "password=" + api.JoinPassword(stored.Token, formatID(base)), ""}, "\n"), nil

@@ -69,7 +69,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 		err = s.waitAndLock(ctx, request, options.Timeout, &result, err)
 	}
 	if err != nil {
-		return result, s.explainRefusedLock(ctx, request, err)
+		return result, s.explainRefusedLock(ctx, request, options.Paths, err)
 	}
 	result.SkippedCount = len(request.Paths) - len(result.Locks)
 	return result, s.prepareEditing(result.Locks)
@@ -140,8 +140,8 @@ func (s *Session) lockAndReconcile(ctx context.Context, request api.LockRequest)
 	return locks, err
 }
 
-// startViewRefresh refreshes the view in the background. The first refresh of a
-// branch, whose scope is unknown, is awaited in full.
+// startViewRefresh refreshes the view in a goroutine. The first refresh of a
+// branch, whose scope is unknown, takes two requests and has no timeout.
 func (s *Session) startViewRefresh(ctx context.Context, scope string) (wait func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
@@ -149,9 +149,9 @@ func (s *Session) startViewRefresh(ctx context.Context, scope string) (wait func
 		defer close(done)
 		// A view that fails to refresh keeps its age, which offline commands show.
 		if scope == "" {
-			_, _ = s.refreshBranchView(ctx)
+			_, _ = s.refreshBranchView(ctx, s.refreshViewQuickly)
 		} else {
-			_ = s.refreshView(ctx, scope)
+			_ = s.refreshViewQuickly(ctx, scope)
 		}
 	}()
 	return func() {
@@ -221,7 +221,7 @@ func (s *Session) syncAndLock(ctx context.Context, request api.LockRequest, resu
 }
 
 // explainRefusedLock replaces a refusal whose command would not cure it.
-func (s *Session) explainRefusedLock(ctx context.Context, request api.LockRequest, err error) error {
+func (s *Session) explainRefusedLock(ctx context.Context, request api.LockRequest, arguments []string, err error) error {
 	if isOffline(err) && api.GetCode(err) != api.CodeOutcomeUnknown {
 		return s.refuseOfflineLock(ctx, request.Paths, s.recordOffline(err))
 	}
@@ -232,6 +232,10 @@ func (s *Session) explainRefusedLock(ctx context.Context, request api.LockReques
 				return conflict
 			}
 		}
+		return addCommonCure(err, "Take them all:  git causal lock --sync "+explain.QuotePaths(arguments...))
+	}
+	if isRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) {
+		return addCommonCure(err, "Wait for them all:  git causal lock --wait "+explain.QuotePaths(arguments...))
 	}
 	return err
 }

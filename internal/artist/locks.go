@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,7 +43,7 @@ func (s *Session) ListLocks(ctx context.Context, options LocksOptions) (LocksRes
 	// A replica without a majority still has newer records than the view.
 	if _, err = s.connect(ctx); err == nil || errors.Is(err, errStale) {
 		if scope == "" {
-			scope, err = s.refreshBranchView(ctx)
+			scope, err = s.refreshBranchView(ctx, s.refreshView)
 		} else {
 			err = s.refreshView(ctx, scope)
 		}
@@ -144,5 +145,5 @@ func (s *Session) storeEvent(ctx context.Context, scope, fromCursor string, chan
 	if errors.Is(err, lockview.ErrCursorMoved) {
 		return s.refreshView(ctx, scope)
 	}
-	return err
+	return cmp.Or(err, s.store.CompactView(scope))
 }

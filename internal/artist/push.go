@@ -15,6 +15,8 @@ const (
 	branchRefPrefix = "refs/heads/"
 	// submittedPrefix precedes the new revision in the server's reply to a submit.
 	submittedPrefix = "submitted as "
+	// releasedPrefix precedes a count that the result of Submit spells out.
+	releasedPrefix = "Locks released: "
 )
 
 // push sends request to the replica that answered last, and returns the revision
@@ -32,11 +34,12 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	revision := request.Commit
 	var notices []string
 	for _, message := range result.Messages {
-		submitted, isRevision := strings.CutPrefix(message, submittedPrefix)
-		if !isRevision {
+		if submitted, isRevision := strings.CutPrefix(message, submittedPrefix); isRevision {
+			if revision, err = oid.Parse(submitted); err != nil {
+				return oid.Zero, err
+			}
+		} else if !strings.HasPrefix(message, releasedPrefix) {
 			notices = append(notices, message)
-		} else if revision, err = oid.Parse(submitted); err != nil {
-			return oid.Zero, err
 		}
 	}
 	s.notifyInfo(notices...)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -166,51 +165,4 @@ func (s *Session) reportConflicts(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// rememberScope stores the current branch's scope for use offline.
-func (s *Session) rememberScope(scope string) error {
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.Scopes[s.workingCopy.Branch] = scope })
-}
-
-// guessScope returns the scope of the current branch without asking the server.
-func (s *Session) guessScope(ctx context.Context, ledger lockview.Ledger) (string, error) {
-	if scope := ledger.Scopes[s.workingCopy.Branch]; scope != "" || s.workingCopy.Branch == "" {
-		return cmp.Or(scope, api.DefaultScope), nil
-	}
-	parent, err := s.workingCopy.FindParentBranch(ctx, s.workingCopy.Branch)
-	return cmp.Or(ledger.Scopes[parent], api.DefaultScope), err
-}
-
-// refreshView applies the feed's changes to the view of scope, page by page, so
-// that a canceled refresh keeps its progress.
-func (s *Session) refreshView(ctx context.Context, scope string) error {
-	for {
-		checkpoint, err := s.store.ReadCheckpoint(scope)
-		if err != nil {
-			return err
-		}
-		currentAt := time.Now()
-		changes, isStale, err := s.server.GetChanges(ctx, client.FeedQuery{Scope: scope, Cursor: checkpoint.Cursor})
-		if err != nil {
-			return err
-		}
-		if isStale || changes.HasMore {
-			currentAt = time.Time{}
-		}
-		err = s.store.ApplyChanges(scope, checkpoint.Cursor, changes, currentAt)
-		if errors.Is(err, lockview.ErrCursorMoved) || (err == nil && changes.HasMore) {
-			continue
-		}
-		return requireCurrent(isStale, err)
-	}
-}
-
-// refreshBranchView refreshes the view of the current branch's scope, and returns the scope.
-func (s *Session) refreshBranchView(ctx context.Context) (string, error) {
-	branch, _, err := s.findBranch(ctx)
-	if err != nil {
-		return "", err
-	}
-	return branch.Scope, cmp.Or(s.rememberScope(branch.Scope), s.refreshView(ctx, branch.Scope))
 }

@@ -17,6 +17,8 @@ import (
 	"io"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/gitcli"
@@ -87,15 +89,42 @@ type Session struct {
 // Open starts a session in the working copy that contains directory. The caller
 // must close it.
 func Open(ctx context.Context, directory string, reporter Reporter) (*Session, error) {
+	return openAs(ctx, directory, remote.Credentials{}, reporter)
+}
+
+func openAs(ctx context.Context, directory string, given remote.Credentials, reporter Reporter) (*Session, error) {
 	workingCopy, origin, err := openClone(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := origin.FindCredentials(ctx, remote.Credentials{}, true)
+	credentials, base, err := findCredentialsAndBase(ctx, workingCopy, origin, given, true)
 	if err != nil {
+		workingCopy.Close()
 		return nil, explainMissingCredentials(err)
 	}
-	return newSession(ctx, workingCopy, origin, credentials, reporter)
+	s := &Session{
+		workingCopy: workingCopy, remote: origin, credentials: credentials, reporter: reporter,
+		store: lockview.NewStore(workingCopy.CommonDirectory), localGit: workingCopy.Git, base: base,
+	}
+	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lfsSettings...) {
+		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
+	}
+	workingCopy.Progress = reporter.GetTerminal()
+	if s.server, err = origin.NewClient(ctx, credentials); err != nil {
+		workingCopy.Close()
+		return nil, err
+	}
+	s.followReplica()
+	return s, nil
+}
+
+// findCredentialsAndBase overlaps the two lookups, which both start processes.
+func findCredentialsAndBase(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, given remote.Credentials, canPrompt bool) (credentials remote.Credentials, base oid.ID, err error) {
+	var lookups errgroup.Group
+	lookups.Go(func() (err error) { base, err = workingCopy.FindBaseRevision(ctx); return err })
+	credentials, err = origin.FindCredentials(ctx, given, canPrompt)
+	err = cmp.Or(lookups.Wait(), err)
+	return credentials, base, err
 }
 
 func openClone(ctx context.Context, directory string) (*workcopy.Copy, *remote.Remote, error) {
@@ -123,31 +152,15 @@ func explainMissingCredentials(err error) error {
 		"In a script, pass --user and --token-stdin to setup or clone, or set "+remote.UserVariable+" and "+remote.TokenVariable+".")
 }
 
-func newSession(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, credentials remote.Credentials, reporter Reporter) (*Session, error) {
-	s := &Session{
-		workingCopy: workingCopy, remote: origin, credentials: credentials, reporter: reporter,
-		store: lockview.NewStore(workingCopy.CommonDirectory), localGit: workingCopy.Git,
-	}
-	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lfsSettings...) {
-		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
-	}
-	workingCopy.Progress = reporter.GetTerminal()
-	var err error
-	if s.server, err = origin.NewClient(ctx, credentials); err != nil {
-		return nil, err
-	}
-	s.followReplica()
-	s.base, err = workingCopy.FindBaseRevision(ctx)
-	return s, err
-}
-
 // Close releases the session's processes.
 func (s *Session) Close() { s.workingCopy.Close() }
 
 // followReplica points git at the replica that last answered the API client.
 // No other goroutine may use the working copy meanwhile.
-func (s *Session) followReplica() {
-	s.workingCopy.Git = s.remote.ConfigureGit(s.localGit, s.workingCopy.Remote, s.server.GetReplicaURL(), s.credentials)
+func (s *Session) followReplica() { s.useReplica(s.server.GetReplicaURL()) }
+
+func (s *Session) useReplica(replicaURL string) {
+	s.workingCopy.Git = s.remote.ConfigureGit(s.localGit, s.workingCopy.Remote, replicaURL, s.credentials)
 }
 
 func (s *Session) getBaseRevision() string { return formatID(s.base) }
@@ -173,6 +186,16 @@ func (s *Session) notifyInfo(lines ...string) {
 // refuse returns a refusal whose message has one line per argument.
 func refuse(code api.Code, lines ...string) *api.Refusal {
 	return &api.Refusal{Code: code, Message: strings.Join(lines, "\n")}
+}
+
+// addCommonCure puts the one command that cures all of a refusal's files before
+// the commands for each. It leaves any other error as it is.
+func addCommonCure(err error, cure string) error {
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok && len(refusal.Files) > 1 {
+		firstLine, rest, _ := strings.Cut(refusal.Message, "\n")
+		refusal.Message = firstLine + "\n" + cure + "\n" + rest
+	}
+	return err
 }
 
 // requireBranch refuses a detached HEAD and an unfinished Git operation.

@@ -73,13 +73,14 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := installLFS(ctx, workingCopy.Git, reporter); err != nil {
 		return SetupResult{}, err
 	}
-	s, err := newSession(ctx, workingCopy, origin, credentials, reporter)
+	s, err := openAs(ctx, directory, credentials, reporter)
 	if err != nil {
 		return SetupResult{}, err
 	}
+	defer s.Close()
 	// The view is for use offline. An empty repository has none.
 	if _, err = s.connect(ctx); err == nil {
-		_, err = s.refreshBranchView(ctx)
+		_, err = s.refreshBranchView(ctx, s.refreshView)
 	}
 	if isOffline(err) || api.GetCode(err) == api.CodeUnknownBranch {
 		err = nil

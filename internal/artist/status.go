@@ -43,7 +43,7 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	result := StatusResult{Branch: s.workingCopy.Branch, Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
 	if branch.Scope != "" {
 		// A replica without a majority still has newer records than the view.
-		network.Go(func() error { return cmp.Or(s.rememberScope(branch.Scope), s.refreshView(ctx, branch.Scope)) })
+		network.Go(func() error { return cmp.Or(s.rememberScope(branch.Scope), s.refreshViewQuickly(ctx, branch.Scope)) })
 	}
 	if networkError == nil {
 		if files, networkError = s.selectFiles(files, own.locks, branch.Scope, arguments); networkError == nil {
@@ -51,8 +51,10 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		}
 	}
 	err := cmp.Or(network.Wait(), networkError)
-	if isOffline(err) {
-		return s.getOfflineStatus(ctx, files, arguments)
+	// An empty repository has no branch to ask about, and the empty view is exact.
+	if isEmpty := api.GetCode(err) == api.CodeUnknownBranch; isEmpty || isOffline(err) {
+		result, err = s.getOfflineStatus(ctx, files, arguments)
+		result.IsOffline = !isEmpty
 	}
 	return result, err
 }

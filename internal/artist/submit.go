@@ -63,7 +63,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	if !s.workingCopy.Head.IsZero() && (s.workingCopy.Head != s.base || branch.Tip == "") {
 		revision, err := s.land(ctx, branch, plan.listPushOptions(options.Overwrite))
 		if err != nil {
-			return result, err
+			return result, s.listUnpushableFiles(ctx, err)
 		}
 		result.Revision = revision.String()
 		if err := s.followSubmit(ctx, revision); err != nil {
@@ -179,6 +179,38 @@ func (s *Session) land(ctx context.Context, branch api.Branch, options []string)
 		}
 		branch, commit = current, rebuilt
 	}
+}
+
+// listUnpushableFiles adds the files to a refusal of the server, which Git relays
+// only as text, and the one command that cures them all.
+func (s *Session) listUnpushableFiles(ctx context.Context, err error) error {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if !isRefusal || !slices.Contains([]api.Code{api.CodeNoLock, api.CodeHeld, api.CodeBehind}, refusal.Code) {
+		return err
+	}
+	// The server's text is complete without these facts.
+	reports, _ := s.assessChanges(ctx)
+	isUnpushed, _ := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	var paths []string
+	hasStranded := false
+	for _, report := range reports {
+		if report.IsSafeToPush || !isUnpushed[filekey.FromPath(report.Path)] {
+			continue
+		}
+		file := &api.Refusal{Code: api.CodeNoLock, Path: report.Path, Message: explain.FormatName(report.Path) + " is not locked."}
+		if report.isStranded() {
+			file, hasStranded = report.refuseStranded(), true
+		}
+		refusal.Files, paths = append(refusal.Files, file), append(paths, report.Path)
+	}
+	if len(refusal.Files) > 0 {
+		first := refusal.Files[0]
+		refusal.Path, refusal.Lock, refusal.MissingRevision = first.Path, first.Lock, first.MissingRevision
+	}
+	if hasStranded {
+		return addCommonCure(err, "Save the edits that cannot land:  git causal rescue")
+	}
+	return addCommonCure(err, "Lock them all:  git causal lock "+explain.QuotePaths(paths...))
 }
 
 // explainConflict tells conflicts in unmergeable files, which need a rescue,

@@ -82,7 +82,7 @@ func refuseStrandedFiles(reports []FileReport, consequence string) error {
 	if len(refusals) == 0 {
 		return nil
 	}
-	return explain.CombineFiles(refusals, consequence)
+	return addCommonCure(explain.CombineFiles(refusals, consequence), "Save them all:  git causal rescue")
 }
 
 func listHeads(statuses []api.FileStatus, isSelected func(api.FileStatus) bool) []api.Link {

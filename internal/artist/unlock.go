@@ -81,7 +81,7 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 // server or else from the ledger.
 func (s *Session) listOwnLocks(ctx context.Context, freshness *Freshness) (scope string, locks map[filekey.Key]api.Lock, err error) {
 	if _, err = s.connect(ctx); err == nil {
-		scope, err = s.refreshBranchView(ctx)
+		scope, err = s.refreshBranchView(ctx, s.refreshViewQuickly)
 	}
 	if err != nil && !isOffline(err) {
 		return "", nil, err

@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/internal/remote"
 )
 
-// listHelperCommands returns the commands that setup makes Git run.
+// listHelperCommands returns the commands that Git and git-causal itself run.
 func (a *application) listHelperCommands() []*cobra.Command {
 	return []*cobra.Command{{
 		Use: remote.CredentialSubcommand + " ACTION", Hidden: true, Args: cobra.ExactArgs(1),
@@ -34,6 +34,11 @@ func (a *application) listHelperCommands() []*cobra.Command {
 		Use: artist.MergeDriverSubcommand + " OURS THEIRS PATH", Hidden: true, Args: cobra.ExactArgs(3),
 		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
 			return session.ResolveMerge(ctx, arguments[0], arguments[1], arguments[2])
+		}),
+	}, {
+		Use: artist.RefreshSubcommand + " SCOPE", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
+			return session.RefreshInBackground(ctx, arguments[0])
 		}),
 	}}
 }

@@ -45,6 +45,16 @@ func (s *Store) withFileLock(path string, action func() error) error {
 	return action()
 }
 
+// RunSingleRefresh runs refresh, unless another process is running one.
+func (s *Store) RunSingleRefresh(refresh func() error) error {
+	fileLock := flock.New(filepath.Join(s.directory, "refresh.lock"))
+	defer fileLock.Close()
+	if isLocked, err := fileLock.TryLock(); !isLocked {
+		return err
+	}
+	return refresh()
+}
+
 // replaceFile writes path atomically. The caller holds its file lock.
 func replaceFile(path string, content []byte) error {
 	file, err := os.Create(path + ".new")

@@ -87,6 +87,9 @@ func TestCompactionBoundsTheFile(t *testing.T) {
 			changes.Records = append(changes.Records, api.Record{Path: fmt.Sprint("hot-", index), Version: version})
 		}
 		mustApply(t, store, changes, time.Now())
+		if err := store.CompactView(scope); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if view := mustRead(t, store); len(view.Records) != batchCount+fileCount || view.Records["hot-0"].Version != batchCount {
 		t.Fatalf("the view has %d records, with hot-0 at %+v", len(view.Records), view.Records["hot-0"])

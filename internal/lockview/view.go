@@ -129,7 +129,7 @@ func readLastLine(path string) (checkpoint Checkpoint, fileSize int64, err error
 func (s *Store) ApplyChanges(scope, fromCursor string, changes api.Changes, currentAt time.Time) error {
 	path := s.getViewPath(scope)
 	return s.withFileLock(path, func() error {
-		checkpoint, fileSize, err := readLastLine(path)
+		checkpoint, _, err := readLastLine(path)
 		if err != nil {
 			return err
 		}
@@ -140,22 +140,32 @@ func (s *Store) ApplyChanges(scope, fromCursor string, changes api.Changes, curr
 		if !currentAt.IsZero() {
 			checkpoint.UpdatedAt = currentAt
 		}
-		switch {
-		case changes.Reset || fromCursor == "":
+		if changes.Reset || fromCursor == "" {
 			return writeSnapshot(path, changes.Records, checkpoint)
-		case fileSize < 2*checkpoint.SnapshotSize+minCompactionSize:
-			return appendBatch(path, changes.Records, checkpoint)
 		}
+		return appendBatch(path, changes.Records, checkpoint)
+	})
+}
+
+// NeedsCompaction reports whether a view's log has outgrown its snapshot.
+func (s *Store) NeedsCompaction(scope string) bool {
+	checkpoint, fileSize, _ := readLastLine(s.getViewPath(scope)) // An unreadable file has size 0.
+	return fileSize > 2*checkpoint.SnapshotSize+minCompactionSize
+}
+
+// CompactView rewrites a view as one batch if NeedsCompaction. That costs as
+// much as reading the view.
+func (s *Store) CompactView(scope string) error {
+	if !s.NeedsCompaction(scope) {
+		return nil
+	}
+	return s.withFileLock(s.getViewPath(scope), func() error {
+		// The view ends before any corrupt batch, so the feed supplies that again.
 		view, err := s.ReadView(scope)
 		if err != nil {
 			return err
 		}
-		if view.Cursor != fromCursor {
-			// A batch in the middle is corrupt, so the view must start over.
-			return errors.Join(os.Remove(path), ErrCursorMoved)
-		}
-		view.Merge(changes.Records)
-		return writeSnapshot(path, slices.Collect(maps.Values(view.Records)), checkpoint)
+		return writeSnapshot(s.getViewPath(scope), slices.Collect(maps.Values(view.Records)), view.Checkpoint)
 	})
 }
 

@@ -8,6 +8,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/gitcli"
 	"causal.example/causal/internal/oid"
@@ -51,29 +54,34 @@ type Copy struct {
 // Open returns the working copy that contains directory. The caller must close it.
 func Open(ctx context.Context, directory string) (*Copy, error) {
 	git := gitcli.Runner{Directory: directory}
+	c := &Copy{}
+	// Starting a process costs more than any of these queries, so they overlap.
+	var queries errgroup.Group
+	queries.Go(func() (err error) { c.Config, err = git.ReadConfig(ctx); return err })
+	queries.Go(func() (err error) { c.Branch, err = git.Read(ctx, "branch", "--show-current"); return err })
+	if err := cmp.Or(c.locate(ctx, git), queries.Wait()); err != nil {
+		return nil, err
+	}
+	c.Git, c.Remote = gitcli.Runner{Directory: c.Root}, c.selectRemote()
+	return c, nil
+}
+
+// locate finds the directories and HEAD.
+func (c *Copy) locate(ctx context.Context, git gitcli.Runner) error {
 	const pathCount = 4
 	output, err := git.Read(ctx, "rev-parse", "--path-format=absolute",
 		"--show-toplevel", "--git-dir", "--git-common-dir", "--show-prefix", "--verify", "--quiet", "HEAD")
 	lines := strings.Split(output, "\n")
 	// Exit code 1 means that HEAD is unborn.
 	if (err != nil && !gitcli.HasExitCode(err, 1)) || len(lines) < pathCount {
-		return nil, fmt.Errorf("%w: %w", ErrNoWorkingCopy, err)
+		return fmt.Errorf("%w: %w", ErrNoWorkingCopy, err)
 	}
-	c := &Copy{Root: filepath.Clean(lines[0]), gitDirectory: lines[1], CommonDirectory: lines[2], prefix: lines[3]}
-	c.Git = gitcli.Runner{Directory: c.Root}
-	if len(lines) > pathCount {
-		if c.Head, err = oid.Parse(lines[pathCount]); err != nil {
-			return nil, err
-		}
+	c.Root, c.gitDirectory, c.CommonDirectory, c.prefix = filepath.Clean(lines[0]), lines[1], lines[2], lines[3]
+	if len(lines) == pathCount {
+		return nil
 	}
-	if c.Config, err = c.Git.ReadConfig(ctx); err != nil {
-		return nil, err
-	}
-	if c.Branch, err = c.Git.Read(ctx, "branch", "--show-current"); err != nil {
-		return nil, err
-	}
-	c.Remote = c.selectRemote()
-	return c, nil
+	c.Head, err = oid.Parse(lines[pathCount])
+	return err
 }
 
 // selectRemote prefers the branch's remote, then origin, then the first one.

@@ -143,7 +143,7 @@ func TestSyncCarriesRevertsDeletesAndNewFiles(t *testing.T) {
 	alice.RunGit("mv", docks, "Props/Pier.umap")
 	alice.runCausal("submit", "-m", "Rename the docks")
 
-	bob.runCausal("lock", "--sync", harbor, docks, "props/pier.umap")
+	bob.runCure(bob.expectRefusal(exitBehind, "lock", harbor, docks, "props/pier.umap"))
 
 	bob.expectFile(harbor, "harbor v0")
 	bob.expectFile("Props/Pier.umap", "docks v0")

@@ -1,12 +1,14 @@
 package artist_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/lockview"
+	"causal.example/causal/internal/testcluster"
 )
 
 type statusOutput struct {
@@ -185,4 +187,24 @@ func TestRescueOnAnUnpushedBranchKeepsOtherCommits(t *testing.T) {
 	studio.expectPushed("work", harbor, "harbor v0")
 	studio.expectPushed(rescue.Branch, harbor, "alice's harbor")
 	studio.expectPushed(rescue.Branch, "Maps/New.umap", "alice's new map")
+}
+
+func TestStatusLeavesALargeBacklogToTheBackground(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	request := api.LockRequest{Branch: "main"}
+	for index := range 3000 {
+		request.Paths = append(request.Paths, fmt.Sprintf("Props/%d.uasset", index))
+	}
+	if _, err := studio.NewClient("bob", "a").Lock(t.Context(), request); err != nil {
+		t.Fatal(err)
+	}
+
+	alice.expectStatus()
+
+	store := lockview.NewStore(alice.GetPath(".git"))
+	testcluster.WaitUntil(t, "the view has every lock", func() bool {
+		view, err := store.ReadView(api.DefaultScope)
+		return err == nil && len(view.Records) == len(request.Paths)
+	})
 }

@@ -45,6 +45,7 @@ func TestSubmitWithoutTheLockIsCuredByLocking(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
 	alice.WriteFile(harbor, "harbor v1")
+	alice.WriteFile(docks, "docks v1")
 	alice.WriteFile("Maps/New.umap", "new")
 
 	alice.runCure(alice.expectRefusal(exitRefused, "submit", "-m", "Edit"))
@@ -76,6 +77,7 @@ func TestSubmitCreatesTheFirstBranchOfARepository(t *testing.T) {
 	studio.Repository = studio.cluster.NewRepository()
 	admin := studio.joinWithClone("admin", "a")
 	admin.WriteFile(notes, "first")
+	admin.expectStatus(notes + " mergeable edit push")
 	admin.runCausal("submit", "-m", "Start")
 	studio.expectPushed("main", notes, "first")
 }
