@@ -21,6 +21,9 @@ import (
 
 const (
 	defaultSegmentBytes = 16 << 20
+	// A segment is filled with zeros ahead of the records, in zeroFillSteps steps. A sync after an
+	// overwrite needs no file system journal commit, so it does not wait for other files' writes.
+	zeroFillSteps = 16
 	// maxRetainedBufferBytes limits the encoding buffer that is kept between appends.
 	maxRetainedBufferBytes = 4 << 20
 	segmentNameFormat      = "%016d.log"
@@ -76,9 +79,11 @@ type Log struct {
 	file   vfs.File
 	salt   [saltBytes]byte
 	offset int64
-	state  *wire.ReplicaState
-	base   *wire.LogBase
-	buffer []byte
+	// filledLength is the length of the file's prefix that this process has written.
+	filledLength int64
+	state        *wire.ReplicaState
+	base         *wire.LogBase
+	buffer       []byte
 }
 
 // Append makes record durable and deletes the segments that its base makes obsolete. After an
@@ -93,13 +98,18 @@ func (l *Log) Append(record *wire.LogRecord) error {
 	if err != nil {
 		return err
 	}
+	end := l.offset + int64(len(data))
+	if end > l.filledLength {
+		l.filledLength = max(end, min(end+l.options.SegmentBytes/zeroFillSteps, l.options.SegmentBytes))
+		data = append(data, make([]byte, l.filledLength-end)...)
+	}
 	if cap(data) <= maxRetainedBufferBytes {
 		l.buffer = data
 	}
 	if err := writeDurably(l.file, data, l.offset); err != nil {
 		return fmt.Errorf("append to the log in %s: %w", l.options.Directory, err)
 	}
-	l.offset += int64(len(data))
+	l.offset = end
 	l.trackRecord(record)
 	return l.removeObsoleteSegments()
 }
@@ -166,7 +176,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.file, l.salt, l.offset = file, salt, length
+	l.file, l.salt, l.offset, l.filledLength = file, salt, length, length
 	l.segments = append(l.segments, segmentInfo{number: number})
 	return nil
 }
