@@ -36,14 +36,8 @@ func measureAppends(b *testing.B, commandCount int, appendRecord func(*wire.LogR
 
 func BenchmarkAppend(b *testing.B) {
 	for _, commandCount := range []int{4, 128} {
-		b.Run(fmt.Sprint("segments/commands=", commandCount), func(b *testing.B) {
+		b.Run(fmt.Sprint("commands=", commandCount), func(b *testing.B) {
 			log, _, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()})
-			requireNoError(b, err)
-			defer log.Close()
-			measureAppends(b, commandCount, log.Append)
-		})
-		b.Run(fmt.Sprint("pebble/commands=", commandCount), func(b *testing.B) {
-			log, _, err := OpenPebble(Options{FS: vfs.Default, Directory: b.TempDir()})
 			requireNoError(b, err)
 			defer log.Close()
 			measureAppends(b, commandCount, log.Append)
