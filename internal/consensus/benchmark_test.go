@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -26,11 +28,13 @@ func startQuietCluster(b *testing.B, hasOfficeLinks bool) *cluster {
 	return c
 }
 
-// measureRequests shares b.N requests among clientCount goroutines and reports rate and latency.
-func measureRequests(b *testing.B, clientCount int, request func(client int) error) {
+// measureRequests shares b.N requests among clientCount goroutines, each of which pauses for up to
+// maxPause between requests. It reports rate, latency and the CPU time of all replicas.
+func measureRequests(b *testing.B, clientCount int, maxPause time.Duration, request func(client int) error) {
 	latencies := make([]time.Duration, b.N)
 	var next atomic.Int64
 	var clients sync.WaitGroup
+	startCPUTime := getCPUTime(b)
 	b.ResetTimer()
 	for client := range clientCount {
 		clients.Go(func() {
@@ -41,15 +45,23 @@ func measureRequests(b *testing.B, clientCount int, request func(client int) err
 					return
 				}
 				latencies[i] = time.Since(start)
+				time.Sleep(rand.N(maxPause + 1))
 			}
 		})
 	}
 	clients.Wait()
 	b.StopTimer()
 	slices.Sort(latencies)
+	b.ReportMetric(float64((getCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-us/op")
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "requests/s")
 	b.ReportMetric(latencies[b.N/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (c *cluster) getRequests() map[string]func(name string) error {
@@ -63,14 +75,15 @@ func (c *cluster) getRequests() map[string]func(name string) error {
 	}
 }
 
-// BenchmarkLoopback spreads requests over three replicas without link delay.
+// BenchmarkLoopback spreads requests over three replicas without link delay: one at a time per
+// replica, about 8,000 per second, and as many as possible.
 func BenchmarkLoopback(b *testing.B) {
 	c := startQuietCluster(b, false)
 	names := c.getRunningNames()
 	for kind, request := range c.getRequests() {
-		for _, clientCount := range []int{3, 48, 1536} {
+		for clientCount, maxPause := range map[int]time.Duration{3: 0, 402: 100 * time.Millisecond, 1536: 0} {
 			b.Run(fmt.Sprintf("%s/clients=%d", kind, clientCount), func(b *testing.B) {
-				measureRequests(b, clientCount, func(client int) error { return request(names[client%len(names)]) })
+				measureRequests(b, clientCount, maxPause, func(client int) error { return request(names[client%len(names)]) })
 			})
 		}
 	}
@@ -83,7 +96,7 @@ func BenchmarkOffices(b *testing.B) {
 		for kind, request := range c.getRequests() {
 			for _, name := range c.getRunningNames() {
 				b.Run(kind+"/office="+name, func(b *testing.B) {
-					measureRequests(b, 32, func(int) error { return request(name) })
+					measureRequests(b, 32, 0, func(int) error { return request(name) })
 				})
 			}
 		}
