@@ -122,7 +122,7 @@ func PutObject(ctx context.Context, store Store, namespace string, object Object
 // the bytes have object's size and hash.
 func VerifyContent(object Object, content io.Reader) error {
 	hash := sha256.New()
-	size, err := copyBuffered(hash, content)
+	size, err := CopyBuffered(hash, content)
 	if err != nil {
 		return err
 	}

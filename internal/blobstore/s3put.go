@@ -81,7 +81,7 @@ func (s *S3) putPart(ctx context.Context, key, uploadID string, number int, cont
 		return minio.CompletePart{}, err
 	}
 	hash := md5.New()
-	if _, err := copyBuffered(hash, io.NewSectionReader(content.Outer())); err != nil {
+	if _, err := CopyBuffered(hash, io.NewSectionReader(content.Outer())); err != nil {
 		return minio.CompletePart{}, err
 	}
 	options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(hash.Sum(nil)), DisableContentSha256: true}

@@ -13,9 +13,9 @@ const copyBufferSize = 256 << 10
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
-// copyBuffered is io.Copy with a large pooled buffer. It hides ReadFrom and
+// CopyBuffered is io.Copy with a large pooled buffer. It hides ReadFrom and
 // WriteTo, whose fallbacks allocate small buffers of their own.
-func copyBuffered(destination io.Writer, source io.Reader) (int64, error) {
+func CopyBuffered(destination io.Writer, source io.Reader) (int64, error) {
 	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
 	defer copyBuffers.Put(buffer)
 	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer[:])
@@ -126,8 +126,8 @@ func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onS
 func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*io.SectionReader)) error {
 	for offset := int64(0); offset == 0 || offset < s.object.Size; offset += segmentSize {
 		length := min(segmentSize, s.object.Size-offset)
-		copied, err := copyBuffered(spoolWriter{s}, io.LimitReader(body, length))
-		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+		copied, err := CopyBuffered(spoolWriter{s}, coalescingReader{io.LimitReader(body, length)})
+		if err != nil {
 			return err
 		}
 		if copied < length {
@@ -139,6 +139,18 @@ func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*
 		return fmt.Errorf("%w: body is longer than %d bytes", ErrInvalidContent, s.object.Size)
 	}
 	return nil
+}
+
+// coalescingReader joins small reads, such as TLS records of 16 KiB. Each write
+// to a spool costs a system call and wakes all its readers.
+type coalescingReader struct{ source io.Reader }
+
+func (r coalescingReader) Read(buffer []byte) (int, error) {
+	byteCount, err := io.ReadAtLeast(r.source, buffer, len(buffer)/2)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = io.EOF // The caller compares the size.
+	}
+	return byteCount, err
 }
 
 type spoolWriter struct{ spool *Spool }

@@ -126,7 +126,8 @@ func checkInvalidContent(t *testing.T, store blobstore.Store) {
 }
 
 func checkSpoolReaders(t *testing.T, store blobstore.Store) {
-	object, content := generateObject(2000)
+	const halfSize = 256 << 10
+	object, content := generateObject(2 * halfSize)
 	spool, err := store.CreateSpool(object)
 	requireNoError(t, err)
 	early, late := spool.NewReader(t.Context()), spool.NewReader(t.Context())
@@ -136,15 +137,15 @@ func checkSpoolReaders(t *testing.T, store blobstore.Store) {
 	result := make(chan error, 1)
 	go func() { result <- store.Put(context.WithoutCancel(t.Context()), "spool", spool, body) }()
 
-	_, err = client.Write(content[:1000])
+	_, err = client.Write(content[:halfSize])
 	requireNoError(t, err)
-	firstHalf := make([]byte, 1000)
+	firstHalf := make([]byte, halfSize)
 	_, err = io.ReadFull(early, firstHalf)
 	requireNoError(t, err)
 	_, err = store.Stat(t.Context(), "spool", object.ID)
 	requireErrorIs(t, err, blobstore.ErrNotFound)
 
-	_, err = client.Write(content[1000:])
+	_, err = client.Write(content[halfSize:])
 	requireNoError(t, errors.Join(err, client.Close(), <-result))
 	spool.Close()
 	requireNoError(t, blobstore.VerifyContent(object, io.MultiReader(bytes.NewReader(firstHalf), early)))

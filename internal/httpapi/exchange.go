@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/state"
 )
 
@@ -143,20 +144,9 @@ func (e *exchange) Write(data []byte) (total int, err error) {
 	return total, err
 }
 
-// ReadFrom lets http.ServeContent send a file with sendfile(2), which net/http
-// uses only for a file inside at most one io.LimitedReader.
-func (e *exchange) ReadFrom(source io.Reader) (total int64, err error) {
-	limited, ok := source.(*io.LimitedReader)
-	if !ok {
-		return io.Copy(struct{ io.Writer }{e}, source)
-	}
-	for limited.N > 0 && err == nil {
-		_ = e.controller.SetWriteDeadline(time.Now().Add(e.writeTimeout))
-		var byteCount int64
-		byteCount, err = io.CopyN(e.writer, limited.R, min(limited.N, writeChunkSize))
-		total, limited.N = total+byteCount, limited.N-byteCount
-	}
-	return total, err
+// ReadFrom gives http.ServeContent larger writes than those of io.Copy.
+func (e *exchange) ReadFrom(source io.Reader) (int64, error) {
+	return blobstore.CopyBuffered(e, source)
 }
 
 // flush sends what has been written.

@@ -76,7 +76,7 @@ func (s *Service) handlePutLFS(writer http.ResponseWriter, request *http.Request
 }
 
 // forwardIdleTimeout is the longest pause in the body of a forwarded upload.
-const forwardIdleTimeout = time.Minute
+const forwardIdleTimeout = 2 * time.Minute
 
 // deadlineReader fails a Read of a request body that takes over forwardIdleTimeout.
 type deadlineReader struct {
