@@ -84,6 +84,12 @@ func (c *Core) chooseCompactionIndex() uint64 {
 	return index
 }
 
+// isApplyBacklogFull reports whether the replica must stop taking entries, to bound its memory, until
+// its state machine has applied or flushed the ones that it holds.
+func (c *Core) isApplyBacklogFull() bool {
+	return c.log.byteCount > 2*maxLogFactor*c.compaction.retainedBytes && (c.applier.running != nil || c.compaction.isFlushing)
+}
+
 // isNeededByFollower reports whether compaction up to index would force a reachable follower to
 // receive a snapshot, or a second one.
 func (c *Core) isNeededByFollower(index uint64) (isNeeded bool) {

@@ -11,7 +11,8 @@ const (
 	// minPlacementGain and by a fifth, for placementDelay.
 	minPlacementGain = 10 * time.Millisecond
 	placementDelay   = 2 * time.Second
-	// A replica whose log write takes longer than stalledWriteTimeout avoids leadership for stallPenalty.
+	// A replica whose log write takes longer than stalledWriteTimeout, or whose apply backlog is full,
+	// avoids leadership for stallPenalty.
 	stalledWriteTimeout = time.Second
 	stallPenalty        = 10 * time.Second
 	// transferRetryDelay follows each attempt, because commands wait while a transfer is in progress.
@@ -63,7 +64,7 @@ func (c *Core) chooseSuccessor(minIndex uint64) (successorID uint64, lowestCost 
 
 func (c *Core) placeLeader() {
 	state := &c.placement
-	if c.writer.running != nil && c.now-c.writer.running.startedAt > stalledWriteTimeout {
+	if c.isApplyBacklogFull() || c.writer.running != nil && c.now-c.writer.running.startedAt > stalledWriteTimeout {
 		state.stalledUntil = c.now + stallPenalty
 	}
 	if !c.isLeader() {

@@ -34,6 +34,11 @@ func (c *Core) receiveRaftMessage(senderID uint64, message *raftpb.Message) {
 		if c.election.hasYielded && !message.GetReject() {
 			return
 		}
+	case raftpb.MsgApp:
+		if c.isApplyBacklogFull() {
+			// Without a response the leader pauses, and later sends the entries again.
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		// A heartbeat's commit index never exceeds what this replica has acknowledged.
 		if message.GetTerm() >= c.term && message.GetCommit() > c.log.last.index {

@@ -93,8 +93,9 @@ func (s *scenario) pauseProcess(r *replica) {
 
 func (s *scenario) slowDisk(r *replica) {
 	s.recordOccurrence("slow disk", r)
-	r.syncDelay = s.drawDuration(2 * time.Second)
-	s.scheduleEvent(s.drawDuration(3*time.Second), func() { r.syncDelay = 0 })
+	delay := drawElement(s.world, &r.syncDelay, &r.applyDelay)
+	*delay = s.drawDuration(2 * time.Second)
+	s.scheduleEvent(s.drawDuration(3*time.Second), func() { *delay = 0 })
 }
 
 func (s *scenario) stopGracefully(r *replica) {
@@ -137,7 +138,7 @@ func (s *scenario) healFaults() {
 		path.isCut = false
 	}
 	for _, r := range s.replicas {
-		r.syncDelay = 0
+		r.syncDelay, r.applyDelay = 0, 0
 		if r.process != nil {
 			r.process.logFS.operationsUntilFailure = 0
 		}

@@ -22,6 +22,8 @@ type replica struct {
 	process *process
 	// syncDelay is added to every log write.
 	syncDelay time.Duration
+	// applyDelay is added to every apply.
+	applyDelay time.Duration
 }
 
 func newReplica(w *world, name string) *replica {
@@ -233,7 +235,7 @@ func (p *process) startWrite(record *wire.LogRecord) {
 
 func (p *process) startApply(task *core.ApplyTask) {
 	w := p.replica.world
-	p.scheduleStep(w.drawDuration(w.syncLatency/2), func() {
+	p.scheduleStep(p.replica.applyDelay+w.drawDuration(w.syncLatency/2), func() {
 		batches, snapshot, err := p.storage.Apply(task)
 		requireNoError(err)
 		var data bytes.Buffer

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"causal.example/causal/internal/consensus/wal"
 )
 
 // These tests assert on virtual time, which does not depend on the machine.
@@ -136,6 +138,59 @@ func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 			failRun("the leader is %q after a gap of %v", leader, gap)
 		}
 	})
+}
+
+func TestStalledStateMachineBoundsTheLog(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, false, func(w *world) {
+		stalled := w.getLeader()
+		w.retainedLogBytes = 1024
+		stalled.endProcess()
+		stalled.startProcess()
+		w.waitUntilReady(w.replicas)
+		stream := w.startCommitStream(10 * time.Millisecond)
+		stalled.applyDelay = 20 * time.Second
+		w.runFor(5 * time.Second)
+		getLogBytes := func() int64 { return measureDirectory(stalled.getLogOptions()) }
+		logBytes := getLogBytes()
+		w.runFor(10 * time.Second)
+		if gap := stream.getLongestGap(); getLogBytes() > 2*logBytes || gap > time.Second {
+			failRun("the log grew from %d to %d bytes, and the longest gap between commits is %v", logBytes, getLogBytes(), gap)
+		}
+		stalled.applyDelay = 0
+		sequence := w.checker.sequence
+		w.requireWithin(time.Minute, "the replica catches up", func() bool { return stalled.process.machine.GetSequence() > sequence })
+	})
+}
+
+func measureDirectory(options wal.Options) (byteCount int64) {
+	names, err := options.FS.List(options.Directory)
+	requireNoError(err)
+	for _, name := range names {
+		info, err := options.FS.Stat(options.FS.PathJoin(options.Directory, name))
+		requireNoError(err)
+		byteCount += info.Size()
+	}
+	return byteCount
+}
+
+func TestLeaderTimeoutAdaptsToLongStalls(t *testing.T) {
+	t.Parallel()
+	electionCount := 0
+	for seed := range *seedCount / 4 {
+		runThreeVoters(t, seed, false, func(w *world) {
+			for _, r := range w.replicas {
+				w.stallProcess(r, 500*time.Millisecond)
+			}
+			w.runFor(10 * time.Second)
+			termCount := len(w.checker.leaders)
+			w.runFor(time.Minute)
+			electionCount += len(w.checker.leaders) - termCount
+		})
+	}
+	if t.Logf("%d elections in %d minutes", electionCount, *seedCount/4); electionCount > int(*seedCount/4) {
+		t.Error("expected at most one election per minute")
+	}
 }
 
 // stallProcess keeps pausing r for up to maxStall, as a starved machine does.
