@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/peer"
 )
 
 const (
@@ -43,6 +44,21 @@ func (s *Service) isConfirmed(current cluster, repository string, gcEpoch uint64
 			return member.Name == stored.address.Name && member.IsReachable && !member.IsLearner
 		})
 	}))
+}
+
+// announceRejoin tells the peers that this replica may have lost what it confirmed.
+// A failed call is ignored: a peer does not count a replica that it cannot reach.
+func (s *Service) announceRejoin(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stragglerTimeout)
+	defer cancel()
+	drain(broadcast(s, s.getCluster().peers, func(address peer.Address) (struct{}, error) {
+		return callPeer[struct{}](ctx, s, address, pathRejoin, struct{}{})
+	}))
+}
+
+func (s *Service) handleRejoin(context.Context, string, struct{}) (struct{}, error) {
+	s.confirmations.InvalidateAll()
+	return struct{}{}, nil
 }
 
 // ConfirmLFS makes objects durable on a majority, and returns those that no

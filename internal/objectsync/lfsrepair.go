@@ -69,7 +69,7 @@ func (s *Service) repairQueuedLFS(ctx context.Context) error {
 // sweepLFS fetches every recorded object that the local store lacks.
 func (s *Service) sweepLFS(ctx context.Context) error {
 	err := s.forEachRepository(func(repository string) error {
-		var firstErr error
+		firstErr := s.restoreAbandonedTrash(ctx, repository)
 		err := s.scanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
 			if err := s.fetchLFS(ctx, repository, absent); firstErr == nil {
 				firstErr = err

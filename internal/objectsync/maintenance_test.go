@@ -88,15 +88,22 @@ func TestAPushThatCommitsAfterACollectionMustConfirmAgain(t *testing.T) {
 	requireEqual(t, "isMissing", isMissing, true)
 }
 
-func TestAnObjectInTheTrashOfADeadCollectorIsRecovered(t *testing.T) {
-	cluster := startTestCluster(t, "xxx")
+func TestAFailedCollectionRestoresItsTrash(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
 	object := cluster.storeObject(cluster.a)
-	command, _ := cluster.b.evaluatePush(object)
 	cluster.a.beforePropose.Store(new(func() { cluster.a.isCutOff.Store(true) }))
 	if _, err := cluster.a.CollectGarbage(t.Context(), 0); err == nil {
 		t.Fatal("a collection without a majority succeeded")
 	}
+	waitUntil(t, "the object is back", func() bool { return cluster.a.hasValidCopy(object) })
+}
+
+func TestAnObjectInTheTrashOfADeadCollectorIsRecovered(t *testing.T) {
+	cluster := startTestCluster(t, "xxx")
+	object := cluster.storeObject(cluster.a)
+	command, _ := cluster.b.evaluatePush(object)
 	requireNoError(t, cluster.a.Close())
+	requireNoError(t, cluster.a.store.Move(t.Context(), testRepository, formatTrashNamespace(testRepository, "a"), object.ID))
 	_, err := cluster.b.Propose(t.Context(), command)
 	requireNoError(t, err)
 	waitUntil(t, "the object is back", func() bool { return cluster.b.hasValidCopy(object) })

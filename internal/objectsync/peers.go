@@ -20,6 +20,7 @@ const (
 	pathPack         = "/objects/v1/git/pack"
 	pathReplicateGit = "/objects/v1/git/replicate"
 	pathFindLFS      = "/objects/v1/lfs/find"
+	pathRejoin       = "/objects/v1/lfs/rejoin"
 	pathFindPinned   = "/objects/v1/lfs/pinned"
 	pathLFSContent   = "/objects/v1/lfs/content/"
 )
@@ -60,6 +61,7 @@ func (s *Service) registerHandlers() {
 	peer.HandleCall(network, pathReplicateGit, s.handleReplicateGit)
 	peer.HandleCall(network, pathFindLFS, s.handleFindLFS)
 	peer.HandleCall(network, pathFindPinned, s.handleFindPinned)
+	peer.HandleCall(network, pathRejoin, s.handleRejoin)
 	network.Handle("POST "+pathPack, http.HandlerFunc(s.handlePack))
 	network.Handle("GET "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handleGetLFS))
 	network.Handle("PUT "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handlePutLFS))

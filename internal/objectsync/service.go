@@ -188,6 +188,7 @@ func (s *Service) CatchUp(ctx context.Context) error {
 	if err := database.ReadBarrier(ctx); err != nil {
 		return err
 	}
+	s.announceRejoin(ctx)
 	err = s.forEachRepository(func(name string) error {
 		return errors.Join(s.tolerateLoss(s.repairGit(ctx, name)), s.fetchUnderReplicatedLFS(ctx, name))
 	})
