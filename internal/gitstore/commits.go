@@ -10,7 +10,7 @@ import (
 
 // ReadCommit decodes a commit.
 func (r *Reader) ReadCommit(id oid.ID) (*object.Commit, error) {
-	content, err := r.readTyped(id, object.TypeCommit, wholeContent)
+	content, err := r.readTyped(id, object.TypeCommit, object.MaxCommitSize)
 	if err != nil {
 		return nil, err
 	}
@@ -22,11 +22,8 @@ func (r *Reader) ReadCommit(id oid.ID) (*object.Commit, error) {
 }
 
 func (r *Reader) readCommitLinks(id oid.ID) (links commitLinks, isQuarantined bool, err error) {
-	found, err := r.getTypedLocation(id, object.TypeCommit)
-	if err != nil {
-		return links, false, err
-	}
-	_, content, err := r.readLocation(found, wholeContent)
+	// The prefix keeps an ID from a client that names a large blob from being inflated whole.
+	content, found, err := r.readTypedLocation(id, object.TypeCommit, object.MaxCommitSize)
 	if err != nil {
 		return links, false, err
 	}

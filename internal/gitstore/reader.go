@@ -140,12 +140,22 @@ func (r *Reader) ReadBlob(id oid.ID) ([]byte, error) {
 
 // readTyped returns at least the first length bytes of an object of expectedType.
 func (r *Reader) readTyped(id oid.ID, expectedType object.Type, length int64) ([]byte, error) {
-	found, err := r.getTypedLocation(id, expectedType)
-	if err != nil {
-		return nil, err
-	}
-	_, content, err := r.readLocation(found, length)
+	content, _, err := r.readTypedLocation(id, expectedType, length)
 	return content, err
+}
+
+// readTypedLocation is readTyped that also tells where the object is. It checks the
+// type afterwards, because finding the type of a delta takes a walk of its chain.
+func (r *Reader) readTypedLocation(id oid.ID, expectedType object.Type, length int64) ([]byte, location, error) {
+	found, err := r.getLocation(id)
+	if err != nil {
+		return nil, found, err
+	}
+	actualType, content, err := r.readLocation(found, length)
+	if err != nil {
+		return nil, found, err
+	}
+	return content, found, checkType(id, actualType, expectedType)
 }
 
 func (r *Reader) readLocation(found location, length int64) (object.Type, []byte, error) {

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/adler32"
 	"io"
 	"math"
 	"sync"
@@ -160,12 +161,26 @@ func appendDistance(data []byte, distance int64) []byte {
 	return append(data, encoded[index:]...)
 }
 
-var deflaters = sync.Pool{New: func() any { return newDeflater(zlib.BestSpeed) }}
-var storers = sync.Pool{New: func() any { return newDeflater(zlib.NoCompression) }}
-
-func newDeflater(level int) *zlib.Writer {
-	deflater, _ := zlib.NewWriterLevel(nil, level) // It fails only for an invalid level.
+var deflaters = sync.Pool{New: func() any {
+	deflater, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // It fails only for an invalid level.
 	return deflater
+}}
+
+// appendZlibStream appends content, compressed unless it is short.
+func appendZlibStream(data, content []byte) []byte {
+	if len(content) < minCompressedSize {
+		const storedBlockHeader = "\x78\x01\x01" // the zlib header, then a final block without compression
+		data = binary.LittleEndian.AppendUint16(append(data, storedBlockHeader...), uint16(len(content)))
+		data = binary.LittleEndian.AppendUint16(data, ^uint16(len(content)))
+		return binary.BigEndian.AppendUint32(append(data, content...), adler32.Checksum(content))
+	}
+	deflater, output := deflaters.Get().(*zlib.Writer), bytes.NewBuffer(data)
+	deflater.Reset(output)
+	_, _ = deflater.Write(content) // Writes to a bytes.Buffer never fail.
+	_ = deflater.Close()
+	data, *output = output.Bytes(), bytes.Buffer{} // The pooled deflater must not retain data.
+	deflaters.Put(deflater)
+	return data
 }
 
 // appendEntry appends the encoding of entry. A delta refers to its base by
@@ -190,17 +205,7 @@ func appendEntry(data []byte, entry Entry, baseDistance int64) []byte {
 	case typeRefDelta:
 		data = append(data, entry.BaseID[:]...)
 	}
-	pool := &deflaters
-	if size < minCompressedSize {
-		pool = &storers
-	}
-	deflater, output := pool.Get().(*zlib.Writer), bytes.NewBuffer(data)
-	deflater.Reset(output)
-	_, _ = deflater.Write(entry.Data) // Writes to a bytes.Buffer never fail.
-	_ = deflater.Close()
-	data, *output = output.Bytes(), bytes.Buffer{} // The pooled deflater must not retain data.
-	pool.Put(deflater)
-	return data
+	return appendZlibStream(data, entry.Data)
 }
 
 // inflater is a reusable zlib decoder.

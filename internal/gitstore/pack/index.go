@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"causal.example/causal/internal/oid"
@@ -112,17 +113,28 @@ func (x *indexTables) getOffset(position int) int64 {
 	return int64(binary.BigEndian.Uint64(x.largeOffsets[start:]))
 }
 
+// findOffset interpolates: IDs are uniformly distributed, so a few probes near each
+// other replace a binary search's cache miss per step. IDs that were chosen to
+// defeat this only cost maxInterpolationCount probes more than a binary search.
 func (x *indexTables) findOffset(id oid.ID) (offset int64, isFound bool) {
+	const maxInterpolationCount = 6
 	low, high := int(x.fanout[id[0]]), int(x.fanout[int(id[0])+1])
-	for low < high {
-		middle := (low + high) / 2
-		switch order := bytes.Compare(x.ids[middle*oid.Size:][:oid.Size], id[:]); {
-		case order == 0:
-			return x.getOffset(middle), true
-		case order < 0:
-			low = middle + 1
+	// A key is the four bytes after the first. Those in [low, high) are within [lowKey, highKey].
+	key, lowKey, highKey := uint64(binary.BigEndian.Uint32(id[1:])), uint64(0), uint64(math.MaxUint32)
+	for probeCount := 0; low < high; probeCount++ {
+		probe := (low + high) / 2
+		if probeCount < maxInterpolationCount {
+			probe = low + int((key-lowKey)*uint64(high-low)/(highKey-lowKey+1))
+		}
+		probeID := x.ids[probe*oid.Size:][:oid.Size]
+		probeKey := uint64(binary.BigEndian.Uint32(probeID[1:]))
+		switch {
+		case probeKey == key && oid.ID(probeID) == id:
+			return x.getOffset(probe), true
+		case probeKey < key, probeKey == key && bytes.Compare(probeID, id[:]) < 0:
+			low, lowKey = probe+1, probeKey
 		default:
-			high = middle
+			high, highKey = probe, probeKey
 		}
 	}
 	return 0, false
