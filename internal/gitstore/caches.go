@@ -15,11 +15,32 @@ const cacheEntryOverhead = 160
 // come from another repository or from a discarded quarantine, so it is used only
 // for an object that is known to be present, such as a tree that a present commit reaches.
 type caches struct {
-	treeIndexes    *otter.Cache[oid.ID, *treeindex.Index] // trees on the paths of lookups
-	treeContents   *otter.Cache[oid.ID, []byte]           // trees recently received or compared
-	attributeFiles *otter.Cache[oid.ID, []File]           // by tree, with paths relative to it
+	treeIndexes    *otter.Cache[oid.ID, indexedTree] // trees on the paths of lookups
+	overlayBases   treeindex.SimilarityIndex         // wide trees that were given a whole index
+	treeContents   *otter.Cache[oid.ID, []byte]      // trees recently received or compared
+	attributeFiles *otter.Cache[oid.ID, []File]      // by tree, with paths relative to it
 	commits        *otter.Cache[commitKey, commitLinks]
 	deltaBases     *pack.BaseCache
+}
+
+// indexedTree is either a whole index, or an overlay on the whole index of the tree baseID.
+type indexedTree struct {
+	index   *treeindex.Index
+	overlay *treeindex.Overlay
+	baseID  oid.ID
+}
+
+func (t indexedTree) getByteCount() int {
+	if t.overlay != nil {
+		return t.overlay.GetByteCount()
+	}
+	return t.index.GetByteCount()
+}
+
+// findWholeIndex returns nil if the tree is not cached, or is cached as an overlay.
+func (c *caches) findWholeIndex(id oid.ID) *treeindex.Index {
+	cached, _ := c.treeIndexes.GetIfPresent(id)
+	return cached.index
 }
 
 // commitKey names a commit that is stored in one repository; see history.serial.
@@ -36,7 +57,7 @@ type commitLinks struct {
 func newCaches(byteLimit int64) *caches {
 	percent := byteLimit / 100
 	return &caches{
-		treeIndexes:  newCache[oid.ID](55*percent, (*treeindex.Index).GetByteCount),
+		treeIndexes:  newCache[oid.ID](55*percent, indexedTree.getByteCount),
 		treeContents: newCache[oid.ID](18*percent, func(content []byte) int { return cap(content) }),
 		attributeFiles: newCache[oid.ID](8*percent, func(files []File) (byteCount int) {
 			for _, file := range files {

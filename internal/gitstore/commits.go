@@ -128,4 +128,3 @@ func (r *Reader) ListCommits(ctx context.Context, tips []oid.ID, isKnown func(oi
 	}
 	return commits, nil
 }
-

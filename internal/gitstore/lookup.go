@@ -34,7 +34,7 @@ func (r *Reader) findCachedTree(id oid.ID) ([]byte, bool) {
 	if content, isCached := r.caches.treeContents.GetIfPresent(id); isCached {
 		return content, true
 	}
-	if index, isCached := r.caches.treeIndexes.GetIfPresent(id); isCached {
+	if index := r.caches.findWholeIndex(id); index != nil {
 		return index.GetContent(), true
 	}
 	return nil, false
@@ -42,10 +42,7 @@ func (r *Reader) findCachedTree(id oid.ID) ([]byte, bool) {
 
 // readTree returns the content of a tree that is known to be present.
 func (r *Reader) readTree(id oid.ID) ([]byte, error) {
-	if isEmptyTree(id) {
-		return nil, nil
-	}
-	if content, isCached := r.findCachedTree(id); isCached {
+	if content, isCached := r.findCachedTree(id); isCached || isEmptyTree(id) {
 		return content, nil
 	}
 	content, err := r.readTyped(id, object.TypeTree, wholeContent)
@@ -53,6 +50,14 @@ func (r *Reader) readTree(id oid.ID) ([]byte, error) {
 		r.caches.treeContents.Set(id, content)
 	}
 	return content, err
+}
+
+// peekTree is readTree for a caller that caches what it derives, so the content need not be cached.
+func (r *Reader) peekTree(id oid.ID) ([]byte, error) {
+	if content, isCached := r.findCachedTree(id); isCached || isEmptyTree(id) {
+		return content, nil
+	}
+	return r.readTyped(id, object.TypeTree, wholeContent)
 }
 
 // checkTreePresent guards the caches against a tree ID that comes from a caller.
@@ -64,24 +69,52 @@ func (r *Reader) checkTreePresent(id oid.ID) error {
 	return err
 }
 
-// getTreeIndex returns the index of a tree that is known to be present.
-func (r *Reader) getTreeIndex(id oid.ID) (*treeindex.Index, error) {
-	if index, isCached := r.caches.treeIndexes.GetIfPresent(id); isCached {
-		return index, nil
+// appendMatches looks key up in a tree that is known to be present.
+func (r *Reader) appendMatches(matches []treeindex.Match, tree oid.ID, key filekey.Key) ([]treeindex.Match, error) {
+	cached, _ := r.caches.treeIndexes.GetIfPresent(tree)
+	index, overlay := cached.index, cached.overlay
+	if overlay != nil {
+		index = r.caches.findWholeIndex(cached.baseID)
 	}
-	content, isCached := r.caches.treeContents.GetIfPresent(id)
-	if !isCached && !isEmptyTree(id) {
+	if index == nil {
 		var err error
-		if content, err = r.readTyped(id, object.TypeTree, wholeContent); err != nil {
+		if index, overlay, err = r.indexTree(tree); err != nil {
 			return nil, err
+		}
+	}
+	if overlay != nil {
+		return overlay.AppendMatches(matches, index, key), nil
+	}
+	return index.AppendMatches(matches, key), nil
+}
+
+// indexTree caches and returns the index of a tree, or an overlay and the index of its base.
+func (r *Reader) indexTree(id oid.ID) (*treeindex.Index, *treeindex.Overlay, error) {
+	content, err := r.peekTree(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	isWide := len(content) >= treeindex.MinWideSize
+	if isWide {
+		for _, baseID := range r.caches.overlayBases.FindSimilar(content) {
+			base := r.caches.findWholeIndex(baseID)
+			if base == nil || baseID == id {
+				continue
+			}
+			if overlay := treeindex.NewOverlay(base, content); overlay != nil {
+				r.caches.treeIndexes.Set(id, indexedTree{overlay: overlay, baseID: baseID})
+				return base, overlay, nil
+			}
 		}
 	}
 	index, err := treeindex.New(content)
 	if err != nil {
-		return nil, newCorruptionError(id, err)
+		return nil, nil, newCorruptionError(id, err)
 	}
-	r.caches.treeIndexes.Set(id, index)
-	return index, nil
+	if r.caches.treeIndexes.Set(id, indexedTree{index: index}); isWide {
+		r.caches.overlayBases.Add(id, content)
+	}
+	return index, nil, nil
 }
 
 // fileSearch finds the entries at every spelling of one key.
@@ -93,12 +126,12 @@ type fileSearch struct {
 
 // searchTree collects each entry, file or subtree, whose path below tree has the key.
 func (s *fileSearch) searchTree(tree oid.ID, key filekey.Key, directory []byte) error {
-	index, err := s.reader.getTreeIndex(tree)
+	var matchBuffer [2]treeindex.Match
+	matches, err := s.reader.appendMatches(matchBuffer[:0], tree, key)
 	if err != nil {
 		return err
 	}
-	var matchBuffer [2]treeindex.Match
-	for _, match := range index.AppendMatches(matchBuffer[:0], key) {
+	for _, match := range matches {
 		if s.matchCount++; s.matchCount > MaxSpellingCount {
 			return newInvalidError("a path has more than %d spellings that differ only in letter case or Unicode form", MaxSpellingCount)
 		}

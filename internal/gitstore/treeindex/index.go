@@ -95,12 +95,19 @@ type Match struct {
 
 // AppendMatches appends the entries that key names or passes through.
 func (x *Index) AppendMatches(matches []Match, key filekey.Key) []Match {
+	return x.appendVisibleMatches(matches, key, nil)
+}
+
+func (x *Index) appendVisibleMatches(matches []Match, key filekey.Key, hiddenOffsets []uint32) []Match {
 	component, _, _ := strings.Cut(string(key), "/")
 	hash := uint32(maphash.String(hashSeed, component))
 	bucket := x.getBucket(hash)
 	var buffer [maxStackNameLength]byte
 	for _, candidate := range x.slots[x.starts[bucket]:x.starts[bucket+1]] {
 		if candidate.hash != hash {
+			continue
+		}
+		if _, isHidden := slices.BinarySearch(hiddenOffsets, candidate.offset); isHidden {
 			continue
 		}
 		entry, _, _ := object.ParseTreeEntry(x.content[candidate.offset:]) // New has parsed it.

@@ -15,7 +15,7 @@ const MinWideSize = 8 << 10
 const (
 	sampleCount    = 4
 	samplingPeriod = 16
-	treesPerSample = 4
+	treesPerSample = 16
 	// maxSampleCount bounds a SimilarityIndex to a few megabytes. It starts over when it is full.
 	maxSampleCount = 1 << 15
 )
