@@ -17,11 +17,18 @@ type UploadRequest struct {
 	Fetch    *FetchRequest
 }
 
-// FetchRequest summarizes a fetch, so that the server can prepare the
-// repository before git upload-pack reads the same bytes.
+// FetchRequest summarizes a fetch, so that the server can answer it, or prepare
+// the repository before git upload-pack reads the same bytes.
 type FetchRequest struct {
-	Wants     []oid.ID
-	HaveCount int
+	Wants, Haves []oid.ID
+	// IsDone reports that the client offers no further haves.
+	IsDone bool
+	// AcceptsThinPack and AcceptsOffsetDeltas are set in version 2 only.
+	AcceptsThinPack, AcceptsOffsetDeltas bool
+	// OmitsBlobs reports the filter blob:none.
+	OmitsBlobs bool
+	// HasOtherArguments reports an argument that changes the reply and that the fields above do not describe.
+	HasOtherArguments bool
 	// IsShallow reports a shallow client or a request for limited depth.
 	IsShallow bool
 	// NeedsRefs reports an argument that git upload-pack resolves against the
@@ -115,11 +122,26 @@ func (f *FetchRequest) addArgument(line []byte) error {
 		f.NeedsRefs = f.NeedsRefs || bytes.Contains(capabilities, []byte("deepen-relative"))
 		return err
 	case "have":
-		f.HaveCount++
+		id, err := parseID(value)
+		f.Haves = append(f.Haves, id)
+		return err
 	case "shallow", "deepen", "deepen-since":
 		f.IsShallow = true
 	case "deepen-not", "deepen-relative":
 		f.IsShallow, f.NeedsRefs = true, true
+	}
+	switch string(line) {
+	case "done":
+		f.IsDone = true
+	case "thin-pack":
+		f.AcceptsThinPack = true
+	case "ofs-delta":
+		f.AcceptsOffsetDeltas = true
+	case "filter blob:none":
+		f.OmitsBlobs = true
+	case "no-progress", "include-tag": // A client asks again for the tags that a pack lacks.
+	default:
+		f.HasOtherArguments = true
 	}
 	return nil
 }

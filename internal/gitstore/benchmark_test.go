@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"testing"
 
 	"causal.example/causal/internal/filekey"
@@ -156,5 +157,29 @@ func (s *scaleBenchmark) measurePushes(b *testing.B, isCold bool) {
 		}))
 		must(incoming.BuildThinPack(ctx, []oid.ID{tip}, 1<<20))
 		mustSucceed(incoming.Commit())
+	}
+}
+
+// BenchmarkFetch compares a pack that is built in Go with one from the git program, by the number of new commits.
+func BenchmarkFetch(b *testing.B) {
+	directory := b.TempDir()
+	commits := shape{fileCount: 100_000, wideCount: 20_000, commitCount: 4000}.buildRepository(b, directory)
+	_, repository := openTestStore(b, directory)
+	for _, count := range []int{1, 10, 100, 1000, 3999} {
+		want, have := commits[len(commits)-1], commits[len(commits)-1-count]
+		b.Run(fmt.Sprint("go/", count), func(b *testing.B) {
+			for b.Loop() {
+				reply := must(repository.AnswerSmallFetch(b.Context(), Fetch{Wants: []oid.ID{want}, Haves: []oid.ID{have}}))
+				b.ReportMetric(float64(len(reply.Pack)), "reply-bytes")
+			}
+		})
+		b.Run(fmt.Sprint("git/", count), func(b *testing.B) {
+			request := fmt.Sprintf("0012command=fetch\n0001000ethin-pack\n000eofs-delta\n0010no-progress\n0032want %s\n0032have %s\n0000", want, have)
+			for b.Loop() {
+				var reply bytes.Buffer
+				mustSucceed(repository.ServeUploadPack(b.Context(), 2, strings.NewReader(request), &reply))
+				b.ReportMetric(float64(reply.Len()), "reply-bytes")
+			}
+		})
 	}
 }

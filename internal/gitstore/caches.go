@@ -73,6 +73,7 @@ func newCaches(byteLimit int64) *caches {
 func newCache[Key comparable, Value any](byteLimit int64, getByteCount func(Value) int) *otter.Cache[Key, Value] {
 	return otter.Must(&otter.Options[Key, Value]{
 		MaximumWeight: uint64(max(byteLimit, 1)),
+		Executor:      func(task func()) { task() }, // Evicting inline is cheaper than waking a goroutine.
 		Weigher:       func(_ Key, value Value) uint32 { return uint32(getByteCount(value) + cacheEntryOverhead) },
 	})
 }

@@ -3,7 +3,6 @@ package gitstore
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"causal.example/causal/internal/filekey"
@@ -16,11 +15,7 @@ import (
 const (
 	WalkAllowance = 1 << 20
 	MaxWalkRatio  = 1000
-	// MaxAttributeFileCount is the limit on the .gitattributes files of a commit.
-	MaxAttributeFileCount = 100_000
 )
-
-const attributesFileName = ".gitattributes"
 
 // Change is a file whose ID or mode differs between two trees.
 type Change struct {
@@ -116,57 +111,4 @@ func (d *differ) diffTrees(oldID, newID oid.ID, directory []byte) error {
 		}
 		return d.visit(Change{Path: string(path), Old: newEntry(change.Old), New: newEntry(change.New)})
 	})
-}
-
-// ListAttributeFiles returns the regular files of commit that are named
-// .gitattributes, in tree order. The result is memoized for every subtree, so a
-// commit costs only the trees that are new.
-func (r *Reader) ListAttributeFiles(ctx context.Context, commit oid.ID) ([]File, error) {
-	tree, err := r.GetTree(commit)
-	if err != nil {
-		return nil, err
-	}
-	return r.listAttributeFiles(ctx, tree, 0, make(map[oid.ID][]File))
-}
-
-// listAttributeFiles also memoizes in results, since the cache may evict the subtrees of a tree bomb.
-func (r *Reader) listAttributeFiles(ctx context.Context, tree oid.ID, directoryLength int, results map[oid.ID][]File) ([]File, error) {
-	files, isKnown := results[tree]
-	if !isKnown {
-		files, isKnown = r.caches.attributeFiles.GetIfPresent(tree)
-	}
-	if isKnown {
-		return files, nil
-	}
-	if directoryLength > filekey.MaxPathLength {
-		return nil, newInvalidError("a path to tree %s is longer than the limit of %d bytes", tree, filekey.MaxPathLength)
-	}
-	content, err := r.readTree(tree)
-	if err = errors.Join(err, ctx.Err()); err != nil {
-		return nil, err
-	}
-	for len(content) > 0 {
-		entry, length, err := object.ParseTreeEntry(content)
-		if err != nil {
-			return nil, newCorruptionError(tree, err)
-		}
-		if content = content[length:]; entry.Mode.IsRegular() && string(entry.Name) == attributesFileName {
-			files = append(files, File{Path: attributesFileName, Entry: newEntry(entry)})
-		} else if entry.Mode == object.ModeTree {
-			nestedFiles, err := r.listAttributeFiles(ctx, entry.ID, directoryLength+len(entry.Name)+1, results)
-			if err != nil {
-				return nil, err
-			}
-			for _, nested := range nestedFiles {
-				files = append(files, File{Path: string(entry.Name) + "/" + nested.Path, Entry: nested.Entry})
-			}
-		}
-		if len(files) > MaxAttributeFileCount {
-			return nil, newInvalidError("tree %s has more than %d %s files", tree, MaxAttributeFileCount, attributesFileName)
-		}
-	}
-	files = slices.Clip(files)
-	results[tree] = files
-	r.caches.attributeFiles.Set(tree, files)
-	return files, nil
 }

@@ -86,15 +86,26 @@ func (r *Repository) runGit(ctx context.Context, command gitCommand) error {
 	return nil
 }
 
+// acquireGitSlot waits for the turn of a git process that generates a pack, and flushes the buffer, which git cannot see.
+func (r *Repository) acquireGitSlot(ctx context.Context) (release func(), err error) {
+	if err := r.store.gitSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	release = func() { r.store.gitSlots.Release(1) }
+	if err := r.Flush(); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
 // generatePack runs a git command that reads the repository for a client or a peer.
 func (r *Repository) generatePack(ctx context.Context, command gitCommand) error {
-	if err := r.store.gitSlots.Acquire(ctx, 1); err != nil {
+	release, err := r.acquireGitSlot(ctx)
+	if err != nil {
 		return err
 	}
-	defer r.store.gitSlots.Release(1)
-	if err := r.Flush(); err != nil { // git cannot see the buffer.
-		return err
-	}
+	defer release()
 	return r.runGit(ctx, command)
 }
 

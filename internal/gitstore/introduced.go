@@ -4,19 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
-	"causal.example/causal/internal/gitstore/delta"
+	"golang.org/x/sync/errgroup"
+
 	"causal.example/causal/internal/gitstore/object"
 	"causal.example/causal/internal/gitstore/pack"
 	"causal.example/causal/internal/oid"
 )
 
-const (
-	// maxExpectedCompression is the ratio above which BuildThinPack does not try whether an object would fit.
-	maxExpectedCompression = 16
-	// minSplicedBlobSize is the size from which a blob is worth a delta on its previous version.
-	minSplicedBlobSize = 1024
-)
+// commitsPerWalk is the number of commits that ListIntroduced gives to one worker at a time.
+const commitsPerWalk = 1024
 
 // introducedObject is an object that a receiver of the parents lacks, as far as its path tells.
 type introducedObject struct {
@@ -37,41 +35,50 @@ type introductionWalk struct {
 	ctx    context.Context
 	visit  func(introducedObject) error
 	seen   idSet // objects that the receiver has, or gets from this walk
+	// omitsBlobs skips the blobs of trees.
+	omitsBlobs bool
+	// precedingPack, if not nil, has objects that the receiver gets anyway, each with all that it reaches.
+	precedingPack *pack.File
 }
 
 func (r *Reader) newIntroductionWalk(ctx context.Context, visit func(introducedObject) error) *introductionWalk {
 	return &introductionWalk{reader: r, ctx: ctx, visit: visit, seen: make(idSet)}
 }
 
-// walkObjects takes every new commit, in any order, and the ref targets that are not commits.
-func (w *introductionWalk) walkObjects(objects []oid.ID) error {
-	var commits, others []oid.ID
-	isNew := make(idSet, len(objects))
+// sortNewObjects splits objects into commits, parents first, and the rest.
+func (r *Reader) sortNewObjects(ctx context.Context, objects []oid.ID) (commits, others []oid.ID, err error) {
 	for _, id := range objects {
-		switch objectType, err := w.reader.GetType(id); {
+		switch objectType, err := r.GetType(id); {
 		case err != nil:
-			return err
+			return nil, nil, err
 		case objectType == object.TypeCommit:
 			commits = append(commits, id)
-			isNew.add(id)
 		default:
 			others = append(others, id)
 		}
 	}
-	commits, err := w.reader.ListCommits(w.ctx, commits, func(id oid.ID) (bool, error) { return !isNew.has(id), nil })
-	for index := 0; index < len(commits) && err == nil; index++ {
-		err = w.walkCommit(commits[index])
+	isNew := newIDSet(commits)
+	commits, err = r.ListCommits(ctx, commits, func(id oid.ID) (bool, error) { return !isNew.has(id), nil })
+	return commits, others, err
+}
+
+// walkObjects takes the new commits, parents first, and the ref targets that are not commits.
+func (w *introductionWalk) walkObjects(commits, others []oid.ID) error {
+	if err := visitEach(commits, w.walkCommit); err != nil {
+		return err
 	}
-	for index := 0; index < len(others) && err == nil; index++ {
-		err = w.walkRefTarget(others[index])
-	}
-	return err
+	return visitEach(others, w.walkRefTarget)
 }
 
 // visitOnce reports whether the object was visited now.
 func (w *introductionWalk) visitOnce(introduced introducedObject) (bool, error) {
 	if !w.seen.add(introduced.id) {
 		return false, nil
+	}
+	if w.precedingPack != nil {
+		if _, isSent := w.precedingPack.FindOffset(introduced.id); isSent {
+			return false, nil
+		}
 	}
 	if !introduced.previous.IsZero() {
 		// The receiver has it. Marking it also keeps a revert from sending a delta's own base.
@@ -187,7 +194,7 @@ func (w *introductionWalk) walkEntry(entry object.TreeEntry, previous []oid.ID, 
 	case err != nil:
 	case entry.Mode == object.ModeTree:
 		err = w.walkTree(entry.ID, previous, append(path, '/'))
-	case !slices.Contains(previous, entry.ID):
+	case !w.omitsBlobs && !slices.Contains(previous, entry.ID):
 		_, err = w.visitOnce(introducedObject{id: entry.ID, objectType: object.TypeBlob, mode: entry.Mode, path: path, previous: previous[0]})
 	}
 	return err
@@ -198,85 +205,37 @@ func (w *introductionWalk) walkEntry(entry object.TreeEntry, previous []oid.ID, 
 // objects lists every new commit (see ListCommits), plus the ref targets that are
 // not commits. Tags are followed, up to but excluding a commit. A commit
 // introduces what it has at a path where none of its parents has it.
+//
+// Calls of visit are never concurrent, but may come from other goroutines.
 func (r *Reader) ListIntroduced(ctx context.Context, objects []oid.ID, visit func(File) error) error {
-	return r.newIntroductionWalk(ctx, func(introduced introducedObject) error {
-		if introduced.objectType != object.TypeBlob {
-			return nil
-		}
-		return visit(File{Path: string(introduced.path), Entry: Entry{Mode: introduced.mode, ID: introduced.id}})
-	}).walkObjects(objects)
-}
-
-// BuildThinPack returns a pack of what objects introduce (see ListIntroduced), or
-// nil if objects is empty. A repository that has the parents outside objects can
-// receive it. It returns ErrPackTooLarge as soon as the pack would exceed byteLimit.
-func (r *Reader) BuildThinPack(ctx context.Context, objects []oid.ID, byteLimit int) ([]byte, error) {
-	if len(objects) == 0 {
-		return nil, nil
-	}
-	builder := thinPackBuilder{reader: r, byteLimit: byteLimit}
-	if err := r.newIntroductionWalk(ctx, builder.addObject).walkObjects(objects); err != nil {
-		return nil, err
-	}
-	return builder.Finish(), nil
-}
-
-// thinPackBuilder stores each object as a delta on its previous version where that is cheap.
-type thinPackBuilder struct {
-	pack.Builder
-	reader    *Reader
-	byteLimit int
-}
-
-func (b *thinPackBuilder) addObject(introduced introducedObject) error {
-	maxDataLength := maxExpectedCompression * (b.byteLimit - b.GetByteCount())
-	entry := pack.Entry{Type: introduced.objectType}
-	var encoded []byte
-	var err error
-	if entry.Type == object.TypeTree {
-		entry.Data, encoded, err = b.encodeTree(introduced)
-	} else {
-		entry.Data, encoded, err = b.encodeOther(introduced, int64(maxDataLength))
-	}
+	commits, others, err := r.sortNewObjects(ctx, objects)
 	if err != nil {
 		return err
 	}
-	if encoded != nil {
-		entry.Data, entry.BaseID = encoded, introduced.previous
+	var mutex sync.Mutex
+	visitedBlobs := make(idSet)
+	visitBlob := func(introduced introducedObject) error {
+		if introduced.objectType != object.TypeBlob {
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !visitedBlobs.add(introduced.id) {
+			return nil
+		}
+		return visit(File{Path: string(introduced.path), Entry: Entry{Mode: introduced.mode, ID: introduced.id}})
 	}
-	if len(entry.Data) > maxDataLength {
-		return ErrPackTooLarge
+	if len(commits) <= commitsPerWalk {
+		return r.newIntroductionWalk(ctx, visitBlob).walkObjects(commits, others)
 	}
-	if b.Add(entry); b.GetByteCount() > b.byteLimit {
-		return ErrPackTooLarge
+	// Each run of commits is parents first by itself, so the walks are independent.
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(getBulkWorkerCount())
+	for run := range slices.Chunk(commits, commitsPerWalk) {
+		group.Go(func() error { return r.newIntroductionWalk(groupCtx, visitBlob).walkObjects(run, nil) })
 	}
-	return nil
-}
-
-// encodeTree returns the content of a tree, and a delta if one is at most half as long.
-func (b *thinPackBuilder) encodeTree(introduced introducedObject) (content, encoded []byte, err error) {
-	content, newErr := b.reader.readTree(introduced.id)
-	base, oldErr := b.reader.readTree(introduced.previous)
-	if err := errors.Join(newErr, oldErr); err != nil || len(base) == 0 {
-		return content, nil, err
+	if err := group.Wait(); err != nil {
+		return err
 	}
-	return content, object.EncodeTreeDelta(base, content, len(content)/2), nil
-}
-
-// encodeOther is encodeTree for the other types. It reads no object longer than sizeLimit.
-func (b *thinPackBuilder) encodeOther(introduced introducedObject, sizeLimit int64) (content, encoded []byte, err error) {
-	if size, err := b.reader.GetSize(introduced.id); err != nil {
-		return nil, nil, err
-	} else if size > sizeLimit {
-		return nil, nil, ErrPackTooLarge
-	}
-	content, err = b.reader.readTyped(introduced.id, introduced.objectType, wholeContent)
-	if err != nil || introduced.previous.IsZero() || len(content) < minSplicedBlobSize {
-		return content, nil, err
-	}
-	if size, err := b.reader.GetSize(introduced.previous); err != nil || size > sizeLimit {
-		return content, nil, err
-	}
-	base, err := b.reader.ReadBlob(introduced.previous)
-	return content, delta.EncodeSplice(base, content, len(content)/2), err
+	return r.newIntroductionWalk(ctx, visitBlob).walkObjects(nil, others)
 }

@@ -151,7 +151,7 @@ func TestPruneYieldsToConcurrentCommitOnUnreachableObject(t *testing.T) {
 	commits := commitIntoPacks(repository, 2)
 	inputs := repository.getPacks()
 	repository.setPruneGuard(make(idSet))
-	stem, file, err := repository.runPackObjects(t.Context(), []string{"--revs"}, func(visit func(oid.ID) error) error { return visit(commits[0]) })
+	stem, file, err := repository.runPackObjects(t.Context(), []string{"--revs"}, streamIDs(commits[:1], nil))
 	mustSucceed(err)
 	commits = append(commits, commitFiles(repository, commits[1], "b", "1"))
 	if count := must(repository.installPrunedPack(stem, file, inputs)); count != 0 {
@@ -242,7 +242,7 @@ func TestStartupRemovesInputsOfInterruptedMerge(t *testing.T) {
 	store, repository := openTestStore(t, t.TempDir())
 	commits := commitIntoPacks(repository, 3)
 	inputs := repository.getPacks()[1:]
-	stem, file, err := repository.runPackObjects(t.Context(), nil, func(visit func(oid.ID) error) error { return visitIDs(inputs, visit) })
+	stem, file, err := repository.runPackObjects(t.Context(), nil, streamIDs(nil, inputs))
 	mustSucceed(err)
 	mustSucceed(errors.Join(repository.installMergedPack(stem, file, inputs), store.Close()))
 	_, repository = openTestStore(t, store.directory)

@@ -122,13 +122,18 @@ func syncPackFiles(pathStem string) error {
 	return syncPaths(pathStem+pack.DataExtension, pathStem+pack.IndexExtension)
 }
 
+// renamePackFiles moves the index last, because git takes an index as the sign of a complete pack.
+func renamePackFiles(oldStem, newStem string) error {
+	if err := os.Rename(oldStem+pack.DataExtension, newStem+pack.DataExtension); err != nil {
+		return err
+	}
+	return os.Rename(oldStem+pack.IndexExtension, newStem+pack.IndexExtension)
+}
+
 // installPack durably moves a synced temporary pack into packDirectory. Readers do not see it yet.
 func (r *Repository) installPack(temporaryStem string, file *pack.File, numbers packRange) (*storedPack, error) {
 	stem := r.getPath(packDirectory, newPackName(numbers))
-	err := os.Rename(temporaryStem+pack.DataExtension, stem+pack.DataExtension)
-	if err == nil {
-		err = os.Rename(temporaryStem+pack.IndexExtension, stem+pack.IndexExtension)
-	}
+	err := renamePackFiles(temporaryStem, stem)
 	if err == nil {
 		err = syncPaths(filepath.Dir(stem))
 	}

@@ -36,14 +36,7 @@ func (r *Repository) Prune(ctx context.Context, roots []oid.ID, gracePeriod time
 			return 0, &MissingObjectError{ID: root} // What it reaches is unknown, so nothing is safe to drop.
 		}
 	}
-	stem, file, err := r.runPackObjects(ctx, []string{"--revs"}, func(visit func(oid.ID) error) error {
-		for _, root := range roots {
-			if err := visit(root); err != nil {
-				return err
-			}
-		}
-		return visitIDs(youngPacks, visit)
-	})
+	stem, file, err := r.runPackObjects(ctx, []string{"--revs"}, streamIDs(roots, youngPacks))
 	if err != nil {
 		return 0, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 
 	"causal.example/causal/internal/gitstore/object"
@@ -17,7 +16,6 @@ const (
 	// A pack within both limits is kept in memory. A larger one becomes a pack file of its own.
 	maxSmallPackObjectCount   = 4096
 	maxSmallPackInflatedBytes = 4 << 20
-	maxResolveWorkerCount     = 16
 )
 
 // Receive reads one pack into a quarantine, and checks that its objects are valid
@@ -75,8 +73,7 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 			return err
 		}
 	} else {
-		// Half of the cores stay free for lock requests.
-		options.SkipBlobs, options.WorkerCount = true, min(runtime.GOMAXPROCS(0)/2, maxResolveWorkerCount)
+		options.SkipBlobs, options.WorkerCount = true, getBulkWorkerCount()
 	}
 	if err := received.Resolve(ctx, options); err != nil {
 		return err

@@ -3,10 +3,12 @@ package gitstore
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -36,7 +38,7 @@ func (r *Repository) Repack(ctx context.Context) error {
 	if len(inputs) < minMergeCount {
 		return nil
 	}
-	stem, file, err := r.runPackObjects(ctx, nil, func(visit func(oid.ID) error) error { return visitIDs(inputs, visit) })
+	stem, file, err := r.runPackObjects(ctx, nil, streamIDs(nil, inputs))
 	if err != nil {
 		return err
 	}
@@ -77,33 +79,46 @@ func visitIDs(packs []*storedPack, visit func(oid.ID) error) error {
 	return nil
 }
 
-// runPackObjects has "git pack-objects" write a synced temporary pack, given options and the IDs that listIDs streams.
-func (r *Repository) runPackObjects(ctx context.Context, options []string, listIDs func(visit func(oid.ID) error) error) (string, *pack.File, error) {
-	input, pipe := io.Pipe()
-	defer func() { _ = input.Close() }() // It releases the goroutine, and never fails.
-	go func() {
-		buffered := bufio.NewWriter(pipe)
-		err := listIDs(func(id oid.ID) error {
+// streamIDs returns a function that writes ids and the IDs in packs, one to a line.
+func streamIDs(ids []oid.ID, packs []*storedPack) func(io.Writer) error {
+	return func(output io.Writer) error {
+		buffered := bufio.NewWriter(output)
+		writeID := func(id oid.ID) error {
 			_, err := buffered.WriteString(id.String() + "\n")
 			return err
-		})
-		pipe.CloseWithError(errors.Join(err, buffered.Flush()))
-	}()
-	var checksum bytes.Buffer
-	prefix := r.newTemporaryStem()
-	arguments := append([]string{"pack-objects", "--delta-base-offset", "--quiet", prefix}, options...)
-	err := r.runGit(ctx, gitCommand{arguments: arguments, input: input, output: &checksum})
-	stem := prefix + "-" + strings.TrimSpace(checksum.String())
-	var file *pack.File
-	if err == nil {
-		file, err = pack.Open(stem, r.caches.deltaBases)
-		err = wrapStorageError(errors.Join(err, syncPackFiles(stem)))
+		}
+		return cmp.Or(visitEach(ids, writeID), visitIDs(packs, writeID), buffered.Flush())
 	}
+}
+
+// runPackObjects has "git pack-objects" write a synced temporary pack, given options and the input that writeInput streams.
+func (r *Repository) runPackObjects(ctx context.Context, options []string, writeInput func(io.Writer) error) (string, *pack.File, error) {
+	input, pipe := io.Pipe()
+	defer func() { _ = input.Close() }() // It releases the goroutine, and never fails.
+	go func() { pipe.CloseWithError(writeInput(pipe)) }()
+	// git writes to a private object directory, so that a killed process leaves nothing among the packs.
+	stem := r.newTemporaryStem()
+	if err := os.Mkdir(stem, directoryMode); err != nil {
+		return "", nil, wrapStorageError(err)
+	}
+	defer func() { _ = os.RemoveAll(stem) }() // The next start removes what remains.
+	var checksum bytes.Buffer
+	err := r.runGit(ctx, gitCommand{
+		arguments:   append([]string{"pack-objects", "--delta-base-offset", "--quiet", filepath.Join(stem, "pack")}, options...),
+		environment: []string{"GIT_OBJECT_DIRECTORY=" + stem, "GIT_ALTERNATE_OBJECT_DIRECTORIES=objects"},
+		input:       input,
+		output:      &checksum,
+	})
 	if err != nil {
+		return "", nil, err
+	}
+	var file *pack.File
+	if err = renamePackFiles(filepath.Join(stem, "pack-"+strings.TrimSpace(checksum.String())), stem); err == nil {
+		file, err = pack.Open(stem, r.caches.deltaBases)
+	}
+	if err = errors.Join(err, syncPackFiles(stem)); err != nil {
 		r.removePackFiles(stem)
-		// A git that fails or is killed leaves its own temporary files.
-		isTemporary := func(name string) bool { return strings.HasPrefix(name, "tmp_") }
-		return "", nil, errors.Join(err, removeEntries(r.getPath(packDirectory), isTemporary))
+		return "", nil, wrapStorageError(err)
 	}
 	return stem, file, nil
 }

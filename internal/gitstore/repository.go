@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -43,23 +42,9 @@ type Repository struct {
 	buffer objectBuffer
 
 	refsMutex sync.Mutex
+	clones    cloneCache
 
 	flushWorker, maintenanceWorker *backgroundWorker
-}
-
-// idSet is a set of object IDs.
-type idSet map[oid.ID]struct{}
-
-func (s idSet) has(id oid.ID) bool {
-	_, isMember := s[id]
-	return isMember
-}
-
-// add reports whether id is new.
-func (s idSet) add(id oid.ID) bool {
-	count := len(s)
-	s[id] = struct{}{}
-	return len(s) > count
 }
 
 // history is what is derived from the set of stored objects and stays true while
@@ -91,6 +76,7 @@ func (h *history) noteDiscardedCommits(count int64) {
 func openRepository(ctx context.Context, store *Store, directory string) (*Repository, error) {
 	repository := &Repository{store: store, directory: directory, logger: store.logger.With("repository", filepath.Base(directory))}
 	repository.Reader = &Reader{repository: repository, caches: store.caches}
+	repository.clones.generationSlot = make(chan struct{}, 1)
 	repository.resetHistory()
 	if err := prepareDirectory(directory); err != nil {
 		return nil, wrapStorageError(err)
@@ -131,9 +117,9 @@ func (r *Repository) locate(id oid.ID) (location, bool) {
 	return locateInPacks(packs, id)
 }
 
-// locateInPacks searches the newest pack first: it is the smallest, and has the most requested objects.
+// locateInPacks searches the oldest pack first: it is the largest, so most searches end there.
 func locateInPacks(packs []*storedPack, id oid.ID) (location, bool) {
-	for _, stored := range slices.Backward(packs) {
+	for _, stored := range packs {
 		if offset, isFound := stored.FindOffset(id); isFound {
 			return location{file: stored.File, offset: offset}, true
 		}

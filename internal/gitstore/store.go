@@ -35,14 +35,18 @@ import (
 const DefaultCacheBytes = 384 << 20
 
 const (
-	directoryMode   = 0o700
-	fileMode        = 0o600
-	minGitPrograms  = 4
-	directorySuffix = ".git"
-	removedSuffix   = ".removed"
+	directoryMode      = 0o700
+	fileMode           = 0o600
+	minGitPrograms     = 4
+	maxBulkWorkerCount = 16
+	directorySuffix    = ".git"
+	removedSuffix      = ".removed"
 )
 
 var repositoryNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-][A-Za-z0-9._-]{0,199}$`)
+
+// getBulkWorkerCount returns the parallelism of one large task. Half of the cores stay free for lock requests.
+func getBulkWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxBulkWorkerCount) }
 
 // Config configures a Store. Zero values select defaults.
 type Config struct {
@@ -59,7 +63,8 @@ type Store struct {
 	directory string
 	logger    *slog.Logger
 	caches    *caches
-	gitSlots  *semaphore.Weighted
+	// gitSlots and packBuildSlots bound the packs that git and this process generate at one time.
+	gitSlots, packBuildSlots *semaphore.Weighted
 
 	mutex        sync.Mutex
 	repositories map[string]func() (*Repository, error) // each opens once; nil after Close
@@ -80,11 +85,12 @@ func Open(config Config) (*Store, error) {
 		return nil, wrapStorageError(err)
 	}
 	return &Store{
-		directory:    directory,
-		logger:       cmp.Or(config.Logger, slog.Default()),
-		caches:       newCaches(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
-		gitSlots:     semaphore.NewWeighted(int64(cmp.Or(config.MaxGitPrograms, max(minGitPrograms, runtime.GOMAXPROCS(0))))),
-		repositories: make(map[string]func() (*Repository, error)),
+		directory:      directory,
+		logger:         cmp.Or(config.Logger, slog.Default()),
+		caches:         newCaches(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		gitSlots:       semaphore.NewWeighted(int64(cmp.Or(config.MaxGitPrograms, max(minGitPrograms, runtime.GOMAXPROCS(0))))),
+		packBuildSlots: semaphore.NewWeighted(int64(max(2, getBulkWorkerCount()))),
+		repositories:   make(map[string]func() (*Repository, error)),
 	}, nil
 }
 

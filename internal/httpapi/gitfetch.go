@@ -125,22 +125,70 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 	if err != nil {
 		return err
 	}
-	if isClone(repository, fetch) {
-		if err := h.gates.clone.enter(call.ctx); err != nil {
-			return err
-		}
-		defer h.gates.clone.leave()
-	}
 	messages := h.config.Repo.ListNotices(call.getRepoRequest())
 	if !h.config.Node.GetStatus().HasQuorum {
 		call.markStale(true)
 		messages = append(messages, staleFetchMessage)
 	}
+	output := gitproto.InjectMessages(flushingWriter{call}, messages)
+	isPlain := call.isGitVersion2() && !fetch.HasOtherArguments && (fetch.AcceptsThinPack || len(fetch.Haves) == 0)
+	if isPlain {
+		if err := serveSmallFetch(call, repository, fetch, output); !errors.Is(err, gitstore.ErrPackTooLarge) {
+			return err
+		}
+	}
+	if isClone(repository, fetch) {
+		if isPlain && fetch.IsDone && fetch.AcceptsOffsetDeltas {
+			return h.serveClone(call, repository, fetch, output)
+		}
+		if err := h.gates.clone.enter(call.ctx); err != nil {
+			return err
+		}
+		defer h.gates.clone.leave()
+	}
 	protocolVersion := 0
 	if call.isGitVersion2() {
 		protocolVersion = 2
 	}
-	return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), gitproto.InjectMessages(flushingWriter{call}, messages))
+	return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), output)
+}
+
+// serveSmallFetch has written nothing if it returns gitstore.ErrPackTooLarge.
+func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, output io.Writer) error {
+	reply, err := repository.AnswerSmallFetch(call.ctx, gitstore.Fetch{
+		Wants: fetch.Wants, Haves: fetch.Haves, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs,
+	})
+	if err != nil {
+		return err
+	}
+	encoded := fetch.AppendReplyHeader(nil, reply.Common, reply.Pack != nil)
+	if reply.Pack != nil {
+		encoded = append(gitproto.AppendSideband(encoded, gitproto.BandData, reply.Pack), gitproto.FlushPacket...)
+	}
+	_, err = output.Write(encoded)
+	return err
+}
+
+// serveClone sends a cached pack and what has changed since it was generated.
+func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, output io.Writer) error {
+	if _, err := output.Write(fetch.AppendReplyHeader(nil, nil, true)); err != nil {
+		return err
+	}
+	stopKeepalives := startKeepalives(call, keepaliveInterval)
+	err := h.gates.clone.run(call.ctx, func() error {
+		clone, err := repository.PrepareClone(call.ctx, fetch.Wants, fetch.OmitsBlobs)
+		if stopKeepalives(); err != nil {
+			return err
+		}
+		return clone.WritePack(gitproto.NewPackWriter(output))
+	})
+	stopKeepalives()
+	ending := []byte(gitproto.FlushPacket)
+	if err != nil {
+		ending = gitproto.AppendSideband(nil, gitproto.BandError, []byte(gitproto.SanitizeMessage(h.convertError(call, err).Message)+"\n"))
+	}
+	_, err = output.Write(ending)
+	return err
 }
 
 // prepareFetch makes the Git directory able to answer fetch.
@@ -162,7 +210,7 @@ func (h *Handler) prepareFetch(call *exchange, fetch *gitproto.FetchRequest) (*g
 // isClone reports whether fetch asks for history and offers none. A partial
 // clone's request for blobs offers none either, but is cheap.
 func isClone(repository *gitstore.Repository, fetch *gitproto.FetchRequest) bool {
-	if fetch.HaveCount > 0 {
+	if len(fetch.Haves) > 0 {
 		return false
 	}
 	objectType, err := repository.GetType(fetch.Wants[0])

@@ -190,3 +190,43 @@ func TestManyRefsArePushedAdvertisedAndFetched(t *testing.T) {
 		requireEqual(t, "refs", mirror.RunGit("for-each-ref"), writer.RunGit("for-each-ref", "refs/heads"))
 	})
 }
+
+func TestLargeClonesFollowTheRefsAlthoughTheirPackIsCached(t *testing.T) {
+	fixture := newHTTPFixture(t)
+	writer := fixture.Clone("alice", "a")
+	// The text exceeds the size of a pack that is built in memory.
+	writer.CommitFile("table.txt", hex.EncodeToString([]byte(generateBytes(2, 9<<20))))
+	writer.RunGit("tag", "--annotate", "--message=First", "v1")
+	writer.RunGit("push", "origin", "main", "v1")
+	requireExactClone := func() {
+		t.Helper()
+		clone := fixture.Clone("bob", "a")
+		requireEqual(t, "tip", clone.GetRevision("HEAD"), writer.GetRevision("main"))
+		requireEqual(t, "tags", clone.RunGit("tag"), writer.RunGit("tag"))
+		requireEqual(t, "fsck output", clone.RunGit("fsck", "--strict", "--unreachable"), "")
+	}
+	requireExactClone()
+
+	pushHistory(writer, 2)
+	writer.RunGit("revert", "--no-edit", "HEAD~2..HEAD")
+	writer.RunGit("tag", "--annotate", "--message=Second", "v2")
+	writer.RunGit("push", "origin", "main", "v2")
+	requireExactClone()
+
+	writer.RunGit("tag", "--delete", "v1")
+	writer.RunGit("push", "origin", "--delete", "v1")
+	requireExactClone()
+}
+
+func TestAFetchNegotiatesPastManyUnpushedCommits(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, cloneFlag string) {
+		fixture := newHTTPFixture(t)
+		reader, writer := fixture.Clone("bob", "c", cloneFlag), fixture.Clone("alice", "a")
+		for range 40 {
+			reader.RunGit("commit", "--allow-empty", "--message=Unpushed")
+		}
+		tip := pushHistory(writer, 1)[0]
+		requireContains(t, reader.RunGit("-c", "fetch.unpackLimit=1", "fetch", "--progress"), "Receiving objects: 100% (3/3)")
+		requireEqual(t, "fetched tip", reader.GetRevision("origin/main"), tip)
+	})
+}

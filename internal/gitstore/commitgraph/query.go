@@ -146,3 +146,33 @@ func (g *Graph) FindMergeBases(left, right oid.ID, load Loader) ([]oid.ID, error
 	})
 	return bases, nil
 }
+
+// ListExclusive returns, parents first, the commits that included reach and excluded do not. It stops at limit commits.
+func (g *Graph) ListExclusive(included, excluded []oid.ID, limit int, load Loader) ([]oid.ID, error) {
+	indexes := make([]uint32, 0, len(included)+len(excluded))
+	for _, commit := range slices.Concat(included, excluded) {
+		index, err := g.loadCommit(commit, load)
+		if err != nil {
+			return nil, err
+		}
+		indexes = append(indexes, index)
+	}
+	painter := g.newPainter()
+	for position, index := range indexes {
+		if position < len(included) {
+			painter.addFlags(index, flagLeft)
+		} else {
+			painter.addFlags(index, flagExcluded)
+		}
+	}
+	var commits []oid.ID
+	painter.paint(func(index uint32, flags uint8) uint8 {
+		if len(commits) == limit {
+			return flagExcluded
+		}
+		commits = append(commits, painter.graph.ids[index])
+		return flags
+	})
+	slices.Reverse(commits)
+	return commits, nil
+}

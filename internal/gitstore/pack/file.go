@@ -51,6 +51,7 @@ type BaseCache struct {
 func NewBaseCache(byteLimit int64) *BaseCache {
 	return &BaseCache{entries: otter.Must(&otter.Options[baseKey, baseValue]{
 		MaximumWeight: uint64(byteLimit),
+		Executor:      func(task func()) { task() }, // Evicting inline is cheaper than waking a goroutine.
 		Weigher:       func(_ baseKey, value baseValue) uint32 { return uint32(len(value.content) + cacheEntryOverhead) },
 	})}
 }

@@ -1,0 +1,122 @@
+package gitstore
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/gitstore/object"
+	"causal.example/causal/internal/oid"
+)
+
+// MaxAttributeFileCount is the limit on the .gitattributes files of a commit.
+const MaxAttributeFileCount = 100_000
+
+const attributesFileName = ".gitattributes"
+
+// ListAttributeFiles returns the regular files of commit that are named
+// .gitattributes, in tree order. The result is memoized for every subtree, so a
+// commit costs only the trees that are new. The first call reads all of them, in parallel.
+func (r *Reader) ListAttributeFiles(ctx context.Context, commit oid.ID) ([]File, error) {
+	tree, err := r.GetTree(commit)
+	if err != nil {
+		return nil, err
+	}
+	search := attributeSearch{reader: r, ctx: ctx, workerSlots: make(chan struct{}, getBulkWorkerCount())}
+	return search.listFiles(tree, 0)
+}
+
+type attributeSearch struct {
+	reader      *Reader
+	ctx         context.Context
+	workerSlots chan struct{}
+	// results repeats the cache, which may evict the subtrees of a tree bomb. It maps oid.ID to []File.
+	results sync.Map
+}
+
+// attributeSource is an entry that is an attributes file, or a subtree that may have some.
+type attributeSource struct {
+	prefix string
+	files  []File
+	err    error
+}
+
+func (s *attributeSearch) findResult(tree oid.ID) ([]File, bool) {
+	if files, isCached := s.reader.caches.attributeFiles.GetIfPresent(tree); isCached {
+		return files, true
+	}
+	result, isKnown := s.results.Load(tree)
+	files, _ := result.([]File)
+	return files, isKnown
+}
+
+func (s *attributeSearch) listFiles(tree oid.ID, directoryLength int) ([]File, error) {
+	files, isKnown := s.findResult(tree)
+	if isKnown {
+		return files, nil
+	}
+	if directoryLength > filekey.MaxPathLength {
+		return nil, newInvalidError("a path to tree %s is longer than the limit of %d bytes", tree, filekey.MaxPathLength)
+	}
+	sources, err := s.listSources(tree, directoryLength)
+	if err != nil {
+		return nil, err
+	}
+	for _, source := range sources {
+		if source.err != nil {
+			return nil, source.err
+		}
+		if len(files)+len(source.files) > MaxAttributeFileCount {
+			return nil, newInvalidError("tree %s has more than %d %s files", tree, MaxAttributeFileCount, attributesFileName)
+		}
+		for _, file := range source.files {
+			files = append(files, File{Path: source.prefix + file.Path, Entry: file.Entry})
+		}
+	}
+	s.results.Store(tree, files)
+	s.reader.caches.attributeFiles.Set(tree, files)
+	return files, nil
+}
+
+// listSources searches each subtree of tree on a free worker, or else itself. It stops at a failure that it sees.
+func (s *attributeSearch) listSources(tree oid.ID, directoryLength int) (sources []*attributeSource, err error) {
+	content, err := s.reader.peekTree(tree)
+	if err = errors.Join(err, s.ctx.Err()); err != nil {
+		return nil, err
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for len(content) > 0 {
+		entry, length, err := object.ParseTreeEntry(content)
+		if err != nil {
+			return nil, newCorruptionError(tree, err)
+		}
+		if content = content[length:]; entry.Mode.IsRegular() && string(entry.Name) == attributesFileName {
+			sources = append(sources, &attributeSource{files: []File{{Path: attributesFileName, Entry: newEntry(entry)}}})
+		}
+		if entry.Mode != object.ModeTree {
+			continue
+		}
+		source := &attributeSource{prefix: string(entry.Name) + "/"}
+		sources = append(sources, source)
+		var isKnown bool
+		if source.files, isKnown = s.findResult(entry.ID); isKnown {
+			continue
+		}
+		subtree := entry.ID
+		search := func() { source.files, source.err = s.listFiles(subtree, directoryLength+len(source.prefix)) }
+		select {
+		case s.workerSlots <- struct{}{}:
+			workers.Go(func() {
+				defer func() { <-s.workerSlots }()
+				search()
+			})
+		default:
+			if search(); source.err != nil {
+				return sources, nil
+			}
+		}
+	}
+	return sources, nil
+}
