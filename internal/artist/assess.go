@@ -127,6 +127,7 @@ func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 
 // checkFiles asks the server about any number of paths. branch is from findBranch.
 func (s *Session) checkFiles(ctx context.Context, branch api.Branch, baseRevision string, paths []string) (statuses []api.FileStatus, isStale bool, err error) {
+	defer s.reporter.StartSpinner("Checking", len(paths))()
 	for batch := range slices.Chunk(paths, api.MaxBatchSize) {
 		reply, isBatchStale, err := s.server.CheckFiles(ctx, api.CheckRequest{Branch: branch.Name, BaseRevision: baseRevision, Paths: batch})
 		if err != nil {
@@ -261,6 +262,6 @@ func (s *Session) findStanding(ctx context.Context, scope string, file localFile
 		return result, nil
 	}
 	links, err := s.readLinks(ctx, scope, file.path)
-	result.isEdited = !links.hasContent(content)
+	result.isEdited = !links.isCarry(baseContent, content)
 	return result, err
 }

@@ -40,7 +40,16 @@ func (l linkList) findPositions(content oid.ID) []int {
 	return positions
 }
 
-func (l linkList) hasContent(content oid.ID) bool { return len(l.findPositions(content)) > 0 }
+// isCarry reports whether changing a file from oldContent to content moves it up
+// the chain. Any other change is an edit, a return to an earlier link included.
+func (l linkList) isCarry(oldContent, content oid.ID) bool {
+	oldPositions, positions := l.findPositions(oldContent), l.findPositions(content)
+	return len(positions) > 0 && (len(oldPositions) == 0 || slices.Max(positions) > oldPositions[0])
+}
+
+func (l linkList) isVoid(content oid.ID) bool {
+	return len(l.findPositions(content)) == 0 && slices.ContainsFunc(l, func(link api.Link) bool { return link.Content == formatID(content) })
+}
 
 // isLater reports whether both contents are links, and every link with the
 // first is after every link with the second.
@@ -81,12 +90,16 @@ func (s *Session) containsRevision(ctx context.Context, commit oid.ID, revision 
 func (s *Session) integrate(ctx context.Context, scope string, local, target oid.ID) (oid.ID, error) {
 	return s.workingCopy.Integrate(ctx, local, target, func(localFile, pushedFile workcopy.File) (workcopy.File, bool, error) {
 		links, err := s.readLinks(ctx, scope, localFile.Path)
+		if err != nil || len(links) == 0 {
+			return localFile, false, err
+		}
+		baseFile, err := s.workingCopy.LookUpFile(s.base, localFile.Path)
 		switch {
-		case err != nil || len(links) == 0:
+		case err != nil:
 			return localFile, false, err
 		case links.isLater(localFile.ID, pushedFile.ID):
 			return localFile, true, nil
-		case links.hasContent(localFile.ID):
+		case links.isCarry(baseFile.ID, localFile.ID):
 			return pushedFile, true, nil
 		}
 		// The local edit may follow an unpushed carry of the same version.

@@ -189,17 +189,20 @@ func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared merg
 	}
 	ourPosition, ourError := s.findPosition(ctx, links, merge.ours, file.ours.ID)
 	theirPosition, theirError := s.findPosition(ctx, links, merge.theirs, file.theirs.ID)
-	isOurEdit, editError := s.isUnpushedEdit(file.ours, ourPosition)
-	if err := cmp.Or(ourError, theirError, editError); err != nil {
+	baseFile, baseError := s.workingCopy.LookUpFile(s.base, file.ours.Path)
+	if err := cmp.Or(ourError, theirError, baseError); err != nil {
 		return verdict{}, err
 	}
 	isTheirChange := file.theirs.ID != file.ancestor.ID
-	// The chain cannot order a change that it has never seen, not even as a void link.
-	isTheirEdit := isTheirChange && !slices.ContainsFunc(links, func(link api.Link) bool { return link.Content == formatID(file.theirs.ID) })
+	// The chain cannot order an edit that it has not accepted.
+	isUnknownEdit := func(oldContent, content oid.ID) bool {
+		return content != oldContent && !links.isCarry(oldContent, content) && !links.isVoid(content)
+	}
+	isOurEdit, isTheirEdit := isUnknownEdit(baseFile.ID, file.ours.ID), isUnknownEdit(file.ancestor.ID, file.theirs.ID)
 	switch {
 	case isOurEdit && !isTheirEdit:
 		return verdict{file: &file.ours}, nil
-	case theirPosition > ourPosition:
+	case theirPosition > ourPosition && !isOurEdit:
 		return verdict{file: &file.theirs, link: &links[theirPosition]}, nil
 	case isTheirChange && shared.source != nil:
 		return s.judgeForeignEdit(ctx, shared, file, theirPosition)
@@ -209,12 +212,6 @@ func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared merg
 		return applyChoice(shared, file), nil
 	}
 	return verdict{}, nil
-}
-
-// isUnpushedEdit reports content that is neither a link nor the base revision's.
-func (s *Session) isUnpushedEdit(file workcopy.File, position int) (bool, error) {
-	baseFile, err := s.workingCopy.LookUpFile(s.base, file.Path)
-	return position == offChain && baseFile.ID != file.ID, err
 }
 
 // judgeForeignEdit decides a file that the source changed in its own scope.

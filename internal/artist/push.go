@@ -23,6 +23,11 @@ const (
 // that the commit became.
 func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
 	s.followReplica()
+	if !request.IsCarry {
+		if err := s.workingCopy.UploadLFSObjects(ctx, request.Commit); err != nil {
+			return oid.Zero, refuse(api.CodeUnavailable, "The upload did not finish, so nothing was pushed.", err.Error(), "Run the command again to resume.")
+		}
+	}
 	result, err := s.workingCopy.Push(ctx, request)
 	if err != nil {
 		return oid.Zero, refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",

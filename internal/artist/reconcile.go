@@ -124,6 +124,7 @@ func (s *Session) sendReleases(ctx context.Context, locks map[string]api.Lock) (
 			lockIDs = append(lockIDs, lockID)
 		}
 	}
+	defer s.reporter.StartSpinner("Unlocking", len(lockIDs))()
 	for batch := range slices.Chunk(lockIDs, api.MaxBatchSize) {
 		reply, err := s.server.Release(ctx, api.ReleaseRequest{LockIDs: batch})
 		if err != nil {

@@ -45,6 +45,8 @@ type Reporter interface {
 	Notify(Notice)
 	// StartProgress shows a progress bar for total steps until finish is called.
 	StartProgress(label string, total int) (advance, finish func())
+	// StartSpinner shows that one request for fileCount files is running, until finish is called.
+	StartSpinner(label string, fileCount int) (finish func())
 	// GetTerminal returns where Git may draw its progress meters, or nil.
 	GetTerminal() io.Writer
 }

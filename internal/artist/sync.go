@@ -153,7 +153,7 @@ func (s *Session) fetchRevisions(ctx context.Context, links []api.Link) (map[str
 // revision that it became. The result is zero if the branch has moved, in which
 // case the next lock request finds out what is still missing.
 func (s *Session) publishCarry(ctx context.Context, branch api.Branch, carry oid.ID) (oid.ID, error) {
-	revision, err := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: carry, SkipHooks: true})
+	revision, err := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: carry, IsCarry: true})
 	if api.GetCode(err) == api.CodeRefMoved {
 		return oid.Zero, nil
 	}

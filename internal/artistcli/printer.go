@@ -22,6 +22,8 @@ import (
 const (
 	// minProgressSteps is the number of steps from which work gets a progress bar.
 	minProgressSteps = 100
+	// minSpinnerFiles is the number of files from which a request gets a spinner.
+	minSpinnerFiles = 5000
 	// maxListedItems bounds the lines of one kind in a text summary. JSON has all.
 	maxListedItems = 20
 )
@@ -75,6 +77,19 @@ func (p *printer) StartProgress(label string, total int) (advance, finish func()
 		mpb.PrependDecorators(decor.Name(label+" "), decor.CountersNoUnit("%d/%d")), mpb.AppendDecorators(decor.Elapsed(decor.ET_STYLE_GO)))
 	return bar.Increment, func() {
 		bar.Abort(true)
+		progress.Wait()
+	}
+}
+
+func (p *printer) StartSpinner(label string, fileCount int) (finish func()) {
+	if !p.isTerminal || fileCount < minSpinnerFiles {
+		return func() {}
+	}
+	progress := mpb.New(mpb.WithOutput(p.stderr))
+	spinner := progress.AddSpinner(0, mpb.BarWidth(1),
+		mpb.PrependDecorators(decor.Name(fmt.Sprintf("%s %d files", label, fileCount))), mpb.AppendDecorators(decor.Elapsed(decor.ET_STYLE_GO)))
+	return func() {
+		spinner.Abort(true)
 		progress.Wait()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -27,44 +28,64 @@ type Ledger struct {
 
 func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledger.json") }
 
-// ReadLedger returns the ledger, which is empty in a new clone.
-func (s *Store) ReadLedger() (Ledger, error) {
-	ledger, _, err := s.readLedger()
-	return ledger, err
+func (l Ledger) clone() Ledger {
+	l.Held, l.Releasing, l.Scopes = maps.Clone(l.Held), maps.Clone(l.Releasing), maps.Clone(l.Scopes)
+	return l
 }
 
-func (s *Store) readLedger() (ledger Ledger, encoded []byte, err error) {
+func (l Ledger) isEqual(other Ledger) bool {
+	isSameLock := func(left, right api.Lock) bool { return left.ID == right.ID && left.Path == right.Path }
+	return l.WasOffline == other.WasOffline && maps.Equal(l.Scopes, other.Scopes) &&
+		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.EqualFunc(l.Releasing, other.Releasing, isSameLock)
+}
+
+// decodedLedger saves decoding a file again, which dominates with 100,000 locks.
+type decodedLedger struct {
+	encoded []byte
+	ledger  Ledger
+}
+
+// ReadLedger returns the ledger, which is empty in a new clone.
+func (s *Store) ReadLedger() (Ledger, error) {
 	path := s.getLedgerPath()
-	ledger = Ledger{Version: formatVersion, Held: map[string]api.Lock{}, Releasing: map[string]api.Lock{}, Scopes: map[string]string{}}
-	encoded, err = os.ReadFile(path)
+	ledger := Ledger{Version: formatVersion, Held: map[string]api.Lock{}, Releasing: map[string]api.Lock{}, Scopes: map[string]string{}}
+	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return ledger, nil, nil
+		return ledger, nil
 	}
 	if err != nil {
-		return ledger, nil, err
+		return ledger, err
+	}
+	if last := s.lastLedger.Load(); last != nil && bytes.Equal(encoded, last.encoded) {
+		return last.ledger.clone(), nil
 	}
 	err = json.Unmarshal(encoded, &ledger)
 	if ledger.Version > formatVersion {
-		return ledger, nil, fmt.Errorf("%s: %w", path, errNewerFormat)
+		return ledger, fmt.Errorf("%s: %w", path, errNewerFormat)
 	}
 	if err != nil || ledger.Held == nil || ledger.Releasing == nil || ledger.Scopes == nil {
-		return ledger, nil, fmt.Errorf("%s is corrupt; delete it, and repeat any unlock that was made offline", path)
+		return ledger, fmt.Errorf("%s is corrupt; delete it, and repeat any unlock that was made offline", path)
 	}
-	return ledger, encoded, nil
+	s.lastLedger.Store(&decodedLedger{encoded, ledger.clone()})
+	return ledger, nil
 }
 
 // UpdateLedger applies modify to the stored ledger, atomically and durably.
 func (s *Store) UpdateLedger(modify func(*Ledger)) error {
 	return s.withFileLock(s.getLedgerPath(), func() error {
-		ledger, oldEncoded, err := s.readLedger()
+		original, err := s.ReadLedger()
 		if err != nil {
 			return err
 		}
-		modify(&ledger)
+		ledger := original.clone()
+		if modify(&ledger); ledger.isEqual(original) {
+			return nil
+		}
 		encoded, err := json.Marshal(ledger)
-		if err != nil || bytes.Equal(encoded, oldEncoded) {
+		if err != nil {
 			return err
 		}
+		s.lastLedger.Store(&decodedLedger{encoded, ledger})
 		return replaceFile(s.getLedgerPath(), encoded)
 	})
 }

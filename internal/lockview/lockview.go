@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 )
@@ -25,7 +26,10 @@ const formatVersion = 1
 var errNewerFormat = errors.New("its format is newer than this git-causal supports; upgrade git-causal")
 
 // Store is the directory that holds a clone's views and its ledger.
-type Store struct{ directory string }
+type Store struct {
+	directory  string
+	lastLedger atomic.Pointer[decodedLedger]
+}
 
 // NewStore returns the store inside a clone's common Git directory.
 func NewStore(gitDirectory string) *Store {

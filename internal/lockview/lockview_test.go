@@ -65,7 +65,7 @@ func TestTornViewNeverSkipsChanges(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for length := range len(content) {
+	for length := range content {
 		if err := os.WriteFile(store.getViewPath(scope), content[:length], 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -27,30 +27,38 @@ func (c *Copy) GetUpstream(branch string) string {
 	return strings.TrimPrefix(c.Config.Get("branch."+branch+".merge"), "refs/heads/")
 }
 
-// FindBaseRevision returns the newest pushed ancestor of HEAD, or zero if it
-// has none. On a pushed branch only that branch counts, which avoids reading
-// thousands of remote-tracking refs.
+// FindBaseRevision returns the newest pushed ancestor of HEAD, or zero if it has
+// none. Comparing with every remote-tracking ref takes 100 ms at 12,000 branches,
+// so where it can, it compares only with the branch itself or with its parent.
 func (c *Copy) FindBaseRevision(ctx context.Context) (oid.ID, error) {
 	if c.Head.IsZero() {
 		return oid.Zero, nil
 	}
-	for _, branch := range []string{c.Branch, c.GetUpstream(c.Branch)} {
-		if branch == "" {
-			continue
-		}
-		tip, err := c.ResolveCommit(ctx, c.GetTrackingRef(branch))
-		if err != nil || tip == c.Head {
-			return tip, err
-		}
-		if tip.IsZero() {
-			continue
-		}
-		base, err := c.FindMergeBase(ctx, c.Head, tip)
-		if err != nil || branch == c.Branch || base == c.Head {
-			return base, err
-		}
+	if base, err := c.findCommonAncestor(ctx, c.Branch); err != nil || !base.IsZero() {
+		return base, err
+	}
+	origin, err := c.readBranchOrigin(ctx, c.Branch)
+	if err != nil {
+		return oid.Zero, err
+	}
+	base, err := c.findCommonAncestor(ctx, origin.parent)
+	if err != nil || base == c.Head || (origin.hasOnlyOwnCommits && base.String() == origin.startCommit) {
+		return base, err
 	}
 	return c.FindForkPoint(ctx, c.Head)
+}
+
+// findCommonAncestor returns the merge base of HEAD and a branch of the server,
+// or zero if the clone knows no such branch.
+func (c *Copy) findCommonAncestor(ctx context.Context, branch string) (oid.ID, error) {
+	if branch == "" {
+		return oid.Zero, nil
+	}
+	tip, err := c.ResolveCommit(ctx, c.GetTrackingRef(branch))
+	if err != nil || tip.IsZero() || tip == c.Head {
+		return tip, err
+	}
+	return c.FindMergeBase(ctx, c.Head, tip)
 }
 
 // FindForkPoint returns the nearest first-parent ancestor of tip that is on
@@ -74,7 +82,9 @@ func (c *Copy) ListUnpushed(ctx context.Context, tip oid.ID, options ...string) 
 }
 
 func (c *Copy) listCommits(ctx context.Context, arguments ...string) ([]oid.ID, error) {
-	return readIDs(ctx, c.Git, append([]string{"rev-list", "--topo-order", "--reverse"}, arguments...)...)
+	// With a commit graph, this order is four times slower when it excludes thousands of branches.
+	git := c.Git.WithSetting("core.commitGraph", "false")
+	return readIDs(ctx, git, append([]string{"rev-list", "--topo-order", "--reverse"}, arguments...)...)
 }
 
 // FindMergeBase returns a best common ancestor, or zero if there is none.
@@ -138,30 +148,58 @@ func (c *Copy) ListUnpushedPaths(ctx context.Context, branch string) ([]string, 
 // FindParentBranch returns the branch that branch was created from according to
 // its upstream or the reflogs, or "" if they do not say.
 func (c *Copy) FindParentBranch(ctx context.Context, branch string) (string, error) {
-	if upstream := c.GetUpstream(branch); upstream != "" && upstream != branch {
-		return upstream, nil
+	origin, err := c.readBranchOrigin(ctx, branch)
+	return origin.parent, err
+}
+
+// branchOrigin is what the clone remembers of a local branch's creation.
+type branchOrigin struct {
+	parent      string
+	startCommit string
+	// hasOnlyOwnCommits reports that nothing but "git commit" has moved the branch.
+	hasOnlyOwnCommits bool
+}
+
+func (c *Copy) readBranchOrigin(ctx context.Context, branch string) (branchOrigin, error) {
+	var origin branchOrigin
+	if branch == "" {
+		return origin, nil
+	}
+	if upstream := c.GetUpstream(branch); upstream != branch {
+		origin.parent = upstream
 	}
 	entries, err := c.readReflog(ctx, "refs/heads/"+branch)
 	if err != nil || len(entries) == 0 {
-		return "", err
+		return origin, err
 	}
 	startCommit, startPoint, isCreation := strings.Cut(entries[len(entries)-1], " branch: Created from ")
 	if !isCreation {
-		return "", nil
+		return origin, nil
 	}
-	if startPoint != "HEAD" {
-		return c.TrimBranchPrefix(startPoint), nil
+	origin.startCommit = startCommit
+	origin.hasOnlyOwnCommits = !slices.ContainsFunc(entries[:len(entries)-1], func(entry string) bool {
+		_, subject, _ := strings.Cut(entry, " ")
+		return !strings.HasPrefix(subject, "commit: ")
+	})
+	if origin.parent == "" && startPoint != "HEAD" {
+		origin.parent = c.TrimBranchPrefix(startPoint)
 	}
-	if entries, err = c.readReflog(ctx, "HEAD"); err != nil {
-		return "", err
+	if origin.parent == "" {
+		origin.parent, err = c.findCheckoutSource(ctx, branch, startCommit)
 	}
+	return origin, err
+}
+
+// findCheckoutSource returns the branch that HEAD was on when branch was created at startCommit.
+func (c *Copy) findCheckoutSource(ctx context.Context, branch, startCommit string) (string, error) {
+	entries, err := c.readReflog(ctx, "HEAD")
 	for _, entry := range slices.Backward(entries) {
 		move, isCheckout := strings.CutPrefix(entry, startCommit+" checkout: moving from ")
-		if parent, isMatch := strings.CutSuffix(move, " to "+branch); isCheckout && isMatch {
-			return parent, nil
+		if source, isMatch := strings.CutSuffix(move, " to "+branch); isCheckout && isMatch {
+			return source, nil
 		}
 	}
-	return "", nil
+	return "", err
 }
 
 // readReflog returns the commit and subject of each entry, newest first.

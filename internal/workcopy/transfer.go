@@ -41,8 +41,9 @@ type PushRequest struct {
 	// Ref is the full name of the ref on the server.
 	Ref     string
 	Options []string
-	// SkipHooks skips the pre-push hook, and with it the upload of LFS objects.
-	SkipHooks bool
+	// IsCarry marks a commit with nothing of the user's: it has no LFS objects to
+	// upload, and skips the pre-push hook.
+	IsCarry bool
 }
 
 // PushResult is the server's or Git's decision about a push.
@@ -53,18 +54,18 @@ type PushResult struct {
 	Messages []string
 }
 
-// Push sends one commit. An error means that no decision arrived, so the ref
-// may or may not have been updated.
+// Push sends one commit, after UploadLFSObjects. An error means that no decision
+// arrived, so the ref may or may not have been updated.
 func (c *Copy) Push(ctx context.Context, request PushRequest) (PushResult, error) {
 	arguments := []string{"push", "--porcelain", c.getProgressOption(), "--no-follow-tags", "--no-recurse-submodules"}
 	for _, option := range request.Options {
 		arguments = append(arguments, "--push-option="+option)
 	}
-	if request.SkipHooks {
+	if request.IsCarry {
 		arguments = append(arguments, "--no-verify")
 	}
 	refspec := request.Commit.String() + ":" + request.Ref
-	stdout, stderr, err := c.withProgress().Capture(ctx, append(arguments, "--", c.Remote, refspec)...)
+	stdout, stderr, err := c.withProgress().WithEnvironment("GIT_LFS_SKIP_PUSH=1").Capture(ctx, append(arguments, "--", c.Remote, refspec)...)
 	var result PushResult
 	for line := range strings.Lines(stderr) {
 		if message, ok := strings.CutPrefix(line, "remote: "); ok {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -175,17 +176,24 @@ func (c *Copy) Diff(ctx context.Context, from, to oid.ID) ([]Difference, error) 
 	if from == to {
 		return nil, nil
 	}
-	output, err := c.Git.Read(ctx, "diff-tree", "-r", "-z", "--no-renames", "--no-abbrev",
+	// diff-tree has no use for the index, but would expand a sparse one to every file.
+	git := c.Git.WithEnvironment("GIT_INDEX_FILE=" + filepath.Join(c.gitDirectory, "absent-index"))
+	output, err := git.Read(ctx, "diff-tree", "-r", "-z", "--no-renames", "--no-abbrev",
 		cmp.Or(from, object.EmptyTreeID).String(), cmp.Or(to, object.EmptyTreeID).String())
 	if err != nil {
 		return nil, err
 	}
+	return parseRawDiff(output)
+}
+
+// parseRawDiff decodes Git's raw diff format with NUL separators.
+func parseRawDiff(output string) ([]Difference, error) {
 	var differences []Difference
 	for record := range slices.Chunk(gitcli.SplitFields(output), 2) {
 		// The header is ":oldMode newMode oldID newID status".
 		header := strings.Fields(strings.TrimPrefix(record[0], ":"))
 		if len(record) != 2 || len(header) != 5 {
-			return nil, fmt.Errorf("git diff-tree printed the invalid record %q", record)
+			return nil, fmt.Errorf("invalid record %q in a raw diff", record)
 		}
 		oldFile, oldError := parseFile(record[1], header[0], header[2])
 		newFile, newError := parseFile(record[1], header[1], header[3])

@@ -69,9 +69,9 @@ func (s *studio) join(user, replicaName string) artist {
 }
 
 // joinWithClone returns a clone that git-causal made.
-func (s *studio) joinWithClone(user, replicaName string, flags ...string) artist {
+func (s *studio) joinWithClone(user, replicaName string) artist {
 	a := artist{s.cluster.NewUserShell(user), s.t}
-	a.runCausal(append([]string{"clone", s.GetURL(replicaName), "game"}, flags...)...)
+	a.runCausal("clone", s.GetURL(replicaName), "game")
 	return a.enter("game")
 }
 

@@ -221,3 +221,23 @@ func TestMergeAsksWhenAnotherScopeDiscardedAnEdit(t *testing.T) {
 
 	studio.expectPushed("main", harbor, "harbor v1")
 }
+
+func TestUnpushedRevertIsAnEditAndIsNeverDropped(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.edit(harbor, "harbor v1")
+	bob.RunGit("pull")
+	bob.RunGit("switch", "-c", "props")
+	bob.edit(docks, "docks v1")
+	alice.CommitFile(harbor, "harbor v0")
+
+	alice.runCausal("merge", "props")
+	alice.expectFile(harbor, "harbor v0")
+
+	bob.RunGit("switch", "main")
+	bob.edit(harbor, "harbor v2")
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit"))
+	alice.runCausal("submit")
+	studio.expectPushed("main", harbor, "harbor v2")
+	studio.expectPushed("main", docks, "docks v1")
+}
