@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -46,7 +47,11 @@ func BuildProgram(t testing.TB, name string) string {
 	}
 	path := filepath.Join(getBinDirectory(), name)
 	build, _ := builds.LoadOrStore(name, sync.OnceValue(func() error {
-		command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", isRaceEnabled()), "-o", path, modulePath+"/cmd/"+name)
+		if err := trackSourceFiles(); err != nil {
+			return err
+		}
+		// Linking without debug information takes half the time.
+		command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", fmt.Sprintf("-race=%t", isRaceEnabled()), "-o", path, modulePath+"/cmd/"+name)
 		if output, err := command.CombinedOutput(); err != nil {
 			return fmt.Errorf("build %s: %w\n%s", name, err, output)
 		}
@@ -56,6 +61,21 @@ func BuildProgram(t testing.TB, name string) string {
 		t.Fatal(err)
 	}
 	return path
+}
+
+// trackSourceFiles lists the module's directories. The go command records that,
+// and so reuses a cached test result only while the programs' source is the same.
+func trackSourceFiles() error {
+	output, err := exec.Command("go", "list", "-f", "{{.Dir}}", modulePath+"/...").Output()
+	if err != nil {
+		return fmt.Errorf("list the packages of %s: %w", modulePath, err)
+	}
+	for directory := range strings.Lines(string(output)) {
+		if _, err := os.ReadDir(strings.TrimSpace(directory)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func isRaceEnabled() bool {
