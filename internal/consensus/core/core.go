@@ -111,6 +111,9 @@ func New(config Config) (*Core, error) {
 	}
 	c.compaction = newCompactionState(config.RetainedLogBytes)
 	c.disk = newDiskState(state, c.isJoining())
+	if c.disk.isCopy {
+		c.logger.Warn("the log files are copies; waiting until every other voter, or a leader, has checked them")
+	}
 	c.quorum = quorumState{confirmedAt: distantPast, electionSeenAt: distantPast}
 
 	var err error

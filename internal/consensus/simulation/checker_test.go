@@ -4,7 +4,10 @@ import (
 	"errors"
 	"maps"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"causal.example/causal/internal/consensus/core"
+	"causal.example/causal/internal/consensus/wire"
 	"causal.example/causal/internal/state"
 )
 
@@ -21,7 +24,7 @@ type operation struct {
 	isRefused bool
 }
 
-// checker holds the safety properties. It sees only what clients and state machines see.
+// checker holds the safety properties. It sees only the inputs and outputs of the replicas.
 type checker struct {
 	// operations is keyed by the command's bytes, which are unique.
 	operations map[string]*operation
@@ -111,6 +114,19 @@ func (c *checker) checkStatus(status core.Status) {
 		failRun("replicas %s and %s both led term %d", previous, status.Name, status.Term)
 	}
 	c.leaders[status.Term] = status.Name
+}
+
+// checkVoteIsDurable checks that a replica requests or grants a vote only after it has stored its own.
+func checkVoteIsDurable(message *raftpb.Message, durable *wire.ReplicaState) {
+	candidateID := message.GetFrom()
+	if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
+		candidateID = message.GetTo()
+	} else if message.GetType() != raftpb.MsgVote {
+		return
+	}
+	if durable.GetTerm() < message.GetTerm() || durable.GetTerm() == message.GetTerm() && durable.GetVote() != candidateID {
+		failRun("%v was sent while the log held %v", message, durable)
+	}
 }
 
 // checkFinalState checks that a replica holds every accepted command.

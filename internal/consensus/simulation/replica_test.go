@@ -81,7 +81,7 @@ func (r *replica) startSession(machine observedMachine, previous *core.Core) {
 	requireNoError(err)
 	p.core, err = core.New(config)
 	requireNoError(err)
-	r.process = p
+	r.process, p.durableState = p, config.Recovered.State
 	p.scheduleTick()
 }
 
@@ -123,6 +123,8 @@ type process struct {
 	logFS   *failingFS
 	staged  storage.StagedSnapshot
 	status  core.Status
+	// durableState is the last state that the log has stored.
+	durableState *wire.ReplicaState
 	// pendingCount is the number of commands and barriers without a reply.
 	pendingCount int
 	// clock is the time of the last input.
@@ -172,6 +174,7 @@ func (p *process) performOutput() {
 	p.isDrainScheduled, p.status = false, p.core.GetStatus()
 	w.checker.checkStatus(p.status)
 	for _, message := range output.Messages {
+		checkVoteIsDurable(message.Envelope.GetRaft(), p.durableState)
 		w.sendMessage(r.name, message)
 	}
 	if output.Write != nil {
@@ -228,6 +231,7 @@ func (p *process) startWrite(record *wire.LogRecord) {
 		if err := p.storage.Write(record, staged); err != nil {
 			p.handleInput(func() { p.core.Halt(err) })
 		} else {
+			p.durableState = record.State
 			p.scheduleInput(halfLatency, p.core.FinishWrite)
 		}
 	})

@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// These scenarios need faults in an order that random seeds rarely produce.
+
+func (w *world) setIsolated(r *replica, isIsolated bool) {
+	for _, other := range w.replicas {
+		w.getLink(r.name, other.name).isCut, w.getLink(other.name, r.name).isCut = isIsolated, isIsolated
+	}
+}
+
+// Only a and b store a command. The power fails before a has stored b's mark, and b is restored from a
+// copy without the command. No replica can tell that the copy is old, and a becomes unreachable at some
+// point of the restart. Replicas b and c must not elect a leader.
+func TestOldCopyThatNoPeerRemembersCannotLoseACommand(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		runThreeVoters(t, seed, false, func(w *world) {
+			a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
+			c.cutPower()
+			backup := b.disk.cloneDurable()
+			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
+			a.cutPower()
+			b.cutPower()
+			b.disk = backup
+			markAsCopy(b.getLogOptions())
+			for _, r := range w.replicas {
+				r.startProcess()
+			}
+			w.runFor(time.Duration(seed) * 10 * time.Millisecond)
+			w.setIsolated(a, true)
+			w.startCommitStream(100 * time.Millisecond)
+			w.runFor(8 * time.Second)
+			w.setIsolated(a, false)
+			w.waitUntilReady(w.replicas)
+			w.requireSuccess("a barrier", b.process.callBarrier)
+		})
+	}
+}
+
+// The leader of four voters commits the removal of d and tells only d, which leaves. Replicas b and c are
+// a majority of the new table but not of the old one, so they must learn from d that it is committed.
+func TestSurvivorsLearnOfACommittedRemovalFromTheRemovedReplica(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b", "c", "d")
+	if err := runWorld(w, func() {
+		w.formCluster(w.replicas)
+		w.runFor(time.Second)
+		leader, survivors := w.replicas[0], w.replicas[1:3]
+		for _, r := range survivors {
+			r.syncDelay = 50 * time.Millisecond
+		}
+		leader.process.handleInput(func() { leader.process.core.RemoveMember("d", func(_ uint64, err error) { requireNoError(err) }) })
+		w.runFor(20 * time.Millisecond)
+		for _, r := range survivors {
+			w.getLink("a", r.name).isCut = true
+		}
+		w.requireWithin(time.Second, "d has left", func() bool { return w.getReplica("d").getStatus().Err != nil })
+		leader.cutPower()
+		w.requireWithin(5*time.Second, "a survivor leads", func() bool {
+			return slices.ContainsFunc(survivors, func(r *replica) bool { return r.getStatus().Leader == r.name })
+		})
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
