@@ -98,6 +98,8 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	}
 	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch, kill the leader halfway through")
 	command.MarkFlagsMutuallyExclusive("cluster", "kill-leader")
+	set.StringVar(&flags.scenario.ClientExecutable, "git-causal", "", "path of git-causal (default: found like causald)")
+	set.Int64Var(&flags.scenario.LargeAssetBytes, "large-asset-bytes", 0, "size of the largest LFS objects (default: 2 GiB, or 48 MiB at scale small)")
 	set.BoolVar(&flags.isJSON, "json", false, "print each report as one line of JSON")
 	return flags
 }
@@ -109,6 +111,9 @@ func (f *benchmarkFlags) getTestbedOptions(benchmarks []scenario.Benchmark) (tes
 		options.Local.Links = ""
 	}
 	for _, benchmark := range benchmarks {
+		if benchmark.HasNoLinks && f.manifestPath == "" && options.Local.Links != "" {
+			return options, errors.New(benchmark.Name + " is defined without link delay; pass --rtt " + load.NoLinks)
+		}
 		if benchmark.NeedsLocalCluster && f.manifestPath != "" {
 			return options, errors.New(benchmark.Name + " stops replicas or changes links, so it cannot use --cluster")
 		}

@@ -61,6 +61,14 @@ func (t *Target) NewClient(office int, user *protocol.User) *client.Client {
 	return apiClient
 }
 
+// CloseIdleConnections lets a replica stop without waiting for connections that never sent a request.
+func (t *Target) CloseIdleConnections() {
+	sharedHTTPClient.CloseIdleConnections()
+	for _, office := range t.Offices {
+		office.Endpoint.Close()
+	}
+}
+
 // sharedHTTPClient keeps enough idle connections for the concurrent uploads.
 var sharedHTTPClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: 20 * time.Second}}
 

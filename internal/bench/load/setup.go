@@ -102,8 +102,11 @@ func (d *Driver) LockFiles(ctx context.Context, office int, user *protocol.User,
 	interval := record.Interval{Sent: d.Record.GetTime()}
 	locks, err := d.NewClient(office, user).Lock(ctx, request)
 	interval.Received = d.Record.GetTime()
-	if err != nil || len(locks) != len(files) {
-		return nil, fmt.Errorf("lock %d files in one request: got %d locks: %w", len(files), len(locks), err)
+	if err == nil && len(locks) != len(files) {
+		err = fmt.Errorf("the reply has %d locks", len(locks))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock %d files in one request: %w", len(files), err)
 	}
 	grants := make([]*record.LockRequest, len(locks))
 	for index, lock := range locks {
@@ -194,8 +197,11 @@ func (d *Driver) ReleaseLocks(ctx context.Context, office int, user *protocol.Us
 		reply, err = d.NewClient(office, user).Release(ctx, request)
 		return err
 	})
-	if err != nil || len(reply.Gone) > 0 {
-		return fmt.Errorf("release %d locks in one request: %d were gone: %w", len(grants), len(reply.Gone), err)
+	if err == nil && len(reply.Gone) > 0 {
+		err = fmt.Errorf("%d were gone", len(reply.Gone))
+	}
+	if err != nil {
+		return fmt.Errorf("release %d locks in one request: %w", len(grants), err)
 	}
 	interval.Received = d.Record.GetTime()
 	for _, grant := range grants {

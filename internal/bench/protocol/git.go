@@ -148,8 +148,12 @@ func (e *Endpoint) DownloadClone(user *User, tip oid.ID, timeout time.Duration) 
 // copyPack extracts the pack from the reply to a fetch command.
 func copyPack(reply io.Reader, pack io.Writer) error {
 	reader := gitproto.NewReader(reply)
-	if _, line, err := reader.ReadLine(); err != nil || string(line) != "packfile" {
-		return fmt.Errorf("the reply to a fetch starts with %.300q: %w", line, err)
+	_, line, err := reader.ReadLine()
+	if err != nil {
+		return err
+	}
+	if string(line) != "packfile" {
+		return fmt.Errorf("the reply to a fetch starts with %.300q", line)
 	}
 	return reader.CopySideband(pack, io.Discard)
 }

@@ -95,12 +95,13 @@ func (r *Repository) writeBranches(plans []*branchPlan, batch *Batch) {
 	for _, plan := range plans {
 		random := rand.New(rand.NewPCG(r.Seed, uint64(plan.index)))
 		tree := plan.forkTree
-		for index, edits := range r.drawBranchEdits(plan, &pack) {
+		commits := r.drawBranchEdits(plan, &pack)
+		for index, edits := range commits {
 			tree = tree.Apply(edits, &pack)
 			plan.Tip = pack.AddCommit(r.newCommit(random, plan.forkTime+index+1, "Work on "+plan.Name, tree, plan.Tip))
 		}
 		if plan.index < r.Size.WorkingBranchCount {
-			plan.Tree = tree
+			plan.Tree, plan.Edits = tree, slices.Concat(commits...)
 		}
 		plan.forkTree = nil // Lets the garbage collector free old trees.
 		batch.Branches = append(batch.Branches, plan.Branch)

@@ -9,9 +9,15 @@ import (
 	"testing"
 )
 
-func generateSmall(t *testing.T, seed uint64) *Repository {
+// testSize has two batches of ordinary branches.
+var testSize = Size{
+	FileCount: 3_000, BranchCount: branchesPerBatch + 20, CommitCount: 800, WideDirectoryCount: 2, DirectoryWidth: 300,
+	EditableFileCount: 20, SharedObjectCount: 10, WorkingBranchCount: 20,
+}
+
+func generateRepository(t *testing.T, seed uint64) *Repository {
 	t.Helper()
-	repository, err := Generate(Small, seed)
+	repository, err := Generate(testSize, seed)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -19,7 +25,7 @@ func generateSmall(t *testing.T, seed uint64) *Repository {
 }
 
 func TestSeedDeterminesTheRepository(t *testing.T) {
-	first, same, other := generateSmall(t, 1), generateSmall(t, 1), generateSmall(t, 2)
+	first, same, other := generateRepository(t, 1), generateRepository(t, 1), generateRepository(t, 2)
 	for index, branch := range first.Branches {
 		if branch.Tip != same.Branches[index].Tip || branch.Tip == other.Branches[index].Tip {
 			t.Fatalf("branch %s has the tips %s, %s and %s for the seeds 1, 1 and 2",
@@ -29,7 +35,7 @@ func TestSeedDeterminesTheRepository(t *testing.T) {
 }
 
 func TestGitAgreesWithTheModel(t *testing.T) {
-	repository := generateSmall(t, 3)
+	repository := generateRepository(t, 3)
 	gitDirectory := filepath.Join(t.TempDir(), "small.git")
 	if err := repository.WriteBare(t.Context(), gitDirectory); err != nil {
 		t.Fatal(err)
@@ -43,9 +49,9 @@ func TestGitAgreesWithTheModel(t *testing.T) {
 	}
 	readGitLines("fsck", "--strict", "--no-dangling")
 	for name, counts := range map[string][2]int{
-		"commits":  {len(readGitLines("rev-list", "--all")), Small.CommitCount},
-		"branches": {len(readGitLines("for-each-ref", "--format=%(refname)")), Small.BranchCount},
-		"files":    {len(readGitLines("ls-tree", "-r", "--name-only", "main")), Small.FileCount + 2},
+		"commits":  {len(readGitLines("rev-list", "--all")), testSize.CommitCount},
+		"branches": {len(readGitLines("for-each-ref", "--format=%(refname)")), testSize.BranchCount},
+		"files":    {len(readGitLines("ls-tree", "-r", "--name-only", "main")), testSize.FileCount + 2},
 	} {
 		if counts[0] != counts[1] {
 			t.Errorf("the repository has %d %s; expected %d", counts[0], name, counts[1])
@@ -82,7 +88,7 @@ func TestGitAgreesWithTheModel(t *testing.T) {
 }
 
 func TestContradictoryDimensionsAreRefused(t *testing.T) {
-	size := Small
+	size := testSize
 	size.DirectoryWidth = size.FileCount
 	if _, err := Generate(size, 1); err == nil || !strings.Contains(err.Error(), "wide directories") {
 		t.Errorf("Generate with a directory as large as the repository returned %v", err)

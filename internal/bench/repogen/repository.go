@@ -19,8 +19,9 @@ type Branch struct {
 	Tip  oid.ID
 	// Scope is set for a release branch, which is the trunk of its own scope.
 	Scope string
-	// Tree is the tip's tree. Only working branches have it.
-	Tree *Tree
+	// Tree is the tip's tree, and Edits what the branch did since its fork. Only working branches have them.
+	Tree  *Tree
+	Edits []Edit
 	// forkTime is the number of commits in main's history at the fork.
 	forkTime int
 }

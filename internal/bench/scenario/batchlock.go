@@ -41,7 +41,7 @@ func measureBatchLock(ctx context.Context, s *session) error {
 
 // prepareBatchLocks returns a slow path that locks and releases whole directories from each office in turn.
 func prepareBatchLocks(_ context.Context, s *session) (slowPath, error) {
-	batchSize := pickByScale(s, 250, 10_000)
+	batchSize := pickByScale(s, s.Repository.AssetCount/100, 10_000)
 	batches := make([][]int, batchesPerOffice*len(s.Offices))
 	for index := range batches {
 		var err error

@@ -83,7 +83,7 @@ func (c *clientBenchmark) cloneAll(ctx context.Context) error {
 		return err
 	}
 	c.path = c.Repository.GetPath(files[0])
-	program, err := testbed.FindProgram(ctx, "git-causal", c.scratchDirectory)
+	program, err := testbed.FindProgram(ctx, "git-causal", c.options.ClientExecutable, c.scratchDirectory)
 	if err != nil {
 		return err
 	}

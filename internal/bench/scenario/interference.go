@@ -24,7 +24,7 @@ var slowPaths = []struct {
 	{"large push", prepareLargePush},
 	{"stale merge", prepareStaleMerge},
 	{"batch locks", prepareBatchLocks},
-	{"fresh clones", prepareClonesInFull},
+	{"fresh clones", prepareFullClones},
 	{"repack", prepareRepack},
 	{"large uploads", prepareCappedUploads},
 	{"slow follower", prepareSlowFollower},
@@ -96,8 +96,7 @@ func prepareStaleMerge(_ context.Context, s *session) (slowPath, error) {
 	stale := s.Repository.FindStalestWorkingBranch()
 	trunk := s.Repository.Branches[0]
 	var pack repogen.Pack
-	merge := load.NewCommit(&pack, s.Users[0], []repogen.Edit{{Path: s.newName("Merged") + ".txt", Blob: pack.AddBlob(s.NewText())}},
-		load.Commit{ID: trunk.Tip, Tree: trunk.Tree}, load.Commit{ID: stale.Tip})
+	merge := load.NewCommit(&pack, s.Users[0], stale.Edits, load.Commit{ID: trunk.Tip, Tree: trunk.Tree}, load.Commit{ID: stale.Tip})
 	branch := load.NewBranch(s.newName("stale"), load.Commit{ID: stale.Tip})
 	if err := s.CreateBranch(0, s.Users[0], branch.Name, stale.Tip, new(repogen.Pack).Encode()); err != nil {
 		return nil, err
@@ -105,8 +104,8 @@ func prepareStaleMerge(_ context.Context, s *session) (slowPath, error) {
 	return func(context.Context) error { return s.PushCommit(0, s.Users[0], branch, merge, pack.Encode()) }, nil
 }
 
-// prepareClonesInFull downloads the whole history of main, through all offices at once.
-func prepareClonesInFull(_ context.Context, s *session) (slowPath, error) {
+// prepareFullClones downloads the whole history of main, through all offices at once.
+func prepareFullClones(_ context.Context, s *session) (slowPath, error) {
 	cloneCount := pickByScale(s, 3, 20)
 	return func(ctx context.Context) error {
 		return load.RunConcurrently(ctx, cloneCount, cloneCount, func(_ context.Context, index int) error {
@@ -120,10 +119,10 @@ func prepareClonesInFull(_ context.Context, s *session) (slowPath, error) {
 
 // prepareRepack pushes many packs that are too large for the log. Each replica stores them one by one, and repacks by itself.
 func prepareRepack(_ context.Context, s *session) (slowPath, error) {
-	commits, packs := make([]load.Commit, pickByScale(s, 3, 60)), make([][][]byte, 0)
+	pushCount := pickByScale(s, 3, 60)
+	commits, packs := make([]load.Commit, pushCount), make([][][]byte, pushCount)
 	for index := range commits {
-		commit, pack := s.newImportCommit(2_000, ".cpp", s.NewText)
-		commits[index], packs = commit, append(packs, pack)
+		commits[index], packs[index] = s.newImportCommit(pickByScale(s, 500, 2_000), ".cpp", s.NewText)
 	}
 	return func(ctx context.Context) error {
 		return load.RunConcurrently(ctx, len(commits), len(s.Offices), func(_ context.Context, index int) error {

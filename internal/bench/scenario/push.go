@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -36,7 +38,7 @@ func (s *session) openPusher(ctx context.Context, office, editableRank, pushCoun
 		return nil, err
 	}
 	if p.grant, err = p.session.Acquire(p.branch, 0); p.grant == nil {
-		return nil, fmt.Errorf("lock %s on an idle cluster: %w", p.session.File.Path, err)
+		return nil, fmt.Errorf("lock %s on an idle cluster: %w", p.session.File.Path, cmp.Or(err, errors.New("another user holds it")))
 	}
 	p.objects, err = s.uploadObjects(ctx, office, pushCount)
 	return p, err

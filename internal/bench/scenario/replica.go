@@ -58,6 +58,7 @@ func measureStateSize(ctx context.Context, s *session) error {
 // readStateSize stops a replica, measures a snapshot of its state, and starts it again.
 func (s *session) readStateSize(ctx context.Context, office int) (size int64, err error) {
 	replica := s.Local.Replicas[office]
+	s.CloseIdleConnections()
 	if err := errors.Join(s.Local.WaitUntilReady(ctx, replica), replica.Stop()); err != nil {
 		return 0, err
 	}
@@ -88,7 +89,7 @@ func measureRestart(ctx context.Context, s *session) error {
 			return err
 		}
 		s.Local.Replicas[follower].Kill()
-		s.Offices[follower].Endpoint.Close()
+		s.CloseIdleConnections()
 		var lockID string
 		request := protocol.LockRequest{Path: s.Repository.GetPath(file), Branch: s.GetMain().Name, RequestID: s.NewRequestID()}
 		err = timeCall(&histogram, func() error {

@@ -21,12 +21,14 @@ type Options struct {
 	KillsLeader bool
 	// LargeAssetBytes is the size of the largest LFS objects. 0 selects the scale's.
 	LargeAssetBytes int64
+	// ClientExecutable is the path of git-causal, or empty to search for it.
+	ClientExecutable string
 }
 
 // Benchmark is one benchmark.
 type Benchmark struct {
 	Name, Summary string
-	// HasNoLinks makes the benchmark run without link delay by default.
+	// HasNoLinks marks a benchmark that is defined without link delay.
 	HasNoLinks bool
 	// NeedsLocalCluster marks a benchmark that stops replicas or changes links. So does Options.KillsLeader.
 	NeedsLocalCluster bool

@@ -7,6 +7,7 @@ import (
 
 	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/relay"
+	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/report"
 	"causal.example/causal/internal/bench/testbed"
 	"causal.example/causal/internal/testcluster"
@@ -96,11 +97,15 @@ func TestKillingTheLeaderDuringCrunchLosesNothing(t *testing.T) {
 func TestOtherBenchmarksGetRightAnswers(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t, "", func(scale *load.Scale) {
-		scale.Size.CommitCount, scale.Size.BranchCount, scale.Size.WorkingBranchCount = 200, 60, 30
-		scale.Workload = load.Workload{Duration: 500 * time.Millisecond, LockRate: 100, PushRate: 4, WatcherCount: 5}
+		scale.Size = repogen.Size{
+			FileCount: 2_000, BranchCount: 30, CommitCount: 100, WideDirectoryCount: 1, DirectoryWidth: 200,
+			EditableFileCount: 20, SharedObjectCount: 10, WorkingBranchCount: 15,
+		}
+		scale.UserCount, scale.StandingLockCount = 30, 50
+		scale.Workload = load.Workload{Duration: 300 * time.Millisecond, LockRate: 100, PushRate: 4, WatcherCount: 5}
 	})
-	// The benchmark of clients finds git-causal by building it from the checkout.
+	options := Options{LargeAssetBytes: mebibyte, ClientExecutable: testcluster.BuildProgram(t, "git-causal")}
 	for _, name := range []string{"push", "submit", "batch-lock", "failover", "state-size", "restart", "clients", "interference"} {
-		runBenchmark(t, bed, name, Options{LargeAssetBytes: mebibyte})
+		runBenchmark(t, bed, name, options)
 	}
 }

@@ -83,9 +83,12 @@ func (s *session) submitAll(artist *submitter, base load.Commit, histogram *late
 		}
 		start := time.Now()
 		messages, err := s.Offices[artist.office].Endpoint.Push(artist.user, push)
+		if err != nil {
+			return fmt.Errorf("submit %s: %w", path, err)
+		}
 		match := submittedPattern.FindStringSubmatch(messages)
-		if err != nil || match == nil {
-			return fmt.Errorf("submit %s: the server printed %q: %w", path, messages, err)
+		if match == nil {
+			return fmt.Errorf("the submit of %s printed no revision: %q", path, messages)
 		}
 		histogram.Add(time.Since(start))
 		artist.revisions = append(artist.revisions, match[1])

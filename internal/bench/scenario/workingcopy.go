@@ -95,8 +95,11 @@ func (w *workingCopy) readGit(ctx context.Context, arguments ...string) (string,
 // expectRefusal runs a lock command that must fail and name missingRevision.
 func (w *workingCopy) expectRefusal(ctx context.Context, missingRevision string, arguments ...string) error {
 	output, err := w.readGit(ctx, arguments...)
-	if err == nil || !strings.Contains(output+err.Error(), missingRevision) {
-		return fmt.Errorf("git %s was not refused with revision %s: %w", strings.Join(arguments, " "), missingRevision, err)
+	if err == nil {
+		return fmt.Errorf("git %s succeeded without revision %s", strings.Join(arguments, " "), missingRevision)
+	}
+	if !strings.Contains(output+err.Error(), missingRevision) {
+		return fmt.Errorf("the refusal does not name revision %s: %w", missingRevision, err)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 type LocalOptions struct {
 	// Directory, if set, is kept. Otherwise the cluster lives in a temporary directory.
 	Directory string
-	// Executable is causald. If it is empty, FindProgram supplies it.
+	// Executable is the path of causald, or empty to search for it.
 	Executable              string
 	VoterCount, ReaderCount int
 	// Links is a list of round-trip times, as devcluster.ParseRoundTrips reads it.
@@ -40,10 +40,13 @@ type LocalCluster struct {
 	scratchDirectory string
 }
 
-// FindProgram returns the path of one of this project's programs: the one
-// beside this executable, or else one built into outputDirectory from the
-// checkout around the working directory, or else the one on PATH.
-func FindProgram(ctx context.Context, name, outputDirectory string) (string, error) {
+// FindProgram returns the path of one of this project's programs: givenPath,
+// or else the one beside this executable, or else one built into outputDirectory
+// from the checkout around the working directory, or else the one on PATH.
+func FindProgram(ctx context.Context, name, givenPath, outputDirectory string) (string, error) {
+	if givenPath != "" {
+		return filepath.Abs(givenPath)
+	}
 	if self, err := os.Executable(); err == nil {
 		if sibling, err := exec.LookPath(filepath.Join(filepath.Dir(self), name)); err == nil {
 			return sibling, nil
@@ -82,12 +85,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 			return nil, err
 		}
 	}
-	if options.Executable == "" {
-		options.Executable, err = FindProgram(ctx, "causald", cluster.scratchDirectory)
-	} else {
-		options.Executable, err = filepath.Abs(options.Executable)
-	}
-	if err != nil {
+	if options.Executable, err = FindProgram(ctx, "causald", options.Executable, cluster.scratchDirectory); err != nil {
 		return nil, err
 	}
 	if cluster.Relay, err = relay.Start(); err != nil {

@@ -119,9 +119,7 @@ func Attach(ctx context.Context, manifest *devcluster.Manifest, scale load.Scale
 // Close stops the cluster if Start started it.
 func (t *Testbed) Close() error {
 	if t.Driver != nil {
-		for _, office := range t.Offices {
-			office.Endpoint.Close()
-		}
+		t.CloseIdleConnections()
 	}
 	if t.Local == nil {
 		return nil
@@ -201,6 +199,7 @@ func (t *Testbed) pushRepository(ctx context.Context, names *accounts) error {
 	if t.cache == "" {
 		return nil
 	}
+	t.CloseIdleConnections()
 	return t.timeStep("fill the cache", func() error { return t.cache.save(ctx, t.Local, names) })
 }
 
