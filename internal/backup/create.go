@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/blobstore"
+	"causal.example/causal/internal/durable"
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/state"
 )
@@ -60,7 +61,7 @@ func Create(ctx context.Context, server client.Config, root string) (Summary, er
 		if err := snapshot.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
-		return blobstore.SyncDirectories(filepath.Dir(snapshotPath), root)
+		return durable.SyncPaths(filepath.Dir(snapshotPath), root)
 	})
 	return summary, err
 }

@@ -15,6 +15,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/durable"
 )
 
 const (
@@ -49,7 +51,7 @@ func OpenDirectory(root string) (*Directory, error) {
 	// A damaged manifest costs only the store's id, which peers learn again.
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !json.Valid(data) {
 		data = generateManifest()
-		err = errors.Join(renameio.WriteFile(manifestPath, data, 0o600), SyncDirectories(root, filepath.Dir(root)))
+		err = errors.Join(renameio.WriteFile(manifestPath, data, 0o600), durable.SyncPaths(root, filepath.Dir(root)))
 	}
 	if err != nil {
 		return nil, err
@@ -97,28 +99,14 @@ func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {
 		if err := os.MkdirAll(shard, directoryMode); err != nil {
 			return err
 		}
-		if err := SyncDirectories(filepath.Dir(shard), filepath.Join(d.root, objectsName)); err != nil {
+		if err := durable.SyncPaths(filepath.Dir(shard), filepath.Join(d.root, objectsName)); err != nil {
 			return err
 		}
 	}
 	if err := os.Rename(sourcePath, path); err != nil {
 		return err
 	}
-	return SyncDirectories(shard)
-}
-
-// SyncDirectories makes the entries of directories durable.
-func SyncDirectories(paths ...string) error {
-	for _, path := range paths {
-		directory, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return durable.SyncPaths(shard)
 }
 
 func translateFileError(err error, id ID) error {

@@ -43,10 +43,10 @@ func (c *caches) findWholeIndex(id oid.ID) *treeindex.Index {
 	return cached.index
 }
 
-// commitKey names a commit that is stored in one repository; see history.serial.
+// commitKey names a commit that is present in one history or one quarantine.
 type commitKey struct {
-	historySerial uint64
-	id            oid.ID
+	ownerSerial uint64
+	id          oid.ID
 }
 
 type commitLinks struct {

@@ -35,15 +35,23 @@ func (r *Reader) readCommitLinks(id oid.ID) (links commitLinks, isQuarantined bo
 
 // getCommitLinks is readCommitLinks through the cache. Success proves that the commit is present.
 func (r *Reader) getCommitLinks(id oid.ID) (commitLinks, error) {
-	key := commitKey{historySerial: r.repository.history.Load().serial, id: id}
-	if links, isCached := r.caches.commits.GetIfPresent(key); isCached {
+	key := commitKey{ownerSerial: r.repository.history.Load().serial, id: id}
+	links, isCached := r.caches.commits.GetIfPresent(key)
+	if !isCached && r.incoming != nil {
+		links, isCached = r.caches.commits.GetIfPresent(commitKey{ownerSerial: r.incoming.serial, id: id})
+	}
+	if isCached {
 		return links, nil
 	}
 	links, isQuarantined, err := r.readCommitLinks(id)
-	if err == nil && !isQuarantined {
-		r.caches.commits.Set(key, links)
+	if err != nil {
+		return links, err
 	}
-	return links, err
+	if isQuarantined {
+		key.ownerSerial = r.incoming.serial
+	}
+	r.caches.commits.Set(key, links)
+	return links, nil
 }
 
 // GetParents returns the parents of a commit, faster than ReadCommit.
@@ -79,15 +87,6 @@ func (r *Reader) loadGraphCommit(commit oid.ID) ([]oid.ID, error) {
 		r.incoming.graphCommitCount.Add(1)
 	}
 	return links.parents, err
-}
-
-// GetGeneration returns 1 for a root commit, else 1 + the highest generation of the parents.
-func (r *Reader) GetGeneration(commit oid.ID) (uint32, error) {
-	graph, err := r.getGraph(commit)
-	if err != nil {
-		return 0, err
-	}
-	return graph.GetGeneration(commit, r.loadGraphCommit)
 }
 
 // IsAncestor reports whether ancestor is descendant or one of its ancestors. The

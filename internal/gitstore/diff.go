@@ -33,14 +33,6 @@ func (r *Reader) DiffCommits(ctx context.Context, oldCommit, newCommit oid.ID, v
 	return r.newDiffer(ctx, visit).diffTrees(oldTree, newTree, nil)
 }
 
-// DiffTrees calls visit for each file that differs between two trees, in tree order.
-func (r *Reader) DiffTrees(ctx context.Context, oldTree, newTree oid.ID, visit func(Change) error) error {
-	if err := errors.Join(r.checkTreePresent(oldTree), r.checkTreePresent(newTree)); err != nil {
-		return err
-	}
-	return r.newDiffer(ctx, visit).diffTrees(oldTree, newTree, nil)
-}
-
 // WalkFiles calls visit for each file of commit whose key is prefix, or is below
 // the directory prefix. The empty prefix selects every file.
 func (r *Reader) WalkFiles(ctx context.Context, commit oid.ID, prefix filekey.Key, visit func(File) error) error {

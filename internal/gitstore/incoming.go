@@ -15,6 +15,7 @@ import (
 // be concurrent with each other, but the other methods not with any call.
 type Incoming struct {
 	*Reader
+	serial uint64 // unique in the process
 	// file holds a large received pack, and pathStem is its temporary path.
 	file     *pack.File
 	pathStem string
@@ -32,7 +33,7 @@ type Incoming struct {
 
 // NewIncoming returns an empty quarantine. The caller must call Discard.
 func (r *Repository) NewIncoming() *Incoming {
-	incoming := &Incoming{dependencies: make(idSet), checkedHistory: r.history.Load()}
+	incoming := &Incoming{serial: lastSerial.Add(1), dependencies: make(idSet), checkedHistory: r.history.Load()}
 	incoming.Reader = &Reader{repository: r, incoming: incoming, caches: r.caches}
 	return incoming
 }
@@ -48,34 +49,26 @@ func (in *Incoming) locate(id oid.ID) (location, bool) {
 	return location{file: in.file, offset: offset, isQuarantined: true}, isFound
 }
 
-// GetObjectCount returns the number of objects in the quarantine.
-func (in *Incoming) GetObjectCount() int {
-	if in.file == nil {
-		return len(in.buffer.order)
-	}
-	return len(in.buffer.order) + in.file.GetObjectCount()
-}
-
 // isRefreshed reports whether the repository stores a second copy when it receives
-// an object again. The new copy restarts Prune's grace period for all that it reaches.
-func isRefreshed(objectType object.Type) bool {
-	return objectType == object.TypeCommit || objectType == object.TypeTag
+// entry again. The new copy restarts Prune's grace period for all that it reaches.
+// A delta is never stored again, because its base could be a delta on it.
+func isRefreshed(entry pack.Entry) bool {
+	return (entry.Type == object.TypeCommit || entry.Type == object.TypeTag) && entry.BaseID.IsZero()
 }
 
 // addObject adds an object to the buffer, as a delta if it has one. It does not check it.
 func (in *Incoming) addObject(added pack.Object) {
+	entry := pack.Entry{Type: added.Type, Data: added.Content}
+	if added.Delta != nil {
+		entry.Data, entry.BaseID = added.Delta, added.BaseID
+	}
 	if in.repository.HasObject(added.ID) {
-		if in.dependencies.add(added.ID); !isRefreshed(added.Type) {
+		if in.dependencies.add(added.ID); !isRefreshed(entry) {
 			return
 		}
 	}
-	entry := pack.Entry{Type: added.Type, Data: added.Content}
-	// A refreshed object is never a delta, because its base could be a delta on it.
-	if added.Delta != nil && !isRefreshed(added.Type) {
-		entry.Data, entry.BaseID = added.Delta, added.BaseID
-		if added.Type == object.TypeTree {
-			in.caches.treeContents.Set(added.ID, added.Content)
-		}
+	if added.Delta != nil && added.Type == object.TypeTree {
+		in.caches.treeContents.Set(added.ID, added.Content)
 	}
 	in.buffer.add(&bufferedObject{Entry: entry, id: added.ID, size: int64(len(added.Content))})
 }
@@ -89,7 +82,7 @@ func (in *Incoming) RefreshObject(id oid.ID) error {
 	}
 	in.dependencies.add(id)
 	objectType, err := found.getType()
-	if err != nil || !isRefreshed(objectType) {
+	if err != nil || !isRefreshed(pack.Entry{Type: objectType}) {
 		return err
 	}
 	_, content, err := in.readLocation(found, wholeContent)
@@ -205,7 +198,7 @@ func (in *Incoming) commitBuffer() error {
 	}
 	added := make([]*bufferedObject, 0, len(in.buffer.order))
 	for _, buffered := range in.buffer.order {
-		if isRefreshed(buffered.Type) || !repository.HasObject(buffered.id) {
+		if isRefreshed(buffered.Entry) || !repository.HasObject(buffered.id) {
 			added = append(added, buffered)
 		} else if repository.pruneGuard != nil {
 			repository.pruneGuard.add(buffered.id)
@@ -230,7 +223,7 @@ func (in *Incoming) Discard() {
 	if in.pathStem != "" {
 		in.repository.removePackFiles(in.pathStem)
 	}
-	in.file, in.pathStem, in.buffer = nil, "", objectBuffer{}
+	in.serial, in.file, in.pathStem, in.buffer = lastSerial.Add(1), nil, "", objectBuffer{}
 	if count := in.graphCommitCount.Swap(0); count > 0 {
 		in.repository.history.Load().noteDiscardedCommits(count)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"causal.example/causal/internal/durable"
 	"causal.example/causal/internal/gitstore/pack"
 )
 
@@ -21,7 +22,7 @@ const (
 	temporaryDirectory = "tmp"
 	// detachedDirectory holds packs that are waiting for objects that they reference.
 	detachedDirectory = "detached"
-	// corruptDirectory holds packs that failed verification, until an operator deletes them.
+	// corruptDirectory holds packs that failed verification or never became complete, until an operator deletes them.
 	corruptDirectory = "corrupt"
 	formatFile       = "causal-format"
 	packedRefsFile   = "packed-refs"
@@ -68,7 +69,7 @@ func prepareDirectory(directory string) error {
 	if err := replaceFile(directory, formatFile, []byte(formatVersion+"\n")); err != nil {
 		return err
 	}
-	return syncPaths(filepath.Join(directory, "objects"), directory, filepath.Dir(directory))
+	return durable.SyncPaths(filepath.Join(directory, "objects"), directory, filepath.Dir(directory))
 }
 
 func hasInitialFiles(directory string) bool {
@@ -84,20 +85,6 @@ func hasInitialFiles(directory string) bool {
 func replaceFile(directory, name string, content []byte) error {
 	temporary := renameio.WithTempDir(filepath.Join(directory, temporaryDirectory))
 	return renameio.WriteFile(filepath.Join(directory, name), content, fileMode, temporary)
-}
-
-// syncPaths makes files and directories durable.
-func syncPaths(paths ...string) error {
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // removeEntries deletes the entries of directory whose name isSelected accepts.

@@ -87,8 +87,8 @@ func TestConcurrentCommitsSurviveFlushRepackAndPrune(t *testing.T) {
 	mustSucceed(repository.store.Close())
 	_, reopened := openTestStore(t, repository.store.directory)
 	for _, tip := range tips {
-		if generation := must(reopened.GetGeneration(tip)); generation != commitCount+1 {
-			t.Errorf("tip has generation %d; expected %d", generation, commitCount+1)
+		if count := len(must(reopened.listExclusiveCommits([]oid.ID{tip}, []oid.ID{root}, commitCount))); count != commitCount {
+			t.Errorf("the branch has %d commits; expected %d", count, commitCount)
 		}
 	}
 	checkWithGit(t, reopened)
@@ -188,6 +188,21 @@ func TestScrubDetachesDependentsUntilRepair(t *testing.T) {
 	receivePack(t, repository, data.Bytes())
 	mustSucceed(repository.Repack(t.Context()))
 	expectPresence(t, repository, commits, true, true, true, true, true)
+}
+
+func TestPruneAbandonsDetachedPacksOnlyWhenRootsAreComplete(t *testing.T) {
+	t.Parallel()
+	repository := newTestRepository(t)
+	commits := commitIntoPacks(repository, 3)
+	flipByte(repository.getPacks()[1].pathStem+pack.DataExtension, 40)
+	must(repository.Scrub(t.Context()))
+	countDetachedPacks := func() int { return len(must(listPackStems(repository.getPath(detachedDirectory)))) }
+	if _, err := repository.Prune(t.Context(), commits, -time.Hour); !errors.Is(err, ErrMissingObject) || countDetachedPacks() != 1 {
+		t.Errorf("Prune with missing roots returned %v and left %d detached packs", err, countDetachedPacks())
+	}
+	if _, err := repository.Prune(t.Context(), commits[:1], -time.Hour); err != nil || countDetachedPacks() != 0 {
+		t.Errorf("Prune with complete roots returned %v and left %d detached packs", err, countDetachedPacks())
+	}
 }
 
 func TestTruncatedPackIsAnErrorNotACrash(t *testing.T) {

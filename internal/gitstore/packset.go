@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/durable"
 	"causal.example/causal/internal/gitstore/pack"
 )
 
@@ -105,7 +106,7 @@ func (r *Repository) setPackAside(pathStem, directory string) error {
 		return err
 	}
 	r.removePackFiles(pathStem)
-	return syncPaths(filepath.Dir(target), filepath.Dir(pathStem))
+	return durable.SyncPaths(filepath.Dir(target), filepath.Dir(pathStem))
 }
 
 // getNextPackNumber requires flushMutex, unless the repository is still being opened.
@@ -119,7 +120,7 @@ func (r *Repository) getNextPackNumber() uint64 {
 
 // syncPackFiles makes the content of a temporary pack durable.
 func syncPackFiles(pathStem string) error {
-	return syncPaths(pathStem+pack.DataExtension, pathStem+pack.IndexExtension)
+	return durable.SyncPaths(pathStem+pack.DataExtension, pathStem+pack.IndexExtension)
 }
 
 // renamePackFiles moves the index last, because git takes an index as the sign of a complete pack.
@@ -135,7 +136,7 @@ func (r *Repository) installPack(temporaryStem string, file *pack.File, numbers 
 	stem := r.getPath(packDirectory, newPackName(numbers))
 	err := renamePackFiles(temporaryStem, stem)
 	if err == nil {
-		err = syncPaths(filepath.Dir(stem))
+		err = durable.SyncPaths(filepath.Dir(stem))
 	}
 	if err != nil {
 		r.removePackFiles(stem)

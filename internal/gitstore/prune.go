@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"causal.example/causal/internal/durable"
 	"causal.example/causal/internal/gitstore/pack"
 	"causal.example/causal/internal/oid"
 )
@@ -18,9 +19,6 @@ import (
 func (r *Repository) Prune(ctx context.Context, roots []oid.ID, gracePeriod time.Duration) (int, error) {
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
-	if !r.awaitedObject.IsZero() {
-		return 0, &MissingObjectError{ID: r.awaitedObject} // A detached pack may need anything.
-	}
 	r.setPruneGuard(make(idSet))
 	defer r.setPruneGuard(nil)
 	if err := r.Flush(); err != nil {
@@ -35,6 +33,9 @@ func (r *Repository) Prune(ctx context.Context, roots []oid.ID, gracePeriod time
 		if _, isFound := locateInPacks(inputs, root); !isFound {
 			return 0, &MissingObjectError{ID: root} // What it reaches is unknown, so nothing is safe to drop.
 		}
+	}
+	if err := r.abandonDetachedPacks(); err != nil { // The roots are complete without them.
+		return 0, wrapStorageError(err)
 	}
 	stem, file, err := r.runPackObjects(ctx, []string{"--revs"}, streamIDs(roots, youngPacks))
 	if err != nil {
@@ -79,7 +80,7 @@ func (r *Repository) installPrunedPack(temporaryStem string, file *pack.File, in
 	// The mirror changes first, so that git never sees a ref without its object.
 	err = r.dropDanglingRefs()
 	r.removeMergeInputs(inputs)
-	return len(dropped), errors.Join(err, wrapStorageError(syncPaths(r.getPath(packDirectory))))
+	return len(dropped), errors.Join(err, wrapStorageError(durable.SyncPaths(r.getPath(packDirectory))))
 }
 
 func (r *Repository) installUnlessGuarded(temporaryStem string, file *pack.File, inputs []*storedPack, dropped idSet) (bool, error) {

@@ -62,7 +62,7 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 		return err
 	}
 	checker := newObjectChecker(in, received)
-	options := pack.ResolveOptions{HasBase: in.repository.HasObject, ReadBase: in.repository.ReadObject, Visit: checker.checkObject}
+	options := pack.ResolveOptions{FindBaseSize: in.repository.findBaseSize, ReadBase: in.repository.ReadObject, Visit: checker.checkObject}
 	isSmall := received.GetObjectCount() <= maxSmallPackObjectCount && received.GetInflatedByteCount() <= maxSmallPackInflatedBytes
 	if isSmall {
 		options.Visit = func(resolved pack.Object) error {
@@ -91,6 +91,12 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 		in.pathStem = pathStem
 	}
 	return checker.checkSpecialBlobs()
+}
+
+// findBaseSize leaves a disk fault to the read that follows, which reports it.
+func (r *Repository) findBaseSize(id oid.ID) (size int64, isFound bool) {
+	size, err := r.GetSize(id)
+	return size, !errors.Is(err, ErrMissingObject)
 }
 
 // objectChecker checks the validity and the connectivity of new objects.

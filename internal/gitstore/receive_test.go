@@ -134,8 +134,8 @@ func TestReceiveAcceptsNoObjects(t *testing.T) {
 	repository := newTestRepository(t)
 	for _, stream := range []io.Reader{nil, strings.NewReader(""), iotest.OneByteReader(bytes.NewReader(buildTestPack()))} {
 		incoming := must(repository.Receive(t.Context(), stream))
-		if err := incoming.Commit(); err != nil || incoming.GetObjectCount() != 0 {
-			t.Errorf("Commit of %d objects returned %v", incoming.GetObjectCount(), err)
+		if err := incoming.Commit(); err != nil || repository.GetBufferedBytes() != 0 {
+			t.Errorf("Commit returned %v and buffered %d bytes", err, repository.GetBufferedBytes())
 		}
 	}
 }
@@ -155,6 +155,23 @@ func TestDeltaOnStoredObjectThatIsAlsoInThePack(t *testing.T) {
 	checkWithGit(t, repository)
 }
 
+func TestSmallPackOfLargeCommitDeltasStaysSmallInMemory(t *testing.T) {
+	t.Parallel()
+	repository, tree := newTestRepository(t), newTree(0, oid.Zero)
+	base := pack.Entry{Type: object.TypeCommit, Data: append(newTestCommit(computeID(tree)).Encode(), strings.Repeat("x", 1<<20)...)}
+	entries := []pack.Entry{tree, base}
+	for index := range 10 {
+		entries = append(entries, newDelta(base, newBlob(fmt.Sprint(string(base.Data), index))))
+	}
+	for range 2 { // The second time, the commits are stored already.
+		receivePack(t, repository, buildTestPack(entries...))
+		if byteCount := repository.GetBufferedBytes(); byteCount > 2<<20 {
+			t.Errorf("the buffer holds %d bytes", byteCount)
+		}
+		checkWithGit(t, repository)
+	}
+}
+
 func TestQuarantineIsInvisibleUntilCommit(t *testing.T) {
 	t.Parallel()
 	store, repository := openTestStore(t, t.TempDir())
@@ -172,8 +189,8 @@ func TestQuarantineIsInvisibleUntilCommit(t *testing.T) {
 		_, _, readErr := reader.ReadObject(tree)
 		_, findErr := reader.FindFiles(child, "a")
 		_, ancestorErr := reader.IsAncestor(child, child)
-		diffErr := reader.DiffTrees(t.Context(), oid.Zero, tree, func(Change) error { return nil })
-		for index, err := range []error{readErr, findErr, ancestorErr, diffErr} {
+		_, editErr := reader.repository.NewIncoming().EditTree(tree, nil)
+		for index, err := range []error{readErr, findErr, ancestorErr, editErr} {
 			if !errors.Is(err, ErrMissingObject) {
 				t.Errorf("query %d returned %v", index, err)
 			}

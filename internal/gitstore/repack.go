@@ -29,7 +29,7 @@ const (
 func (r *Repository) Repack(ctx context.Context) error {
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
-	if !r.awaitedObject.IsZero() && r.HasObject(r.awaitedObject) {
+	if slices.ContainsFunc(r.awaitedObjects, r.HasObject) {
 		if err := r.attachDetachedPacks(ctx); err != nil {
 			return wrapStorageError(err)
 		}

@@ -25,8 +25,8 @@ type Repository struct {
 
 	// maintenanceMutex serializes the operations that replace or remove packs.
 	maintenanceMutex sync.Mutex
-	// awaitedObject is what the first detached pack lacks, or zero if there is no such pack.
-	awaitedObject oid.ID
+	// awaitedObjects has, for each detached pack, one object that it lacks.
+	awaitedObjects []oid.ID
 
 	// flushMutex serializes the operations that append a pack.
 	flushMutex sync.Mutex
@@ -56,10 +56,11 @@ type history struct {
 	discardedCommitCount atomic.Int64
 }
 
-var lastHistorySerial atomic.Uint64
+// lastSerial numbers histories and quarantines.
+var lastSerial atomic.Uint64
 
 func (r *Repository) resetHistory() {
-	fresh := &history{serial: lastHistorySerial.Add(1)}
+	fresh := &history{serial: lastSerial.Add(1)}
 	fresh.graph.Store(commitgraph.New())
 	r.history.Store(fresh)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"causal.example/causal/internal/durable"
 	"causal.example/causal/internal/gitstore/pack"
 	"causal.example/causal/internal/oid"
 )
@@ -107,7 +108,7 @@ func (r *Repository) detachBuffer() error {
 	if err := replaceFile(r.directory, name, builder.Finish()); err != nil {
 		return err
 	}
-	return syncPaths(r.getPath(detachedDirectory))
+	return durable.SyncPaths(r.getPath(detachedDirectory))
 }
 
 // attachDetachedPacks receives the detached packs, oldest first, until no more of
@@ -118,16 +119,14 @@ func (r *Repository) attachDetachedPacks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		hasProgress, r.awaitedObject = false, oid.Zero
+		hasProgress, r.awaitedObjects = false, nil
 		for _, stem := range stems {
 			var missing *MissingObjectError
 			switch err = r.attachPack(ctx, stem); {
 			case err == nil:
 				hasProgress = true
 			case errors.As(err, &missing):
-				if r.awaitedObject.IsZero() {
-					r.awaitedObject = missing.ID
-				}
+				r.awaitedObjects = append(r.awaitedObjects, missing.ID)
 			case errors.Is(err, ErrInvalid):
 				r.logger.Error("corrupt pack is set aside", "pack", filepath.Base(stem), "directory", r.getPath(corruptDirectory), "error", err)
 				if err := r.setPackAside(stem, corruptDirectory); err != nil {
@@ -139,6 +138,16 @@ func (r *Repository) attachDetachedPacks(ctx context.Context) error {
 		}
 	}
 	return r.dropDanglingRefs()
+}
+
+// abandonDetachedPacks moves the detached packs to corruptDirectory. It requires maintenanceMutex.
+func (r *Repository) abandonDetachedPacks() error {
+	stems, err := listPackStems(r.getPath(detachedDirectory))
+	for _, stem := range stems {
+		err = errors.Join(err, r.setPackAside(stem, corruptDirectory))
+	}
+	r.awaitedObjects = nil
+	return err
 }
 
 // attachPack moves the objects of a detached pack into the repository, durably.

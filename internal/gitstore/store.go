@@ -13,7 +13,7 @@
 //  4. Only Prune and Scrub remove objects. Readers take no part in maintenance: a
 //     pack stays mapped for as long as one of them uses it.
 //
-// The git program runs only to generate large packs and to repack. Refs are not
+// The git program runs only for large or unusual fetches and to repack. Refs are not
 // kept here; the refs in the directory are a mirror for that program.
 package gitstore
 

@@ -8,7 +8,6 @@ package pushjournal
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"causal.example/causal/internal/blobstore"
+	"causal.example/causal/internal/durable"
 	"causal.example/causal/internal/oid"
 )
 
@@ -79,7 +79,7 @@ func Open(directory string) (*Journal, error) {
 		}
 		journal.entries = append(journal.entries, entry)
 	}
-	return journal, syncDirectory(filepath.Dir(directory))
+	return journal, durable.SyncPaths(filepath.Dir(directory))
 }
 
 func readEntry(path string) (*Entry, error) {
@@ -110,7 +110,7 @@ func (j *Journal) Append(entry Entry) error {
 		err = renameio.WriteFile(j.getPath(&entry), content, 0o600, renameio.WithTempDir(j.directory))
 	}
 	if err == nil {
-		err = syncDirectory(j.directory)
+		err = durable.SyncPaths(j.directory)
 	}
 	if err != nil {
 		return fmt.Errorf("store provisional push: %w", err)
@@ -134,17 +134,9 @@ func (j *Journal) Remove(entry *Entry) error {
 		return fmt.Errorf("remove provisional push: %w", err)
 	}
 	j.entries = slices.DeleteFunc(j.entries, func(other *Entry) bool { return other == entry })
-	return syncDirectory(j.directory)
+	return durable.SyncPaths(j.directory)
 }
 
 func (j *Journal) getPath(entry *Entry) string {
 	return filepath.Join(j.directory, fmt.Sprintf("%020d-%s.json", entry.Index, entry.ID))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

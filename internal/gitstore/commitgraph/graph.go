@@ -26,7 +26,7 @@ const (
 type Loader func(commit oid.ID) (parents []oid.ID, err error)
 
 type node struct {
-	generation uint32
+	generation uint32 // 1 + the highest generation of the parents
 	edgesEnd   uint32 // the node's parents are in edges, from the previous node's edgesEnd up to this
 }
 

@@ -92,13 +92,13 @@ func TestFailedLoadCanBeRetried(t *testing.T) {
 		}
 		return nil, nil
 	}
-	_, err := graph.GetGeneration(getID(1000), func(commit oid.ID) ([]oid.ID, error) {
+	_, err := graph.IsAncestor(getID(1), getID(1000), func(commit oid.ID) ([]oid.ID, error) {
 		if getNumber(commit) == 500 {
 			return nil, io.ErrUnexpectedEOF
 		}
 		return loadLine(commit)
 	})
-	if generation, retryErr := graph.GetGeneration(getID(1000), loadLine); !errors.Is(err, io.ErrUnexpectedEOF) || retryErr != nil || generation != 1000 {
-		t.Errorf("the first load returned %v; the second returned generation %d, error %v", err, generation, retryErr)
+	if isAncestor, retryErr := graph.IsAncestor(getID(1), getID(1000), loadLine); !errors.Is(err, io.ErrUnexpectedEOF) || retryErr != nil || !isAncestor {
+		t.Errorf("the first query returned %v; the second returned %v, %v", err, isAncestor, retryErr)
 	}
 }

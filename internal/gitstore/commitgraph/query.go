@@ -16,15 +16,6 @@ type bitset []uint64
 func (b bitset) add(index uint32)      { b[index/64] |= 1 << (index % 64) }
 func (b bitset) has(index uint32) bool { return b[index/64]&(1<<(index%64)) != 0 }
 
-// GetGeneration returns 1 for a root commit, else 1 + the highest generation of the parents.
-func (g *Graph) GetGeneration(commit oid.ID, load Loader) (uint32, error) {
-	index, err := g.loadCommit(commit, load)
-	if err != nil {
-		return 0, err
-	}
-	return g.getSnapshot().nodes[index].generation, nil
-}
-
 func (g *Graph) loadPair(left, right oid.ID, load Loader) (leftIndex, rightIndex uint32, err error) {
 	if leftIndex, err = g.loadCommit(left, load); err == nil {
 		rightIndex, err = g.loadCommit(right, load)

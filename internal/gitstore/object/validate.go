@@ -201,10 +201,8 @@ func validateTreeOrder(content []byte) error {
 		for len(fileNames) > 0 && !bytes.HasPrefix(entry.Name, fileNames[len(fileNames)-1]) {
 			fileNames = fileNames[:len(fileNames)-1]
 		}
-		for _, fileName := range fileNames {
-			if len(fileName) == len(entry.Name) {
-				return fmt.Errorf("entry name %.100q is duplicated", entry.Name)
-			}
+		if len(fileNames) > 0 && len(fileNames[len(fileNames)-1]) == len(entry.Name) {
+			return fmt.Errorf("entry name %.100q is duplicated", entry.Name)
 		}
 		if previous.Name != nil && CompareTreeEntries(previous, entry) >= 0 {
 			return fmt.Errorf("entry %.100q is duplicated or out of order after %.100q", entry.Name, previous.Name)

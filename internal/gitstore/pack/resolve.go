@@ -53,9 +53,9 @@ type Object struct {
 
 // ResolveOptions configures Received.Resolve.
 type ResolveOptions struct {
-	// HasBase reports whether ReadBase can return an object.
-	HasBase  func(id oid.ID) bool
-	ReadBase BaseReader
+	// FindBaseSize returns the size of an object, if ReadBase can return it.
+	FindBaseSize func(id oid.ID) (size int64, isFound bool)
+	ReadBase     BaseReader
 	// Visit is called from WorkerCount goroutines, for a base before its deltas. It may retain the slices.
 	Visit func(Object) error
 	// SkipBlobs allows Resolve to neither inflate nor visit blobs that it does not need.
@@ -223,7 +223,8 @@ func (w *worker) resolveRoot(number entryNumber) (err error) {
 }
 
 func (w *worker) resolveExternalBase(id oid.ID) (err error) {
-	if !w.options.HasBase(id) {
+	size, isFound := w.options.FindBaseSize(id)
+	if !isFound {
 		return nil // It may yet be the result of a delta on another external base.
 	}
 	root := frame{id: id, children: [2]entryNumber{w.takeRefChildren(id)}}
@@ -233,10 +234,10 @@ func (w *worker) resolveExternalBase(id oid.ID) (err error) {
 	w.refMutex.Lock()
 	w.externalBases = append(w.externalBases, externalBase{id: id, firstChild: root.children[0]})
 	w.refMutex.Unlock()
-	if root.objectType, root.content, err = w.options.ReadBase(id); err != nil {
+	if err := w.reserveBytes(w.entries[root.children[0]-1].offset, size); err != nil {
 		return err
 	}
-	if err := w.reserveBytes(w.entries[root.children[0]-1].offset, int64(len(root.content))); err != nil {
+	if root.objectType, root.content, err = w.options.ReadBase(id); err != nil {
 		return err
 	}
 	return w.resolveDescendants(root)
