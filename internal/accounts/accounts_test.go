@@ -44,13 +44,13 @@ func (l *twoReplicaLog) ReadBarrier(context.Context) error {
 }
 
 type fixture struct {
-	t                *testing.T
+	t                testing.TB
 	log              *twoReplicaLog
 	leader, follower *accounts.Service
 	admin            state.Caller
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	openStore := func() *state.Store {
 		store, err := state.Open("state", state.Options{FS: vfs.NewMem()})
 		requireCode(t, err, "")
@@ -71,7 +71,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 // requireCode fails unless err is a refusal with the expected code, or nil for "".
-func requireCode(t *testing.T, err error, expected api.Code) {
+func requireCode(t testing.TB, err error, expected api.Code) {
 	t.Helper()
 	if api.GetCode(err) != expected || expected == "" && err != nil {
 		t.Fatalf("error = %v with code %q, expected code %q", err, api.GetCode(err), expected)
@@ -207,4 +207,14 @@ func TestTokenCountIsLimited(t *testing.T) {
 	}
 	_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{})
 	requireCode(t, err, api.CodeTooLarge)
+}
+
+func BenchmarkAuthenticate(b *testing.B) {
+	f := newFixture(b)
+	_, secret := f.createAlice(api.CreateTokenRequest{})
+	for b.Loop() {
+		if _, _, err := f.leader.Authenticate(b.Context(), "alice", secret); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

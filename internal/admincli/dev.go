@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	devStartTimeout    = 5 * time.Minute
 	parentPollInterval = 100 * time.Millisecond
 )
+
+// goRunDirectoryPattern matches where "go run" puts an executable: a temporary
+// directory that it deletes, or an entry of the build cache.
+var goRunDirectoryPattern = regexp.MustCompile(`/go-build\d+/b\d+/exe$|/[0-9a-f]{64}-d$`)
 
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
@@ -58,7 +63,7 @@ func runDev(command *cobra.Command, options devcluster.Options) error {
 		return err
 	}
 	options.Executable = executable
-	if isRunByGoCommand(executable) {
+	if goRunDirectoryPattern.MatchString(filepath.Dir(executable)) {
 		go cancelWhenParentExits(ctx, cancel, os.Getppid())
 		if options.Executable, err = copyExecutable(executable, filepath.Join(options.Directory, "bin")); err != nil {
 			return fmt.Errorf("copy causald into the data directory: %w", err)
@@ -80,13 +85,6 @@ func runDev(command *cobra.Command, options devcluster.Options) error {
 	}
 	<-ctx.Done()
 	return cluster.Stop()
-}
-
-// isRunByGoCommand reports whether "go run" built executable, in a temporary
-// directory that it deletes or in an entry of the build cache.
-func isRunByGoCommand(executable string) bool {
-	directory := filepath.Dir(executable)
-	return strings.Contains(directory, "go-build") || strings.HasSuffix(directory, "-d")
 }
 
 // cancelWhenParentExits covers SIGTERM under "go run", which ends the go

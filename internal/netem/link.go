@@ -96,9 +96,8 @@ func (l *Link) waitUntilHealed(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// sleepUntil returns within about 0.1 ms of deadline, or early when ctx ends. A
-// Go timer alone would add up to 1 ms to every hop, so the kernel times the
-// last part.
+// sleepUntil returns at deadline, or early when ctx ends. A Go timer alone can be
+// 1 ms late, so the kernel times the last part.
 func sleepUntil(ctx context.Context, deadline time.Time) {
 	if coarse := time.Until(deadline) - timerResolution; coarse > 0 {
 		select {

@@ -8,37 +8,93 @@ import (
 	"causal.example/causal/internal/testcluster"
 )
 
-func TestInitServeAndBootstrapGiveAWorkingCluster(t *testing.T) {
-	t.Parallel()
-	executable := testcluster.BuildProgram(t, "causald")
+// deployment follows the operations guide on one machine.
+type deployment struct {
+	*testcluster.Shell
+	t        *testing.T
+	ports    devcluster.PortRange
+	replicas map[string]*devcluster.Replica
+}
+
+var officeNames = []string{"london", "montreal", "seattle"}
+
+// startDeployment creates a cluster with the repository "game". The shell acts as its admin.
+func startDeployment(t *testing.T) *deployment {
+	t.Helper()
 	ports, guard, err := devcluster.ReservePorts(0)
 	requireCode(t, err, "")
-	defer guard.Close()
-	names := []string{"london", "montreal", "seattle"}
-	arguments := []string{"init", "cluster", "--listen", ports.GetHTTPAddress(0)}
-	for index, name := range names {
-		arguments = append(arguments, name+"="+ports.GetPeerAddress(index))
-	}
-	shell := testcluster.NewShell(t)
-	shell.Run("causald", arguments...)
-	shell.RunExpectingFailure("already holds a cluster", "causald", arguments...)
-
-	for _, name := range names {
+	t.Cleanup(func() { guard.Close() })
+	testcluster.BuildProgram(t, "causald")
+	d := &deployment{Shell: testcluster.NewShell(t), t: t, ports: ports, replicas: map[string]*devcluster.Replica{}}
+	d.Run("causald", d.formatInitArguments("cluster")...)
+	for _, name := range officeNames {
 		// Each replica's directory is self-contained, so it can move to its machine.
-		shell.Run("mv", "cluster/"+name, name)
-		replica := &devcluster.Replica{
-			Name: name, LogPath: shell.GetPath(name + ".log"), Command: []string{executable, "serve", "--config", shell.GetPath(name + "/causald.toml")},
-		}
-		requireCode(t, replica.Start(), "")
-		defer replica.Kill()
+		d.Run("mv", "cluster/"+name, name)
+		d.startReplica(name, name+"/causald.toml")
 	}
-	for index := range names {
-		waitForStatus(t, "http://"+ports.GetHTTPAddress(index)+"/readyz?quorum", http.StatusOK)
+	d.waitForReplicas(0, 1, 2)
+	token := d.Run("causald", "user", "bootstrap", "admin", "--config", "seattle/causald.toml")
+	d.Environment = append(d.Environment, "CAUSAL_TOKEN="+token, "CAUSAL_SERVER=http://"+ports.GetHTTPAddress(1))
+	requireContains(t, d.Run("causald", "repo", "create", "game"), ports.GetHTTPAddress(1)+"/game.git")
+	return d
+}
+
+func (d *deployment) formatInitArguments(directory string) []string {
+	arguments := []string{"init", directory, "--listen", d.ports.GetHTTPAddress(0)}
+	for index, name := range officeNames {
+		arguments = append(arguments, name+"="+d.ports.GetPeerAddress(index))
 	}
-	token := shell.Run("causald", "user", "bootstrap", "admin", "--config", "seattle/causald.toml")
-	shell.Environment = append(shell.Environment, "CAUSAL_TOKEN="+token, "CAUSAL_SERVER=http://"+ports.GetHTTPAddress(1))
-	requireContains(t, shell.Run("causald", "repo", "create", "game"), ports.GetHTTPAddress(1)+"/game.git")
-	shell.RunGit("clone", "http://admin:"+token+"@"+ports.GetHTTPAddress(0)+"/game.git")
+	return arguments
+}
+
+func (d *deployment) startReplica(name, configPath string) {
+	d.t.Helper()
+	replica := &devcluster.Replica{
+		Name: name, LogPath: d.GetPath(name + ".log"),
+		Command: []string{testcluster.BuildProgram(d.t, "causald"), "serve", "--config", d.GetPath(configPath)},
+	}
+	requireCode(d.t, replica.Start(), "")
+	d.t.Cleanup(replica.Kill)
+	d.replicas[name] = replica
+}
+
+// waitForReplicas waits for the replicas that use the ports with these indexes.
+func (d *deployment) waitForReplicas(portIndexes ...int) {
+	d.t.Helper()
+	for _, index := range portIndexes {
+		waitForStatus(d.t, "http://"+d.ports.GetHTTPAddress(index)+"/readyz?quorum", http.StatusOK)
+	}
+}
+
+func TestReplicaMovesToAnotherAddress(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.RunExpectingFailure("already holds a cluster", "causald", d.formatInitArguments("cluster")...)
+	d.replicas["seattle"].Kill()
+	d.Run("causald", "member", "remove", "seattle")
+	d.Run("causald", "member", "add", "cluster", "seattle="+d.ports.GetPeerAddress(3), "--listen", d.ports.GetHTTPAddress(3))
+	d.startReplica("seattle", "cluster/seattle/causald.toml")
+	d.waitForReplicas(3)
+
+	d.replicas["london"].Kill()
+	d.waitForReplicas(1, 3)
+	d.Run("causald", "repo", "create", "sequel")
+	requireContains(t, d.Run("causald", "repo", "list", "--server", "http://"+d.ports.GetHTTPAddress(3)), "game", "sequel")
+}
+
+func TestNewAuthorityKeepsTheDataAndLocksOutOldKeys(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.Run("causald", d.formatInitArguments("renewed")...)
+	d.Run("sh", "-c", "mkdir leaked && cp london/*.* leaked/")
+	for _, name := range officeNames {
+		d.replicas[name].Kill()
+		d.Run("cp", "renewed/"+name+"/authority.crt", "renewed/"+name+"/peer.crt", "renewed/"+name+"/peer.key", name)
+		d.startReplica(name, name+"/causald.toml")
+	}
+	d.waitForReplicas(0, 1, 2)
+	requireContains(t, d.Run("causald", "repo", "list"), "game")
+	d.RunExpectingFailure("certificate", "causald", "user", "bootstrap", "admin", "--config", "leaked/causald.toml")
 }
 
 func TestInvalidCommandLinesNameTheirCause(t *testing.T) {
