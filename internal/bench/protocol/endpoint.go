@@ -24,6 +24,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
+
 	"causal.example/causal/api"
 )
 
@@ -81,6 +83,9 @@ func NewEndpoint(gitURL string, endpointCount int) (*Endpoint, error) {
 	return &Endpoint{gitURL: parsed, slots: make(chan struct{}, maxConnectionCount/endpointCount)}, nil
 }
 
+// GetGitURL returns the repository's URL.
+func (e *Endpoint) GetGitURL() string { return e.gitURL.String() }
+
 // Close closes the idle connections. The endpoint remains usable.
 func (e *Endpoint) Close() {
 	e.mutex.Lock()
@@ -131,8 +136,9 @@ type request struct {
 	requestID string
 	body      []byte
 	// bulkBody follows body, and is not copied.
-	bulkBody     [][]byte
-	timeout      time.Duration
+	bulkBody [][]byte
+	timeout  time.Duration
+	// isReplyLarge asks for gzip, as stock clients do.
 	isReplyLarge bool
 	// readStream, if set, consumes the start of a successful reply without buffering it.
 	readStream func(io.Reader) error
@@ -150,6 +156,9 @@ func (e *Endpoint) appendHead(buffer []byte, request *request) []byte {
 		method, pathPrefix, request.path, " HTTP/1.1\r\nHost: ", e.gitURL.Host, "\r\n", request.user.authorization, request.headers,
 	} {
 		buffer = append(buffer, part...)
+	}
+	if request.isReplyLarge {
+		buffer = append(buffer, acceptGzipHeader...)
 	}
 	if request.requestID != "" {
 		buffer = append(append(append(buffer, api.RequestIDHeader+": "...), request.requestID...), "\r\n"...)
@@ -227,8 +236,23 @@ func (e *Endpoint) roundTrip(conn *connection, request *request, body io.ReaderF
 			return nil, err
 		}
 	}
-	_, err = body.ReadFrom(response.Body)
+	content := io.Reader(response.Body)
+	if request.isReplyLarge {
+		if content, err = decompressBody(response); err != nil {
+			return nil, err
+		}
+	}
+	_, err = body.ReadFrom(content)
 	return response, err
+}
+
+const acceptGzipHeader = "Accept-Encoding: gzip\r\n"
+
+func decompressBody(response *http.Response) (io.Reader, error) {
+	if response.Header.Get("Content-Encoding") != "gzip" {
+		return response.Body, nil
+	}
+	return gzip.NewReader(response.Body)
 }
 
 // parseRefusal decodes an error reply. Other Git LFS servers send no code, and Git routes send text.

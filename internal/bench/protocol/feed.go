@@ -54,14 +54,15 @@ type Stream struct {
 	stopClosing func() bool
 }
 
-// Watch follows the default scope from cursor, uncompressed, until ctx ends.
+// Watch follows the default scope from cursor until ctx ends.
 func (e *Endpoint) Watch(ctx context.Context, user *User, prefix, cursor string) (*Stream, error) {
 	conn, err := e.connect()
 	if err != nil {
 		return nil, err
 	}
 	stream := &Stream{conn: conn, stopClosing: context.AfterFunc(ctx, func() { _ = conn.Close() })}
-	response, err := e.sendRequest(conn, &request{user: user, path: e.formatFeedPath("watch", prefix, cursor), isPathAbsolute: true}) //nolint:bodyclose // Close closes the connection.
+	watch := &request{user: user, path: e.formatFeedPath("watch", prefix, cursor), isPathAbsolute: true, isReplyLarge: true}
+	response, err := e.sendRequest(conn, watch) //nolint:bodyclose // Close closes the connection.
 	if err != nil {
 		stream.Close()
 		return nil, api.Refusef(api.CodeUnavailable, "watch: %v", err)
@@ -71,7 +72,12 @@ func (e *Endpoint) Watch(ctx context.Context, user *User, prefix, cursor string)
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize)) // The status is the error either way.
 		return nil, parseRefusal(response.StatusCode, body)
 	}
-	stream.lines = bufio.NewScanner(response.Body)
+	content, err := decompressBody(response)
+	if err != nil {
+		stream.Close()
+		return nil, api.Refusef(api.CodeUnavailable, "watch: %v", err)
+	}
+	stream.lines = bufio.NewScanner(content)
 	stream.lines.Buffer(nil, client.MaxReplySize)
 	return stream, conn.SetDeadline(time.Time{})
 }

@@ -34,7 +34,7 @@ type Push struct {
 
 // AdvertiseForPush downloads the ref advertisement that Git reads before each push.
 func (e *Endpoint) AdvertiseForPush(user *User) error {
-	request := &request{user: user, path: "/info/refs?service=git-receive-pack", headers: "Accept-Encoding: gzip\r\n"}
+	request := &request{user: user, path: "/info/refs?service=git-receive-pack", headers: acceptGzipHeader}
 	request.readStream = func(stream io.Reader) error {
 		_, err := io.Copy(io.Discard, stream)
 		return err
