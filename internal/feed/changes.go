@@ -1,26 +1,45 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
+	"time"
+
+	"github.com/maypok86/otter/v2"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/state"
 )
 
-// pageSize is the number of records in one event, and the number after which a
-// reply to GetChanges ends with the current command.
-const pageSize = 5000
+const (
+	// A page of the change index ends at the first multiple of pageAlignment
+	// after minPageSize records. So readers with different cursors soon ask for
+	// the same pages.
+	pageAlignment = 2048
+	minPageSize   = 512
 
-// page is the set of records that takes a client to end.
-type page struct {
-	// files is in order of version.
-	files   []*state.VersionedFile
-	end     cursor
-	isReset bool
-	hasMore bool
+	pageCacheRecordCount = 100_000
+	pageCacheLifetime    = 20 * time.Second
+
+	// maxPrefixScanLength is the number of records under a prefix above which
+	// the change index is read instead.
+	maxPrefixScanLength = 50_000
+)
+
+type pageKey struct {
+	filter
+	start cursor
+}
+
+// newPageCache returns a cache for pages that have hasMore. Such a page stays
+// valid: a file that changes later also appears in a later page.
+func newPageCache() *otter.Cache[pageKey, *page] {
+	return otter.Must(&otter.Options[pageKey, *page]{
+		MaximumWeight:    pageCacheRecordCount,
+		Weigher:          func(_ pageKey, cached *page) uint32 { return uint32(len(cached.files)) },
+		ExpiryCalculator: otter.ExpiryWriting[pageKey, *page](pageCacheLifetime),
+	})
 }
 
 // GetChanges returns the records that changed after the query's cursor. Without
@@ -31,32 +50,48 @@ func (f *Feed) GetChanges(ctx context.Context, query Query) (changes api.Changes
 		return changes, false, err
 	}
 	isStale = f.database.ReadBarrier(ctx) != nil
-	found, err := f.readPage(ctx, selection, start, isStale)
+	current, err := f.checkFilter(selection)
+	if err != nil {
+		return changes, false, err
+	}
+	if isStale && start.isAfter(current) {
+		return changes, false, api.Refusef(api.CodeNoQuorum,
+			"This office's replica is at %s, behind cursor %s, and cannot reach a majority of the replicas.", current, start)
+	}
+	found, err := f.readPage(ctx, selection, start)
 	if err != nil {
 		return changes, false, err
 	}
 	return found.render(), isStale, nil
 }
 
-// readPage returns the page that follows start. Unless isStale, the caller has
-// passed a read barrier since it received start.
-func (f *Feed) readPage(ctx context.Context, selection filter, start cursor, isStale bool) (found page, err error) {
+// checkFilter returns the state's cursor, or a refusal if the scope does not exist.
+func (f *Feed) checkFilter(selection filter) (current cursor, err error) {
+	err = f.database.Read(func(view *state.View) error {
+		current = getCursor(view)
+		return selection.checkScope(view)
+	})
+	return current, err
+}
+
+// readPage returns the page that follows start, from the state.
+func (f *Feed) readPage(ctx context.Context, selection filter, start cursor) (found *page, err error) {
+	key := pageKey{selection, start}
+	if found, _ = f.pages.GetIfPresent(key); found != nil {
+		return found, nil
+	}
 	err = f.runInScanSlot(ctx, func() error {
-		return f.database.Read(func(view *state.View) error {
-			found.end = getCursor(view)
-			switch {
-			case start.isAfter(found.end) && isStale:
-				return api.Refusef(api.CodeNoQuorum,
-					"This office's replica is at %s, behind cursor %s, and cannot reach a majority of the replicas.", found.end, start)
-			case start.isAfter(found.end) || start.epoch != found.end.epoch:
-				// The cursor is absent, or from a history that this cluster does not have.
-				found.isReset = true
-				found.files = slices.SortedFunc(view.ScanLocks(selection.repository, selection.scope, selection.prefix), compareVersions)
-			default:
-				found.collectChanges(view.ScanChanges(selection.repository, start.sequence, selection.matchesFile))
-			}
-			return selection.checkScope(view)
+		if found, _ = f.pages.GetIfPresent(key); found != nil {
+			return nil
+		}
+		err := f.database.Read(func(view *state.View) error {
+			found = buildPage(view, selection, start)
+			return nil
 		})
+		if err == nil && found.hasMore {
+			f.pages.Set(key, found)
+		}
+		return err
 	})
 	return found, err
 }
@@ -69,43 +104,41 @@ func (f *Feed) runInScanSlot(ctx context.Context, scan func() error) error {
 	return scan()
 }
 
+func buildPage(view *state.View, selection filter, start cursor) *page {
+	found := &page{end: getCursor(view)}
+	if !start.leadsTo(found.end) {
+		found.isReset = true
+		found.files = slices.SortedFunc(view.ScanLocks(selection.repository, selection.scope, selection.prefix), compareVersions)
+		return found
+	}
+	if selection.prefix != "" {
+		// The number of commands since start estimates the cost of the change index.
+		visitLimit := min(found.end.sequence-start.sequence, maxPrefixScanLength)
+		if files, ok := view.ListChangedFiles(selection.repository, selection.scope, selection.prefix, start.sequence, visitLimit); ok {
+			slices.SortFunc(files, compareVersions)
+			found.files = files
+			return found
+		}
+	}
+	found.collectChanges(view.ScanChanges(selection.repository, start.sequence, selection.matchesFile))
+	return found
+}
+
 // collectChanges never stops between files of one version, because a cursor
 // cannot point there.
 func (p *page) collectChanges(changes iter.Seq[*state.VersionedFile]) {
 	for file := range changes {
-		if len(p.files) >= pageSize && file.Version != p.files[len(p.files)-1].Version {
-			p.end.sequence, p.hasMore = file.Version-1, true
-			return
+		if count := len(p.files); count >= minPageSize {
+			lastVersion, boundary := p.files[count-1].Version, (file.Version-1)/pageAlignment*pageAlignment
+			if boundary >= lastVersion {
+				p.end.sequence, p.hasMore = boundary, true
+				return
+			}
+			if count >= eventSize && file.Version > lastVersion {
+				p.end.sequence, p.hasMore = file.Version-1, true
+				return
+			}
 		}
 		p.files = append(p.files, file)
 	}
-}
-
-// split yields the page as one or more pages of at most pageSize records.
-func (p page) split() iter.Seq[page] {
-	return func(yield func(page) bool) {
-		for len(p.files) > pageSize {
-			end := cursor{p.end.epoch, p.files[pageSize].Version - 1}
-			if !yield(page{files: p.files[:pageSize], end: end, isReset: p.isReset, hasMore: true}) {
-				return
-			}
-			p.files, p.isReset = p.files[pageSize:], false
-		}
-		yield(p)
-	}
-}
-
-func (p page) render() api.Changes {
-	records := make([]api.Record, len(p.files))
-	for index, file := range p.files {
-		records[index] = file.RenderRecord()
-	}
-	return api.Changes{Records: records, Cursor: p.end.String(), Reset: p.isReset, HasMore: p.hasMore}
-}
-
-func compareVersions(left, right *state.VersionedFile) int {
-	if left.Version != right.Version {
-		return cmp.Compare(left.Version, right.Version)
-	}
-	return cmp.Compare(left.Key, right.Key)
 }

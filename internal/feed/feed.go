@@ -1,16 +1,18 @@
 // Package feed tells clones which lock records changed.
 //
-// A reader that is behind is served from the state's change index. A watcher
-// that is current follows a topic: one list of events per (repository, scope,
-// prefix), each encoded and compressed once for all of the topic's watchers.
+// Changes are coalesced into batches, of which a history in memory keeps the
+// newest. Each batch is encoded and compressed once per filter (repository,
+// scope, prefix), for all watchers that are current, lag or reconnect. A watcher
+// therefore costs no more when it falls behind, and the feed recovers from
+// overload. Older cursors are served from the state.
 //
 // Guarantees:
 //
 //  1. A client that has applied everything up to a cursor has, for each
 //     selected file, a record at least as new as the file was at that cursor.
 //     The cursor is valid at every replica.
-//  2. Versions of one file increase within a stream. Intermediate versions may
-//     be skipped.
+//  2. Versions of one file never decrease within a stream. Intermediate versions
+//     may be skipped, and a large backlog may repeat a version.
 //  3. A stream ends within 3 s after its replica stops being current.
 //  4. No watcher can delay the state machine or another watcher.
 package feed
@@ -22,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
@@ -42,10 +45,10 @@ type Feed struct {
 	database *state.Database
 	// scanSlots bounds the cores that catching up takes in a reconnect storm.
 	scanSlots *semaphore.Weighted
-	pending   pendingBatch
+	pages     *otter.Cache[pageKey, *page]
 
-	// publishedSequence is a sequence number up to which every topic has its events.
-	publishedSequence atomic.Uint64
+	queue   changeQueue
+	history atomic.Pointer[history]
 
 	mutex    sync.Mutex
 	topics   map[filter]*topic
@@ -61,12 +64,14 @@ func New(database *state.Database) *Feed {
 	feed := &Feed{
 		database:  database,
 		scanSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
-		pending:   pendingBatch{ready: make(chan struct{}, 1)},
+		pages:     newPageCache(),
+		queue:     changeQueue{ready: make(chan struct{}, 1)},
 		topics:    map[filter]*topic{},
 		watchers:  map[*watcher]struct{}{},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	unsubscribe := database.Subscribe(feed.pending.addEvent)
+	unsubscribe := database.Subscribe(feed.queue.addEvent)
+	feed.restartHistory()
 	feed.stop = func() { cancel(); unsubscribe() }
 	feed.loops.Go(func() { feed.runPublisher(ctx) })
 	feed.loops.Go(func() { feed.runBarrierCheck(ctx) })

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -158,7 +159,7 @@ func (s *subscriber) applyChanges(changes api.Changes) {
 		clear(s.versions)
 	}
 	for _, record := range changes.Records {
-		if record.Version <= s.versions[record.Path] {
+		if record.Version < s.versions[record.Path] {
 			s.t.Errorf("%s went from version %d to %d", record.Path, s.versions[record.Path], record.Version)
 		}
 		s.versions[record.Path], s.holders[record.Path] = record.Version, record.Owner
@@ -239,13 +240,13 @@ func TestPagesNeverSplitACommandSoResumingLosesNothing(t *testing.T) {
 	r := newReplica(t)
 	reader := newSubscriber(t)
 	reader.applyChanges(r.getChanges(Query{}))
-	r.setHolder(api.DefaultScope, "alice", makePaths("A", pageSize+10)...)
+	r.setHolder(api.DefaultScope, "alice", makePaths("A", eventSize+10)...)
 	r.setHolder(api.DefaultScope, "bob", makePaths("B", 10)...)
 
 	for _, expected := range []struct {
 		holderCount int
 		hasMore     bool
-	}{{pageSize + 10, true}, {pageSize + 20, false}} {
+	}{{eventSize + 10, true}, {eventSize + 20, false}} {
 		changes := r.getChanges(Query{Cursor: reader.cursor})
 		if reader.applyChanges(changes); len(reader.holders) != expected.holderCount || changes.HasMore != expected.hasMore {
 			t.Fatalf("%d holders and has_more %v, expected %+v", len(reader.holders), changes.HasMore, expected)
@@ -255,18 +256,17 @@ func TestPagesNeverSplitACommandSoResumingLosesNothing(t *testing.T) {
 
 func TestAStreamThatBreaksInsideTheLiveLocksCanResume(t *testing.T) {
 	r := newReplica(t)
-	r.setHolder(api.DefaultScope, "alice", makePaths("A", pageSize-10)...)
+	r.setHolder(api.DefaultScope, "alice", makePaths("A", eventSize-10)...)
 	r.setHolder(api.DefaultScope, "bob", makePaths("B", 20)...)
 	reader, errBroken := newSubscriber(t), errors.New("connection lost")
 	err := r.Watch(t.Context(), Query{Repository: testRepository}, func(message *Message) error {
 		return errors.Join(reader.receiveMessage(message), errBroken)
 	})
-	if !errors.Is(err, errBroken) || len(reader.holders) != pageSize {
+	if !errors.Is(err, errBroken) || len(reader.holders) != eventSize {
 		t.Fatalf("Watch() = %v after %d records", err, len(reader.holders))
 	}
-	clear(reader.versions) // The interrupted command is sent again, whole.
-	if reader.applyChanges(r.getChanges(Query{Cursor: reader.cursor})); len(reader.holders) != pageSize+10 {
-		t.Errorf("%d holders after resuming, expected %d", len(reader.holders), pageSize+10)
+	if reader.applyChanges(r.getChanges(Query{Cursor: reader.cursor})); len(reader.holders) != eventSize+10 {
+		t.Errorf("%d holders after resuming, expected %d", len(reader.holders), eventSize+10)
 	}
 }
 
@@ -298,7 +298,6 @@ func TestABlockedWatcherDelaysNobodyAndThenCatchesUp(t *testing.T) {
 		r.setHolder(api.DefaultScope, holder, "A")
 		other.waitForHolders(map[string]string{"A": holder})
 	}
-	time.Sleep(maxEventAge)
 	blocked.mutex.Unlock()
 	blocked.waitForHolders(map[string]string{"A": "carol"})
 }
@@ -356,6 +355,76 @@ func TestBadQueriesAreRefused(t *testing.T) {
 	for query, expected := range map[Query]api.Code{{Cursor: "yesterday"}: api.CodeInvalid, {Cursor: "1--2"}: api.CodeInvalid, {Scope: "absent"}: api.CodeNotFound} {
 		if _, _, err := r.GetChanges(t.Context(), query); api.GetCode(err) != expected {
 			t.Errorf("GetChanges(%+v) = %v, expected %s", query, err, expected)
+		}
+	}
+}
+
+// lockInBatches locks batchCount groups of files, each in a batch of its own.
+func (r *replica) lockInBatches(batchCount, groupSize int) {
+	observer := r.startWatch(Query{})
+	for index := range batchCount {
+		r.setHolder(api.DefaultScope, "alice", makePaths(fmt.Sprint("Group", index, "/"), groupSize)...)
+		observer.waitUntil("the batch", func() bool { return len(observer.holders) == (index+1)*groupSize })
+	}
+}
+
+func requireSharedMessage(t *testing.T, first, second *subscriber, holderCount int) {
+	t.Helper()
+	for _, watch := range []*subscriber{first, second} {
+		watch.waitUntil("the backlog", func() bool {
+			return len(watch.holders) == holderCount && !watch.messages[len(watch.messages)-1].HasMore
+		})
+	}
+	if !slices.ContainsFunc(first.messages, func(message *Message) bool { return slices.Contains(second.messages, message) }) {
+		t.Error("the two watchers share no Message")
+	}
+}
+
+func TestWatchersWithARecentBacklogShareItsEncoding(t *testing.T) {
+	r := newReplica(t)
+	start := r.getChanges(Query{}).Cursor
+	r.lockInBatches(3, maxMergedFileCount)
+	requireSharedMessage(t, r.startWatch(Query{Cursor: start}), r.startWatch(Query{Cursor: start}), 3*maxMergedFileCount)
+}
+
+func TestWatchersWithDifferentOldCursorsSharePagesOfTheChangeIndex(t *testing.T) {
+	const fileCount = 3 * pageAlignment
+	leader, follower := newReplica(t), newReplica(t)
+	for range 10 {
+		leader.setHolder(api.DefaultScope, "", "Free")
+	}
+	for _, path := range makePaths("A", fileCount) {
+		leader.setHolder(api.DefaultScope, "alice", path)
+	}
+	follower.installSnapshotOf(leader)
+	requireSharedMessage(t, follower.startWatch(Query{Cursor: "1-1"}), follower.startWatch(Query{Cursor: "1-7"}), fileCount)
+}
+
+func TestEverySourceOfABacklogGivesTheSameView(t *testing.T) {
+	leader, follower := newReplica(t), newReplica(t)
+	random := rand.New(rand.NewPCG(3, 4))
+	var queries []Query
+	var views []*subscriber
+	for step := range 1500 {
+		leader.setHolder(api.DefaultScope, []string{"", "alice", "bob"}[random.IntN(3)], fmt.Sprint("A", random.IntN(300)))
+		if step%70 == 0 {
+			query, view := Query{Prefix: []filekey.Key{"", "a", "a1", "a29"}[step/70%4]}, newSubscriber(t)
+			view.applyChanges(leader.getChanges(query))
+			query.Repository, query.Cursor = testRepository, view.cursor
+			queries, views = append(queries, query), append(views, view)
+		}
+	}
+	// The leader answers from its history. The follower has none, and reads
+	// either the records under the prefix or the change index.
+	follower.installSnapshotOf(leader)
+	for index, query := range queries {
+		expected := newSubscriber(t)
+		expected.applyChanges(leader.getChanges(Query{Prefix: query.Prefix}))
+		for _, source := range []*replica{leader, follower} {
+			view := newSubscriber(t)
+			view.holders = maps.Clone(views[index].holders)
+			go func() { view.ended <- source.Watch(t.Context(), query, view.receiveMessage) }()
+			view.waitForHolders(expected.holders)
 		}
 	}
 }

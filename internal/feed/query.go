@@ -73,3 +73,9 @@ func (c cursor) String() string {
 func (c cursor) isAfter(other cursor) bool {
 	return cmp.Or(cmp.Compare(c.epoch, other.epoch), cmp.Compare(c.sequence, other.sequence)) > 0
 }
+
+// leadsTo reports whether c is in the history that ends at current. If not, c is
+// absent, or from before a restore or from another cluster.
+func (c cursor) leadsTo(current cursor) bool {
+	return c.epoch == current.epoch && c.sequence <= current.sequence
+}

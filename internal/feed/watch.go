@@ -2,9 +2,11 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/state"
 )
 
 const (
@@ -14,11 +16,11 @@ const (
 	// heartbeatInterval is the longest silence in a stream.
 	heartbeatInterval = 2 * time.Second
 	// cursorInterval is how often a stream without changes gets a newer cursor,
-	// which shortens the scan of the change index when it reconnects.
-	cursorInterval = 30 * time.Second
-	// maxEventAge is the lag at which a watcher abandons its backlog of events
-	// and reads the change index, where each file appears once.
-	maxEventAge = 2 * time.Second
+	// so that it can reconnect within maxHistoryAge.
+	cursorInterval = maxHistoryAge / 2
+	// maxMergedFileCount is the backlog up to which a watcher gets an event of
+	// its own. A larger one is sent as shared events, one per batch.
+	maxMergedFileCount = 1000
 )
 
 // watcher is the state of one stream, and belongs to the goroutine in Watch.
@@ -28,10 +30,13 @@ type watcher struct {
 	cancel context.CancelCauseFunc
 	send   func(*Message) error
 
-	// position is the last cursor sent, at positionSentAt.
-	position       cursor
-	positionSentAt time.Time
-	nextEvent      *event
+	// position is a cursor up to which the client has every selected change.
+	position cursor
+	// owesEvent reports that the client waits for an event without has_more.
+	owesEvent bool
+
+	sentCursor                 cursor
+	cursorSentAt, lastActiveAt time.Time
 }
 
 // Watch sends the records that changed after the query's cursor, in at least
@@ -46,23 +51,13 @@ func (f *Feed) Watch(ctx context.Context, query Query, send func(*Message) error
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stream := &watcher{feed: f, cancel: cancel, send: send, position: start}
+	stream := &watcher{feed: f, cancel: cancel, send: send, position: start, owesEvent: true}
 	if err := f.addWatcher(stream, selection); err != nil {
 		return err
 	}
 	defer f.removeWatcher(stream)
-
-	heartbeat := time.NewTimer(heartbeatInterval)
-	defer heartbeat.Stop()
-	for err = stream.catchUp(ctx); err == nil && ctx.Err() == nil; {
-		heartbeat.Reset(heartbeatInterval)
-		select {
-		case <-stream.nextEvent.ready:
-			err = stream.sendNextEvent(ctx)
-		case <-heartbeat.C:
-			err = stream.sendHeartbeat()
-		case <-ctx.Done():
-		}
+	if err = stream.startStream(ctx); err == nil {
+		err = stream.followHistory(ctx)
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -81,7 +76,7 @@ func (f *Feed) addWatcher(stream *watcher, selection filter) error {
 	}
 	if stream.topic = f.topics[selection]; stream.topic == nil {
 		stream.topic = &topic{filter: selection}
-		stream.topic.tail.Store(newEvent())
+		stream.topic.wakeWatchers()
 		f.topics[selection] = stream.topic
 	}
 	stream.topic.watcherCount.Add(1)
@@ -98,78 +93,171 @@ func (f *Feed) removeWatcher(stream *watcher) {
 	}
 }
 
-// catchUp sends what changed after position, from the state itself.
-func (w *watcher) catchUp(ctx context.Context) error {
-	w.nextEvent = nil
+// startStream makes sure that the first event without has_more is current.
+func (w *watcher) startStream(ctx context.Context) error {
 	if err := w.feed.database.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	for {
-		// The tail is taken before the view, so every change is in one or both.
-		tail := w.topic.tail.Load()
-		found, err := w.feed.readPage(ctx, w.topic.filter, w.position, false)
+	current, err := w.feed.checkFilter(w.topic.filter)
+	if err != nil {
+		return err
+	}
+	if !w.position.leadsTo(current) {
+		return w.sendLiveLocks(ctx, current)
+	}
+	for recent := w.feed.history.Load(); current.isAfter(recent.end); recent = w.feed.history.Load() {
+		select {
+		case <-recent.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// sendLiveLocks sends the live locks as of minimum or later. The watchers that
+// arrive while one page is built share the next.
+func (w *watcher) sendLiveLocks(ctx context.Context, minimum cursor) (err error) {
+	shared := w.topic
+	shared.resetterCount.Add(1)
+	shared.resetMutex.Lock()
+	found := shared.liveLocks
+	if found == nil || minimum.isAfter(found.end) {
+		if found, err = w.feed.readPage(ctx, shared.filter, cursor{}); err == nil {
+			err = w.feed.encodeLargePage(ctx, found)
+		}
+	}
+	if shared.liveLocks = found; shared.resetterCount.Add(-1) == 0 || err != nil {
+		shared.liveLocks = nil
+	}
+	shared.resetMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return w.sendPage(ctx, found)
+}
+
+// encodeLargePage does in a scan slot what sending found would do anyway.
+func (f *Feed) encodeLargePage(ctx context.Context, found *page) error {
+	if len(found.files) < minPageSize {
+		return nil
+	}
+	return f.runInScanSlot(ctx, func() error {
+		messages, err := found.getMessages()
 		if err != nil {
 			return err
 		}
-		for part := range found.split() {
-			if err := w.sendLargePage(ctx, part); err != nil {
+		for _, message := range messages {
+			message.GetSegment()
+		}
+		return nil
+	})
+}
+
+func (w *watcher) followHistory(ctx context.Context) error {
+	heartbeat := time.NewTimer(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		// Loading the channel before the history cannot miss a wakeup.
+		changed := *w.topic.changed.Load()
+		if err := w.sendBacklog(ctx); err != nil {
+			return err
+		}
+		if time.Since(w.lastActiveAt) >= heartbeatInterval {
+			if err := w.sendHeartbeat(ctx); err != nil {
 				return err
 			}
 		}
-		if !found.hasMore {
-			w.nextEvent = tail
-			return nil
+		heartbeat.Reset(heartbeatInterval - time.Since(w.lastActiveAt))
+		select {
+		case <-changed:
+		case <-heartbeat.C:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }
 
-// sendLargePage holds a scan slot while it encodes, but not while it waits for the client.
-func (w *watcher) sendLargePage(ctx context.Context, part page) error {
-	var message *Message
-	err := w.feed.runInScanSlot(ctx, func() (err error) {
-		if message, err = part.encodeMessage(); err == nil {
-			message.GetSegment()
+// sendBacklog sends what the state has before the history's start, and then the history.
+func (w *watcher) sendBacklog(ctx context.Context) error {
+	recent := w.feed.history.Load()
+	for ; recent.start.isAfter(w.position); recent = w.feed.history.Load() {
+		found, err := w.feed.readPage(ctx, w.topic.filter, w.position)
+		if err == nil {
+			err = w.feed.encodeLargePage(ctx, found)
 		}
-		return err
-	})
+		if err == nil {
+			err = w.sendPage(ctx, found)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, next := range w.planPages(recent) {
+		if err := w.sendPage(ctx, next); err != nil {
+			return err
+		}
+	}
+	if recent.end.isAfter(w.position) {
+		w.position = recent.end
+	}
+	if w.owesEvent {
+		return w.sendPage(ctx, &page{end: w.position})
+	}
+	return nil
+}
+
+// planPages returns the pages that take the watcher to the end of recent.
+func (w *watcher) planPages(recent *history) (pages []*page) {
+	var affected []*batch
+	var fileCount int
+	for _, candidate := range recent.listBatchesAfter(w.position) {
+		if count := len(candidate.selectFiles(w.topic.filter)); count > 0 {
+			affected, fileCount = append(affected, candidate), fileCount+count
+		}
+	}
+	isInStep := len(affected) == 1 && !w.position.isAfter(affected[0].start)
+	if isInStep || fileCount > maxMergedFileCount {
+		for index, shared := range affected {
+			pages = append(pages, shared.getPage(w.topic.filter, index < len(affected)-1))
+		}
+		return pages
+	}
+	var files []*state.VersionedFile
+	for _, merged := range affected {
+		files = append(files, merged.selectFiles(w.topic.filter)...)
+	}
+	files = slices.DeleteFunc(coalesceFiles(files), func(file *state.VersionedFile) bool { return file.Version <= w.position.sequence })
+	if len(files) == 0 {
+		return nil
+	}
+	slices.SortFunc(files, compareVersions)
+	return []*page{{files: files, end: recent.end}}
+}
+
+func (w *watcher) sendHeartbeat(ctx context.Context) error {
+	if w.position != w.sentCursor && time.Since(w.cursorSentAt) >= cursorInterval {
+		return w.sendPage(ctx, &page{end: w.position})
+	}
+	w.lastActiveAt = time.Now()
+	return w.send(heartbeatMessage)
+}
+
+func (w *watcher) sendPage(ctx context.Context, next *page) error {
+	messages, err := next.getMessages()
 	if err != nil {
 		return err
 	}
-	return w.sendMessages(part.end, message)
-}
-
-func (w *watcher) sendNextEvent(ctx context.Context) error {
-	current := w.nextEvent
-	if current.hasGap || time.Since(current.publishedAt) > maxEventAge {
-		return w.catchUp(ctx)
-	}
-	w.nextEvent = current.next
-	messages, err := current.getMessages(w.position)
-	if err != nil || len(messages) == 0 {
-		return err
-	}
-	return w.sendMessages(cursor{w.position.epoch, current.sequence}, messages...)
-}
-
-func (w *watcher) sendHeartbeat() error {
-	// If the topic has no newer event after this load, none is missing up to it.
-	published := cursor{w.position.epoch, w.feed.publishedSequence.Load()}
-	if w.topic.tail.Load() != w.nextEvent || !published.isAfter(w.position) || time.Since(w.positionSentAt) < cursorInterval {
-		return w.send(heartbeatMessage)
-	}
-	message, err := page{end: published}.encodeMessage()
-	if err != nil {
-		return err
-	}
-	return w.sendMessages(published, message)
-}
-
-func (w *watcher) sendMessages(end cursor, messages ...*Message) error {
 	for _, message := range messages {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if err := w.send(message); err != nil {
 			return err
 		}
 	}
-	w.position, w.positionSentAt = end, time.Now()
+	w.position, w.sentCursor, w.owesEvent = next.end, next.end, next.hasMore
+	w.cursorSentAt = time.Now()
+	w.lastActiveAt = w.cursorSentAt
 	return nil
 }

@@ -2,7 +2,6 @@ package gitproto
 
 import (
 	"encoding/hex"
-	"io"
 	"iter"
 
 	"causal.example/causal/internal/oid"
@@ -23,9 +22,6 @@ const (
 	uploadCapabilities = "multi_ack multi_ack_detailed no-done thin-pack side-band side-band-64k ofs-delta " +
 		"shallow deepen-since deepen-not deepen-relative no-progress include-tag " +
 		"allow-tip-sha1-in-want allow-reachable-sha1-in-want filter object-format=sha1 " + agentCapability
-
-	// listingChunkSize is the number of bytes of a ref listing per write.
-	listingChunkSize = 32 << 10
 )
 
 // Ref is an advertised ref.
@@ -40,7 +36,7 @@ type Ref struct {
 type Listing struct {
 	// Head is the ref that HEAD points to. Its ID is zero while it is unborn.
 	Head Ref
-	// Refs yields the refs in name order.
+	// Refs yields the refs in name order, and may be used repeatedly.
 	Refs iter.Seq[Ref]
 }
 
@@ -52,63 +48,74 @@ func AppendCapabilities(buffer []byte) []byte {
 	return append(buffer, FlushPacket...)
 }
 
-// AppendServiceHeader appends the packets that open a version 0 advertisement over HTTP.
-func AppendServiceHeader(buffer []byte, service Service) []byte {
-	return append(AppendPacket(buffer, "# service=", string(service), "\n"), FlushPacket...)
+// RefFormat is the form of the lines of a RefReply.
+type RefFormat int
+
+// Forms of a ref's lines, which differ in how they show Ref.Peeled.
+const (
+	formatUnpeeled RefFormat = iota
+	formatPeeledLine
+	formatPeeledAttribute
+)
+
+// RefReply is a list of refs. Its encoding is Preamble, each of Refs in Format,
+// and a flush packet; they are apart so that a server can cache runs of refs.
+type RefReply struct {
+	Preamble []byte
+	Refs     iter.Seq[Ref]
+	Format   RefFormat
 }
 
-// WriteAdvertisement writes the version 0 advertisement of service.
-func WriteAdvertisement(destination io.Writer, service Service, listing Listing) error {
-	writer := listingWriter{destination: destination, buffer: AppendServiceHeader(nil, service)}
+// NewAdvertisement returns the version 0 advertisement of service.
+func NewAdvertisement(service Service, listing Listing) RefReply {
 	// Only the first line carries the capabilities.
-	capabilities := "\x00" + receiveCapabilities
-	if service == UploadPack {
-		capabilities = "\x00" + uploadCapabilities + " symref=HEAD:" + listing.Head.Name
-		if !listing.Head.ID.IsZero() {
-			writer.writeLine(listing.Head.ID, "HEAD", capabilities)
-			capabilities = ""
-		}
-	}
+	first, capabilities := Ref{Name: "capabilities^{}"}, receiveCapabilities
 	for ref := range listing.Refs {
-		writer.writeLine(ref.ID, ref.Name, capabilities)
-		capabilities = ""
-		if service == UploadPack && !ref.Peeled.IsZero() {
-			writer.writeLine(ref.Peeled, ref.Name, "^{}")
+		first = ref
+		break
+	}
+	format := formatUnpeeled
+	if service == UploadPack {
+		format, capabilities = formatPeeledLine, uploadCapabilities+" symref=HEAD:"+listing.Head.Name
+		if !listing.Head.ID.IsZero() {
+			first = Ref{Name: "HEAD", ID: listing.Head.ID}
 		}
 	}
-	if capabilities != "" {
-		writer.writeLine(oid.Zero, "capabilities^{}", capabilities)
-	}
-	return writer.finish()
-}
-
-// listingWriter writes lines of the form "ID NAME SUFFIX" in large chunks. It
-// discards everything after the first error, which finish returns.
-type listingWriter struct {
-	destination io.Writer
-	buffer      []byte
-	err         error
-}
-
-func (w *listingWriter) writeLine(id oid.ID, name, suffix string) {
-	start := len(w.buffer)
-	w.buffer = append(hex.AppendEncode(beginPacket(w.buffer), id[:]), ' ')
-	w.buffer = append(append(w.buffer, name...), suffix...)
-	w.buffer = endPacket(append(w.buffer, '\n'), start)
-	if len(w.buffer) >= listingChunkSize {
-		w.flush()
+	preamble := append(AppendPacket(nil, "# service=", string(service), "\n"), FlushPacket...)
+	return RefReply{
+		Preamble: format.appendRef(preamble, first, "\x00"+capabilities),
+		Refs:     filterRefs(listing.Refs, func(name string) bool { return name != first.Name }),
+		Format:   format,
 	}
 }
 
-func (w *listingWriter) flush() {
-	if w.err == nil {
-		_, w.err = w.destination.Write(w.buffer)
+func filterRefs(refs iter.Seq[Ref], isSelected func(name string) bool) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		refs(func(ref Ref) bool { return !isSelected(ref.Name) || yield(ref) })
 	}
-	w.buffer = w.buffer[:0]
 }
 
-func (w *listingWriter) finish() error {
-	w.buffer = append(w.buffer, FlushPacket...)
-	w.flush()
-	return w.err
+// AppendRefs appends the lines of refs.
+func (f RefFormat) AppendRefs(buffer []byte, refs []Ref) []byte {
+	for _, ref := range refs {
+		buffer = f.appendRef(buffer, ref, "")
+	}
+	return buffer
+}
+
+func (f RefFormat) appendRef(buffer []byte, ref Ref, suffix string) []byte {
+	switch {
+	case f == formatUnpeeled || ref.Peeled.IsZero():
+		return appendRefLine(buffer, ref.ID, ref.Name, suffix)
+	case f == formatPeeledLine:
+		return appendRefLine(appendRefLine(buffer, ref.ID, ref.Name, suffix), ref.Peeled, ref.Name, "^{}")
+	default:
+		return appendRefLine(buffer, ref.ID, ref.Name, suffix+" peeled:"+ref.Peeled.String())
+	}
+}
+
+func appendRefLine(buffer []byte, id oid.ID, name, suffix string) []byte {
+	start := len(buffer)
+	buffer = append(hex.AppendEncode(beginPacket(buffer), id[:]), ' ')
+	return endPacket(append(append(append(buffer, name...), suffix...), '\n'), start)
 }

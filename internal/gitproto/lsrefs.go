@@ -2,7 +2,6 @@ package gitproto
 
 import (
 	"bytes"
-	"io"
 	"slices"
 	"strings"
 )
@@ -58,29 +57,22 @@ func (l *ListRefsRequest) matchesName(name string) bool {
 	return isEqual || index > 0 && strings.HasPrefix(name, l.Prefixes[index-1])
 }
 
-// WriteReply writes the refs of listing that the client asked for.
-func (l *ListRefsRequest) WriteReply(destination io.Writer, listing Listing) error {
-	writer := listingWriter{destination: destination}
-	if l.matchesName("HEAD") {
-		target := ""
-		if l.includesSymrefs {
-			target = " symref-target:" + listing.Head.Name
-		}
-		if !listing.Head.ID.IsZero() {
-			writer.writeLine(listing.Head.ID, "HEAD", target)
-		} else if l.includesUnborn && l.includesSymrefs {
-			writer.buffer = AppendPacket(writer.buffer, "unborn HEAD", target, "\n")
-		}
+// NewReply returns the refs of listing that the client asked for.
+func (l *ListRefsRequest) NewReply(listing Listing) RefReply {
+	reply := RefReply{Refs: filterRefs(listing.Refs, l.matchesName)}
+	if l.includesPeeled {
+		reply.Format = formatPeeledAttribute
 	}
-	for ref := range listing.Refs {
-		if !l.matchesName(ref.Name) {
-			continue
-		}
-		peeled := ""
-		if l.includesPeeled && !ref.Peeled.IsZero() {
-			peeled = " peeled:" + ref.Peeled.String()
-		}
-		writer.writeLine(ref.ID, ref.Name, peeled)
+	target := ""
+	if l.includesSymrefs {
+		target = " symref-target:" + listing.Head.Name
 	}
-	return writer.finish()
+	switch {
+	case !l.matchesName("HEAD"):
+	case !listing.Head.ID.IsZero():
+		reply.Preamble = appendRefLine(nil, listing.Head.ID, "HEAD", target)
+	case l.includesUnborn && l.includesSymrefs:
+		reply.Preamble = AppendPacket(nil, "unborn HEAD", target, "\n")
+	}
+	return reply
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -42,14 +41,11 @@ func TestVersion0Advertisements(t *testing.T) {
 		{UploadPack, emptyListing, []string{oid.Zero.String() + " capabilities^{}" + uploadSuffix}},
 		{ReceivePack, emptyListing, []string{oid.Zero.String() + " capabilities^{}" + receiveSuffix}},
 	} {
-		var actual bytes.Buffer
-		if err := WriteAdvertisement(&actual, test.service, test.listing); err != nil {
-			t.Fatal(err)
-		}
+		actual := encodeReply(NewAdvertisement(test.service, test.listing))
 		header := []string{"# service=" + string(test.service) + "\n", FlushPacket}
 		expected := encodePackets(slices.Concat(header, test.expected, []string{FlushPacket})...)
-		if !bytes.Equal(actual.Bytes(), expected) {
-			t.Errorf("advertisement:\n%q\nexpected:\n%q", actual.Bytes(), expected)
+		if !bytes.Equal(actual, expected) {
+			t.Errorf("advertisement:\n%q\nexpected:\n%q", actual, expected)
 		}
 	}
 }
@@ -76,12 +72,9 @@ func TestListRefsHonorsItsArguments(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		var actual bytes.Buffer
-		if err := request.ListRefs.WriteReply(&actual, test.listing); err != nil {
-			t.Fatal(err)
-		}
-		if expected := encodePackets(append(test.expected, FlushPacket)...); !bytes.Equal(actual.Bytes(), expected) {
-			t.Errorf("ls-refs %q:\n%q\nexpected:\n%q", test.arguments, actual.Bytes(), expected)
+		actual := encodeReply(request.ListRefs.NewReply(test.listing))
+		if expected := encodePackets(append(test.expected, FlushPacket)...); !bytes.Equal(actual, expected) {
+			t.Errorf("ls-refs %q:\n%q\nexpected:\n%q", test.arguments, actual, expected)
 		}
 	}
 }
@@ -147,14 +140,6 @@ func FuzzParseUploadRequest(f *testing.F) {
 	})
 }
 
-func BenchmarkAdvertise120000Refs(b *testing.B) {
-	refs := make([]Ref, 120_000)
-	for index := range refs {
-		refs[index] = Ref{Name: fmt.Sprintf("refs/heads/feature/branch-%06d", index), ID: firstID}
-	}
-	for b.Loop() {
-		if err := WriteAdvertisement(io.Discard, UploadPack, Listing{Refs: slices.Values(refs)}); err != nil {
-			b.Fatal(err)
-		}
-	}
+func encodeReply(reply RefReply) []byte {
+	return append(reply.Format.AppendRefs(reply.Preamble, slices.Collect(reply.Refs)), FlushPacket...)
 }

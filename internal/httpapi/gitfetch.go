@@ -62,31 +62,27 @@ func (h *Handler) advertiseRefs(call *exchange) error {
 		_, err := call.Write(gitproto.AppendCapabilities(nil))
 		return err
 	}
-	return h.writeRefListing(call, service, nil, func(destination io.Writer, listing gitproto.Listing) error {
-		return gitproto.WriteAdvertisement(destination, service, listing)
+	return h.writeRefListing(call, service, nil, func(listing gitproto.Listing) gitproto.RefReply {
+		return gitproto.NewAdvertisement(service, listing)
 	})
 }
 
-// writeRefListing encodes into memory, so that a slow client holds no encoding slot.
-func (h *Handler) writeRefListing(call *exchange, service gitproto.Service, prefixes []string, encode func(io.Writer, gitproto.Listing) error) error {
+func (h *Handler) writeRefListing(call *exchange, service gitproto.Service, prefixes []string, newReply func(gitproto.Listing) gitproto.RefReply) error {
 	advertisement, err := h.config.Repo.AdvertiseRefs(call.ctx, call.getRepoRequest(), service)
 	if err != nil {
 		return err
 	}
 	call.markStale(advertisement.IsStale)
-	encodeListing := func(destination io.Writer) error { return encode(destination, advertisement.GetListing(prefixes)) }
-	buffer := acquireBuffer()
-	defer releaseBuffer(buffer)
+	reply := newReply(advertisement.GetListing(prefixes))
+	var chunks []*refChunk
 	err = h.gates.refEncoding.run(call.ctx, func() error {
-		if call.negotiateGzip() {
-			return writeGzip(buffer, encodeListing)
-		}
-		return encodeListing(buffer)
+		chunks = h.refChunks.divideRefs(call.repository, reply)
+		return nil
 	})
-	if err == nil {
-		_, err = call.Write(buffer.Bytes())
+	if err != nil {
+		return err
 	}
-	return err
+	return h.writeRefChunks(call, reply.Preamble, chunks)
 }
 
 func (h *Handler) uploadPack(call *exchange) error {
@@ -102,7 +98,7 @@ func (h *Handler) uploadPack(call *exchange) error {
 		call.setContentType("application/x-git-upload-pack-result")
 		switch {
 		case request.ListRefs != nil:
-			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.Prefixes, request.ListRefs.WriteReply)
+			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.Prefixes, request.ListRefs.NewReply)
 		case request.Fetch != nil:
 			err = h.serveFetch(call, request.Fetch, body)
 		}

@@ -62,6 +62,7 @@ type Handler struct {
 	feed       *feed.Feed
 	gates      gates
 	lockCaches *lockCaches
+	refChunks  *refChunkCache
 	// gitMux has the paths below /{repository}.git/, and apiMux all others.
 	gitMux, apiMux *http.ServeMux
 }
@@ -70,7 +71,7 @@ type Handler struct {
 func New(config Config) *Handler {
 	handler := &Handler{
 		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
-		gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
+		refChunks: newRefChunkCache(), gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
 	}
 	for _, row := range append(handler.listAPIRoutes(), handler.listPageRoutes()...) {
 		handler.addRoute(row)

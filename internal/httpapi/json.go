@@ -131,10 +131,7 @@ func (e *exchange) writeJSON(status int, reply any) error {
 	e.setJSONContentType()
 	if buffer.Len() >= minCompressedSize && e.negotiateGzip() {
 		e.WriteHeader(status)
-		return writeGzip(e, func(destination io.Writer) error {
-			_, err := destination.Write(buffer.Bytes())
-			return err
-		})
+		return writeGzip(e, buffer.Bytes())
 	}
 	e.Header()["Content-Length"] = []string{strconv.Itoa(buffer.Len())}
 	e.WriteHeader(status)
@@ -150,12 +147,11 @@ func newJSONEncoder(destination io.Writer) *json.Encoder {
 	return encoder
 }
 
-// writeGzip compresses what write produces into destination.
-func writeGzip(destination io.Writer, write func(io.Writer) error) error {
+func writeGzip(destination io.Writer, text []byte) error {
 	compressor := gzipWriters.Get().(*gzip.Writer)
 	defer gzipWriters.Put(compressor)
 	compressor.Reset(destination)
-	if err := write(compressor); err != nil {
+	if _, err := compressor.Write(text); err != nil {
 		return err
 	}
 	return compressor.Close()

@@ -1,25 +1,17 @@
 package httpapi
 
 import (
-	"bufio"
 	"bytes"
-	"context"
-	"io"
 	"slices"
 	"sync"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/gzipsegment"
 	"causal.example/causal/internal/state"
 )
 
-const (
-	// lockChunkSize makes a chunk's text about as long as the DEFLATE window, so
-	// compressing chunks separately costs little.
-	lockChunkSize = 128
-	// listBufferSize is the number of bytes of a lock list per system call.
-	listBufferSize = 64 << 10
-)
+// lockChunkSize makes a chunk's text about as long as the DEFLATE window, so
+// compressing chunks separately costs little.
+const lockChunkSize = 128
 
 // lockChunk is a run of elements of a JSON array of locks.
 type lockChunk struct {
@@ -28,8 +20,7 @@ type lockChunk struct {
 	// holders returns the sorted logins that hold files.
 	holders func() []string
 
-	segmentMutex sync.Mutex
-	segment      *gzipsegment.Segment
+	fragment fragment
 
 	// liveFiles is scratch space for the lockCache that has this chunk.
 	liveFiles []*state.VersionedFile
@@ -40,7 +31,7 @@ func appendChunks(chunks []*lockChunk, files []*state.VersionedFile) []*lockChun
 	for run := range slices.Chunk(files, lockChunkSize) {
 		// The copy keeps a long-lived chunk from retaining its neighbors' files.
 		chunk := &lockChunk{files: slices.Clone(run)}
-		chunk.holders = sync.OnceValue(chunk.listHolders)
+		chunk.holders, chunk.fragment.encode = sync.OnceValue(chunk.listHolders), chunk.encodeText
 		chunks = append(chunks, chunk)
 	}
 	return chunks
@@ -85,22 +76,6 @@ func (c *lockChunk) encodeText() ([]byte, error) {
 	return bytes.Trim(text.Bytes(), "[]\n"), err
 }
 
-func (c *lockChunk) getSegment(ctx context.Context, encoding *gate) (*gzipsegment.Segment, error) {
-	c.segmentMutex.Lock()
-	defer c.segmentMutex.Unlock()
-	if c.segment != nil {
-		return c.segment, nil
-	}
-	err := encoding.run(ctx, func() error {
-		text, err := c.encodeText()
-		if err == nil {
-			c.segment = gzipsegment.Compress(text)
-		}
-		return err
-	})
-	return c.segment, err
-}
-
 // lockArray is one member of a reply whose value is an array of locks.
 type lockArray struct {
 	name   string
@@ -110,21 +85,16 @@ type lockArray struct {
 // writeLockList streams a JSON object that has arrays and, if set, nextCursor.
 func (h *Handler) writeLockList(call *exchange, nextCursor string, arrays ...lockArray) error {
 	call.setJSONContentType()
-	writer := lockListWriter{ctx: call.ctx, destination: call}
-	// A lookup of one path, as in git lfs unlock, never waits behind long lists.
-	if slices.ContainsFunc(arrays, func(array lockArray) bool { return len(array.chunks) > 1 }) {
-		writer.encoding = h.gates.lockEncoding
-		writer.buffer = bufio.NewWriterSize(call, listBufferSize)
-		writer.destination = writer.buffer
-		if call.negotiateGzip() {
-			writer.compressor = gzipsegment.NewWriter(writer.buffer)
-		}
-	}
+	isLong := slices.ContainsFunc(arrays, func(array lockArray) bool { return len(array.chunks) > 1 })
+	writer := newFragmentWriter(call, isLong, h.gates.lockEncoding)
 	separator := "{"
 	for _, array := range arrays {
 		writer.writeText(separator + `"` + array.name + `":[`)
 		for index, chunk := range array.chunks {
-			writer.writeChunk(chunk, index > 0)
+			if index > 0 {
+				writer.writeFragment(commaFragment)
+			}
+			writer.writeFragment(&chunk.fragment)
 		}
 		separator = "],"
 	}
@@ -136,62 +106,4 @@ func (h *Handler) writeLockList(call *exchange, nextCursor string, arrays ...loc
 	return writer.finish()
 }
 
-var commaSegment = gzipsegment.Compress([]byte(","))
-
-// lockListWriter discards everything after the first error, which finish returns.
-type lockListWriter struct {
-	ctx         context.Context
-	destination io.Writer
-	err         error
-
-	// These are nil for a short list, and compressor also for a client without gzip.
-	encoding   *gate
-	buffer     *bufio.Writer
-	compressor *gzipsegment.Writer
-}
-
-func (w *lockListWriter) writeText(text string) {
-	switch {
-	case w.err != nil:
-	case w.compressor == nil:
-		_, w.err = io.WriteString(w.destination, text)
-	case text == ",":
-		w.err = w.compressor.WriteSegment(commaSegment)
-	default:
-		w.err = w.compressor.WriteSegment(gzipsegment.Compress([]byte(text)))
-	}
-}
-
-func (w *lockListWriter) writeChunk(chunk *lockChunk, needsComma bool) {
-	if needsComma {
-		w.writeText(",")
-	}
-	if w.err != nil {
-		return
-	}
-	if w.compressor != nil {
-		var segment *gzipsegment.Segment
-		if segment, w.err = chunk.getSegment(w.ctx, w.encoding); w.err == nil {
-			w.err = w.compressor.WriteSegment(segment)
-		}
-		return
-	}
-	var text []byte
-	w.err = w.encoding.run(w.ctx, func() (err error) {
-		text, err = chunk.encodeText()
-		return err
-	})
-	if w.err == nil {
-		_, w.err = w.destination.Write(text)
-	}
-}
-
-func (w *lockListWriter) finish() error {
-	if w.err == nil && w.compressor != nil {
-		w.err = w.compressor.Close()
-	}
-	if w.err == nil && w.buffer != nil {
-		return w.buffer.Flush()
-	}
-	return w.err
-}
+var commaFragment = newTextFragment(",")

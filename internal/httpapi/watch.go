@@ -85,7 +85,7 @@ func (s *eventStream) sendMessage(message *feed.Message) (err error) {
 	} else {
 		_, err = s.call.Write(message.Text)
 	}
-	if err != nil {
+	if err != nil || message.HasMore {
 		return err
 	}
 	return s.call.flush()
