@@ -19,9 +19,10 @@ type eventReader struct {
 	cursor string
 }
 
-func (f *httpFixture) openWatch(user, replicaName, query string, headerPairs ...string) *eventReader {
+// openWatch watches as bob.
+func (f *httpFixture) openWatch(replicaName, query string, headerPairs ...string) *eventReader {
 	f.t.Helper()
-	response := f.openRequest(user, http.MethodGet, f.getAPIURL(replicaName)+"/watch?"+query, nil, headerPairs...) //nolint:bodyclose // Cleanup closes it.
+	response := f.openRequest("bob", http.MethodGet, f.getAPIURL(replicaName)+"/watch?"+query, nil, headerPairs...)
 	f.t.Cleanup(func() { response.Body.Close() })
 	requireEqual(f.t, "media type", response.Header.Get("Content-Type"), "text/event-stream")
 	return &eventReader{t: f.t, lines: bufio.NewReader(response.Body)}
@@ -47,20 +48,19 @@ func (r *eventReader) requireEvent(expected ...string) {
 	}
 }
 
-// requireEnd reads to a clean end of the stream, and returns what was left.
-func (r *eventReader) requireEnd() string {
+// requireEnd reads to a clean end of the stream.
+func (r *eventReader) requireEnd() {
 	r.t.Helper()
-	rest, err := io.ReadAll(r.lines)
+	_, err := io.Copy(io.Discard, r.lines)
 	requireSuccess(r.t, err)
-	return string(rest)
 }
 
 func TestAWatchFollowsItsPrefixAndResumesAtAnotherReplica(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	harbor := fixture.lockPaths("alice", "main", mapPath, "Props/Crate.uasset")[0]
 	// Go's client asks for gzip unless the header is set.
-	compressed := fixture.openWatch("bob", "b", "scope=default&prefix=MAPS/")
-	plain := fixture.openWatch("bob", "c", "prefix=Maps", "Accept-Encoding", "identity")
+	compressed := fixture.openWatch("b", "scope=default&prefix=MAPS/")
+	plain := fixture.openWatch("c", "prefix=Maps", "Accept-Encoding", "identity")
 	compressed.requireEvent(mapPath + " held alice")
 	plain.requireEvent(mapPath + " held alice")
 	firstCursor := plain.cursor
@@ -72,15 +72,15 @@ func TestAWatchFollowsItsPrefixAndResumesAtAnotherReplica(t *testing.T) {
 	plain.requireEvent(mapPath + " released")
 
 	fixture.lockPaths("carol", "main", "Maps/New.umap")
-	fixture.openWatch("bob", "a", "prefix=Maps/&cursor="+firstCursor).requireEvent(mapPath+" released", "Maps/New.umap held carol")
-	fixture.openWatch("bob", "b", "prefix=Maps/&cursor="+firstCursor, "Last-Event-ID", plain.cursor).requireEvent("Maps/New.umap held carol")
+	fixture.openWatch("a", "prefix=Maps/&cursor="+firstCursor).requireEvent(mapPath+" released", "Maps/New.umap held carol")
+	fixture.openWatch("b", "prefix=Maps/&cursor="+firstCursor, "Last-Event-ID", plain.cursor).requireEvent("Maps/New.umap held carol")
 	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+"/changes?cursor="+plain.cursor, "").expect(t, http.StatusOK, "Maps/New.umap")
 	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+"/watch?cursor=x", "").expect(t, http.StatusUnprocessableEntity, "Cursor")
 }
 
 func TestAWatchEndsWhenItsUserLosesAccess(t *testing.T) {
 	fixture := newHTTPFixture(t)
-	watch := fixture.openWatch("bob", "b", "")
+	watch := fixture.openWatch("b", "")
 	watch.requireEvent()
 	fixture.sendRequest("admin", http.MethodPut, fixture.getAPIURL("a")+"/roles/bob", `{"role": "none"}`).expect(t, http.StatusOK)
 	watch.requireEnd()
@@ -92,7 +92,7 @@ func TestACutOffReplicaEndsWatchesRefusesLocksAndStillServesReads(t *testing.T) 
 	fixture := seedHTTPFixture(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
 	fixture.lockPaths("alice", "main", mapPath)
 	clone := fixture.Clone("bob", "c")
-	watch := fixture.openWatch("bob", "c", "")
+	watch := fixture.openWatch("c", "")
 	watch.requireEvent(mapPath + " held alice")
 
 	fixture.cluster.Partition("c")
@@ -110,13 +110,13 @@ func TestACutOffReplicaEndsWatchesRefusesLocksAndStillServesReads(t *testing.T) 
 	fixture.lockPaths("carol", "main", "New.umap")
 	fixture.cluster.Heal()
 	fixture.cluster.WaitForReplicas("c")
-	fixture.openWatch("bob", "c", "cursor="+watch.cursor).requireEvent("New.umap held carol")
+	fixture.openWatch("c", "cursor="+watch.cursor).requireEvent("New.umap held carol")
 }
 
 func TestAWatcherThatStopsReadingIsDropped(t *testing.T) {
 	t.Parallel()
 	fixture := seedHTTPFixture(t, testcluster.Start(t, testcluster.Options{VoterCount: 1}))
-	fixture.openWatch("bob", "a", "", "Accept-Encoding", "identity")
+	fixture.openWatch("a", "", "Accept-Encoding", "identity")
 	hasWatcher := func() bool {
 		metrics := fixture.sendRequest("bob", http.MethodGet, fixture.cluster.GetReplica("a").URL+"/metrics", "").expect(t, http.StatusOK)
 		return strings.Contains(metrics.body, "watchers 1\n")

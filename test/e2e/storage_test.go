@@ -30,9 +30,9 @@ func hasContent(path, expected string) bool {
 }
 
 // runVerify runs a verification that must succeed, and returns its report.
-func runVerify(t *testing.T, cluster *testcluster.Cluster, flags ...string) (report api.VerifyReport) {
+func runVerify(t *testing.T, cluster *testcluster.Cluster) (report api.VerifyReport) {
 	t.Helper()
-	output := newAdminShell(t, cluster, "a").Run("causald", append([]string{"verify", "--json"}, flags...)...)
+	output := newAdminShell(t, cluster, "a").Run("causald", "verify", "--json")
 	requireSuccess(t, json.Unmarshal([]byte(output), &report))
 	requireEqual(t, "verified replica count", len(report.Replicas), len(cluster.Replicas))
 	return report
