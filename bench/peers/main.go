@@ -27,6 +27,7 @@ import (
 	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/report"
+	"causal.example/causal/internal/bench/subprocess"
 )
 
 // options holds the flags.
@@ -59,7 +60,7 @@ type comparison struct {
 var officeNames = []string{"a", "b", "c"}
 
 func main() {
-	relay.ServeIfChild()
+	subprocess.ServeIfChild(relay.Service)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	var flags options

@@ -15,11 +15,13 @@ import (
 	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/scenario"
+	"causal.example/causal/internal/bench/subprocess"
 	"causal.example/causal/internal/bench/testbed"
+	"causal.example/causal/internal/bench/watchers"
 )
 
 func main() {
-	relay.ServeIfChild()
+	subprocess.ServeIfChild(relay.Service, watchers.Service)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {

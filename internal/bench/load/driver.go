@@ -88,6 +88,7 @@ type Driver struct {
 	fileUses        map[int]fileUse
 	requestIDPrefix string
 	randomCount     uint64
+	watcherPID      atomic.Int64
 	serialNumber    atomic.Uint64
 }
 
@@ -126,35 +127,7 @@ func (d *Driver) OpenFile(file int) *record.File {
 	return d.Record.OpenFile(record.FileKey{Scope: api.DefaultScope, File: file}, d.Repository.GetPath)
 }
 
-const (
-	// retryTimeout is the time after which an undecided request is abandoned.
-	retryTimeout = 90 * time.Second
-	// The delay after each round of all offices doubles from retryDelay to maxRetryDelay, so that retries do not overload the driver.
-	retryDelay    = 20 * time.Millisecond
-	maxRetryDelay = 2 * time.Second
-)
-
-// Retry calls attempt for office and then for the following offices, until the
-// server decides. isUncertain reports that an attempt had an unknown outcome.
+// Retry is protocol.Retry over the target's offices.
 func (d *Driver) Retry(office int, attempt func(office int) error) (isUncertain bool, err error) {
-	start, delay := time.Now(), retryDelay
-	for attemptCount := 1; ; attemptCount++ {
-		err = attempt(office)
-		if !isUndecided(err) {
-			return isUncertain, err
-		}
-		isUncertain = isUncertain || api.GetCode(err) == api.CodeOutcomeUnknown
-		if time.Since(start) > retryTimeout {
-			return isUncertain, err
-		}
-		if office = (office + 1) % len(d.Offices); attemptCount%len(d.Offices) == 0 {
-			time.Sleep(delay/2 + rand.N(delay/2))
-			delay = min(2*delay, maxRetryDelay)
-		}
-	}
-}
-
-func isUndecided(err error) bool {
-	code := api.GetCode(err)
-	return code == api.CodeOutcomeUnknown || code == api.CodeNoQuorum || code == api.CodeUnavailable
+	return protocol.Retry(office, len(d.Offices), attempt)
 }

@@ -40,7 +40,7 @@ func (w Workload) Validate() error {
 	return nil
 }
 
-// task is one client's work. An error is a wrong answer, or none within retryTimeout.
+// task is one client's work. An error is a wrong answer, or none within protocol.RetryTimeout.
 type task func(metrics *metrics, scheduled record.Time) error
 
 // run is the state of one call of Run.
@@ -67,11 +67,11 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	}
 	d.Record.CheckLocks(d.getRules())
 	d.Record.Compact()
-	watchers, err := d.startWatchers(ctx, workload.WatcherCount, d.newRandom())
+	feed, err := d.startWatchers(ctx, workload.WatcherCount, d.newRandom())
 	if err != nil {
 		return nil, err
 	}
-	defer watchers.stop()
+	defer feed.stop()
 
 	run := &run{driver: d, metrics: newMetrics(len(d.Offices)), measureFrom: d.Record.GetTime() + workload.Warmup}
 	run.end.Store(int64(record.Never))
@@ -104,7 +104,10 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	}
 
 	result := run.metrics.summarize(d.Offices, end-run.measureFrom, end)
-	result.Workload, result.ReleaseVisibility = workload, watchers.check(ctx)
+	result.Workload = workload
+	if result.ReleaseVisibility, err = feed.check(ctx); err != nil {
+		return nil, err
+	}
 	result.Violations = d.CheckAnswers()
 	d.Record.Compact()
 	result.findVoidReasons()

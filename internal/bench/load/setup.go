@@ -18,6 +18,7 @@ import (
 
 const (
 	setupConcurrency = 128
+	pollInterval     = 20 * time.Millisecond
 	// branchPushConcurrency is the number of bulk branch pushes in flight.
 	branchPushConcurrency = 4
 	// BulkPushTimeout bounds a push of a whole repository.
@@ -86,7 +87,7 @@ func (d *Driver) WaitForObjects(ctx context.Context) error {
 
 // WaitUntil repeats attempt until it succeeds, and returns its last error after timeout.
 func WaitUntil(ctx context.Context, timeout time.Duration, attempt func() error) error {
-	for deadline := time.Now().Add(timeout); ; time.Sleep(retryDelay) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
 		if err := attempt(); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}

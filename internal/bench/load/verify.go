@@ -37,7 +37,7 @@ func (d *Driver) VerifyReplicas(ctx context.Context) (record.Violations, error) 
 
 // readCurrent repeats read until a replica answers with a majority behind it.
 func readCurrent[T any](ctx context.Context, read func() (T, bool, error)) (value T, err error) {
-	err = WaitUntil(ctx, retryTimeout, func() (err error) {
+	err = WaitUntil(ctx, protocol.RetryTimeout, func() (err error) {
 		var isStale bool
 		if value, isStale, err = read(); isStale {
 			return ErrStale

@@ -131,7 +131,7 @@ func (c Cores) Confine(pid int) error {
 // Usage is what one process used during a period.
 type Usage struct {
 	Name string `json:"name"`
-	// Cores is CPU time per wall time, that of ended child processes included.
+	// Cores is CPU time per wall time, with that of a server's ended child processes.
 	Cores float64 `json:"cores"`
 	// PeakAnonymousMiB is resident memory without mapped files, which the kernel can reclaim.
 	PeakAnonymousMiB uint64 `json:"peak_anonymous_mib"`
@@ -189,7 +189,10 @@ func (u *Usage) addSample(pid int, cpuSecondsByPID map[int]float64) {
 		return
 	}
 	if stat, err := process.Stat(); err == nil {
-		seconds := stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+		seconds := stat.CPUTime()
+		if pid != os.Getpid() { // This process's children are the servers.
+			seconds += float64(stat.CUTime+stat.CSTime) / ticksPerSecond
+		}
 		if previous, isKnown := cpuSecondsByPID[pid]; isKnown {
 			u.Cores += seconds - previous
 		}

@@ -198,6 +198,9 @@ func New() *Record {
 // GetTime returns the current time.
 func (r *Record) GetTime() Time { return time.Since(r.start) }
 
+// GetOrigin returns the instant from which Time counts.
+func (r *Record) GetOrigin() time.Time { return r.start }
+
 // OpenFile returns the history of a file, which it creates on first use with the result of getPath.
 func (r *Record) OpenFile(key FileKey, getPath func(file int) string) *File {
 	shard := &r.shards[key.File%shardCount]

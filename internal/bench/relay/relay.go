@@ -7,38 +7,16 @@ package relay
 
 import (
 	"errors"
-	"fmt"
 	"io"
-	"net/rpc"
-	"os"
-	"os/exec"
 	"sync"
 	"time"
 
+	"causal.example/causal/internal/bench/subprocess"
 	"causal.example/causal/internal/netem"
 )
 
-// childVariable is set in the environment of the child.
-const childVariable = "CAUSAL_BENCH_RELAY"
-
-// pipes joins the two directions of the control connection.
-type pipes struct {
-	io.Reader
-	io.WriteCloser
-}
-
-// ServeIfChild never returns in a process that Start started. A program that calls Start must call this first.
-func ServeIfChild() {
-	if os.Getenv(childVariable) == "" {
-		return
-	}
-	server := rpc.NewServer()
-	if err := server.RegisterName("relay", &service{links: map[[2]string]*netem.Link{}}); err != nil {
-		panic(err) // The service's methods have the required form.
-	}
-	server.ServeConn(pipes{os.Stdin, os.Stdout})
-	os.Exit(0)
-}
+// Service is the relay's side. Pass it to subprocess.ServeIfChild.
+var Service = subprocess.Service{Name: "relay", New: func() io.Closer { return &service{links: map[[2]string]*netem.Link{}} }}
 
 // Route describes the connections that the office From opens to Target in the office To.
 type Route struct {
@@ -47,8 +25,18 @@ type Route struct {
 }
 
 type service struct {
-	mutex sync.Mutex
-	links map[[2]string]*netem.Link
+	mutex   sync.Mutex
+	links   map[[2]string]*netem.Link
+	proxies []*netem.Proxy
+}
+
+func (s *service) Close() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, proxy := range s.proxies {
+		err = errors.Join(err, proxy.Close())
+	}
+	return err
 }
 
 func (s *service) Listen(route Route, address *string) error {
@@ -63,7 +51,7 @@ func (s *service) Listen(route Route, address *string) error {
 	}
 	proxy, err := netem.Listen("127.0.0.1:0", route.Target, s.links[forward], s.links[backward])
 	if err == nil {
-		*address = proxy.GetAddress()
+		*address, s.proxies = proxy.GetAddress(), append(s.proxies, proxy)
 	}
 	return err
 }
@@ -77,44 +65,25 @@ func (s *service) SetBandwidth(bytesPerSecond int64, _ *struct{}) error {
 	return nil
 }
 
-// Relay is the child process. It ends when this process does.
-type Relay struct {
-	command *exec.Cmd
-	client  *rpc.Client
-}
+// Relay is the caller's handle on the links.
+type Relay struct{ *subprocess.Process }
 
-// Start runs this program again as the relay.
+// Start starts a relay without links.
 func Start() (*Relay, error) {
-	self, err := os.Executable()
+	process, err := Service.Start()
 	if err != nil {
 		return nil, err
 	}
-	command := exec.Command(self)
-	command.Env, command.Stderr = append(os.Environ(), childVariable+"=1"), os.Stderr
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
-		return nil, fmt.Errorf("start the link relay: %w", err)
-	}
-	return &Relay{command, rpc.NewClient(pipes{output, input})}, nil
+	return &Relay{process}, nil
 }
-
-// GetPID returns the child's process id.
-func (r *Relay) GetPID() int { return r.command.Process.Pid }
 
 // Listen returns a loopback address that leads to the route's target across its link.
 func (r *Relay) Listen(route Route) (address string, err error) {
-	err = r.client.Call("relay.Listen", route, &address)
+	err = r.Call("Listen", route, &address)
 	return address, err
 }
 
 // SetBandwidth limits each direction of every link. 0 removes the limit.
 func (r *Relay) SetBandwidth(bytesPerSecond int64) error {
-	return r.client.Call("relay.SetBandwidth", bytesPerSecond, &struct{}{})
-}
-
-// Stop ends the child.
-func (r *Relay) Stop() {
-	_ = r.client.Close()
-	_ = r.command.Wait() // An interrupt from the terminal may have ended it already.
+	return r.Call("SetBandwidth", bytesPerSecond, nil)
 }

@@ -154,6 +154,9 @@ func (r Run) writeText(table io.Writer) {
 	writeRow("release visible", r.ReleaseVisibility)
 	writeRow("driver lateness", r.DriverLateness)
 	for _, usage := range r.Processes {
+		if usage.PeakResidentMiB == 0 {
+			continue
+		}
 		fmt.Fprintf(table, "  %s: %.2f cores, %d MiB anonymous, %d MiB resident\n", usage.Name, usage.Cores, usage.PeakAnonymousMiB, usage.PeakResidentMiB)
 	}
 	fmt.Fprintln(table)

@@ -9,12 +9,14 @@ import (
 	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/repogen"
 	"causal.example/causal/internal/bench/report"
+	"causal.example/causal/internal/bench/subprocess"
 	"causal.example/causal/internal/bench/testbed"
+	"causal.example/causal/internal/bench/watchers"
 	"causal.example/causal/internal/testcluster"
 )
 
 func TestMain(m *testing.M) {
-	relay.ServeIfChild()
+	subprocess.ServeIfChild(relay.Service, watchers.Service)
 	testcluster.Main(m)
 }
 

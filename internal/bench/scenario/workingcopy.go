@@ -42,7 +42,7 @@ type workingCopy struct {
 func (s *session) newWorkingCopy(scratchDirectory, programDirectory string, office int, user *protocol.User) (*workingCopy, error) {
 	home := filepath.Join(scratchDirectory, user.Name)
 	clone := &workingCopy{
-		user: user, gitURL: s.Offices[office].URL + "/" + s.Target.Repository + ".git",
+		user: user, gitURL: s.Offices[office].Endpoint.GetGitURL(),
 		branch: s.newName("artist"), directory: filepath.Join(home, "game"),
 		environment: []string{
 			"HOME=" + home, "PATH=" + programDirectory + string(os.PathListSeparator) + os.Getenv("PATH"),

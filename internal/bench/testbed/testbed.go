@@ -263,5 +263,5 @@ func (t *Testbed) ListProcesses() []machine.Process {
 		}
 		processes = append(processes, machine.Process{Name: "links", GetPID: t.Local.Relay.GetPID})
 	}
-	return append(processes, machine.Process{Name: "driver", GetPID: os.Getpid})
+	return append(processes, machine.Process{Name: "watchers", GetPID: t.GetWatcherPID}, machine.Process{Name: "driver", GetPID: os.Getpid})
 }

@@ -1,0 +1,35 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"causal.example/causal/api"
+)
+
+const (
+	// RetryTimeout is the time after which an undecided request is abandoned.
+	RetryTimeout = 90 * time.Second
+	// The delay after each round of all offices doubles, so that retries do not overload the driver.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+)
+
+// Retry calls attempt for office and then for the following of officeCount offices,
+// until the server decides. isUncertain reports that an attempt had an unknown outcome.
+func Retry(office, officeCount int, attempt func(office int) error) (isUncertain bool, err error) {
+	start, delay := time.Now(), minRetryDelay
+	for attemptCount := 1; ; attemptCount++ {
+		err = attempt(office)
+		code := api.GetCode(err)
+		isUncertain = isUncertain || code == api.CodeOutcomeUnknown
+		isUndecided := code == api.CodeOutcomeUnknown || code == api.CodeNoQuorum || code == api.CodeUnavailable
+		if !isUndecided || time.Since(start) > RetryTimeout {
+			return isUncertain, err
+		}
+		if office = (office + 1) % officeCount; attemptCount%officeCount == 0 {
+			time.Sleep(delay/2 + rand.N(delay/2))
+			delay = min(2*delay, maxRetryDelay)
+		}
+	}
+}
