@@ -26,7 +26,8 @@ func (s *Service) collectGarbageIfDue(ctx context.Context) error {
 		return nil
 	}
 	s.updateNotes(func(next *notes) { next.NextCollection = time.Now().Add(collectionInterval) })
-	report, err := s.CollectGarbage(ctx, DefaultGracePeriod)
+	// A repository without refs may be receiving an import, whose uploads can take weeks.
+	report, err := s.collectRepositories(ctx, DefaultGracePeriod, s.hasRefs)
 	s.logger.Info("collected garbage", "git_objects", report.GitObjectCount, "lfs_objects", report.LFSObjectCount, "lfs_bytes", report.LFSByteCount)
 	return err
 }
@@ -34,7 +35,19 @@ func (s *Service) collectGarbageIfDue(ctx context.Context) error {
 // CollectGarbage deletes this replica's objects that are older than gracePeriod
 // and that neither the state nor a provisional push refers to. It needs a
 // majority. After an error, the report counts what was deleted nevertheless.
-func (s *Service) CollectGarbage(ctx context.Context, gracePeriod time.Duration) (report api.ReplicaCollection, err error) {
+func (s *Service) CollectGarbage(ctx context.Context, gracePeriod time.Duration) (api.ReplicaCollection, error) {
+	return s.collectRepositories(ctx, gracePeriod, func(string) bool { return true })
+}
+
+func (s *Service) hasRefs(repository string) (hasRefs bool) {
+	err := s.config.State.Read(func(view *state.View) error {
+		hasRefs = !state.RepositoryKeys(repository).Refs("").IsEmpty(view)
+		return nil
+	})
+	return hasRefs && err == nil
+}
+
+func (s *Service) collectRepositories(ctx context.Context, gracePeriod time.Duration, isSelected func(repository string) bool) (report api.ReplicaCollection, err error) {
 	s.collectMutex.Lock()
 	defer func() {
 		s.collectMutex.Unlock()
@@ -52,6 +65,9 @@ func (s *Service) CollectGarbage(ctx context.Context, gracePeriod time.Duration)
 	}
 	report.AbandonedUploadCount, err = s.config.LFS.DeleteAbandonedUploads(ctx, time.Now().Add(-max(gracePeriod, minAbandonedAge)))
 	err = errors.Join(err, s.forEachRepository(func(name string) error {
+		if !isSelected(name) {
+			return nil
+		}
 		collection := collection{service: s, database: database, repository: name, gracePeriod: gracePeriod, report: &report}
 		return errors.Join(collection.collectLFS(ctx), collection.collectGit(ctx))
 	}))

@@ -48,6 +48,23 @@ func TestCollectionDeletesOnlyOldUnreferencedObjects(t *testing.T) {
 	}
 }
 
+func TestScheduledCollectionSparesTheUploadsOfAnImport(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object := cluster.storeObject(cluster.a)
+	requireNoError(t, os.Chtimes(cluster.a.store.GetPath(testRepository, object.ID), time.Time{}, time.Now().Add(-2*DefaultGracePeriod)))
+	collectWhenDue := func() {
+		cluster.a.updateNotes(func(next *notes) { next.NextCollection = time.Time{} })
+		requireNoError(t, cluster.a.collectGarbageIfDue(t.Context()))
+	}
+	collectWhenDue()
+	requireEqual(t, "the upload to a repository without refs remains", cluster.a.hasValidCopy(object), true)
+	cluster.a.pushSmall(mainRef, oid.Zero)
+	requireNoError(t, cluster.a.collectGarbageIfDue(t.Context()))
+	requireEqual(t, "the upload remains until the next collection", cluster.a.hasValidCopy(object), true)
+	collectWhenDue()
+	requireEqual(t, "the upload remains", cluster.a.hasValidCopy(object), false)
+}
+
 // evaluatePush confirms object at r, and returns the command that would record it.
 func (r *testReplica) evaluatePush(object testObject) (command []byte, isMissing bool) {
 	command, err := r.config.State.Evaluate(func(txn *state.Txn) error {
