@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/cpuid/v2"
 	"github.com/prometheus/procfs"
 )
 
@@ -27,13 +28,10 @@ const (
 
 // Describe returns the processor, core count and memory, as far as they are known.
 func Describe() string {
-	description := fmt.Sprintf("%s/%s, %d cores", runtime.GOOS, runtime.GOARCH, runtime.NumCPU())
+	description := fmt.Sprintf("%s/%s, %d cores (%s)", runtime.GOOS, runtime.GOARCH, runtime.NumCPU(), cpuid.CPU.BrandName)
 	system, err := procfs.NewDefaultFS()
 	if err != nil {
 		return description
-	}
-	if processors, err := system.CPUInfo(); err == nil && len(processors) > 0 {
-		description += " (" + processors[0].ModelName + ")"
 	}
 	if memory, err := system.Meminfo(); err == nil && memory.MemTotal != nil {
 		description += fmt.Sprintf(", %d GiB", *memory.MemTotal/mebibyte)
