@@ -32,6 +32,9 @@ type gates struct {
 	list, changes, page           *gate
 	push, fetch, upload, download *gate
 
+	// cloneTransfer requests copy a cached pack at the speed of the client.
+	cloneTransfer *gate
+
 	// Handlers enter the remaining gates around the part of a request that
 	// takes a whole core or much memory.
 	largeJSONBody, largeFetchBody *gate
@@ -58,6 +61,7 @@ func newGates() gates {
 		fetch:          newGate("fetch", 1024, gitTimeout),
 		upload:         newGate("upload", 512, lfsTimeout),
 		download:       newGate("download", 2048, lfsTimeout),
+		cloneTransfer:  newGate("clone", 16, gitTimeout),
 		largeJSONBody:  newGate("large JSON", 8, lfsTimeout),
 		largeFetchBody: newGate("large fetch", 16, gitTimeout),
 		lockEncoding:   newGate("lock list", quarterOfCores, lfsTimeout),

@@ -171,8 +171,12 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 		return err
 	}
 	stopKeepalives := startKeepalives(call, keepaliveInterval)
-	err := h.gates.clone.run(call.ctx, func() error {
-		clone, err := repository.PrepareClone(call.ctx, fetch.Wants, fetch.OmitsBlobs)
+	err := h.gates.cloneTransfer.run(call.ctx, func() error {
+		var clone *gitstore.Clone
+		err := h.gates.clone.run(call.ctx, func() (err error) {
+			clone, err = repository.PrepareClone(call.ctx, fetch.Wants, fetch.OmitsBlobs)
+			return err
+		})
 		if stopKeepalives(); err != nil {
 			return err
 		}
