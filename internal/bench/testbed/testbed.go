@@ -83,7 +83,7 @@ func Start(ctx context.Context, options Options) (_ *Testbed, err error) {
 	var manifest *devcluster.Manifest
 	group.Go(func() (err error) {
 		if options.ManifestPath != "" {
-			manifest, err = readManifest(options.ManifestPath)
+			manifest, err = ReadManifest(options.ManifestPath)
 		} else if bed.Local, err = startLocalCluster(ctx, options.Local, templateDirectory); err == nil {
 			manifest, err = devcluster.ReadManifest(bed.Local.Directory)
 		}
@@ -127,7 +127,8 @@ func (t *Testbed) Close() error {
 	return t.Local.stop()
 }
 
-func readManifest(path string) (*devcluster.Manifest, error) {
+// ReadManifest reads the cluster.json of a running cluster.
+func ReadManifest(path string) (*devcluster.Manifest, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,116 @@
+package workload
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/bench/load"
+	"causal.example/causal/internal/faults/history"
+)
+
+const (
+	probeInterval = 100 * time.Millisecond
+	probeTimeout  = time.Second
+	// streamIdleTimeout is far above the server's heartbeat interval.
+	streamIdleTimeout = 15 * time.Second
+	// roamInterval is how long the roaming watcher stays at one replica.
+	roamInterval = 1500 * time.Millisecond
+	gcInterval   = 5 * time.Second
+)
+
+// probeReplica records the status of a replica until ctx ends.
+func (w *Workload) probeReplica(ctx context.Context, replicaIndex int) {
+	for load.Sleep(ctx, probeInterval) == nil {
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		// Readiness is read first, because a replica that has just caught up gains both.
+		_, readyErr := w.readPage(probeContext, replicaIndex, "/readyz")
+		status, err := w.admin.clients[replicaIndex].GetStatus(probeContext)
+		cancel()
+		if err == nil {
+			w.Add(history.Entry{Probe: &history.Probe{
+				Time: w.GetTime(), Replica: w.replicas[replicaIndex].name, HasQuorum: status.HasQuorum, IsCutOff: !status.HasQuorum && readyErr == nil,
+			}})
+		}
+	}
+}
+
+// readPage returns the body of a replica's reply with status 200.
+func (w *Workload) readPage(ctx context.Context, replicaIndex int, path string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.replicas[replicaIndex].url+path, nil)
+	if err != nil {
+		return "", err
+	}
+	request.SetBasicAuth(w.admin.Name, w.admin.Token)
+	response, err := w.httpClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = api.Refusef(api.CodeUnavailable, "%s has status %d: %s", request.URL, response.StatusCode, body)
+	}
+	return string(body), err
+}
+
+// watcher follows the default scope, and resumes from its cursor.
+type watcher struct {
+	*Workload
+	name, cursor string
+	replicaIndex int
+	// isRoaming moves the watcher to the next replica after every stream.
+	isRoaming bool
+}
+
+func (w *watcher) run(ctx context.Context) {
+	for load.Sleep(ctx, retryDelay) == nil {
+		streamContext, cancel := ctx, func() {}
+		if w.isRoaming {
+			streamContext, cancel = context.WithTimeout(ctx, roamInterval)
+			w.replicaIndex = (w.replicaIndex + 1) % len(w.replicas)
+		}
+		w.followStream(streamContext)
+		cancel()
+	}
+}
+
+func (w *watcher) followStream(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connectTimer := time.AfterFunc(streamIdleTimeout, cancel)
+	stream, err := w.admin.clients[w.replicaIndex].Watch(ctx, client.FeedQuery{Scope: api.DefaultScope, Cursor: w.cursor})
+	connectTimer.Stop()
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	stream.IdleTimeout = streamIdleTimeout
+	connection := &history.Stream{Watcher: w.name, Replica: w.replicas[w.replicaIndex].name}
+	connection.Start = w.GetTime()
+	for changes, err := stream.ReadEvent(); err == nil; changes, err = stream.ReadEvent() {
+		event := &history.Event{Time: w.GetTime(), Watcher: w.name, IsReset: changes.Reset}
+		for _, record := range changes.Records {
+			event.Records = append(event.Records, history.Record{Path: record.Path, Version: record.Version, Owner: record.Owner, LockID: record.LockID})
+		}
+		w.cursor = changes.Cursor
+		w.Add(history.Entry{Event: event})
+	}
+	connection.End = w.GetTime()
+	w.Add(history.Entry{Stream: connection})
+}
+
+// collectGarbage has the cluster collect garbage again and again until ctx ends.
+func (s *session) collectGarbage(ctx context.Context) {
+	s.attemptTimeout = settleTimeout
+	for load.Sleep(ctx, gcInterval) == nil {
+		s.replicaIndex = s.random.IntN(len(s.replicas))
+		s.attempt(ctx, request{history.Operation{Kind: history.KindCollect}, func(ctx context.Context, _ *history.Operation) error {
+			_, err := s.getClient().CollectGarbage(ctx, api.GCRequest{GraceSeconds: new(uint32(s.options.GCGrace.Seconds()))})
+			return err
+		}})
+	}
+}

@@ -1,0 +1,110 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/bench/load"
+	"causal.example/causal/internal/bench/repogen"
+)
+
+// drainDuration keeps the watchers connected for longer than the last release may take to reach them.
+const drainDuration = 5500 * time.Millisecond
+
+// Run keeps the clients running while during does. It then waits until every
+// replica is back, and records the audit of each.
+func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) error) error {
+	artists, err := w.createArtists(ctx)
+	if err != nil {
+		return fmt.Errorf("create the artists: %w", err)
+	}
+	writers, err := w.createUsers(ctx, "writer", len(w.replicas))
+	if err != nil {
+		return fmt.Errorf("create the writers: %w", err)
+	}
+	stopObservers, err := w.startObservers(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopObservers()
+
+	w.start = time.Now()
+	var isFinished atomic.Bool
+	isStopped := func() bool { return isFinished.Load() || ctx.Err() != nil }
+	var clients errgroup.Group
+	for _, artist := range artists {
+		clients.Go(func() error { artist.run(ctx, isStopped); return nil })
+	}
+	for index, writer := range writers {
+		clients.Go(func() error { return w.newSession(writer, api.DefaultScope, index).writeNotes(ctx, isStopped) })
+	}
+	gcContext, stopGC := context.WithCancel(ctx)
+	clients.Go(func() error { w.newSession(w.admin, "", 0).collectGarbage(gcContext); return nil })
+	err = during(ctx)
+	isFinished.Store(true)
+	stopGC()
+	if err := errors.Join(err, clients.Wait()); err != nil {
+		return err
+	}
+	drained := time.Now().Add(drainDuration)
+	if err := w.auditReplicas(ctx); err != nil {
+		return fmt.Errorf("audit the replicas: %w", err)
+	}
+	return load.Sleep(ctx, time.Until(drained))
+}
+
+// createArtists puts a quarter of the artists in the second scope.
+func (w *Workload) createArtists(ctx context.Context) ([]*artist, error) {
+	users, err := w.createUsers(ctx, "artist", w.options.ArtistCount)
+	if err != nil {
+		return nil, err
+	}
+	artists := make([]*artist, len(users))
+	return artists, load.RunConcurrently(ctx, len(users), concurrency, func(ctx context.Context, index int) (err error) {
+		scope := api.DefaultScope
+		if index%4 == 3 {
+			scope = secondScope
+		}
+		number := len(w.replicas) + 2*index
+		artists[index] = &artist{session: w.newSession(users[index], scope, number), adminSession: w.newSession(w.admin, scope, number+1)}
+		artists[index].branch, err = artists[index].createOwnBranch(ctx)
+		return err
+	})
+}
+
+func (s *session) createOwnBranch(ctx context.Context) (*branch, error) {
+	created := &branch{name: "work/" + s.user.Name, tip: s.root}
+	return created, s.createBranch(ctx, created.name, s.scope, new(repogen.Pack).Encode())
+}
+
+// startObservers starts a prober and a watcher at each replica, and a watcher
+// that roams. The watchers' cursors precede every lock.
+func (w *Workload) startObservers(ctx context.Context) (stop func(), err error) {
+	var changes api.Changes
+	err = repeatSetup(ctx, func() (err error) {
+		changes, _, err = w.admin.clients[0].GetChanges(ctx, client.FeedQuery{Scope: api.DefaultScope})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the first cursor: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	watchers := []*watcher{{Workload: w, name: "roaming", cursor: changes.Cursor, isRoaming: true}}
+	for index, replica := range w.replicas {
+		observers.Go(func() { w.probeReplica(ctx, index) })
+		watchers = append(watchers, &watcher{Workload: w, name: "at-" + replica.name, cursor: changes.Cursor, replicaIndex: index})
+	}
+	for _, watcher := range watchers {
+		observers.Go(func() { watcher.run(ctx) })
+	}
+	return func() { cancel(); observers.Wait() }, nil
+}

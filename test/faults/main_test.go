@@ -1,0 +1,69 @@
+// Package faults_test injects faults into real replicas under load, and checks
+// what the clients got back against the promises.
+package faults_test
+
+import (
+	"context"
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"causal.example/causal/internal/devcluster"
+	"causal.example/causal/internal/faults"
+	"causal.example/causal/internal/faults/checker"
+	"causal.example/causal/internal/faults/workload"
+	"causal.example/causal/internal/testcluster"
+)
+
+var (
+	seedFlag     = flag.Uint64("seed", 1, "seed of the faults and of the clients' choices")
+	durationFlag = flag.Duration("duration", 0, "keep drawing faults until this much time has passed")
+	rttFlag      = flag.String("rtt", "", "round-trip times between replicas, as in a-b=66ms,a-c=81ms")
+	keepFlag     = flag.String("keep", "", "directory in which to keep each test's history, logs and data")
+)
+
+func TestMain(m *testing.M) { testcluster.Main(m) }
+
+// runFaults starts three voters and a read replica, runs the load during inject, and checks the history.
+func runFaults(t *testing.T, options faults.Options, inject func(*injector)) *checker.Report {
+	t.Helper()
+	directory := t.TempDir()
+	if *keepFlag != "" {
+		directory = filepath.Join(*keepFlag, t.Name())
+		requireNoError(t, os.MkdirAll(*keepFlag, 0o700))
+		requireNoError(t, os.Mkdir(directory, 0o700))
+	}
+	roundTrips, err := devcluster.ParseRoundTrips(*rttFlag)
+	requireNoError(t, err)
+	cluster := testcluster.Start(t, testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips})
+	options.Manifest, err = devcluster.ReadManifest(directory)
+	requireNoError(t, err)
+	var summary strings.Builder
+	options.HistoryPath, options.Seed, options.Output = filepath.Join(directory, "history.jsonl"), *seedFlag, &summary
+	report, err := faults.Run(t.Context(), options, func(_ context.Context, clients *workload.Workload) error {
+		inject(newInjector(t, cluster, clients))
+		return nil
+	})
+	t.Logf("seed %d\n%s", *seedFlag, &summary)
+	requireNoError(t, err)
+	return report
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// requireOutcomes fails a run that proves nothing, because one of outcomes never occurred.
+func requireOutcomes(t *testing.T, report *checker.Report, outcomes ...string) {
+	t.Helper()
+	for _, outcome := range outcomes {
+		if report.OutcomeCounts[outcome] == 0 {
+			t.Errorf("the history has no %q", outcome)
+		}
+	}
+}
