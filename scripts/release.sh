@@ -19,7 +19,7 @@ for platform in "${platforms[@]}"; do
   name=causal-${platform/\//-}
   programs=(./cmd/git-causal)
   [[ $platform == windows/* ]] || programs+=(./cmd/causald ./cmd/causal-bench)
-  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -o "$staging_directory/$name/" "${programs[@]}"
+  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -ldflags='-s -w' -o "$staging_directory/$name/" "${programs[@]}"
   cp -R README.md CHANGELOG.md docs deploy "$staging_directory/$name/"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
