@@ -74,6 +74,12 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockLi
 		if check.IsMergeable && skipsMergeable && w.isCurrent() {
 			continue
 		}
+		if holder := check.Record.Holder; len(paths) == 1 && !w.isCurrent() && holder != "" && holder != w.request.Caller.Name {
+			// A refusal would need a barrier, and the lock may be released during it. A grant
+			// that expects that release takes the same one trip, and its conflict is the barrier.
+			w.txn.PredictRelease(w.getFileID(check.File))
+			check.Record.Holder = ""
+		}
 		if !w.isGrantable(check, now) {
 			if !w.isCurrent() {
 				return reply, errNeedsCurrentView

@@ -74,13 +74,8 @@ func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest
 		s.keys.ForcedRelease(held.Lock.ID).Put(s.txn, state.ForcedRelease{Actor: s.request.Caller.Name, Reason: body.Reason})
 		s.appendAudit(api.AuditEntry{Action: ActionForceRelease, Scope: held.Scope, Path: held.Path, Subject: held.Lock.Holder, Detail: body.Reason})
 	}
-	s.writeReleaseMarker(held.FileID, held.File)
+	held.Record().Put(s.txn, held.BuildReleaseMarker())
 	return nil
-}
-
-func (s *session) writeReleaseMarker(id state.FileID, file state.File) {
-	file.Lock, file.ReleasedLockID = nil, file.Lock.ID
-	id.Record().Put(s.txn, file)
 }
 
 func (s *session) appendAudit(entry api.AuditEntry) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -54,7 +55,15 @@ func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 }
 
 func (s *Store) compareVersions(next *command) (bool, error) {
-	for _, expected := range next.operations {
+	for index, expected := range next.operations {
+		if expected.predicted != nil {
+			actual, err := s.getReleaseMarker(expected.key)
+			if err != nil || !bytes.Equal(actual.encoded, expected.predicted) {
+				return false, err
+			}
+			next.operations[index].version = actual.version
+			continue
+		}
 		if !expected.isRequired {
 			continue
 		}
@@ -72,14 +81,25 @@ func (s *Store) getCurrentVersion(expected operation, readSequence uint64) (uint
 	if isResident(expected.key[0]) {
 		return s.memory.getRecord(expected.key).version, nil
 	}
-	if version, ok := s.recent.get(expected.key); ok {
-		return version, nil
+	if write, ok := s.recent.get(expected.key); ok {
+		return write.version, nil
 	}
 	if s.recent.hasAllWritesAfter(readSequence) {
 		return expected.version, nil
 	}
 	stored, err := readItem(s.db, expected.key)
 	return stored.version, err
+}
+
+// getReleaseMarker returns a file's stored record, or nothing while it is held.
+func (s *Store) getReleaseMarker(key string) (item, error) {
+	if s.memory.getHeldFile(key) != nil {
+		return item{}, nil
+	}
+	if write, ok := s.recent.get(key); ok {
+		return item{version: write.version, encoded: write.freeFile}, nil
+	}
+	return readItem(s.db, key)
 }
 
 // batchWriter turns accepted commands into one Pebble batch and one Event.
@@ -122,7 +142,7 @@ func (w *batchWriter) putRecord(write operation, sequence uint64) error {
 		w.event.addResident(write.key, record)
 		return w.set(write.key, sequence, write.value)
 	}
-	w.store.recent.put(write.key, sequence)
+	w.store.recent.put(write.key, recentWrite{version: sequence})
 	var err error
 	switch write.key[0] {
 	case tableFile:
@@ -152,6 +172,9 @@ func (w *batchWriter) indexFile(write operation, stored item) error {
 	if err := w.set(getChangeKey(file.FileID, file.Version), file.Version, nil); err != nil {
 		return err
 	}
+	if file.Lock == nil {
+		w.store.recent.put(write.key, recentWrite{version: file.Version, freeFile: bytes.Clone(write.value)})
+	}
 	wasHeld := w.store.memory.putFile(write.key, file)
 	switch {
 	case file.Lock != nil:
@@ -167,7 +190,7 @@ func (w *batchWriter) deleteRecord(key string) error {
 		w.store.memory.deleteRecord(key)
 		w.event.addResident(key, nil)
 	} else {
-		w.store.recent.put(key, 0)
+		w.store.recent.put(key, recentWrite{})
 	}
 	return w.batch.Delete([]byte(key), nil)
 }

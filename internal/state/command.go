@@ -21,7 +21,9 @@ const (
 	operationDelete
 	operationAppend // puts at key + sequence number + index of the operation
 
-	requiredFlag = 0x80
+	kindMask      = 0x0f
+	predictedFlag = 0x40
+	requiredFlag  = 0x80
 )
 
 // operation is one key's expected version and write.
@@ -31,6 +33,8 @@ type operation struct {
 	version    uint64
 	key        string
 	value      []byte
+	// predicted, if set, is compared with the stored value instead of a version.
+	predicted []byte
 }
 
 // command is a compare-and-swap over several keys.
@@ -42,12 +46,12 @@ type command struct {
 }
 
 // encode returns the format byte, readSequence and isCheckpoint, then for each
-// operation its kind and flag, version, key and value.
+// operation its kind and flags, version, key, value and any predicted value.
 func (c *command) encode() []byte {
 	const framingSize = 16
 	size := framingSize
 	for _, next := range c.operations {
-		size += framingSize + len(next.key) + len(next.value)
+		size += framingSize + len(next.key) + len(next.value) + len(next.predicted)
 	}
 	encoded := append(make([]byte, 0, size), commandFormat)
 	encoded = protowire.AppendVarint(encoded, c.readSequence)
@@ -57,10 +61,16 @@ func (c *command) encode() []byte {
 		if next.isRequired {
 			header |= requiredFlag
 		}
+		if next.predicted != nil {
+			header |= predictedFlag
+		}
 		encoded = protowire.AppendVarint(encoded, header)
 		encoded = protowire.AppendVarint(encoded, next.version)
 		encoded = protowire.AppendString(encoded, next.key)
 		encoded = protowire.AppendBytes(encoded, next.value)
+		if next.predicted != nil {
+			encoded = protowire.AppendBytes(encoded, next.predicted)
+		}
 	}
 	return encoded
 }
@@ -82,11 +92,14 @@ func (c *command) decode(encoded []byte) error {
 	for len(fields.remaining) > 0 {
 		header := readField(&fields, protowire.ConsumeVarint)
 		next := operation{
-			kind:       operationKind(header & (requiredFlag - 1)),
+			kind:       operationKind(header & kindMask),
 			isRequired: header&requiredFlag != 0,
 			version:    readField(&fields, protowire.ConsumeVarint),
 			key:        readField(&fields, protowire.ConsumeString),
 			value:      readField(&fields, protowire.ConsumeBytes),
+		}
+		if header&predictedFlag != 0 {
+			next.predicted = readField(&fields, protowire.ConsumeBytes)
 		}
 		if next.key == "" || next.kind > operationAppend {
 			return errMalformedCommand

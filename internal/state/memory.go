@@ -106,6 +106,11 @@ func (m memoryIndex) putFile(key string, file *VersionedFile) (wasHeld bool) {
 	return wasHeld
 }
 
+func (m memoryIndex) getHeldFile(key string) *VersionedFile {
+	entry, _ := m.locksByKey.Get(treeEntry[VersionedFile]{key: key})
+	return entry.value
+}
+
 func (m memoryIndex) findLock(lockID string) *VersionedFile {
 	entry, _ := m.locksByID.Get(treeEntry[VersionedFile]{key: lockID})
 	return entry.value

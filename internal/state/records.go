@@ -60,6 +60,12 @@ type File struct {
 	ReleasedLockID string `cbor:"5,keyasint,omitempty"`
 }
 
+// BuildReleaseMarker returns the record that the release of f's lock writes.
+func (f File) BuildReleaseMarker() File {
+	f.Lock, f.ReleasedLockID = nil, f.Lock.ID
+	return f
+}
+
 // Lock is a grant. Its ID is never reused.
 type Lock struct {
 	ID     string    `cbor:"1,keyasint"`

@@ -27,6 +27,8 @@ type slot struct {
 	isRequired bool
 	kind       operationKind
 	record     any // the pending value of operationPut
+	// isPredicted means that stored is a value that the key does not have yet.
+	isPredicted bool
 }
 
 type undoEntry struct {
@@ -77,6 +79,16 @@ func (t *Txn) Try(step func() error) error {
 	}
 	t.undoLog = nil
 	return err
+}
+
+// PredictRelease makes t read a held file as its release marker, and commit only
+// if the file has exactly that marker by then. The marker names the released
+// lock, whose id is never reused, so this is as strict as a version.
+func (t *Txn) PredictRelease(id FileID) {
+	key := id.Record()
+	file, _ := key.Get(t)
+	known := &t.slots[t.getSlot(key.raw)]
+	known.stored, known.isPredicted = item{encoded: t.encode(file.BuildReleaseMarker())}, true
 }
 
 func (t *Txn) fail(err error) { t.view.fail(err) }
@@ -151,6 +163,9 @@ func (t *Txn) buildCommand() []byte {
 			continue
 		}
 		next := operation{kind: known.kind, key: known.key, isRequired: known.isRequired, version: known.stored.version}
+		if known.isPredicted {
+			next.predicted = known.stored.encoded
+		}
 		if known.kind == operationPut {
 			next.value = t.encode(known.record)
 		}
