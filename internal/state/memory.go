@@ -28,15 +28,17 @@ type memoryIndex struct {
 	records    *btree.BTreeG[treeEntry[item]]
 	locksByKey *btree.BTreeG[treeEntry[VersionedFile]] // by key in tableFile
 	locksByID  *btree.BTreeG[treeEntry[VersionedFile]]
+	// files is shared by all clones.
+	files *fileCache
 }
 
 func newMemoryIndex() memoryIndex {
-	return memoryIndex{records: newTree[item](), locksByKey: newTree[VersionedFile](), locksByID: newTree[VersionedFile]()}
+	return memoryIndex{records: newTree[item](), locksByKey: newTree[VersionedFile](), locksByID: newTree[VersionedFile](), files: new(fileCache)}
 }
 
 // clone takes constant time. It must not run concurrently with a write.
 func (m memoryIndex) clone() memoryIndex {
-	return memoryIndex{records: m.records.Clone(), locksByKey: m.locksByKey.Clone(), locksByID: m.locksByID.Clone()}
+	return memoryIndex{records: m.records.Clone(), locksByKey: m.locksByKey.Clone(), locksByID: m.locksByID.Clone(), files: m.files}
 }
 
 // loadStored adds a stored key, if its table belongs in memory.
@@ -89,8 +91,9 @@ func (m memoryIndex) scanRecords(start, end string) iter.Seq2[string, item] {
 	}
 }
 
-// putFile updates the lock trees and reports whether the file was held before.
+// putFile updates the cache and the lock trees, and reports whether the file was held before.
 func (m memoryIndex) putFile(key string, file *VersionedFile) (wasHeld bool) {
+	m.files.put(key, file)
 	var previous treeEntry[VersionedFile]
 	if file.Lock == nil {
 		previous, wasHeld = m.locksByKey.Delete(treeEntry[VersionedFile]{key: key})

@@ -72,6 +72,11 @@ func (v *View) load(key string) item {
 	if isResident(key[0]) {
 		return v.revision.memory.getRecord(key)
 	}
+	if key[0] == tableFile {
+		if file := v.revision.memory.files.get(key, v.GetSequence()); file != nil {
+			return item{version: file.Version, decoded: &file.File}
+		}
+	}
 	found, err := readItem(v.revision.snapshot, key)
 	if err != nil {
 		v.fail(err)
