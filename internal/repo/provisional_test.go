@@ -231,3 +231,19 @@ func TestCrashesDuringReplayLandEachPushOnce(t *testing.T) {
 		t.Errorf("main has %s merges; expected one per push, %d", count, pushCount)
 	}
 }
+
+func TestRepeatedSubmitThatHasLandedIsNotProvisional(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	clone := repository.Clone("carol", "c")
+	clone.RunGit("lfs", "lock", harborMap)
+	clone.CommitFile(harborMap, "harbor 1")
+	landed := submitHead(t, clone)
+	requireChain(t, repository.NewClient("carol", "c"), harborMap, landed)
+	cutOffReplicaC(cluster)
+
+	if output := clone.RunGit("push", "origin", "HEAD:refs/for/main"); !strings.Contains(output, landed) || strings.Contains(output, "provisional") {
+		t.Fatalf("expected the repeated submit to name %s and not to be provisional:\n%s", landed, output)
+	}
+}

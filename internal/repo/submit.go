@@ -173,6 +173,7 @@ func (u *submit) explainRebuildError(err error) error {
 // that this office sees.
 func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause error) ([]string, error) {
 	command := gitproto.Command{Ref: next.refName, Old: s.listProvisionalTips(next.request.Repository)[next.refName]}
+	var hasLanded bool
 	err := s.database.Read(func(view *state.View) error {
 		current := s.newSession(ctx, next.request, view)
 		committed, _ := current.keys.Ref(next.refName).Get(view)
@@ -183,10 +184,15 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 		if err == nil {
 			command.New, err = next.rebuild(objects, command.Old, next.incoming)
 		}
+		hasLanded = command.New == committed.Tip
 		return next.explainRebuildError(err)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if hasLanded {
+		// An earlier attempt committed just before the majority was lost.
+		return []string{SubmittedPrefix + command.New.String()}, nil
 	}
 	attempt := &pushAttempt{commands: []gitproto.Command{command}, options: next.options, incoming: next.incoming}
 	messages, err := s.pushProvisionally(ctx, next.request, attempt, cause)
