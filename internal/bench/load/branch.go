@@ -94,12 +94,17 @@ func (d *Driver) GetMain() *Branch { return d.workingBranches[0] }
 
 // PushCommit fast-forwards branch to commit, retrying until the server decides.
 func (d *Driver) PushCommit(office int, user *protocol.User, branch *Branch, commit Commit, pack [][]byte) error {
+	return d.pushCommit(office, user, branch, commit, pack, nil)
+}
+
+// pushCommit calls prepareRetry, if it is set, before each attempt but the first.
+func (d *Driver) pushCommit(office int, user *protocol.User, branch *Branch, commit Commit, pack [][]byte, prepareRetry func(office int) error) error {
 	branch.mutex.Lock()
 	command := gitproto.Command{Old: branch.tip.ID, New: commit.ID}
 	branch.revisions = append(branch.revisions, commit.ID)
 	branch.mutex.Unlock()
 
-	if err := d.pushRef(office, user, branch.Name, command, pack, nil); err != nil {
+	if err := d.pushRef(office, user, branch.Name, command, pack, nil, prepareRetry); err != nil {
 		return err
 	}
 	branch.mutex.Lock()
@@ -110,13 +115,20 @@ func (d *Driver) PushCommit(office int, user *protocol.User, branch *Branch, com
 
 // CreateBranch pushes a new branch at tip, retrying until the server decides.
 func (d *Driver) CreateBranch(office int, user *protocol.User, name string, tip oid.ID, pack [][]byte, options ...string) error {
-	return d.pushRef(office, user, name, gitproto.Command{New: tip}, pack, options)
+	return d.pushRef(office, user, name, gitproto.Command{New: tip}, pack, options, nil)
 }
 
-func (d *Driver) pushRef(office int, user *protocol.User, branch string, command gitproto.Command, pack [][]byte, options []string) error {
+func (d *Driver) pushRef(office int, user *protocol.User, branch string, command gitproto.Command, pack [][]byte, options []string, prepareRetry func(office int) error) error {
 	command.Ref = "refs/heads/" + branch
 	push := protocol.Push{Commands: []gitproto.Command{command}, Options: options, Pack: pack, RequestID: d.NewRequestID()}
+	isRetry := false
 	isUncertain, err := d.Retry(office, func(office int) error {
+		if isRetry && prepareRetry != nil {
+			if err := prepareRetry(office); err != nil {
+				return err
+			}
+		}
+		isRetry = true
 		_, err := d.Offices[office].Endpoint.Push(user, push)
 		return err
 	})
@@ -152,12 +164,23 @@ func (d *Driver) NewText() []byte { return repogen.NewText(^d.Repository.Seed, d
 
 // Upload stores an LFS object, retrying until the server decides.
 func (d *Driver) Upload(ctx context.Context, office int, user *protocol.User, object repogen.LFSObject) error {
-	_, err := d.Retry(office, func(office int) error {
-		identity := client.Object{OID: object.Pointer.OID, Size: object.Pointer.Size}
-		return d.NewClient(office, user).UploadObject(ctx, identity, bytes.NewReader(object.Content))
+	_, err := d.uploadWithFailover(ctx, office, user, object)
+	return err
+}
+
+// uploadWithFailover returns the office that took the object. If that is cut off, no other has it.
+func (d *Driver) uploadWithFailover(ctx context.Context, office int, user *protocol.User, object repogen.LFSObject) (lastOffice int, err error) {
+	_, err = d.Retry(office, func(office int) error {
+		lastOffice = office
+		return d.uploadOnce(ctx, office, user, object)
 	})
 	if err != nil {
-		return fmt.Errorf("upload LFS object %s: %w", object.Pointer.OID, err)
+		return lastOffice, fmt.Errorf("upload LFS object %s: %w", object.Pointer.OID, err)
 	}
-	return nil
+	return lastOffice, nil
+}
+
+func (d *Driver) uploadOnce(ctx context.Context, office int, user *protocol.User, object repogen.LFSObject) error {
+	identity := client.Object{OID: object.Pointer.OID, Size: object.Pointer.Size}
+	return d.NewClient(office, user).UploadObject(ctx, identity, bytes.NewReader(object.Content))
 }

@@ -54,13 +54,13 @@ func (d *Driver) runEditCycle(ctx context.Context, metrics *metrics, office, fil
 		return err
 	}
 	object := d.NewLFSObject()
-	if err := d.Upload(ctx, office, session.User, object); err != nil {
+	if session.Office, err = d.uploadWithFailover(ctx, office, session.User, object); err != nil {
 		return err
 	}
 	if err := session.advertiseRefs(); err != nil {
 		return err
 	}
-	if err := session.PushEdit(branch, object); err != nil {
+	if err := session.PushEdit(ctx, branch, object); err != nil {
 		return err
 	}
 	if err := session.Release(grant); err != nil {
@@ -115,12 +115,14 @@ func (s *Session) advertiseRefs() error {
 }
 
 // PushEdit pushes a commit that points the locked file to an uploaded object, and records the link.
-func (s *Session) PushEdit(branch *Branch, object repogen.LFSObject) error {
+func (s *Session) PushEdit(ctx context.Context, branch *Branch, object repogen.LFSObject) error {
 	commit, pack := NewFileCommit(branch.GetTip(), s.User, s.File.Path, object.Pointer.Encode())
 	edit := record.Edit{Revision: commit.ID, Blob: commit.Tree.FindBlob(s.File.Path), Author: s.User.Name, Branch: branch.Name}
 	edit.Sent = s.driver.Record.GetTime()
 	link := s.File.BeginEdit(edit)
-	if err := s.driver.PushCommit(s.Office, s.User, branch, commit, pack); err != nil {
+	// As with Git LFS, a repeated push first uploads to its replica.
+	upload := func(office int) error { return s.driver.uploadOnce(ctx, office, s.User, object) }
+	if err := s.driver.pushCommit(s.Office, s.User, branch, commit, pack, upload); err != nil {
 		return err
 	}
 	received := s.driver.Record.GetTime()

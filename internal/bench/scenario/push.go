@@ -45,9 +45,9 @@ func (s *session) openPusher(ctx context.Context, office, editableRank, pushCoun
 }
 
 // pushAll pushes one edit per object, one after the other, and adds the server's time for each to histogram.
-func (p *pusher) pushAll(histogram *latency.Histogram) error {
+func (p *pusher) pushAll(ctx context.Context, histogram *latency.Histogram) error {
 	for _, object := range p.objects {
-		if err := p.session.PushEdit(p.branch, object); err != nil {
+		if err := p.session.PushEdit(ctx, p.branch, object); err != nil {
 			return err
 		}
 	}
@@ -84,7 +84,7 @@ func (s *session) measurePushTime(ctx context.Context, office, editableRank int,
 		return err
 	}
 	var histogram latency.Histogram
-	if err := p.pushAll(&histogram); err != nil {
+	if err := p.pushAll(ctx, &histogram); err != nil {
 		return err
 	}
 	s.AddLatency(name, &histogram)
@@ -105,7 +105,9 @@ func (s *session) measurePushRate(ctx context.Context) error {
 	}
 	var histogram latency.Histogram
 	start := time.Now()
-	err = load.RunConcurrently(ctx, len(pushers), len(pushers), func(_ context.Context, index int) error { return pushers[index].pushAll(&histogram) })
+	err = load.RunConcurrently(ctx, len(pushers), len(pushers), func(ctx context.Context, index int) error {
+		return pushers[index].pushAll(ctx, &histogram)
+	})
 	if err != nil {
 		return err
 	}
