@@ -4,6 +4,7 @@ package faults_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -27,7 +28,7 @@ var (
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
 // runFaults starts three voters and a read replica, runs the load during inject, and checks the history.
-func runFaults(t *testing.T, options faults.Options, inject func(*injector)) *checker.Report {
+func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (report *checker.Report) {
 	t.Helper()
 	directory := t.TempDir()
 	if *keepFlag != "" {
@@ -42,13 +43,29 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) *ch
 	requireNoError(t, err)
 	var summary strings.Builder
 	options.HistoryPath, options.Seed, options.Output = filepath.Join(directory, "history.jsonl"), *seedFlag, &summary
-	report, err := faults.Run(t.Context(), options, func(_ context.Context, clients *workload.Workload) error {
+	started, injected, checked := make(chan *workload.Workload), make(chan error, 1), make(chan error, 1)
+	go func() {
+		defer close(started)
+		var err error
+		report, err = faults.Run(t.Context(), options, func(_ context.Context, clients *workload.Workload) error {
+			started <- clients
+			return <-injected
+		})
+		checked <- err
+	}()
+	// The history is checked even if inject ends the test.
+	injectErr := errors.New("the faults were interrupted")
+	defer func() {
+		injected <- injectErr
+		err := <-checked
+		t.Logf("seed %d\n%s", *seedFlag, &summary)
+		requireNoError(t, err)
+	}()
+	if clients, isStarted := <-started; isStarted {
 		inject(newInjector(t, cluster, clients))
-		return nil
-	})
-	t.Logf("seed %d\n%s", *seedFlag, &summary)
-	requireNoError(t, err)
-	return report
+	}
+	injectErr = nil
+	return
 }
 
 func requireNoError(t *testing.T, err error) {
