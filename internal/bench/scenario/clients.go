@@ -191,7 +191,7 @@ func (c *clientBenchmark) timeStockCycle(ctx context.Context) error {
 			return err
 		}
 		return c.editAndPublish(ctx, "git: commit, push and unlock", c.stock,
-			[]string{"commit", "-m", "Edit", "--", c.path}, []string{"push"}, []string{"lfs", "unlock", c.path})
+			[]string{"add", c.path}, []string{"commit", "-m", "Edit"}, []string{"push"}, []string{"lfs", "unlock", c.path})
 	})
 }
 

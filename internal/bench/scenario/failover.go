@@ -2,7 +2,10 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,8 +17,12 @@ import (
 	"causal.example/causal/internal/bench/repogen"
 )
 
-// One in conflictDivisor offline clones has edited an asset without its lock.
-const conflictDivisor = 3
+const (
+	// One in conflictDivisor offline clones has edited an asset without its lock.
+	conflictDivisor = 3
+	// viewTimeout stops a clone whose pages arrive more slowly than the load adds changes.
+	viewTimeout = time.Minute
+)
 
 // offlineClone is a clone with an old cursor, a queued release of a lock that is long gone, and a queued push.
 type offlineClone struct {
@@ -41,6 +48,7 @@ func measureFailover(ctx context.Context, s *session) error {
 		return err
 	}
 	var viewTimes, verdictTimes latency.Histogram
+	var staleCount atomic.Int64
 	workload := s.getPhaseWorkload(nil)
 	workload.During = func(ctx context.Context) error {
 		if err := load.Sleep(ctx, workload.Duration/2); err != nil {
@@ -51,7 +59,14 @@ func measureFailover(ctx context.Context, s *session) error {
 		}
 		var group errgroup.Group
 		for _, clone := range clones {
-			group.Go(func() error { return timeCall(&viewTimes, func() error { return s.refreshView(ctx, clone, cursor) }) })
+			group.Go(func() error {
+				err := timeCall(&viewTimes, func() error { return s.refreshView(ctx, clone, cursor) })
+				if errors.Is(err, context.DeadlineExceeded) {
+					staleCount.Add(1)
+					return nil
+				}
+				return err
+			})
 			group.Go(func() error { return timeCall(&verdictTimes, func() error { return s.sendQueuedWork(ctx, clone) }) })
 		}
 		return group.Wait()
@@ -59,6 +74,9 @@ func measureFailover(ctx context.Context, s *session) error {
 	result, err := s.runLoad(ctx, "crunch with a leader kill", workload)
 	if err != nil {
 		return err
+	}
+	if count := staleCount.Load(); count > 0 {
+		s.VoidReasons = append(s.VoidReasons, fmt.Sprintf("%d clones had no current view after %v", count, viewTimeout))
 	}
 	s.AddFigure("longest gap in grants", result.LongestGrantGap, "ms")
 	s.AddLatency(fmt.Sprintf("current view at %d clones", len(clones)), &viewTimes)
@@ -92,6 +110,8 @@ func (s *session) prepareClones(ctx context.Context, count int) ([]*offlineClone
 
 // refreshView reads the changes since cursor from a replica that has a majority.
 func (s *session) refreshView(ctx context.Context, clone *offlineClone, cursor string) error {
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
 	_, err := s.Retry(clone.office, func(office int) error {
 		for {
 			page, err := s.Offices[office].Endpoint.SkipChanges(clone.user, cursor)
