@@ -49,7 +49,7 @@ func main() {
 func newRunCommand() *cobra.Command {
 	var options faults.Options
 	var manifestPath, scaleName string
-	var rateFactor float64
+	var rateFactor, readFactor float64
 	command := &cobra.Command{
 		Use:   "run --cluster FILE",
 		Short: "Run the workload in new repositories, record it and check it",
@@ -65,10 +65,12 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.ArtistCount, "artists", 16, "number of recorded clients that lock and edit")
 	flags.StringVar(&scaleName, "scale", "small", "scale of the crunch load beside them: none, small, studio or 10x")
 	flags.Float64Var(&rateFactor, "rate-factor", 1, "factor on the rates and the watchers of crunch")
+	flags.Float64Var(&readFactor, "read-factor", 1, "further factor on its fetches, lock lists and watchers, for a slow network")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.Duration <= 0 || options.ArtistCount <= 0 || rateFactor <= 0 {
-			return fmt.Errorf("--duration %v, --artists %d and --rate-factor %v must be positive", options.Duration, options.ArtistCount, rateFactor)
+		if options.Duration <= 0 || options.ArtistCount <= 0 || rateFactor <= 0 || readFactor <= 0 {
+			return fmt.Errorf("--duration %v, --artists %d, --rate-factor %v and --read-factor %v must be positive",
+				options.Duration, options.ArtistCount, rateFactor, readFactor)
 		}
 		if options.Manifest, err = testbed.ReadManifest(manifestPath); err != nil {
 			return err
@@ -77,6 +79,10 @@ func newRunCommand() *cobra.Command {
 			if options.Crunch, err = faults.GetCrunchScale(scaleName, rateFactor); err != nil {
 				return err
 			}
+			crunch := &options.Crunch.Workload
+			crunch.FetchRate *= readFactor
+			crunch.ListRate *= readFactor
+			crunch.WatcherCount = int(float64(crunch.WatcherCount) * readFactor)
 		}
 		options.Output = command.OutOrStdout()
 		_, err = faults.Run(command.Context(), options, func(ctx context.Context, _ *workload.Workload) error {
