@@ -3,99 +3,95 @@ package blobstore
 import (
 	"crypto/sha256"
 	"fmt"
-	"hash"
 	"io"
-	"sync"
 )
 
 // NewVerifyingReader hashes content as it is read. If a read from offset 0 to
 // the end does not match object, it calls onMismatch and returns
 // ErrInvalidContent in place of the last bytes, so that no consumer receives a
 // complete corrupt object. Reads that start at another offset are not checked.
-//
-// One chunk is hashed while the consumer takes it and the next one is read, so a
-// transfer runs at the speed of the slowest of the three.
 func NewVerifyingReader(object Object, content io.ReadSeekCloser, onMismatch func()) io.ReadSeekCloser {
-	return &verifyingReader{content: content, object: object, onMismatch: onMismatch, hash: sha256.New()}
+	return &verifyingReader{content: content, object: object, onMismatch: onMismatch}
 }
 
 type verifyingReader struct {
 	content    io.ReadSeekCloser
 	object     Object
 	onMismatch func()
-
-	offset  int64     // of content, which is ahead of the consumer by len(unread)
-	unread  []byte    // the rest of the current chunk
-	hash    hash.Hash // of the bytes before offset, or nil if some were skipped
-	hashing sync.WaitGroup
-	// buffers[0] holds the current chunk. They come from copyBuffers on demand.
-	buffers [2]*[copyBufferSize]byte
+	offset     int64
+	hasher     *backgroundHasher // has the bytes before offset, or is nil
 }
 
 func (r *verifyingReader) Read(buffer []byte) (int, error) {
-	if len(r.unread) == 0 {
-		if err := r.readChunk(); err != nil {
-			return 0, err
-		}
+	byteCount, err := r.content.Read(buffer[:min(len(buffer), copyBufferSize)])
+	if byteCount == 0 {
+		return 0, err
 	}
-	byteCount := copy(buffer, r.unread)
-	r.unread = r.unread[byteCount:]
-	return byteCount, nil
+	if r.offset == 0 {
+		r.hasher = startHasher()
+	}
+	if r.offset += int64(byteCount); r.hasher == nil {
+		return byteCount, err
+	}
+	r.hasher.add(buffer[:byteCount])
+	if r.offset >= r.object.Size && r.stopHasher() != r.object.ID {
+		r.onMismatch()
+		return 0, fmt.Errorf("%w: the stored copy of %s is corrupt", ErrInvalidContent, r.object.ID)
+	}
+	return byteCount, err
 }
 
-func (r *verifyingReader) readChunk() error {
-	if r.offset >= r.object.Size {
-		return io.EOF
+func (r *verifyingReader) stopHasher() (sum ID) {
+	if r.hasher != nil {
+		sum, r.hasher = r.hasher.finish(), nil
 	}
-	if r.buffers[0], r.buffers[1] = r.buffers[1], r.buffers[0]; r.buffers[0] == nil {
-		r.buffers[0] = copyBuffers.Get().(*[copyBufferSize]byte)
-	}
-	chunk := r.buffers[0][:min(copyBufferSize, r.object.Size-r.offset)]
-	_, err := io.ReadFull(r.content, chunk)
-	r.hashing.Wait()
-	if err == io.EOF {
-		return io.ErrUnexpectedEOF
-	} else if err != nil {
-		return err
-	}
-	r.offset += int64(len(chunk))
-	switch {
-	case r.hash == nil:
-	case r.offset < r.object.Size:
-		r.hashing.Go(func() { r.hash.Write(chunk) })
-	default:
-		if r.hash.Write(chunk); ID(r.hash.Sum(nil)) != r.object.ID {
-			r.onMismatch()
-			return fmt.Errorf("%w: the stored copy of %s is corrupt", ErrInvalidContent, r.object.ID)
-		}
-	}
-	r.unread = chunk
-	return nil
+	return sum
 }
 
 func (r *verifyingReader) Seek(offset int64, whence int) (int64, error) {
-	if whence == io.SeekCurrent {
-		offset -= int64(len(r.unread))
-	}
 	offset, err := r.content.Seek(offset, whence)
-	if err != nil {
-		return 0, err
+	if err == nil && offset != r.offset {
+		r.offset = offset
+		r.stopHasher()
 	}
-	r.hashing.Wait()
-	r.offset, r.unread, r.hash = offset, nil, nil
-	if offset == 0 {
-		r.hash = sha256.New()
-	}
-	return offset, nil
+	return offset, err
 }
 
 func (r *verifyingReader) Close() error {
-	r.hashing.Wait()
-	for _, buffer := range r.buffers {
-		if buffer != nil {
-			copyBuffers.Put(buffer)
-		}
-	}
-	r.buffers, r.unread = [2]*[copyBufferSize]byte{}, nil
+	r.stopHasher()
 	return r.content.Close()
+}
+
+// hashQueueLength is how many chunks a transfer may be ahead of its hash. With a
+// shorter queue, the hashing goroutine spends its time waiting to be scheduled.
+const hashQueueLength = 4
+
+// backgroundHasher computes a SHA-256 on its own goroutine, so that hashing
+// overlaps the reads and writes of a transfer.
+type backgroundHasher struct {
+	chunks chan []byte // slices of buffers from copyBuffers
+	sum    chan ID
+}
+
+func startHasher() *backgroundHasher {
+	hasher := &backgroundHasher{chunks: make(chan []byte, hashQueueLength), sum: make(chan ID)}
+	go func() {
+		hash := sha256.New()
+		for chunk := range hasher.chunks {
+			hash.Write(chunk)
+			copyBuffers.Put((*[copyBufferSize]byte)(chunk[:copyBufferSize]))
+		}
+		hasher.sum <- ID(hash.Sum(nil))
+	}()
+	return hasher
+}
+
+// add queues a copy of at most copyBufferSize bytes.
+func (h *backgroundHasher) add(data []byte) {
+	h.chunks <- append(copyBuffers.Get().(*[copyBufferSize]byte)[:0], data...)
+}
+
+func (h *backgroundHasher) finish() ID {
+	close(h.chunks)
+	return <-h.sum
 }

@@ -21,7 +21,10 @@ func TestVerifyingReaderWithholdsTheEndOfACorruptObject(t *testing.T) {
 			t.Cleanup(func() { requireNoError(t, reader.Close()) })
 			return reader
 		}
-		requireNoError(t, iotest.TestReader(open(), content))
+		requireNoError(t, blobstore.VerifyContent(object, open()))
+		if size <= 1000 { // It reads three bytes at a time.
+			requireNoError(t, iotest.TestReader(open(), content))
+		}
 
 		content[0] ^= 1
 		// As http.ServeContent does, find the size first.
