@@ -42,9 +42,18 @@ func newPageCache() *otter.Cache[pageKey, *page] {
 	})
 }
 
+// Changes is a reply whose records are not rendered yet, so that the caller can
+// stream any number of them.
+type Changes struct {
+	// Envelope has an empty list of records.
+	Envelope api.Changes
+	// Files is shared and must not be changed.
+	Files []*state.VersionedFile
+}
+
 // GetChanges returns the records that changed after the query's cursor. Without
 // a majority it answers from local state, unless the client has seen newer state.
-func (f *Feed) GetChanges(ctx context.Context, query Query) (changes api.Changes, isStale bool, err error) {
+func (f *Feed) GetChanges(ctx context.Context, query Query) (changes Changes, isStale bool, err error) {
 	selection, start, err := query.parse()
 	if err != nil {
 		return changes, false, err
@@ -62,7 +71,7 @@ func (f *Feed) GetChanges(ctx context.Context, query Query) (changes api.Changes
 	if err != nil {
 		return changes, false, err
 	}
-	return found.render(), isStale, nil
+	return Changes{found.render(nil), found.files}, isStale, nil
 }
 
 // checkFilter returns the state's cursor, or a refusal if the scope does not exist.

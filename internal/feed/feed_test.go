@@ -110,7 +110,8 @@ func (r *replica) getChanges(query Query) api.Changes {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	return changes
+	changes.Envelope.Records = RenderRecords(changes.Files)
+	return changes.Envelope
 }
 
 // subscriber applies events in order without comparing versions, so that its
@@ -345,7 +346,7 @@ func TestACutOffReplicaEndsStreamsAndDeclinesNewerCursors(t *testing.T) {
 	if _, _, err := r.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-99"}); api.GetCode(err) != api.CodeNoQuorum {
 		t.Errorf("GetChanges(newer cursor) = %v, expected no_quorum", err)
 	}
-	if changes, isStale, err := r.GetChanges(t.Context(), Query{Repository: testRepository}); err != nil || !isStale || len(changes.Records) != 1 {
+	if changes, isStale, err := r.GetChanges(t.Context(), Query{Repository: testRepository}); err != nil || !isStale || len(changes.Files) != 1 {
 		t.Errorf("GetChanges() = %+v, %v, %v; expected a stale reply with A", changes, isStale, err)
 	}
 }

@@ -43,12 +43,18 @@ type page struct {
 	err        error
 }
 
-func (p *page) render() api.Changes {
-	records := make([]api.Record, len(p.files))
-	for index, file := range p.files {
+// RenderRecords returns the API form of files.
+func RenderRecords(files []*state.VersionedFile) []api.Record {
+	records := make([]api.Record, len(files))
+	for index, file := range files {
 		records[index] = file.RenderRecord()
 	}
-	return api.Changes{Records: records, Cursor: p.end.String(), Reset: p.isReset, HasMore: p.hasMore}
+	return records
+}
+
+// render returns the page's API form, with the records of files.
+func (p *page) render(files []*state.VersionedFile) api.Changes {
+	return api.Changes{Records: RenderRecords(files), Cursor: p.end.String(), Reset: p.isReset, HasMore: p.hasMore}
 }
 
 // getMessages returns the page as one or more events. Only the first call encodes.
@@ -73,7 +79,7 @@ func (p *page) getMessages() ([]*Message, error) {
 // no path can end the data line.
 func (p *page) encodeMessage() (*Message, error) {
 	text := bytes.NewBufferString("id: " + p.end.String() + "\ndata: ")
-	if err := json.NewEncoder(text).Encode(p.render()); err != nil {
+	if err := json.NewEncoder(text).Encode(p.render(p.files)); err != nil {
 		return nil, err
 	}
 	text.WriteByte('\n')

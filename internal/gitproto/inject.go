@@ -2,6 +2,7 @@ package gitproto
 
 import (
 	"io"
+	"slices"
 	"strconv"
 )
 
@@ -27,21 +28,27 @@ func (m *messageInjector) Write(data []byte) (int, error) {
 	if m.packets == nil {
 		return m.destination.Write(data)
 	}
-	var output []byte
-	for m.pending = append(m.pending, data...); len(m.pending) >= headerSize; {
-		length, err := strconv.ParseUint(string(m.pending[:headerSize]), 16, 16)
+	m.pending = append(m.pending, data...)
+	copiedSize := 0
+	for rest := m.pending; len(rest) >= headerSize; rest = m.pending[copiedSize:] {
+		length, err := strconv.ParseUint(string(rest[:headerSize]), 16, 16)
 		size := max(int(length), headerSize)
 		if err != nil { // A pack without multiplexing has begun.
-			output, m.pending, m.packets = append(output, m.pending...), nil, nil
-		} else if len(m.pending) < size {
+			copiedSize, m.packets = len(m.pending), nil
 			break
-		} else if size > headerSize && Band(m.pending[headerSize]) <= BandError {
-			output, m.pending, m.packets = append(append(output, m.packets...), m.pending...), nil, nil
-		} else {
-			output, m.pending = append(output, m.pending[:size]...), m.pending[size:]
 		}
+		if len(rest) < size {
+			break
+		}
+		if size > headerSize && Band(rest[headerSize]) <= BandError {
+			m.pending = slices.Insert(m.pending, copiedSize, m.packets...)
+			copiedSize, m.packets = len(m.pending), nil
+			break
+		}
+		copiedSize += size
 	}
-	_, err := m.destination.Write(output)
+	_, err := m.destination.Write(m.pending[:copiedSize])
+	m.pending = m.pending[copiedSize:]
 	return len(data), err
 }
 

@@ -22,15 +22,14 @@ type PushRequest struct {
 	// Options holds the values of git push -o.
 	Options []string
 
-	IsAtomic        bool
 	HasReportStatus bool
 	HasSideband     bool
 	hasPushOptions  bool
 }
 
 // ReadPushRequest reads a receive-pack request and leaves source at the start
-// of the pack. Ref names are only bounded in length: call ValidateCommands,
-// whose error can be reported to the client per ref.
+// of the pack. Ref names are only bounded in length: the caller validates them,
+// so that it can report a bad one in a status report.
 func ReadPushRequest(source io.Reader) (*PushRequest, error) {
 	request := &PushRequest{}
 	reader := NewReader(source)
@@ -75,8 +74,6 @@ func (p *PushRequest) setCapabilities(capabilities string) error {
 			p.HasReportStatus = true
 		case "side-band-64k":
 			p.HasSideband = true
-		case "atomic":
-			p.IsAtomic = true
 		case "push-options":
 			p.hasPushOptions = true
 		default:
@@ -93,21 +90,6 @@ func (p *PushRequest) addOption(line []byte) error {
 		return newTooLargeError("the push has more than %d options", MaxPushOptions)
 	}
 	p.Options = append(p.Options, string(line))
-	return nil
-}
-
-// ValidateCommands checks that every ref name is valid and occurs once.
-func (p *PushRequest) ValidateCommands() error {
-	seenRefs := make(map[string]bool, len(p.Commands))
-	for _, command := range p.Commands {
-		if err := ValidateRefName(command.Ref); err != nil {
-			return newMalformedError("%v", err)
-		}
-		if seenRefs[command.Ref] {
-			return newMalformedError("ref %q is updated twice", command.Ref)
-		}
-		seenRefs[command.Ref] = true
-	}
 	return nil
 }
 

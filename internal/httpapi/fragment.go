@@ -14,10 +14,11 @@ const listBufferSize = 64 << 10
 
 var listBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, listBufferSize) }}
 
-// fragment is a part of a reply that many replies can share. It keeps each
-// form, plain or compressed, from the first time that a client asks for it.
+// fragment is a part of a long reply, encoded when it is written.
 type fragment struct {
 	encode func() ([]byte, error)
+	// isShared keeps each form, plain or compressed, for later replies.
+	isShared bool
 
 	mutex   sync.Mutex
 	text    []byte
@@ -25,27 +26,29 @@ type fragment struct {
 }
 
 func newTextFragment(text string) *fragment {
-	return &fragment{encode: func() ([]byte, error) { return []byte(text), nil }}
+	return &fragment{isShared: true, encode: func() ([]byte, error) { return []byte(text), nil }}
 }
 
 // getForm returns the text or, if isCompressed, the segment. It does any work inside encoding.
 func (f *fragment) getForm(ctx context.Context, encoding *gate, isCompressed bool) (text []byte, segment *gzipsegment.Segment, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if isCompressed && f.segment == nil || !isCompressed && f.text == nil {
-		err = encoding.run(ctx, func() error {
-			encoded, err := f.encode()
-			switch {
-			case err != nil:
-			case isCompressed:
-				f.segment = gzipsegment.Compress(encoded)
-			default:
-				f.text = encoded
-			}
-			return err
-		})
+	if text, segment = f.text, f.segment; isCompressed && segment != nil || !isCompressed && text != nil {
+		return text, segment, nil
 	}
-	return f.text, f.segment, err
+	err = encoding.run(ctx, func() error {
+		encoded, err := f.encode()
+		if isCompressed {
+			segment = gzipsegment.Compress(encoded)
+		} else {
+			text = encoded
+		}
+		return err
+	})
+	if err == nil && f.isShared {
+		f.text, f.segment = text, segment
+	}
+	return text, segment, err
 }
 
 // fragmentWriter streams a reply. It discards everything after the first error, which finish returns.

@@ -80,6 +80,7 @@ func (c *lockCache) updateChunks(liveFiles iter.Seq[*state.VersionedFile]) {
 	slices.SortStableFunc(ungrouped, func(left, right *state.VersionedFile) int { return cmp.Compare(left.Version, right.Version) })
 	c.chunks = appendChunks(kept, ungrouped)
 	for _, chunk := range c.chunks[len(kept):] {
+		chunk.fragment.isShared = true
 		for _, file := range chunk.files {
 			c.chunkByFile[file] = chunk
 		}

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -71,9 +70,7 @@ func (c *lockChunk) encodeText() ([]byte, error) {
 	for index, file := range c.files {
 		locks[index] = file.RenderLock(file.Scope)
 	}
-	var text bytes.Buffer
-	err := newJSONEncoder(&text).Encode(locks)
-	return bytes.Trim(text.Bytes(), "[]\n"), err
+	return encodeElements(locks)
 }
 
 // lockArray is one member of a reply whose value is an array of locks.

@@ -62,7 +62,7 @@ func (c *refChunkCache) getChunk(repository string, format gitproto.RefFormat, r
 	if chunk, ok := c.chunks.GetIfPresent(key); ok && slices.Equal(chunk.refs, refs) {
 		return chunk
 	}
-	chunk := &refChunk{refs: slices.Clone(refs)}
+	chunk := &refChunk{refs: slices.Clone(refs), fragment: fragment{isShared: true}}
 	chunk.fragment.encode = func() ([]byte, error) { return format.AppendRefs(nil, chunk.refs), nil }
 	c.chunks.Set(key, chunk)
 	return chunk

@@ -60,7 +60,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"POST " + repositoryRoot + "/locks/queue", accessWrite, gates.idle, serveUpdate(h, maxBatchBodySize, service.WaitInQueue)},
 		{"GET " + repositoryRoot + "/locks", accessRead, gates.list, h.listLocks},
 		{"GET " + repositoryRoot + "/locks/history", accessRead, gates.batch, serveQuery(h.listGoneLocks)},
-		{"GET " + repositoryRoot + "/changes", accessRead, gates.changes, serveQuery(h.getChanges)},
+		{"GET " + repositoryRoot + "/changes", accessRead, gates.changes, h.listChanges},
 		{"GET " + repositoryRoot + "/watch", accessRead, gates.idle, h.watchChanges},
 
 		{"POST " + repositoryRoot + "/files/check", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.checkFiles)},

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"encoding/json"
 	"strings"
 	"time"
 
@@ -40,12 +41,34 @@ func parseFeedQuery(call *exchange) (feed.Query, error) {
 	}, err
 }
 
-func (h *Handler) getChanges(call *exchange) (api.Changes, bool, error) {
+// listChanges streams its reply, which may have every live lock.
+func (h *Handler) listChanges(call *exchange) error {
 	query, err := parseFeedQuery(call)
 	if err != nil {
-		return api.Changes{}, false, err
+		return err
 	}
-	return h.feed.GetChanges(call.ctx, query)
+	changes, isStale, err := h.feed.GetChanges(call.ctx, query)
+	if err != nil {
+		return err
+	}
+	envelope, err := json.Marshal(changes.Envelope)
+	if err != nil {
+		return err
+	}
+	call.markStale(isStale)
+	call.setJSONContentType()
+	beforeRecords, afterRecords, _ := strings.Cut(string(envelope), "[]")
+	writer := newFragmentWriter(call, len(changes.Files) > lockChunkSize, h.gates.lockEncoding)
+	writer.writeText(beforeRecords + "[")
+	for start := 0; start < len(changes.Files); start += lockChunkSize {
+		if start > 0 {
+			writer.writeFragment(commaFragment)
+		}
+		files := changes.Files[start:min(start+lockChunkSize, len(changes.Files))]
+		writer.writeFragment(&fragment{encode: func() ([]byte, error) { return encodeElements(feed.RenderRecords(files)) }})
+	}
+	writer.writeText("]" + afterRecords + "\n")
+	return writer.finish()
 }
 
 func (h *Handler) watchChanges(call *exchange) error {

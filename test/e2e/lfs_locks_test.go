@@ -118,6 +118,10 @@ func TestLongListsAreOnePageUnlessTheClientSetsALimit(t *testing.T) {
 	verified := decodeJSON[map[string][]api.Lock](t, bob.RunGit("lfs", "locks", "--verify", "--json"))
 	requireEqual(t, "ours and theirs", fmt.Sprint(len(verified["ours"]), len(verified["theirs"])), "1 999")
 
+	changes, _, err := fixture.NewClient("bob", "c").GetChanges(t.Context(), client.FeedQuery{})
+	requireSuccess(t, err)
+	requireEqual(t, "records and reset", fmt.Sprint(len(changes.Records), changes.Reset), "1000 true")
+
 	var listedPaths []string
 	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
 		page := decodeJSON[struct {
