@@ -23,6 +23,8 @@ type introducedObject struct {
 	mode       object.Mode // of a blob
 	path       []byte      // of a blob; valid during the visit only
 	previous   oid.ID      // what the first parent has at the path, if it has the same type
+	// content and previousContent are set for a tree.
+	content, previousContent []byte
 }
 
 // introductionWalk visits what a set of new objects introduces. A commit
@@ -70,35 +72,39 @@ func (w *introductionWalk) walkObjects(commits, others []oid.ID) error {
 	return visitEach(others, w.walkRefTarget)
 }
 
-// visitOnce reports whether the object was visited now.
-func (w *introductionWalk) visitOnce(introduced introducedObject) (bool, error) {
-	if !w.seen.add(introduced.id) {
-		return false, nil
+// claimObject reports whether the receiver still lacks id, and records that it gets it.
+func (w *introductionWalk) claimObject(id, previous oid.ID) bool {
+	if !w.seen.add(id) {
+		return false
 	}
 	if w.precedingPack != nil {
-		if _, isSent := w.precedingPack.FindOffset(introduced.id); isSent {
-			return false, nil
+		if _, isSent := w.precedingPack.FindOffset(id); isSent {
+			return false
 		}
 	}
-	if !introduced.previous.IsZero() {
-		// The receiver has it. Marking it also keeps a revert from sending a delta's own base.
-		w.seen.add(introduced.previous)
+	// The receiver has previous. Marking it also keeps a revert from sending a delta's own base.
+	w.seen.add(previous)
+	return true
+}
+
+func (w *introductionWalk) visitOnce(introduced introducedObject) error {
+	if !w.claimObject(introduced.id, introduced.previous) {
+		return nil
 	}
-	return true, w.visit(introduced)
+	return w.visit(introduced)
 }
 
 // walkRefTarget follows tags, up to but excluding a commit.
 func (w *introductionWalk) walkRefTarget(id oid.ID) error {
 	target, targetType, err := w.reader.walkTags(id, func(tag oid.ID) error {
-		_, err := w.visitOnce(introducedObject{id: tag, objectType: object.TypeTag})
-		return err
+		return w.visitOnce(introducedObject{id: tag, objectType: object.TypeTag})
 	})
 	switch {
 	case err != nil:
 	case targetType == object.TypeTree:
 		err = w.walkTree(target, nil, nil)
 	case targetType == object.TypeBlob:
-		_, err = w.visitOnce(introducedObject{id: target, objectType: object.TypeBlob, mode: object.ModeFile})
+		err = w.visitOnce(introducedObject{id: target, objectType: object.TypeBlob, mode: object.ModeFile})
 	}
 	return err
 }
@@ -114,7 +120,7 @@ func (w *introductionWalk) walkCommit(commit oid.ID) error {
 			return err
 		}
 	}
-	if _, err := w.visitOnce(introducedObject{id: commit, objectType: object.TypeCommit}); err != nil {
+	if err := w.visitOnce(introducedObject{id: commit, objectType: object.TypeCommit}); err != nil {
 		return err
 	}
 	return w.walkTree(links.tree, parentTrees, nil)
@@ -128,13 +134,16 @@ func (w *introductionWalk) walkTree(tree oid.ID, parentTrees []oid.ID, directory
 	if len(parentTrees) == 0 {
 		parentTrees = []oid.ID{oid.Zero}
 	}
-	isVisited, err := w.visitOnce(introducedObject{id: tree, objectType: object.TypeTree, previous: parentTrees[0]})
-	if !isVisited || err != nil {
-		return err
+	if !w.claimObject(tree, parentTrees[0]) {
+		return nil
 	}
 	content, newErr := w.reader.readTree(tree)
 	firstParent, oldErr := w.reader.readTree(parentTrees[0])
 	if err := errors.Join(newErr, oldErr, w.ctx.Err()); err != nil {
+		return err
+	}
+	introduced := introducedObject{id: tree, objectType: object.TypeTree, previous: parentTrees[0], content: content, previousContent: firstParent}
+	if err := w.visit(introduced); err != nil {
 		return err
 	}
 	otherParents, err := w.diffOtherParents(content, parentTrees[1:])
@@ -195,7 +204,7 @@ func (w *introductionWalk) walkEntry(entry object.TreeEntry, previous []oid.ID, 
 	case entry.Mode == object.ModeTree:
 		err = w.walkTree(entry.ID, previous, append(path, '/'))
 	case !w.omitsBlobs && !slices.Contains(previous, entry.ID):
-		_, err = w.visitOnce(introducedObject{id: entry.ID, objectType: object.TypeBlob, mode: entry.Mode, path: path, previous: previous[0]})
+		err = w.visitOnce(introducedObject{id: entry.ID, objectType: object.TypeBlob, mode: entry.Mode, path: path, previous: previous[0]})
 	}
 	return err
 }

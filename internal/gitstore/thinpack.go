@@ -2,7 +2,6 @@ package gitstore
 
 import (
 	"context"
-	"errors"
 
 	"causal.example/causal/internal/gitstore/delta"
 	"causal.example/causal/internal/gitstore/object"
@@ -60,17 +59,11 @@ func (b *thinPackBuilder) addObject(introduced introducedObject) error {
 	if b.depths[introduced.previous] == maxThinDeltaDepth {
 		introduced.previous = oid.Zero
 	}
-	entry := pack.Entry{Type: introduced.objectType}
-	var encoded []byte
-	var err error
-	if entry.Type == object.TypeTree {
-		entry.Data, encoded, err = b.encodeTree(introduced)
-	} else {
-		entry.Data, encoded, err = b.encodeOther(introduced, int64(maxDataLength))
-	}
+	content, encoded, err := b.encodeObject(introduced, int64(maxDataLength))
 	if err != nil {
 		return err
 	}
+	entry := pack.Entry{Type: introduced.objectType, Data: content}
 	if encoded != nil {
 		entry.Data, entry.BaseID = encoded, introduced.previous
 		b.depths[introduced.id] = b.depths[introduced.previous] + 1
@@ -84,18 +77,15 @@ func (b *thinPackBuilder) addObject(introduced introducedObject) error {
 	return nil
 }
 
-// encodeTree returns the content of a tree, and a delta if one is at most half as long.
-func (b *thinPackBuilder) encodeTree(introduced introducedObject) (content, encoded []byte, err error) {
-	content, newErr := b.reader.readTree(introduced.id)
-	base, oldErr := b.reader.readTree(introduced.previous)
-	if err := errors.Join(newErr, oldErr); err != nil || len(base) == 0 {
-		return content, nil, err
+// encodeObject returns the content of an object, and a delta if one is at most half
+// as long. It reads no object that is longer than sizeLimit.
+func (b *thinPackBuilder) encodeObject(introduced introducedObject, sizeLimit int64) (content, encoded []byte, err error) {
+	if introduced.objectType == object.TypeTree {
+		if content = introduced.content; !introduced.previous.IsZero() {
+			encoded = object.EncodeTreeDelta(introduced.previousContent, content, len(content)/2)
+		}
+		return content, encoded, nil
 	}
-	return content, object.EncodeTreeDelta(base, content, len(content)/2), nil
-}
-
-// encodeOther is encodeTree for the other types. It reads no object longer than sizeLimit.
-func (b *thinPackBuilder) encodeOther(introduced introducedObject, sizeLimit int64) (content, encoded []byte, err error) {
 	if size, err := b.reader.GetSize(introduced.id); err != nil {
 		return nil, nil, err
 	} else if size > sizeLimit {
