@@ -64,7 +64,7 @@ type Peer struct {
 	AuthorityFile    string            `toml:"authority_file"`
 	CertificateFile  string            `toml:"certificate_file"`
 	KeyFile          string            `toml:"key_file"`
-	Seeds            map[string]string `toml:"seeds" comment:"Replicas to contact when the data directory is empty."`
+	Seeds            map[string]string `toml:"seeds" comment:"Replicas to contact when the data directory is empty or may be old."`
 	AddressOverrides map[string]string `toml:"address_overrides,omitempty" comment:"Addresses to dial in place of those in the member table."`
 }
 

@@ -83,8 +83,8 @@ type Config struct {
 	StateMachine StateMachine
 	// Network carries peer traffic. Bootstrap does not use it.
 	Network *peer.Network
-	// Seeds are the peers that a replica without a usable log contacts in order to join. An entry
-	// for the replica itself is ignored.
+	// Seeds are the peers that a replica without a usable log contacts in order to join, and that a
+	// sole voter asks whether its disk is current. An entry for the replica itself is ignored.
 	Seeds []peer.Address
 	// CatchUp, if set, runs after a learner has received the state and before it is promoted. It may
 	// call ReadBarrier, must not wait for Status.HasQuorum, and is called again after an error.

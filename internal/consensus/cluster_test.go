@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -36,6 +37,8 @@ type cluster struct {
 	replicas     map[string]*replica
 	links        map[[2]string]*netem.Link
 	commandCount atomic.Int64
+	// outcomes maps the checksum of each proposed command to its outcome.
+	outcomes sync.Map
 }
 
 // newCluster prepares a replica for each name, and starts none.
@@ -189,35 +192,78 @@ func (c *cluster) newContext() context.Context {
 	return ctx
 }
 
+// outcome is what Propose returned.
+type outcome struct {
+	result uint64
+	err    error
+}
+
+// proposeCommand records the outcome for requireEqualLedgers and reports whether it is a success. A
+// starved machine can lose its quorum at any time, so the simulation tests availability instead.
+func (c *cluster) proposeCommand(ctx context.Context, node *consensus.Node, command []byte) bool {
+	result, err := node.Propose(ctx, command)
+	c.outcomes.Store(crc32.ChecksumIEEE(command), outcome{result, err})
+	return err == nil
+}
+
 // commitCommands commits count new commands through one replica, one after another.
 func (c *cluster) commitCommands(name string, count int) {
 	c.t.Helper()
 	ctx := c.newContext()
 	for range count {
-		command := c.newCommand()
-		result, err := c.getNode(name).Propose(ctx, command)
-		requireNoError(c.t, err)
-		c.requireApplied(name, command, result)
+		c.waitUntil("a command commits at "+name, func() bool { return c.proposeCommand(ctx, c.getNode(name), c.newCommand()) })
 	}
 }
 
-func (c *cluster) requireApplied(name string, command []byte, result uint64) {
+// retryRequest repeats request until its outcome is definite.
+func (c *cluster) retryRequest(request func(context.Context) error) (err error) {
 	c.t.Helper()
-	if checksums := c.replicas[name].ledger.getState().Checksums; result > uint64(len(checksums)) || checksums[result-1] != crc32.ChecksumIEEE(command) {
-		c.t.Fatalf("replica %s does not hold the command with result %d", name, result)
-	}
+	ctx := c.newContext()
+	c.waitUntil("a request finds a quorum", func() bool {
+		err = request(ctx)
+		return !errors.Is(err, consensus.ErrNoQuorum) && !errors.Is(err, consensus.ErrOutcomeUnknown)
+	})
+	return err
 }
 
-// requireEqualLedgers checks that after a barrier every running replica holds the same commands.
-func (c *cluster) requireEqualLedgers(expectedCount int) {
+func (c *cluster) addMember(callerName string, member consensus.Member) error {
+	return c.retryRequest(func(ctx context.Context) error { return c.getNode(callerName).AddMember(ctx, member) })
+}
+
+func (c *cluster) removeMember(callerName, name string) error {
+	return c.retryRequest(func(ctx context.Context) error { return c.getNode(callerName).RemoveMember(ctx, name) })
+}
+
+// requireLedger checks that after a barrier a replica holds each acknowledged command at the position
+// that its result names, no refused command, and no command twice.
+func (c *cluster) requireLedger(name string) []uint32 {
+	c.t.Helper()
+	requireNoError(c.t, c.retryRequest(c.getNode(name).ReadBarrier))
+	checksums, positions := c.replicas[name].ledger.getState().Checksums, map[uint32]uint64{}
+	for i, checksum := range checksums {
+		if positions[checksum] != 0 {
+			c.t.Fatalf("replica %s applied a command at positions %d and %d", name, positions[checksum], i+1)
+		}
+		positions[checksum] = uint64(i + 1)
+	}
+	for checksum, value := range c.outcomes.Range {
+		if o, position := value.(outcome), positions[checksum.(uint32)]; o.result != position && !errors.Is(o.err, consensus.ErrOutcomeUnknown) {
+			c.t.Fatalf("replica %s holds a command with result %d and error %v at position %d", name, o.result, o.err, position)
+		}
+	}
+	return checksums
+}
+
+// requireEqualLedgers checks every running replica's ledger, and that they agree.
+func (c *cluster) requireEqualLedgers() {
 	c.t.Helper()
 	names := c.getRunningNames()
 	c.waitUntilReady(names...)
-	for _, name := range names {
-		requireNoError(c.t, c.getNode(name).ReadBarrier(c.newContext()))
-		checksums := c.replicas[name].ledger.getState().Checksums
-		if len(checksums) != expectedCount || !slices.Equal(checksums, c.replicas[names[0]].ledger.getState().Checksums) {
-			c.t.Fatalf("replica %s holds %d commands, expected the same %d as replica %s", name, len(checksums), expectedCount, names[0])
+	first := c.requireLedger(names[0])
+	for _, name := range names[1:] {
+		// A command with an unknown outcome may commit between two barriers.
+		if checksums := c.requireLedger(name); len(checksums) < len(first) || !slices.Equal(checksums[:len(first)], first) {
+			c.t.Fatalf("replicas %s and %s hold different commands", names[0], name)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func TestDamagedDiskRejoinsFromASnapshot(t *testing.T) {
 			c.crashReplicas("a")
 			damage(t, c.replicas["a"], restoreOldCopy)
 			c.startReplicas("a")
-			c.requireEqualLedgers(30)
+			c.requireEqualLedgers()
 			if c.replicas["a"].ledger.getInstallCount() == 0 {
 				t.Fatal("the replica continued with its damaged disk")
 			}
@@ -102,7 +102,7 @@ func TestOldCopyDoesNotFormAMajorityWithThePeerThatMissedItsWrites(t *testing.T)
 		t.Fatal("the old copy answers clients")
 	}
 	c.startReplicas("a")
-	c.requireEqualLedgers(5)
+	c.requireEqualLedgers()
 }
 
 func TestWholeClusterCanBeMovedToOtherDisks(t *testing.T) {
@@ -114,7 +114,7 @@ func TestWholeClusterCanBeMovedToOtherDisks(t *testing.T) {
 		c.copyDisk(name)()
 	}
 	c.startReplicas("a", "b", "c")
-	c.requireEqualLedgers(5)
+	c.requireEqualLedgers()
 }
 
 func TestDiskFailureStopsOneReplicaAndLosesNothing(t *testing.T) {
@@ -132,7 +132,7 @@ func TestDiskFailureStopsOneReplicaAndLosesNothing(t *testing.T) {
 			}))
 			c.formCluster("a", "b", "c")
 			node := c.getNode("a")
-			count := c.runLoad([]string{"b", "c"}, func() {
+			c.runLoad([]string{"b", "c"}, func() {
 				isFailing.Store(true)
 				c.waitUntil("the replica reports the failure", func() bool { return errors.Is(node.GetStatus().Err, failure) })
 				c.waitUntilReady("b", "c")
@@ -143,7 +143,7 @@ func TestDiskFailureStopsOneReplicaAndLosesNothing(t *testing.T) {
 			c.crashReplicas("a")
 			isFailing.Store(false)
 			c.startReplicas("a")
-			c.requireEqualLedgers(count)
+			c.requireEqualLedgers()
 		})
 	}
 }

@@ -45,7 +45,7 @@ type Recovered struct {
 type Config struct {
 	Name      string
 	Recovered Recovered
-	// Seeds are contacted until a member table is known.
+	// Seeds are contacted until a member table is known, and by a sole voter to check its disk.
 	Seeds []Destination
 	// KnownTable is the result of GetKnownTable of a Core that halted with ErrMustRejoin, or nil.
 	KnownTable *wire.MemberTable
@@ -64,6 +64,7 @@ type Core struct {
 	random      *rand.Rand
 	logger      *slog.Logger
 	raft        *raft.RawNode
+	seeds       []Destination
 
 	// now is the time since New.
 	now        time.Duration
@@ -99,7 +100,7 @@ type Core struct {
 
 // New returns a replica that starts from config.Recovered.
 func New(config Config) (*Core, error) {
-	c := &Core{name: config.Name, random: config.Random, logger: config.Logger}
+	c := &Core{name: config.Name, seeds: config.Seeds, random: config.Random, logger: config.Logger}
 	c.incarnation = generateID(c.random)
 	state := config.Recovered.State
 	if config.Recovered.Base == nil {
@@ -140,11 +141,7 @@ func New(config Config) (*Core, error) {
 	c.learnTable(c.table)
 	c.learnTable(config.KnownTable)
 	if c.knownTable == nil {
-		for _, seed := range config.Seeds {
-			if seed.Name != c.name {
-				c.getOrAddPeer(seed.Name).address = seed.Address
-			}
-		}
+		c.addSeedPeers()
 	}
 	return c, nil
 }

@@ -119,7 +119,8 @@ func (c *Core) checkDisk() {
 	if disk.isChecked && !disk.isCopy {
 		return
 	}
-	pings, hasAllAnswers := c.getVoterPings()
+	pings := c.getVoterPings()
+	hasAllAnswers := !disk.isChecked && c.hasAllAnswers(pings)
 	if disk.isCopy {
 		for memberID, ping := range pings {
 			disk.voterLogs[memberID] = entryID{term: ping.LastTerm, index: ping.LastIndex}
@@ -140,18 +141,31 @@ func (c *Core) checkDisk() {
 	}
 }
 
-// getVoterPings returns the pings of the other voters that have heard from this process, by member
-// id, and whether that is all of them.
-func (c *Core) getVoterPings() (pings map[uint64]*wire.Ping, isComplete bool) {
-	pings, isComplete = map[uint64]*wire.Ping{}, true
+// getVoterPings returns the pings of the other voters that have heard from this process, by member id.
+func (c *Core) getVoterPings() map[uint64]*wire.Ping {
+	pings := map[uint64]*wire.Ping{}
 	for _, memberID := range getVoterIDs(c.knownTable) {
 		if ping := c.getRecentPing(memberID, quorumTimeout); ping != nil {
 			pings[memberID] = ping
-		} else if memberID != c.id {
-			isComplete = false
 		}
 	}
-	return pings, isComplete
+	return pings
+}
+
+// hasAllAnswers reports whether every replica that could know of lost writes has checked this process.
+func (c *Core) hasAllAnswers(voterPings map[uint64]*wire.Ping) bool {
+	if voterIDs := getVoterIDs(c.knownTable); len(voterIDs) > 1 {
+		return !slices.ContainsFunc(voterIDs, func(memberID uint64) bool { return memberID != c.id && voterPings[memberID] == nil })
+	}
+	// The table of a sole voter may date from before the cluster grew, so it asks whomever it can name.
+	c.addSeedPeers()
+	for _, peer := range c.peers {
+		if !c.isReachable(peer, quorumTimeout) && !findMemberByName(c.knownTable, peer.name).GetIsReader() {
+			return false
+		}
+	}
+	// Members that it cannot name ping it by themselves.
+	return !c.disk.isCopy || len(c.peers) > 0 || c.now >= diskCheckTimeout
 }
 
 func (c *Core) hasActiveLeader(pings map[uint64]*wire.Ping) bool {

@@ -53,6 +53,16 @@ func (c *Core) getOrAddPeer(name string) *peerState {
 	return peer
 }
 
+// addSeedPeers starts to ping the seeds that are not peers yet.
+func (c *Core) addSeedPeers() {
+	for _, seed := range c.seeds {
+		if seed.Name != c.name && c.getPeer(seed.Name) == nil {
+			peer := c.getOrAddPeer(seed.Name)
+			peer.address, peer.pingReceivedAt = seed.Address, c.now
+		}
+	}
+}
+
 // getPeerByID returns the peer that the known table lists under memberID, or nil.
 func (c *Core) getPeerByID(memberID uint64) *peerState {
 	if member := findMemberByID(c.knownTable, memberID); member != nil {

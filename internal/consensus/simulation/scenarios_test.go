@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"causal.example/causal/internal/consensus/core"
 )
 
 // These scenarios need faults in an order that random seeds rarely produce.
@@ -65,6 +67,38 @@ func TestSurvivorsLearnOfACommittedRemovalFromTheRemovedReplica(t *testing.T) {
 		w.requireWithin(5*time.Second, "a survivor leads", func() bool {
 			return slices.ContainsFunc(survivors, func(r *replica) bool { return r.getStatus().Leader == r.name })
 		})
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The copy dates from when a was the only voter, so its own table names nobody to ask.
+func TestCopyOfAFormerSoleVoterDoesNotLeadAlone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b", "c")
+	if err := runWorld(w, func() {
+		a := w.replicas[0]
+		w.formCluster(w.replicas[:1])
+		backup := a.disk.cloneDurable()
+		for i, r := range w.replicas[1:] {
+			a.process.handleInput(func() {
+				a.process.core.AddMember(r.getMember(core.RoleVoter), func(_ uint64, err error) { requireNoError(err) })
+			})
+			r.startProcess()
+			w.waitUntilReady(w.replicas[:i+2])
+		}
+		w.startCommitStream(100 * time.Millisecond)
+		w.runFor(time.Second)
+		a.cutPower()
+		a.disk = backup
+		markAsCopy(a.getLogOptions())
+		w.setIsolated(a, true)
+		// The messages in flight would tell the copy that it is old.
+		w.runFor(time.Second)
+		a.startProcess()
+		w.runFor(15 * time.Second)
+		w.setIsolated(a, false)
+		w.waitUntilReady(w.replicas)
 	}); err != nil {
 		t.Fatal(err)
 	}

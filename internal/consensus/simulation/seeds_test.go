@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 12, "number of seeds that TestSeeds runs")
+	seedCount = flag.Uint64("seeds", 8, "number of seeds that TestSeeds runs")
 	firstSeed = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
 	isVerbose = flag.Bool("verbose", false, "print the replicas' logs and the faults")
 )

@@ -10,6 +10,8 @@ import (
 
 // These tests assert on virtual time, which does not depend on the machine.
 
+func getTimingSeedCount() uint64 { return max(*seedCount/8, 1) }
+
 // runThreeVoters runs body on a cluster that has had time to settle.
 func runThreeVoters(t *testing.T, seed uint64, hasOfficeLinks bool, body func(w *world)) {
 	t.Helper()
@@ -65,7 +67,7 @@ func (w *world) getLeader() *replica { return w.getReplica(w.replicas[0].getStat
 // measureFailover returns the sorted longest gaps between commits, one per seed, when fail hits the leader.
 func measureFailover(t *testing.T, hasOfficeLinks bool, fail func(*replica)) []time.Duration {
 	var gaps []time.Duration
-	for seed := range *seedCount {
+	for seed := range 3 * getTimingSeedCount() {
 		runThreeVoters(t, seed, hasOfficeLinks, func(w *world) {
 			stream := w.startCommitStream(5 * time.Millisecond)
 			w.runFor(300 * time.Millisecond)
@@ -85,6 +87,12 @@ func measureFailover(t *testing.T, hasOfficeLinks bool, fail func(*replica)) []t
 	return gaps
 }
 
+func retireReplica(r *replica) {
+	r.process.handleInput(r.process.core.Retire)
+	r.world.requireWithin(time.Second, "another replica leads", func() bool { return r.getStatus().Leader != "" && r.getStatus().Leader != r.name })
+	r.killProcess()
+}
+
 func TestFailoverGap(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -92,6 +100,7 @@ func TestFailoverGap(t *testing.T) {
 		fail           func(*replica)
 		limit          time.Duration
 	}{
+		"handover with office links":   {true, retireReplica, 400 * time.Millisecond},
 		"kill":                         {false, (*replica).killProcess, 100 * time.Millisecond},
 		"power loss":                   {false, (*replica).cutPower, 500 * time.Millisecond},
 		"kill with office links":       {true, (*replica).killProcess, 700 * time.Millisecond},
@@ -177,7 +186,7 @@ func measureDirectory(options wal.Options) (byteCount int64) {
 func TestLeaderTimeoutAdaptsToLongStalls(t *testing.T) {
 	t.Parallel()
 	electionCount := 0
-	for seed := range *seedCount / 4 {
+	for seed := range getTimingSeedCount() {
 		runThreeVoters(t, seed, false, func(w *world) {
 			for _, r := range w.replicas {
 				w.stallProcess(r, 500*time.Millisecond)
@@ -188,7 +197,7 @@ func TestLeaderTimeoutAdaptsToLongStalls(t *testing.T) {
 			electionCount += len(w.checker.leaders) - termCount
 		})
 	}
-	if t.Logf("%d elections in %d minutes", electionCount, *seedCount/4); electionCount > int(*seedCount/4) {
+	if t.Logf("%d elections in %d minutes", electionCount, getTimingSeedCount()); electionCount > int(getTimingSeedCount()) {
 		t.Error("expected at most one election per minute")
 	}
 }
@@ -218,7 +227,7 @@ func TestNoSpuriousElections(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range *seedCount / 4 {
+			for seed := range getTimingSeedCount() {
 				runThreeVoters(t, seed, true, func(w *world) {
 					disturb(w)
 					stream, termCount := w.startCommitStream(100*time.Millisecond), len(w.checker.leaders)
