@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"causal.example/causal/internal/blobstore/s3test"
+	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/devcluster"
 	"causal.example/causal/internal/faults"
 	"causal.example/causal/internal/faults/checker"
@@ -22,6 +24,7 @@ var (
 	seedFlag     = flag.Uint64("seed", 1, "seed of the faults and of the clients' choices")
 	durationFlag = flag.Duration("duration", 0, "keep drawing faults until this much time has passed")
 	rttFlag      = flag.String("rtt", "", "round-trip times between replicas, as in a-b=66ms,a-c=81ms")
+	s3Flag       = flag.Bool("s3", false, "keep the LFS objects in an S3 server")
 	keepFlag     = flag.String("keep", "", "directory in which to keep each test's history, logs and data")
 )
 
@@ -38,7 +41,12 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	}
 	roundTrips, err := devcluster.ParseRoundTrips(*rttFlag)
 	requireNoError(t, err)
-	cluster := testcluster.Start(t, testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips})
+	clusterOptions := testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips}
+	if *s3Flag {
+		server := s3test.Start(t)
+		clusterOptions.EditConfig = func(settings *config.Config) { settings.S3 = new(server.NewConfig("office-" + settings.Name)) }
+	}
+	cluster := testcluster.Start(t, clusterOptions)
 	options.Manifest, err = devcluster.ReadManifest(directory)
 	requireNoError(t, err)
 	var summary strings.Builder

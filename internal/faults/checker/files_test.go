@@ -25,22 +25,22 @@ func isLinearizable(sequence operations) bool {
 
 func TestModelAcceptsCorrectHistories(t *testing.T) {
 	for name, sequence := range map[string]operations{
-		"a lock passes on":           {newGrant("alice", "v0", "1"), newRelease("alice", "1"), newGrant("bob", "v0", "2")},
+		"a lock passes on":           {newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "2")},
 		"the holder asks again":      {newGrant("alice", "v0", "1"), newGrant("alice", "v0", "1")},
-		"a grant overlaps a release": {newGrant("alice", "v0", "1"), newGrant("bob", "v0", "2", withInterval(1, 3)), newRelease("alice", "1", withInterval(2, 4))},
+		"a grant overlaps a release": {newGrant("alice", "v0", "1"), newGrant("bob", "v0", "2", withInterval(1, 3)), newRelease("alice", withInterval(2, 4))},
 		"an unknown grant is lost":   {newGrant("alice", "v0", "", withUnknownOutcome), newGrant("bob", "v0", "2")},
 		"an unknown grant lands late": {
 			newGrant("alice", "v0", "", withUnknownOutcome), newList("", ""), newList("alice", "1"),
 		},
 		"a retry reports a grant that was since released": {
-			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "1"), newRelease("admin", "1"),
+			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "1"), newRelease("admin"),
 			newGrant("alice", "v0", "1", withRequestID("x")), newList("", ""),
 		},
 		"a late release spares a newer lock": {
-			newGrant("alice", "v0", "1"), newRelease("alice", "1"), newGrant("bob", "v0", "2"), newRelease("alice", "1", withGoneLock), newList("bob", "2"),
+			newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "2"), newRelease("alice", withGoneLock), newList("bob", "2"),
 		},
-		"a stale list shows a released lock": {newGrant("alice", "v0", "1"), newRelease("alice", "1"), newList("alice", "1", withStaleReply)},
-		"a refusal names the head":           afterEdit(newLockRefusal("bob", history.File{Base: "v0", Code: api.CodeBehind, MissingRevision: "r-v1"})),
+		"a stale list shows a released lock": {newGrant("alice", "v0", "1"), newRelease("alice"), newList("alice", "1", withStaleReply)},
+		"a refusal names the head":           afterEdit(newLockRefusal(history.File{Base: "v0", Code: api.CodeBehind, MissingRevision: "r-v1"})),
 		"a carry needs no lock":              afterEdit(newPush("bob", "v0", "v1", withRequestID("carry")), newGrant("bob", "v1", "2")),
 		"a retract moves the head back":      afterEdit(newRetract("alice", "v1"), newGrant("bob", "v0", "2")),
 		"an unknown push lands":              {newGrant("alice", "v0", "1"), newPush("alice", "v0", "v1", withUnknownOutcome), newChainRead("alice", "1", "v1")},
@@ -58,21 +58,21 @@ func TestModelRefusesWrongHistories(t *testing.T) {
 	for name, sequence := range map[string]operations{
 		"a file has two holders":                {newGrant("alice", "v0", "1"), newGrant("bob", "v0", "2")},
 		"the holder gets another lock":          {newGrant("alice", "v0", "1"), newGrant("alice", "v0", "2")},
-		"a grant is lost":                       {newGrant("alice", "v0", "1"), newRelease("alice", "1", withGoneLock)},
+		"a grant is lost":                       {newGrant("alice", "v0", "1"), newRelease("alice", withGoneLock)},
 		"a list lacks a grant":                  {newGrant("alice", "v0", "1"), newList("", "")},
-		"a released lock returns":               {newGrant("alice", "v0", "1"), newRelease("alice", "1"), newList("alice", "1")},
-		"a lock id is reused":                   {newGrant("alice", "v0", "1"), newRelease("alice", "1"), newGrant("bob", "v0", "1")},
-		"a refusal names a released lock":       {newGrant("alice", "v0", "1"), newRelease("alice", "1"), newLockRefusal("bob", held(""))},
+		"a released lock returns":               {newGrant("alice", "v0", "1"), newRelease("alice"), newList("alice", "1")},
+		"a lock id is reused":                   {newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "1")},
+		"a refusal names a released lock":       {newGrant("alice", "v0", "1"), newRelease("alice"), newLockRefusal(held(""))},
 		"a refused request takes effect":        {newGrant("alice", "v0", "", withUnknownOutcome, withCode(api.CodeNoQuorum)), newList("alice", "1")},
-		"a late release takes a newer lock":     {newGrant("alice", "v0", "1"), newRelease("alice", "1"), newGrant("bob", "v0", "2"), newRelease("alice", "1")},
-		"a held file is refused as queued":      {newGrant("alice", "v0", "1"), newLockRefusal("bob", history.File{Base: "v0", Code: api.CodeQueued})},
-		"an unknown grant takes effect twice":   {newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newRelease("admin", "1"), newList("alice", "2")},
-		"a request id takes effect twice":       {newGrant("alice", "v0", "1", withRequestID("x")), newRelease("alice", "1"), newGrant("alice", "v0", "2", withRequestID("x"))},
+		"a late release takes a newer lock":     {newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "2"), newRelease("alice")},
+		"a held file is refused as queued":      {newGrant("alice", "v0", "1"), newLockRefusal(history.File{Base: "v0", Code: api.CodeQueued})},
+		"an unknown grant takes effect twice":   {newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newRelease("admin"), newList("alice", "2")},
+		"a request id takes effect twice":       {newGrant("alice", "v0", "1", withRequestID("x")), newRelease("alice"), newGrant("alice", "v0", "2", withRequestID("x"))},
 		"a branch that is behind gets a lock":   afterEdit(newGrant("bob", "v0", "2")),
-		"a current branch is refused":           afterEdit(newLockRefusal("bob", history.File{Base: "v1", Code: api.CodeBehind, MissingRevision: "r-v1"})),
-		"a refusal names no revision":           afterEdit(newLockRefusal("bob", history.File{Base: "v0", Code: api.CodeBehind})),
-		"a refusal names another revision":      afterEdit(newLockRefusal("bob", history.File{Base: "v0", Code: api.CodeBehind, MissingRevision: "other"})),
-		"a held refusal omits the revision":     {newGrant("alice", "v0", "1"), newPush("alice", "v0", "v1"), newLockRefusal("bob", held(""))},
+		"a current branch is refused":           afterEdit(newLockRefusal(history.File{Base: "v1", Code: api.CodeBehind, MissingRevision: "r-v1"})),
+		"a refusal names no revision":           afterEdit(newLockRefusal(history.File{Base: "v0", Code: api.CodeBehind})),
+		"a refusal names another revision":      afterEdit(newLockRefusal(history.File{Base: "v0", Code: api.CodeBehind, MissingRevision: "other"})),
+		"a held refusal omits the revision":     {newGrant("alice", "v0", "1"), newPush("alice", "v0", "v1"), newLockRefusal(held(""))},
 		"an edit needs no lock":                 {newPush("alice", "v0", "v1")},
 		"another user's lock allows an edit":    {newGrant("alice", "v0", "1"), newPush("bob", "v0", "v1")},
 		"an edit is not on the head":            {newGrant("alice", "v0", "1"), newPush("alice", "v0", "v1"), newPush("alice", "v0", "v2")},
@@ -94,7 +94,7 @@ func TestManyUnknownOutcomesDoNotHideAViolation(t *testing.T) {
 	for index := range 200 {
 		sequence = append(sequence, newGrant(fmt.Sprint("user", index), "v0", "", withUnknownOutcome, withRequestID(fmt.Sprint(index))))
 	}
-	sequence = append(sequence, newGrant("alice", "v0", "1"), newRelease("alice", "1"), newList("user7", "2"))
+	sequence = append(sequence, newGrant("alice", "v0", "1"), newRelease("alice"), newList("user7", "2"))
 	requireViolations(t, newHistory(sequence...))
 	requireViolations(t, newHistory(append(sequence, newGrant("bob", "v0", "3"))...), RuleLinearizable)
 }

@@ -33,12 +33,14 @@ func newGrant(user, base, lockID string, options ...option) *history.Operation {
 	return newOperation(history.KindLock, user, history.File{Base: base, Owner: user, LockID: lockID}, options...)
 }
 
-func newLockRefusal(user string, file history.File, options ...option) *history.Operation {
-	return newOperation(history.KindLock, user, file, append(options, withCode(file.Code))...)
+// newLockRefusal refuses a request of bob.
+func newLockRefusal(file history.File, options ...option) *history.Operation {
+	return newOperation(history.KindLock, "bob", file, append(options, withCode(file.Code))...)
 }
 
-func newRelease(user, lockID string, options ...option) *history.Operation {
-	return newOperation(history.KindRelease, user, history.File{LockID: lockID}, options...)
+// newRelease releases the lock with id 1.
+func newRelease(user string, options ...option) *history.Operation {
+	return newOperation(history.KindRelease, user, history.File{LockID: "1"}, options...)
 }
 
 // newPush pushes revision "r-" + content.

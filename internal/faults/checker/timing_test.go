@@ -14,7 +14,7 @@ var (
 
 // newWatchedHistory has a release that is acknowledged at 1.5 s, and a watcher that has seen only its grant.
 func newWatchedHistory(streamEnd float64) *history.History {
-	record := newHistory(newGrant("alice", "v0", "1"), newRelease("alice", "1"))
+	record := newHistory(newGrant("alice", "v0", "1"), newRelease("alice"))
 	record.Streams = []*history.Stream{{Interval: newInterval(0, streamEnd), Watcher: "w", Replica: "a"}}
 	addEvent(record, "w", 0.6, heldRecord)
 	return record

@@ -71,7 +71,7 @@ func (w *Workload) RunWorstDay(ctx context.Context, killLeader func()) error {
 		group.Go(func() { results <- clone.reconnect(ctx) })
 	}
 	var problems []error
-	for doneCount := range len(clones) {
+	for doneCount := range clones {
 		if doneCount == len(clones)/10 {
 			killLeader()
 		}
