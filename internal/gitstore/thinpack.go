@@ -46,10 +46,13 @@ type thinPackBuilder struct {
 	reader    *Reader
 	byteLimit int
 	depths    map[oid.ID]int // of the deltas added so far
+	// offsets lets a delta name a base in this pack by offset. A partial clone
+	// fetches every base that is named by ID and not resolved yet, with all its subtrees.
+	offsets map[oid.ID]int64
 }
 
 func (r *Reader) newThinPackBuilder(ctx context.Context, byteLimit int) *thinPackBuilder {
-	builder := &thinPackBuilder{reader: r, byteLimit: byteLimit, depths: make(map[oid.ID]int)}
+	builder := &thinPackBuilder{reader: r, byteLimit: byteLimit, depths: make(map[oid.ID]int), offsets: make(map[oid.ID]int64)}
 	builder.walk = r.newIntroductionWalk(ctx, builder.addObject)
 	return builder
 }
@@ -71,7 +74,7 @@ func (b *thinPackBuilder) addObject(introduced introducedObject) error {
 	if len(entry.Data) > maxDataLength {
 		return ErrPackTooLarge
 	}
-	if b.Add(entry); b.GetByteCount() > b.byteLimit {
+	if b.offsets[introduced.id] = b.AddOnBase(entry, b.offsets[entry.BaseID]); b.GetByteCount() > b.byteLimit {
 		return ErrPackTooLarge
 	}
 	return nil

@@ -127,14 +127,14 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		messages = append(messages, staleFetchMessage)
 	}
 	output := gitproto.InjectMessages(flushingWriter{call}, messages)
-	isPlain := call.isGitVersion2() && !fetch.HasOtherArguments && (fetch.AcceptsThinPack || len(fetch.Haves) == 0)
+	isPlain := call.isGitVersion2() && !fetch.HasOtherArguments && fetch.AcceptsOffsetDeltas && (fetch.AcceptsThinPack || len(fetch.Haves) == 0)
 	if isPlain {
 		if err := serveSmallFetch(call, repository, fetch, output); !errors.Is(err, gitstore.ErrPackTooLarge) {
 			return err
 		}
 	}
 	if isClone(repository, fetch) {
-		if isPlain && fetch.IsDone && fetch.AcceptsOffsetDeltas {
+		if isPlain && fetch.IsDone {
 			return h.serveClone(call, repository, fetch, output)
 		}
 		if err := h.gates.clone.enter(call.ctx); err != nil {

@@ -98,6 +98,25 @@ func TestAPartialSparseCloneFetchesBlobsOnDemandAndPushes(t *testing.T) {
 	})
 }
 
+func TestAPartialCloneFetchesSeveralCommitsWithoutFetchingDeltaBases(t *testing.T) {
+	fixture := newHTTPFixture(t)
+	writer := fixture.Clone("alice", "a")
+	// The root tree needs enough entries for its versions to be sent as deltas.
+	for index := range 20 {
+		writer.WriteFile(fmt.Sprintf("notes%d.txt", index), "notes\n")
+	}
+	writer.RunGit("add", ".")
+	pushHistory(writer, 1)
+	clone := fixture.Clone("bob", "c", "--filter=blob:none", "--no-checkout")
+	for index := range 3 {
+		writer.CommitFile("notes0.txt", fmt.Sprintln(index))
+	}
+	writer.RunGit("push")
+
+	clone.Environment = append(clone.Environment, "GIT_TRACE=1")
+	requireEqual(t, "fetch processes", strings.Count(clone.RunGit("fetch"), "built-in: git fetch"), 1)
+}
+
 func TestAnAbandonedCommitCanBeFetchedByID(t *testing.T) {
 	forEachProtocol(t, func(t *testing.T, cloneFlag string) {
 		fixture := newHTTPFixture(t)

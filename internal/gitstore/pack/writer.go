@@ -26,12 +26,21 @@ type Builder struct {
 }
 
 // Add appends an entry.
-func (b *Builder) Add(entry Entry) {
+func (b *Builder) Add(entry Entry) { b.AddOnBase(entry, 0) }
+
+// AddOnBase appends an entry and returns its offset. If baseOffset is not 0, the
+// entry is a delta that names its base by that offset, from an earlier call.
+func (b *Builder) AddOnBase(entry Entry, baseOffset int64) (offset int64) {
 	if b.data == nil {
 		b.data = appendPackHeader(nil, 0)
 	}
-	b.data = appendEntry(b.data, entry, 0)
+	offset, baseDistance := int64(len(b.data)), int64(0)
+	if baseOffset != 0 {
+		baseDistance = offset - baseOffset
+	}
+	b.data = appendEntry(b.data, entry, baseDistance)
 	b.objectCount++
+	return offset
 }
 
 // GetByteCount returns the length that the pack would have if it were finished now.
