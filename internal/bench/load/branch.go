@@ -17,6 +17,9 @@ import (
 	"causal.example/causal/internal/oid"
 )
 
+// bulkPackSize is the size above which a push gets BulkPushTimeout. Git waits without a limit, and a retry would repeat the work.
+const bulkPackSize = 1 << 20
+
 // Commit is a commit that the driver can build on.
 type Commit struct {
 	ID   oid.ID
@@ -121,6 +124,9 @@ func (d *Driver) CreateBranch(office int, user *protocol.User, name string, tip 
 func (d *Driver) pushRef(office int, user *protocol.User, branch string, command gitproto.Command, pack [][]byte, options []string, prepareRetry func(office int) error) error {
 	command.Ref = "refs/heads/" + branch
 	push := protocol.Push{Commands: []gitproto.Command{command}, Options: options, Pack: pack, RequestID: d.NewRequestID()}
+	if slices.ContainsFunc(pack, func(part []byte) bool { return len(part) > bulkPackSize }) {
+		push.Timeout = BulkPushTimeout
+	}
 	isRetry := false
 	isUncertain, err := d.Retry(office, func(office int) error {
 		if isRetry && prepareRetry != nil {

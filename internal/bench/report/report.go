@@ -61,9 +61,12 @@ func (r *Report) AddFigure(name string, value float64, unit string) {
 	r.Figures = append(r.Figures, Figure{name, value, unit})
 }
 
-// AddLatency appends the median, the p99 and the maximum of a histogram.
+// AddLatency appends the median, the p99 and the maximum of a histogram that is not empty.
 func (r *Report) AddLatency(name string, histogram *latency.Histogram) {
 	summary := histogram.Summarize()
+	if summary.Count == 0 {
+		return
+	}
 	r.AddFigure(name+", p50", summary.P50, "ms")
 	if summary.Count >= 100 {
 		r.AddFigure(name+", p99", summary.P99, "ms")
