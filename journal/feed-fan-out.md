@@ -52,21 +52,32 @@ Falling behind must not make a watcher more expensive.
    watchers all take shared encodings from it.
 2. Before the history, a directory watcher scans the records under its prefix, unless they outnumber the commands
    since its cursor.
-3. Pages of the change index end at multiples of 2,048 in the sequence and are cached, so whole-scope readers with
+3. Pages of the change index end at multiples of 1,024 in the sequence and are cached, so whole-scope readers with
    different old cursors share all but their first and last pages.
 4. Watchers without a cursor that arrive during one encoding of the live locks share the next.
 
 600 watchers connect 4 s into a 10 s run, with the cursor of its start. The best possible p99 is therefore near 4 s.
-This isolates item 1; items 2 and 3 have tests but no measurement of their own.
+This isolates item 1; item 2 has tests but no measurement of its own.
 
 | | Visible p50, s | Visible p99, s | Last event after the load ends, s | Replica CPU, s |
 |---|---|---|---|---|
 | First design | 8.7, 10.9, 9.8 | 10.9, 14.9, 12.3 | 1.1, 13.3, 2.4 | 45, 62, 44 |
 | Second design | 0.11, 0.11, 0.12 | 4.0, 3.9, 3.9 | 0.1, 0.1, 0.1 | 29, 26, 23 |
 
-Item 4: 100 simultaneous watches of 50,000 live locks took 0.5 s of CPU in all. 100 simultaneous `changes` requests
-without a cursor share nothing: they had taken 17 s of CPU when the clients gave up after 6 s. They are streamed, and
-limited to a quarter of the cores, but remain the most expensive way to get a first view.
+Item 4: 100 simultaneous watches of 50,000 live locks took 0.5 s of CPU in all.
+
+`changes` at first shared the pages but not their encoding, and returned one page per request. It fell behind in the
+same way. It now shares the encodings too, and joins pages up to 50,000 records. 100 readers of the whole scope start
+together, with cursors 9 to 10 s old, while the load continues for 8 s (machine load 120 to 155):
+
+| | All have a current view after, s | Replica CPU, s | Slowest grant, s |
+|---|---|---|---|
+| Encoding per request | 16.8, 20.8, 15.8 | 60, 57, 63 | 0.7, 0.7, 0.7 |
+| Shared encoding | 3.4, 3.8, 3.0 | 40, 38, 40 | 1.7, 1.2, 1.6 |
+
+The slowest grant got worse. One driver process both timed the grants and decompressed the 100 replies, so that may be
+the driver; it was not investigated. 100 simultaneous requests without a cursor, for 50,000 locks, went from unfinished
+after 6 s and 17 s of CPU to 0.5 s and 0.3 s of CPU.
 
 Steady state, on a later build of the whole server, at a machine load of 73:
 

@@ -16,8 +16,11 @@ const (
 	// A page of the change index ends at the first multiple of pageAlignment
 	// after minPageSize records. So readers with different cursors soon ask for
 	// the same pages.
-	pageAlignment = 2048
+	pageAlignment = 1024
 	minPageSize   = 512
+
+	// replyRecordCount is the number of records after which a reply takes no further page.
+	replyRecordCount = 50_000
 
 	pageCacheRecordCount = 100_000
 	pageCacheLifetime    = 20 * time.Second
@@ -42,13 +45,12 @@ func newPageCache() *otter.Cache[pageKey, *page] {
 	})
 }
 
-// Changes is a reply whose records are not rendered yet, so that the caller can
-// stream any number of them.
+// Changes is a reply whose records are already encoded.
 type Changes struct {
 	// Envelope has an empty list of records.
 	Envelope api.Changes
-	// Files is shared and must not be changed.
-	Files []*state.VersionedFile
+	// Records has the list's elements, in runs to be joined with commas.
+	Records []*Message
 }
 
 // GetChanges returns the records that changed after the query's cursor. Without
@@ -67,11 +69,34 @@ func (f *Feed) GetChanges(ctx context.Context, query Query) (changes Changes, is
 		return changes, false, api.Refusef(api.CodeNoQuorum,
 			"This office's replica is at %s, behind cursor %s, and cannot reach a majority of the replicas.", current, start)
 	}
-	found, err := f.readPage(ctx, selection, start)
-	if err != nil {
-		return changes, false, err
+	changes, err = f.collectPages(ctx, selection, start, current)
+	return changes, isStale, err
+}
+
+// collectPages joins pages, so that a reader catches up in few round trips.
+func (f *Feed) collectPages(ctx context.Context, selection filter, position, current cursor) (changes Changes, err error) {
+	changes.Envelope = api.Changes{Records: []api.Record{}, HasMore: true}
+	for recordCount := 0; changes.Envelope.HasMore && recordCount < replyRecordCount; {
+		var found *page
+		if position.epoch != current.epoch || recordCount == 0 && position.isAfter(current) {
+			found, err = f.readLiveLocks(ctx, selection, current, formElements)
+		} else if found, err = f.readPage(ctx, selection, position); err == nil {
+			err = f.encodeLargePage(ctx, found, formElements)
+		}
+		if err != nil {
+			return Changes{}, err
+		}
+		messages, err := found.getMessages(formElements)
+		if err != nil {
+			return Changes{}, err
+		}
+		if found.isReset {
+			changes.Records = nil
+		}
+		changes.Records, recordCount, position = append(changes.Records, messages...), recordCount+len(found.files), found.end
+		changes.Envelope.Cursor, changes.Envelope.Reset, changes.Envelope.HasMore = position.String(), found.isReset, found.hasMore
 	}
-	return Changes{found.render(nil), found.files}, isStale, nil
+	return changes, nil
 }
 
 // checkFilter returns the state's cursor, or a refusal if the scope does not exist.

@@ -50,10 +50,11 @@ type Feed struct {
 	queue   changeQueue
 	history atomic.Pointer[history]
 
-	mutex    sync.Mutex
-	topics   map[filter]*topic
-	watchers map[*watcher]struct{}
-	isClosed bool
+	mutex       sync.Mutex
+	topics      map[filter]*topic
+	watchers    map[*watcher]struct{}
+	resetGroups map[filter]*resetGroup
+	isClosed    bool
 
 	stop  func()
 	loops sync.WaitGroup
@@ -62,12 +63,13 @@ type Feed struct {
 // New starts the feed of database.
 func New(database *state.Database) *Feed {
 	feed := &Feed{
-		database:  database,
-		scanSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
-		pages:     newPageCache(),
-		queue:     changeQueue{ready: make(chan struct{}, 1)},
-		topics:    map[filter]*topic{},
-		watchers:  map[*watcher]struct{}{},
+		database:    database,
+		scanSlots:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		pages:       newPageCache(),
+		queue:       changeQueue{ready: make(chan struct{}, 1)},
+		topics:      map[filter]*topic{},
+		resetGroups: map[filter]*resetGroup{},
+		watchers:    map[*watcher]struct{}{},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	unsubscribe := database.Subscribe(feed.queue.addEvent)

@@ -110,7 +110,13 @@ func (r *replica) getChanges(query Query) api.Changes {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	changes.Envelope.Records = RenderRecords(changes.Files)
+	var runs []string
+	for _, run := range changes.Records {
+		runs = append(runs, string(run.Text))
+	}
+	if err := json.Unmarshal([]byte("["+strings.Join(runs, ",")+"]"), &changes.Envelope.Records); err != nil {
+		r.t.Fatal(err)
+	}
 	return changes.Envelope
 }
 
@@ -241,13 +247,13 @@ func TestPagesNeverSplitACommandSoResumingLosesNothing(t *testing.T) {
 	r := newReplica(t)
 	reader := newSubscriber(t)
 	reader.applyChanges(r.getChanges(Query{}))
-	r.setHolder(api.DefaultScope, "alice", makePaths("A", eventSize+10)...)
+	r.setHolder(api.DefaultScope, "alice", makePaths("A", replyRecordCount+10)...)
 	r.setHolder(api.DefaultScope, "bob", makePaths("B", 10)...)
 
 	for _, expected := range []struct {
 		holderCount int
 		hasMore     bool
-	}{{eventSize + 10, true}, {eventSize + 20, false}} {
+	}{{replyRecordCount + 10, true}, {replyRecordCount + 20, false}} {
 		changes := r.getChanges(Query{Cursor: reader.cursor})
 		if reader.applyChanges(changes); len(reader.holders) != expected.holderCount || changes.HasMore != expected.hasMore {
 			t.Fatalf("%d holders and has_more %v, expected %+v", len(reader.holders), changes.HasMore, expected)
@@ -346,7 +352,7 @@ func TestACutOffReplicaEndsStreamsAndDeclinesNewerCursors(t *testing.T) {
 	if _, _, err := r.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-99"}); api.GetCode(err) != api.CodeNoQuorum {
 		t.Errorf("GetChanges(newer cursor) = %v, expected no_quorum", err)
 	}
-	if changes, isStale, err := r.GetChanges(t.Context(), Query{Repository: testRepository}); err != nil || !isStale || len(changes.Files) != 1 {
+	if changes, isStale, err := r.GetChanges(t.Context(), Query{Repository: testRepository}); err != nil || !isStale || len(changes.Records) != 1 {
 		t.Errorf("GetChanges() = %+v, %v, %v; expected a stale reply with A", changes, isStale, err)
 	}
 }
@@ -399,6 +405,12 @@ func TestWatchersWithDifferentOldCursorsSharePagesOfTheChangeIndex(t *testing.T)
 	}
 	follower.installSnapshotOf(leader)
 	requireSharedMessage(t, follower.startWatch(Query{Cursor: "1-1"}), follower.startWatch(Query{Cursor: "1-7"}), fileCount)
+
+	first, _, firstErr := follower.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-2"})
+	second, _, secondErr := follower.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-3"})
+	if err := errors.Join(firstErr, secondErr); err != nil || first.Envelope.HasMore || first.Records[1] != second.Records[1] {
+		t.Errorf("two replies are incomplete or do not share their second page; error: %v", err)
+	}
 }
 
 func TestEverySourceOfABacklogGivesTheSameView(t *testing.T) {

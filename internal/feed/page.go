@@ -3,8 +3,11 @@ package feed
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/gzipsegment"
@@ -14,9 +17,9 @@ import (
 // eventSize is the largest number of records in one event.
 const eventSize = 5000
 
-// Message is an immutable part of a stream of server-sent events.
+// Message is an immutable part of a reply, which many clients may share.
 type Message struct {
-	// Text is a complete event or comment.
+	// Text is an event or a comment in a stream, and array elements in Changes.
 	Text []byte
 	// GetSegment returns Text compressed. Only the first call does the work.
 	GetSegment func() *gzipsegment.Segment
@@ -38,52 +41,90 @@ type page struct {
 	isReset bool
 	hasMore bool
 
-	encodeOnce sync.Once
-	messages   []*Message
-	err        error
+	encodings [formCount]encoding
 }
 
-// RenderRecords returns the API form of files.
-func RenderRecords(files []*state.VersionedFile) []api.Record {
-	records := make([]api.Record, len(files))
-	for index, file := range files {
+// pageForm is a way to encode a page.
+type pageForm int
+
+const (
+	// formEvents is one or more server-sent events.
+	formEvents pageForm = iota
+	// formElements is zero or more runs of elements of a JSON array of records.
+	formElements
+	formCount
+)
+
+type encoding struct {
+	once     sync.Once
+	messages []*Message
+	err      error
+	// isCompressed reports that every message has its segment.
+	isCompressed atomic.Bool
+}
+
+// getMessages returns the page in form. Only the first call encodes.
+func (p *page) getMessages(form pageForm) ([]*Message, error) {
+	encoded := &p.encodings[form]
+	encoded.once.Do(func() {
+		encode := (*page).encodeEvent
+		if form == formElements {
+			encode = (*page).encodeElements
+		}
+		for start := 0; encoded.err == nil && (start < len(p.files) || start == 0 && form == formEvents); start += eventSize {
+			part := p.getPart(start)
+			var text []byte
+			text, encoded.err = encode(part)
+			encoded.messages = append(encoded.messages, newMessage(text, part.hasMore))
+		}
+	})
+	return encoded.messages, encoded.err
+}
+
+// getPart returns up to eventSize records from index start, as a page.
+func (p *page) getPart(start int) *page {
+	part := &page{files: p.files[start:], end: p.end, isReset: p.isReset && start == 0, hasMore: p.hasMore}
+	if len(part.files) > eventSize {
+		// A client that resumes here gets the whole interrupted command.
+		part.end.sequence = part.files[eventSize].Version - 1
+		part.files, part.hasMore = part.files[:eventSize], true
+	}
+	return part
+}
+
+func (p *page) renderRecords() []api.Record {
+	records := make([]api.Record, len(p.files))
+	for index, file := range p.files {
 		records[index] = file.RenderRecord()
 	}
 	return records
 }
 
-// render returns the page's API form, with the records of files.
-func (p *page) render(files []*state.VersionedFile) api.Changes {
-	return api.Changes{Records: RenderRecords(files), Cursor: p.end.String(), Reset: p.isReset, HasMore: p.hasMore}
+// encodeEvent relies on JSON having no raw line breaks: no path can end the data line.
+func (p *page) encodeEvent() ([]byte, error) {
+	data, err := json.Marshal(api.Changes{Records: p.renderRecords(), Cursor: p.end.String(), Reset: p.isReset, HasMore: p.hasMore})
+	return slices.Concat([]byte("id: "+p.end.String()+"\ndata: "), data, []byte("\n\n")), err
 }
 
-// getMessages returns the page as one or more events. Only the first call encodes.
-func (p *page) getMessages() ([]*Message, error) {
-	p.encodeOnce.Do(func() {
-		for start := 0; p.err == nil && (start == 0 || start < len(p.files)); start += eventSize {
-			part := &page{files: p.files[start:], end: p.end, isReset: p.isReset && start == 0, hasMore: p.hasMore}
-			if len(part.files) > eventSize {
-				// A client that resumes here gets the whole interrupted command.
-				part.end.sequence = part.files[eventSize].Version - 1
-				part.files, part.hasMore = part.files[:eventSize], true
-			}
-			var message *Message
-			message, p.err = part.encodeMessage()
-			p.messages = append(p.messages, message)
-		}
-	})
-	return p.messages, p.err
+func (p *page) encodeElements() ([]byte, error) {
+	array, err := json.Marshal(p.renderRecords())
+	return bytes.Trim(array, "[]"), err
 }
 
-// encodeMessage returns the page as one event. JSON has no raw line breaks, so
-// no path can end the data line.
-func (p *page) encodeMessage() (*Message, error) {
-	text := bytes.NewBufferString("id: " + p.end.String() + "\ndata: ")
-	if err := json.NewEncoder(text).Encode(p.render(p.files)); err != nil {
-		return nil, err
+// encodeLargePage does in a scan slot what sending found would do anyway.
+func (f *Feed) encodeLargePage(ctx context.Context, found *page, form pageForm) error {
+	isCompressed := &found.encodings[form].isCompressed
+	if len(found.files) < minPageSize || isCompressed.Load() {
+		return nil
 	}
-	text.WriteByte('\n')
-	return newMessage(text.Bytes(), p.hasMore), nil
+	return f.runInScanSlot(ctx, func() error {
+		messages, err := found.getMessages(form)
+		for _, message := range messages {
+			message.GetSegment()
+		}
+		isCompressed.Store(true)
+		return err
+	})
 }
 
 func compareVersions(left, right *state.VersionedFile) int {

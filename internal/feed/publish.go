@@ -73,11 +73,6 @@ type topic struct {
 	watcherCount atomic.Int64
 	// changed is closed and replaced when the history has news for the topic.
 	changed atomic.Pointer[chan struct{}]
-
-	// liveLocks is the newest reset page, kept while resetterCount watchers need one.
-	resetMutex    sync.Mutex
-	liveLocks     *page
-	resetterCount atomic.Int64
 }
 
 func (t *topic) wakeWatchers() {

@@ -103,7 +103,11 @@ func (w *watcher) startStream(ctx context.Context) error {
 		return err
 	}
 	if !w.position.leadsTo(current) {
-		return w.sendLiveLocks(ctx, current)
+		found, err := w.feed.readLiveLocks(ctx, w.topic.filter, current, formEvents)
+		if err != nil {
+			return err
+		}
+		return w.sendPage(ctx, found)
 	}
 	for recent := w.feed.history.Load(); current.isAfter(recent.end); recent = w.feed.history.Load() {
 		select {
@@ -113,45 +117,6 @@ func (w *watcher) startStream(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// sendLiveLocks sends the live locks as of minimum or later. The watchers that
-// arrive while one page is built share the next.
-func (w *watcher) sendLiveLocks(ctx context.Context, minimum cursor) (err error) {
-	shared := w.topic
-	shared.resetterCount.Add(1)
-	shared.resetMutex.Lock()
-	found := shared.liveLocks
-	if found == nil || minimum.isAfter(found.end) {
-		if found, err = w.feed.readPage(ctx, shared.filter, cursor{}); err == nil {
-			err = w.feed.encodeLargePage(ctx, found)
-		}
-	}
-	if shared.liveLocks = found; shared.resetterCount.Add(-1) == 0 || err != nil {
-		shared.liveLocks = nil
-	}
-	shared.resetMutex.Unlock()
-	if err != nil {
-		return err
-	}
-	return w.sendPage(ctx, found)
-}
-
-// encodeLargePage does in a scan slot what sending found would do anyway.
-func (f *Feed) encodeLargePage(ctx context.Context, found *page) error {
-	if len(found.files) < minPageSize {
-		return nil
-	}
-	return f.runInScanSlot(ctx, func() error {
-		messages, err := found.getMessages()
-		if err != nil {
-			return err
-		}
-		for _, message := range messages {
-			message.GetSegment()
-		}
-		return nil
-	})
 }
 
 func (w *watcher) followHistory(ctx context.Context) error {
@@ -184,7 +149,7 @@ func (w *watcher) sendBacklog(ctx context.Context) error {
 	for ; recent.start.isAfter(w.position); recent = w.feed.history.Load() {
 		found, err := w.feed.readPage(ctx, w.topic.filter, w.position)
 		if err == nil {
-			err = w.feed.encodeLargePage(ctx, found)
+			err = w.feed.encodeLargePage(ctx, found, formEvents)
 		}
 		if err == nil {
 			err = w.sendPage(ctx, found)
@@ -244,7 +209,7 @@ func (w *watcher) sendHeartbeat(ctx context.Context) error {
 }
 
 func (w *watcher) sendPage(ctx context.Context, next *page) error {
-	messages, err := next.getMessages()
+	messages, err := next.getMessages(formEvents)
 	if err != nil {
 		return err
 	}

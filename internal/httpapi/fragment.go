@@ -80,13 +80,7 @@ func newFragmentWriter(call *exchange, isLong bool, encoding *gate) *fragmentWri
 
 // writeText writes a few bytes that no other reply shares.
 func (w *fragmentWriter) writeText(text string) {
-	switch {
-	case w.err != nil:
-	case w.compressor != nil:
-		w.err = w.compressor.WriteSegment(gzipsegment.Compress([]byte(text)))
-	default:
-		_, w.err = io.WriteString(w.destination, text)
-	}
+	w.writeEncoded([]byte(text), func() *gzipsegment.Segment { return gzipsegment.Compress([]byte(text)) })
 }
 
 func (w *fragmentWriter) writeFragment(next *fragment) {
@@ -94,11 +88,16 @@ func (w *fragmentWriter) writeFragment(next *fragment) {
 		return
 	}
 	text, segment, err := next.getForm(w.ctx, w.encoding, w.compressor != nil)
+	w.err = err
+	w.writeEncoded(text, func() *gzipsegment.Segment { return segment })
+}
+
+// writeEncoded writes the one of the two forms that the client gets.
+func (w *fragmentWriter) writeEncoded(text []byte, getSegment func() *gzipsegment.Segment) {
 	switch {
-	case err != nil:
-		w.err = err
+	case w.err != nil:
 	case w.compressor != nil:
-		w.err = w.compressor.WriteSegment(segment)
+		w.err = w.compressor.WriteSegment(getSegment())
 	default:
 		_, w.err = w.destination.Write(text)
 	}

@@ -147,13 +147,6 @@ func newJSONEncoder(destination io.Writer) *json.Encoder {
 	return encoder
 }
 
-// encodeElements returns a JSON array of objects without its brackets.
-func encodeElements[Element any](elements []Element) ([]byte, error) {
-	var text bytes.Buffer
-	err := newJSONEncoder(&text).Encode(elements)
-	return bytes.Trim(text.Bytes(), "[]\n"), err
-}
-
 func writeGzip(destination io.Writer, text []byte) error {
 	compressor := gzipWriters.Get().(*gzip.Writer)
 	defer gzipWriters.Put(compressor)

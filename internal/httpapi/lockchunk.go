@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -70,7 +71,9 @@ func (c *lockChunk) encodeText() ([]byte, error) {
 	for index, file := range c.files {
 		locks[index] = file.RenderLock(file.Scope)
 	}
-	return encodeElements(locks)
+	var text bytes.Buffer
+	err := newJSONEncoder(&text).Encode(locks)
+	return bytes.Trim(text.Bytes(), "[]\n"), err
 }
 
 // lockArray is one member of a reply whose value is an array of locks.

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,7 +42,6 @@ func parseFeedQuery(call *exchange) (feed.Query, error) {
 	}, err
 }
 
-// listChanges streams its reply, which may have every live lock.
 func (h *Handler) listChanges(call *exchange) error {
 	query, err := parseFeedQuery(call)
 	if err != nil {
@@ -58,14 +58,14 @@ func (h *Handler) listChanges(call *exchange) error {
 	call.markStale(isStale)
 	call.setJSONContentType()
 	beforeRecords, afterRecords, _ := strings.Cut(string(envelope), "[]")
-	writer := newFragmentWriter(call, len(changes.Files) > lockChunkSize, h.gates.lockEncoding)
+	isLong := slices.ContainsFunc(changes.Records, func(run *feed.Message) bool { return len(run.Text) >= minCompressedSize })
+	writer := newFragmentWriter(call, isLong, nil)
 	writer.writeText(beforeRecords + "[")
-	for start := 0; start < len(changes.Files); start += lockChunkSize {
-		if start > 0 {
+	for index, run := range changes.Records {
+		if index > 0 {
 			writer.writeFragment(commaFragment)
 		}
-		files := changes.Files[start:min(start+lockChunkSize, len(changes.Files))]
-		writer.writeFragment(&fragment{encode: func() ([]byte, error) { return encodeElements(feed.RenderRecords(files)) }})
+		writer.writeEncoded(run.Text, run.GetSegment)
 	}
 	writer.writeText("]" + afterRecords + "\n")
 	return writer.finish()
