@@ -45,6 +45,8 @@ type offlineClone struct {
 // killLeader when a tenth of them are done. It must run during Run, and
 // returns an error if a queued request does not end as its clone's case demands.
 func (w *Workload) RunWorstDay(ctx context.Context, killLeader func()) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
 	users, err := w.createUsers(ctx, "clone", 2*w.options.CloneCount)
 	if err != nil {
 		return err
