@@ -29,7 +29,7 @@ func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 		if err := next.decode(commands[commandIndex]); err != nil {
 			return nil, err
 		}
-		isAccepted, err := s.compareVersions(&next)
+		isAccepted, err := writer.compareVersions(&next)
 		if err != nil {
 			return nil, err
 		}
@@ -54,10 +54,10 @@ func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 	return results, writer.commit()
 }
 
-func (s *Store) compareVersions(next *command) (bool, error) {
+func (w *batchWriter) compareVersions(next *command) (bool, error) {
 	for index, expected := range next.operations {
 		if expected.predicted != nil {
-			actual, err := s.getReleaseMarker(expected.key)
+			actual, err := w.getReleaseMarker(expected.key)
 			if err != nil || !bytes.Equal(actual.encoded, expected.predicted) {
 				return false, err
 			}
@@ -67,7 +67,7 @@ func (s *Store) compareVersions(next *command) (bool, error) {
 		if !expected.isRequired {
 			continue
 		}
-		actual, err := s.getCurrentVersion(expected, next.readSequence)
+		actual, err := w.store.getCurrentVersion(expected, next.readSequence)
 		if err != nil || actual != expected.version {
 			return false, err
 		}
@@ -81,8 +81,8 @@ func (s *Store) getCurrentVersion(expected operation, readSequence uint64) (uint
 	if isResident(expected.key[0]) {
 		return s.memory.getRecord(expected.key).version, nil
 	}
-	if write, ok := s.recent.get(expected.key); ok {
-		return write.version, nil
+	if version, ok := s.recent.get(expected.key); ok {
+		return version, nil
 	}
 	if s.recent.hasAllWritesAfter(readSequence) {
 		return expected.version, nil
@@ -92,14 +92,14 @@ func (s *Store) getCurrentVersion(expected operation, readSequence uint64) (uint
 }
 
 // getReleaseMarker returns a file's stored record, or nothing while it is held.
-func (s *Store) getReleaseMarker(key string) (item, error) {
-	if s.memory.getHeldFile(key) != nil {
+func (w *batchWriter) getReleaseMarker(key string) (item, error) {
+	if w.store.memory.getHeldFile(key) != nil {
 		return item{}, nil
 	}
-	if write, ok := s.recent.get(key); ok {
-		return item{version: write.version, encoded: write.freeFile}, nil
+	if marker, ok := w.releaseMarkers[key]; ok {
+		return marker, nil
 	}
-	return readItem(s.db, key)
+	return readItem(w.store.db, key)
 }
 
 // batchWriter turns accepted commands into one Pebble batch and one Event.
@@ -107,9 +107,13 @@ type batchWriter struct {
 	store *Store
 	batch *pebble.Batch
 	event Event
+	// releaseMarkers has the files that the batch stores without a lock.
+	releaseMarkers map[string]item
 }
 
-func (s *Store) newBatchWriter() *batchWriter { return &batchWriter{store: s, batch: s.db.NewBatch()} }
+func (s *Store) newBatchWriter() *batchWriter {
+	return &batchWriter{store: s, batch: s.db.NewBatch(), releaseMarkers: map[string]item{}}
+}
 
 func (w *batchWriter) writeCommand(next *command) error {
 	sequence := w.store.meta.Sequence
@@ -142,7 +146,7 @@ func (w *batchWriter) putRecord(write operation, sequence uint64) error {
 		w.event.addResident(write.key, record)
 		return w.set(write.key, sequence, write.value)
 	}
-	w.store.recent.put(write.key, recentWrite{version: sequence})
+	w.store.recent.put(write.key, sequence)
 	var err error
 	switch write.key[0] {
 	case tableFile:
@@ -173,7 +177,7 @@ func (w *batchWriter) indexFile(write operation, stored item) error {
 		return err
 	}
 	if file.Lock == nil {
-		w.store.recent.put(write.key, recentWrite{version: file.Version, freeFile: bytes.Clone(write.value)})
+		w.releaseMarkers[write.key] = stored
 	}
 	wasHeld := w.store.memory.putFile(write.key, file)
 	switch {
@@ -190,7 +194,7 @@ func (w *batchWriter) deleteRecord(key string) error {
 		w.store.memory.deleteRecord(key)
 		w.event.addResident(key, nil)
 	} else {
-		w.store.recent.put(key, recentWrite{})
+		w.store.recent.put(key, 0)
 	}
 	return w.batch.Delete([]byte(key), nil)
 }

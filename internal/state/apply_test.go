@@ -27,6 +27,46 @@ func TestDuplicatedGrantFailsAgainstTheReleaseMarker(t *testing.T) {
 	}
 }
 
+func TestPredictedReleaseMatchesOnlyThatLocksUnchangedMarker(t *testing.T) {
+	id := getTestFile("f")
+	for name, test := range map[string]struct {
+		// between is written after the lock "first", and before the predicting grant.
+		between    []File
+		isAccepted bool
+	}{
+		"still held":     {nil, false},
+		"released":       {[]File{{Path: "f", LinkCount: 1, ReleasedLockID: "first"}}, true},
+		"edited":         {[]File{{Path: "f", LinkCount: 2, ReleasedLockID: "first"}}, false},
+		"held again":     {[]File{{Path: "f", LinkCount: 1, ReleasedLockID: "first"}, {Lock: &Lock{ID: "other"}}}, false},
+		"released again": {[]File{{Path: "f", LinkCount: 1, ReleasedLockID: "other"}}, false},
+	} {
+		for _, isOneBatch := range []bool{false, true} {
+			origin, store := openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem())
+			commands := [][]byte{buildLockCommand(t, origin, "f", "first")}
+			applyCommands(t, origin, commands[0])
+			grant := buildTestCommand(t, origin, func(txn *Txn) {
+				txn.PredictRelease(id)
+				id.Record().Put(txn, File{Path: "f", Lock: &Lock{ID: "second"}})
+			})
+			for _, file := range test.between {
+				commands = append(commands, buildTestCommand(t, origin, func(txn *Txn) { id.Record().Put(txn, file) }))
+				applyCommands(t, origin, commands[len(commands)-1])
+			}
+			if !isOneBatch {
+				applyCommands(t, store, commands...)
+				commands = nil
+			}
+			results := applyCommands(t, store, append(commands, grant, grant)...)[len(commands):]
+			if (results[0] != ResultConflict) != test.isAccepted || results[1] != ResultConflict {
+				t.Errorf("%s: results of the grant and its duplicate = %v; expected accepted = %t, then a conflict", name, results, test.isAccepted)
+			}
+			if changed := readValue(t, store, listChangedVersions); changed["f"]+changed[""] != store.GetSequence() {
+				t.Errorf("%s: change index = %v; expected one entry at %d", name, changed, store.GetSequence())
+			}
+		}
+	}
+}
+
 // One replica answers comparisons from its recent writes, and another, which
 // restarts, from Pebble. Both must agree with a plain map of versions.
 func TestReplicasAgreeWithAModelWhateverTheyCache(t *testing.T) {
@@ -101,11 +141,11 @@ func TestCommandOlderThanTheRecentWritesIsComparedWithPebble(t *testing.T) {
 	stale, untouched := buildLockCommand(t, store, "f", "stale"), buildLockCommand(t, store, "g", "untouched")
 	applyCommands(t, store, buildLockCommand(t, store, "f", "current"))
 	for range 2 {
-		applyCommands(t, store, buildTestCommand(t, store, func(txn *Txn) {
+		applyCommands(t, store, compressCommand(buildTestCommand(t, store, func(txn *Txn) {
 			for index := range recentGenerationSize {
 				testKeys.ReplayedPush(fmt.Sprint(store.GetSequence(), index)).Put(txn, Marker{})
 			}
-		}))
+		})))
 	}
 	if _, isCached := store.recent.get(getTestFile("f").Record().raw); isCached {
 		t.Fatal("the write of f is still among the recent writes")
@@ -171,7 +211,7 @@ func TestFailedStepLeavesNoWriteAndKeepsItsReads(t *testing.T) {
 
 func TestNewerCommandFormatIsRefused(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem())
-	if _, err := store.Apply(1, [][]byte{{commandFormat + 1}}); !errors.Is(err, ErrNewerFormat) {
+	if _, err := store.Apply(1, [][]byte{{compressedFormat + 1}}); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("error = %v; expected ErrNewerFormat", err)
 	}
 }

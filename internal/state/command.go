@@ -4,14 +4,31 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// commandFormat is the first byte of every command in the replicated log.
-const commandFormat = 1
+// The first byte of a command in the replicated log is its format.
+const (
+	commandFormat = 1
+	// compressedFormat precedes a whole command as an S2 block.
+	compressedFormat = 2
+)
 
-// MaxCommandSize is the limit on an encoded command in bytes.
-const MaxCommandSize = 64 << 20
+const (
+	// MaxCommandSize is the limit on a command in bytes, before compression.
+	MaxCommandSize = 256 << 20
+	// compressionThreshold is the size from which a command is compressed. Its
+	// keys repeat each path, and the log's size delays every other command.
+	compressionThreshold = 64 << 10
+)
+
+func compressCommand(encoded []byte) []byte {
+	if len(encoded) < compressionThreshold {
+		return encoded
+	}
+	return append([]byte{compressedFormat}, s2.Encode(nil, encoded)...)
+}
 
 type operationKind uint8
 
@@ -79,11 +96,20 @@ var errMalformedCommand = errors.New("malformed command in the replicated log")
 
 // decode replaces c, reusing its slice. The values alias encoded.
 func (c *command) decode(encoded []byte) error {
+	if len(encoded) > 0 && encoded[0] == compressedFormat {
+		size, err := s2.DecodedLen(encoded[1:])
+		if err != nil || size > MaxCommandSize {
+			return errMalformedCommand
+		}
+		if encoded, err = s2.Decode(nil, encoded[1:]); err != nil {
+			return errMalformedCommand
+		}
+	}
 	if len(encoded) == 0 {
 		return errMalformedCommand
 	}
 	if encoded[0] != commandFormat {
-		return fmt.Errorf("%w: the log has command format %d, and this causald reads %d", ErrNewerFormat, encoded[0], commandFormat)
+		return fmt.Errorf("%w: the log has command format %d, and this causald reads up to %d", ErrNewerFormat, encoded[0], compressedFormat)
 	}
 	fields := fieldReader{remaining: encoded[1:]}
 	c.readSequence = readField(&fields, protowire.ConsumeVarint)

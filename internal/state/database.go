@@ -58,14 +58,15 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 }
 
 func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) {
-	if len(encoded) > MaxCommandSize {
+	compressed := compressCommand(encoded)
+	if len(encoded) > MaxCommandSize || len(compressed) > consensus.MaxCommandBytes {
 		return 0, api.Refusef(api.CodeTooLarge,
-			"The request changes %d MiB of lock state; the limit is %d MiB. Split it into smaller ones.",
-			len(encoded)>>20, MaxCommandSize>>20)
+			"The request changes %d MiB of lock state (%d MiB compressed); the limit is %d MiB (%d MiB). Split it into smaller ones.",
+			len(encoded)>>20, len(compressed)>>20, MaxCommandSize>>20, consensus.MaxCommandBytes>>20)
 	}
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	result, err := d.log.Propose(ctx, encoded)
+	result, err := d.log.Propose(ctx, compressed)
 	switch {
 	case err == nil:
 		return result, nil

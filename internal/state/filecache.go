@@ -6,7 +6,7 @@ import (
 )
 
 // fileCacheSize is the number of slots in a fileCache.
-const fileCacheSize = 1 << 16
+const fileCacheSize = 1 << 14
 
 var fileCacheSeed = maphash.MakeSeed()
 

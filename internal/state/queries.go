@@ -73,7 +73,7 @@ func (v *View) ScanChanges(repository string, afterSequence uint64, isSelected f
 }
 
 func getChangeKey(id FileID, version uint64) string {
-	return joinKey(tableChange, id.Repository) + encodeNumber(version) + joinKey(0, id.Scope, string(id.Key))[1:]
+	return joinKey(tableChange, id.Repository, encodeNumber(version)+id.Scope, string(id.Key))
 }
 
 // AppendAudit adds entry to a repository's audit log when txn commits.

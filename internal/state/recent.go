@@ -8,28 +8,22 @@ const recentGenerationSize = 1 << 16
 // after sequence number start. It lets Apply compare versions without reading
 // Pebble, including those of writes in the uncommitted batch.
 type recentWrites struct {
-	older, newer      map[string]recentWrite
+	older, newer      map[string]uint64
 	start, newerStart uint64
 }
 
-type recentWrite struct {
-	version uint64
-	// freeFile is the encoded value of a File without a Lock.
-	freeFile []byte
-}
-
 func newRecentWrites(sequence uint64) recentWrites {
-	return recentWrites{newer: map[string]recentWrite{}, start: sequence, newerStart: sequence}
+	return recentWrites{newer: map[string]uint64{}, start: sequence, newerStart: sequence}
 }
 
-func (r *recentWrites) put(key string, write recentWrite) { r.newer[key] = write }
+func (r *recentWrites) put(key string, version uint64) { r.newer[key] = version }
 
-func (r *recentWrites) get(key string) (recentWrite, bool) {
-	if write, ok := r.newer[key]; ok {
-		return write, true
+func (r *recentWrites) get(key string) (uint64, bool) {
+	if version, ok := r.newer[key]; ok {
+		return version, true
 	}
-	write, ok := r.older[key]
-	return write, ok
+	version, ok := r.older[key]
+	return version, ok
 }
 
 func (r *recentWrites) hasAllWritesAfter(sequence uint64) bool { return sequence >= r.start }
@@ -38,6 +32,6 @@ func (r *recentWrites) hasAllWritesAfter(sequence uint64) bool { return sequence
 func (r *recentWrites) rotate(sequence uint64) {
 	if len(r.newer) >= recentGenerationSize {
 		r.older, r.start = r.newer, r.newerStart
-		r.newer, r.newerStart = make(map[string]recentWrite, recentGenerationSize), sequence
+		r.newer, r.newerStart = make(map[string]uint64, recentGenerationSize), sequence
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // The numbers in the field tags below are the disk and log format. Never reuse
-// one. Times are stored in whole seconds.
+// one. File and Link are encoded in filecodec.go. Times are stored in whole seconds.
 
 // Marker is a record without content, of which only the version matters.
 type Marker struct{}
@@ -49,15 +49,15 @@ type ScopePatterns struct {
 // File is the lock state and the head of one file in one scope.
 type File struct {
 	// Path is the latest known spelling.
-	Path string `cbor:"1,keyasint"`
+	Path string
 	// Lock is nil in a release marker.
-	Lock *Lock `cbor:"2,keyasint,omitempty"`
-	Head Link  `cbor:"3,keyasint"`
+	Lock *Lock
+	Head Link
 	// LinkCount includes link 0 and void links. While it is 1, Head is the
 	// only copy of link 0.
-	LinkCount int `cbor:"4,keyasint"`
+	LinkCount int
 	// ReleasedLockID is, in a release marker, the id of the last lock.
-	ReleasedLockID string `cbor:"5,keyasint,omitempty"`
+	ReleasedLockID string
 }
 
 // BuildReleaseMarker returns the record that the release of f's lock writes.
@@ -68,25 +68,25 @@ func (f File) BuildReleaseMarker() File {
 
 // Lock is a grant. Its ID is never reused.
 type Lock struct {
-	ID     string    `cbor:"1,keyasint"`
-	Holder string    `cbor:"2,keyasint"`
-	Branch string    `cbor:"3,keyasint"`
-	Time   time.Time `cbor:"4,keyasint"`
+	ID     string
+	Holder string
+	Branch string
+	Time   time.Time
 }
 
 // Link is one entry of a file's chain.
 type Link struct {
-	Index    int    `cbor:"1,keyasint,omitempty"`
-	Revision oid.ID `cbor:"2,keyasint"`
+	Index    int
+	Revision oid.ID
 	// Content is oid.Zero for an absent file.
-	Content    oid.ID    `cbor:"3,keyasint,omitzero"`
-	Author     string    `cbor:"4,keyasint,omitempty"`
-	Branch     string    `cbor:"5,keyasint,omitempty"`
-	Time       time.Time `cbor:"6,keyasint,omitzero"`
-	IsRepeated bool      `cbor:"7,keyasint,omitempty"`
-	IsVoid     bool      `cbor:"8,keyasint,omitempty"`
+	Content    oid.ID
+	Author     string
+	Branch     string
+	Time       time.Time
+	IsRepeated bool
+	IsVoid     bool
 	// Path is the spelling at Revision.
-	Path string `cbor:"9,keyasint,omitempty"`
+	Path string
 }
 
 // Queue lists the users who wait for a file, in order of arrival.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"hash/crc32"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/filekey"
@@ -215,8 +216,10 @@ type FileID struct {
 }
 
 func parseFileID(key string) FileID {
-	components := splitKey(key, 3)
-	return FileID{Repository: components[0], Scope: components[1], Key: filekey.Key(components[2])}
+	repository, rest, _ := strings.Cut(key[1:], "\x00")
+	scope, rest, _ := strings.Cut(rest, "\x00")
+	fileKey, _, _ := strings.Cut(rest, "\x00")
+	return FileID{Repository: repository, Scope: scope, Key: filekey.Key(fileKey)}
 }
 
 func (f FileID) join(table byte) string { return joinKey(table, f.Repository, f.Scope, string(f.Key)) }
