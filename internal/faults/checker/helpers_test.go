@@ -34,8 +34,8 @@ func newGrant(user, base, lockID string, options ...option) *history.Operation {
 }
 
 // newLockRefusal refuses a request of bob.
-func newLockRefusal(file history.File, options ...option) *history.Operation {
-	return newOperation(history.KindLock, "bob", file, append(options, withCode(file.Code))...)
+func newLockRefusal(file history.File) *history.Operation {
+	return newOperation(history.KindLock, "bob", file, withCode(file.Code))
 }
 
 // newRelease releases the lock with id 1.
