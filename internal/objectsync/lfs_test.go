@@ -161,6 +161,17 @@ func (r *testReplica) download(id blobstore.ID, offset int64) ([]byte, error) {
 	return io.ReadAll(content)
 }
 
+func TestObjectThatAPeerLosesDuringAReadIsUnavailable(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object := cluster.storeObject(cluster.b)
+	content, _, err := cluster.a.OpenLFS(t.Context(), testRepository, object.ID)
+	requireNoError(t, err)
+	defer content.Close()
+	requireNoError(t, os.Remove(cluster.b.store.GetPath(testRepository, object.ID)))
+	_, err = io.ReadAll(content)
+	requireErrorIs(t, err, ErrUnavailable)
+}
+
 func TestDownloadReadsThroughAndRepairs(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object, absent := cluster.storeObject(cluster.b), generateObject(10)

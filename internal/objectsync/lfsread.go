@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 
 	"causal.example/causal/internal/blobstore"
@@ -63,9 +64,10 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 			s.enqueueLFSRepair(repository, object)
 		}
 		source := copies[0][0]
-		return blobstore.NewRangeReader(source.size, func(offset int64) (io.ReadCloser, error) {
+		content := blobstore.NewRangeReader(source.size, func(offset int64) (io.ReadCloser, error) {
 			return s.openPeerLFS(ctx, source.address, repository, id, offset)
-		}), source.size, nil
+		})
+		return peerContent{content, s.logger, id}, source.size, nil
 	case hasAnyCopy(copies[0]), isRecorded && s.restoreFromTrash(ctx, repository, id):
 		return s.openLocalLFS(ctx, repository, id)
 	case err != nil:
@@ -75,6 +77,24 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 	default:
 		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
 	}
+}
+
+// peerContent is an object that is read from a peer. The peer may fail, or collect
+// the object, at any time, which is ErrUnavailable and no fault of this replica.
+type peerContent struct {
+	io.ReadSeekCloser
+	logger *slog.Logger
+	id     blobstore.ID
+}
+
+func (c peerContent) Read(buffer []byte) (int, error) {
+	byteCount, err := c.ReadSeekCloser.Read(buffer)
+	if err == nil || err == io.EOF { //nolint:errorlint // An error that wraps io.EOF is a broken connection.
+		return byteCount, err
+	}
+	// Clients see the text of ErrUnavailable, and err may name the peer's paths.
+	c.logger.Warn("cannot read an LFS object from a peer", "oid", c.id, "error", err)
+	return byteCount, fmt.Errorf("%w: a peer stopped serving LFS object %s", ErrUnavailable, c.id)
 }
 
 // openLocalLFS opens the local copy so that reading it also checks it. A corrupt
