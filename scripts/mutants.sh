@@ -57,7 +57,7 @@ for mutant in "$@"; do
   mkdir "$tree"
   git archive HEAD | tar -x -C "$tree"
   (cd "$tree" && apply_mutant "$mutant")
-  go test -C "$tree" ./test/faults -v -timeout 30m -run TestLostDisks >"$tree.log" 2>&1 || true
+  go test -C "$tree" ./test/faults -v -timeout 30m -run 'TestCrashes|TestLostDisks' >"$tree.log" 2>&1 || true
   if grep -q VIOLATED "$tree.log"; then
     echo "$mutant was caught:"
     grep -E 'VIOLATED|^--- FAIL' "$tree.log"

@@ -60,6 +60,7 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&manifestPath, "cluster", "", "cluster.json with the admin's token and each replica's name and URL")
 	flags.StringVar(&options.HistoryPath, "history", "history.jsonl", "file to record to")
+	flags.StringVar(&options.BackupDirectory, "backup", "", "directory for backups during the run; at the end, wait for you to restore one, and check the result")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the workload")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the clients' choices")
 	flags.IntVar(&options.ArtistCount, "artists", 16, "number of recorded clients that lock and edit")
@@ -83,6 +84,10 @@ func newRunCommand() *cobra.Command {
 			crunch.FetchRate *= readFactor
 			crunch.ListRate *= readFactor
 			crunch.WatcherCount = int(float64(crunch.WatcherCount) * readFactor)
+		}
+		options.Restore = func(_ context.Context, snapshot string) error {
+			slog.Info("waiting for the restore", "directory", options.BackupDirectory, "snapshot", snapshot)
+			return nil
 		}
 		options.Output = command.OutOrStdout()
 		_, err = faults.Run(command.Context(), options, func(ctx context.Context, _ *workload.Workload) error {

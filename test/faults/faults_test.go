@@ -36,6 +36,7 @@ var (
 	crashesAndPartitions = []func(*injector){
 		(*injector).killReplica, (*injector).killAll, (*injector).pauseReplica, (*injector).stopReplica,
 		(*injector).isolateLeader, (*injector).cutOneWay, (*injector).cutOneLink, (*injector).flapPartition, (*injector).slowReplica,
+		(*injector).restartWhileCutOff,
 	}
 	lostDisksAndMembers = []func(*injector){
 		(*injector).wipeDisk, (*injector).restoreOldDisk, (*injector).wipeDiskDuringPartition, (*injector).restoreOldDiskDuringPartition,
@@ -67,10 +68,12 @@ func TestCrashesAndPartitionsUnderCrunch(t *testing.T) {
 	requireOutcomes(t, report, "lock accepted", "lock held", "lock no_quorum", "release accepted", "push accepted", "note provisional", "chain accepted")
 }
 
-// Without crunch, garbage collection runs with no grace period.
+// Without crunch, garbage collection runs with no grace period. At the end all disks are lost, and a backup is restored.
 func TestLostDisksAndMembershipChanges(t *testing.T) {
 	t.Parallel()
-	report := runFaults(t, newOptions(t, false), injectAll(lostDisksAndMembers))
+	options := newOptions(t, false)
+	options.BackupDirectory = t.TempDir()
+	report := runFaults(t, options, injectAll(lostDisksAndMembers))
 	requireOutcomes(t, report, "lock accepted", "lock behind", "push accepted", "submit accepted", "note provisional", "collect accepted")
 }
 

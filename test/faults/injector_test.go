@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -121,16 +122,33 @@ func (in *injector) isolateLeader() {
 	in.recordFault("partition", minority, func() {
 		in.cluster.WaitForQuorumLoss(minority[0])
 		in.sleep(4*time.Second, 5*time.Second)
-		in.waitForProvisionalPush(minority[0])
+		in.waitForProvisionalPushes(minority[0], 1)
 	})
 	in.cluster.Heal()
 }
 
-func (in *injector) waitForProvisionalPush(name string) {
-	testcluster.WaitUntil(in.t, "replica "+name+" has a provisional push", func() bool {
-		count, err := in.clients.CountProvisionalPushes(in.t.Context(), slices.Index(replicaNames, name))
-		return err == nil && count > 0
+// waitForProvisionalPushes returns a replica's count of provisional pushes once that is at least minCount.
+func (in *injector) waitForProvisionalPushes(name string, minCount int) (count int) {
+	testcluster.WaitUntil(in.t, fmt.Sprintf("replica %s has %d provisional pushes", name, minCount), func() bool {
+		var err error
+		count, err = in.clients.CountProvisionalPushes(in.t.Context(), slices.Index(replicaNames, name))
+		return err == nil && count >= minCount
 	})
+	return count
+}
+
+// restartWhileCutOff requires a replica that starts without a majority to serve further fetches and pushes of stock git.
+func (in *injector) restartWhileCutOff() {
+	replica := in.cluster.GetReplica(in.drawReplica())
+	in.cluster.Partition(replica.Name)
+	in.recordFault("restart while cut off", []string{replica.Name}, func() {
+		in.waitForProvisionalPushes(replica.Name, 1)
+		replica.Kill()
+		in.sleep(time.Second, 1500*time.Millisecond) // The probes must show the gap.
+		in.startReplica(replica.Name)
+		in.waitForProvisionalPushes(replica.Name, in.waitForProvisionalPushes(replica.Name, 1)+2)
+	})
+	in.cluster.Heal()
 }
 
 // crashDuringReplay kills a replica with provisional pushes just after it reconnects.
@@ -138,7 +156,7 @@ func (in *injector) crashDuringReplay() {
 	name := in.drawReplica()
 	in.cluster.Partition(name)
 	in.recordFault("crash during replay", []string{name}, func() {
-		in.waitForProvisionalPush(name)
+		in.waitForProvisionalPushes(name, 1)
 		in.sleep(time.Second, 2*time.Second)
 	})
 	in.cluster.Heal()

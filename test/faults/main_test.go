@@ -49,6 +49,10 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	cluster := testcluster.Start(t, clusterOptions)
 	options.Manifest, err = devcluster.ReadManifest(directory)
 	requireNoError(t, err)
+	shell := testcluster.NewShell(t)
+	options.Restore = func(ctx context.Context, snapshot string) error {
+		return restoreCluster(ctx, cluster, shell, options.BackupDirectory, snapshot)
+	}
 	var summary strings.Builder
 	options.HistoryPath, options.Seed, options.Output = filepath.Join(directory, "history.jsonl"), *seedFlag, &summary
 	started, injected, checked := make(chan *workload.Workload), make(chan error, 1), make(chan error, 1)

@@ -41,6 +41,8 @@ const (
 	RulePromptRefusal   Rule = "P5 a cut-off replica refuses at once"
 	RuleMinorityServes  Rule = "P5 reads and mergeable pushes continue"
 	RuleProvisionalKept Rule = "P5 every provisional commit becomes reachable"
+	RuleRestoreComplete Rule = "Restore: the cluster is as it was during the backup"
+	RuleRestoreEpoch    Rule = "Restore: no newer cursor or lock id is valid"
 )
 
 // Report is the result of Check.
@@ -63,12 +65,16 @@ func Check(record *history.History) *Report {
 	report := newReport()
 	countOutcomes(report, record)
 	checkCodes(report, record)
+	record, restored := splitAtRestore(record)
 	checkFiles(report, record)
 	checkBatches(report, record)
 	checkDurability(report, record)
 	status := newTimeline(record)
 	checkFeed(report, record, status)
 	checkMinority(report, record, status)
+	if restored != nil {
+		checkRestore(report, record, restored)
+	}
 	return report
 }
 

@@ -41,7 +41,7 @@ func checkChainOrder(report *Report, key fileKey, steps []step) {
 }
 
 // checkFinalReads requires every audit to have read the file's chain and downloaded each link's object.
-func checkFinalReads(report *Report, audits []*history.Audit, key fileKey, steps []step) {
+func checkFinalReads(report *Report, rule Rule, audits []*history.Audit, key fileKey, steps []step) {
 	for _, audit := range audits {
 		var chain *step
 		isDownloaded := map[string]bool{}
@@ -56,11 +56,11 @@ func checkFinalReads(report *Report, audits []*history.Audit, key fileKey, steps
 				isDownloaded[step.file.Content] = true
 			}
 		}
-		if report.require(RuleDurable, chain != nil, "replica %s gave no final chain of %v", audit.Replica, key); chain == nil {
+		if report.require(rule, chain != nil, "replica %s gave no final chain of %v", audit.Replica, key); chain == nil {
 			continue
 		}
 		for _, link := range chain.file.Links {
-			report.require(RuleDurable, isDownloaded[link.Content], "replica %s lacks the LFS object of %v at %s", audit.Replica, key, link.Revision)
+			report.require(rule, isDownloaded[link.Content], "replica %s lacks the LFS object of %v at %s", audit.Replica, key, link.Revision)
 		}
 	}
 }
@@ -68,16 +68,20 @@ func checkFinalReads(report *Report, audits []*history.Audit, key fileKey, steps
 // push summarizes the attempts to push one commit.
 type push struct {
 	// last is the accepted attempt, or else the last one.
-	last      *history.Operation
-	isUnknown bool
+	last       *history.Operation
+	firstStart history.Time
+	isUnknown  bool
 }
 
 func listPushes(record *history.History) map[string]push {
 	pushes := map[string]push{}
 	for _, operation := range record.Operations {
 		if operation.Kind == history.KindPush || operation.Kind == history.KindSubmit || operation.Kind == history.KindNote {
-			summary := pushes[operation.RequestID]
-			if summary.last == nil || summary.last.Code != history.Accepted {
+			summary, isRepeated := pushes[operation.RequestID]
+			if !isRepeated {
+				summary.firstStart = operation.Start
+			}
+			if !isRepeated || summary.last.Code != history.Accepted {
 				summary.last = operation
 			}
 			summary.isUnknown = summary.isUnknown || operation.IsUnknown()
@@ -87,15 +91,22 @@ func listPushes(record *history.History) map[string]push {
 	return pushes
 }
 
-func checkDurability(report *Report, record *history.History) {
+// checkAudits requires an audit of each replica, and the same refs in all.
+func checkAudits(report *Report, rule Rule, record *history.History) {
 	for _, replica := range record.Replicas {
 		isAudited := slices.ContainsFunc(record.Audits, func(audit *history.Audit) bool { return audit.Replica == replica })
-		report.require(RuleDurable, isAudited, "replica %s has no audit", replica)
+		report.require(rule, isAudited, "replica %s has no audit", replica)
 	}
-	pushes := listPushes(record)
 	for _, audit := range record.Audits {
 		first := record.Audits[0]
-		report.require(RuleDurable, maps.Equal(audit.Refs, first.Refs), "replicas %s and %s end with different refs", audit.Replica, first.Replica)
+		report.require(rule, maps.Equal(audit.Refs, first.Refs), "replicas %s and %s end with different refs", audit.Replica, first.Replica)
+	}
+}
+
+func checkDurability(report *Report, record *history.History) {
+	checkAudits(report, RuleDurable, record)
+	pushes := listPushes(record)
+	for _, audit := range record.Audits {
 		checkCommits(report, audit, pushes)
 		for name, tip := range audit.Refs {
 			if strings.HasPrefix(name, "refs/diverged/") {
@@ -114,18 +125,30 @@ func countValues(values []string) map[string]int {
 	return counts
 }
 
+// commitCounts counts the commits of an audit, by revision or by subject.
+type commitCounts struct{ reachable, retained, subjects map[string]int }
+
+func countCommits(audit *history.Audit) commitCounts {
+	return commitCounts{countValues(audit.Reachable), countValues(audit.Retained), countValues(audit.TrunkSubjects)}
+}
+
+// countCopies returns how often the commit that operation pushed has landed.
+func (c commitCounts) countCopies(operation *history.Operation) int {
+	if operation.Kind == history.KindSubmit {
+		return c.subjects[operation.Subject]
+	}
+	return c.reachable[operation.RequestID] + c.retained[operation.RequestID]
+}
+
 func checkCommits(report *Report, audit *history.Audit, pushes map[string]push) {
-	reachable, retained, subjects := countValues(audit.Reachable), countValues(audit.Retained), countValues(audit.TrunkSubjects)
-	for revision, push := range pushes {
-		operation, count := describedOperation{push.last}, reachable[revision]+retained[revision]
-		if operation.Kind == history.KindSubmit {
-			count = subjects[operation.Subject]
-		}
+	commits := countCommits(audit)
+	for _, push := range pushes {
+		operation, count := describedOperation{push.last}, commits.countCopies(push.last)
 		const format = "replica %s has %d copies of the commit of %v"
 		switch {
 		case operation.IsProvisional:
 			// The acknowledged revision of a submit is the rebuilt one.
-			count = reachable[operation.Revision]
+			count = commits.reachable[operation.Revision]
 			report.require(RuleProvisionalKept, count == 1, format, audit.Replica, count, operation)
 		case operation.Code == history.Accepted:
 			report.require(RuleDurable, count == 1, format, audit.Replica, count, operation)

@@ -35,20 +35,24 @@ func groupByFile(record *history.History) map[fileKey][]step {
 	return steps
 }
 
-// checkFiles checks each file by itself, which suffices because linearizability is a local property.
-func checkFiles(report *Report, record *history.History) {
+// visitFiles calls visit concurrently with each file's steps.
+func visitFiles(record *history.History, visit func(fileKey, []step)) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for key, steps := range groupByFile(record) {
-		group.Go(func() error {
-			problem := findNonlinearizable(record.InitialContent, steps)
-			report.require(RuleLinearizable, problem == "", "%v: %s", key, problem)
-			checkChainOrder(report, key, steps)
-			checkFinalReads(report, record.Audits, key, steps)
-			return nil
-		})
+		group.Go(func() error { visit(key, steps); return nil })
 	}
 	_ = group.Wait() // The goroutines return no error.
+}
+
+// checkFiles checks each file by itself, which suffices because linearizability is a local property.
+func checkFiles(report *Report, record *history.History) {
+	visitFiles(record, func(key fileKey, steps []step) {
+		problem := findNonlinearizable(record.InitialContent, steps)
+		report.require(RuleLinearizable, problem == "", "%v: %s", key, problem)
+		checkChainOrder(report, key, steps)
+		checkFinalReads(report, RuleDurable, record.Audits, key, steps)
+	})
 }
 
 // isModeled reports whether the step's outcome constrains, or may change, the file's state.

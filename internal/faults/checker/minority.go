@@ -41,7 +41,7 @@ func checkMinority(report *Report, record *history.History, status *timeline) {
 // needsMajority reports whether only a replica with a majority may give the operation's answer.
 func needsMajority(operation *history.Operation) bool {
 	switch operation.Kind {
-	case history.KindLock, history.KindRelease, history.KindRetract:
+	case history.KindLock, history.KindRelease, history.KindRetract, history.KindBackup:
 		return !operation.IsUndecided()
 	case history.KindPush, history.KindSubmit, history.KindNote:
 		return operation.Code == history.Accepted && !operation.IsProvisional

@@ -24,6 +24,7 @@ type Entry struct {
 	Event     *Event     `json:"event,omitempty"`
 	Fault     *Fault     `json:"fault,omitempty"`
 	Audit     *Audit     `json:"audit,omitempty"`
+	Restore   *Restore   `json:"restore,omitempty"`
 }
 
 // Recorder streams a history to a file. It is safe for concurrent use.
@@ -94,6 +95,7 @@ func Read(path string) (*History, error) {
 		appendIfSet(&history.Events, entry.Event)
 		appendIfSet(&history.Faults, entry.Fault)
 		appendIfSet(&history.Audits, entry.Audit)
+		history.Restore = cmp.Or(entry.Restore, history.Restore)
 	}
 	slices.SortStableFunc(history.Operations, func(left, right *Operation) int { return cmp.Compare(left.End, right.End) })
 	return history, nil

@@ -43,6 +43,7 @@ const (
 	KindBranch   Kind = "branch"   // A read of the tip of a branch that KindPush writes.
 	KindDownload Kind = "download" // A download of the LFS object of a link that the replica listed.
 	KindCollect  Kind = "collect"  // A garbage collection.
+	KindBackup   Kind = "backup"   // A backup of the cluster.
 )
 
 // Accepted is the Code of an operation that succeeded.
@@ -75,6 +76,8 @@ type Operation struct {
 	Revision      string `json:"revision,omitempty"`
 	IsStale       bool   `json:"is_stale,omitempty"`
 	IsProvisional bool   `json:"is_provisional,omitempty"`
+	// Snapshot is the name of a complete backup.
+	Snapshot string `json:"snapshot,omitempty"`
 
 	Files []File `json:"files,omitempty"`
 }
@@ -173,6 +176,16 @@ type Audit struct {
 	Diverged []string `json:"diverged,omitempty"`
 }
 
+// Restore is the replacement of the cluster by a backup, after the first audits.
+// The operations and audits from its Start on concern the restored cluster.
+type Restore struct {
+	Start Time `json:"start"`
+	// Backup is the period in which the backup was taken.
+	Backup Interval `json:"backup"`
+	// ResetReplicas lists the replicas that answered a cursor from before the restore with a reset.
+	ResetReplicas []string `json:"reset_replicas"`
+}
+
 // Header is the first entry of a history.
 type Header struct {
 	Version int `json:"version"`
@@ -191,6 +204,8 @@ type History struct {
 	Events     []*Event
 	Faults     []*Fault
 	Audits     []*Audit
+	// Restore is nil if the run had none.
+	Restore *Restore
 }
 
 // SetFilePrefix starts the names of files that are only ever locked and

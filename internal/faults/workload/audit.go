@@ -113,7 +113,7 @@ func (w *Workload) auditReplica(ctx context.Context, replicaIndex int, files []f
 	for _, ref := range diverged {
 		audit.Diverged = append(audit.Diverged, ref.Revision)
 	}
-	git, err := s.createGitRepository(ctx, "audit-"+audit.Replica)
+	git, err := s.createGitRepository(ctx, "audit-"+w.newID())
 	if err != nil {
 		return err
 	}

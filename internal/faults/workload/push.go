@@ -110,6 +110,8 @@ func (s *session) sendPush(ctx context.Context, push protocol.Push) (messages st
 		err      error
 	}
 	results, endpoint, user := make(chan result, 1), s.replicas[s.replicaIndex].endpoint, s.user.User
+	// Like stock git, a push opens a connection. An idle one may lead to a process that has since been killed.
+	endpoint.Close()
 	go func() {
 		messages, err := endpoint.Push(user, push)
 		results <- result{messages, err}

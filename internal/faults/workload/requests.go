@@ -149,10 +149,14 @@ func (s *session) newLockRequest(branch *branch, paths ...string) request {
 		} else {
 			locks, err = s.getClient().Lock(ctx, api.LockRequest{Branch: branch.name, BaseRevision: base, Paths: paths})
 		}
+		if err != nil {
+			return err
+		}
 		for _, lock := range locks {
 			setLock(findFile(operation, lock.Path), &lock)
+			s.grantedLocks.Store(lock.ID, lock.Path)
 		}
-		return err
+		return nil
 	}}
 }
 

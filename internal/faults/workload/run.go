@@ -11,16 +11,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
-	"causal.example/causal/client"
 	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/repogen"
+	"causal.example/causal/internal/faults/history"
 )
 
 // drainDuration keeps the watchers connected for longer than the last release may take to reach them.
 const drainDuration = 5500 * time.Millisecond
 
 // Run keeps the clients running while during does. It then waits until every
-// replica is back, and records the audit of each.
+// replica is back, and records the audit of each, again after the restore if there is one.
 func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) error) error {
 	artists, err := w.createArtists(ctx)
 	if err != nil {
@@ -46,11 +46,15 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	for index, writer := range writers {
 		clients.Go(func() error { return w.newSession(writer, api.DefaultScope, index).writeNotes(ctx, isStopped) })
 	}
-	gcContext, stopGC := context.WithCancel(ctx)
-	clients.Go(func() error { w.newSession(w.admin, "", 0).collectGarbage(gcContext); return nil })
+	adminContext, stopAdmin := context.WithCancel(ctx)
+	clients.Go(func() error { w.newSession(w.admin, "", 0).collectGarbage(adminContext); return nil })
+	var backups []*history.Operation
+	if w.options.BackupDirectory != "" {
+		clients.Go(func() error { backups = w.newSession(w.admin, "", 1).takeBackups(adminContext); return nil })
+	}
 	err = during(ctx)
 	isFinished.Store(true)
-	stopGC()
+	stopAdmin()
 	if err := errors.Join(err, clients.Wait()); err != nil {
 		return err
 	}
@@ -58,7 +62,14 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	if err := w.auditReplicas(ctx); err != nil {
 		return fmt.Errorf("audit the replicas: %w", err)
 	}
-	return load.Sleep(ctx, time.Until(drained))
+	if err := load.Sleep(ctx, time.Until(drained)); err != nil || w.options.BackupDirectory == "" {
+		return err
+	}
+	stopObservers()
+	if err := w.auditRestore(ctx, backups); err != nil {
+		return fmt.Errorf("audit the restore: %w", err)
+	}
+	return nil
 }
 
 // createArtists puts a quarter of the artists in the second scope.
@@ -88,11 +99,7 @@ func (s *session) createOwnBranch(ctx context.Context) (*branch, error) {
 // startObservers starts a prober and a watcher at each replica, and a watcher
 // that roams. The watchers' cursors precede every lock.
 func (w *Workload) startObservers(ctx context.Context) (stop func(), err error) {
-	var changes api.Changes
-	err = repeatSetup(ctx, func() (err error) {
-		changes, _, err = w.admin.clients[0].GetChanges(ctx, client.FeedQuery{Scope: api.DefaultScope})
-		return err
-	})
+	changes, err := w.readChanges(ctx, 0, "")
 	if err != nil {
 		return nil, fmt.Errorf("read the first cursor: %w", err)
 	}

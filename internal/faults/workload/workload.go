@@ -1,10 +1,10 @@
 // Package workload runs the clients of a fault test and records what they send
 // and get back. It judges nothing; package checker does.
 //
-// It uses only the HTTP and Git interfaces. Three properties keep a history
-// checkable: every edit has unique content, each branch with unmergeable files
-// has one writer, and the contended files change every generationDuration, so
-// that no file's history grows with the length of the run.
+// It uses only the HTTP and Git interfaces and the backup client. Three properties
+// keep a history checkable: every edit has unique content, each branch with
+// unmergeable files has one writer, and the contended files change every
+// generationDuration, so that no file's history grows with the length of the run.
 package workload
 
 import (
@@ -55,6 +55,10 @@ type Options struct {
 	CloneCount int
 	// GCGrace is the grace period of the garbage collections during the run.
 	GCGrace time.Duration
+	// BackupDirectory, if set, receives backups during the run, and one of them is restored at the end.
+	BackupDirectory string
+	// Restore replaces the cluster by a snapshot in BackupDirectory. It may return before that is complete.
+	Restore func(ctx context.Context, snapshot string) error
 }
 
 // Workload is a new repository with its users, in a running cluster.
@@ -78,6 +82,8 @@ type Workload struct {
 	objects sync.Map
 	// usedFiles has a fileKey for each file that a request has named.
 	usedFiles sync.Map
+	// grantedLocks maps the id of each granted lock to its path.
+	grantedLocks sync.Map
 }
 
 type replica struct {
@@ -133,12 +139,16 @@ func (w *Workload) Close() error {
 	return errors.Join(w.Recorder.Close(), os.RemoveAll(w.scratchDirectory))
 }
 
+func (w *Workload) newClientConfig(replicaIndex int, user *protocol.User) client.Config {
+	return client.Config{
+		ReplicaURLs: []string{w.replicas[replicaIndex].url}, Repository: w.name, User: user.Name, Token: user.Token, HTTPClient: w.httpClient,
+	}
+}
+
 func (w *Workload) newUser(name, token string) (*user, error) {
 	created := &user{User: protocol.NewUser(name, token)}
-	for _, replica := range w.replicas {
-		replicaClient, err := client.New(client.Config{
-			ReplicaURLs: []string{replica.url}, Repository: w.name, User: name, Token: token, HTTPClient: w.httpClient,
-		})
+	for index := range w.replicas {
+		replicaClient, err := client.New(w.newClientConfig(index, created.User))
 		if err != nil {
 			return nil, err
 		}
