@@ -16,7 +16,6 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -42,6 +41,10 @@ type Config struct {
 	// AttemptTimeout limits the wait for one replica's response headers, except
 	// in uploads. Zero means no limit.
 	AttemptTimeout time.Duration
+	// ProbeTimeout, if set, tells a paused replica from a slow request. An attempt
+	// that takes half as long probes its replica, and fails over if that does not
+	// answer within ProbeTimeout and another replica does.
+	ProbeTimeout time.Duration
 }
 
 // Client calls one repository as one user. It is safe for concurrent use.
@@ -75,7 +78,7 @@ func New(config Config) (*Client, error) {
 	for index, replicaURL := range config.ReplicaURLs {
 		parsed, err := url.Parse(replicaURL)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return nil, fmt.Errorf("Config.ReplicaURLs[%d] is not an http or https URL", index)
+			return nil, errors.New("a replica's URL must start with http:// or https://, followed by its host")
 		}
 		parsed.User = nil
 		replicaURLs[index] = strings.TrimRight(parsed.String(), "/")

@@ -176,3 +176,39 @@ func TestDownloadChecksTheHashAndKeepsTheTokenFromThirdParties(t *testing.T) {
 		t.Fatal("a download with the wrong hash succeeded")
 	}
 }
+
+func TestProbesLeaveOnlyASilentReplicaThatHasAnAlternative(t *testing.T) {
+	// grantAfterProbes answers a lock request once three probes have arrived, which go to handleProbe.
+	grantAfterProbes := func(handleProbe http.HandlerFunc) http.HandlerFunc {
+		var probeCount atomic.Int32
+		isProbed := make(chan struct{})
+		return func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/healthz" {
+				<-isProbed
+				grantLock(writer, request)
+				return
+			}
+			if probeCount.Add(1) == 3 {
+				close(isProbed)
+			}
+			handleProbe(writer, request)
+		}
+	}
+	for name, testCase := range map[string]struct {
+		first, second http.HandlerFunc
+		expectedIndex int
+	}{
+		"a paused replica": {neverReply, grantLock, 1},
+		"a slow request":   {grantAfterProbes(grantLock), grantLock, 0},
+		"a congested link": {grantAfterProbes(neverReply), dropConnection, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			replicaURLs := []string{startReplica(t, testCase.first), startReplica(t, testCase.second)}
+			c := newClient(t, client.Config{ReplicaURLs: replicaURLs, ProbeTimeout: time.Second})
+			if _, err := c.Lock(t.Context(), api.LockRequest{}); err != nil || c.GetReplicaURL() != replicaURLs[testCase.expectedIndex] {
+				t.Fatalf("Lock returned %v at %s; expected a grant at %s", err, c.GetReplicaURL(), replicaURLs[testCase.expectedIndex])
+			}
+		})
+	}
+}

@@ -147,6 +147,9 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 			httpRequest.Header.Set(api.RequestIDHeader, requestID)
 		}
 		httpRequest.SetBasicAuth(c.config.User, c.config.Token)
+		if c.config.ProbeTimeout > 0 && len(c.config.ReplicaURLs) > 1 {
+			return c.sendWhileProbing(replicaURL, httpRequest, request.isWrite, timeout, consume)
+		}
 		response, err := c.send(httpRequest, request.isWrite, timeout) //nolint:bodyclose // consume owns the body.
 		if err != nil {
 			return err
@@ -246,6 +249,8 @@ func convertStatus(response *http.Response, isWrite bool) error {
 	switch status := response.StatusCode; {
 	case status >= http.StatusInternalServerError:
 		return &TransportError{Cause: cause, IsOutcomeUnknown: isWrite}
+	case status == http.StatusBadRequest && response.Request.URL.Scheme == "http":
+		cause = fmt.Errorf("%w; if the server uses TLS, its URL must start with https://", cause)
 	case status == http.StatusUnauthorized:
 		code = api.CodeUnauthenticated
 	case status == http.StatusForbidden:

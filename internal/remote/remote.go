@@ -31,9 +31,9 @@ const (
 	// UserKey is the configuration key of the login.
 	UserKey = "causal.user"
 
-	// attemptTimeout is the wait for one replica's reply before the next is tried.
+	// attemptTimeout is the wait for the reply of a replica that answers probes.
 	attemptTimeout = 20 * time.Second
-	// probeTimeout is the wait for a replica's status.
+	// probeTimeout is the wait for a replica's status or health.
 	probeTimeout = 2 * time.Second
 )
 
@@ -117,7 +117,7 @@ func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*clien
 	}
 	return client.New(client.Config{
 		ReplicaURLs: r.ReplicaURLs, Repository: r.Repository, User: credentials.User, Token: credentials.Token,
-		HTTPClient: httpClient, AttemptTimeout: attemptTimeout,
+		HTTPClient: httpClient, AttemptTimeout: attemptTimeout, ProbeTimeout: probeTimeout,
 	})
 }
 
