@@ -68,8 +68,12 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			defer command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
-			return printSummary(command, "Restored", summary)
+			err = printSummary(command, "Restored", summary)
+			for _, member := range members {
+				command.PrintErrf("Voter %s must listen at %s.\n", member.Name, member.Address)
+			}
+			command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
+			return err
 		},
 	}
 	addConfigFlag(command, &configPath)

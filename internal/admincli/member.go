@@ -54,7 +54,7 @@ func addMember(command *cobra.Command, server *client.Client, template *replicaT
 	if err != nil {
 		return err
 	}
-	var members []consensus.Member
+	members := []consensus.Member{member}
 	for _, other := range current {
 		members = append(members, consensus.Member{Name: other.Name, Address: other.Address})
 	}
@@ -70,6 +70,7 @@ func addMember(command *cobra.Command, server *client.Client, template *replicaT
 	}
 	command.PrintErrf("Added %s. Copy its directory to its machine, and start it there:\n  causald serve --config %s\n",
 		member.Name, directory.GetConfigPath(member.Name))
+	command.PrintErrf("Add this line to [peer.seeds] on the other replicas:\n  %s = '%s'\n", member.Name, member.Address)
 	return nil
 }
 
@@ -77,7 +78,7 @@ func removeMember(command *cobra.Command, server *client.Client, arguments []str
 	if _, err := server.RemoveMember(command.Context(), arguments[0]); err != nil {
 		return err
 	}
-	command.PrintErrf("Removed %s. Stop its process and delete its peer key.\n", arguments[0])
+	command.PrintErrf("Removed %s. Stop its process, delete its peer key, and remove it from [peer.seeds] on the other replicas.\n", arguments[0])
 	return nil
 }
 

@@ -8,12 +8,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
-	"runtime/debug"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"causal.example/causal/internal/buildinfo"
 )
 
 // Run executes the command that arguments name, and returns the exit code.
@@ -21,6 +21,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root := &cobra.Command{
 		Use:           "causald",
 		Short:         "A replicated Git and Git LFS server whose locks follow files across branches",
+		Version:       buildinfo.FormatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -36,7 +37,6 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		newGCCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
-		newVersionCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
@@ -68,21 +68,6 @@ func requireArguments(count int) cobra.PositionalArgs {
 			return fmt.Errorf("usage: %s", command.UseLine())
 		}
 		return nil
-	}
-}
-
-func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  requireArguments(0),
-		Run: func(command *cobra.Command, _ []string) {
-			version := "(unknown)"
-			if info, ok := debug.ReadBuildInfo(); ok {
-				version = info.Main.Version
-			}
-			fmt.Fprintf(command.OutOrStdout(), "causald %s %s %s/%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-		},
 	}
 }
 

@@ -99,7 +99,8 @@ func newUserBootstrapCommand() *cobra.Command {
 		Short: "Make NAME a cluster admin and print a token, using a running replica's peer key",
 		Long: "Make NAME a cluster admin and print a new token for it.\n\n" +
 			"Run it on the machine of a running replica. It needs that replica's peer key\n" +
-			"and no token, so it creates the first admin and replaces a lost admin token.",
+			"and no token, so it creates the first admin and replaces a lost admin token.\n" +
+			"It waits up to " + bootstrapTimeout.String() + " for the replica to start and to reach a majority.",
 		Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			settings, err := config.Load(configPath)

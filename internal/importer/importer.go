@@ -16,6 +16,8 @@ import (
 	"os/exec"
 	"strings"
 
+	"golang.org/x/term"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 )
@@ -110,7 +112,10 @@ func listRefspecs(ctx context.Context, options Options) ([]string, error) {
 }
 
 func pushRefs(ctx context.Context, url string, refspecs []string, options Options) error {
-	arguments := []string{"-C", options.Source, "push", "--atomic", "--no-verify", "--porcelain", "--progress", "-o", api.PushOptionImport}
+	arguments := []string{"-C", options.Source, "push", "--atomic", "--no-verify", "--porcelain", "-o", api.PushOptionImport}
+	if file, isFile := options.Progress.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+		arguments = append(arguments, "--progress")
+	}
 	if options.IsDryRun {
 		arguments = append(arguments, "-o", api.PushOptionImport+"="+api.ImportDryRun)
 	}

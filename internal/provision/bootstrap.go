@@ -1,20 +1,14 @@
 package provision
 
 import (
-	"context"
 	"errors"
 	"os"
 
-	"causal.example/causal/api"
-	"causal.example/causal/internal/accounts"
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/datadir"
-	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/state"
 )
-
-const adminTokenPath = "/provision/v1/admin-token"
 
 // CreateCluster writes a new cluster directory at root and bootstraps the first
 // replica of configs. If that fails, it removes the authority's key, so that the
@@ -60,30 +54,4 @@ func Bootstrap(settings *config.Config, members []consensus.Member) (err error) 
 	}
 	_, err = store.Flush()
 	return err
-}
-
-// ServeAdminTokens answers RequestAdminToken. It grants nothing new: whoever
-// has a peer key can already write to the replicated log.
-func ServeAdminTokens(network *peer.Network, service *accounts.Service) {
-	peer.HandleCall(network, adminTokenPath, func(ctx context.Context, _, userName string) (api.Token, error) {
-		return service.BootstrapAdmin(ctx, userName)
-	})
-}
-
-// RequestAdminToken asks the running replica that settings describe to make
-// userName a cluster admin, and returns a new token. It authenticates with that
-// replica's own peer key, so it works before any user exists.
-func RequestAdminToken(ctx context.Context, settings *config.Config, userName string) (api.Token, error) {
-	credentials, err := settings.Peer.ReadCredentials()
-	if err != nil {
-		return api.Token{}, err
-	}
-	network, err := peer.Listen(peer.Config{ListenAddress: "127.0.0.1:0", Credentials: credentials})
-	if err != nil {
-		return api.Token{}, err
-	}
-	defer network.Close()
-	var token api.Token
-	err = network.Call(ctx, peer.Address{Name: settings.Name, HostPort: settings.Peer.Listen}, adminTokenPath, userName, &token)
-	return token, err
 }

@@ -32,8 +32,8 @@ func startDeployment(t *testing.T) *deployment {
 		d.Run("mv", "cluster/"+name, name)
 		d.startReplica(name, name+"/causald.toml")
 	}
-	d.waitForReplicas(0, 1, 2)
 	token := d.Run("causald", "user", "bootstrap", "admin", "--config", "seattle/causald.toml")
+	d.waitForReplicas(0, 1, 2)
 	d.Environment = append(d.Environment, "CAUSAL_TOKEN="+token, "CAUSAL_SERVER=http://"+ports.GetHTTPAddress(1))
 	requireContains(t, d.Run("causald", "repo", "create", "game"), ports.GetHTTPAddress(1)+"/game.git")
 	return d
@@ -73,6 +73,8 @@ func TestReplicaMovesToAnotherAddress(t *testing.T) {
 	d.replicas["seattle"].Kill()
 	d.Run("causald", "member", "remove", "seattle")
 	d.Run("causald", "member", "add", "cluster", "seattle="+d.ports.GetPeerAddress(3), "--listen", d.ports.GetHTTPAddress(3))
+	// A restore takes its voters from the seeds, so they include the replica itself.
+	requireContains(t, d.ReadFile("cluster/seattle/causald.toml"), "seattle = '"+d.ports.GetPeerAddress(3)+"'")
 	d.startReplica("seattle", "cluster/seattle/causald.toml")
 	d.waitForReplicas(3)
 
