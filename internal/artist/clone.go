@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 
@@ -45,6 +46,11 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	if err != nil {
 		return SetupResult{}, err
 	}
+	destination := cmp.Or(options.Destination, origin.Repository)
+	if entries, _ := os.ReadDir(destination); len(entries) > 0 {
+		return SetupResult{}, refuse(CodeUsage, "Directory "+explain.FormatName(destination)+" already exists and is not empty.",
+			"Name another one:  git causal clone URL DESTINATION")
+	}
 	if options.Credentials, err = signIn(ctx, origin, options.SetupOptions); err != nil {
 		return SetupResult{}, err
 	}
@@ -52,7 +58,6 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	if err != nil {
 		return SetupResult{}, err
 	}
-	destination := cmp.Or(options.Destination, origin.Repository)
 	git = origin.ConfigureGit(git, "origin", replicaURL, options.Credentials)
 	if err := workcopy.Clone(ctx, git, origin.GetGitURL(origin.ReplicaURLs[0]), destination, options.Branch, reporter.GetTerminal()); err != nil {
 		return SetupResult{}, err

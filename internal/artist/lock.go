@@ -22,6 +22,8 @@ import (
 const (
 	// maxAttempts bounds the repetitions of a step that lost a race with other users.
 	maxAttempts = 5
+	// maxListedLocks bounds the files that one message names.
+	maxListedLocks = 20
 	// viewRefreshGrace is how long a finished lock request waits for the view's
 	// refresh. A view that needs longer resumes at the next command.
 	viewRefreshGrace = 20 * time.Millisecond
@@ -35,7 +37,7 @@ type LockOptions struct {
 	Sync bool
 	// Wait queues for held files, and implies Sync.
 	Wait bool
-	// Timeout, if set, limits the wait in the queue.
+	// Timeout, if set, limits the wait in the queue, and implies Wait.
 	Timeout time.Duration
 }
 
@@ -51,6 +53,7 @@ type LockResult struct {
 // Lock locks all the files that options select, or none.
 func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, error) {
 	result := LockResult{Synced: []string{}}
+	options.Wait = options.Wait || options.Timeout > 0
 	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
 	if options.Sync || options.Wait || s.workingCopy.Branch == "" {
 		if err := s.requireBranch("git causal lock --sync " + explain.QuotePaths(options.Paths...)); err != nil {
@@ -247,7 +250,6 @@ func (s *Session) refuseOfflineLock(ctx context.Context, paths []string, cause e
 		return err
 	}
 	lines := []string{"Nothing was locked: only the server grants locks.", "  " + cause.Error(), newFreshness(view.UpdatedAt, true).Describe()}
-	const maxListedLocks = 20
 	for _, path := range paths {
 		if lock, isLocked := view.locks[filekey.FromPath(path)]; isLocked && len(lines) < maxListedLocks {
 			lines = append(lines, fmt.Sprintf("  %s was locked by %s.", explain.FormatName(lock.Path), lock.Owner.Name))
@@ -256,7 +258,7 @@ func (s *Session) refuseOfflineLock(ctx context.Context, paths []string, cause e
 	return refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), append(lines, "Run the command again once you are connected.")...)
 }
 
-// prepareEditing makes locked files writable, and points out one that is not on disk.
+// prepareEditing makes locked files writable, and reports those that are not on disk.
 func (s *Session) prepareEditing(locks []api.Lock) error {
 	var absentPaths []string
 	for _, lock := range locks {
@@ -268,16 +270,28 @@ func (s *Session) prepareEditing(locks []api.Lock) error {
 			absentPaths = append(absentPaths, lock.Path)
 		}
 	}
-	if len(absentPaths) == 0 {
-		return nil
+	return s.reportAbsentFiles(absentPaths[:min(len(absentPaths), maxListedLocks)])
+}
+
+// reportAbsentFiles tells a mistyped or new path from one outside a sparse checkout.
+func (s *Session) reportAbsentFiles(paths []string) error {
+	var omitted []string
+	for _, absentPath := range paths {
+		versions, err := s.workingCopy.LookUpVersions(absentPath, s.base, s.workingCopy.Head)
+		if err != nil {
+			return err
+		}
+		switch pushed, committed := versions[0], versions[1]; {
+		case pushed.Mode == 0 && committed.Mode == 0:
+			s.notifyInfo(explain.FormatName(absentPath)+" does not exist, so the lock only reserves its name.",
+				"If you meant another file:  git causal unlock "+explain.QuotePaths(absentPath))
+		case strings.Contains(committed.Path, "/") && committed.Mode != 0 && s.workingCopy.Config.Get("core.sparsecheckout") == "true":
+			omitted = append(omitted, committed.Path)
+		}
 	}
-	file, err := s.workingCopy.LookUpFile(s.workingCopy.Head, absentPaths[0])
-	directory, isNested := strings.CutSuffix(file.Path, "/"+path.Base(file.Path))
-	switch name := explain.FormatName(file.Path); {
-	case file.Mode == 0:
-		s.notifyInfo(name + " does not exist yet. The lock reserves its name.")
-	case isNested && s.workingCopy.Config.Get("core.sparsecheckout") == "true":
-		s.notifyInfo(name+" is outside the directories that you checked out.", "Get it:  git sparse-checkout add "+explain.QuotePaths(directory))
+	if len(omitted) > 0 {
+		s.notifyInfo(explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
+			"Get it:  git sparse-checkout add "+explain.QuotePaths(path.Dir(omitted[0])))
 	}
-	return err
+	return nil
 }

@@ -122,7 +122,7 @@ func (s *Session) followFeed(ctx context.Context, view LocksResult, options Lock
 			key := filekey.FromPath(record.Path)
 			wasShown := isShown[key]
 			delete(isShown, key)
-			if record.State == api.StateHeld && (!options.OnlyMine || record.Owner == s.credentials.User) && matcher.Match(record.Path) {
+			if record.State == api.StateHeld && (!options.OnlyMine || record.Owner == s.credentials.GetAccountName()) && matcher.Match(record.Path) {
 				isShown[key] = true
 			}
 			// Coalescing can hide the grant before a release, which is still news.

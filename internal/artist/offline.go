@@ -78,7 +78,7 @@ func (s *Session) readLocalView(ctx context.Context, scope string) (localView, e
 		}
 	}
 	for key, record := range view.Records {
-		if _, isOwn := result.locks[key]; record.State == api.StateHeld && record.Owner != s.credentials.User && !isOwn {
+		if _, isOwn := result.locks[key]; record.State == api.StateHeld && record.Owner != s.credentials.GetAccountName() && !isOwn {
 			result.locks[key] = convertRecord(record)
 		}
 	}

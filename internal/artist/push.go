@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -17,6 +18,8 @@ const (
 	submittedPrefix = "submitted as "
 	// releasedPrefix precedes a count that the result of Submit spells out.
 	releasedPrefix = "Locks released: "
+	// createdScopePrefix precedes a scope's name, which the command's result has if it asked for the scope.
+	createdScopePrefix = "Created scope "
 )
 
 // push sends request to the replica that answered last, and returns the revision
@@ -37,13 +40,14 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 		return oid.Zero, parseRefusedPush(result)
 	}
 	revision := request.Commit
+	namesScope := slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, "scope=") })
 	var notices []string
 	for _, message := range result.Messages {
 		if submitted, isRevision := strings.CutPrefix(message, submittedPrefix); isRevision {
 			if revision, err = oid.Parse(submitted); err != nil {
 				return oid.Zero, err
 			}
-		} else if !strings.HasPrefix(message, releasedPrefix) {
+		} else if !strings.HasPrefix(message, releasedPrefix) && (!namesScope || !strings.HasPrefix(message, createdScopePrefix)) {
 			notices = append(notices, message)
 		}
 	}

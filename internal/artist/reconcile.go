@@ -43,7 +43,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	if err := s.sendQueuedReleases(ctx, ledger); err != nil {
 		return contact{}, s.recordOffline(err)
 	}
-	locks, isStale, err := s.server.ListLocks(ctx, client.LockFilter{Owner: s.credentials.User})
+	locks, isStale, err := s.server.ListLocks(ctx, client.LockFilter{Owner: s.credentials.GetAccountName()})
 	if err := requireCurrent(isStale, err); err != nil {
 		return contact{locks: locks}, s.recordOffline(err)
 	}

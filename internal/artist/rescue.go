@@ -115,7 +115,7 @@ func (s *Session) saveEdits(ctx context.Context, paths []string) (branch, revisi
 	if err != nil {
 		return "", "", err
 	}
-	branch = fmt.Sprintf("%s%s/%s-%.8s", rescuePrefix, s.credentials.User, commit.Committer.Time.Format(time.DateOnly), saved)
+	branch = fmt.Sprintf("%s%s/%s-%.8s", rescuePrefix, s.credentials.GetAccountName(), commit.Committer.Time.Format(time.DateOnly), saved)
 	if _, err := s.push(ctx, workcopy.PushRequest{Commit: saved, Ref: branchRefPrefix + branch, Options: []string{"scope=" + branch}}); err != nil {
 		return "", "", err
 	}

@@ -150,7 +150,6 @@ func explainMissingCredentials(err error) error {
 		return err
 	}
 	return refuse(api.CodeUnauthenticated, "No user name and token were found for this server.",
-		"Sign in:  git causal setup",
 		"In a script, pass --user and --token-stdin to setup or clone, or set "+remote.UserVariable+" and "+remote.TokenVariable+".")
 }
 
@@ -176,7 +175,7 @@ func formatID(id oid.ID) string {
 }
 
 func (s *Session) isOwnLock(lock *api.Lock) bool {
-	return lock != nil && lock.Owner.Name == s.credentials.User
+	return lock != nil && lock.Owner.Name == s.credentials.GetAccountName()
 }
 
 func (s *Session) notifyInfo(lines ...string) {
@@ -204,13 +203,18 @@ func addCommonCure(err error, cure string) error {
 // retryCommand is the command that the user is running.
 func (s *Session) requireBranch(retryCommand string) error {
 	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
-		return refuse(CodeUsage, "A git "+operation+" has stopped halfway in this working copy.",
-			"Finish it, or cancel it and try again:  git "+operation+" --abort && "+retryCommand)
+		return refuse(CodeUsage, describeUnfinished(operation),
+			"Cancel it, which discards what you have resolved, and try again:  git "+operation+" --abort && "+retryCommand,
+			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")
 	}
 	if s.workingCopy.Branch == "" {
 		return refuse(CodeUsage, "This working copy is not on a branch.", "Start one here:  git switch -c NAME")
 	}
 	return nil
+}
+
+func describeUnfinished(operation string) string {
+	return "A git " + operation + " is unfinished in this working copy."
 }
 
 // findBranch returns the current branch as the server knows it. For a branch

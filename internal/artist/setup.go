@@ -85,7 +85,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if isOffline(err) || api.GetCode(err) == api.CodeUnknownBranch {
 		err = nil
 	}
-	return SetupResult{Directory: workingCopy.Root, User: credentials.User, ReplicaURLs: origin.ReplicaURLs}, err
+	return SetupResult{Directory: workingCopy.Root, User: credentials.GetAccountName(), ReplicaURLs: origin.ReplicaURLs}, err
 }
 
 // signIn returns credentials that the server accepts, and completes origin's replicas.

@@ -32,6 +32,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		own            contact
 		local, network errgroup.Group
 	)
+	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
+		s.notifyInfo(describeUnfinished(operation), "See its conflicts:  git status")
+	}
 	local.Go(func() (err error) { files, err = s.scanChanges(ctx); return err })
 	network.Go(func() (err error) { own, err = s.reconcile(ctx); return err })
 	network.Go(func() (err error) { branch, _, err = s.findBranch(ctx); return err })
@@ -61,11 +64,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 
 // reportDiverged tells of the user's pushes to a cut-off office that could not be replayed.
 func (s *Session) reportDiverged(ctx context.Context) error {
-	refs, _, err := s.server.ListDiverged(ctx, s.credentials.User)
+	refs, _, err := s.server.ListDiverged(ctx, s.credentials.GetAccountName())
 	for _, ref := range refs {
-		words := explain.QuotePaths(s.workingCopy.Remote, ref.Ref)
-		s.notifyInfo("Your push to "+ref.Branch+" while your office was cut off could not be applied: "+ref.Cause,
-			"Merge it again:  git pull --no-rebase "+words, "Then drop this notice:  git push --delete "+words)
+		s.notifyInfo(explain.DescribeDiverged(ref, s.workingCopy.Remote))
 	}
 	return err
 }

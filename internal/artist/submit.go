@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"causal.example/causal/api"
@@ -13,6 +14,8 @@ import (
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/workcopy"
 )
+
+const commitCure = `Commit and submit them:  git causal submit -m "Describe the change"`
 
 // SubmitOptions are the arguments of Submit.
 type SubmitOptions struct {
@@ -60,7 +63,8 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	if err != nil {
 		return result, err
 	}
-	if !s.workingCopy.Head.IsZero() && (s.workingCopy.Head != s.base || branch.Tip == "") {
+	switch {
+	case !s.workingCopy.Head.IsZero() && (s.workingCopy.Head != s.base || branch.Tip == ""):
 		revision, err := s.land(ctx, branch, plan.listPushOptions(options.Overwrite))
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, err)
@@ -69,9 +73,10 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if err := s.followSubmit(ctx, revision); err != nil {
 			return result, err
 		}
-	} else if plan.hasUncommitted {
-		return result, refuse(CodeUsage, "Your changes are not committed, so there is nothing to push.",
-			"Commit and submit them:  git causal submit -m \"Describe the change\"")
+	case plan.hasUncommitted:
+		return result, refuse(CodeUsage, "Your changes are not committed, so there is nothing to push.", commitCure)
+	case plan.uncommittedCount > 0:
+		s.notifyInfo(fmt.Sprintf("Files with changes that are not committed: %d", plan.uncommittedCount), commitCure)
 	}
 	if isCutOff {
 		result.Kept = append(result.Kept, locks...)
@@ -113,8 +118,11 @@ type releasePlan struct {
 	locks []api.Lock
 	// isInPush reports that the push itself can release them: it releases every
 	// file that it changes.
-	isInPush       bool
+	isInPush bool
+	// hasUncommitted reports uncommitted changes to a locked file.
 	hasUncommitted bool
+	// uncommittedCount counts the files with uncommitted changes, locked or not.
+	uncommittedCount int
 }
 
 func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks bool) (releasePlan, error) {
@@ -127,6 +135,11 @@ func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks 
 		return releasePlan{}, err
 	}
 	plan := releasePlan{isInPush: !keepsLocks}
+	for _, file := range files {
+		if file.change == ChangeUncommitted {
+			plan.uncommittedCount++
+		}
+	}
 	for _, lock := range locks {
 		switch change := files.getChange(lock.Path); {
 		case change == ChangeUncommitted:

@@ -15,7 +15,12 @@ func (a *application) newLockCommand() *cobra.Command {
 		Use:     "lock PATH...",
 		Short:   "Lock files, directories or globs: all of them or none",
 		Example: "  git causal lock --sync Maps/Harbor.umap 'Props/**/Crate*.uasset'",
-		Args:    cobra.MinimumNArgs(1),
+		Args: func(_ *cobra.Command, paths []string) error {
+			if len(paths) == 0 {
+				return errors.New("give at least one file, directory or glob")
+			}
+			return nil
+		},
 		RunE: withResult(a, renderLock, func(ctx context.Context, session *artist.Session, paths []string) (artist.LockResult, error) {
 			options.Paths = paths
 			return session.Lock(ctx, options)
@@ -23,7 +28,7 @@ func (a *application) newLockCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.Sync, "sync", false, "first take the latest edit of each file")
 	command.Flags().BoolVar(&options.Wait, "wait", false, "queue for files that others hold; implies --sync")
-	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "stop waiting after this `duration`, such as 10m")
+	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "stop waiting after this `duration`, such as 10m; implies --wait")
 	return command
 }
 

@@ -9,12 +9,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/artist"
+	"causal.example/causal/internal/buildinfo"
 )
 
 // Exit codes, which docs/artists.md lists.
@@ -91,8 +91,10 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	default:
 		refusal.Message = err.Error()
 	}
-	if refusal.Code == api.CodeUnauthenticated && !strings.Contains(refusal.Message, "git causal setup") {
-		refusal.Message += "\nSign in again:  git causal setup"
+	if refusal.Code == api.CodeUnauthenticated && command.Name() == "clone" {
+		refusal.Message += "\nRun the command again with the user name and token from your admin."
+	} else if refusal.Code == api.CodeUnauthenticated {
+		refusal.Message += "\nSign in:  git causal setup"
 	}
 	app.printRefusal(refusal)
 	return getExitCode(refusal.Code)
@@ -108,6 +110,7 @@ func (a *application) newRootCommand() *cobra.Command {
   git causal lock --sync Maps/Harbor.umap
   git causal submit -m "Light the harbor"`,
 		Annotations:       map[string]string{cobra.CommandDisplayNameAnnotation: "git causal"},
+		Version:           buildinfo.FormatVersion(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},

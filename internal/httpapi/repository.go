@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/repo"
@@ -46,7 +47,7 @@ func (h *Handler) listLocks(call *exchange) error {
 	}
 	filter := repo.LockFilter{
 		Scope: call.getParameter("scope"), Branch: call.getParameter("branch"), Prefix: string(prefix),
-		Path: call.getParameter("path"), Owner: call.getParameter("owner"), ID: call.getParameter("id"),
+		Path: call.getParameter("path"), Owner: strings.ToLower(call.getParameter("owner")), ID: call.getParameter("id"),
 	}
 	var chunks []*lockChunk
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) error {
@@ -78,7 +79,7 @@ func (h *Handler) listScopes(call *exchange) (api.ScopeList, bool, error) {
 }
 
 func (h *Handler) listDiverged(call *exchange) (api.DivergedList, bool, error) {
-	return h.config.Repo.ListDiverged(call.ctx, call.getRepoRequest(), call.getParameter("author"))
+	return h.config.Repo.ListDiverged(call.ctx, call.getRepoRequest(), strings.ToLower(call.getParameter("author")))
 }
 
 func (h *Handler) listAudit(call *exchange) (api.AuditLog, bool, error) {

@@ -36,6 +36,10 @@ type Credentials struct {
 	Token string
 }
 
+// GetAccountName returns the user's name as the server spells it. User keeps the
+// spelling under which credential helpers know the token.
+func (c Credentials) GetAccountName() string { return strings.ToLower(c.User) }
+
 // ParseCredentials decodes a message of Git's credential protocol. The token
 // excludes any base revision.
 func ParseCredentials(message string) Credentials {

@@ -2,10 +2,10 @@ package repo
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/explain"
 	"causal.example/causal/internal/state"
 )
 
@@ -25,11 +25,7 @@ func (s *Service) ListNotices(request Request) []string {
 	var notices []string
 	_ = s.database.Read(func(view *state.View) error { // A failed read delays the notice to the next contact.
 		for diverged := range request.getKeys().DivergedRefs(request.Caller.Name).Scan(view) {
-			notices = append(notices, fmt.Sprintf(
-				"Your provisional push to %[1]s diverged and is not on the branch. %[2]s\n"+
-					"Its commits are kept at %[3]s\n"+
-					"Merge them:       git fetch origin %[3]s && git merge FETCH_HEAD\n"+
-					"Then dismiss it:  git push origin :%[3]s", diverged.Branch, diverged.Cause, diverged.Ref))
+			notices = append(notices, explain.DescribeDiverged(diverged, "origin"))
 			if len(notices) == maxNotices {
 				break
 			}

@@ -71,6 +71,22 @@ func TestDirectoryLockIsAllOrNothingAndSkipsText(t *testing.T) {
 	expectText(t, alice.expectRefusal(exitRefused, "lock", notes), "mergeable")
 }
 
+func TestLockReportsEachMistypedPathAndNoDeletedFile(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.RunGit("rm", "--quiet", docks)
+	alice.RunGit("commit", "--message", "Delete the docks")
+
+	output := alice.runCausal("lock", "Harbor.umap", "Maps/Habror.umap", docks)
+
+	expectText(t, output, "Harbor.umap does not exist", "Maps/Habror.umap does not exist")
+	if count := strings.Count(output, "does not exist"); count != 2 {
+		t.Fatalf("%d files are reported as absent; expected 2:\n%s", count, output)
+	}
+	alice.runCure(output)
+	studio.expectLocks(docks+":alice", "Maps/Habror.umap:alice")
+}
+
 func TestLockMakesAReadOnlyFileWritable(t *testing.T) {
 	alice := newStudio(t).join("alice", "a")
 	if err := os.Chmod(alice.GetPath(harbor), 0o444); err != nil {

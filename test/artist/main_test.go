@@ -125,14 +125,23 @@ func (a artist) readJSON(result any, arguments ...string) {
 
 var curePattern = regexp.MustCompile(`(?m): +(git .*?) *$`)
 
+// listCures returns the commands that a refusal or a notice prints.
+func listCures(output string) []string {
+	var commands []string
+	for _, match := range curePattern.FindAllStringSubmatch(output, -1) {
+		commands = append(commands, match[1])
+	}
+	return commands
+}
+
 // runCure runs the first command that a refusal prints, as typed.
 func (a artist) runCure(refusal string) string {
 	a.t.Helper()
-	match := curePattern.FindStringSubmatch(refusal)
-	if match == nil {
+	commands := listCures(refusal)
+	if len(commands) == 0 {
 		a.t.Fatalf("the refusal prints no command:\n%s", refusal)
 	}
-	return a.Run("sh", "-c", match[1])
+	return a.Run("sh", "-c", commands[0])
 }
 
 // edit is the main job: lock, change and submit one file. It returns the revision.

@@ -3,6 +3,7 @@ package artist_test
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -21,11 +22,12 @@ func TestNewUserWithoutAnyGitConfiguration(t *testing.T) {
 	studio := newStudio(t)
 	user, token := artist{testcluster.NewShell(t), t}, studio.cluster.Tokens["alice"]
 	user.expectRefusal(exitDenied, "clone", studio.GetURL("a"))
-	user.RunExpectingFailure("git causal setup", "sh", "-c", `echo wrong | git causal clone --user alice --token-stdin "$0"`, studio.GetURL("a"))
+	user.RunExpectingFailure("Run the command again", "sh", "-c", `echo wrong | git causal clone --user alice --token-stdin "$0"`, studio.GetURL("a"))
 
 	output := user.Run("sh", "-c", `echo "$1" | git causal clone --user alice --token-stdin --dir maps "$0" game`, studio.GetURL("a"), token)
 
 	expectText(t, output, "Not checked out: Props")
+	expectText(t, user.expectRefusal(exitUsage, "clone", studio.GetURL("a"), "game"), "already exists")
 	alice := user.enter("game")
 	alice.expectFile(harbor, "harbor v0")
 	if _, err := os.Stat(alice.GetPath(crate)); err == nil {
@@ -91,12 +93,25 @@ func TestCredentialsFromTheEnvironment(t *testing.T) {
 	expectText(t, shell.runCausal("log", harbor), "by bob")
 }
 
+func TestUserNameWorksInAnyLetterCase(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.Run("sh", "-c", `echo "$0" | git causal setup --user Alice --token-stdin`, studio.cluster.Tokens["alice"])
+	alice.runCausal("lock", harbor)
+
+	alice.expectStatus(harbor + " locked edit push")
+	expectText(t, alice.runCausal("locks", "--mine"), harbor)
+	alice.runCausal("unlock", "--all")
+	studio.expectLocks()
+}
+
 func TestUsageErrorsAndCompletion(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
 	for _, arguments := range [][]string{{"lok"}, {"lock"}, {"unlock"}, {"lock", "--no-such-flag"}, {"log", "Maps"}, {"scope", "x"}} {
 		alice.expectRefusal(exitUsage, arguments...)
 	}
+	expectText(t, alice.runCausal("--version"), runtime.Version())
 	alice.enter(alice.Home).expectRefusal(exitUsage, "status")
 	alice.RunGit("switch", "--detach")
 	alice.expectRefusal(exitUsage, "lock", harbor)
@@ -104,45 +119,6 @@ func TestUsageErrorsAndCompletion(t *testing.T) {
 
 	script := `eval "$(git causal completion bash)"; words=(git causal lock --s) cword=3 cur=--s; _git_causal; echo "${COMPREPLY[@]}"`
 	expectText(t, alice.Run("bash", "-c", script), "--sync")
-}
-
-func TestClonesFailOverToAnotherOffice(t *testing.T) {
-	t.Parallel()
-	studio := seedStudio(t, testcluster.Start(t, testcluster.Options{}))
-	alice := studio.joinWithClone("alice", "b")
-	studio.cluster.GetReplica("b").Kill()
-	studio.cluster.WaitForLeader("a")
-
-	alice.edit(harbor, "harbor v1")
-	alice.RunGit("pull")
-	alice.RunGit("lfs", "lock", docks)
-	alice.CommitFile(docks, "docks v1")
-	alice.RunGit("push")
-	studio.expectPushed("main", docks, "docks v1")
-
-	studio.cluster.Restart("b")
-	alice.RunGit("fetch")
-	expectText(t, alice.RunGit("lfs", "env"), "Endpoint="+studio.GetURL("b"))
-}
-
-func TestCutOffOfficeGrantsNothingAndTakesText(t *testing.T) {
-	t.Parallel()
-	studio := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	alice := studio.join("alice", "c")
-	alice.runCausal("lock", harbor)
-	studio.cluster.Partition("c")
-	studio.cluster.WaitForQuorumLoss("c")
-
-	alice.expectRefusal(exitOffline, "lock", docks)
-	expectText(t, alice.runCausal("locks"), "offline", harbor)
-	expectText(t, alice.runCausal("unlock", harbor), "Queued")
-	alice.WriteFile(notes, "provisional")
-	expectText(t, alice.runCausal("submit", "-m", "Add a note"), "this office")
-
-	studio.cluster.Heal()
-	studio.cluster.WaitForReplicas("a", "b", "c")
-	alice.expectStatus()
-	studio.expectLocks()
 }
 
 func TestSetupAsksAgainForARefusedToken(t *testing.T) {

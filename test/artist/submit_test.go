@@ -20,7 +20,7 @@ func TestSubmitLandsOverUnrelatedWork(t *testing.T) {
 		t.Fatal("the branch is not at the submitted revision")
 	}
 	studio.expectLocks(docks + ":bob")
-	expectText(t, bob.runCausal("submit"), "Nothing to submit")
+	expectText(t, bob.runCausal("submit"), "Nothing to submit", "not committed: 1")
 }
 
 func TestSubmitKeepsTheLockOfAFileThatIsStillBeingEdited(t *testing.T) {
@@ -67,6 +67,7 @@ func TestSubmitMergesTextAndReportsItsConflicts(t *testing.T) {
 	alice.WriteFile(notes, "alice\n"+seededNotes+"alice\n")
 	expectText(t, alice.expectRefusal(exitLocalEdits, "submit", "-m", "Add a last line too"), "git causal merge")
 	refusal := alice.expectRefusal(exitLocalEdits, "merge")
+	expectText(t, alice.runCausal("status"), "A git merge is unfinished")
 	alice.WriteFile(notes, "resolved\n")
 	alice.runCure(refusal)
 	studio.expectPushed("main", notes, "resolved\n")
