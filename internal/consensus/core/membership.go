@@ -269,9 +269,25 @@ func (c *Core) learnTable(table *wire.MemberTable) {
 		c.schedulePings()
 		c.finishMemberRequests()
 	}
-	if !c.isJoining() && findMemberByID(c.knownTable, c.id) == nil {
+	c.checkOwnMembership()
+}
+
+// checkOwnMembership halts a replica whose id has left the table, after which it erases its log.
+func (c *Core) checkOwnMembership() {
+	if !c.isJoining() && findMemberByID(c.knownTable, c.id) == nil && !c.isVoteStillNeeded() {
 		c.Halt(fmt.Errorf("%w: its member id is no longer in the member table", ErrMustRejoin))
 	}
+}
+
+// isVoteStillNeeded reports whether this replica was removed and the only remaining voter could forget
+// that in a crash. That voter would return to a table in which it is no majority by itself.
+func (c *Core) isVoteStillNeeded() bool {
+	voterIDs := getVoterIDs(c.knownTable)
+	if len(voterIDs) != 1 || findMemberByName(c.knownTable, c.name) != nil {
+		return false
+	}
+	voter := c.getPeerByID(voterIDs[0])
+	return voter == nil || voter.ping.GetDurableCommit() < c.knownTable.Index
 }
 
 // isActive reports whether the applied table lists this replica as caught up.

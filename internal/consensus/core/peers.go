@@ -149,6 +149,7 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		LastIndex:       c.log.last.index,
 		LastTerm:        c.log.last.term,
 		AppliedIndex:    c.log.applied.index,
+		DurableCommit:   c.writer.durableState.GetCommit(),
 		LeaderCost:      int64(c.getLeaderCost()),
 		IsJoining:       c.isJoining(),
 		IsPromotable:    c.membership.catchUp == catchUpFinished,
@@ -185,6 +186,7 @@ func (c *Core) receivePing(senderName string, sender *wire.DiskMark, ping *wire.
 		peer.recordRoundTrip(max(roundTrip, 0))
 	}
 	peer.ping, peer.pingReceivedAt = ping, c.now
+	c.checkOwnMembership()
 }
 
 // recordRoundTrip tracks the propagation delay: it follows a lower sample at once and a higher one

@@ -72,6 +72,33 @@ func TestSurvivorsLearnOfACommittedRemovalFromTheRemovedReplica(t *testing.T) {
 	}
 }
 
+// Replica b learns that its removal is committed, and the power fails before a has stored that commit
+// index. Replica a then needs the vote of b once more.
+func TestLastVoterSurvivesAPowerLossAfterTheRemovalOfTheOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b")
+	if err := runWorld(w, func() {
+		w.formCluster(w.replicas)
+		w.runFor(time.Second)
+		a, b := w.replicas[0], w.replicas[1]
+		a.syncDelay = 200 * time.Millisecond
+		a.process.handleInput(func() { a.process.core.RemoveMember("b", func(_ uint64, err error) { requireNoError(err) }) })
+		w.requireWithin(time.Second, "b knows of its removal", func() bool { return len(b.process.core.GetKnownTable().Members) == 1 })
+		w.runFor(20 * time.Millisecond)
+		a.syncDelay = 0
+		a.cutPower()
+		b.cutPower()
+		w.runFor(time.Second)
+		a.startProcess()
+		b.startProcess()
+		w.waitUntilReady(w.replicas[:1])
+		w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
+		w.requireWithin(time.Second, "b has left", func() bool { return b.getStatus().Err != nil })
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The copy dates from when a was the only voter, so its own table names nobody to ask.
 func TestCopyOfAFormerSoleVoterDoesNotLeadAlone(t *testing.T) {
 	t.Parallel()

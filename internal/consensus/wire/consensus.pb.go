@@ -944,7 +944,9 @@ type Ping struct {
 	// True when the sender is a learner that has caught up.
 	IsPromotable bool `protobuf:"varint,16,opt,name=is_promotable,json=isPromotable,proto3" json:"is_promotable,omitempty"`
 	// The sender's worst round trip to a voter, or 0 if the sender should not lead.
-	LeaderCost    int64 `protobuf:"varint,17,opt,name=leader_cost,json=leaderCost,proto3" json:"leader_cost,omitempty"`
+	LeaderCost int64 `protobuf:"varint,17,opt,name=leader_cost,json=leaderCost,proto3" json:"leader_cost,omitempty"`
+	// The commit index that the sender would recover after a crash.
+	DurableCommit uint64 `protobuf:"varint,18,opt,name=durable_commit,json=durableCommit,proto3" json:"durable_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1096,13 @@ func (x *Ping) GetIsPromotable() bool {
 func (x *Ping) GetLeaderCost() int64 {
 	if x != nil {
 		return x.LeaderCost
+	}
+	return 0
+}
+
+func (x *Ping) GetDurableCommit() uint64 {
+	if x != nil {
+		return x.DurableCommit
 	}
 	return 0
 }
@@ -1383,7 +1392,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"read_index\x18\x04 \x01(\x04R\treadIndex\x12\x1f\n" +
 	"\vtable_index\x18\x05 \x01(\x04R\n" +
-	"tableIndex\"\xc3\x04\n" +
+	"tableIndex\"\xea\x04\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -1409,7 +1418,8 @@ const file_consensus_proto_rawDesc = "" +
 	"is_joining\x18\x0f \x01(\bR\tisJoining\x12#\n" +
 	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\x12\x1f\n" +
 	"\vleader_cost\x18\x11 \x01(\x03R\n" +
-	"leaderCost\"\xd0\x05\n" +
+	"leaderCost\x12%\n" +
+	"\x0edurable_commit\x18\x12 \x01(\x04R\rdurableCommit\"\xd0\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
