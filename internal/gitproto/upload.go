@@ -29,8 +29,9 @@ type FetchRequest struct {
 	OmitsBlobs bool
 	// HasOtherArguments reports an argument that changes the reply and that the fields above do not describe.
 	HasOtherArguments bool
-	// IsShallow reports a shallow client or a request for limited depth.
-	IsShallow bool
+	// IncludesTags asks for the annotated tags of the objects that are sent. A
+	// single-branch clone gets its tags in no other way.
+	IncludesTags bool
 	// NeedsRefs reports an argument that git upload-pack resolves against the
 	// refs in the Git directory.
 	NeedsRefs bool
@@ -120,15 +121,17 @@ func (f *FetchRequest) addArgument(line []byte) error {
 		id, err := parseID(idText)
 		f.Wants = append(f.Wants, id)
 		f.NeedsRefs = f.NeedsRefs || bytes.Contains(capabilities, []byte("deepen-relative"))
+		f.IncludesTags = f.IncludesTags || bytes.Contains(capabilities, []byte("include-tag"))
 		return err
 	case "have":
 		id, err := parseID(value)
 		f.Haves = append(f.Haves, id)
 		return err
-	case "shallow", "deepen", "deepen-since":
-		f.IsShallow = true
 	case "deepen-not", "deepen-relative":
-		f.IsShallow, f.NeedsRefs = true, true
+		f.NeedsRefs = true
+	case "filter":
+		// A sparse filter, alone or in a combination, may name its blob as REF:PATH.
+		f.NeedsRefs = f.NeedsRefs || bytes.Contains(value, []byte("sparse"))
 	}
 	switch string(line) {
 	case "done":
@@ -139,7 +142,9 @@ func (f *FetchRequest) addArgument(line []byte) error {
 		f.AcceptsOffsetDeltas = true
 	case "filter blob:none":
 		f.OmitsBlobs = true
-	case "no-progress", "include-tag": // A client asks again for the tags that a pack lacks.
+	case "include-tag":
+		f.IncludesTags = true
+	case "no-progress":
 	default:
 		f.HasOtherArguments = true
 	}

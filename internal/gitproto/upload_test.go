@@ -89,12 +89,12 @@ func TestFetchSummary(t *testing.T) {
 		"v2 clone": {encodeCommand("fetch", wantLine, "done"), true, FetchRequest{IsDone: true}},
 		"v2 partial": {
 			encodeCommand("fetch", "thin-pack", "ofs-delta", "include-tag", "filter blob:none", wantLine), true,
-			FetchRequest{AcceptsThinPack: true, AcceptsOffsetDeltas: true, OmitsBlobs: true},
+			FetchRequest{AcceptsThinPack: true, AcceptsOffsetDeltas: true, OmitsBlobs: true, IncludesTags: true},
 		},
 		"v2 other filter": {encodeCommand("fetch", wantLine, "filter tree:0"), true, FetchRequest{HasOtherArguments: true}},
-		"v2 deepen-not":   {encodeCommand("fetch", wantLine, "deepen-not v1"), true, FetchRequest{IsShallow: true, NeedsRefs: true, HasOtherArguments: true}},
+		"v2 deepen-not":   {encodeCommand("fetch", wantLine, "deepen-not v1"), true, FetchRequest{NeedsRefs: true, HasOtherArguments: true}},
 		"v0 fetch":        {encodePackets(wantLine+" ofs-delta\n", FlushPacket, haveLine, haveLine, "done\n"), false, FetchRequest{Haves: []oid.ID{secondID, secondID}, IsDone: true}},
-		"v0 relative":     {encodePackets(wantLine+" deepen-relative", "deepen 1", FlushPacket), false, FetchRequest{IsShallow: true, NeedsRefs: true, HasOtherArguments: true}},
+		"v0 relative":     {encodePackets(wantLine+" deepen-relative", "deepen 1", FlushPacket), false, FetchRequest{NeedsRefs: true, HasOtherArguments: true}},
 	} {
 		test.expected.Wants = []oid.ID{firstID}
 		request, err := ParseUploadRequest(test.body, test.isVersion2)

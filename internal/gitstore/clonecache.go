@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -72,18 +73,19 @@ func (c *Clone) WritePack(output io.Writer) error {
 	return c.increment.WriteAfter(c.base.data, c.base.index.GetByteCount(), output)
 }
 
-// PrepareClone returns exactly the objects that wants reach, as a pack with offset deltas.
+// PrepareClone returns exactly the objects that fetch.Wants reach and their
+// fetch.Tags, as a pack with offset deltas. It ignores fetch.Haves.
 //
 // Refs move too often for two clones to be equal. So a clone is a cached pack of an
 // earlier one, provided that wants reach all of it, plus the commits since then.
 // Without such a pack git generates one, which takes as long as any clone.
-func (r *Repository) PrepareClone(ctx context.Context, wants []oid.ID, omitsBlobs bool) (*Clone, error) {
-	wanted, err := r.splitWants(wants)
+func (r *Repository) PrepareClone(ctx context.Context, fetch Fetch) (*Clone, error) {
+	wanted, err := r.splitWants(fetch.Wants)
 	if err != nil {
 		return nil, err
 	}
 	tried := r.clones.listPacks()
-	if clone, err := r.extendClonePacks(ctx, tried, wanted, omitsBlobs); clone != nil || err != nil {
+	if clone, err := r.extendClonePacks(ctx, tried, wanted, fetch); clone != nil || err != nil {
 		return clone, err
 	}
 	select {
@@ -93,25 +95,25 @@ func (r *Repository) PrepareClone(ctx context.Context, wants []oid.ID, omitsBlob
 		return nil, ctx.Err()
 	}
 	untried := slices.DeleteFunc(slices.Clone(r.clones.listPacks()), func(cached *clonePack) bool { return slices.Contains(tried, cached) })
-	if clone, err := r.extendClonePacks(ctx, untried, wanted, omitsBlobs); clone != nil || err != nil {
+	if clone, err := r.extendClonePacks(ctx, untried, wanted, fetch); clone != nil || err != nil {
 		return clone, err
 	}
-	base := &clonePack{wants: wanted, omitsBlobs: omitsBlobs}
-	if err := r.generateClonePack(ctx, base, wants); err != nil {
+	base := &clonePack{wants: wanted, omitsBlobs: fetch.OmitsBlobs}
+	if err := r.generateClonePack(ctx, base, fetch.Wants); err != nil {
 		return nil, err
 	}
 	r.clones.addPack(base)
-	return &Clone{base: base, increment: &pack.Builder{}}, nil
+	return r.buildClone(ctx, base, nil, nil, fetch.Tags)
 }
 
 // extendClonePacks returns nil if none of candidates fits.
-func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePack, wanted wantedObjects, omitsBlobs bool) (*Clone, error) {
+func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePack, wanted wantedObjects, fetch Fetch) (*Clone, error) {
 	for _, base := range candidates {
-		if base.omitsBlobs != omitsBlobs {
+		if base.omitsBlobs != fetch.OmitsBlobs {
 			continue
 		}
 		// A missing object is one of base's that was pruned.
-		clone, err := r.extendClonePack(ctx, base, wanted)
+		clone, err := r.extendClonePack(ctx, base, wanted, fetch.Tags)
 		if !errors.Is(err, ErrPackTooLarge) && !errors.Is(err, ErrMissingObject) {
 			return clone, err
 		}
@@ -120,7 +122,7 @@ func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePa
 }
 
 // extendClonePack returns ErrPackTooLarge if base has too much or too little.
-func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wanted wantedObjects) (*Clone, error) {
+func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wanted wantedObjects, tags iter.Seq2[oid.ID, oid.ID]) (*Clone, error) {
 	isWanted := newIDSet(wanted.others)
 	if slices.ContainsFunc(base.wants.others, func(id oid.ID) bool { return !isWanted.has(id) }) {
 		return nil, ErrPackTooLarge
@@ -132,10 +134,14 @@ func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wante
 	if err != nil {
 		return nil, err
 	}
+	return r.buildClone(ctx, base, commits, wanted.others, tags)
+}
+
+func (r *Repository) buildClone(ctx context.Context, base *clonePack, commits, others []oid.ID, tags iter.Seq2[oid.ID, oid.ID]) (*Clone, error) {
 	builder := r.newThinPackBuilder(ctx, cloneIncrementLimits.byteCount)
 	// git refuses a cloned pack that has an object twice.
 	builder.walk.omitsBlobs, builder.walk.precedingPack = base.omitsBlobs, base.index
-	if err := builder.walk.walkObjects(commits, wanted.others); err != nil {
+	if err := builder.addFetchedObjects(commits, others, tags); err != nil {
 		return nil, err
 	}
 	return &Clone{base: base, increment: &builder.Builder}, nil

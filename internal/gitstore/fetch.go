@@ -2,6 +2,7 @@ package gitstore
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"causal.example/causal/internal/gitstore/object"
@@ -21,6 +22,9 @@ type Fetch struct {
 	IsDone bool
 	// OmitsBlobs leaves out the blobs that are not wanted by ID, like the filter "blob:none".
 	OmitsBlobs bool
+	// Tags, unless nil, yields annotated tags and the objects that they peel to. A
+	// tag is sent if its object is.
+	Tags iter.Seq2[oid.ID, oid.ID]
 }
 
 // FetchReply answers a Fetch.
@@ -62,11 +66,26 @@ func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchRe
 	}
 	builder := r.newThinPackBuilder(ctx, smallFetchLimits.byteCount)
 	builder.walk.omitsBlobs = fetch.OmitsBlobs
-	if err := builder.walk.walkObjects(commits, wants.others); err != nil {
+	if err := builder.addFetchedObjects(commits, wants.others, fetch.Tags); err != nil {
 		return reply, err
 	}
 	reply.Pack = builder.Finish()
 	return reply, nil
+}
+
+// addFetchedObjects adds what commits and others introduce, and then tags (see Fetch).
+func (b *thinPackBuilder) addFetchedObjects(commits, others []oid.ID, tags iter.Seq2[oid.ID, oid.ID]) error {
+	if err := b.walk.walkObjects(commits, others); err != nil || tags == nil {
+		return err
+	}
+	for tag, target := range tags {
+		if _, isAdded := b.offsets[target]; isAdded || b.walk.isInPrecedingPack(target) {
+			if err := b.walk.walkRefTarget(tag); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // wantedObjects are the commits that wants peel to, and the wants that are not commits.

@@ -107,7 +107,7 @@ func TestThinPackLimitsDeltaDepth(t *testing.T) {
 func TestCachedClonesHaveExactlyTheReachableObjects(t *testing.T) {
 	runWithHistories(t, func(t *testing.T, f *fixture) {
 		cloneInto := func(wants []oid.ID, omitsBlobs bool) *clonePack {
-			prepared, clone := must(f.repository.PrepareClone(t.Context(), wants, omitsBlobs)), newGitDirectory(t)
+			prepared, clone := must(f.repository.PrepareClone(t.Context(), Fetch{Wants: wants, OmitsBlobs: omitsBlobs})), newGitDirectory(t)
 			var data bytes.Buffer
 			mustSucceed(prepared.WritePack(&data))
 			arguments := []string{"index-pack", "--stdin", "--strict"} // It refuses duplicates and thin packs.

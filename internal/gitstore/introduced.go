@@ -74,17 +74,20 @@ func (w *introductionWalk) walkObjects(commits, others []oid.ID) error {
 
 // claimObject reports whether the receiver still lacks id, and records that it gets it.
 func (w *introductionWalk) claimObject(id, previous oid.ID) bool {
-	if !w.seen.add(id) {
+	if !w.seen.add(id) || w.isInPrecedingPack(id) {
 		return false
-	}
-	if w.precedingPack != nil {
-		if _, isSent := w.precedingPack.FindOffset(id); isSent {
-			return false
-		}
 	}
 	// The receiver has previous. Marking it also keeps a revert from sending a delta's own base.
 	w.seen.add(previous)
 	return true
+}
+
+func (w *introductionWalk) isInPrecedingPack(id oid.ID) bool {
+	if w.precedingPack == nil {
+		return false
+	}
+	_, isFound := w.precedingPack.FindOffset(id)
+	return isFound
 }
 
 func (w *introductionWalk) visitOnce(introduced introducedObject) error {

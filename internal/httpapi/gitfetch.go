@@ -127,20 +127,29 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		messages = append(messages, staleFetchMessage)
 	}
 	output := gitproto.InjectMessages(flushingWriter{call}, messages)
+	selection, err := h.selectObjects(call, fetch)
+	if err != nil {
+		return err
+	}
 	isPlain := call.isGitVersion2() && !fetch.HasOtherArguments && fetch.AcceptsOffsetDeltas && (fetch.AcceptsThinPack || len(fetch.Haves) == 0)
 	if isPlain {
-		if err := serveSmallFetch(call, repository, fetch, output); !errors.Is(err, gitstore.ErrPackTooLarge) {
+		if err := serveSmallFetch(call, repository, fetch, selection, output); !errors.Is(err, gitstore.ErrPackTooLarge) {
 			return err
 		}
 	}
 	if isClone(repository, fetch) {
 		if isPlain && fetch.IsDone {
-			return h.serveClone(call, repository, fetch, output)
+			return h.serveClone(call, repository, fetch, selection, output)
 		}
 		if err := h.gates.clone.enter(call.ctx); err != nil {
 			return err
 		}
 		defer h.gates.clone.leave()
+	}
+	if fetch.IncludesTags {
+		if err := h.config.Objects.SyncMirroredTags(call.ctx, call.repository); err != nil {
+			return err
+		}
 	}
 	protocolVersion := 0
 	if call.isGitVersion2() {
@@ -149,11 +158,22 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 	return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), output)
 }
 
+// selectObjects describes the objects that fetch asks for.
+func (h *Handler) selectObjects(call *exchange, fetch *gitproto.FetchRequest) (gitstore.Fetch, error) {
+	selection := gitstore.Fetch{Wants: fetch.Wants, Haves: fetch.Haves, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs}
+	if fetch.IncludesTags {
+		refs, err := h.config.Objects.ListLocalRefs(call.ctx, call.repository)
+		if err != nil {
+			return selection, err
+		}
+		selection.Tags = refs.ListAnnotatedTags()
+	}
+	return selection, nil
+}
+
 // serveSmallFetch has written nothing if it returns gitstore.ErrPackTooLarge.
-func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, output io.Writer) error {
-	reply, err := repository.AnswerSmallFetch(call.ctx, gitstore.Fetch{
-		Wants: fetch.Wants, Haves: fetch.Haves, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs,
-	})
+func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, selection gitstore.Fetch, output io.Writer) error {
+	reply, err := repository.AnswerSmallFetch(call.ctx, selection)
 	if err != nil {
 		return err
 	}
@@ -166,7 +186,7 @@ func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *git
 }
 
 // serveClone sends a cached pack and what has changed since it was generated.
-func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, output io.Writer) error {
+func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, selection gitstore.Fetch, output io.Writer) error {
 	if _, err := output.Write(fetch.AppendReplyHeader(nil, nil, true)); err != nil {
 		return err
 	}
@@ -174,7 +194,7 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 	err := h.gates.cloneTransfer.run(call.ctx, func() error {
 		var clone *gitstore.Clone
 		err := h.gates.clone.run(call.ctx, func() (err error) {
-			clone, err = repository.PrepareClone(call.ctx, fetch.Wants, fetch.OmitsBlobs)
+			clone, err = repository.PrepareClone(call.ctx, selection)
 			return err
 		})
 		if stopKeepalives(); err != nil {

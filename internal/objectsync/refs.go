@@ -19,6 +19,7 @@ import (
 const (
 	refTreeDegree     = 32
 	refMirrorInterval = 10 * time.Second
+	tagPrefix         = "refs/tags/"
 	// RetiredPrefix holds the retired tips in the mirror. It is never advertised.
 	RetiredPrefix = "refs/causal-retired/"
 )
@@ -32,7 +33,11 @@ type Ref struct {
 }
 
 // RefList is an immutable set of refs.
-type RefList struct{ tree *btree.BTreeG[Ref] }
+type RefList struct {
+	tree *btree.BTreeG[Ref]
+	// tagVersion is equal in two lists of one refTracker only if their annotated tags are.
+	tagVersion uint64
+}
 
 func newRefTree() *btree.BTreeG[Ref] {
 	return btree.NewG(refTreeDegree, func(left, right Ref) bool { return left.Name < right.Name })
@@ -45,6 +50,13 @@ func (l *RefList) All() iter.Seq[Ref] { return l.ListPrefix("") }
 func (l *RefList) ListPrefix(prefix string) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
 		l.tree.AscendGreaterOrEqual(Ref{Name: prefix}, func(ref Ref) bool { return strings.HasPrefix(ref.Name, prefix) && yield(ref) })
+	}
+}
+
+// ListAnnotatedTags yields each annotated tag and the object that it peels to.
+func (l *RefList) ListAnnotatedTags() iter.Seq2[oid.ID, oid.ID] {
+	return func(yield func(tag, target oid.ID) bool) {
+		l.ListPrefix(tagPrefix)(func(ref Ref) bool { return ref.Peeled.IsZero() || yield(ref.ID, ref.Peeled) })
 	}
 }
 
@@ -112,6 +124,16 @@ func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, 
 	}
 }
 
+// ListLocalRefs is ListServableRefs without the wait for peers.
+func (s *Service) ListLocalRefs(ctx context.Context, name string) (*RefList, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	list, _, err := s.refreshRefs(ctx, repository)
+	return list, err
+}
+
 // refreshRefs returns the servable refs, and the tips in the state that it had
 // to leave out. It contacts no peer.
 func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (list *RefList, absent []oid.ID, err error) {
@@ -138,7 +160,10 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 	if !isAll {
 		tree = tracker.list.tree.Clone()
 	}
-	isChanged := isAll
+	isChanged, tagVersion := isAll, tracker.list.tagVersion
+	if isAll {
+		tagVersion++
+	}
 	for _, target := range targets {
 		previous, _ := tracker.list.Get(target.Name)
 		next := target
@@ -154,9 +179,12 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 			tree.ReplaceOrInsert(next)
 		}
 		isChanged = isChanged || next != previous
+		if next != previous && (!next.Peeled.IsZero() || !previous.Peeled.IsZero()) {
+			tagVersion++
+		}
 	}
 	if isChanged {
-		tracker.list = &RefList{tree}
+		tracker.list = &RefList{tree, tagVersion}
 	}
 	return tracker.list, absent, nil
 }
@@ -188,19 +216,29 @@ func (s *Service) readRefMirror(repository *gitRepository) *RefList {
 	}
 	for _, stored := range mirrored {
 		ref := Ref{Name: stored.Name, ID: stored.ID}
-		if strings.HasPrefix(ref.Name, "refs/tags/") {
+		if strings.HasPrefix(ref.Name, tagPrefix) {
 			if peeled, _, err := repository.PeelTag(ref.ID); err == nil && peeled != ref.ID {
 				ref.Peeled = peeled
 			}
 		}
 		tree.ReplaceOrInsert(ref)
 	}
-	return &RefList{tree}
+	return &RefList{tree: tree}
 }
 
 // SyncRefMirror writes the servable refs and the retired tips to the bare
 // repository, for the git program, unless they have not changed.
 func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
+	return s.syncRefMirror(ctx, name, func(current, mirrored *RefList) bool { return current == mirrored })
+}
+
+// SyncMirroredTags is SyncRefMirror for a caller that needs only the annotated
+// tags, which change far less often than the branches.
+func (s *Service) SyncMirroredTags(ctx context.Context, name string) error {
+	return s.syncRefMirror(ctx, name, func(current, mirrored *RefList) bool { return current.tagVersion == mirrored.tagVersion })
+}
+
+func (s *Service) syncRefMirror(ctx context.Context, name string, isUpToDate func(current, mirrored *RefList) bool) error {
 	repository, err := s.openGitRepository(name)
 	if err != nil {
 		return err
@@ -209,7 +247,7 @@ func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
 	tracker.mirrorMutex.Lock()
 	defer tracker.mirrorMutex.Unlock()
 	list, _, err := s.refreshRefs(ctx, repository)
-	if err != nil || list == tracker.mirroredList {
+	if err != nil || tracker.mirroredList != nil && isUpToDate(list, tracker.mirroredList) {
 		return err
 	}
 	refs := make([]gitstore.Ref, 0, list.tree.Len())

@@ -217,20 +217,24 @@ func TestLargeClonesFollowTheRefsAlthoughTheirPackIsCached(t *testing.T) {
 	writer.CommitFile("table.txt", hex.EncodeToString([]byte(generateBytes(2, 9<<20))))
 	writer.RunGit("tag", "--annotate", "--message=First", "v1")
 	writer.RunGit("push", "origin", "main", "v1")
-	requireExactClone := func() {
+	requireExactClone := func(cloneFlags ...string) {
 		t.Helper()
-		clone := fixture.Clone("bob", "a")
+		clone := fixture.Clone("bob", "a", cloneFlags...)
 		requireEqual(t, "tip", clone.GetRevision("HEAD"), writer.GetRevision("main"))
 		requireEqual(t, "tags", clone.RunGit("tag"), writer.RunGit("tag"))
 		requireEqual(t, "fsck output", clone.RunGit("fsck", "--strict", "--unreachable"), "")
 	}
-	requireExactClone()
+	requireExactClone("--single-branch")
 
 	pushHistory(writer, 2)
 	writer.RunGit("revert", "--no-edit", "HEAD~2..HEAD")
 	writer.RunGit("tag", "--annotate", "--message=Second", "v2")
 	writer.RunGit("push", "origin", "main", "v2")
+	requireExactClone("--single-branch")
 	requireExactClone()
+	writer.RunGit("push", "origin", "--delete", "v2")
+	writer.RunGit("tag", "--delete", "v2")
+	requireExactClone("--single-branch")
 
 	writer.RunGit("tag", "--delete", "v1")
 	writer.RunGit("push", "origin", "--delete", "v1")
@@ -248,4 +252,39 @@ func TestAFetchNegotiatesPastManyUnpushedCommits(t *testing.T) {
 		requireContains(t, reader.RunGit("-c", "fetch.unpackLimit=1", "fetch", "--progress"), "Receiving objects: 100% (3/3)")
 		requireEqual(t, "fetched tip", reader.GetRevision("origin/main"), tip)
 	})
+}
+
+func TestASingleBranchCloneGetsTheTagsOfItsHistoryAtOnce(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, cloneFlag string) {
+		fixture := newHTTPFixture(t)
+		writer := fixture.Clone("alice", "a")
+		pushTag := func(name string) {
+			writer.RunGit("tag", "--annotate", "--message=Release", name)
+			writer.RunGit("push", "origin", "HEAD", name)
+		}
+		listTags := func(depthFlag string) string {
+			clone := fixture.Clone("bob", "b", cloneFlag, depthFlag)
+			requireEqual(t, "fsck output", clone.RunGit("fsck", "--strict", "--unreachable"), "")
+			return strings.Join(strings.Fields(clone.RunGit("tag")), " ")
+		}
+		pushTag("v1")
+		requireEqual(t, "tags at depth 1", listTags("--depth=1"), "v1")
+		pushHistory(writer, 1)
+		pushTag("v2")
+		writer.RunGit("switch", "--create", "side")
+		writer.CommitFile("README.md", "side\n")
+		pushTag("unmerged")
+		requireEqual(t, "tags at depth 1", listTags("--depth=1"), "v2")
+		requireEqual(t, "tags of main", listTags("--single-branch"), "v1 v2")
+	})
+}
+
+func TestASparseFilterReadsItsPatternsFromTheNewestTip(t *testing.T) {
+	fixture := newHTTPFixture(t)
+	writer := fixture.Clone("alice", "a")
+	writer.CommitFile("patterns", "/README.md\n")
+	writer.RunGit("push")
+	clone := fixture.Clone("bob", "b", "--no-checkout", "--no-tags", "--filter=sparse:oid=main:patterns")
+	objects := clone.RunGit("rev-list", "--objects", "--missing=print", "HEAD")
+	requireContains(t, objects, " README.md", "?"+writer.GetRevision("HEAD:patterns"))
 }
