@@ -11,7 +11,7 @@ files, 12,000 branches and directories of 20,000 entries, whose tree is about 90
 |---|---|---|
 | Connectivity | Check each object of the pack, and a tree only where it differs from its delta base. Hashes exclude cycles, so present links imply a present closure. | A walk from the tips, which needs a second pass and leaves unreachable objects unchecked |
 | Small pushes | A memory buffer, flushed as one pack in which versions of a wide tree are deltas on one copy | A pack per push: a stored pack cannot be thin, so each would compress a whole wide tree |
-| Formats | Own readers for mapped packs, deltas and trees. go-git parses `.gitmodules` and is a reference in tests. | go-git's storage, which holds indexes on the heap and decodes every entry of a tree |
+| Formats | Own readers for mapped packs, deltas and trees. go-git is a reference in tests. It first parsed `.gitmodules` too, but it stops at syntax that Git accepts, which hid unsafe settings, and it took over 40 s for 200,000 sections. | go-git's storage, which holds indexes on the heap and decodes every entry of a tree |
 | Corruption | Packs are numbered, and every prefix is closed. A bad pack detaches its successors, which are received again when what they lack arrives. | Computing the dependents object by object and rewriting the packs |
 
 A tree comparison skips equal bytes and must then find an entry boundary, although IDs contain arbitrary bytes. A NUL

@@ -2,6 +2,7 @@ package gitstore
 
 import (
 	"bytes"
+	"context"
 	"sync/atomic"
 
 	"causal.example/causal/internal/gitstore/object"
@@ -114,7 +115,7 @@ func (in *Incoming) writeObject(written pack.Object) (_ oid.ID, err error) {
 	if err := checker.checkObject(written); err != nil {
 		return oid.Zero, err
 	}
-	if err := checker.checkSpecialBlobs(); err != nil {
+	if err := checker.checkSpecialBlobs(context.Background()); err != nil {
 		return oid.Zero, err
 	}
 	in.addObject(written)

@@ -1,6 +1,7 @@
 package gitstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 		}
 		in.pathStem = pathStem
 	}
-	return checker.checkSpecialBlobs()
+	return checker.checkSpecialBlobs(ctx)
 }
 
 // findBaseSize leaves a disk fault to the read that follows, which reports it.
@@ -196,10 +197,10 @@ func (c *objectChecker) checkDeferredLinks() error {
 }
 
 // checkSpecialBlobs runs once the quarantine can read every referenced blob.
-func (c *objectChecker) checkSpecialBlobs() error {
+func (c *objectChecker) checkSpecialBlobs(ctx context.Context) error {
 	for link := range c.specialBlobs {
 		content, err := c.incoming.readTyped(link.ID, object.TypeBlob, object.MaxSpecialBlobSize+1)
-		if err != nil {
+		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
 		if len(content) > object.MaxSpecialBlobSize {

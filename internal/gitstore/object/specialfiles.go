@@ -8,8 +8,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/go-git/go-git/v5/plumbing/format/config"
-
 	"causal.example/causal/internal/filekey"
 )
 
@@ -117,22 +115,27 @@ func ValidateBlob(role BlobRole, content []byte) error {
 // validateModules refuses submodule settings that make a client write outside
 // its work tree, run a command or send credentials to another host.
 func validateModules(content []byte) error {
-	var modules config.Config
-	// Like Git, tolerate a syntax error and check the settings that precede it.
-	_ = config.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff")))).Decode(&modules)
-	for _, submodule := range modules.Section("submodule").Subsections {
-		if slices.Contains(strings.Split(strings.ReplaceAll(submodule.Name, `\`, "/"), "/"), "..") {
-			return fmt.Errorf(".gitmodules has the unsafe submodule name %.100q", submodule.Name)
+	checkedSection := ""
+	for setting := range parseConfig(content) {
+		name, isSubmodule := strings.CutPrefix(setting.section, "submodule.")
+		if !isSubmodule {
+			continue
 		}
-		for _, option := range submodule.Options {
-			if option.IsKey("url") && !isSafeSubmoduleURL(option.Value) ||
-				option.IsKey("path") && strings.HasPrefix(option.Value, "-") ||
-				option.IsKey("update") && strings.HasPrefix(option.Value, "!") {
-				return fmt.Errorf(".gitmodules has the unsafe %s value %.100q", option.Key, option.Value)
-			}
+		if setting.section != checkedSection && !isSafeSubmoduleName(name) {
+			return fmt.Errorf(".gitmodules has the unsafe submodule name %.100q", name)
+		}
+		checkedSection = setting.section
+		if setting.key == "url" && !isSafeSubmoduleURL(setting.value) ||
+			setting.key == "path" && strings.HasPrefix(setting.value, "-") ||
+			setting.key == "update" && strings.HasPrefix(setting.value, "!") {
+			return fmt.Errorf(".gitmodules has the unsafe %s value %.100q", setting.key, setting.value)
 		}
 	}
 	return nil
+}
+
+func isSafeSubmoduleName(name string) bool {
+	return name != "" && !strings.ContainsRune(name, 0) && !strings.Contains("/"+strings.ReplaceAll(name, `\`, "/")+"/", "/../")
 }
 
 var (

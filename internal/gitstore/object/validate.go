@@ -129,7 +129,7 @@ func validateHeaderEnd(content []byte) error {
 	return nil
 }
 
-var signaturePattern = regexp.MustCompile(`^[^<>]* <[^<>]*> (0|[1-9][0-9]*) [+-][0-9]{4}$`)
+var signaturePattern = regexp.MustCompile(`^[^<>]* <[^<>]*> [ \t]*(0|[1-9][0-9]*) [+-][0-9]{4}$`)
 
 func validateSignature(key string, signature []byte) error {
 	match := signaturePattern.FindSubmatch(signature)

@@ -58,7 +58,7 @@ func listSamples() (samples []sample) {
 	samples = append(samples, sample{TypeTree, encodeEntries(oid.Zero, "160000 a")}, sample{TypeTree, "100644 a\x00short"})
 	for _, signature := range []string{
 		validSignature, " <> 0 +0000", "<a> 1 +0000", "Ada<a> 1 +0000", "Ada a 1 +0000", "A>da <a> 1 +0000", "Ada <a<b> 1 +0000", "Ada <a>1 +0000",
-		"Ada <a> 01 +0000", "Ada <a> x +0000", "Ada <a> 99999999999999999999 +0000", "Ada <a> 1 0000", "Ada <a> 1 +000", "Ada <a> 1 +00000", "\xff <a> 1 +0000",
+		"Ada <a> 01 +0000", "Ada <a>  1 +0000", "Ada <a> x +0000", "Ada <a> 99999999999999999999 +0000", "Ada <a> 1 0000", "Ada <a> 1 +000", "Ada <a> 1 +00000", "\xff <a> 1 +0000",
 	} {
 		samples = append(samples,
 			sample{TypeCommit, emptyTreeLine + "author " + signature + "\ncommitter " + validSignature + "\n\nText\n"},
@@ -126,10 +126,11 @@ func TestValidateBlobAgreesWithGitFsck(t *testing.T) {
 		"url = https://example.com/a.git", "URL = -x", `url = "-x"`, "url = ../a.git", "url = ../../:a", "url = ./..//a", "url = ./a%0Ab",
 		"url = https:///a", "url = https://user@/a", "url = http::example.com", "url = https://example.com/%0a", "url = git@example.com:a.git",
 		"path = a", "path = -a", "update = merge", "update = !true", "url = -x\n[broken", "url = a\nurl = -x",
+		"a = \xe9\nurl = -x", "[submodule.b]\nurl = -x", "[submodule \"b\"] url = -x", "[submodule \"\\b\"]\nurl = -x", "a = \\\nb\nurl = -x",
 	} {
 		check(RoleModules, ".gitmodules", "[submodule \"a\"]\n\t"+setting+"\n")
 	}
-	for _, name := range []string{"..", "a/../b", `a\\..`, "a..b"} {
+	for _, name := range []string{"", "..", "a/../b", `a\\..`, "a..b"} {
 		check(RoleModules, ".gitmodules", "[Submodule \""+name+"\"]\n\tpath = a\n")
 	}
 	for _, length := range []int{maxAttributeLineLength, maxAttributeLineLength + 1} {

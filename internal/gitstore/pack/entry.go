@@ -62,8 +62,9 @@ func parsePackHeader(data []byte) (objectCount int, err error) {
 	if len(data) < packHeaderLength || string(data[:len(signature)]) != signature {
 		return 0, newFormatError(0, "data %.12q is not a pack header", data)
 	}
-	if version := binary.BigEndian.Uint32(data[4:]); version != formatVersion {
-		return 0, newFormatError(0, "pack version is %d; expected %d", version, formatVersion)
+	// Git also reads version 3, which has the same layout.
+	if version := binary.BigEndian.Uint32(data[4:]); version != formatVersion && version != 3 {
+		return 0, newFormatError(0, "pack version is %d; expected 2 or 3", version)
 	}
 	return int(binary.BigEndian.Uint32(data[8:])), nil
 }
