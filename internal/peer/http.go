@@ -128,9 +128,18 @@ func HandleCall[Input, Output any](n *Network, path string, handler func(ctx con
 	})
 }
 
+// serveMember checks each request, because a connection can outlast a membership.
+func (n *Network) serveMember(writer http.ResponseWriter, request *http.Request) {
+	if name := GetCallerName(request); n.isMember != nil && name != n.identity.name && !n.isMember(name) {
+		http.Error(writer, fmt.Sprintf("replica %s is not in the member table of replica %s", name, n.identity.name), http.StatusForbidden)
+		return
+	}
+	n.mux.ServeHTTP(writer, request)
+}
+
 func (n *Network) newHTTPServer() *http.Server {
 	return &http.Server{
-		Handler:           n.mux,
+		Handler:           http.HandlerFunc(n.serveMember),
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
 		ReadHeaderTimeout: serverIdleTimeout, // A pooled connection may wait this long for its first request.
 		IdleTimeout:       serverIdleTimeout,

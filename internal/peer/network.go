@@ -54,6 +54,9 @@ type Config struct {
 	// AddressOverrides maps a replica name to the HOST:PORT to dial in place of
 	// its Address.HostPort, for a replica behind NAT or a proxy.
 	AddressOverrides map[string]string
+	// IsMember, if set, selects the other replicas whose calls and bulk requests are
+	// served. A removed replica still has a valid certificate.
+	IsMember func(name string) bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -62,6 +65,7 @@ type Config struct {
 type Network struct {
 	identity  *identity
 	overrides map[string]string
+	isMember  func(name string) bool
 	logger    *slog.Logger
 
 	listener     net.Listener
@@ -92,6 +96,7 @@ func Listen(config Config) (*Network, error) {
 	n := &Network{
 		identity:     identity,
 		overrides:    config.AddressOverrides,
+		isMember:     config.IsMember,
 		logger:       config.Logger,
 		listener:     listener,
 		raftListener: newChannelListener(listener.Addr()),

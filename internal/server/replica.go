@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"causal.example/causal/internal/accounts"
@@ -39,6 +40,9 @@ type replica struct {
 	database *state.Database
 	accounts *accounts.Service
 	repo     *repo.Service
+
+	// startedNode is node for the peer port, which opens before node is set.
+	startedNode atomic.Pointer[consensus.Node]
 
 	// failures holds the first error that ends the replica.
 	failures chan error
@@ -113,7 +117,8 @@ func (r *replica) listenToPeers() error {
 		return err
 	}
 	r.network, err = peer.Listen(peer.Config{
-		ListenAddress: r.settings.Peer.Listen, Credentials: credentials, AddressOverrides: r.settings.Peer.AddressOverrides, Logger: r.logger,
+		ListenAddress: r.settings.Peer.Listen, Credentials: credentials, AddressOverrides: r.settings.Peer.AddressOverrides,
+		IsMember: r.isMember, Logger: r.logger,
 	})
 	if err != nil {
 		return err
@@ -123,6 +128,12 @@ func (r *replica) listenToPeers() error {
 		return fmt.Errorf("name is %q, but peer.certificate_file %s belongs to replica %q", r.settings.Name, r.settings.Peer.CertificateFile, name)
 	}
 	return nil
+}
+
+// isMember reports whether name is in the newest member table that this replica knows.
+func (r *replica) isMember(name string) bool {
+	node := r.startedNode.Load()
+	return node != nil && slices.ContainsFunc(node.GetStatus().Members, func(member consensus.MemberStatus) bool { return member.Name == name })
 }
 
 // joinCluster starts object replication and consensus, each of which needs the other.
@@ -142,6 +153,7 @@ func (r *replica) joinCluster() (err error) {
 	if err != nil {
 		return err
 	}
+	r.startedNode.Store(r.node)
 	r.addStop(func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 		defer cancel()

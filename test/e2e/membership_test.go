@@ -1,10 +1,15 @@
 package e2e_test
 
 import (
+	"fmt"
 	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 
+	"causal.example/causal/internal/config"
+	"causal.example/causal/internal/devcluster"
+	"causal.example/causal/internal/provision"
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -20,6 +25,16 @@ func addReplica(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.S
 	cluster.Restart(replica.Name)
 }
 
+// requestAdminToken calls the peer port of target with the peer key of caller.
+func requestAdminToken(t *testing.T, caller, target *devcluster.Replica) error {
+	t.Helper()
+	settings, err := config.Load(caller.ConfigPath)
+	requireSuccess(t, err)
+	settings.Name, settings.Peer.Listen = target.Name, target.PeerAddress
+	_, err = provision.RequestAdminToken(t.Context(), settings, "root")
+	return err
+}
+
 func TestClusterGrowsFromOneVoterAndOutlivesIt(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
@@ -32,7 +47,11 @@ func TestClusterGrowsFromOneVoterAndOutlivesIt(t *testing.T) {
 		t.Fatalf("expected three active voters in:\n%s", list)
 	}
 
+	requireSuccess(t, requestAdminToken(t, cluster.GetReplica("a"), cluster.GetReplica("b")))
 	newAdminShell(t, cluster, "b").Run("causald", "member", "remove", "a")
+	testcluster.WaitUntil(t, "replica b to refuse the key of a", func() bool {
+		return strings.Contains(fmt.Sprint(requestAdminToken(t, cluster.GetReplica("a"), cluster.GetReplica("b"))), "not in the member table")
+	})
 	waitForStatus(t, cluster.GetReplica("a").URL+"/healthz", http.StatusServiceUnavailable)
 	cluster.GetReplica("a").Kill()
 	cluster.WaitForLeader("c")
