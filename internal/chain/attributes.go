@@ -44,11 +44,16 @@ func readMatcher(history History, commit oid.ID) (*gitattr.Matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := make([]gitattr.File, len(entries))
-	for index, entry := range entries {
-		files[index].Path = entry.Path
-		if files[index].Content, err = history.ReadBlob(entry.Blob, gitattr.MaxFileSize+1); err != nil {
+	files := make([]gitattr.File, 0, len(entries))
+	totalSize := 0
+	for _, entry := range entries {
+		content, err := history.ReadBlob(entry.Blob, gitattr.MaxFileSize+1)
+		if err != nil {
 			return nil, err
+		}
+		files = append(files, gitattr.File{Path: entry.Path, Content: content})
+		if totalSize += len(content); totalSize > gitattr.MaxTotalSize {
+			break // NewMatcher refuses the files so far.
 		}
 	}
 	matcher, err := gitattr.NewMatcher(files)

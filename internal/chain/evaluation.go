@@ -33,6 +33,8 @@ type evaluation struct {
 	pushedLocks  orderedSet[FileID]
 	// searchedCommitCount counts against maxSearchedCommitsPerPush.
 	searchedCommitCount int
+	// retainedBytes counts against maxEvaluationBytes.
+	retainedBytes int
 
 	violations   []Violation
 	refusedFiles orderedSet[FileID]

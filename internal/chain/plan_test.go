@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/gitattr"
 	"causal.example/causal/internal/oid"
 )
 
@@ -141,6 +142,38 @@ func TestArchivedScopeAcceptsOnlyDeletions(t *testing.T) {
 
 func TestAttributesThatAreNotTextAreRefused(t *testing.T) {
 	runScript(t, "start\ncommit main Art/.gitattributes=*\x00.\x00a\npush admin main => invalid_attributes Art/.gitattributes UTF-8")
+}
+
+// repeatingHistory has one file any number of times, as a tree with repeated subtrees does.
+type repeatingHistory struct {
+	*memoryHistory
+	path string
+}
+
+func (h repeatingHistory) Diff(_, _ oid.ID, visit func(chain.Change) error) (err error) {
+	for err == nil {
+		err = visit(chain.Change{Path: h.path, NewBlob: oid.ID{1}})
+	}
+	return err
+}
+
+func TestAnEndlessChangeIsRefused(t *testing.T) {
+	driver := runScript(t, "start\ncommit main a.txt=t")
+	driver.rules.History = repeatingHistory{driver.history, strings.Repeat("a", filekey.MaxPathLength)}
+	if outcome := driver.Push("bob", []string{"main"}, nil); outcome.Cause != string(chain.CauseTooManyChanges) {
+		t.Errorf("outcome = %+v, expected %s", outcome, chain.CauseTooManyChanges)
+	}
+}
+
+func TestAttributeFilesHaveATotalSizeLimit(t *testing.T) {
+	comment := strings.Repeat("#", gitattr.MaxFileSize*3/4)
+	driver := runScript(t, "start")
+	for index, expectedCause := range []chain.Cause{"", "", chain.CauseInvalidAttributes} {
+		driver.Commit("main", []scenario.Change{{Path: fmt.Sprint(index, "/.gitattributes"), Content: comment}}, "")
+		if outcome := driver.Push("bob", []string{"main"}, nil); outcome.Cause != string(expectedCause) {
+			t.Errorf("outcome of file %d = %+v, expected %q", index, outcome, expectedCause)
+		}
+	}
 }
 
 func TestImportCreatesScopesBeforeTheirBranchesAndToleratesClashes(t *testing.T) {

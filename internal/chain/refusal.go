@@ -47,6 +47,8 @@ const (
 	// CauseNoDefaultBranch means that the branch would join DefaultScope before
 	// DefaultBranch was ever pushed.
 	CauseNoDefaultBranch Cause = "no_default_branch"
+	// CauseTooManyChanges means that the files changed up to Commit exceed the memory of an evaluation.
+	CauseTooManyChanges Cause = "too_many_changes"
 )
 
 // Causes that refuse a retract, besides CauseHeld.

@@ -8,6 +8,15 @@ import (
 	"causal.example/causal/internal/oid"
 )
 
+// A small pack can change any number of long paths, so an evaluation estimates
+// its memory. The limit allows about 3 million changed files in one commit.
+const (
+	maxEvaluationBytes = 1 << 30
+	// changeOverhead and retainedFileOverhead are the bytes per file besides its path and key.
+	changeOverhead       = 200
+	retainedFileOverhead = 1000
+)
+
 // step is the transition from parents to commit: either a new commit, or a
 // whole update from its old tip to its new tip.
 type step struct {
@@ -57,6 +66,7 @@ type parentChange struct {
 func (e *evaluation) checkStep(step *step) error {
 	var keys []filekey.Key
 	changesByKey := map[filekey.Key][]parentChange{}
+	changeBytes := 0
 	for parentIndex, parent := range step.parents {
 		if parent == step.commit {
 			continue
@@ -67,7 +77,8 @@ func (e *evaluation) checkStep(step *step) error {
 				keys = append(keys, key)
 			}
 			changesByKey[key] = append(changesByKey[key], parentChange{change, parentIndex})
-			return nil
+			changeBytes += changeOverhead + len(change.Path) + len(key)
+			return e.checkMemory(step, changeBytes)
 		})
 		if err != nil {
 			return err
@@ -84,11 +95,29 @@ func (e *evaluation) checkStep(step *step) error {
 		for parentIndex, parent := range step.parents {
 			change.parents[parentIndex] = snapshot{parent, revertChanges(result.entries, changesByKey[key], parentIndex)}
 		}
+		retainedCount := e.countRetainedFiles()
 		if err := e.checkFile(step, change); err != nil {
+			return err
+		}
+		if e.countRetainedFiles() > retainedCount {
+			e.retainedBytes += retainedFileOverhead + 2*len(key)
+		}
+		if err := e.checkMemory(step, changeBytes); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// countRetainedFiles counts the files that outlive their step with a chain or a violation.
+func (e *evaluation) countRetainedFiles() int { return len(e.chains) + len(e.violations) }
+
+// checkMemory refuses the push if the retained files and changeBytes exceed maxEvaluationBytes.
+func (e *evaluation) checkMemory(step *step, changeBytes int) error {
+	if e.retainedBytes+changeBytes <= maxEvaluationBytes {
+		return nil
+	}
+	return newRefusal(Violation{Cause: CauseTooManyChanges, Branch: step.branch.Branch, Scope: step.scope.Name, Commit: step.commit})
 }
 
 // revertChanges derives the entries of one parent from those of its child.

@@ -106,6 +106,10 @@ func refuseBranchViolation(violation chain.Violation) *api.Refusal {
 				shellescape.Quote("scope="+violation.ScopeChoices[0]), shellescape.Quote(violation.Branch)))
 	case chain.CauseArchivedScope:
 		return RefuseArchivedScope(violation.Scope)
+	case chain.CauseTooManyChanges:
+		return refuse(api.CodeTooLarge,
+			fmt.Sprintf("At commit %s, the push to branch %s exceeds the limit on changed files.", violation.Commit, violation.Branch),
+			"Split the change, and push it in several steps.")
 	case chain.CauseNoDefaultBranch:
 		return refuse(api.CodeConflict,
 			fmt.Sprintf("This repository has no branch %s yet, and it must come first.", api.DefaultBranch),

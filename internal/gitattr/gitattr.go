@@ -22,8 +22,12 @@ import (
 // FileName is the name of an attributes file.
 const FileName = ".gitattributes"
 
-// MaxFileSize is the limit on the size of an attributes file in bytes.
-const MaxFileSize = 4 << 20
+const (
+	// MaxFileSize is the limit on the size of an attributes file in bytes.
+	MaxFileSize = 4 << 20
+	// MaxTotalSize is the limit on the sum of the sizes of a tree's attributes files.
+	MaxTotalSize = 8 << 20
+)
 
 // State is the state of one attribute: a constant below, or "=" and a value.
 type State string
@@ -105,12 +109,16 @@ type assignment struct {
 // NewMatcher parses files. It returns a *FileError for one that is too large or
 // is not text. Like Git, it skips malformed lines.
 func NewMatcher(files []File) (*Matcher, error) {
+	totalSize := 0
 	linesByFile := make([][]line, len(files))
 	macros := map[string][]namedState{"binary": {{"merge", Unset}}}
 	for fileIndex, file := range files {
 		lines, err := parseFile(file)
 		if err != nil {
 			return nil, err
+		}
+		if totalSize += len(file.Content); totalSize > MaxTotalSize {
+			return nil, &FileError{file.Path, fmt.Sprintf("takes all attributes files together past the limit of %d bytes", MaxTotalSize)}
 		}
 		for _, line := range lines {
 			if !line.isMacro {

@@ -16,6 +16,9 @@ import (
 const (
 	// MaxRefNameLength is the limit on the length of a full ref name in bytes.
 	MaxRefNameLength = 1024
+	// MaxRefComponentLength is the limit on one component of a ref name in bytes. A
+	// client stores it in a file name of at most 255 bytes, with the suffix ".lock".
+	MaxRefComponentLength = 250
 	// MaxPushCommands is the limit on ref updates in one push.
 	MaxPushCommands = 200_000
 	// MaxPushOptions is the limit on push options in one push.

@@ -28,8 +28,8 @@ type PushRequest struct {
 }
 
 // ReadPushRequest reads a receive-pack request and leaves source at the start
-// of the pack. Ref names are only bounded in length: the caller validates them,
-// so that it can report a bad one in a status report.
+// of the pack. The caller validates the ref names, so that it can report a bad
+// one in a status report.
 func ReadPushRequest(source io.Reader) (*PushRequest, error) {
 	request := &PushRequest{}
 	reader := NewReader(source)
@@ -108,9 +108,6 @@ func parseCommand(line []byte) (command Command, err error) {
 	newText, ref, _ := bytes.Cut(rest, []byte(" "))
 	if len(ref) == 0 {
 		return command, newMalformedError("command %.120q does not have the form OLD NEW REF", line)
-	}
-	if len(ref) > MaxRefNameLength {
-		return command, newTooLargeError("ref name %.80q has %d bytes; the limit is %d", ref, len(ref), MaxRefNameLength)
 	}
 	command.Ref = string(ref)
 	if command.Old, err = parseID(oldText); err == nil {

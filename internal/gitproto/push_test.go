@@ -67,7 +67,6 @@ func TestReadPushRequestRefusesBadInput(t *testing.T) {
 		"no ref":           {[]string{formatCommand(""), FlushPacket}, ErrMalformed},
 		"sha256":           {[]string{formatCommand("refs/heads/a") + "\x00object-format=sha256", FlushPacket}, ErrMalformed},
 		"missing options":  {[]string{withOptions, FlushPacket}, ErrMalformed},
-		"long ref":         {[]string{formatCommand(strings.Repeat("a", MaxRefNameLength+1)), FlushPacket}, ErrTooLarge},
 		"too many options": {tooManyOptions, ErrTooLarge},
 		"too many refs":    {slices.Repeat([]string{formatCommand("refs/heads/a")}, MaxPushCommands+1), ErrTooLarge},
 	} {
@@ -88,7 +87,10 @@ func TestValidateRefNameAgreesWithGit(t *testing.T) {
 			t.Errorf("ValidateRefName(%q) = %v, but git check-ref-format gives %v", name, err, gitErr)
 		}
 	}
-	for _, name := range []string{"HEAD", "refs/stash", "heads/a/b"} {
+	for _, name := range []string{
+		"HEAD", "refs/stash", "heads/a/b",
+		"refs/heads/" + strings.Repeat("a", MaxRefComponentLength+1), "refs/heads" + strings.Repeat("/a", MaxRefNameLength/2),
+	} {
 		if ValidateRefName(name) == nil {
 			t.Errorf("ValidateRefName(%q) succeeded, expected an error", name)
 		}
@@ -127,7 +129,7 @@ func FuzzReadPushRequest(f *testing.F) {
 		}
 		for _, command := range request.Commands {
 			isUnsafe := !strings.HasPrefix(command.Ref, "refs/") || strings.ContainsAny(command.Ref, "\x00\n ")
-			if len(command.Ref) > MaxRefNameLength || isUnsafe && ValidateRefName(command.Ref) == nil {
+			if (len(command.Ref) > MaxRefNameLength || isUnsafe) && ValidateRefName(command.Ref) == nil {
 				t.Fatalf("accepted ref name %q", command.Ref)
 			}
 		}

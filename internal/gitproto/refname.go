@@ -21,6 +21,11 @@ func findRefNameDefect(name string) string {
 	if !strings.HasPrefix(name, "refs/") || strings.Count(name, "/") < 2 {
 		return "does not have the form refs/CATEGORY/NAME"
 	}
+	for component := range strings.SplitSeq(name, "/") {
+		if len(component) > MaxRefComponentLength {
+			return fmt.Sprintf("has a component of %d bytes; the limit is %d", len(component), MaxRefComponentLength)
+		}
+	}
 	for index := range len(name) {
 		if character := name[index]; character <= ' ' || strings.IndexByte("\x7f~^:?*[\\", character) >= 0 {
 			return fmt.Sprintf("contains %q", character)

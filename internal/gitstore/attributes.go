@@ -3,17 +3,28 @@ package gitstore
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/gitstore/object"
 	"causal.example/causal/internal/oid"
 )
 
-// MaxAttributeFileCount is the limit on the .gitattributes files of a commit.
-const MaxAttributeFileCount = 100_000
+const (
+	// MaxAttributeFileCount is the limit on the .gitattributes files of a commit.
+	MaxAttributeFileCount = 100_000
+	// maxAttributeListingBytes bounds the memory of a search, which lists each file
+	// once for every directory above it.
+	maxAttributeListingBytes = 256 << 20
+	// listedFileOverhead is the size of a File without the bytes of its path.
+	listedFileOverhead = 48
 
-const attributesFileName = ".gitattributes"
+	attributesFileName = ".gitattributes"
+)
+
+var errAttributeListingTooLarge = newInvalidError("the %s files are too many for the depth of their directories", attributesFileName)
 
 // ListAttributeFiles returns the regular files of commit that are named
 // .gitattributes, in tree order. The result is memoized for every subtree, so a
@@ -24,7 +35,16 @@ func (r *Reader) ListAttributeFiles(ctx context.Context, commit oid.ID) ([]File,
 		return nil, err
 	}
 	search := attributeSearch{reader: r, ctx: ctx, workerSlots: make(chan struct{}, getBulkWorkerCount())}
-	return search.listFiles(tree, 0)
+	files, err := search.listFiles(tree, 0)
+	// This is at least listedBytes of any search, so the outcome does not depend on what is cached.
+	byteCount := 0
+	for _, file := range files {
+		byteCount += strings.Count(file.Path, "/") * (listedFileOverhead + len(file.Path))
+	}
+	if byteCount > maxAttributeListingBytes {
+		return nil, errAttributeListingTooLarge
+	}
+	return files, err
 }
 
 type attributeSearch struct {
@@ -33,6 +53,8 @@ type attributeSearch struct {
 	workerSlots chan struct{}
 	// results repeats the cache, which may evict the subtrees of a tree bomb. It maps oid.ID to []File.
 	results sync.Map
+	// listedBytes is the size of the files that were copied from a subtree's result to its parent's.
+	listedBytes atomic.Int64
 }
 
 // attributeSource is an entry that is an attributes file, or a subtree that may have some.
@@ -71,7 +93,11 @@ func (s *attributeSearch) listFiles(tree oid.ID, directoryLength int) ([]File, e
 			return nil, newInvalidError("tree %s has more than %d %s files", tree, MaxAttributeFileCount, attributesFileName)
 		}
 		for _, file := range source.files {
-			files = append(files, File{Path: source.prefix + file.Path, Entry: file.Entry})
+			file.Path = source.prefix + file.Path
+			if source.prefix != "" && s.listedBytes.Add(int64(listedFileOverhead+len(file.Path))) > maxAttributeListingBytes {
+				return nil, errAttributeListingTooLarge
+			}
+			files = append(files, file)
 		}
 	}
 	s.results.Store(tree, files)

@@ -7,14 +7,17 @@ import (
 
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/gitstore/object"
+	"causal.example/causal/internal/gitstore/pack"
 	"causal.example/causal/internal/oid"
 )
 
 // A few trees that each list the next one many times expand to billions of paths.
-// A walk may visit WalkAllowance entries, plus MaxWalkRatio for each entry of a distinct tree.
+// A walk may visit WalkAllowance entries, plus MaxWalkRatio for each entry of a distinct tree,
+// and MaxWalkLength entries in any case.
 const (
 	WalkAllowance = 1 << 20
 	MaxWalkRatio  = 1000
+	MaxWalkLength = pack.MaxObjectCount
 )
 
 // Change is a file whose ID or mode differs between two trees.
@@ -59,6 +62,7 @@ type differ struct {
 	visit         func(Change) error
 	distinctTrees idSet
 	budget        int64 // entries that may still be visited
+	visitedCount  int
 }
 
 func (r *Reader) newDiffer(ctx context.Context, visit func(Change) error) *differ {
@@ -97,6 +101,9 @@ func (d *differ) diffTrees(oldID, newID oid.ID, directory []byte) error {
 			return err
 		} else if d.budget < 0 {
 			return newInvalidError("at %.100q, repeated subtrees expand to more than %d times their stored entries", path, MaxWalkRatio)
+		}
+		if d.visitedCount++; d.visitedCount > MaxWalkLength {
+			return newInvalidError("two trees differ in more than %d entries", MaxWalkLength)
 		}
 		if entry.Mode == object.ModeTree {
 			return d.diffTrees(change.Old.ID, change.New.ID, append(path, '/'))

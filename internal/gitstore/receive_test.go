@@ -226,6 +226,23 @@ func TestTreeBombsEndInErrors(t *testing.T) {
 	}
 }
 
+func TestManyAttributeFilesBelowADeepDirectoryAreRefused(t *testing.T) {
+	t.Parallel()
+	incoming := newTestRepository(t).NewIncoming()
+	write := func(entry pack.Entry) oid.ID { return must(incoming.WriteObject(entry.Type, entry.Data)) }
+	tree := write(newTree(object.ModeFile, write(newBlob("")), ".gitattributes"))
+	for range 12 {
+		tree = write(newTree(object.ModeTree, tree, "a", "b"))
+	}
+	for range 300 {
+		tree = write(newTree(object.ModeTree, tree, "directory"))
+	}
+	commit := must(incoming.WriteCommit(newTestCommit(tree)))
+	if _, err := incoming.ListAttributeFiles(t.Context(), commit); !errors.Is(err, errAttributeListingTooLarge) {
+		t.Errorf("ListAttributeFiles returned %v", err)
+	}
+}
+
 func TestEditTreeReportsPathConflicts(t *testing.T) {
 	t.Parallel()
 	incoming := newTestRepository(t).NewIncoming()

@@ -70,6 +70,9 @@ func (h *Handler) writeError(call *exchange, err error) {
 	header.Del("Content-Encoding")
 	if status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", `Basic realm="causal", charset="UTF-8"`)
+		if call.dialect == dialectLFS {
+			header.Set("LFS-Authenticate", `Basic realm="causal"`)
+		}
 	}
 	// Git and Git LFS print the message to a terminal as it is.
 	refusal.Message = gitproto.SanitizeMessage(refusal.Message)

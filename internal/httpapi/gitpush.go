@@ -18,6 +18,8 @@ const (
 	// maxDiscardedPackSize limits how much of a refused push is read and
 	// discarded. Git reads no reply before it has sent the whole pack.
 	maxDiscardedPackSize = 16 << 30
+	// maxExplainedRefs is the number of refs whose reason repeats the refusal's first line.
+	maxExplainedRefs = 1000
 )
 
 // receivePack answers 200 once it has the command list: Git shows a refusal
@@ -106,6 +108,9 @@ func buildReport(commands []gitproto.Command, messages []string, refusal *api.Re
 		report.Messages = append([]string{refusal.Message}, messages...)
 	}
 	for index, command := range commands {
+		if refusal != nil && index == maxExplainedRefs {
+			reason = string(refusal.Code) + ": see above"
+		}
 		report.Refs[index] = gitproto.RefStatus{Ref: command.Ref, Reason: reason}
 	}
 	return report

@@ -19,6 +19,9 @@ const (
 	maxSmallBodySize = 256 << 10
 	// maxBatchBodySize is the limit on a JSON body that lists files or objects.
 	maxBatchBodySize = 32 << 20
+	// maxJSONValueCount is the limit on the values of a body. It bounds the decoded
+	// size, which is up to 40 times the length of a list of empty values.
+	maxJSONValueCount = 1_000_000
 	// minCompressedSize is the size from which a JSON reply is compressed.
 	minCompressedSize = 4 << 10
 
@@ -92,6 +95,9 @@ func withJSONBody[Request any](h *Handler, sizeLimit int64, handle func(*exchang
 			if !utf8.Valid(body) {
 				return api.Refusef(api.CodeInvalid, "The request's body is not valid UTF-8.")
 			}
+			if len(body) > maxJSONValueCount && countJSONValues(body) > maxJSONValueCount {
+				return api.Refusef(api.CodeTooLarge, "The request's body exceeds the limit of %d JSON values.", maxJSONValueCount)
+			}
 			if len(body) > 0 {
 				if err := json.Unmarshal(body, &request); err != nil {
 					return api.Refusef(api.CodeInvalid, "The request's body is not the expected JSON: %.300s.", err.Error())
@@ -100,6 +106,22 @@ func withJSONBody[Request any](h *Handler, sizeLimit int64, handle func(*exchang
 			return handle(call, request)
 		})
 	}
+}
+
+// countJSONValues counts the values of text that contain no other value.
+func countJSONValues(text []byte) int {
+	count, isInString := 1, false
+	for index := 0; index < len(text); index++ {
+		switch character := text[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case character == ',' && !isInString:
+			count++
+		}
+	}
+	return count
 }
 
 // serveQuery returns a handler for a read, whose reply may be stale.

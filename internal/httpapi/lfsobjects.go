@@ -93,10 +93,10 @@ func parseLFSObjectID(text string) (blobstore.ID, error) {
 }
 
 func (h *Handler) planTransfers(call *exchange, request batchRequest) (batchReply, error) {
-	reply := batchReply{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchResult, len(request.Objects))}
 	if err := request.validate(); err != nil {
-		return reply, err
+		return batchReply{}, err
 	}
+	reply := batchReply{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchResult, len(request.Objects))}
 	// objects[index] is answered in results[index].
 	var objects []blobstore.Object
 	var results []*batchResult

@@ -3,7 +3,9 @@ package httpapi
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/state"
@@ -16,6 +18,10 @@ const lockChunkSize = 128
 // lockChunk is a run of elements of a JSON array of locks.
 type lockChunk struct {
 	files []*state.VersionedFile
+
+	// hasExactPaths keeps the control characters of paths. git lfs locks would
+	// print them to another user's terminal.
+	hasExactPaths bool
 
 	// holders returns the sorted logins that hold files.
 	holders func() []string
@@ -70,10 +76,20 @@ func (c *lockChunk) encodeText() ([]byte, error) {
 	locks := make([]*api.Lock, len(c.files))
 	for index, file := range c.files {
 		locks[index] = file.RenderLock(file.Scope)
+		if !c.hasExactPaths {
+			locks[index].Path = strings.Map(replaceControlCharacter, file.Path)
+		}
 	}
 	var text bytes.Buffer
 	err := newJSONEncoder(&text).Encode(locks)
 	return bytes.Trim(text.Bytes(), "[]\n"), err
+}
+
+func replaceControlCharacter(character rune) rune {
+	if unicode.IsControl(character) {
+		return unicode.ReplacementChar
+	}
+	return character
 }
 
 // lockArray is one member of a reply whose value is an array of locks.

@@ -57,6 +57,9 @@ func (h *Handler) listLocks(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	for _, chunk := range chunks {
+		chunk.hasExactPaths = true
+	}
 	call.markStale(isStale)
 	return h.writeLockList(call, "", lockArray{"locks", chunks})
 }

@@ -75,6 +75,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"GET " + repositoryRoot + "/diverged", accessRead, gates.batch, serveQuery(h.listDiverged)},
 		{"GET " + repositoryRoot + "/audit", accessRead, gates.batch, serveQuery(h.listAudit)},
 
+		{lfsRoot + "/", accessUser, gates.small, refuseUnknownRoute},
 		{gitRoot + "/", accessUser, gates.small, refuseUnknownRoute},
 		{apiRoot + "/", accessUser, gates.small, refuseUnknownRoute},
 	}

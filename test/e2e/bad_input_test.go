@@ -45,8 +45,10 @@ func (p *packBuilder) addCommit(fileName string, blob oid.ID) oid.ID {
 	return p.addObject("commit", fmt.Sprintf("tree %s\nauthor A <a@example.com> 1 +0000\ncommitter A <a@example.com> 1 +0000\n\nTest\n", tree))
 }
 
-func (p *packBuilder) encodePack() string {
-	pack := append(binary.BigEndian.AppendUint32([]byte("PACK\x00\x00\x00\x02"), p.entryCount), p.entries.Bytes()...)
+func (p *packBuilder) encodePack() string { return p.encodeVersion(2) }
+
+func (p *packBuilder) encodeVersion(version byte) string {
+	pack := append(binary.BigEndian.AppendUint32(append([]byte("PACK\x00\x00\x00"), version), p.entryCount), p.entries.Bytes()...)
 	checksum := sha1.Sum(pack)
 	return string(pack) + string(checksum[:])
 }
@@ -100,12 +102,22 @@ func TestBadPacksAreRefusedAndChangeNothing(t *testing.T) {
 	requireRefusal(incompleteTip, incomplete.encodePack(), oid.ID{0xab}.String())
 	bombTip, bomb := buildDeltaBomb()
 	requireRefusal(bombTip, bomb, "limit")
-	for _, ref := range []string{"refs/heads/../main", "HEAD", "refs/heads/a.lock", "refs/heads/main/child"} {
+	for _, ref := range []string{"refs/heads/../main", "HEAD", "refs/heads/a.lock", "refs/heads/main/child", "refs/heads/" + strings.Repeat("a", 2000)} {
 		requireContains(t, fixture.pushRawPack(ref, tip, pack), "ng "+ref+" ")
 	}
 
 	requireEqual(t, "refs", clone.RunGit("ls-remote", "origin"), refsBefore)
 	requireContains(t, fixture.pushRawPack("refs/tags/control", tip, pack), "ok refs/tags/control")
+}
+
+func TestPacksOfVersionsTwoAndThreeAreRead(t *testing.T) {
+	fixture := newHTTPFixture(t)
+	var builder packBuilder
+	// The blob makes the pack large enough to be stored as it arrived.
+	tip := builder.addCommit("file", builder.addObject("blob", strings.Repeat("text\n", 1<<20)))
+	requireContains(t, fixture.pushRawPack("refs/tags/v4", tip, builder.encodeVersion(4)), "ng refs/tags/v4 ", "version is 4")
+	requireContains(t, fixture.pushRawPack("refs/tags/v3", tip, builder.encodeVersion(3)), "ok refs/tags/v3")
+	fixture.Clone("bob", "b", "--config=protocol.version=0").RunGit("cat-file", "-e", "v3:file")
 }
 
 func TestAPushWithoutItsLFSObjectIsRefused(t *testing.T) {
@@ -152,6 +164,11 @@ func TestMalformedJSONIsRefusedAndLocksNothing(t *testing.T) {
 	}
 	oversized := formatLockBody("a.umap", "refs/heads/main") + strings.Repeat(" ", 300<<10)
 	fixture.sendRequest("alice", http.MethodPost, url, oversized).expect(t, http.StatusRequestEntityTooLarge, "limit")
+	manyValues := `{"operation": "download", "objects": [` + strings.Repeat("{},", 1_000_000) + "{}]}"
+	fixture.sendRequest("alice", http.MethodPost, fixture.getLFSURL("b")+"/objects/batch", manyValues).expect(t, http.StatusRequestEntityTooLarge, "JSON values")
+	manyCommas := `{"operation": "download", "note": "\"` + strings.Repeat(",", 1_000_001) + `"}`
+	fixture.sendRequest("alice", http.MethodPost, fixture.getLFSURL("b")+"/objects/batch", manyCommas).expect(t, http.StatusOK)
+	fixture.sendRequest("alice", http.MethodGet, url+"/absent", "").expect(t, http.StatusNotFound, `"message":`)
 	fixture.sendRequest("alice", http.MethodGet, url+"?limit=-1", "").expect(t, http.StatusUnprocessableEntity, "limit")
 	fixture.sendRequest("alice", http.MethodGet, url+"?cursor=abc", "").expect(t, http.StatusUnprocessableEntity, "Cursor")
 	fixture.sendRequest("alice", http.MethodPost, fixture.getLFSURL("b")+"/objects/batch", `{"operation": "delete"}`).expect(t, http.StatusUnprocessableEntity, "delete")

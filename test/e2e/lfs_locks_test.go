@@ -155,3 +155,10 @@ func TestAListReflectsEveryAcknowledgedChangeAtAnotherReplica(t *testing.T) {
 		requireLockCount(0)
 	}
 }
+
+func TestAStockLockListPrintsNoControlCharacters(t *testing.T) {
+	fixture := newHTTPFixture(t)
+	fixture.lockPaths("alice", "main", "a\x1b[2J\nb.umap")
+	requireContains(t, fixture.Clone("bob", "b").RunGit("lfs", "locks"), "a\ufffd[2J\ufffdb.umap")
+	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("b")+"/locks", "").expect(t, http.StatusOK, `"a\u001b[2J\nb.umap"`)
+}
