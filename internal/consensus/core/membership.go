@@ -279,15 +279,18 @@ func (c *Core) checkOwnMembership() {
 	}
 }
 
-// isVoteStillNeeded reports whether this replica was removed and the only remaining voter could forget
-// that in a crash. That voter would return to a table in which it is no majority by itself.
+// isVoteStillNeeded reports whether this replica was removed and no majority of the remaining voters has
+// stored that commit. A crash would return them to the old table, in which an erased log is a lost disk.
 func (c *Core) isVoteStillNeeded() bool {
-	voterIDs := getVoterIDs(c.knownTable)
-	if len(voterIDs) != 1 || findMemberByName(c.knownTable, c.name) != nil {
-		return false
+	return findMemberByName(c.knownTable, c.name) == nil && getMajorityValue(getVoterIDs(c.knownTable), c.getDurableCommit) < c.knownTable.Index
+}
+
+// getDurableCommit returns the stored commit index that another member last reported, or 0.
+func (c *Core) getDurableCommit(memberID uint64) uint64 {
+	if peer := c.getPeerByID(memberID); peer != nil {
+		return peer.ping.GetDurableCommit()
 	}
-	voter := c.getPeerByID(voterIDs[0])
-	return voter == nil || voter.ping.GetDurableCommit() < c.knownTable.Index
+	return 0
 }
 
 // isActive reports whether the applied table lists this replica as caught up.

@@ -72,30 +72,39 @@ func TestSurvivorsLearnOfACommittedRemovalFromTheRemovedReplica(t *testing.T) {
 	}
 }
 
-// Replica b learns that its removal is committed, and the power fails before a has stored that commit
-// index. Replica a then needs the vote of b once more.
-func TestLastVoterSurvivesAPowerLossAfterTheRemovalOfTheOther(t *testing.T) {
+// A voter learns that its removal is committed, and the power fails before the others have stored that
+// commit index. They lose as many disks as the new table tolerates, and need its vote once more.
+func TestRemovedVoterStaysUntilTheOthersHaveStoredItsRemoval(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, getLogOutput(t), "a", "b")
-	if err := runWorld(w, func() {
-		w.formCluster(w.replicas)
-		w.runFor(time.Second)
-		a, b := w.replicas[0], w.replicas[1]
-		a.syncDelay = 200 * time.Millisecond
-		a.process.handleInput(func() { a.process.core.RemoveMember("b", func(_ uint64, err error) { requireNoError(err) }) })
-		w.requireWithin(time.Second, "b knows of its removal", func() bool { return len(b.process.core.GetKnownTable().Members) == 1 })
-		w.runFor(20 * time.Millisecond)
-		a.syncDelay = 0
-		a.cutPower()
-		b.cutPower()
-		w.runFor(time.Second)
-		a.startProcess()
-		b.startProcess()
-		w.waitUntilReady(w.replicas[:1])
-		w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
-		w.requireWithin(time.Second, "b has left", func() bool { return b.getStatus().Err != nil })
-	}); err != nil {
-		t.Fatal(err)
+	for _, names := range [][]string{{"a", "b"}, {"a", "b", "c", "d"}} {
+		w := newWorld(1, getLogOutput(t), names...)
+		if err := runWorld(w, func() {
+			w.formCluster(w.replicas)
+			w.runFor(time.Second)
+			a, survivors, removed := w.replicas[0], w.replicas[:len(names)-1], w.replicas[len(names)-1]
+			for _, r := range survivors {
+				r.syncDelay = 200 * time.Millisecond
+			}
+			a.process.handleInput(func() { a.process.core.RemoveMember(removed.name, func(_ uint64, err error) { requireNoError(err) }) })
+			w.requireWithin(time.Second, "the removal is known", func() bool { return len(removed.process.core.GetKnownTable().Members) == len(survivors) })
+			w.runFor(20 * time.Millisecond)
+			for _, r := range w.replicas {
+				r.cutPower()
+				r.syncDelay = 0
+			}
+			for _, r := range survivors[:(len(survivors)-1)/2] {
+				r.disk = newDisk()
+			}
+			w.runFor(time.Second)
+			for _, r := range w.replicas {
+				r.startProcess()
+			}
+			w.waitUntilReady(survivors)
+			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
+			w.requireWithin(time.Second, "the removed voter has left", func() bool { return removed.getStatus().Err != nil })
+		}); err != nil {
+			t.Errorf("%d voters: %v", len(names), err)
+		}
 	}
 }
 
