@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"causal.example/causal/internal/timing"
 )
 
 // sendWhileProbing makes one attempt, which ends early if its replica is paused.
@@ -29,12 +31,7 @@ func (c *Client) startProbing(ctx context.Context, replicaURL string, cancel con
 	ctx, stop = context.WithCancel(ctx)
 	isWorkingAlternative := func(otherURL string) bool { return otherURL != replicaURL && c.probeReplica(ctx, otherURL) }
 	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(c.config.ProbeTimeout / 2):
-			}
+		for timing.Sleep(ctx, c.config.ProbeTimeout/2) {
 			if !c.probeReplica(ctx, replicaURL) && slices.ContainsFunc(c.config.ReplicaURLs, isWorkingAlternative) {
 				cancel(fmt.Errorf("no response to a probe within %v", c.config.ProbeTimeout))
 				return

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -183,13 +184,8 @@ func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string) e
 				return failure
 			}
 		}
-		if time.Until(deadline) < delay {
+		if time.Until(deadline) < delay || !timing.Sleep(ctx, delay) {
 			return failure
-		}
-		select {
-		case <-ctx.Done():
-			return failure
-		case <-time.After(delay):
 		}
 	}
 }

@@ -59,13 +59,13 @@ type FileReport struct {
 	NextCommand string `json:"next_command,omitempty"`
 }
 
-// isStranded reports an edit that cannot land as it is.
-func (f FileReport) isStranded() bool {
+// isUnpushableEdit reports an edit that cannot land as it is.
+func (f FileReport) isUnpushableEdit() bool {
 	return f.State == StateConflict || (f.State == StateHeld && f.Change != ChangeNone && !f.IsSafeToPush)
 }
 
-// refuseStranded explains why an edit cannot land.
-func (f FileReport) refuseStranded() *api.Refusal {
+// refuseUnpushableEdit explains why an edit cannot land.
+func (f FileReport) refuseUnpushableEdit() *api.Refusal {
 	name := explain.FormatName(f.Path)
 	cure := "Save your version and make the branch pushable:  git causal rescue " + explain.QuotePaths(f.Path)
 	var refusal *api.Refusal
@@ -138,7 +138,7 @@ func (s *Session) checkFiles(ctx context.Context, branch api.Branch, baseRevisio
 	return statuses, isStale, nil
 }
 
-// assessChanges returns the server's verdict on each changed file.
+// assessChanges returns the server's assessment of each changed file.
 func (s *Session) assessChanges(ctx context.Context) ([]FileReport, error) {
 	files, err := s.scanChanges(ctx)
 	if err != nil || len(files) == 0 {

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/lockview"
+	"causal.example/causal/internal/timing"
 )
 
 // watchIdleTimeout ends a watch that has missed several of the server's keep-alives.
@@ -86,7 +87,7 @@ func (s *Session) WatchLocks(ctx context.Context, options LocksOptions, report f
 		if ctx.Err() == nil && err != nil && !isOffline(err) {
 			return err
 		}
-		if !sleep(ctx, reconnectDelay) {
+		if !timing.Sleep(ctx, reconnectDelay) {
 			return nil
 		}
 	}

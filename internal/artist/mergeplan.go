@@ -58,8 +58,8 @@ type mergedFile struct {
 	status                         api.FileStatus
 }
 
-// verdict is the result that the chain rule expects for a mergedFile.
-type verdict struct {
+// resolution is the result that the chain rule expects for a mergedFile.
+type resolution struct {
 	// file is nil to keep the merge's result.
 	file        *workcopy.File
 	link        *api.Link
@@ -74,14 +74,14 @@ func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared merg
 	if err != nil {
 		return plan, err
 	}
-	verdicts := make([]verdict, len(files))
+	resolutions := make([]resolution, len(files))
 	advance, finish := s.reporter.StartProgress("Comparing versions", len(files))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxChainRequests)
 	for index, file := range files {
 		group.Go(func() (err error) {
 			defer advance()
-			verdicts[index], err = s.judgeFile(groupContext, merge, shared, file)
+			resolutions[index], err = s.resolveFile(groupContext, merge, shared, file)
 			return err
 		})
 	}
@@ -90,13 +90,13 @@ func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared merg
 	isUnmergeable := map[filekey.Key]bool{}
 	for index, file := range files {
 		isUnmergeable[filekey.FromPath(file.ours.Path)] = true
-		plan.add(file, verdicts[index])
+		plan.add(file, resolutions[index])
 	}
 	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.conflicts), func(path string) bool { return isUnmergeable[filekey.FromPath(path)] })
 	return plan, err
 }
 
-func (p *mergePlan) add(file mergedFile, result verdict) {
+func (p *mergePlan) add(file mergedFile, result resolution) {
 	p.isOverwrite = p.isOverwrite || result.isOverwrite
 	if result.isUndecided {
 		p.undecidedPaths = append(p.undecidedPaths, file.ours.Path)
@@ -165,24 +165,24 @@ func (s *Session) listUnmergeableFiles(ctx context.Context, merge pendingMerge, 
 	return files, nil
 }
 
-// judgeFile keeps the later link. Content from another scope is an edit, which
+// resolveFile keeps the later link. Content from another scope is an edit, which
 // needs the lock.
-func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared mergeContext, file mergedFile) (verdict, error) {
+func (s *Session) resolveFile(ctx context.Context, merge pendingMerge, shared mergeContext, file mergedFile) (resolution, error) {
 	head := file.status.Head
 	if !file.isConflict && file.result.ID != file.ours.ID && file.result.ID != file.theirs.ID {
 		// The user's own resolution is an edit to keep, unless it is Git's conflict text.
 		content, err := s.workingCopy.ReadSmallFile(ctx, file.result, lfspointer.MaxConflictSize)
 		if err != nil || !lfspointer.HasConflictMarkers(content) {
-			return verdict{}, err
+			return resolution{}, err
 		}
 		file.isConflict = true
 	}
 	if !file.isConflict && formatID(file.result.ID) == head.Content && (shared.source == nil || file.theirs.ID == file.ancestor.ID) {
-		return verdict{}, nil
+		return resolution{}, nil
 	}
 	links, err := s.readLinks(ctx, shared.branch.Scope, file.ours.Path)
 	if err != nil {
-		return verdict{}, err
+		return resolution{}, err
 	}
 	if len(links) == 0 {
 		links = linkList{*head} // A file without a record has only link 0.
@@ -191,7 +191,7 @@ func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared merg
 	theirPosition, theirError := s.findPosition(ctx, links, merge.theirs, file.theirs.ID)
 	baseFile, baseError := s.workingCopy.LookUpFile(s.base, file.ours.Path)
 	if err := cmp.Or(ourError, theirError, baseError); err != nil {
-		return verdict{}, err
+		return resolution{}, err
 	}
 	isTheirChange := file.theirs.ID != file.ancestor.ID
 	// The chain cannot order an edit that it has not accepted.
@@ -201,42 +201,42 @@ func (s *Session) judgeFile(ctx context.Context, merge pendingMerge, shared merg
 	isOurEdit, isTheirEdit := isUnknownEdit(baseFile.ID, file.ours.ID), isUnknownEdit(file.ancestor.ID, file.theirs.ID)
 	switch {
 	case isOurEdit && !isTheirEdit:
-		return verdict{file: &file.ours}, nil
+		return resolution{file: &file.ours}, nil
 	case theirPosition > ourPosition && !isOurEdit:
-		return verdict{file: &file.theirs, link: &links[theirPosition]}, nil
+		return resolution{file: &file.theirs, link: &links[theirPosition]}, nil
 	case isTheirChange && shared.source != nil:
-		return s.judgeForeignEdit(ctx, shared, file, theirPosition)
+		return s.resolveForeignEdit(ctx, shared, file, theirPosition)
 	case ourPosition > theirPosition && !isTheirEdit:
-		return verdict{file: &file.ours, link: &links[ourPosition]}, nil
+		return resolution{file: &file.ours, link: &links[ourPosition]}, nil
 	case file.isConflict:
 		return applyChoice(shared, file), nil
 	}
-	return verdict{}, nil
+	return resolution{}, nil
 }
 
-// judgeForeignEdit decides a file that the source changed in its own scope.
-func (s *Session) judgeForeignEdit(ctx context.Context, shared mergeContext, file mergedFile, theirPosition int) (verdict, error) {
+// resolveForeignEdit decides a file that the source changed in its own scope.
+func (s *Session) resolveForeignEdit(ctx context.Context, shared mergeContext, file mergedFile, theirPosition int) (resolution, error) {
 	sourceLinks, err := s.readLinks(ctx, shared.source.Scope, file.theirs.Path)
 	switch {
 	case err != nil:
-		return verdict{}, err
+		return resolution{}, err
 	case sourceLinks.isLater(file.theirs.ID, file.ours.ID):
-		return verdict{file: &file.theirs, needsLock: true}, nil
+		return resolution{file: &file.theirs, needsLock: true}, nil
 	case file.ours.ID == file.ancestor.ID && file.status.Head.Index == 0:
 		// The change predates the source's chain, and this scope has no edit to lose.
-		return verdict{file: &file.theirs, needsLock: true, isOverwrite: !file.ours.ID.IsZero()}, nil
+		return resolution{file: &file.theirs, needsLock: true, isOverwrite: !file.ours.ID.IsZero()}, nil
 	case file.ours.ID != file.ancestor.ID && theirPosition != offChain:
-		return verdict{file: &file.ours}, nil
+		return resolution{file: &file.ours}, nil
 	}
 	return applyChoice(shared, file), nil
 }
 
-func applyChoice(shared mergeContext, file mergedFile) verdict {
+func applyChoice(shared mergeContext, file mergedFile) resolution {
 	switch {
 	case shared.keepsOurs.Match(file.ours.Path):
-		return verdict{file: &file.ours}
+		return resolution{file: &file.ours}
 	case shared.takesTheirs.Match(file.ours.Path):
-		return verdict{file: &file.theirs, needsLock: true, isOverwrite: true}
+		return resolution{file: &file.theirs, needsLock: true, isOverwrite: true}
 	}
-	return verdict{isUndecided: true}
+	return resolution{isUndecided: true}
 }

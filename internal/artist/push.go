@@ -11,17 +11,6 @@ import (
 	"causal.example/causal/internal/workcopy"
 )
 
-const (
-	submitRefPrefix = "refs/for/"
-	branchRefPrefix = "refs/heads/"
-	// submittedPrefix precedes the new revision in the server's reply to a submit.
-	submittedPrefix = "submitted as "
-	// releasedPrefix precedes a count that the result of Submit spells out.
-	releasedPrefix = "Locks released: "
-	// createdScopePrefix precedes a scope's name, which the command's result has if it asked for the scope.
-	createdScopePrefix = "Created scope "
-)
-
 // push sends request to the replica that answered last, and returns the revision
 // that the commit became.
 func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
@@ -40,14 +29,15 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 		return oid.Zero, parseRefusedPush(result)
 	}
 	revision := request.Commit
-	namesScope := slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, "scope=") })
+	// The command's own result names the released locks, and a scope that it asked for.
+	namesScope := slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, api.PushOptionScope+"=") })
 	var notices []string
 	for _, message := range result.Messages {
-		if submitted, isRevision := strings.CutPrefix(message, submittedPrefix); isRevision {
+		if submitted, isRevision := strings.CutPrefix(message, api.SubmittedPrefix); isRevision {
 			if revision, err = oid.Parse(submitted); err != nil {
 				return oid.Zero, err
 			}
-		} else if !strings.HasPrefix(message, releasedPrefix) && (!namesScope || !strings.HasPrefix(message, createdScopePrefix)) {
+		} else if !strings.HasPrefix(message, api.ReleasedPrefix) && (!namesScope || !strings.HasPrefix(message, api.CreatedScopePrefix)) {
 			notices = append(notices, message)
 		}
 	}
@@ -68,9 +58,9 @@ func parseRefusedPush(result workcopy.PushResult) *api.Refusal {
 // pushToBranch submits request.Commit to branch, or creates the branch. After
 // an accepted push the remote-tracking ref contains the resulting revision.
 func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request workcopy.PushRequest) (oid.ID, error) {
-	request.Ref = submitRefPrefix + branch.Name
+	request.Ref = api.SubmitRefPrefix + branch.Name
 	if branch.Tip == "" {
-		request.Ref = branchRefPrefix + branch.Name
+		request.Ref = api.BranchRefPrefix + branch.Name
 	}
 	revision, err := s.push(ctx, request)
 	if err != nil {

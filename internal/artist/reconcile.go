@@ -161,8 +161,8 @@ func (s *Session) connect(ctx context.Context) (contact, error) {
 func (s *Session) reportConflicts(ctx context.Context) error {
 	files, err := s.assessChanges(ctx)
 	for _, file := range files {
-		if file.isStranded() {
-			s.reporter.Notify(Notice{Kind: NoticeConflict, Path: file.Path, Message: file.refuseStranded().Message})
+		if file.isUnpushableEdit() {
+			s.reporter.Notify(Notice{Kind: NoticeConflict, Path: file.Path, Message: file.refuseUnpushableEdit().Message})
 		}
 	}
 	return err

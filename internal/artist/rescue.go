@@ -82,7 +82,7 @@ func (s *Session) selectRescuedPaths(ctx context.Context, arguments []string) ([
 	isChanged, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
 	for _, report := range reports {
 		isChanged[filekey.FromPath(report.Path)] = true
-		if report.isStranded() && (len(selectors) == 0 || matcher.Match(report.Path)) {
+		if report.isUnpushableEdit() && (len(selectors) == 0 || matcher.Match(report.Path)) {
 			selected.add(report.Path)
 		}
 	}
@@ -116,10 +116,10 @@ func (s *Session) saveEdits(ctx context.Context, paths []string) (branch, revisi
 		return "", "", err
 	}
 	branch = fmt.Sprintf("%s%s/%s-%.8s", rescuePrefix, s.credentials.GetAccountName(), commit.Committer.Time.Format(time.DateOnly), saved)
-	if _, err := s.push(ctx, workcopy.PushRequest{Commit: saved, Ref: branchRefPrefix + branch, Options: []string{"scope=" + branch}}); err != nil {
+	if _, err := s.push(ctx, workcopy.PushRequest{Commit: saved, Ref: api.BranchRefPrefix + branch, Options: []string{api.PushOptionScope + "=" + branch}}); err != nil {
 		return "", "", err
 	}
-	return branch, saved.String(), s.workingCopy.Git.Run(ctx, "update-ref", branchRefPrefix+branch, saved.String())
+	return branch, saved.String(), s.workingCopy.Git.Run(ctx, "update-ref", api.BranchRefPrefix+branch, saved.String())
 }
 
 // removeEdits rewrites the unpushed commits without paths, and brings the result

@@ -44,7 +44,7 @@ func (s *Session) CreateScope(ctx context.Context, name, trunk, startPoint strin
 			"Branch "+existing.Name+" is already in scope "+existing.Scope+", and a branch never changes scope.",
 			"Name a new branch as the trunk:  git causal scope create "+explain.QuotePaths(name)+" --trunk BRANCH")))
 	}
-	commit, err := s.workingCopy.ResolveCommit(ctx, cmp.Or(startPoint, branchRefPrefix+scope.Trunk))
+	commit, err := s.workingCopy.ResolveCommit(ctx, cmp.Or(startPoint, api.BranchRefPrefix+scope.Trunk))
 	if err != nil {
 		return scope, err
 	}
@@ -55,7 +55,7 @@ func (s *Session) CreateScope(ctx context.Context, name, trunk, startPoint strin
 	if commit.IsZero() {
 		return scope, refuse(CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")
 	}
-	if _, err := s.push(ctx, workcopy.PushRequest{Commit: commit, Ref: branchRefPrefix + scope.Trunk, Options: []string{"scope=" + name}}); err != nil {
+	if _, err := s.push(ctx, workcopy.PushRequest{Commit: commit, Ref: api.BranchRefPrefix + scope.Trunk, Options: []string{api.PushOptionScope + "=" + name}}); err != nil {
 		return scope, err
 	}
 	if isLocalBranch {

@@ -14,8 +14,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,51 +25,6 @@ import (
 	"causal.example/causal/internal/remote"
 	"causal.example/causal/internal/workcopy"
 )
-
-// Causes of a refusal that the client decides by itself.
-const (
-	// CodeUsage means that the arguments or the working copy do not suit the command.
-	CodeUsage api.Code = "usage"
-	// CodeLocalEdits means that the command would endanger work that is not on the server.
-	CodeLocalEdits api.Code = "local_edits"
-	// CodeMergeConflict means that the user must choose between two versions.
-	CodeMergeConflict api.Code = "merge_conflict"
-)
-
-// Reporter receives what a command has to say before it ends. Its methods may be
-// called concurrently.
-type Reporter interface {
-	// Notify reports an event that the user should know of.
-	Notify(Notice)
-	// StartProgress shows a progress bar for total steps until finish is called.
-	StartProgress(label string, total int) (advance, finish func())
-	// StartSpinner shows that one request for fileCount files is running, until finish is called.
-	StartSpinner(label string, fileCount int) (finish func())
-	// GetTerminal returns where Git may draw its progress meters, or nil.
-	GetTerminal() io.Writer
-}
-
-// NoticeKind classifies a Notice.
-type NoticeKind string
-
-// Kinds of a Notice.
-const (
-	// NoticeForced means that an admin released one of the user's locks.
-	NoticeForced NoticeKind = "forced"
-	// NoticeConflict means that a local edit can no longer land.
-	NoticeConflict NoticeKind = "conflict"
-	// NoticeReleased means that a release queued offline was confirmed.
-	NoticeReleased NoticeKind = "released"
-	// NoticeInfo is anything else, such as a message from the server.
-	NoticeInfo NoticeKind = "info"
-)
-
-// Notice is an event beside a command's result.
-type Notice struct {
-	Kind    NoticeKind `json:"kind"`
-	Path    string     `json:"path,omitempty"`
-	Message string     `json:"message"`
-}
 
 // Session runs commands in one working copy, one at a time.
 type Session struct {
@@ -176,120 +129,6 @@ func formatID(id oid.ID) string {
 
 func (s *Session) isOwnLock(lock *api.Lock) bool {
 	return lock != nil && lock.Owner.Name == s.credentials.GetAccountName()
-}
-
-func (s *Session) notifyInfo(lines ...string) {
-	if message := strings.Join(lines, "\n"); message != "" {
-		s.reporter.Notify(Notice{Kind: NoticeInfo, Message: message})
-	}
-}
-
-// refuse returns a refusal whose message has one line per argument.
-func refuse(code api.Code, lines ...string) *api.Refusal {
-	return &api.Refusal{Code: code, Message: strings.Join(lines, "\n")}
-}
-
-// addCommonCure puts the one command that cures all of a refusal's files before
-// the commands for each. It leaves any other error as it is.
-func addCommonCure(err error, cure string) error {
-	if refusal, ok := errors.AsType[*api.Refusal](err); ok && len(refusal.Files) > 1 {
-		firstLine, rest, _ := strings.Cut(refusal.Message, "\n")
-		refusal.Message = firstLine + "\n" + cure + "\n" + rest
-	}
-	return err
-}
-
-// requireBranch refuses a detached HEAD and an unfinished Git operation.
-// retryCommand is the command that the user is running.
-func (s *Session) requireBranch(retryCommand string) error {
-	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
-		return refuse(CodeUsage, describeUnfinished(operation),
-			"Cancel it, which discards what you have resolved, and try again:  git "+operation+" --abort && "+retryCommand,
-			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")
-	}
-	if s.workingCopy.Branch == "" {
-		return refuse(CodeUsage, "This working copy is not on a branch.", "Start one here:  git switch -c NAME")
-	}
-	return nil
-}
-
-func describeUnfinished(operation string) string {
-	return "A git " + operation + " is unfinished in this working copy."
-}
-
-// findBranch returns the current branch as the server knows it. For a branch
-// that it does not know, the result is the branch whose scope it would join.
-func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
-	name := cmp.Or(s.workingCopy.Branch, api.DefaultBranch)
-	branch, isStale, err = s.server.GetBranch(ctx, name)
-	if api.GetCode(err) != api.CodeUnknownBranch {
-		return branch, isStale, err
-	}
-	return s.findPushedParent(ctx, name)
-}
-
-// maxParentDepth bounds the search through branches that were created from
-// other unpushed branches.
-const maxParentDepth = 8
-
-// findPushedParent returns the nearest branch that name descends from and that
-// the server knows, or else the default branch.
-func (s *Session) findPushedParent(ctx context.Context, name string) (branch api.Branch, isStale bool, err error) {
-	for range maxParentDepth {
-		if name, err = s.workingCopy.FindParentBranch(ctx, name); err != nil {
-			return branch, false, err
-		}
-		if name == "" {
-			break
-		}
-		if branch, isStale, err = s.server.GetBranch(ctx, name); api.GetCode(err) != api.CodeUnknownBranch {
-			return branch, isStale, err
-		}
-	}
-	// Without a known parent, the branches that contain the fork point decide.
-	branch, isStale, err = s.server.GetBranch(ctx, api.DefaultBranch)
-	branch.Name = ""
-	return branch, isStale, err
-}
-
-// registerBranch makes the server know the current branch, and returns it.
-func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
-	branch, _, err := s.findBranch(ctx)
-	if err != nil || branch.Name == s.workingCopy.Branch {
-		return branch, err
-	}
-	request := api.RegisterBranchRequest{Name: s.workingCopy.Branch, Parent: branch.Name, BaseRevision: s.getBaseRevision()}
-	if branch, err = s.server.RegisterBranch(ctx, request); err == nil {
-		s.notifyInfo("Branch " + branch.Name + " shares the locks of scope " + branch.Scope + ".")
-	}
-	return branch, err
-}
-
-// fetchBranch makes a pushed branch's tip available, and returns it. The result
-// is newer than branch.Tip if the branch has moved since.
-func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, error) {
-	s.followReplica()
-	if branch.Tip == "" {
-		return oid.Zero, nil
-	}
-	trackingRef := s.workingCopy.GetTrackingRef(branch.Name)
-	tip, err := s.workingCopy.ResolveCommit(ctx, trackingRef)
-	if err != nil || tip.String() == branch.Tip {
-		return tip, err
-	}
-	if err := s.workingCopy.Fetch(ctx, []string{branch.Name}, nil); err != nil {
-		return oid.Zero, err
-	}
-	return s.workingCopy.ResolveCommit(ctx, trackingRef)
-}
-
-// moveBranch updates the working copy to target, and with it the base revision.
-func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
-	err := s.workingCopy.MoveBranch(ctx, target)
-	if err == nil {
-		s.base, err = s.workingCopy.FindBaseRevision(ctx)
-	}
-	return err
 }
 
 // parseSelectors resolves path arguments.

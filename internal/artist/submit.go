@@ -65,7 +65,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	}
 	switch {
 	case !s.workingCopy.Head.IsZero() && (s.workingCopy.Head != s.base || branch.Tip == ""):
-		revision, err := s.land(ctx, branch, plan.listPushOptions(options.Overwrite))
+		revision, err := s.landHead(ctx, branch, plan.listPushOptions(options.Overwrite))
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, err)
 		}
@@ -154,18 +154,18 @@ func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks 
 func (p releasePlan) listPushOptions(overwrites bool) []string {
 	var options []string
 	if p.isInPush {
-		options = append(options, "unlock")
+		options = append(options, api.PushOptionUnlock)
 	}
 	if overwrites {
-		options = append(options, "overwrite")
+		options = append(options, api.PushOptionOverwrite)
 	}
 	return options
 }
 
-// land pushes HEAD and returns the revision that it became. The server rebuilds
+// landHead pushes HEAD and returns the revision that it became. The server rebuilds
 // it over unrelated work. If the same text file changed there too, or an earlier
-// attempt has already landed, land rebuilds it here.
-func (s *Session) land(ctx context.Context, branch api.Branch, options []string) (oid.ID, error) {
+// attempt has already landed, landHead rebuilds it here.
+func (s *Session) landHead(ctx context.Context, branch api.Branch, options []string) (oid.ID, error) {
 	commit := s.workingCopy.Head
 	for attempt := 1; ; attempt++ {
 		revision, failure := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: commit, Options: options})
@@ -205,14 +205,14 @@ func (s *Session) listUnpushableFiles(ctx context.Context, err error) error {
 	reports, _ := s.assessChanges(ctx)
 	isUnpushed, _ := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
 	var paths []string
-	hasStranded := false
+	hasUnpushableEdit := false
 	for _, report := range reports {
 		if report.IsSafeToPush || !isUnpushed[filekey.FromPath(report.Path)] {
 			continue
 		}
 		file := &api.Refusal{Code: api.CodeNoLock, Path: report.Path, Message: explain.FormatName(report.Path) + " is not locked."}
-		if report.isStranded() {
-			file, hasStranded = report.refuseStranded(), true
+		if report.isUnpushableEdit() {
+			file, hasUnpushableEdit = report.refuseUnpushableEdit(), true
 		}
 		refusal.Files, paths = append(refusal.Files, file), append(paths, report.Path)
 	}
@@ -220,7 +220,7 @@ func (s *Session) listUnpushableFiles(ctx context.Context, err error) error {
 		first := refusal.Files[0]
 		refusal.Path, refusal.Lock, refusal.MissingRevision = first.Path, first.Lock, first.MissingRevision
 	}
-	if hasStranded {
+	if hasUnpushableEdit {
 		return addCommonCure(err, "Save the edits that cannot land:  git causal rescue")
 	}
 	return addCommonCure(err, "Lock them all:  git causal lock "+explain.QuotePaths(paths...))
@@ -233,7 +233,7 @@ func (s *Session) explainConflict(ctx context.Context, err error) error {
 		return err
 	}
 	reports, assessError := s.assessChanges(ctx)
-	return cmp.Or(assessError, refuseStrandedFiles(reports, "Nothing was pushed."), explainObstruction(err))
+	return cmp.Or(assessError, refuseUnpushableEdits(reports, "Nothing was pushed."), explainObstruction(err))
 }
 
 // followSubmit moves the branch to the revision that it became. If that fails,

@@ -68,15 +68,15 @@ func (s *Session) checkSyncable(ctx context.Context, branch api.Branch, paths []
 		return nil, err
 	}
 	reports = slices.DeleteFunc(reports, func(report FileReport) bool { return report.State != StateConflict })
-	return statuses, refuseStrandedFiles(reports, "Nothing was changed.")
+	return statuses, refuseUnpushableEdits(reports, "Nothing was changed.")
 }
 
-// refuseStrandedFiles returns nil if no report is of a stranded edit.
-func refuseStrandedFiles(reports []FileReport, consequence string) error {
+// refuseUnpushableEdits returns nil if no report is of a stranded edit.
+func refuseUnpushableEdits(reports []FileReport, consequence string) error {
 	var refusals []*api.Refusal
 	for _, report := range reports {
-		if report.isStranded() {
-			refusals = append(refusals, report.refuseStranded())
+		if report.isUnpushableEdit() {
+			refusals = append(refusals, report.refuseUnpushableEdit())
 		}
 	}
 	if len(refusals) == 0 {

@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/explain"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *Session) waitForTurn(ctx context.Context, queue api.QueueRequest) error
 		message := describeWait(reply)
 		if err != nil {
 			message = "Waiting for the server to come back."
-			sleep(ctx, reconnectDelay)
+			timing.Sleep(ctx, reconnectDelay)
 		}
 		if message != lastMessage && ctx.Err() == nil {
 			s.notifyInfo(message)
@@ -88,22 +89,12 @@ func describeWait(reply api.QueueReply) string {
 	return fmt.Sprintf("%s You are number %d in the queue.", message, reply.WaitersAhead+1)
 }
 
-// sleep reports whether the whole duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 func (s *Session) startTurnRenewal(ctx context.Context, queue api.QueueRequest) (stop func() (hasRenewed bool)) {
 	ctx, cancel := context.WithCancel(ctx)
 	done := make(chan bool)
 	go func() {
 		hasRenewed := false
-		for sleep(ctx, turnRenewalInterval) {
+		for timing.Sleep(ctx, turnRenewalInterval) {
 			hasRenewed = true
 			// A turn that is lost shows as a refusal of the lock request.
 			_, _ = s.server.WaitInQueue(ctx, queue)

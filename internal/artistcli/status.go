@@ -3,6 +3,7 @@ package artistcli
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -10,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/artist"
+	"causal.example/causal/internal/explain"
 )
 
 func (a *application) newStatusCommand() *cobra.Command {
@@ -85,12 +87,7 @@ func describeSafety(file artist.FileReport) string {
 	}
 }
 
-func describeLink(link api.Link) string {
-	if link.Author == "" {
-		return "revision " + link.Revision
-	}
-	return "revision " + link.Revision + " by " + link.Author + " on branch " + link.Branch + ", " + humanize.Time(link.Time)
-}
+func describeLink(link api.Link) string { return strings.TrimSpace(explain.DescribeLink(&link)) }
 
 func (a *application) newLocksCommand() *cobra.Command {
 	var options artist.LocksOptions

@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/storage"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/timing"
 )
 
 // retryDelay separates attempts to send a snapshot or to catch up.
@@ -221,15 +222,8 @@ func (s *session) startCatchUp() {
 				return err
 			}
 			config.Logger.Warn("catching up failed; retrying", "error", err)
-			s.waitBeforeRetry()
+			timing.Sleep(s.ctx, retryDelay)
 		}
 		return nil
 	}, s.core.FinishCatchUp)
-}
-
-func (s *session) waitBeforeRetry() {
-	select {
-	case <-s.ctx.Done():
-	case <-time.After(retryDelay):
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/timing"
 )
 
 var errSnapshotRefused = errors.New("the replica cannot take this snapshot now")
@@ -23,7 +24,7 @@ func (s *session) startSnapshotTransfer(recipientID uint64, snapshot Snapshot) {
 		closeErr := snapshot.Close()
 		if sendErr != nil && s.ctx.Err() == nil {
 			s.node.config.Logger.Warn("sending a snapshot failed", "peer", message.Destination.Name, "error", sendErr)
-			s.waitBeforeRetry()
+			timing.Sleep(s.ctx, retryDelay)
 		}
 		return closeErr
 	}, func() { s.core.FinishSnapshot(recipientID, sendErr == nil) })

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/provision"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -110,10 +111,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, replicas ...*Replica) erro
 					return fmt.Errorf("replica %s exited; %s ends with:\n%s", other.Name, other.LogPath, other.ReadLogTail())
 				}
 			}
-			select {
-			case <-ctx.Done():
+			if !timing.Sleep(ctx, pollInterval) {
 				return fmt.Errorf("replica %s is not ready: %w; %s ends with:\n%s", replica.Name, ctx.Err(), replica.LogPath, replica.ReadLogTail())
-			case <-time.After(pollInterval):
 			}
 		}
 	}

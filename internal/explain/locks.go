@@ -17,7 +17,7 @@ func RefuseHeldLock(lock *api.Lock, branch string, missing *api.Link) *api.Refus
 	if missing == nil {
 		lines = append(lines, "Wait for your turn:  git causal lock --wait "+quotePath(lock.Path))
 	} else {
-		lines = append(lines, "It also has a newer edit that you do not have.", describeLink(missing),
+		lines = append(lines, "It also has a newer edit that you do not have.", DescribeLink(missing),
 			"Wait for your turn and take the edit:  git causal lock --wait --sync "+quotePath(lock.Path))
 	}
 	refusal := newFileRefusal(api.CodeHeld, lock.Path, branch, missing, lines...)
@@ -29,7 +29,7 @@ func RefuseHeldLock(lock *api.Lock, branch string, missing *api.Link) *api.Refus
 func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {
 	return newFileRefusal(api.CodeBehind, filePath, branch, head,
 		fmt.Sprintf("%s has a newer edit that branch %s does not contain.", FormatName(filePath), branch),
-		describeLink(head),
+		DescribeLink(head),
 		"Take only this file:  git causal lock --sync "+quotePath(filePath),
 		fmt.Sprintf("Or merge the edit:    git fetch origin %[1]s && git merge %[1]s && git push", head.Revision))
 }
@@ -39,7 +39,7 @@ func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {
 func RefuseWorkingCopyBehind(filePath, branch string, head *api.Link) *api.Refusal {
 	return newFileRefusal(api.CodeBehind, filePath, branch, head,
 		FormatName(filePath)+" has a newer edit that your working copy does not contain.",
-		describeLink(head),
+		DescribeLink(head),
 		"Take only this file:  git causal lock --sync "+quotePath(filePath),
 		"Or update everything: git pull")
 }

@@ -30,6 +30,15 @@ func FormatName(name string) string {
 	return name
 }
 
+// QuotePaths returns paths as the arguments of a printed command.
+func QuotePaths(paths ...string) string {
+	words := make([]string, len(paths))
+	for index, path := range paths {
+		words[index] = quotePath(path)
+	}
+	return strings.Join(words, " ")
+}
+
 // quotePath returns path as one shell word that no program takes for an option.
 func quotePath(path string) string {
 	if strings.HasPrefix(path, "-") {
@@ -38,7 +47,8 @@ func quotePath(path string) string {
 	return shellescape.Quote(FormatName(path))
 }
 
-func describeLink(link *api.Link) string {
+// DescribeLink returns an indented line that identifies an edit.
+func DescribeLink(link *api.Link) string {
 	if link.Author == "" {
 		return fmt.Sprintf("  revision %s on branch %s", link.Revision, link.Branch)
 	}

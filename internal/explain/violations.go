@@ -23,14 +23,14 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseBehind:
 		return refuse(api.CodeBehind, link,
 			fmt.Sprintf("%s has a newer edit that your change on branch %s is not based on.", name, violation.Branch),
-			describeLink(link),
+			DescribeLink(link),
 			"Save your version and make the branch pushable:  git causal rescue "+word,
 			"If you are replacing your own edit, void it first:  git causal retract "+word)
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
 				fmt.Sprintf("%s was changed without holding its lock, by a merge that discards an edit.", name),
-				describeLink(link),
+				DescribeLink(link),
 				"Correct the merge, keeping the later edit:  git causal merge")
 		}
 		return refuse(api.CodeNoLock, nil,
@@ -40,7 +40,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseDiscards:
 		return refuse(api.CodeDiscardsEdit, link,
 			fmt.Sprintf("%s: this push discards an edit by keeping older content.", name),
-			describeLink(link),
+			DescribeLink(link),
 			"Correct the merge, keeping the later edit:  git causal merge",
 			"Or discard the edit on purpose, holding the lock:  git push -o overwrite")
 	case chain.CauseKeyClash:
@@ -62,10 +62,10 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeNotFound, nil, name+" has no such edit to retract.", "List its edits:  git causal log "+word)
 	case chain.CauseOnTrunk:
 		return refuse(api.CodeConflict, nil,
-			name+" has this edit on the trunk, so it cannot be retracted.", describeLink(link),
+			name+" has this edit on the trunk, so it cannot be retracted.", DescribeLink(link),
 			"Lock the file and push the earlier content as a new edit:  git causal lock "+word)
 	case chain.CauseNotAuthor:
-		return refuse(api.CodeForbidden, nil, name+" has an edit by another user, which only an admin may retract.", describeLink(link))
+		return refuse(api.CodeForbidden, nil, name+" has an edit by another user, which only an admin may retract.", DescribeLink(link))
 	default:
 		return refuseBranchViolation(violation)
 	}
@@ -80,7 +80,7 @@ func refuseHeldEdit(violation chain.Violation, missing *api.Link, lock *api.Lock
 	if missing == nil {
 		lines = append(lines, "Wait for the lock, then try again:  git causal lock --wait "+word)
 	} else {
-		lines = append(lines, "It also has a newer edit that your change is not based on.", describeLink(missing))
+		lines = append(lines, "It also has a newer edit that your change is not based on.", DescribeLink(missing))
 	}
 	if !violation.Commit.IsZero() {
 		lines = append(lines, "Save your version and make the branch pushable:  git causal rescue "+word)

@@ -29,6 +29,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -108,7 +109,7 @@ func (f *Feed) endStreams(cause error) {
 // runBarrierCheck ends all streams whenever a read barrier fails. Unlike a
 // quorum flag, a barrier also detects a connected replica that stopped applying.
 func (f *Feed) runBarrierCheck(ctx context.Context) {
-	for sleepUnlessDone(ctx, barrierInterval) {
+	for timing.Sleep(ctx, barrierInterval) {
 		if f.CountWatchers() == 0 {
 			continue
 		}
@@ -117,15 +118,5 @@ func (f *Feed) runBarrierCheck(ctx context.Context) {
 			f.endStreams(err)
 		}
 		cancel()
-	}
-}
-
-// sleepUnlessDone reports whether duration passed before ctx ended.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

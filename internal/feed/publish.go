@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -99,7 +100,7 @@ func (f *Feed) runPublisher(ctx context.Context) {
 			f.replaceHistory(previous.extend(newest))
 			f.wakeTopics(deadline, func(selection filter) bool { return len(newest.selectFiles(selection)) > 0 })
 		}
-		if !sleepUnlessDone(ctx, time.Until(deadline)) {
+		if !timing.Sleep(ctx, time.Until(deadline)) {
 			return
 		}
 	}

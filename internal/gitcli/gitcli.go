@@ -8,6 +8,7 @@ package gitcli
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +41,12 @@ func (r Runner) WithEnvironment(pairs ...string) Runner {
 func (r Runner) WithSetting(key, value string) Runner {
 	r.settings = append(slices.Clip(r.settings), Setting{Key: key, Value: value})
 	return r
+}
+
+// WithBasicAuthorization sends credentials with every HTTP request below url.
+func (r Runner) WithBasicAuthorization(url, user, password string) Runner {
+	encoded := base64.StdEncoding.EncodeToString([]byte(user + ":" + password))
+	return r.WithSetting("http."+url+".extraHeader", "Authorization: Basic "+encoded)
 }
 
 // WithInput sets the standard input.

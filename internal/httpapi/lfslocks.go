@@ -105,7 +105,7 @@ func (h *Handler) verifyLFSLocks(call *exchange, request lfsVerifyRequest) error
 	if err != nil {
 		return err
 	}
-	filter := repo.LockFilter{Branch: strings.TrimPrefix(request.Ref.Name, repo.SubmitPrefix)}
+	filter := repo.LockFilter{Branch: strings.TrimPrefix(request.Ref.Name, api.SubmitRefPrefix)}
 	var list lockList
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {
 		if listing.Scope == "" { // The ref is a tag or a new branch.

@@ -8,18 +8,17 @@ package importer
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"strings"
 
 	"golang.org/x/term"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/gitcli"
 )
 
 // Options describes one import.
@@ -64,16 +63,16 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func readGit(ctx context.Context, source string, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(ctx, "git", append([]string{"-C", source}, arguments...)...).Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		return "", fmt.Errorf("read the repository in %s (make one with: git clone --mirror URL): %s", source, bytes.TrimSpace(exit.Stderr))
+	output, err := gitcli.Runner{}.Read(ctx, append([]string{"-C", source}, arguments...)...)
+	if gitError, ok := errors.AsType[*gitcli.Error](err); ok {
+		return "", fmt.Errorf("read the repository in %s (make one with: git clone --mirror URL): %s", source, gitError.Output)
 	}
-	return strings.TrimSpace(string(output)), err
+	return strings.TrimSpace(output), err
 }
 
 // listRefspecs maps the source's refs to the server's.
 func listRefspecs(ctx context.Context, options Options) ([]string, error) {
-	const prefix = "refs/heads/"
+	const prefix = api.BranchRefPrefix
 	listing, err := readGit(ctx, options.Source, "for-each-ref", "--format=%(refname)", prefix, "refs/remotes/")
 	if err != nil {
 		return nil, err
@@ -122,10 +121,8 @@ func pushRefs(ctx context.Context, url string, refspecs []string, options Option
 	if options.AllowsMissingLFS {
 		arguments = append(arguments, "-o", api.PushOptionImport+"="+api.ImportAllowMissingLFS)
 	}
-	command := exec.CommandContext(ctx, "git", append(append(arguments, "--", url), refspecs...)...)
-	credentials := base64.StdEncoding.EncodeToString([]byte(options.Server.User + ":" + options.Server.Token))
-	command.Env = append(os.Environ(), "GIT_TERMINAL_PROMPT=0", "GIT_CONFIG_COUNT=1",
-		"GIT_CONFIG_KEY_0=http."+url+".extraHeader", "GIT_CONFIG_VALUE_0=Authorization: Basic "+credentials)
+	git := gitcli.Runner{}.WithEnvironment("GIT_TERMINAL_PROMPT=0").WithBasicAuthorization(url, options.Server.User, options.Server.Token)
+	command := git.NewCommand(append(append(arguments, "--", url), refspecs...)...)
 	var refStatuses bytes.Buffer
 	command.Stdout = &refStatuses
 	stderr, err := command.StderrPipe()
@@ -135,6 +132,8 @@ func pushRefs(ctx context.Context, url string, refspecs []string, options Option
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("run git: %w", err)
 	}
+	// A push changes nothing in the source, so it is safe to kill.
+	defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })()
 	pushErr := errors.Join(splitGitOutput(stderr, options.Report, options.Progress), command.Wait())
 	return interpretRefStatuses(refStatuses.String(), pushErr, options)
 }

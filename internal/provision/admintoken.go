@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/accounts"
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -59,10 +60,8 @@ func RequestAdminToken(ctx context.Context, settings *config.Config, userName st
 		if !errors.Is(err, syscall.ECONNREFUSED) && !client.IsRetryable(err) {
 			return reply.Token, err
 		}
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, adminTokenRetryDelay) {
 			return api.Token{}, err
-		case <-time.After(adminTokenRetryDelay):
 		}
 	}
 }

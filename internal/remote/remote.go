@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -124,8 +123,7 @@ func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*clien
 // ConfigureGit returns a runner whose git and git-lfs processes reach the remote
 // named remoteName at one replica, already authenticated.
 func (r *Remote) ConfigureGit(git gitcli.Runner, remoteName, replicaURL string, credentials Credentials) gitcli.Runner {
-	encoded := base64.StdEncoding.EncodeToString([]byte(credentials.User + ":" + credentials.Token))
-	git = git.WithSetting("http."+replicaURL+"/.extraHeader", "Authorization: Basic "+encoded)
+	git = git.WithBasicAuthorization(replicaURL+"/", credentials.User, credentials.Token)
 	if r.config.Get("remote."+remoteName+".vcs") == HelperName {
 		git = git.WithSetting("remote."+remoteName+".vcs", "http").WithSetting("remote."+remoteName+".lfsurl", r.GetLFSURL(replicaURL))
 	}

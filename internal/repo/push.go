@@ -40,11 +40,11 @@ func parsePushOptions(values []string) (pushOptions, error) {
 	for _, value := range values {
 		name, argument, _ := strings.Cut(value, "=")
 		switch name, argument = strings.ToLower(strings.TrimSpace(name)), strings.TrimSpace(argument); {
-		case name == "unlock" && argument == "":
+		case name == api.PushOptionUnlock && argument == "":
 			options.unlock = true
-		case name == "overwrite" && argument == "":
+		case name == api.PushOptionOverwrite && argument == "":
 			options.overwrite = true
-		case name == "scope" && argument != "":
+		case name == api.PushOptionScope && argument != "":
 			options.scope = argument
 		case name == api.PushOptionImport && (argument == "" || argument == api.ImportDryRun || argument == api.ImportAllowMissingLFS):
 			options.isImport = true
@@ -60,7 +60,7 @@ func parsePushOptions(values []string) (pushOptions, error) {
 // Push applies all commands of push or none. It returns the lines to show to the
 // pusher, with a refusal too.
 //
-// A push to SubmitPrefix + branch is a submit. Without a majority, a push that
+// A push to api.SubmitRefPrefix + branch is a submit. Without a majority, a push that
 // affects no unmergeable file is accepted as provisional.
 func (s *Service) Push(ctx context.Context, request Request, push Push) (messages []string, err error) {
 	if err := s.authorize(ctx, request, state.RoleWrite); err != nil {
@@ -94,7 +94,7 @@ func validateCommands(commands []gitproto.Command) (isSubmit bool, err error) {
 		if err := validateRefName(command.Ref); err != nil {
 			return false, err
 		}
-		isSubmit = strings.HasPrefix(command.Ref, SubmitPrefix)
+		isSubmit = strings.HasPrefix(command.Ref, api.SubmitRefPrefix)
 		switch {
 		case isSeen[command.Ref]:
 			return false, api.Refusef(api.CodeInvalid, "The push names %s twice.", command.Ref)

@@ -59,7 +59,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return err
 	}
 	if p.options.unlock {
-		p.messages = append(p.messages, fmt.Sprintf("Locks released: %d", s.releasePushedLocks(p.plan)))
+		p.messages = append(p.messages, fmt.Sprintf(api.ReleasedPrefix+"%d", s.releasePushedLocks(p.plan)))
 	}
 	if p.options.overwrite {
 		for _, update := range p.plan.Files {
@@ -138,7 +138,7 @@ func (h *history) checkBranchTip(command gitproto.Command) error {
 func describePlan(plan *chain.Plan) []string {
 	var messages []string
 	for _, scope := range plan.NewScopes {
-		messages = append(messages, fmt.Sprintf("Created scope %s with trunk %s.", scope.Name, scope.Trunk))
+		messages = append(messages, fmt.Sprintf(api.CreatedScopePrefix+"%s with trunk %s.", scope.Name, scope.Trunk))
 	}
 	for _, branch := range plan.Branches {
 		if branch.OldTip.IsZero() && !branch.IsTrunk && len(messages) < maxScopeMessages {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// SubmitPrefix precedes a branch's name in the ref of a submit.
-	SubmitPrefix = "refs/for/"
 	// DivergedPrefix precedes the refs that keep provisional pushes which could not be replayed.
 	DivergedPrefix = "refs/diverged/"
 	// replacePrefix would make Git programs see a different history than the server checked.

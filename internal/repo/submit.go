@@ -15,9 +15,6 @@ import (
 	"causal.example/causal/internal/treemerge"
 )
 
-// SubmittedPrefix precedes the new revision in the reply to a submit.
-const SubmittedPrefix = "submitted as "
-
 // submit is a request to land a commit on a branch, wherever its tip is by then.
 type submit struct {
 	request  Request
@@ -40,7 +37,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	defer incoming.Discard()
 	command := push.Commands[0]
 	next := &submit{
-		request: request, refName: getBranchRef(strings.TrimPrefix(command.Ref, SubmitPrefix)),
+		request: request, refName: getBranchRef(strings.TrimPrefix(command.Ref, api.SubmitRefPrefix)),
 		tip: command.New, options: options, incoming: incoming,
 	}
 	isShared, err := s.prepareSubmit(ctx, next)
@@ -56,7 +53,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	if err != nil {
 		return nil, err
 	}
-	return append(next.attempt.messages, SubmittedPrefix+next.attempt.commands[0].New.String()), nil
+	return append(next.attempt.messages, api.SubmittedPrefix+next.attempt.commands[0].New.String()), nil
 }
 
 // prepareSubmit does the slow work before the submit can delay others: it
@@ -192,12 +189,12 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 	}
 	if hasLanded {
 		// An earlier attempt committed just before the majority was lost.
-		return []string{SubmittedPrefix + command.New.String()}, nil
+		return []string{api.SubmittedPrefix + command.New.String()}, nil
 	}
 	attempt := &pushAttempt{commands: []gitproto.Command{command}, options: next.options, incoming: next.incoming}
 	messages, err := s.pushProvisionally(ctx, next.request, attempt, cause)
 	if err != nil {
 		return nil, err
 	}
-	return append(messages, SubmittedPrefix+command.New.String()), nil
+	return append(messages, api.SubmittedPrefix+command.New.String()), nil
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"causal.example/causal/internal/repo"
+	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -14,7 +14,7 @@ import (
 func submitHead(t *testing.T, clone *testcluster.Shell, options ...string) string {
 	t.Helper()
 	output := clone.RunGit(append(append([]string{"push"}, options...), "origin", "HEAD:refs/for/main")...)
-	_, revision, _ := strings.Cut(output, repo.SubmittedPrefix)
+	_, revision, _ := strings.Cut(output, api.SubmittedPrefix)
 	if len(revision) < 40 {
 		t.Fatalf("the submit named no revision:\n%s", output)
 	}

@@ -16,6 +16,7 @@ import (
 	"causal.example/causal/internal/gitproto"
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/timing"
 )
 
 // submitPath is the peer route whose body is a forwardedSubmit and then the pack.
@@ -95,10 +96,8 @@ func (s *Service) cancelWhenUnreachable(ctx context.Context, cancel context.Canc
 	const interval = 250 * time.Millisecond
 	isReachable := func(member consensus.MemberStatus) bool { return member.Name == name && member.IsReachable }
 	for slices.ContainsFunc(s.getStatus().Members, isReachable) {
-		select {
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, interval) {
 			return
-		case <-time.After(interval):
 		}
 	}
 	cancel()

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"causal.example/causal/internal/timing"
 )
 
 // certificateReloadInterval is how soon a renewed certificate takes effect.
@@ -39,12 +41,7 @@ func (s *certificateSource) reload() (isChanged bool, err error) {
 // runReloadLoop reloads until ctx ends, and logs each change of outcome.
 func (s *certificateSource) runReloadLoop(ctx context.Context, logger *slog.Logger) {
 	var wasFailing bool
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(certificateReloadInterval):
-		}
+	for timing.Sleep(ctx, certificateReloadInterval) {
 		isChanged, err := s.reload()
 		switch {
 		case isChanged:

@@ -7,7 +7,7 @@ import (
 )
 
 // BranchPrefix precedes a branch's name in its ref name.
-const BranchPrefix = "refs/heads/"
+const BranchPrefix = api.BranchRefPrefix
 
 // GetBranchName returns refName without BranchPrefix.
 func GetBranchName(refName string) string { return strings.TrimPrefix(refName, BranchPrefix) }

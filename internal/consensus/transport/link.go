@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -89,7 +90,7 @@ func (t *Transport) openLink(destination core.Destination) *link {
 }
 
 func (t *Transport) closeIdleLinks() {
-	for sleepUnlessDone(t.ctx, linkIdleTimeout) {
+	for timing.Sleep(t.ctx, linkIdleTimeout) {
 		t.mutex.Lock()
 		for destination, l := range t.links {
 			if !l.isUsed {
@@ -112,7 +113,7 @@ func (t *Transport) serveQueue(ctx context.Context, destination core.Destination
 		}
 		t.logger.Debug("peer connection failed", "peer", destination.Name, "error", err)
 		q.takeEnvelopes()
-		if !sleepUnlessDone(ctx, redialDelay) {
+		if !timing.Sleep(ctx, redialDelay) {
 			return
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wire"
 	"causal.example/causal/internal/peer"
+	"causal.example/causal/internal/timing"
 )
 
 const (
@@ -98,12 +99,12 @@ func (t *Transport) serveConnection(conn net.Conn) {
 	})
 	if err := t.readStream(ctx, conn); errors.Is(err, errProtocol) {
 		t.logger.Error("refusing a peer connection", "peer", peer.GetRemoteName(conn), "error", err)
-		sleepUnlessDone(ctx, protocolErrorDelay)
+		timing.Sleep(ctx, protocolErrorDelay)
 	}
 }
 
 func writeKeepalives(ctx context.Context, conn net.Conn) {
-	for sleepUnlessDone(ctx, keepaliveInterval) {
+	for timing.Sleep(ctx, keepaliveInterval) {
 		if _, err := conn.Write([]byte{keepaliveByte}); err != nil {
 			return
 		}
@@ -171,14 +172,4 @@ func readKeepalives(conn net.Conn) error {
 		}
 	}
 	return errSnapshotStaged
-}
-
-// sleepUnlessDone waits for duration and reports whether ctx is still live.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -1,0 +1,38 @@
+package api
+
+// Prefixes of ref names, each followed by a branch's name.
+const (
+	BranchRefPrefix = "refs/heads/"
+	// SubmitRefPrefix makes a push a submit, which lands on the branch's newest tip.
+	SubmitRefPrefix = "refs/for/"
+)
+
+// Push options.
+const (
+	// PushOptionUnlock releases the locks of the pushed files.
+	PushOptionUnlock = "unlock"
+	// PushOptionOverwrite lets the holder's merge discard an edit.
+	PushOptionOverwrite = "overwrite"
+	// PushOptionScope, as "scope=NAME", puts new branches in that scope.
+	PushOptionScope = "scope"
+)
+
+// Prefixes of the lines with which the server answers an accepted push.
+const (
+	// SubmittedPrefix precedes the revision that a submit became.
+	SubmittedPrefix = "submitted as "
+	// ReleasedPrefix precedes the number of locks that PushOptionUnlock released.
+	ReleasedPrefix = "Locks released: "
+	// CreatedScopePrefix precedes the name of a scope that the push created.
+	CreatedScopePrefix = "Created scope "
+)
+
+// An admin's push with the option PushOptionImport accepts all history of its
+// branches. The option may be repeated with each argument, as in "import=dry-run".
+const (
+	PushOptionImport = "import"
+	// ImportDryRun reports what the import finds, then refuses it with CodeDryRun.
+	ImportDryRun = "dry-run"
+	// ImportAllowMissingLFS accepts pointers to LFS objects that were not uploaded.
+	ImportAllowMissingLFS = "allow-missing-lfs"
+)

@@ -1,0 +1,47 @@
+package artist
+
+import (
+	"io"
+	"strings"
+)
+
+// Reporter receives what a command has to say before it ends. Its methods may be
+// called concurrently.
+type Reporter interface {
+	// Notify reports an event that the user should know of.
+	Notify(Notice)
+	// StartProgress shows a progress bar for total steps until finish is called.
+	StartProgress(label string, total int) (advance, finish func())
+	// StartSpinner shows that one request for fileCount files is running, until finish is called.
+	StartSpinner(label string, fileCount int) (finish func())
+	// GetTerminal returns where Git may draw its progress meters, or nil.
+	GetTerminal() io.Writer
+}
+
+// NoticeKind classifies a Notice.
+type NoticeKind string
+
+// Kinds of a Notice.
+const (
+	// NoticeForced means that an admin released one of the user's locks.
+	NoticeForced NoticeKind = "forced"
+	// NoticeConflict means that a local edit can no longer land.
+	NoticeConflict NoticeKind = "conflict"
+	// NoticeReleased means that a release queued offline was confirmed.
+	NoticeReleased NoticeKind = "released"
+	// NoticeInfo is anything else, such as a message from the server.
+	NoticeInfo NoticeKind = "info"
+)
+
+// Notice is an event beside a command's result.
+type Notice struct {
+	Kind    NoticeKind `json:"kind"`
+	Path    string     `json:"path,omitempty"`
+	Message string     `json:"message"`
+}
+
+func (s *Session) notifyInfo(lines ...string) {
+	if message := strings.Join(lines, "\n"); message != "" {
+		s.reporter.Notify(Notice{Kind: NoticeInfo, Message: message})
+	}
+}
