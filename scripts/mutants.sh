@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the fault test can fail. For each named mutant, or for all of them,
-# it puts that bug into a temporary copy of HEAD and requires a violated rule.
+# it puts that bug into a temporary copy of HEAD and requires a wrong answer.
+# A cluster that merely stops violates other rules, and does not count.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -58,7 +59,7 @@ for mutant in "$@"; do
   git archive HEAD | tar -x -C "$tree"
   (cd "$tree" && apply_mutant "$mutant")
   go test -C "$tree" ./test/faults -v -timeout 30m -run 'TestCrashes|TestLostDisks' >"$tree.log" 2>&1 || true
-  if grep -q VIOLATED "$tree.log"; then
+  if grep -q 'VIOLATED.*linearizable' "$tree.log"; then
     echo "$mutant was caught:"
     grep -E 'VIOLATED|^--- FAIL' "$tree.log"
   else
