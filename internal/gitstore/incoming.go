@@ -72,6 +72,7 @@ func (in *Incoming) addObject(added pack.Object) {
 		in.caches.treeContents.Set(added.ID, added.Content)
 	}
 	in.buffer.add(&bufferedObject{Entry: entry, id: added.ID, size: int64(len(added.Content))})
+	in.isCommitted = false
 }
 
 // RefreshObject makes Commit restart Prune's grace period for a present commit or
@@ -124,7 +125,7 @@ func (in *Incoming) writeObject(written pack.Object) (_ oid.ID, err error) {
 
 // Commit makes the objects visible in the repository. They are durable after
 // Flush. It returns a *MissingObjectError if maintenance has removed an object
-// that they need since they were checked. A second call has no effect.
+// that they need since they were checked. A later call commits what was written since.
 func (in *Incoming) Commit() error {
 	if in.isCommitted {
 		return nil

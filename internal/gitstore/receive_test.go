@@ -172,6 +172,20 @@ func TestSmallPackOfLargeCommitDeltasStaysSmallInMemory(t *testing.T) {
 	}
 }
 
+// A submit that loses a race is rebuilt in a quarantine that it has already committed.
+func TestSecondCommitStoresWhatWasWrittenAfterTheFirst(t *testing.T) {
+	t.Parallel()
+	repository := newTestRepository(t)
+	incoming := repository.NewIncoming()
+	first := writeFiles(incoming, oid.Zero, "a", "1")
+	mustSucceed(incoming.Commit())
+	second := writeFiles(incoming, first, "a", "2")
+	mustSucceed(incoming.Commit())
+	incoming.Discard()
+	expectPresence(t, repository, []oid.ID{first, second}, true, true)
+	checkWithGit(t, repository)
+}
+
 func TestQuarantineIsInvisibleUntilCommit(t *testing.T) {
 	t.Parallel()
 	store, repository := openTestStore(t, t.TempDir())

@@ -14,7 +14,6 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/gitproto"
-	"causal.example/causal/internal/objectsync"
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/pushjournal"
 	"causal.example/causal/internal/state"
@@ -29,49 +28,37 @@ func (s *Service) pushProvisionally(ctx context.Context, request Request, attemp
 	}
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
-	entry := pushjournal.Entry{
+	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
 		Time: time.Now(), Scope: attempt.options.scope,
-	}
+	}}
 	err := s.database.Read(func(view *state.View) (err error) {
 		current := s.newSession(ctx, request, view)
 		if current.role, err = checkRole(view, request, state.RoleWrite); err != nil {
 			return err
 		}
-		return current.checkProvisionalPush(attempt, &entry)
+		return current.checkProvisionalPush(attempt, &push)
 	})
 	if refusal, isRefused := errors.AsType[*api.Refusal](convertError(err)); isRefused {
 		// The local state may be stale, so its verdict is only a detail of the cause.
 		return nil, api.Refusef(api.GetCode(cause), "%v\n\nUntil then it takes only fast-forward pushes of mergeable files.\n%v", cause, refusal)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = s.storeProvisionalPush(ctx, attempt, push)
 	}
-	if err := s.storeProvisionalPush(attempt, entry); err != nil {
-		return nil, err
+	if err != nil {
+		// cause tells the pusher whether the ordinary path may still commit.
+		s.logger.Error("cannot store a provisional push", "repository", request.Repository, "error", err)
+		return nil, cause
 	}
 	return []string{fmt.Sprintf(
 		"This push is provisional: it is stored in this office only, because replica %s cannot reach a majority.\n"+
-			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, entry.ID)}, nil
+			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, push.ID)}, nil
 }
 
-func (s *Service) storeProvisionalPush(attempt *pushAttempt, entry pushjournal.Entry) error {
-	repository, err := s.objects.GetRepository(entry.Repository)
-	if err != nil {
-		return err
-	}
-	if err := attempt.storeObjects(); err != nil {
-		return err
-	}
-	if err := repository.Flush(); err != nil {
-		return err
-	}
-	return s.journal.Append(entry)
-}
-
-// checkProvisionalPush fills in entry. It checks the new tips against the
+// checkProvisionalPush fills in push. It checks the new tips against the
 // committed ones, which covers the earlier provisional pushes again.
-func (s *session) checkProvisionalPush(attempt *pushAttempt, entry *pushjournal.Entry) error {
+func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPush) error {
 	rules, objects, err := s.openRules(attempt.incoming)
 	if err != nil {
 		return err
@@ -81,7 +68,7 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, entry *pushjournal.
 		if err := objects.checkProvisionalUpdate(command, provisionalTips); err != nil {
 			return err
 		}
-		entry.Updates = append(entry.Updates, pushjournal.Update{
+		push.Updates = append(push.Updates, pushjournal.Update{
 			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New,
 			BranchEpoch: s.keys.Branch(command.Ref).GetVersion(s.view),
 		})
@@ -100,9 +87,16 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, entry *pushjournal.
 	lfsObjects, err := objects.confirmLFSObjects(added.ids, attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
 		return s.objects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
 	})
-	for _, needed := range lfsObjects {
-		entry.LFSObjects = append(entry.LFSObjects, needed.ID)
+	if err != nil {
+		return err
 	}
+	earlier, err := s.listProvisionalRoots(s.request.Repository)
+	push.bases = slices.Concat(added.boundary, earlier.Git)
+	isJournaled := make(map[blobstore.ID]bool, len(earlier.LFS))
+	for _, id := range earlier.LFS {
+		isJournaled[id] = true
+	}
+	push.LFSObjects = slices.DeleteFunc(lfsObjects, func(needed blobstore.Object) bool { return isJournaled[needed.ID] })
 	return err
 }
 
@@ -116,8 +110,8 @@ func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTi
 		return refuseMissingObject(err)
 	}
 	committed, _ := h.keys.Ref(command.Ref).Get(h.view)
-	provisional := provisionalTips[command.Ref]
-	if command.Old != committed.Tip && command.Old != provisional {
+	visibleTip := cmp.Or(provisionalTips[command.Ref], committed.Tip)
+	if command.Old != committed.Tip && command.Old != visibleTip {
 		return refuseMovedRef(command.Ref)
 	}
 	if command.Old.IsZero() {
@@ -125,7 +119,6 @@ func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTi
 			return refuseRefClash(command.Ref, other)
 		}
 	}
-	visibleTip := cmp.Or(provisional, committed.Tip)
 	if visibleTip.IsZero() {
 		return nil
 	}
@@ -153,30 +146,12 @@ func (s *session) findClashingRef(name string, provisionalTips map[string]oid.ID
 // listProvisionalTips returns the newest journaled tip of each branch.
 func (s *Service) listProvisionalTips(repository string) map[string]oid.ID {
 	tips := map[string]oid.ID{}
-	for _, entry := range s.journal.List() {
-		if entry.Repository == repository {
-			for _, update := range entry.Updates {
-				tips[string(update.Ref)] = update.NewTip
-			}
+	for _, entry := range s.listServableEntries(repository) {
+		for _, update := range entry.Updates {
+			tips[string(update.Ref)] = update.NewTip
 		}
 	}
 	return tips
-}
-
-// listProvisionalRoots tells garbage collection what the journal needs.
-func (s *Service) listProvisionalRoots(repository string) (objectsync.Roots, error) {
-	s.journalMutex.Lock()
-	defer s.journalMutex.Unlock()
-	var roots objectsync.Roots
-	for _, entry := range s.journal.List() {
-		if entry.Repository == repository {
-			for _, update := range entry.Updates {
-				roots.Git = append(roots.Git, update.NewTip)
-			}
-			roots.LFS = append(roots.LFS, entry.LFSObjects...)
-		}
-	}
-	return roots, nil
 }
 
 // CountProvisionalPushes returns the number of pushes that await replay.

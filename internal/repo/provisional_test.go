@@ -1,12 +1,19 @@
 package repo_test
 
 import (
+	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/datadir"
+	"causal.example/causal/internal/devcluster"
 	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testcluster"
 )
@@ -246,4 +253,89 @@ func TestRepeatedSubmitThatHasLandedIsNotProvisional(t *testing.T) {
 	if output := clone.RunGit("push", "origin", "HEAD:refs/for/main"); !strings.Contains(output, landed) || strings.Contains(output, "provisional") {
 		t.Fatalf("expected the repeated submit to name %s and not to be provisional:\n%s", landed, output)
 	}
+}
+
+// replaceDiskKeepingJournal gives a stopped replica an empty data directory, except for its journal.
+func replaceDiskKeepingJournal(t *testing.T, replica *devcluster.Replica) (journalDirectory string) {
+	t.Helper()
+	files, err := os.ReadDir(replica.DataDirectory)
+	for _, file := range files {
+		if file.Name() != string(datadir.PartProvisional) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(replica.DataDirectory, file.Name())))
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(replica.DataDirectory, string(datadir.PartProvisional))
+}
+
+func TestJournalIsReplayedFromAnOtherwiseEmptyDiskDespiteADamagedEntry(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository := cluster.NewRepository()
+	base := repository.Seed(map[string]string{".gitattributes": "*.csv filter=lfs diff=lfs merge=lfs -text -lockable\n"})
+	carol := repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	carol.CommitFile("lost.txt", "lost\n")
+	pushProvisionally(t, carol, "HEAD:refs/heads/lost")
+	carol.RunGit("reset", "--hard", base)
+	carol.CommitFile("prices.csv", "sword,10\n")
+	pushProvisionally(t, carol, "main")
+	last := carol.CommitFile(script, "second\n")
+	pushProvisionally(t, carol, "main")
+
+	cluster.GetReplica("c").Kill()
+	packs, _ := filepath.Glob(filepath.Join(replaceDiskKeepingJournal(t, cluster.GetReplica("c")), "*", "*.pack"))
+	if len(packs) != 3 {
+		t.Fatalf("the journal has the packs %q; expected 3", packs)
+	}
+	if err := os.Truncate(packs[0], 40); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Heal()
+	cluster.Restart("c")
+	for _, replica := range []string{"c", "a"} { // A fetch at c waits for the replay.
+		clone := repository.Clone("bob", replica)
+		requireContent(t, clone, "prices.csv", "sword,10\n")
+		if listing := clone.RunGit("ls-remote", "--refs", "origin"); listing != last+"\trefs/heads/main" {
+			t.Errorf("refs at %s = %q; expected only main at %s", replica, listing, last)
+		}
+	}
+}
+
+// generateLargeText returns text whose pack is too large for a log entry.
+func generateLargeText() string {
+	var text strings.Builder
+	for text.Len() < 500<<10 {
+		text.WriteString(rand.Text() + "\n")
+	}
+	return text.String()
+}
+
+// The replay of a large push waits for a prune, so a prune must not wait for the replay.
+func TestGarbageCollectionDuringTheReplayOfLargePushesFinishes(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	var last string
+	for range 6 {
+		last = carol.CommitFile(script, generateLargeText())
+		pushProvisionally(t, carol, "main")
+	}
+	for _, other := range []string{"a", "b"} {
+		cluster.GetLink(other, "c").Update(func(conditions *netem.Conditions) { conditions.Delay = 30 * time.Millisecond })
+	}
+	cluster.Heal()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	admin := repository.NewClient("admin", "c")
+	testcluster.WaitUntil(t, "the last push on main", func() bool {
+		_, _ = admin.CollectGarbage(ctx, api.GCRequest{GraceSeconds: new(uint32(0))}) // It is refused until c has a majority.
+		branch, _, err := admin.GetBranch(ctx, "main")
+		return err == nil && branch.Tip == last
+	})
+	waitForCommit(t, alice, "main", last)
 }

@@ -19,7 +19,11 @@ import (
 	"causal.example/causal/internal/treemerge"
 )
 
-const replayInterval = 250 * time.Millisecond
+const (
+	replayInterval = 250 * time.Millisecond
+	// damagedEntryDelay separates the attempts on an entry whose commits cannot be found.
+	damagedEntryDelay = time.Minute
+)
 
 func (s *Service) runReplayLoop() {
 	s.runPeriodically(replayInterval, "replay provisional pushes", func() error { return s.replayJournal(s.ctx) })
@@ -44,17 +48,52 @@ func (s *Service) replayJournal(ctx context.Context) error {
 	}
 }
 
+// replayOldest postpones a damaged entry, so that it blocks no other.
 func (s *Service) replayOldest(ctx context.Context) (isEmpty bool, err error) {
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
 	entries := s.journal.List()
-	if len(entries) == 0 {
+	index := slices.IndexFunc(entries, func(entry *pushjournal.Entry) bool { return time.Now().After(s.replayRetryTimes[entry.ID]) })
+	if index < 0 {
 		return true, nil
 	}
-	entry := entries[0]
+	entry := entries[index]
+	switch err := convertError(s.replayEntry(ctx, entry)); {
+	case err == nil:
+		delete(s.replayRetryTimes, entry.ID)
+		return false, s.journal.Remove(entry)
+	case isPermanentRefusal(err):
+		s.logger.Error("a provisional push is damaged; its author must push it again",
+			"push", entry.ID, "repository", entry.Repository, "user", entry.User, "error", err)
+		s.replayRetryTimes[entry.ID] = time.Now().Add(damagedEntryDelay)
+		return false, nil
+	default:
+		return false, fmt.Errorf("replay push %s: %w", entry.ID, err)
+	}
+}
+
+// replayEntry puts the commits of entry on their branches or under DivergedPrefix.
+func (s *Service) replayEntry(ctx context.Context, entry *pushjournal.Entry) error {
+	if err := s.restoreObjects(ctx, entry); err != nil {
+		return err
+	}
+	err := s.commitOnce(ctx, entry, func(current *session, workspace *gitstore.Incoming) error {
+		return current.replayPush(entry, workspace)
+	})
+	cause := convertError(err)
+	if !isPermanentRefusal(cause) {
+		return err
+	}
+	return s.commitOnce(ctx, entry, func(current *session, workspace *gitstore.Incoming) error {
+		return current.keepDiverged(entry, workspace, cause)
+	})
+}
+
+// commitOnce commits the writes of evaluate, unless entry was replayed before.
+func (s *Service) commitOnce(ctx context.Context, entry *pushjournal.Entry, evaluate func(*session, *gitstore.Incoming) error) error {
 	repository, err := s.objects.GetRepository(entry.Repository)
 	if err != nil {
-		return false, err
+		return err
 	}
 	request := Request{Repository: entry.Repository, Caller: state.Caller{Name: entry.User, IsDeferred: true}}
 	_, err = s.database.Update(ctx, func(txn *state.Txn) error {
@@ -68,19 +107,9 @@ func (s *Service) replayOldest(ctx context.Context) (isEmpty bool, err error) {
 		marker.Put(txn, state.Marker{})
 		workspace := repository.NewIncoming()
 		defer workspace.Discard()
-		current, err := s.beginWrite(ctx, request, txn, state.RoleWrite)
-		if err == nil {
-			err = txn.Try(func() error { return current.replayPush(entry, workspace) })
-		}
-		if err = convertError(err); isPermanentRefusal(err) {
-			return current.keepDiverged(entry, repository, err)
-		}
-		return err
+		return evaluate(s.newWriteSession(ctx, request, txn), workspace)
 	})
-	if err != nil {
-		return false, fmt.Errorf("replay push %s: %w", entry.ID, err)
-	}
-	return false, s.journal.Remove(entry)
+	return err
 }
 
 // isPermanentRefusal reports whether err would recur if the request were repeated.
@@ -89,7 +118,10 @@ func isPermanentRefusal(err error) bool {
 	return code != "" && code.GetHTTPStatus() < http.StatusInternalServerError
 }
 
-func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incoming) error {
+func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incoming) (err error) {
+	if s.role, err = checkRole(s.txn, s.request, state.RoleWrite); err != nil {
+		return err
+	}
 	_, objects, err := s.openRules(workspace)
 	if err != nil {
 		return err
@@ -140,9 +172,8 @@ func (h *history) buildReplayedTip(update pushjournal.Update, tip oid.ID, worksp
 }
 
 // keepDiverged stores the commits of entry, unchecked, under DivergedPrefix.
-func (s *session) keepDiverged(entry *pushjournal.Entry, repository *gitstore.Repository, cause error) error {
-	attempt := &pushAttempt{incoming: repository.NewIncoming(), isServerMade: true}
-	defer attempt.incoming.Discard()
+func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Incoming, cause error) error {
+	attempt := &pushAttempt{options: pushOptions{allowsMissingLFS: true}, incoming: workspace, isServerMade: true}
 	firstLine, _, _ := strings.Cut(cause.Error(), "\n")
 	for index, update := range entry.Updates {
 		name := DivergedPrefix + s.getStatus().Name + "/" + entry.ID

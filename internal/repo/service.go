@@ -21,6 +21,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
@@ -61,6 +62,8 @@ type Service struct {
 	journal *pushjournal.Journal
 	// journalMutex orders provisional pushes and their replay.
 	journalMutex sync.Mutex
+	// replayRetryTimes has, by push id, when a damaged entry is due again.
+	replayRetryTimes map[string]time.Time
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -86,7 +89,7 @@ func New(config Config) (*Service, error) {
 	}
 	service := &Service{
 		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
-		network: config.Network, logger: config.Logger, journal: journal,
+		network: config.Network, logger: config.Logger, journal: journal, replayRetryTimes: map[string]time.Time{},
 	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
@@ -123,10 +126,16 @@ func (s *Service) newSession(ctx context.Context, request Request, view *state.V
 	return &session{Service: s, ctx: ctx, request: request, keys: request.getKeys(), view: view, reader: view}
 }
 
+// newWriteSession returns a session without a role whose writes go to txn.
+func (s *Service) newWriteSession(ctx context.Context, request Request, txn *state.Txn) *session {
+	current := s.newSession(ctx, request, txn.GetView())
+	current.txn, current.reader = txn, txn.Untracked()
+	return current
+}
+
 // beginWrite returns an authorized session whose writes go to txn.
 func (s *Service) beginWrite(ctx context.Context, request Request, txn *state.Txn, required state.Role) (current *session, err error) {
-	current = s.newSession(ctx, request, txn.GetView())
-	current.txn, current.reader = txn, txn.Untracked()
+	current = s.newWriteSession(ctx, request, txn)
 	current.role, err = checkRole(txn, request, required)
 	return current, err
 }
