@@ -53,6 +53,14 @@ commits per file and 20,000 per push, and then call the link repeated. That errs
 the link's revision, and squashes become anchors. The cost is that a side branch which merges the same content directly
 from another scope is told to merge the link instead.
 
+An import used the same search to tell a squashed branch from a fork, where giving up is not safe: a branch that landed over 2,000
+commits ago was reported as forked, and the file's real unlanded edit was not adopted. An import now collects all such contents and
+reads the trunk's history once.
+
+**A user who never fetched is not stale.** Without a base revision, a user with no recorded contact was refused after anyone's
+edit, although the server knew of no working copy; a tool that only takes locks had no cure. The first fetch is now always
+recorded, and only a recorded contact can be too old. A first clone from a cut-off replica is not recorded.
+
 **A file that becomes unmergeable need not be at link 0.** Edits of a text file are not links. A branch that committed an
 empty file and then filled it would be off-chain, and would be told to merge a trunk that it already has. So the commit
 that first makes a file unmergeable counts as on the head if the trunk lacks the file, or the trunk's content is in the

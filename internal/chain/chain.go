@@ -9,7 +9,8 @@
 //
 //  1. Links are only appended. A retract marks trailing links void and never
 //     removes or renumbers one. Link 0 is never void.
-//  2. A link is appended only by a commit that has a parent at the head.
+//  2. A link is appended only by a commit that has a parent at the head, or
+//     by an import of the trunk.
 //  3. A lock check and a push use the same position function.
 //  4. No accepted commit or fast-forward lowers a file's position.
 //  5. A lock or an edit on top of the head reads the file's Record and no other

@@ -54,7 +54,10 @@ func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, 
 	if violation.Cause != "" {
 		violation.Commit, violation.Path = step.commit, change.getPath()
 		e.addViolation(step.branch, change.key, violation)
-		return nil
+		// An import moves a trunk regardless, and a trunk must stay on its chain.
+		if !e.isImport || !step.branch.IsTrunk {
+			return nil
+		}
 	}
 	chain.isLockWaived = isLockWaived
 	return e.appendEdit(step, chain, change)

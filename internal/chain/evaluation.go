@@ -67,20 +67,20 @@ func (e *evaluation) addViolation(branch *BranchPlan, key filekey.Key, violation
 	}
 }
 
-// buildPlan returns the plan without the links and anchors of excludedFiles.
-func (e *evaluation) buildPlan(excludedFiles map[FileID]int) *Plan {
+// buildPlan returns the writes of the branches that were checked.
+func (e *evaluation) buildPlan() *Plan {
 	plan := e.plan
 	plan.NewCommits, plan.Memberships = e.newCommits.values, e.memberships.values
 	plan.ReadSet, plan.PushedLocks = e.readSet.values, e.pushedLocks.values
 	plan.Files = make([]FileUpdate, 0, len(e.editedFiles.values))
 	for _, file := range e.editedFiles.values {
-		if _, isExcluded := excludedFiles[file]; !isExcluded {
-			plan.Files = append(plan.Files, FileUpdate{file, e.chains[file].record, e.chains[file].newLinks})
+		if chain := e.chains[file]; len(chain.newLinks) > 0 {
+			plan.Files = append(plan.Files, FileUpdate{file, chain.record, chain.newLinks})
 		}
 	}
 	plan.Anchors = slices.DeleteFunc(plan.Anchors, func(anchor Anchor) bool {
-		_, isExcluded := excludedFiles[anchor.File]
-		return isExcluded && anchor.LinkIndex >= e.chains[anchor.File].storedLinkCount
+		chain := e.chains[anchor.File]
+		return anchor.LinkIndex >= chain.storedLinkCount+len(chain.newLinks)
 	})
 	return &plan
 }

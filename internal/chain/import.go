@@ -1,20 +1,37 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
 	"causal.example/causal/internal/filekey"
+	"causal.example/causal/internal/oid"
 )
 
 // importer is an evaluation that turns the violations of each branch into
 // forks and clashes instead of a refusal.
 type importer struct {
 	*evaluation
-	forks []Fork
-	// forkIndexes maps each forked file to its index in forks.
-	forkIndexes  map[FileID]int
+	// departures are in the order of the branches.
+	departures   []departure
 	clashes      []Violation
 	clashedFiles orderedSet[FileID]
+}
+
+// departure is a branch's edit that was not made on top of the file's head.
+type departure struct {
+	file FileID
+	path string
+	// branches has that branch, and any whose stored link it lacks.
+	branches []string
+	// content, unless it is oid.Zero, makes this no fork if the trunk ever had it.
+	content oid.ID
+}
+
+// fileContent is one version of a file.
+type fileContent struct {
+	file    FileID
+	content oid.ID
 }
 
 // PlanImport accepts all history of push.Updates, and adopts the unlanded edits
@@ -26,7 +43,7 @@ type importer struct {
 // concerns a branch.
 func (r Rules) PlanImport(push Push) (*ImportPlan, error) {
 	push.IsAdmin, push.Overwrite = true, true
-	run := &importer{evaluation: newEvaluation(r, push), forkIndexes: map[FileID]int{}}
+	run := &importer{evaluation: newEvaluation(r, push)}
 	run.isImport = true
 	branches, err := run.startPush()
 	if err != nil {
@@ -54,10 +71,11 @@ func (r Rules) PlanImport(push Push) (*ImportPlan, error) {
 			return nil, err
 		}
 	}
-	for file, index := range run.forkIndexes {
-		run.forks[index].Branches = run.listForkBranches(file)
+	forks, err := run.settleForks()
+	if err != nil {
+		return nil, err
 	}
-	return &ImportPlan{Plan: *run.buildPlan(run.forkIndexes), Forks: run.forks, Clashes: run.clashes}, nil
+	return &ImportPlan{Plan: *run.buildPlan(), Forks: forks, Clashes: run.clashes}, nil
 }
 
 func (i *importer) importBranch(branch BranchPlan) error {
@@ -84,58 +102,131 @@ func (i *importer) collectViolations() error {
 			}
 			continue
 		}
-		isResolved, err := i.isResolved(file, i.plan.Branches[len(i.plan.Branches)-1])
-		if err != nil {
+		branch, noteDeparture := i.plan.Branches[len(i.plan.Branches)-1], i.noteBranchDeparture
+		if branch.IsTrunk {
+			noteDeparture = i.noteTrunkDeparture
+		}
+		if err := noteDeparture(departure{file: file, path: violation.Path, branches: []string{branch.Branch}}, branch); err != nil {
 			return err
 		}
-		if isResolved {
-			continue
-		}
-		if _, isForked := i.forkIndexes[file]; !isForked {
-			i.forkIndexes[file] = len(i.forks)
-			i.forks = append(i.forks, Fork{Scope: file.Scope, Path: violation.Path})
-		}
-		fork := &i.forks[i.forkIndexes[file]]
-		fork.Branches = append(fork.Branches, violation.Branch)
 	}
 	return nil
 }
 
-// isResolved reports whether an edit outside the chain left nothing unlanded:
-// the branch ends on the chain, or with content that the trunk once had.
-func (i *importer) isResolved(file FileID, branch BranchPlan) (bool, error) {
-	scope := i.scopes[file.Scope]
-	tip, err := i.readSnapshot(branch.NewTip, file.Key)
+// noteBranchDeparture records found, unless the branch ends on the chain.
+func (i *importer) noteBranchDeparture(found departure, branch BranchPlan) error {
+	tip, err := i.readSnapshot(branch.NewTip, found.file.Key)
 	if err != nil {
-		return false, err
+		return err
 	}
-	chain, err := i.getChain(scope, file.Key, tip)
+	chain, err := i.getChain(i.scopes[found.file.Scope], found.file.Key, tip)
 	if err != nil {
-		return false, err
+		return err
 	}
 	if position, err := chain.getPosition(tip); err != nil || position != OffChain {
-		return true, err
+		return err
 	}
-	if tip.getContent().IsZero() || branch.IsTrunk {
-		return false, nil
-	}
-	result, err := i.searchHistory(scope.TrunkTip, file.Key, tip.getContent())
-	return result == blobFound, err
+	found.content = tip.getContent()
+	i.departures = append(i.departures, found)
+	return nil
 }
 
-// listForkBranches returns the branches that left the chain of file and those
-// whose edits were on it, or the trunk if there are no such edits.
-func (i *importer) listForkBranches(file FileID) []string {
-	branches := i.forks[i.forkIndexes[file]].Branches
-	if !i.editedFiles.contains(file) {
-		branches = append(branches, i.scopes[file.Scope].Trunk)
-	} else {
-		for _, link := range i.chains[file].newLinks {
-			if link.Index > 0 {
-				branches = append(branches, link.Branch)
-			}
+// noteTrunkDeparture records found if the trunk's edit, which became a link,
+// passed over another user's lock or an unlanded head.
+func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
+	oldTip, err := i.readSnapshot(trunk.OldTip, found.file.Key)
+	if err != nil {
+		return err
+	}
+	stored, err := i.openChain(i.scopes[found.file.Scope], found.file.Key)
+	if err != nil || !stored.hasRecord() {
+		return err
+	}
+	isLanded, err := stored.containsHead(oldTip)
+	if holder := stored.record.Holder; !isLanded || holder != "" && holder != i.push.Pusher {
+		found.branches = append(found.branches, stored.record.Head.Branch)
+		i.departures = append(i.departures, found)
+	}
+	return err
+}
+
+// settleForks returns the forked files, and drops their unlanded new links.
+func (i *importer) settleForks() ([]Fork, error) {
+	unlanded, err := i.findUnlandedContents()
+	if err != nil {
+		return nil, err
+	}
+	var forks []Fork
+	indexes := map[FileID]int{}
+	for _, found := range i.departures {
+		if !found.content.IsZero() && !unlanded[fileContent{found.file, found.content}] {
+			continue
+		}
+		if _, isListed := indexes[found.file]; !isListed {
+			indexes[found.file] = len(forks)
+			forks = append(forks, Fork{Scope: found.file.Scope, Path: found.path, Branches: i.dropUnlandedLinks(found.file)})
+		}
+		fork := &forks[indexes[found.file]]
+		fork.Branches = append(fork.Branches, found.branches...)
+	}
+	for index, fork := range forks {
+		forks[index].Branches = slices.Compact(slices.Sorted(slices.Values(fork.Branches)))
+	}
+	return forks, nil
+}
+
+// findUnlandedContents returns the contents of the departures that their trunk
+// never had. It reads each trunk's history at most once, whatever their number.
+func (i *importer) findUnlandedContents() (map[fileContent]bool, error) {
+	unlanded, remainingCounts := map[fileContent]bool{}, map[string]int{}
+	for _, found := range i.departures {
+		if version := (fileContent{found.file, found.content}); !found.content.IsZero() && !unlanded[version] {
+			unlanded[version] = true
+			remainingCounts[found.file.Scope]++
 		}
 	}
-	slices.Sort(branches)
-	return slices.Compact(branches)
+	for scope, remainingCount := range remainingCounts {
+		commits, err := i.listCommits(i.scopes[scope].TrunkTip, func(oid.ID) (bool, error) { return false, nil })
+		for index := len(commits) - 1; err == nil && index >= 0 && remainingCount > 0; index-- {
+			err = i.diffFirstParent(commits[index], func(change Change) error {
+				if version := (fileContent{FileID{scope, filekey.FromPath(change.Path)}, change.NewBlob}); unlanded[version] {
+					delete(unlanded, version)
+					remainingCount--
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return unlanded, nil
+}
+
+func (i *importer) diffFirstParent(id oid.ID, visit func(Change) error) error {
+	commit, err := i.History.ReadCommit(id)
+	if err != nil {
+		return err
+	}
+	return i.History.Diff(cmp.Or(commit.Parents...), id, visit)
+}
+
+// dropUnlandedLinks keeps only the trunk's new links of file, which precede the
+// others. It returns the branches of the new links, or the trunk if there are none.
+func (i *importer) dropUnlandedLinks(file FileID) (branches []string) {
+	trunk := i.scopes[file.Scope].Trunk
+	if !i.editedFiles.contains(file) {
+		return []string{trunk}
+	}
+	chain, keptCount := i.chains[file], 0
+	for index, link := range chain.newLinks {
+		if link.Index == 0 {
+			continue
+		}
+		if branches = append(branches, link.Branch); link.Branch == trunk {
+			keptCount, chain.record.Head, chain.record.LinkCount = index+1, link, link.Index+1
+		}
+	}
+	chain.newLinks = chain.newLinks[:keptCount]
+	return branches
 }

@@ -114,7 +114,7 @@ type Retract struct {
 type ImportPlan struct {
 	Plan
 	// Forks are the files with unlanded edits that do not form one line. Their
-	// chains stay as they are.
+	// chains gain only the edits of the trunk.
 	Forks []Fork
 	// Clashes have the cause CauseKeyClash.
 	Clashes []Violation

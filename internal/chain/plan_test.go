@@ -287,3 +287,12 @@ func TestImportWritesNothingForAForkedFile(t *testing.T) {
 		t.Errorf("plan has files %v and anchors %v; expected none", plan.Files, plan.Anchors)
 	}
 }
+
+func TestImportRecognizesAnEditThatLandedLongAgo(t *testing.T) {
+	var script strings.Builder
+	script.WriteString("commit main f=v0\nbranch A main\ncommit A f=v1\nsquash main A\ncommit main f=v2\n")
+	for index := range 2100 { // more than a push searches
+		fmt.Fprintf(&script, "commit main notes.txt=t%d\n", index)
+	}
+	runScript(t, script.String()+"branch B main\ncommit B f=v3\nimport\nchain main f v3\nlockable main f => behind @B")
+}

@@ -44,7 +44,7 @@ func (r Rules) EvaluatePush(push Push) (*Plan, error) {
 	if len(e.violations) > 0 {
 		return nil, &Refusal{Violations: e.violations}
 	}
-	return e.buildPlan(nil), nil
+	return e.buildPlan(), nil
 }
 
 // startPush creates DefaultScope if this is the first push of DefaultBranch,

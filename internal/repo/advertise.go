@@ -35,10 +35,8 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	s.awaitReplay(ctx, request.Repository)
 	// Update is a read barrier, or else a write that serves as one.
 	err := s.update(ctx, request, required, func(current *session) error {
-		contact := current.keys.LastContact(request.Caller.Name)
-		if service == gitproto.UploadPack && current.role >= state.RoleWrite &&
-			contact.GetVersion(current.view) < current.keys.LastEdit().GetVersion(current.view) {
-			contact.Put(current.txn, state.Marker{})
+		if service == gitproto.UploadPack {
+			current.recordFetch()
 		}
 		return nil
 	})
@@ -57,6 +55,16 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	}
 	advertisement.provisional, err = s.dropCommittedTips(request.Repository, provisional, advertisement.committed)
 	return advertisement, convertError(err)
+}
+
+// recordFetch writes only for a user's first fetch, and for a writer's first
+// fetch after an edit.
+func (s *session) recordFetch() {
+	contact := s.keys.LastContact(s.request.Caller.Name)
+	sequence := contact.GetVersion(s.view)
+	if sequence == 0 || s.role >= state.RoleWrite && sequence < s.keys.LastEdit().GetVersion(s.view) {
+		contact.Put(s.txn, state.Marker{})
+	}
 }
 
 // dropCommittedTips removes the provisional tips that their branch already contains.

@@ -177,3 +177,18 @@ func TestRegisteredBranchLocksInItsParentsScopeBeforeItIsPushed(t *testing.T) {
 	requireHolders(t, alice)
 	requireChain(t, alice, harborMap)
 }
+
+func TestLockWithoutABaseIsRefusedOnlyAfterAKnownEarlierContact(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	bob, alice := repository.Clone("bob", "b"), repository.Clone("alice", "a") // before any edit
+	bob.RunGit("lfs", "lock", harborMap)
+	edit := bob.CommitFile(harborMap, "harbor 1")
+	bob.RunGit("push", "-o", "unlock")
+
+	alice.RunExpectingFailure(edit, "git", "lfs", "lock", harborMap)
+	carol := repository.NewClient("carol", "c") // She has never fetched.
+	releaseLocks(t, carol, lockPaths(t, carol, harborMap)...)
+	alice.RunGit("pull")
+	alice.RunGit("lfs", "lock", harborMap)
+}

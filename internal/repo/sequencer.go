@@ -91,8 +91,8 @@ func (s *Service) commitBatch(batch []*queuedSubmit) {
 				}
 				return queued.evaluate(current, workspace)
 			})
-			// Later submits would be checked against the attributes from before this one.
-			if isIncluded[index] && queued.attempt.plan.ChangesAttributes {
+			// Later submits would be checked against the attributes and anchors from before this one.
+			if isIncluded[index] && (queued.attempt.plan.ChangesAttributes || len(queued.attempt.plan.Anchors) > 0) {
 				break
 			}
 		}

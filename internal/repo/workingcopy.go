@@ -88,14 +88,16 @@ func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
 }
 
 // isBaseBehind reports whether the working copy lacks the head. Without a base
-// revision it can only tell that the user has had no contact since the edit.
+// revision it can only tell that the user's last contact preceded the edit. A
+// user without any contact has no working copy that the server knows of.
 func (w *workingCopy) isBaseBehind(check chain.LockCheck) bool {
 	head := check.Record.Head
 	if !w.base.IsZero() || head.Index == 0 || head.Author == w.request.Caller.Name {
 		return !check.BaseContainsHead
 	}
 	editSequence := w.getFileID(check.File).Link(head.Index).GetVersion(w.reader)
-	return w.keys.LastContact(w.request.Caller.Name).GetVersion(w.reader) < editSequence
+	contactSequence := w.keys.LastContact(w.request.Caller.Name).GetVersion(w.reader)
+	return contactSequence != 0 && contactSequence < editSequence
 }
 
 func renderHead(record chain.Record) *api.Link { return storeLink(record.Head, record.Path).Render() }
