@@ -28,6 +28,14 @@ The cost is a server-side copy of each piece of garbage in S3.
 Provisional pushes are not in the state, so a collector asks every replica that may share its store, and gives up if one is
 unreachable. It reads records again after those pins, because a replay adds its records before it drops its pins.
 
+A review found three more ways to lose an object, each now a test:
+
+| Counterexample | Fix |
+|---|---|
+| A trial restore is started with the production bucket. A week later it collects all that production has added. The manual only warned of it. | Each cluster marks the store, and nobody collects a store with two marks. An expiry would make a long outage lose data, so an operator removes the old mark. |
+| Two collectors move one object. A third replica takes it back from the trash of the slower one, whose delete of the original then arrives. | Only its owner removes anything from a trash; others copy. |
+| An import is allowed to lack an object, which is uploaded later. No push records it, so it is garbage. | The import records it as awaited, and its upload records it as referenced. |
+
 ## Git objects
 
 Git stores are never shared, and a pruned object cannot be moved back. A replica therefore confirms no large push from

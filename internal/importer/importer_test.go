@@ -1,6 +1,8 @@
 package importer_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -86,7 +88,7 @@ func TestImportAdoptsUnlandedEditsReportsForksAndCanBeTakenOutAgain(t *testing.T
 
 func TestImportWithALostLFSObjectChangesNoRefUnlessAllowed(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.GetShared(t)
+	cluster := testcluster.Start(t, testcluster.Options{}) // Its garbage collection would disturb other tests.
 	repository, source := cluster.NewRepository(), createSource(cluster)
 	source.Run("sh", "-c", `rm "$(grep -rlx g0 .git/lfs/objects)"`)
 
@@ -96,4 +98,17 @@ func TestImportWithALostLFSObjectChangesNoRefUnlessAllowed(t *testing.T) {
 	}
 	report, err = runImport(t, cluster, repository, importer.Options{Source: source.Directory, AllowsMissingLFS: true})
 	requireReport(t, report, err, "of which 0 were uploaded now", "The server has every branch")
+
+	// The object turns up later. Only its upload tells the server to keep it.
+	admin := repository.NewClient("admin", "a")
+	found := client.Object{OID: fmt.Sprintf("%x", sha256.Sum256([]byte("g0"))), Size: 2}
+	if err := admin.UploadObject(t.Context(), found, strings.NewReader("g0")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := admin.CollectGarbage(t.Context(), api.GCRequest{GraceSeconds: new(uint32(0))}); err != nil {
+		t.Fatal(err)
+	}
+	if content := repository.Clone("alice", "c").ReadFile("g.umap"); content != "g0" {
+		t.Errorf("g.umap = %q; expected the uploaded content", content)
+	}
 }

@@ -9,17 +9,25 @@ import (
 	"time"
 
 	"causal.example/causal/internal/blobstore"
+	"causal.example/causal/internal/state"
 )
 
 // formatTrashNamespace names where a replica's garbage collection keeps objects
 // between choosing and deleting them.
 func formatTrashNamespace(repository, replica string) string { return repository + "@trash-" + replica }
 
-// restoreFromTrash takes back an object that a running or interrupted garbage
+// restoreFromTrash copies back an object that a running or interrupted garbage
 // collection has set aside in the local store, and reports whether there was one.
+// The trash keeps its copy: a move in S3 is a copy and a delete, and the
+// collector's delete of the original may be yet to come.
 func (s *Service) restoreFromTrash(ctx context.Context, repository string, id blobstore.ID) bool {
 	return slices.ContainsFunc(s.storeIDs.listSharing(s.config.Name), func(replica string) bool {
-		return s.config.LFS.Move(ctx, formatTrashNamespace(repository, replica), repository, id) == nil
+		content, size, err := s.config.LFS.Open(ctx, formatTrashNamespace(repository, replica), id)
+		if err != nil {
+			return false
+		}
+		defer content.Close()
+		return blobstore.PutObject(ctx, s.config.LFS, repository, blobstore.Object{ID: id, Size: size}, content) == nil
 	})
 }
 
@@ -47,6 +55,9 @@ func (s *Service) restoreAbandonedTrash(ctx context.Context, repository string) 
 // by then either recorded it or lost its comparison, and one that looks later
 // does not find it. That needs no lock between replicas that share a store.
 func (c collection) collectLFS(ctx context.Context) error {
+	if err := c.service.checkStoreIsExclusive(ctx); err != nil {
+		return err
+	}
 	store, trash := c.service.config.LFS, formatTrashNamespace(c.repository, c.service.config.Name)
 	moveErr := c.visitListing(ctx, store.List(ctx, c.repository), time.Now().Add(-c.gracePeriod), func(object blobstore.Object, isReferenced bool) error {
 		if isReferenced {
@@ -122,13 +133,17 @@ func (c collection) findReferenced(ctx context.Context, objects []blobstore.Obje
 	return referenced, nil
 }
 
+// findRecorded includes the awaited objects.
 func (c collection) findRecorded(_ context.Context, objects []blobstore.Object) (ids []blobstore.ID, err error) {
-	recorded, err := c.service.readLFSRecords(c.repository, objects)
-	for _, object := range recorded {
-		if object.Size != unknownSize {
-			ids = append(ids, object.ID)
+	keys := state.RepositoryKeys(c.repository)
+	err = c.database.Read(func(view *state.View) error {
+		for _, object := range objects {
+			if keys.LFSObject(object.ID).GetVersion(view) != 0 || keys.AwaitedLFSObject(object.ID).GetVersion(view) != 0 {
+				ids = append(ids, object.ID)
+			}
 		}
-	}
+		return nil
+	})
 	return ids, err
 }
 

@@ -42,6 +42,8 @@ type testCluster struct {
 
 	logMutex sync.Mutex
 	logIndex uint64
+	// id is 0, as before a replica has joined, unless a test sets it.
+	id atomic.Uint64
 }
 
 type testReplica struct {
@@ -166,7 +168,7 @@ func (c *testCluster) newReplica(name string, peers *peertest.Cluster, store *bl
 
 // GetStatus shows a cut-off replica no peers that it could reach.
 func (r *testReplica) GetStatus() consensus.Status {
-	status := consensus.Status{Name: r.name, Leader: "a", HasQuorum: !r.isCutOff.Load(), IsCaughtUp: true}
+	status := consensus.Status{Name: r.name, ClusterID: r.cluster.id.Load(), Leader: "a", HasQuorum: !r.isCutOff.Load(), IsCaughtUp: true}
 	for _, replica := range r.cluster.replicas {
 		member := consensus.Member{Name: replica.name, Address: replica.address, Role: consensus.RoleVoter}
 		isReachable := replica == r || !r.isCutOff.Load() && !replica.isCutOff.Load()

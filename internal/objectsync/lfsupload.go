@@ -95,6 +95,7 @@ func (s *Service) UploadLFS(ctx context.Context, repository string, object blobs
 	switch {
 	case err == nil:
 		s.recordConfirmation(key, gcEpoch, copies)
+		return s.recordRecoveredLFS(ctx, repository, object)
 	case localErr == nil && !s.getStatus().HasQuorum:
 		return nil
 	}

@@ -126,6 +126,38 @@ func TestAnObjectInTheTrashOfADeadCollectorIsRecovered(t *testing.T) {
 	waitUntil(t, "the object is back", func() bool { return cluster.b.hasValidCopy(object) })
 }
 
+// In S3 a move is a copy and then a delete, and much can happen in between.
+func TestRecoveryFromTheTrashSurvivesTheCollectorsLateDelete(t *testing.T) {
+	cluster := startTestCluster(t, "xxx")
+	a, object := cluster.a, cluster.storeObject(cluster.a)
+	a.collectMutex.Lock()
+	requireNoError(t, a.store.Move(t.Context(), testRepository, formatTrashNamespace(testRepository, "a"), object.ID))
+	requireEqual(t, "b restores the object", cluster.b.restoreFromTrash(t.Context(), testRepository, object.ID), true)
+	requireNoError(t, a.store.Delete(t.Context(), testRepository, object.ID))
+	a.collectMutex.Unlock()
+	a.recordObjects(object)
+	a.collect(0)
+	requireEqual(t, "the object is in place", a.hasValidCopy(object), true)
+}
+
+func TestStoreThatAnotherClusterHasUsedIsNotCollected(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	a, object := cluster.a, cluster.storeObject(cluster.a)
+	cluster.id.Store(1)
+	requireNoError(t, a.markStoreUsed(t.Context()))
+	otherMarker, _ := a.buildUserMarker()
+	cluster.id.Store(2)
+	requireNoError(t, a.markStoreUsed(t.Context()))
+
+	path := a.store.GetPath(usersNamespace, otherMarker.ID)
+	_, err := a.CollectGarbage(t.Context(), 0)
+	if err == nil || !strings.Contains(err.Error(), path[strings.LastIndex(path, "objects/"):]) || !a.hasValidCopy(object) {
+		t.Fatalf("error is %v, expected one that names %s, and no deletion", err, path)
+	}
+	requireNoError(t, os.Remove(path))
+	requireEqual(t, "deleted count", a.collect(0).LFSObjectCount, 1)
+}
+
 func TestCollectionOfASharedStoreRespectsProvisionalPushesOfItsOtherUsers(t *testing.T) {
 	cluster := startTestCluster(t, "xxy")
 	object := cluster.storeObject(cluster.b)

@@ -155,6 +155,7 @@ func (s *Service) Start(node Consensus) {
 	s.startJob("repair Git objects", gitRepairInterval, nil, s.repairGitRepositories)
 	s.startJob("write ref mirrors", refMirrorInterval, nil, s.syncRefMirrors)
 	s.startJob("learn store ids", storeIDInterval, nil, s.refreshStoreIDs)
+	s.startJob("mark the LFS store as used", storeIDInterval, nil, s.markStoreUsed)
 	s.startJob("repair LFS objects", sweepInterval, s.lfsRepairs.arrivals, s.repairQueuedLFS)
 	s.startJob("sweep LFS objects", sweepInterval, s.lfsSweeps, s.sweepLFS)
 	s.startJob("collect garbage", scheduleCheckInterval, nil, s.collectGarbageIfDue)

@@ -31,6 +31,8 @@ type securedObjects struct {
 	inlinePack []byte
 	// lfsObjects are durable on a majority and have no record yet.
 	lfsObjects []blobstore.Object
+	// missingLFSObjects are those that the push may lack, and does.
+	missingLFSObjects []blobstore.Object
 }
 
 // newObjects are the roots of what a push adds to the accepted history.
@@ -57,6 +59,9 @@ func (p *pushAttempt) secureObjects(objects *history, rules chain.Rules) error {
 		objects.txn.AttachPack(objects.request.Repository, p.secured.inlinePack)
 	}
 	writeLFSRecords(objects.txn, objects.keys, p.secured.lfsObjects)
+	for _, missing := range p.secured.missingLFSObjects {
+		objects.keys.AwaitedLFSObject(missing.ID).Put(objects.txn, state.LFSObject{OID: missing.ID, Size: missing.Size})
+	}
 	return nil
 }
 
@@ -66,11 +71,14 @@ func (p *pushAttempt) replicateObjects(objects *history, rules chain.Rules, gcEp
 	if err != nil {
 		return nil, err
 	}
-	lfsObjects, err := objects.confirmLFSObjects(added.ids, p.options, objects.newLFSConfirmer(gcEpoch))
+	secured := &securedObjects{gcEpoch: gcEpoch}
+	lfsObjects, err := objects.confirmLFSObjects(added.ids, p.options, func(needed []blobstore.Object) (_ []blobstore.Object, err error) {
+		secured.missingLFSObjects, err = objects.newLFSConfirmer(gcEpoch)(needed)
+		return secured.missingLFSObjects, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	secured := &securedObjects{gcEpoch: gcEpoch}
 	secured.inlinePack, err = objects.git.BuildThinPack(objects.ctx, added.ids, inlinePackSize)
 	if errors.Is(err, gitstore.ErrPackTooLarge) {
 		if err = p.storeObjects(); err == nil {

@@ -38,6 +38,7 @@ const (
 	tableDiverged     byte = 0x2b
 	tableReplayedPush byte = 0x2c
 	tableRepeatedLink byte = 0x2d
+	tableAwaitedLFS   byte = 0x2e
 
 	// Tables from tableLocalStart on differ between replicas.
 	tableLocalStart byte = 0xf0
@@ -148,6 +149,12 @@ func (r RepositoryKeys) LFSObject(hash [32]byte) Key[LFSObject] {
 // LFSObjects is the range of referenced LFS objects.
 func (r RepositoryKeys) LFSObjects() Range[LFSObject] {
 	return newRange[LFSObject](joinKey(tableLFSObject, string(r)))
+}
+
+// AwaitedLFSObject names an LFS object that a commit refers to, but that no
+// replica had when the commit was imported or kept as diverged.
+func (r RepositoryKeys) AwaitedLFSObject(hash [32]byte) Key[LFSObject] {
+	return Key[LFSObject]{joinKey(tableAwaitedLFS, string(r)) + string(hash[:])}
 }
 
 // ForcedRelease names the record of the forced release of a lock.

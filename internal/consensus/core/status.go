@@ -51,6 +51,8 @@ type MemberStatus struct {
 // Status is an immutable description of a replica.
 type Status struct {
 	Name string
+	// ClusterID is random for each bootstrap or restore. It is 0 while Members is empty.
+	ClusterID uint64
 	// Leader is the name of the leader, or "" if none is known.
 	Leader string
 	// HasQuorum is true while a majority is reachable, including during an ordinary election.
@@ -75,6 +77,7 @@ func (c *Core) isCaughtUp() bool {
 func (c *Core) GetStatus() Status {
 	status := Status{
 		Name:         c.name,
+		ClusterID:    c.knownTable.GetClusterId(),
 		HasQuorum:    c.hasQuorum(),
 		IsCaughtUp:   c.isCaughtUp(),
 		AppliedIndex: c.log.applied.index,
