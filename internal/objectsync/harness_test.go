@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/renameio/v2"
+
 	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/gitstore"
@@ -272,7 +274,7 @@ func flipByte(t *testing.T, path string) {
 	content, err := os.ReadFile(path)
 	requireNoError(t, err)
 	content[len(content)/2] ^= 1
-	requireNoError(t, errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600)))
+	requireNoError(t, renameio.WriteFile(path, content, 0o600)) // Repair would replace a file that is briefly absent.
 }
 
 func (r *testReplica) getGit() *gitstore.Repository {

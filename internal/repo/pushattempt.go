@@ -36,7 +36,7 @@ type pushAttempt struct {
 func (p *pushAttempt) evaluate(s *session) error {
 	p.plan, p.messages = &chain.Plan{}, nil
 	commands, err := s.compareTips(p.commands)
-	if err != nil || len(commands) == 0 && !p.options.isDryRun {
+	if err != nil || len(commands) == 0 {
 		return err
 	}
 	rules, objects, err := s.openRules(p.incoming)

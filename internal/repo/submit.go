@@ -25,6 +25,8 @@ type submit struct {
 
 	// attempt is the push that the latest evaluation made of the submit.
 	attempt *pushAttempt
+	// rebasedCommits are those that it rebased, under their original ids.
+	rebasedCommits []oid.ID
 }
 
 // runSubmit lands a submit through this replica's sequencer. Only a submit from
@@ -94,6 +96,7 @@ func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatc
 func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
 	newTip := u.tip
+	u.rebasedCommits = nil
 	if exists {
 		_, objects, err := s.openRules(workspace)
 		if err != nil {
@@ -109,7 +112,25 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
 		u.attempt = &pushAttempt{commands: []gitproto.Command{command}, options: u.options, incoming: workspace}
 	}
+	if command.New != command.Old && command.New != u.tip {
+		for _, commit := range u.rebasedCommits {
+			s.keys.SubmittedCommit(u.refName, commit).Put(s.txn, command.New)
+		}
+	}
 	return u.attempt.evaluate(s)
+}
+
+// hasLanded reports whether tip has commit, or a rebuilt copy of it. Contents
+// cannot tell, once others have edited or reverted the commit's files.
+func (u *submit) hasLanded(objects *history, commit, tip oid.ID) (bool, error) {
+	if isAncestor, err := objects.IsAncestor(commit, tip); isAncestor || err != nil {
+		return isAncestor, err
+	}
+	rebuilt, exists := objects.keys.SubmittedCommit(u.refName, commit).Get(objects.reader)
+	if !exists {
+		return false, nil
+	}
+	return objects.IsAncestor(rebuilt, tip)
 }
 
 func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
@@ -128,7 +149,7 @@ func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incom
 		}
 	}
 	commits, err := u.incoming.ListCommits(objects.ctx, []oid.ID{u.tip}, func(commit oid.ID) (bool, error) {
-		return objects.IsAncestor(commit, tip)
+		return u.hasLanded(objects, commit, tip)
 	})
 	if err != nil {
 		return oid.Zero, err
@@ -138,6 +159,7 @@ func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incom
 	case err != nil:
 		return oid.Zero, err
 	case isLinear:
+		u.rebasedCommits = commits
 		return merger.Rebase(objects.ctx, tip, commits)
 	case workspace != u.incoming:
 		return oid.Zero, errNotInBatch

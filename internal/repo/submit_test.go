@@ -78,6 +78,28 @@ func TestRebuiltSubmitIsTheLinkReleasesItsLockAndLandsOnce(t *testing.T) {
 	}
 }
 
+func TestSubmittedCommitDoesNotLandAgainAfterItWasRevertedOrEdited(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	original := alice.ReadFile(script)
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	bob.CommitFile(script, "bob\n")
+	submitHead(t, bob)
+
+	for _, content := range []string{original, "alice\n"} {
+		alice.RunGit("pull")
+		alice.CommitFile(script, content)
+		alice.RunGit("push")
+		bob.CommitFile("bob.txt", content) // He has not pulled, so he sends his first commit again.
+		submitHead(t, bob)
+		alice.RunGit("pull")
+		requireContent(t, alice, script, content)
+		requireContent(t, alice, "bob.txt", content)
+	}
+}
+
 func TestSubmitIsRefusedForOverlapOrAMissingLock(t *testing.T) {
 	t.Parallel()
 	repository, _ := seedRepository(testcluster.GetShared(t))

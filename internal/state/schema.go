@@ -39,6 +39,7 @@ const (
 	tableReplayedPush byte = 0x2c
 	tableRepeatedLink byte = 0x2d
 	tableAwaitedLFS   byte = 0x2e
+	tableSubmitted    byte = 0x2f
 
 	// Tables from tableLocalStart on differ between replicas.
 	tableLocalStart byte = 0xf0
@@ -178,6 +179,11 @@ func (r RepositoryKeys) DivergedRefs(author string) Range[api.DivergedRef] {
 // ReplayedPush names the marker that a provisional push was replayed.
 func (r RepositoryKeys) ReplayedPush(pushID string) Key[Marker] {
 	return Key[Marker]{joinKey(tableReplayedPush, string(r), pushID)}
+}
+
+// SubmittedCommit names the tip that a branch got when a submit rebuilt commit on it.
+func (r RepositoryKeys) SubmittedCommit(refName string, commit oid.ID) Key[oid.ID] {
+	return Key[oid.ID]{joinKey(tableSubmitted, string(r), refName) + string(commit[:])}
 }
 
 // GCEpoch is rewritten before each garbage collection, which invalidates the
