@@ -5,7 +5,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
@@ -134,4 +136,43 @@ func TestSubmitWithAMergeLandsAsAMerge(t *testing.T) {
 	alice.RunGit("merge-base", "--is-ancestor", bob.GetRevision("HEAD"), "HEAD")
 	requireContent(t, alice, script, "second\n")
 	requireContent(t, alice, "bob.txt", "bob\n")
+}
+
+// Only an anchor shows that the first submit has raised the trunk's position. A
+// later submit of the same batch that missed it would pass as a carry.
+func TestSubmitCannotMoveAFileBackPastACarryInItsBatch(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	leader := cluster.WaitForLeader("a")
+	alice := repository.Clone("alice", leader)
+	alice.RunGit("lfs", "lock", harborMap)
+	edit := alice.CommitFile(harborMap, "harbor 1")
+	revert := alice.CommitFile(harborMap, "harbor 0")
+	alice.RunGit("push", "-o", "unlock", "origin", "HEAD:refs/heads/props")
+	alice.RunGit("reset", "--hard", base)
+	alice.RunGit("commit", "--allow-empty", "-m", "Take the revert", "-m", "Causal-Carry: "+revert)
+	carry := alice.GetRevision("HEAD")
+	alice.RunGit("reset", "--hard", base)
+	unrelated := alice.CommitFile(script, "unrelated\n")
+	alice.RunGit("reset", "--hard", base)
+	stale := alice.CommitFile(harborMap, "harbor 1")
+
+	// The first submit is in flight while the other two form a batch. Any other order must be right too.
+	for _, other := range cluster.Replicas {
+		if other.Name != leader {
+			cluster.GetLink(leader, other.Name).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
+		}
+	}
+	var submits sync.WaitGroup
+	for _, commit := range []string{unrelated, carry, stale} {
+		submits.Go(func() { _, _ = alice.TryRun("git", "push", "--no-verify", "origin", commit+":refs/for/main") }) // One may be refused.
+		time.Sleep(60 * time.Millisecond)
+	}
+	submits.Wait()
+	alice.RunGit("fetch")
+	carried := alice.RunGit("rev-list", "--grep", revert, "origin/main")
+	if carried == "" || alice.RunGit("rev-list", carried+"..origin/main", "--", harborMap) != "" {
+		t.Errorf("expected main to have the carry, and after it no return to the content of %s:\n%s", edit, alice.RunGit("log", "--stat", "origin/main"))
+	}
 }
