@@ -76,30 +76,6 @@ func (c *Client) ListLFSLocks(ctx context.Context, filter LFSLockFilter) (locks 
 	}
 }
 
-// VerifyLFSLocks returns the live locks in the scope of ref, split into the
-// caller's and other users', as git-lfs requests them before a push.
-func (c *Client) VerifyLFSLocks(ctx context.Context, ref string) (ours, theirs []api.Lock, err error) {
-	type page struct {
-		Ours       []api.Lock `json:"ours"`
-		Theirs     []api.Lock `json:"theirs"`
-		NextCursor string     `json:"next_cursor"`
-	}
-	input := struct {
-		Ref    lfsRef `json:"ref,omitzero"`
-		Cursor string `json:"cursor,omitempty"`
-	}{Ref: lfsRef{ref}}
-	for {
-		reply, err := postLFS[page](ctx, c, "/locks/verify", input, false)
-		if err != nil {
-			return nil, nil, err
-		}
-		ours, theirs = append(ours, reply.Ours...), append(theirs, reply.Theirs...)
-		if input.Cursor = reply.NextCursor; input.Cursor == "" {
-			return ours, theirs, nil
-		}
-	}
-}
-
 func postLFS[Reply any](ctx context.Context, c *Client, route string, input any, isWrite bool) (Reply, error) {
 	reply, _, err := exchange[Reply](ctx, c, call{
 		method: http.MethodPost, path: c.formatLFSPath(route), mediaType: lfsMediaType, input: input, isWrite: isWrite,

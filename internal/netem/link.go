@@ -59,13 +59,6 @@ func (l *Link) SetCut(isCut bool) {
 	l.Update(func(conditions *Conditions) { conditions.IsCut = isCut })
 }
 
-// GetConditions returns the current conditions.
-func (l *Link) GetConditions() Conditions {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.conditions
-}
-
 // reserve schedules byteCount bytes, and returns when the last of them has left
 // the sender and when it reaches the receiver.
 func (l *Link) reserve(byteCount int) (departure, arrival time.Time) {
