@@ -33,6 +33,14 @@ with `--topo-order` it went from 104-122 ms to 434-541 ms. Setup writes no graph
 **Not decoding the ledger twice** moved a 115,000-file lock from 8.1 s to 4.9-6.5 s and its release from 12.7 s to 6.0-10.5 s, but the
 load differed too much between those runs to credit it with all of that.
 
+## A paused replica
+
+A replica stopped with SIGSTOP still accepts connections, so `git causal lock` took 20.1 s, the attempt timeout, before it failed over.
+A shorter timeout would have abandoned a lock of 115,000 files, which takes 5 s. Probing every replica first would have added a round
+trip to every command. Now an attempt that has taken 1 s probes `/healthz`, and fails over if that is silent for 2 s while another replica
+answers: 3.05 s in each of three runs, with no extra request in the common case. Requiring the other replica's answer keeps a large request
+on a congested link alive. A `git push` that is already running when its replica freezes still waits for it.
+
 ## What remains
 
 A `status` right after a 47,500-file batch waits for the server to build that page, because a cursor cannot point inside one command.

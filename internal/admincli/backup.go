@@ -51,7 +51,7 @@ func newRestoreCommand() *cobra.Command {
 			"Stop all replicas and empty their data directories. Run this once, on the machine\n" +
 			"of one voter, and then start every replica: the others copy from that one.\n" +
 			"The voters are those listed, or else the peer.seeds of the configuration.",
-		Example: "  causald restore /mnt/backup --config cluster/london/" + config.FileName,
+		Example: "  causald restore /mnt/backup --config /etc/causal/" + config.FileName,
 		Args: func(command *cobra.Command, arguments []string) error {
 			return requireArguments(max(1, len(arguments)))(command, arguments)
 		},
