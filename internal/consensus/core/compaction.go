@@ -91,19 +91,22 @@ func (c *Core) isApplyBacklogFull() bool {
 }
 
 // isNeededByFollower reports whether compaction up to index would force a reachable follower to
-// receive a snapshot, or a second one.
+// receive a snapshot, or a second one. A voter that does not lead now may have to send it later.
 func (c *Core) isNeededByFollower(index uint64) (isNeeded bool) {
+	needsEntries := func(peer *peerState, storedIndex uint64) bool {
+		return c.isReachable(peer, quorumTimeout) && storedIndex >= c.log.baseIndex && storedIndex < index
+	}
 	if !c.isLeader() {
-		return false
+		return slices.Contains(getVoterIDs(c.table), c.id) && slices.ContainsFunc(c.peers, func(peer *peerState) bool {
+			return !peer.ping.GetIsJoining() && needsEntries(peer, peer.ping.GetLastIndex())
+		})
 	}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		storedIndex := progress.Next - 1
 		if progress.State == tracker.StateReplicate {
 			storedIndex = progress.Match
 		}
-		if c.isReachable(c.getPeerByID(id), quorumTimeout) && storedIndex >= c.log.baseIndex && storedIndex < index {
-			isNeeded = true
-		}
+		isNeeded = isNeeded || needsEntries(c.getPeerByID(id), storedIndex)
 	})
 	return isNeeded
 }

@@ -108,6 +108,32 @@ func TestRemovedVoterStaysUntilTheOthersHaveStoredItsRemoval(t *testing.T) {
 	}
 }
 
+// Replica c falls behind by more than the retained log, because the leader cannot reach it. Replica b can,
+// and keeps the entries. A snapshot would leave the outcome of the commands that wait at c unknown.
+func TestNewLeaderHasTheEntriesThatAReachableFollowerNeeds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b", "c")
+	w.retainedLogBytes = 1024
+	if err := runWorld(w, func() {
+		w.formCluster(w.replicas)
+		w.runFor(time.Second)
+		a, c, snapshotCount := w.replicas[0], w.replicas[2], w.counts["snapshot"]
+		w.getLink("a", "c").isCut = true
+		for range 40 {
+			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
+			w.runFor(100 * time.Millisecond)
+		}
+		a.killProcess()
+		w.requireWithin(5*time.Second, "c has a majority", func() bool { return c.getStatus().Leader == "b" && c.getStatus().HasQuorum })
+		w.requireSuccess("a command at c", func(onReply func(error)) { c.process.proposeCommand("", onReply) })
+		if w.counts["snapshot"] != snapshotCount {
+			failRun("c received a snapshot")
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The copy dates from when a was the only voter, so its own table names nobody to ask.
 func TestCopyOfAFormerSoleVoterDoesNotLeadAlone(t *testing.T) {
 	t.Parallel()
