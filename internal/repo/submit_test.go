@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"causal.example/causal/internal/netem"
 	"causal.example/causal/api"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testcluster"
 )
 
