@@ -16,8 +16,8 @@ import (
 const (
 	// watchStallTimeout drops a watcher that stops reading. It resumes from its cursor.
 	watchStallTimeout = 5 * time.Second
-	// watchAccessInterval is how often an open stream checks the caller's token and role again.
-	watchAccessInterval = time.Second
+	// watchExpiryInterval is how often an open stream checks whether its token has expired.
+	watchExpiryInterval = time.Second
 )
 
 // parsePrefix converts a typed path prefix to the start of a file key.
@@ -91,10 +91,10 @@ func (h *Handler) watchChanges(call *exchange) error {
 
 // eventStream is the reply to a watch.
 type eventStream struct {
-	handler      *Handler
-	call         *exchange
-	compressor   *gzipsegment.Writer
-	authorizedAt time.Time
+	handler         *Handler
+	call            *exchange
+	compressor      *gzipsegment.Writer
+	authenticatedAt time.Time
 }
 
 func (s *eventStream) sendMessage(message *feed.Message) (err error) {
@@ -123,10 +123,11 @@ func (s *eventStream) writeHeader() {
 	}
 }
 
+// checkAccess precedes every message, so none reports a change that followed a revocation.
 func (s *eventStream) checkAccess() error {
-	if time.Since(s.authorizedAt) < watchAccessInterval {
-		return nil
+	if time.Since(s.authenticatedAt) < watchExpiryInterval {
+		return s.handler.authorize(s.call, accessRead)
 	}
-	s.authorizedAt = time.Now()
+	s.authenticatedAt = time.Now()
 	return s.handler.checkAccess(s.call, accessRead)
 }

@@ -226,17 +226,29 @@ func TestPagesAndActionsEnforceRolesAndOrigin(t *testing.T) {
 	cluster := testcluster.GetShared(t)
 	s := newStudio(t, cluster, cluster.NewRepository())
 	release := url.Values{"id": {s.lockPaths("alice", "main", mapPath)[0].ID}}
-	requireSuccess(t, s.NewClient("admin", "b").SetRole(t.Context(), "carol", api.RoleNone))
+	admin := s.NewClient("admin", "b")
 
 	for _, item := range append(navigation, navigationItem{Name: "chain?path=" + mapPath}, navigationItem{Name: "release?" + release.Encode()}) {
-		s.requireStatus(http.StatusUnauthorized, "", item.Name, nil, nil)
-		s.requireStatus(http.StatusNotFound, "carol", item.Name, nil, nil)
 		s.requireStatus(http.StatusOK, "bob", item.Name, nil, nil)
 	}
-	s.requireStatus(http.StatusUnauthorized, "", "release", release, nil)
+	for pattern := range new(site).listRoutes() {
+		method, pageName, isInRepository := strings.Cut(strings.TrimSuffix(pattern, "{$}"), " "+repositoryRoot)
+		if !isInRepository {
+			continue
+		}
+		var form url.Values
+		if method == http.MethodPost {
+			form = url.Values{"id": release["id"], "path": {mapPath}}
+			s.requireStatus(http.StatusForbidden, "alice", pageName, form, http.Header{"Sec-Fetch-Site": {"same-site"}})
+			s.requireStatus(http.StatusForbidden, "alice", pageName, form, http.Header{"Origin": {"http://other.example"}})
+			requireSuccess(t, admin.SetRole(t.Context(), "carol", api.RoleRead))
+			s.requireStatus(http.StatusForbidden, "carol", pageName, form, nil)
+		}
+		requireSuccess(t, admin.SetRole(t.Context(), "carol", api.RoleNone))
+		s.requireStatus(http.StatusUnauthorized, "", pageName, form, nil)
+		s.requireStatus(http.StatusNotFound, "carol", pageName, form, nil)
+	}
 	s.requireStatus(http.StatusForbidden, "bob", "release", release, nil)
-	s.requireStatus(http.StatusForbidden, "admin", "release", release, http.Header{"Sec-Fetch-Site": {"same-site"}})
-	s.requireStatus(http.StatusForbidden, "admin", "release", release, http.Header{"Origin": {"http://other.example"}})
 	s.requireStatus(http.StatusUnprocessableEntity, "bob", "locks?page=0", nil, nil)
 	if body := s.requireStatus(http.StatusOK, "bob", "locks", nil, nil); !strings.Contains(body, mapPath) || strings.Contains(body, "release?id=") {
 		t.Errorf("bob's lock page must have the lock and no release link:\n%s", body)

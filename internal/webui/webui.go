@@ -26,6 +26,8 @@ const (
 	// Root is the path below which the pages are.
 	Root = "/ui/"
 
+	repositoryRoot = Root + "{repository}/"
+
 	// maxFormSize is the limit on a posted form in bytes.
 	maxFormSize = 64 << 10
 )
@@ -46,9 +48,17 @@ type site struct {
 // New returns the handler of all paths below Root.
 func New(config Config) http.Handler {
 	s := &site{Config: config, sessions: newSessionStore(config.GetStatus().Name)}
-	const repositoryRoot = Root + "{repository}/"
 	mux := http.NewServeMux()
-	for pattern, handle := range map[string]func(*visit) error{
+	for pattern, handle := range s.listRoutes() {
+		mux.Handle(pattern, s.adaptHandler(s.requireUser(handle)))
+	}
+	mux.Handle("POST "+Root+"sign-in", s.adaptHandler(s.signIn))
+	return http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormSize)
+}
+
+// listRoutes returns the handlers that need a user, by pattern.
+func (s *site) listRoutes() map[string]func(*visit) error {
+	return map[string]func(*visit) error{
 		"GET " + Root + "{$}":                 s.showRepositories,
 		"GET " + repositoryRoot + "{$}":       redirectToLocks,
 		"GET " + repositoryRoot + "locks":     s.showLocks,
@@ -64,11 +74,7 @@ func New(config Config) http.Handler {
 		"POST " + repositoryRoot + "retract":  s.retractLinks,
 		"POST " + Root + "sign-out":           s.signOut,
 		Root:                                  refuseUnknownPage,
-	} {
-		mux.Handle(pattern, s.adaptHandler(s.requireUser(handle)))
 	}
-	mux.Handle("POST "+Root+"sign-in", s.adaptHandler(s.signIn))
-	return http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormSize)
 }
 
 // visit is one request for a page.

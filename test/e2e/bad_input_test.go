@@ -17,7 +17,7 @@ import (
 )
 
 // Type numbers of pack entries, from gitformat-pack(5).
-var packTypeNumbers = map[string]byte{"commit": 1, "tree": 2, "blob": 3, "ref-delta": 7}
+var packTypeNumbers = map[string]byte{"commit": 1, "tree": 2, "blob": 3, "tag": 4, "ref-delta": 7}
 
 // packBuilder writes packs that Git itself would refuse to make.
 type packBuilder struct {

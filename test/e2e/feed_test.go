@@ -48,11 +48,12 @@ func (r *eventReader) requireEvent(expected ...string) {
 	}
 }
 
-// requireEnd reads to a clean end of the stream.
-func (r *eventReader) requireEnd() {
+// requireEnd reads to a clean end of the stream, and returns what preceded it.
+func (r *eventReader) requireEnd() string {
 	r.t.Helper()
-	_, err := io.Copy(io.Discard, r.lines)
+	rest, err := io.ReadAll(r.lines)
 	requireSuccess(r.t, err)
+	return string(rest)
 }
 
 func TestAWatchFollowsItsPrefixAndResumesAtAnotherReplica(t *testing.T) {
@@ -78,13 +79,26 @@ func TestAWatchFollowsItsPrefixAndResumesAtAnotherReplica(t *testing.T) {
 	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+"/watch?cursor=x", "").expect(t, http.StatusUnprocessableEntity, "Cursor")
 }
 
-func TestAWatchEndsWhenItsUserLosesAccess(t *testing.T) {
-	fixture := newHTTPFixture(t)
-	watch := fixture.openWatch("b", "")
-	watch.requireEvent()
-	fixture.sendRequest("admin", http.MethodPut, fixture.getAPIURL("a")+"/roles/bob", `{"role": "none"}`).expect(t, http.StatusOK)
-	watch.requireEnd()
-	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("b")+"/watch", "").expect(t, http.StatusNotFound)
+func TestAWatchReportsNothingAfterItsUserLosesAccess(t *testing.T) {
+	t.Parallel()
+	fixture := seedHTTPFixture(t, testcluster.Start(t, testcluster.Options{VoterCount: 1}))
+	admin := fixture.NewClient("admin", "a")
+	for index, revokeAccess := range []func(){
+		func() { requireSuccess(t, admin.SetRole(t.Context(), "bob", api.RoleNone)) },
+		func() { newAdminShell(t, fixture.cluster, "a").Run("causald", "user", "offboard", "bob") },
+	} {
+		requireSuccess(t, admin.SetRole(t.Context(), "bob", api.RoleRead))
+		directory := fmt.Sprint("Round", index, "/")
+		watch := fixture.openWatch("a", "prefix="+directory)
+		watch.requireEvent()
+		fixture.lockPaths("alice", "main", directory+"Public.umap")
+		watch.requireEvent(directory + "Public.umap held alice")
+		revokeAccess()
+		fixture.lockPaths("alice", "main", directory+"Secret.umap")
+		if rest := watch.requireEnd(); strings.Contains(rest, "Secret") {
+			t.Errorf("revocation %d was followed by %q", index, rest)
+		}
+	}
 }
 
 func TestACutOffReplicaEndsWatchesRefusesLocksAndStillServesReads(t *testing.T) {

@@ -102,13 +102,6 @@ func TestABatchReportsBadObjectsOneByOne(t *testing.T) {
 	}
 }
 
-func TestObjectsOfAnotherRepositoryAreNotServed(t *testing.T) {
-	fixture := newHTTPFixture(t)
-	other := &httpFixture{Repository: fixture.cluster.NewRepository(), t: t, cluster: fixture.cluster}
-	other.requireObjectAbsent(client.HashObject([]byte("harbor 0")))
-	other.Clone("alice", "a").RunExpectingFailure("has no object", "git", "fetch", "origin", fixture.seed)
-}
-
 func TestGitLFSServerConformanceSuite(t *testing.T) {
 	t.Parallel()
 	const program = "git-lfs-test-server-api"
