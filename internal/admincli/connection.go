@@ -1,6 +1,7 @@
 package admincli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -51,10 +52,12 @@ func (c *connection) getClientConfig(repository string) (client.Config, error) {
 	}
 	if c.tokenFile != "" {
 		text, err := os.ReadFile(c.tokenFile)
+		if err == nil {
+			token, err = client.ReadToken(bytes.NewReader(text))
+		}
 		if err != nil {
 			return client.Config{}, fmt.Errorf("read --token-file: %w", err)
 		}
-		token = strings.TrimPrefix(string(text), "\uFEFF")
 	}
 	if token = strings.TrimSpace(token); token == "" {
 		return client.Config{}, fmt.Errorf("no token for user %s: set CAUSAL_TOKEN, or pass --token-file or --dev", user)

@@ -2,17 +2,14 @@ package artistcli
 
 import (
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/api"
+	"causal.example/causal/client"
 	"causal.example/causal/internal/artist"
 )
-
-// maxSecretSize is the limit in bytes on a token or a credential message from standard input.
-const maxSecretSize = 64 << 10
 
 // addSetupFlags returns a function that completes options after flag parsing.
 func (a *application) addSetupFlags(command *cobra.Command, options *artist.SetupOptions) (readToken func() error) {
@@ -24,9 +21,8 @@ func (a *application) addSetupFlags(command *cobra.Command, options *artist.Setu
 		if !*readsToken {
 			return nil
 		}
-		input, err := io.ReadAll(io.LimitReader(a.stdin, maxSecretSize))
-		// PowerShell and Notepad start their output with a byte order mark.
-		if options.Credentials.Token = strings.Trim(string(input), " \t\r\n\ufeff"); err == nil && options.Credentials.Token == "" {
+		token, err := client.ReadToken(a.stdin)
+		if options.Credentials.Token = token; err == nil && token == "" {
 			return api.Refusef(artist.CodeUsage, "--token-stdin found no token on standard input.")
 		}
 		return err

@@ -10,12 +10,15 @@ import (
 	"causal.example/causal/internal/remote"
 )
 
+// maxCredentialMessageSize is the limit in bytes on a credential message from Git.
+const maxCredentialMessageSize = 64 << 10
+
 // listHelperCommands returns the commands that Git and git-causal itself run.
 func (a *application) listHelperCommands() []*cobra.Command {
 	return []*cobra.Command{{
 		Use: remote.CredentialSubcommand + " ACTION", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			message, err := io.ReadAll(io.LimitReader(a.stdin, maxSecretSize))
+			message, err := io.ReadAll(io.LimitReader(a.stdin, maxCredentialMessageSize))
 			if err != nil {
 				return err
 			}

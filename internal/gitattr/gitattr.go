@@ -1,12 +1,15 @@
 // Package gitattr evaluates the Git attributes that decide whether a file needs
 // a lock: lockable, merge and binary.
 //
-// Syntax, precedence and macros follow gitattributes(5), with two differences:
+// Syntax, precedence and macros follow gitattributes(5), with these differences:
 //
 //   - Patterns match file keys, so all spellings of a path have the same
 //     attributes. A pattern matches a key if it matches any letter case of it.
 //   - UTF-16 with a byte order mark, and CR line ends, are decoded. Git ignores
 //     the rules in such files.
+//   - A line counts although it has a byte order mark, no-break spaces in place
+//     of all spaces, a trailing comment, or "lockable" in another letter case.
+//     Git would leave its files unprotected.
 package gitattr
 
 import (

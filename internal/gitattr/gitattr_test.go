@@ -45,7 +45,7 @@ func TestNoSpellingOfAPathEscapesLockable(t *testing.T) {
 	}
 }
 
-func TestEncodingsAndLineEndsGiveTheSameRules(t *testing.T) {
+func TestEncodingsLineEndsAndTypingGiveTheSameRules(t *testing.T) {
 	const clean = "*.umap lockable\nCaf\u00e9.psd binary\n"
 	encodeUTF16 := func(order unicode.Endianness) string {
 		encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, "\n", "\r\n"))
@@ -57,6 +57,8 @@ func TestEncodingsAndLineEndsGiveTheSameRules(t *testing.T) {
 	for _, content := range []string{
 		"\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll(clean, "\n", "\r"),
 		encodeUTF16(unicode.LittleEndian), encodeUTF16(unicode.BigEndian), "# \xff\n*.txt text\n" + clean,
+		"# Joined files\n\ufeff" + clean, strings.ReplaceAll(clean, " ", "\u00a0"), strings.ReplaceAll(clean, "\n", " # Assets\n"),
+		strings.ReplaceAll(clean, "lockable", "Lockable"),
 	} {
 		if !parseRoot(t, content).Equal(parseRoot(t, clean)) {
 			t.Errorf("rules of %q differ from those of %q", content, clean)

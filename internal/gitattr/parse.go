@@ -52,7 +52,10 @@ func parseFile(file File) ([]line, error) {
 
 // parseLine returns false for a blank line, a comment and a line that Git ignores.
 func parseLine(text string) (line, bool) {
-	trimmed := strings.TrimLeft(text, blanks)
+	trimmed := strings.TrimLeft(text, blanks+"\ufeff")
+	if !strings.ContainsAny(strings.TrimRight(trimmed, blanks), blanks) {
+		trimmed = strings.TrimLeft(strings.ReplaceAll(trimmed, "\u00a0", " "), blanks)
+	}
 	if trimmed == "" || trimmed[0] == '#' || len(text) >= maxLineLength {
 		return line{}, false
 	}
@@ -69,9 +72,15 @@ func parseLine(text string) (line, bool) {
 		return line{}, false
 	}
 	for field := range strings.FieldsFuncSeq(rest, func(r rune) bool { return strings.ContainsRune(blanks, r) }) {
+		if field[0] == '#' {
+			break
+		}
 		state := parseState(field)
 		if !isValidName(state.name) {
 			return line{}, false
+		}
+		if strings.EqualFold(state.name, "lockable") {
+			state.name = "lockable"
 		}
 		parsed.states = append(parsed.states, state)
 	}
