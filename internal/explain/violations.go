@@ -3,6 +3,7 @@ package explain
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -33,10 +34,14 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 				DescribeLink(link),
 				"Correct the merge, keeping the later edit:  git causal merge")
 		}
+		advice := "Lock it, then push again:  git causal lock "
+		if !utf8.ValidString(violation.Path) {
+			advice = "Its name is not UTF-8, so lock it by its quoted name, in the top directory:  git lfs lock "
+		}
 		return refuse(api.CodeNoLock, nil,
 			fmt.Sprintf("%s was changed without holding its lock.", name),
 			"  commit "+violation.Commit.String(),
-			"Lock it, then push again:  git causal lock "+word)
+			advice+word)
 	case chain.CauseDiscards:
 		return refuse(api.CodeDiscardsEdit, link,
 			fmt.Sprintf("%s: this push discards an edit by keeping older content.", name),

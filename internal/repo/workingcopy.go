@@ -3,6 +3,8 @@ package repo
 import (
 	"cmp"
 	"errors"
+	"strconv"
+	"unicode/utf8"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -117,7 +119,12 @@ func cleanPaths(typedPaths []string) ([]string, error) {
 	return paths, nil
 }
 
+// cleanPath also reads the quoted form of a path that is not UTF-8, which JSON
+// cannot carry in any other way.
 func cleanPath(typedPath string) (string, error) {
+	if unquoted, err := strconv.Unquote(typedPath); err == nil && !utf8.ValidString(unquoted) {
+		typedPath = unquoted
+	}
 	path, err := filekey.CleanPath(typedPath)
 	if err != nil {
 		return "", api.Refusef(api.CodeInvalid, "The %v.", err)

@@ -81,9 +81,13 @@ func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) 
 
 // RefuseWithoutQuorum returns the refusal of a request that needs a majority.
 func RefuseWithoutQuorum(cause error) *api.Refusal {
+	detail := ""
+	if !errors.Is(cause, consensus.ErrNoQuorum) {
+		detail = " (" + cause.Error() + ")"
+	}
 	return api.Refusef(api.CodeNoQuorum,
-		"This office's replica cannot reach a majority of the replicas (%v). Nothing was changed.\n"+
-			"Locks and edits of unmergeable files resume when it reconnects.", cause)
+		"This office's replica cannot reach a majority of the replicas%s. Nothing was changed.\n"+
+			"Locks and edits of unmergeable files resume when it reconnects.", detail)
 }
 
 // ReadBarrier returns once the local state includes every command that was
