@@ -12,6 +12,9 @@ import (
 // its memory. The limit allows about 3 million changed files in one commit.
 const (
 	maxEvaluationBytes = 1 << 30
+	// maxUnmeasuredBytes is the size of a step's changes from which all of them are
+	// measured before more are stored, so that a refusal takes little memory.
+	maxUnmeasuredBytes = 32 << 20
 	// changeOverhead and retainedFileOverhead are the bytes per file besides its path and key.
 	changeOverhead       = 200
 	retainedFileOverhead = 1000
@@ -66,7 +69,7 @@ type parentChange struct {
 func (e *evaluation) checkStep(step *step) error {
 	var keys []filekey.Key
 	changesByKey := map[filekey.Key][]parentChange{}
-	changeBytes := 0
+	changeBytes, isMeasured := 0, false
 	for parentIndex, parent := range step.parents {
 		if parent == step.commit {
 			continue
@@ -77,8 +80,11 @@ func (e *evaluation) checkStep(step *step) error {
 				keys = append(keys, key)
 			}
 			changesByKey[key] = append(changesByKey[key], parentChange{change, parentIndex})
-			changeBytes += changeOverhead + len(change.Path) + len(key)
-			return e.checkMemory(step, changeBytes)
+			if changeBytes += estimateChangeBytes(change); changeBytes <= maxUnmeasuredBytes || isMeasured {
+				return nil
+			}
+			isMeasured = true
+			return e.measureStep(step)
 		})
 		if err != nil {
 			return err
@@ -103,6 +109,23 @@ func (e *evaluation) checkStep(step *step) error {
 			e.retainedBytes += retainedFileOverhead + 2*len(key)
 		}
 		if err := e.checkMemory(step, changeBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func estimateChangeBytes(change Change) int { return changeOverhead + 2*len(change.Path) }
+
+// measureStep applies checkMemory to all changes of step, without storing them.
+func (e *evaluation) measureStep(step *step) error {
+	changeBytes := 0
+	for _, parent := range step.parents {
+		err := e.History.Diff(parent, step.commit, func(change Change) error {
+			changeBytes += estimateChangeBytes(change)
+			return e.checkMemory(step, changeBytes)
+		})
+		if err != nil {
 			return err
 		}
 	}
