@@ -142,13 +142,12 @@ func (s *Service) trimOutbox(context.Context) error {
 		err = errors.Join(err, repository.(*gitRepository).Flush())
 		return true
 	})
-	if err == nil {
-		err = s.config.State.TrimOutbox(sequence)
-	}
 	if err != nil {
 		box.mutex.Lock()
 		defer box.mutex.Unlock()
 		box.hasUntrimmed = true
+		return err
 	}
-	return err
+	s.config.State.TrimOutbox(sequence)
+	return nil
 }

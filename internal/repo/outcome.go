@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// OutcomeRetention is how long a request id returns its first outcome.
+	// OutcomeRetention is the least time for which a request id returns its first outcome.
 	OutcomeRetention = 30 * time.Minute
 	// MaxRequestIDLength is the limit on a request id in bytes.
 	MaxRequestIDLength = 128
 
-	outcomeExpiryInterval  = 5 * time.Minute
-	outcomeExpiryBatchSize = 2000
+	outcomeExpiryInterval = time.Minute
+	fingerprintSize       = 8
 )
 
 // updateOnce is update for a request that returns a reply. If the request has
@@ -48,10 +48,11 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 	if err != nil {
 		return reply, err
 	}
-	fingerprint := sha256.Sum256(fmt.Appendf(nil, "%s %T %s", s.request.Repository, body, encodedBody))
-	key := state.OutcomeKey(s.request.Caller.Name, s.request.RequestID)
-	if outcome, exists := key.Get(s.txn); exists {
-		if !bytes.Equal(outcome.Fingerprint, fingerprint[:]) {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %T %s", s.request.Repository, body, encodedBody))
+	fingerprint := hash[:fingerprintSize]
+	outcome, key, exists := s.txn.FindOutcome(s.request.Caller.Name, s.request.RequestID)
+	if exists {
+		if !bytes.Equal(outcome.Fingerprint, fingerprint) {
 			return reply, api.Refusef(api.CodeInvalid, "Request id %q was already used for a different request.", s.request.RequestID)
 		}
 		err = json.Unmarshal(outcome.Reply, &reply)
@@ -61,10 +62,7 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 		return reply, err
 	}
 	encodedReply, err := json.Marshal(reply)
-	key.Put(s.txn, state.Outcome{
-		User: s.request.Caller.Name, RequestID: s.request.RequestID, Time: time.Now(),
-		Fingerprint: fingerprint[:], Reply: encodedReply,
-	})
+	key.Put(s.txn, state.Outcome{Fingerprint: fingerprint, Reply: encodedReply})
 	return reply, err
 }
 
@@ -74,35 +72,12 @@ func (s *Service) runOutcomeExpiry() {
 		if status := s.getStatus(); status.Leader != status.Name {
 			return nil
 		}
-		return s.ExpireOutcomes(s.ctx, time.Now().Add(-OutcomeRetention))
-	})
-}
-
-// ExpireOutcomes forgets the request ids that were used before cutoff.
-func (s *Service) ExpireOutcomes(ctx context.Context, cutoff time.Time) error {
-	for remaining, hasMore := state.Outcomes, true; hasMore; {
-		var last state.Key[state.Outcome]
-		_, err := s.database.Update(ctx, func(txn *state.Txn) error {
-			expiredCount := 0
-			for outcome := range remaining.Scan(txn.GetView()) {
-				if last = state.OutcomeKey(outcome.User, outcome.RequestID); outcome.Time.Before(cutoff) {
-					last.Require(txn)
-					last.Delete(txn)
-					expiredCount++
-				}
-				if expiredCount == outcomeExpiryBatchSize {
-					break
-				}
-			}
-			hasMore = expiredCount == outcomeExpiryBatchSize
+		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error {
+			txn.ExpireOutcomes(time.Now(), OutcomeRetention)
 			return nil
 		})
-		if err != nil {
-			return err
-		}
-		remaining = remaining.After(last)
-	}
-	return nil
+		return err
+	})
 }
 
 // runPeriodically calls task until the service closes, and logs its failures.

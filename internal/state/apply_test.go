@@ -142,12 +142,13 @@ func TestCommandOlderThanTheRecentWritesIsComparedWithPebble(t *testing.T) {
 	applyCommands(t, store, buildLockCommand(t, store, "f", "current"))
 	for range 2 {
 		applyCommands(t, store, compressCommand(buildTestCommand(t, store, func(txn *Txn) {
-			for index := range recentGenerationSize {
+			for index := range defaultOverlaySize {
 				testKeys.ReplayedPush(fmt.Sprint(store.GetSequence(), index)).Put(txn, Marker{})
 			}
 		})))
 	}
-	if _, isCached := store.recent.get(getTestFile("f").Record().raw); isCached {
+	flushStore(t, store)
+	if store.recent[0].start == 0 {
 		t.Fatal("the write of f is still among the recent writes")
 	}
 	if results := applyCommands(t, store, stale, untouched); !slices.Equal(results, []uint64{ResultConflict, 4}) {
@@ -155,28 +156,11 @@ func TestCommandOlderThanTheRecentWritesIsComparedWithPebble(t *testing.T) {
 	}
 }
 
-func TestReplayAfterACrashInsideAnEntryAppliesEachCommandOnce(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	store := openTestStore(t, fs)
+func TestCheckpointInsideAnEntryExcludesLaterCommands(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
 	audit := buildTestCommand(t, store, func(txn *Txn) { txn.AppendAudit("game", api.AuditEntry{Action: "test"}) })
-	commands := [][]byte{audit, buildTestCommand(t, store, (*Txn).RequestCheckpoint), audit}
-	var crashed *vfs.MemFS
-	store.Subscribe(func(event *Event) {
-		if _, err := store.Flush(); err == nil && event.Sequence == 2 {
-			crashed = fs.CrashClone(vfs.CrashCloneCfg{})
-		}
-	})
-	applyCommands(t, store, commands...)
-
-	recovered := openTestStore(t, crashed)
-	if index, sequence := recovered.GetAppliedIndex(), recovered.GetSequence(); index != 0 || sequence != 2 {
-		t.Fatalf("recovered at index %d and sequence %d; expected 0 and 2", index, sequence)
-	}
-	applyCommands(t, recovered, commands[0])
-	applyCommands(t, recovered, commands[1:]...)
-	if actual, expected := readValue(t, recovered, (*View).ComputeDigest), readValue(t, store, (*View).ComputeDigest); actual != expected {
-		t.Errorf("digest after replay = %v; expected %v", actual, expected)
-	}
+	applyCommands(t, store, audit, buildTestCommand(t, store, (*Txn).RequestCheckpoint), audit)
+	flushStore(t, store)
 	err := store.ReadCheckpoint(2, func(view *View) error {
 		if count := view.ComputeDigest().RecordCount; count != 1 {
 			t.Errorf("checkpoint has %d records; expected only the one before it", count)

@@ -15,11 +15,9 @@ import (
 // would otherwise repeat without a pause.
 const fullDiskRetryDelay = 500 * time.Millisecond
 
-// watchForDiskFailure returns a context that ends, with the error as its cause,
-// when a flush under options fails because of the disk. Pebble itself retries
-// such a flush forever, and blocks its callers meanwhile.
-func watchForDiskFailure(options *pebble.Options) context.Context {
-	ctx, fail := context.WithCancelCause(context.Background())
+// watchForDiskFailure calls fail when a flush under options fails because of the
+// disk. Pebble itself retries such a flush forever, and blocks its callers meanwhile.
+func watchForDiskFailure(options *pebble.Options, fail context.CancelCauseFunc) {
 	options.FS = vfs.OnDiskFull(options.FS, func() { time.Sleep(fullDiskRetryDelay) })
 	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
 		switch errno, _ := errors.AsType[syscall.Errno](info.Err); errno {
@@ -27,7 +25,6 @@ func watchForDiskFailure(options *pebble.Options) context.Context {
 			fail(fmt.Errorf("flush state: %w", info.Err))
 		}
 	}
-	return ctx
 }
 
 // flushMemTables waits for a flush, or for a disk failure.
@@ -39,7 +36,7 @@ func (s *Store) flushMemTables() error {
 	select {
 	case <-flushed:
 		return nil
-	case <-s.diskFailure.Done():
-		return context.Cause(s.diskFailure)
+	case <-s.failure.Done():
+		return context.Cause(s.failure)
 	}
 }

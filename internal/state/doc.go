@@ -6,6 +6,10 @@
 // (expected versions and writes) goes through the replicated log, and every
 // replica applies it by comparing versions and writing records.
 //
+// Apply only adds writes to a hash table in memory, the overlay. A full overlay
+// is merged into Pebble in the background, which stores just the last write of
+// each key. A View reads the overlays and then the base that they cover.
+//
 // Invariants:
 //
 //  1. Apply is deterministic. It reads no clock, Git object or map order.
@@ -14,7 +18,7 @@
 //  3. A File is never deleted. A release writes a File without a Lock (a
 //     release marker), so a late or duplicated grant fails its comparison.
 //  4. Pebble runs without a write-ahead log. After a crash the store holds a
-//     prefix of the applied commands, and the replicated log supplies the rest.
+//     prefix of the applied log entries, and the replicated log supplies the rest.
 //  5. A value read from a View may be shared with other readers. Clone its maps
 //     and slices before changing them.
 package state

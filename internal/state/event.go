@@ -34,19 +34,27 @@ type LFSChange struct {
 	LFSObject
 }
 
-// addResident lists a write to a resident table. record is nil for a delete.
-func (e *Event) addResident(key string, record any) {
-	switch key[0] {
+func (e *Event) addWrite(added *write) error {
+	switch key := added.key; key[0] {
+	case tableFile:
+		e.Files = append(e.Files, added.file)
 	case tableRef:
 		components := splitKey(key, 2)
 		change := RefChange{Repository: components[0], Ref: Ref{Name: components[1]}}
-		if ref, ok := record.(*Ref); ok {
+		if ref, ok := added.decoded.(*Ref); ok {
 			change.Ref = *ref
 		}
 		e.Refs = append(e.Refs, change)
 	case tableQueue:
 		e.Queues = append(e.Queues, parseFileID(key))
+	case tableOutbox:
+		e.HasPacks = true
+	case tableLFSObject:
+		if added.exists() {
+			return e.addLFSObject(key, added.encoded)
+		}
 	}
+	return nil
 }
 
 func (e *Event) addLFSObject(key string, encoded []byte) error {
@@ -60,7 +68,7 @@ func (e *Event) addLFSObject(key string, encoded []byte) error {
 
 // Subscribe calls listener after each batch that changes the state, in order,
 // until the returned function is called. listener runs on the applying
-// goroutine: it must not block, subscribe or unsubscribe.
+// goroutine: it must not block, flush, subscribe or unsubscribe.
 func (s *Store) Subscribe(listener func(*Event)) (unsubscribe func()) {
 	s.listenersMutex.Lock()
 	defer s.listenersMutex.Unlock()
@@ -73,6 +81,7 @@ func (s *Store) Subscribe(listener func(*Event)) (unsubscribe func()) {
 }
 
 func (s *Store) notifyListeners(event *Event) {
+	event.Sequence = s.meta.Sequence
 	s.listenersMutex.Lock()
 	defer s.listenersMutex.Unlock()
 	for _, listener := range s.listeners {

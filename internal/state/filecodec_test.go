@@ -43,7 +43,7 @@ func BenchmarkDecodeFile(b *testing.B) {
 	key := getTestFile("f").Record().raw
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := decodeFile(key, item{encoded: encoded}); err != nil {
+		if _, err := decodeIndexed(key, item{encoded: encoded}); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -24,6 +24,13 @@ func openTestStore(t testing.TB, fs vfs.FS) *Store {
 	return store
 }
 
+func flushStore(t testing.TB, store *Store) {
+	t.Helper()
+	if _, err := store.Flush(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func buildTestCommand(t testing.TB, store *Store, evaluate func(*Txn)) []byte {
 	t.Helper()
 	encoded, err := store.Evaluate(func(txn *Txn) error {

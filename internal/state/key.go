@@ -15,12 +15,14 @@ type Reader interface {
 	fail(err error)
 }
 
-// item is a key's version and value. Exactly one of encoded and decoded is set
-// when the key exists.
+// item is a key's version and value. When the key exists, at least one of
+// encoded and decoded is set.
 type item struct {
 	version uint64
 	encoded []byte
 	decoded any // a pointer to the table's record type
+	// file, if set, contains decoded.
+	file *VersionedFile
 }
 
 func (i item) exists() bool { return i.encoded != nil || i.decoded != nil }
@@ -53,6 +55,8 @@ type Range[T any] struct{ start, end string }
 func newRange[T any](prefix string) Range[T] {
 	return Range[T]{start: prefix, end: getPrefixEnd(prefix)}
 }
+
+func (r Range[T]) hasKey(key string) bool { return r.start <= key && key < r.end }
 
 // After returns the part of the range above key.
 func (r Range[T]) After(key Key[T]) Range[T] {

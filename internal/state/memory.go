@@ -3,16 +3,12 @@ package state
 import (
 	"fmt"
 	"iter"
-	"strings"
+	"maps"
 
 	"github.com/google/btree"
-
-	"causal.example/causal/internal/filekey"
 )
 
-// treeDegree keeps nodes small, because each applied batch copies the path to
-// every key that it writes.
-const treeDegree = 8
+const treeDegree = 16
 
 type treeEntry[T any] struct {
 	key   string
@@ -23,111 +19,119 @@ func newTree[T any]() *btree.BTreeG[treeEntry[T]] {
 	return btree.NewG(treeDegree, func(left, right treeEntry[T]) bool { return left.key < right.key })
 }
 
-// memoryIndex holds the resident tables and the live locks in copy-on-write trees.
+func findInTree[T any](tree *btree.BTreeG[treeEntry[T]], key string) *T {
+	entry, _ := tree.Get(treeEntry[T]{key: key})
+	return entry.value
+}
+
+func scanTree[T any](tree *btree.BTreeG[treeEntry[T]], start, end string, convert func(*T) item) iter.Seq2[string, item] {
+	return func(yield func(string, item) bool) {
+		tree.AscendRange(treeEntry[T]{key: start}, treeEntry[T]{key: end}, func(entry treeEntry[T]) bool {
+			return yield(entry.key, convert(entry.value))
+		})
+	}
+}
+
+// memoryIndex holds a base's resident tables and live locks in copy-on-write trees.
 type memoryIndex struct {
-	records    *btree.BTreeG[treeEntry[item]]
+	records    [tableResidentEnd]*btree.BTreeG[treeEntry[item]]
 	locksByKey *btree.BTreeG[treeEntry[VersionedFile]] // by key in tableFile
 	locksByID  *btree.BTreeG[treeEntry[VersionedFile]]
-	// files is shared by all clones.
-	files *fileCache
+	outcomes   *outcomeFilters
 }
 
 func newMemoryIndex() memoryIndex {
-	return memoryIndex{records: newTree[item](), locksByKey: newTree[VersionedFile](), locksByID: newTree[VersionedFile](), files: new(fileCache)}
+	created := memoryIndex{
+		locksByKey: newTree[VersionedFile](), locksByID: newTree[VersionedFile](),
+		outcomes: &outcomeFilters{byPrefix: map[string]*outcomeFilter{}},
+	}
+	for table := range created.records {
+		created.records[table] = newTree[item]()
+	}
+	return created
 }
 
 // clone takes constant time. It must not run concurrently with a write.
-func (m memoryIndex) clone() memoryIndex {
-	return memoryIndex{records: m.records.Clone(), locksByKey: m.locksByKey.Clone(), locksByID: m.locksByID.Clone(), files: m.files}
+func (m *memoryIndex) clone() memoryIndex {
+	cloned := memoryIndex{
+		locksByKey: m.locksByKey.Clone(), locksByID: m.locksByID.Clone(),
+		outcomes: &outcomeFilters{byPrefix: maps.Clone(m.outcomes.byPrefix)},
+	}
+	for table, tree := range m.records {
+		cloned.records[table] = tree.Clone()
+	}
+	return cloned
 }
 
-// loadStored adds a stored key, if its table belongs in memory.
-func (m memoryIndex) loadStored(key string, stored item) error {
+// decodeIndexed adds the decoded form to the item of a file or of a resident table.
+func decodeIndexed(key string, stored item) (_ item, err error) {
 	switch {
+	case key[0] == tableFile || key[0] == tableHeld:
+		stored.file = &VersionedFile{FileID: parseFileID(key), Version: stored.version}
+		stored.decoded = &stored.file.File
 	case isResident(key[0]):
-		_, err := m.putRecord(key, stored)
-		return err
-	case key[0] == tableHeld:
-		file, err := decodeFile(key, stored)
-		if err == nil {
-			m.putFile(file.join(tableFile), file)
+		stored.decoded = residentRecords[key[0]]()
+	default:
+		return stored, nil
+	}
+	if err := recordDecoder.Unmarshal(stored.encoded, stored.decoded); err != nil {
+		return item{}, fmt.Errorf("%w: decode record %q: %w", ErrCorrupt, key, err)
+	}
+	return stored, nil
+}
+
+// loadStored adds a key from Pebble or a snapshot, if its table belongs in memory.
+func (m *memoryIndex) loadStored(key string, stored item) (err error) {
+	switch {
+	case key[0] == tableOutcome:
+		m.outcomes.loadKey(key)
+	case key[0] < tableResidentEnd:
+		if stored, err = decodeIndexed(key, stored); err == nil {
+			m.applyRow(row{key: key, item: stored})
 		}
-		return err
 	}
-	return nil
+	return err
 }
 
-func decodeFile(key string, stored item) (*VersionedFile, error) {
-	file := &VersionedFile{FileID: parseFileID(key), Version: stored.version}
-	if err := recordDecoder.Unmarshal(stored.encoded, &file.File); err != nil {
-		return nil, fmt.Errorf("%w: decode record %q: %w", ErrCorrupt, key, err)
+// applyRow takes a row that decodeIndexed has decoded.
+func (m *memoryIndex) applyRow(next row) {
+	switch table := next.key[0]; {
+	case table == tableHeld:
+		m.replaceLock(joinKey(tableFile)+next.key[1:], next.file)
+	case table == tableOutcome:
+		m.outcomes.addKey(next.key)
+	case !isResident(table):
+	case next.exists():
+		m.records[table].ReplaceOrInsert(treeEntry[item]{next.key, &item{version: next.version, decoded: next.decoded}})
+	default:
+		m.records[table].Delete(treeEntry[item]{key: next.key})
 	}
-	return file, nil
 }
 
-func (m memoryIndex) putRecord(key string, stored item) (any, error) {
-	record := residentRecords[key[0]]()
-	if err := recordDecoder.Unmarshal(stored.encoded, record); err != nil {
-		return nil, fmt.Errorf("%w: decode record %q: %w", ErrCorrupt, key, err)
+// replaceLock stores a held file, or removes it if file is nil.
+func (m *memoryIndex) replaceLock(key string, file *VersionedFile) {
+	if previous, wasHeld := m.locksByKey.Delete(treeEntry[VersionedFile]{key: key}); wasHeld {
+		m.locksByID.Delete(treeEntry[VersionedFile]{key: previous.value.Lock.ID})
 	}
-	m.records.ReplaceOrInsert(treeEntry[item]{key, &item{version: stored.version, decoded: record}})
-	return record, nil
+	if file != nil {
+		m.locksByKey.ReplaceOrInsert(treeEntry[VersionedFile]{key, file})
+		m.locksByID.ReplaceOrInsert(treeEntry[VersionedFile]{file.Lock.ID, file})
+	}
 }
 
-func (m memoryIndex) deleteRecord(key string) { m.records.Delete(treeEntry[item]{key: key}) }
-
-func (m memoryIndex) getRecord(key string) item {
-	if entry, ok := m.records.Get(treeEntry[item]{key: key}); ok {
-		return *entry.value
+func (m *memoryIndex) getRecord(key string) item {
+	if found := findInTree(m.records[key[0]], key); found != nil {
+		return *found
 	}
 	return item{}
 }
 
-func (m memoryIndex) scanRecords(start, end string) iter.Seq2[string, item] {
-	return func(yield func(string, item) bool) {
-		m.records.AscendRange(treeEntry[item]{key: start}, treeEntry[item]{key: end}, func(entry treeEntry[item]) bool {
-			return yield(entry.key, *entry.value)
-		})
-	}
+func (m *memoryIndex) scanRecords(start, end string) iter.Seq2[string, item] {
+	return scanTree(m.records[start[0]], start, end, func(found *item) item { return *found })
 }
 
-// putFile updates the cache and the lock trees, and reports whether the file was held before.
-func (m memoryIndex) putFile(key string, file *VersionedFile) (wasHeld bool) {
-	m.files.put(key, file)
-	var previous treeEntry[VersionedFile]
-	if file.Lock == nil {
-		previous, wasHeld = m.locksByKey.Delete(treeEntry[VersionedFile]{key: key})
-	} else {
-		previous, wasHeld = m.locksByKey.ReplaceOrInsert(treeEntry[VersionedFile]{key, file})
-	}
-	if wasHeld {
-		m.locksByID.Delete(treeEntry[VersionedFile]{key: previous.value.Lock.ID})
-	}
-	if file.Lock != nil {
-		m.locksByID.ReplaceOrInsert(treeEntry[VersionedFile]{file.Lock.ID, file})
-	}
-	return wasHeld
-}
+func (m *memoryIndex) getHeldFile(key string) *VersionedFile { return findInTree(m.locksByKey, key) }
 
-func (m memoryIndex) getHeldFile(key string) *VersionedFile {
-	entry, _ := m.locksByKey.Get(treeEntry[VersionedFile]{key: key})
-	return entry.value
-}
-
-func (m memoryIndex) findLock(lockID string) *VersionedFile {
-	entry, _ := m.locksByID.Get(treeEntry[VersionedFile]{key: lockID})
-	return entry.value
-}
-
-func (m memoryIndex) scanLocks(repository, scope string, prefix filekey.Key) iter.Seq[*VersionedFile] {
-	start := joinKey(tableFile, repository)
-	if scope != "" {
-		start = joinKey(tableFile, repository, scope) + string(prefix)
-	}
-	return func(yield func(*VersionedFile) bool) {
-		first, end := treeEntry[VersionedFile]{key: start}, treeEntry[VersionedFile]{key: getPrefixEnd(start)}
-		m.locksByKey.AscendRange(first, end, func(entry treeEntry[VersionedFile]) bool {
-			return !strings.HasPrefix(string(entry.value.Key), string(prefix)) || yield(entry.value)
-		})
-	}
+func newFileItem(file *VersionedFile) item {
+	return item{version: file.Version, decoded: &file.File, file: file}
 }

@@ -31,7 +31,7 @@ type storedPack struct {
 func (v *View) ScanOutbox(afterSequence uint64) iter.Seq[InlinePack] {
 	return func(yield func(InlinePack) bool) {
 		prefix := joinKey(tableOutbox)
-		for key, found := range v.scan(prefix+encodeNumber(afterSequence+1), getPrefixEnd(prefix)) {
+		for key, found := range v.scan(prefix+encodeNumber(max(afterSequence, v.revision.trimmedSequence)+1), getPrefixEnd(prefix)) {
 			pack, ok := decodeItem[storedPack](v, key, found)
 			if !ok || !yield(InlinePack{Sequence: decodeNumber(key[len(prefix):]), Repository: pack.Repository, Data: pack.Data}) {
 				return
@@ -42,16 +42,19 @@ func (v *View) ScanOutbox(afterSequence uint64) iter.Seq[InlinePack] {
 
 // TrimOutbox drops this replica's packs of commands up to sequence. A trimmed
 // pack can reappear after a crash or a snapshot.
-func (s *Store) TrimOutbox(sequence uint64) error {
-	return s.Read(func(view *View) error {
-		batch := s.db.NewBatch()
-		defer batch.Close()
-		prefix := joinKey(tableOutbox)
-		for key := range view.scan(prefix, prefix+encodeNumber(sequence+1)) {
-			if err := batch.Delete([]byte(key), nil); err != nil {
-				return fmt.Errorf("trim outbox: %w", err)
-			}
-		}
-		return batch.Commit(pebble.NoSync)
+func (s *Store) TrimOutbox(sequence uint64) {
+	s.publish(func(next *revision) {
+		next.trimmedSequence = max(next.trimmedSequence, min(sequence, next.meta.Sequence))
 	})
+}
+
+// deleteTrimmedPacks completes TrimOutbox in the batch of a merge.
+func (v *View) deleteTrimmedPacks(batch *pebble.Batch) error {
+	prefix := joinKey(tableOutbox)
+	for key := range v.scan(prefix, prefix+encodeNumber(v.revision.trimmedSequence+1)) {
+		if err := batch.Delete([]byte(key), nil); err != nil {
+			return fmt.Errorf("trim outbox: %w", err)
+		}
+	}
+	return nil
 }

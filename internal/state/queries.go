@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"causal.example/causal/api"
 	"causal.example/causal/internal/filekey"
 )
@@ -16,24 +14,6 @@ type VersionedFile struct {
 	File
 	Version uint64
 }
-
-// ScanLocks yields the held files of a repository whose keys start with prefix,
-// ordered by scope and key. An empty scope selects all scopes. The files are
-// shared and must not be changed.
-func (v *View) ScanLocks(repository, scope string, prefix filekey.Key) iter.Seq[*VersionedFile] {
-	return v.revision.memory.scanLocks(repository, scope, prefix)
-}
-
-// FindLock returns the file that the lock with this id holds, or nil.
-func (v *View) FindLock(repository, lockID string) *VersionedFile {
-	if file := v.revision.memory.findLock(lockID); file != nil && file.Repository == repository {
-		return file
-	}
-	return nil
-}
-
-// CountLocks returns the number of live locks in all repositories.
-func (v *View) CountLocks() int { return v.revision.memory.locksByKey.Len() }
 
 // ScanFiles yields every file record of a scope whose key starts with prefix.
 func (v *View) ScanFiles(repository, scope string, prefix filekey.Key) iter.Seq[*VersionedFile] {
@@ -89,7 +69,7 @@ func (v *View) ScanAudit(repository string, beforeSequence uint64) iter.Seq[api.
 	}
 	return func(yield func(api.AuditEntry) bool) {
 		prefix := joinKey(tableAudit, repository)
-		for key, found := range v.scanDisk(prefix, prefix+encodeNumber(beforeSequence), (*pebble.Iterator).Last, (*pebble.Iterator).Prev) {
+		for key, found := range v.scanBackward(prefix, prefix+encodeNumber(beforeSequence)) {
 			entry, ok := decodeItem[api.AuditEntry](v, key, found)
 			entry.Sequence = found.version
 			if !ok || !yield(entry) {

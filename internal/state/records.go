@@ -113,13 +113,3 @@ type LFSObject struct {
 	OID  [32]byte `cbor:"1,keyasint"`
 	Size int64    `cbor:"2,keyasint"`
 }
-
-// Outcome is the reply to an accepted request, kept for retries of it.
-type Outcome struct {
-	User      string    `cbor:"1,keyasint"`
-	RequestID string    `cbor:"2,keyasint"`
-	Time      time.Time `cbor:"3,keyasint"`
-	// Fingerprint is a hash of the request, which detects a reused id.
-	Fingerprint []byte `cbor:"4,keyasint"`
-	Reply       []byte `cbor:"5,keyasint"`
-}

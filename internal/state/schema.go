@@ -14,32 +14,34 @@ const (
 	tableMeta byte = 0x01
 
 	// Resident tables are also kept in memory, decoded.
-	tableUser         byte = 0x10
-	tableRepository   byte = 0x11
-	tableRef          byte = 0x12
-	tableBranch       byte = 0x13
-	tableScope        byte = 0x14
-	tablePatterns     byte = 0x15
-	tableEpoch        byte = 0x16
-	tableQueue        byte = 0x17
-	tableHeld         byte = 0x1f // a copy of each File that has a Lock, to load the lock index at start
-	tableResidentEnd  byte = 0x20
-	tableFile         byte = 0x20
-	tableChange       byte = 0x21 // Files by version
-	tableLink         byte = 0x22
-	tableContent      byte = 0x23
-	tableAnchor       byte = 0x24
-	tableMembership   byte = 0x25
-	tableRetiredTip   byte = 0x26
-	tableLFSObject    byte = 0x27
-	tableAudit        byte = 0x28
-	tableForced       byte = 0x29
-	tableOutcome      byte = 0x2a
-	tableDiverged     byte = 0x2b
-	tableReplayedPush byte = 0x2c
-	tableRepeatedLink byte = 0x2d
-	tableAwaitedLFS   byte = 0x2e
-	tableSubmitted    byte = 0x2f
+	tableUser          byte = 0x10
+	tableRepository    byte = 0x11
+	tableRef           byte = 0x12
+	tableBranch        byte = 0x13
+	tableScope         byte = 0x14
+	tablePatterns      byte = 0x15
+	tableEpoch         byte = 0x16
+	tableQueue         byte = 0x17
+	tableOutcomePeriod byte = 0x18
+	tableLockID        byte = 0x1e // Files by the id of their Lock, in overlays only
+	tableHeld          byte = 0x1f // a copy of each File that has a Lock, to load the lock index at start
+	tableResidentEnd   byte = 0x20
+	tableFile          byte = 0x20
+	tableChange        byte = 0x21 // Files by version
+	tableLink          byte = 0x22
+	tableContent       byte = 0x23
+	tableAnchor        byte = 0x24
+	tableMembership    byte = 0x25
+	tableRetiredTip    byte = 0x26
+	tableLFSObject     byte = 0x27
+	tableAudit         byte = 0x28
+	tableForced        byte = 0x29
+	tableOutcome       byte = 0x2a
+	tableDiverged      byte = 0x2b
+	tableReplayedPush  byte = 0x2c
+	tableRepeatedLink  byte = 0x2d
+	tableAwaitedLFS    byte = 0x2e
+	tableSubmitted     byte = 0x2f
 
 	// Tables from tableLocalStart on differ between replicas.
 	tableLocalStart byte = 0xf0
@@ -48,14 +50,15 @@ const (
 
 // residentRecords allocates the record type of each resident table.
 var residentRecords = [tableResidentEnd]func() any{
-	tableUser:       newRecord[User],
-	tableRepository: newRecord[Repository],
-	tableRef:        newRecord[Ref],
-	tableBranch:     newRecord[Branch],
-	tableScope:      newRecord[Scope],
-	tablePatterns:   newRecord[ScopePatterns],
-	tableEpoch:      newRecord[Marker],
-	tableQueue:      newRecord[Queue],
+	tableUser:          newRecord[User],
+	tableRepository:    newRecord[Repository],
+	tableRef:           newRecord[Ref],
+	tableBranch:        newRecord[Branch],
+	tableScope:         newRecord[Scope],
+	tablePatterns:      newRecord[ScopePatterns],
+	tableEpoch:         newRecord[Marker],
+	tableQueue:         newRecord[Queue],
+	tableOutcomePeriod: newRecord[outcomePeriod],
 }
 
 func newRecord[T any]() any { return new(T) }
@@ -70,14 +73,6 @@ func UserKey(name string) Key[User] { return Key[User]{joinKey(tableUser, name)}
 
 // Repositories is the range of all repositories.
 var Repositories = newRange[Repository](joinKey(tableRepository))
-
-// Outcomes is the range of all stored replies.
-var Outcomes = newRange[Outcome](joinKey(tableOutcome))
-
-// OutcomeKey names the stored reply to a user's request.
-func OutcomeKey(user, requestID string) Key[Outcome] {
-	return Key[Outcome]{joinKey(tableOutcome, user, requestID)}
-}
 
 // RepositoryKeys builds the keys of the repository that it names.
 type RepositoryKeys string

@@ -111,11 +111,8 @@ func (s *Store) Restore(source io.Reader, minimumEpoch uint64) error {
 	if err := staged.Install(); err != nil {
 		return err
 	}
-	// The new cluster's log has none of the commands that PartialCount refers to.
-	s.meta.Epoch, s.meta.PartialCount = max(s.meta.Epoch+1, minimumEpoch), 0
-	if err := s.newBatchWriter().commit(); err != nil {
-		return err
-	}
+	s.meta.Epoch = max(s.meta.Epoch+1, minimumEpoch)
+	s.publish(func(next *revision) { next.meta = s.meta })
 	_, err = s.Flush()
 	return err
 }
@@ -198,11 +195,19 @@ func (s *stagedSnapshot) loadStored(key string, stored item) (err error) {
 
 // Install atomically and durably replaces the state. Open views are unaffected.
 func (s *stagedSnapshot) Install() error {
-	if err := s.store.db.Ingest(context.Background(), []string{s.path}); err != nil {
+	store := s.store
+	store.writerMutex.Lock()
+	defer store.writerMutex.Unlock()
+	// The snapshot does not replace the outbox, of which the overlays hold a part.
+	if err := store.waitForMerge(store.sealOverlay()); err != nil {
+		return err
+	}
+	if err := store.db.Ingest(context.Background(), []string{s.path}); err != nil {
 		return fmt.Errorf("install snapshot: %w", err)
 	}
-	s.store.meta, s.store.memory, s.store.recent = s.meta, s.memory, newRecentWrites(s.meta.Sequence)
-	s.store.publish(&Event{IsReset: true, HasPacks: true})
+	store.meta = s.meta
+	store.resetOverlays(store.newBase(s.memory))
+	store.notifyListeners(&Event{IsReset: true, HasPacks: true})
 	return nil
 }
 

@@ -33,9 +33,8 @@ func TestSnapshotReplacesStateDurablyAndKeepsTheOutbox(t *testing.T) {
 		applyCommands(t, store, shared, buildLockCommand(t, store, "f", "released"))
 	}
 	applyCommands(t, source, buildLockCommand(t, source, "f", ""), buildLockCommand(t, source, "caf\xe9", "live"))
-	if err := source.TrimOutbox(1); err != nil {
-		t.Fatal(err)
-	}
+	source.TrimOutbox(1)
+	flushStore(t, source)
 
 	var roots []oid.ID
 	target.SetSnapshotHook(func(_ context.Context, byRepository map[string][]oid.ID) error {

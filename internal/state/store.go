@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,15 +31,15 @@ var (
 // IsCorrupt reports whether err means that the state directory is damaged.
 func IsCorrupt(err error) bool { return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err) }
 
-// meta is the record that every batch rewrites.
+// meta is the record that every merge rewrites.
 type meta struct {
 	Format       int    `cbor:"1,keyasint"`
 	AppliedIndex uint64 `cbor:"2,keyasint"`
-	// PartialCount is the number of commands after AppliedIndex that are applied.
-	PartialCount int    `cbor:"3,keyasint"`
 	Sequence     uint64 `cbor:"4,keyasint"`
 	Epoch        uint64 `cbor:"5,keyasint"`
 }
+
+func (m meta) encode() []byte { return must(recordEncoder.Marshal(m)) }
 
 var metaKey = joinKey(tableMeta)
 
@@ -53,18 +54,6 @@ func decodeMeta(encoded []byte) (meta, error) {
 	return decoded, nil
 }
 
-func commitWithMeta(batch *pebble.Batch, current meta) error {
-	defer batch.Close()
-	encoded, err := recordEncoder.Marshal(current)
-	if err != nil {
-		return err
-	}
-	if err := setItem(batch, metaKey, 0, encoded); err != nil {
-		return err
-	}
-	return batch.Commit(pebble.NoSync)
-}
-
 // Options configures a Store. Every field is optional.
 type Options struct {
 	// FS defaults to the operating system's file system.
@@ -72,7 +61,9 @@ type Options struct {
 	// CacheSize and MemTableSize are in bytes.
 	CacheSize    int64
 	MemTableSize uint64
-	Logger       *slog.Logger
+	// OverlaySize is the number of writes that are collected before they go to Pebble.
+	OverlaySize int
+	Logger      *slog.Logger
 	// OnCorruption is called when a read or a compaction finds damaged data.
 	OnCorruption func(error)
 }
@@ -84,17 +75,24 @@ type Store struct {
 	directory string
 	options   *pebble.Options
 	db        *pebble.DB
-	// diskFailure ends when a flush has failed. Apply and Flush then return its cause.
-	diskFailure context.Context
+	// failure ends when a merge or a flush has failed. Apply and Flush then return its cause.
+	failure context.Context
+	fail    context.CancelCauseFunc
 
-	// These belong to the applying goroutine.
-	meta   meta
-	memory memoryIndex
-	recent recentWrites
+	// writerMutex guards the fields of this group.
+	writerMutex sync.Mutex
+	meta        meta
+	// recent ends with the overlay that takes new writes.
+	recent      []*overlay
+	lastMerge   chan struct{}
+	overlaySize int
+	decoded     command
 
-	current       atomic.Pointer[revision]
-	openRevisions sync.WaitGroup
-	checkpoints   checkpoints
+	publishMutex sync.Mutex
+	current      atomic.Pointer[revision]
+	merges       sync.WaitGroup
+	openBases    sync.WaitGroup
+	checkpoints  checkpoints
 
 	listenersMutex sync.Mutex
 	listeners      []*func(*Event)
@@ -104,17 +102,18 @@ type Store struct {
 
 // Open opens or creates the store in directory.
 func Open(directory string, options Options) (*Store, error) {
-	store := &Store{directory: directory, options: buildPebbleOptions(options), memory: newMemoryIndex()}
-	store.diskFailure = watchForDiskFailure(store.options)
+	store := &Store{directory: directory, options: buildPebbleOptions(options), overlaySize: cmp.Or(options.OverlaySize, defaultOverlaySize)}
+	store.failure, store.fail = context.WithCancelCause(context.Background())
+	watchForDiskFailure(store.options, store.fail)
 	var err error
 	if store.db, err = pebble.Open(directory, store.options); err != nil {
 		return nil, fmt.Errorf("open state in %s: %w", directory, classifyOpenError(err))
 	}
-	if err := errors.Join(store.removeStagedFiles(), store.loadMemory()); err != nil {
-		return nil, errors.Join(fmt.Errorf("load state from %s: %w", directory, err), store.db.Close())
+	store.current.Store(&revision{base: store.newBase(newMemoryIndex())})
+	if err := errors.Join(store.removeStagedFiles(), store.Read(store.loadMemory)); err != nil {
+		return nil, errors.Join(fmt.Errorf("load state from %s: %w", directory, err), store.Close())
 	}
-	store.recent = newRecentWrites(store.meta.Sequence)
-	store.publish(&Event{})
+	store.resetOverlays(store.current.Load().base)
 	return store, nil
 }
 
@@ -158,51 +157,27 @@ func buildPebbleOptions(options Options) *pebble.Options {
 	return built
 }
 
-func (s *Store) loadMemory() error {
+// loadMemory fills the base of view, which nobody else has yet.
+func (s *Store) loadMemory(view *View) (err error) {
 	s.meta = meta{Format: diskFormat, Epoch: 1}
-	stored, err := readItem(s.db, metaKey)
-	if err != nil || !stored.exists() {
-		return err
-	}
-	if s.meta, err = decodeMeta(stored.encoded); err != nil {
-		return err
-	}
-	view := &View{revision: &revision{snapshot: s.db.NewSnapshot()}}
-	defer view.revision.snapshot.Close()
-	for key, stored := range view.scanTables(tableMeta, tableResidentEnd) {
-		if err := s.memory.loadStored(key, stored); err != nil {
+	for key, stored := range view.scanPebble(metaKey, joinKey(tableResidentEnd), ascending) {
+		if key == metaKey {
+			s.meta, err = decodeMeta(stored.encoded)
+		} else {
+			err = view.revision.memory.loadStored(key, stored)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return view.getError(nil)
+	view.loadOutcomeFilters()
+	return nil
 }
 
-// publish makes the applied state visible to new views, then delivers event.
-func (s *Store) publish(event *Event) {
-	next := &revision{meta: s.meta, snapshot: s.db.NewSnapshot(), memory: s.memory.clone(), onClose: s.openRevisions.Done}
-	next.refCount.Store(1)
-	s.openRevisions.Add(1)
-	previous := s.current.Swap(next)
-	if previous == nil {
-		return
-	}
-	previous.release()
-	if event.IsReset || previous.meta.Sequence != s.meta.Sequence {
-		event.Sequence = s.meta.Sequence
-		s.notifyListeners(event)
-	}
-}
-
-func (s *Store) acquireRevision() (*revision, error) {
-	for {
-		current := s.current.Load()
-		if current == nil {
-			return nil, ErrClosed
-		}
-		if current.tryAcquire() {
-			return current, nil
-		}
-	}
+// resetOverlays makes whole, which is the state as of s.meta, current.
+func (s *Store) resetOverlays(whole *base) {
+	s.recent = []*overlay{newOverlay(s.meta.Sequence, s.overlaySize)}
+	s.publish(func(next *revision) { *next = revision{base: whole, overlays: slices.Clone(s.recent), meta: s.meta} })
 }
 
 // Read calls read with this replica's latest state, which may be behind the
@@ -252,25 +227,19 @@ func (s *Store) GetAppliedIndex() uint64 { return s.getMeta().AppliedIndex }
 // GetSequence returns the sequence number of the last accepted command.
 func (s *Store) GetSequence() uint64 { return s.getMeta().Sequence }
 
-// Flush makes the applied state durable, and returns a log index up to which it is.
-func (s *Store) Flush() (uint64, error) {
-	index := s.GetAppliedIndex()
-	if err := s.flushMemTables(); err != nil {
-		return 0, err
-	}
-	return index, nil
-}
-
 // Close waits for running reads and closes the store. Commands applied since
 // the last Flush may be missing when it is opened again.
 func (s *Store) Close() error {
+	s.merges.Wait()
+	s.publishMutex.Lock()
 	current := s.current.Swap(nil)
+	s.publishMutex.Unlock()
 	if current == nil {
 		return nil
 	}
 	current.release()
 	s.checkpoints.releaseAll()
-	s.openRevisions.Wait()
+	s.openBases.Wait()
 	return s.db.Close()
 }
 

@@ -1,0 +1,135 @@
+package state
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+)
+
+const (
+	// defaultOverlaySize and maxOverlayBytes are the number and the size of the
+	// writes at which an overlay is sealed.
+	defaultOverlaySize = 1 << 14
+	maxOverlayBytes    = 8 << 20
+	// maxUnsortedCount bounds the writes that a scan compares one by one.
+	maxUnsortedCount = 256
+)
+
+var overlaySeed = maphash.MakeSeed()
+
+func hashKey(key string) uint64 { return maphash.String(overlaySeed, key) }
+
+// write is one command's value of one key, or its deletion. It never changes.
+type write struct {
+	key string
+	item
+	sequence uint64
+	// replacedVersion is, for a file, its version before the write.
+	replacedVersion uint64
+
+	hash uint64
+	// These lead to earlier writes.
+	nextInBucket, nextInTable *write
+}
+
+// overlay holds the writes of consecutive commands, in a hash table that only
+// grows. One goroutine adds to it, and readers take no lock: a reader skips the
+// writes after its own sequence number, so all views share one overlay.
+type overlay struct {
+	// start is the sequence number before the first command.
+	start   uint64
+	buckets []atomic.Pointer[write]
+	tables  [math.MaxUint8 + 1]overlayTable
+
+	writeCount, byteCount int
+	// merged is closed once the overlay is part of the base, or the store has failed.
+	merged chan struct{}
+}
+
+type overlayTable struct {
+	newest atomic.Pointer[write]
+	sorted atomic.Pointer[sortedWrites]
+}
+
+// sortedWrites holds the writes of one table up to newest, in the order of compareWrites.
+type sortedWrites struct {
+	newest *write
+	writes []*write
+}
+
+func newOverlay(start uint64, size int) *overlay {
+	return &overlay{start: start, buckets: make([]atomic.Pointer[write], 2*size), merged: make(chan struct{})}
+}
+
+func (o *overlay) isFull() bool {
+	return 2*o.writeCount >= len(o.buckets) || o.byteCount >= maxOverlayBytes
+}
+
+func (o *overlay) getBucket(hash uint64) *atomic.Pointer[write] {
+	return &o.buckets[hash%uint64(len(o.buckets))]
+}
+
+func (o *overlay) addWrite(added *write) {
+	added.hash = hashKey(added.key)
+	bucket, table := o.getBucket(added.hash), &o.tables[added.key[0]].newest
+	added.nextInBucket, added.nextInTable = bucket.Load(), table.Load()
+	bucket.Store(added)
+	table.Store(added)
+	o.writeCount++
+	o.byteCount += len(added.key) + len(added.encoded)
+}
+
+// findWrite returns the last write of key up to sequence, or nil.
+func (o *overlay) findWrite(key string, hash, sequence uint64) *write {
+	for next := o.getBucket(hash).Load(); next != nil; next = next.nextInBucket {
+		if next.hash == hash && next.sequence <= sequence && next.key == key {
+			return next
+		}
+	}
+	return nil
+}
+
+// compareWrites orders by key, and the writes of one key from the last to the first.
+func compareWrites(left, right *write) int {
+	return cmp.Or(strings.Compare(left.key, right.key), cmp.Compare(right.sequence, left.sequence))
+}
+
+// appendRange appends, in any order, the writes up to sequence whose keys are
+// in [start, end), which must lie within one table.
+func (o *overlay) appendRange(found []*write, start, end string, sequence uint64) []*write {
+	sorted, unsorted := o.tables[start[0]].listWrites()
+	findKey := func(key string) int {
+		index, _ := slices.BinarySearchFunc(sorted, key, func(next *write, key string) int { return strings.Compare(next.key, key) })
+		return index
+	}
+	for _, next := range sorted[findKey(start):findKey(max(start, end))] {
+		if next.sequence <= sequence {
+			found = append(found, next)
+		}
+	}
+	for _, next := range unsorted {
+		if next.sequence <= sequence && start <= next.key && next.key < end {
+			found = append(found, next)
+		}
+	}
+	return found
+}
+
+// listWrites returns all writes of the table. Scans sort it, so that Apply does not have to.
+func (t *overlayTable) listWrites() (sorted, unsorted []*write) {
+	known := cmp.Or(t.sorted.Load(), &sortedWrites{})
+	newest := t.newest.Load()
+	for next := newest; next != known.newest; next = next.nextInTable {
+		unsorted = append(unsorted, next)
+	}
+	if len(unsorted) <= maxUnsortedCount {
+		return known.writes, unsorted
+	}
+	sorted = slices.Concat(known.writes, unsorted)
+	slices.SortFunc(sorted, compareWrites)
+	t.sorted.Store(&sortedWrites{newest: newest, writes: sorted})
+	return sorted, nil
+}
