@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/reflist"
 )
 
 // Service names one of Git's two server programs.
@@ -25,19 +26,13 @@ const (
 )
 
 // Ref is an advertised ref.
-type Ref struct {
-	Name string
-	ID   oid.ID
-	// Peeled is the object that an annotated tag points to, and otherwise zero.
-	Peeled oid.ID
-}
+type Ref = reflist.Ref
 
 // Listing is the set of refs that a client may see.
 type Listing struct {
 	// Head is the ref that HEAD points to. Its ID is zero while it is unborn.
 	Head Ref
-	// Refs yields the refs in name order, and may be used repeatedly.
-	Refs iter.Seq[Ref]
+	Refs reflist.List
 }
 
 // AppendCapabilities appends the version 2 advertisement of upload-pack.
@@ -58,11 +53,11 @@ const (
 	formatPeeledAttribute
 )
 
-// RefReply is a list of refs. Its encoding is Preamble, each of Refs in Format,
+// RefReply is a list of refs. Its encoding is Preamble, each of Runs in Format,
 // and a flush packet; they are apart so that a server can cache runs of refs.
 type RefReply struct {
 	Preamble []byte
-	Refs     iter.Seq[Ref]
+	Runs     iter.Seq[[]Ref]
 	Format   RefFormat
 }
 
@@ -70,7 +65,7 @@ type RefReply struct {
 func NewAdvertisement(service Service, listing Listing) RefReply {
 	// Only the first line carries the capabilities.
 	first, capabilities := Ref{Name: "capabilities^{}"}, receiveCapabilities
-	for ref := range listing.Refs {
+	for ref := range listing.Refs.All() {
 		first = ref
 		break
 	}
@@ -82,17 +77,17 @@ func NewAdvertisement(service Service, listing Listing) RefReply {
 		}
 	}
 	preamble := append(AppendPacket(nil, "# service=", string(service), "\n"), FlushPacket...)
-	return RefReply{
-		Preamble: format.appendRef(preamble, first, "\x00"+capabilities),
-		Refs:     filterRefs(listing.Refs, func(name string) bool { return name != first.Name }),
-		Format:   format,
+	runs := func(yield func([]Ref) bool) {
+		for run := range listing.Refs.ListRuns("") {
+			if run[0].Name == first.Name {
+				run = run[1:]
+			}
+			if len(run) > 0 && !yield(run) {
+				return
+			}
+		}
 	}
-}
-
-func filterRefs(refs iter.Seq[Ref], isSelected func(name string) bool) iter.Seq[Ref] {
-	return func(yield func(Ref) bool) {
-		refs(func(ref Ref) bool { return !isSelected(ref.Name) || yield(ref) })
-	}
+	return RefReply{Preamble: format.appendRef(preamble, first, "\x00"+capabilities), Runs: runs, Format: format}
 }
 
 // AppendRefs appends the lines of refs.

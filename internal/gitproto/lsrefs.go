@@ -59,7 +59,18 @@ func (l *ListRefsRequest) matchesName(name string) bool {
 
 // NewReply returns the refs of listing that the client asked for.
 func (l *ListRefsRequest) NewReply(listing Listing) RefReply {
-	reply := RefReply{Refs: filterRefs(listing.Refs, l.matchesName)}
+	reply := RefReply{Runs: listing.Refs.ListRuns("")}
+	if len(l.Prefixes) > 0 {
+		reply.Runs = func(yield func([]Ref) bool) {
+			for _, prefix := range l.Prefixes {
+				for run := range listing.Refs.ListRuns(prefix) {
+					if !yield(run) {
+						return
+					}
+				}
+			}
+		}
+	}
 	if l.includesPeeled {
 		reply.Format = formatPeeledAttribute
 	}

@@ -9,18 +9,19 @@ import (
 	"testing"
 
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/reflist"
 )
 
 var sampleListing = Listing{
 	Head: Ref{Name: "refs/heads/main", ID: firstID},
-	Refs: slices.Values([]Ref{
+	Refs: reflist.List{}.Update([]Ref{
 		{Name: "refs/heads/main", ID: firstID},
 		{Name: "refs/heads/props", ID: secondID},
 		{Name: "refs/tags/v1", ID: secondID, Peeled: firstID},
-	}),
+	}...),
 }
 
-var emptyListing = Listing{Head: Ref{Name: "refs/heads/main"}, Refs: slices.Values([]Ref(nil))}
+var emptyListing = Listing{Head: Ref{Name: "refs/heads/main"}}
 
 func TestVersion0Advertisements(t *testing.T) {
 	first, second := firstID.String(), secondID.String()
@@ -131,7 +132,7 @@ func FuzzParseUploadRequest(f *testing.F) {
 		if request.ListRefs == nil || len(request.ListRefs.Prefixes) == 0 {
 			return
 		}
-		for ref := range sampleListing.Refs {
+		for ref := range sampleListing.Refs.All() {
 			expected := slices.ContainsFunc(request.ListRefs.Prefixes, func(prefix string) bool { return strings.HasPrefix(ref.Name, prefix) })
 			if request.ListRefs.matchesName(ref.Name) != expected {
 				t.Fatalf("prefixes %q: match of %s is not %v", request.ListRefs.Prefixes, ref.Name, expected)
@@ -141,5 +142,5 @@ func FuzzParseUploadRequest(f *testing.F) {
 }
 
 func encodeReply(reply RefReply) []byte {
-	return append(reply.Format.AppendRefs(reply.Preamble, slices.Collect(reply.Refs)), FlushPacket...)
+	return append(reply.Format.AppendRefs(reply.Preamble, slices.Concat(slices.Collect(reply.Runs)...)), FlushPacket...)
 }

@@ -62,27 +62,18 @@ func (h *Handler) advertiseRefs(call *exchange) error {
 		_, err := call.Write(gitproto.AppendCapabilities(nil))
 		return err
 	}
-	return h.writeRefListing(call, service, nil, func(listing gitproto.Listing) gitproto.RefReply {
+	return h.writeRefListing(call, service, func(listing gitproto.Listing) gitproto.RefReply {
 		return gitproto.NewAdvertisement(service, listing)
 	})
 }
 
-func (h *Handler) writeRefListing(call *exchange, service gitproto.Service, prefixes []string, newReply func(gitproto.Listing) gitproto.RefReply) error {
+func (h *Handler) writeRefListing(call *exchange, service gitproto.Service, newReply func(gitproto.Listing) gitproto.RefReply) error {
 	advertisement, err := h.config.Repo.AdvertiseRefs(call.ctx, call.getRepoRequest(), service)
 	if err != nil {
 		return err
 	}
 	call.markStale(advertisement.IsStale)
-	reply := newReply(advertisement.GetListing(prefixes))
-	var chunks []*refChunk
-	err = h.gates.refEncoding.run(call.ctx, func() error {
-		chunks = h.refChunks.divideRefs(call.repository, reply)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return h.writeRefChunks(call, reply.Preamble, chunks)
+	return h.writeRefReply(call, newReply(advertisement.Listing))
 }
 
 func (h *Handler) uploadPack(call *exchange) error {
@@ -98,7 +89,7 @@ func (h *Handler) uploadPack(call *exchange) error {
 		call.setContentType("application/x-git-upload-pack-result")
 		switch {
 		case request.ListRefs != nil:
-			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.Prefixes, request.ListRefs.NewReply)
+			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.NewReply)
 		case request.Fetch != nil:
 			err = h.serveFetch(call, request.Fetch, body)
 		}

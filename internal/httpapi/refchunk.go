@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/maypok86/otter/v2"
@@ -10,12 +9,12 @@ import (
 )
 
 const (
-	// A chunk ends at a ref whose name hashes to a multiple of meanRefChunkSize,
-	// so creating or deleting a ref leaves all other chunks as they were.
-	meanRefChunkSize = 128
-	maxRefChunkSize  = 8 * meanRefChunkSize
 	// maxCachedRefs allows 120,000 refs in all three formats.
 	maxCachedRefs = 400_000
+	// maxShortRunCount is the number of runs up to which a reply is not compressed and waits for no other.
+	maxShortRunCount = 2
+	// usualRefLineSize only sizes a buffer.
+	usualRefLineSize = 96
 )
 
 // refChunk is a run of refs in one format.
@@ -25,56 +24,46 @@ type refChunk struct {
 }
 
 type refChunkKey struct {
-	repository, firstName, lastName string
-	format                          gitproto.RefFormat
+	repository, firstName string
+	refCount              int
+	format                gitproto.RefFormat
 }
 
-// refChunkCache makes a list of refs cost one comparison per ref, plus the
-// encoding of the chunks that changed. A chunk is reused only if its refs are
-// equal, so nothing has to invalidate it.
+// refChunkCache makes a list of refs cost one lookup per run, plus the encoding
+// of the runs that changed. A run never changes, and a chunk is reused only for
+// the same slice, so nothing has to invalidate it.
 type refChunkCache struct {
-	seed   maphash.Seed
 	chunks *otter.Cache[refChunkKey, *refChunk]
 }
 
 func newRefChunkCache() *refChunkCache {
-	return &refChunkCache{seed: maphash.MakeSeed(), chunks: otter.Must(&otter.Options[refChunkKey, *refChunk]{
+	return &refChunkCache{chunks: otter.Must(&otter.Options[refChunkKey, *refChunk]{
 		MaximumWeight: maxCachedRefs,
 		Weigher:       func(_ refChunkKey, chunk *refChunk) uint32 { return uint32(len(chunk.refs)) },
 	})}
 }
 
-func (c *refChunkCache) divideRefs(repository string, reply gitproto.RefReply) (chunks []*refChunk) {
-	var run []gitproto.Ref
-	for ref := range reply.Refs {
-		if run = append(run, ref); len(run) == maxRefChunkSize || maphash.String(c.seed, ref.Name)%meanRefChunkSize == 0 {
-			chunks, run = append(chunks, c.getChunk(repository, reply.Format, run)), run[:0]
-		}
-	}
-	if len(run) > 0 {
-		chunks = append(chunks, c.getChunk(repository, reply.Format, run))
-	}
-	return chunks
-}
-
-func (c *refChunkCache) getChunk(repository string, format gitproto.RefFormat, refs []gitproto.Ref) *refChunk {
-	key := refChunkKey{repository, refs[0].Name, refs[len(refs)-1].Name, format}
-	if chunk, ok := c.chunks.GetIfPresent(key); ok && slices.Equal(chunk.refs, refs) {
+func (c *refChunkCache) getChunk(repository string, format gitproto.RefFormat, run []gitproto.Ref) *refChunk {
+	key := refChunkKey{repository, run[0].Name, len(run), format}
+	if chunk, ok := c.chunks.GetIfPresent(key); ok && &chunk.refs[0] == &run[0] {
 		return chunk
 	}
-	chunk := &refChunk{refs: slices.Clone(refs), fragment: fragment{isShared: true}}
-	chunk.fragment.encode = func() ([]byte, error) { return format.AppendRefs(nil, chunk.refs), nil }
+	chunk := &refChunk{refs: run, fragment: fragment{isShared: true}}
+	chunk.fragment.encode = func() ([]byte, error) {
+		return format.AppendRefs(make([]byte, 0, usualRefLineSize*len(run)), run), nil
+	}
 	c.chunks.Set(key, chunk)
 	return chunk
 }
 
 var flushFragment = newTextFragment(gitproto.FlushPacket)
 
-func (h *Handler) writeRefChunks(call *exchange, preamble []byte, chunks []*refChunk) error {
-	writer := newFragmentWriter(call, len(chunks) > 1, h.gates.refEncoding)
-	writer.writeText(string(preamble))
-	for _, chunk := range chunks {
-		writer.writeFragment(&chunk.fragment)
+func (h *Handler) writeRefReply(call *exchange, reply gitproto.RefReply) error {
+	runs := slices.Collect(reply.Runs)
+	writer := newFragmentWriter(call, len(runs) > maxShortRunCount, h.gates.refEncoding)
+	writer.writeText(string(reply.Preamble))
+	for _, run := range runs {
+		writer.writeFragment(&h.refChunks.getChunk(call.repository, reply.Format, run).fragment)
 	}
 	writer.writeFragment(flushFragment)
 	return writer.finish()

@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/internal/gitproto"
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/reflist"
 )
 
 func generateID(random *rand.ChaCha8) (id oid.ID) {
@@ -29,9 +30,12 @@ func generateRefs(count int, random *rand.ChaCha8) []gitproto.Ref {
 func writeAdvertisement(t testing.TB, handler *Handler, reply gitproto.RefReply, acceptEncoding string) ([]*refChunk, []byte) {
 	recorder, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 	request.Header.Set("Accept-Encoding", acceptEncoding)
-	chunks := handler.refChunks.divideRefs("game", reply)
-	if err := handler.writeRefChunks(newExchange(recorder, request, dialectGit), reply.Preamble, chunks); err != nil {
+	if err := handler.writeRefReply(newExchange(recorder, request, dialectGit), reply); err != nil {
 		t.Fatal(err)
+	}
+	var chunks []*refChunk
+	for run := range reply.Runs {
+		chunks = append(chunks, handler.refChunks.getChunk("", reply.Format, run))
 	}
 	return chunks, recorder.Body.Bytes()
 }
@@ -39,17 +43,22 @@ func writeAdvertisement(t testing.TB, handler *Handler, reply gitproto.RefReply,
 func TestAChangedRefIsListedAndLeavesOtherChunksShared(t *testing.T) {
 	handler, random := &Handler{gates: newGates(), refChunks: newRefChunkCache()}, rand.NewChaCha8([32]byte{})
 	refs := generateRefs(5000, random)
+	list := reflist.List{}.Update(refs...)
 	var previous []*refChunk
 	for round := range 30 {
-		switch index := 1 + rand.New(random).IntN(len(refs)-1); round % 3 {
+		index := 1 + rand.New(random).IntN(len(refs)-1)
+		switch round % 3 {
 		case 0:
 			refs[index].ID = generateID(random)
 		case 1:
 			refs[index].Peeled = generateID(random)
 		default:
+			refs[index].ID = oid.Zero
+		}
+		if list = list.Update(refs[index]); refs[index].ID.IsZero() {
 			refs = slices.Delete(refs, index, index+1)
 		}
-		reply := gitproto.NewAdvertisement(gitproto.UploadPack, gitproto.Listing{Refs: slices.Values(refs)})
+		reply := gitproto.NewAdvertisement(gitproto.UploadPack, gitproto.Listing{Refs: list})
 		chunks, actual := writeAdvertisement(t, handler, reply, "identity")
 		if expected := append(reply.Format.AppendRefs(reply.Preamble, refs[1:]), gitproto.FlushPacket...); !bytes.Equal(actual, expected) {
 			t.Fatalf("round %d: the advertisement differs from a plain encoding", round)
@@ -69,16 +78,16 @@ func BenchmarkAdvertisement(b *testing.B) {
 			b.Run(fmt.Sprint(mode, "/", refCount), func(b *testing.B) {
 				handler, random := &Handler{gates: newGates(), refChunks: newRefChunkCache()}, rand.NewChaCha8([32]byte{})
 				refs := generateRefs(refCount, random)
-				reply := gitproto.NewAdvertisement(gitproto.ReceivePack, gitproto.Listing{Refs: slices.Values(refs)})
-				_, body := writeAdvertisement(b, handler, reply, "gzip")
+				listing := gitproto.Listing{Refs: reflist.List{}.Update(refs...)}
+				_, body := writeAdvertisement(b, handler, gitproto.NewAdvertisement(gitproto.ReceivePack, listing), "gzip")
 				for b.Loop() {
 					for range 2 {
-						refs[1+rand.New(random).IntN(refCount-1)].ID = generateID(random)
+						listing.Refs = listing.Refs.Update(gitproto.Ref{Name: refs[rand.New(random).IntN(refCount)].Name, ID: generateID(random)})
 					}
 					if mode == "uncached" {
 						handler.refChunks.chunks.InvalidateAll()
 					}
-					writeAdvertisement(b, handler, reply, "gzip")
+					writeAdvertisement(b, handler, gitproto.NewAdvertisement(gitproto.ReceivePack, listing), "gzip")
 				}
 				b.ReportMetric(float64(len(body)), "reply-bytes")
 			})

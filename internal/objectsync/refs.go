@@ -9,59 +9,32 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/btree"
-
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/reflist"
 	"causal.example/causal/internal/state"
 )
 
 const (
-	refTreeDegree     = 32
 	refMirrorInterval = 10 * time.Second
 	tagPrefix         = "refs/tags/"
 	// RetiredPrefix holds the retired tips in the mirror. It is never advertised.
 	RetiredPrefix = "refs/causal-retired/"
 )
 
-// Ref is a ref whose objects this replica has.
-type Ref struct {
-	Name string
-	ID   oid.ID
-	// Peeled is the object that an annotated tag finally names, and otherwise zero.
-	Peeled oid.ID
-}
-
-// RefList is an immutable set of refs.
+// RefList is an immutable set of refs whose objects this replica has.
 type RefList struct {
-	tree *btree.BTreeG[Ref]
+	reflist.List
 	// tagVersion is equal in two lists of one refTracker only if their annotated tags are.
 	tagVersion uint64
-}
-
-func newRefTree() *btree.BTreeG[Ref] {
-	return btree.NewG(refTreeDegree, func(left, right Ref) bool { return left.Name < right.Name })
-}
-
-// All yields the refs in name order.
-func (l *RefList) All() iter.Seq[Ref] { return l.ListPrefix("") }
-
-// ListPrefix yields the refs whose names start with prefix, in name order.
-func (l *RefList) ListPrefix(prefix string) iter.Seq[Ref] {
-	return func(yield func(Ref) bool) {
-		l.tree.AscendGreaterOrEqual(Ref{Name: prefix}, func(ref Ref) bool { return strings.HasPrefix(ref.Name, prefix) && yield(ref) })
-	}
 }
 
 // ListAnnotatedTags yields each annotated tag and the object that it peels to.
 func (l *RefList) ListAnnotatedTags() iter.Seq2[oid.ID, oid.ID] {
 	return func(yield func(tag, target oid.ID) bool) {
-		l.ListPrefix(tagPrefix)(func(ref Ref) bool { return ref.Peeled.IsZero() || yield(ref.ID, ref.Peeled) })
+		l.ListPrefix(tagPrefix)(func(ref reflist.Ref) bool { return ref.Peeled.IsZero() || yield(ref.ID, ref.Peeled) })
 	}
 }
-
-// Get returns the ref with a full name.
-func (l *RefList) Get(name string) (Ref, bool) { return l.tree.Get(Ref{Name: name}) }
 
 // refTracker maintains a repository's servable refs at a cost proportional to
 // the number that change: each list shares the rest with the previous one.
@@ -148,7 +121,7 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 		return tracker.list, nil, nil
 	}
 	targets, err := s.readRefs(repository.name, names, isAll)
-	isAbsent := func(ref Ref) bool { return !ref.ID.IsZero() && !repository.HasObject(ref.ID) }
+	isAbsent := func(ref reflist.Ref) bool { return !ref.ID.IsZero() && !repository.HasObject(ref.ID) }
 	if err == nil && slices.ContainsFunc(targets, isAbsent) {
 		err = s.ingestOutbox(ctx)
 	}
@@ -156,14 +129,11 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 		tracker.markAllChanged()
 		return nil, nil, err
 	}
-	tree := newRefTree()
-	if !isAll {
-		tree = tracker.list.tree.Clone()
-	}
-	isChanged, tagVersion := isAll, tracker.list.tagVersion
+	updated := *tracker.list
 	if isAll {
-		tagVersion++
+		updated = RefList{tagVersion: updated.tagVersion + 1}
 	}
+	var changes []reflist.Ref
 	for _, target := range targets {
 		previous, _ := tracker.list.Get(target.Name)
 		next := target
@@ -173,34 +143,34 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 			next = previous
 		}
 		if next.ID.IsZero() || isAbsent(next) {
-			next = Ref{}
-			tree.Delete(target)
-		} else {
-			tree.ReplaceOrInsert(next)
+			next = reflist.Ref{Name: target.Name}
 		}
-		isChanged = isChanged || next != previous
-		if next != previous && (!next.Peeled.IsZero() || !previous.Peeled.IsZero()) {
-			tagVersion++
+		if next.ID == previous.ID && !isAll {
+			continue
+		}
+		if changes = append(changes, next); !next.Peeled.IsZero() || !previous.Peeled.IsZero() {
+			updated.tagVersion++
 		}
 	}
-	if isChanged {
-		tracker.list = &RefList{tree, tagVersion}
+	if len(changes) > 0 || isAll {
+		updated.List = updated.Update(changes...)
+		tracker.list = &updated
 	}
 	return tracker.list, absent, nil
 }
 
 // readRefs returns the named refs, with a zero ID if deleted, or all refs.
-func (s *Service) readRefs(repository string, names []string, isAll bool) (refs []Ref, err error) {
+func (s *Service) readRefs(repository string, names []string, isAll bool) (refs []reflist.Ref, err error) {
 	keys := state.RepositoryKeys(repository)
 	err = s.config.State.Read(func(view *state.View) error {
 		if isAll {
 			for ref := range keys.Refs("").Scan(view) {
-				refs = append(refs, Ref{Name: ref.Name, ID: ref.Tip, Peeled: ref.Peeled})
+				refs = append(refs, reflist.Ref{Name: ref.Name, ID: ref.Tip, Peeled: ref.Peeled})
 			}
 		}
 		for _, name := range names {
 			ref, _ := keys.Ref(name).Get(view)
-			refs = append(refs, Ref{Name: name, ID: ref.Tip, Peeled: ref.Peeled})
+			refs = append(refs, reflist.Ref{Name: name, ID: ref.Tip, Peeled: ref.Peeled})
 		}
 		return nil
 	})
@@ -209,21 +179,21 @@ func (s *Service) readRefs(repository string, names []string, isAll bool) (refs 
 
 // readRefMirror returns the refs that were servable before a restart.
 func (s *Service) readRefMirror(repository *gitRepository) *RefList {
-	tree := newRefTree()
+	var refs []reflist.Ref
 	mirrored, err := repository.ReadRefs()
 	if err != nil {
 		s.logger.Warn("cannot read the ref mirror", "repository", repository.name, "error", err)
 	}
 	for _, stored := range mirrored {
-		ref := Ref{Name: stored.Name, ID: stored.ID}
+		ref := reflist.Ref{Name: stored.Name, ID: stored.ID}
 		if strings.HasPrefix(ref.Name, tagPrefix) {
 			if peeled, _, err := repository.PeelTag(ref.ID); err == nil && peeled != ref.ID {
 				ref.Peeled = peeled
 			}
 		}
-		tree.ReplaceOrInsert(ref)
+		refs = append(refs, ref)
 	}
-	return &RefList{tree: tree}
+	return &RefList{List: reflist.List{}.Update(refs...)}
 }
 
 // SyncRefMirror writes the servable refs and the retired tips to the bare
@@ -250,7 +220,7 @@ func (s *Service) syncRefMirror(ctx context.Context, name string, isUpToDate fun
 	if err != nil || tracker.mirroredList != nil && isUpToDate(list, tracker.mirroredList) {
 		return err
 	}
-	refs := make([]gitstore.Ref, 0, list.tree.Len())
+	var refs []gitstore.Ref
 	for ref := range list.All() {
 		if !strings.HasPrefix(ref.Name, RetiredPrefix) {
 			refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.ID})

@@ -1,17 +1,12 @@
 package repo
 
 import (
-	"cmp"
 	"context"
-	"iter"
-	"maps"
-	"slices"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/gitproto"
-	"causal.example/causal/internal/objectsync"
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/reflist"
 	"causal.example/causal/internal/state"
 )
 
@@ -20,9 +15,8 @@ type Advertisement struct {
 	// IsStale reports that the replica had no majority.
 	IsStale bool
 
-	committed *objectsync.RefList
-	// provisional holds the tips that exist only in this office.
-	provisional map[string]oid.ID
+	// Listing includes the tips that exist only in this office.
+	gitproto.Listing
 }
 
 // AdvertiseRefs returns the refs for a fetch or for a push. A fetch counts as
@@ -50,10 +44,12 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	}
 	// Reading the journal first cannot miss a push that is replayed in between.
 	provisional := s.listProvisionalTips(request.Repository)
-	if advertisement.committed, err = s.objects.ListServableRefs(ctx, request.Repository); err != nil {
-		return nil, convertError(err)
+	committed, err := s.objects.ListServableRefs(ctx, request.Repository)
+	if err == nil {
+		advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
 	}
-	advertisement.provisional, err = s.dropCommittedTips(request.Repository, provisional, advertisement.committed)
+	head, _ := advertisement.Refs.Get(defaultBranchRef)
+	advertisement.Head = gitproto.Ref{Name: defaultBranchRef, ID: head.ID}
 	return advertisement, convertError(err)
 }
 
@@ -67,61 +63,23 @@ func (s *session) recordFetch() {
 	}
 }
 
-// dropCommittedTips removes the provisional tips that their branch already contains.
-func (s *Service) dropCommittedTips(name string, tips map[string]oid.ID, committed *objectsync.RefList) (map[string]oid.ID, error) {
+// addProvisionalTips returns committed with the tips that their branch does not contain yet.
+func (s *Service) addProvisionalTips(name string, committed reflist.List, tips map[string]oid.ID) (reflist.List, error) {
 	repository, err := s.objects.GetRepository(name)
 	if err != nil {
-		return nil, err
+		return committed, err
 	}
+	var added []reflist.Ref
 	for refName, tip := range tips {
+		isCommitted := false
 		if ref, exists := committed.Get(refName); exists {
-			isCommitted, err := repository.IsAncestor(tip, ref.ID)
-			if err != nil {
-				return nil, err
-			}
-			if isCommitted {
-				delete(tips, refName)
+			if isCommitted, err = repository.IsAncestor(tip, ref.ID); err != nil {
+				return committed, err
 			}
 		}
-	}
-	return tips, nil
-}
-
-// GetListing returns HEAD and the refs whose names start with one of prefixes,
-// or all refs if there are none. prefixes is sorted, and none starts with another.
-func (a *Advertisement) GetListing(prefixes []string) gitproto.Listing {
-	if len(prefixes) == 0 {
-		prefixes = []string{""}
-	}
-	head, _ := a.committed.Get(defaultBranchRef)
-	return gitproto.Listing{
-		Head: gitproto.Ref{Name: defaultBranchRef, ID: cmp.Or(a.provisional[defaultBranchRef], head.ID)},
-		Refs: func(yield func(gitproto.Ref) bool) {
-			for _, prefix := range prefixes {
-				for ref := range a.listRefs(prefix) {
-					if !yield(gitproto.Ref(ref)) {
-						return
-					}
-				}
-			}
-		},
-	}
-}
-
-func (a *Advertisement) listRefs(prefix string) iter.Seq[objectsync.Ref] {
-	if len(a.provisional) == 0 {
-		return a.committed.ListPrefix(prefix)
-	}
-	refs := map[string]objectsync.Ref{}
-	for ref := range a.committed.ListPrefix(prefix) {
-		refs[ref.Name] = ref
-	}
-	for name, tip := range a.provisional {
-		if strings.HasPrefix(name, prefix) {
-			refs[name] = objectsync.Ref{Name: name, ID: tip}
+		if !isCommitted {
+			added = append(added, reflist.Ref{Name: refName, ID: tip})
 		}
 	}
-	return slices.Values(slices.SortedFunc(maps.Values(refs), func(left, right objectsync.Ref) int {
-		return strings.Compare(left.Name, right.Name)
-	}))
+	return committed.Update(added...), nil
 }
