@@ -2,6 +2,7 @@ package core
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"causal.example/causal/internal/consensus/wire"
 )
@@ -69,4 +70,23 @@ func (c *Core) advanceCommit(index uint64) {
 // isLocalHeartbeatResponse reports whether message answers advanceCommit. Real heartbeats have no context.
 func isLocalHeartbeatResponse(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgHeartbeatResp && len(message.Context) > 0
+}
+
+// isRedundantAppend reports whether an append would only tell a voter a commit index that the announced
+// durable index implies. Under load these and their responses are a third of all messages. Raft also
+// probes with empty appends, so one passes whenever no entries were sent for a tick.
+func (c *Core) isRedundantAppend(message *raftpb.Message) bool {
+	peer := c.getPeerByID(message.GetTo())
+	switch {
+	case peer == nil:
+		return false
+	case len(message.Entries) > 0:
+		peer.entriesSentAt = c.now
+		return false
+	}
+	if c.now-peer.entriesSentAt >= TickInterval || message.GetCommit() > c.leaderDurableIndex {
+		return false
+	}
+	progress := c.getProgress(message.GetTo())
+	return !progress.IsLearner && progress.State == tracker.StateReplicate
 }

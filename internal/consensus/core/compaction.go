@@ -2,12 +2,10 @@ package core
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"causal.example/causal/internal/consensus/wire"
@@ -35,7 +33,7 @@ func newCompactionState(retainedBytes int) compactionState {
 // startCompaction asks for a flush if the log can be shortened afterwards.
 func (c *Core) startCompaction() {
 	state := &c.compaction
-	if state.isFlushing || c.now < state.nextCheckAt || c.log.byteCount < compactionFactor*state.retainedBytes {
+	if state.isFlushing || c.now < state.nextCheckAt || c.log.getByteCount() < compactionFactor*state.retainedBytes {
 		return
 	}
 	state.nextCheckAt = c.now + compactionInterval
@@ -60,8 +58,8 @@ func (c *Core) FinishFlush(flushedIndex uint64) {
 		return
 	}
 	table := c.log.getTableAt(index)
+	c.log.endOffsets = c.log.endOffsets[index-c.log.baseIndex:]
 	c.log.baseIndex, c.log.tables = index, c.log.tables[slices.Index(c.log.tables, table):]
-	c.log.byteCount = sumEntryBytes(c.log.getDurableEntries())
 	c.writer.next.base = &wire.LogBase{Index: index, Term: term, Table: table}
 }
 
@@ -70,15 +68,8 @@ func (c *Core) chooseCompactionIndex() uint64 {
 	if c.applier.acceptedSnapshot != nil {
 		return 0
 	}
-	var index uint64
-	retainedBytes := 0
-	for _, entry := range slices.Backward(c.log.getDurableEntries()) {
-		if retainedBytes += entryOverheadBytes + len(entry.Data); retainedBytes > c.compaction.retainedBytes {
-			index = min(entry.GetIndex(), c.log.applied.index)
-			break
-		}
-	}
-	if c.log.byteCount < maxLogFactor*c.compaction.retainedBytes && c.isNeededByFollower(index) {
+	index := min(c.log.findIndexBefore(c.compaction.retainedBytes), c.log.applied.index)
+	if c.log.getByteCount() < maxLogFactor*c.compaction.retainedBytes && c.isNeededByFollower(index) {
 		return 0
 	}
 	return index
@@ -87,7 +78,7 @@ func (c *Core) chooseCompactionIndex() uint64 {
 // isApplyBacklogFull reports whether the replica must stop taking entries, to bound its memory, until
 // its state machine has applied or flushed the ones that it holds.
 func (c *Core) isApplyBacklogFull() bool {
-	return c.log.byteCount > 2*maxLogFactor*c.compaction.retainedBytes && (c.applier.running != nil || c.compaction.isFlushing)
+	return c.log.getByteCount() > 2*maxLogFactor*c.compaction.retainedBytes && (c.applier.running != nil || c.compaction.isFlushing)
 }
 
 // isNeededByFollower reports whether compaction up to index would force a reachable follower to
@@ -109,10 +100,4 @@ func (c *Core) isNeededByFollower(index uint64) (isNeeded bool) {
 		isNeeded = isNeeded || needsEntries(c.getPeerByID(id), storedIndex)
 	})
 	return isNeeded
-}
-
-func (l *memoryLog) getDurableEntries() []*raftpb.Entry {
-	// For this range the only error is that of an empty log.
-	entries, _ := l.Entries(l.baseIndex+1, l.getDurableIndex()+1, math.MaxUint64)
-	return entries
 }

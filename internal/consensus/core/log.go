@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,8 +43,8 @@ type memoryLog struct {
 	applied entryID
 	// lastTableIndex is at least the index of the last unapplied member table, and at most last.index.
 	lastTableIndex uint64
-	// byteCount is an upper bound of the entries' size.
-	byteCount int
+	// endOffsets[i] is the total size of the entries up to baseIndex+i, from any origin.
+	endOffsets []int
 	// tables holds the table at baseIndex and every one applied since, in order.
 	tables []*wire.MemberTable
 }
@@ -77,13 +78,31 @@ func (l *memoryLog) getTableAt(index uint64) (result *wire.MemberTable) {
 // resetToBase discards all entries and makes base the applied entry.
 func (l *memoryLog) resetToBase(base *wire.LogBase) error {
 	l.applied = entryID{term: base.Term, index: base.Index}
-	l.baseIndex, l.byteCount, l.tables = base.Index, 0, []*wire.MemberTable{base.Table}
+	l.baseIndex, l.endOffsets, l.tables = base.Index, []int{0}, []*wire.MemberTable{base.Table}
 	return l.ApplySnapshot(buildSnapshot(l.applied, base.Table))
 }
 
 func (l *memoryLog) appendEntries(entries []*raftpb.Entry) error {
-	l.byteCount += sumEntryBytes(entries)
+	for index, entry := range entries {
+		if entry.GetIndex() > l.baseIndex {
+			kept := l.endOffsets[:entry.GetIndex()-l.baseIndex]
+			l.endOffsets = append(kept, kept[len(kept)-1]+sumEntryBytes(entries[index:index+1]))
+		}
+	}
 	return l.Append(entries)
+}
+
+// getByteCount returns the size of the entries.
+func (l *memoryLog) getByteCount() int { return l.endOffsets[len(l.endOffsets)-1] - l.endOffsets[0] }
+
+// findIndexBefore returns the highest index such that the entries from it on
+// exceed byteCount, or 0 if all of them together do not.
+func (l *memoryLog) findIndexBefore(byteCount int) uint64 {
+	count, _ := slices.BinarySearch(l.endOffsets, l.endOffsets[len(l.endOffsets)-1]-byteCount)
+	if count == 0 {
+		return 0
+	}
+	return l.baseIndex + uint64(count)
 }
 
 // trackEntries accounts for entries that replace or extend the end of Raft's log.
@@ -109,7 +128,7 @@ func (l *memoryLog) hasDurableEntry(id entryID) bool {
 
 // restoreLog loads the recovered log and derives the member table at the applied index.
 func (c *Core) restoreLog(recovered Recovered, state *wire.ReplicaState) error {
-	c.log = &memoryLog{MemoryStorage: raft.NewMemoryStorage()}
+	c.log = &memoryLog{MemoryStorage: raft.NewMemoryStorage(), endOffsets: []int{0}}
 	if recovered.Base == nil {
 		return nil
 	}

@@ -29,8 +29,10 @@ type peerState struct {
 	reachableAt time.Duration
 	roundTrip   time.Duration
 	// silence tracks the gaps between the peer's pings.
-	silence    silenceTracker
-	nextPingAt time.Duration
+	silence silenceTracker
+	// entriesSentAt is when this replica, as the leader, last sent the peer entries.
+	entriesSentAt time.Duration
+	nextPingAt    time.Duration
 	// isForeign is true if the peer's last envelope named another cluster.
 	isForeign bool
 }

@@ -122,6 +122,9 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 		return
 	}
 	isAppend := message.GetType() == raftpb.MsgApp
+	if isAppend && c.isRedundantAppend(message) {
+		return
+	}
 	if isAppend && sumEntryBytes(message.Entries) > maxProbeBytes && c.getProgress(message.GetTo()).State == tracker.StateProbe {
 		message.Entries = nil
 	}
