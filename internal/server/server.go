@@ -15,20 +15,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"runtime/debug"
 
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/datadir"
 	"causal.example/causal/internal/state"
 )
 
-// Run serves until ctx ends, and then stops gracefully. It sets the process's
-// memory limit, unless GOMEMLIMIT has.
+// Run serves until ctx ends, and then stops gracefully. It configures the process's heap.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) (err error) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(divideMemory(settings.MemoryLimit).goLimit)
-	}
+	divideMemory(settings.MemoryLimit).configureHeap()
 	directory, err := datadir.Open(settings.DataDirectory)
 	if err != nil {
 		return err
@@ -46,21 +41,4 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) (err
 	logger.Error("the state is corrupt and will be rebuilt", "error", cause, "moved_to", path)
 	// A second corruption ends the process: the disk or the memory is failing.
 	return runReplica(ctx, settings, directory, logger)
-}
-
-// memoryBudget is the division of memory_limit, in bytes.
-type memoryBudget struct {
-	// Pebble takes its memtables out of its cache. With cgo, that is outside the Go heap.
-	stateCache, stateMemTable int64
-	goLimit                   int64
-	// gitCache is a part of goLimit.
-	gitCache int64
-}
-
-func divideMemory(limit config.ByteSize) memoryBudget {
-	const maxMemTableBytes = 64 << 20
-	total := int64(limit)
-	budget := memoryBudget{stateCache: total / 8, stateMemTable: min(total/56, maxMemTableBytes), gitCache: total / 4}
-	budget.goLimit = total - budget.stateCache
-	return budget
 }
