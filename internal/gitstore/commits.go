@@ -33,6 +33,11 @@ func (r *Reader) readCommitLinks(id oid.ID) (links commitLinks, isQuarantined bo
 	return links, found.isQuarantined, nil
 }
 
+// findCachedCommit is cheaper than a search of the packs. Success proves that the commit is in the repository.
+func (r *Reader) findCachedCommit(id oid.ID) (commitLinks, bool) {
+	return r.caches.commits.GetIfPresent(commitKey{ownerSerial: r.repository.history.Load().serial, id: id})
+}
+
 // getCommitLinks is readCommitLinks through the cache. Success proves that the commit is present.
 func (r *Reader) getCommitLinks(id oid.ID) (commitLinks, error) {
 	key := commitKey{ownerSerial: r.repository.history.Load().serial, id: id}

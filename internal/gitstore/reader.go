@@ -99,12 +99,18 @@ func newCorruptionError(id oid.ID, cause error) error {
 
 // HasObject reports whether an object, and therefore all that it reaches, is present.
 func (r *Reader) HasObject(id oid.ID) bool {
+	if _, isCached := r.findCachedCommit(id); isCached {
+		return true
+	}
 	_, isFound := r.findLocation(id)
 	return isFound
 }
 
 // GetType returns the type of an object.
 func (r *Reader) GetType(id oid.ID) (object.Type, error) {
+	if _, isCached := r.findCachedCommit(id); isCached {
+		return object.TypeCommit, nil
+	}
 	found, err := r.getLocation(id)
 	if err != nil {
 		return 0, err

@@ -74,6 +74,10 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 	if err != nil {
 		return oid.Zero, api.Refusef(api.CodeInvalid, "The base revision is invalid: %v.", err)
 	}
+	if !h.git.HasObject(base) && !h.isCurrent() {
+		// A push at another replica is probably on its way, and a barrier costs the peers less than a pull.
+		return oid.Zero, errNeedsCurrentView
+	}
 	var objectType object.Type
 	if err = h.ensureObjects(base); err == nil {
 		objectType, err = h.git.GetType(base)
