@@ -85,8 +85,8 @@ func (l *memoryLog) resetToBase(base *wire.LogBase) error {
 func (l *memoryLog) appendEntries(entries []*raftpb.Entry) error {
 	for index, entry := range entries {
 		if entry.GetIndex() > l.baseIndex {
-			kept := l.endOffsets[:entry.GetIndex()-l.baseIndex]
-			l.endOffsets = append(kept, kept[len(kept)-1]+sumEntryBytes(entries[index:index+1]))
+			keptCount := entry.GetIndex() - l.baseIndex
+			l.endOffsets = append(l.endOffsets[:keptCount], l.endOffsets[keptCount-1]+sumEntryBytes(entries[index:index+1]))
 		}
 	}
 	return l.Append(entries)
