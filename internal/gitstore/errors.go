@@ -18,7 +18,7 @@ var (
 	ErrStorage = errors.New("object storage fault")
 	// ErrPackTooLarge reports that a pack built in memory would exceed its byte limit.
 	ErrPackTooLarge = errors.New("pack exceeds the byte limit")
-	// ErrClosed reports a write to a repository that was closed or removed.
+	// ErrClosed reports a write to a repository that was closed.
 	ErrClosed = errors.New("object storage is closed")
 	// ErrPathConflict reports that EditTree would make a path both a file and a directory. It matches ErrInvalid.
 	ErrPathConflict = newInvalidError("a path is both a file and a directory")

@@ -270,20 +270,15 @@ func TestStartupRemovesInputsOfInterruptedMerge(t *testing.T) {
 func TestStoreLifecycle(t *testing.T) {
 	t.Parallel()
 	store, repository := openTestStore(t, t.TempDir())
-	commit := commitFiles(repository, oid.Zero, "a", "1")
 	for _, name := range []string{"", "..", "a/b"} {
 		if _, err := store.OpenRepository(name); !errors.Is(err, ErrInvalid) {
 			t.Errorf("OpenRepository(%q) returned %v", name, err)
 		}
 	}
-	mustSucceed(errors.Join(store.RemoveRepository("game"), store.RemoveRepository("game")))
-	if err := repository.NewIncoming().Commit(); !errors.Is(err, ErrClosed) {
-		t.Errorf("Commit to a removed repository returned %v", err)
-	}
-	if must(store.OpenRepository("game")).HasObject(commit) {
-		t.Error("a re-created repository has an object of the removed one")
-	}
 	mustSucceed(store.Close())
+	if err := repository.NewIncoming().Commit(); !errors.Is(err, ErrClosed) {
+		t.Errorf("Commit to a closed repository returned %v", err)
+	}
 	mustSucceed(os.WriteFile(repository.getPath(formatFile), []byte("2\n"), fileMode))
 	_, err := must(Open(Config{Directory: store.directory})).OpenRepository("game")
 	if err == nil || !strings.Contains(err.Error(), `format version "2"`) {

@@ -40,7 +40,6 @@ const (
 	minGitPrograms     = 4
 	maxBulkWorkerCount = 16
 	directorySuffix    = ".git"
-	removedSuffix      = ".removed"
 )
 
 var repositoryNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-][A-Za-z0-9._-]{0,199}$`)
@@ -77,11 +76,6 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
-		return nil, wrapStorageError(err)
-	}
-	// A crash can interrupt RemoveRepository.
-	err = removeEntries(directory, func(name string) bool { return filepath.Ext(name) == removedSuffix })
-	if err != nil {
 		return nil, wrapStorageError(err)
 	}
 	return &Store{
@@ -125,37 +119,11 @@ func (s *Store) loadRepository(name string) (repository *Repository, err error) 
 		repository, err = openRepository(context.Background(), s, directory)
 	}
 	if err != nil {
-		s.takeRepository(name)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.repositories, name)
 	}
 	return repository, err
-}
-
-func (s *Store) takeRepository(name string) func() (*Repository, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	open := s.repositories[name]
-	delete(s.repositories, name)
-	return open
-}
-
-// RemoveRepository deletes a repository, if it exists. Later writes through its
-// Repository fail with ErrClosed. The caller must not open name concurrently.
-func (s *Store) RemoveRepository(name string) error {
-	directory, err := s.getRepositoryDirectory(name)
-	if err != nil {
-		return err
-	}
-	if open := s.takeRepository(name); open != nil {
-		if repository, err := open(); err == nil {
-			_ = repository.close() // The objects that a failed flush loses are being deleted.
-		}
-	}
-	// The rename is atomic, so a crash cannot leave part of a repository under its name.
-	err = errors.Join(os.RemoveAll(directory+removedSuffix), os.Rename(directory, directory+removedSuffix))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return wrapStorageError(cmp.Or(err, os.RemoveAll(directory+removedSuffix)))
 }
 
 // Close stops background work and flushes every repository.
