@@ -29,7 +29,7 @@ type MergeResult struct {
 	// Corrected lists the files for which Git's result was replaced.
 	Corrected []string   `json:"corrected"`
 	Locks     []api.Lock `json:"locks"`
-	// NextCommand publishes the merge.
+	// NextCommand publishes the merge. It is empty if there is nothing to publish.
 	NextCommand string `json:"next_command"`
 }
 
@@ -67,7 +67,11 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if plan.isOverwrite {
 		result.NextCommand += " --overwrite"
 	}
-	return result, explainBlockedMerge(s.applyMerge(ctx, ours, merged, plan, &result), command)
+	err = s.applyMerge(ctx, ours, merged, plan, &result)
+	if result.Revision == "" && s.workingCopy.Head == s.base {
+		result.NextCommand = ""
+	}
+	return result, explainBlockedMerge(err, command)
 }
 
 func formatChoices(ours, theirs []string) string {

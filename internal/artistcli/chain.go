@@ -102,7 +102,9 @@ func renderMerge(w *textWriter, result artist.MergeResult) {
 	} else {
 		w.printf("Merged %s as %s", result.Source, result.Revision)
 	}
-	w.printf("Publish it:  %s", result.NextCommand)
+	if result.NextCommand != "" {
+		w.printf("Publish it:  %s", result.NextCommand)
+	}
 }
 
 func (a *application) newRescueCommand() *cobra.Command {

@@ -71,6 +71,9 @@ func TestSubmitMergesTextAndReportsItsConflicts(t *testing.T) {
 	alice.WriteFile(notes, "resolved\n")
 	alice.runCure(refusal)
 	studio.expectPushed("main", notes, "resolved\n")
+	if cures := listCures(alice.runCausal("merge")); len(cures) > 0 {
+		t.Fatalf("a merge with nothing to publish suggests %q", cures)
+	}
 }
 
 func TestSubmitCreatesTheFirstBranchOfARepository(t *testing.T) {
