@@ -32,6 +32,8 @@ func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 	results := make([]uint64, len(commands))
 	for commandIndex, encoded := range commands {
 		if results[commandIndex], err = run.applyCommand(encoded); err != nil {
+			// The overlay has part of the run, which a replay would repeat if it were merged.
+			s.fail(err)
 			return nil, err
 		}
 	}

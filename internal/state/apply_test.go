@@ -200,6 +200,23 @@ func TestNewerCommandFormatIsRefused(t *testing.T) {
 	}
 }
 
+// A replica that meets a newer command is stopped, which flushes, and upgraded.
+func TestFlushAfterAFailedApplyStoresNoPartOfIt(t *testing.T) {
+	fs := vfs.NewMem()
+	store := openTestStore(t, fs)
+	grant := buildLockCommand(t, store, "f", "id")
+	_, applyErr := store.Apply(1, [][]byte{grant, {compressedFormat + 1}})
+	if _, err := store.Flush(); applyErr == nil || !errors.Is(err, ErrNewerFormat) {
+		t.Errorf("Apply = %v and Flush = %v; expected ErrNewerFormat from both", applyErr, err)
+	}
+	if err := store.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if results := applyCommands(t, openTestStore(t, fs), grant); results[0] != 1 {
+		t.Errorf("result of the replayed grant = %d; expected 1, as on the other replicas", results[0])
+	}
+}
+
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add((&command{readSequence: 7, operations: []operation{{kind: operationPut, isRequired: true, version: 3, key: "k", value: []byte("v")}}}).encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -75,7 +75,7 @@ type Store struct {
 	directory string
 	options   *pebble.Options
 	db        *pebble.DB
-	// failure ends when a merge or a flush has failed. Apply and Flush then return its cause.
+	// failure ends when an Apply, a merge or a flush has failed. Apply and Flush then return its cause.
 	failure context.Context
 	fail    context.CancelCauseFunc
 
