@@ -82,7 +82,7 @@ func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) 
 // RefuseWithoutQuorum returns the refusal of a request that needs a majority.
 func RefuseWithoutQuorum(cause error) *api.Refusal {
 	detail := ""
-	if !errors.Is(cause, consensus.ErrNoQuorum) {
+	if cause.Error() != consensus.ErrNoQuorum.Error() {
 		detail = " (" + cause.Error() + ")"
 	}
 	return api.Refusef(api.CodeNoQuorum,
