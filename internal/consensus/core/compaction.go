@@ -87,10 +87,12 @@ func (c *Core) isNeededByFollower(index uint64) (isNeeded bool) {
 	needsEntries := func(peer *peerState, storedIndex uint64) bool {
 		return c.isReachable(peer, quorumTimeout) && storedIndex >= c.log.baseIndex && storedIndex < index
 	}
+	// A new leader needs the pings too, since Raft first assumes that every follower has its whole log.
+	isNeeded = slices.Contains(getVoterIDs(c.table), c.id) && slices.ContainsFunc(c.peers, func(peer *peerState) bool {
+		return !peer.ping.GetIsJoining() && needsEntries(peer, peer.ping.GetLastIndex())
+	})
 	if !c.isLeader() {
-		return slices.Contains(getVoterIDs(c.table), c.id) && slices.ContainsFunc(c.peers, func(peer *peerState) bool {
-			return !peer.ping.GetIsJoining() && needsEntries(peer, peer.ping.GetLastIndex())
-		})
+		return isNeeded
 	}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		storedIndex := progress.Next - 1

@@ -118,13 +118,15 @@ func TestNewLeaderHasTheEntriesThatAReachableFollowerNeeds(t *testing.T) {
 		w.formCluster(w.replicas)
 		w.runFor(time.Second)
 		a, c, snapshotCount := w.replicas[0], w.replicas[2], w.counts["snapshot"]
+		// The new leader has time to compact before c answers its first append.
+		w.setRoundTrip("b", "c", 400*time.Millisecond)
 		w.getLink("a", "c").isCut = true
 		for range 40 {
 			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
 			w.runFor(100 * time.Millisecond)
 		}
 		a.killProcess()
-		w.requireWithin(5*time.Second, "c has a majority", func() bool { return c.getStatus().Leader == "b" && c.getStatus().HasQuorum })
+		w.requireWithin(10*time.Second, "c has a majority", func() bool { return c.getStatus().Leader == "b" && c.getStatus().HasQuorum })
 		w.requireSuccess("a command at c", func(onReply func(error)) { c.process.proposeCommand("", onReply) })
 		if w.counts["snapshot"] != snapshotCount {
 			failRun("c received a snapshot")
