@@ -25,8 +25,9 @@ type deliveries map[string]map[string][]delivery
 
 func checkFeed(report *Report, record *history.History, status *timeline) {
 	received := checkFeedOrder(report, record)
-	checkReleaseVisibility(report, record, status, received)
-	for _, stream := range record.Streams {
+	streams := trimDeadStreams(record, status)
+	checkReleaseVisibility(report, record, streams, status, received)
+	for _, stream := range streams {
 		for _, period := range slices.Concat(status.withoutQuorum[stream.Replica], status.isolated[stream.Replica]) {
 			if stream.End < period.Start || stream.Start > period.End {
 				continue
@@ -39,6 +40,26 @@ func checkFeed(report *Report, record *history.History, status *timeline) {
 			}
 		}
 	}
+}
+
+// trimDeadStreams ends each stream at the replica's first silence after the stream's last event. A
+// power loss closes no connection, and the process that answers the probes afterwards is another one.
+func trimDeadStreams(record *history.History, status *timeline) []*history.Stream {
+	eventTimes := map[string][]history.Time{}
+	for _, event := range record.Events {
+		eventTimes[event.Watcher] = append(eventTimes[event.Watcher], event.Time)
+	}
+	streams := make([]*history.Stream, len(record.Streams))
+	for index, stream := range record.Streams {
+		lastAlive, times := stream.Start, eventTimes[stream.Watcher]
+		if count, _ := slices.BinarySearch(times, stream.End+1); count > 0 {
+			lastAlive = max(lastAlive, times[count-1])
+		}
+		period, _ := status.responsive.find(stream.Replica, history.Interval{Start: lastAlive, End: lastAlive})
+		streams[index] = new(*stream)
+		streams[index].End = min(stream.End, max(lastAlive, period.End))
+	}
+	return streams
 }
 
 // checkFeedOrder requires that versions never fall, that a version means the
@@ -101,9 +122,9 @@ func findVisibleTime(byWatcher map[string][]delivery, watcher, lockID string, se
 	return math.MaxInt64
 }
 
-func checkReleaseVisibility(report *Report, record *history.History, status *timeline, received deliveries) {
+func checkReleaseVisibility(report *Report, record *history.History, allStreams []*history.Stream, status *timeline, received deliveries) {
 	streams := map[string][]*history.Stream{}
-	for _, stream := range record.Streams {
+	for _, stream := range allStreams {
 		if stream.End-stream.Start >= visibilityLimit {
 			streams[stream.Watcher] = append(streams[stream.Watcher], stream)
 		}

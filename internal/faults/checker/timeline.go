@@ -14,11 +14,19 @@ const maxProbeGap = 750 * time.Millisecond
 // periods holds, by replica, disjoint intervals in time order.
 type periods map[string][]history.Interval
 
-// contains reports whether one period of replica contains all of interval.
-func (p periods) contains(replica string, interval history.Interval) bool {
+// find returns the period of replica that contains all of interval.
+func (p periods) find(replica string, interval history.Interval) (period history.Interval, isFound bool) {
 	intervals := p[replica]
 	index := sort.Search(len(intervals), func(index int) bool { return intervals[index].End >= interval.End })
-	return index < len(intervals) && intervals[index].Contains(interval)
+	if index == len(intervals) || !intervals[index].Contains(interval) {
+		return history.Interval{}, false
+	}
+	return intervals[index], true
+}
+
+func (p periods) contains(replica string, interval history.Interval) bool {
+	_, isFound := p.find(replica, interval)
+	return isFound
 }
 
 // timeline says when each replica was in which condition.

@@ -41,6 +41,15 @@ func TestReleaseVisibility(t *testing.T) {
 	})
 	check("disconnected", 3, 20, func(*history.History) {})
 	check("replica paused", 20, 3, func(*history.History) {})
+	check("connection to a replica that lost power", 20, 1, func(record *history.History) {
+		addProbes(record, 1.9, 20, true)
+		record.Operations[1].Interval = newInterval(2, 2.5)
+	})
+	check("late on a connection that outlived a pause", 20, 1, func(record *history.History) {
+		addProbes(record, 1.9, 20, true)
+		record.Operations[1].Interval = newInterval(2, 2.5)
+		addEvent(record, "w", 8, releasedRecord)
+	}, RuleReleaseVisible)
 	check("skipped by a resumed stream", 1, 20, func(record *history.History) {
 		record.Streams = append(record.Streams, &history.Stream{Interval: newInterval(10, 20), Watcher: "w", Replica: "a"})
 	}, RuleReleaseVisible)
