@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+
+	"golang.org/x/sys/unix"
 )
 
 // PortCount is the size of a cluster's port range.
@@ -75,14 +77,23 @@ func ReservePorts(basePort int) (ports PortRange, guard io.Closer, err error) {
 
 func (r PortRange) isFree() bool {
 	for offset := range PortCount {
-		if offset == guardPortOffset {
-			continue
-		}
-		listener, err := net.Listen("tcp", r.getAddress(offset))
-		if err != nil {
+		if offset != guardPortOffset && probePort(int(r)+offset) != nil {
 			return false
 		}
-		listener.Close()
 	}
 	return true
+}
+
+// probePort binds a loopback port without listening. A listener would keep the
+// port after Close if a child process, between its fork and exec, had a copy of it.
+func probePort(port int) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	unix.CloseOnExec(socket)
+	return errors.Join(
+		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		unix.Bind(socket, &unix.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}),
+		unix.Close(socket))
 }

@@ -61,7 +61,7 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockLi
 	reply := api.LockList{Locks: make([]api.Lock, 0, len(paths))}
 	var refusals []*api.Refusal
 	isSeen := make(map[chain.FileID]bool, len(paths))
-	now := time.Now().Truncate(time.Second)
+	now := time.Now()
 	for _, path := range paths {
 		check, err := w.checkFile(path)
 		if err != nil {
@@ -135,7 +135,7 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 			file.Head, file.LinkCount = storeLink(check.Record.Head, check.Record.Path), check.Record.LinkCount
 		}
 		file.Path, file.ReleasedLockID = check.Record.Path, ""
-		file.Lock = &state.Lock{ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch, Time: now}
+		file.Lock = &state.Lock{ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch, Time: now.Truncate(time.Second)}
 		id.Record().Put(w.txn, file)
 	}
 	w.leaveQueue(id, now)

@@ -137,6 +137,21 @@ func TestQueueGivesTurnsInOrderAndSkipsAWaiterWhoDisconnects(t *testing.T) {
 	lockPaths(t, carol, harborMap)
 }
 
+func TestTurnThatComesFromALapsedEntryIsGranted(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.NewClient("alice", "a"), repository.NewClient("bob", "a")
+	queue := api.QueueRequest{Branch: "main", Paths: []string{harborMap}}
+	if _, err := alice.WaitInQueue(t.Context(), queue); err != nil { // She never polls again.
+		t.Fatal(err)
+	}
+	testcluster.WaitUntil(t, "bob's turn", func() bool {
+		reply, err := bob.WaitInQueue(t.Context(), queue)
+		return err == nil && reply.IsTurn
+	})
+	lockPaths(t, bob, harborMap)
+}
+
 // Link 0 of an absent path is read from the trunk's tip, which is not in a
 // lock's read set. A stale link 0 would leave the trunk behind forever.
 func TestLockOfAnAbsentPathRacingWithItsCreationKeepsTheTrunkLockable(t *testing.T) {

@@ -31,7 +31,8 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 	if err != nil {
 		return api.QueueReply{}, err
 	}
-	files, err := s.updateQueues(ctx, request, body, paths)
+	// A join that is abandoned halfway could still commit, after the leave below.
+	files, err := s.updateQueues(context.WithoutCancel(ctx), request, body, paths)
 	if err != nil || body.Leave {
 		return api.QueueReply{}, err
 	}
