@@ -94,6 +94,20 @@ func (r *Reader) loadGraphCommit(commit oid.ID) ([]oid.ID, error) {
 	return links.parents, err
 }
 
+// LoadHistory reads the history of tip into the commit graph, so that no request waits for that.
+func (r *Reader) LoadHistory(ctx context.Context, tip oid.ID) error {
+	graph, err := r.getGraph(tip)
+	if err != nil {
+		return err
+	}
+	return graph.Load(tip, func(commit oid.ID) ([]oid.ID, error) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return r.loadGraphCommit(commit)
+	})
+}
+
 // IsAncestor reports whether ancestor is descendant or one of its ancestors. The
 // first query loads the history. After that, repeated queries on one descendant take constant time.
 func (r *Reader) IsAncestor(ancestor, descendant oid.ID) (bool, error) {

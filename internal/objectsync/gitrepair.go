@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/state"
@@ -194,4 +195,20 @@ func (s *Service) tolerateLoss(err error) error {
 		return nil
 	}
 	return err
+}
+
+// loadHistories keeps each default branch in the commit graph, which a start or a prune empties.
+func (s *Service) loadHistories(ctx context.Context) error {
+	return s.forEachRepository(func(name string) error {
+		refs, err := s.ListLocalRefs(ctx, name)
+		if err != nil {
+			return err
+		}
+		trunk, exists := refs.Get(state.BranchPrefix + api.DefaultBranch)
+		repository, err := s.GetRepository(name)
+		if err != nil || !exists {
+			return err
+		}
+		return repository.LoadHistory(ctx, trunk.ID)
+	})
 }

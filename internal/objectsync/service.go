@@ -154,6 +154,7 @@ func (s *Service) Start(node Consensus) {
 	s.startJob("trim outbox", outboxFlushInterval, nil, s.trimOutbox)
 	s.startJob("repair Git objects", gitRepairInterval, nil, s.repairGitRepositories)
 	s.startJob("write ref mirrors", refMirrorInterval, nil, s.syncRefMirrors)
+	s.startJob("load histories", refMirrorInterval, nil, s.loadHistories)
 	s.startJob("learn store ids", storeIDInterval, nil, s.refreshStoreIDs)
 	s.startJob("mark the LFS store as used", storeIDInterval, nil, s.markStoreUsed)
 	s.startJob("repair LFS objects", sweepInterval, s.lfsRepairs.arrivals, s.repairQueuedLFS)

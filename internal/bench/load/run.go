@@ -73,6 +73,7 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	}
 	defer feed.stop()
 
+	defer postponeCollection()()
 	run := &run{driver: d, metrics: newMetrics(len(d.Offices)), measureFrom: d.Record.GetTime() + workload.Warmup}
 	run.end.Store(int64(record.Never))
 	for _, stream := range []struct {

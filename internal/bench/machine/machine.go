@@ -78,15 +78,28 @@ func AllocateCores(serverCount, coreCount int, driverPIDs ...int) ([]Cores, erro
 	return allocations, err
 }
 
+// DedicateCores moves pid to coreCount of the cores that AllocateCores left to this
+// process, and this process off them, if it keeps three times as many.
+func DedicateCores(pid, coreCount int) error {
+	available, err := listOwnCores()
+	if err != nil || len(available) < 4*coreCount {
+		return err
+	}
+	runtime.GOMAXPROCS(len(available) - coreCount)
+	return errors.Join(available[:coreCount].Confine(pid), available[coreCount:].Confine(os.Getpid()))
+}
+
 // listInitialCores returns the affinity that this process had at the first call.
-var listInitialCores = sync.OnceValues(func() (Cores, error) {
+var listInitialCores = sync.OnceValues(listOwnCores)
+
+func listOwnCores() (Cores, error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return nil, err
 	}
 	status, err := self.NewStatus()
 	return status.CpusAllowedList, err
-})
+}
 
 // GetEnvironment returns the variables that size a Go program for the cores.
 func (c Cores) GetEnvironment() []string {

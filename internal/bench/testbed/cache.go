@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 )
 
 // accounts is what a driver needs to use a cluster that an earlier run loaded.
@@ -69,5 +70,6 @@ func copyDirectory(ctx context.Context, source, target string) error {
 	if output, err := exec.CommandContext(ctx, "cp", "-a", "--", source, target).CombinedOutput(); err != nil {
 		return fmt.Errorf("copy %s to %s: %w: %s", source, target, err, output)
 	}
+	syscall.Sync() // Otherwise the kernel writes the copy during the measurement.
 	return nil
 }

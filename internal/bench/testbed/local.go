@@ -16,6 +16,8 @@ import (
 	"causal.example/causal/internal/devcluster"
 )
 
+const relayCoreCount = 2
+
 // LocalOptions configure a cluster on this machine.
 type LocalOptions struct {
 	// Directory, if set, is kept. Otherwise the cluster lives in a temporary directory.
@@ -35,6 +37,7 @@ type LocalCluster struct {
 	Relay *relay.Relay
 	// VoterCount is the number of leading Replicas that vote.
 	VoterCount int
+	hasLinks   bool
 	cores      []machine.Cores
 	// scratchDirectory is removed at the end.
 	scratchDirectory string
@@ -70,7 +73,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 	if err != nil {
 		return nil, err
 	}
-	cluster := &LocalCluster{VoterCount: options.VoterCount}
+	cluster := &LocalCluster{VoterCount: options.VoterCount, hasLinks: len(roundTrips) > 0}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, cluster.stop())
@@ -134,6 +137,12 @@ func (c *LocalCluster) routeLinks(settings *config.Config, roundTrips []devclust
 func (c *LocalCluster) confineReplicas(coreCount int) (err error) {
 	if c.cores, err = machine.AllocateCores(len(c.Replicas), coreCount, c.Relay.GetPID()); err != nil {
 		return err
+	}
+	if c.hasLinks && len(c.cores[0]) > 0 {
+		// A real link does not wait for the driver's threads.
+		if err := machine.DedicateCores(c.Relay.GetPID(), relayCoreCount); err != nil {
+			return err
+		}
 	}
 	for index, replica := range c.Replicas {
 		replica.Command = c.cores[index].WrapCommand(replica.Command...)

@@ -99,6 +99,12 @@ func (g *Graph) addCommit(commit oid.ID, parents []oid.ID) {
 	current.nodes = append(current.nodes, node{generation: generation + 1, edgesEnd: uint32(len(current.edges))})
 }
 
+// Load loads commit and its ancestors ahead of the queries that need them.
+func (g *Graph) Load(commit oid.ID, load Loader) error {
+	_, err := g.loadCommit(commit, load)
+	return err
+}
+
 var errLongLoad = errors.New("the load exceeds maxConcurrentLoadCount")
 
 // loadCommit returns the index of commit, after loading it and its ancestors if necessary.
