@@ -56,7 +56,9 @@ func (s *Session) Lock(branch *repogen.Branch, scheduled record.Time) (*record.L
 	request := &record.LockRequest{User: s.User.Name}
 	base := Commit{ID: branch.Tip}
 	if working := driver.branchesByName[branch.Name]; working != nil {
-		base = working.GetTip()
+		var fetchTime time.Duration
+		base, fetchTime = working.fetchTip(s.Office)
+		scheduled += fetchTime
 	}
 	_, isEditable := driver.Repository.FindEditableRank(s.File.File)
 	if isEditable && base.Tree != nil {
