@@ -50,8 +50,8 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%s %T %s", s.request.Repository, body, encodedBody))
 	fingerprint := hash[:fingerprintSize]
-	outcome, key, exists := s.txn.FindOutcome(s.request.Caller.Name, s.request.RequestID)
-	if exists {
+	key := state.NewRequestKey(s.request.Caller.Name, s.request.RequestID)
+	if outcome, exists := s.txn.FindOutcome(key); exists {
 		if !bytes.Equal(outcome.Fingerprint, fingerprint) {
 			return reply, api.Refusef(api.CodeInvalid, "Request id %q was already used for a different request.", s.request.RequestID)
 		}
@@ -62,7 +62,7 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 		return reply, err
 	}
 	encodedReply, err := json.Marshal(reply)
-	key.Put(s.txn, state.Outcome{Fingerprint: fingerprint, Reply: encodedReply})
+	s.txn.PutOutcome(key, state.Outcome{Fingerprint: fingerprint, Reply: encodedReply})
 	return reply, err
 }
 

@@ -83,7 +83,7 @@ func decodeIndexed(key string, stored item) (_ item, err error) {
 // loadStored adds a key from Pebble or a snapshot, if its table belongs in memory.
 func (m *memoryIndex) loadStored(key string, stored item) (err error) {
 	switch {
-	case key[0] == tableOutcome:
+	case key[0] == tableRequest:
 		m.outcomes.loadKey(key)
 	case key[0] < tableResidentEnd:
 		if stored, err = decodeIndexed(key, stored); err == nil {
@@ -98,7 +98,7 @@ func (m *memoryIndex) applyRow(next row) {
 	switch table := next.key[0]; {
 	case table == tableHeld:
 		m.replaceLock(joinKey(tableFile)+next.key[1:], next.file)
-	case table == tableOutcome:
+	case table == tableRequest:
 		m.outcomes.addKey(next.key)
 	case !isResident(table):
 	case next.exists():

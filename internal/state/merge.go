@@ -70,10 +70,12 @@ func (s *Store) mergeOverlay(sealed *overlay, sealedMeta meta) error {
 			}
 		}
 	}
-	if expired := view.getExpiredOutcomes(); sealed.tables[tableOutcomePeriod].newest.Load() != nil {
+	if expired := view.getExpiredRanges(); sealed.tables[tableOutcomePeriod].newest.Load() != nil {
 		memory.outcomes.dropExpired(expired)
-		if err := batch.DeleteRange([]byte(expired.start), []byte(expired.end), nil); err != nil {
-			return err
+		for _, keys := range expired {
+			if err := batch.DeleteRange([]byte(keys.start), []byte(keys.end), nil); err != nil {
+				return err
+			}
 		}
 	}
 	if err := errors.Join(view.deleteTrimmedPacks(batch), view.getError(nil)); err != nil {

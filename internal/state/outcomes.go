@@ -10,6 +10,10 @@ import (
 
 // Outcomes are stored by period. Requests read the current period and the one
 // before it, so starting a period expires all older outcomes with one write.
+//
+// The outcome itself is stored under its sequence number, and the request id
+// names only a marker with that version. Keys in random order are rewritten by
+// every compaction, and keys in ascending order hardly ever.
 
 const (
 	// outcomeHashSize is the length of the hash of a user and a request id in a key.
@@ -36,18 +40,42 @@ type outcomePeriod struct {
 
 var outcomePeriodKey = Key[outcomePeriod]{joinKey(tableOutcomePeriod)}
 
-func getOutcomePrefix(period uint64) string { return joinKey(tableOutcome) + encodeNumber(period) }
+func getPeriodPrefix(table byte, period uint64) string { return joinKey(table) + encodeNumber(period) }
 
-// FindOutcome returns the stored outcome of a user's request, or else the key to store it under.
-func (t *Txn) FindOutcome(user, requestID string) (outcome Outcome, key Key[Outcome], exists bool) {
-	period, _ := outcomePeriodKey.Get(t)
+// RequestKey identifies a user's request.
+type RequestKey [outcomeHashSize]byte
+
+// NewRequestKey returns the key of a user's request id.
+func NewRequestKey(user, requestID string) RequestKey {
 	hash := sha256.Sum256([]byte(user + "\x00" + requestID))
-	key = Key[Outcome]{getOutcomePrefix(period.Number) + string(hash[:outcomeHashSize])}
-	if outcome, exists = key.Get(t); !exists && period.Number > 0 {
-		// No command writes to a period that has ended.
-		outcome, exists = Key[Outcome]{getOutcomePrefix(period.Number-1) + string(hash[:outcomeHashSize])}.Get(t.view)
+	return RequestKey(hash[:])
+}
+
+func (r RequestKey) getMarker(period uint64) Key[Marker] {
+	return Key[Marker]{getPeriodPrefix(tableRequest, period) + string(r[:])}
+}
+
+// FindOutcome returns the stored outcome of a request.
+func (t *Txn) FindOutcome(request RequestKey) (Outcome, bool) {
+	period, _ := outcomePeriodKey.Get(t)
+	sequence := request.getMarker(period.Number).GetVersion(t)
+	if sequence == 0 && period.Number > 0 {
+		period.Number--
+		sequence = request.getMarker(period.Number).GetVersion(t.view) // No command writes to a period that has ended.
 	}
-	return outcome, key, exists
+	if sequence != 0 {
+		for outcome := range newRange[Outcome](getPeriodPrefix(tableOutcome, period.Number) + encodeNumber(sequence)).Scan(t.view) {
+			return outcome, true
+		}
+	}
+	return Outcome{}, false
+}
+
+// PutOutcome stores the outcome of a request when t commits. A command has at most one.
+func (t *Txn) PutOutcome(request RequestKey, outcome Outcome) {
+	period, _ := outcomePeriodKey.Get(t)
+	request.getMarker(period.Number).Put(t, Marker{})
+	t.appends = append(t.appends, operation{kind: operationAppend, key: getPeriodPrefix(tableOutcome, period.Number), value: t.encode(outcome)})
 }
 
 // ExpireOutcomes starts a new period if the current one began at least retention
@@ -58,13 +86,20 @@ func (t *Txn) ExpireOutcomes(now time.Time, retention time.Duration) {
 	}
 }
 
-// getExpiredOutcomes returns the keys that no request reads any more. The next merge deletes them.
-func (v *View) getExpiredOutcomes() Range[Outcome] {
+// expiredRanges are the request markers and the outcomes that nothing reads any more. The next merge deletes them.
+type expiredRanges [2]Range[Marker]
+
+func (v *View) getExpiredRanges() (expired expiredRanges) {
 	period, _ := outcomePeriodKey.Get(v)
-	return Range[Outcome]{start: joinKey(tableOutcome), end: getOutcomePrefix(max(period.Number, 1) - 1)}
+	for index, table := range []byte{tableRequest, tableOutcome} {
+		expired[index] = Range[Marker]{start: joinKey(table), end: getPeriodPrefix(table, max(period.Number, 1)-1)}
+	}
+	return expired
 }
 
-// outcomeFilters has a Bloom filter of each period's stored keys. Nearly every
+func (e expiredRanges) hasKey(key string) bool { return e[0].hasKey(key) || e[1].hasKey(key) }
+
+// outcomeFilters has a Bloom filter of each period's request markers. Nearly every
 // request id is new, and the filter spares it a search of Pebble.
 //
 // Bases share the filters, which only gain bits. A period without an entry is
@@ -113,14 +148,14 @@ func (f *outcomeFilters) loadKey(key string) bool {
 	return true
 }
 
-func (f *outcomeFilters) dropExpired(expired Range[Outcome]) {
+func (f *outcomeFilters) dropExpired(expired expiredRanges) {
 	maps.DeleteFunc(f.byPrefix, func(prefix string, _ *outcomeFilter) bool { return expired.hasKey(prefix) })
 }
 
 // loadOutcomeFilters fills the filters of the view's base.
 func (v *View) loadOutcomeFilters() {
-	for start := joinKey(tableOutcome); start != ""; {
-		keys := v.scanPebble(start, joinKey(tableOutcome+1), ascending)
+	for start := joinKey(tableRequest); start != ""; {
+		keys := v.scanPebble(start, joinKey(tableRequest+1), ascending)
 		start = ""
 		for key := range keys {
 			if !v.revision.memory.outcomes.loadKey(key) {

@@ -137,7 +137,7 @@ func (v *View) scanTables(first, end byte) iter.Seq2[string, item] {
 	for table := first; table < end; table++ {
 		rows = append(rows, v.listTableRows(table)...)
 	}
-	expired := v.getExpiredOutcomes()
+	expired := v.getExpiredRanges()
 	return func(yield func(string, item) bool) {
 		for key, found := range overlayRows(v.scanPebble(joinKey(first), joinKey(end), ascending), rows, ascending) {
 			if !expired.hasKey(key) && !yield(key, found) {

@@ -36,12 +36,13 @@ const (
 	tableLFSObject     byte = 0x27
 	tableAudit         byte = 0x28
 	tableForced        byte = 0x29
-	tableOutcome       byte = 0x2a
+	tableRequest       byte = 0x2a
 	tableDiverged      byte = 0x2b
 	tableReplayedPush  byte = 0x2c
 	tableRepeatedLink  byte = 0x2d
 	tableAwaitedLFS    byte = 0x2e
 	tableSubmitted     byte = 0x2f
+	tableOutcome       byte = 0x40
 
 	// Tables from tableLocalStart on differ between replicas.
 	tableLocalStart byte = 0xf0

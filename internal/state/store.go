@@ -139,6 +139,7 @@ func buildPebbleOptions(options Options) *pebble.Options {
 		CacheSize:                   cmp.Or(options.CacheSize, defaultCacheSize),
 		MemTableSize:                cmp.Or(options.MemTableSize, defaultMemTableSize),
 		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       32,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
@@ -153,8 +154,20 @@ func buildPebbleOptions(options Options) *pebble.Options {
 	built.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	// Otherwise Ingest leaves a snapshot's durability to the disabled write-ahead log.
 	built.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	built.Experimental.SpanPolicyFunc = splitFilesAtLargeTables
 	built.EnsureDefaults()
 	return built
+}
+
+// splitFilesAtLargeTables ends Pebble's files around the tables that grow at their end. Otherwise a
+// new file would span such a table's old keys, and each compaction of it would rewrite them.
+func splitFilesAtLargeTables(firstKey []byte) (pebble.SpanPolicy, []byte, error) {
+	for _, boundary := range []byte{tableChange, tableChange + 1, tableOutcome, tableOutbox} {
+		if firstKey[0] < boundary {
+			return pebble.SpanPolicy{}, []byte{boundary}, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 // loadMemory fills the base of view, which nobody else has yet.

@@ -10,7 +10,7 @@ import (
 // concurrent use.
 type Txn struct {
 	view    *View
-	indexes map[string]int // key -> index in slots
+	indexes map[string]int // key -> index in slots, or nil while there are at most usualKeyCount
 	slots   []slot
 	appends []operation
 	undoLog []undoEntry // non-nil during Try
@@ -23,10 +23,10 @@ type Txn struct {
 type slot struct {
 	key        string
 	stored     item
+	record     any // the pending value of operationPut
+	kind       operationKind
 	isLoaded   bool
 	isRequired bool
-	kind       operationKind
-	record     any // the pending value of operationPut
 	// isPredicted means that stored is a value that the key does not have yet.
 	isPredicted bool
 }
@@ -37,12 +37,11 @@ type undoEntry struct {
 	record any
 }
 
+// usualKeyCount covers the keys of a grant. A linear search of that many is cheaper than a map.
+const usualKeyCount = 12
+
 func newTxn(view *View, isCurrent bool) *Txn {
-	const usualKeyCount = 8
-	return &Txn{
-		view: view, isCurrent: isCurrent,
-		indexes: make(map[string]int, usualKeyCount), slots: make([]slot, 0, usualKeyCount),
-	}
+	return &Txn{view: view, isCurrent: isCurrent, slots: make([]slot, 0, usualKeyCount)}
 }
 
 // GetView returns the state that t reads, without t's writes.
@@ -59,7 +58,7 @@ func (t *Txn) Untracked() Reader { return untrackedReader{t} }
 type untrackedReader struct{ *Txn }
 
 func (r untrackedReader) load(key string) item {
-	if _, isKnown := r.indexes[key]; !isKnown && isResident(key[0]) {
+	if isResident(key[0]) && r.findSlot(key) < 0 {
 		return r.view.load(key)
 	}
 	return r.read(r.getSlot(key))
@@ -93,14 +92,32 @@ func (t *Txn) PredictRelease(id FileID) {
 
 func (t *Txn) fail(err error) { t.view.fail(err) }
 
-func (t *Txn) getSlot(key string) int {
-	index, ok := t.indexes[key]
-	if !ok {
-		index = len(t.slots)
-		t.indexes[key] = index
-		t.slots = append(t.slots, slot{key: key})
+// findSlot returns -1 for a key that t does not know.
+func (t *Txn) findSlot(key string) int {
+	if index, isKnown := t.indexes[key]; isKnown {
+		return index
 	}
-	return index
+	for index := 0; t.indexes == nil && index < len(t.slots); index++ {
+		if t.slots[index].key == key {
+			return index
+		}
+	}
+	return -1
+}
+
+func (t *Txn) getSlot(key string) int {
+	if index := t.findSlot(key); index >= 0 {
+		return index
+	}
+	if t.slots = append(t.slots, slot{key: key}); len(t.slots) > usualKeyCount {
+		if t.indexes == nil {
+			t.indexes = map[string]int{}
+		}
+		for index := len(t.indexes); index < len(t.slots); index++ {
+			t.indexes[t.slots[index].key] = index
+		}
+	}
+	return len(t.slots) - 1
 }
 
 func (t *Txn) load(key string) item { return t.read(t.require(key)) }

@@ -45,7 +45,7 @@ func (v *View) load(key string) item {
 	switch memory := &v.revision.memory; {
 	case isResident(key[0]):
 		return memory.getRecord(key)
-	case key[0] == tableOutcome && !memory.outcomes.mayContain(key):
+	case key[0] == tableRequest && !memory.outcomes.mayContain(key):
 		return item{}
 	}
 	found, err := readItem(v.revision.snapshot, key)

@@ -159,18 +159,15 @@ func TestOutcomeLastsForOneWholePeriodAndIsThenDeleted(t *testing.T) {
 		store = openTestStore(t, fs)
 	}
 	apply(func(txn *Txn) { txn.ExpireOutcomes(now, retention) })
-	apply(func(txn *Txn) {
-		_, key, _ := txn.FindOutcome("alice", "1")
-		key.Put(txn, Outcome{Reply: []byte("reply")})
-	})
+	apply(func(txn *Txn) { txn.PutOutcome(NewRequestKey("alice", "1"), Outcome{Reply: []byte("reply")}) })
 	for _, step := range []struct {
 		age    time.Duration
 		isKept bool
 	}{{retention - time.Second, true}, {retention, true}, {2*retention - time.Second, true}, {2 * retention, false}} {
 		apply(func(txn *Txn) { txn.ExpireOutcomes(now.Add(step.age), retention) })
 		buildTestCommand(t, store, func(txn *Txn) {
-			outcome, _, exists := txn.FindOutcome("alice", "1")
-			if _, _, isShared := txn.FindOutcome("bob", "1"); isShared || exists != step.isKept || exists && string(outcome.Reply) != "reply" {
+			outcome, exists := txn.FindOutcome(NewRequestKey("alice", "1"))
+			if _, isShared := txn.FindOutcome(NewRequestKey("bob", "1")); isShared || exists != step.isKept || exists && string(outcome.Reply) != "reply" {
 				t.Errorf("after %v: outcome = %q, exists = %t, bob has it = %t; expected exists = %t", step.age, outcome.Reply, exists, isShared, step.isKept)
 			}
 		})
@@ -179,7 +176,7 @@ func TestOutcomeLastsForOneWholePeriodAndIsThenDeleted(t *testing.T) {
 		}
 	}
 	readValue(t, store, func(view *View) any {
-		for key := range view.scanPebble(joinKey(tableOutcome), joinKey(tableOutcome+1), ascending) {
+		for key := range view.scanPebble(joinKey(tableRequest), joinKey(tableOutcome+1), ascending) {
 			t.Errorf("Pebble still has the expired key %q", key)
 		}
 		return nil

@@ -140,7 +140,7 @@ func (s *Storage) applyEntries(entries []*raftpb.Entry) ([]core.AppliedBatch, er
 		if entry.GetType() != raftpb.EntryNormal {
 			continue
 		}
-		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(entry.Data, payload); err != nil {
+		if err := wire.MergePayload(payload, entry.Data); err != nil {
 			return nil, err
 		}
 	}

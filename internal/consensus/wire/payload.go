@@ -25,3 +25,22 @@ func EncodeCommand(data []byte) Command {
 func AppendBatchHeader(commands []byte, header *BatchHeader) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(commands, &EntryPayload{Batches: []*BatchHeader{header}})
 }
+
+// MergePayload adds the commands and batch headers of encoded to payload. Unlike
+// proto.Unmarshal, it does not copy the commands.
+func MergePayload(payload *EntryPayload, encoded []byte) error {
+	for len(encoded) > 0 {
+		number, wireType, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		if number == commandsField && wireType == protowire.BytesType {
+			command, _ := protowire.ConsumeBytes(encoded[protowire.SizeTag(commandsField):])
+			payload.Commands = append(payload.Commands, command)
+		} else if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(encoded[:length], payload); err != nil {
+			return err
+		}
+		encoded = encoded[length:]
+	}
+	return nil
+}
