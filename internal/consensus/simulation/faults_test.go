@@ -140,7 +140,8 @@ func (s *scenario) healFaults() {
 	for _, r := range s.replicas {
 		r.syncDelay, r.applyDelay = 0, 0
 		if r.process != nil {
-			r.process.logFS.operationsUntilFailure = 0
+			r.process.logFS.operationsUntilFailure, r.process.pausedUntil = 0, 0
+			s.scheduleEvent(0, r.process.resumeSteps)
 		}
 	}
 }

@@ -130,6 +130,8 @@ type process struct {
 	// clock is the time of the last input.
 	clock       time.Duration
 	pausedUntil time.Duration
+	// pausedSteps wait for the end of the pause.
+	pausedSteps []func()
 	// isDrainScheduled is true while inputs wait to be processed together.
 	isDrainScheduled bool
 }
@@ -143,9 +145,20 @@ func (p *process) runStep(step func()) {
 	switch now := p.replica.world.now; {
 	case p.replica.process != p:
 	case now < p.pausedUntil:
-		p.scheduleStep(p.pausedUntil-now, step)
+		if p.pausedSteps = append(p.pausedSteps, step); len(p.pausedSteps) == 1 {
+			p.replica.world.scheduleEvent(p.pausedUntil-now, p.resumeSteps)
+		}
 	default:
 		step()
+	}
+}
+
+// resumeSteps runs the steps that a pause has held, unless another pause has begun.
+func (p *process) resumeSteps() {
+	steps := p.pausedSteps
+	p.pausedSteps = nil
+	for _, step := range steps {
+		p.runStep(step)
 	}
 }
 
