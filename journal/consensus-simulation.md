@@ -45,3 +45,18 @@ Seventeen mutants each removed one rule, and ran against 300 seeds. [one-trip.md
 | Committing a member table that a peer reports | 0; now a scripted scenario |
 
 So random seeds are weak on faults that need three steps within milliseconds, and the eight seeds of an ordinary test run catch only the frequent kinds.
+
+## The long run
+
+The first 10,000 seeds passed. Four more runs, of 40,000 to 200,000 seeds, each followed the fixes for the one before.
+
+| Finding | Seed | Fix |
+|---|---|---|
+| The cluster stopped forever with no disk lost. One of two voters learned that its removal was committed and erased its log; then the power failed before the other had stored that commit index | 18341 | Pings carry the stored commit index, and the removed voter waits for it |
+| The same with four voters and the one lost disk that three tolerate. The first fix had wrongly assumed that only a sole survivor is at risk | 128035 | It waits for a majority of the remaining voters |
+| A command in a healed cluster had an unknown outcome. Leadership moved to a voter that had compacted what a lagging follower needed | 65565 | Every voter keeps the entries that a reachable peer's ping shows it to lack |
+| The same at a new leader, since Raft first assumes that every follower has its whole log | 140235 | The leader uses the pings too |
+| The same after a pause that outlasted the healing | 61651 | The test was wrong: healing claimed to end pauses and did not. It now does |
+
+None was a wrong answer. The first two lose availability until a restore, and occurred once in 50,000 and once in 200,000 seeds, so 10,000 seeds
+are too few for a change to membership. Each has a scripted scenario. Seeds replay a failure only on the commit before its fix.
