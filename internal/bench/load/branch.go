@@ -20,10 +20,6 @@ import (
 // bulkPackSize is the size above which a push gets BulkPushTimeout. Git waits without a limit, and a retry would repeat the work.
 const bulkPackSize = 1 << 20
 
-// minFetchTime is the least time from the acknowledgment of a push until a working copy
-// in another office has its commit. A fetch takes at least one trip.
-const minFetchTime = 66 * time.Millisecond
-
 // Commit is a commit that the driver can build on.
 type Commit struct {
 	ID   oid.ID
@@ -57,9 +53,6 @@ type Branch struct {
 	mutex sync.Mutex
 	// tip is the newest acknowledged commit.
 	tip Commit
-	// pushedOffice is where tip was pushed, at pushedAt.
-	pushedOffice int
-	pushedAt     time.Time
 	// revisions has every tip, oldest first. The last may be unacknowledged.
 	revisions []oid.ID
 }
@@ -74,19 +67,6 @@ func (b *Branch) GetTip() Commit {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.tip
-}
-
-// fetchTip returns the tip once a working copy in office could have it, and how long that took.
-func (b *Branch) fetchTip(office int) (Commit, time.Duration) {
-	for start := time.Now(); ; {
-		b.mutex.Lock()
-		tip, remaining, isLocal := b.tip, minFetchTime-time.Since(b.pushedAt), b.pushedOffice == office
-		b.mutex.Unlock()
-		if isLocal || remaining <= 0 {
-			return tip, time.Since(start)
-		}
-		time.Sleep(remaining)
-	}
 }
 
 // Advance records that the branch moved to tip by other means than PushCommit.
@@ -132,7 +112,7 @@ func (d *Driver) pushCommit(office int, user *protocol.User, branch *Branch, com
 	}
 	branch.mutex.Lock()
 	defer branch.mutex.Unlock()
-	branch.tip, branch.pushedOffice, branch.pushedAt = commit, office, time.Now()
+	branch.tip = commit
 	return nil
 }
 

@@ -56,9 +56,7 @@ func (s *Session) Lock(branch *repogen.Branch, scheduled record.Time) (*record.L
 	request := &record.LockRequest{User: s.User.Name}
 	base := Commit{ID: branch.Tip}
 	if working := driver.branchesByName[branch.Name]; working != nil {
-		var fetchTime time.Duration
-		base, fetchTime = working.fetchTip(s.Office)
-		scheduled += fetchTime
+		base = working.GetTip()
 	}
 	_, isEditable := driver.Repository.FindEditableRank(s.File.File)
 	if isEditable && base.Tree != nil {
