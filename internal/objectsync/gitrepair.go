@@ -75,14 +75,8 @@ func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID)
 	if err != nil {
 		return err
 	}
-	if ids = repository.listAbsent(ids); len(ids) == 0 {
-		return nil
-	}
-	if err := s.ingestOutbox(ctx); err != nil {
+	if ids, err = s.listUnreceived(ctx, repository, ids); len(ids) == 0 {
 		return err
-	}
-	if ids = repository.listAbsent(ids); len(ids) == 0 {
-		return nil
 	}
 	if !s.getStatus().HasQuorum {
 		return fmt.Errorf("fetch Git object %s: %w", ids[0], errQuorumLost)
@@ -93,6 +87,27 @@ func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID)
 		return err
 	}
 	return s.retryFailedPacks(name, 0)
+}
+
+// HasReceivedObject reports whether EnsureObjects would find id without a peer.
+func (s *Service) HasReceivedObject(ctx context.Context, name string, id oid.ID) (bool, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return false, err
+	}
+	absent, err := s.listUnreceived(ctx, repository, []oid.ID{id})
+	return len(absent) == 0, err
+}
+
+// listUnreceived returns the ids that are in neither the store nor the outbox.
+func (s *Service) listUnreceived(ctx context.Context, repository *gitRepository, ids []oid.ID) ([]oid.ID, error) {
+	if ids = repository.listAbsent(ids); len(ids) == 0 {
+		return nil, nil
+	}
+	if err := s.ingestOutbox(ctx); err != nil {
+		return nil, err
+	}
+	return repository.listAbsent(ids), nil
 }
 
 // ListRoots returns the refs' tips and the retired tips, without duplicates.

@@ -74,7 +74,11 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 	if err != nil {
 		return oid.Zero, api.Refusef(api.CodeInvalid, "The base revision is invalid: %v.", err)
 	}
-	if !h.git.HasObject(base) && !h.isCurrent() {
+	isReceived, err := h.objects.HasReceivedObject(h.ctx, h.request.Repository, base)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if !isReceived && !h.isCurrent() {
 		// A push at another replica is probably on its way, and a barrier costs the peers less than a pull.
 		return oid.Zero, errNeedsCurrentView
 	}
