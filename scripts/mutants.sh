@@ -25,14 +25,11 @@ apply_mutant() {
     replace_text .raft/quorum/majority.go 'pos := n - (n/2 + 1)' 'pos := n - 1'
     ;;
   deleted_marker) # A release deletes the record of a file that has no edits.
-    replace_text internal/state/apply.go 'err = w.indexFile(write, stored)' '
-      if file, _ := decodeFile(write.key, stored); file.Lock == nil && file.LinkCount == 1 {
-        w.store.memory.putFile(write.key, file)
-        _ = w.batch.Delete([]byte(file.join(tableHeld)), nil)
-        _ = w.batch.Delete([]byte(getChangeKey(file.FileID, write.version)), nil)
-        return w.deleteRecord(write.key)
+    replace_text internal/state/apply.go 'open.addWrite(added)' '
+      if file := added.file; file != nil && file.Lock == nil && file.LinkCount == 1 {
+        added.item = item{file: file}
       }
-      err = w.indexFile(write, stored)'
+      open.addWrite(added)'
     ;;
   skipped_head_check) # The holder may push an edit that does not start from the head.
     replace_text internal/chain/edit.go 'case !isOnHead:' 'case !isOnHead && record.Holder != pusher:'
@@ -59,12 +56,12 @@ for mutant in "$@"; do
   git archive HEAD | tar -x -C "$tree"
   (cd "$tree" && apply_mutant "$mutant")
   go test -C "$tree" ./test/faults -v -timeout 30m -run 'TestCrashes|TestLostDisks' >"$tree.log" 2>&1 || true
-  if grep -q 'VIOLATED.*linearizable' "$tree.log"; then
+  if grep -qE 'VIOLATED.*(linearizable|P4)' "$tree.log"; then
     echo "$mutant was caught:"
     grep -E 'VIOLATED|^--- FAIL' "$tree.log"
   else
     echo "$mutant was NOT caught:"
-    tail -n 60 "$tree.log"
+    grep -vE 'time=.* level=' "$tree.log" | tail -n 200
     exit_code=1
   fi
 done
