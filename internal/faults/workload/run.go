@@ -17,7 +17,7 @@ import (
 )
 
 // drainDuration keeps the watchers connected for longer than the last release may take to reach them.
-const drainDuration = 5500 * time.Millisecond
+const drainDuration = 6 * time.Second
 
 // Run keeps the clients running while during does. It then waits until every
 // replica is back, and records the audit of each, again after the restore if there is one.
@@ -30,7 +30,8 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	if err != nil {
 		return fmt.Errorf("create the writers: %w", err)
 	}
-	stopObservers, err := w.startObservers(ctx)
+	clientsFinished := make(chan struct{})
+	stopObservers, err := w.startObservers(ctx, clientsFinished)
 	if err != nil {
 		return err
 	}
@@ -58,6 +59,7 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	if err := errors.Join(err, clients.Wait()); err != nil {
 		return err
 	}
+	close(clientsFinished)
 	drained := time.Now().Add(drainDuration)
 	if err := w.auditReplicas(ctx); err != nil {
 		return fmt.Errorf("audit the replicas: %w", err)
@@ -96,9 +98,10 @@ func (s *session) createOwnBranch(ctx context.Context) (*branch, error) {
 	return created, s.createBranch(ctx, created.name, s.scope, new(repogen.Pack).Encode())
 }
 
-// startObservers starts a prober and a watcher at each replica, and a watcher
-// that roams. The watchers' cursors precede every lock.
-func (w *Workload) startObservers(ctx context.Context) (stop func(), err error) {
+// startObservers starts a prober and a watcher at each replica, a watcher
+// that roams, and one that is offline until clientsFinished is closed. The watchers'
+// cursors precede every lock.
+func (w *Workload) startObservers(ctx context.Context, clientsFinished <-chan struct{}) (stop func(), err error) {
 	changes, err := w.readChanges(ctx, 0, "")
 	if err != nil {
 		return nil, fmt.Errorf("read the first cursor: %w", err)
@@ -113,5 +116,12 @@ func (w *Workload) startObservers(ctx context.Context) (stop func(), err error) 
 	for _, watcher := range watchers {
 		observers.Go(func() { watcher.run(ctx) })
 	}
+	observers.Go(func() {
+		select {
+		case <-clientsFinished:
+			(&watcher{Workload: w, name: "offline", cursor: changes.Cursor}).run(ctx)
+		case <-ctx.Done():
+		}
+	})
 	return func() { cancel(); observers.Wait() }, nil
 }
