@@ -48,7 +48,7 @@ So random seeds are weak on faults that need three steps within milliseconds, an
 
 ## The long run
 
-The first 10,000 seeds passed. Four more runs, of 40,000 to 200,000 seeds, each followed the fixes for the one before.
+The first 10,000 seeds passed. Five more runs, of 40,000 and then 200,000 seeds, each followed the fixes for the one before. The last passed.
 
 | Finding | Seed | Fix |
 |---|---|---|

@@ -20,7 +20,8 @@ that knows only what clients send and get back, on machines that really lose pow
 |---|---|---|---|
 | 53 acknowledged provisional pushes were lost, and the replica refused fetches whenever it was cut off again | 34 minutes on five machines | The replica was still receiving a snapshot, so it had replayed nothing, when its disk was replaced by an old copy with the current `provisional` directory. That directory named objects and did not hold them | A review had just found the same: [provisional-pushes.md](provisional-pushes.md). The short test had missed it, because it waits for recovery between faults |
 | A push failed with an internal error | The short test on a loaded machine | The check for conflict markers read an LFS object through a peer, which collected it first | Any failure of such a read is `unavailable` |
-| The mutant that acknowledges before a majority passed | `scripts/mutants.sh` | The script ran only the test of lost disks, which isolates the leader by chance | It runs the partitions too, and requires an answer that is not linearizable |
+| The mutant that acknowledges before a majority passed | `scripts/mutants.sh` | The script ran only the test of lost disks, which isolates the leader by chance | It runs the partitions too, and requires a wrong answer, not just a cluster that stops |
+| The mutant that deletes release markers failed only `causald verify` | `scripts/mutants.sh`, after the state machine was rewritten | It still published the marker, and connected watchers rarely catch up from the state | One watcher stays offline until the end |
 
 ## Where the test was wrong
 
