@@ -25,7 +25,7 @@ import (
 const (
 	DefaultHTTPPort    = 7400
 	DefaultPeerPort    = 7410
-	DefaultMemoryLimit = 1792 << 20
+	DefaultMemoryLimit = 1536 << 20
 	// MinMemoryLimit is the smallest memory_limit that leaves room for the caches.
 	MinMemoryLimit = 256 << 20
 )

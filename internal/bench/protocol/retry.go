@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// RetryTimeout is the time after which an undecided request is abandoned.
+	// RetryTimeout is the time from the end of the first attempt after which an undecided request is abandoned.
 	RetryTimeout = 90 * time.Second
 	// The delay after each round of all offices doubles, so that retries do not overload the driver.
 	minRetryDelay = 20 * time.Millisecond
@@ -18,9 +18,12 @@ const (
 // Retry calls attempt for office and then for the following of officeCount offices,
 // until the server decides. isUncertain reports that an attempt had an unknown outcome.
 func Retry(office, officeCount int, attempt func(office int) error) (isUncertain bool, err error) {
-	start, delay := time.Now(), minRetryDelay
+	var start time.Time
+	delay := minRetryDelay
 	for attemptCount := 1; ; attemptCount++ {
-		err = attempt(office)
+		if err = attempt(office); attemptCount == 1 {
+			start = time.Now()
+		}
 		code := api.GetCode(err)
 		isUncertain = isUncertain || code == api.CodeOutcomeUnknown
 		isUndecided := code == api.CodeOutcomeUnknown || code == api.CodeNoQuorum || code == api.CodeUnavailable
