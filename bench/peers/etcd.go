@@ -120,13 +120,18 @@ func (c *comparison) measureEtcd(ctx context.Context, result *report.Report) err
 		target.Users = append(target.Users, protocol.NewUser("artist"+strconv.Itoa(index), ""))
 	}
 	driver, processes := load.NewDriver(target, c.repository), listProcesses(servers...)
-	if err := addLatencyRun(ctx, result, driver, c.workload, processes); err != nil {
-		return err
+	if c.isSelected(benchmarkCrunch) {
+		if err := addLatencyRun(ctx, result, driver, c.workload, processes); err != nil {
+			return err
+		}
 	}
-	if !c.hasLinks() {
+	if c.isSelected(benchmarkSaturate) {
 		if err := result.AddSaturation(ctx, driver, "etcd", c.workload.LockRate, processes); err != nil {
 			return err
 		}
+	}
+	if !c.isSelected(benchmarkFailover) {
+		return nil
 	}
 	workload := c.workload
 	workload.During = func(ctx context.Context) error {

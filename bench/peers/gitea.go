@@ -111,11 +111,18 @@ func (c *comparison) measureGitea(ctx context.Context, result *report.Report) er
 	}
 	driver, processes, workload := load.NewDriver(target, c.repository), listProcesses(instance.server), c.workload
 	workload.LockRate = giteaLockRate
-	if err := addLatencyRun(ctx, result, driver, workload, processes); err != nil || c.hasLinks() {
-		return err
+	if c.isSelected(benchmarkCrunch) {
+		if err := addLatencyRun(ctx, result, driver, workload, processes); err != nil {
+			return err
+		}
 	}
-	if err := result.AddSaturation(ctx, driver, "gitea", giteaLockRate, processes); err != nil {
-		return err
+	if c.isSelected(benchmarkSaturate) {
+		if err := result.AddSaturation(ctx, driver, "gitea", giteaLockRate, processes); err != nil {
+			return err
+		}
+	}
+	if !c.isSelected(benchmarkPush) {
+		return nil
 	}
 	return measureGiteaPushes(ctx, result, driver)
 }

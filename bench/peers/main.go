@@ -33,6 +33,7 @@ import (
 // options holds the flags.
 type options struct {
 	products       []string
+	benchmarks     []string
 	scaleName      string
 	seed           uint64
 	roundTrips     string
@@ -57,7 +58,21 @@ type comparison struct {
 	scratchDirectory string
 }
 
-var officeNames = []string{"a", "b", "c"}
+// The names of the benchmarks are those of causal-bench.
+const (
+	benchmarkCrunch   = "crunch"
+	benchmarkSaturate = "saturate"
+	benchmarkPush     = "push"
+	benchmarkFailover = "failover"
+)
+
+// relayCoreCount equals the count that causal-bench dedicates to the emulated links.
+const relayCoreCount = 2
+
+var (
+	officeNames    = []string{"a", "b", "c"}
+	benchmarkNames = []string{benchmarkCrunch, benchmarkSaturate, benchmarkPush, benchmarkFailover}
+)
 
 func main() {
 	subprocess.ServeIfChild(relay.Service)
@@ -70,9 +85,10 @@ func main() {
 		RunE: func(command *cobra.Command, _ []string) error { return compareProducts(command.Context(), flags) },
 	}
 	root.Flags().StringSliceVar(&flags.products, "products", []string{"causal", "etcd", "gitea"}, "products to measure")
+	root.Flags().StringSliceVar(&flags.benchmarks, "benchmarks", benchmarkNames, "benchmarks to run; saturate and push run only without link delay")
 	root.Flags().StringVar(&flags.scaleName, "scale", "small", "small, studio or 10x")
 	root.Flags().Uint64Var(&flags.seed, "seed", 1, "seed of the repository and of the request sequence")
-	root.Flags().StringVar(&flags.roundTrips, "rtt", load.NoLinks, `"`+load.NoLinks+`", which adds the search for saturation, or "offices"`)
+	root.Flags().StringVar(&flags.roundTrips, "rtt", load.NoLinks, `"`+load.NoLinks+`" or "offices"`)
 	root.Flags().IntVar(&flags.coreCount, "cores", machine.AutomaticCores, "cores for each replica or member; Gitea gets those of all three")
 	root.Flags().DurationVar(&flags.duration, "duration", 15*time.Second, "measured period at the scale's lock rate")
 	root.Flags().StringVar(&flags.checkoutPath, "checkout", "../..", "the product's source tree")
@@ -87,7 +103,21 @@ func main() {
 
 func (o options) hasLinks() bool { return o.roundTrips != load.NoLinks }
 
+// isSelected reports whether benchmark was requested and is defined for the links.
+func (o options) isSelected(benchmark string) bool {
+	needsNoLinks := benchmark == benchmarkSaturate || benchmark == benchmarkPush
+	return slices.Contains(o.benchmarks, benchmark) && (!needsNoLinks || !o.hasLinks())
+}
+
 func (o options) validate() error {
+	for _, benchmark := range o.benchmarks {
+		if !slices.Contains(benchmarkNames, benchmark) {
+			return fmt.Errorf("benchmark %q is not one of %v", benchmark, benchmarkNames)
+		}
+	}
+	if !slices.ContainsFunc(benchmarkNames, o.isSelected) {
+		return fmt.Errorf("none of --benchmarks %v runs with --rtt %s", o.benchmarks, o.roundTrips)
+	}
 	if o.hasLinks() && o.roundTrips != "offices" {
 		return fmt.Errorf("--rtt %q is not %s or offices", o.roundTrips, load.NoLinks)
 	}
@@ -123,13 +153,13 @@ func compareProducts(ctx context.Context, flags options) (err error) {
 	if c.repository, err = repogen.Generate(c.scale.Size, flags.seed); err != nil {
 		return err
 	}
-	if c.cores, err = machine.AllocateCores(len(officeNames), flags.coreCount); err != nil {
-		return err
-	}
 	if c.links, err = relay.Start(); err != nil {
 		return err
 	}
 	defer c.links.Stop()
+	if err := c.allocateCores(); err != nil {
+		return err
+	}
 	if c.scratchDirectory, err = os.MkdirTemp("", "causal-peers-"); err != nil {
 		return err
 	}
@@ -155,6 +185,15 @@ func compareProducts(ctx context.Context, flags options) (err error) {
 	return nil
 }
 
+// allocateCores divides the cores among the servers, the emulated links and the driver as causal-bench does.
+func (c *comparison) allocateCores() (err error) {
+	c.cores, err = machine.AllocateCores(len(officeNames), c.coreCount, c.links.GetPID())
+	if err != nil || !c.hasLinks() || len(c.cores[0]) == 0 {
+		return err
+	}
+	return machine.DedicateCores(c.links.GetPID(), relayCoreCount)
+}
+
 func (c *comparison) getLinks() string {
 	if c.hasLinks() {
 		return load.OfficeLinks
@@ -174,12 +213,14 @@ func (c *comparison) measureCausal(ctx context.Context) error {
 	arguments := []string{
 		"run", "./cmd/causal-bench", "suite", "--scale", c.scaleName, "--seed", strconv.FormatUint(c.seed, 10),
 		"--rtt", c.getLinks(), "--cores", strconv.Itoa(c.coreCount), "--duration", c.duration.String(), "--json=" + strconv.FormatBool(c.isJSON),
-		"--cache-dir", c.cacheDirectory, "--push-rate=0", "--fetch-rate=0", "--list-rate=0", "--watchers=0", "crunch",
+		"--cache-dir", c.cacheDirectory, "--push-rate=0", "--fetch-rate=0", "--list-rate=0", "--watchers=0",
 	}
-	if !c.hasLinks() {
-		arguments = append(arguments, "saturate", "push")
+	for _, benchmark := range benchmarkNames {
+		if c.isSelected(benchmark) {
+			arguments = append(arguments, benchmark)
+		}
 	}
-	command := exec.CommandContext(ctx, "go", append(arguments, "failover")...)
+	command := exec.CommandContext(ctx, "go", arguments...)
 	command.Dir, command.Stdout, command.Stderr = c.checkoutPath, os.Stdout, os.Stderr
 	return command.Run()
 }
