@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -100,6 +101,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	command.MarkFlagsMutuallyExclusive("cluster", "kill-leader")
 	set.StringVar(&flags.scenario.ClientExecutable, "git-causal", "", "path of git-causal (default: found like causald)")
 	set.Int64Var(&flags.scenario.LargeAssetBytes, "large-asset-bytes", 0, "size of the largest LFS objects (default: 2 GiB, or 48 MiB at scale small)")
+	set.StringSliceVar(&flags.scenario.SlowPaths, "slow-paths", nil, "in interference, run only these of: "+strings.Join(scenario.ListSlowPaths(), ","))
 	set.BoolVar(&flags.isJSON, "json", false, "print each report as one line of JSON")
 	return flags
 }

@@ -19,6 +19,7 @@ const (
 	maxStderrLength = 4096
 	// pipeCloseTimeout bounds the wait for a caller's stream after git has exited or was killed.
 	pipeCloseTimeout = 10 * time.Second
+	gitNiceness      = 10
 )
 
 // gitSettings apply to every git process. The repository's readers may read all
@@ -70,7 +71,13 @@ func (r *Repository) runGit(ctx context.Context, command gitCommand) error {
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	process.Cancel = func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGKILL) }
 	process.WaitDelay = pipeCloseTimeout
-	if err := process.Run(); err != nil {
+	err := process.Start()
+	if err == nil {
+		// Requests keep their cores. If the priority cannot be lowered, git only competes with them.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, gitNiceness)
+		err = process.Wait()
+	}
+	if err != nil {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

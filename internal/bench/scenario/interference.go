@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"causal.example/causal/internal/bench/load"
@@ -31,9 +32,25 @@ var slowPaths = []struct {
 	{"snapshot", prepareSnapshot},
 }
 
+// ListSlowPaths returns the names that Options.SlowPaths may have.
+func ListSlowPaths() (names []string) {
+	for _, path := range slowPaths {
+		names = append(names, path.name)
+	}
+	return names
+}
+
 // measureInterference reports the worst grant p99 among the offices that the slow path does not stop.
 func measureInterference(ctx context.Context, s *session) error {
+	for _, name := range s.options.SlowPaths {
+		if !slices.Contains(ListSlowPaths(), name) {
+			return fmt.Errorf("slow path %q is not one of %q", name, ListSlowPaths())
+		}
+	}
 	for _, path := range slowPaths {
+		if len(s.options.SlowPaths) > 0 && !slices.Contains(s.options.SlowPaths, path.name) {
+			continue
+		}
 		s.stoppedOffice = ""
 		work, err := path.prepare(ctx, s)
 		if err != nil {

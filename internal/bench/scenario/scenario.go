@@ -21,6 +21,8 @@ type Options struct {
 	KillsLeader bool
 	// LargeAssetBytes is the size of the largest LFS objects. 0 selects the scale's.
 	LargeAssetBytes int64
+	// SlowPaths limits interference to some of its slow paths.
+	SlowPaths []string
 	// ClientExecutable is the path of git-causal, or empty to search for it.
 	ClientExecutable string
 }

@@ -155,6 +155,9 @@ func generateID(random *rand.Rand) uint64 {
 func (c *Core) AdvanceClock(elapsed time.Duration) {
 	c.now += min(elapsed, maxClockStep)
 	c.election.ownSilence.recordGap(c.now, elapsed)
+	if elapsed > maxClockStep {
+		c.placement.pausedUntil = c.now + placementDelay
+	}
 }
 
 // Drain processes the inputs since the last call and returns the work that follows from them.

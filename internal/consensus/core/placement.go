@@ -24,7 +24,9 @@ type placementState struct {
 	// isRetiring is true if the replica is about to stop.
 	isRetiring bool
 	// stalledUntil is the end of the penalty for a stalled write.
-	stalledUntil   time.Duration
+	stalledUntil time.Duration
+	// pausedUntil is the end of the penalty for a pause of the process.
+	pausedUntil    time.Duration
 	nextTransferAt time.Duration
 	// candidateID has been the better leader since candidateSince, when candidateIndex was committed.
 	candidateID    uint64
@@ -40,6 +42,10 @@ func (c *Core) getLeaderCost() time.Duration {
 		return 0
 	}
 	worstRoundTrip, penalty := time.Nanosecond, time.Duration(0)
+	if c.now < c.placement.pausedUntil && !c.isLeader() {
+		// It would be a slow leader, and the time that its clock skipped makes its round trips look short.
+		penalty = quorumTimeout
+	}
 	for _, memberID := range getVoterIDs(c.table) {
 		if c.getRecentPing(memberID, quorumTimeout) != nil {
 			worstRoundTrip = max(worstRoundTrip, c.getPeerByID(memberID).roundTrip)

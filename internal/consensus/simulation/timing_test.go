@@ -137,6 +137,22 @@ func TestEveryOfficeWaitsOneRoundTripAfterLeadershipHasMovedBack(t *testing.T) {
 	})
 }
 
+// A paused process's clock skips time, so its round trips look short.
+func TestLeadershipNeverMovesToAReplicaThatKeepsPausing(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		w.startCommitStream(20 * time.Millisecond)
+		termCount := len(w.checker.leaders)
+		for range 100 {
+			w.getReplica("c").process.pausedUntil = w.now + 200*time.Millisecond
+			w.runFor(250 * time.Millisecond)
+		}
+		if electionCount := len(w.checker.leaders) - termCount; electionCount > 0 {
+			failRun("leadership moved %d times", electionCount)
+		}
+	})
+}
+
 func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 	t.Parallel()
 	runThreeVoters(t, 1, true, func(w *world) {
