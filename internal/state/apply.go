@@ -3,12 +3,18 @@ package state
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // ResultConflict is the result of a command whose expected versions did not
 // match. Any other result is the accepted command's sequence number.
 const ResultConflict = 0
+
+// decodingChunkSize is the number of operations that one goroutine decodes.
+const decodingChunkSize = 2048
 
 // Apply applies the commands of the log entries that end at index, and returns
 // one result per command. After an error the store must not be used.
@@ -65,9 +71,13 @@ func (r *applyRun) applyCommand(encoded []byte) (uint64, error) {
 		return ResultConflict, r.view.getError(nil)
 	}
 	r.store.meta.Sequence++
-	for index, written := range next.operations {
-		if err := r.applyOperation(index, written); err != nil {
-			return 0, err
+	writes, err := buildWrites(next.operations, r.store.meta.Sequence)
+	if err != nil {
+		return 0, err
+	}
+	for _, added := range writes {
+		if added != nil {
+			r.addWrite(added)
 		}
 	}
 	r.view.revision.meta = r.store.meta
@@ -107,23 +117,48 @@ func (r *applyRun) getCurrentVersion(expected operation, readSequence uint64) ui
 	return r.view.load(expected.key).version
 }
 
-func (r *applyRun) applyOperation(index int, next operation) (err error) {
-	if next.kind == operationNone {
-		return nil
-	}
-	open, sequence := r.store.getOpenOverlay(), r.store.meta.Sequence
-	added := &write{key: next.key, sequence: sequence, replacedVersion: next.version}
-	if next.kind == operationAppend {
-		added.key += encodeNumber(sequence) + encodeNumber(uint64(index))
-	}
-	if next.kind != operationDelete {
-		if added.item, err = decodeIndexed(added.key, item{version: sequence, encoded: next.value}); err != nil {
-			return err
+// buildWrites returns the write of each operation, or nil. Every other command
+// waits for it, so a large one is decoded on all cores.
+func buildWrites(operations []operation, sequence uint64) ([]*write, error) {
+	writes := make([]*write, len(operations))
+	buildChunk := func(start int) (err error) {
+		for index := start; index < min(start+decodingChunkSize, len(operations)) && err == nil; index++ {
+			writes[index], err = buildWrite(operations[index], index, sequence)
 		}
+		return err
 	}
+	if len(operations) <= decodingChunkSize {
+		return writes, buildChunk(0)
+	}
+	var chunks errgroup.Group
+	chunks.SetLimit(runtime.GOMAXPROCS(0))
+	for start := 0; start < len(operations); start += decodingChunkSize {
+		chunks.Go(func() error { return buildChunk(start) })
+	}
+	return writes, chunks.Wait()
+}
+
+func buildWrite(next operation, index int, sequence uint64) (built *write, err error) {
+	if next.kind == operationNone {
+		return nil, nil
+	}
+	if next.kind == operationAppend {
+		next.key += encodeNumber(sequence) + encodeNumber(uint64(index))
+	}
+	built = newWrite(next.key, sequence)
+	if built.replacedVersion = next.version; next.kind != operationDelete {
+		built.item, err = decodeIndexed(next.key, item{version: sequence, encoded: next.value})
+	}
+	return built, err
+}
+
+func (r *applyRun) addWrite(added *write) {
+	open := r.store.getOpenOverlay()
 	open.addWrite(added)
 	if file := added.file; file != nil && file.Lock != nil {
-		open.addWrite(&write{key: getLockIDKey(file.Lock.ID), item: item{file: file}, sequence: sequence})
+		indexed := newWrite(getLockIDKey(file.Lock.ID), added.sequence)
+		indexed.file = file
+		open.addWrite(indexed)
 	}
-	return r.event.addWrite(added)
+	r.event.addWrite(added)
 }

@@ -156,6 +156,27 @@ func TestCommandOlderThanTheRecentWritesIsComparedWithPebble(t *testing.T) {
 	}
 }
 
+func TestLongEvaluationIsMovedToTheCurrentStateOnlyIfItsReadsHold(t *testing.T) {
+	for name, isConflicting := range map[string]bool{"unrelated": false, "999": true} {
+		store := openTestStore(t, vfs.NewMem())
+		filler := buildTestCommand(t, store, func(txn *Txn) { testKeys.LastEdit().Put(txn, Marker{}) })
+		encoded := buildTestCommand(t, store, func(txn *Txn) {
+			for index := range 2 * decodingChunkSize {
+				getTestFile(strconv.Itoa(index)).Record().Put(txn, File{})
+			}
+			applyCommands(t, store, buildLockCommand(t, store, name, "id"))
+			applyCommands(t, store, slices.Repeat([][]byte{filler}, defaultOverlaySize)...)
+		})
+		var decoded command
+		if err := decoded.decode(encoded); err != nil || (decoded.readSequence == 0) != isConflicting {
+			t.Errorf("after a write of %s: readSequence = %d, error = %v", name, decoded.readSequence, err)
+		}
+		if result := applyCommands(t, store, encoded)[0]; (result == ResultConflict) != isConflicting {
+			t.Errorf("after a write of %s: result = %d; expected a conflict = %t", name, result, isConflicting)
+		}
+	}
+}
+
 func TestCheckpointInsideAnEntryExcludesLaterCommands(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem())
 	audit := buildTestCommand(t, store, func(txn *Txn) { txn.AppendAudit("game", api.AuditEntry{Action: "test"}) })

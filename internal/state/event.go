@@ -1,9 +1,6 @@
 package state
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // Event describes the commands of one applied batch, in order. Its contents
 // are shared and must not be changed.
@@ -34,7 +31,7 @@ type LFSChange struct {
 	LFSObject
 }
 
-func (e *Event) addWrite(added *write) error {
+func (e *Event) addWrite(added *write) {
 	switch key := added.key; key[0] {
 	case tableFile:
 		e.Files = append(e.Files, added.file)
@@ -50,20 +47,10 @@ func (e *Event) addWrite(added *write) error {
 	case tableOutbox:
 		e.HasPacks = true
 	case tableLFSObject:
-		if added.exists() {
-			return e.addLFSObject(key, added.encoded)
+		if object, ok := added.decoded.(*LFSObject); ok {
+			e.LFSObjects = append(e.LFSObjects, LFSChange{Repository: splitKey(key, 1)[0], LFSObject: *object})
 		}
 	}
-	return nil
-}
-
-func (e *Event) addLFSObject(key string, encoded []byte) error {
-	change := LFSChange{Repository: splitKey(key, 1)[0]}
-	if err := recordDecoder.Unmarshal(encoded, &change.LFSObject); err != nil {
-		return fmt.Errorf("%w: decode record %q: %w", ErrCorrupt, key, err)
-	}
-	e.LFSObjects = append(e.LFSObjects, change)
-	return nil
 }
 
 // Subscribe calls listener after each batch that changes the state, in order,

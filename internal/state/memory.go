@@ -63,12 +63,14 @@ func (m *memoryIndex) clone() memoryIndex {
 	return cloned
 }
 
-// decodeIndexed adds the decoded form to the item of a file or of a resident table.
+// decodeIndexed adds the decoded form to an item that an index or an Event needs.
 func decodeIndexed(key string, stored item) (_ item, err error) {
 	switch {
 	case key[0] == tableFile || key[0] == tableHeld:
 		stored.file = &VersionedFile{FileID: parseFileID(key), Version: stored.version}
 		stored.decoded = &stored.file.File
+	case key[0] == tableLFSObject:
+		stored.decoded = new(LFSObject)
 	case isResident(key[0]):
 		stored.decoded = residentRecords[key[0]]()
 	default:

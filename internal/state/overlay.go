@@ -35,6 +35,10 @@ type write struct {
 	nextInBucket, nextInTable *write
 }
 
+func newWrite(key string, sequence uint64) *write {
+	return &write{key: key, sequence: sequence, hash: hashKey(key)}
+}
+
 // overlay holds the writes of consecutive commands, in a hash table that only
 // grows. One goroutine adds to it, and readers take no lock: a reader skips the
 // writes after its own sequence number, so all views share one overlay.
@@ -73,7 +77,6 @@ func (o *overlay) getBucket(hash uint64) *atomic.Pointer[write] {
 }
 
 func (o *overlay) addWrite(added *write) {
-	added.hash = hashKey(added.key)
 	bucket, table := o.getBucket(added.hash), &o.tables[added.key[0]].newest
 	added.nextInBucket, added.nextInTable = bucket.Load(), table.Load()
 	bucket.Store(added)

@@ -218,13 +218,36 @@ func (s *Store) evaluate(isCurrent bool, evaluate func(*Txn) error) ([]byte, err
 		if err := evaluate(txn); err != nil {
 			return err
 		}
-		encoded = txn.buildCommand()
+		if built := txn.buildCommand(); built != nil {
+			s.advanceReadSequence(built)
+			encoded = built.encode()
+		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	return encoded, nil
+}
+
+// advanceReadSequence moves a large command to the current state, if all that it read is
+// unchanged. A long evaluation outlasts the recent overlays, and every replica would
+// otherwise read each of its keys from Pebble while all other commands wait.
+func (s *Store) advanceReadSequence(built *command) {
+	const minOperationCount, minAge = 1000, defaultOverlaySize / 4
+	if len(built.operations) < minOperationCount || s.GetSequence()-built.readSequence < minAge {
+		return
+	}
+	// After an error the command stays as it is, and Apply compares it.
+	_ = s.Read(func(view *View) error {
+		isChanged := func(expected operation) bool {
+			return expected.isRequired && view.load(expected.key).version != expected.version
+		}
+		if !slices.ContainsFunc(built.operations, isChanged) && view.getError(nil) == nil {
+			built.readSequence = view.GetSequence()
+		}
+		return nil
+	})
 }
 
 func (s *Store) getMeta() meta {

@@ -169,8 +169,8 @@ func (t *Txn) HasWrites() bool {
 	return len(t.appends) > 0 || t.isCheckpoint || slices.ContainsFunc(t.slots, isWrite)
 }
 
-// buildCommand returns the encoded command, or nil if t writes nothing.
-func (t *Txn) buildCommand() []byte {
+// buildCommand returns nil if t writes nothing.
+func (t *Txn) buildCommand() *command {
 	if !t.HasWrites() {
 		return nil
 	}
@@ -188,6 +188,5 @@ func (t *Txn) buildCommand() []byte {
 		}
 		operations = append(operations, next)
 	}
-	built := command{readSequence: t.view.GetSequence(), isCheckpoint: t.isCheckpoint, operations: append(operations, t.appends...)}
-	return built.encode()
+	return &command{readSequence: t.view.GetSequence(), isCheckpoint: t.isCheckpoint, operations: append(operations, t.appends...)}
 }
