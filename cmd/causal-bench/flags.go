@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/bench/machine"
 	"causal.example/causal/internal/bench/scenario"
 	"causal.example/causal/internal/bench/testbed"
+	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/devcluster"
 )
 
@@ -90,6 +91,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.IntVar(&flags.local.VoterCount, "replicas", devcluster.DefaultVoterCount, "voting replicas")
 	set.IntVar(&flags.local.ReaderCount, "read-replicas", 0, "non-voting replicas")
 	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
+	set.TextVar(&flags.local.MemoryLimit, "memory-limit", config.ByteSize(config.DefaultMemoryLimit), "memory_limit of each replica")
 	set.StringVar(&flags.local.Executable, "causald", "", "path of causald (default: beside this program, else built from the checkout, else on PATH)")
 	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
 	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it")

@@ -29,6 +29,8 @@ type LocalOptions struct {
 	Links string
 	// CoreCount is the cores per replica, 0 or machine.AutomaticCores.
 	CoreCount int
+	// MemoryLimit is each replica's memory_limit, or 0 for the default.
+	MemoryLimit config.ByteSize
 }
 
 // LocalCluster is a cluster of child processes.
@@ -100,6 +102,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 		Directory: options.Directory, Executable: options.Executable, VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
 		GetEnvironment: func(string) []string { return make(machine.Cores, coreCount).GetEnvironment() },
 		EditConfig: func(settings *config.Config) {
+			settings.MemoryLimit = cmp.Or(options.MemoryLimit, config.DefaultMemoryLimit)
 			linkErr = errors.Join(linkErr, cluster.routeLinks(settings, roundTrips))
 		},
 	})
