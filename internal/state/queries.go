@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"math"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/filekey"
@@ -30,22 +32,31 @@ func (v *View) ScanFiles(repository, scope string, prefix filekey.Key) iter.Seq[
 
 // ScanChanges yields, in order of version, each file of a repository that has
 // a version above afterSequence and satisfies isSelected. The files that one
-// command wrote share a version.
+// command wrote share a version. The files are shared and must not be changed.
 func (v *View) ScanChanges(repository string, afterSequence uint64, isSelected func(FileID) bool) iter.Seq[*VersionedFile] {
 	return func(yield func(*VersionedFile) bool) {
 		if afterSequence >= v.GetSequence() {
 			return
 		}
 		prefix := joinKey(tableChange, repository)
-		for key, found := range v.scan(prefix+encodeNumber(afterSequence+1), getPrefixEnd(prefix)) {
+		for key, found := range v.scanPebble(prefix+encodeNumber(afterSequence+1), getPrefixEnd(prefix), ascending) {
 			// splitKey skips one leading byte, here the last of the version.
 			components := splitKey(key[len(prefix)+versionSize-1:], 2)
 			id := FileID{Repository: repository, Scope: components[0], Key: filekey.Key(components[1])}
-			if !isSelected(id) {
+			if !isSelected(id) || v.revision.findWrite(id.Record().raw) != nil {
 				continue
 			}
 			file, ok := id.Record().Get(v)
 			if !ok || !yield(&VersionedFile{FileID: id, File: file, Version: found.version}) {
+				return
+			}
+		}
+		// Every write in an overlay is later than the base, so a scan that stops early never sorts them.
+		prefix = joinKey(tableFile, repository)
+		rows := slices.DeleteFunc(v.listOverlayRows(prefix, getPrefixEnd(prefix)), func(next row) bool { return next.version <= afterSequence })
+		slices.SortStableFunc(rows, func(left, right row) int { return cmp.Compare(left.version, right.version) })
+		for _, next := range rows {
+			if isSelected(next.file.FileID) && !yield(next.file) {
 				return
 			}
 		}

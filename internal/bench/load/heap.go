@@ -5,8 +5,12 @@ import (
 	"runtime/debug"
 )
 
-// heapHeadroom is how much the driver may allocate in a run before it collects.
-const heapHeadroom = 4 << 30
+const (
+	// heapHeadroom is how much the driver may allocate in a run before it collects.
+	heapHeadroom = 4 << 30
+	// minGCPercent is Go's default, and maxGCPercent keeps a small driver small.
+	minGCPercent, maxGCPercent = 100, 800
+)
 
 // postponeCollection collects now, and then only past heapHeadroom until restore is
 // called. A collection delays the driver's clients, which would count against the server.
@@ -14,10 +18,6 @@ func postponeCollection() (restore func()) {
 	runtime.GC()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
-	limit, percent := debug.SetMemoryLimit(-1), debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(min(limit, int64(statistics.HeapAlloc+min(heapHeadroom, 8*statistics.HeapAlloc+1<<28))))
-	return func() {
-		debug.SetGCPercent(percent)
-		debug.SetMemoryLimit(limit)
-	}
+	previous := debug.SetGCPercent(int(min(max(100*heapHeadroom/statistics.HeapAlloc, minGCPercent), maxGCPercent)))
+	return func() { debug.SetGCPercent(previous) }
 }
