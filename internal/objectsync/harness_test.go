@@ -236,6 +236,12 @@ func (r *testReplica) upload(object testObject) error {
 	return r.UploadLFS(r.cluster.t.Context(), testRepository, object.Object, bytes.NewReader(object.content))
 }
 
+// waitForLateForwards returns when the transfers that outlive this replica's uploads have ended.
+func (r *testReplica) waitForLateForwards() {
+	requireNoError(r.cluster.t, r.lateForwardSlots.Acquire(r.cluster.t.Context(), maxLateForwardCount))
+	r.lateForwardSlots.Release(maxLateForwardCount)
+}
+
 // storeObject puts a new object in the stores of holders, and nowhere else.
 func (c *testCluster) storeObject(holders ...*testReplica) testObject {
 	c.t.Helper()

@@ -95,6 +95,7 @@ func TestAPushThatCommitsAfterACollectionMustConfirmAgain(t *testing.T) {
 	cluster := startTestCluster(t, "xxx")
 	object := generateObject(1000)
 	requireNoError(t, cluster.b.upload(object))
+	cluster.b.waitForLateForwards() // One could store the object again after the collection.
 	command, isMissing := cluster.b.evaluatePush(object)
 	requireEqual(t, "isMissing", isMissing, false)
 	requireEqual(t, "deleted count", cluster.a.collect(0).LFSObjectCount, 1)

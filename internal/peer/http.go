@@ -130,6 +130,11 @@ func HandleCall[Input, Output any](n *Network, path string, handler func(ctx con
 
 // serveMember checks each request, because a connection can outlast a membership.
 func (n *Network) serveMember(writer http.ResponseWriter, request *http.Request) {
+	n.handlerMutex.RLock()
+	defer n.handlerMutex.RUnlock()
+	if n.ctx.Err() != nil {
+		panic(http.ErrAbortHandler)
+	}
 	if name := GetCallerName(request); n.isMember != nil && name != n.identity.name && !n.isMember(name) {
 		http.Error(writer, fmt.Sprintf("replica %s is not in the member table of replica %s", name, n.identity.name), http.StatusForbidden)
 		return

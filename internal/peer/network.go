@@ -77,6 +77,8 @@ type Network struct {
 	ctx        context.Context // canceled by Close
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// handlerMutex is held for reading by each running handler.
+	handlerMutex sync.RWMutex
 
 	mutex      sync.Mutex
 	transports map[transportKey]*http.Transport
@@ -132,12 +134,14 @@ func (n *Network) DialRaft(ctx context.Context, address Address) (net.Conn, erro
 	return n.dial(ctx, address, raftProtocol)
 }
 
-// Close stops the listener, cancels the requests being served and closes the
-// idle outgoing HTTP connections.
+// Close stops the listener, cancels the requests being served, waits for their
+// handlers and closes the idle outgoing HTTP connections.
 func (n *Network) Close() error {
 	n.cancel()
 	err := errors.Join(n.listener.Close(), n.raftListener.Close(), n.httpServer.Close())
 	n.goroutines.Wait()
+	n.handlerMutex.Lock()
+	defer n.handlerMutex.Unlock()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, transport := range n.transports {

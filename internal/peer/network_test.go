@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/peer/peertest"
@@ -76,6 +78,24 @@ func TestCallsAndBulkRequestsUseSeparateProtocols(t *testing.T) {
 	defer response.Body.Close()
 	if bulkReply, err := io.ReadAll(response.Body); err != nil || string(bulkReply) != `"HTTP/1.1 a"` {
 		t.Errorf("Do = %s, %v", bulkReply, err)
+	}
+}
+
+func TestCloseWaitsForRunningHandlers(t *testing.T) {
+	cluster := peertest.NewCluster(t)
+	a, b := cluster.Listen("a"), cluster.Listen("b")
+	started := make(chan struct{})
+	var hasReturned atomic.Bool
+	b.Handle("/slow", http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		close(started)
+		<-request.Context().Done()
+		time.Sleep(50 * time.Millisecond)
+		hasReturned.Store(true)
+	}))
+	go func() { _ = a.Call(t.Context(), b.GetAddress(), "/slow", "", nil) }() // Close fails the call.
+	<-started
+	if b.Close(); !hasReturned.Load() {
+		t.Error("Close returned before the handler did")
 	}
 }
 
