@@ -28,7 +28,7 @@ that knows only what clients send and get back, on machines that really lose pow
 | Report | Cause | Change |
 |---|---|---|
 | A cut-off replica left a push unknown | The recorder sent it on a pooled connection to the replica's previous process | Each push opens a connection, as stock Git does. The rule is unchanged |
-| 159 releases were not seen within 5 s | A power loss closes no connection. The watcher waited 15 s on a dead one, while the restarted process answered the probes | A stream that delivers nothing after a gap in the probes ends at that gap. The same 83,920 cases were checked again, on the watchers' next streams; the worst took 1.8 s |
+| 159 releases were not seen within 5 s | A power loss closes no connection. The watcher waited 15 s on a dead one, while the restarted process answered the probes | A stream that delivers nothing after a gap in the probes ends at that gap. The same 83,920 cases were checked again, on the watchers' next streams; the worst took 1.8 s. A review found that this also excused a stream that hangs forever after a pause. The probes now record restarts, by `process_start_time_seconds`, and only a restart ends a stream |
 | 12 pushes at a cut-off replica took over 2 s | The power loss also stopped its S3 server, which was silent while it started, so the uploads before the pushes had nowhere to go | None to the check. The limit is documented, and later runs start the replica after its S3 server |
 
 ## Load

@@ -42,8 +42,8 @@ func checkFeed(report *Report, record *history.History, status *timeline) {
 	}
 }
 
-// trimDeadStreams ends each stream at the replica's first silence after the stream's last event. A
-// power loss closes no connection, and the process that answers the probes afterwards is another one.
+// trimDeadStreams ends each stream with the process that served it, because a power loss closes no
+// connection. A start or an event in the second half of a restart comes from the next process.
 func trimDeadStreams(record *history.History, status *timeline) []*history.Stream {
 	eventTimes := map[string][]history.Time{}
 	for _, event := range record.Events {
@@ -55,9 +55,12 @@ func trimDeadStreams(record *history.History, status *timeline) []*history.Strea
 		if count, _ := slices.BinarySearch(times, stream.End+1); count > 0 {
 			lastAlive = max(lastAlive, times[count-1])
 		}
-		period, _ := status.responsive.find(stream.Replica, history.Interval{Start: lastAlive, End: lastAlive})
 		streams[index] = new(*stream)
-		streams[index].End = min(stream.End, max(lastAlive, period.End))
+		for _, restart := range status.restarts[stream.Replica] {
+			if lastAlive < (restart.Start+restart.End)/2 {
+				streams[index].End = min(streams[index].End, max(lastAlive, restart.Start))
+			}
+		}
 	}
 	return streams
 }

@@ -14,19 +14,11 @@ const maxProbeGap = 750 * time.Millisecond
 // periods holds, by replica, disjoint intervals in time order.
 type periods map[string][]history.Interval
 
-// find returns the period of replica that contains all of interval.
-func (p periods) find(replica string, interval history.Interval) (period history.Interval, isFound bool) {
+// contains reports whether one period of replica contains all of interval.
+func (p periods) contains(replica string, interval history.Interval) bool {
 	intervals := p[replica]
 	index := sort.Search(len(intervals), func(index int) bool { return intervals[index].End >= interval.End })
-	if index == len(intervals) || !intervals[index].Contains(interval) {
-		return history.Interval{}, false
-	}
-	return intervals[index], true
-}
-
-func (p periods) contains(replica string, interval history.Interval) bool {
-	_, isFound := p.find(replica, interval)
-	return isFound
+	return index < len(intervals) && intervals[index].Contains(interval)
 }
 
 // timeline says when each replica was in which condition.
@@ -35,6 +27,8 @@ type timeline struct {
 	responsive, withoutQuorum, cutOff periods
 	// isolated comes from the injected faults.
 	isolated periods
+	// restarts last from the last probe of one process to the first probe of the next.
+	restarts periods
 }
 
 func newTimeline(record *history.History) *timeline {
@@ -43,6 +37,7 @@ func newTimeline(record *history.History) *timeline {
 		withoutQuorum: findPeriods(record.Probes, func(probe *history.Probe) bool { return !probe.HasQuorum }),
 		cutOff:        findPeriods(record.Probes, func(probe *history.Probe) bool { return probe.IsCutOff }),
 		isolated:      periods{},
+		restarts:      findRestarts(record.Probes),
 	}
 	for _, fault := range record.Faults {
 		for _, replica := range fault.Isolated {
@@ -67,6 +62,17 @@ func findPeriods(probes []*history.Probe, isMatch func(*history.Probe) bool) per
 		default:
 			found[probe.Replica] = append(intervals, history.Interval{Start: probe.Time, End: probe.Time})
 		}
+	}
+	return found
+}
+
+func findRestarts(probes []*history.Probe) periods {
+	found, previousTimes := periods{}, map[string]history.Time{}
+	for _, probe := range probes {
+		if probe.IsRestarted {
+			found[probe.Replica] = append(found[probe.Replica], history.Interval{Start: previousTimes[probe.Replica], End: probe.Time})
+		}
+		previousTimes[probe.Replica] = probe.Time
 	}
 	return found
 }

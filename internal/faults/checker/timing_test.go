@@ -41,13 +41,19 @@ func TestReleaseVisibility(t *testing.T) {
 	})
 	check("disconnected", 3, 20, func(*history.History) {})
 	check("replica paused", 20, 3, func(*history.History) {})
-	check("connection to a replica that lost power", 20, 1, func(record *history.History) {
+	releaseAfterGap := func(record *history.History, isRestarted bool) {
+		record.Probes = append(record.Probes, &history.Probe{Time: toTime(1.8), Replica: "a", HasQuorum: true, IsRestarted: isRestarted})
 		addProbes(record, 1.9, 20, true)
 		record.Operations[1].Interval = newInterval(2, 2.5)
-	})
+	}
+	check("connection to a replica that lost power", 20, 1, func(record *history.History) { releaseAfterGap(record, true) })
+	check("never on a connection that precedes the next process's first probe", 1, 1, func(record *history.History) {
+		releaseAfterGap(record, true)
+		record.Streams = append(record.Streams, &history.Stream{Interval: newInterval(1.75, 20), Watcher: "w", Replica: "a"})
+	}, RuleReleaseVisible)
+	check("never on a connection that outlived a pause", 20, 1, func(record *history.History) { releaseAfterGap(record, false) }, RuleReleaseVisible)
 	check("late on a connection that outlived a pause", 20, 1, func(record *history.History) {
-		addProbes(record, 1.9, 20, true)
-		record.Operations[1].Interval = newInterval(2, 2.5)
+		releaseAfterGap(record, false)
 		addEvent(record, "w", 8, releasedRecord)
 	}, RuleReleaseVisible)
 	check("skipped by a resumed stream", 1, 20, func(record *history.History) {

@@ -126,6 +126,8 @@ type Probe struct {
 	HasQuorum bool   `json:"has_quorum,omitempty"`
 	// IsCutOff marks a replica that has no majority and is ready, unlike one that is catching up.
 	IsCutOff bool `json:"is_cut_off,omitempty"`
+	// IsRestarted marks the first probe that a replica's next process answered.
+	IsRestarted bool `json:"is_restarted,omitempty"`
 }
 
 // Stream is one connection of a watcher of the default scope. It is recorded when it ends.

@@ -55,13 +55,8 @@ func (w *Workload) checkSettled(ctx context.Context, replicaIndex int) error {
 
 // CountProvisionalPushes returns a replica's metric causal_provisional_pushes.
 func (w *Workload) CountProvisionalPushes(ctx context.Context, replicaIndex int) (count int, err error) {
-	metrics, err := w.readPage(ctx, replicaIndex, "/metrics")
-	if err != nil {
-		return 0, err
-	}
-	_, value, _ := strings.Cut(metrics, "\ncausal_provisional_pushes ")
-	_, err = fmt.Sscan(value, &count)
-	return count, err
+	value, err := w.readMetric(ctx, replicaIndex, "causal_provisional_pushes")
+	return int(value), err
 }
 
 // newAuditSession returns a session that stays at one replica.

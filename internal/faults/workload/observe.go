@@ -2,8 +2,10 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -24,18 +26,40 @@ const (
 
 // probeReplica records the status of a replica until ctx ends.
 func (w *Workload) probeReplica(ctx context.Context, replicaIndex int) {
+	var processStartTime float64
+	// A restart fails at least one probe, so processStartTime is read again only after a failure.
+	isProcessKnown := false
 	for load.Sleep(ctx, probeInterval) == nil {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		// Readiness is read first, because a replica that has just caught up gains both.
 		_, readyErr := w.readPage(probeContext, replicaIndex, "/readyz")
 		status, err := w.admin.clients[replicaIndex].GetStatus(probeContext)
-		cancel()
 		if err == nil {
-			w.Add(history.Entry{Probe: &history.Probe{
+			probe := &history.Probe{
 				Time: w.GetTime(), Replica: w.replicas[replicaIndex].name, HasQuorum: status.HasQuorum, IsCutOff: !status.HasQuorum && readyErr == nil,
-			}})
+			}
+			if !isProcessKnown {
+				var startTime float64
+				if startTime, err = w.readMetric(probeContext, replicaIndex, "process_start_time_seconds"); err == nil {
+					probe.IsRestarted, processStartTime = processStartTime != 0 && startTime != processStartTime, startTime
+				}
+			}
+			w.Add(history.Entry{Probe: probe})
 		}
+		isProcessKnown = err == nil
+		cancel()
 	}
+}
+
+// readMetric returns the value of a replica's metric that has no labels.
+func (w *Workload) readMetric(ctx context.Context, replicaIndex int, name string) (value float64, err error) {
+	metrics, err := w.readPage(ctx, replicaIndex, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	_, text, _ := strings.Cut(metrics, "\n"+name+" ")
+	_, err = fmt.Sscan(text, &value)
+	return value, err
 }
 
 // readPage returns the body of a replica's reply with status 200.
