@@ -3,7 +3,10 @@ package repo_test
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"causal.example/causal/api"
+	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -44,4 +47,31 @@ func TestEditReachableFromATagIsStillCheckedOnABranch(t *testing.T) {
 	clone.RunGit("lfs", "lock", harborMap)
 	clone.RunGit("push")
 	requireChain(t, repository.NewClient("bob", "c"), harborMap, edit)
+}
+
+func TestNewBranchAtALaggingReplicaInheritsTheScopeOfItsForkPoint(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	leader, follower := cluster.WaitForLeader("a"), "c"
+	if leader == follower {
+		follower = "b"
+	}
+	clone := repository.Clone("alice", follower)
+	clone.CommitFile(script, "release\n")
+	clone.CommitFile(script, "fix\n")
+	// The hook creates the scope after the advertisement, so the follower has not applied it when the pack arrives.
+	clone.WriteFile(".git/hooks/pre-push", "#!/bin/sh\ngit push --no-verify -o scope=release "+repository.GetURL(leader)+" HEAD^:refs/heads/release\n")
+	clone.Run("chmod", "+x", ".git/hooks/pre-push")
+	cluster.GetLink(leader, follower).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
+	clone.RunGit("push", "origin", "HEAD:refs/heads/fix")
+
+	var branch api.Branch
+	testcluster.WaitUntil(t, "the leader has the branch", func() bool {
+		branch, _, _ = repository.NewClient("alice", leader).GetBranch(t.Context(), "fix")
+		return branch.Tip != ""
+	})
+	if branch.Scope != "release" {
+		t.Errorf("scope = %q; expected release", branch.Scope)
+	}
 }

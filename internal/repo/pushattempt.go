@@ -2,6 +2,7 @@ package repo
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,6 +40,10 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if err != nil || len(commands) == 0 {
 		return err
 	}
+	// No read set covers an inherited scope: a lagging view may lack the fork point's scope altogether.
+	if p.options.scope == "" && !s.isCurrent() && slices.ContainsFunc(commands, isBranchCreation) {
+		return errNeedsCurrentView
+	}
 	rules, objects, err := s.openRules(p.incoming)
 	if err != nil {
 		return err
@@ -73,6 +78,10 @@ func (p *pushAttempt) evaluate(s *session) error {
 		s.keys.LastContact(s.request.Caller.Name).Put(s.txn, state.Marker{})
 	}
 	return nil
+}
+
+func isBranchCreation(command gitproto.Command) bool {
+	return command.Old.IsZero() && isBranchRef(command.Ref)
 }
 
 // compareTips checks each expected tip, and returns the commands that change a
