@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// keepaliveInterval is the longest silence while a push is evaluated, as in git receive-pack.
-	keepaliveInterval = 5 * time.Second
+	// keepaliveInterval is the longest silence while a push is evaluated. It keeps the
+	// reply above 1 byte per second, the lowest value of Git's http.lowSpeedLimit.
+	keepaliveInterval = 2 * time.Second
 	// maxDiscardedPackSize limits how much of a refused push is read and
 	// discarded. Git reads no reply before it has sent the whole pack.
 	maxDiscardedPackSize = 16 << 30

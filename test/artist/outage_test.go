@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -34,6 +35,19 @@ func TestClonesLeaveAPausedReplica(t *testing.T) {
 
 	alice.edit(harbor, "harbor v1")
 	studio.expectPushed("main", harbor, "harbor v1")
+}
+
+func TestSubmitLeavesAReplicaThatPausesDuringThePush(t *testing.T) {
+	t.Parallel()
+	studio := seedStudio(t, testcluster.Start(t, testcluster.Options{}))
+	alice := studio.joinWithClone("alice", "b")
+	alice.WriteFile(".git/hooks/pre-push", fmt.Sprintf("#!/bin/sh\nkill -STOP %d\n", studio.cluster.GetReplica("b").GetPID()))
+	alice.Run("chmod", "+x", ".git/hooks/pre-push")
+	alice.Environment = append(alice.Environment, "GIT_HTTP_LOW_SPEED_TIME=10") // Replaces only the duration.
+
+	alice.WriteFile(notes, "new\n")
+	alice.runCausal("submit", "-m", "Add a note")
+	studio.expectPushed("main", notes, "new\n")
 }
 
 func TestCutOffOfficeGrantsNothingAndTakesText(t *testing.T) {
