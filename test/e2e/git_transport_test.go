@@ -136,7 +136,8 @@ func TestALargePushAndThenAThinPushReachEveryReplica(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	writer := fixture.Clone("alice", "c")
 	// Above http.postBuffer, Git posts a probe and then a chunked body.
-	text := hex.Dump([]byte(generateBytes(1, 2<<20)))
+	// The first lines make it a text file. The race detector is far slower on compressible data.
+	text := strings.Repeat("row\n", 4096) + generateBytes(1, 5<<20)
 	writer.CommitFile("table.txt", text)
 	writer.RunGit("push")
 	writer.CommitFile("table.txt", text+"one more line\n")
