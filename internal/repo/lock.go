@@ -23,7 +23,7 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 	if err != nil {
 		return api.LockList{}, err
 	}
-	reply, err := updateOnce(state.WithLocalView(ctx), s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
+	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
 		if err != nil {
 			return api.LockList{}, err

@@ -29,13 +29,6 @@ type Database struct {
 // NewDatabase returns the Database of a store to which log applies.
 func NewDatabase(store *Store, log Log) *Database { return &Database{Store: store, log: log} }
 
-type localViewKey struct{}
-
-// WithLocalView makes Update take the local state for current. Its refusals then need no barrier, and can be stale.
-func WithLocalView(ctx context.Context) context.Context {
-	return context.WithValue(ctx, localViewKey{}, true)
-}
-
 // Update runs evaluate and commits its writes atomically. It returns the
 // command's sequence number, or 0 if there were no writes.
 //
@@ -43,7 +36,7 @@ func WithLocalView(ctx context.Context) context.Context {
 // read changes before the commit, so it must be repeatable. If it fails or
 // writes nothing, that result is returned only from a current view.
 func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint64, error) {
-	for isCurrent := ctx.Value(localViewKey{}) != nil; ; isCurrent = true {
+	for isCurrent := false; ; isCurrent = true {
 		encoded, err := d.evaluate(isCurrent, evaluate)
 		switch {
 		case encoded != nil:
