@@ -94,9 +94,9 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.TextVar(&flags.local.MemoryLimit, "memory-limit", config.ByteSize(config.DefaultMemoryLimit), "memory_limit of each replica")
 	set.StringVar(&flags.local.Executable, "causald", "", "path of causald (default: beside this program, else built from the checkout, else on PATH)")
 	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
-	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it")
+	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it; with --cluster, reuse the loaded repository")
 	set.StringVar(&flags.manifestPath, "cluster", "", "cluster.json of a running cluster to use, with the replicas' URLs and the admin's token")
-	for _, name := range []string{"rtt", "replicas", "read-replicas", "cores", "causald", "data-dir", "cache-dir"} {
+	for _, name := range []string{"rtt", "replicas", "read-replicas", "cores", "causald", "data-dir"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch, kill the leader halfway through")

@@ -69,3 +69,20 @@ func TestRunningClusterGivesAJSONReport(t *testing.T) {
 		t.Errorf("the report is %q (%v)", output, err)
 	}
 }
+
+func TestCacheDirectoryReusesTheRepositoryOfARunningCluster(t *testing.T) {
+	manifestPath := filepath.Join(testcluster.Start(t, testcluster.Options{VoterCount: 1}).Directory, devcluster.ManifestName)
+	arguments := append([]string{
+		"crunch", "--cluster", manifestPath, "--cache-dir", t.TempDir(),
+		"--standing-locks=10", "--lock-rate=0", "--push-rate=0", "--watchers=0", "--fetch-rate=50", "--warmup=0s", "--duration=200ms",
+	}, tinyRepositoryFlags...)
+	for run, isLoadExpected := range []bool{true, false} {
+		output, err := runCommand(t, arguments...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if isLoaded := strings.Contains(output, "setup: push main"); isLoaded != isLoadExpected {
+			t.Errorf("run %d pushed the repository: %t; expected %t:\n%s", run, isLoaded, isLoadExpected, output)
+		}
+	}
+}

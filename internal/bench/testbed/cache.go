@@ -20,6 +20,7 @@ type accounts struct {
 }
 
 // cacheEntry is the directory with a copy of a freshly loaded cluster, or "" for no cache.
+// For a cluster that the benchmark did not start, it has only the accounts.
 type cacheEntry string
 
 func getCacheEntry(options Options) cacheEntry {
@@ -27,6 +28,9 @@ func getCacheEntry(options Options) cacheEntry {
 		return ""
 	}
 	key := sha256.Sum256(fmt.Append(nil, options.Scale.Size, options.Scale.UserCount, options.Seed, options.Local.VoterCount, options.Local.ReaderCount))
+	if options.ManifestPath != "" {
+		key = sha256.Sum256(append(key[:], options.ManifestPath...))
+	}
 	return cacheEntry(filepath.Join(options.CacheDirectory, fmt.Sprintf("%s-%x", options.Scale.Name, key[:6])))
 }
 
@@ -45,16 +49,19 @@ func (e cacheEntry) readAccounts() *accounts {
 	return saved
 }
 
-// save stops the replicas, copies the cluster, and starts them again.
+// save writes the accounts. Unless cluster is nil, it first stops the replicas and copies the cluster, and then starts them again.
 func (e cacheEntry) save(ctx context.Context, cluster *LocalCluster, created *accounts) error {
+	content, err := json.Marshal(created)
+	if err := errors.Join(err, os.RemoveAll(string(e)), os.MkdirAll(string(e), 0o700)); err != nil {
+		return err
+	}
+	if cluster == nil {
+		return os.WriteFile(e.getAccountsPath(), content, 0o600)
+	}
 	for _, replica := range cluster.Replicas {
 		if err := replica.Stop(); err != nil {
 			return err
 		}
-	}
-	content, err := json.Marshal(created)
-	if err := errors.Join(err, os.RemoveAll(string(e)), os.MkdirAll(string(e), 0o700)); err != nil {
-		return err
 	}
 	if err := copyDirectory(ctx, cluster.Directory, e.getClusterPath()); err != nil {
 		return err

@@ -41,6 +41,7 @@ type Options struct {
 	ManifestPath string
 	Local        LocalOptions
 	// CacheDirectory, if set, keeps a copy of each freshly loaded local cluster, from which later runs start.
+	// With ManifestPath, it keeps only the accounts, and later runs use the same repository.
 	CacheDirectory string
 }
 
@@ -56,7 +57,7 @@ type Testbed struct {
 	Local *LocalCluster
 
 	cache cacheEntry
-	// cachedAccounts is set if the cluster is a copy from the cache.
+	// cachedAccounts is set if an earlier run loaded the repository.
 	cachedAccounts *accounts
 }
 
