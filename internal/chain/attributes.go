@@ -19,30 +19,33 @@ const maxReportedMergeableFiles = 100
 // concurrent use.
 type Attributes struct {
 	commit  oid.ID
+	files   []Entry
 	mutex   sync.Mutex
 	matcher *gitattr.Matcher
 }
 
 // NewAttributes returns an empty cache for commit, which is the TrunkTip of
-// DefaultScope, or oid.Zero if that scope does not exist.
-func NewAttributes(commit oid.ID) *Attributes { return &Attributes{commit: commit} }
+// DefaultScope, or oid.Zero if that scope does not exist. files, unless it is nil,
+// is the result of History.ListAttributeFiles, which has to read every tree.
+func NewAttributes(commit oid.ID, files []Entry) *Attributes {
+	return &Attributes{commit: commit, files: files}
+}
 
 func (a *Attributes) loadMatcher(history History) (matcher *gitattr.Matcher, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.matcher == nil {
-		a.matcher, err = readMatcher(history, a.commit)
+		a.matcher, err = readMatcher(history, a.commit, a.files)
 	}
 	return a.matcher, err
 }
 
-func readMatcher(history History, commit oid.ID) (*gitattr.Matcher, error) {
-	if commit.IsZero() {
-		return gitattr.NewMatcher(nil)
-	}
-	entries, err := history.ListAttributeFiles(commit)
-	if err != nil {
-		return nil, err
+// readMatcher lists the attributes files of commit if entries is nil.
+func readMatcher(history History, commit oid.ID, entries []Entry) (_ *gitattr.Matcher, err error) {
+	if entries == nil && !commit.IsZero() {
+		if entries, err = history.ListAttributeFiles(commit); err != nil {
+			return nil, err
+		}
 	}
 	files := make([]gitattr.File, 0, len(entries))
 	totalSize := 0
@@ -73,7 +76,7 @@ func (r *Rules) loadAttributes() (*gitattr.Matcher, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.Attributes = NewAttributes(scope.TrunkTip)
+		r.Attributes = NewAttributes(scope.TrunkTip, nil)
 	}
 	return r.Attributes.loadMatcher(r.History)
 }
@@ -131,7 +134,7 @@ func (e *evaluation) checkAttributeChange(branch *BranchPlan) error {
 	if err != nil {
 		return err
 	}
-	newMatcher, err := readMatcher(e.History, branch.NewTip)
+	newMatcher, err := readMatcher(e.History, branch.NewTip, nil)
 	if err != nil || newMatcher.Equal(oldMatcher) {
 		return err
 	}

@@ -162,7 +162,7 @@ func (d *memoryDriver) applyPlan(plan *chain.Plan) {
 	d.history.storeCommits(plan.NewCommits)
 	d.ledger.applyPlan(plan)
 	if plan.ChangesAttributes {
-		d.rules.Attributes = chain.NewAttributes(d.ledger.scopes[chain.DefaultScope].TrunkTip)
+		d.rules.Attributes = chain.NewAttributes(d.ledger.scopes[chain.DefaultScope].TrunkTip, nil)
 	}
 }
 

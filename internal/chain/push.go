@@ -114,7 +114,7 @@ func (e *evaluation) createScope(branch *BranchPlan) error {
 		if branch.Branch != DefaultBranch {
 			return newRefusal(Violation{Cause: CauseNoDefaultBranch, Branch: branch.Branch, Scope: DefaultScope})
 		}
-		e.Attributes, e.plan.ChangesAttributes = NewAttributes(branch.NewTip), true
+		e.Attributes, e.plan.ChangesAttributes = NewAttributes(branch.NewTip, nil), true
 	}
 	branch.IsTrunk = true
 	commits, err := e.listCommits(branch.NewTip, e.isAccepted)

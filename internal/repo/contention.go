@@ -37,7 +37,7 @@ type refusalCount struct {
 
 type countedFile struct{ repository, scope, path string }
 
-// refusalCounter counts in memory, because a refusal never reaches the log.
+// refusalCounter counts in memory, because a refusal writes nothing.
 type refusalCounter struct {
 	mutex             sync.Mutex
 	period            int64

@@ -11,7 +11,10 @@ import (
 	"causal.example/causal/internal/state"
 )
 
-const defaultBranchRef = state.BranchPrefix + chain.DefaultBranch
+const (
+	defaultBranchRef        = state.BranchPrefix + chain.DefaultBranch
+	maxStoredAttributeFiles = 5000
+)
 
 // ledger implements chain.Ledger. It adds nothing to the read set.
 type ledger struct{ *session }
@@ -45,9 +48,36 @@ func (s *session) getAttributes() *chain.Attributes {
 		return value.(cachedAttributes).attributes
 	}
 	scope, _ := s.keys.Scope(chain.DefaultScope).Get(s.view)
-	attributes := chain.NewAttributes(s.getTrunkTip(s.view, scope))
+	var files []chain.Entry
+	if stored, exists := s.keys.AttributeFiles().Get(s.view); exists {
+		files = make([]chain.Entry, len(stored))
+		for index, file := range stored {
+			files[index] = chain.Entry(file)
+		}
+	}
+	attributes := chain.NewAttributes(s.getTrunkTip(s.view, scope), files)
 	s.attributes.Store(s.request.Repository, cachedAttributes{epoch, attributes})
 	return attributes
+}
+
+// writeAttributeFiles stores where the attributes files are after plan, so that the first
+// lock after a start does not wait for a search of every tree. A very long list is not stored.
+func (h *history) writeAttributeFiles(plan *chain.Plan) error {
+	h.keys.AttributeFiles().Delete(h.txn)
+	index := slices.IndexFunc(plan.Branches, func(branch chain.BranchPlan) bool { return branch.Branch == chain.DefaultBranch })
+	if index < 0 || plan.Branches[index].NewTip.IsZero() {
+		return nil
+	}
+	files, err := h.ListAttributeFiles(plan.Branches[index].NewTip)
+	if err != nil || len(files) > maxStoredAttributeFiles {
+		return err
+	}
+	stored := make([]state.AttributeFile, len(files))
+	for index, file := range files {
+		stored[index] = state.AttributeFile(file)
+	}
+	h.keys.AttributeFiles().Put(h.txn, stored)
+	return nil
 }
 
 func (s *session) getTrunkTip(reader state.Reader, scope state.Scope) oid.ID {

@@ -60,6 +60,12 @@ func (p *pushAttempt) evaluate(s *session) error {
 	}
 	p.messages = append(p.messages, describePlan(p.plan)...)
 	s.writePlan(p.plan)
+	if p.plan.ChangesAttributes {
+		s.keys.AttributesEpoch().Put(s.txn, state.Marker{})
+		if err := objects.writeAttributeFiles(p.plan); err != nil {
+			return err
+		}
+	}
 	if err := s.writeRefs(objects.git, commands); err != nil {
 		return err
 	}
@@ -157,7 +163,7 @@ func describePlan(plan *chain.Plan) []string {
 	return messages
 }
 
-// writePlan writes everything in plan except the refs, and adds its read set.
+// writePlan writes everything in plan except the refs and the attributes, and adds its read set.
 func (s *session) writePlan(plan *chain.Plan) {
 	for _, branch := range plan.Branches {
 		s.writeBranch(branch)
@@ -182,9 +188,6 @@ func (s *session) writePlan(plan *chain.Plan) {
 	}
 	if len(plan.Files) > 0 {
 		s.keys.LastEdit().Put(s.txn, state.Marker{})
-	}
-	if plan.ChangesAttributes {
-		s.keys.AttributesEpoch().Put(s.txn, state.Marker{})
 	}
 }
 

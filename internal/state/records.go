@@ -46,6 +46,12 @@ type ScopePatterns struct {
 	Patterns []api.ScopePattern `cbor:"1,keyasint"`
 }
 
+// AttributeFile is a .gitattributes file.
+type AttributeFile struct {
+	Path string `cbor:"1,keyasint"`
+	Blob oid.ID `cbor:"2,keyasint"`
+}
+
 // File is the lock state and the head of one file in one scope.
 type File struct {
 	// Path is the latest known spelling.

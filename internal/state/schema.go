@@ -42,6 +42,7 @@ const (
 	tableRepeatedLink  byte = 0x2d
 	tableAwaitedLFS    byte = 0x2e
 	tableSubmitted     byte = 0x2f
+	tableAttributes    byte = 0x3f
 	tableOutcome       byte = 0x40
 
 	// Tables from tableLocalStart on differ between replicas.
@@ -188,6 +189,11 @@ func (r RepositoryKeys) GCEpoch() Key[Marker] { return r.epoch("gc") }
 
 // AttributesEpoch is rewritten when the default branch's attributes change.
 func (r RepositoryKeys) AttributesEpoch() Key[Marker] { return r.epoch("attributes") }
+
+// AttributeFiles names the list of the default branch's attributes files, as of AttributesEpoch.
+func (r RepositoryKeys) AttributeFiles() Key[[]AttributeFile] {
+	return Key[[]AttributeFile]{joinKey(tableAttributes, string(r))}
+}
 
 // RetractEpoch is rewritten by each retract in a scope.
 func (r RepositoryKeys) RetractEpoch(scope string) Key[Marker] { return r.epoch("retract", scope) }
