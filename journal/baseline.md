@@ -1,7 +1,7 @@
 # Baseline
 
 The baseline for all speed work is commit `fb66d166a4ae5e61ba18973a45ceb1290bed216b`, "Mark baseline". Its `docs/performance.md` has
-the first complete run of `crunch --scale studio`. To measure it again with today's driver, build its `causald` and pass `--causald`.
+the first complete run of `crunch --scale studio`. To measure it again, use its own `causal-bench`: today's cannot create accounts on it.
 
 That run used programs built from `dd62b33`. The commits between the two add web pages, metrics, tests and
 a faster check of merges, and change the generator from deltas by id to deltas by offset.

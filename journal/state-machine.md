@@ -24,8 +24,8 @@ and wait queues were later added without touching apply.
   an absent path and a push that creates it as text could both commit, and the trunk would be off its own chain. A
   trunk push now rewrites one of 4,096 markers per scope, chosen by the file key's hash, and a first record requires it.
 - **Comparing without reading.** Reading each expected version from Pebble would put a point read per condition on the
-  apply goroutine. A command carries the sequence number at which it was evaluated, and apply keeps the versions of the
-  last 65,536 to 131,072 written keys. A key outside that map cannot have changed since a sequence inside its window.
+  apply goroutine. A command carries the sequence number at which it was evaluated, and apply keeps the last few
+  [overlays](state-overlay.md) of writes. A key outside them cannot have changed since a sequence inside their window.
   A property test runs one replica on that path and one on Pebble.
 - **"Has this user fetched since the edit?"** was planned as soft state gossiped between replicas. A fetch already waits
   for a read barrier, and a write costs the same trip, so the fetch commits a marker instead, and only if a link was
