@@ -65,7 +65,7 @@ Alternating runs of 20 s on an otherwise idle machine, with the same driver. The
 |---|---|---|
 | A 100,000-file push | Its evaluation took 10 s and outlasted the recent overlays, so every replica read 100,000 versions from Pebble inside Apply | The proposer compares them again just before it proposes, and Apply decodes on all cores. The gap in grants went from 1,126 and 1,304 to 483 ms |
 | A follower that keeps freezing | The leader handed over *to it*. A paused process's clock skips time, so its round trips looked short | A replica that has just paused is a bad candidate. The simulation has the case |
-| The first locks after a start | They waited while every tree of `main` was searched for `.gitattributes`: p99 553 to 758 ms at 2.5M files and 34 to 65 ms at 250,000 | The push that changes attributes stores their list |
+| The first locks after a start | They waited while every tree of `main` was searched for `.gitattributes`: p99 553 to 758 ms at 2.5M files and 34 to 65 ms at 250,000 | The push that changes attributes stores their list. On three replicas at 12,000 requests a second, p99 in the first 3 s went from 1,155 (one run) to 36, 49 and 70 ms |
 | Clones and repacks | `git` competed with requests for cores | It runs at a low priority; not measured alone |
 
 A very large push still pauses all commands while it crosses the log and is applied. Splitting it would need a staged, multi-entry commit.
