@@ -56,7 +56,7 @@ func (r *Report) AddSaturation(ctx context.Context, driver *load.Driver, product
 		run.Violations = record.Violations{}
 		p99 := max(run.WorstGrantP99, run.Total.Refusals.P99)
 		slog.Info("measured", "product", product, "rate", math.Round(rate), "p99_ms", p99, "driver_lateness_p99_ms", run.DriverLateness.P99)
-		if p99 < SaturationLimit && run.DroppedCount == 0 {
+		if p99 < SaturationLimit && run.DroppedCount == 0 && run.Total.Grants.Count > 0 {
 			best, passedRate = run, rate
 		} else {
 			failedRate = rate
