@@ -38,6 +38,8 @@ func (r *ObjectReport) addProblem(format string, arguments ...any) {
 // local state names at the call, and if shouldHash is set, that they are intact.
 // It repairs what it can, so that a replica that was merely behind has no problems.
 func (s *Service) CheckObjects(ctx context.Context, repository string, shouldHash bool) (ObjectReport, error) {
+	ctx, cancel := s.cancelOnClose(ctx)
+	defer cancel()
 	var report ObjectReport
 	if err := s.checkGit(ctx, repository, shouldHash, &report); err != nil {
 		report.addProblem("Git objects: %v", err)

@@ -36,6 +36,8 @@ func (s *Service) collectGarbageIfDue(ctx context.Context) error {
 // and that neither the state nor a provisional push refers to. It needs a
 // majority. After an error, the report counts what was deleted nevertheless.
 func (s *Service) CollectGarbage(ctx context.Context, gracePeriod time.Duration) (api.ReplicaCollection, error) {
+	ctx, cancel := s.cancelOnClose(ctx)
+	defer cancel()
 	return s.collectRepositories(ctx, gracePeriod, func(string) bool { return true })
 }
 

@@ -240,3 +240,20 @@ func TestBackgroundScrubResumesWhereItStopped(t *testing.T) {
 	scrubFrom("", low.ID)
 	requireEqual(t, "valid copy", cluster.a.hasValidCopy(low), true)
 }
+
+// A collection holds mutexes that the background jobs, and so Close, wait for.
+func TestCloseCancelsARequestedCollection(t *testing.T) {
+	a := startTestCluster(t, "xyz").a
+	repository, err := a.openGitRepository(testRepository)
+	requireNoError(t, err)
+	requireNoError(t, repository.pruneSlot.Acquire(t.Context(), 1)) // The collection cannot finish.
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() {
+		_, err := a.CollectGarbage(ctx, 0)
+		result <- err
+	}()
+	requireNoError(t, a.Close())
+	requireErrorIs(t, <-result, context.Canceled)
+}

@@ -174,6 +174,14 @@ func (s *Service) Close() error {
 	return nil
 }
 
+// cancelOnClose returns a context that also ends with Close. A long request needs
+// it if it holds a mutex that a background job, and so Close, may wait for.
+func (s *Service) cancelOnClose(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(s.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
 // SetExtraRoots registers the source of each repository's Roots.
 func (s *Service) SetExtraRoots(list func(repository string) (Roots, error)) {
 	s.extraRoots.Store(&list)
