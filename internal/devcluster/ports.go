@@ -24,11 +24,11 @@ const (
 	guardPortOffset = MaxReplicaCount
 )
 
-// Free ranges are sought below the ephemeral ports of Linux and macOS, where no
-// outgoing connection can take a port between the check and its use.
+// Free ranges are sought below the ephemeral ports, where no outgoing connection
+// can take a port between the check and its use. On some hosts those start at 16384.
 const (
-	firstFreePort  = 20000
-	freeRangeCount = 240
+	firstFreePort  = 10000
+	freeRangeCount = 120
 )
 
 // PortRange is the first port of a range of PortCount loopback ports.
