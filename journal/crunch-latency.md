@@ -74,3 +74,18 @@ A very large push still pauses all commands while it crosses the log and is appl
 
 The driver's lateness is 3 to 4 ms of the p99, and the two syncs and the emulated links about 2 ms. The profile is flat: system calls
 take a quarter, and no function of the project takes a tenth. Inflating wide trees is the largest source of garbage.
+
+## Against the baseline
+
+Alternating runs of 30 s on an otherwise idle machine, each commit with its own driver. There the baseline keeps up, unlike on the busy
+machine of its first run. It has no leader placement, so the worst office varies.
+
+| | Grant p99 in the worst office | Grant p50 there | Cores of replica a |
+|---|---|---|---|
+| `fb66d16` | 379, 340, 359 ms | 243, 229, 226 ms | 4.9 to 5.0 |
+| `bd73de0` | 96.8, 95.5, 92.4 ms | 85.8, 85.8, 84.7 ms | 3.0 |
+
+Without link delay, from `f2d6d66` to `1e732c2`: p99 at 4,000 requests/s went from 20.4, 14.4, 9.5 to 5.5, 5.3, 5.4 ms, and the highest rate with
+p99 under 50 ms from 7,790, 7,792, 6,765 to 16,592, 18,674, 16,588 a second.
+
+The first load of `10x` failed after 35 minutes: at the lowest priority on crowded cores, the replicas held 34 elections. On idle cores it takes 12.

@@ -26,8 +26,7 @@ first three rows are warm, as a fetch of recent pushes is. Go copies the equal r
 other delta, so it sends a whole wide tree every 200 versions to bound the chain.
 
 Go answers protocol 2 without a filter or with `blob:none`, up to 4,000 commits and 8 MiB. The limits bound memory; they
-are not a crossover in speed. Everything else still goes to `git`, so both paths remain in use. Go ignores `include-tag`:
-the client asks for the tags that it sees advertised.
+are not a crossover in speed. Everything else still goes to `git`, so both paths remain in use.
 
 Handing the walk's trees to the encoder, instead of reading them from the cache again, made no difference beyond noise.
 
