@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 )
@@ -46,9 +48,7 @@ func newClient(t *testing.T, config client.Config) *client.Client {
 	t.Helper()
 	config.Repository, config.User, config.Token = "game", "alice", "token"
 	c, err := client.New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return c
 }
 
@@ -145,9 +145,7 @@ func TestWatchDropsAnEventThatWasCutOff(t *testing.T) {
 		fmt.Fprint(writer, ": heartbeat\n\nid: 1-7\r\ndata: {\"records\":[{\"path\":\"a\"}]}\r\n\r\nid: 1-8\ndata: {}\n")
 	})
 	stream, err := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}}).Watch(t.Context(), client.FeedQuery{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer stream.Close()
 	if changes, err := stream.ReadEvent(); err != nil || changes.Cursor != "1-7" || len(changes.Records) != 1 {
 		t.Fatalf("the first event is %+v, %v", changes, err)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/bench/report"
 	"causal.example/causal/internal/devcluster"
 	"causal.example/causal/internal/testcluster"
@@ -61,9 +63,7 @@ func TestGenerateWritesABareRepositoryAndNeverOverwrites(t *testing.T) {
 func TestRunningClusterGivesAJSONReport(t *testing.T) {
 	manifestPath := filepath.Join(testcluster.Start(t, testcluster.Options{VoterCount: 1}).Directory, devcluster.ManifestName)
 	output, err := runCommand(t, append([]string{"submit", "--json", "--standing-locks=10", "--cluster", manifestPath}, tinyRepositoryFlags...)...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var result report.Report
 	if err := json.Unmarshal([]byte(output), &result); err != nil || result.Setup.Size.FileCount != 2000 || result.Figures[0].Value <= 0 {
 		t.Errorf("the report is %q (%v)", output, err)
@@ -78,9 +78,7 @@ func TestCacheDirectoryReusesTheRepositoryOfARunningCluster(t *testing.T) {
 	}, tinyRepositoryFlags...)
 	for run, isLoadExpected := range []bool{true, false} {
 		output, err := runCommand(t, arguments...)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if isLoaded := strings.Contains(output, "setup: push main"); isLoaded != isLoadExpected {
 			t.Errorf("run %d pushed the repository: %t; expected %t:\n%s", run, isLoaded, isLoadExpected, output)
 		}

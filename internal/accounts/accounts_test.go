@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/accounts"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/testcluster"
 )
 
 // twoReplicaLog applies each command to leader at once, and to follower at the
@@ -53,7 +55,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	openStore := func() *state.Store {
 		store, err := state.Open("state", state.Options{FS: vfs.NewMem()})
-		requireCode(t, err, "")
+		require.NoError(t, err)
 		t.Cleanup(func() { store.Close() })
 		return store
 	}
@@ -65,26 +67,18 @@ func newFixture(t testing.TB) *fixture {
 		follower: accounts.New(state.NewDatabase(log.follower, log), logger),
 	}
 	token, err := f.leader.BootstrapAdmin(t.Context(), "admin")
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	f.admin = state.Caller{Name: "admin", TokenID: token.ID}
 	return f
-}
-
-// requireCode fails unless err is a refusal with the expected code, or nil for "".
-func requireCode(t testing.TB, err error, expected api.Code) {
-	t.Helper()
-	if api.GetCode(err) != expected || expected == "" && err != nil {
-		t.Fatalf("error = %v with code %q, expected code %q", err, api.GetCode(err), expected)
-	}
 }
 
 func (f *fixture) createAlice(request api.CreateTokenRequest) (state.Caller, string) {
 	f.t.Helper()
 	const name = "alice"
 	_, err := f.leader.CreateUser(f.t.Context(), f.admin, api.CreateUserRequest{Name: name})
-	requireCode(f.t, err, "")
+	require.NoError(f.t, err)
 	token, err := f.leader.CreateToken(f.t.Context(), f.admin, name, request)
-	requireCode(f.t, err, "")
+	require.NoError(f.t, err)
 	return state.Caller{Name: name, TokenID: token.ID}, token.Secret
 }
 
@@ -107,7 +101,7 @@ func TestWrongCredentialsAreRefused(t *testing.T) {
 	_, secret := f.createAlice(api.CreateTokenRequest{})
 	for _, credentials := range [][2]string{{"alice", ""}, {"alice", secret + "x"}, {"admin", secret}, {"nobody", secret}, {"", ""}, {"alice\x00", secret}} {
 		_, _, err := f.leader.Authenticate(t.Context(), credentials[0], credentials[1])
-		requireCode(t, err, api.CodeUnauthenticated)
+		testcluster.RequireCode(t, err, api.CodeUnauthenticated)
 	}
 }
 
@@ -116,19 +110,19 @@ func TestCutOffReplicaAcceptsKnownTokensAndDoesNotJudgeOthers(t *testing.T) {
 	_, secret := f.createAlice(api.CreateTokenRequest{})
 	f.log.isCutOff = true
 	_, _, err := f.leader.Authenticate(t.Context(), "alice", secret)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	_, _, err = f.follower.Authenticate(t.Context(), "alice", secret)
-	requireCode(t, err, api.CodeNoQuorum)
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
 }
 
 func TestExpiredTokenIsRefused(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{ExpiresAt: time.Now().Add(-time.Second)})
-	requireCode(t, err, api.CodeInvalid)
+	testcluster.RequireCode(t, err, api.CodeInvalid)
 
 	_, secret := f.createAlice(api.CreateTokenRequest{ExpiresAt: time.Now().Add(time.Hour)})
 	_, _, err = f.leader.Authenticate(t.Context(), "alice", secret)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	_, err = state.NewDatabase(f.log.leader, f.log).Update(t.Context(), func(txn *state.Txn) error {
 		user, _ := state.UserKey("alice").Get(txn)
 		token := user.Tokens[0]
@@ -136,7 +130,7 @@ func TestExpiredTokenIsRefused(t *testing.T) {
 		state.UserKey("alice").Put(txn, state.User{Name: "alice", Tokens: []state.Token{token}})
 		return nil
 	})
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	if _, _, err = f.leader.Authenticate(t.Context(), "alice", secret); api.GetCode(err) != api.CodeUnauthenticated || !strings.Contains(err.Error(), "expired") {
 		t.Errorf("Authenticate = %v, expected an expiry refusal", err)
 	}
@@ -146,67 +140,67 @@ func TestRevokedTokenCannotFinishARequest(t *testing.T) {
 	f := newFixture(t)
 	alice, secret := f.createAlice(api.CreateTokenRequest{})
 	_, err := f.leader.RevokeToken(t.Context(), alice, "admin", f.admin.TokenID)
-	requireCode(t, err, api.CodeForbidden)
+	testcluster.RequireCode(t, err, api.CodeForbidden)
 	_, err = f.leader.RevokeToken(t.Context(), alice, "alice", alice.TokenID)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	_, _, err = f.leader.Authenticate(t.Context(), "alice", secret)
-	requireCode(t, err, api.CodeUnauthenticated)
+	testcluster.RequireCode(t, err, api.CodeUnauthenticated)
 	_, _, err = f.leader.ListRepositories(t.Context(), alice)
-	requireCode(t, err, api.CodeUnauthenticated)
+	testcluster.RequireCode(t, err, api.CodeUnauthenticated)
 }
 
 func TestRolesLimitAccess(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	alice, _ := f.createAlice(api.CreateTokenRequest{})
 	_, err := f.leader.CreateRepository(ctx, alice, api.Repository{Name: "game"})
-	requireCode(t, err, api.CodeForbidden)
+	testcluster.RequireCode(t, err, api.CodeForbidden)
 	_, err = f.leader.CreateRepository(ctx, f.admin, api.Repository{Name: "game"})
-	requireCode(t, err, "")
+	require.NoError(t, err)
 
 	for _, step := range []struct {
 		role     api.Role
 		expected api.Code
 	}{{api.RoleRead, api.CodeForbidden}, {api.RoleWrite, api.CodeForbidden}, {api.RoleAdmin, ""}, {api.RoleNone, api.CodeNotFound}} {
-		requireCode(t, f.leader.SetRole(ctx, f.admin, "game", "alice", step.role), "")
+		require.NoError(t, f.leader.SetRole(ctx, f.admin, "game", "alice", step.role))
 		_, err = f.leader.SetSettings(ctx, alice, "game", api.RepositorySettings{RequiresBase: true})
-		requireCode(t, err, step.expected)
+		testcluster.RequireCode(t, err, step.expected)
 		list, _, err := f.leader.ListRepositories(ctx, alice)
 		if isListed := len(list.Repositories) == 1; err != nil || isListed != (step.role != api.RoleNone) {
 			t.Errorf("with role %s, ListRepositories = %v, %v", step.role, list, err)
 		}
 	}
-	requireCode(t, f.leader.SetRole(ctx, f.admin, "game", "alice", "owner"), api.CodeInvalid)
-	requireCode(t, f.leader.SetRole(ctx, f.admin, "game", "nobody", api.RoleRead), api.CodeNotFound)
+	testcluster.RequireCode(t, f.leader.SetRole(ctx, f.admin, "game", "alice", "owner"), api.CodeInvalid)
+	testcluster.RequireCode(t, f.leader.SetRole(ctx, f.admin, "game", "nobody", api.RoleRead), api.CodeNotFound)
 }
 
 func TestLastAdminCannotRemoveThemselves(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.leader.SetAdmin(t.Context(), f.admin, "admin", false)
-	requireCode(t, err, api.CodeConflict)
+	testcluster.RequireCode(t, err, api.CodeConflict)
 	_, err = f.leader.DisableUser(t.Context(), f.admin, "ADMIN")
-	requireCode(t, err, api.CodeConflict)
+	testcluster.RequireCode(t, err, api.CodeConflict)
 }
 
 func TestInvalidAndDuplicateNamesAreRefused(t *testing.T) {
 	f := newFixture(t)
 	for _, name := range []string{"", "..", "-x", "a:b", "a/b", "a b", "a\n", strings.Repeat("a", accounts.MaxNameLength+1)} {
 		_, err := f.leader.CreateUser(t.Context(), f.admin, api.CreateUserRequest{Name: name})
-		requireCode(t, err, api.CodeInvalid)
+		testcluster.RequireCode(t, err, api.CodeInvalid)
 		_, err = f.leader.CreateRepository(t.Context(), f.admin, api.Repository{Name: name})
-		requireCode(t, err, api.CodeInvalid)
+		testcluster.RequireCode(t, err, api.CodeInvalid)
 	}
 	_, err := f.leader.CreateUser(t.Context(), f.admin, api.CreateUserRequest{Name: "Admin"})
-	requireCode(t, err, api.CodeConflict)
+	testcluster.RequireCode(t, err, api.CodeConflict)
 }
 
 func TestTokenCountIsLimited(t *testing.T) {
 	f := newFixture(t)
 	for range accounts.MaxTokensPerUser - 1 {
 		_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{})
-		requireCode(t, err, "")
+		require.NoError(t, err)
 	}
 	_, err := f.leader.CreateToken(t.Context(), f.admin, "admin", api.CreateTokenRequest{})
-	requireCode(t, err, api.CodeTooLarge)
+	testcluster.RequireCode(t, err, api.CodeTooLarge)
 }
 
 func BenchmarkAuthenticate(b *testing.B) {

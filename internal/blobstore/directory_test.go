@@ -8,22 +8,24 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/blobstore"
 )
 
 func openDirectory(t testing.TB, root string) (*blobstore.Directory, string) {
 	t.Helper()
 	store, err := blobstore.OpenDirectory(root)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	id, err := store.GetID(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store, id
 }
 
 func requireNoSpools(t *testing.T, directory string) {
 	t.Helper()
 	entries, err := os.ReadDir(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(entries) > 0 {
 		t.Fatalf("%s still has %v", directory, entries)
 	}
@@ -42,7 +44,7 @@ func TestReopenKeepsIDAndObjectsAndDropsSpools(t *testing.T) {
 	store, id := openDirectory(t, root)
 	object, _ := putRandomObject(t, store, "game", 100)
 	spool, err := store.CreateSpool(object)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer spool.Close()
 
 	reopened, reopenedID := openDirectory(t, root)
@@ -55,7 +57,7 @@ func TestReopenKeepsIDAndObjectsAndDropsSpools(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	root := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(root, "store.json"), []byte(`{"version": 2, "store_id": "x"}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "store.json"), []byte(`{"version": 2, "store_id": "x"}`), 0o600))
 	if _, err := blobstore.OpenDirectory(root); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Fatalf("error is %v, expected one that names the version", err)
 	}
@@ -70,15 +72,15 @@ func BenchmarkPut(b *testing.B) {
 		"hash": func() { sha256.Sum256(content) },
 		"write and fsync": func() {
 			file, err := os.Create(path)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			defer os.Remove(path)
 			defer file.Close()
 			_, err = file.Write(content)
-			requireNoError(b, err)
-			requireNoError(b, file.Sync())
+			require.NoError(b, err)
+			require.NoError(b, file.Sync())
 		},
 		"put": func() {
-			requireNoError(b, blobstore.PutObject(b.Context(), store, "game", object, bytes.NewReader(content)))
+			require.NoError(b, blobstore.PutObject(b.Context(), store, "game", object, bytes.NewReader(content)))
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/blobstore/s3test"
@@ -18,7 +19,7 @@ import (
 func openS3(t *testing.T, config blobstore.S3Config) *blobstore.S3 {
 	t.Helper()
 	store, err := blobstore.OpenS3(config, t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -45,7 +46,7 @@ func checkSharedID(t *testing.T, server *s3test.Server) {
 		starts.Go(func() { ids[index], failures[index] = store.GetID(t.Context()) })
 	}
 	starts.Wait()
-	requireNoError(t, errors.Join(failures...))
+	require.NoError(t, errors.Join(failures...))
 	if ids[0] != ids[1] || ids[0] != ids[2] || ids[0] == ids[3] {
 		t.Fatalf("prefixes %q have ids %q", prefixes, ids)
 	}
@@ -55,19 +56,19 @@ func checkAbandonedUploads(t *testing.T, server *s3test.Server) {
 	config := server.NewConfig("abandoned")
 	store := openS3(t, config)
 	object, _ := generateObject(multipartSize)
-	requireErrorIs(t, blobstore.PutObject(t.Context(), store, "game", object, bytes.NewReader(make([]byte, multipartSize))), blobstore.ErrInvalidContent)
+	require.ErrorIs(t, blobstore.PutObject(t.Context(), store, "game", object, bytes.NewReader(make([]byte, multipartSize))), blobstore.ErrInvalidContent)
 	for _, key := range []string{"abandoned/objects/game/00/crashed", "unrelated/file"} {
 		uploadID, err := server.Client.NewMultipartUpload(t.Context(), config.Bucket, key, minio.PutObjectOptions{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = server.Client.PutObjectPart(t.Context(), config.Bucket, key, uploadID, 1, strings.NewReader("part"), 4, minio.PutObjectPartOptions{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	for _, step := range []struct {
 		cutoffOffset  time.Duration
 		expectedCount int
 	}{{-time.Hour, 0}, {time.Hour, 1}, {time.Hour, 0}} {
 		count, err := store.DeleteAbandonedUploads(t.Context(), time.Now().Add(step.cutoffOffset))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if count != step.expectedCount {
 			t.Fatalf("a cutoff of now + %v aborted %d uploads, expected %d", step.cutoffOffset, count, step.expectedCount)
 		}
@@ -76,30 +77,30 @@ func checkAbandonedUploads(t *testing.T, server *s3test.Server) {
 
 func checkOutage(t *testing.T, server *s3test.Server) {
 	proxy, err := netem.Listen("127.0.0.1:0", server.Address, new(netem.Link), new(netem.Link))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config := server.NewConfig("outage")
 	config.Endpoint = "http://" + proxy.GetAddress()
 	store := openS3(t, config)
 	stored, _ := putRandomObject(t, store, "game", 100)
-	requireNoError(t, proxy.Close())
+	require.NoError(t, proxy.Close())
 
 	if _, err := store.Stat(t.Context(), "game", stored.ID); err == nil || errors.Is(err, blobstore.ErrNotFound) {
 		t.Fatalf("Stat during the outage returned %v", err)
 	}
 	object, content := generateObject(multipartSize)
 	spool, err := store.CreateSpool(object)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer spool.Close()
 	forwarded := spool.NewReader(t.Context())
 	defer forwarded.Close()
 	if err := store.Put(t.Context(), "game", spool, bytes.NewReader(content)); err == nil || spool.GetError() != nil {
 		t.Fatalf("Put during the outage returned %v, and its spool %v", err, spool.GetError())
 	}
-	requireNoError(t, blobstore.VerifyContent(object, forwarded))
+	require.NoError(t, blobstore.VerifyContent(object, forwarded))
 	startedDuringOutage := openS3(t, config)
 
 	proxy, err = netem.Listen(proxy.GetAddress(), server.Address, new(netem.Link), new(netem.Link))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer proxy.Close()
 	requireContent(t, store, "game", stored)
 	requireContent(t, startedDuringOutage, "game", stored)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/blobstore"
 )
 
@@ -23,42 +25,28 @@ func generateObject(size int) (blobstore.Object, []byte) {
 	return blobstore.Object{ID: sha256.Sum256(content), Size: int64(size)}, content
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorIs(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
-	}
-}
-
 func putRandomObject(t *testing.T, store blobstore.Store, namespace string, size int) (blobstore.Object, []byte) {
 	t.Helper()
 	object, content := generateObject(size)
-	requireNoError(t, blobstore.PutObject(t.Context(), store, namespace, object, bytes.NewReader(content)))
+	require.NoError(t, blobstore.PutObject(t.Context(), store, namespace, object, bytes.NewReader(content)))
 	return object, content
 }
 
 func requireContent(t *testing.T, store blobstore.Store, namespace string, object blobstore.Object) {
 	t.Helper()
 	content, size, err := store.Open(t.Context(), namespace, object.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer content.Close()
 	if size != object.Size {
 		t.Fatalf("size is %d, expected %d", size, object.Size)
 	}
-	requireNoError(t, blobstore.VerifyContent(object, content))
+	require.NoError(t, blobstore.VerifyContent(object, content))
 }
 
 func listObjects(t *testing.T, store blobstore.Store, namespace string) (objects []blobstore.Object) {
 	t.Helper()
 	for info, err := range store.List(t.Context(), namespace) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		objects = append(objects, info.Object)
 	}
 	return objects
@@ -84,7 +72,7 @@ func checkRoundTrip(t *testing.T, store blobstore.Store) {
 		object, _ := putRandomObject(t, store, "sizes", size)
 		requireContent(t, store, "sizes", object)
 		info, err := store.Stat(t.Context(), "sizes", object.ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Object != object || info.ModifiedAt.IsZero() {
 			t.Fatalf("Stat returned %+v, expected %+v with a time", info, object)
 		}
@@ -94,9 +82,9 @@ func checkRoundTrip(t *testing.T, store blobstore.Store) {
 func checkRanges(t *testing.T, store blobstore.Store) {
 	object, content := putRandomObject(t, store, "ranges", 3000)
 	reader, _, err := store.Open(t.Context(), "ranges", object.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reader.Close()
-	requireNoError(t, iotest.TestReader(reader, content))
+	require.NoError(t, iotest.TestReader(reader, content))
 }
 
 func checkInvalidContent(t *testing.T, store blobstore.Store) {
@@ -114,14 +102,14 @@ func checkInvalidContent(t *testing.T, store blobstore.Store) {
 			{bytes.NewReader(append(content, 0)), blobstore.ErrInvalidContent},
 			{io.MultiReader(bytes.NewReader(content[:size/2]), iotest.ErrReader(errDisconnected)), errDisconnected},
 		} {
-			requireErrorIs(t, blobstore.PutObject(t.Context(), store, "invalid", object, body.reader), body.expected)
+			require.ErrorIs(t, blobstore.PutObject(t.Context(), store, "invalid", object, body.reader), body.expected)
 			_, err := store.Stat(t.Context(), "invalid", object.ID)
-			requireErrorIs(t, err, blobstore.ErrNotFound)
+			require.ErrorIs(t, err, blobstore.ErrNotFound)
 		}
 	}
 	for _, size := range []int64{-1, blobstore.MaxObjectSize + 1} {
 		_, err := store.CreateSpool(blobstore.Object{Size: size})
-		requireErrorIs(t, err, blobstore.ErrInvalidContent)
+		require.ErrorIs(t, err, blobstore.ErrInvalidContent)
 	}
 }
 
@@ -129,7 +117,7 @@ func checkSpoolReaders(t *testing.T, store blobstore.Store) {
 	const halfSize = 256 << 10
 	object, content := generateObject(2 * halfSize)
 	spool, err := store.CreateSpool(object)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	early, late := spool.NewReader(t.Context()), spool.NewReader(t.Context())
 	defer early.Close()
 	defer late.Close()
@@ -138,18 +126,18 @@ func checkSpoolReaders(t *testing.T, store blobstore.Store) {
 	go func() { result <- store.Put(context.WithoutCancel(t.Context()), "spool", spool, body) }()
 
 	_, err = client.Write(content[:halfSize])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	firstHalf := make([]byte, halfSize)
 	_, err = io.ReadFull(early, firstHalf)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = store.Stat(t.Context(), "spool", object.ID)
-	requireErrorIs(t, err, blobstore.ErrNotFound)
+	require.ErrorIs(t, err, blobstore.ErrNotFound)
 
 	_, err = client.Write(content[halfSize:])
-	requireNoError(t, errors.Join(err, client.Close(), <-result))
+	require.NoError(t, errors.Join(err, client.Close(), <-result))
 	spool.Close()
-	requireNoError(t, blobstore.VerifyContent(object, io.MultiReader(bytes.NewReader(firstHalf), early)))
-	requireNoError(t, blobstore.VerifyContent(object, late))
+	require.NoError(t, blobstore.VerifyContent(object, io.MultiReader(bytes.NewReader(firstHalf), early)))
+	require.NoError(t, blobstore.VerifyContent(object, late))
 }
 
 func checkListing(t *testing.T, store blobstore.Store) {
@@ -170,14 +158,14 @@ func checkListing(t *testing.T, store blobstore.Store) {
 
 func checkMoveAndDelete(t *testing.T, store blobstore.Store) {
 	object, _ := putRandomObject(t, store, "move", 500)
-	requireNoError(t, store.Move(t.Context(), "move", "move@trash", object.ID))
+	require.NoError(t, store.Move(t.Context(), "move", "move@trash", object.ID))
 	requireContent(t, store, "move@trash", object)
-	requireErrorIs(t, store.Move(t.Context(), "move", "move@trash", object.ID), blobstore.ErrNotFound)
+	require.ErrorIs(t, store.Move(t.Context(), "move", "move@trash", object.ID), blobstore.ErrNotFound)
 	for range 2 {
-		requireNoError(t, store.Delete(t.Context(), "move@trash", object.ID))
+		require.NoError(t, store.Delete(t.Context(), "move@trash", object.ID))
 	}
 	_, _, err := store.Open(t.Context(), "move@trash", object.ID)
-	requireErrorIs(t, err, blobstore.ErrNotFound)
+	require.ErrorIs(t, err, blobstore.ErrNotFound)
 }
 
 func checkNamespaceValidation(t *testing.T, store blobstore.Store) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/blobstore"
 )
 
@@ -18,12 +20,12 @@ func TestVerifyingReaderWithholdsTheEndOfACorruptObject(t *testing.T) {
 				return io.NopCloser(iotest.HalfReader(bytes.NewReader(content[offset:]))), nil
 			})
 			reader := blobstore.NewVerifyingReader(object, remote, func() { mismatchCount++ })
-			t.Cleanup(func() { requireNoError(t, reader.Close()) })
+			t.Cleanup(func() { require.NoError(t, reader.Close()) })
 			return reader
 		}
-		requireNoError(t, blobstore.VerifyContent(object, open()))
+		require.NoError(t, blobstore.VerifyContent(object, open()))
 		if size <= 1000 { // It reads three bytes at a time.
-			requireNoError(t, iotest.TestReader(open(), content))
+			require.NoError(t, iotest.TestReader(open(), content))
 		}
 
 		content[0] ^= 1
@@ -31,10 +33,10 @@ func TestVerifyingReaderWithholdsTheEndOfACorruptObject(t *testing.T) {
 		reader := open()
 		for _, whence := range []int{io.SeekEnd, io.SeekStart} {
 			_, err := reader.Seek(0, whence)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		received, err := io.ReadAll(reader)
-		requireErrorIs(t, err, blobstore.ErrInvalidContent)
+		require.ErrorIs(t, err, blobstore.ErrInvalidContent)
 		if len(received) == size || mismatchCount != 1 {
 			t.Fatalf("received %d of %d bytes with %d reported mismatches", len(received), size, mismatchCount)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"causal.example/causal/internal/blobstore"
@@ -16,9 +17,7 @@ import (
 func loadText(t *testing.T, directory, text string) (*config.Config, error) {
 	t.Helper()
 	path := filepath.Join(directory, config.FileName)
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return config.Load(path)
 }
 
@@ -26,16 +25,12 @@ func TestEncodingAndLineEndsDoNotChangeTheResult(t *testing.T) {
 	directory := t.TempDir()
 	const text = "name = \"london\"\nmemory_limit = \"4 GiB\"\n[log]\nlevel = \"warn\"\n"
 	expected, err := loadText(t, directory, text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if expected.MemoryLimit != 4<<30 || expected.HTTP.Listen != "127.0.0.1:7400" || expected.DataDirectory != filepath.Join(directory, "data") {
 		t.Errorf("loaded %+v", expected)
 	}
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for name, variant := range map[string]string{"BOM": "\uFEFF" + text, "CRLF": strings.ReplaceAll(text, "\n", "\r\n"), "UTF-16": utf16} {
 		actual, err := loadText(t, directory, variant)
 		if diff := cmp.Diff(expected, actual); err != nil || diff != "" {
@@ -78,9 +73,7 @@ func TestSavedFileLoadsUnchanged(t *testing.T) {
 	expected.Peer = config.Peer{Listen: "[::1]:1", AuthorityFile: "/a", CertificateFile: "/c", KeyFile: "/k", Seeds: map[string]string{"b": "paris:7410"}}
 	expected.S3 = &blobstore.S3Config{Endpoint: "https://s3.example", Bucket: "assets"}
 	path := filepath.Join(t.TempDir(), config.FileName)
-	if err := expected.Save(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, expected.Save(path))
 	actual, err := config.Load(path)
 	if diff := cmp.Diff(expected, actual); err != nil || diff != "" {
 		t.Errorf("error %v, difference %s", err, diff)

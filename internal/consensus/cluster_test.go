@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/peer"
@@ -59,7 +61,7 @@ func newCluster(t testing.TB, names ...string) *cluster {
 		r.peerConfig.Logger = slog.New(slog.DiscardHandler)
 		for _, seed := range seeds {
 			proxy, err := netem.Listen("127.0.0.1:0", seed.HostPort, c.getLink(name, seed.Name), c.getLink(seed.Name, name))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			t.Cleanup(func() { proxy.Close() })
 			r.peerConfig.AddressOverrides[seed.Name] = proxy.GetAddress()
 		}
@@ -82,7 +84,7 @@ func (c *cluster) formCluster(voterNames ...string) {
 	}
 	founder := c.replicas[voterNames[0]]
 	founder.config.StateMachine = founder.ledger
-	requireNoError(c.t, consensus.Bootstrap(founder.config, members))
+	require.NoError(c.t, consensus.Bootstrap(founder.config, members))
 	c.startReplicas(voterNames...)
 	c.waitUntilReady(voterNames...)
 }
@@ -138,13 +140,13 @@ func (c *cluster) tryStartReplica(name string) error {
 
 func (c *cluster) startReplicas(names ...string) {
 	for _, name := range names {
-		requireNoError(c.t, c.tryStartReplica(name))
+		require.NoError(c.t, c.tryStartReplica(name))
 	}
 }
 
 func (c *cluster) stopReplica(ctx context.Context, name string) {
 	r := c.replicas[name]
-	requireNoError(c.t, errors.Join(r.node.Stop(ctx), r.config.Network.Close()))
+	require.NoError(c.t, errors.Join(r.node.Stop(ctx), r.config.Network.Close()))
 	r.node, r.ledger = nil, r.ledger.cloneDurable()
 }
 
@@ -238,7 +240,7 @@ func (c *cluster) removeMember(callerName, name string) error {
 // that its result names, no refused command, and no command twice.
 func (c *cluster) requireLedger(name string) []uint32 {
 	c.t.Helper()
-	requireNoError(c.t, c.retryRequest(c.getNode(name).ReadBarrier))
+	require.NoError(c.t, c.retryRequest(c.getNode(name).ReadBarrier))
 	checksums, positions := c.replicas[name].ledger.getState().Checksums, map[uint32]uint64{}
 	for i, checksum := range checksums {
 		if positions[checksum] != 0 {
@@ -268,29 +270,15 @@ func (c *cluster) requireEqualLedgers() {
 	}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("got error %v, expected %v", err, expected)
-	}
-}
-
 // reserveAddress returns a loopback address that stays reserved while its replica is down. A socket
 // that is bound with SO_REUSEADDR and never listens keeps the kernel from assigning the port again.
 func reserveAddress(t testing.TB) string {
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { syscall.Close(socket) })
-	requireNoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
-	requireNoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{}))
+	require.NoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	require.NoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{}))
 	address, err := syscall.Getsockname(socket)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return fmt.Sprintf("127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/consensus"
 )
@@ -18,9 +19,9 @@ import (
 func (c *cluster) copyDisk(name string) (restore func()) {
 	r := c.replicas[name]
 	directory, state := filepath.Join(c.t.TempDir(), "copy"), r.ledger.cloneDurable()
-	requireNoError(c.t, os.CopyFS(directory, os.DirFS(r.config.Directory)))
+	require.NoError(c.t, os.CopyFS(directory, os.DirFS(r.config.Directory)))
 	return func() {
-		requireNoError(c.t, errors.Join(os.RemoveAll(r.config.Directory), os.Rename(directory, r.config.Directory)))
+		require.NoError(c.t, errors.Join(os.RemoveAll(r.config.Directory), os.Rename(directory, r.config.Directory)))
 		r.ledger = state
 	}
 }
@@ -29,11 +30,11 @@ func TestDamagedDiskRejoinsFromASnapshot(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(t *testing.T, r *replica, restoreOldCopy func()){
 		"empty": func(t *testing.T, r *replica, _ func()) {
-			requireNoError(t, os.RemoveAll(r.config.Directory))
+			require.NoError(t, os.RemoveAll(r.config.Directory))
 			r.ledger = &ledger{}
 		},
 		"old copy":     func(_ *testing.T, _ *replica, restoreOldCopy func()) { restoreOldCopy() },
-		"missing log":  func(t *testing.T, r *replica, _ func()) { requireNoError(t, os.RemoveAll(r.config.Directory)) },
+		"missing log":  func(t *testing.T, r *replica, _ func()) { require.NoError(t, os.RemoveAll(r.config.Directory)) },
 		"lost state":   func(_ *testing.T, r *replica, _ func()) { r.ledger = &ledger{} },
 		"flipped byte": func(t *testing.T, r *replica, _ func()) { editSegment(t, r, flipMiddleByte) },
 		"truncated log": func(t *testing.T, r *replica, _ func()) {
@@ -78,10 +79,10 @@ func flipMiddleByte(data []byte) []byte {
 // editSegment rewrites the replica's first segment in place.
 func editSegment(t *testing.T, r *replica, edit func([]byte) []byte) {
 	paths, err := filepath.Glob(filepath.Join(r.config.Directory, "*.log"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data, err := os.ReadFile(paths[0])
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(paths[0], edit(data), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], edit(data), 0o600))
 }
 
 func TestOldCopyDoesNotFormAMajorityWithThePeerThatMissedItsWrites(t *testing.T) {
@@ -97,7 +98,7 @@ func TestOldCopyDoesNotFormAMajorityWithThePeerThatMissedItsWrites(t *testing.T)
 	c.startReplicas("b", "c")
 	c.waitUntil("c has given up on a quorum", func() bool { return c.getNode("c").GetStatus().IsCaughtUp })
 	_, err := c.getNode("c").Propose(c.newContext(), c.newCommand())
-	requireError(t, err, consensus.ErrNoQuorum)
+	require.ErrorIs(t, err, consensus.ErrNoQuorum)
 	if c.getNode("b").GetStatus().IsCaughtUp {
 		t.Fatal("the old copy answers clients")
 	}
@@ -138,8 +139,8 @@ func TestDiskFailureStopsOneReplicaAndLosesNothing(t *testing.T) {
 				c.waitUntilReady("b", "c")
 			})
 			_, err := node.Propose(c.newContext(), c.newCommand())
-			requireError(t, err, consensus.ErrNoQuorum)
-			requireError(t, err, failure)
+			require.ErrorIs(t, err, consensus.ErrNoQuorum)
+			require.ErrorIs(t, err, failure)
 			c.crashReplicas("a")
 			isFailing.Store(false)
 			c.startReplicas("a")

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/consensus"
 )
 
@@ -16,7 +18,7 @@ func TestClusterGrowsToFiveVotersAndShrinksToOne(t *testing.T) {
 	c.formCluster("a")
 	c.runLoad([]string{"a"}, func() {
 		for _, name := range []string{"b", "c", "d", "e"} {
-			requireNoError(t, c.addMember("a", c.getMember(name, consensus.RoleVoter)))
+			require.NoError(t, c.addMember("a", c.getMember(name, consensus.RoleVoter)))
 			c.startReplicas(name)
 		}
 		c.waitUntilReady("a", "b", "c", "d", "e")
@@ -42,7 +44,7 @@ func TestReaderTakesRequestsButDoesNotVote(t *testing.T) {
 	c := newCluster(t, "a", "b", "c", "r")
 	c.formCluster("a", "b", "c")
 	reader := c.getMember("r", consensus.RoleReader)
-	requireNoError(t, c.addMember("b", reader))
+	require.NoError(t, c.addMember("b", reader))
 	if members := c.getNode("b").GetStatus().Members; len(members) != 4 || members[3].Member != reader || !members[3].IsLearner {
 		t.Fatalf("members are %+v, expected the reader as a learner", members)
 	}
@@ -58,14 +60,14 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "a", "b", "c")
 	node := c.getNode("a")
-	requireNoError(t, c.addMember("a", c.getMember("b", consensus.RoleVoter)))
-	requireError(t, c.addMember("a", c.getMember("b", consensus.RoleReader)), consensus.ErrInvalidMembership)
-	requireError(t, c.removeMember("a", "z"), consensus.ErrInvalidMembership)
+	require.NoError(t, c.addMember("a", c.getMember("b", consensus.RoleVoter)))
+	require.ErrorIs(t, c.addMember("a", c.getMember("b", consensus.RoleReader)), consensus.ErrInvalidMembership)
+	require.ErrorIs(t, c.removeMember("a", "z"), consensus.ErrInvalidMembership)
 	c.crashReplicas("c")
 	c.waitUntil("c is unreachable", func() bool { return !node.GetStatus().Members[2].IsReachable })
 	c.waitUntilReady("a", "b")
-	requireError(t, c.removeMember("a", "b"), consensus.ErrInvalidMembership)
-	requireNoError(t, c.removeMember("a", "c"))
+	require.ErrorIs(t, c.removeMember("a", "b"), consensus.ErrInvalidMembership)
+	require.NoError(t, c.removeMember("a", "c"))
 }
 
 func TestLearnerIsPromotedOnlyAfterCatchUpSucceeds(t *testing.T) {
@@ -84,7 +86,7 @@ func TestLearnerIsPromotedOnlyAfterCatchUpSucceeds(t *testing.T) {
 		}
 		return ctx.Err()
 	}
-	requireNoError(t, c.addMember("a", c.getMember("b", consensus.RoleVoter)))
+	require.NoError(t, c.addMember("a", c.getMember("b", consensus.RoleVoter)))
 	c.startReplicas("b")
 	c.waitUntil("CatchUp is retried", func() bool { return attemptCount.Load() == 2 })
 	c.commitCommands("a", 10)

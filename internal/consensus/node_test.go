@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/storage"
 )
@@ -26,7 +28,7 @@ func TestSingleReplicaReplaysItsLogAfterACrash(t *testing.T) {
 func TestBootstrapIsExplicitAndHappensOnce(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "a")
-	requireError(t, c.tryStartReplica("a"), storage.ErrUnusable)
+	require.ErrorIs(t, c.tryStartReplica("a"), storage.ErrUnusable)
 	voter := c.getMember("a", consensus.RoleVoter)
 	for _, members := range [][]consensus.Member{
 		nil,
@@ -36,7 +38,7 @@ func TestBootstrapIsExplicitAndHappensOnce(t *testing.T) {
 		{voter, {Name: "b", Address: "b:1", Role: "owner"}},
 		{voter, {Name: "b/c", Address: "b:1", Role: consensus.RoleVoter}},
 	} {
-		requireError(t, consensus.Bootstrap(c.replicas["a"].config, members), consensus.ErrInvalidMembership)
+		require.ErrorIs(t, consensus.Bootstrap(c.replicas["a"].config, members), consensus.ErrInvalidMembership)
 	}
 	c.formCluster("a")
 	c.crashReplicas("a")
@@ -50,7 +52,7 @@ func TestClusterStartsFromARestoredStateMachine(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	restored := c.newCommand()
 	results, err := c.replicas["a"].ledger.Apply(1000, [][]byte{restored})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.outcomes.Store(crc32.ChecksumIEEE(restored), outcome{result: results[0]})
 	c.formCluster("a", "b", "c")
 	c.commitCommands("c", 1)
@@ -62,12 +64,12 @@ func TestFounderTakesNoCommandUntilAMajorityHasJoined(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	founder := c.replicas["a"]
 	founder.config.StateMachine = founder.ledger
-	requireNoError(t, consensus.Bootstrap(founder.config, []consensus.Member{
+	require.NoError(t, consensus.Bootstrap(founder.config, []consensus.Member{
 		c.getMember("a", consensus.RoleVoter), c.getMember("b", consensus.RoleVoter), c.getMember("c", consensus.RoleVoter),
 	}))
 	c.startReplicas("a")
 	_, err := c.getNode("a").Propose(c.newContext(), c.newCommand())
-	requireError(t, err, consensus.ErrNoQuorum)
+	require.ErrorIs(t, err, consensus.ErrNoQuorum)
 	c.startReplicas("b")
 	c.waitUntilReady("a", "b")
 	c.commitCommands("b", 1)
@@ -140,8 +142,8 @@ func TestStopHandsLeadershipOver(t *testing.T) {
 	})
 	c.requireEqualLedgers()
 	_, err := node.Propose(c.newContext(), c.newCommand())
-	requireError(t, err, consensus.ErrNoQuorum)
-	requireError(t, node.ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
+	require.ErrorIs(t, err, consensus.ErrNoQuorum)
+	require.ErrorIs(t, node.ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
 }
 
 func TestCutOffReplicaRefusesAndRecovers(t *testing.T) {
@@ -164,8 +166,8 @@ func TestCutOffReplicaRefusesAndRecovers(t *testing.T) {
 			c.setCuts(victim, cut.isOutgoing, cut.isIncoming)
 			c.waitUntil("the replica reports no quorum", func() bool { return !node.GetStatus().HasQuorum })
 			_, err := node.Propose(c.newContext(), c.newCommand())
-			requireError(t, err, consensus.ErrNoQuorum)
-			requireError(t, node.ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
+			require.ErrorIs(t, err, consensus.ErrNoQuorum)
+			require.ErrorIs(t, node.ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
 			if !node.GetStatus().IsCaughtUp {
 				t.Error("a cut-off replica must keep serving reads")
 			}
@@ -186,15 +188,15 @@ func TestCanceledCommandHasAnUnknownOutcome(t *testing.T) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Millisecond)
 	defer cancel()
 	_, err := c.getNode("a").Propose(ctx, c.newCommand())
-	requireError(t, err, consensus.ErrOutcomeUnknown)
-	requireError(t, err, context.DeadlineExceeded)
+	require.ErrorIs(t, err, consensus.ErrOutcomeUnknown)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
 func TestLargeCommands(t *testing.T) {
 	for size, names := range map[int][]string{consensus.MaxCommandBytes: {"a"}, 5 << 20: {"a", "b", "c"}} {
 		c, last := startCluster(t, names...), names[len(names)-1]
 		_, err := c.getNode(last).Propose(c.newContext(), make([]byte, consensus.MaxCommandBytes+1))
-		requireError(t, err, consensus.ErrCommandTooLarge)
+		require.ErrorIs(t, err, consensus.ErrCommandTooLarge)
 		ctx := c.newContext()
 		c.waitUntil("the command commits", func() bool {
 			command := make([]byte, size)

@@ -6,15 +6,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/datadir"
 )
 
 func TestDirectoryHasOneHolderAtATime(t *testing.T) {
 	root := t.TempDir()
 	first, err := datadir.Open(root)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if _, err := datadir.Open(root); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("second Open = %v, expected an in-use error", err)
 	}
@@ -28,9 +28,7 @@ func TestDirectoryHasOneHolderAtATime(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	root := t.TempDir()
-	if err := os.WriteFile(filepath.Join(root, "FORMAT"), []byte("2\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(filepath.Join(root, "FORMAT"), []byte("2\n"), 0o600))
 	if _, err := datadir.Open(root); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("Open = %v, expected a version error", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // A child process holds copies of all sockets from its fork until its exec.
@@ -23,15 +25,11 @@ func TestReservedPortsCanBeBoundWhileOtherProgramsStart(t *testing.T) {
 	}
 	for range 20 {
 		ports, guard, err := ReservePorts(0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		// The range stays reserved, since a child may inherit the next listener too.
 		t.Cleanup(func() { guard.Close() })
 		listener, err := net.Listen("tcp", ports.getAddress(PortCount-1))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		listener.Close()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
@@ -40,9 +41,7 @@ type replica struct {
 
 func newReplica(t testing.TB) *replica {
 	store, err := state.Open("state", state.Options{FS: vfs.NewMem()})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	r := &replica{t: t, store: store}
 	r.Feed = New(state.NewDatabase(store, r))
 	t.Cleanup(func() { r.Close(); _ = store.Close() })
@@ -88,9 +87,7 @@ func (r *replica) setHolder(scope, holder string, paths ...string) {
 
 func (r *replica) writeSnapshot() *bytes.Buffer {
 	var snapshot bytes.Buffer
-	if err := r.store.Read(func(view *state.View) error { _, err := view.WriteTo(&snapshot); return err }); err != nil {
-		r.t.Fatal(err)
-	}
+	require.NoError(r.t, r.store.Read(func(view *state.View) error { _, err := view.WriteTo(&snapshot); return err }))
 	return &snapshot
 }
 
@@ -99,24 +96,18 @@ func (r *replica) installSnapshotOf(source *replica) {
 	if err == nil {
 		err = staged.Install()
 	}
-	if err != nil {
-		r.t.Fatal(err)
-	}
+	require.NoError(r.t, err)
 }
 
 func (r *replica) getChanges(query Query) api.Changes {
 	query.Repository = testRepository
 	changes, _, err := r.GetChanges(r.t.Context(), query)
-	if err != nil {
-		r.t.Fatal(err)
-	}
+	require.NoError(r.t, err)
 	var runs []string
 	for _, run := range changes.Records {
 		runs = append(runs, string(run.Text))
 	}
-	if err := json.Unmarshal([]byte("["+strings.Join(runs, ",")+"]"), &changes.Envelope.Records); err != nil {
-		r.t.Fatal(err)
-	}
+	require.NoError(r.t, json.Unmarshal([]byte("["+strings.Join(runs, ",")+"]"), &changes.Envelope.Records))
 	return changes.Envelope
 }
 
@@ -327,9 +318,7 @@ func TestACursorFromBeforeARestoreResetsTheView(t *testing.T) {
 	backup := original.writeSnapshot()
 	original.setHolder(api.DefaultScope, "bob", "Lost")
 	oldCursor := original.getChanges(Query{}).Cursor
-	if err := restored.store.Restore(backup, 0); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, restored.store.Restore(backup, 0))
 	restored.setHolder(api.DefaultScope, "carol", "C")
 	restored.setHolder(api.DefaultScope, "carol", "D")
 

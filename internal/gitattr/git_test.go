@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/gitattr"
 )
@@ -79,23 +81,17 @@ func parseGitState(text string) gitattr.State {
 func TestLookupAgreesWithGitCheckAttr(t *testing.T) {
 	directory := t.TempDir()
 	runGit(t, directory, "", "init", "--quiet")
-	if err := os.MkdirAll(filepath.Join(directory, "dir", "sub"), 0o755); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "dir", "sub"), 0o755))
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		var files []gitattr.File
 		for _, prefix := range []string{"", "dir/", "dir/sub/"} {
 			file := gitattr.File{Path: prefix + gitattr.FileName, Content: generateAttributes(random)}
-			if err := os.WriteFile(filepath.Join(directory, file.Path), file.Content, 0o644); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, os.WriteFile(filepath.Join(directory, file.Path), file.Content, 0o644))
 			files = append(files, file)
 		}
 		matcher, err := gitattr.NewMatcher(files)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		var input strings.Builder
 		const pathCount, fieldsPerPath = 200, 9
 		for range pathCount {

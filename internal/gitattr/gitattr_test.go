@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"causal.example/causal/internal/filekey"
@@ -16,9 +17,7 @@ import (
 func parseRoot(t testing.TB, content string) *gitattr.Matcher {
 	t.Helper()
 	matcher, err := gitattr.NewMatcher([]gitattr.File{{Path: gitattr.FileName, Content: []byte(content)}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return matcher
 }
 
@@ -49,9 +48,7 @@ func TestEncodingsLineEndsAndTypingGiveTheSameRules(t *testing.T) {
 	const clean = "*.umap lockable\nCaf\u00e9.psd binary\n"
 	encodeUTF16 := func(order unicode.Endianness) string {
 		encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, "\n", "\r\n"))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return encoded
 	}
 	for _, content := range []string{

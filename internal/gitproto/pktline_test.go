@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // encodePackets encodes each line as a packet, except for the special packets.
@@ -56,9 +58,7 @@ func TestSidebandSplitsAndReassemblesLargeData(t *testing.T) {
 	stream = append(AppendSideband(stream, BandData, expectedData), FlushPacket...)
 
 	var data, messages bytes.Buffer
-	if err := NewReader(bytes.NewReader(stream)).CopySideband(&data, &messages); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, NewReader(bytes.NewReader(stream)).CopySideband(&data, &messages))
 	if !bytes.Equal(data.Bytes(), expectedData) || messages.String() != "hello\n" {
 		t.Errorf("got %d data bytes and messages %q", data.Len(), messages.String())
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/oid"
 )
 
@@ -31,9 +33,7 @@ func encodeSamplePush() []byte {
 func TestReadPushRequestParsesShallowLinesCommandsAndOptions(t *testing.T) {
 	source := bytes.NewReader(encodeSamplePush())
 	request, err := ReadPushRequest(source)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expectedCommands := []Command{{"refs/heads/main", firstID, secondID}, {"refs/tags/v1", firstID, oid.Zero}}
 	if !slices.Equal(request.Commands, expectedCommands) || !slices.Equal(request.Options, []string{"scope=release", "unlock"}) {
 		t.Errorf("request = %+v", request)
@@ -104,9 +104,7 @@ func TestReportHasOneLinePerRefAndNoControlCharacters(t *testing.T) {
 		Messages: []string{"path \x1b[2J\rx\nsecond line\n"},
 	})
 	var status, messages bytes.Buffer
-	if err := NewReader(bytes.NewReader(reply)).CopySideband(&status, &messages); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, NewReader(bytes.NewReader(reply)).CopySideband(&status, &messages))
 	expectedStatus := encodePackets("unpack ok\n", "ok refs/heads/a\n", "ng refs/heads/b locked\n", FlushPacket)
 	if !bytes.Equal(status.Bytes(), expectedStatus) {
 		t.Errorf("status = %q, expected %q", status.Bytes(), expectedStatus)

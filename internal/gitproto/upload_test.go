@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/reflist"
 )
@@ -70,9 +72,7 @@ func TestListRefsHonorsItsArguments(t *testing.T) {
 		{emptyListing, []string{"symrefs"}, nil},
 	} {
 		request, err := ParseUploadRequest(encodeCommand("ls-refs", test.arguments...), true)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		actual := encodeReply(request.ListRefs.NewReply(test.listing))
 		if expected := encodePackets(append(test.expected, FlushPacket)...); !bytes.Equal(actual, expected) {
 			t.Errorf("ls-refs %q:\n%q\nexpected:\n%q", test.arguments, actual, expected)

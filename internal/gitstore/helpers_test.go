@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/gitstore/object"
 	"causal.example/causal/internal/gitstore/pack"
 	"causal.example/causal/internal/oid"
@@ -65,9 +67,7 @@ func (d gitDirectory) try(input string, arguments ...string) (string, error) {
 func (d gitDirectory) run(t testing.TB, input string, arguments ...string) string {
 	t.Helper()
 	output, err := d.try(input, arguments...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return output
 }
 
@@ -162,9 +162,7 @@ func generateHistory(t testing.TB, seed uint64, commitCount, wideEntryCount int)
 func receivePack(t testing.TB, repository *Repository, data []byte) {
 	t.Helper()
 	incoming, err := repository.Receive(t.Context(), bytes.NewReader(data))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer incoming.Discard()
 	mustSucceed(incoming.Commit())
 }

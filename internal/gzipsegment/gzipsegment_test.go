@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
@@ -16,17 +17,11 @@ func TestSegmentsConcatenateToAValidStream(t *testing.T) {
 		for range rapid.IntRange(0, 5).Draw(t, "segmentCount") {
 			text := bytes.Repeat(rapid.SliceOf(rapid.Byte()).Draw(t, "text"), rapid.IntRange(0, 3000).Draw(t, "repeatCount"))
 			expected.Write(text)
-			if err := writer.WriteSegment(Compress(text)); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, writer.WriteSegment(Compress(text)))
 		}
-		if err := writer.Close(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, writer.Close())
 		reader, err := gzip.NewReader(&stream)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		// ReadAll also verifies the checksum and the size in the trailer.
 		actual, err := io.ReadAll(reader)
 		if err != nil || !bytes.Equal(actual, expected.Bytes()) {
@@ -42,9 +37,7 @@ func TestASegmentIsReadableBeforeTheNextOneArrives(t *testing.T) {
 	go func() { _ = NewWriter(destination).WriteSegment(Compress([]byte(expected))) }()
 
 	reader, err := gzip.NewReader(source)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(reader, actual); err != nil || string(actual) != expected {
 		t.Errorf("read %q, %v; expected %q", actual, err, expected)

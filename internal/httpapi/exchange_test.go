@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/gitproto"
@@ -19,9 +21,7 @@ import (
 func TestAFullGateQueuesThenRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newGate("clone", 1, time.Minute)
-		if err := gate.enter(t.Context()); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, gate.enter(t.Context()))
 		if err := gate.enter(t.Context()); api.GetCode(err) != api.CodeUnavailable {
 			t.Errorf("enter() at a full gate = %v, expected unavailable", err)
 		}
@@ -45,7 +45,7 @@ func TestKeepalivesStartOnlyAfterTheBodyStopsArriving(t *testing.T) {
 		stop := startKeepalives(call, keepaliveInterval)
 		time.AfterFunc(10*keepaliveInterval+time.Second, func() { _, _ = io.WriteString(client, "PACK") })
 		_, err := io.CopyN(io.Discard, call, 4)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		time.Sleep(3 * keepaliveInterval)
 		stop()
 		time.Sleep(2 * keepaliveInterval)

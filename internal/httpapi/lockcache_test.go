@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/state"
 )
@@ -43,9 +45,7 @@ func (s *lockSet) replaceLock(index int) {
 func writeArrays(t testing.TB, acceptEncoding string, arrays ...lockArray) *httptest.ResponseRecorder {
 	recorder, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 	request.Header.Set("Accept-Encoding", acceptEncoding)
-	if err := (&Handler{gates: newGates()}).writeLockList(newExchange(recorder, request, dialectLFS), "", arrays...); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, (&Handler{gates: newGates()}).writeLockList(newExchange(recorder, request, dialectLFS), "", arrays...))
 	return recorder
 }
 

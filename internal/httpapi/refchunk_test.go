@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/gitproto"
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/reflist"
@@ -30,9 +32,7 @@ func generateRefs(count int, random *rand.ChaCha8) []gitproto.Ref {
 func writeAdvertisement(t testing.TB, handler *Handler, reply gitproto.RefReply, acceptEncoding string) ([]*refChunk, []byte) {
 	recorder, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 	request.Header.Set("Accept-Encoding", acceptEncoding)
-	if err := handler.writeRefReply(newExchange(recorder, request, dialectGit), reply); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, handler.writeRefReply(newExchange(recorder, request, dialectGit), reply))
 	var chunks []*refChunk
 	for run := range reply.Runs {
 		chunks = append(chunks, handler.refChunks.getChunk("", reply.Format, run))

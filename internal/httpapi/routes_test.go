@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
@@ -26,9 +28,7 @@ var (
 // readDocumentedRoutes returns the access that the reference promises for each pattern.
 func readDocumentedRoutes(t *testing.T) map[string]string {
 	reference, err := os.ReadFile("../../docs/api.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	roots := strings.NewReplacer("{G}", gitRoot, "{L}", lfsRoot, "{R}", repositoryRoot)
 	accessByPattern := map[string]string{}
 	for _, row := range documentedRoutePattern.FindAllStringSubmatch(string(reference), -1) {
@@ -60,14 +60,14 @@ var accessOrder = []string{"none", "user", "read", "write", "admin", "cluster"}
 func createCallers(t *testing.T, cluster *testcluster.Cluster, repository *testcluster.Repository) []testCaller {
 	admin, otherAdmin := repository.NewClient("admin", "a"), cluster.NewRepository().NewClient("admin", "a")
 	for user, role := range map[string]api.Role{"alice": api.RoleAdmin, "bob": api.RoleWrite, "carol": api.RoleRead} {
-		requireSuccess(t, admin.SetRole(t.Context(), user, role))
+		require.NoError(t, admin.SetRole(t.Context(), user, role))
 	}
 	_, err := admin.CreateUser(t.Context(), api.CreateUserRequest{Name: "dave"})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	token, err := admin.CreateToken(t.Context(), "dave", api.CreateTokenRequest{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, user := range []string{"alice", "bob", "carol", "dave"} {
-		requireSuccess(t, otherAdmin.SetRole(t.Context(), user, api.RoleAdmin))
+		require.NoError(t, otherAdmin.SetRole(t.Context(), user, api.RoleAdmin))
 	}
 	return []testCaller{
 		{"", "", "none"}, {"admin", token.Secret, "none"}, {"dave", token.Secret, "user"}, {"carol", cluster.Tokens["carol"], "read"},
@@ -75,21 +75,14 @@ func createCallers(t *testing.T, cluster *testcluster.Cluster, repository *testc
 	}
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (c testCaller) fetchStatus(t *testing.T, method, url, body string) int {
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if c.name != "" {
 		request.SetBasicAuth(c.name, c.token)
 	}
 	response, err := http.DefaultClient.Do(request)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	return response.StatusCode
 }

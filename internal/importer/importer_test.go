@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/importer"
@@ -102,9 +104,7 @@ func TestImportWithALostLFSObjectChangesNoRefUnlessAllowed(t *testing.T) {
 	// The object turns up later. Only its upload tells the server to keep it.
 	admin := repository.NewClient("admin", "a")
 	found := client.Object{OID: fmt.Sprintf("%x", sha256.Sum256([]byte("g0"))), Size: 2}
-	if err := admin.UploadObject(t.Context(), found, strings.NewReader("g0")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, admin.UploadObject(t.Context(), found, strings.NewReader("g0")))
 	if _, err := admin.CollectGarbage(t.Context(), api.GCRequest{GraceSeconds: new(uint32(0))}); err != nil {
 		t.Fatal(err)
 	}

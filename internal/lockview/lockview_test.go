@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 )
 
@@ -20,17 +22,13 @@ func mustApply(t *testing.T, store *Store, changes api.Changes, currentAt time.T
 	if err == nil {
 		err = store.ApplyChanges(scope, checkpoint.Cursor, changes, currentAt)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }
 
 func mustRead(t *testing.T, store *Store) View {
 	t.Helper()
 	view, err := store.ReadView(scope)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return view
 }
 
@@ -62,13 +60,9 @@ func TestTornViewNeverSkipsChanges(t *testing.T) {
 	mustApply(t, store, newChanges("first", 1, api.StateHeld), time.Now())
 	mustApply(t, store, newChanges("second", 2, api.StateHeld), time.Now())
 	content, err := os.ReadFile(store.getViewPath(scope))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for length := range content {
-		if err := os.WriteFile(store.getViewPath(scope), content[:length], 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(store.getViewPath(scope), content[:length], 0o600))
 		checkpoint, err := store.ReadCheckpoint(scope)
 		view := mustRead(t, store)
 		recordCount, _ := strconv.Atoi(view.Cursor)
@@ -87,9 +81,7 @@ func TestCompactionBoundsTheFile(t *testing.T) {
 			changes.Records = append(changes.Records, api.Record{Path: fmt.Sprint("hot-", index), Version: version})
 		}
 		mustApply(t, store, changes, time.Now())
-		if err := store.CompactView(scope); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, store.CompactView(scope))
 	}
 	if view := mustRead(t, store); len(view.Records) != batchCount+fileCount || view.Records["hot-0"].Version != batchCount {
 		t.Fatalf("the view has %d records, with hot-0 at %+v", len(view.Records), view.Records["hot-0"])
@@ -103,9 +95,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	store := NewStore(t.TempDir())
 	mustApply(t, store, newChanges("map", 1, api.StateHeld), time.Now())
 	for path, content := range map[string]string{store.getViewPath(scope): "[]\n{\"version\":2}\n", store.getLedgerPath(): `{"version":2}`} {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	}
 	_, viewError := store.ReadView(scope)
 	for _, err := range []error{viewError, store.ApplyChanges(scope, "", api.Changes{}, time.Now()), store.UpdateLedger(func(*Ledger) {})} {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/oid"
@@ -25,20 +27,14 @@ func TestProblemsNameTheReplicasThatDiffer(t *testing.T) {
 }
 
 func TestChainCheckFindsGapsWrongHeadsAndAbsentRevisions(t *testing.T) {
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	store, err := state.Open(t.TempDir(), state.Options{})
-	requireNoError(err)
+	require.NoError(t, err)
 	defer store.Close()
 	git, err := gitstore.Open(gitstore.Config{Directory: t.TempDir()})
-	requireNoError(err)
+	require.NoError(t, err)
 	defer git.Close()
 	repository, err := git.OpenRepository("game")
-	requireNoError(err)
+	require.NoError(t, err)
 
 	revision := oid.ID{1}
 	command, err := store.Evaluate(func(txn *state.Txn) error {
@@ -55,12 +51,12 @@ func TestChainCheckFindsGapsWrongHeadsAndAbsentRevisions(t *testing.T) {
 		putChain(state.FileID{Key: "intact"}, second, first, second)
 		return nil
 	})
-	requireNoError(err)
+	require.NoError(t, err)
 	_, err = store.Apply(1, [][]byte{command})
-	requireNoError(err)
+	require.NoError(t, err)
 
 	check := replicaCheck{absentLinks: map[string][]oid.ID{}}
-	requireNoError(store.Read(func(view *state.View) error {
+	require.NoError(t, store.Read(func(view *state.View) error {
 		for file := range view.ScanFiles("game", "default", "") {
 			check.checkChain(view, repository, file)
 		}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/netem"
 )
 
@@ -17,14 +19,10 @@ import (
 func connectThroughProxy(t testing.TB, forward, backward *netem.Link) (client, server net.Conn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer listener.Close()
 	proxy, err := netem.Listen("127.0.0.1:0", listener.Addr().String(), forward, backward)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { proxy.Close() })
 	if client, err = net.Dial("tcp", proxy.GetAddress()); err != nil {
 		t.Fatal(err)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/state"
@@ -18,11 +20,11 @@ func TestSmallPushesReachAReplicaThroughTheLogAlone(t *testing.T) {
 	var tip oid.ID
 	for range 20 {
 		tip = cluster.a.pushSmall(mainRef, tip)
-		requireEqual(t, "tip at c", cluster.c.getServedTip(mainRef), tip)
+		require.Equal(t, tip, cluster.c.getServedTip(mainRef), "tip at c")
 	}
-	requireNoError(t, cluster.c.trimOutbox(t.Context()))
-	requireEqual(t, "outbox length", cluster.c.countOutboxPacks(), 0)
-	requireEqual(t, "unflushed bytes", cluster.c.getGit().GetBufferedBytes(), 0)
+	require.NoError(t, cluster.c.trimOutbox(t.Context()))
+	require.Equal(t, 0, cluster.c.countOutboxPacks(), "outbox length")
+	require.Equal(t, int64(0), cluster.c.getGit().GetBufferedBytes(), "unflushed bytes")
 }
 
 func TestReplicateGitReturnsAtAMajority(t *testing.T) {
@@ -31,41 +33,41 @@ func TestReplicateGitReturnsAtAMajority(t *testing.T) {
 	// b lacks the parent too, although it is named as a have.
 	parent, _ := cluster.a.createCommit(oid.Zero)
 	tip, _ := cluster.a.createCommit(parent)
-	requireNoError(t, cluster.a.ReplicateGit(t.Context(), testRepository, []oid.ID{tip}, []oid.ID{parent}))
+	require.NoError(t, cluster.a.ReplicateGit(t.Context(), testRepository, []oid.ID{tip}, []oid.ID{parent}))
 	for _, replica := range []*testReplica{cluster.a, cluster.b} {
-		requireEqual(t, "history is present", replica.getGit().HasObject(tip) && replica.getGit().HasObject(parent), true)
-		requireEqual(t, "unflushed bytes", replica.getGit().GetBufferedBytes(), 0)
+		require.True(t, replica.getGit().HasObject(tip) && replica.getGit().HasObject(parent), "history is present")
+		require.Equal(t, int64(0), replica.getGit().GetBufferedBytes(), "unflushed bytes")
 	}
 
 	cluster.b.isCutOff.Store(true)
 	cluster.c.isCutOff.Store(true)
 	next, _ := cluster.a.createCommit(tip)
-	requireErrorIs(t, cluster.a.ReplicateGit(t.Context(), testRepository, []oid.ID{next}, []oid.ID{tip}), ErrUnavailable)
+	require.ErrorIs(t, cluster.a.ReplicateGit(t.Context(), testRepository, []oid.ID{next}, []oid.ID{tip}), ErrUnavailable)
 }
 
 func TestAReplicaThatMissedALargePushServesItsLastTipAndKeepsLaterPacks(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	first := cluster.a.pushSmall(mainRef, oid.Zero)
-	requireEqual(t, "tip at c", cluster.c.getServedTip(mainRef), first)
+	require.Equal(t, first, cluster.c.getServedTip(mainRef), "tip at c")
 	cluster.c.isCutOff.Store(true)
 	large, _ := cluster.a.createCommit(first)
-	requireNoError(t, cluster.a.ReplicateGit(t.Context(), testRepository, []oid.ID{large}, []oid.ID{first}))
+	require.NoError(t, cluster.a.ReplicateGit(t.Context(), testRepository, []oid.ID{large}, []oid.ID{first}))
 	cluster.a.setRef(mainRef, large, nil)
 	cluster.a.setRef("refs/heads/new", large, nil)
 	last := cluster.a.pushSmall(mainRef, large)
 	side := cluster.a.pushSmall("refs/heads/side", first)
 
-	requireEqual(t, "tip of main", cluster.c.getServedTip(mainRef), first)
-	requireEqual(t, "tip of the new branch", cluster.c.getServedTip("refs/heads/new"), oid.Zero)
-	requireEqual(t, "tip of the unaffected branch", cluster.c.getServedTip("refs/heads/side"), side)
-	requireErrorIs(t, cluster.c.EnsureObjects(t.Context(), testRepository, last), ErrUnavailable)
-	requireNoError(t, cluster.c.trimOutbox(t.Context()))
-	requireEqual(t, "outbox length", cluster.c.countOutboxPacks(), 2)
+	require.Equal(t, first, cluster.c.getServedTip(mainRef), "tip of main")
+	require.Equal(t, oid.Zero, cluster.c.getServedTip("refs/heads/new"), "tip of the new branch")
+	require.Equal(t, side, cluster.c.getServedTip("refs/heads/side"), "tip of the unaffected branch")
+	require.ErrorIs(t, cluster.c.EnsureObjects(t.Context(), testRepository, last), ErrUnavailable)
+	require.NoError(t, cluster.c.trimOutbox(t.Context()))
+	require.Equal(t, 2, cluster.c.countOutboxPacks(), "outbox length")
 
 	cluster.c.isCutOff.Store(false)
-	requireEqual(t, "tip of main", cluster.c.getServedTip(mainRef), last)
-	requireNoError(t, cluster.c.trimOutbox(t.Context()))
-	requireEqual(t, "outbox length", cluster.c.countOutboxPacks(), 0)
+	require.Equal(t, last, cluster.c.getServedTip(mainRef), "tip of main")
+	require.NoError(t, cluster.c.trimOutbox(t.Context()))
+	require.Equal(t, 0, cluster.c.countOutboxPacks(), "outbox length")
 }
 
 func TestRepairFetchesRetiredTipsInTheBackground(t *testing.T) {
@@ -78,19 +80,19 @@ func TestRepairFetchesRetiredTipsInTheBackground(t *testing.T) {
 	})
 	waitUntil(t, "c has both commits", func() bool { return cluster.c.getGit().HasObject(retired) && cluster.c.getGit().HasObject(tip) })
 
-	requireNoError(t, cluster.c.SyncRefMirror(t.Context(), testRepository))
+	require.NoError(t, cluster.c.SyncRefMirror(t.Context(), testRepository))
 	mirrored, err := cluster.c.getGit().ReadRefs()
-	requireNoError(t, err)
-	requireEqual(t, "mirror", [2]gitstore.Ref(mirrored), [2]gitstore.Ref{{Name: RetiredPrefix + retired.String(), ID: retired}, {Name: mainRef, ID: tip}})
-	requireEqual(t, "advertised retired tip", cluster.c.getServedTip(RetiredPrefix+retired.String()), oid.Zero)
+	require.NoError(t, err)
+	require.Equal(t, [2]gitstore.Ref{{Name: RetiredPrefix + retired.String(), ID: retired}, {Name: mainRef, ID: tip}}, [2]gitstore.Ref(mirrored), "mirror")
+	require.Equal(t, oid.Zero, cluster.c.getServedTip(RetiredPrefix+retired.String()), "advertised retired tip")
 }
 
 func TestEnsureObjectsTellsAnUnknownObjectFromUnreachablePeers(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
-	requireNoError(t, cluster.b.EnsureObjects(t.Context(), testRepository, oid.Zero))
-	requireErrorIs(t, cluster.b.EnsureObjects(t.Context(), testRepository, oid.ID{1}), gitstore.ErrMissingObject)
+	require.NoError(t, cluster.b.EnsureObjects(t.Context(), testRepository, oid.Zero))
+	require.ErrorIs(t, cluster.b.EnsureObjects(t.Context(), testRepository, oid.ID{1}), gitstore.ErrMissingObject)
 	cluster.a.isCutOff.Store(true) // The leader.
-	requireErrorIs(t, cluster.b.EnsureObjects(t.Context(), testRepository, oid.ID{1}), ErrUnavailable)
+	require.ErrorIs(t, cluster.b.EnsureObjects(t.Context(), testRepository, oid.ID{1}), ErrUnavailable)
 }
 
 func TestSnapshotHookStoresObjectsDurablyOrFails(t *testing.T) {
@@ -98,10 +100,10 @@ func TestSnapshotHookStoresObjectsDurablyOrFails(t *testing.T) {
 	tip, _ := cluster.a.createCommit(oid.Zero)
 	roots := map[string][]oid.ID{testRepository: {tip, {1}}} // Nobody has the second.
 	cluster.a.isCutOff.Store(true)
-	requireErrorIs(t, cluster.c.fetchSnapshotObjects(t.Context(), roots), ErrUnavailable)
+	require.ErrorIs(t, cluster.c.fetchSnapshotObjects(t.Context(), roots), ErrUnavailable)
 	cluster.a.isCutOff.Store(false)
-	requireNoError(t, cluster.c.fetchSnapshotObjects(t.Context(), roots))
-	requireEqual(t, "tip is durable", cluster.c.getGit().HasObject(tip) && cluster.c.getGit().GetBufferedBytes() == 0, true)
+	require.NoError(t, cluster.c.fetchSnapshotObjects(t.Context(), roots))
+	require.True(t, cluster.c.getGit().HasObject(tip) && cluster.c.getGit().GetBufferedBytes() == 0, "tip is durable")
 }
 
 func TestRefListsAreImmutableAndOrdered(t *testing.T) {
@@ -111,18 +113,18 @@ func TestRefListsAreImmutableAndOrdered(t *testing.T) {
 		cluster.a.setRef(name, tip, nil)
 	}
 	before, err := cluster.b.ListServableRefs(t.Context(), testRepository)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.a.setRef("refs/heads/a", oid.Zero, nil)
 	after, err := cluster.b.ListServableRefs(t.Context(), testRepository)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for expected, list := range map[string]*RefList{"[refs/heads/a refs/heads/main refs/heads/z]": before, "[refs/heads/main refs/heads/z]": after} {
 		var names []string
 		for ref := range list.ListPrefix("refs/heads/") {
 			names = append(names, ref.Name)
 		}
-		requireEqual(t, "branches", fmt.Sprint(names), expected)
+		require.Equal(t, expected, fmt.Sprint(names), "branches")
 	}
-	requireEqual(t, "ref count", len(slices.Collect(after.All())), 3)
+	require.Equal(t, 3, len(slices.Collect(after.All())), "ref count")
 }
 
 // BenchmarkListServableRefs lists 120,000 refs after one of them has changed.
@@ -140,6 +142,6 @@ func BenchmarkListServableRefs(b *testing.B) {
 		b.StopTimer()
 		cluster.a.setRef(mainRef, tips[index%2], nil)
 		b.StartTimer()
-		requireEqual(b, "tip", cluster.a.getServedTip(mainRef), tips[index%2])
+		require.Equal(b, tips[index%2], cluster.a.getServedTip(mainRef), "tip")
 	}
 }

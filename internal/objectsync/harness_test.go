@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/consensus"
@@ -85,27 +86,6 @@ func (s *faultyStore) Put(ctx context.Context, namespace string, spool *blobstor
 	return s.Directory.Put(ctx, namespace, spool, body)
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorIs(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
-	}
-}
-
-func requireEqual[T comparable](t testing.TB, description string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", description, actual, expected)
-	}
-}
-
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
@@ -127,7 +107,7 @@ func newTestCluster(t testing.TB, storeNames string) *testCluster {
 	for index, name := range []string{"a", "b", "c"} {
 		if stores[storeNames[index]] == nil {
 			store, err := blobstore.OpenDirectory(t.TempDir())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			stores[storeNames[index]] = store
 		}
 		cluster.replicas = append(cluster.replicas, cluster.newReplica(name, peers, stores[storeNames[index]]))
@@ -136,10 +116,10 @@ func newTestCluster(t testing.TB, storeNames string) *testCluster {
 	cluster.a.update(func(txn *state.Txn) { testKeys.Settings().Put(txn, state.Repository{Name: testRepository}) })
 	for _, replica := range cluster.replicas {
 		replica.Start(replica)
-		t.Cleanup(func() { requireNoError(t, replica.Close()) })
+		t.Cleanup(func() { require.NoError(t, replica.Close()) })
 	}
 	for _, replica := range cluster.replicas {
-		requireNoError(t, replica.refreshStoreIDs(t.Context()))
+		require.NoError(t, replica.refreshStoreIDs(t.Context()))
 	}
 	return cluster
 }
@@ -151,20 +131,20 @@ func (c *testCluster) newReplica(name string, peers *peertest.Cluster, store *bl
 		logger = slog.Default().With("test", t.Name(), "at", name)
 	}
 	stateStore, err := state.Open(filepath.Join(directory, "state"), state.Options{CacheSize: 1 << 20, MemTableSize: 4 << 20, Logger: logger})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	git, err := gitstore.Open(gitstore.Config{Directory: filepath.Join(directory, "git"), Logger: logger})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, errors.Join(git.Close(), stateStore.Close())) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(git.Close(), stateStore.Close())) })
 	peerConfig := peers.NewConfig(name)
 	peerConfig.Logger = logger
 	network := peers.ListenWithConfig(peerConfig)
 	replica := &testReplica{cluster: c, name: name, store: &faultyStore{Directory: store}, inbound: new(netem.Link)}
 	proxy, err := netem.Listen("127.0.0.1:0", network.GetAddress().HostPort, replica.inbound, new(netem.Link))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = proxy.Close() })
 	replica.address = proxy.GetAddress()
 	replica.Service, err = New(Config{Name: name, Directory: directory, State: stateStore, Git: git, LFS: replica.store, Network: network, Logger: logger})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return replica
 }
 
@@ -217,7 +197,7 @@ func (r *testReplica) update(write func(*state.Txn)) {
 		write(txn)
 		return nil
 	})
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 }
 
 // testObject is an LFS object with its content.
@@ -238,7 +218,7 @@ func (r *testReplica) upload(object testObject) error {
 
 // waitForLateForwards returns when the transfers that outlive this replica's uploads have ended.
 func (r *testReplica) waitForLateForwards() {
-	requireNoError(r.cluster.t, r.lateForwardSlots.Acquire(r.cluster.t.Context(), maxLateForwardCount))
+	require.NoError(r.cluster.t, r.lateForwardSlots.Acquire(r.cluster.t.Context(), maxLateForwardCount))
 	r.lateForwardSlots.Release(maxLateForwardCount)
 }
 
@@ -247,7 +227,7 @@ func (c *testCluster) storeObject(holders ...*testReplica) testObject {
 	c.t.Helper()
 	object := generateObject(1000)
 	for _, holder := range holders {
-		requireNoError(c.t, blobstore.PutObject(c.t.Context(), holder.store, testRepository, object.Object, bytes.NewReader(object.content)))
+		require.NoError(c.t, blobstore.PutObject(c.t.Context(), holder.store, testRepository, object.Object, bytes.NewReader(object.content)))
 	}
 	return object
 }
@@ -271,21 +251,21 @@ func (c *testCluster) countValidCopies(object testObject) int {
 
 func (r *testReplica) confirm(objects ...blobstore.Object) ([]blobstore.Object, error) {
 	gcEpoch, err := r.readGCEpoch(testRepository)
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 	return r.ConfirmLFS(r.cluster.t.Context(), testRepository, gcEpoch, objects)
 }
 
 func flipByte(t *testing.T, path string) {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content[len(content)/2] ^= 1
-	requireNoError(t, renameio.WriteFile(path, content, 0o600)) // Repair would replace a file that is briefly absent.
+	require.NoError(t, renameio.WriteFile(path, content, 0o600)) // Repair would replace a file that is briefly absent.
 }
 
 func (r *testReplica) getGit() *gitstore.Repository {
 	repository, err := r.GetRepository(testRepository)
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 	return repository
 }
 
@@ -297,20 +277,20 @@ func (r *testReplica) createCommit(parent oid.ID) (oid.ID, []byte) {
 	incoming := r.getGit().NewIncoming()
 	defer incoming.Discard()
 	blob, err := incoming.WriteObject(object.TypeBlob, []byte(rand.Text()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tree, parentLine := oid.Zero, ""
 	if !parent.IsZero() {
 		tree, err = incoming.GetTree(parent)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		parentLine = fmt.Sprintf("parent %s\n", parent)
 	}
 	tree, err = incoming.EditTree(tree, []gitstore.File{{Path: blob.String(), Entry: gitstore.Entry{Mode: object.ModeFile, ID: blob}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const signature = "alice <alice@example.com> 1700000000 +0000"
 	commit, err := incoming.WriteObject(object.TypeCommit, fmt.Appendf(nil, "tree %s\n%sauthor %s\ncommitter %s\n\nAdd a file\n", tree, parentLine, signature, signature))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	pack, err := incoming.BuildThinPack(t.Context(), []oid.ID{commit}, 1<<20)
-	requireNoError(t, errors.Join(err, incoming.Commit()))
+	require.NoError(t, errors.Join(err, incoming.Commit()))
 	return commit, pack
 }
 
@@ -338,14 +318,14 @@ func (r *testReplica) pushSmall(name string, parent oid.ID) oid.ID {
 func (r *testReplica) getServedTip(name string) oid.ID {
 	r.cluster.t.Helper()
 	list, err := r.ListServableRefs(r.cluster.t.Context(), testRepository)
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 	ref, _ := list.Get(name)
 	return ref.ID
 }
 
 func (r *testReplica) countOutboxPacks() (packCount int) {
 	r.cluster.a.update(func(txn *state.Txn) { testKeys.LastEdit().Put(txn, state.Marker{}) }) // Views show a trim after the next command.
-	requireNoError(r.cluster.t, r.config.State.Read(func(view *state.View) error {
+	require.NoError(r.cluster.t, r.config.State.Read(func(view *state.View) error {
 		packCount = len(slices.Collect(view.ScanOutbox(0)))
 		return nil
 	}))

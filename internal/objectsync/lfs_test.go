@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/state"
 )
@@ -18,8 +20,8 @@ func TestUploadReturnsAtAMajorityAndTheSlowReplicaFollows(t *testing.T) {
 	cluster.c.inbound.SetCut(true)
 	objects := []testObject{generateObject(0), generateObject(1000), generateObject(maxUploadLead + 16<<20)}
 	for _, object := range objects {
-		requireNoError(t, cluster.a.upload(object))
-		requireEqual(t, "copy count", cluster.countValidCopies(object), 2)
+		require.NoError(t, cluster.a.upload(object))
+		require.Equal(t, 2, cluster.countValidCopies(object), "copy count")
 	}
 	cluster.c.inbound.SetCut(false)
 	cluster.a.recordObjects(objects...)
@@ -33,9 +35,9 @@ func TestUploadWithoutASecondCopyIsNotAcknowledged(t *testing.T) {
 	cluster.b.store.isDown.Store(true)
 	cluster.c.store.isDown.Store(true)
 	object := generateObject(1000)
-	requireErrorIs(t, cluster.a.upload(object), ErrUnavailable)
+	require.ErrorIs(t, cluster.a.upload(object), ErrUnavailable)
 	_, err := cluster.a.confirm(object.Object)
-	requireErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, ErrUnavailable)
 }
 
 func TestUploadSucceedsThroughPeersWhileTheLocalStoreIsDown(t *testing.T) {
@@ -43,20 +45,20 @@ func TestUploadSucceedsThroughPeersWhileTheLocalStoreIsDown(t *testing.T) {
 	cluster.a.store.isDown.Store(true)
 	object := generateObject(1000)
 	isNeeded, err := cluster.a.ListNeededUploads(t.Context(), testRepository, []blobstore.Object{object.Object})
-	requireNoError(t, err)
-	requireEqual(t, "isNeeded", isNeeded[0], true)
-	requireNoError(t, cluster.a.upload(object))
-	requireEqual(t, "copies at b and c", cluster.b.hasValidCopy(object) && cluster.c.hasValidCopy(object), true)
+	require.NoError(t, err)
+	require.True(t, isNeeded[0], "isNeeded")
+	require.NoError(t, cluster.a.upload(object))
+	require.True(t, cluster.b.hasValidCopy(object) && cluster.c.hasValidCopy(object), "copies at b and c")
 }
 
 func TestInvalidUploadIsStoredNowhere(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object := generateObject(1 << 20)
 	object.content[0] ^= 1
-	requireErrorIs(t, cluster.a.upload(object), blobstore.ErrInvalidContent)
+	require.ErrorIs(t, cluster.a.upload(object), blobstore.ErrInvalidContent)
 	missing, err := cluster.b.confirm(object.Object)
-	requireNoError(t, err)
-	requireEqual(t, "missing count", len(missing), 1)
+	require.NoError(t, err)
+	require.Equal(t, 1, len(missing), "missing count")
 }
 
 // A client must not finish sending long before the majority has the bytes, and a
@@ -71,49 +73,49 @@ func TestUploadIsPacedByTheMajorityUntilTheReplicaIsCutOff(t *testing.T) {
 	go func() { result <- cluster.a.UploadLFS(t.Context(), testRepository, object.Object, body) }()
 	waitUntil(t, "the client is ahead", func() bool { return body.byteCount.Load() >= maxUploadLead })
 	time.Sleep(300 * time.Millisecond)
-	requireEqual(t, "the whole body was read", body.byteCount.Load() == object.Size, false)
+	require.False(t, body.byteCount.Load() == object.Size, "the whole body was read")
 	cluster.a.isCutOff.Store(true)
-	requireNoError(t, <-result)
-	requireEqual(t, "copy at a", cluster.a.hasValidCopy(object), true)
+	require.NoError(t, <-result)
+	require.True(t, cluster.a.hasValidCopy(object), "copy at a")
 }
 
 func TestConfirmAfterUploadAsksNoPeerUntilAHolderIsLostOrTheEpochRises(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	cluster.c.isCutOff.Store(true)
 	object := generateObject(1000)
-	requireNoError(t, cluster.a.upload(object))
+	require.NoError(t, cluster.a.upload(object))
 	requireAsksPeer := func(description string, asked *testReplica, expected bool) {
 		t.Helper()
 		before := asked.store.statCount.Load()
 		missing, err := cluster.a.confirm(object.Object)
-		requireNoError(t, err)
-		requireEqual(t, "missing count", len(missing), 0)
-		requireEqual(t, description, asked.store.statCount.Load() > before, expected)
+		require.NoError(t, err)
+		require.Equal(t, 0, len(missing), "missing count")
+		require.Equal(t, expected, asked.store.statCount.Load() > before, description)
 	}
 	requireAsksPeer("b asked after the upload", cluster.b, false)
 	cluster.a.update(func(txn *state.Txn) { testKeys.GCEpoch().Put(txn, state.Marker{}) })
 	requireAsksPeer("b asked in a new epoch", cluster.b, true)
-	requireNoError(t, cluster.b.store.Delete(t.Context(), testRepository, object.ID))
-	requireNoError(t, cluster.b.CatchUp(t.Context()))
+	require.NoError(t, cluster.b.store.Delete(t.Context(), testRepository, object.ID))
+	require.NoError(t, cluster.b.CatchUp(t.Context()))
 	requireAsksPeer("b asked after it rejoined", cluster.b, true)
-	requireEqual(t, "copy at b", cluster.b.hasValidCopy(object), true)
+	require.True(t, cluster.b.hasValidCopy(object), "copy at b")
 	cluster.c.isCutOff.Store(false)
 	cluster.b.isCutOff.Store(true)
 	requireAsksPeer("c asked after the loss of b", cluster.c, true)
-	requireEqual(t, "copy at c", cluster.c.hasValidCopy(object), true)
+	require.True(t, cluster.c.hasValidCopy(object), "copy at c")
 }
 
 func TestConfirmCopiesAnUploadMadeWhileCutOffAndReportsMissingObjects(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object, absent := generateObject(1000), generateObject(10).Object
 	cluster.c.isCutOff.Store(true)
-	requireNoError(t, cluster.c.upload(object))
+	require.NoError(t, cluster.c.upload(object))
 	_, err := cluster.c.confirm(object.Object)
-	requireErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, ErrUnavailable)
 	missing, err := cluster.c.ConfirmLocalLFS(t.Context(), testRepository, []blobstore.Object{object.Object, absent})
-	requireNoError(t, err)
-	requireEqual(t, "only the absent object is missing", slices.Equal(missing, []blobstore.Object{absent}), true)
-	requireEqual(t, "copy count", cluster.countValidCopies(object), 1)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(missing, []blobstore.Object{absent}), "only the absent object is missing")
+	require.Equal(t, 1, cluster.countValidCopies(object), "copy count")
 
 	cluster.c.isCutOff.Store(false)
 	expected := []blobstore.Object{{ID: object.ID, Size: object.Size + 1}}
@@ -121,28 +123,28 @@ func TestConfirmCopiesAnUploadMadeWhileCutOffAndReportsMissingObjects(t *testing
 		expected = append(expected, generateObject(10).Object)
 	}
 	missing, err = cluster.c.confirm(append(slices.Clone(expected), object.Object)...)
-	requireNoError(t, err)
-	requireEqual(t, "the missing objects are as expected", slices.Equal(missing, expected), true)
-	requireEqual(t, "a majority has it", cluster.countValidCopies(object) >= 2, true)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(missing, expected), "the missing objects are as expected")
+	require.True(t, cluster.countValidCopies(object) >= 2, "a majority has it")
 }
 
 func TestASharedStoreCountsOnce(t *testing.T) {
 	cluster := startTestCluster(t, "xxy")
 	cluster.c.isCutOff.Store(true)
 	object := generateObject(1000)
-	requireErrorIs(t, cluster.a.upload(object), ErrUnavailable)
+	require.ErrorIs(t, cluster.a.upload(object), ErrUnavailable)
 	_, err := cluster.a.confirm(object.Object)
-	requireErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, ErrUnavailable)
 	cluster.c.isCutOff.Store(false)
 	_, err = cluster.a.confirm(object.Object)
-	requireNoError(t, err)
-	requireEqual(t, "copy at c", cluster.c.hasValidCopy(object), true)
+	require.NoError(t, err)
+	require.True(t, cluster.c.hasValidCopy(object), "copy at c")
 }
 
 func TestOneStoreForAllVotersIsItsOwnMajority(t *testing.T) {
 	cluster := startTestCluster(t, "xxx")
 	cluster.c.isCutOff.Store(true)
-	requireNoError(t, cluster.a.upload(generateObject(1000)))
+	require.NoError(t, cluster.a.upload(generateObject(1000)))
 	waitUntil(t, "a restart would remember all three stores", func() bool {
 		reloaded, err := loadNotesFile(cluster.a.config.Directory)
 		return err == nil && len(storeIDTable{reloaded}.listSharing("a")) == 3
@@ -165,31 +167,31 @@ func TestObjectThatAPeerLosesDuringAReadIsUnavailable(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object := cluster.storeObject(cluster.b)
 	content, _, err := cluster.a.OpenLFS(t.Context(), testRepository, object.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer content.Close()
-	requireNoError(t, os.Remove(cluster.b.store.GetPath(testRepository, object.ID)))
+	require.NoError(t, os.Remove(cluster.b.store.GetPath(testRepository, object.ID)))
 	_, err = io.ReadAll(content)
-	requireErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, ErrUnavailable)
 }
 
 func TestDownloadReadsThroughAndRepairs(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object, absent := cluster.storeObject(cluster.b), generateObject(10)
 	sizes, err := cluster.a.StatLFS(t.Context(), testRepository, []blobstore.ID{absent.ID, object.ID})
-	requireNoError(t, err)
-	requireEqual(t, "sizes", [2]int64(sizes), [2]int64{unknownSize, object.Size})
+	require.NoError(t, err)
+	require.Equal(t, [2]int64{unknownSize, object.Size}, [2]int64(sizes), "sizes")
 	content, err := cluster.a.download(object.ID, 300)
-	requireNoError(t, err)
-	requireEqual(t, "the range is right", bytes.Equal(content, object.content[300:]), true)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, object.content[300:]), "the range is right")
 	_, err = cluster.a.download(absent.ID, 0)
-	requireErrorIs(t, err, blobstore.ErrNotFound)
+	require.ErrorIs(t, err, blobstore.ErrNotFound)
 
 	cluster.a.recordObjects(object)
 	waitUntil(t, "all replicas have a recorded object", func() bool { return cluster.countValidCopies(object) == 3 })
-	requireNoError(t, os.Truncate(cluster.a.store.GetPath(testRepository, object.ID), 10))
+	require.NoError(t, os.Truncate(cluster.a.store.GetPath(testRepository, object.ID), 10))
 	content, err = cluster.a.download(object.ID, 0)
-	requireNoError(t, err)
-	requireEqual(t, "the content is right", bytes.Equal(content, object.content), true)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, object.content), "the content is right")
 	waitUntil(t, "the truncated copy is repaired", func() bool { return cluster.a.hasValidCopy(object) })
 }
 
@@ -210,10 +212,10 @@ func TestAClientCanRestoreAnObjectThatAllReplicasLost(t *testing.T) {
 	lost, remote := generateObject(1000), cluster.storeObject(cluster.b)
 	cluster.a.recordObjects(lost, remote)
 	_, err := cluster.a.download(lost.ID, 0)
-	requireErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, ErrUnavailable)
 	isNeeded, err := cluster.a.ListNeededUploads(t.Context(), testRepository, []blobstore.Object{lost.Object, remote.Object})
-	requireNoError(t, err)
-	requireEqual(t, "isNeeded", [2]bool(isNeeded), [2]bool{true, false})
+	require.NoError(t, err)
+	require.Equal(t, [2]bool{true, false}, [2]bool(isNeeded), "isNeeded")
 }
 
 func TestCatchUpCopiesObjectsWithTooFewCopiesBeforeItReturns(t *testing.T) {
@@ -225,11 +227,11 @@ func TestCatchUpCopiesObjectsWithTooFewCopiesBeforeItReturns(t *testing.T) {
 	cluster.a.recordObjects(append(objects, generateObject(10))...) // Nobody has the last one.
 	cluster.b.isCutOff.Store(true)
 	for _, object := range objects {
-		requireNoError(t, cluster.c.store.Delete(t.Context(), testRepository, object.ID))
+		require.NoError(t, cluster.c.store.Delete(t.Context(), testRepository, object.ID))
 	}
-	requireNoError(t, cluster.c.CatchUp(t.Context()))
+	require.NoError(t, cluster.c.CatchUp(t.Context()))
 	for _, object := range objects {
-		requireEqual(t, "copy at c", cluster.c.hasValidCopy(object), true)
+		require.True(t, cluster.c.hasValidCopy(object), "copy at c")
 	}
 }
 
@@ -242,12 +244,12 @@ func TestScanFindsAbsentObjectsAcrossBatches(t *testing.T) {
 		objects, expected[object.Object] = append(objects, object), true
 	}
 	cluster.a.recordObjects(objects...)
-	requireNoError(t, cluster.a.scanAbsentLFS(t.Context(), testRepository, func(absent []blobstore.Object) error {
+	require.NoError(t, cluster.a.scanAbsentLFS(t.Context(), testRepository, func(absent []blobstore.Object) error {
 		for _, object := range absent {
-			requireEqual(t, "the object is expected once", expected[object], true)
+			require.True(t, expected[object], "the object is expected once")
 			delete(expected, object)
 		}
 		return nil
 	}))
-	requireEqual(t, "unreported count", len(expected), 0)
+	require.Equal(t, 0, len(expected), "unreported count")
 }

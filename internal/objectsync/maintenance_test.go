@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/blobstore"
 	"causal.example/causal/internal/oid"
@@ -17,7 +19,7 @@ import (
 func (r *testReplica) collect(gracePeriod time.Duration) api.ReplicaCollection {
 	r.cluster.t.Helper()
 	report, err := r.CollectGarbage(r.cluster.t.Context(), gracePeriod)
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 	return report
 }
 
@@ -27,7 +29,7 @@ func TestCollectionDeletesOnlyOldUnreferencedObjects(t *testing.T) {
 	garbage, recorded, provisional, leased := cluster.storeObject(a), cluster.storeObject(a), cluster.storeObject(a), cluster.storeObject(a)
 	a.recordObjects(recorded)
 	_, err := a.ListNeededUploads(t.Context(), testRepository, []blobstore.Object{leased.Object})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	retired := a.pushSmall(mainRef, oid.Zero)
 	a.update(func(txn *state.Txn) { testKeys.RetiredTip(retired).Put(txn, retired) })
 	tip := a.pushSmall(mainRef, oid.Zero)
@@ -37,32 +39,32 @@ func TestCollectionDeletesOnlyOldUnreferencedObjects(t *testing.T) {
 		return Roots{Git: []oid.ID{provisionalCommit}, LFS: []blobstore.ID{provisional.ID}}, nil
 	})
 
-	requireEqual(t, "report within the grace period", a.collect(time.Hour), api.ReplicaCollection{Name: "a"})
-	requireEqual(t, "report", a.collect(0), api.ReplicaCollection{Name: "a", GitObjectCount: 3, LFSObjectCount: 1, LFSByteCount: garbage.Size})
-	requireEqual(t, "garbage remains", a.hasValidCopy(garbage) || a.getGit().HasObject(lostCommit), false)
+	require.Equal(t, api.ReplicaCollection{Name: "a"}, a.collect(time.Hour), "report within the grace period")
+	require.Equal(t, api.ReplicaCollection{Name: "a", GitObjectCount: 3, LFSObjectCount: 1, LFSByteCount: garbage.Size}, a.collect(0), "report")
+	require.False(t, a.hasValidCopy(garbage) || a.getGit().HasObject(lostCommit), "garbage remains")
 	for _, object := range []testObject{recorded, provisional, leased} {
-		requireEqual(t, "a referenced LFS object remains", a.hasValidCopy(object), true)
+		require.True(t, a.hasValidCopy(object), "a referenced LFS object remains")
 	}
 	for _, commit := range []oid.ID{retired, tip, provisionalCommit} {
-		requireEqual(t, "a referenced commit remains", a.getGit().HasObject(commit), true)
+		require.True(t, a.getGit().HasObject(commit), "a referenced commit remains")
 	}
 }
 
 func TestScheduledCollectionSparesTheUploadsOfAnImport(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object := cluster.storeObject(cluster.a)
-	requireNoError(t, os.Chtimes(cluster.a.store.GetPath(testRepository, object.ID), time.Time{}, time.Now().Add(-2*DefaultGracePeriod)))
+	require.NoError(t, os.Chtimes(cluster.a.store.GetPath(testRepository, object.ID), time.Time{}, time.Now().Add(-2*DefaultGracePeriod)))
 	collectWhenDue := func() {
 		cluster.a.updateNotes(func(next *notes) { next.NextCollection = time.Time{} })
-		requireNoError(t, cluster.a.collectGarbageIfDue(t.Context()))
+		require.NoError(t, cluster.a.collectGarbageIfDue(t.Context()))
 	}
 	collectWhenDue()
-	requireEqual(t, "the upload to a repository without refs remains", cluster.a.hasValidCopy(object), true)
+	require.True(t, cluster.a.hasValidCopy(object), "the upload to a repository without refs remains")
 	cluster.a.pushSmall(mainRef, oid.Zero)
-	requireNoError(t, cluster.a.collectGarbageIfDue(t.Context()))
-	requireEqual(t, "the upload remains until the next collection", cluster.a.hasValidCopy(object), true)
+	require.NoError(t, cluster.a.collectGarbageIfDue(t.Context()))
+	require.True(t, cluster.a.hasValidCopy(object), "the upload remains until the next collection")
 	collectWhenDue()
-	requireEqual(t, "the upload remains", cluster.a.hasValidCopy(object), false)
+	require.False(t, cluster.a.hasValidCopy(object), "the upload remains")
 }
 
 // evaluatePush confirms object at r, and returns the command that would record it.
@@ -73,7 +75,7 @@ func (r *testReplica) evaluatePush(object testObject) (command []byte, isMissing
 		testKeys.LFSObject(object.ID).Put(txn, state.LFSObject{OID: object.ID, Size: object.Size})
 		return err
 	})
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 	return command, isMissing
 }
 
@@ -82,28 +84,28 @@ func TestAPushThatCommitsDuringACollectionOfASharedStoreKeepsItsObject(t *testin
 	object := cluster.storeObject(cluster.a)
 	command, _ := cluster.b.evaluatePush(object)
 	cluster.a.beforePropose.Store(new(func() {
-		requireEqual(t, "the object is in place before the epoch rises", cluster.a.hasValidCopy(object), false)
+		require.False(t, cluster.a.hasValidCopy(object), "the object is in place before the epoch rises")
 		result, err := cluster.b.Propose(t.Context(), command)
-		requireNoError(t, err)
-		requireEqual(t, "the push has a conflict", result == state.ResultConflict, false)
+		require.NoError(t, err)
+		require.False(t, result == state.ResultConflict, "the push has a conflict")
 	}))
-	requireEqual(t, "deleted count", cluster.a.collect(0).LFSObjectCount, 0)
-	requireEqual(t, "the object is in place", cluster.a.hasValidCopy(object), true)
+	require.Equal(t, 0, cluster.a.collect(0).LFSObjectCount, "deleted count")
+	require.True(t, cluster.a.hasValidCopy(object), "the object is in place")
 }
 
 func TestAPushThatCommitsAfterACollectionMustConfirmAgain(t *testing.T) {
 	cluster := startTestCluster(t, "xxx")
 	object := generateObject(1000)
-	requireNoError(t, cluster.b.upload(object))
+	require.NoError(t, cluster.b.upload(object))
 	cluster.b.waitForLateForwards() // One could store the object again after the collection.
 	command, isMissing := cluster.b.evaluatePush(object)
-	requireEqual(t, "isMissing", isMissing, false)
-	requireEqual(t, "deleted count", cluster.a.collect(0).LFSObjectCount, 1)
+	require.False(t, isMissing, "isMissing")
+	require.Equal(t, 1, cluster.a.collect(0).LFSObjectCount, "deleted count")
 	result, err := cluster.b.Propose(t.Context(), command)
-	requireNoError(t, err)
-	requireEqual(t, "result", result, state.ResultConflict)
+	require.NoError(t, err)
+	require.Equal(t, uint64(state.ResultConflict), result, "result")
 	_, isMissing = cluster.b.evaluatePush(object)
-	requireEqual(t, "isMissing", isMissing, true)
+	require.True(t, isMissing, "isMissing")
 }
 
 func TestAFailedCollectionRestoresItsTrash(t *testing.T) {
@@ -120,10 +122,10 @@ func TestAnObjectInTheTrashOfADeadCollectorIsRecovered(t *testing.T) {
 	cluster := startTestCluster(t, "xxx")
 	object := cluster.storeObject(cluster.a)
 	command, _ := cluster.b.evaluatePush(object)
-	requireNoError(t, cluster.a.Close())
-	requireNoError(t, cluster.a.store.Move(t.Context(), testRepository, formatTrashNamespace(testRepository, "a"), object.ID))
+	require.NoError(t, cluster.a.Close())
+	require.NoError(t, cluster.a.store.Move(t.Context(), testRepository, formatTrashNamespace(testRepository, "a"), object.ID))
 	_, err := cluster.b.Propose(t.Context(), command)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitUntil(t, "the object is back", func() bool { return cluster.b.hasValidCopy(object) })
 }
 
@@ -132,43 +134,43 @@ func TestRecoveryFromTheTrashSurvivesTheCollectorsLateDelete(t *testing.T) {
 	cluster := startTestCluster(t, "xxx")
 	a, object := cluster.a, cluster.storeObject(cluster.a)
 	a.collectMutex.Lock()
-	requireNoError(t, a.store.Move(t.Context(), testRepository, formatTrashNamespace(testRepository, "a"), object.ID))
-	requireEqual(t, "b restores the object", cluster.b.restoreFromTrash(t.Context(), testRepository, object.ID), true)
-	requireNoError(t, a.store.Delete(t.Context(), testRepository, object.ID))
+	require.NoError(t, a.store.Move(t.Context(), testRepository, formatTrashNamespace(testRepository, "a"), object.ID))
+	require.True(t, cluster.b.restoreFromTrash(t.Context(), testRepository, object.ID), "b restores the object")
+	require.NoError(t, a.store.Delete(t.Context(), testRepository, object.ID))
 	a.collectMutex.Unlock()
 	a.recordObjects(object)
 	a.collect(0)
-	requireEqual(t, "the object is in place", a.hasValidCopy(object), true)
+	require.True(t, a.hasValidCopy(object), "the object is in place")
 }
 
 func TestStoreThatAnotherClusterHasUsedIsNotCollected(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	a, object := cluster.a, cluster.storeObject(cluster.a)
 	cluster.id.Store(1)
-	requireNoError(t, a.markStoreUsed(t.Context()))
+	require.NoError(t, a.markStoreUsed(t.Context()))
 	otherMarker, _ := a.buildUserMarker()
 	cluster.id.Store(2)
-	requireNoError(t, a.markStoreUsed(t.Context()))
+	require.NoError(t, a.markStoreUsed(t.Context()))
 
 	path := a.store.GetPath(usersNamespace, otherMarker.ID)
 	_, err := a.CollectGarbage(t.Context(), 0)
 	if err == nil || !strings.Contains(err.Error(), path[strings.LastIndex(path, "objects/"):]) || !a.hasValidCopy(object) {
 		t.Fatalf("error is %v, expected one that names %s, and no deletion", err, path)
 	}
-	requireNoError(t, os.Remove(path))
-	requireEqual(t, "deleted count", a.collect(0).LFSObjectCount, 1)
+	require.NoError(t, os.Remove(path))
+	require.Equal(t, 1, a.collect(0).LFSObjectCount, "deleted count")
 }
 
 func TestCollectionOfASharedStoreRespectsProvisionalPushesOfItsOtherUsers(t *testing.T) {
 	cluster := startTestCluster(t, "xxy")
 	object := cluster.storeObject(cluster.b)
 	cluster.b.SetExtraRoots(func(string) (Roots, error) { return Roots{LFS: []blobstore.ID{object.ID}}, nil })
-	requireEqual(t, "deleted count", cluster.a.collect(0).LFSObjectCount, 0)
+	require.Equal(t, 0, cluster.a.collect(0).LFSObjectCount, "deleted count")
 	cluster.b.isCutOff.Store(true)
 	if _, err := cluster.a.CollectGarbage(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "replica b") {
 		t.Fatalf("error is %v, expected one that names replica b", err)
 	}
-	requireEqual(t, "the object remains", cluster.b.hasValidCopy(object), true)
+	require.True(t, cluster.b.hasValidCopy(object), "the object remains")
 }
 
 func TestReplicaDoesNotConfirmGitObjectsThatARunningPruneDrops(t *testing.T) {
@@ -179,17 +181,17 @@ func TestReplicaDoesNotConfirmGitObjectsThatARunningPruneDrops(t *testing.T) {
 	replicate := func(ctx context.Context) error {
 		return cluster.a.ReplicateGit(ctx, testRepository, []oid.ID{tip}, []oid.ID{base})
 	}
-	requireNoError(t, replicate(t.Context()))
+	require.NoError(t, replicate(t.Context()))
 	// The extra roots are read between the raise of the epoch and the prune.
 	cluster.b.SetExtraRoots(func(string) (Roots, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()
-		requireErrorIs(t, replicate(ctx), ErrUnavailable)
+		require.ErrorIs(t, replicate(ctx), ErrUnavailable)
 		return Roots{}, nil
 	})
-	requireEqual(t, "pruned count", cluster.b.collect(0).GitObjectCount, 3)
-	requireNoError(t, replicate(t.Context()))
-	requireEqual(t, "b has the commit", cluster.b.getGit().HasObject(tip), true)
+	require.Equal(t, 3, cluster.b.collect(0).GitObjectCount, "pruned count")
+	require.NoError(t, replicate(t.Context()))
+	require.True(t, cluster.b.getGit().HasObject(tip), "b has the commit")
 }
 
 func TestCheckReplacesCorruptObjectsAndReportsLostOnes(t *testing.T) {
@@ -198,9 +200,9 @@ func TestCheckReplacesCorruptObjectsAndReportsLostOnes(t *testing.T) {
 	damaged, lost := cluster.storeObject(cluster.replicas...), cluster.storeObject(cluster.replicas...)
 	cluster.a.recordObjects(damaged, lost)
 	tip := cluster.a.pushSmall(mainRef, cluster.a.pushSmall(mainRef, oid.Zero))
-	requireEqual(t, "tip", c.getServedTip(mainRef), tip)
-	requireNoError(t, c.trimOutbox(t.Context()))
-	requireNoError(t, c.getGit().Repack(t.Context()))
+	require.Equal(t, tip, c.getServedTip(mainRef), "tip")
+	require.NoError(t, c.trimOutbox(t.Context()))
+	require.NoError(t, c.getGit().Repack(t.Context()))
 	packs, _ := filepath.Glob(filepath.Join(c.getGit().GetDirectory(), "objects", "pack", "*.pack"))
 	flipByte(t, packs[0])
 	flipByte(t, c.store.GetPath(testRepository, damaged.ID))
@@ -209,16 +211,16 @@ func TestCheckReplacesCorruptObjectsAndReportsLostOnes(t *testing.T) {
 	}
 
 	report, err := c.CheckObjects(t.Context(), testRepository, true)
-	requireNoError(t, err)
-	requireEqual(t, "corrupt count", report.CorruptCount, 3)
+	require.NoError(t, err)
+	require.Equal(t, 3, report.CorruptCount, "corrupt count")
 	if len(report.Problems) != 1 || !strings.Contains(report.Problems[0], lost.ID.String()) {
 		t.Fatalf("problems are %q, expected one about %s", report.Problems, lost.ID)
 	}
-	requireEqual(t, "the LFS object is replaced", c.hasValidCopy(damaged), true)
+	require.True(t, c.hasValidCopy(damaged), "the LFS object is replaced")
 	_, err = c.getGit().ReadCommit(tip)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = os.Stat(c.store.GetPath(formatCorruptNamespace(testRepository), lost.ID))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestBackgroundScrubResumesWhereItStopped(t *testing.T) {
@@ -232,21 +234,21 @@ func TestBackgroundScrubResumesWhereItStopped(t *testing.T) {
 	flipByte(t, cluster.a.store.GetPath(testRepository, high.ID))
 	scrubFrom := func(repository string, id blobstore.ID) {
 		cluster.a.updateNotes(func(next *notes) { next.NextScrub, next.ScrubRepository, next.ScrubbedID = time.Time{}, repository, id })
-		requireNoError(t, cluster.a.scrubIfDue(t.Context()))
+		require.NoError(t, cluster.a.scrubIfDue(t.Context()))
 	}
 	scrubFrom(testRepository, low.ID)
-	requireEqual(t, "valid copies", [2]bool{cluster.a.hasValidCopy(low), cluster.a.hasValidCopy(high)}, [2]bool{false, true})
-	requireEqual(t, "the next scrub is scheduled", cluster.a.notes.get().NextScrub.After(time.Now()), true)
+	require.Equal(t, [2]bool{false, true}, [2]bool{cluster.a.hasValidCopy(low), cluster.a.hasValidCopy(high)}, "valid copies")
+	require.True(t, cluster.a.notes.get().NextScrub.After(time.Now()), "the next scrub is scheduled")
 	scrubFrom("", low.ID)
-	requireEqual(t, "valid copy", cluster.a.hasValidCopy(low), true)
+	require.True(t, cluster.a.hasValidCopy(low), "valid copy")
 }
 
 // A collection holds mutexes that the background jobs, and so Close, wait for.
 func TestCloseCancelsARequestedCollection(t *testing.T) {
 	a := startTestCluster(t, "xyz").a
 	repository, err := a.openGitRepository(testRepository)
-	requireNoError(t, err)
-	requireNoError(t, repository.pruneSlot.Acquire(t.Context(), 1)) // The collection cannot finish.
+	require.NoError(t, err)
+	require.NoError(t, repository.pruneSlot.Acquire(t.Context(), 1)) // The collection cannot finish.
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	result := make(chan error, 1)
@@ -254,6 +256,6 @@ func TestCloseCancelsARequestedCollection(t *testing.T) {
 		_, err := a.CollectGarbage(ctx, 0)
 		result <- err
 	}()
-	requireNoError(t, a.Close())
-	requireErrorIs(t, <-result, context.Canceled)
+	require.NoError(t, a.Close())
+	require.ErrorIs(t, <-result, context.Canceled)
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/peer"
 	"causal.example/causal/internal/peer/peertest"
 )
@@ -27,13 +29,9 @@ func TestRaftStreamNamesBothEnds(t *testing.T) {
 	cluster := peertest.NewCluster(t)
 	a, b := cluster.Listen("a"), cluster.Listen("b")
 	outgoing, err := a.DialRaft(t.Context(), b.GetAddress())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	incoming, err := b.RaftListener().Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer incoming.Close()
 	if dialed, dialer := peer.GetRemoteName(outgoing), peer.GetRemoteName(incoming); dialed != "b" || dialer != "a" {
 		t.Errorf("remote names are %q and %q, expected b and a", dialed, dialer)
@@ -72,9 +70,7 @@ func TestCallsAndBulkRequestsUseSeparateProtocols(t *testing.T) {
 		t.Errorf("Call = %q, %v", callReply, err)
 	}
 	response, err := a.Do(t.Context(), b.GetAddress(), http.MethodPut, "/protocol", strings.NewReader("bytes"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if bulkReply, err := io.ReadAll(response.Body); err != nil || string(bulkReply) != `"HTTP/1.1 a"` {
 		t.Errorf("Do = %s, %v", bulkReply, err)

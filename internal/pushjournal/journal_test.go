@@ -10,21 +10,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/pushjournal"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openJournal(t *testing.T, directory string, expectedIDs ...string) *pushjournal.Journal {
 	t.Helper()
 	journal, err := pushjournal.Open(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var ids []string
 	for _, entry := range journal.List() {
 		ids = append(ids, entry.ID)
@@ -50,11 +45,11 @@ func TestEntriesKeepTheirOrderAndContentAcrossRestarts(t *testing.T) {
 	for index := 12; index > 0; index-- { // Neither the ids nor unpadded indexes sort in this order.
 		ids = append(ids, fmt.Sprint(index))
 		entry := pushjournal.Entry{ID: fmt.Sprint(index), Updates: []pushjournal.Update{update}}
-		requireNoError(t, journal.Append(entry, newAttachment("pack "+entry.ID, nil)))
+		require.NoError(t, journal.Append(entry, newAttachment("pack "+entry.ID, nil)))
 	}
-	requireNoError(t, journal.Remove(journal.List()[0]))
+	require.NoError(t, journal.Remove(journal.List()[0]))
 	journal = openJournal(t, directory, ids[1:]...)
-	requireNoError(t, journal.Append(pushjournal.Entry{ID: "0"}))
+	require.NoError(t, journal.Append(pushjournal.Entry{ID: "0"}))
 	journal = openJournal(t, directory, append(ids[1:], "0")...)
 
 	first := journal.List()[0]
@@ -62,7 +57,7 @@ func TestEntriesKeepTheirOrderAndContentAcrossRestarts(t *testing.T) {
 		t.Errorf("update = %+v; expected %+v", stored, update)
 	}
 	file, err := journal.OpenAttachment(first, "objects")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	if content, err := io.ReadAll(file); err != nil || string(content) != "pack 11" {
 		t.Errorf("attachment = %q, %v; expected %q", content, err, "pack 11")
@@ -87,10 +82,10 @@ func TestFailedOrInterruptedAppendLeavesNothing(t *testing.T) {
 func TestOpenRefusesADamagedOrNewerEntry(t *testing.T) {
 	for content, expectedText := range map[string]string{`{"format": 1, "id`: "is unreadable", `{"format": 2}`: "has format 2"} {
 		directory := t.TempDir()
-		requireNoError(t, openJournal(t, directory).Append(pushjournal.Entry{ID: "a"}))
+		require.NoError(t, openJournal(t, directory).Append(pushjournal.Entry{ID: "a"}))
 		paths, err := filepath.Glob(filepath.Join(directory, "*", "*.json"))
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(paths[0], []byte(content), 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(paths[0], []byte(content), 0o600))
 		if _, err := pushjournal.Open(directory); err == nil || !strings.Contains(err.Error(), filepath.Dir(paths[0])+" "+expectedText) {
 			t.Errorf("Open with %s = %v; expected the entry's path and %q", content, err, expectedText)
 		}

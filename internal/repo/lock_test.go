@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
@@ -21,9 +23,9 @@ func TestBatchLockGrantsAllPathsOrNone(t *testing.T) {
 	held := lockPaths(t, alice, `maps\HARBOR.umap`)
 
 	_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap, harborMap}})
-	requireCode(t, err, api.CodeHeld)
+	testcluster.RequireCode(t, err, api.CodeHeld)
 	_, err = bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap, script}})
-	requireCode(t, err, api.CodeMergeable)
+	testcluster.RequireCode(t, err, api.CodeMergeable)
 	requireHolders(t, bob, "alice "+harborMap)
 
 	locks, err := alice.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{harborMap, script, castleMap, castleMap}, SkipMergeable: true})
@@ -65,7 +67,7 @@ func TestRepeatedRequestIDReturnsTheFirstOutcomeAndChangesNothing(t *testing.T) 
 	ctx := client.WithRequestID(t.Context(), "grant-"+repository.Name)
 	request := api.LockRequest{Branch: "main", Paths: []string{harborMap}}
 	first, err := repository.NewClient("alice", "a").Lock(ctx, request)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	alice := repository.NewClient("alice", "c")
 	releaseLocks(t, alice, first...)
 
@@ -74,7 +76,7 @@ func TestRepeatedRequestIDReturnsTheFirstOutcomeAndChangesNothing(t *testing.T) 
 	}
 	requireHolders(t, alice)
 	_, err = alice.Lock(ctx, api.LockRequest{Branch: "main", Paths: []string{castleMap}})
-	requireCode(t, err, api.CodeInvalid)
+	testcluster.RequireCode(t, err, api.CodeInvalid)
 }
 
 func TestLateReleaseOfAForcedLockLeavesTheNextHolder(t *testing.T) {
@@ -84,9 +86,9 @@ func TestLateReleaseOfAForcedLockLeavesTheNextHolder(t *testing.T) {
 	forced := lockPaths(t, alice, harborMap)[0]
 	force := api.ReleaseRequest{LockIDs: []string{forced.ID}, Force: true, Reason: "on leave"}
 	_, err := bob.Release(t.Context(), force)
-	requireCode(t, err, api.CodeForbidden)
+	testcluster.RequireCode(t, err, api.CodeForbidden)
 	_, err = admin.Release(t.Context(), force)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	lockPaths(t, bob, harborMap)
 
 	expected := []api.GoneLock{{ID: forced.ID, ForcedBy: "admin", Reason: "on leave"}}
@@ -114,7 +116,7 @@ func TestQueueGivesTurnsInOrderAndSkipsAWaiterWhoDisconnects(t *testing.T) {
 		t.Fatalf("bob's standing = %+v, %v; expected his turn", reply, err)
 	}
 	_, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: queue.Paths})
-	requireCode(t, err, api.CodeQueued)
+	testcluster.RequireCode(t, err, api.CodeQueued)
 	held = lockPaths(t, bob, harborMap)
 
 	ctx, disconnect := context.WithCancel(t.Context())
@@ -180,10 +182,10 @@ func TestRegisteredBranchLocksInItsParentsScopeBeforeItIsPushed(t *testing.T) {
 	clone.RunGit("push", "-o", "scope=release", "origin", "main:refs/heads/release")
 	request := api.LockRequest{Branch: "fix", BaseRevision: base, Paths: []string{harborMap}}
 	_, err := alice.Lock(t.Context(), request)
-	requireCode(t, err, api.CodeUnknownBranch)
+	testcluster.RequireCode(t, err, api.CodeUnknownBranch)
 
 	_, err = alice.RegisterBranch(t.Context(), api.RegisterBranchRequest{Name: "fix", Parent: "release", BaseRevision: base})
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	if locks, err := alice.Lock(t.Context(), request); err != nil || locks[0].Scope != "release" {
 		t.Fatalf("locks = %v, %v; expected one in scope release", locks, err)
 	}

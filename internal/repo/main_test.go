@@ -46,13 +46,6 @@ func releaseLocks(t *testing.T, user *client.Client, locks ...api.Lock) api.Rele
 	return reply
 }
 
-func requireCode(t *testing.T, err error, expected api.Code) {
-	t.Helper()
-	if code := api.GetCode(err); code != expected {
-		t.Fatalf("code = %q (%v); expected %q", code, err, expected)
-	}
-}
-
 // requireHolders compares the live locks with "holder path" entries in path order.
 func requireHolders(t *testing.T, user *client.Client, expected ...string) {
 	t.Helper()

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/datadir"
 	"causal.example/causal/internal/devcluster"
@@ -57,9 +59,9 @@ func TestCutOffReplicaRefusesWhatNeedsAMajorityAndServesTheRest(t *testing.T) {
 	cutOffReplicaC(cluster)
 
 	_, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap}})
-	requireCode(t, err, api.CodeNoQuorum)
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
 	_, err = carol.Release(t.Context(), api.ReleaseRequest{LockIDs: []string{held[0].ID}})
-	requireCode(t, err, api.CodeNoQuorum)
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
 	for _, refspec := range []string{":side", "+HEAD:side", "HEAD:refs/tags/v1", "HEAD:refs/heads/side/nested"} {
 		clone.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", refspec)
 	}
@@ -229,9 +231,7 @@ func TestCrashesDuringReplayLandEachPushOnce(t *testing.T) {
 			}
 			return isAdvanced
 		})
-		if err := cluster.GetReplica("c").Start(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, cluster.GetReplica("c").Start())
 	}
 	waitForCommit(t, alice, "main", last)
 	if count := alice.RunGit("rev-list", "--count", "--merges", "origin/main"); count != fmt.Sprint(pushCount) {
@@ -264,9 +264,7 @@ func replaceDiskKeepingJournal(t *testing.T, replica *devcluster.Replica) (journ
 			err = errors.Join(err, os.RemoveAll(filepath.Join(replica.DataDirectory, file.Name())))
 		}
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return filepath.Join(replica.DataDirectory, string(datadir.PartProvisional))
 }
 
@@ -290,9 +288,7 @@ func TestJournalIsReplayedFromAnOtherwiseEmptyDiskDespiteADamagedEntry(t *testin
 	if len(packs) != 3 {
 		t.Fatalf("the journal has the packs %q; expected 3", packs)
 	}
-	if err := os.Truncate(packs[0], 40); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Truncate(packs[0], 40))
 	cluster.Heal()
 	cluster.Restart("c")
 	for _, replica := range []string{"c", "a"} { // A fetch at c waits for the replay.

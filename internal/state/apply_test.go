@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"causal.example/causal/api"
@@ -230,9 +231,7 @@ func TestFlushAfterAFailedApplyStoresNoPartOfIt(t *testing.T) {
 	if _, err := store.Flush(); applyErr == nil || !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("Apply = %v and Flush = %v; expected ErrNewerFormat from both", applyErr, err)
 	}
-	if err := store.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, store.Close())
 	if results := applyCommands(t, openTestStore(t, fs), grant); results[0] != 1 {
 		t.Errorf("result of the replayed grant = %d; expected 1, as on the other replicas", results[0])
 	}

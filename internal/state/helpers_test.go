@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/filekey"
 )
@@ -17,9 +18,7 @@ func getTestFile(name string) FileID {
 func openTestStore(t testing.TB, fs vfs.FS) *Store {
 	t.Helper()
 	store, err := Open("state", Options{FS: fs, CacheSize: 1 << 20, MemTableSize: 1 << 20})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -37,9 +36,7 @@ func buildTestCommand(t testing.TB, store *Store, evaluate func(*Txn)) []byte {
 		evaluate(txn)
 		return nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return encoded
 }
 
@@ -58,9 +55,7 @@ func buildLockCommand(t testing.TB, store *Store, name, lockID string) []byte {
 func applyCommands(t testing.TB, store *Store, commands ...[]byte) []uint64 {
 	t.Helper()
 	results, err := store.Apply(store.GetAppliedIndex()+1, commands)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return results
 }
 
@@ -70,9 +65,7 @@ func readValue[T any](t testing.TB, store *Store, read func(*View) T) (value T) 
 		value = read(view)
 		return nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return value
 }
 

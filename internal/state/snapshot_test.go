@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/oid"
 )
@@ -15,9 +16,7 @@ import (
 func writeTestSnapshot(t *testing.T, store *Store) []byte {
 	t.Helper()
 	var encoded bytes.Buffer
-	if err := store.Read(func(view *View) error { _, err := view.WriteTo(&encoded); return err }); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, store.Read(func(view *View) error { _, err := view.WriteTo(&encoded); return err }))
 	return encoded.Bytes()
 }
 
@@ -52,9 +51,7 @@ func TestSnapshotReplacesStateDurablyAndKeepsTheOutbox(t *testing.T) {
 		}
 		return err
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 
 	for _, store := range []*Store{target, openTestStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))} {
 		if actual, expected := readValue(t, store, (*View).ComputeDigest), readValue(t, source, (*View).ComputeDigest); actual != expected {
@@ -90,9 +87,7 @@ func TestRestoreRaisesTheEpoch(t *testing.T) {
 	applyCommands(t, source, buildLockCommand(t, source, "f", "id"))
 	for minimum, expected := range map[uint64]uint64{0: 2, 50: 50} {
 		target := openTestStore(t, vfs.NewMem())
-		if err := target.Restore(bytes.NewReader(writeTestSnapshot(t, source)), minimum); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, target.Restore(bytes.NewReader(writeTestSnapshot(t, source)), minimum))
 		if epoch := readValue(t, target, (*View).GetEpoch); epoch != expected {
 			t.Errorf("epoch with minimum %d = %d; expected %d", minimum, epoch, expected)
 		}

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/gitstore/object"
 	"causal.example/causal/internal/oid"
@@ -87,9 +89,7 @@ func TestMergeAgreesWithGit(t *testing.T) {
 		base := writeCommit(workspace, files)
 		sides = append(sides, [2]oid.ID{writeCommit(workspace, changeTree(random, files, 3), base), writeCommit(workspace, changeTree(random, files, 3), base)})
 	}
-	if err := errors.Join(workspace.Commit(), repository.Flush()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(workspace.Commit(), repository.Flush()))
 	for seed, side := range sides {
 		git := exec.CommandContext(t.Context(), "git", "--git-dir", repository.GetDirectory(), "merge-tree", "--write-tree", side[0].String(), side[1].String())
 		git.Env = []string{"GIT_CONFIG_NOSYSTEM=1", "PATH=" + os.Getenv("PATH")}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/testcluster"
 )
@@ -36,22 +37,15 @@ func startBrowser(t *testing.T) *browser {
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	t.Cleanup(func() { cancelTab(); cancelAllocator(); cancelTimeout() })
 	b := &browser{t, ctx}
-	requireSuccess(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 880)))
+	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 880)))
 	return b
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // navigate runs steps, which end in a page load with expectedStatus.
 func (b *browser) navigate(expectedStatus int, steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	response, err := chromedp.RunResponse(b.ctx, steps...)
-	requireSuccess(b.t, err)
+	require.NoError(b.t, err)
 	if int(response.Status) != expectedStatus {
 		b.t.Fatalf("%s has status %d, expected %d:\n%s", response.URL, response.Status, expectedStatus, b.getText("main"))
 	}
@@ -68,7 +62,7 @@ func typeInto(fieldName, text string) chromedp.Action[chromedp.Void] {
 func (b *browser) evaluateScript(script string) string {
 	b.t.Helper()
 	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](script))
-	requireSuccess(b.t, err)
+	require.NoError(b.t, err)
 	return result
 }
 
@@ -106,7 +100,7 @@ func (b *browser) checkLayout(screenshotName string) {
 	}
 	if *screenshotDirectory != "" {
 		image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
-		requireSuccess(b.t, err)
-		requireSuccess(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, screenshotName+".png"), image, 0o600))
+		require.NoError(b.t, err)
+		require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, screenshotName+".png"), image, 0o600))
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/state"
 )
@@ -30,7 +32,7 @@ func TestTheLeadingLocksMatchAFullSort(t *testing.T) {
 	files := generateLocks(5000, now)
 	for order, direction := range map[string]int{"": 0, orderOldest: 1, orderNewest: -1} {
 		summary, err := lockSearch{Age: "1d", Order: order}.summarizeLocks(slices.Values(files), rowsPerPage, now)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 
 		expected := slices.DeleteFunc(slices.Clone(files), func(file *state.VersionedFile) bool { return now.Sub(file.Lock.Time) < day })
 		slices.SortStableFunc(expected, func(left, right *state.VersionedFile) int { return direction * left.Lock.Time.Compare(right.Lock.Time) })

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -37,7 +38,7 @@ func (s *studio) getPageURL(replicaName, pageName string) string {
 
 func (s *studio) lockPaths(user, branch string, paths ...string) []api.Lock {
 	locks, err := s.NewClient(user, "a").Lock(s.t.Context(), api.LockRequest{Branch: branch, Paths: paths})
-	requireSuccess(s.t, err)
+	require.NoError(s.t, err)
 	return locks
 }
 
@@ -196,7 +197,7 @@ func (s *studio) fetchPage(user, pageURL string, form url.Values, header http.He
 		method = http.MethodPost
 	}
 	request, err := http.NewRequestWithContext(s.t.Context(), method, pageURL, strings.NewReader(form.Encode()))
-	requireSuccess(s.t, err)
+	require.NoError(s.t, err)
 	if header != nil {
 		request.Header = header
 	}
@@ -205,10 +206,10 @@ func (s *studio) fetchPage(user, pageURL string, form url.Values, header http.He
 		request.SetBasicAuth(user, s.cluster.Tokens[user])
 	}
 	response, err := http.DefaultTransport.RoundTrip(request)
-	requireSuccess(s.t, err)
+	require.NoError(s.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireSuccess(s.t, err)
+	require.NoError(s.t, err)
 	return response, string(body)
 }
 
@@ -241,10 +242,10 @@ func TestPagesAndActionsEnforceRolesAndOrigin(t *testing.T) {
 			form = url.Values{"id": release["id"], "path": {mapPath}}
 			s.requireStatus(http.StatusForbidden, "alice", pageName, form, http.Header{"Sec-Fetch-Site": {"same-site"}})
 			s.requireStatus(http.StatusForbidden, "alice", pageName, form, http.Header{"Origin": {"http://other.example"}})
-			requireSuccess(t, admin.SetRole(t.Context(), "carol", api.RoleRead))
+			require.NoError(t, admin.SetRole(t.Context(), "carol", api.RoleRead))
 			s.requireStatus(http.StatusForbidden, "carol", pageName, form, nil)
 		}
-		requireSuccess(t, admin.SetRole(t.Context(), "carol", api.RoleNone))
+		require.NoError(t, admin.SetRole(t.Context(), "carol", api.RoleNone))
 		s.requireStatus(http.StatusUnauthorized, "", pageName, form, nil)
 		s.requireStatus(http.StatusNotFound, "carol", pageName, form, nil)
 	}
@@ -287,7 +288,7 @@ func TestTheAuditLogPagesThroughOneLargeCommand(t *testing.T) {
 		lockIDs = append(lockIDs, lock.ID)
 	}
 	_, err := s.NewClient("admin", "a").Release(t.Context(), api.ReleaseRequest{LockIDs: lockIDs, Force: true})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 
 	var pages string
 	for link := "audit"; link != ""; {

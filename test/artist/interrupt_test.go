@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -27,9 +29,7 @@ exit $status
 func (a artist) runKilledAfter(callCount int, arguments ...string) bool {
 	a.t.Helper()
 	directory := a.t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, "git"), []byte(killingGit), 0o700); err != nil {
-		a.t.Fatal(err)
-	}
+	require.NoError(a.t, os.WriteFile(filepath.Join(directory, "git"), []byte(killingGit), 0o700))
 	shell := a.ChangeDirectory(".")
 	shell.Environment = append(shell.Environment,
 		"PATH="+directory+string(os.PathListSeparator)+a.Run("printenv", "PATH"),

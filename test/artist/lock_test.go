@@ -5,21 +5,24 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
+	"causal.example/causal/internal/testcluster"
 )
 
 func TestMainJobIsTwoCommands(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
 
-	expectText(t, alice.runCausal("lock", harbor), "Locked "+harbor)
-	expectText(t, bob.expectRefusal(exitHeld, "lock", harbor), "alice")
+	require.Contains(t, alice.runCausal("lock", harbor), "Locked "+harbor)
+	require.Contains(t, bob.expectRefusal(exitHeld, "lock", harbor), "alice")
 	alice.WriteFile(harbor, "harbor v1")
-	expectText(t, alice.runCausal("submit", "-m", "Light the harbor"), "Submitted to main", "Unlocked "+harbor)
+	testcluster.RequireContainsAll(t, alice.runCausal("submit", "-m", "Light the harbor"), "Submitted to main", "Unlocked "+harbor)
 	studio.expectLocks()
 
 	refusal := bob.expectRefusal(exitBehind, "lock", harbor)
-	expectText(t, refusal, alice.GetRevision("HEAD"))
+	require.Contains(t, refusal, alice.GetRevision("HEAD"))
 	bob.enter("Props").runCure(refusal)
 	bob.expectFile(harbor, "harbor v1")
 	studio.expectLocks(harbor + ":bob")
@@ -66,9 +69,9 @@ func TestDirectoryLockIsAllOrNothingAndSkipsText(t *testing.T) {
 	studio.expectLocks(docks + ":bob")
 
 	bob.runCausal("unlock", "--all")
-	expectText(t, alice.runCausal("lock", "Maps", crate), "Skipped mergeable files")
+	require.Contains(t, alice.runCausal("lock", "Maps", crate), "Skipped mergeable files")
 	studio.expectLocks(docks+":alice", harbor+":alice", crate+":alice")
-	expectText(t, alice.expectRefusal(exitRefused, "lock", notes), "mergeable")
+	require.Contains(t, alice.expectRefusal(exitRefused, "lock", notes), "mergeable")
 }
 
 func TestLockReportsEachMistypedPathAndNoDeletedFile(t *testing.T) {
@@ -79,7 +82,7 @@ func TestLockReportsEachMistypedPathAndNoDeletedFile(t *testing.T) {
 
 	output := alice.runCausal("lock", "Harbor.umap", "Maps/Habror.umap", docks)
 
-	expectText(t, output, "Harbor.umap does not exist", "Maps/Habror.umap does not exist")
+	testcluster.RequireContainsAll(t, output, "Harbor.umap does not exist", "Maps/Habror.umap does not exist")
 	if count := strings.Count(output, "does not exist"); count != 2 {
 		t.Fatalf("%d files are reported as absent; expected 2:\n%s", count, output)
 	}
@@ -89,9 +92,7 @@ func TestLockReportsEachMistypedPathAndNoDeletedFile(t *testing.T) {
 
 func TestLockMakesAReadOnlyFileWritable(t *testing.T) {
 	alice := newStudio(t).join("alice", "a")
-	if err := os.Chmod(alice.GetPath(harbor), 0o444); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Chmod(alice.GetPath(harbor), 0o444))
 	alice.runCausal("lock", harbor)
 	if info, err := os.Stat(alice.GetPath(harbor)); err != nil || info.Mode()&0o200 == 0 {
 		t.Fatalf("%s is not writable: %v, %v", harbor, info, err)
@@ -107,7 +108,7 @@ func TestUnpushedBranchJoinsItsParentsScope(t *testing.T) {
 	alice.RunGit("switch", "-c", "fix")
 	alice.RunGit("switch", "-c", "fix-detail")
 
-	expectText(t, alice.runCausal("lock", harbor), "scope release")
+	require.Contains(t, alice.runCausal("lock", harbor), "scope release")
 	if refs := alice.RunGit("ls-remote", "origin", "fix*"); refs != "" {
 		t.Fatalf("locking pushed %s", refs)
 	}
@@ -137,7 +138,7 @@ func TestSyncTakesOnlyTheMissingFileAndPublishesNoLocalWork(t *testing.T) {
 			bob.expectFile(crate, "crate v0")
 			bob.expectFile("private.txt", "unpushed")
 			bob.expectChanges("MM " + notes)
-			expectText(t, bob.RunGit("log", "-1", "origin/"+branch), "Causal-Carry: "+revision)
+			require.Contains(t, bob.RunGit("log", "-1", "origin/"+branch), "Causal-Carry: "+revision)
 			if pushed := bob.RunGit("ls-tree", "--name-only", "origin/"+branch); strings.Contains(pushed, "private.txt") {
 				t.Fatal("the sync published an unpushed commit")
 			}
@@ -181,7 +182,7 @@ func TestSyncWorksWhenOtherLocalChangesBlockAPull(t *testing.T) {
 	bob.expectFile(notes, seededNotes+"bob\n")
 
 	bob.WriteFile(harbor, "harbor v2")
-	expectText(t, bob.runCausal("submit", "-m", "Edit the harbor", harbor), "was not updated")
+	require.Contains(t, bob.runCausal("submit", "-m", "Edit the harbor", harbor), "was not updated")
 	studio.expectLocks()
 	bob.runCausal("submit", "-m", "Add a note")
 	bob.expectChanges()
@@ -198,7 +199,7 @@ func TestSyncNeverOverwritesALocalEdit(t *testing.T) {
 	alice.edit(harbor, "harbor v1")
 	bob.WriteFile(harbor, "bob's only copy")
 
-	expectText(t, bob.expectRefusal(exitLocalEdits, "lock", harbor), "git causal rescue")
+	require.Contains(t, bob.expectRefusal(exitLocalEdits, "lock", harbor), "git causal rescue")
 	refusal := bob.expectRefusal(exitLocalEdits, "lock", "--sync", harbor)
 	bob.expectFile(harbor, "bob's only copy")
 	studio.expectLocks()
@@ -215,9 +216,7 @@ func TestSyncResumesAfterAnInterruptedCheckout(t *testing.T) {
 	alice.edit(docks, "docks v1")
 	// A checkout that dies has written some files and removed others.
 	bob.WriteFile(harbor, "harbor v1")
-	if err := os.Remove(bob.GetPath(docks)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Remove(bob.GetPath(docks)))
 
 	bob.runCausal("lock", "--sync", harbor, docks)
 

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
 )
@@ -79,9 +81,7 @@ func (s *studio) joinWithClone(user, replicaName string) artist {
 func (s *studio) expectLocks(expected ...string) {
 	s.t.Helper()
 	locks, _, err := s.NewClient("admin", "a").ListLocks(s.t.Context(), client.LockFilter{})
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, err)
 	var actual []string
 	for _, lock := range locks {
 		actual = append(actual, lock.Path+":"+lock.Owner.Name)
@@ -168,15 +168,6 @@ func (a artist) expectChanges(expected ...string) {
 	}
 }
 
-func expectText(t *testing.T, output string, expectedTexts ...string) {
-	t.Helper()
-	for _, expected := range expectedTexts {
-		if !strings.Contains(output, expected) {
-			t.Fatalf("expected %q in:\n%s", expected, output)
-		}
-	}
-}
-
 // goOffline routes the clone through a proxy port that refuses connections: the
 // test binds it and never listens.
 func (a artist) goOffline() {
@@ -185,15 +176,11 @@ func (a artist) goOffline() {
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	syscall.CloseOnExec(socket)
 	syscall.ForkLock.RUnlock()
-	if err != nil {
-		a.t.Fatal(err)
-	}
+	require.NoError(a.t, err)
 	a.t.Cleanup(func() { _ = syscall.Close(socket) })
 	bindError := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
 	address, err := syscall.Getsockname(socket)
-	if err := errors.Join(bindError, err); err != nil {
-		a.t.Fatal(err)
-	}
+	require.NoError(a.t, errors.Join(bindError, err))
 	a.RunGit("config", "http.proxy", fmt.Sprintf("http://127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port))
 }
 

@@ -2,6 +2,10 @@ package artist_test
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testcluster"
 )
 
 // squashAndRevert leaves v1 on main and its revert on branch props. Git merges
@@ -76,7 +80,7 @@ func TestMergeDriverLeavesAnUnpushedEditIntact(t *testing.T) {
 	bob.RunExpectingFailure("two versions", "git", "pull")
 	bob.expectFile(harbor, "bob's edit")
 
-	expectText(t, bob.runCure(bob.expectRefusal(exitUsage, "rescue")), "your version")
+	require.Contains(t, bob.runCure(bob.expectRefusal(exitUsage, "rescue")), "your version")
 	bob.expectFile(harbor, "harbor v1")
 }
 
@@ -142,7 +146,7 @@ func TestCrossScopeMergeAsksWhenBothScopesEditedAFile(t *testing.T) {
 	bob.edit(harbor, "harbor v1")
 	bob.edit(docks, "docks v1")
 
-	expectText(t, bob.expectRefusal(exitLocalEdits, "merge", "release"), "--ours "+harbor, "--theirs "+docks)
+	testcluster.RequireContainsAll(t, bob.expectRefusal(exitLocalEdits, "merge", "release"), "--ours "+harbor, "--theirs "+docks)
 	bob.runCure(bob.runCausal("merge", "release", "--ours", harbor, "--theirs", docks))
 
 	studio.expectPushed("main", harbor, "harbor v1")
@@ -159,7 +163,7 @@ func TestMergeRepairsAFastForwardOverARetractedEdit(t *testing.T) {
 	bob.expectRefusal(exitDenied, "retract", harbor)
 	alice.expectRefusal(exitUsage, "retract", harbor, "--revision", "0000000")
 	alice.runCausal("retract", harbor, "--revision", revision[:10], "--reason", "wrong file")
-	expectText(t, bob.runCausal("log", "maps/harbor.umap"), "retracted", revision, "alice", "props")
+	testcluster.RequireContainsAll(t, bob.runCausal("log", "maps/harbor.umap"), "retracted", revision, "alice", "props")
 
 	bob.RunGit("merge", "origin/props")
 	bob.runCure(bob.runCausal("merge", "props"))
@@ -175,18 +179,18 @@ func TestScopesAreListedAssignedByPatternAndArchived(t *testing.T) {
 	admin, alice := studio.join("admin", "a"), studio.join("alice", "b")
 	alice.expectRefusal(exitDenied, "scope", "patterns", "add", "release/*")
 	admin.runCausal("scope", "patterns", "add", "release/*")
-	expectText(t, alice.runCausal("scope", "patterns"), "release/*")
+	require.Contains(t, alice.runCausal("scope", "patterns"), "release/*")
 
 	alice.RunGit("switch", "-c", "release/1.0")
 	alice.runCausal("submit")
-	expectText(t, alice.runCausal("scope", "list"), "* release/1.0", "default")
+	testcluster.RequireContainsAll(t, alice.runCausal("scope", "list"), "* release/1.0", "default")
 	alice.expectRefusal(exitRefused, "scope", "create", "release/1.0")
 	alice.expectRefusal(exitRefused, "scope", "create", "other", "--trunk", "main")
 
-	expectText(t, admin.runCausal("scope", "archive", "release/1.0"), "archived")
+	require.Contains(t, admin.runCausal("scope", "archive", "release/1.0"), "archived")
 	admin.runCure(alice.expectRefusal(exitRefused, "lock", harbor))
 	alice.runCausal("lock", harbor)
-	expectText(t, admin.runCausal("scope", "patterns", "remove", "release/*"), "no patterns")
+	require.Contains(t, admin.runCausal("scope", "patterns", "remove", "release/*"), "no patterns")
 }
 
 func TestMergeRepairLeavesUnknownEditsAlone(t *testing.T) {
@@ -216,7 +220,7 @@ func TestMergeAsksWhenAnotherScopeDiscardedAnEdit(t *testing.T) {
 	alice.runCure(alice.runCure(alice.expectRefusal(exitLocalEdits, "merge", "main")))
 	bob.RunGit("pull", "origin", "release")
 
-	expectText(t, bob.expectRefusal(exitRefused, "submit"), "git causal merge")
+	require.Contains(t, bob.expectRefusal(exitRefused, "submit"), "git causal merge")
 	bob.runCure(bob.runCure(bob.expectRefusal(exitLocalEdits, "merge")))
 
 	studio.expectPushed("main", harbor, "harbor v1")

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/lockview"
 	"causal.example/causal/internal/testcluster"
@@ -53,9 +55,7 @@ func (a artist) ageView(age time.Duration) {
 	if err == nil {
 		err = store.ApplyChanges(api.DefaultScope, checkpoint.Cursor, api.Changes{Cursor: checkpoint.Cursor}, time.Now().Add(-age))
 	}
-	if err != nil {
-		a.t.Fatal(err)
-	}
+	require.NoError(a.t, err)
 }
 
 func TestStatusJudgesEachFileOnlineAndOffline(t *testing.T) {
@@ -79,12 +79,12 @@ func TestStatusJudgesEachFileOnlineAndOffline(t *testing.T) {
 	if alice.expectStatus(expected...).IsOffline {
 		t.Fatal("the status is marked offline")
 	}
-	expectText(t, alice.runCausal("status", "props/barrel.uasset"), "Props/Barrel.uasset: not locked")
+	require.Contains(t, alice.runCausal("status", "props/barrel.uasset"), "Props/Barrel.uasset: not locked")
 	alice.goOffline()
 	if !alice.expectStatus(expected...).IsOffline {
 		t.Fatal("the status is not marked offline")
 	}
-	expectText(t, alice.runCausal("log", crate), "offline", bob.GetRevision("HEAD"))
+	testcluster.RequireContainsAll(t, alice.runCausal("log", crate), "offline", bob.GetRevision("HEAD"))
 }
 
 func TestEightHourAbsenceWithAForcedRelease(t *testing.T) {
@@ -100,12 +100,12 @@ func TestEightHourAbsenceWithAForcedRelease(t *testing.T) {
 	alice.CommitFile("Maps/New.umap", "alice's new map")
 	alice.WriteFile(notes, "written on the train")
 	alice.WriteFile(harbor, "alice's harbor, draft")
-	expectText(t, alice.expectRefusal(exitOffline, "submit", "-m", "Work offline"), "offline")
+	require.Contains(t, alice.expectRefusal(exitOffline, "submit", "-m", "Work offline"), "offline")
 	alice.WriteFile(harbor, "alice's harbor")
 	alice.WriteFile("scratch.txt", "uncommitted")
-	expectText(t, alice.runCausal("locks"), "8 hours ago", "Props/Barrel.uasset", "bob", harbor)
-	expectText(t, alice.expectRefusal(exitOffline, "lock", "Props/Barrel.uasset"), "8 hours ago", "bob")
-	expectText(t, alice.runCausal("unlock", crate), "Queued")
+	testcluster.RequireContainsAll(t, alice.runCausal("locks"), "8 hours ago", "Props/Barrel.uasset", "bob", harbor)
+	testcluster.RequireContainsAll(t, alice.expectRefusal(exitOffline, "lock", "Props/Barrel.uasset"), "8 hours ago", "bob")
+	require.Contains(t, alice.runCausal("unlock", crate), "Queued")
 	alice.expectRefusal(exitOffline, "rescue", harbor)
 	studio.expectLocks(harbor+":alice", docks+":alice", crate+":alice", "Props/Barrel.uasset:bob")
 
@@ -113,11 +113,11 @@ func TestEightHourAbsenceWithAForcedRelease(t *testing.T) {
 	revision := bob.edit(harbor, "bob's harbor")
 
 	alice.goOnline()
-	expectText(t, alice.runCausal("locks"), "Released "+crate, "Your lock on "+harbor+" was forced: admin", "milestone", "conflicts with a newer edit")
+	testcluster.RequireContainsAll(t, alice.runCausal("locks"), "Released "+crate, "Your lock on "+harbor+" was forced: admin", "milestone", "conflicts with a newer edit")
 	alice.expectStatus(harbor+" conflict", docks+" locked edit push", notes+" mergeable edit push", "scratch.txt new edit push",
 		"Maps/New.umap new edit push")
 	refusal := alice.expectRefusal(exitLocalEdits, "submit")
-	expectText(t, alice.runCure(refusal), "rescue/alice/", revision)
+	testcluster.RequireContainsAll(t, alice.runCure(refusal), "rescue/alice/", revision)
 
 	alice.expectFile(harbor, "bob's harbor")
 	alice.expectChanges("?? scratch.txt")
@@ -126,8 +126,8 @@ func TestEightHourAbsenceWithAForcedRelease(t *testing.T) {
 	studio.expectPushed("main", docks, "alice's docks")
 	rescueBranch := alice.RunGit("branch", "--list", "--format=%(refname:short)", "rescue/*")
 	studio.expectPushed(rescueBranch, harbor, "alice's harbor")
-	expectText(t, alice.runCausal("scope"), rescueBranch)
-	expectText(t, alice.runCausal("rescue"), "Nothing to rescue")
+	require.Contains(t, alice.runCausal("scope"), rescueBranch)
+	require.Contains(t, alice.runCausal("rescue"), "Nothing to rescue")
 }
 
 func TestCloneRestoredFromAnOldBackup(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -24,7 +26,7 @@ func TestClonesFailOverToAnotherOffice(t *testing.T) {
 
 	studio.cluster.Restart("b")
 	alice.RunGit("fetch")
-	expectText(t, alice.RunGit("lfs", "env"), "Endpoint="+studio.GetURL("b"))
+	require.Contains(t, alice.RunGit("lfs", "env"), "Endpoint="+studio.GetURL("b"))
 }
 
 func TestClonesLeaveAPausedReplica(t *testing.T) {
@@ -59,10 +61,10 @@ func TestCutOffOfficeGrantsNothingAndTakesText(t *testing.T) {
 	studio.cluster.WaitForQuorumLoss("c")
 
 	alice.expectRefusal(exitOffline, "lock", docks)
-	expectText(t, alice.runCausal("locks"), "offline", harbor)
-	expectText(t, alice.runCausal("unlock", harbor), "Queued")
+	testcluster.RequireContainsAll(t, alice.runCausal("locks"), "offline", harbor)
+	require.Contains(t, alice.runCausal("unlock", harbor), "Queued")
 	alice.WriteFile(notes, "provisional")
-	expectText(t, alice.runCausal("submit", "-m", "Add a note"), "this office")
+	require.Contains(t, alice.runCausal("submit", "-m", "Add a note"), "this office")
 
 	studio.cluster.Heal()
 	studio.cluster.WaitForReplicas("a", "b", "c")

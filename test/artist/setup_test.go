@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -26,14 +28,14 @@ func TestNewUserWithoutAnyGitConfiguration(t *testing.T) {
 
 	output := user.Run("sh", "-c", `echo "$1" | git causal clone --user alice --token-stdin --dir maps "$0" game`, studio.GetURL("a"), token)
 
-	expectText(t, output, "Not checked out: Props")
-	expectText(t, user.expectRefusal(exitUsage, "clone", studio.GetURL("a"), "game"), "already exists")
+	require.Contains(t, output, "Not checked out: Props")
+	require.Contains(t, user.expectRefusal(exitUsage, "clone", studio.GetURL("a"), "game"), "already exists")
 	alice := user.enter("game")
 	alice.expectFile(harbor, "harbor v0")
 	if _, err := os.Stat(alice.GetPath(crate)); err == nil {
 		t.Fatalf("%s is checked out", crate)
 	}
-	expectText(t, alice.RunGit("config", "--list"), "partialclonefilter=blob:none")
+	require.Contains(t, alice.RunGit("config", "--list"), "partialclonefilter=blob:none")
 	expectNoToken(t, alice.Shell, ".", token)
 	credentialFile := alice.Run("grep", "-rlF", "-e", token, alice.Home)
 	if info, err := os.Stat(credentialFile); err != nil || info.Mode().Perm() != 0o600 {
@@ -64,7 +66,7 @@ func TestSetupMovesATokenFromTheURLToTheUsersHelper(t *testing.T) {
 	alice.expectFile(".git/config", configuration)
 	expectNoToken(t, alice.Shell, ".", token)
 	alice.RunGit("lfs", "lock", harbor)
-	expectText(t, alice.ReadFile(credentialFile), "alice:"+token+"@")
+	require.Contains(t, alice.ReadFile(credentialFile), "alice:"+token+"@")
 	alice.expectStatus(harbor + " locked edit push")
 }
 
@@ -90,7 +92,7 @@ func TestCredentialsFromTheEnvironment(t *testing.T) {
 	shell := studio.join("alice", "a")
 	shell.Environment = append(shell.Environment, "GIT_CAUSAL_USER=bob", "GIT_CAUSAL_TOKEN="+studio.cluster.Tokens["bob"])
 	shell.edit(harbor, "harbor v1")
-	expectText(t, shell.runCausal("log", harbor), "by bob")
+	require.Contains(t, shell.runCausal("log", harbor), "by bob")
 }
 
 func TestUserNameWorksInAnyLetterCase(t *testing.T) {
@@ -100,7 +102,7 @@ func TestUserNameWorksInAnyLetterCase(t *testing.T) {
 	alice.runCausal("lock", harbor)
 
 	alice.expectStatus(harbor + " locked edit push")
-	expectText(t, alice.runCausal("locks", "--mine"), harbor)
+	require.Contains(t, alice.runCausal("locks", "--mine"), harbor)
 	alice.runCausal("unlock", "--all")
 	studio.expectLocks()
 }
@@ -111,14 +113,14 @@ func TestUsageErrorsAndCompletion(t *testing.T) {
 	for _, arguments := range [][]string{{"lok"}, {"lock"}, {"unlock"}, {"lock", "--no-such-flag"}, {"log", "Maps"}, {"scope", "x"}} {
 		alice.expectRefusal(exitUsage, arguments...)
 	}
-	expectText(t, alice.runCausal("--version"), runtime.Version())
+	require.Contains(t, alice.runCausal("--version"), runtime.Version())
 	alice.enter(alice.Home).expectRefusal(exitUsage, "status")
 	alice.RunGit("switch", "--detach")
 	alice.expectRefusal(exitUsage, "lock", harbor)
 	alice.expectStatus()
 
 	script := `eval "$(git causal completion bash)"; words=(git causal lock --s) cword=3 cur=--s; _git_causal; echo "${COMPREPLY[@]}"`
-	expectText(t, alice.Run("bash", "-c", script), "--sync")
+	require.Contains(t, alice.Run("bash", "-c", script), "--sync")
 }
 
 func TestSetupAsksAgainForARefusedToken(t *testing.T) {
@@ -129,9 +131,7 @@ func TestSetupAsksAgainForARefusedToken(t *testing.T) {
 	alice.RunExpectingFailure("", "git", "lfs", "lock", harbor)
 
 	askPass := filepath.Join(alice.Home, "askpass")
-	if err := os.WriteFile(askPass, []byte("#!/bin/sh\necho "+studio.cluster.Tokens["alice"]), 0o700); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(askPass, []byte("#!/bin/sh\necho "+studio.cluster.Tokens["alice"]), 0o700))
 	prompted := alice.enter(".")
 	prompted.Environment = append(prompted.Environment, "GIT_ASKPASS="+askPass)
 	prompted.runCure(refusal)

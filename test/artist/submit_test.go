@@ -2,6 +2,10 @@ package artist_test
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testcluster"
 )
 
 func TestSubmitLandsOverUnrelatedWork(t *testing.T) {
@@ -12,7 +16,7 @@ func TestSubmitLandsOverUnrelatedWork(t *testing.T) {
 	bob.WriteFile("scratch.txt", "uncommitted")
 	alice.edit(crate, "crate v1")
 
-	expectText(t, bob.runCausal("submit"), "Unlocked "+harbor, "You still hold "+docks)
+	testcluster.RequireContainsAll(t, bob.runCausal("submit"), "Unlocked "+harbor, "You still hold "+docks)
 
 	bob.expectFile(crate, "crate v1")
 	bob.expectChanges("?? scratch.txt")
@@ -20,7 +24,7 @@ func TestSubmitLandsOverUnrelatedWork(t *testing.T) {
 		t.Fatal("the branch is not at the submitted revision")
 	}
 	studio.expectLocks(docks + ":bob")
-	expectText(t, bob.runCausal("submit"), "Nothing to submit", "not committed: 1")
+	testcluster.RequireContainsAll(t, bob.runCausal("submit"), "Nothing to submit", "not committed: 1")
 }
 
 func TestSubmitKeepsTheLockOfAFileThatIsStillBeingEdited(t *testing.T) {
@@ -65,9 +69,9 @@ func TestSubmitMergesTextAndReportsItsConflicts(t *testing.T) {
 	bob.expectFile(notes, "alice\n"+seededNotes+"bob\n")
 
 	alice.WriteFile(notes, "alice\n"+seededNotes+"alice\n")
-	expectText(t, alice.expectRefusal(exitLocalEdits, "submit", "-m", "Add a last line too"), "git causal merge")
+	require.Contains(t, alice.expectRefusal(exitLocalEdits, "submit", "-m", "Add a last line too"), "git causal merge")
 	refusal := alice.expectRefusal(exitLocalEdits, "merge")
-	expectText(t, alice.runCausal("status"), "A git merge is unfinished")
+	require.Contains(t, alice.runCausal("status"), "A git merge is unfinished")
 	alice.WriteFile(notes, "resolved\n")
 	alice.runCure(refusal)
 	studio.expectPushed("main", notes, "resolved\n")

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
@@ -26,15 +27,11 @@ type process struct {
 func (a artist) startCausal(arguments ...string) process {
 	a.t.Helper()
 	output, err := os.Create(filepath.Join(a.t.TempDir(), "output"))
-	if err != nil {
-		a.t.Fatal(err)
-	}
+	require.NoError(a.t, err)
 	defer output.Close()
 	command := a.NewCommand(a.t.Context(), "git-causal", arguments...)
 	command.Stdout, command.Stderr = output, output
-	if err := command.Start(); err != nil {
-		a.t.Fatal(err)
-	}
+	require.NoError(a.t, command.Start())
 	return process{command, a.t, output.Name()}
 }
 
@@ -57,9 +54,7 @@ func (p process) expectExit(exitCode int) {
 
 func (p process) sendSignal(signal syscall.Signal) {
 	p.t.Helper()
-	if err := p.Process.Signal(signal); err != nil {
-		p.t.Fatal(err)
-	}
+	require.NoError(p.t, p.Process.Signal(signal))
 }
 
 // joinAsNewUsers returns the clones of count new users, spread over the offices.
@@ -76,9 +71,7 @@ func (s *studio) joinAsNewUsers(count int) []artist {
 		if err == nil {
 			err = admin.SetRole(ctx, user, api.RoleWrite)
 		}
-		if err != nil {
-			s.t.Fatal(err)
-		}
+		require.NoError(s.t, err)
 		artists[index] = s.join("alice", s.cluster.Replicas[index%len(s.cluster.Replicas)].Name)
 		artists[index].Environment = append(artists[index].Environment, "GIT_CAUSAL_USER="+user, "GIT_CAUSAL_TOKEN="+token.Secret)
 	}
@@ -103,9 +96,7 @@ func TestTwentyClientsTakeTurnsOnOneMap(t *testing.T) {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, group.Wait())
 
 	studio.expectLocks()
 	chain, _, err := studio.NewClient("admin", "a").GetChain(t.Context(), client.ChainQuery{Path: harbor})
@@ -114,7 +105,7 @@ func TestTwentyClientsTakeTurnsOnOneMap(t *testing.T) {
 	}
 	artists[0].runCausal("lock", "--sync", harbor)
 	for index := range artists {
-		expectText(t, artists[0].ReadFile(harbor), fmt.Sprintf("<%d>", index))
+		require.Contains(t, artists[0].ReadFile(harbor), fmt.Sprintf("<%d>", index))
 	}
 }
 
@@ -122,7 +113,7 @@ func TestWaitersAreServedInOrderAndVanishedOnesBlockNobody(t *testing.T) {
 	studio := newStudio(t)
 	alice, artists := studio.join("alice", "a"), studio.joinAsNewUsers(4)
 	alice.runCausal("lock", harbor)
-	expectText(t, artists[0].expectRefusal(exitHeld, "lock", "--wait", "--timeout", "200ms", harbor), "alice")
+	require.Contains(t, artists[0].expectRefusal(exitHeld, "lock", "--wait", "--timeout", "200ms", harbor), "alice")
 	waiters := make([]process, len(artists))
 	for index, artist := range artists {
 		waiters[index] = artist.startCausal("lock", "--wait", harbor)
@@ -179,5 +170,5 @@ func TestWatchPrintsChangesAndFeedsTheView(t *testing.T) {
 		t.Fatalf("the watch of Maps shows %s", crate)
 	}
 	alice.goOffline()
-	expectText(t, alice.runCausal("locks"), "default: 2.", crate, harbor)
+	testcluster.RequireContainsAll(t, alice.runCausal("locks"), "default: 2.", crate, harbor)
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
@@ -55,9 +57,9 @@ func TestRolesLimitStockClients(t *testing.T) {
 
 	admin.Run("causald", "repo", "grant", w.Name, "rita", "admin")
 	rita.RunGit("lfs", "unlock", "--force", mapPath)
-	requireContains(t, strings.Join(strings.Fields(admin.Run("causald", "repo", "roles", w.Name)), " "), "rita admin", "bob write")
+	testcluster.RequireContainsAll(t, strings.Join(strings.Fields(admin.Run("causald", "repo", "roles", w.Name)), " "), "rita admin", "bob write")
 	_, _, err := w.NewClient("rita", "b").ListUsers(t.Context())
-	requireCode(t, err, api.CodeForbidden)
+	testcluster.RequireCode(t, err, api.CodeForbidden)
 }
 
 func TestRepositoryCanRequireTheBaseRevision(t *testing.T) {
@@ -65,10 +67,10 @@ func TestRepositoryCanRequireTheBaseRevision(t *testing.T) {
 	cluster := testcluster.GetShared(t)
 	w, admin := startWorkload(t, cluster, "a"), newAdminShell(t, cluster, "a")
 	admin.Run("causald", "repo", "set", w.Name, "--require-base")
-	requireContains(t, strings.Join(strings.Fields(admin.Run("causald", "repo", "list")), " "), w.Name+" true")
+	require.Contains(t, strings.Join(strings.Fields(admin.Run("causald", "repo", "list")), " "), w.Name+" true")
 	w.alice.RunExpectingFailure("git causal setup", "git", "lfs", "lock", "Maps/New.umap")
 	_, err := w.NewClient("alice", "a").LockLFS(t.Context(), client.LFSLockRequest{Path: "Maps/New.umap", Ref: "refs/heads/main", BaseRevision: w.revision})
-	requireCode(t, err, "")
+	require.NoError(t, err)
 }
 
 func TestExpiredAndRevokedTokensStopWorking(t *testing.T) {
@@ -85,7 +87,7 @@ func TestExpiredAndRevokedTokensStopWorking(t *testing.T) {
 	}
 
 	row := strings.Split(admin.Run("causald", "user", "token", "list", "tom"), "\n")[1]
-	requireContains(t, row, "never", "laptop")
+	testcluster.RequireContainsAll(t, row, "never", "laptop")
 	admin.Run("causald", "user", "token", "revoke", "tom", strings.Fields(row)[0])
 	if status, body := sendGet(t, url, "tom", cluster.Tokens["tom"]); status != http.StatusUnauthorized {
 		t.Errorf("the revoked token got %d: %s", status, body)
@@ -101,15 +103,15 @@ func TestOffboardingReleasesLocksInEveryRepository(t *testing.T) {
 	for _, w := range workloads {
 		admin.Run("causald", "repo", "grant", w.Name, "olga", "write")
 		_, err := w.NewClient("olga", "b").Lock(t.Context(), request)
-		requireCode(t, err, "")
+		require.NoError(t, err)
 	}
 
-	requireContains(t, admin.Run("causald", "user", "offboard", "olga"), "Locks released: 4")
+	require.Contains(t, admin.Run("causald", "user", "offboard", "olga"), "Locks released: 4")
 	for _, w := range workloads {
 		_, err := w.NewClient("olga", "b").Lock(t.Context(), request)
-		requireCode(t, err, api.CodeUnauthenticated)
+		testcluster.RequireCode(t, err, api.CodeUnauthenticated)
 		_, err = w.NewClient("bob", "b").Lock(t.Context(), request)
-		requireCode(t, err, "")
+		require.NoError(t, err)
 		entries, _, err := w.NewClient("admin", "b").ListAudit(t.Context(), 0, 1)
 		if err != nil || entries[0].Subject != "olga" || entries[0].Detail != "offboarded" {
 			t.Errorf("audit log = %+v, %v", entries, err)
@@ -124,7 +126,7 @@ func TestPeerKeyReplacesALostAdminToken(t *testing.T) {
 	shell := testcluster.NewShell(t)
 	shell.WriteFile("token", shell.Run("causald", "user", "bootstrap", "root", "--config", cluster.GetReplica("b").ConfigPath)+"\r\n")
 	asRoot := []string{"--server", cluster.GetReplica("c").URL, "--user", "root", "--token-file", "token"}
-	requireContains(t, shell.Run("causald", append([]string{"user", "list"}, asRoot...)...), "alice", "game=write")
+	testcluster.RequireContainsAll(t, shell.Run("causald", append([]string{"user", "list"}, asRoot...)...), "alice", "game=write")
 	shell.Run("causald", "user", "demote", "root", "--dev", cluster.Directory)
 	shell.RunExpectingFailure("cluster admin", "causald", append([]string{"user", "list"}, asRoot...)...)
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
@@ -45,7 +47,7 @@ func runPushLoad(t *testing.T, repository *testcluster.Repository, user, replica
 func restoreCluster(t *testing.T, cluster *testcluster.Cluster, arguments ...string) {
 	t.Helper()
 	for _, replica := range cluster.Replicas {
-		requireSuccess(t, replica.Wipe())
+		require.NoError(t, replica.Wipe())
 	}
 	testcluster.NewShell(t).Run("causald", append([]string{"restore", "--config", cluster.GetReplica("b").ConfigPath}, arguments...)...)
 	cluster.Restart("a", "b", "c")
@@ -57,8 +59,8 @@ func TestRestoreFromABackupTakenUnderLoadPassesVerify(t *testing.T) {
 	w := startWorkload(t, cluster, "a")
 	admin, directory := newAdminShell(t, cluster, "c"), filepath.Join(t.TempDir(), "backup")
 	first := admin.Run("causald", "backup", directory)
-	requireContains(t, first, "and 2 LFS objects")
-	requireContains(t, admin.Run("causald", "backup", directory), "Copied 0 B of Git objects and 0 LFS objects")
+	require.Contains(t, first, "and 2 LFS objects")
+	require.Contains(t, admin.Run("causald", "backup", directory), "Copied 0 B of Git objects and 0 LFS objects")
 
 	bobCount, stopBob := runPushLoad(t, w.Repository, "bob", "b")
 	_, stopCarol := runPushLoad(t, w.Repository, "carol", "c")
@@ -72,22 +74,22 @@ func TestRestoreFromABackupTakenUnderLoadPassesVerify(t *testing.T) {
 
 	// This lock and this cursor are newer than the backup.
 	lateLocks, err := w.NewClient("bob", "b").Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{"Late.umap"}})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	lateChanges, _, err := w.NewClient("bob", "b").GetChanges(t.Context(), client.FeedQuery{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	restoreCluster(t, cluster, directory)
 
 	// The last voter to join may leave to the background what the other two have.
 	lacking := slices.DeleteFunc(runVerify(t, cluster).Replicas, func(replica api.ReplicaVerification) bool { return replica.FetchedCount == 0 })
-	requireEqual(t, "a majority had every object when it voted", len(lacking) <= 1, true)
+	require.True(t, len(lacking) <= 1, "a majority had every object when it voted")
 	w.requireIntact("a")
 	bob := w.Clone("bob", "c", "--branch", "bob")
 	lastAsset := fmt.Sprint("bob", acknowledgedCount-1)
-	requireEqual(t, "the last asset before the backup", bob.ReadFile(lastAsset+".uasset"), lastAsset+"\n")
+	require.Equal(t, lastAsset+"\n", bob.ReadFile(lastAsset+".uasset"), "the last asset before the backup")
 
 	carol := w.NewClient("carol", "a")
 	locks, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{"Late.umap"}})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if locks[0].ID == lateLocks[0].ID {
 		t.Fatalf("lock id %s was issued twice", locks[0].ID)
 	}
@@ -98,7 +100,7 @@ func TestRestoreFromABackupTakenUnderLoadPassesVerify(t *testing.T) {
 
 	lines := strings.Fields(first)
 	restoreCluster(t, cluster, directory, "--snapshot", lines[len(lines)-1])
-	requireEqual(t, "branches of the first backup", w.requireReadable("a").RunGit("branch", "--remotes", "--list", "*/bob"), "")
+	require.Equal(t, "", w.requireReadable("a").RunGit("branch", "--remotes", "--list", "*/bob"), "branches of the first backup")
 }
 
 func TestBackupAndRestoreRefuseToDamageData(t *testing.T) {
@@ -110,7 +112,7 @@ func TestBackupAndRestoreRefuseToDamageData(t *testing.T) {
 	admin.RunExpectingFailure("neither empty nor a backup", "causald", "backup", "documents")
 	admin.RunExpectingFailure("no complete backup", "causald", "restore", "documents", "--config", replica.ConfigPath)
 	_, err := w.NewClient("alice", "a").OpenBackupState(t.Context())
-	requireCode(t, err, api.CodeForbidden)
+	testcluster.RequireCode(t, err, api.CodeForbidden)
 
 	admin.Run("causald", "backup", "backup")
 	admin.RunGit("--git-dir", filepath.Join("backup", "git", w.Name+".git"), "fsck", "--strict")
@@ -120,12 +122,12 @@ func TestBackupAndRestoreRefuseToDamageData(t *testing.T) {
 	admin.RunExpectingFailure("never overwrites", "causald", restore...)
 
 	// A damaged backup is refused, and the restore can be repeated once it is repaired.
-	requireSuccess(t, replica.Wipe())
+	require.NoError(t, replica.Wipe())
 	id := client.HashObject([]byte(w.content)).OID
 	objectPath := admin.GetPath(filepath.Join("backup", "lfs", "objects", w.Name, id[:2], id))
 	corruptFiles(t, "/", objectPath)
 	admin.RunExpectingFailure(id, "causald", restore...)
-	requireSuccess(t, os.WriteFile(objectPath, []byte(w.content), 0o600))
+	require.NoError(t, os.WriteFile(objectPath, []byte(w.content), 0o600))
 	admin.Run("causald", restore...)
 	cluster.Restart("a")
 	w.requireIntact("a")

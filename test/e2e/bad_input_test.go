@@ -12,8 +12,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/gitproto"
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/testcluster"
 )
 
 // Type numbers of pack entries, from gitformat-pack(5).
@@ -82,7 +85,7 @@ func TestBadPacksAreRefusedAndChangeNothing(t *testing.T) {
 	refsBefore := clone.RunGit("ls-remote", "origin")
 	requireRefusal := func(tip oid.ID, pack, expectedText string) {
 		t.Helper()
-		requireContains(t, fixture.pushRawPack("refs/heads/bad", tip, pack), "ng refs/heads/bad ", expectedText)
+		testcluster.RequireContainsAll(t, fixture.pushRawPack("refs/heads/bad", tip, pack), "ng refs/heads/bad ", expectedText)
 		clone.RunExpectingFailure("has no object", "git", "fetch", "origin", tip.String())
 	}
 
@@ -103,11 +106,11 @@ func TestBadPacksAreRefusedAndChangeNothing(t *testing.T) {
 	bombTip, bomb := buildDeltaBomb()
 	requireRefusal(bombTip, bomb, "limit")
 	for _, ref := range []string{"refs/heads/../main", "HEAD", "refs/heads/a.lock", "refs/heads/main/child", "refs/heads/" + strings.Repeat("a", 2000)} {
-		requireContains(t, fixture.pushRawPack(ref, tip, pack), "ng "+ref+" ")
+		require.Contains(t, fixture.pushRawPack(ref, tip, pack), "ng "+ref+" ")
 	}
 
-	requireEqual(t, "refs", clone.RunGit("ls-remote", "origin"), refsBefore)
-	requireContains(t, fixture.pushRawPack("refs/tags/control", tip, pack), "ok refs/tags/control")
+	require.Equal(t, refsBefore, clone.RunGit("ls-remote", "origin"), "refs")
+	require.Contains(t, fixture.pushRawPack("refs/tags/control", tip, pack), "ok refs/tags/control")
 }
 
 func TestPacksOfVersionsTwoAndThreeAreRead(t *testing.T) {
@@ -115,8 +118,8 @@ func TestPacksOfVersionsTwoAndThreeAreRead(t *testing.T) {
 	var builder packBuilder
 	// The blob makes the pack large enough to be stored as it arrived.
 	tip := builder.addCommit("file", builder.addObject("blob", strings.Repeat("text\n", 1<<20)))
-	requireContains(t, fixture.pushRawPack("refs/tags/v4", tip, builder.encodeVersion(4)), "ng refs/tags/v4 ", "version is 4")
-	requireContains(t, fixture.pushRawPack("refs/tags/v3", tip, builder.encodeVersion(3)), "ok refs/tags/v3")
+	testcluster.RequireContainsAll(t, fixture.pushRawPack("refs/tags/v4", tip, builder.encodeVersion(4)), "ng refs/tags/v4 ", "version is 4")
+	require.Contains(t, fixture.pushRawPack("refs/tags/v3", tip, builder.encodeVersion(3)), "ok refs/tags/v3")
 	fixture.Clone("bob", "b", "--config=protocol.version=0").RunGit("cat-file", "-e", "v3:file")
 }
 
@@ -124,8 +127,8 @@ func TestAPushWithoutItsLFSObjectIsRefused(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	clone := fixture.Clone("alice", "b")
 	clone.CommitFile("Props/Barrel.uasset", "never uploaded")
-	requireContains(t, clone.RunExpectingFailure("missing_object", "git", "push", "--no-verify"), "Props/Barrel.uasset")
-	requireContains(t, clone.RunGit("ls-remote", "origin", "main"), fixture.seed)
+	require.Contains(t, clone.RunExpectingFailure("missing_object", "git", "push", "--no-verify"), "Props/Barrel.uasset")
+	require.Contains(t, clone.RunGit("ls-remote", "origin", "main"), fixture.seed)
 	clone.RunGit("push")
 }
 
@@ -146,8 +149,8 @@ func TestMalformedGitRequestsAreRefused(t *testing.T) {
 	var bomb bytes.Buffer
 	compressor := gzip.NewWriter(&bomb)
 	_, err := compressor.Write(make([]byte, gitproto.MaxUploadRequestSize+1))
-	requireSuccess(t, err)
-	requireSuccess(t, compressor.Close())
+	require.NoError(t, err)
+	require.NoError(t, compressor.Close())
 	fixture.sendRequest("alice", http.MethodPost, fixture.GetURL("a")+"/git-upload-pack", bomb.String(), "Content-Encoding", "gzip").
 		expect(t, http.StatusRequestEntityTooLarge, "limit")
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain"
@@ -98,9 +100,7 @@ func newGitDriver(t *testing.T) *gitDriver {
 
 func (d *gitDriver) requireNoError(err error) {
 	d.t.Helper()
-	if err != nil {
-		d.t.Fatal(err)
-	}
+	require.NoError(d.t, err)
 }
 
 func (d *gitDriver) makeExecutable(path string) {

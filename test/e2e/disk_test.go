@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
@@ -26,9 +28,7 @@ func editFiles(t *testing.T, directory, patterns string, edit func(path string) 
 			if info, err := os.Stat(path); err != nil || info.IsDir() {
 				continue
 			}
-			if err := edit(path); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, edit(path))
 		}
 	}
 }
@@ -84,22 +84,18 @@ func TestWipedReplicaNeitherVotesNorAnswersUntilItHasCaughtUp(t *testing.T) {
 	cluster.WaitForLeader("a")
 	w := startWorkload(t, cluster, "a")
 	cluster.GetReplica("a").Kill()
-	if err := cluster.GetReplica("c").Wipe(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, cluster.GetReplica("c").Wipe())
 	for _, name := range []string{"b", "c"} {
-		if err := cluster.GetReplica(name).Start(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, cluster.GetReplica(name).Start())
 	}
 	waitForStatus(t, cluster.GetReplica("b").URL+"/readyz", http.StatusOK)
 	waitForStatus(t, cluster.GetReplica("c").URL+"/readyz", http.StatusServiceUnavailable)
 	for _, name := range []string{"c", "b"} {
 		_, err := cluster.NewClient("admin", name, "").CreateUser(t.Context(), api.CreateUserRequest{Name: "dave"})
-		requireCode(t, err, api.CodeNoQuorum)
+		testcluster.RequireCode(t, err, api.CodeNoQuorum)
 	}
 	_, _, err := w.NewClient("bob", "c").ListLocks(t.Context(), client.LockFilter{})
-	requireCode(t, err, api.CodeNoQuorum)
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
 
 	cluster.Restart("a")
 	cluster.WaitForReplicas("b", "c")
@@ -112,23 +108,17 @@ func TestReplicaWithAnOldDiskCatchesUp(t *testing.T) {
 	w := startWorkload(t, cluster, "a")
 	replica, oldCopy := cluster.GetReplica("c"), filepath.Join(t.TempDir(), "c")
 	replica.Kill()
-	if err := os.CopyFS(oldCopy, os.DirFS(replica.DataDirectory)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(replica.DataDirectory)))
 	cluster.Restart("c")
 	cluster.GetReplica("b").Kill()
 	cluster.WaitForLeader("a")
 	w.pushEdit("stored by a and c only")
 
-	if err := replica.Wipe(); err != nil {
-		t.Fatal(err)
-	}
-	if err := os.CopyFS(replica.DataDirectory, os.DirFS(oldCopy)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, replica.Wipe())
+	require.NoError(t, os.CopyFS(replica.DataDirectory, os.DirFS(oldCopy)))
 	cluster.Restart("b")
 	requireRecovered(t, cluster, w)
-	requireContains(t, replica.ReadLog(), "a peer remembers")
+	require.Contains(t, replica.ReadLog(), "a peer remembers")
 }
 
 func TestReplicaWithDamagedFilesRecovers(t *testing.T) {
@@ -153,9 +143,7 @@ func TestReplicaWithDamagedFilesRecovers(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{})
 			w := startWorkload(t, cluster, "a")
 			replica := cluster.GetReplica("c")
-			if err := replica.Stop(); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, replica.Stop())
 			editFiles(t, replica.DataDirectory, damage.patterns, damage.edit)
 			requireRecovered(t, cluster, w)
 		})

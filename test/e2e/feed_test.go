@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
@@ -24,7 +26,7 @@ func (f *httpFixture) openWatch(replicaName, query string, headerPairs ...string
 	f.t.Helper()
 	response := f.openRequest("bob", http.MethodGet, f.getAPIURL(replicaName)+"/watch?"+query, nil, headerPairs...)
 	f.t.Cleanup(func() { response.Body.Close() })
-	requireEqual(f.t, "media type", response.Header.Get("Content-Type"), "text/event-stream")
+	require.Equal(f.t, "text/event-stream", response.Header.Get("Content-Type"), "media type")
 	return &eventReader{t: f.t, lines: bufio.NewReader(response.Body)}
 }
 
@@ -33,7 +35,7 @@ func (r *eventReader) requireEvent(expected ...string) {
 	r.t.Helper()
 	for {
 		line, err := r.lines.ReadString('\n')
-		requireSuccess(r.t, err)
+		require.NoError(r.t, err)
 		switch field, value, _ := strings.Cut(strings.TrimSpace(line), ": "); field {
 		case "id":
 			r.cursor = value
@@ -42,7 +44,7 @@ func (r *eventReader) requireEvent(expected ...string) {
 			for _, record := range decodeJSON[api.Changes](r.t, value).Records {
 				actual = append(actual, strings.TrimSpace(fmt.Sprint(record.Path, " ", record.State, " ", record.Owner)))
 			}
-			requireEqual(r.t, "records", strings.Join(actual, ", "), strings.Join(expected, ", "))
+			require.Equal(r.t, strings.Join(expected, ", "), strings.Join(actual, ", "), "records")
 			return
 		}
 	}
@@ -52,7 +54,7 @@ func (r *eventReader) requireEvent(expected ...string) {
 func (r *eventReader) requireEnd() string {
 	r.t.Helper()
 	rest, err := io.ReadAll(r.lines)
-	requireSuccess(r.t, err)
+	require.NoError(r.t, err)
 	return string(rest)
 }
 
@@ -68,7 +70,7 @@ func TestAWatchFollowsItsPrefixAndResumesAtAnotherReplica(t *testing.T) {
 
 	fixture.lockPaths("alice", "main", "Props/Other.uasset")
 	_, err := fixture.NewClient("alice", "a").UnlockLFS(t.Context(), harbor.ID, false)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	compressed.requireEvent(mapPath + " released")
 	plain.requireEvent(mapPath + " released")
 
@@ -84,10 +86,10 @@ func TestAWatchReportsNothingAfterItsUserLosesAccess(t *testing.T) {
 	fixture := seedHTTPFixture(t, testcluster.Start(t, testcluster.Options{VoterCount: 1}))
 	admin := fixture.NewClient("admin", "a")
 	for index, revokeAccess := range []func(){
-		func() { requireSuccess(t, admin.SetRole(t.Context(), "bob", api.RoleNone)) },
+		func() { require.NoError(t, admin.SetRole(t.Context(), "bob", api.RoleNone)) },
 		func() { newAdminShell(t, fixture.cluster, "a").Run("causald", "user", "offboard", "bob") },
 	} {
-		requireSuccess(t, admin.SetRole(t.Context(), "bob", api.RoleRead))
+		require.NoError(t, admin.SetRole(t.Context(), "bob", api.RoleRead))
 		directory := fmt.Sprint("Round", index, "/")
 		watch := fixture.openWatch("a", "prefix="+directory)
 		watch.requireEvent()
@@ -116,9 +118,9 @@ func TestACutOffReplicaEndsWatchesRefusesLocksAndStillServesReads(t *testing.T) 
 	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+"/watch", "").expect(t, http.StatusServiceUnavailable, "no_quorum")
 	fixture.sendRequest("bob", http.MethodPost, url, formatLockBody("New.umap", "refs/heads/main")).expect(t, http.StatusServiceUnavailable, "no_quorum")
 	verified := fixture.sendRequest("bob", http.MethodPost, url+"/verify", "{}").expect(t, http.StatusOK, mapPath)
-	requireEqual(t, "stale header", verified.header.Get(api.StaleHeader), "true")
-	requireContains(t, clone.RunGit("lfs", "locks"), mapPath)
-	requireContains(t, fixture.cluster.NewUserShell("carol").RunGit("clone", fixture.GetURL("c")), "cannot reach a majority")
+	require.Equal(t, "true", verified.header.Get(api.StaleHeader), "stale header")
+	require.Contains(t, clone.RunGit("lfs", "locks"), mapPath)
+	require.Contains(t, fixture.cluster.NewUserShell("carol").RunGit("clone", fixture.GetURL("c")), "cannot reach a majority")
 
 	fixture.cluster.WaitForLeader("a")
 	fixture.lockPaths("carol", "main", "New.umap")
@@ -135,7 +137,7 @@ func TestAWatcherThatStopsReadingIsDropped(t *testing.T) {
 		metrics := fixture.sendRequest("bob", http.MethodGet, fixture.cluster.GetReplica("a").URL+"/metrics", "").expect(t, http.StatusOK)
 		return strings.Contains(metrics.body, "watchers 1\n")
 	}
-	requireEqual(t, "has a watcher", hasWatcher(), true)
+	require.True(t, hasWatcher(), "has a watcher")
 
 	// 16 MB of events exceed the socket buffers.
 	paths := make([]string, 4000)

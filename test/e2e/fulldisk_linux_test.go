@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"causal.example/causal/client"
@@ -19,16 +20,14 @@ func TestFullDiskStopsOneReplicasWritesAndLosesNothing(t *testing.T) {
 
 	// A file size limit fails every write as a full disk does, and needs no privilege.
 	replica := cluster.GetReplica(leader)
-	if err := unix.Prlimit(replica.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, unix.Prlimit(replica.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 	w.pushEdit("while a disk is full")
 	waitForStatus(t, replica.URL+"/healthz", http.StatusServiceUnavailable)
 	_, err := w.NewClient("bob", leader).LockLFS(t.Context(), client.LFSLockRequest{Path: "Maps/New.umap", Ref: "refs/heads/main"})
 	if !client.IsRetryable(err) {
 		t.Fatalf("lock at the failed replica = %v, expected status 503", err)
 	}
-	requireContains(t, err.Error(), unix.EFBIG.Error())
+	require.Contains(t, err.Error(), unix.EFBIG.Error())
 	w.requireIntact(survivors[1])
 
 	cluster.Restart(leader)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -30,8 +32,8 @@ func TestCloneOfAnEmptyRepositoryIsOnMain(t *testing.T) {
 	t.Parallel()
 	repository := testcluster.GetShared(t).NewRepository()
 	clone := repository.Clone("alice", "b", "--config=init.defaultBranch=other")
-	requireEqual(t, "branch", clone.RunGit("branch", "--show-current"), "main")
-	requireEqual(t, "refs in protocol 0", clone.RunGit("-c", "protocol.version=0", "ls-remote", "origin"), "")
+	require.Equal(t, "main", clone.RunGit("branch", "--show-current"), "branch")
+	require.Equal(t, "", clone.RunGit("-c", "protocol.version=0", "ls-remote", "origin"), "refs in protocol 0")
 }
 
 func TestEveryReplicaServesAPushAtOnce(t *testing.T) {
@@ -45,14 +47,14 @@ func TestEveryReplicaServesAPushAtOnce(t *testing.T) {
 		writer.RunGit("push", "origin", "--tags")
 
 		reader.RunGit("pull", "--ff-only")
-		requireEqual(t, "fetched tag", reader.GetRevision("v1^{commit}"), tip)
-		requireContains(t, reader.RunGit("ls-remote", "--symref", "origin"), "ref: refs/heads/main\tHEAD", tip+"\trefs/tags/v1^{}")
+		require.Equal(t, tip, reader.GetRevision("v1^{commit}"), "fetched tag")
+		testcluster.RequireContainsAll(t, reader.RunGit("ls-remote", "--symref", "origin"), "ref: refs/heads/main\tHEAD", tip+"\trefs/tags/v1^{}")
 		for _, replicaName := range replicaNames {
 			clone := fixture.Clone("carol", replicaName, cloneFlag)
-			requireEqual(t, "tip", clone.GetRevision("HEAD"), tip)
-			requireEqual(t, "tags", clone.RunGit("tag"), "light\nv1")
-			requireEqual(t, "LFS content", clone.ReadFile(mapPath), "harbor 0")
-			requireEqual(t, "fsck output", clone.RunGit("fsck", "--strict", "--full"), "")
+			require.Equal(t, tip, clone.GetRevision("HEAD"), "tip")
+			require.Equal(t, "light\nv1", clone.RunGit("tag"), "tags")
+			require.Equal(t, "harbor 0", clone.ReadFile(mapPath), "LFS content")
+			require.Equal(t, "", clone.RunGit("fsck", "--strict", "--full"), "fsck output")
 		}
 	})
 }
@@ -67,7 +69,7 @@ func TestShallowClonesDeepenPushAndUnshallow(t *testing.T) {
 		clone := fixture.Clone("bob", "b", cloneFlag, "--depth=1", "--no-tags")
 		requireCommitCount := func(expected string) {
 			t.Helper()
-			requireEqual(t, "commit count", clone.RunGit("rev-list", "--count", "HEAD"), expected)
+			require.Equal(t, expected, clone.RunGit("rev-list", "--count", "HEAD"), "commit count")
 		}
 		requireCommitCount("1")
 		clone.RunGit("fetch", "--deepen=2")
@@ -87,14 +89,14 @@ func TestAPartialSparseCloneFetchesBlobsOnDemandAndPushes(t *testing.T) {
 		fixture := newHTTPFixture(t)
 		pushHistory(fixture.Clone("alice", "a"), 2)
 		clone := fixture.Clone("bob", "c", cloneFlag, "--filter=blob:none", "--sparse")
-		requireContains(t, clone.RunGit("rev-list", "--objects", "--missing=print", "HEAD"), "?")
+		require.Contains(t, clone.RunGit("rev-list", "--objects", "--missing=print", "HEAD"), "?")
 		clone.RunGit("sparse-checkout", "set", "Maps")
-		requireEqual(t, "old content", clone.RunGit("show", "HEAD~1:README.md"), "readme 1")
+		require.Equal(t, "readme 1", clone.RunGit("show", "HEAD~1:README.md"), "old content")
 
 		clone.RunGit("lfs", "lock", mapPath)
 		clone.CommitFile(mapPath, "harbor 1")
 		clone.RunGit("push")
-		requireEqual(t, "pushed content", fixture.Clone("carol", "b").ReadFile(mapPath), "harbor 1")
+		require.Equal(t, "harbor 1", fixture.Clone("carol", "b").ReadFile(mapPath), "pushed content")
 	})
 }
 
@@ -114,7 +116,7 @@ func TestAPartialCloneFetchesSeveralCommitsWithoutFetchingDeltaBases(t *testing.
 	writer.RunGit("push")
 
 	clone.Environment = append(clone.Environment, "GIT_TRACE=1")
-	requireEqual(t, "fetch processes", strings.Count(clone.RunGit("fetch"), "built-in: git fetch"), 1)
+	require.Equal(t, 1, strings.Count(clone.RunGit("fetch"), "built-in: git fetch"), "fetch processes")
 }
 
 func TestAnAbandonedCommitCanBeFetchedByID(t *testing.T) {
@@ -126,7 +128,7 @@ func TestAnAbandonedCommitCanBeFetchedByID(t *testing.T) {
 		writer.RunGit("push", "origin", "--delete", "draft")
 
 		reader.RunGit("fetch", "origin", revision)
-		requireEqual(t, "content", reader.RunGit("show", revision+":notes.txt"), "abandoned")
+		require.Equal(t, "abandoned", reader.RunGit("show", revision+":notes.txt"), "content")
 		absent := strings.Repeat("12", 20)
 		reader.RunExpectingFailure("has no object "+absent, "git", "fetch", "origin", absent)
 	})
@@ -141,11 +143,11 @@ func TestALargePushAndThenAThinPushReachEveryReplica(t *testing.T) {
 	writer.CommitFile("table.txt", text)
 	writer.RunGit("push")
 	writer.CommitFile("table.txt", text+"one more line\n")
-	requireContains(t, writer.RunGit("push", "--thin", "--progress"), "(delta ")
+	require.Contains(t, writer.RunGit("push", "--thin", "--progress"), "(delta ")
 
 	for _, replicaName := range replicaNames {
 		clone := fixture.Clone("bob", replicaName)
-		requireEqual(t, "has the content", clone.ReadFile("table.txt") == text+"one more line\n", true)
+		require.True(t, clone.ReadFile("table.txt") == text+"one more line\n", "has the content")
 		clone.RunGit("fsck", "--strict")
 	}
 }
@@ -160,9 +162,9 @@ func TestForcedUpdatesLeasesAndDeletions(t *testing.T) {
 	alice.RunGit("push", "--force-with-lease", "origin", "draft")
 
 	bob.RunExpectingFailure("stale info", "git", "push", "--force-with-lease=draft:"+first, "origin", "HEAD:draft")
-	requireContains(t, bob.RunGit("ls-remote", "origin", "draft"), alice.GetRevision("HEAD"))
+	require.Contains(t, bob.RunGit("ls-remote", "origin", "draft"), alice.GetRevision("HEAD"))
 	bob.RunGit("push", "origin", ":refs/heads/draft")
-	requireEqual(t, "deleted ref", alice.RunGit("ls-remote", "origin", "draft"), "")
+	require.Equal(t, "", alice.RunGit("ls-remote", "origin", "draft"), "deleted ref")
 
 	bob.RunGit("commit", "--amend", "--message=Rewrite the trunk")
 	bob.RunExpectingFailure("remote rejected", "git", "push", "--force", "origin", "main")
@@ -176,20 +178,20 @@ func TestOneRefusedRefRefusesTheWholePush(t *testing.T) {
 	clone.CommitFile(mapPath, "edited without the lock")
 	for _, flag := range []string{"--atomic", "--no-atomic"} {
 		output := clone.RunExpectingFailure("(no_lock: ", "git", "push", flag, "origin", "harmless", "main")
-		requireContains(t, output, "remote: "+mapPath)
+		require.Contains(t, output, "remote: "+mapPath)
 	}
-	requireEqual(t, "refs", clone.RunGit("ls-remote", "origin"), refsBefore)
+	require.Equal(t, refsBefore, clone.RunGit("ls-remote", "origin"), "refs")
 }
 
 func TestPushOptions(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	clone := fixture.Clone("alice", "b")
-	requireContains(t, clone.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/stable"), "scope release")
+	require.Contains(t, clone.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/stable"), "scope release")
 	clone.RunGit("lfs", "lock", mapPath)
 	clone.CommitFile(mapPath, "harbor 1")
 	clone.RunExpectingFailure(`"unlcok" is unknown`, "git", "push", "-o", "unlcok")
 	clone.RunGit("push", "-o", "unlock")
-	requireEqual(t, "locks", clone.RunGit("lfs", "locks"), "")
+	require.Equal(t, "", clone.RunGit("lfs", "locks"), "locks")
 }
 
 func TestManyRefsArePushedAdvertisedAndFetched(t *testing.T) {
@@ -207,7 +209,7 @@ func TestManyRefsArePushedAdvertisedAndFetched(t *testing.T) {
 
 		// Git compresses a request with this many want lines.
 		mirror := fixture.Clone("bob", "c", cloneFlag, "--mirror")
-		requireEqual(t, "refs", mirror.RunGit("for-each-ref"), writer.RunGit("for-each-ref", "refs/heads"))
+		require.Equal(t, writer.RunGit("for-each-ref", "refs/heads"), mirror.RunGit("for-each-ref"), "refs")
 	})
 }
 
@@ -221,9 +223,9 @@ func TestLargeClonesFollowTheRefsAlthoughTheirPackIsCached(t *testing.T) {
 	requireExactClone := func(cloneFlags ...string) {
 		t.Helper()
 		clone := fixture.Clone("bob", "a", cloneFlags...)
-		requireEqual(t, "tip", clone.GetRevision("HEAD"), writer.GetRevision("main"))
-		requireEqual(t, "tags", clone.RunGit("tag"), writer.RunGit("tag"))
-		requireEqual(t, "fsck output", clone.RunGit("fsck", "--strict", "--unreachable"), "")
+		require.Equal(t, writer.GetRevision("main"), clone.GetRevision("HEAD"), "tip")
+		require.Equal(t, writer.RunGit("tag"), clone.RunGit("tag"), "tags")
+		require.Equal(t, "", clone.RunGit("fsck", "--strict", "--unreachable"), "fsck output")
 	}
 	requireExactClone("--single-branch")
 
@@ -250,8 +252,8 @@ func TestAFetchNegotiatesPastManyUnpushedCommits(t *testing.T) {
 			reader.RunGit("commit", "--allow-empty", "--message=Unpushed")
 		}
 		tip := pushHistory(writer, 1)[0]
-		requireContains(t, reader.RunGit("-c", "fetch.unpackLimit=1", "fetch", "--progress"), "Receiving objects: 100% (3/3)")
-		requireEqual(t, "fetched tip", reader.GetRevision("origin/main"), tip)
+		require.Contains(t, reader.RunGit("-c", "fetch.unpackLimit=1", "fetch", "--progress"), "Receiving objects: 100% (3/3)")
+		require.Equal(t, tip, reader.GetRevision("origin/main"), "fetched tip")
 	})
 }
 
@@ -265,18 +267,18 @@ func TestASingleBranchCloneGetsTheTagsOfItsHistoryAtOnce(t *testing.T) {
 		}
 		listTags := func(depthFlag string) string {
 			clone := fixture.Clone("bob", "b", cloneFlag, depthFlag)
-			requireEqual(t, "fsck output", clone.RunGit("fsck", "--strict", "--unreachable"), "")
+			require.Equal(t, "", clone.RunGit("fsck", "--strict", "--unreachable"), "fsck output")
 			return strings.Join(strings.Fields(clone.RunGit("tag")), " ")
 		}
 		pushTag("v1")
-		requireEqual(t, "tags at depth 1", listTags("--depth=1"), "v1")
+		require.Equal(t, "v1", listTags("--depth=1"), "tags at depth 1")
 		pushHistory(writer, 1)
 		pushTag("v2")
 		writer.RunGit("switch", "--create", "side")
 		writer.CommitFile("README.md", "side\n")
 		pushTag("unmerged")
-		requireEqual(t, "tags at depth 1", listTags("--depth=1"), "v2")
-		requireEqual(t, "tags of main", listTags("--single-branch"), "v1 v2")
+		require.Equal(t, "v2", listTags("--depth=1"), "tags at depth 1")
+		require.Equal(t, "v1 v2", listTags("--single-branch"), "tags of main")
 	})
 }
 
@@ -287,5 +289,5 @@ func TestASparseFilterReadsItsPatternsFromTheNewestTip(t *testing.T) {
 	writer.RunGit("push")
 	clone := fixture.Clone("bob", "b", "--no-checkout", "--no-tags", "--filter=sparse:oid=main:patterns")
 	objects := clone.RunGit("rev-list", "--objects", "--missing=print", "HEAD")
-	requireContains(t, objects, " README.md", "?"+writer.GetRevision("HEAD:patterns"))
+	testcluster.RequireContainsAll(t, objects, " README.md", "?"+writer.GetRevision("HEAD:patterns"))
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
@@ -53,13 +55,13 @@ type httpReply struct {
 func (f *httpFixture) openRequest(user, method, url string, body io.Reader, headerPairs ...string) *http.Response {
 	f.t.Helper()
 	request, err := http.NewRequestWithContext(f.t.Context(), method, url, body)
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	request.SetBasicAuth(user, f.cluster.Tokens[user])
 	for index := 0; index < len(headerPairs); index += 2 {
 		request.Header.Set(headerPairs[index], headerPairs[index+1])
 	}
 	response, err := (&http.Client{Timeout: testcluster.Timeout}).Do(request)
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	return response
 }
 
@@ -68,14 +70,14 @@ func (f *httpFixture) sendRequest(user, method, url, body string, headerPairs ..
 	response := f.openRequest(user, method, url, strings.NewReader(body), headerPairs...)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	return httpReply{response.StatusCode, response.Header, string(text)}
 }
 
 func (f *httpFixture) lockPaths(user, branch string, paths ...string) []api.Lock {
 	f.t.Helper()
 	locks, err := f.NewClient(user, "a").Lock(f.t.Context(), api.LockRequest{Branch: branch, Paths: paths})
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	return locks
 }
 
@@ -85,28 +87,14 @@ func (r httpReply) expect(t *testing.T, status int, texts ...string) httpReply {
 	if r.status != status {
 		t.Fatalf("status = %d, expected %d; body: %.500q", r.status, status, r.body)
 	}
-	requireContains(t, r.body, texts...)
+	testcluster.RequireContainsAll(t, r.body, texts...)
 	return r
 }
 
 func decodeJSON[T any](t *testing.T, text string) (value T) {
 	t.Helper()
-	requireSuccess(t, json.Unmarshal([]byte(text), &value))
+	require.NoError(t, json.Unmarshal([]byte(text), &value))
 	return value
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireEqual[T comparable](t *testing.T, description string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s = %v, expected %v", description, actual, expected)
-	}
 }
 
 // generateBytes returns incompressible content.

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/devcluster"
 	"causal.example/causal/internal/testcluster"
 )
@@ -22,7 +24,7 @@ var officeNames = []string{"london", "montreal", "seattle"}
 func startDeployment(t *testing.T) *deployment {
 	t.Helper()
 	ports, guard, err := devcluster.ReservePorts(0)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	t.Cleanup(func() { guard.Close() })
 	testcluster.BuildProgram(t, "causald")
 	d := &deployment{Shell: testcluster.NewShell(t), t: t, ports: ports, replicas: map[string]*devcluster.Replica{}}
@@ -35,7 +37,7 @@ func startDeployment(t *testing.T) *deployment {
 	token := d.Run("causald", "user", "bootstrap", "admin", "--config", "seattle/causald.toml")
 	d.waitForReplicas(0, 1, 2)
 	d.Environment = append(d.Environment, "CAUSAL_TOKEN="+token, "CAUSAL_SERVER=http://"+ports.GetHTTPAddress(1))
-	requireContains(t, d.Run("causald", "repo", "create", "game"), ports.GetHTTPAddress(1)+"/game.git")
+	require.Contains(t, d.Run("causald", "repo", "create", "game"), ports.GetHTTPAddress(1)+"/game.git")
 	return d
 }
 
@@ -53,7 +55,7 @@ func (d *deployment) startReplica(name, configPath string) {
 		Name: name, LogPath: d.GetPath(name + ".log"),
 		Command: []string{testcluster.BuildProgram(d.t, "causald"), "serve", "--config", d.GetPath(configPath)},
 	}
-	requireCode(d.t, replica.Start(), "")
+	require.NoError(d.t, replica.Start())
 	d.t.Cleanup(replica.Kill)
 	d.replicas[name] = replica
 }
@@ -74,14 +76,14 @@ func TestReplicaMovesToAnotherAddress(t *testing.T) {
 	d.Run("causald", "member", "remove", "seattle")
 	d.Run("causald", "member", "add", "cluster", "seattle="+d.ports.GetPeerAddress(3), "--listen", d.ports.GetHTTPAddress(3))
 	// A restore takes its voters from the seeds, so they include the replica itself.
-	requireContains(t, d.ReadFile("cluster/seattle/causald.toml"), "seattle = '"+d.ports.GetPeerAddress(3)+"'")
+	require.Contains(t, d.ReadFile("cluster/seattle/causald.toml"), "seattle = '"+d.ports.GetPeerAddress(3)+"'")
 	d.startReplica("seattle", "cluster/seattle/causald.toml")
 	d.waitForReplicas(3)
 
 	d.replicas["london"].Kill()
 	d.waitForReplicas(1, 3)
 	d.Run("causald", "repo", "create", "sequel")
-	requireContains(t, d.Run("causald", "repo", "list", "--server", "http://"+d.ports.GetHTTPAddress(3)), "game", "sequel")
+	testcluster.RequireContainsAll(t, d.Run("causald", "repo", "list", "--server", "http://"+d.ports.GetHTTPAddress(3)), "game", "sequel")
 }
 
 func TestNewAuthorityKeepsTheDataAndLocksOutOldKeys(t *testing.T) {
@@ -95,7 +97,7 @@ func TestNewAuthorityKeepsTheDataAndLocksOutOldKeys(t *testing.T) {
 		d.startReplica(name, name+"/causald.toml")
 	}
 	d.waitForReplicas(0, 1, 2)
-	requireContains(t, d.Run("causald", "repo", "list"), "game")
+	require.Contains(t, d.Run("causald", "repo", "list"), "game")
 	d.RunExpectingFailure("certificate", "causald", "user", "bootstrap", "admin", "--config", "leaked/causald.toml")
 }
 

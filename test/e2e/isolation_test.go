@@ -7,10 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/lfspointer"
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/testcluster"
 )
 
 // newNeighbor returns a second repository of the same users, which shares no file with f.
@@ -29,7 +32,7 @@ func TestAnObjectIDGivesNoAccessToAnotherRepository(t *testing.T) {
 	clone := neighbor.Clone("alice", "b")
 	for _, expression := range []string{"HEAD", "HEAD:", "HEAD:Maps", "HEAD:README.md"} {
 		id, err := oid.Parse(source.GetRevision(expression))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		typeName := source.RunGit("cat-file", "-t", expression)
 		for _, version := range []string{"0", "2"} {
 			clone.RunExpectingFailure("has no object", "git", "-c", "protocol.version="+version, "fetch", "origin", id.String())
@@ -38,11 +41,11 @@ func TestAnObjectIDGivesNoAccessToAnotherRepository(t *testing.T) {
 		tag := tagged.addObject("tag", fmt.Sprintf("object %s\ntype %s\ntag copy\n\n", id, typeName))
 		var size uint64
 		_, err = fmt.Sscan(source.RunGit("cat-file", "-s", expression), &size)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		thin.addEntry("ref-delta", id[:], string(binary.AppendUvarint(nil, size))+"\x00")
-		requireContains(t, neighbor.pushRawPack("refs/tags/copy", id, empty.encodePack()), "missing_object: ")
-		requireContains(t, neighbor.pushRawPack("refs/tags/copy", tag, tagged.encodePack()), "missing_object: ")
-		requireContains(t, neighbor.pushRawPack("refs/tags/copy", id, thin.encodePack()), "missing_object: ")
+		require.Contains(t, neighbor.pushRawPack("refs/tags/copy", id, empty.encodePack()), "missing_object: ")
+		require.Contains(t, neighbor.pushRawPack("refs/tags/copy", tag, tagged.encodePack()), "missing_object: ")
+		require.Contains(t, neighbor.pushRawPack("refs/tags/copy", id, thin.encodePack()), "missing_object: ")
 	}
 	neighbor.sendRequest("alice", http.MethodPost, neighbor.getAPIURL("b")+"/files/check", `{"paths": ["a"], "base_revision": "`+fixture.seed+`"}`).
 		expect(t, http.StatusUnprocessableEntity, "not a commit on the server")
@@ -55,7 +58,7 @@ func TestAnObjectIDGivesNoAccessToAnotherRepository(t *testing.T) {
 	}
 	var pointing packBuilder
 	tip := pointing.addCommit("Copy.umap", pointing.addObject("blob", string(lfspointer.Pointer{OID: asset.OID, Size: asset.Size}.Encode())))
-	requireContains(t, neighbor.pushRawPack("refs/tags/copy", tip, pointing.encodePack()), "missing_object: ", asset.OID)
+	testcluster.RequireContainsAll(t, neighbor.pushRawPack("refs/tags/copy", tip, pointing.encodePack()), "missing_object: ", asset.OID)
 }
 
 func TestLockIDsAndRequestIDsStayWithinTheirRepositoryAndUser(t *testing.T) {
@@ -80,6 +83,6 @@ func TestLockIDsAndRequestIDsStayWithinTheirRepositoryAndUser(t *testing.T) {
 	}
 	fixture.sendRequest("alice", http.MethodGet, fixture.getLFSURL("b")+"/locks", "").expect(t, http.StatusOK, lockID)
 
-	requireSuccess(t, fixture.NewClient("admin", "b").SetRole(t.Context(), "alice", api.RoleNone))
+	require.NoError(t, fixture.NewClient("admin", "b").SetRole(t.Context(), "alice", api.RoleNone))
 	sendLock(fixture, "alice").expect(t, http.StatusNotFound)
 }

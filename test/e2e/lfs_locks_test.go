@@ -8,8 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/testcluster"
 )
 
 func formatLockBody(path, ref string) string {
@@ -24,7 +27,7 @@ func TestStockClientsLockPushReleaseAndCatchUp(t *testing.T) {
 
 	alice.RunGit("lfs", "lock", mapPath)
 	bob.RunExpectingFailure("alice", "git", "lfs", "lock", mapPath)
-	requireContains(t, bob.RunGit("lfs", "locks"), mapPath, "alice")
+	testcluster.RequireContainsAll(t, bob.RunGit("lfs", "locks"), mapPath, "alice")
 	revision := alice.CommitFile(mapPath, "harbor 1")
 	alice.RunGit("-c", "lfs.locksverify=true", "push")
 	alice.RunGit("lfs", "unlock", mapPath)
@@ -33,7 +36,7 @@ func TestStockClientsLockPushReleaseAndCatchUp(t *testing.T) {
 	bob.RunGit("pull", "origin", "main")
 	bob.RunGit("push")
 	bob.RunGit("lfs", "lock", mapPath)
-	requireContains(t, bob.RunGit("lfs", "locks", "--verify"), "O "+mapPath)
+	require.Contains(t, bob.RunGit("lfs", "locks", "--verify"), "O "+mapPath)
 }
 
 func TestLockRepliesHaveTheFormThatClientsParse(t *testing.T) {
@@ -44,10 +47,10 @@ func TestLockRepliesHaveTheFormThatClientsParse(t *testing.T) {
 
 	granted := fixture.sendRequest("alice", http.MethodPost, url, formatLockBody(`maps\HARBOR.umap`, "refs/heads/main"))
 	granted.expect(t, http.StatusCreated, `"path":"`+mapPath+`"`, `"owner":{"name":"alice"}`)
-	requireEqual(t, "media type", granted.header.Get("Content-Type"), "application/vnd.git-lfs+json")
-	requireEqual(t, "has a message", strings.Contains(granted.body, "message"), false)
-	requireEqual(t, "has whole seconds", regexp.MustCompile(`"locked_at":"[-\d]+T[:\d]+Z"`).MatchString(granted.body), true)
-	requireEqual(t, "repeated request", fixture.sendRequest("alice", http.MethodPost, url, formatLockBody(mapPath, "refs/heads/main")).body, granted.body)
+	require.Equal(t, "application/vnd.git-lfs+json", granted.header.Get("Content-Type"), "media type")
+	require.False(t, strings.Contains(granted.body, "message"), "has a message")
+	require.True(t, regexp.MustCompile(`"locked_at":"[-\d]+T[:\d]+Z"`).MatchString(granted.body), "has whole seconds")
+	require.Equal(t, granted.body, fixture.sendRequest("alice", http.MethodPost, url, formatLockBody(mapPath, "refs/heads/main")).body, "repeated request")
 
 	lockID := decodeJSON[struct{ Lock api.Lock }](t, granted.body).Lock.ID
 	fixture.sendRequest("bob", http.MethodPost, url, formatLockBody(mapPath, "refs/heads/main")).expect(t, http.StatusConflict, `"code":"held"`, lockID)
@@ -74,12 +77,12 @@ func TestUnlockByPathFindsTheCallersLockAmongScopes(t *testing.T) {
 	lister := fixture.NewClient("carol", "c")
 	for ref, expectedCount := range map[string]int{"": 2, "refs/heads/main": 1, "refs/heads/stable": 1} {
 		locks, _, err := lister.ListLFSLocks(t.Context(), client.LFSLockFilter{Ref: ref})
-		requireSuccess(t, err)
-		requireEqual(t, "lock count for ref "+ref, len(locks), expectedCount)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, len(locks), "lock count for ref "+ref)
 	}
 	alice.RunGit("lfs", "unlock", mapPath)
 	locks, _, err := lister.ListLFSLocks(t.Context(), client.LFSLockFilter{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if len(locks) != 1 || locks[0].Owner.Name != "bob" {
 		t.Errorf("locks = %+v, expected only bob's", locks)
 	}
@@ -114,13 +117,13 @@ func TestLongListsAreOnePageUnlessTheClientSetsALimit(t *testing.T) {
 	fixture.lockPaths("bob", "main", paths[0])
 
 	bob := fixture.Clone("bob", "b")
-	requireEqual(t, "listed locks", len(decodeJSON[[]api.Lock](t, bob.RunGit("lfs", "locks", "--json"))), lockCount)
+	require.Equal(t, lockCount, len(decodeJSON[[]api.Lock](t, bob.RunGit("lfs", "locks", "--json"))), "listed locks")
 	verified := decodeJSON[map[string][]api.Lock](t, bob.RunGit("lfs", "locks", "--verify", "--json"))
-	requireEqual(t, "ours and theirs", fmt.Sprint(len(verified["ours"]), len(verified["theirs"])), "1 999")
+	require.Equal(t, "1 999", fmt.Sprint(len(verified["ours"]), len(verified["theirs"])), "ours and theirs")
 
 	changes, _, err := fixture.NewClient("bob", "c").GetChanges(t.Context(), client.FeedQuery{})
-	requireSuccess(t, err)
-	requireEqual(t, "records and reset", fmt.Sprint(len(changes.Records), changes.Reset), "1000 true")
+	require.NoError(t, err)
+	require.Equal(t, "1000 true", fmt.Sprint(len(changes.Records), changes.Reset), "records and reset")
 
 	var listedPaths []string
 	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
@@ -128,13 +131,13 @@ func TestLongListsAreOnePageUnlessTheClientSetsALimit(t *testing.T) {
 			Locks      []api.Lock
 			NextCursor string `json:"next_cursor"`
 		}](t, fixture.sendRequest("bob", http.MethodGet, fixture.getLFSURL("c")+"/locks?limit=250&cursor="+cursor, "").body)
-		requireEqual(t, "page size", len(page.Locks), 250)
+		require.Equal(t, 250, len(page.Locks), "page size")
 		for _, lock := range page.Locks {
 			listedPaths = append(listedPaths, lock.Path)
 		}
 		cursor = page.NextCursor
 	}
-	requireEqual(t, "paged paths", strings.Join(listedPaths, " "), strings.Join(paths, " "))
+	require.Equal(t, strings.Join(paths, " "), strings.Join(listedPaths, " "), "paged paths")
 }
 
 func TestAListReflectsEveryAcknowledgedChangeAtAnotherReplica(t *testing.T) {
@@ -151,7 +154,7 @@ func TestAListReflectsEveryAcknowledgedChangeAtAnotherReplica(t *testing.T) {
 		lock := fixture.lockPaths("alice", "main", mapPath)[0]
 		requireLockCount(1)
 		_, err := writer.UnlockLFS(t.Context(), lock.ID, false)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		requireLockCount(0)
 	}
 }
@@ -159,6 +162,6 @@ func TestAListReflectsEveryAcknowledgedChangeAtAnotherReplica(t *testing.T) {
 func TestAStockLockListPrintsNoControlCharacters(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	fixture.lockPaths("alice", "main", "a\x1b[2J\nb.umap")
-	requireContains(t, fixture.Clone("bob", "b").RunGit("lfs", "locks"), "a\ufffd[2J\ufffdb.umap")
+	require.Contains(t, fixture.Clone("bob", "b").RunGit("lfs", "locks"), "a\ufffd[2J\ufffdb.umap")
 	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("b")+"/locks", "").expect(t, http.StatusOK, `"a\u001b[2J\nb.umap"`)
 }

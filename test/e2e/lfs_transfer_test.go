@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
 )
@@ -27,7 +29,7 @@ func TestAnAssetPushedAtOneReplicaIsPulledAtTheOthers(t *testing.T) {
 	writer.RunGit("push")
 	for _, replicaName := range []string{"a", "b"} {
 		clone := fixture.Clone("bob", replicaName)
-		requireEqual(t, "has the content", clone.ReadFile("Props/Statue.uasset") == content, true)
+		require.True(t, clone.ReadFile("Props/Statue.uasset") == content, "has the content")
 		clone.RunGit("lfs", "fsck")
 	}
 }
@@ -36,13 +38,13 @@ func TestDownloadsHonorRanges(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	content := generateBytes(3, 1<<20)
 	object := client.HashObject([]byte(content))
-	requireSuccess(t, fixture.NewClient("alice", "a").UploadObject(t.Context(), object, strings.NewReader(content)))
+	require.NoError(t, fixture.NewClient("alice", "a").UploadObject(t.Context(), object, strings.NewReader(content)))
 
 	for _, replicaName := range replicaNames {
 		url := fixture.getLFSURL(replicaName) + "/objects/" + object.OID
 		for byteRange, expected := range map[string]string{"10-19": content[10:20], "1000-": content[1000:], "-5": content[len(content)-5:]} {
 			reply := fixture.sendRequest("bob", http.MethodGet, url, "", "Range", "bytes="+byteRange).expect(t, http.StatusPartialContent)
-			requireEqual(t, "has bytes "+byteRange, reply.body == expected, true)
+			require.True(t, reply.body == expected, "has bytes "+byteRange)
 		}
 		fixture.sendRequest("bob", http.MethodGet, url, "", "Range", "bytes=9999999-").expect(t, http.StatusRequestedRangeNotSatisfiable)
 	}
@@ -55,12 +57,12 @@ func TestAReplicaThatMissedAnUploadReadsItThroughFromAPeer(t *testing.T) {
 	cluster.GetReplica("c").Kill()
 	content := generateBytes(4, 3<<20)
 	object := client.HashObject([]byte(content))
-	requireSuccess(t, repository.NewClient("alice", "a").UploadObject(t.Context(), object, strings.NewReader(content)))
+	require.NoError(t, repository.NewClient("alice", "a").UploadObject(t.Context(), object, strings.NewReader(content)))
 	cluster.Restart("c")
 
 	var downloaded bytes.Buffer
-	requireSuccess(t, repository.NewClient("bob", "c").DownloadObject(t.Context(), object, &downloaded))
-	requireEqual(t, "has the content", downloaded.String() == content, true)
+	require.NoError(t, repository.NewClient("bob", "c").DownloadObject(t.Context(), object, &downloaded))
+	require.True(t, downloaded.String() == content, "has the content")
 }
 
 func TestBadUploadsAreRefusedAndStoreNothing(t *testing.T) {
@@ -74,8 +76,8 @@ func TestBadUploadsAreRefusedAndStoreNothing(t *testing.T) {
 		fixture.sendRequest("alice", http.MethodPut, url, body).expect(t, http.StatusUnprocessableEntity, "bytes")
 		// A reader of unknown length makes the request chunked.
 		response := fixture.openRequest("alice", http.MethodPut, url, io.MultiReader(strings.NewReader(body)))
-		requireSuccess(t, response.Body.Close())
-		requireEqual(t, "status of a chunked upload", response.StatusCode, http.StatusUnprocessableEntity)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusUnprocessableEntity, response.StatusCode, "status of a chunked upload")
 	}
 	fixture.requireObjectAbsent(object)
 }
@@ -86,7 +88,7 @@ func TestABatchReportsBadObjectsOneByOne(t *testing.T) {
 	objects := []client.Object{stored, absent, {OID: "../../state", Size: 1}, {OID: absent.OID, Size: -1}}
 	for operation, expected := range map[client.Operation]string{client.OperationDownload: "action 404 422 422", client.OperationUpload: "none action 422 422"} {
 		results, err := fixture.NewClient("alice", "a").RequestBatch(t.Context(), operation, objects)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		outcomes := make([]string, len(results))
 		for index, result := range results {
 			switch {
@@ -98,7 +100,7 @@ func TestABatchReportsBadObjectsOneByOne(t *testing.T) {
 				outcomes[index] = "none"
 			}
 		}
-		requireEqual(t, string(operation), strings.Join(outcomes, " "), expected)
+		require.Equal(t, expected, strings.Join(outcomes, " "), string(operation))
 	}
 }
 
@@ -108,5 +110,5 @@ func TestGitLFSServerConformanceSuite(t *testing.T) {
 	testcluster.RequireProgram(t, program, "go install github.com/git-lfs/git-lfs/v3/t/"+program+"@v3.7.1")
 	repository := testcluster.GetShared(t).NewRepository()
 	output := repository.Clone("alice", "b").Run(program, "--url="+repository.GetURL("b")+"/info/lfs")
-	requireContains(t, output, "Running 7 tests", "All tests passed")
+	testcluster.RequireContainsAll(t, output, "Running 7 tests", "All tests passed")
 }

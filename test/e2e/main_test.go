@@ -5,10 +5,10 @@ package e2e_test
 import (
 	"io"
 	"net/http"
-	"strings"
 	"testing"
 
-	"causal.example/causal/api"
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
 )
@@ -66,31 +66,12 @@ func (w *workload) requireReadable(replicaName string) *testcluster.Shell {
 	return bob
 }
 
-// requireCode fails unless err is a refusal with the expected code, or nil for "".
-func requireCode(t *testing.T, err error, expected api.Code) {
-	t.Helper()
-	if api.GetCode(err) != expected || expected == "" && err != nil {
-		t.Fatalf("error = %v with code %q, expected code %q", err, api.GetCode(err), expected)
-	}
-}
-
-func requireContains(t *testing.T, text string, expectedParts ...string) {
-	t.Helper()
-	for _, part := range expectedParts {
-		if !strings.Contains(text, part) {
-			t.Fatalf("expected %q in:\n%s", part, text)
-		}
-	}
-}
-
 // sendGet returns the status and body of a GET request, or 0 and the error. An
 // empty user sends no credentials.
 func sendGet(t *testing.T, url, user, token string) (int, string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if user != "" {
 		request.SetBasicAuth(user, token)
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/devcluster"
 	"causal.example/causal/internal/provision"
@@ -17,9 +19,7 @@ import (
 func addReplica(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.Shell, flags ...string) {
 	t.Helper()
 	replica, err := cluster.ConfigureReplica()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	listenAddress := replica.URL[len("http://"):]
 	admin.Run("causald", append([]string{"member", "add", cluster.GetConfigDirectory(), replica.Name + "=" + replica.PeerAddress, "--listen", listenAddress}, flags...)...)
 	cluster.Restart(replica.Name)
@@ -29,7 +29,7 @@ func addReplica(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.S
 func requestAdminToken(t *testing.T, caller, target *devcluster.Replica) error {
 	t.Helper()
 	settings, err := config.Load(caller.ConfigPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	settings.Name, settings.Peer.Listen = target.Name, target.PeerAddress
 	_, err = provision.RequestAdminToken(t.Context(), settings, "root")
 	return err
@@ -47,7 +47,7 @@ func TestClusterGrowsFromOneVoterAndOutlivesIt(t *testing.T) {
 		t.Fatalf("expected three active voters in:\n%s", list)
 	}
 
-	requireSuccess(t, requestAdminToken(t, cluster.GetReplica("a"), cluster.GetReplica("b")))
+	require.NoError(t, requestAdminToken(t, cluster.GetReplica("a"), cluster.GetReplica("b")))
 	newAdminShell(t, cluster, "b").Run("causald", "member", "remove", "a")
 	testcluster.WaitUntil(t, "replica b to refuse the key of a", func() bool {
 		return strings.Contains(fmt.Sprint(requestAdminToken(t, cluster.GetReplica("a"), cluster.GetReplica("b"))), "not in the member table")

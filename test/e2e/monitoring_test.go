@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -32,7 +34,7 @@ func TestMetricsDescribeRequestsLocksAndMembers(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	startWorkload(t, cluster, "b").requireIntact("b")
 	_, text := sendGet(t, cluster.GetReplica("b").URL+"/metrics", "bob", cluster.Tokens["bob"])
-	requireContains(t, text,
+	testcluster.RequireContainsAll(t, text,
 		`causal_http_request_duration_seconds_count{route="POST /{repository}.git/info/lfs/locks",status="201"} 1`,
 		`causal_http_request_duration_seconds_count{route="POST /{repository}.git/info/lfs/locks",status="409"} 1`,
 		"\ncausal_locks 1\n", "\ncausal_watchers 0\n", "\ncausal_raft_has_quorum 1\n", "\ncausal_provisional_pushes 0\n",
@@ -44,6 +46,6 @@ func TestReplicasListEachOthersURLs(t *testing.T) {
 	cluster := testcluster.GetShared(t)
 	_, body := sendGet(t, cluster.GetReplica("b").URL+"/api/v1/replicas", "bob", cluster.Tokens["bob"])
 	for _, replica := range cluster.Replicas {
-		requireContains(t, body, `{"name":"`+replica.Name+`","url":"`+replica.URL+`"}`)
+		require.Contains(t, body, `{"name":"`+replica.Name+`","url":"`+replica.URL+`"}`)
 	}
 }

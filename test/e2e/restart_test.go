@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -16,9 +18,7 @@ func TestClusterRestartsFromDisk(t *testing.T) {
 
 	w.pushEdit("after a crash")
 	for _, replica := range cluster.Replicas {
-		if err := replica.Stop(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, replica.Stop())
 	}
 	cluster.Restart("a", "b", "c")
 	w.requireIntact("c")
@@ -37,9 +37,7 @@ func TestSingleReplicaWorksAlone(t *testing.T) {
 	shell := testcluster.NewShell(t)
 	shell.RunExpectingFailure("in use by another process", replica.Command[0], replica.Command[1:]...)
 	// With no peer to rejoin, an empty disk must not become an empty cluster.
-	if err := replica.Wipe(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, replica.Wipe())
 	shell.RunExpectingFailure("restore a backup", replica.Command[0], replica.Command[1:]...)
 }
 
@@ -67,9 +65,7 @@ func TestRollingRestartRefusesNoRequest(t *testing.T) {
 	w := startWorkload(t, cluster, "a")
 	for _, replica := range cluster.Replicas {
 		w.alice.RunGit("remote", "set-url", "origin", w.GetURL(listOtherReplicas(cluster, replica.Name)[0]))
-		if err := replica.Stop(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, replica.Stop())
 		w.pushEdit("without " + replica.Name)
 		cluster.Restart(replica.Name)
 	}
@@ -88,9 +84,7 @@ func TestCutOffReplicaServesReadsAndRefusesLocksAlsoAfterARestart(t *testing.T) 
 	w.alice.RunGit("push")
 
 	replica.Kill()
-	if err := replica.Start(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, replica.Start())
 	waitForStatus(t, replica.URL+"/readyz", http.StatusOK)
 	waitForStatus(t, replica.URL+"/readyz?quorum", http.StatusServiceUnavailable)
 	w.requireReadable("c")

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/blobstore/s3test"
@@ -33,8 +35,8 @@ func hasContent(path, expected string) bool {
 func runVerify(t *testing.T, cluster *testcluster.Cluster) (report api.VerifyReport) {
 	t.Helper()
 	output := newAdminShell(t, cluster, "a").Run("causald", "verify", "--json")
-	requireSuccess(t, json.Unmarshal([]byte(output), &report))
-	requireEqual(t, "verified replica count", len(report.Replicas), len(cluster.Replicas))
+	require.NoError(t, json.Unmarshal([]byte(output), &report))
+	require.Equal(t, len(cluster.Replicas), len(report.Replicas), "verified replica count")
 	return report
 }
 
@@ -74,22 +76,22 @@ func TestVerifyRepairsWhatItCanAndFailsOnTheRest(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	w := startWorkload(t, cluster, "a")
 	admin := newAdminShell(t, cluster, "b")
-	requireContains(t, admin.Run("causald", "verify"), "All replicas agree")
+	require.Contains(t, admin.Run("causald", "verify"), "All replicas agree")
 	_, err := w.NewClient("alice", "a").Verify(t.Context(), api.VerifyRequest{})
-	requireCode(t, err, api.CodeForbidden)
+	testcluster.RequireCode(t, err, api.CodeForbidden)
 
-	requireSuccess(t, cluster.GetReplica("c").Stop())
+	require.NoError(t, cluster.GetReplica("c").Stop())
 	admin.RunExpectingFailure("replica c: not verified", "causald", "verify", "--quick")
 	corruptFiles(t, w.getGitPath(cluster, "c"), "objects/pack/*.pack")
 	cluster.Restart("c")
 	corruptFiles(t, "/", w.getObjectPath(cluster, "b", w.content))
-	requireSuccess(t, os.Remove(w.getObjectPath(cluster, "a", "first draft")))
+	require.NoError(t, os.Remove(w.getObjectPath(cluster, "a", "first draft")))
 	report := runVerify(t, cluster)
-	requireEqual(t, "objects that a fetched", report.Replicas[0].FetchedCount, 1)
-	requireEqual(t, "corrupt objects at b", report.Replicas[1].CorruptCount, 1)
-	requireEqual(t, "links at c", report.Replicas[2].LinkCount, 1)
+	require.Equal(t, 1, report.Replicas[0].FetchedCount, "objects that a fetched")
+	require.Equal(t, 1, report.Replicas[1].CorruptCount, "corrupt objects at b")
+	require.Equal(t, 1, report.Replicas[2].LinkCount, "links at c")
 	for _, replica := range runVerify(t, cluster).Replicas {
-		requireEqual(t, "damage after the repair", replica.CorruptCount+replica.FetchedCount, 0)
+		require.Equal(t, 0, replica.CorruptCount+replica.FetchedCount, "damage after the repair")
 		w.requireIntact(replica.Name)
 	}
 	admin.RunGit("--git-dir", w.getGitPath(cluster, "c"), "fsck", "--strict")
@@ -118,23 +120,23 @@ func TestGCDeletesARefusedUploadAndKeepsAnAbandonedEdit(t *testing.T) {
 
 	admin := newAdminShell(t, cluster, "c")
 	admin.Run("causald", "gc")
-	requireEqual(t, "the upload outlives a collection within the grace period", hasContent(refusedPath, "refused draft"), true)
+	require.True(t, hasContent(refusedPath, "refused draft"), "the upload outlives a collection within the grace period")
 	admin.Run("causald", "gc", "--grace", "0")
-	requireEqual(t, "the upload outlives the collection", hasContent(refusedPath, "refused draft"), false)
+	require.False(t, hasContent(refusedPath, "refused draft"), "the upload outlives the collection")
 	for _, replica := range runVerify(t, cluster).Replicas {
-		requireEqual(t, "referenced LFS objects", replica.LFSObjectCount, 3)
+		require.Equal(t, 3, replica.LFSObjectCount, "referenced LFS objects")
 	}
 	carol := w.Clone("carol", "c")
 	carol.RunGit("fetch", "origin", abandoned)
 	carol.RunGit("checkout", abandoned)
-	requireEqual(t, "the abandoned edit", carol.ReadFile(mapPath), "abandoned draft")
+	require.Equal(t, "abandoned draft", carol.ReadFile(mapPath), "the abandoned edit")
 }
 
 func TestClusterOnS3SurvivesTheOutageOfOneBucket(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
 	proxy, err := netem.Listen("127.0.0.1:0", server.Address, new(netem.Link), new(netem.Link))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	cluster := testcluster.Start(t, testcluster.Options{EditConfig: func(settings *config.Config) {
 		settings.S3 = new(server.NewConfig("office-" + settings.Name))
 		if settings.Name == "a" {
@@ -145,20 +147,20 @@ func TestClusterOnS3SurvivesTheOutageOfOneBucket(t *testing.T) {
 	w.pushEdit(generateBytes(3, 17<<20)) // A multipart upload.
 	w.requireReadable("b")
 
-	requireSuccess(t, proxy.Close())
+	require.NoError(t, proxy.Close())
 	w.pushEdit("pushed during the outage")
 	w.requireReadable("a")
 	newAdminShell(t, cluster, "b").RunExpectingFailure("replica a: ", "causald", "verify", "--quick")
 
 	proxy, err = netem.Listen(proxy.GetAddress(), server.Address, new(netem.Link), new(netem.Link))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer proxy.Close()
 	refused := []byte("never pushed")
-	requireSuccess(t, w.NewClient("bob", "a").UploadObject(t.Context(), client.HashObject(refused), strings.NewReader(string(refused))))
+	require.NoError(t, w.NewClient("bob", "a").UploadObject(t.Context(), client.HashObject(refused), strings.NewReader(string(refused))))
 	collected, err := w.NewClient("admin", "a").CollectGarbage(t.Context(), api.GCRequest{GraceSeconds: new(uint32(0))})
-	requireSuccess(t, err)
-	requireEqual(t, "collection at a", collected.Replicas[0], api.ReplicaCollection{Name: "a", LFSObjectCount: 1, LFSByteCount: int64(len(refused))})
-	requireEqual(t, "LFS objects at a", runVerify(t, cluster).Replicas[0].LFSObjectCount, 4)
+	require.NoError(t, err)
+	require.Equal(t, api.ReplicaCollection{Name: "a", LFSObjectCount: 1, LFSByteCount: int64(len(refused))}, collected.Replicas[0], "collection at a")
+	require.Equal(t, 4, runVerify(t, cluster).Replicas[0].LFSObjectCount, "LFS objects at a")
 	cluster.GetReplica("b").Kill()
 	cluster.GetReplica("c").Kill()
 	cluster.WaitForQuorumLoss("a")

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/testcluster"
 )
@@ -22,15 +24,15 @@ import (
 func generateCertificate(t *testing.T, commonName string) (certificate, key string) {
 	t.Helper()
 	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: commonName}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true,
 	}
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	keyDER, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	requireCode(t, err, "")
+	require.NoError(t, err)
 	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})),
 		string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}))
 }
@@ -59,7 +61,7 @@ func TestStockClientsUseTLSAndTheCertificateReloads(t *testing.T) {
 	replica := cluster.GetReplica("b")
 	getServedName := func() string {
 		conn, err := tls.Dial("tcp", strings.TrimPrefix(replica.URL, "https://"), trust)
-		requireCode(t, err, "")
+		require.NoError(t, err)
 		defer conn.Close()
 		return conn.ConnectionState().PeerCertificates[0].Subject.CommonName
 	}

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/devcluster"
 	"causal.example/causal/internal/testcluster"
 )
@@ -42,15 +44,11 @@ func runBuild(t *testing.T, command *exec.Cmd) {
 func startDev(t *testing.T, shell *testcluster.Shell, command *exec.Cmd) *devcluster.Manifest {
 	t.Helper()
 	output, err := os.Create(filepath.Join(shell.Home, "dev.log"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer output.Close()
 	command.Stdout, command.Stderr = output, output
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, command.Start())
 	running, markExited := context.WithCancel(context.Background())
 	go func() {
 		defer markExited()
@@ -74,9 +72,7 @@ func startDev(t *testing.T, shell *testcluster.Shell, command *exec.Cmd) *devclu
 // stopDev sends signal to command alone, and waits for every replica to end.
 func stopDev(t *testing.T, command *exec.Cmd, manifest *devcluster.Manifest, signal os.Signal) {
 	t.Helper()
-	if err := command.Process.Signal(signal); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, command.Process.Signal(signal))
 	for _, replica := range manifest.Replicas {
 		waitForExit(t, replica)
 	}
@@ -119,9 +115,7 @@ func runWalkthrough(t *testing.T, shell *testcluster.Shell, readmePath string) {
 func getSourcePath(t *testing.T, name string) string {
 	t.Helper()
 	path, err := filepath.Abs(filepath.Join(sourceDirectory, name))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return path
 }
 
@@ -139,9 +133,7 @@ func TestGoRunServesTheWalkthroughAndRestartsWithItsData(t *testing.T) {
 
 	// The executable outlives "go run", and the cluster restarts on other ports.
 	testcluster.WaitUntil(t, "the first run releases its directory", func() bool { return syscall.Kill(-command.Process.Pid, 0) != nil })
-	if err := os.Remove(manifestPath); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Remove(manifestPath))
 	restarted := startDev(t, shell, shell.NewCommand(t.Context(), manifest.Replicas[0].Command[0], "dev", "--base-port", "0"))
 	if restarted.Users["bob"] != manifest.Users["bob"] {
 		t.Error("the restart changed bob's token")
@@ -161,9 +153,7 @@ func TestReleaseArchiveServesTheWalkthrough(t *testing.T) {
 	command := shell.NewCommand(t.Context(), shell.GetPath(name+"/causald"), "dev", "--base-port", "0", "--rtt", "a-b=6ms,a-c=8ms,b-c=14ms")
 	manifest := startDev(t, shell, command)
 	// The walkthrough uses replicas a and b, and dev leaves a killed replica down.
-	if err := syscall.Kill(manifest.Replicas[2].PID, syscall.SIGKILL); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, syscall.Kill(manifest.Replicas[2].PID, syscall.SIGKILL))
 	waitForExit(t, manifest.Replicas[2])
 	runWalkthrough(t, shell, name+"/README.md")
 	stopDev(t, command, manifest, syscall.SIGINT)
@@ -182,9 +172,7 @@ func TestInstallFromAGitURLServesTheWalkthrough(t *testing.T) {
 	install.Env = append(install.Env, "GOBIN="+shell.GetPath("bin"))
 	runBuild(t, install)
 	shell.WriteFile("README.md", shell.ReadFile("source/README.md"))
-	if err := os.RemoveAll(shell.GetPath("source")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.RemoveAll(shell.GetPath("source")))
 
 	command := shell.NewCommand(t.Context(), shell.GetPath("bin/causald"), "dev", "--base-port", "0")
 	manifest := startDev(t, shell, command)

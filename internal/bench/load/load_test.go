@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/bench/protocol"
 	"causal.example/causal/internal/bench/repogen"
@@ -68,18 +70,14 @@ func runAgainst(t *testing.T, server *memoryLocks) *Result {
 	repository, err := repogen.Generate(repogen.Size{
 		FileCount: 1_000, BranchCount: 10, CommitCount: 20, DirectoryWidth: 1, EditableFileCount: 1, SharedObjectCount: 2, WorkingBranchCount: 2,
 	}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server.locks, server.isAttempted = map[string]api.Lock{}, map[string]bool{}
 	target := Target{IsLockOnly: true, Offices: []Office{{Name: "a", Locks: server}, {Name: "b", Locks: server}}}
 	for index := range 1_000 {
 		target.Users = append(target.Users, protocol.NewUser("artist"+strconv.Itoa(index), ""))
 	}
 	result, err := NewDriver(target, repository).Run(t.Context(), Workload{Duration: 500 * time.Millisecond, LockRate: 2_000})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return result
 }
 

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // testSize has two batches of ordinary branches.
@@ -18,9 +20,7 @@ var testSize = Size{
 func generateRepository(t *testing.T, seed uint64) *Repository {
 	t.Helper()
 	repository, err := Generate(testSize, seed)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return repository
 }
 
@@ -37,9 +37,7 @@ func TestSeedDeterminesTheRepository(t *testing.T) {
 func TestGitAgreesWithTheModel(t *testing.T) {
 	repository := generateRepository(t, 3)
 	gitDirectory := filepath.Join(t.TempDir(), "small.git")
-	if err := repository.WriteBare(t.Context(), gitDirectory); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, repository.WriteBare(t.Context(), gitDirectory))
 	readGitLines := func(arguments ...string) []string {
 		output, err := exec.Command("git", append([]string{"--git-dir=" + gitDirectory}, arguments...)...).CombinedOutput()
 		if err != nil {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/bench/load"
 	"causal.example/causal/internal/bench/relay"
 	"causal.example/causal/internal/bench/repogen"
@@ -23,16 +25,12 @@ func TestMain(m *testing.M) {
 func startTestbed(t *testing.T, links string, editScale func(*load.Scale)) *testbed.Testbed {
 	t.Helper()
 	scale, err := load.GetScale("small")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	editScale(&scale)
 	bed, err := testbed.Start(t.Context(), testbed.Options{Scale: scale, Seed: 1, Local: testbed.LocalOptions{
 		Executable: testcluster.BuildProgram(t, "causald"), VoterCount: 3, Links: links,
 	}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, replica := range bed.Local.Replicas {
 			if t.Failed() {
@@ -50,13 +48,9 @@ func startTestbed(t *testing.T, links string, editScale func(*load.Scale)) *test
 func runBenchmark(t *testing.T, bed *testbed.Testbed, name string, options Options) *report.Report {
 	t.Helper()
 	benchmark, err := FindBenchmark(name)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	result, err := benchmark.Run(t.Context(), bed, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var text strings.Builder
 	if err := result.WriteText(&text); err != nil || result.Violations.Count > 0 || len(result.Figures) == 0 {
 		t.Fatalf("%s gave wrong answers or no figures (%v):\n%s", name, err, text.String())
@@ -68,9 +62,7 @@ func TestKillingTheLeaderDuringCrunchLosesNothing(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t, load.OfficeLinks, func(scale *load.Scale) { scale.Workload.Duration = 6 * time.Second })
 	leader, err := bed.FindLeader(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var pidsBefore []int
 	for _, replica := range bed.Local.Replicas {
 		pidsBefore = append(pidsBefore, replica.GetPID())

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"causal.example/causal/internal/consensus/wire"
@@ -15,9 +16,7 @@ import (
 
 func buildFrame(t testing.TB, payload []byte) []byte {
 	frame, err := appendEnvelope(nil, &wire.Envelope{ClusterId: 1, Body: &wire.Envelope_Forward{Forward: &wire.Forward{Payload: payload}}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return frame
 }
 
@@ -43,9 +42,7 @@ func TestFrameSizeLimit(t *testing.T) {
 func TestTruncatedSnapshotNeverEndsWithEOF(t *testing.T) {
 	snapshot := bytes.Repeat([]byte("state"), bufferBytes/2)
 	var stream bytes.Buffer
-	if err := writeSnapshot(&stream, nil, bytes.NewReader(snapshot)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writeSnapshot(&stream, nil, bytes.NewReader(snapshot)))
 	for _, length := range []int{0, 2, lengthBytes, lengthBytes + bufferBytes, stream.Len() - lengthBytes, stream.Len()} {
 		data, err := io.ReadAll(&chunkReader{frames: &frameReader{source: bytes.NewReader(stream.Bytes()[:length])}})
 		if length == stream.Len() && (err != nil || !bytes.Equal(data, snapshot)) || length < stream.Len() && !errors.Is(err, io.ErrUnexpectedEOF) {

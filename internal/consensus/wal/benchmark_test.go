@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"causal.example/causal/internal/consensus/wire"
@@ -26,7 +27,7 @@ func measureAppends(b *testing.B, commandCount int, appendRecord func(*wire.LogR
 			record.Base = &wire.LogBase{Index: index - retainedCount}
 		}
 		start := time.Now()
-		requireNoError(b, appendRecord(record))
+		require.NoError(b, appendRecord(record))
 		latencies = append(latencies, time.Since(start))
 	}
 	slices.Sort(latencies)
@@ -38,7 +39,7 @@ func BenchmarkAppend(b *testing.B) {
 	for _, commandCount := range []int{4, 128} {
 		b.Run(fmt.Sprint("commands=", commandCount), func(b *testing.B) {
 			log, _, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()})
-			requireNoError(b, err)
+			require.NoError(b, err)
 			defer log.Close()
 			measureAppends(b, commandCount, log.Append)
 		})

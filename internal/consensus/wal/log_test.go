@@ -11,17 +11,11 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"causal.example/causal/internal/consensus/wire"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func buildEntries(term, firstIndex, lastIndex uint64) (entries []*raftpb.Entry) {
 	for index := firstIndex; index <= lastIndex; index++ {
@@ -43,11 +37,11 @@ func writeLog(t testing.TB, segmentBytes int64, lastIndex uint64) Options {
 func appendRecords(t testing.TB, options Options, records ...*wire.LogRecord) {
 	t.Helper()
 	log, _, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, record := range records {
-		requireNoError(t, log.Append(record))
+		require.NoError(t, log.Append(record))
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 }
 
 func readContents(options Options) (*Contents, error) {
@@ -61,7 +55,7 @@ func readContents(options Options) (*Contents, error) {
 func requireTerms(t *testing.T, options Options, baseIndex uint64, expected ...uint64) {
 	t.Helper()
 	contents, err := readContents(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var terms []uint64
 	for _, entry := range contents.Entries {
 		terms = append(terms, entry.GetTerm())
@@ -74,17 +68,17 @@ func requireTerms(t *testing.T, options Options, baseIndex uint64, expected ...u
 // readSegment returns a segment's bytes up to the end of its last record.
 func readSegment(t testing.TB, options Options, number uint64) []byte {
 	data, err := readFile(options.FS, options.getSegmentPath(number))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	segment, err := decodeSegment(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data[:segment.length]
 }
 
 func writeSegment(t testing.TB, options Options, number uint64, data []byte) {
 	file, err := options.FS.Create(options.getSegmentPath(number), vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.Write(slices.Clone(data))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func TestLaterEntriesReplaceTheSuffixAcrossSegments(t *testing.T) {
@@ -141,8 +135,8 @@ func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
 
 func TestMissingOrTruncatedSegmentIsCorruption(t *testing.T) {
 	for name, damage := range map[string]func(Options){
-		"first missing":  func(options Options) { requireNoError(t, options.removeSegment(1)) },
-		"middle missing": func(options Options) { requireNoError(t, options.removeSegment(2)) },
+		"first missing":  func(options Options) { require.NoError(t, options.removeSegment(1)) },
+		"middle missing": func(options Options) { require.NoError(t, options.removeSegment(2)) },
 		"middle truncated": func(options Options) {
 			data := readSegment(t, options, 2)
 			writeSegment(t, options, 2, data[:len(data)-1])
@@ -173,13 +167,13 @@ func TestCopiedFilesAreMarkedButRenamedOnesAreNot(t *testing.T) {
 		return Options{FS: vfs.Default, Directory: filepath.Join(root, name), SegmentBytes: 1024}
 	}
 	appendRecords(t, getOptions("original"), &wire.LogRecord{State: &wire.ReplicaState{MemberId: 7}, Base: &wire.LogBase{Index: 1, Term: 1}})
-	requireNoError(t, os.CopyFS(filepath.Join(root, "copy"), os.DirFS(filepath.Join(root, "original"))))
-	requireNoError(t, os.Rename(filepath.Join(root, "original"), filepath.Join(root, "renamed")))
+	require.NoError(t, os.CopyFS(filepath.Join(root, "copy"), os.DirFS(filepath.Join(root, "original"))))
+	require.NoError(t, os.Rename(filepath.Join(root, "original"), filepath.Join(root, "renamed")))
 	for name, expected := range map[string]bool{"copy": runtime.GOOS == "linux", "renamed": false} {
 		// The second Open shows that the mark is durable.
 		for range 2 {
 			contents, err := readContents(getOptions(name))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if contents.State.IsCopy != expected {
 				t.Fatalf("%s: IsCopy is %t, expected %t", name, contents.State.IsCopy, expected)
 			}
@@ -191,7 +185,7 @@ func TestCopiedFilesAreMarkedButRenamedOnesAreNot(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	valid := readSegment(f, writeLog(f, 1024, 4), 1)
 	header, err := decodeHeader(valid)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(valid)
 	f.Add(valid[:len(valid)-5])
 	f.Add(getPayload(valid[headerBytes:], header.Salt))
@@ -206,7 +200,7 @@ func FuzzOpen(f *testing.F) {
 			if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnsupportedVersion) {
 				continue
 			}
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for i, entry := range contents.Entries {
 				if entry.GetIndex() != contents.Base.GetIndex()+1+uint64(i) {
 					t.Fatalf("entry %d has index %d after base %d", i, entry.GetIndex(), contents.Base.GetIndex())

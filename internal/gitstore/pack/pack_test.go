@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/format/idxfile"
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/gitstore/delta"
 	"causal.example/causal/internal/gitstore/object"
@@ -20,9 +21,7 @@ import (
 func TestIndexStoresOffsetsAbove2GiB(t *testing.T) {
 	entries := []indexEntry{{id: oid.ID{255}, offset: 12}, {id: oid.ID{0, 1}, offset: 1 << 40}, {id: oid.ID{7}, offset: 1 << 31}}
 	var data bytes.Buffer
-	if err := writeIndex(&data, slices.Clone(entries), make([]byte, checksumLength)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writeIndex(&data, slices.Clone(entries), make([]byte, checksumLength)))
 	index, err := parseIndex(data.Bytes())
 	reference := idxfile.NewMemoryIndex()
 	if err = errors.Join(err, idxfile.NewDecoder(bytes.NewReader(data.Bytes())).Decode(reference)); err != nil {
