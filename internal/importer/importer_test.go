@@ -26,6 +26,7 @@ func createSource(cluster *testcluster.Cluster) *testcluster.Shell {
 	source.CommitFile("f.umap", "f0")
 	source.CommitFile("g.umap", "g0")
 	source.RunGit("tag", "--annotate", "--message=first", "v1")
+	source.RunGit("tag", "V1")
 	for branch, edits := range map[string][]string{"A": {"f.umap", "g.umap"}, "B": {"g.umap"}, "C": {"F.umap"}} {
 		source.RunGit("switch", "--create", branch, "master")
 		for _, path := range edits {
@@ -57,7 +58,9 @@ func TestImportAdoptsUnlandedEditsReportsForksAndCanBeTakenOutAgain(t *testing.T
 	t.Parallel()
 	cluster := testcluster.GetShared(t)
 	repository, source := cluster.NewRepository(), createSource(cluster)
-	findings := []string{"forked: g.umap in scope default, on branches A B", "clash: F.umap and f.umap on branch C"}
+	findings := []string{
+		"forked: g.umap in scope default, on branches A B", "clash: F.umap and f.umap on branch C", "ref clash: refs/tags/v1 and refs/tags/V1",
+	}
 
 	report, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory, IsDryRun: true})
 	requireReport(t, report, err, findings...)

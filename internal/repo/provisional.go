@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -73,6 +72,9 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 			BranchEpoch: s.keys.Branch(command.Ref).GetVersion(s.view),
 		})
 	}
+	if clashes := s.planRefCreations(attempt.commands, provisionalTips).clashes; len(clashes) > 0 {
+		return clashes[0].refuse()
+	}
 	plan, err := attempt.planBranches(objects, rules, attempt.commands)
 	if err != nil {
 		return err
@@ -114,11 +116,6 @@ func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTi
 	if command.Old != committed.Tip && command.Old != visibleTip {
 		return refuseMovedRef(command.Ref)
 	}
-	if command.Old.IsZero() {
-		if other := h.findClashingRef(command.Ref, provisionalTips); other != "" {
-			return refuseRefClash(command.Ref, other)
-		}
-	}
 	if visibleTip.IsZero() {
 		return nil
 	}
@@ -127,20 +124,6 @@ func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTi
 		return api.Refusef(api.CodeNoQuorum, "This push is not a fast-forward of %s.", state.GetBranchName(command.Ref))
 	}
 	return err
-}
-
-// findClashingRef returns a visible ref that is a directory of name or below it, or "".
-func (s *session) findClashingRef(name string, provisionalTips map[string]oid.ID) string {
-	others := slices.Collect(maps.Keys(provisionalTips))
-	for ref := range s.keys.Refs(state.BranchPrefix).Scan(s.view) {
-		others = append(others, ref.Name)
-	}
-	for _, other := range others {
-		if strings.HasPrefix(other, name+"/") || strings.HasPrefix(name, other+"/") {
-			return other
-		}
-	}
-	return ""
 }
 
 // listProvisionalTips returns the newest journaled tip of each branch.

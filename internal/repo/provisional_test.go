@@ -62,7 +62,7 @@ func TestCutOffReplicaRefusesWhatNeedsAMajorityAndServesTheRest(t *testing.T) {
 	testcluster.RequireCode(t, err, api.CodeNoQuorum)
 	_, err = carol.Release(t.Context(), api.ReleaseRequest{LockIDs: []string{held[0].ID}})
 	testcluster.RequireCode(t, err, api.CodeNoQuorum)
-	for _, refspec := range []string{":side", "+HEAD:side", "HEAD:refs/tags/v1", "HEAD:refs/heads/side/nested"} {
+	for _, refspec := range []string{":side", "+HEAD:side", "HEAD:refs/tags/v1", "HEAD:refs/heads/side/nested", "HEAD:refs/heads/Side"} {
 		clone.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", refspec)
 	}
 	clone.CommitFile(harborMap, "harbor 1")

@@ -19,6 +19,7 @@ func TestRefNamesThatClashOrAreReservedAreRefused(t *testing.T) {
 		"HEAD:refs/heads/props":                 "refs/heads/props/crate exists",
 		"HEAD:refs/heads/props/crate/lid":       "refs/heads/props/crate exists",
 		"HEAD:refs/heads/x HEAD:refs/heads/x/y": "refs/heads/x exists",
+		"HEAD:refs/heads/Props/barrel":          "refs/heads/Props and refs/heads/props differ only in letter case",
 		"HEAD:refs/heads/HEAD":                  "not a valid branch name",
 		"HEAD:refs/diverged/a/forged":           "can only be deleted",
 		"HEAD:refs/replace/" + base:             "cannot be pushed",

@@ -44,6 +44,9 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if p.options.scope == "" && !s.isCurrent() && slices.ContainsFunc(commands, isBranchCreation) {
 		return errNeedsCurrentView
 	}
+	if err := p.checkRefCreations(s, commands); err != nil {
+		return err
+	}
 	rules, objects, err := s.openRules(p.incoming)
 	if err != nil {
 		return err
@@ -218,13 +221,6 @@ func (s *session) writeRefs(git *gitstore.Reader, commands []gitproto.Command) e
 	for _, command := range commands {
 		if err := s.writeRef(git, command); err != nil {
 			return err
-		}
-	}
-	for _, command := range commands {
-		if command.Old.IsZero() {
-			if err := s.checkRefClash(command.Ref); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"path"
 	"strings"
 
 	"causal.example/causal/api"
@@ -32,26 +31,4 @@ func validateRefName(name string) error {
 		}
 	}
 	return nil
-}
-
-// checkRefClash refuses a new ref that is a directory of another ref, or below
-// one. The push's own refs are already written to the session.
-func (s *session) checkRefClash(name string) error {
-	for directory := path.Dir(name); strings.Count(directory, "/") >= 2; directory = path.Dir(directory) {
-		if _, exists := s.keys.Ref(directory).Get(s.txn); exists {
-			return refuseRefClash(name, directory)
-		}
-		s.keys.RefDirectory(directory).Put(s.txn, state.Marker{})
-	}
-	s.keys.RefDirectory(name).Require(s.txn)
-	for below := range s.keys.Refs(name + "/").Scan(s.view) {
-		if _, exists := s.keys.Ref(below.Name).Get(s.reader); exists {
-			return refuseRefClash(name, below.Name)
-		}
-	}
-	return nil
-}
-
-func refuseRefClash(name, other string) error {
-	return api.Refusef(api.CodeConflict, "Ref %s cannot be created because %s exists.", name, other)
 }

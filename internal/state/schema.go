@@ -198,9 +198,14 @@ func (r RepositoryKeys) AttributeFiles() Key[[]AttributeFile] {
 // RetractEpoch is rewritten by each retract in a scope.
 func (r RepositoryKeys) RetractEpoch(scope string) Key[Marker] { return r.epoch("retract", scope) }
 
-// RefDirectory is rewritten when a ref is created below directory, so that a
-// concurrent creation of a ref named directory fails.
-func (r RepositoryKeys) RefDirectory(directory string) Key[Marker] { return r.epoch("refs", directory) }
+// RefDirectory is rewritten when a ref is created below the directory with the case-folded name pathKey.
+func (r RepositoryKeys) RefDirectory(pathKey string) Key[Marker] { return r.epoch("refs", pathKey) }
+
+// RefPathCreation is rewritten when a ref or a directory of refs is created with
+// the case-folded name pathKey, or another with the same hash.
+func (r RepositoryKeys) RefPathCreation(pathKey string) Key[Marker] {
+	return r.epoch("ref path", getBucket(pathKey))
+}
 
 // LastEdit is rewritten by each push that appends a link.
 func (r RepositoryKeys) LastEdit() Key[Marker] { return r.epoch("edit") }
@@ -208,15 +213,18 @@ func (r RepositoryKeys) LastEdit() Key[Marker] { return r.epoch("edit") }
 // LastContact is rewritten when a user fetches or pushes.
 func (r RepositoryKeys) LastContact(user string) Key[Marker] { return r.epoch("contact", user) }
 
-// trunkBucketCount bounds the state behind TrunkChange.
-const trunkBucketCount = 4096
+// bucketCount bounds the state behind TrunkChange and RefPathCreation.
+const bucketCount = 4096
+
+func getBucket(key string) string {
+	return encodeNumber(uint64(crc32.ChecksumIEEE([]byte(key)) % bucketCount))
+}
 
 // TrunkChange is rewritten when a scope's trunk changes a mergeable file with
 // this key, or another with the same hash. It guards a new link 0, which is
 // read from the trunk's tip, without making locks depend on that tip.
 func (r RepositoryKeys) TrunkChange(scope string, key filekey.Key) Key[Marker] {
-	bucket := crc32.ChecksumIEEE([]byte(key)) % trunkBucketCount
-	return r.epoch("trunk", scope, encodeNumber(uint64(bucket)))
+	return r.epoch("trunk", scope, getBucket(string(key)))
 }
 
 func (r RepositoryKeys) epoch(components ...string) Key[Marker] {
