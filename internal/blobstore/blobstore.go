@@ -32,6 +32,9 @@ const MaxObjectSize = 512 << 30
 var (
 	// ErrNotFound reports that a store does not have an object.
 	ErrNotFound = errors.New("LFS object not found")
+	// ErrUnavailable reports a bucket that is down, silent or missing, or that
+	// refuses a request. It says nothing about whether an object exists.
+	ErrUnavailable = errors.New("the S3 bucket is unavailable")
 	// ErrInvalidContent reports bytes that do not have the declared size and hash.
 	ErrInvalidContent = errors.New("invalid LFS object content")
 )
@@ -84,7 +87,8 @@ type Store interface {
 
 	// Put copies body to spool and stores it, replacing any earlier copy. It
 	// reads body no faster than the store accepts bytes. If the store fails,
-	// Put still fills spool, so that the spool's readers can finish.
+	// Put still fills a spool that had readers when it began, so that they can
+	// finish; otherwise it leaves the rest of body unread.
 	Put(ctx context.Context, namespace string, spool *Spool, body io.Reader) error
 
 	// Stat describes an object or returns ErrNotFound.

@@ -83,7 +83,10 @@ func (d *Directory) Put(ctx context.Context, namespace string, spool *Spool, bod
 	}
 	var syncs errgroup.Group
 	syncs.SetLimit(1)
-	err := spool.fill(ctx, body, syncSegmentSize, func(*io.SectionReader) { syncs.Go(spool.file.Sync) })
+	err := spool.fill(ctx, body, syncSegmentSize, func(*io.SectionReader) error {
+		syncs.Go(spool.file.Sync)
+		return nil
+	})
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return err
 	}

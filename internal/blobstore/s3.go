@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,6 @@ const (
 	s3MaxCopySize    = 5 << 30 // S3's limit for one CopyObject request
 	s3ListPageSize   = 1000
 	maxManifestBytes = 4096
-	// s3QueryTimeout bounds the requests that precede every transfer, so that a
-	// bucket that has gone silent is given up in time to use a peer instead.
-	s3QueryTimeout = 5 * time.Second
 )
 
 // S3Config locates a bucket. Endpoint and keys are required: the store never
@@ -42,11 +40,13 @@ type S3Config struct {
 
 // S3 is a Store in an S3-compatible bucket. Several replicas may share one.
 type S3 struct {
-	client         minio.Core
+	client         *minio.Core
+	probeClient    *minio.Core // makes one attempt per request
+	monitor        bucketMonitor
 	bucket         string
 	prefix         string // empty, or ends with a slash
 	spoolDirectory string
-	id             atomic.Pointer[string] // nil until the bucket has been reached
+	id             atomic.Pointer[string] // from the last probe; nil if it found no manifest
 }
 
 // OpenS3 returns the store that config describes, without contacting it, so
@@ -60,19 +60,31 @@ func OpenS3(config S3Config, spoolDirectory string) (*S3, error) {
 	if config.Bucket == "" || config.AccessKeyID == "" || config.SecretAccessKey == "" {
 		return nil, errors.New("S3 settings bucket, access_key_id and secret_access_key are required")
 	}
-	if config.Region == "" {
-		config.Region = defaultS3Region
-	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
-		Secure:     endpoint.Scheme == "https",
-		Region:     config.Region,
-		MaxRetries: s3AttemptCount,
-	})
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = assemblyLimits.timeout // Watchdogs enforce the shorter limits.
+	return newS3(config, endpoint, transport, spoolDirectory)
+}
+
+func newS3(config S3Config, endpoint *url.URL, transport http.RoundTripper, spoolDirectory string) (*S3, error) {
+	newClient := func(attemptCount int) (*minio.Core, error) {
+		return minio.NewCore(endpoint.Host, &minio.Options{
+			Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
+			Secure:     endpoint.Scheme == "https",
+			Region:     cmp.Or(config.Region, defaultS3Region),
+			Transport:  transport,
+			MaxRetries: attemptCount,
+		})
+	}
+	client, clientErr := newClient(s3AttemptCount)
+	probeClient, probeClientErr := newClient(1)
+	if err := cmp.Or(clientErr, probeClientErr); err != nil {
 		return nil, fmt.Errorf("S3 endpoint %q: %w", config.Endpoint, err)
 	}
-	store := &S3{client: *client, bucket: config.Bucket, spoolDirectory: spoolDirectory}
+	store := &S3{client: client, probeClient: probeClient, bucket: config.Bucket, spoolDirectory: spoolDirectory}
+	store.monitor.sendProbe = store.loadID
 	if prefix := strings.Trim(config.Prefix, "/"); prefix != "" {
 		store.prefix = prefix + "/"
 	}
@@ -84,32 +96,43 @@ func (s *S3) GetID(ctx context.Context) (string, error) {
 	if id := s.id.Load(); id != nil {
 		return *id, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, s3QueryTimeout)
-	defer cancel()
-	id, err := s.readID(ctx)
-	if isNoSuchKey(err) {
-		if err = s.createManifest(ctx); err == nil {
-			id, err = s.readID(ctx)
-		}
+	err := s.monitor.awaitProbe(ctx)
+	if err == nil && s.id.Load() == nil {
+		err = s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) error {
+			if err := s.createManifest(w.ctx); err != nil {
+				return fmt.Errorf("create %s: %w", manifestName, err)
+			}
+			return s.loadID(w.ctx)
+		})
 	}
-	if err != nil {
-		return "", fmt.Errorf("open S3 bucket %q: %w", s.bucket, err)
+	if id := s.id.Load(); id != nil {
+		return *id, nil
 	}
-	s.id.Store(&id)
-	return id, nil
+	return "", fmt.Errorf("open bucket %q: %w", s.bucket, cmp.Or(err, fmt.Errorf("%w: %s is absent after it was written", ErrUnavailable, manifestName)))
 }
 
-func (s *S3) readID(ctx context.Context) (string, error) {
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+manifestName, minio.GetObjectOptions{})
+// loadID reads the manifest into s.id. A bucket that has been emptied loses its
+// id, so that all replicas that share it agree on the next one.
+func (s *S3) loadID(ctx context.Context) error {
+	previous := s.id.Load()
+	body, _, _, err := s.probeClient.GetObject(ctx, s.bucket, s.prefix+manifestName, minio.GetObjectOptions{})
+	if isNoSuchKey(err) {
+		s.id.CompareAndSwap(previous, nil) // A concurrent GetID may have written it since.
+		return nil
+	}
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer body.Close()
 	data, err := io.ReadAll(io.LimitReader(body, maxManifestBytes))
 	if err != nil {
-		return "", err
+		return err
 	}
-	return parseManifest(data)
+	id, err := parseManifest(data)
+	if err == nil {
+		s.id.Store(&id)
+	}
+	return err
 }
 
 // createManifest writes conditionally, so that replicas that start together
@@ -125,10 +148,14 @@ func (s *S3) createManifest(ctx context.Context) error {
 	return err
 }
 
-// checkAccess validates namespaces and the bucket's format version.
+// checkAccess validates namespaces and the bucket's format version, and fails
+// at once during a known outage.
 func (s *S3) checkAccess(ctx context.Context, namespaces ...string) error {
 	if err := checkNamespaces(namespaces...); err != nil {
 		return err
+	}
+	if err := s.monitor.checkAvailable(ctx); err != nil {
+		return fmt.Errorf("bucket %q: %w", s.bucket, err)
 	}
 	_, err := s.GetID(ctx)
 	return err
@@ -140,15 +167,11 @@ func (s *S3) formatKey(namespace string, id ID) string {
 
 func isNoSuchKey(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
-func (s *S3) translateError(err error, id ID) error {
-	switch {
-	case err == nil:
+func (s *S3) annotateError(err error, id ID) error {
+	if err == nil {
 		return nil
-	case isNoSuchKey(err):
-		return fmt.Errorf("%w: %s", ErrNotFound, id)
-	default:
-		return fmt.Errorf("S3 bucket %q, object %s: %w", s.bucket, id, err)
 	}
+	return fmt.Errorf("object %s in bucket %q: %w", id, s.bucket, err)
 }
 
 // Stat implements Store.
@@ -156,11 +179,18 @@ func (s *S3) Stat(ctx context.Context, namespace string, id ID) (Info, error) {
 	if err := s.checkAccess(ctx, namespace); err != nil {
 		return Info{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s3QueryTimeout)
-	defer cancel()
-	stored, err := s.client.StatObject(ctx, s.bucket, s.formatKey(namespace, id), minio.StatObjectOptions{})
+	var stored minio.ObjectInfo
+	err := s.monitor.runRequest(ctx, queryLimits, func(w *watchdog) (err error) {
+		stored, err = s.client.StatObject(w.ctx, s.bucket, s.formatKey(namespace, id), minio.StatObjectOptions{})
+		return err
+	})
+	if errors.Is(err, ErrNotFound) {
+		// A response to HEAD has no body, so a missing bucket, or a proxy without
+		// a route to it, gives the same 404 as a missing key.
+		err = cmp.Or(s.monitor.checkRecentlyAvailable(ctx), s.checkAccess(ctx), err)
+	}
 	if err != nil {
-		return Info{}, s.translateError(err, id)
+		return Info{}, s.annotateError(err, id)
 	}
 	return Info{Object: Object{ID: id, Size: stored.Size}, ModifiedAt: stored.LastModified}, nil
 }
@@ -176,8 +206,14 @@ func (s *S3) Open(ctx context.Context, namespace string, id ID) (io.ReadSeekClos
 		if err := options.SetRange(offset, info.Size-1); err != nil {
 			return nil, err
 		}
-		body, _, _, err := s.client.GetObject(ctx, s.bucket, s.formatKey(namespace, id), options)
-		return body, s.translateError(err, id)
+		w := s.monitor.startWatchdog(ctx, transferLimits)
+		body, _, _, err := s.client.GetObject(w.ctx, s.bucket, s.formatKey(namespace, id), options)
+		if err != nil {
+			defer w.stop()
+			return nil, s.annotateError(w.translateError(err), id)
+		}
+		w.pause()
+		return watchedDownload{body, w}, nil
 	}), info.Size, nil
 }
 
@@ -192,13 +228,16 @@ func (s *S3) Move(ctx context.Context, source, destination string, id ID) error 
 	}
 	from := minio.CopySrcOptions{Bucket: s.bucket, Object: s.formatKey(source, id)}
 	to := minio.CopyDestOptions{Bucket: s.bucket, Object: s.formatKey(destination, id)}
-	if info.Size <= s3MaxCopySize {
-		_, err = s.client.Client.CopyObject(ctx, to, from)
-	} else {
-		_, err = s.client.ComposeObject(ctx, to, from)
-	}
+	err = s.monitor.runRequest(ctx, assemblyLimits, func(w *watchdog) (err error) {
+		if info.Size <= s3MaxCopySize {
+			_, err = s.client.Client.CopyObject(w.ctx, to, from)
+		} else {
+			_, err = s.client.ComposeObject(w.ctx, to, from)
+		}
+		return err
+	})
 	if err != nil {
-		return s.translateError(err, id)
+		return s.annotateError(err, id)
 	}
 	return s.Delete(ctx, source, id)
 }
@@ -208,7 +247,9 @@ func (s *S3) Delete(ctx context.Context, namespace string, id ID) error {
 	if err := s.checkAccess(ctx, namespace); err != nil {
 		return err
 	}
-	return s.translateError(s.client.RemoveObject(ctx, s.bucket, s.formatKey(namespace, id), minio.RemoveObjectOptions{}), id)
+	return s.annotateError(s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) error {
+		return s.client.RemoveObject(w.ctx, s.bucket, s.formatKey(namespace, id), minio.RemoveObjectOptions{})
+	}), id)
 }
 
 // List implements Store.
@@ -219,43 +260,53 @@ func (s *S3) List(ctx context.Context, namespace string) iter.Seq2[Info, error] 
 			return
 		}
 		options := minio.ListObjectsOptions{Prefix: s.prefix + objectsName + "/" + namespace + "/", Recursive: true}
-		for stored := range s.client.ListObjectsIter(ctx, s.bucket, options) {
-			if stored.Err != nil {
-				yield(Info{}, fmt.Errorf("list S3 bucket %q: %w", s.bucket, stored.Err))
-				return
+		err := s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) error {
+			for stored := range s.client.ListObjectsIter(w.ctx, s.bucket, options) {
+				if stored.Err != nil {
+					return fmt.Errorf("prefix %q: %w", options.Prefix, stored.Err)
+				}
+				w.pause()
+				id, err := ParseID(path.Base(stored.Key))
+				if err == nil && !yield(Info{Object: Object{ID: id, Size: stored.Size}, ModifiedAt: stored.LastModified}, nil) {
+					return nil
+				}
+				w.restart()
 			}
-			id, err := ParseID(path.Base(stored.Key))
-			if err == nil && !yield(Info{Object: Object{ID: id, Size: stored.Size}, ModifiedAt: stored.LastModified}, nil) {
-				return
-			}
-		}
-		if err := ctx.Err(); err != nil {
-			yield(Info{}, err)
+			return w.ctx.Err() // The client ends a canceled listing as if it were complete.
+		})
+		if err != nil {
+			yield(Info{}, fmt.Errorf("list bucket %q: %w", s.bucket, err))
 		}
 	}
 }
 
 // DeleteAbandonedUploads implements Store by aborting multipart uploads.
-func (s *S3) DeleteAbandonedUploads(ctx context.Context, cutoff time.Time) (int, error) {
-	deletedCount := 0
-	page := minio.ListMultipartUploadsResult{IsTruncated: true}
-	for page.IsTruncated {
-		var err error
-		page, err = s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+objectsName+"/", page.NextKeyMarker, page.NextUploadIDMarker, "", s3ListPageSize)
-		if err != nil {
-			return deletedCount, fmt.Errorf("list multipart uploads in S3 bucket %q: %w", s.bucket, err)
-		}
-		for _, upload := range page.Uploads {
-			if startTime := s.findStartTime(ctx, upload); startTime.IsZero() || !startTime.Before(cutoff) {
-				continue
-			}
-			if err := s.client.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID); err != nil {
-				return deletedCount, fmt.Errorf("abort multipart upload of %q: %w", upload.Key, err)
-			}
-			deletedCount++
-		}
+func (s *S3) DeleteAbandonedUploads(ctx context.Context, cutoff time.Time) (deletedCount int, err error) {
+	if err := s.checkAccess(ctx); err != nil {
+		return 0, err
 	}
-	return deletedCount, nil
+	err = s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) (err error) {
+		for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; w.restart() {
+			page, err = s.client.ListMultipartUploads(w.ctx, s.bucket, s.prefix+objectsName+"/", page.NextKeyMarker, page.NextUploadIDMarker, "", s3ListPageSize)
+			if err != nil {
+				return fmt.Errorf("list multipart uploads in bucket %q: %w", s.bucket, err)
+			}
+			for _, upload := range page.Uploads {
+				w.restart()
+				if startTime := s.findStartTime(w.ctx, upload); startTime.IsZero() || !startTime.Before(cutoff) {
+					continue
+				}
+				switch err := s.client.AbortMultipartUpload(w.ctx, s.bucket, upload.Key, upload.UploadID); {
+				case err == nil:
+					deletedCount++
+				case minio.ToErrorResponse(err).Code != minio.NoSuchUpload: // Replicas that share the bucket collect at the same time.
+					return fmt.Errorf("abort multipart upload of %q: %w", upload.Key, err)
+				}
+			}
+		}
+		return nil
+	})
+	return deletedCount, err
 }
 
 // findStartTime returns when a multipart upload began, or zero if that is unknown.

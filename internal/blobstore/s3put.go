@@ -26,7 +26,7 @@ func (s *S3) Put(ctx context.Context, namespace string, spool *Spool, body io.Re
 	key := s.formatKey(namespace, spool.object.ID)
 	// Stat notices a silent bucket much sooner than a transfer would.
 	if _, err := s.Stat(ctx, namespace, spool.object.ID); err != nil && !errors.Is(err, ErrNotFound) {
-		return cmp.Or(fillWithoutStoring(ctx, spool, body), err)
+		return fillForReaders(ctx, spool, body, err)
 	}
 	if spool.object.Size > s3MinPartSize {
 		return s.putMultipart(ctx, key, spool, body)
@@ -34,45 +34,73 @@ func (s *S3) Put(ctx context.Context, namespace string, spool *Spool, body io.Re
 	if err := fillWithoutStoring(ctx, spool, body); err != nil {
 		return err
 	}
-	// The id is the payload's SHA-256, so the bucket checks the bytes too.
-	content := io.NewSectionReader(spool.file, 0, spool.object.Size)
-	options := minio.PutObjectOptions{DisableContentSha256: true}
-	_, err := s.client.PutObject(ctx, s.bucket, key, content, content.Size(), "", spool.object.ID.String(), options)
-	return s.translateError(err, spool.object.ID)
+	return s.annotateError(s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) error {
+		// The id is the payload's SHA-256, so the bucket checks the bytes too.
+		content := watchedUpload{io.NewSectionReader(spool.file, 0, spool.object.Size), w}
+		options := minio.PutObjectOptions{DisableContentSha256: true}
+		_, err := s.client.PutObject(w.ctx, s.bucket, key, content, spool.object.Size, "", spool.object.ID.String(), options)
+		return err
+	}), spool.object.ID)
 }
 
 func fillWithoutStoring(ctx context.Context, spool *Spool, body io.Reader) error {
-	return spool.fill(ctx, body, MaxObjectSize, func(*io.SectionReader) {})
+	return spool.fill(ctx, body, MaxObjectSize, func(*io.SectionReader) error { return nil })
+}
+
+// fillForReaders ends a Put that failed with storeErr before it read body.
+func fillForReaders(ctx context.Context, spool *Spool, body io.Reader, storeErr error) error {
+	if !spool.hasReaders() {
+		return storeErr
+	}
+	return cmp.Or(fillWithoutStoring(ctx, spool, body), storeErr)
 }
 
 // putMultipart sends each part as soon as the spool has it, and completes the
 // upload, which makes the object visible, only after verification.
 func (s *S3) putMultipart(ctx context.Context, key string, spool *Spool, body io.Reader) error {
-	uploadID, err := s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
+	var uploadID string
+	err := s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) (err error) {
+		uploadID, err = s.client.NewMultipartUpload(w.ctx, s.bucket, key, minio.PutObjectOptions{})
+		return err
+	})
 	if err != nil {
-		return cmp.Or(fillWithoutStoring(ctx, spool, body), s.translateError(err, spool.object.ID))
+		return fillForReaders(ctx, spool, body, s.annotateError(err, spool.object.ID))
 	}
+	parts, err := s.putParts(ctx, key, uploadID, spool, body)
+	if err == nil {
+		err = s.annotateError(s.monitor.runRequest(ctx, assemblyLimits, func(w *watchdog) error {
+			_, err := s.client.CompleteMultipartUpload(w.ctx, s.bucket, key, uploadID, parts, minio.PutObjectOptions{})
+			return err
+		}), spool.object.ID)
+	}
+	// DeleteAbandonedUploads removes an upload that cannot be aborted now.
+	if abortCtx := context.WithoutCancel(ctx); err != nil && s.monitor.checkAvailable(abortCtx) == nil {
+		_ = s.monitor.runRequest(abortCtx, queryLimits, func(w *watchdog) error {
+			return s.client.AbortMultipartUpload(w.ctx, s.bucket, key, uploadID)
+		})
+	}
+	return err
+}
+
+func (s *S3) putParts(ctx context.Context, key, uploadID string, spool *Spool, body io.Reader) ([]minio.CompletePart, error) {
 	partSize := max(s3MinPartSize, spool.object.Size/s3MaxPartCount+1)
 	parts := make([]minio.CompletePart, (spool.object.Size+partSize-1)/partSize)
 	uploads, uploadCtx := errgroup.WithContext(ctx)
 	uploads.SetLimit(s3ParallelPartCount)
-	fillErr := spool.fill(ctx, body, partSize, func(content *io.SectionReader) {
+	hasReaders := spool.hasReaders()
+	fillErr := spool.fill(ctx, body, partSize, func(content *io.SectionReader) error {
 		_, offset, _ := content.Outer()
 		index := int(offset / partSize)
 		uploads.Go(func() (err error) {
 			parts[index], err = s.putPart(uploadCtx, key, uploadID, index+1, content)
-			return err
+			return s.annotateError(err, spool.object.ID)
 		})
+		if hasReaders {
+			return nil
+		}
+		return context.Cause(uploadCtx)
 	})
-	if err = uploads.Wait(); err == nil && fillErr == nil {
-		_, err = s.client.CompleteMultipartUpload(ctx, s.bucket, key, uploadID, parts, minio.PutObjectOptions{})
-	}
-	if err = cmp.Or(fillErr, s.translateError(err, spool.object.ID)); err != nil {
-		abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s3QueryTimeout)
-		defer cancel()
-		_ = s.client.AbortMultipartUpload(abortCtx, s.bucket, key, uploadID) // DeleteAbandonedUploads retries.
-	}
-	return err
+	return parts, cmp.Or(fillErr, uploads.Wait())
 }
 
 // putPart sends Content-MD5, the one part checksum that every S3 server verifies.
@@ -85,6 +113,10 @@ func (s *S3) putPart(ctx context.Context, key, uploadID string, number int, cont
 		return minio.CompletePart{}, err
 	}
 	options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(hash.Sum(nil)), DisableContentSha256: true}
-	part, err := s.client.PutObjectPart(ctx, s.bucket, key, uploadID, number, content, content.Size(), options)
+	var part minio.ObjectPart
+	err := s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) (err error) {
+		part, err = s.client.PutObjectPart(w.ctx, s.bucket, key, uploadID, number, watchedUpload{content, w}, content.Size(), options)
+		return err
+	})
 	return minio.CompletePart{PartNumber: number, ETag: part.ETag}, err
 }

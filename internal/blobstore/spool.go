@@ -56,7 +56,8 @@ func createSpool(directory string, object Object) (*Spool, error) {
 }
 
 // GetError returns the reason why the spool did not receive the whole, valid
-// object. After Put, nil means that any error was the store's.
+// object. After Put, nil means that any error was the store's. A spool without
+// readers may also report the store's error, which stopped the copy.
 func (s *Spool) GetError() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -65,12 +66,18 @@ func (s *Spool) GetError() error {
 
 // NewReader returns a reader of the object from offset 0, whose Read blocks
 // until bytes arrive or ctx ends. The bytes are not verified. Call it before
-// Close; the reader stays usable afterwards.
+// Put; the reader stays usable after Close.
 func (s *Spool) NewReader(ctx context.Context) io.ReadCloser {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.referenceCount++
 	return &spoolReader{ctx: ctx, spool: s, release: sync.OnceFunc(s.release)}
+}
+
+func (s *Spool) hasReaders() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.referenceCount > 1
 }
 
 // Close gives up the owner's reference. The file's disk space is freed when
@@ -107,8 +114,8 @@ func (s *Spool) recordProgress(byteCount int, err error) {
 
 // fill copies body to the file and verifies it. It calls onSegment after each
 // segmentSize bytes and after the remainder, at least once and before the
-// verdict; onSegment may block to slow the copy.
-func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onSegment func(*io.SectionReader)) error {
+// verdict; onSegment may block to slow the copy, and its error ends it.
+func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onSegment func(*io.SectionReader) error) error {
 	verdict := make(chan error, 1)
 	reader := s.NewReader(ctx)
 	go func() {
@@ -123,7 +130,7 @@ func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onS
 	return err
 }
 
-func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*io.SectionReader)) error {
+func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*io.SectionReader) error) error {
 	for offset := int64(0); offset == 0 || offset < s.object.Size; offset += segmentSize {
 		length := min(segmentSize, s.object.Size-offset)
 		copied, err := CopyBuffered(spoolWriter{s}, coalescingReader{io.LimitReader(body, length)})
@@ -133,7 +140,9 @@ func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*
 		if copied < length {
 			return fmt.Errorf("%w: body ends after %d of %d bytes", ErrInvalidContent, offset+copied, s.object.Size)
 		}
-		onSegment(io.NewSectionReader(s.file, offset, length))
+		if err := onSegment(io.NewSectionReader(s.file, offset, length)); err != nil {
+			return err
+		}
 	}
 	if extraCount, _ := io.ReadFull(body, make([]byte, 1)); extraCount > 0 {
 		return fmt.Errorf("%w: body is longer than %d bytes", ErrInvalidContent, s.object.Size)
