@@ -33,21 +33,27 @@ func (r *Reader) readCommitLinks(id oid.ID) (links commitLinks, isQuarantined bo
 	return links, found.isQuarantined, nil
 }
 
+// getStoredCommitKey returns the cache key of a commit that is not quarantined.
+func (r *Reader) getStoredCommitKey(id oid.ID) commitKey {
+	return commitKey{ownerSerial: r.repository.history.Load().serial, id: id}
+}
+
 // findCachedCommit is cheaper than a search of the packs. Success proves that the commit is in the repository.
 func (r *Reader) findCachedCommit(id oid.ID) (commitLinks, bool) {
-	return r.caches.commits.GetIfPresent(commitKey{ownerSerial: r.repository.history.Load().serial, id: id})
+	return r.caches.commits.GetIfPresent(r.getStoredCommitKey(id))
 }
 
 // getCommitLinks is readCommitLinks through the cache. Success proves that the commit is present.
 func (r *Reader) getCommitLinks(id oid.ID) (commitLinks, error) {
-	key := commitKey{ownerSerial: r.repository.history.Load().serial, id: id}
-	links, isCached := r.caches.commits.GetIfPresent(key)
+	links, isCached := r.findCachedCommit(id)
 	if !isCached && r.incoming != nil {
 		links, isCached = r.caches.commits.GetIfPresent(commitKey{ownerSerial: r.incoming.serial, id: id})
 	}
 	if isCached {
 		return links, nil
 	}
+	// The key precedes the read, so that a commit which is pruned meanwhile is cached for the old history.
+	key := r.getStoredCommitKey(id)
 	links, isQuarantined, err := r.readCommitLinks(id)
 	if err != nil {
 		return links, err
