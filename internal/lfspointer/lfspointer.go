@@ -8,6 +8,7 @@ package lfspointer
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +32,9 @@ var versionURLs = []string{
 	"https://hawser.github.com/spec/v1",
 	"http://git-media.io/v/2",
 }
+
+// extensionKeyPattern matches a key of the form "ext-<priority>-<name>".
+var extensionKeyPattern = regexp.MustCompile(`^ext-\d-\w`)
 
 // Pointer names an LFS object.
 type Pointer struct {
@@ -56,6 +60,7 @@ func Parse(content []byte) (Pointer, bool) {
 	}
 	keys := [...]string{"version", "oid", "size"}
 	values := make([]string, 0, len(keys))
+	extensions := map[string]string{}
 	for line := range strings.Lines(string(bytes.TrimSpace(content))) {
 		line = trimLineEnd(line)
 		if line == "" {
@@ -67,25 +72,39 @@ func Parse(content []byte) (Pointer, bool) {
 			return Pointer{}, false
 		case key == keys[len(values)]:
 			values = append(values, value)
-		case !isExtensionKey(key):
+		case extensionKeyPattern.MatchString(key):
+			extensions[key] = value
+		default:
 			return Pointer{}, false
 		}
 	}
-	if len(values) != len(keys) || !slices.Contains(versionURLs, values[0]) {
+	if len(values) != len(keys) || !slices.Contains(versionURLs, values[0]) || !areValidExtensions(extensions) {
 		return Pointer{}, false
 	}
-	objectID, hasPrefix := strings.CutPrefix(values[1], oidPrefix)
+	objectID, isValid := parseOID(values[1])
 	size, err := strconv.ParseInt(values[2], 10, 64)
-	if !hasPrefix || !IsValidOID(objectID) || err != nil || size < 0 {
+	if !isValid || err != nil || size < 0 {
 		return Pointer{}, false
 	}
 	return Pointer{OID: objectID, Size: size}, true
 }
 
-// isExtensionKey reports whether key has the form "ext-<digit>-<name>".
-func isExtensionKey(key string) bool {
-	rest, hasPrefix := strings.CutPrefix(key, "ext-")
-	return hasPrefix && len(rest) > 2 && rest[0] >= '0' && rest[0] <= '9' && rest[1] == '-'
+func parseOID(value string) (objectID string, isValid bool) {
+	objectID, hasPrefix := strings.CutPrefix(value, oidPrefix)
+	return objectID, hasPrefix && IsValidOID(objectID)
+}
+
+// areValidExtensions reports whether each extension names an object and has a priority of its own.
+func areValidExtensions(valuesByKey map[string]string) bool {
+	var isUsed [10]bool
+	for key, value := range valuesByKey {
+		priority := key[len("ext-")] - '0'
+		if _, isValid := parseOID(value); !isValid || isUsed[priority] {
+			return false
+		}
+		isUsed[priority] = true
+	}
+	return true
 }
 
 func trimLineEnd(line string) string {
@@ -111,7 +130,7 @@ func HasConflictMarkers(content []byte) bool {
 		case key == "oid" && strings.HasPrefix(value, oidPrefix):
 			hasOID = true
 		case strings.HasPrefix(line, "======="), strings.HasPrefix(line, "|||||||"):
-		case line == "", key == "version", key == "size", isExtensionKey(key):
+		case line == "", key == "version", key == "size", extensionKeyPattern.MatchString(key):
 		default:
 			return false
 		}
