@@ -54,7 +54,11 @@ func refuseGzipBody(cause error) error {
 func (h *Handler) advertiseRefs(call *exchange) error {
 	service := gitproto.Service(call.getParameter("service"))
 	if service != gitproto.UploadPack && service != gitproto.ReceivePack {
-		return api.Refusef(api.CodeInvalid, "This server speaks only Git's smart protocol: set service to %s or %s.", gitproto.UploadPack, gitproto.ReceivePack)
+		code := api.CodeForbidden // gitprotocol-http(5) requires 403 for an unknown service.
+		if service == "" {
+			code = api.CodeInvalid
+		}
+		return api.Refusef(code, "This server speaks only Git's smart protocol: set service to %s or %s.", gitproto.UploadPack, gitproto.ReceivePack)
 	}
 	call.setContentType("application/x-" + string(service) + "-advertisement")
 	if service == gitproto.UploadPack && call.isGitVersion2() {

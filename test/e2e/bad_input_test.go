@@ -143,6 +143,7 @@ func TestMalformedGitRequestsAreRefused(t *testing.T) {
 		fixture.sendRequest("alice", http.MethodPost, url, "0000").expect(t, http.StatusOK)
 	}
 	fixture.sendRequest("alice", http.MethodGet, fixture.GetURL("a")+"/info/refs", "").expect(t, http.StatusUnprocessableEntity, "smart protocol")
+	fixture.sendRequest("alice", http.MethodGet, fixture.GetURL("a")+"/info/refs?service=git-other", "").expect(t, http.StatusForbidden, "smart protocol")
 	badDepth := gitproto.AppendPacket(gitproto.AppendPacket(nil, "want ", fixture.seed), "deepen many")
 	fixture.sendRequest("alice", http.MethodPost, fixture.GetURL("a")+"/git-upload-pack", string(badDepth)+"0000").expect(t, http.StatusOK, "ERR ", "deepen")
 
