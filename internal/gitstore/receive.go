@@ -25,12 +25,23 @@ const (
 //
 // The caller must call Discard on the result.
 func (r *Repository) Receive(ctx context.Context, stream io.Reader) (*Incoming, error) {
+	return r.receive(ctx, stream, true)
+}
+
+// ReceiveAccepted is Receive for objects that a replica has accepted before. It does
+// not judge the content of .gitmodules and .gitattributes again: Git tightens
+// those rules, and stored history must remain replicable and restorable.
+func (r *Repository) ReceiveAccepted(ctx context.Context, stream io.Reader) (*Incoming, error) {
+	return r.receive(ctx, stream, false)
+}
+
+func (r *Repository) receive(ctx context.Context, stream io.Reader, checksSpecialBlobs bool) (*Incoming, error) {
 	incoming := r.NewIncoming()
 	if stream == nil {
 		return incoming, nil
 	}
 	stem := r.newTemporaryStem()
-	err := incoming.receivePack(ctx, stream, stem)
+	err := incoming.receivePack(ctx, stream, stem, checksSpecialBlobs)
 	if err != nil || incoming.file == nil {
 		r.removePackFiles(stem)
 	}
@@ -57,7 +68,7 @@ func classifyReceiveError(ctx context.Context, err error) error {
 	return wrapStorageError(err)
 }
 
-func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem string) error {
+func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem string, checksSpecialBlobs bool) error {
 	received, err := pack.Scan(ctx, stream, pathStem)
 	if err != nil {
 		return err
@@ -90,6 +101,9 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 			return wrapStorageError(err)
 		}
 		in.pathStem = pathStem
+	}
+	if !checksSpecialBlobs {
+		return nil
 	}
 	return checker.checkSpecialBlobs(ctx)
 }

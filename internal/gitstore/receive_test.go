@@ -92,6 +92,59 @@ func TestReceiveRefusesBadObjects(t *testing.T) {
 	}
 }
 
+func TestReceiveAgreesWithGitOnUnusualEncodings(t *testing.T) {
+	t.Parallel()
+	const (
+		emptyBlock = "\x01\x00\x00\xff\xff\x00\x00\x00\x01" // a final stored block, and the Adler-32 of no bytes
+		packHeader = "PACK\x00\x00\x00\x02\x00\x00\x00\x01"
+	)
+	buildRawPack := func(entry string) []byte {
+		checksum := sha1.Sum([]byte(packHeader + entry))
+		return append([]byte(packHeader+entry), checksum[:]...)
+	}
+	padEmptyBlob := func(sizeLength int) []byte {
+		return buildRawPack("\xb0" + strings.Repeat("\x80", sizeLength-2) + "\x00\x78\x01" + emptyBlock)
+	}
+	base := newBlob("base")
+	for name, test := range map[string]struct {
+		data         []byte
+		expectedText string
+	}{
+		"size of 9 bytes":   {padEmptyBlob(9), ""},
+		"size of 10 bytes":  {padEmptyBlob(10), "padded"},
+		"preset dictionary": {buildRawPack("\x30\x78\x20\x00\x00\x00\x01" + emptyBlock), "preset dictionary"},
+		"delta of 2 bytes":  {buildTestPack(base, newDelta(base, newBlob(""))), "the minimum is 4"},
+		"delta of 4 bytes":  {buildTestPack(base, newDelta(base, newBlob("b"))), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			repository := newTestRepository(t)
+			if test.expectedText == "" {
+				receivePack(t, repository, test.data)
+				newGitDirectory(t).run(t, string(test.data), "index-pack", "--stdin")
+				return
+			}
+			expectRefusal(t, repository, bytes.NewReader(test.data), ErrInvalid, test.expectedText)
+			// index-pack reads a padded size with a parser of its own, so the pack is read back too.
+			reference := newGitDirectory(t)
+			_, indexErr := reference.try(string(test.data), "index-pack", "--stdin")
+			_, readErr := reference.try("", "cat-file", "blob", computeID(newBlob("")).String())
+			if indexErr == nil && readErr == nil {
+				t.Error("git reads the refused pack")
+			}
+		})
+	}
+}
+
+func TestAcceptedHistoryIsReceivedAgainUnderStricterRules(t *testing.T) {
+	t.Parallel()
+	repository := newTestRepository(t)
+	modules := newBlob("[submodule \"x\"]\n\turl = https://example.com:team/x.git\n")
+	data := buildTestPack(modules, newTree(object.ModeFile, computeID(modules), ".gitmodules"))
+	expectRefusal(t, repository, bytes.NewReader(data), ErrInvalid, "unsafe url")
+	mustSucceed(must(repository.ReceiveAccepted(t.Context(), bytes.NewReader(data))).Commit())
+	expectPresence(t, repository, []oid.ID{computeID(modules)}, true)
+}
+
 func TestReceiveRefusesEveryTruncationAndBitFlip(t *testing.T) {
 	t.Parallel()
 	repository := newTestRepository(t)

@@ -157,7 +157,7 @@ func (r *Repository) attachPack(ctx context.Context, pathStem string) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // The file is read-only.
-	incoming, err := r.Receive(ctx, file)
+	incoming, err := r.ReceiveAccepted(ctx, file)
 	if streamError := (*pack.StreamError)(nil); errors.As(err, &streamError) {
 		return newInvalidError("%w", err) // An unreadable sector is corruption too.
 	} else if err != nil {

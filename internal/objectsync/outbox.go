@@ -87,9 +87,9 @@ func (s *Service) ingestPackLocked(pack state.InlinePack) {
 	}
 }
 
-// ReceivePack checks a pack and adds its objects to repository.
+// ReceivePack checks a pack of accepted objects and adds its objects to repository.
 func ReceivePack(ctx context.Context, repository *gitstore.Repository, pack io.Reader) error {
-	incoming, err := repository.Receive(ctx, pack)
+	incoming, err := repository.ReceiveAccepted(ctx, pack)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ const (
 	maxCopyLength     = 0xffffff
 	defaultCopyLength = 0x10000 // the meaning of a copy length of zero
 
+	// MinLength is the length in bytes of the shortest delta that Git applies.
+	MinLength = 4
 	// MaxHeaderLength is the length in bytes of the longest header.
 	MaxHeaderLength = 2 * binary.MaxVarintLen64
 )

@@ -3,7 +3,6 @@ package object
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,14 +10,14 @@ import (
 	"causal.example/causal/internal/filekey"
 )
 
-// BlobRole is the meaning that a file's name gives its content.
+// BlobRole is the set of meanings that a file's name gives its content on any file system.
 type BlobRole uint8
 
 // The roles.
 const (
-	RoleNone       BlobRole = iota
-	RoleModules             // .gitmodules
-	RoleAttributes          // .gitattributes
+	RoleNone       BlobRole = 0
+	RoleModules    BlobRole = 1 << 0 // .gitmodules
+	RoleAttributes BlobRole = 1 << 1 // .gitattributes
 )
 
 const (
@@ -51,11 +50,11 @@ func classifyName(name []byte) (role BlobRole, isGitDirectory bool) {
 		}
 		spellings = append(spellings, segment)
 	}
-	switch {
-	case slices.Contains(spellings, ".gitmodules"):
-		role = RoleModules
-	case slices.Contains(spellings, ".gitattributes"):
-		role = RoleAttributes
+	if slices.Contains(spellings, ".gitmodules") {
+		role |= RoleModules
+	}
+	if slices.Contains(spellings, ".gitattributes") {
+		role |= RoleAttributes
 	}
 	return role, slices.Contains(spellings, ".git")
 }
@@ -98,10 +97,7 @@ func isShortName(name, stem, hashedStem string) bool {
 
 // ValidateBlob checks the content of a file that Git itself interprets.
 func ValidateBlob(role BlobRole, content []byte) error {
-	switch role {
-	case RoleModules:
-		return validateModules(content)
-	case RoleAttributes:
+	if role&RoleAttributes != 0 {
 		text, _, _ := bytes.Cut(content, []byte{0})
 		for line := range bytes.SplitSeq(text, []byte{'\n'}) {
 			if len(line) > maxAttributeLineLength {
@@ -109,53 +105,8 @@ func ValidateBlob(role BlobRole, content []byte) error {
 			}
 		}
 	}
-	return nil
-}
-
-// validateModules refuses submodule settings that make a client write outside
-// its work tree, run a command or send credentials to another host.
-func validateModules(content []byte) error {
-	checkedSection := ""
-	for setting := range parseConfig(content) {
-		name, isSubmodule := strings.CutPrefix(setting.section, "submodule.")
-		if !isSubmodule {
-			continue
-		}
-		if setting.section != checkedSection && !isSafeSubmoduleName(name) {
-			return fmt.Errorf(".gitmodules has the unsafe submodule name %.100q", name)
-		}
-		checkedSection = setting.section
-		if setting.key == "url" && !isSafeSubmoduleURL(setting.value) ||
-			setting.key == "path" && strings.HasPrefix(setting.value, "-") ||
-			setting.key == "update" && strings.HasPrefix(setting.value, "!") {
-			return fmt.Errorf(".gitmodules has the unsafe %s value %.100q", setting.key, setting.value)
-		}
+	if role&RoleModules != 0 {
+		return validateModules(content)
 	}
 	return nil
-}
-
-func isSafeSubmoduleName(name string) bool {
-	return name != "" && !strings.ContainsRune(name, 0) && !strings.Contains("/"+strings.ReplaceAll(name, `\`, "/")+"/", "/../")
-}
-
-var (
-	// escapingURLPattern matches a relative URL that climbs up to the scheme or the host of its base.
-	escapingURLPattern = regexp.MustCompile(`^(\.[/\\])*\.\.[/\\](\.\.?[/\\])*[:/]`)
-	// decodedURLPattern matches the URLs that Git percent-decodes.
-	decodedURLPattern = regexp.MustCompile(`^(\.\.?[/\\]|git://)`)
-	// curlURLPattern matches the URLs that Git hands to curl. One of the groups is that URL.
-	curlURLPattern = regexp.MustCompile(`(?s)^(?:(?:https?|ftps?)::(.*)|((?:https?|ftps?)://.*))`)
-)
-
-func isSafeSubmoduleURL(text string) bool {
-	hasNewline := strings.Contains(text, "\n") || strings.Contains(strings.ToLower(text), "%0a")
-	if match := curlURLPattern.FindStringSubmatch(text); match != nil {
-		scheme, rest, _ := strings.Cut(match[1]+match[2], "://")
-		authority := rest[:strings.IndexAny(rest+"/", "/?#")]
-		return !hasNewline && scheme != "" && authority[strings.IndexByte(authority, '@')+1:] != ""
-	}
-	if decodedURLPattern.MatchString(text) {
-		return !hasNewline && !escapingURLPattern.MatchString(text)
-	}
-	return !strings.HasPrefix(text, "-")
 }

@@ -21,6 +21,8 @@ const (
 	MaxCommitSize = 8 << 20
 	// MaxParentCount is the limit on the parents of a commit.
 	MaxParentCount = 256
+	// minTagSize is the size below which Git does not parse a tag.
+	minTagSize = 64
 )
 
 // CheckSize returns an error if size exceeds the limit for objectType.
@@ -96,6 +98,9 @@ func validateCommit(content []byte, visit func(Link)) error {
 }
 
 func validateTag(content []byte, visit func(Link)) error {
+	if len(content) < minTagSize {
+		return fmt.Errorf("tag has %d bytes; the minimum is %d", len(content), minTagSize)
+	}
 	if err := validateHeaderEnd(content); err != nil {
 		return err
 	}
@@ -177,7 +182,7 @@ func validateTreeEntry(entry TreeEntry, visit func(Link)) error {
 	switch {
 	case isGitDirectory:
 		return fmt.Errorf("entry name %.100q is, or on some file systems means, \".git\"", name)
-	case role == RoleModules && !entry.Mode.IsRegular(), role == RoleAttributes && !entry.Mode.IsBlob():
+	case role&RoleModules != 0 && !entry.Mode.IsRegular(), role&RoleAttributes != 0 && !entry.Mode.IsBlob():
 		return fmt.Errorf("entry %.100q has mode %o but must be a regular file", name, uint32(entry.Mode))
 	case entry.Mode == ModeTree:
 		visit(Link{ID: entry.ID, Type: TypeTree})

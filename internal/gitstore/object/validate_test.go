@@ -72,7 +72,7 @@ func listSamples() (samples []sample) {
 	} {
 		samples = append(samples, sample{TypeCommit, content})
 	}
-	for _, rest := range []string{"", "type tree\n", "type tree\ntag v1\n", "type other\ntag v1\n", "type tree\ntag v\x001\n", "type tree\ntag v1\n\n\x00"} {
+	for _, rest := range []string{"", "type tree\n", "type tree\ntag v1\n", "type tree\ntag \n", "type other\ntag v1\n", "type tree\ntag v\x001\n", "type tree\ntag v1\n\n\x00"} {
 		samples = append(samples, sample{TypeTag, fmt.Sprintf("object %s\n%s", EmptyTreeID, rest)})
 	}
 	return samples
@@ -135,6 +135,39 @@ func TestValidateBlobAgreesWithGitFsck(t *testing.T) {
 	}
 	for _, length := range []int{maxAttributeLineLength, maxAttributeLineLength + 1} {
 		check(RoleAttributes, ".gitattributes", "* text\n"+strings.Repeat("x", length)+"\n")
+	}
+}
+
+// Git 2.39 does not normalize URLs in fsck, so the installed Git cannot be the reference.
+func TestSubmoduleURLMustBeNormalizable(t *testing.T) {
+	t.Parallel()
+	for isValid, urls := range map[bool][]string{
+		true: {
+			"https://a_b.example:0443/a%20b/../c d.git?x=/../..", "http://user:p%40ss@[::1]:8080", "https://[::1]/a", "https://example.com:/a",
+			"https://example.com//../a", "https://example.com/..%2fa", "http::ssh://example.com/a", "ssh://example.com:team/a.git",
+		},
+		false: {
+			"https://example.com:team/a.git", "https://example.com:0/a", "https://example.com:65536/a", "https://:80/a", "https://a b/c",
+			"https://b\u00fccher.example/a", "https://a@b@example.com/a", "https://example.com/100%", "https://%zz@example.com/a",
+			"https://example.com/../a", "https://example.com/a/./%2e%2E/..", "http::1x://example.com/a",
+		},
+	} {
+		for _, url := range urls {
+			content := fmt.Sprintf("[submodule \"a\"]\n\turl = \"%s\"\n", url)
+			if err := ValidateBlob(RoleModules, []byte(content)); isValid != (err == nil) {
+				t.Errorf("URL %q: ValidateBlob returned %v; expected validity %t", url, err, isValid)
+			}
+		}
+	}
+}
+
+func TestNameWithBothRolesGetsBothChecks(t *testing.T) {
+	t.Parallel()
+	role, _ := classifyName([]byte(`.gitattributes:\.gitmodules`))
+	for _, content := range []string{strings.Repeat("x", maxAttributeLineLength+1), "[submodule \"a\"]\nurl = -x\n"} {
+		if ValidateBlob(role, []byte(content)) == nil {
+			t.Errorf("ValidateBlob accepted %.40q", content)
+		}
 	}
 }
 

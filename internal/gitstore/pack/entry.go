@@ -32,6 +32,12 @@ const (
 
 	maxEntryHeaderLength = binary.MaxVarintLen64 + oid.Size
 	continuationFlag     = 0x80
+	// maxSizeLength is the length in bytes of the longest type and size that Git reads.
+	maxSizeLength = 9
+
+	zlibHeaderLength = 2
+	// presetDictionaryFlag is FDICT in the second byte of a zlib stream.
+	presetDictionaryFlag = 0x20
 
 	// minCompressedSize is the size below which deflate saves too little to be worth its setup.
 	minCompressedSize = 128

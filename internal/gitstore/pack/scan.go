@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
 	"slices"
 	"sync"
 
+	"causal.example/causal/internal/gitstore/delta"
 	"causal.example/causal/internal/gitstore/object"
 	"causal.example/causal/internal/oid"
 )
@@ -153,9 +155,12 @@ func (s *scanner) scanPack(received *Received) (int64, error) {
 
 func (s *scanner) scanEntry(received *Received) error {
 	offset := s.getOffset()
-	prefix, _ := s.buffered.Peek(maxEntryHeaderLength) // A short prefix fails to parse.
+	prefix, _ := s.buffered.Peek(maxEntryHeaderLength + zlibHeaderLength) // A short prefix fails to parse.
 	header, err := parseEntryHeader(prefix, offset)
 	if err != nil {
+		return err
+	}
+	if err := checkGitCanRead(&header, prefix); err != nil {
 		return err
 	}
 	_, _ = s.buffered.Discard(int(header.dataOffset - offset)) // The bytes are buffered.
@@ -188,6 +193,23 @@ func (s *scanner) scanEntry(received *Received) error {
 	received.inflatedByteCount += header.size
 	if received.inflatedByteCount > getExpansionLimit(s.getOffset()) {
 		return newExpansionError(offset, s.getOffset())
+	}
+	return nil
+}
+
+// checkGitCanRead refuses the encodings that this package decodes and Git does
+// not. Entries are stored as they arrive, so one would fail every later clone.
+// prefix is the start of the entry.
+func checkGitCanRead(header *entryHeader, prefix []byte) error {
+	_, sizeLength := binary.Uvarint(prefix)
+	stream := prefix[header.dataOffset-header.offset:]
+	switch {
+	case sizeLength <= 0 || sizeLength > maxSizeLength:
+		return newFormatError(header.offset, "entry size is padded to more than %d bytes", maxSizeLength)
+	case header.isDelta() && header.size < delta.MinLength:
+		return newFormatError(header.offset, "delta has %d bytes; the minimum is %d", header.size, delta.MinLength)
+	case len(stream) >= zlibHeaderLength && stream[1]&presetDictionaryFlag != 0:
+		return newFormatError(header.offset, "zlib stream needs a preset dictionary")
 	}
 	return nil
 }
