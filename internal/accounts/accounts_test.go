@@ -36,6 +36,8 @@ func (l *twoReplicaLog) Propose(_ context.Context, command []byte) (uint64, erro
 	return results[0], nil
 }
 
+func (l *twoReplicaLog) GetStatus() consensus.Status { return consensus.Status{HasQuorum: !l.isCutOff} }
+
 func (l *twoReplicaLog) ReadBarrier(context.Context) error {
 	if l.isCutOff {
 		return consensus.ErrNoQuorum

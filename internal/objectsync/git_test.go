@@ -1,9 +1,11 @@
 package objectsync
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,6 +27,27 @@ func TestSmallPushesReachAReplicaThroughTheLogAlone(t *testing.T) {
 	require.NoError(t, cluster.c.trimOutbox(t.Context()))
 	require.Equal(t, 0, cluster.c.countOutboxPacks(), "outbox length")
 	require.Equal(t, int64(0), cluster.c.getGit().GetBufferedBytes(), "unflushed bytes")
+}
+
+func TestARequestWaitsOnlyForThePackThatItNeeds(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	cluster.c.isCutOff.Store(true)
+	cluster.c.outbox.lock() // The test is the job that works through a backlog.
+	defer cluster.c.outbox.unlock()
+	first := cluster.a.pushSmall(mainRef, oid.Zero)
+	second := cluster.a.pushSmall(mainRef, first)
+
+	result := make(chan error)
+	go func() { result <- cluster.c.EnsureObjects(t.Context(), testRepository, first) }()
+	require.Never(t, func() bool { return cluster.c.getGit().HasObject(first) }, 20*time.Millisecond, time.Millisecond)
+	require.NoError(t, cluster.c.ingestOutboxLocked(func() bool { return cluster.c.getGit().HasObject(first) }))
+	require.NoError(t, <-result)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, cluster.c.EnsureObjects(ctx, testRepository, second), ErrUnavailable)
+	require.NoError(t, cluster.c.ingestOutboxLocked(func() bool { return false }))
+	require.NoError(t, cluster.c.EnsureObjects(ctx, testRepository, second))
 }
 
 func TestReplicateGitReturnsAtAMajority(t *testing.T) {

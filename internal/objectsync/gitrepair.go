@@ -104,7 +104,13 @@ func (s *Service) listUnreceived(ctx context.Context, repository *gitRepository,
 	if ids = repository.listAbsent(ids); len(ids) == 0 {
 		return nil, nil
 	}
-	if err := s.ingestOutbox(ctx); err != nil {
+	err := s.ingestOutboxUntil(ctx, func() bool {
+		for len(ids) > 0 && repository.HasObject(ids[0]) {
+			ids = ids[1:]
+		}
+		return len(ids) == 0
+	})
+	if err != nil {
 		return nil, err
 	}
 	return repository.listAbsent(ids), nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -29,41 +30,81 @@ type outbox struct {
 	// trimMutex is held by a trim, and by a prune to keep trims out.
 	trimMutex sync.Mutex
 
-	mutex sync.Mutex
-	// cursor is the sequence number up to which every pack was attempted.
-	cursor uint64
+	// slot is a mutex that a select can wait for. It guards the fields below.
+	slot chan struct{}
+	// cursor is the sequence number up to which every pack was attempted. A read needs no lock.
+	cursor atomic.Uint64
+	// progress is closed and replaced whenever cursor advances.
+	progress atomic.Pointer[chan struct{}]
 	// firstFailures maps a repository to the sequence number of its oldest pack
 	// that is not in the Git store.
 	firstFailures map[string]uint64
 	hasUntrimmed  bool
 }
 
-// ingestOutbox returns once every pack in local state has been attempted.
-// Requests call it too, instead of waiting for the background job.
-func (s *Service) ingestOutbox(context.Context) error {
-	s.outbox.mutex.Lock()
-	defer s.outbox.mutex.Unlock()
-	return s.ingestOutboxLocked()
+func newOutbox() *outbox {
+	box := &outbox{arrivals: newSignal(), slot: make(chan struct{}, 1), firstFailures: map[string]uint64{}}
+	box.progress.Store(new(make(chan struct{})))
+	return box
 }
 
-func (s *Service) ingestOutboxLocked() error {
-	box := &s.outbox
-	if box.needsRewind.Swap(false) {
-		box.cursor = 0
+func (o *outbox) lock()   { o.slot <- struct{}{} }
+func (o *outbox) unlock() { <-o.slot }
+
+func (o *outbox) advanceCursor(sequence uint64) {
+	o.cursor.Store(sequence)
+	close(*o.progress.Swap(new(make(chan struct{}))))
+}
+
+// ingestOutbox returns once every pack that was in local state at the call has been attempted.
+func (s *Service) ingestOutbox(ctx context.Context) error {
+	return s.ingestOutboxUntil(ctx, func() bool { return false })
+}
+
+// ingestOutboxUntil is ingestOutbox that also returns as soon as isSatisfied holds. The caller
+// does the work if nobody else is, and never waits for a pack that came after the call.
+func (s *Service) ingestOutboxUntil(ctx context.Context, isSatisfied func() bool) error {
+	box, target := s.outbox, s.config.State.GetSequence()
+	isDone := func() bool { return !box.needsRewind.Load() && box.cursor.Load() >= target || isSatisfied() }
+	for {
+		progress := *box.progress.Load()
+		if isDone() {
+			return nil
+		}
+		select {
+		case box.slot <- struct{}{}:
+			defer box.unlock()
+			return s.ingestOutboxLocked(isDone)
+		case <-progress:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: this replica is still storing the Git objects of recent pushes: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// ingestOutboxLocked attempts packs from the cursor on, until isDone holds or none is left.
+func (s *Service) ingestOutboxLocked(isDone func() bool) error {
+	box := s.outbox
+	if box.needsRewind.Load() {
+		// In this order, a reader without the lock never takes the old cursor for valid.
+		box.cursor.Store(0)
+		box.needsRewind.Store(false)
 	}
 	var sequence uint64
 	err := s.config.State.Read(func(view *state.View) error {
-		sequence = view.GetSequence()
-		for pack := range view.ScanOutbox(box.cursor) {
-			if err := s.ctx.Err(); err != nil {
-				return err
+		for pack := range view.ScanOutbox(box.cursor.Load()) {
+			sequence = pack.Sequence - 1 // One command may have several packs.
+			box.advanceCursor(sequence)
+			if isDone() || s.ctx.Err() != nil {
+				return s.ctx.Err()
 			}
 			s.ingestPackLocked(pack)
 		}
+		sequence = view.GetSequence()
 		return nil
 	})
 	if err == nil {
-		box.cursor = sequence
+		box.advanceCursor(sequence)
 	}
 	return err
 }
@@ -98,8 +139,8 @@ func ReceivePack(ctx context.Context, repository *gitstore.Repository, pack io.R
 }
 
 func (s *Service) hasFailedPacks(repository string) bool {
-	s.outbox.mutex.Lock()
-	defer s.outbox.mutex.Unlock()
+	s.outbox.lock()
+	defer s.outbox.unlock()
 	_, hasFailed := s.outbox.firstFailures[repository]
 	return hasFailed
 }
@@ -107,25 +148,26 @@ func (s *Service) hasFailedPacks(repository string) bool {
 // retryFailedPacks attempts a repository's packs again from its first failure.
 // It skips those up to completeSequence, as of which the Git store has everything.
 func (s *Service) retryFailedPacks(repository string, completeSequence uint64) error {
-	box := &s.outbox
-	box.mutex.Lock()
-	defer box.mutex.Unlock()
+	box := s.outbox
+	box.lock()
+	defer box.unlock()
 	first, hasFailed := box.firstFailures[repository]
 	if !hasFailed {
 		return nil
 	}
 	delete(box.firstFailures, repository)
-	box.cursor, box.hasUntrimmed = min(box.cursor, max(first-1, completeSequence)), true
-	return s.ingestOutboxLocked()
+	box.cursor.Store(min(box.cursor.Load(), max(first-1, completeSequence)))
+	box.hasUntrimmed = true
+	return s.ingestOutboxLocked(func() bool { return false })
 }
 
 // trimOutbox makes the ingested packs durable and then drops them from the state.
 func (s *Service) trimOutbox(context.Context) error {
-	box := &s.outbox
+	box := s.outbox
 	box.trimMutex.Lock()
 	defer box.trimMutex.Unlock()
-	box.mutex.Lock()
-	sequence, hasUntrimmed := box.cursor, box.hasUntrimmed
+	box.lock()
+	sequence, hasUntrimmed := box.cursor.Load(), box.hasUntrimmed
 	if box.needsRewind.Load() {
 		sequence = 0
 	}
@@ -133,7 +175,7 @@ func (s *Service) trimOutbox(context.Context) error {
 		sequence = min(sequence, first-1)
 	}
 	box.hasUntrimmed = false
-	box.mutex.Unlock()
+	box.unlock()
 	if !hasUntrimmed {
 		return nil
 	}
@@ -143,8 +185,8 @@ func (s *Service) trimOutbox(context.Context) error {
 		return true
 	})
 	if err != nil {
-		box.mutex.Lock()
-		defer box.mutex.Unlock()
+		box.lock()
+		defer box.unlock()
 		box.hasUntrimmed = true
 		return err
 	}

@@ -122,8 +122,13 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 	}
 	targets, err := s.readRefs(repository.name, names, isAll)
 	isAbsent := func(ref reflist.Ref) bool { return !ref.ID.IsZero() && !repository.HasObject(ref.ID) }
-	if err == nil && slices.ContainsFunc(targets, isAbsent) {
-		err = s.ingestOutbox(ctx)
+	if err == nil {
+		tips := make([]oid.ID, len(targets))
+		for index, target := range targets {
+			tips[index] = target.ID
+		}
+		// Callers share the result, so one whose context ends must not discard it.
+		_, err = s.listUnreceived(context.WithoutCancel(ctx), repository, tips)
 	}
 	if err != nil {
 		tracker.markAllChanged()

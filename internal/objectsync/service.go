@@ -29,7 +29,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/internal/blobstore"
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/peer"
@@ -49,12 +48,6 @@ const (
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = time.Minute
 )
-
-// Consensus is what the service uses of *consensus.Node.
-type Consensus interface {
-	state.Log
-	GetStatus() consensus.Status
-}
 
 // Config configures a Service.
 type Config struct {
@@ -85,7 +78,7 @@ type Service struct {
 
 	counters counters
 
-	node       atomic.Pointer[Consensus] // nil until Start
+	node       atomic.Pointer[state.Log] // nil until Start
 	started    chan struct{}
 	extraRoots atomic.Pointer[func(repository string) (Roots, error)]
 
@@ -96,7 +89,7 @@ type Service struct {
 	unsubscribe func()
 
 	repositories sync.Map // name -> *gitRepository
-	outbox       outbox
+	outbox       *outbox
 
 	notes        *notesFile
 	collectMutex sync.Mutex // one garbage collection at a time
@@ -129,7 +122,7 @@ func New(config Config) (*Service, error) {
 		config:           config,
 		logger:           cmp.Or(config.Logger, slog.Default()),
 		started:          make(chan struct{}),
-		outbox:           outbox{firstFailures: map[string]uint64{}, arrivals: newSignal()},
+		outbox:           newOutbox(),
 		storeIDs:         storeIDTable{notes},
 		notes:            notes,
 		confirmations:    otter.Must(&otter.Options[objectKey, confirmation]{MaximumSize: maxCachedObjectCount}),
@@ -147,7 +140,7 @@ func New(config Config) (*Service, error) {
 }
 
 // Start begins the background work. Call it once.
-func (s *Service) Start(node Consensus) {
+func (s *Service) Start(node state.Log) {
 	s.node.Store(&node)
 	close(s.started)
 	s.startJob("ingest outbox", outboxFlushInterval, s.outbox.arrivals, s.ingestOutbox)

@@ -12,29 +12,31 @@ import (
 
 // Advertisement is the set of refs that this replica can serve.
 type Advertisement struct {
-	// IsStale reports that the replica had no majority.
+	// IsStale reports that the replica had no majority, or has provisional pushes left to replay.
 	IsStale bool
 
 	// Listing includes the tips that exist only in this office.
 	gitproto.Listing
 }
 
-// AdvertiseRefs returns the refs for a fetch or for a push. A fetch counts as
-// contact for the test of stale working copies.
+// AdvertiseRefs returns the refs for a fetch or for a push. A fetch that is not stale
+// counts as contact for the test of stale working copies.
 func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gitproto.Service) (*Advertisement, error) {
-	required := state.RoleRead
-	if service == gitproto.ReceivePack {
-		required = state.RoleWrite
+	required := state.RoleWrite
+	if service == gitproto.UploadPack {
+		required = state.RoleRead
+		s.waitForShortReplay(ctx, request.Repository)
 	}
-	s.awaitReplay(ctx, request.Repository)
+	// Reading the journal first cannot miss a push that is replayed in between.
+	provisional := s.listProvisionalTips(request.Repository)
+	advertisement := &Advertisement{IsStale: len(provisional) > 0}
 	// Update is a read barrier, or else a write that serves as one.
 	err := s.update(ctx, request, required, func(current *session) error {
-		if service == gitproto.UploadPack {
+		if service == gitproto.UploadPack && !advertisement.IsStale {
 			current.recordFetch()
 		}
 		return nil
 	})
-	advertisement := &Advertisement{}
 	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
 		advertisement.IsStale = true
 		err = s.authorize(ctx, request, required)
@@ -42,8 +44,6 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	if err != nil {
 		return nil, err
 	}
-	// Reading the journal first cannot miss a push that is replayed in between.
-	provisional := s.listProvisionalTips(request.Repository)
 	committed, err := s.objects.ListServableRefs(ctx, request.Repository)
 	if err == nil {
 		advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)

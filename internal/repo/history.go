@@ -24,6 +24,8 @@ type history struct {
 	repository *gitstore.Repository
 	// git also sees the quarantine of a push.
 	git *gitstore.Reader
+	// skipsLFSContent keeps a check from waiting for an LFS store or a peer.
+	skipsLFSContent bool
 }
 
 func (h *history) ensureObjects(ids ...oid.ID) error {
@@ -136,7 +138,7 @@ func (h *history) HasPointerConflict(blob oid.ID) (bool, error) {
 	if err != nil || class.Kind != gitstore.BlobLFSPointer {
 		return class.Kind == gitstore.BlobLFSConflict, err
 	}
-	if class.Pointer.Size > lfspointer.MaxConflictSize {
+	if h.skipsLFSContent || class.Pointer.Size > lfspointer.MaxConflictSize {
 		return false, nil
 	}
 	id, err := blobstore.ParseID(class.Pointer.OID)

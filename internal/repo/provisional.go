@@ -25,25 +25,18 @@ func (s *Service) pushProvisionally(ctx context.Context, request Request, attemp
 	if ctx.Err() != nil {
 		return nil, cause
 	}
-	s.journalMutex.Lock()
-	defer s.journalMutex.Unlock()
 	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
 		Time: time.Now(), Scope: attempt.options.scope,
 	}}
-	err := s.database.Read(func(view *state.View) (err error) {
-		current := s.newSession(ctx, request, view)
-		if current.role, err = checkRole(view, request, state.RoleWrite); err != nil {
-			return err
-		}
-		return current.checkProvisionalPush(attempt, &push)
-	})
+	// This check is outside journalMutex, so that a refusal never waits for the disk writes of another push.
+	err := s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })
+	if err == nil {
+		err = s.appendProvisionalPush(ctx, request, attempt, push)
+	}
 	if refusal, isRefused := errors.AsType[*api.Refusal](convertError(err)); isRefused {
 		// The local state may be stale, so its verdict is only a detail of the cause.
 		return nil, api.Refusef(api.GetCode(cause), "%v\n\nUntil then it takes only fast-forward pushes of mergeable files.\n%v", cause, refusal)
-	}
-	if err == nil {
-		err = s.storeProvisionalPush(ctx, attempt, push)
 	}
 	if err != nil {
 		// cause tells the pusher whether the ordinary path may still commit.
@@ -55,25 +48,54 @@ func (s *Service) pushProvisionally(ctx context.Context, request Request, attemp
 			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, push.ID)}, nil
 }
 
-// checkProvisionalPush fills in push. It checks the new tips against the
-// committed ones, which covers the earlier provisional pushes again.
+// readLocally calls read on the local state, for a caller who may write.
+func (s *Service) readLocally(ctx context.Context, request Request, read func(*session) error) error {
+	return s.database.Read(func(view *state.View) (err error) {
+		current := s.newSession(ctx, request, view)
+		if current.role, err = checkRole(view, request, state.RoleWrite); err != nil {
+			return err
+		}
+		return read(current)
+	})
+}
+
+// appendProvisionalPush orders a checked push after the journal's entries, and stores it.
+func (s *Service) appendProvisionalPush(ctx context.Context, request Request, attempt *pushAttempt, push provisionalPush) error {
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	err := s.readLocally(ctx, request, func(current *session) error {
+		_, objects, err := current.openRules(attempt.incoming)
+		if err == nil {
+			push.Updates, err = objects.checkProvisionalUpdates(attempt.commands)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	earlier, err := s.listProvisionalRoots(request.Repository)
+	if err != nil {
+		return err
+	}
+	push.bases = append(push.bases, earlier.Git...)
+	isJournaled := make(map[blobstore.ID]bool, len(earlier.LFS))
+	for _, id := range earlier.LFS {
+		isJournaled[id] = true
+	}
+	push.LFSObjects = slices.DeleteFunc(push.LFSObjects, func(needed blobstore.Object) bool { return isJournaled[needed.ID] })
+	return s.storeProvisionalPush(ctx, attempt, push)
+}
+
+// checkProvisionalPush fills in the objects of push. It checks the new tips against
+// the committed ones, which covers the earlier provisional pushes again.
 func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPush) error {
 	rules, objects, err := s.openRules(attempt.incoming)
 	if err != nil {
 		return err
 	}
-	provisionalTips := s.listProvisionalTips(s.request.Repository)
-	for _, command := range attempt.commands {
-		if err := objects.checkProvisionalUpdate(command, provisionalTips); err != nil {
-			return err
-		}
-		push.Updates = append(push.Updates, pushjournal.Update{
-			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New,
-			BranchEpoch: s.keys.Branch(command.Ref).GetVersion(s.view),
-		})
-	}
-	if clashes := s.planRefCreations(attempt.commands, provisionalTips).clashes; len(clashes) > 0 {
-		return clashes[0].refuse()
+	objects.skipsLFSContent = true // Only an edit needs it, and that is refused below.
+	if _, err := objects.checkProvisionalUpdates(attempt.commands); err != nil {
+		return err
 	}
 	plan, err := attempt.planBranches(objects, rules, attempt.commands)
 	if err != nil {
@@ -86,20 +108,29 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 	if err != nil {
 		return err
 	}
-	lfsObjects, err := objects.confirmLFSObjects(added.ids, attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
+	push.bases = added.boundary
+	push.LFSObjects, err = objects.confirmLFSObjects(added.ids, attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
 		return s.objects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
 	})
-	if err != nil {
-		return err
-	}
-	earlier, err := s.listProvisionalRoots(s.request.Repository)
-	push.bases = slices.Concat(added.boundary, earlier.Git)
-	isJournaled := make(map[blobstore.ID]bool, len(earlier.LFS))
-	for _, id := range earlier.LFS {
-		isJournaled[id] = true
-	}
-	push.LFSObjects = slices.DeleteFunc(lfsObjects, func(needed blobstore.Object) bool { return isJournaled[needed.ID] })
 	return err
+}
+
+func (h *history) checkProvisionalUpdates(commands []gitproto.Command) ([]pushjournal.Update, error) {
+	provisionalTips := h.listProvisionalTips(h.request.Repository)
+	updates := make([]pushjournal.Update, len(commands))
+	for index, command := range commands {
+		if err := h.checkProvisionalUpdate(command, provisionalTips); err != nil {
+			return nil, err
+		}
+		updates[index] = pushjournal.Update{
+			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New,
+			BranchEpoch: h.keys.Branch(command.Ref).GetVersion(h.view),
+		}
+	}
+	if clashes := h.planRefCreations(commands, provisionalTips).clashes; len(clashes) > 0 {
+		return nil, clashes[0].refuse()
+	}
+	return updates, nil
 }
 
 // checkProvisionalUpdate requires a new branch, or a fast-forward from the tip

@@ -3,11 +3,14 @@ package repo_test
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -124,23 +127,24 @@ func TestProvisionalPushThatCannotBeReplayedIsKeptAndItsAuthorIsTold(t *testing.
 	cluster := startPartitionableCluster(t)
 	repository, base := seedRepository(cluster)
 	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
-	alice.RunGit("push", "origin", "main:refs/heads/deleted", "main:refs/heads/locked")
+	alice.RunGit("push", "origin", "main:refs/heads/deleted", "main:refs/heads/locked", "main:refs/heads/reset")
 	carol.RunGit("fetch")
 	cutOffReplicaC(cluster)
 
 	expectedBranches := map[string]string{}
-	for branch, path := range map[string]string{"main": script, "deleted": "a.txt", "locked": "b.txt"} {
+	for branch, path := range map[string]string{"main": script, "deleted": "a.txt", "locked": "b.txt", "reset": "c.txt"} {
 		carol.RunGit("reset", "--hard", base)
 		expectedBranches[carol.CommitFile(path, "carol\n")] = branch
 		pushProvisionally(t, carol, "HEAD:"+branch)
 	}
 	tip := alice.CommitFile(script, "alice\n")
-	alice.RunGit("push", "origin", "main", ":deleted")
+	alice.RunGit("push", "origin", "main", ":deleted", "main:reset")
+	alice.RunGit("push", "origin", "+"+base+":reset")
 	alice.RunGit("lfs", "lock", "b.txt")
 	cluster.Heal()
 
 	var diverged []api.DivergedRef
-	testcluster.WaitUntil(t, "three diverged refs", func() bool {
+	testcluster.WaitUntil(t, "a diverged ref for each push", func() bool {
 		diverged, _, _ = repository.NewClient("carol", "b").ListDiverged(t.Context(), "carol")
 		return len(diverged) == len(expectedBranches)
 	})
@@ -298,6 +302,54 @@ func TestJournalIsReplayedFromAnOtherwiseEmptyDiskDespiteADamagedEntry(t *testin
 			t.Errorf("refs at %s = %q; expected only main at %s", replica, listing, last)
 		}
 	}
+}
+
+// stallReplay makes the replay of the entry with the LFS object content wait on a
+// named pipe, until the returned function has written content to it.
+func stallReplay(t *testing.T, replica *devcluster.Replica, content string) (resume func()) {
+	t.Helper()
+	name := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+	attachments, _ := filepath.Glob(filepath.Join(replica.DataDirectory, string(datadir.PartProvisional), "*", name))
+	require.Len(t, attachments, 1)
+	require.NoError(t, filepath.WalkDir(replica.DataDirectory, func(path string, file fs.DirEntry, _ error) error {
+		if file == nil || file.Name() != name {
+			return nil
+		}
+		return os.Remove(path)
+	}))
+	require.NoError(t, syscall.Mkfifo(attachments[0], 0o600))
+	return func() { require.NoError(t, os.WriteFile(attachments[0], []byte(content), 0o600)) }
+}
+
+func TestStalledReplayDelaysNeitherOtherBranchesNorRefusals(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository := cluster.NewRepository()
+	base := repository.Seed(map[string]string{
+		".gitattributes": "*.csv filter=lfs -text -lockable\n*.umap filter=lfs -text lockable\n", harborMap: "harbor 0",
+	})
+	carol := repository.Clone("carol", "c")
+	carol.RunGit("push", "origin", "main:refs/heads/side")
+	cutOffReplicaC(cluster)
+	provisional := carol.CommitFile("prices.csv", "sword,10\n")
+	pushProvisionally(t, carol, "main")
+	resumeReplay := stallReplay(t, cluster.GetReplica("c"), "sword,10\n")
+	cluster.Heal()
+	cluster.WaitForReplicas("c")
+
+	carol.RunGit("reset", "--hard", base)
+	side := carol.CommitFile(script, "side\n")
+	require.NotContains(t, carol.RunGit("push", "origin", "HEAD:side"), "provisional")
+	// A fetch waits only at the start of the replay, and then sees the provisional tip.
+	require.Equal(t, provisional+"\trefs/heads/main\n"+side+"\trefs/heads/side", carol.RunGit("ls-remote", "--refs", "origin"))
+
+	cutOffReplicaC(cluster)
+	carol.CommitFile(harborMap, "harbor 1")
+	carol.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", "HEAD:side")
+
+	cluster.Heal()
+	resumeReplay()
+	waitForCommit(t, repository.Clone("alice", "a"), "main", provisional)
 }
 
 // generateLargeText returns text whose pack is too large for a log entry.

@@ -74,7 +74,7 @@ func (s *Service) Push(ctx context.Context, request Request, push Push) (message
 	if err != nil {
 		return nil, err
 	}
-	s.awaitReplay(ctx, request.Repository)
+	s.waitForEarlierPushes(ctx, request.Repository, push.Commands)
 	switch {
 	case options.isImport && isSubmit:
 		err = api.Refusef(api.CodeInvalid, "An import cannot be a submit.")

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/gitproto"
@@ -18,59 +16,6 @@ import (
 	"causal.example/causal/internal/state"
 	"causal.example/causal/internal/treemerge"
 )
-
-const (
-	replayInterval = 250 * time.Millisecond
-	// damagedEntryDelay separates the attempts on an entry whose commits cannot be found.
-	damagedEntryDelay = time.Minute
-)
-
-func (s *Service) runReplayLoop() {
-	s.runPeriodically(replayInterval, "replay provisional pushes", func() error { return s.replayJournal(s.ctx) })
-}
-
-// awaitReplay lets a request see this office's earlier pushes as committed.
-func (s *Service) awaitReplay(ctx context.Context, repository string) {
-	if slices.ContainsFunc(s.journal.List(), func(entry *pushjournal.Entry) bool { return entry.Repository == repository }) {
-		_ = s.replayJournal(ctx) // The replay loop retries and logs.
-	}
-}
-
-// replayJournal replays the journal in order while there is a majority.
-func (s *Service) replayJournal(ctx context.Context) error {
-	for {
-		if status := s.getStatus(); !status.HasQuorum || !status.IsCaughtUp {
-			return nil
-		}
-		if isEmpty, err := s.replayOldest(ctx); isEmpty || err != nil {
-			return err
-		}
-	}
-}
-
-// replayOldest postpones a damaged entry, so that it blocks no other.
-func (s *Service) replayOldest(ctx context.Context) (isEmpty bool, err error) {
-	s.journalMutex.Lock()
-	defer s.journalMutex.Unlock()
-	entries := s.journal.List()
-	index := slices.IndexFunc(entries, func(entry *pushjournal.Entry) bool { return time.Now().After(s.replayRetryTimes[entry.ID]) })
-	if index < 0 {
-		return true, nil
-	}
-	entry := entries[index]
-	switch err := convertError(s.replayEntry(ctx, entry)); {
-	case err == nil:
-		delete(s.replayRetryTimes, entry.ID)
-		return false, s.journal.Remove(entry)
-	case isPermanentRefusal(err):
-		s.logger.Error("a provisional push is damaged; its author must push it again",
-			"push", entry.ID, "repository", entry.Repository, "user", entry.User, "error", err)
-		s.replayRetryTimes[entry.ID] = time.Now().Add(damagedEntryDelay)
-		return false, nil
-	default:
-		return false, fmt.Errorf("replay push %s: %w", entry.ID, err)
-	}
-}
 
 // replayEntry puts the commits of entry on their branches or under DivergedPrefix.
 func (s *Service) replayEntry(ctx context.Context, entry *pushjournal.Entry) error {
@@ -140,10 +85,13 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 
 // buildReplayedTip returns the tip that has both the branch's tip and update.
 func (h *history) buildReplayedTip(update pushjournal.Update, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
-	if tip == update.OldTip {
+	refName := string(update.Ref)
+	// Epoch 0 is a new branch, or one that an earlier journal entry created.
+	isRewritten := update.BranchEpoch != 0 && update.BranchEpoch != h.keys.Branch(refName).GetVersion(h.txn)
+	// A rewritten branch at the old tip may have been reset to discard this very push, if that was in doubt.
+	if tip == update.OldTip && !isRewritten {
 		return update.NewTip, nil
 	}
-	refName := string(update.Ref)
 	rewritten := api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", state.GetBranchName(refName))
 	if tip.IsZero() {
 		return oid.Zero, rewritten
@@ -151,9 +99,7 @@ func (h *history) buildReplayedTip(update pushjournal.Update, tip oid.ID, worksp
 	if isLanded, err := h.IsAncestor(update.NewTip, tip); isLanded || err != nil {
 		return tip, err
 	}
-	// Epoch 0 with an old tip is a branch that an earlier journal entry created.
-	epoch := h.keys.Branch(refName).GetVersion(h.txn)
-	if update.OldTip.IsZero() || update.BranchEpoch != 0 && update.BranchEpoch != epoch {
+	if update.OldTip.IsZero() || isRewritten {
 		return oid.Zero, rewritten
 	}
 	if hasOldTip, err := h.IsAncestor(update.OldTip, tip); !hasOldTip || err != nil {

@@ -21,7 +21,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
@@ -62,8 +61,7 @@ type Service struct {
 	journal *pushjournal.Journal
 	// journalMutex orders provisional pushes and their replay.
 	journalMutex sync.Mutex
-	// replayRetryTimes has, by push id, when a damaged entry is due again.
-	replayRetryTimes map[string]time.Time
+	replay       replayProgress
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -89,7 +87,7 @@ func New(config Config) (*Service, error) {
 	}
 	service := &Service{
 		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
-		network: config.Network, logger: config.Logger, journal: journal, replayRetryTimes: map[string]time.Time{},
+		network: config.Network, logger: config.Logger, journal: journal,
 	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)

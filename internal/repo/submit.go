@@ -29,6 +29,14 @@ type submit struct {
 	rebasedCommits []oid.ID
 }
 
+// getTargetRef returns the ref that command moves, which for a submit is a branch.
+func getTargetRef(command gitproto.Command) string {
+	if branch, isSubmit := strings.CutPrefix(command.Ref, api.SubmitRefPrefix); isSubmit {
+		return getBranchRef(branch)
+	}
+	return command.Ref
+}
+
 // runSubmit lands a submit through this replica's sequencer. Only a submit from
 // this replica's own office can become provisional.
 func (s *Service) runSubmit(ctx context.Context, request Request, push Push, options pushOptions, isFromOffice bool) ([]string, error) {
@@ -39,7 +47,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	defer incoming.Discard()
 	command := push.Commands[0]
 	next := &submit{
-		request: request, refName: getBranchRef(strings.TrimPrefix(command.Ref, api.SubmitRefPrefix)),
+		request: request, refName: getTargetRef(command),
 		tip: command.New, options: options, incoming: incoming,
 	}
 	isShared, err := s.prepareSubmit(ctx, next)

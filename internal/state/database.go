@@ -17,6 +17,7 @@ const logTimeout = 20 * time.Second
 type Log interface {
 	Propose(ctx context.Context, command []byte) (result uint64, err error)
 	ReadBarrier(ctx context.Context) error
+	GetStatus() consensus.Status
 }
 
 // Database gives linearizable access to a Store. Failures of the log are
@@ -34,9 +35,16 @@ func NewDatabase(store *Store, log Log) *Database { return &Database{Store: stor
 //
 // evaluate first runs on the local state, and again whenever a key that it
 // read changes before the commit, so it must be repeatable. If it fails or
-// writes nothing, that result is returned only from a current view.
+// writes nothing, that result is returned only from a current view. Without a
+// majority it does not run, so nothing that it waits for can delay the refusal.
 func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint64, error) {
-	for isCurrent := false; ; isCurrent = true {
+	needsBarrier := !d.log.GetStatus().HasQuorum
+	if needsBarrier { // It fails at once, unless the replica is still starting.
+		if err := d.ReadBarrier(ctx); err != nil {
+			return 0, err
+		}
+	}
+	for isCurrent := needsBarrier; ; isCurrent = true {
 		encoded, err := d.evaluate(isCurrent, evaluate)
 		switch {
 		case encoded != nil:
