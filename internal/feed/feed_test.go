@@ -58,7 +58,9 @@ func (r *replica) Propose(_ context.Context, command []byte) (uint64, error) {
 	return results[0], nil
 }
 
-func (r *replica) GetStatus() consensus.Status { return consensus.Status{HasQuorum: !r.isCutOff.Load()} }
+func (r *replica) GetStatus() consensus.Status {
+	return consensus.Status{HasQuorum: !r.isCutOff.Load()}
+}
 
 func (r *replica) ReadBarrier(context.Context) error {
 	if r.isCutOff.Load() {

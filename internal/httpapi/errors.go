@@ -53,6 +53,9 @@ func (h *Handler) convertError(call *exchange, err error) *api.Refusal {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full. Tell an admin, and use another replica meanwhile.", replicaName)
 	}
+	if errors.Is(err, blobstore.ErrUnavailable) {
+		return api.Refusef(api.CodeUnavailable, "The S3 bucket of replica %s is unavailable. Tell an admin, and use another replica meanwhile.", replicaName)
+	}
 	return api.Refusef(api.CodeInternal, "Replica %s failed to serve the request. Its log has the cause.", replicaName)
 }
 

@@ -34,7 +34,10 @@ func (s *Service) ListNeededUploads(ctx context.Context, repository string, obje
 		return nil, err
 	}
 	// If the local store is down, its objects count as absent: peers can take the upload.
-	sizes, _ := s.statLocalLFS(ctx, repository, objects)
+	sizes, err := s.statLocalLFS(ctx, repository, objects)
+	if err != nil && !s.getStatus().HasQuorum {
+		return nil, err
+	}
 	isNeeded = make([]bool, len(objects))
 	var remoteIndexes []int
 	var remote []blobstore.Object

@@ -40,12 +40,12 @@ func pushProvisionally(t *testing.T, clone *testcluster.Shell, arguments ...stri
 	}
 }
 
-// waitForCommit fetches until branch contains commit.
-func waitForCommit(t *testing.T, clone *testcluster.Shell, branch, commit string) {
+// waitForCommitOnMain fetches until main contains commit.
+func waitForCommitOnMain(t *testing.T, clone *testcluster.Shell, commit string) {
 	t.Helper()
-	testcluster.WaitUntil(t, "commit "+commit+" on "+branch, func() bool {
+	testcluster.WaitUntil(t, "commit "+commit+" on main", func() bool {
 		clone.RunGit("fetch")
-		_, err := clone.TryRun("git", "merge-base", "--is-ancestor", commit, "origin/"+branch)
+		_, err := clone.TryRun("git", "merge-base", "--is-ancestor", commit, "origin/main")
 		return err == nil
 	})
 }
@@ -112,7 +112,7 @@ func TestProvisionalPushesSurviveARestartAndAreReplayed(t *testing.T) {
 	cluster.GetReplica("c").Kill()
 	cluster.Heal()
 	cluster.Restart("c")
-	waitForCommit(t, alice, "main", merged)
+	waitForCommitOnMain(t, alice, merged)
 	alice.RunGit("merge", "--ff-only")
 	requireContent(t, alice, script, "one\n2\n3\n4\n5\n6\n7\n8\nnine\n")
 	requireContent(t, alice, harborMap, "harbor 1")
@@ -237,7 +237,7 @@ func TestCrashesDuringReplayLandEachPushOnce(t *testing.T) {
 		})
 		require.NoError(t, cluster.GetReplica("c").Start())
 	}
-	waitForCommit(t, alice, "main", last)
+	waitForCommitOnMain(t, alice, last)
 	if count := alice.RunGit("rev-list", "--count", "--merges", "origin/main"); count != fmt.Sprint(pushCount) {
 		t.Errorf("main has %s merges; expected one per push, %d", count, pushCount)
 	}
@@ -349,7 +349,7 @@ func TestStalledReplayDelaysNeitherOtherBranchesNorRefusals(t *testing.T) {
 
 	cluster.Heal()
 	resumeReplay()
-	waitForCommit(t, repository.Clone("alice", "a"), "main", provisional)
+	waitForCommitOnMain(t, repository.Clone("alice", "a"), provisional)
 }
 
 // generateLargeText returns text whose pack is too large for a log entry.
@@ -385,5 +385,5 @@ func TestGarbageCollectionDuringTheReplayOfLargePushesFinishes(t *testing.T) {
 		branch, _, err := admin.GetBranch(ctx, "main")
 		return err == nil && branch.Tip == last
 	})
-	waitForCommit(t, alice, "main", last)
+	waitForCommitOnMain(t, alice, last)
 }

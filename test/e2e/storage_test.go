@@ -165,4 +165,9 @@ func TestClusterOnS3SurvivesTheOutageOfOneBucket(t *testing.T) {
 	cluster.GetReplica("c").Kill()
 	cluster.WaitForQuorumLoss("a")
 	w.requireReadable("a")
+
+	require.NoError(t, proxy.Close())
+	err = w.NewClient("bob", "a").UploadObject(t.Context(), client.HashObject(refused), strings.NewReader(string(refused)))
+	testcluster.RequireCode(t, err, api.CodeUnavailable)
+	require.ErrorContains(t, err, "The S3 bucket of replica a is unavailable")
 }
