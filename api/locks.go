@@ -28,6 +28,19 @@ type LockRequest struct {
 	SkipMergeable bool `json:"skip_mergeable,omitempty"`
 }
 
+// LockFilter selects live locks. Empty fields select all.
+type LockFilter struct {
+	Scope string
+	// Branch selects its scope, if Scope is empty. A name that is no branch
+	// selects all scopes.
+	Branch string
+	// Prefix and Path are compared by file key.
+	Prefix string
+	Path   string
+	Owner  string
+	ID     string
+}
+
 // LockList is the reply to LockRequest, and to
 // GET {R}/locks?scope=&branch=&prefix=&path=&owner=&id=.
 type LockList struct {

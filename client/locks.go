@@ -36,16 +36,8 @@ func (c *Client) WaitInQueue(ctx context.Context, request api.QueueRequest) (api
 	return reply, err
 }
 
-// LockFilter selects live locks. An empty field matches every lock.
-type LockFilter struct {
-	Scope string
-	// Branch selects the scope of that branch.
-	Branch string
-	Prefix string
-	Path   string
-	Owner  string
-	ID     string
-}
+// LockFilter selects live locks.
+type LockFilter = api.LockFilter
 
 // ListLocks returns the live locks that match filter.
 func (c *Client) ListLocks(ctx context.Context, filter LockFilter) (locks []api.Lock, isStale bool, err error) {

@@ -71,7 +71,7 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 	if err != nil {
 		return err
 	}
-	filter := repo.LockFilter{Branch: call.getParameter("refspec"), Path: call.getParameter("path"), ID: call.getParameter("id")}
+	filter := api.LockFilter{Branch: call.getParameter("refspec"), Path: call.getParameter("path"), ID: call.getParameter("id")}
 	var list lockList
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {
 		if filter.Path != "" && listing.Scope == "" {
@@ -105,7 +105,7 @@ func (h *Handler) verifyLFSLocks(call *exchange, request lfsVerifyRequest) error
 	if err != nil {
 		return err
 	}
-	filter := repo.LockFilter{Branch: strings.TrimPrefix(request.Ref.Name, api.SubmitRefPrefix)}
+	filter := api.LockFilter{Branch: strings.TrimPrefix(request.Ref.Name, api.SubmitRefPrefix)}
 	var list lockList
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {
 		if listing.Scope == "" { // The ref is a tag or a new branch.

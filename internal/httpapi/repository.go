@@ -45,7 +45,7 @@ func (h *Handler) listLocks(call *exchange) error {
 	if err != nil {
 		return err
 	}
-	filter := repo.LockFilter{
+	filter := api.LockFilter{
 		Scope: call.getParameter("scope"), Branch: call.getParameter("branch"), Prefix: string(prefix),
 		Path: call.getParameter("path"), Owner: strings.ToLower(call.getParameter("owner")), ID: call.getParameter("id"),
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/state"
@@ -45,9 +46,9 @@ func TestChainCheckFindsGapsWrongHeadsAndAbsentRevisions(t *testing.T) {
 				id.Link(link.Index).Put(txn, link)
 			}
 		}
-		first, second := state.Link{}, state.Link{Index: 1, Revision: revision}
+		first, second := state.Link{}, state.Link{Link: chain.Link{Index: 1, Revision: revision}}
 		putChain(state.FileID{Key: "gap"}, second, second)
-		putChain(state.FileID{Key: "head"}, second, first, state.Link{Index: 1})
+		putChain(state.FileID{Key: "head"}, second, first, state.Link{Link: chain.Link{Index: 1}})
 		putChain(state.FileID{Key: "intact"}, second, first, second)
 		return nil
 	})

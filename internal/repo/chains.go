@@ -129,7 +129,7 @@ func (s *session) explainViolations(err error) error {
 	for index, violation := range refusal.Violations {
 		var link *api.Link
 		if violation.Link != nil {
-			link = storeLink(*violation.Link, violation.Path).Render()
+			link = state.Link{Link: *violation.Link, Path: violation.Path}.Render()
 		}
 		id := s.getFileID(chain.FileID{Scope: violation.Scope, Key: filekey.FromPath(violation.Path)})
 		file, _ := id.Record().Get(s.reader)

@@ -147,7 +147,7 @@ func (l ledger) HasMembership(commit oid.ID, scope string) (bool, error) {
 
 func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 	stored, exists := l.getFileID(file).Record().Get(l.reader)
-	record := chain.Record{Path: stored.Path, Head: loadLink(stored.Head), LinkCount: stored.LinkCount}
+	record := chain.Record{Path: stored.Path, Head: stored.Head.Link, LinkCount: stored.LinkCount}
 	if stored.Lock != nil {
 		record.Holder = stored.Lock.Holder
 	}
@@ -157,10 +157,10 @@ func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 func (l ledger) GetLink(file chain.FileID, index int) (chain.Link, error) {
 	id := l.getFileID(file)
 	if link, exists := id.Link(index).Get(l.reader); exists {
-		return loadLink(link), nil
+		return link.Link, nil
 	}
 	if stored, exists := id.Record().Get(l.reader); exists && stored.Head.Index == index {
-		return loadLink(stored.Head), nil
+		return stored.Head.Link, nil
 	}
 	return chain.Link{}, fmt.Errorf("%w: file %q has no link %d", state.ErrCorrupt, file.Key, index)
 }
@@ -182,20 +182,6 @@ func (l ledger) ListRepeatedKeys(scope string, revision oid.ID) ([]filekey.Key, 
 	return slices.Collect(l.keys.RepeatedLinks(scope, revision).Scan(l.view)), nil
 }
 
-func loadLink(link state.Link) chain.Link {
-	return chain.Link{
-		Index: link.Index, Revision: link.Revision, Content: link.Content, Author: link.Author,
-		Branch: link.Branch, Time: link.Time, IsRepeated: link.IsRepeated, IsVoid: link.IsVoid,
-	}
-}
-
-func storeLink(link chain.Link, path string) state.Link {
-	return state.Link{
-		Index: link.Index, Revision: link.Revision, Content: link.Content, Author: link.Author,
-		Branch: link.Branch, Time: link.Time, IsRepeated: link.IsRepeated, IsVoid: link.IsVoid, Path: path,
-	}
-}
-
 // requireFile adds a file to the read set, and returns its record if it has one.
 func (s *session) requireFile(id state.FileID) (state.File, bool) {
 	file, exists := id.Record().Get(s.txn)
@@ -213,10 +199,10 @@ func (s *session) writeFileUpdate(update chain.FileUpdate) {
 		s.writeLink(id, file.Head)
 	}
 	for _, link := range update.Links {
-		s.writeLink(id, storeLink(link, update.Record.Path))
+		s.writeLink(id, state.Link{Link: link, Path: update.Record.Path})
 	}
 	file.Path, file.LinkCount = update.Record.Path, update.Record.LinkCount
-	file.Head = storeLink(update.Record.Head, update.Record.Path)
+	file.Head = state.Link{Link: update.Record.Head, Path: update.Record.Path}
 	id.Record().Put(s.txn, file)
 }
 

@@ -132,7 +132,7 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 	file, exists := w.requireFile(id)
 	if file.Lock == nil {
 		if !exists {
-			file.Head, file.LinkCount = storeLink(check.Record.Head, check.Record.Path), check.Record.LinkCount
+			file.Head, file.LinkCount = state.Link{Link: check.Record.Head, Path: check.Record.Path}, check.Record.LinkCount
 		}
 		file.Path, file.ReleasedLockID = check.Record.Path, ""
 		file.Lock = &state.Lock{ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch, Time: now.Truncate(time.Second)}

@@ -11,19 +11,6 @@ import (
 	"causal.example/causal/internal/state"
 )
 
-// LockFilter selects live locks. Empty fields select all.
-type LockFilter struct {
-	Scope string
-	// Branch selects its scope, if Scope is empty. A name that is no branch
-	// selects all scopes.
-	Branch string
-	// Prefix and Path are compared by file key.
-	Prefix string
-	Path   string
-	Owner  string
-	ID     string
-}
-
 // LockListing is the result of a LockFilter. It is valid during the call that supplies it.
 type LockListing struct {
 	// Scope is the selected scope, or empty for all.
@@ -35,7 +22,7 @@ type LockListing struct {
 }
 
 // ListLocks calls read with the locks that match filter.
-func (s *Service) ListLocks(ctx context.Context, request Request, filter LockFilter, read func(LockListing) error) (isStale bool, err error) {
+func (s *Service) ListLocks(ctx context.Context, request Request, filter api.LockFilter, read func(LockListing) error) (isStale bool, err error) {
 	var key filekey.Key
 	if filter.Path != "" {
 		path, err := cleanPath(filter.Path)
@@ -55,7 +42,7 @@ func (s *Service) ListLocks(ctx context.Context, request Request, filter LockFil
 	return isStale, err
 }
 
-func (s *session) filterLocks(filter LockFilter, key filekey.Key) iter.Seq[*state.VersionedFile] {
+func (s *session) filterLocks(filter api.LockFilter, key filekey.Key) iter.Seq[*state.VersionedFile] {
 	prefix := filekey.FromPath(strings.TrimLeft(filter.Prefix, `/\`))
 	isSelected := func(file *state.VersionedFile) bool {
 		return (filter.Scope == "" || file.Scope == filter.Scope) && (key == "" || file.Key == key) &&

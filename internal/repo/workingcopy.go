@@ -82,8 +82,11 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 		// A push at another replica is probably on its way, and a barrier costs the peers less than a pull.
 		return oid.Zero, errNeedsCurrentView
 	}
+	if !isReceived {
+		err = h.ensureObjects(base)
+	}
 	var objectType object.Type
-	if err = h.ensureObjects(base); err == nil {
+	if err == nil {
 		objectType, err = h.git.GetType(base)
 	}
 	if errors.Is(err, gitstore.ErrMissingObject) || err == nil && objectType != object.TypeCommit {
@@ -110,7 +113,9 @@ func (w *workingCopy) isBaseBehind(check chain.LockCheck) bool {
 	return contactSequence != 0 && contactSequence < editSequence
 }
 
-func renderHead(record chain.Record) *api.Link { return storeLink(record.Head, record.Path).Render() }
+func renderHead(record chain.Record) *api.Link {
+	return state.Link{Link: record.Head, Path: record.Path}.Render()
+}
 
 // cleanPaths validates the paths of one request.
 func cleanPaths(typedPaths []string) ([]string, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/oid"
 )
 
@@ -138,10 +139,10 @@ func (r *recordReader) readTime() time.Time {
 }
 
 func (r *recordReader) readLink(filePath string) Link {
-	link := Link{
+	link := Link{Path: filePath, Link: chain.Link{
 		Index: int(r.readNumber()), Revision: r.readID(), Content: r.readID(), Author: r.readString(), Branch: r.readString(),
-		Time: r.readTime(), IsRepeated: r.readBool(), IsVoid: r.readBool(), Path: filePath,
-	}
+		Time: r.readTime(), IsRepeated: r.readBool(), IsVoid: r.readBool(),
+	}}
 	if r.readBool() {
 		link.Path = r.readString()
 	}

@@ -6,16 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/oid"
 )
 
 var sampleFile = File{
 	Path: "Caf\xe9", LinkCount: 3, ReleasedLockID: "r",
 	Lock: &Lock{ID: "i", Holder: "h", Branch: "b", Time: time.Unix(1_800_000_000, 0).UTC()},
-	Head: Link{
+	Head: Link{Path: "p", Link: chain.Link{
 		Index: 2, Revision: oid.ID{1}, Content: oid.ID{2}, Author: "a", Branch: "c",
-		Time: time.Unix(7, 0).UTC(), IsRepeated: true, IsVoid: true, Path: "p",
-	},
+		Time: time.Unix(7, 0).UTC(), IsRepeated: true, IsVoid: true,
+	}},
 }
 
 func TestFileEncodingIsStableAndComplete(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/oid"
 )
 
@@ -82,15 +83,7 @@ type Lock struct {
 
 // Link is one entry of a file's chain.
 type Link struct {
-	Index    int
-	Revision oid.ID
-	// Content is oid.Zero for an absent file.
-	Content    oid.ID
-	Author     string
-	Branch     string
-	Time       time.Time
-	IsRepeated bool
-	IsVoid     bool
+	chain.Link
 	// Path is the spelling at Revision.
 	Path string
 }

@@ -61,9 +61,7 @@ type Options struct {
 	// CacheSize and MemTableSize are in bytes.
 	CacheSize    int64
 	MemTableSize uint64
-	// OverlaySize is the number of writes that are collected before they go to Pebble.
-	OverlaySize int
-	Logger      *slog.Logger
+	Logger       *slog.Logger
 	// OnCorruption is called when a read or a compaction finds damaged data.
 	OnCorruption func(error)
 }
@@ -102,7 +100,7 @@ type Store struct {
 
 // Open opens or creates the store in directory.
 func Open(directory string, options Options) (*Store, error) {
-	store := &Store{directory: directory, options: buildPebbleOptions(options), overlaySize: cmp.Or(options.OverlaySize, defaultOverlaySize)}
+	store := &Store{directory: directory, options: buildPebbleOptions(options), overlaySize: defaultOverlaySize}
 	store.failure, store.fail = context.WithCancelCause(context.Background())
 	watchForDiskFailure(store.options, store.fail)
 	var err error

@@ -20,7 +20,7 @@ func (s *site) confirmRelease(v *visit) (err error) {
 		return api.Refusef(api.CodeInvalid, "Parameter id must name a lock.")
 	}
 	var lock *api.Lock
-	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, repo.LockFilter{ID: lockID}, func(listing repo.LockListing) error {
+	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, api.LockFilter{ID: lockID}, func(listing repo.LockListing) error {
 		for file := range listing.Files {
 			lock = file.RenderLock(file.Scope)
 			return nil

@@ -76,7 +76,7 @@ func (s *site) showLocks(v *visit) error {
 	}{Search: search, AgeOptions: ageOptions}
 
 	now := time.Now()
-	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, repo.LockFilter{Scope: search.Scope, Owner: search.User}, func(listing repo.LockListing) (err error) {
+	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, api.LockFilter{Scope: search.Scope, Owner: search.User}, func(listing repo.LockListing) (err error) {
 		content.lockSummary, err = search.summarizeLocks(listing.Files, pageNumber*rowsPerPage, now)
 		return err
 	})
