@@ -98,6 +98,8 @@ type decodedSegment struct {
 	header  segmentHeader
 	records []*wire.LogRecord
 	length  int
+	// lastRecord is the encoding of the last of records, which ends at length.
+	lastRecord []byte
 }
 
 // decodeSegment reads records up to the first one that is not intact. A record is written only
@@ -119,7 +121,8 @@ func decodeSegment(data []byte) (decodedSegment, error) {
 			return segment, fmt.Errorf("%w: record at offset %d: %w", ErrCorrupt, segment.length, err)
 		}
 		segment.records = append(segment.records, record)
-		segment.length += recordHeaderBytes + len(payload)
+		segment.lastRecord = data[segment.length:][:recordHeaderBytes+len(payload)]
+		segment.length += len(segment.lastRecord)
 	}
 	// The first record is durable before the segment gets its name.
 	if len(segment.records) == 0 || bytes.Contains(data[min(segment.length+1, len(data)):], header.Salt[:]) {

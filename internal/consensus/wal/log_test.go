@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -119,6 +120,62 @@ func TestTornLastRecordIsDroppedAndOverwritten(t *testing.T) {
 	}
 }
 
+// pageCacheFS treats a failed sync as Linux does: the writes stay readable, but no later sync
+// stores them. disk receives the writes that are stored.
+type pageCacheFS struct {
+	vfs.FS
+	disk    vfs.File
+	syncErr error
+}
+
+type pageCacheFile struct {
+	vfs.File
+	fs          *pageCacheFS
+	dirtyWrites map[int64][]byte
+}
+
+func (fs *pageCacheFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	return &pageCacheFile{File: file, fs: fs, dirtyWrites: map[int64][]byte{}}, err
+}
+
+func (f *pageCacheFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.dirtyWrites[offset] = slices.Clone(data)
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *pageCacheFile) SyncData() error {
+	defer clear(f.dirtyWrites)
+	err := f.fs.syncErr
+	for offset, data := range f.dirtyWrites {
+		if err == nil {
+			_, err = f.fs.disk.WriteAt(data, offset)
+		}
+	}
+	return err
+}
+
+func TestRecordRecoveredAfterAFailedSyncIsStored(t *testing.T) {
+	cached, stored := writeLog(t, 1024, 2), writeLog(t, 1024, 1)
+	writeSegment(t, stored, 1, readSegment(t, cached, 1))
+	disk, err := stored.FS.OpenReadWrite(stored.getSegmentPath(1), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer disk.Close()
+	cache := &pageCacheFS{FS: cached.FS, disk: disk}
+	cached.FS = cache
+
+	log, _, err := Open(cached)
+	require.NoError(t, err)
+	cache.syncErr = syscall.EIO
+	require.ErrorIs(t, log.Append(&wire.LogRecord{Entries: buildEntries(2, 3, 3)}), syscall.EIO)
+	require.NoError(t, log.Close())
+
+	// The restarted replica acknowledges what it recovers, so a power loss must keep it.
+	cache.syncErr = nil
+	requireTerms(t, cached, 1, 1, 2)
+	requireTerms(t, stored, 1, 1, 2)
+}
+
 func TestDamageBeforeTheLastRecordIsCorruption(t *testing.T) {
 	lastRecordOffset := len(readSegment(t, writeLog(t, 1024, 3), 1))
 	options := writeLog(t, 1024, 4)
@@ -169,7 +226,7 @@ func TestCopiedFilesAreMarkedButRenamedOnesAreNot(t *testing.T) {
 	appendRecords(t, getOptions("original"), &wire.LogRecord{State: &wire.ReplicaState{MemberId: 7}, Base: &wire.LogBase{Index: 1, Term: 1}})
 	require.NoError(t, os.CopyFS(filepath.Join(root, "copy"), os.DirFS(filepath.Join(root, "original"))))
 	require.NoError(t, os.Rename(filepath.Join(root, "original"), filepath.Join(root, "renamed")))
-	for name, expected := range map[string]bool{"copy": runtime.GOOS == "linux", "renamed": false} {
+	for name, expected := range map[string]bool{"copy": runtime.GOOS == "linux" || runtime.GOOS == "darwin", "renamed": false} {
 		// The second Open shows that the mark is durable.
 		for range 2 {
 			contents, err := readContents(getOptions(name))

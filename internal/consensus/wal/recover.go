@@ -39,9 +39,9 @@ func Open(options Options) (*Log, *Contents, error) {
 		return nil, nil, err
 	}
 	log, contents := &Log{options: options, state: &wire.ReplicaState{}}, &Contents{}
-	var header segmentHeader
+	var last decodedSegment
 	for _, number := range numbers {
-		if header, err = log.replaySegment(number, contents); err != nil {
+		if last, err = log.replaySegment(number, contents); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", options.getSegmentPath(number), err)
 		}
 	}
@@ -50,7 +50,7 @@ func Open(options Options) (*Log, *Contents, error) {
 		return nil, nil, fmt.Errorf("%s: %w", options.Directory, err)
 	}
 	if len(numbers) > 0 {
-		if err := log.reopenSegment(numbers[len(numbers)-1], header); err != nil {
+		if err := log.reopenSegment(numbers[len(numbers)-1], last); err != nil {
 			return nil, nil, errors.Join(err, log.Close())
 		}
 	}
@@ -94,18 +94,18 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-func (l *Log) replaySegment(number uint64, contents *Contents) (segmentHeader, error) {
+func (l *Log) replaySegment(number uint64, contents *Contents) (decodedSegment, error) {
 	data, err := readFile(l.options.FS, l.options.getSegmentPath(number))
 	if err != nil {
-		return segmentHeader{}, err
+		return decodedSegment{}, err
 	}
 	segment, err := decodeSegment(data)
 	if err != nil {
-		return segmentHeader{}, err
+		return decodedSegment{}, err
 	}
 	if count := len(l.segments); count > 0 &&
 		(l.segments[count-1].number+1 != number || segment.header.PreviousLength != uint64(l.offset)) {
-		return segmentHeader{}, fmt.Errorf("%w: the preceding segment is missing or truncated", ErrCorrupt)
+		return decodedSegment{}, fmt.Errorf("%w: the preceding segment is missing or truncated", ErrCorrupt)
 	}
 	l.segments = append(l.segments, segmentInfo{number: number})
 	l.salt, l.offset = segment.header.Salt, int64(segment.length)
@@ -117,21 +117,23 @@ func (l *Log) replaySegment(number uint64, contents *Contents) (segmentHeader, e
 		contents.Entries = wire.MergeEntries(contents.Entries, record.Entries)
 		contents.PendingSnapshot = cmp.Or(record.PendingSnapshot, contents.PendingSnapshot)
 	}
-	return segment.header, nil
+	return segment, nil
 }
 
 // reopenSegment prepares the last segment for appends, which overwrite a torn record.
-func (l *Log) reopenSegment(number uint64, header segmentHeader) error {
+func (l *Log) reopenSegment(number uint64, segment decodedSegment) error {
 	file, err := l.options.FS.OpenReadWrite(l.options.getSegmentPath(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	l.file = file
 	// After a process crash, the last record or the segment's name may be only in the page cache.
-	if err := errors.Join(file.SyncData(), syncDirectory(l.options.FS, l.options.Directory)); err != nil {
+	// After a failed sync, Linux marks the record's pages clean, so only writing it again stores it.
+	err = writeDurably(file, segment.lastRecord, int64(segment.length-len(segment.lastRecord)))
+	if err := errors.Join(err, syncDirectory(l.options.FS, l.options.Directory)); err != nil {
 		return err
 	}
-	if getFileIdentity(file) == header.FileIdentity {
+	if getFileIdentity(file) == segment.header.FileIdentity {
 		return nil
 	}
 	l.state.IsCopy = true
