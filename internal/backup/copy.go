@@ -56,9 +56,9 @@ type copyJob struct {
 	summary     *Summary
 }
 
-// connect runs write and read on the two ends of a pipe. An error from write
+// runPipe runs write and read on the two ends of a pipe. An error from write
 // takes precedence, unless read caused it by giving up.
-func connect(write func(io.Writer) error, read func(io.Reader) error) error {
+func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
 	reader, writer := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
@@ -99,7 +99,7 @@ func (j copyJob) copyGit(ctx context.Context) error {
 	}
 	wants := slices.DeleteFunc(objectsync.ListRoots(j.view, j.repository), repository.HasObject)
 	if len(wants) > 0 {
-		err := connect(
+		err := runPipe(
 			func(pack io.Writer) error {
 				return j.source.writePack(ctx, wants, haves, countingWriter{pack, &j.summary.CopiedGitByteCount})
 			},
@@ -132,7 +132,7 @@ func (j copyJob) copyLFS(ctx context.Context) error {
 			if info, err := j.destination.lfs.Stat(copyCtx, j.repository, object.ID); err == nil && info.Object == object {
 				return nil
 			}
-			err := connect(
+			err := runPipe(
 				func(content io.Writer) error { return j.source.writeLFSObject(copyCtx, object, content) },
 				func(content io.Reader) error {
 					return blobstore.PutObject(copyCtx, j.destination.lfs, j.repository, object, content)

@@ -58,10 +58,14 @@ func Create(ctx context.Context, server client.Config, root string) (Summary, er
 		if err := copyObjects(ctx, store, openSource, destination, &summary); err != nil {
 			return err
 		}
+		// The names of the object stores must be durable before the snapshot's is.
+		if err := durable.SyncPaths(root); err != nil {
+			return err
+		}
 		if err := snapshot.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
-		return durable.SyncPaths(filepath.Dir(snapshotPath), root)
+		return durable.SyncPaths(filepath.Dir(snapshotPath))
 	})
 	return summary, err
 }
@@ -74,7 +78,7 @@ func prepareDirectory(root string) error {
 	if entries, _ := os.ReadDir(root); len(entries) > 0 {
 		return fmt.Errorf("%s is neither empty nor a backup directory", root)
 	}
-	return os.MkdirAll(filepath.Join(root, snapshotsName), 0o700)
+	return durable.CreateDirectory(filepath.Join(root, snapshotsName), 0o700)
 }
 
 func downloadState(ctx context.Context, server client.Config, file *os.File, store *state.Store) error {

@@ -33,9 +33,18 @@ const (
 type Directory struct {
 	root string
 	id   string
-	// shardLocks, indexed by the first byte of an id, hide a renamed file from
-	// Stat until its directory entry is durable.
-	shardLocks [256]sync.RWMutex
+	// shards is indexed by the first byte of an id.
+	shards    [256]shardState
+	syncPaths func(paths ...string) error
+}
+
+// shardState hides a renamed file from Stat until its path is durable.
+type shardState struct {
+	mu sync.RWMutex
+	// isSynced has the namespaces in which this process has synced the shard's
+	// directory since its last change. Elsewhere a killed process or a failed sync
+	// may have left names that are visible and would not survive a power loss.
+	isSynced map[string]bool
 }
 
 // OpenDirectory opens the store at root, creating it if necessary.
@@ -51,16 +60,20 @@ func OpenDirectory(root string) (*Directory, error) {
 	// A damaged manifest costs only the store's id, which peers learn again.
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !json.Valid(data) {
 		data = generateManifest()
-		err = errors.Join(renameio.WriteFile(manifestPath, data, 0o600), durable.SyncPaths(root, filepath.Dir(root)))
+		err = renameio.WriteFile(manifestPath, data, 0o600)
 	}
-	if err != nil {
+	if err := errors.Join(err, durable.SyncPaths(root, filepath.Dir(root))); err != nil {
 		return nil, err
 	}
 	id, err := parseManifest(data)
 	if err != nil {
 		return nil, fmt.Errorf("open LFS store %s: %w", root, err)
 	}
-	return &Directory{root: root, id: id}, nil
+	store := &Directory{root: root, id: id, syncPaths: durable.SyncPaths}
+	for index := range store.shards {
+		store.shards[index].isSynced = map[string]bool{}
+	}
+	return store, nil
 }
 
 // GetID implements Store.
@@ -94,22 +107,32 @@ func (d *Directory) Put(ctx context.Context, namespace string, spool *Spool, bod
 }
 
 func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {
-	d.shardLocks[id[0]].Lock()
-	defer d.shardLocks[id[0]].Unlock()
+	shard := &d.shards[id[0]]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
 	path := d.GetPath(namespace, id)
-	shard := filepath.Dir(path)
-	if _, err := os.Stat(shard); err != nil {
-		if err := os.MkdirAll(shard, directoryMode); err != nil {
-			return err
-		}
-		if err := durable.SyncPaths(filepath.Dir(shard), filepath.Join(d.root, objectsName)); err != nil {
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		delete(shard.isSynced, namespace)
+		if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 			return err
 		}
 	}
 	if err := os.Rename(sourcePath, path); err != nil {
 		return err
 	}
-	return durable.SyncPaths(shard)
+	return d.syncShard(namespace, id)
+}
+
+// syncShard makes the path of an object durable. It requires the shard's write lock.
+func (d *Directory) syncShard(namespace string, id ID) error {
+	shard, shardPath := &d.shards[id[0]], filepath.Dir(d.GetPath(namespace, id))
+	paths := []string{shardPath}
+	if !shard.isSynced[namespace] {
+		paths = append(paths, filepath.Dir(shardPath), filepath.Join(d.root, objectsName))
+	}
+	err := d.syncPaths(paths...)
+	shard.isSynced[namespace] = err == nil
+	return err
 }
 
 func translateFileError(err error, id ID) error {
@@ -124,9 +147,18 @@ func (d *Directory) Stat(_ context.Context, namespace string, id ID) (Info, erro
 	if err := checkNamespaces(namespace); err != nil {
 		return Info{}, err
 	}
-	d.shardLocks[id[0]].RLock()
-	defer d.shardLocks[id[0]].RUnlock()
+	shard := &d.shards[id[0]]
+	shard.mu.RLock()
 	file, err := os.Stat(d.GetPath(namespace, id))
+	isSynced := shard.isSynced[namespace]
+	shard.mu.RUnlock()
+	if err == nil && !isSynced {
+		shard.mu.Lock()
+		defer shard.mu.Unlock()
+		if !shard.isSynced[namespace] {
+			err = d.syncShard(namespace, id)
+		}
+	}
 	if err != nil {
 		return Info{}, translateFileError(err, id)
 	}

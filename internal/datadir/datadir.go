@@ -18,6 +18,8 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+
+	"causal.example/causal/internal/durable"
 )
 
 // FormatVersion is the version of the layout that this program writes.
@@ -51,7 +53,7 @@ type Directory struct {
 
 // Open creates root if it is missing, locks it and checks its format version.
 func Open(root string) (*Directory, error) {
-	if err := os.MkdirAll(root, 0o700); err != nil {
+	if err := durable.CreateDirectory(root, 0o700); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	d := &Directory{root: root, lock: flock.New(filepath.Join(root, lockFileName))}

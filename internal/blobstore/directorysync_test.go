@@ -1,0 +1,36 @@
+package blobstore
+
+import (
+	"crypto/sha256"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A Put that ends between its rename and its sync leaves a file that a power loss can remove.
+func TestObjectCountsAsStoredOnlyAfterItsDirectoriesAreSynced(t *testing.T) {
+	root, id := t.TempDir(), ID(sha256.Sum256(make([]byte, 100)))
+	interrupted, err := OpenDirectory(root)
+	require.NoError(t, err)
+	interrupted.syncPaths = func(...string) error { return syscall.EIO }
+	_, err = putZeros(t.Context(), interrupted, 100)
+	require.ErrorIs(t, err, syscall.EIO)
+	_, err = interrupted.Stat(t.Context(), "game", id)
+	require.ErrorIs(t, err, syscall.EIO)
+
+	restarted, err := OpenDirectory(root)
+	require.NoError(t, err)
+	var syncedPaths []string
+	restarted.syncPaths = func(paths ...string) error {
+		syncedPaths = append(syncedPaths, paths...)
+		return nil
+	}
+	for range 2 {
+		_, err = restarted.Stat(t.Context(), "game", id)
+		require.NoError(t, err)
+	}
+	shardPath := filepath.Dir(restarted.GetPath("game", id))
+	require.Equal(t, []string{shardPath, filepath.Join(root, "objects/game"), filepath.Join(root, "objects")}, syncedPaths)
+}
