@@ -42,7 +42,7 @@ func TestAnObjectIDGivesNoAccessToAnotherRepository(t *testing.T) {
 		var size uint64
 		_, err = fmt.Sscan(source.RunGit("cat-file", "-s", expression), &size)
 		require.NoError(t, err)
-		thin.addEntry("ref-delta", id[:], string(binary.AppendUvarint(nil, size))+"\x00")
+		thin.addEntry("ref-delta", id[:], string(binary.AppendUvarint(nil, size))+"\x01\x01x")
 		require.Contains(t, neighbor.pushRawPack("refs/tags/copy", id, empty.encodePack()), "missing_object: ")
 		require.Contains(t, neighbor.pushRawPack("refs/tags/copy", tag, tagged.encodePack()), "missing_object: ")
 		require.Contains(t, neighbor.pushRawPack("refs/tags/copy", id, thin.encodePack()), "missing_object: ")
