@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/explain"
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/workcopy"
 )
 
 // Change is how a file differs from the base revision.
@@ -94,6 +95,14 @@ func (l localFiles) add(path string) {
 	}
 }
 
+func (l localFiles) addUncommitted(ctx context.Context, workingCopy *workcopy.Copy) error {
+	changes, err := workingCopy.ListChanges(ctx)
+	for _, change := range changes {
+		l[filekey.FromPath(change.Path)] = localFile{change.Path, ChangeUncommitted}
+	}
+	return err
+}
+
 func (l localFiles) getChange(path string) Change {
 	return cmp.Or(l[filekey.FromPath(path)].change, ChangeNone)
 }
@@ -118,11 +127,7 @@ func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 			files[filekey.FromPath(path)] = localFile{path, ChangeUnpushed}
 		}
 	}
-	changes, err := s.workingCopy.ListChanges(ctx)
-	for _, change := range changes {
-		files[filekey.FromPath(change.Path)] = localFile{change.Path, ChangeUncommitted}
-	}
-	return files, err
+	return files, files.addUncommitted(ctx, s.workingCopy)
 }
 
 // checkFiles asks the server about any number of paths. branch is from findBranch.

@@ -8,13 +8,16 @@ import (
 	"causal.example/causal/internal/oid"
 )
 
-// requireBranch refuses a detached HEAD and an unfinished Git operation.
+// requireBranch refuses a detached HEAD, and an unfinished clone or Git operation.
 // retryCommand is the command that the user is running.
 func (s *Session) requireBranch(retryCommand string) error {
 	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
 		return refuse(CodeUsage, describeUnfinished(operation),
 			"Cancel it, which discards what you have resolved, and try again:  git "+operation+" --abort && "+retryCommand,
 			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")
+	}
+	if s.workingCopy.IsCheckoutUnfinished() {
+		return refuse(CodeUsage, "This clone's files were never checked out completely.", "Repeat your git causal clone command, which resumes it.")
 	}
 	if s.workingCopy.Branch == "" {
 		return refuse(CodeUsage, "This working copy is not on a branch.", "Start one here:  git switch -c NAME")

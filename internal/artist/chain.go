@@ -1,9 +1,7 @@
 package artist
 
 import (
-	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -69,48 +67,5 @@ func (s *Session) GetLog(ctx context.Context, argument, scope string) (ChainResu
 	if lock, isLocked := view.locks[key]; isLocked {
 		result.Lock = &lock
 	}
-	return result, err
-}
-
-// RetractOptions are the arguments of Retract.
-type RetractOptions struct {
-	Path string
-	// Revision, which may be abbreviated, is the oldest link to void. It defaults to the head.
-	Revision string
-	Scope    string
-	Reason   string
-}
-
-// Retract voids the trailing links of a file's chain.
-func (s *Session) Retract(ctx context.Context, options RetractOptions) (ChainResult, error) {
-	result := ChainResult{Freshness: newFreshness(time.Now(), false)}
-	path, err := s.parseFile(options.Path)
-	if err != nil {
-		return result, err
-	}
-	if _, err := s.connect(ctx); err != nil {
-		return result, err
-	}
-	chain, _, err := s.fetchChain(ctx, options.Scope, path)
-	if err != nil {
-		return result, err
-	}
-	request := api.RetractRequest{Scope: chain.Scope, Path: path, Reason: options.Reason}
-	matchCount := 0
-	for _, link := range chain.Links {
-		if link.Void {
-			continue
-		}
-		request.ExpectedHead = link.Revision
-		if options.Revision != "" && strings.HasPrefix(link.Revision, strings.ToLower(options.Revision)) {
-			request.Revision = cmp.Or(request.Revision, link.Revision)
-			matchCount++
-		}
-	}
-	if options.Revision != "" && matchCount != 1 {
-		return result, refuse(CodeUsage, explain.FormatName(options.Revision)+" does not name exactly one edit of "+explain.FormatName(path)+".",
-			"List its edits:  git causal log "+explain.QuotePaths(path))
-	}
-	result.Chain, err = s.server.Retract(ctx, request)
 	return result, err
 }

@@ -32,7 +32,8 @@ type CloneOptions struct {
 	IsFull bool
 }
 
-// Clone makes a partial, sparse clone and sets it up.
+// Clone makes a partial, sparse clone and sets it up. It resumes a clone of the
+// same URL whose checkout is unfinished.
 func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupResult, error) {
 	var git gitcli.Runner
 	config, err := git.ReadConfig(ctx)
@@ -47,7 +48,9 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 		return SetupResult{}, err
 	}
 	destination := cmp.Or(options.Destination, origin.Repository)
-	if entries, _ := os.ReadDir(destination); len(entries) > 0 {
+	gitURL := origin.GetGitURL(origin.ReplicaURLs[0])
+	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
+	if len(entries) > 0 && !isUnfinishedClone(ctx, destination, gitURL) {
 		return SetupResult{}, refuse(CodeUsage, "Directory "+explain.FormatName(destination)+" already exists and is not empty.",
 			"Name another one:  git causal clone URL DESTINATION")
 	}
@@ -58,9 +61,11 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	if err != nil {
 		return SetupResult{}, err
 	}
-	git = origin.ConfigureGit(git, "origin", replicaURL, options.Credentials)
-	if err := workcopy.Clone(ctx, git, origin.GetGitURL(origin.ReplicaURLs[0]), destination, options.Branch, reporter.GetTerminal()); err != nil {
-		return SetupResult{}, err
+	if len(entries) == 0 {
+		git = origin.ConfigureGit(git, "origin", replicaURL, options.Credentials)
+		if err := workcopy.Clone(ctx, git, gitURL, destination, options.Branch, reporter.GetTerminal()); err != nil {
+			return SetupResult{}, err
+		}
 	}
 	options.ReplicaURLs = origin.ReplicaURLs
 	result, err := Setup(ctx, destination, options.SetupOptions, reporter)
@@ -74,7 +79,21 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	defer s.Close()
 	s.useReplica(replicaURL)
 	result.OmittedDirectories, err = checkOutDirectories(ctx, s.workingCopy, options, reporter)
+	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
+		err = refuse(CodeLocalEdits, "Resuming the clone would overwrite "+explain.QuotePaths(blocked.Paths...)+", which differ from the server's versions.",
+			"Move or delete them, then run the command again.")
+	}
 	return result, err
+}
+
+func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
+	workingCopy, err := workcopy.Open(ctx, directory)
+	if err != nil {
+		return false
+	}
+	defer workingCopy.Close()
+	isRoot := workingCopy.GetRelativePath("") == ""
+	return isRoot && workingCopy.IsCheckoutUnfinished() && workingCopy.Config.Get("remote.origin.url") == gitURL
 }
 
 // checkOutDirectories returns the top-level directories that it left out.

@@ -291,7 +291,7 @@ func (s *Session) reportAbsentFiles(paths []string) error {
 	}
 	if len(omitted) > 0 {
 		s.notifyInfo(explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
-			"Get it:  git sparse-checkout add "+explain.QuotePaths(path.Dir(omitted[0])))
+			"Get it:  git sparse-checkout add --skip-checks "+explain.QuotePaths(s.workingCopy.GetRelativePath(path.Dir(omitted[0]))))
 	}
 	return nil
 }

@@ -155,6 +155,11 @@ func (s *Session) mergeCommits(ctx context.Context, ours, theirs oid.ID, shared 
 // applyMerge takes the locks and updates the working copy, in an order that
 // leaves nothing changed if either is refused.
 func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan mergePlan, result *MergeResult) error {
+	if len(plan.textConflicts) > 0 {
+		if err := s.workingCopy.CheckStartMerge(ctx, result.Corrected); err != nil {
+			return err
+		}
+	}
 	if err := s.workingCopy.PrepareUpdate(ctx, merged); err != nil {
 		return err
 	}
@@ -178,14 +183,13 @@ func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan merg
 		return err
 	}
 	return refuse(CodeMergeConflict, "The assets are merged, but these text files have conflicts: "+explain.QuotePaths(plan.textConflicts...),
-		"Resolve them in a text editor, then finish:  git commit --all --no-edit && "+result.NextCommand)
+		"Resolve them in a text editor, then finish:  git commit --no-edit --include -- "+explain.QuotePathspecs(plan.textConflicts...)+" && "+result.NextCommand)
 }
 
 func explainBlockedMerge(err error, command string) error {
 	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
-		paths := explain.QuotePaths(blocked.Paths...)
-		return refuse(CodeLocalEdits, "The merge would overwrite your uncommitted changes to "+paths+". Nothing was changed.",
-			"Commit them and merge again:  git add -- "+paths+" && git commit -m \"Describe the change\" && "+command)
+		return refuse(CodeLocalEdits, "The merge would overwrite your uncommitted changes to "+explain.QuotePaths(blocked.Paths...)+". Nothing was changed.",
+			"Commit them and merge again:  git add -- "+explain.QuotePathspecs(blocked.Paths...)+" && git commit -m \"Describe the change\" && "+command)
 	}
 	return err
 }

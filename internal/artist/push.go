@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -17,13 +18,14 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	s.followReplica()
 	if !request.IsCarry {
 		if err := s.workingCopy.UploadLFSObjects(ctx, request.Commit); err != nil {
-			return oid.Zero, refuse(api.CodeUnavailable, "The upload did not finish, so nothing was pushed.", err.Error(), "Run the command again to resume.")
+			return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx),
+				refuse(api.CodeUnavailable, "The upload did not finish, so nothing was pushed.", err.Error(), "Run the command again to resume."))
 		}
 	}
 	result, err := s.workingCopy.Push(ctx, request)
 	if err != nil {
-		return oid.Zero, refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",
-			err.Error(), "Your work is unchanged, and it is safe to run the command again.")
+		return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",
+			err.Error(), "Your work is unchanged, and it is safe to run the command again."))
 	}
 	if result.Reason != "" {
 		return oid.Zero, parseRefusedPush(result)
@@ -43,6 +45,17 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	}
 	s.notifyInfo(notices...)
 	return revision, nil
+}
+
+// refuseReadOnlyUser returns nil unless the user is known to lack the write role.
+// Git and git-lfs report that refusal like a failure of the network.
+func (s *Session) refuseReadOnlyUser(ctx context.Context) *api.Refusal {
+	account, _, _ := s.server.GetUserAccount(ctx, s.credentials.GetAccountName()) // A failure gives no role.
+	if account.IsAdmin || account.Roles[s.remote.Repository] != api.RoleRead {
+		return nil
+	}
+	return refuse(api.CodeForbidden, "Pushing needs the write role in repository "+s.remote.Repository+", and "+account.Name+" has the read role.",
+		"Your commits are kept. Ask an admin for the write role, then run the command again.")
 }
 
 // parseRefusedPush decodes a reason of the form "code: text". Any other reason
@@ -67,7 +80,10 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 		return oid.Zero, err
 	}
 	if revision != request.Commit {
-		return revision, s.workingCopy.Fetch(ctx, []string{branch.Name}, nil)
+		if err := s.workingCopy.Fetch(ctx, []string{branch.Name}, nil); err != nil {
+			return revision, fmt.Errorf("the push landed as %s, but the clone was not updated; run the command again: %w", revision, err)
+		}
+		return revision, nil
 	}
 	return revision, s.workingCopy.RecordPush(ctx, branch.Name, revision)
 }

@@ -78,11 +78,11 @@ func (s *Session) selectRescuedPaths(ctx context.Context, arguments []string) ([
 	if err != nil {
 		return nil, err
 	}
-	selected, matcher := localFiles{}, workcopy.NewMatcher(selectors)
+	selected, matcher := localFiles{}, newFilter(selectors)
 	isChanged, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
 	for _, report := range reports {
 		isChanged[filekey.FromPath(report.Path)] = true
-		if report.isUnpushableEdit() && (len(selectors) == 0 || matcher.Match(report.Path)) {
+		if report.isUnpushableEdit() && matcher.Match(report.Path) {
 			selected.add(report.Path)
 		}
 	}
@@ -98,12 +98,8 @@ func (s *Session) selectRescuedPaths(ctx context.Context, arguments []string) ([
 // as the trunk of a new scope, which the server checks against no chain. The
 // result depends only on HEAD, so a repeated attempt reuses the branch.
 func (s *Session) saveEdits(ctx context.Context, paths []string) (branch, revision string, err error) {
-	selectors := make([]workcopy.Selector, len(paths))
-	for index, path := range paths {
-		selectors[index] = workcopy.Selector{Path: path, Kind: workcopy.KindFile}
-	}
-	if err := s.workingCopy.CommitFiles(ctx, "Save edits that could not land", workcopy.NewMatcher(selectors).Match, "--no-verify"); err != nil {
-		return "", "", err
+	if err := s.workingCopy.CommitFiles(ctx, "Save edits that could not land", workcopy.MatchFiles(paths), "--no-verify"); err != nil {
+		return "", "", explainObstruction(err)
 	}
 	// The commits that stay on the working branch must not become another scope's,
 	// or the server would take their later push for a cross-scope merge.

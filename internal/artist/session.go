@@ -142,9 +142,14 @@ func (s *Session) parseSelectors(arguments []string) ([]workcopy.Selector, error
 
 // parseFilter resolves path arguments, of which none means every path.
 func (s *Session) parseFilter(arguments []string) (workcopy.Matcher, error) {
-	if len(arguments) == 0 {
-		return workcopy.NewMatcher([]workcopy.Selector{{Kind: workcopy.KindDirectory}}), nil
-	}
 	selectors, err := s.parseSelectors(arguments)
-	return workcopy.NewMatcher(selectors), err
+	return newFilter(selectors), err
+}
+
+// newFilter returns a matcher for selectors, or for every path if there are none.
+func newFilter(selectors []workcopy.Selector) workcopy.Matcher {
+	if len(selectors) == 0 {
+		selectors = []workcopy.Selector{{Kind: workcopy.KindDirectory}}
+	}
+	return workcopy.NewMatcher(selectors)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -33,6 +34,8 @@ type SubmitResult struct {
 	// Revision is what HEAD became on the server. It is empty if there was nothing to push.
 	Revision string     `json:"revision,omitempty"`
 	Released []api.Lock `json:"released"`
+	// Queued are the locks that will be released at the next contact.
+	Queued []api.Lock `json:"queued"`
 	// Kept are the user's remaining locks in the branch's scope.
 	Kept []api.Lock `json:"kept"`
 }
@@ -40,7 +43,7 @@ type SubmitResult struct {
 // Submit pushes the current branch and releases the locks of the pushed files,
 // except those that still have uncommitted changes.
 func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResult, error) {
-	result := SubmitResult{Branch: s.workingCopy.Branch, Released: []api.Lock{}, Kept: []api.Lock{}}
+	result := SubmitResult{Branch: s.workingCopy.Branch, Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{}}
 	if err := s.commitForSubmit(ctx, options); err != nil {
 		return result, err
 	}
@@ -96,11 +99,37 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 		}
 		return nil
 	}
-	matcher, err := s.parseFilter(options.Paths)
+	selectors, err := s.parseSelectors(options.Paths)
 	if err == nil {
-		err = s.workingCopy.CommitFiles(ctx, options.Message, matcher.Match)
+		err = s.refuseUnmatched(ctx, options.Paths, selectors)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return explainObstruction(s.workingCopy.CommitFiles(ctx, options.Message, newFilter(selectors).Match))
+}
+
+// refuseUnmatched refuses a mistyped argument, which would leave a file out of
+// the commit. selectors are the parsed arguments.
+func (s *Session) refuseUnmatched(ctx context.Context, arguments []string, selectors []workcopy.Selector) error {
+	scanChanges := sync.OnceValues(func() (localFiles, error) { return s.scanChanges(ctx) })
+	for index, selector := range selectors {
+		if selector.Kind == workcopy.KindFile || selector.Kind == workcopy.KindDirectory {
+			continue
+		}
+		files, err := scanChanges()
+		hasMatch := slices.ContainsFunc(files.listPaths(), workcopy.NewMatcher([]workcopy.Selector{selector}).Match)
+		if err == nil && !hasMatch {
+			err = s.workingCopy.ExpandSelector(s.workingCopy.Head, selector, func(workcopy.File) error { hasMatch = true; return nil })
+		}
+		if err != nil {
+			return err
+		}
+		if !hasMatch {
+			return refuse(CodeUsage, explain.FormatName(arguments[index])+" matches no file. Nothing was committed.", "List your changes:  git causal status")
+		}
+	}
+	return nil
 }
 
 func explainOfflineSubmit(err error) error {
@@ -165,14 +194,24 @@ func (p releasePlan) listPushOptions(overwrites bool) []string {
 // landHead pushes HEAD and returns the revision that it became. The server rebuilds
 // it over unrelated work. If the same text file changed there too, or an earlier
 // attempt has already landed, landHead rebuilds it here.
-func (s *Session) landHead(ctx context.Context, branch api.Branch, options []string) (oid.ID, error) {
+func (s *Session) landHead(ctx context.Context, branch api.Branch, options []string) (_ oid.ID, err error) {
+	// Only a decision of the server settles an earlier attempt's unknown outcome.
+	var unknownOutcome error
+	defer func() {
+		if err != nil && (api.GetCode(err) == "" || client.IsRetryable(err)) {
+			err = cmp.Or(unknownOutcome, err)
+		}
+	}()
 	commit := s.workingCopy.Head
 	for attempt := 1; ; attempt++ {
+		replicaURL := s.server.GetReplicaURL()
 		revision, failure := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: commit, Options: options})
+		if api.GetCode(failure) == api.CodeOutcomeUnknown {
+			unknownOutcome = failure
+		}
 		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !client.IsRetryable(failure)) {
 			return revision, failure
 		}
-		replicaURL := s.server.GetReplicaURL()
 		current, _, err := s.server.GetBranch(ctx, branch.Name)
 		if err != nil {
 			return oid.Zero, failure
@@ -251,14 +290,18 @@ func (s *Session) followSubmit(ctx context.Context, revision oid.ID) error {
 // finishRelease releases the planned locks, and sorts locks into result. The
 // push may have released them already, which makes the request change nothing.
 func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
-	if _, err := s.releaseOwnLocks(ctx, plan.locks); err != nil && !isOffline(err) {
+	switch _, err := s.releaseOwnLocks(ctx, plan.locks); {
+	case err != nil && !isOffline(err):
 		return err
+	case err != nil && !plan.isInPush:
+		result.Queued = append(result.Queued, plan.locks...)
+	default:
+		result.Released = append(result.Released, plan.locks...)
 	}
 	isReleased := map[string]bool{}
 	for _, lock := range plan.locks {
 		isReleased[lock.ID] = true
 	}
-	result.Released = append(result.Released, plan.locks...)
 	result.Kept = append(result.Kept, slices.DeleteFunc(locks, func(lock api.Lock) bool { return isReleased[lock.ID] })...)
 	return nil
 }

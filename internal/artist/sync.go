@@ -3,7 +3,6 @@ package artist
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -203,25 +202,4 @@ func (s *Session) syncWithoutUpdate(ctx context.Context, branch api.Branch, tip 
 		return err
 	}
 	return s.moveBranch(ctx, integrated)
-}
-
-// isObstructed reports an update that local changes prevent.
-func isObstructed(err error) bool {
-	_, isBlocked := errors.AsType[*workcopy.BlockedError](err)
-	_, isConflict := errors.AsType[*workcopy.ConflictError](err)
-	return isBlocked || isConflict
-}
-
-// explainObstruction returns any other error unchanged.
-func explainObstruction(err error) error {
-	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
-		paths := explain.QuotePaths(blocked.Paths...)
-		return refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+paths+".",
-			"Save them to a branch of their own, then try again:  git causal rescue "+paths)
-	}
-	if conflict, ok := errors.AsType[*workcopy.ConflictError](err); ok {
-		return refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+explain.QuotePaths(conflict.Paths...)+".",
-			"Merge them, and resolve the conflicts in a text editor:  git causal merge")
-	}
-	return err
 }

@@ -43,10 +43,10 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	if err != nil {
 		return result, err
 	}
-	matcher := workcopy.NewMatcher(selectors)
+	matcher := newFilter(selectors)
 	var locks []api.Lock
 	for _, key := range slices.Sorted(maps.Keys(held)) {
-		if len(selectors) == 0 || matcher.Match(held[key].Path) {
+		if matcher.Match(held[key].Path) {
 			locks = append(locks, held[key])
 		}
 	}
@@ -134,60 +134,6 @@ func (s *Session) findForeignLocks(ctx context.Context, scope string, selectors 
 		}
 	}
 	return lockIDs, nil
-}
-
-// refuseUnpushedEdits looks at the working copy and at the branch on which each
-// lock was taken.
-func (s *Session) refuseUnpushedEdits(ctx context.Context, locks []api.Lock) error {
-	if len(locks) == 0 {
-		return nil
-	}
-	files, err := s.scanChanges(ctx)
-	if err != nil {
-		return err
-	}
-	unpushedByBranch := map[string]map[filekey.Key]bool{}
-	var refusals []*api.Refusal
-	for _, lock := range locks {
-		for _, branch := range []string{s.workingCopy.Branch, lock.Branch} {
-			if unpushedByBranch[branch] == nil {
-				if unpushedByBranch[branch], err = s.findUnpushedFiles(ctx, branch); err != nil {
-					return err
-				}
-			}
-		}
-		key, cure := filekey.FromPath(lock.Path), "git causal submit"
-		switch change := files.getChange(lock.Path); {
-		case change == ChangeUncommitted:
-			cure += " -m \"Describe the change\" " + explain.QuotePaths(lock.Path)
-		case change == ChangeUnpushed || unpushedByBranch[s.workingCopy.Branch][key]:
-		case unpushedByBranch[lock.Branch][key]:
-			cure = "git switch " + explain.QuotePaths(lock.Branch) + " && " + cure
-		default:
-			continue
-		}
-		refusal := refuse(CodeLocalEdits, explain.FormatName(lock.Path)+" has unpushed edits, which could not land once someone else edits it.",
-			"Push them and release the lock:  "+cure, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(lock.Path))
-		refusal.Path = lock.Path
-		refusals = append(refusals, refusal)
-	}
-	if len(refusals) > 0 {
-		return explain.CombineFiles(refusals, "Nothing was unlocked.")
-	}
-	return nil
-}
-
-// findUnpushedFiles returns the files that the unpushed commits of a local branch change.
-func (s *Session) findUnpushedFiles(ctx context.Context, branch string) (map[filekey.Key]bool, error) {
-	isUnpushed := map[filekey.Key]bool{}
-	if branch == "" || (branch == s.workingCopy.Branch && s.workingCopy.Head == s.base) {
-		return isUnpushed, nil
-	}
-	paths, err := s.workingCopy.ListUnpushedPaths(ctx, branch)
-	for _, path := range paths {
-		isUnpushed[filekey.FromPath(path)] = true
-	}
-	return isUnpushed, err
 }
 
 // releaseOwnLocks queues the releases before it sends them, so that the next

@@ -133,5 +133,5 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 	w.printf("Your other changes are intact. Push them:  git causal submit")
 	w.printf("Redo the edit on the latest version:  git causal lock --wait %s", path)
 	w.printf("Once you hold the lock, you may instead put your version back:  git restore --source %s -- %s",
-		explain.QuotePaths(result.Branch), explain.QuotePaths(":/"+result.Files[0].Path))
+		explain.QuotePaths(result.Branch), explain.QuotePathspecs(result.Files[0].Path))
 }

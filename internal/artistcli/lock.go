@@ -101,5 +101,6 @@ func renderSubmit(w *textWriter, result artist.SubmitResult) {
 		w.printf("Submitted to %s as %s", result.Branch, result.Revision)
 	}
 	w.printLocks("Unlocked", result.Released)
+	w.printLocks("Queued the release of", result.Queued)
 	w.printLocks("You still hold", result.Kept)
 }

@@ -20,6 +20,9 @@ type Ledger struct {
 	Held map[string]api.Lock `json:"held"`
 	// Releasing maps an id to a lock whose release the server has not confirmed.
 	Releasing map[string]api.Lock `json:"releasing"`
+	// Retracting maps a file to the head that a retract with an unknown outcome
+	// was to void. The key is the scope, a colon and the file's key.
+	Retracting map[string]string `json:"retracting"`
 	// Scopes maps a branch to its scope.
 	Scopes map[string]string `json:"scopes"`
 	// WasOffline reports that the last command did not reach a majority.
@@ -30,12 +33,13 @@ func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledg
 
 func (l Ledger) clone() Ledger {
 	l.Held, l.Releasing, l.Scopes = maps.Clone(l.Held), maps.Clone(l.Releasing), maps.Clone(l.Scopes)
+	l.Retracting = maps.Clone(l.Retracting)
 	return l
 }
 
 func (l Ledger) isEqual(other Ledger) bool {
 	isSameLock := func(left, right api.Lock) bool { return left.ID == right.ID && left.Path == right.Path }
-	return l.WasOffline == other.WasOffline && maps.Equal(l.Scopes, other.Scopes) &&
+	return l.WasOffline == other.WasOffline && maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
 		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.EqualFunc(l.Releasing, other.Releasing, isSameLock)
 }
 
@@ -48,7 +52,10 @@ type decodedLedger struct {
 // ReadLedger returns the ledger, which is empty in a new clone.
 func (s *Store) ReadLedger() (Ledger, error) {
 	path := s.getLedgerPath()
-	ledger := Ledger{Version: formatVersion, Held: map[string]api.Lock{}, Releasing: map[string]api.Lock{}, Scopes: map[string]string{}}
+	ledger := Ledger{
+		Version: formatVersion, Held: map[string]api.Lock{}, Releasing: map[string]api.Lock{},
+		Retracting: map[string]string{}, Scopes: map[string]string{},
+	}
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return ledger, nil
@@ -63,7 +70,7 @@ func (s *Store) ReadLedger() (Ledger, error) {
 	if ledger.Version > formatVersion {
 		return ledger, fmt.Errorf("%s: %w", path, errNewerFormat)
 	}
-	if err != nil || ledger.Held == nil || ledger.Releasing == nil || ledger.Scopes == nil {
+	if err != nil || ledger.Held == nil || ledger.Releasing == nil || ledger.Retracting == nil || ledger.Scopes == nil {
 		return ledger, fmt.Errorf("%s is corrupt; delete it, and repeat any unlock that was made offline", path)
 	}
 	s.lastLedger.Store(&decodedLedger{encoded, ledger.clone()})

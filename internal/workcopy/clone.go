@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"causal.example/causal/internal/gitcli"
@@ -31,9 +35,42 @@ func (c *Copy) SetSparseDirectories(ctx context.Context, directories []string) e
 	return c.Git.WithInput(input.String()).Run(ctx, "sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--stdin")
 }
 
-// CheckOutHead fills the working tree of a new clone.
+// IsCheckoutUnfinished reports a clone whose first checkout has not ended. Git
+// writes the index last, and until then takes every file for deleted.
+func (c *Copy) IsCheckoutUnfinished() bool {
+	_, err := os.Stat(filepath.Join(c.gitDirectory, "index"))
+	return !c.Head.IsZero() && errors.Is(err, fs.ErrNotExist)
+}
+
+// CheckOutHead fills the working tree of a clone whose checkout is unfinished. It
+// returns a *BlockedError if a file that an earlier attempt left has other content.
 func (c *Copy) CheckOutHead(ctx context.Context) error {
-	return c.withProgress().Run(ctx, "checkout", c.getProgressOption())
+	output, err := c.Git.Read(ctx, "ls-files", "--others", "-z")
+	if err != nil {
+		return err
+	}
+	paths := slices.DeleteFunc(gitcli.SplitFields(output), func(path string) bool {
+		info, err := os.Lstat(c.GetAbsolutePath(path))
+		return err == nil && (!info.Mode().IsRegular() || info.Size() == 0)
+	})
+	contents, err := c.HashFiles(ctx, paths)
+	if err != nil {
+		return err
+	}
+	var blockedPaths []string
+	for index, path := range paths {
+		committed, err := c.LookUpFile(c.Head, path)
+		if err != nil {
+			return err
+		}
+		if committed.Mode != 0 && committed.ID != contents[index] {
+			blockedPaths = append(blockedPaths, path)
+		}
+	}
+	if len(blockedPaths) > 0 {
+		return &BlockedError{Paths: blockedPaths}
+	}
+	return c.withProgress().Run(ctx, "checkout", "--force", c.getProgressOption())
 }
 
 // ListTopDirectories returns the directories at the root of HEAD.

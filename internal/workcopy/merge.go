@@ -27,8 +27,24 @@ func (c *Copy) MergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID
 	return tree, fields[1:], err
 }
 
+// CheckStartMerge returns a *BlockedError for the uncommitted changes that are in
+// the way of StartMerge: staged ones, and those to resolvedPaths. PrepareUpdate
+// misses a resolved path that keeps the content of HEAD.
+func (c *Copy) CheckStartMerge(ctx context.Context, resolvedPaths []string) error {
+	changes, err := c.ListChanges(ctx)
+	isResolved := MatchFiles(resolvedPaths)
+	blockedPaths := listChangedPaths(changes, func(change Change) bool {
+		return change.IsStaged || (!change.IsMissing && isResolved(change.Path))
+	})
+	if len(blockedPaths) > 0 {
+		return &BlockedError{Paths: blockedPaths}
+	}
+	return err
+}
+
 // StartMerge repeats draft, a merge whose first parent is HEAD, in the working
-// tree and leaves its conflicts to the user. resolvedPaths take draft's content.
+// tree and leaves its conflicts to the user. It overwrites resolvedPaths with
+// draft's content, so CheckStartMerge must have accepted them.
 func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths []string) error {
 	commit, err := c.ReadCommit(draft)
 	if err != nil {

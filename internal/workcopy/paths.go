@@ -27,7 +27,13 @@ const (
 	KindGlob
 )
 
-const globCharacters = "*?[{"
+const (
+	// wildcards make an absent path a glob. File names rarely have them, and never
+	// on Windows, whereas names such as "Crate[1]" are common.
+	wildcards = "*?"
+	// globCharacters are special within a glob.
+	globCharacters = wildcards + "[{"
+)
 
 // Selector is a command-line argument, resolved against the working copy.
 type Selector struct {
@@ -35,6 +41,10 @@ type Selector struct {
 	// is empty for the root itself.
 	Path string
 	Kind SelectorKind
+
+	// literalPrefix is the start of a glob's Path that is no pattern: empty or
+	// ending in "/".
+	literalPrefix string
 }
 
 // IsSingleFile reports whether the selector names exactly one path.
@@ -76,7 +86,7 @@ func (c *Copy) listCandidates(argument string) ([]candidate, error) {
 	readings := []candidate{{c.prefix + typed, strings.Count(c.prefix, "/")}}
 	if filepath.IsAbs(typed) {
 		readings = []candidate{{path: c.makeRelative(typed)}}
-	} else if c.prefix != "" && typed != "." && !strings.HasPrefix(typed, "./") && !strings.HasPrefix(typed, "..") {
+	} else if c.prefix != "" && !isExplicitlyRelative(typed) {
 		readings = append(readings, candidate{path: typed})
 	}
 	for index, reading := range readings {
@@ -91,6 +101,13 @@ func (c *Copy) listCandidates(argument string) ([]candidate, error) {
 		readings[index].path = cleaned
 	}
 	return readings, nil
+}
+
+// isExplicitlyRelative reports a path that can only start at the current
+// directory. Messages print "./" before a leading dash, so that does not count.
+func isExplicitlyRelative(typed string) bool {
+	first, rest, _ := strings.Cut(typed, "/")
+	return first == ".." || (first == "." && !strings.HasPrefix(rest, "-"))
 }
 
 // PathError reports an argument that names nothing inside the working copy.
@@ -121,10 +138,6 @@ func (c *Copy) makeRelative(absolutePath string) string {
 // resolveCandidate also returns a score, which is higher the more of the typed
 // components exist.
 func (c *Copy) resolveCandidate(reading candidate) (selector Selector, score int, err error) {
-	selector = Selector{Path: reading.path}
-	if strings.ContainsAny(reading.path, globCharacters) {
-		selector.Kind = KindGlob
-	}
 	for existing := reading.path; ; existing = getParent(existing) {
 		found, err := c.findExisting(existing)
 		switch {
@@ -135,11 +148,21 @@ func (c *Copy) resolveCandidate(reading candidate) (selector Selector, score int
 		case existing == reading.path:
 			return found, math.MaxInt, nil
 		case existing == "":
-			return selector, 0, nil
+			return newAbsentSelector("", reading.path), 0, nil
 		}
-		selector.Path = found.Path + reading.path[len(existing):]
+		selector = newAbsentSelector(found.Path+"/", reading.path[len(existing)+1:])
 		return selector, max(0, strings.Count(existing, "/")+1-reading.prefixDepth), nil
 	}
+}
+
+// newAbsentSelector returns the selector of a path that exists only as far as
+// existingPrefix, whose glob characters are therefore literal.
+func newAbsentSelector(existingPrefix, rest string) Selector {
+	if !strings.ContainsAny(rest, wildcards) {
+		return Selector{Path: existingPrefix + rest, Kind: KindAbsent}
+	}
+	literalDirectories, _ := path.Split(rest[:strings.IndexAny(rest, globCharacters)])
+	return Selector{Path: existingPrefix + rest, Kind: KindGlob, literalPrefix: existingPrefix + literalDirectories}
 }
 
 func getParent(filePath string) string {
@@ -201,20 +224,37 @@ func (c *Copy) findOnDisk(filePath string) Selector {
 type Matcher struct {
 	// keys has files and directories; a path matches if it or a parent is in it.
 	keys  map[filekey.Key]bool
-	globs []string
+	globs []glob
+}
+
+// glob is a KindGlob selector in the form of keys.
+type glob struct{ literalPrefix, pattern string }
+
+func (g glob) match(key string) bool {
+	rest, hasPrefix := strings.CutPrefix(key, g.literalPrefix)
+	return hasPrefix && doublestar.MatchUnvalidated(g.pattern, rest)
 }
 
 // NewMatcher returns a matcher for the union of selectors.
 func NewMatcher(selectors []Selector) Matcher {
 	matcher := Matcher{keys: make(map[filekey.Key]bool, len(selectors))}
 	for _, selector := range selectors {
-		key := filekey.FromPath(selector.Path)
-		matcher.keys[key] = true
+		matcher.keys[filekey.FromPath(selector.Path)] = true
 		if selector.Kind == KindGlob {
-			matcher.globs = append(matcher.globs, string(key))
+			pattern := selector.Path[len(selector.literalPrefix):]
+			matcher.globs = append(matcher.globs, glob{string(filekey.FromPath(selector.literalPrefix)), string(filekey.FromPath(pattern))})
 		}
 	}
 	return matcher
+}
+
+// MatchFiles returns a function that tests for one of paths, in any letter case.
+func MatchFiles(paths []string) func(filePath string) bool {
+	selectors := make([]Selector, len(paths))
+	for index, filePath := range paths {
+		selectors[index] = Selector{Path: filePath, Kind: KindFile}
+	}
+	return NewMatcher(selectors).Match
 }
 
 // Match reports whether a selector matches filePath or one of its directories.
@@ -227,7 +267,7 @@ func (m Matcher) Match(filePath string) bool {
 			return false
 		}
 		for _, glob := range m.globs {
-			if isMatch, _ := doublestar.Match(glob, key); isMatch {
+			if glob.match(key) {
 				return true
 			}
 		}
@@ -241,8 +281,7 @@ func (c *Copy) ExpandSelector(commit oid.ID, selector Selector, visit func(File)
 		return c.WalkFiles(commit, selector.Path, visit)
 	}
 	matcher := NewMatcher([]Selector{selector})
-	directory := getParent(selector.Path[:strings.IndexAny(selector.Path, globCharacters)])
-	return c.WalkFiles(commit, directory, func(file File) error {
+	return c.WalkFiles(commit, getParent(selector.literalPrefix), func(file File) error {
 		if matcher.Match(file.Path) {
 			return visit(file)
 		}

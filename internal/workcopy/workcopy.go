@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -119,6 +120,27 @@ func (c *Copy) GetOperationInProgress() string {
 // GetAbsolutePath converts a path in the repository to one on disk.
 func (c *Copy) GetAbsolutePath(path string) string {
 	return filepath.Join(c.Root, filepath.FromSlash(path))
+}
+
+// GetRelativePath converts a path in the repository to one that starts at the
+// directory that Open was given.
+func (c *Copy) GetRelativePath(path string) string {
+	return strings.Repeat("../", strings.Count(c.prefix, "/")) + path
+}
+
+// OpenWorktree returns the clone's working tree that is on branch, or nil
+// if there is none. The caller must close it.
+func (c *Copy) OpenWorktree(ctx context.Context, branch string) (*Copy, error) {
+	output, err := c.Git.Read(ctx, "worktree", "list", "--porcelain", "-z")
+	for record := range strings.SplitSeq(output, "\x00\x00") {
+		fields := strings.Split(record, "\x00")
+		directory := strings.TrimPrefix(fields[0], "worktree ")
+		// Git also lists a working tree that was deleted, or whose disk is absent.
+		if _, statError := os.Stat(directory); statError == nil && slices.Contains(fields, "branch refs/heads/"+branch) {
+			return Open(ctx, directory)
+		}
+	}
+	return nil, err
 }
 
 // readID runs a git command that prints one object id. Exit code 1, which such

@@ -22,6 +22,10 @@ type Change struct {
 	IsStaged bool
 	// IsMissing reports a tracked file that is not on disk, with nothing staged.
 	IsMissing bool
+
+	// isUnstaged reports a file that differs from the index.
+	isUnstaged bool
+	isUnmerged bool
 }
 
 // ListChanges returns the uncommitted changes, including untracked files.
@@ -30,7 +34,11 @@ func (c *Copy) ListChanges(ctx context.Context) ([]Change, error) {
 	var changes []Change
 	for _, record := range gitcli.SplitFields(output) {
 		// A record is "XY path": X is the state of the index and Y that of the file.
-		changes = append(changes, Change{Path: record[3:], IsStaged: record[0] != ' ' && record[0] != '?', IsMissing: record[:2] == " D"})
+		state := record[:2]
+		changes = append(changes, Change{
+			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D",
+			isUnstaged: state[1] != ' ', isUnmerged: strings.Contains(state, "U") || state == "AA" || state == "DD",
+		})
 	}
 	return changes, err
 }
@@ -54,27 +62,46 @@ func (c *Copy) HashWorkingFile(ctx context.Context, path string) (oid.ID, error)
 	return readID(ctx, c.Git, "hash-object", "--", path)
 }
 
+func listChangedPaths(changes []Change, isSelected func(Change) bool) []string {
+	var paths []string
+	for _, change := range changes {
+		if isSelected(change) {
+			paths = append(paths, change.Path)
+		}
+	}
+	return paths
+}
+
 func (c *Copy) stageFiles(ctx context.Context, paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
 	return c.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "update-index", "--add", "--remove", "--replace", "-z", "--stdin")
 }
 
-// CommitFiles commits the changes that isSelected accepts, if there are any.
-// options are further options of "git commit".
+// UnmergedError reports conflicts that are not marked as resolved, such as those
+// that "git stash pop" leaves.
+type UnmergedError struct{ Paths []string }
+
+// Error lists the paths.
+func (e *UnmergedError) Error() string {
+	return "unresolved conflicts in " + strings.Join(e.Paths, ", ")
+}
+
+// CommitFiles commits the changes that isSelected accepts, if there are any, or
+// returns an *UnmergedError. options are further options of "git commit".
 func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(path string) bool, options ...string) error {
 	changes, err := c.ListChanges(ctx)
 	if err != nil {
 		return err
 	}
-	var paths []string
-	for _, change := range changes {
-		// Git lists a nested repository as a directory, and it is never added.
-		if isSelected(change.Path) && !strings.HasSuffix(change.Path, "/") {
-			paths = append(paths, change.Path)
-		}
+	if unmerged := listChangedPaths(changes, func(change Change) bool { return change.isUnmerged }); len(unmerged) > 0 {
+		return &UnmergedError{Paths: unmerged}
 	}
-	if len(paths) == 0 {
-		return nil
-	}
+	// Git lists a nested repository as a directory, and it is never added.
+	paths := listChangedPaths(changes, func(change Change) bool {
+		return change.isUnstaged && isSelected(change.Path) && !strings.HasSuffix(change.Path, "/")
+	})
 	if err := c.stageFiles(ctx, paths); err != nil {
 		return err
 	}

@@ -112,3 +112,33 @@ func TestKilledSyncResumes(t *testing.T) {
 		return wasKilled
 	})
 }
+
+func TestCloneResumesAFailedCheckout(t *testing.T) {
+	for _, directoryOption := range []string{"--all", "--dir=Maps"} {
+		t.Run(directoryOption, func(t *testing.T) {
+			studio := newStudio(t)
+			alice := artist{studio.cluster.NewUserShell("alice"), t}
+			cloneArguments := []string{"clone", studio.GetURL("a"), "game", directoryOption}
+			// A required filter fails the checkout halfway.
+			attributesPath := filepath.Join(alice.Home, ".config/git/attributes")
+			alice.WriteFile(attributesPath, "readme.txt filter=broken\n")
+			alice.RunGit("config", "--global", "filter.broken.required", "true")
+			alice.RunGit("config", "--global", "filter.broken.smudge", "false")
+			alice.expectRefusal(exitFailure, cloneArguments...)
+			alice.Run("rm", attributesPath)
+			game := alice.enter("game")
+			game.RunGit("status")
+			require.Contains(t, game.expectRefusal(exitUsage, "submit", "-m", "Delete everything"), "git causal clone")
+
+			game.WriteFile(notes, "edited")
+			require.Contains(t, alice.expectRefusal(exitLocalEdits, cloneArguments...), notes)
+			game.expectFile(notes, "edited")
+			game.Run("rm", notes)
+			alice.runCausal(cloneArguments...)
+
+			game.expectFile(harbor, "harbor v0")
+			game.expectChanges()
+			alice.expectRefusal(exitUsage, cloneArguments...)
+		})
+	}
+}

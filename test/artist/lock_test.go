@@ -258,3 +258,17 @@ func TestUnlockRefusesWhileEditsAreUnpushed(t *testing.T) {
 	studio.expectLocks()
 	studio.expectPushed("work", harbor, "harbor v1")
 }
+
+func TestUnlockRefusesWhileAnotherWorktreeHasEdits(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	lighting := alice.enter(t.TempDir())
+	alice.RunGit("worktree", "add", "-b", "lighting", lighting.Directory, "main")
+	lighting.runCausal("lock", harbor)
+	lighting.WriteFile(harbor, "harbor v1")
+
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "unlock", "--all"))
+
+	studio.expectPushed("lighting", harbor, "harbor v1")
+	studio.expectLocks()
+}

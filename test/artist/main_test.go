@@ -22,13 +22,15 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 
 // Exit codes, as docs/artists.md lists them.
 const (
-	exitUsage      = 2
-	exitHeld       = 3
-	exitBehind     = 4
-	exitRefused    = 5
-	exitLocalEdits = 6
-	exitOffline    = 7
-	exitDenied     = 9
+	exitFailure        = 1
+	exitUsage          = 2
+	exitHeld           = 3
+	exitBehind         = 4
+	exitRefused        = 5
+	exitLocalEdits     = 6
+	exitOffline        = 7
+	exitOutcomeUnknown = 8
+	exitDenied         = 9
 )
 
 const (

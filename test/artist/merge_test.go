@@ -245,3 +245,24 @@ func TestUnpushedRevertIsAnEditAndIsNeverDropped(t *testing.T) {
 	studio.expectPushed("main", harbor, "harbor v2")
 	studio.expectPushed("main", docks, "docks v1")
 }
+
+func TestMergeWithTextConflictsKeepsUncommittedEdits(t *testing.T) {
+	studio := newStudio(t)
+	divergeWithLaterEdit(studio)
+	carol := artist{studio.Clone("carol", "c", "--branch", "props"), t}
+	carol.WriteFile(notes, "props\n")
+	carol.runCausal("submit", "-m", "Change the notes")
+	carol.runCausal("lock", harbor, docks)
+	carol.WriteFile(docks, "unrelated")
+	// The merge keeps this branch's version of harbor, so only its conflict touches the file.
+	carol.WriteFile(harbor, "harbor v3")
+
+	refusal := carol.expectRefusal(exitLocalEdits, "merge", "main")
+	carol.expectFile(harbor, "harbor v3")
+	conflict := carol.RunExpectingFailure("text files have conflicts", "sh", "-c", listCures(refusal)[0])
+	carol.WriteFile(notes, "resolved\n")
+	carol.enter("Maps").runCure(conflict)
+
+	studio.expectPushed("props", harbor, "harbor v3")
+	carol.expectChanges(" M " + docks)
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -88,4 +89,69 @@ func TestSubmitCreatesTheFirstBranchOfARepository(t *testing.T) {
 	admin.expectStatus(notes + " mergeable edit push")
 	admin.runCausal("submit", "-m", "Start")
 	studio.expectPushed("main", notes, "first")
+}
+
+func TestSubmitRefusesAMistypedPath(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.WriteFile(notes, "new\n")
+	alice.WriteFile("Maps/readme.txt", "new\n")
+
+	require.Contains(t, alice.expectRefusal(exitUsage, "submit", "-m", "Edit", notes, "Maps/raedme.txt"), "Maps/raedme.txt")
+	alice.expectChanges(" M Maps/readme.txt", " M "+notes)
+}
+
+func TestSubmitUntracksAnIgnoredFile(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.WriteFile(".gitignore", notes+"\n")
+	alice.RunGit("rm", "--cached", notes)
+
+	alice.runCausal("submit", "-m", "Stop tracking the notes")
+
+	require.Empty(t, alice.RunGit("ls-tree", "origin/main", notes))
+	alice.expectFile(notes, seededNotes)
+}
+
+func TestSubmitRefusesUnresolvedConflicts(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.WriteFile(notes, "stashed\n")
+	alice.RunGit("stash")
+	alice.CommitFile(notes, "committed\n")
+	alice.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+
+	refusal := alice.expectRefusal(exitLocalEdits, "submit", "-m", "Edit")
+	alice.WriteFile(notes, "resolved\n")
+	alice.runCure(refusal)
+	alice.runCausal("submit", "-m", "Edit")
+
+	studio.expectPushed("main", notes, "resolved\n")
+}
+
+func TestSubmitWithTheReadRoleIsDenied(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	require.NoError(t, studio.NewClient("admin", "a").SetRole(t.Context(), "alice", api.RoleRead))
+
+	alice.WriteFile(notes, "new\n")
+	alice.expectRefusal(exitDenied, "submit", "-m", "Edit")
+	alice.WriteFile("Maps/New.umap", "new")
+	alice.expectRefusal(exitDenied, "submit", "-m", "Add a map")
+}
+
+func TestSubmitAddsAFileOutsideASparseCheckout(t *testing.T) {
+	studio := newStudio(t)
+	alice := artist{studio.cluster.NewUserShell("alice"), t}
+	alice.runCausal("clone", studio.GetURL("a"), ".", "--dir", "Maps")
+	alice.WriteFile("Props/Barrel.uasset", "barrel")
+	alice.WriteFile("Props/Rope.uasset", "rope")
+	alice.RunGit("add", "--sparse", "Props/Rope.uasset")
+
+	alice.runCausal("submit", "-m", "Add a barrel", "Props/Barrel.uasset")
+	alice.runCausal("submit", "-m", "Add a rope")
+
+	studio.expectPushed("main", "Props/Barrel.uasset", "barrel")
+	studio.expectPushed("main", "Props/Rope.uasset", "rope")
+	studio.expectPushed("main", crate, "crate v0")
 }
