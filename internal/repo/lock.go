@@ -37,9 +37,8 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 	return reply, err
 }
 
-// requireLockable adds what all grants on the branch depend on to the read set.
+// requireLockable adds what all grants in the scope depend on to the read set.
 func (w *workingCopy) requireLockable() error {
-	w.keys.Branch(state.BranchPrefix + w.branch).Require(w.txn)
 	if scope := w.requireScope(w.scope); scope.IsArchived {
 		return explain.RefuseArchivedScope(w.scope)
 	}

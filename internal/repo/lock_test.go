@@ -139,6 +139,21 @@ func TestQueueGivesTurnsInOrderAndSkipsAWaiterWhoDisconnects(t *testing.T) {
 	lockPaths(t, carol, harborMap)
 }
 
+func TestLockAtALaggingReplicaDoesNotOvertakeAWaiter(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.NewClient("alice", leader), repository.NewClient("bob", follower)
+	lockPaths(t, bob, castleMap) // The follower is current, so it evaluates the next request without a barrier.
+	delayLink(cluster, leader, follower)
+
+	reply, err := alice.WaitInQueue(t.Context(), api.QueueRequest{Branch: "main", Paths: []string{harborMap}})
+	require.NoError(t, err)
+	require.True(t, reply.IsTurn)
+	_, err = bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{harborMap}})
+	testcluster.RequireCode(t, err, api.CodeQueued)
+}
+
 func TestTurnThatComesFromALapsedEntryIsGranted(t *testing.T) {
 	t.Parallel()
 	repository, _ := seedRepository(testcluster.GetShared(t))

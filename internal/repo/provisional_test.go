@@ -28,6 +28,20 @@ func startPartitionableCluster(t *testing.T) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
 }
 
+func startClusterWithFollower(t *testing.T) (cluster *testcluster.Cluster, leader, follower string) {
+	t.Helper()
+	cluster = startPartitionableCluster(t)
+	if leader = cluster.WaitForLeader("a"); leader == "c" {
+		return cluster, leader, "b"
+	}
+	return cluster, leader, "c"
+}
+
+// delayLink makes the receiver's state lag.
+func delayLink(cluster *testcluster.Cluster, sender, receiver string) {
+	cluster.GetLink(sender, receiver).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
+}
+
 func cutOffReplicaC(cluster *testcluster.Cluster) {
 	cluster.Partition("c")
 	cluster.WaitForQuorumLoss("c")
@@ -168,12 +182,8 @@ func TestProvisionalPushThatCannotBeReplayedIsKeptAndItsAuthorIsTold(t *testing.
 // majority commits a push that the follower also journals.
 func TestPushInDoubtLandsOnce(t *testing.T) {
 	t.Parallel()
-	cluster := startPartitionableCluster(t)
+	cluster, leader, follower := startClusterWithFollower(t)
 	repository, _ := seedRepository(cluster)
-	leader, follower := cluster.WaitForLeader("a"), "c"
-	if leader == follower {
-		follower = "b"
-	}
 	clone, witness := repository.Clone("carol", follower), repository.Clone("alice", leader)
 	commit := clone.CommitFile(script, "in doubt\n")
 	// The hook runs after the advertisement and holds the push until the cut.

@@ -3,10 +3,8 @@ package repo_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -52,19 +50,15 @@ func TestEditReachableFromATagIsStillCheckedOnABranch(t *testing.T) {
 
 func TestNewBranchAtALaggingReplicaInheritsTheScopeOfItsForkPoint(t *testing.T) {
 	t.Parallel()
-	cluster := startPartitionableCluster(t)
+	cluster, leader, follower := startClusterWithFollower(t)
 	repository, _ := seedRepository(cluster)
-	leader, follower := cluster.WaitForLeader("a"), "c"
-	if leader == follower {
-		follower = "b"
-	}
 	clone := repository.Clone("alice", follower)
 	clone.CommitFile(script, "release\n")
 	clone.CommitFile(script, "fix\n")
 	// The hook creates the scope after the advertisement, so the follower has not applied it when the pack arrives.
 	clone.WriteFile(".git/hooks/pre-push", "#!/bin/sh\ngit push --no-verify -o scope=release "+repository.GetURL(leader)+" HEAD^:refs/heads/release\n")
 	clone.Run("chmod", "+x", ".git/hooks/pre-push")
-	cluster.GetLink(leader, follower).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
+	delayLink(cluster, leader, follower)
 	clone.RunGit("push", "origin", "HEAD:refs/heads/fix")
 
 	var branch api.Branch

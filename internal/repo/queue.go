@@ -89,14 +89,14 @@ func (s *session) joinQueue(id state.FileID, now time.Time) {
 	id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
 }
 
-// leaveQueue removes the caller's entry and any that have lapsed.
+// leaveQueue removes the caller's entry and any that have lapsed. It adds the queue to the read
+// set even if it writes nothing, so that a grant cannot overtake a waiter whom its view lacks.
 func (s *session) leaveQueue(id state.FileID, now time.Time) {
-	queue, _ := id.Queue().Get(s.reader)
+	queue, _ := id.Queue().Get(s.txn)
 	waiters := slices.DeleteFunc(s.listLiveWaiters(id, now), s.isCaller)
 	if len(waiters) == len(queue.Waiters) {
 		return
 	}
-	id.Queue().Require(s.txn)
 	if len(waiters) == 0 {
 		id.Queue().Delete(s.txn)
 	} else {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/netem"
 	"causal.example/causal/internal/testcluster"
 )
 
@@ -161,7 +160,7 @@ func TestSubmitCannotMoveAFileBackPastACarryInItsBatch(t *testing.T) {
 	// The first submit is in flight while the other two form a batch. Any other order must be right too.
 	for _, other := range cluster.Replicas {
 		if other.Name != leader {
-			cluster.GetLink(leader, other.Name).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
+			delayLink(cluster, leader, other.Name)
 		}
 	}
 	var submits sync.WaitGroup

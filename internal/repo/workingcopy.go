@@ -36,8 +36,13 @@ func getBranchRef(name string) string {
 	return state.BranchPrefix + state.GetBranchName(name)
 }
 
+// findBranch adds the branch to the read set of a write, since a re-created branch may be in another scope.
 func (s *session) findBranch(refName string) (state.Branch, error) {
-	branch, exists := s.keys.Branch(refName).Get(s.reader)
+	key := s.keys.Branch(refName)
+	if s.txn != nil {
+		key.Require(s.txn)
+	}
+	branch, exists := key.Get(s.reader)
 	if !exists {
 		return branch, explain.RefuseUnknownBranch(state.GetBranchName(refName))
 	}
