@@ -213,6 +213,15 @@ func commitFiles(repository *Repository, parent oid.ID, pathsAndContents ...stri
 	return commit
 }
 
+// commitWideDirectory returns a root commit with fileCount distinct files in one directory.
+func commitWideDirectory(repository *Repository, fileCount int) oid.ID {
+	var files []string
+	for index := range fileCount {
+		files = append(files, fmt.Sprintf("wide/%05d.uasset", index), fmt.Sprint(index))
+	}
+	return commitFiles(repository, oid.Zero, files...)
+}
+
 func listFiles(t testing.TB, reader *Reader, commit oid.ID) (files []File) {
 	mustSucceed(reader.WalkFiles(t.Context(), commit, "", func(file File) error {
 		files = append(files, file)

@@ -97,14 +97,10 @@ func TestConcurrentCommitsSurviveFlushRepackAndPrune(t *testing.T) {
 func TestFlushStoresVersionsOfWideTreeAsDeltas(t *testing.T) {
 	t.Parallel()
 	repository := newTestRepository(t)
-	var files []string
-	for index := range 2000 {
-		files = append(files, fmt.Sprintf("wide/%05d.uasset", index), fmt.Sprint(index))
-	}
-	root := commitFiles(repository, oid.Zero, files...)
+	root := commitWideDirectory(repository, 2000)
 	mustSucceed(repository.Flush())
 	for branch := range 50 {
-		commitFiles(repository, root, files[2*branch], "edited")
+		commitFiles(repository, root, fmt.Sprintf("wide/%05d.uasset", branch), "edited")
 	}
 	checkWithGit(t, repository)
 	const treeIDBytes = 2000 * oid.Size

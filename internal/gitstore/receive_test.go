@@ -333,11 +333,7 @@ func TestEditTreeReportsPathConflicts(t *testing.T) {
 func TestThinPackOfOneEditIsSmallAndHonorsItsLimit(t *testing.T) {
 	t.Parallel()
 	repository := newTestRepository(t)
-	var files []string
-	for index := range 5000 {
-		files = append(files, fmt.Sprintf("wide/%05d.uasset", index), fmt.Sprint(index))
-	}
-	root := commitFiles(repository, oid.Zero, files...)
+	root := commitWideDirectory(repository, 5000)
 	edit := commitFiles(repository, root, "wide/02500.uasset", "edited")
 	data := must(repository.BuildThinPack(t.Context(), []oid.ID{edit}, 500))
 	for commit, limit := range map[oid.ID]int{edit: len(data) - 1, root: 50_000} {
