@@ -77,6 +77,47 @@ replica's Git work: receive, diff, lookup, classification, thin pack and commit 
 Width is the one dimension that a push and a cold lookup cannot escape: Git's format makes them hash, or inflate, the
 whole tree. Overlays cost a second cache lookup, which shows in the base's stale lookups.
 
+## Comparison with the sources of Git and Git LFS
+
+The code was read against Git at `b8df996a24` (`fsck.c`, `tag.c`, `urlmatch.c`, `submodule-config.c`, `patch-delta.c`, the entry
+header parser, `attr.c`, `wildmatch.c`, `send-pack.c`, the request handling of `receive-pack.c` and `remote-curl.c`, and the
+protocol documents) and Git LFS at `70ab27b7` (the API documents, the reply schemas, `pointer.go` and the basic adapters).
+
+| Mismatch | Effect | Fix |
+|---|---|---|
+| A delta below 4 bytes, an entry size padded to 10 bytes, a zlib stream with an empty preset dictionary | Go decodes them and Git does not. Large packs are stored as they arrive, so one such entry would fail every `git` process that reads it. | `pack.Scan` refuses them |
+| A tag below 64 bytes | It passes `fsck.c`, but `tag.c` does not parse it | Refused |
+| HTTP and FTP submodule URLs were not normalized | The repository failed `git fsck` of Git 2.56 | Refused as `url_normalize` does |
+| A name that NTFS reads as both `.gitattributes` and `.gitmodules` | Only one of the two checks ran | Roles are a set |
+| A malformed extension line in a pointer | git-lfs uploads nothing for such a file, and the server demanded its object | Parsed as git-lfs does |
+| An unknown `service` | 422, where the protocol requires 403 | 403 |
+
+Stock clients write none of the first two rows. On 30,000 random URLs, ours accepted none that `git fsck` 2.39.5 or 2.56.0
+refuses. It refused 261 more, all `http::file:` URLs or URLs with `%0a`.
+
+A stricter rule has a trap: peers' packs and backups pass through the same receive code, so history that was accepted
+earlier could no longer reach a new replica. `ReceiveAccepted` therefore skips the rules for `.gitmodules` and `.gitattributes`.
+
+Both Git versions then cloned in 16 modes (shallow, filtered, single-branch, mirror, by tag, by reference) over protocols 0, 1
+and 2, and fetched, deepened, pushed and ran `git fsck --strict` in each clone, without a failure. A first run failed in a
+few clones with vanished pack files and a changed `shallow` file; that ended when the client's background maintenance was off.
+
+Differences that remain: unknown capabilities are ignored, as `receive-pack.c` ignores them; a batch whose objects are all
+invalid gets per-object errors, which the conformance suite expects; `**\/` in an attributes pattern does not span directories.
+
+### Refs that differ only in letter case or Unicode form
+
+Windows and macOS store `Props/a` and `props/b` in one directory, so a new ref may not add a second spelling of a path.
+
+| Option | Verdict |
+|---|---|
+| A stored index by folded name | Constant time, but existing data lacks it, so it needs a migration |
+| One marker per directory, which every creation in it reads and writes | Concurrent creations below `feature/` would retry each other, a round trip each |
+| One scan of the resident refs per push that creates refs, and two markers per path | Chosen. Only a push that creates a path conflicts with those that use it |
+
+`BenchmarkRefCreationAmong12000Branches` took 6.8 ms on a machine with a load average of 77, mostly in the scan itself.
+Updates and deletions do not scan. An import keeps its source's clashes and reports them, as it does for paths.
+
 ## Wrong guesses
 
 - Building an index looked like a quarter of a cache miss, and hashing faster changed nothing: overlays had already
