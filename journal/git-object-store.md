@@ -80,8 +80,8 @@ whole tree. Overlays cost a second cache lookup, which shows in the base's stale
 ## Comparison with the sources of Git and Git LFS
 
 The code was read against Git at `b8df996a24` (`fsck.c`, `tag.c`, `urlmatch.c`, `submodule-config.c`, `patch-delta.c`, the entry
-header parser, `attr.c`, `wildmatch.c`, `send-pack.c`, the request handling of `receive-pack.c` and `remote-curl.c`, and the
-protocol documents) and Git LFS at `70ab27b7` (the API documents, the reply schemas, `pointer.go` and the basic adapters).
+header parsers, `attr.c`, `wildmatch.c`, `send-pack.c`, the request handling of `receive-pack.c` and `remote-curl.c`, and the
+pack and protocol documents) and Git LFS at `70ab27b7` (the API documents, the reply schemas, `pointer.go` and the basic adapters).
 
 | Mismatch | Effect | Fix |
 |---|---|---|

@@ -124,7 +124,7 @@ func TestReceiveAgreesWithGitOnUnusualEncodings(t *testing.T) {
 				return
 			}
 			expectRefusal(t, repository, bytes.NewReader(test.data), ErrInvalid, test.expectedText)
-			// index-pack reads a padded size with a parser of its own, so the pack is read back too.
+			// index-pack of Git 2.39 accepts any padded size, so the pack is read back too.
 			reference := newGitDirectory(t)
 			_, indexErr := reference.try(string(test.data), "index-pack", "--stdin")
 			_, readErr := reference.try("", "cat-file", "blob", computeID(newBlob("")).String())
@@ -142,7 +142,7 @@ func TestAcceptedHistoryIsReceivedAgainUnderStricterRules(t *testing.T) {
 	data := buildTestPack(modules, newTree(object.ModeFile, computeID(modules), ".gitmodules"))
 	expectRefusal(t, repository, bytes.NewReader(data), ErrInvalid, "unsafe url")
 	mustSucceed(must(repository.ReceiveAccepted(t.Context(), bytes.NewReader(data))).Commit())
-	expectPresence(t, repository, []oid.ID{computeID(modules)}, true)
+	expectEqual(t, "content", must(repository.ReadBlob(computeID(modules))), modules.Data)
 }
 
 func TestReceiveRefusesEveryTruncationAndBitFlip(t *testing.T) {
