@@ -34,6 +34,15 @@ else to store an upload, so it refused late. The options were weighed by reasoni
 The limits are in [docs/storage.md](../docs/storage.md#s3), and the tests check them on a virtual clock. The cost is one more small
 `GET` per second while lookups miss, and that a bucket which needs over 1.5 s for that `GET` counts as down for new operations.
 
+## The key of a removed replica
+
+The manual says that a removal ends a key's access. That held for objects, entries and votes. But pings were believed from any
+certificate, and one with a false member table or write count could admit its sender again or make every member erase its log.
+
+Believing only current members would fail a replica that was away while members were added, and the old disk of a sole voter. So the table
+now lists the removed names, in a new field that older tables simply lack, and only those are disbelieved. The cost: a replica that missed
+the return of a removed name must hear of it from another member. Names that were removed before the field existed are not listed.
+
 ## What agreed
 
 | Source | Checked |

@@ -96,6 +96,10 @@ func (c *Core) checkEnvelope(senderName string, envelope *wire.Envelope) bool {
 		}
 		return false
 	}
+	if isRemoved(c.knownTable, senderName) {
+		// Its key may be in other hands by now, and a mark can make a replica erase its log.
+		return envelope.GetPing() != nil
+	}
 	c.recordMark(envelope.Recipient)
 	if c.isSenderDiskCurrent(envelope) {
 		c.recordMark(envelope.Sender)

@@ -128,7 +128,7 @@ func (c *Core) changeTable(table *wire.MemberTable, change *wire.MemberChange) (
 		return next, addMember(next, change.Member)
 	}
 	name := change.Member.GetName()
-	next.Members = slices.DeleteFunc(next.Members, func(member *wire.MemberRecord) bool { return member.Name == name })
+	removeMember(next, name)
 	voterIDs := getVoterIDs(next)
 	reachableCount := 0
 	for _, memberID := range voterIDs {

@@ -163,9 +163,13 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 }
 
 func (c *Core) receivePing(senderName string, sender *wire.DiskMark, ping *wire.Ping) {
-	c.learnTable(ping.Table)
-	for _, mark := range ping.Marks {
-		c.recordMark(mark)
+	// A removed replica is only answered, so that it learns of its removal or of its return. A sender
+	// that no known table has listed is believed, since it may have been added meanwhile.
+	if !isRemoved(c.knownTable, senderName) {
+		c.learnTable(ping.Table)
+		for _, mark := range ping.Marks {
+			c.recordMark(mark)
+		}
 	}
 	peer := c.getOrAddPeer(senderName)
 	if findMemberByName(c.knownTable, senderName) == nil && ping.Address != "" {

@@ -52,6 +52,12 @@ func findMemberByID(table *wire.MemberTable, memberID uint64) *wire.MemberRecord
 
 func isVoter(member *wire.MemberRecord) bool { return member.IsActive && !member.IsReader }
 
+// isRemoved reports whether name was a member once and is none now.
+func isRemoved(table *wire.MemberTable, name string) bool {
+	_, wasRemoved := slices.BinarySearch(table.GetRemovedNames(), name)
+	return wasRemoved && findMemberByName(table, name) == nil
+}
+
 // getVoterIDs returns the voters of the Raft configuration.
 func getVoterIDs(table *wire.MemberTable) []uint64 {
 	voterIDs := slices.Clone(table.GetRetiredVoterIds())
@@ -151,6 +157,14 @@ func addMember(table *wire.MemberTable, member *wire.MemberRecord) error {
 	table.Members = append(table.Members, &wire.MemberRecord{Name: member.GetName(), Address: member.GetAddress(), IsReader: member.GetIsReader()})
 	slices.SortFunc(table.Members, func(a, b *wire.MemberRecord) int { return cmp.Compare(a.Name, b.Name) })
 	return nil
+}
+
+// removeMember removes the member called name from table, and records the name.
+func removeMember(table *wire.MemberTable, name string) {
+	table.Members = slices.DeleteFunc(table.Members, func(member *wire.MemberRecord) bool { return member.Name == name })
+	if index, isListed := slices.BinarySearch(table.RemovedNames, name); !isListed {
+		table.RemovedNames = slices.Insert(table.RemovedNames, index, name)
+	}
 }
 
 // BuildFirstRecord returns the first log record of a new cluster of members, for the voter called

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"causal.example/causal/internal/consensus/core"
+	"causal.example/causal/internal/consensus/wire"
 )
 
 // These scenarios need faults in an order that random seeds rarely produce.
@@ -106,6 +109,40 @@ func TestRemovedVoterStaysUntilTheOthersHaveStoredItsRemoval(t *testing.T) {
 			t.Errorf("%d voters: %v", len(names), err)
 		}
 	}
+}
+
+// The certificate of a removed replica stays valid. A member table or a mark from it could make a
+// member erase its log, or admit the sender again.
+func TestRemovedReplicaIsNotBelievedUntilItIsAddedAgain(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, false, func(w *world) {
+		a, c := w.replicas[0], w.replicas[2]
+		w.requireSuccess("the removal", func(onReply func(error)) {
+			a.process.handleInput(func() { a.process.core.RemoveMember("c", func(_ uint64, err error) { onReply(err) }) })
+		})
+		w.waitUntilReady(w.replicas[:2])
+		w.runFor(time.Second)
+		original, table := a.process, a.process.core.GetKnownTable()
+		falseTable := proto.CloneOf(table)
+		falseTable.Index, falseTable.Members[0].Name, falseTable.Members[0].Id = table.Index+1, "c", 1
+		falseMark := &wire.DiskMark{MemberId: table.Members[0].Id, Incarnation: 1, WriteCount: 1 << 40}
+		for _, envelope := range []*wire.Envelope{
+			{Body: &wire.Envelope_Ping{Ping: &wire.Ping{Table: falseTable}}},
+			{Body: &wire.Envelope_Ping{Ping: &wire.Ping{Marks: []*wire.DiskMark{falseMark}}}},
+			{Body: &wire.Envelope_Ping{Ping: &wire.Ping{}}, Recipient: falseMark},
+		} {
+			envelope.Sender = &wire.DiskMark{MemberId: 1, Incarnation: 1}
+			original.handleInput(func() { original.core.Receive("c", envelope) })
+			w.runFor(time.Second)
+			if a.process != original || original.core.GetKnownTable() != table {
+				failRun("a believed the envelope %v", envelope)
+			}
+		}
+		original.handleInput(func() {
+			original.core.AddMember(c.getMember(core.RoleVoter), func(_ uint64, err error) { requireNoError(err) })
+		})
+		w.waitUntilReady(w.replicas)
+	})
 }
 
 // Replica c falls behind by more than the retained log, because the leader cannot reach it. Replica b can,

@@ -114,7 +114,9 @@ type MemberTable struct {
 	// long as their removal would shrink the quorum below a majority of the configured voters.
 	RetiredVoterIds []uint64 `protobuf:"fixed64,5,rep,packed,name=retired_voter_ids,json=retiredVoterIds,proto3" json:"retired_voter_ids,omitempty"`
 	// True from bootstrap until the quorum is a majority of the configured voters.
-	IsForming     bool `protobuf:"varint,6,opt,name=is_forming,json=isForming,proto3" json:"is_forming,omitempty"`
+	IsForming bool `protobuf:"varint,6,opt,name=is_forming,json=isForming,proto3" json:"is_forming,omitempty"`
+	// The names that were ever removed, sorted. Their certificates stay valid. A name may be a member again.
+	RemovedNames  []string `protobuf:"bytes,7,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *MemberTable) GetIsForming() bool {
 		return x.IsForming
 	}
 	return false
+}
+
+func (x *MemberTable) GetRemovedNames() []string {
+	if x != nil {
+		return x.RemovedNames
+	}
+	return nil
 }
 
 // LogBase describes the entry that precedes the first entry of a log.
@@ -1326,7 +1335,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_reader\x18\x03 \x01(\bR\bisReader\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tis_active\x18\x05 \x01(\bR\bisActive\"\xdb\x01\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\"\x80\x02\n" +
 	"\vMemberTable\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -1335,7 +1344,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x1e.causal.consensus.MemberRecordR\amembers\x12*\n" +
 	"\x11retired_voter_ids\x18\x05 \x03(\x06R\x0fretiredVoterIds\x12\x1d\n" +
 	"\n" +
-	"is_forming\x18\x06 \x01(\bR\tisForming\"h\n" +
+	"is_forming\x18\x06 \x01(\bR\tisForming\x12#\n" +
+	"\rremoved_names\x18\a \x03(\tR\fremovedNames\"h\n" +
 	"\aLogBase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
