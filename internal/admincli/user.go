@@ -78,7 +78,10 @@ func newUserAddCommand(remote *connection) *cobra.Command {
 			if _, err := server.CreateUser(command.Context(), api.CreateUserRequest{Name: arguments[0], IsAdmin: isAdmin}); err != nil {
 				return err
 			}
-			return options.createToken(command, server, arguments)
+			if err := options.createToken(command, server, arguments); err != nil {
+				return fmt.Errorf("the user exists now, but their token needs \"causald user token create %s\": %w", arguments[0], err)
+			}
+			return nil
 		})
 	options.addFlags(command)
 	command.Flags().BoolVar(&isAdmin, "admin", false, "make the user a cluster admin")

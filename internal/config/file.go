@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"causal.example/causal/internal/durable"
 )
 
 // FileName is the conventional name of a configuration file.
@@ -56,7 +59,7 @@ func parse(input io.Reader) (*Config, error) {
 		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileBytes)
 	}
 	config := NewDefault()
-	if err := toml.NewDecoder(strings.NewReader(string(text))).DisallowUnknownFields().Decode(config); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config); err != nil {
 		return nil, describeDecodeError(err)
 	}
 	return config, config.Validate()
@@ -79,7 +82,7 @@ func describeDecodeError(err error) error {
 	return err
 }
 
-// Save validates c and atomically writes it to path, readable by its owner only.
+// Save validates c and atomically and durably writes it to path, readable by its owner only.
 func (c *Config) Save(path string) error {
 	if err := c.Validate(); err != nil {
 		return err
@@ -88,5 +91,8 @@ func (c *Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o600)
+	if err := renameio.WriteFile(path, text, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncPaths(filepath.Dir(path))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"causal.example/causal/internal/config"
+	"causal.example/causal/internal/durable"
 	"causal.example/causal/internal/peer"
 )
 
@@ -80,7 +81,7 @@ func (d *Directory) WriteReplica(settings *config.Config) error {
 }
 
 func writeFiles(directory string, contents map[string][]byte) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory, 0o700); err != nil {
 		return err
 	}
 	for name, content := range contents {
@@ -88,5 +89,5 @@ func writeFiles(directory string, contents map[string][]byte) error {
 			return err
 		}
 	}
-	return nil
+	return durable.SyncPaths(directory)
 }
