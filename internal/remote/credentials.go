@@ -58,8 +58,8 @@ func ParseCredentials(message string) Credentials {
 // FindCredentials completes given from the environment, the remote's URL and the
 // user's credential helpers. With canPrompt, Git finally asks the user.
 func (r *Remote) FindCredentials(ctx context.Context, given Credentials, canPrompt bool) (Credentials, error) {
-	user := cmp.Or(given.User, os.Getenv(UserVariable), r.urlCredentials.User, r.config.Get(UserKey))
-	token := cmp.Or(given.Token, os.Getenv(TokenVariable))
+	user := cmp.Or(given.User, strings.TrimSpace(os.Getenv(UserVariable)), r.urlCredentials.User, r.config.Get(UserKey))
+	token := cmp.Or(given.Token, strings.TrimSpace(os.Getenv(TokenVariable)))
 	if user == r.urlCredentials.User {
 		token = cmp.Or(token, r.urlCredentials.Token)
 	}

@@ -6,15 +6,9 @@
 package remote
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
-	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -133,43 +127,6 @@ func (r *Remote) ConfigureGit(git gitcli.Runner, remoteName, replicaURL string, 
 		git = git.WithSetting("url."+r.GetGitURL(replicaURL)+".insteadOf", r.configuredURL)
 	}
 	return git
-}
-
-// newHTTPClient applies Git's proxy and certificate settings for the remote.
-func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
-	var settings gitcli.Config
-	if r.config.HasSection("http") {
-		output, err := r.git.Read(ctx, "config", "-z", "--get-urlmatch", "http", r.GetGitURL(r.ReplicaURLs[0]))
-		if err != nil && !gitcli.HasExitCode(err, 1) {
-			return nil, err
-		}
-		settings = gitcli.ParseConfig(output)
-	}
-	transport := client.NewTransport()
-	if proxy := settings.Get("http.proxy"); proxy != "" {
-		if !strings.Contains(proxy, "://") {
-			proxy = "http://" + proxy
-		}
-		proxyURL, err := url.Parse(proxy)
-		if err != nil {
-			return nil, errors.New("the Git setting http.proxy is not a URL")
-		}
-		transport.Proxy = http.ProxyURL(proxyURL)
-	}
-	transport.TLSClientConfig = &tls.Config{
-		InsecureSkipVerify: os.Getenv("GIT_SSL_NO_VERIFY") != "" || settings.Get("http.sslverify") == "false",
-	}
-	if bundlePath := cmp.Or(os.Getenv("GIT_SSL_CAINFO"), settings.Get("http.sslcainfo")); bundlePath != "" && strings.HasPrefix(r.ReplicaURLs[0], "https:") {
-		bundle, err := os.ReadFile(bundlePath)
-		if err != nil {
-			return nil, fmt.Errorf("read the certificates of http.sslCAInfo: %w", err)
-		}
-		if transport.TLSClientConfig.RootCAs, err = x509.SystemCertPool(); err != nil {
-			return nil, err
-		}
-		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(bundle)
-	}
-	return &http.Client{Transport: transport}, nil
 }
 
 // HasURLCredentials reports whether the remote's URL has a user name or a token.
