@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -88,107 +87,12 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	return result, s.finishRelease(ctx, locks, plan, &result)
 }
 
-func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) error {
-	if err := s.requireBranch("git causal submit"); err != nil {
-		return err
-	}
-	if options.Message == "" {
-		if len(options.Paths) > 0 {
-			return refuse(CodeUsage, "Paths choose what to commit, which needs a message.",
-				"Add one:  git causal submit -m \"Describe the change\" "+explain.QuotePaths(options.Paths...))
-		}
-		return nil
-	}
-	selectors, err := s.parseSelectors(options.Paths)
-	if err == nil {
-		err = s.refuseUnmatched(ctx, options.Paths, selectors)
-	}
-	if err != nil {
-		return err
-	}
-	return explainObstruction(s.workingCopy.CommitFiles(ctx, options.Message, newFilter(selectors).Match))
-}
-
-// refuseUnmatched refuses a mistyped argument, which would leave a file out of
-// the commit. selectors are the parsed arguments.
-func (s *Session) refuseUnmatched(ctx context.Context, arguments []string, selectors []workcopy.Selector) error {
-	scanChanges := sync.OnceValues(func() (localFiles, error) { return s.scanChanges(ctx) })
-	for index, selector := range selectors {
-		if selector.Kind == workcopy.KindFile || selector.Kind == workcopy.KindDirectory {
-			continue
-		}
-		files, err := scanChanges()
-		hasMatch := slices.ContainsFunc(files.listPaths(), workcopy.NewMatcher([]workcopy.Selector{selector}).Match)
-		if err == nil && !hasMatch {
-			err = s.workingCopy.ExpandSelector(s.workingCopy.Head, selector, func(workcopy.File) error { hasMatch = true; return nil })
-		}
-		if err != nil {
-			return err
-		}
-		if !hasMatch {
-			return refuse(CodeUsage, explain.FormatName(arguments[index])+" matches no file. Nothing was committed.", "List your changes:  git causal status")
-		}
-	}
-	return nil
-}
-
 func explainOfflineSubmit(err error) error {
 	if !isOffline(err) {
 		return err
 	}
 	return refuse(api.GetCode(err), "You are offline, so nothing was pushed. Your commits and locks are kept.",
 		"  "+err.Error(), "Once you are connected:  git causal submit")
-}
-
-// releasePlan says which locks a submit releases.
-type releasePlan struct {
-	// locks are those of the files that unpushed commits change, and that have
-	// no uncommitted changes.
-	locks []api.Lock
-	// isInPush reports that the push itself can release them: it releases every
-	// file that it changes.
-	isInPush bool
-	// hasUncommitted reports uncommitted changes to a locked file.
-	hasUncommitted bool
-	// uncommittedCount counts the files with uncommitted changes, locked or not.
-	uncommittedCount int
-}
-
-func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks bool) (releasePlan, error) {
-	files, err := s.scanChanges(ctx)
-	if err != nil {
-		return releasePlan{}, err
-	}
-	isPushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
-	if err != nil {
-		return releasePlan{}, err
-	}
-	plan := releasePlan{isInPush: !keepsLocks}
-	for _, file := range files {
-		if file.change == ChangeUncommitted {
-			plan.uncommittedCount++
-		}
-	}
-	for _, lock := range locks {
-		switch change := files.getChange(lock.Path); {
-		case change == ChangeUncommitted:
-			plan.isInPush, plan.hasUncommitted = false, true
-		case !keepsLocks && (change == ChangeUnpushed || isPushed[filekey.FromPath(lock.Path)]):
-			plan.locks = append(plan.locks, lock)
-		}
-	}
-	return plan, nil
-}
-
-func (p releasePlan) listPushOptions(overwrites bool) []string {
-	var options []string
-	if p.isInPush {
-		options = append(options, api.PushOptionUnlock)
-	}
-	if overwrites {
-		options = append(options, api.PushOptionOverwrite)
-	}
-	return options
 }
 
 // landHead pushes HEAD and returns the revision that it became. The server rebuilds
@@ -285,23 +189,4 @@ func (s *Session) followSubmit(ctx context.Context, revision oid.ID) error {
 		return nil
 	}
 	return err
-}
-
-// finishRelease releases the planned locks, and sorts locks into result. The
-// push may have released them already, which makes the request change nothing.
-func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
-	switch _, err := s.releaseOwnLocks(ctx, plan.locks); {
-	case err != nil && !isOffline(err):
-		return err
-	case err != nil && !plan.isInPush:
-		result.Queued = append(result.Queued, plan.locks...)
-	default:
-		result.Released = append(result.Released, plan.locks...)
-	}
-	isReleased := map[string]bool{}
-	for _, lock := range plan.locks {
-		isReleased[lock.ID] = true
-	}
-	result.Kept = append(result.Kept, slices.DeleteFunc(locks, func(lock api.Lock) bool { return isReleased[lock.ID] })...)
-	return nil
 }

@@ -77,7 +77,7 @@ func (s *Store) ReadLedger() (Ledger, error) {
 	return ledger, nil
 }
 
-// UpdateLedger applies modify to the stored ledger, atomically and durably.
+// UpdateLedger applies modify to the stored ledger atomically.
 func (s *Store) UpdateLedger(modify func(*Ledger)) error {
 	return s.withFileLock(s.getLedgerPath(), func() error {
 		original, err := s.ReadLedger()

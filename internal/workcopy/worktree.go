@@ -1,16 +1,13 @@
 package workcopy
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/gitcli"
 	"causal.example/causal/internal/gitstore/object"
 	"causal.example/causal/internal/oid"
@@ -70,146 +67,6 @@ func listChangedPaths(changes []Change, isSelected func(Change) bool) []string {
 		}
 	}
 	return paths
-}
-
-func (c *Copy) stageFiles(ctx context.Context, paths []string) error {
-	if len(paths) == 0 {
-		return nil
-	}
-	return c.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "update-index", "--add", "--remove", "--replace", "-z", "--stdin")
-}
-
-// UnmergedError reports conflicts that are not marked as resolved, such as those
-// that "git stash pop" leaves.
-type UnmergedError struct{ Paths []string }
-
-// Error lists the paths.
-func (e *UnmergedError) Error() string {
-	return "unresolved conflicts in " + strings.Join(e.Paths, ", ")
-}
-
-// CommitFiles commits the changes that isSelected accepts, if there are any, or
-// returns an *UnmergedError. options are further options of "git commit".
-func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(path string) bool, options ...string) error {
-	changes, err := c.ListChanges(ctx)
-	if err != nil {
-		return err
-	}
-	if unmerged := listChangedPaths(changes, func(change Change) bool { return change.isUnmerged }); len(unmerged) > 0 {
-		return &UnmergedError{Paths: unmerged}
-	}
-	// Git lists a nested repository as a directory, and it is never added.
-	paths := listChangedPaths(changes, func(change Change) bool {
-		return change.isUnstaged && isSelected(change.Path) && !strings.HasSuffix(change.Path, "/")
-	})
-	if err := c.stageFiles(ctx, paths); err != nil {
-		return err
-	}
-	// Staging a file can also undo its change.
-	output, err := c.Git.Read(ctx, "diff", "--cached", "--name-only", "--no-renames", "-z")
-	staged := gitcli.SplitFields(output)
-	paths = slices.DeleteFunc(slices.Clone(staged), func(path string) bool { return !isSelected(path) })
-	if err != nil || len(paths) == 0 {
-		return err
-	}
-	git, arguments := c.Git, append([]string{"commit", "--quiet", "--message=" + message}, options...)
-	if len(paths) < len(staged) {
-		// With paths, Git reads all of HEAD into a second index, so they are given only when needed.
-		git, arguments = withPathspecs(git, arguments, paths)
-	}
-	if err := git.Run(ctx, arguments...); err != nil {
-		return err
-	}
-	c.Head, err = c.ResolveCommit(ctx, "HEAD")
-	return err
-}
-
-func withPathspecs(git gitcli.Runner, arguments, paths []string) (gitcli.Runner, []string) {
-	pathspecs := make([]string, len(paths))
-	for index, path := range paths {
-		pathspecs[index] = ":(literal)" + path
-	}
-	return git.WithInput(gitcli.JoinFields(pathspecs)), append(arguments, "--pathspec-from-file=-", "--pathspec-file-nul")
-}
-
-// BlockedError reports uncommitted changes that an update would overwrite.
-type BlockedError struct{ Paths []string }
-
-// Error lists the paths.
-func (e *BlockedError) Error() string {
-	return "the update would overwrite uncommitted changes to " + strings.Join(e.Paths, ", ")
-}
-
-// MoveBranch moves the current branch and the working tree to target and keeps
-// uncommitted changes. It returns a *BlockedError, having changed no file, if
-// target changes a file that has any.
-func (c *Copy) MoveBranch(ctx context.Context, target oid.ID) error {
-	if target == c.Head {
-		return nil
-	}
-	if err := c.checkOut(ctx, target); err != nil {
-		if _, isGitError := errors.AsType[*gitcli.Error](err); !isGitError {
-			return err
-		}
-		if err := c.PrepareUpdate(ctx, target); err != nil {
-			return err
-		}
-		if err := c.checkOut(ctx, target); err != nil {
-			return err
-		}
-	}
-	c.Head = target
-	return nil
-}
-
-func (c *Copy) checkOut(ctx context.Context, target oid.ID) error {
-	current, err := c.Git.Read(ctx, "rev-parse", "HEAD", "--symbolic-full-name", "HEAD")
-	if err != nil {
-		return err
-	}
-	if current != c.Head.String()+"\nrefs/heads/"+c.Branch {
-		return fmt.Errorf("another program moved HEAD away from %s on branch %s; repeat the command", c.Head, c.Branch)
-	}
-	return c.withProgress().Run(ctx, "checkout", c.getProgressOption(), "--no-overwrite-ignore", "-B", c.Branch, target.String(), "--")
-}
-
-// PrepareUpdate returns a *BlockedError if uncommitted changes block an update
-// to target. Otherwise it stages the files that already have target's content,
-// which is what an interrupted update leaves, so that Git accepts them.
-func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
-	changes, err := c.ListChanges(ctx)
-	if err != nil {
-		return err
-	}
-	differences, err := c.Diff(ctx, c.Head, target)
-	if err != nil {
-		return err
-	}
-	newContents := make(map[filekey.Key]oid.ID, len(differences))
-	for _, difference := range differences {
-		key := filekey.FromPath(difference.New.Path)
-		newContents[key] = cmp.Or(difference.New.ID, newContents[key])
-	}
-	var blockedPaths, updatedPaths []string
-	for _, change := range changes {
-		newContent, isUpdated := newContents[filekey.FromPath(change.Path)]
-		if !isUpdated || change.IsMissing {
-			continue
-		}
-		content, err := c.HashWorkingFile(ctx, change.Path)
-		switch {
-		case err != nil:
-			return err
-		case content != newContent:
-			blockedPaths = append(blockedPaths, change.Path)
-		case !change.IsStaged:
-			updatedPaths = append(updatedPaths, change.Path)
-		}
-	}
-	if len(blockedPaths) > 0 {
-		return &BlockedError{Paths: blockedPaths}
-	}
-	return c.stageFiles(ctx, updatedPaths)
 }
 
 // MakeWritable undoes the read-only mode that git-lfs gives to lockable files.

@@ -272,3 +272,27 @@ func TestUnlockRefusesWhileAnotherWorktreeHasEdits(t *testing.T) {
 	studio.expectPushed("lighting", harbor, "harbor v1")
 	studio.expectLocks()
 }
+
+func TestSyncKeepsNewFilesThatTheBranchAlsoAdded(t *testing.T) {
+	const barrel = "Props/Barrel.uasset"
+	for name, hideFile := range map[string]func(artist){
+		"outside a sparse checkout": func(a artist) { a.RunGit("sparse-checkout", "set", "--cone", "--sparse-index", "Maps") },
+		"ignored":                   func(a artist) { a.WriteFile(".git/info/exclude", "Barrel.*\n") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			studio := newStudio(t)
+			alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+			hideFile(alice)
+			alice.WriteFile(barrel, "alice's barrel")
+			bob.addFiles(barrel)
+			bob.edit(harbor, "harbor v1")
+
+			alice.runCausal("lock", "--sync", harbor)
+
+			alice.expectFile(harbor, "harbor v1")
+			alice.expectFile(barrel, "alice's barrel")
+			// Had the pull gone through, alice's file would pass for an edit of bob's.
+			require.Empty(t, alice.RunGit("ls-tree", "HEAD", barrel))
+		})
+	}
+}

@@ -155,3 +155,20 @@ func TestSubmitAddsAFileOutsideASparseCheckout(t *testing.T) {
 	studio.expectPushed("main", "Props/Rope.uasset", "rope")
 	studio.expectPushed("main", crate, "crate v0")
 }
+
+func TestSubmitWorksInAShallowCloneWithCRLFLineEnds(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.edit(docks, "docks v1")
+	bob := artist{studio.Clone("bob", "b", "--depth=1", "--config=core.autocrlf=true"), t}
+	alice.WriteFile(notes, "alice\n"+seededNotes)
+	alice.runCausal("submit", "-m", "Add a first line")
+	alice.edit(harbor, "harbor v1")
+	bob.CommitFile(notes, bob.ReadFile(notes)+"bob\r\n")
+
+	bob.edit(harbor, "harbor\r\nv2")
+
+	bob.expectChanges()
+	studio.expectPushed("main", notes, "alice\n"+seededNotes+"bob\n")
+	studio.expectPushed("main", harbor, "harbor\r\nv2")
+}
