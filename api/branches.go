@@ -48,6 +48,8 @@ type ScopeList struct {
 // first pattern that matches a branch applies.
 type SetPatternsRequest struct {
 	Patterns []ScopePattern `json:"patterns"`
+	// Expected, unless nil, must equal the current patterns.
+	Expected []ScopePattern `json:"expected,omitzero"`
 }
 
 // ArchiveScopeRequest is the body of POST {R}/scopes/archive, for admins. An

@@ -70,11 +70,11 @@ func (s *Session) EditPatterns(ctx context.Context, edit func([]api.ScopePattern
 	if err != nil {
 		return scopes, err
 	}
-	patterns, err := edit(scopes.Patterns)
+	patterns, err := edit(slices.Clone(scopes.Patterns))
 	if err != nil {
 		return scopes, err
 	}
-	return s.server.SetPatterns(ctx, api.SetPatternsRequest{Patterns: patterns})
+	return s.server.SetPatterns(ctx, api.SetPatternsRequest{Patterns: patterns, Expected: scopes.Patterns})
 }
 
 // ArchiveScope archives a scope, or reopens it.

@@ -31,11 +31,6 @@ const (
 	readHeaderTimeout     = 20 * time.Second
 	idleConnectionTimeout = 5 * time.Minute
 	maxHeaderSize         = 256 << 10
-
-	// A replica that has just started holds requests for up to readinessTimeout,
-	// because git-lfs never repeats a lock request.
-	readinessTimeout      = 3 * time.Second
-	readinessPollInterval = 10 * time.Millisecond
 )
 
 // Config holds what a Handler serves.
@@ -61,6 +56,7 @@ type Handler struct {
 	config     Config
 	feed       *feed.Feed
 	gates      gates
+	readiness  *readiness
 	lockCaches *lockCaches
 	refChunks  *refChunkCache
 	// gitMux has the paths below /{repository}.git/, and apiMux all others.
@@ -71,6 +67,7 @@ type Handler struct {
 func New(config Config) *Handler {
 	handler := &Handler{
 		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
+		readiness: &readiness{getStatus: config.Node.GetStatus},
 		refChunks: newRefChunkCache(), gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
 	}
 	for _, row := range append(handler.listAPIRoutes(), handler.listPageRoutes()...) {
@@ -133,7 +130,7 @@ func (h *Handler) addRoute(row route) {
 
 func (h *Handler) serveRoute(call *exchange, row route) error {
 	if row.pattern != statusPattern && row.pattern != metricsPattern {
-		if err := h.waitUntilReady(call.ctx); err != nil {
+		if err := h.readiness.waitUntilReady(call.ctx); err != nil {
 			return err
 		}
 	}
@@ -145,20 +142,4 @@ func (h *Handler) serveRoute(call *exchange, row route) error {
 	}
 	defer row.gate.leave()
 	return row.handle(call)
-}
-
-// waitUntilReady refuses while the replica's state may be older than what it
-// once acknowledged.
-func (h *Handler) waitUntilReady(ctx context.Context) error {
-	for waited := time.Duration(0); ; waited += readinessPollInterval {
-		status := h.config.Node.GetStatus()
-		if status.IsCaughtUp {
-			return nil
-		}
-		if waited >= readinessTimeout || ctx.Err() != nil {
-			return api.Refusef(api.CodeNoQuorum,
-				"Replica %s has not yet caught up with a majority of the replicas. Nothing was changed.\nTry again shortly, or use another replica.", status.Name)
-		}
-		time.Sleep(readinessPollInterval)
-	}
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
@@ -69,4 +71,18 @@ func TestNewBranchAtALaggingReplicaInheritsTheScopeOfItsForkPoint(t *testing.T) 
 	if branch.Scope != "release" {
 		t.Errorf("scope = %q; expected release", branch.Scope)
 	}
+}
+
+func TestPatternsChangeOnlyFromTheExpectedList(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	release, hotfix := []api.ScopePattern{{Pattern: "release/*"}}, []api.ScopePattern{{Pattern: "hotfix/*"}}
+	_, err := repository.NewClient("admin", "a").SetPatterns(t.Context(), api.SetPatternsRequest{Patterns: release, Expected: []api.ScopePattern{}})
+	require.NoError(t, err)
+	admin := repository.NewClient("admin", "b")
+	_, err = admin.SetPatterns(t.Context(), api.SetPatternsRequest{Patterns: hotfix, Expected: []api.ScopePattern{}})
+	testcluster.RequireCode(t, err, api.CodeConflict)
+	list, err := admin.SetPatterns(t.Context(), api.SetPatternsRequest{Patterns: hotfix, Expected: release})
+	require.NoError(t, err)
+	require.Equal(t, hotfix, list.Patterns)
 }

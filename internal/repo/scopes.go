@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -51,8 +52,10 @@ func (s *Service) SetPatterns(ctx context.Context, request Request, body api.Set
 		}
 	}
 	return updateOnce(ctx, s, request, state.RoleAdmin, body, func(current *session) (api.ScopeList, error) {
-		current.keys.Patterns().Require(current.txn)
-		current.keys.Patterns().Put(current.txn, state.ScopePatterns(body))
+		if stored, _ := current.keys.Patterns().Get(current.txn); body.Expected != nil && !slices.Equal(stored.Patterns, body.Expected) {
+			return api.ScopeList{}, api.Refusef(api.CodeConflict, "Someone else has just changed the scope patterns. Nothing was changed.\nLook at them again:  git causal scope list")
+		}
+		current.keys.Patterns().Put(current.txn, state.ScopePatterns{Patterns: body.Patterns})
 		current.appendAudit(api.AuditEntry{Action: ActionSetPatterns, Detail: fmt.Sprint(body.Patterns)})
 		return current.readScopes(), nil
 	})
