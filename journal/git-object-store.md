@@ -103,7 +103,7 @@ and 2, and fetched, deepened, pushed and ran `git fsck --strict` in each clone, 
 few clones with vanished pack files and a changed `shallow` file; that ended when the client's background maintenance was off.
 
 Differences that remain: unknown capabilities are ignored, as `receive-pack.c` ignores them; a batch whose objects are all
-invalid gets per-object errors, which the conformance suite expects; `**\/` in an attributes pattern does not span directories.
+invalid gets per-object errors, which the conformance suite expects.
 
 ### Refs that differ only in letter case or Unicode form
 

@@ -18,7 +18,7 @@ import (
 // both cases of a letter, because Lookup ignores case on purpose.
 var (
 	patternSegments = []string{
-		"*", "*", "**", "***", "a", "b", "dir", "sub", "*.png", "*.[pP]n[g]", "a*", "*b*", "?", "??*", "a.?ng", "*.tar.gz",
+		"*", "*", "**", "***", `**\`, "a", "b", "dir", "sub", "*.png", "*.[pP]n[g]", "a*", "*b*", "?", "??*", "a.?ng", "*.tar.gz",
 		"[a-b]*", "[!aA]*", "[^0-9]", "[]a]", "[a-]*", "[b-a]", "[[:digit:]]*", "[[:alpha:][:punct:]]", "[[:bogus:]]", "[a",
 		"[[:a]", `[\]]`, `\*`, `a\`, "a[/]b", "#x", `\#x`, "!a", `\!a`, "a[[:space:]]b", "*a**", ".*", "",
 	}

@@ -42,11 +42,12 @@ func compilePattern(text string) (pattern, bool) {
 		if !isValid {
 			return pattern{}, false
 		}
-		stars := strings.TrimSuffix(rest[:len(rest)-len(remainder)], "/")
+		stars, hasEscapedSlash := strings.CutSuffix(rest[:len(rest)-len(remainder)], `\/`)
+		stars = strings.TrimSuffix(stars, "/")
 		isGlobstar := !compiled.isBaseName && len(stars) > 1 && strings.Trim(stars, "*") == ""
 		compiled.segments = append(compiled.segments, segment{tokens, isGlobstar})
-		if rest = remainder; isGlobstar && rest == "" {
-			// A trailing "**" needs at least one component.
+		if rest = remainder; isGlobstar && (rest == "" || hasEscapedSlash) {
+			// A "**" at the end, or before an escaped slash, needs at least one component.
 			compiled.segments = append(compiled.segments, segment{tokens: []token{{}}})
 		}
 	}

@@ -3,7 +3,6 @@ package gitstore
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"causal.example/causal/internal/filekey"
 	"causal.example/causal/internal/gitstore/object"
@@ -34,25 +33,6 @@ func (r *Reader) DiffCommits(ctx context.Context, oldCommit, newCommit oid.ID, v
 		return err
 	}
 	return r.newDiffer(ctx, visit).diffTrees(oldTree, newTree, nil)
-}
-
-// WalkFiles calls visit for each file of commit whose key is prefix, or is below
-// the directory prefix. The empty prefix selects every file.
-func (r *Reader) WalkFiles(ctx context.Context, commit oid.ID, prefix filekey.Key, visit func(File) error) error {
-	visitChange := func(change Change) error { return visit(File{Path: change.Path, Entry: change.New}) }
-	if prefix = filekey.Key(strings.TrimSuffix(string(prefix), "/")); prefix == "" {
-		return r.DiffCommits(ctx, oid.Zero, commit, visitChange)
-	}
-	entries, err := r.findEntries(commit, prefix)
-	differ := r.newDiffer(ctx, visitChange)
-	for index := 0; index < len(entries) && err == nil; index++ {
-		if entry := entries[index]; entry.Mode == object.ModeTree {
-			err = differ.diffTrees(oid.Zero, entry.ID, []byte(entry.Path+"/"))
-		} else {
-			err = visit(entry)
-		}
-	}
-	return err
 }
 
 // differ compares two trees recursively.

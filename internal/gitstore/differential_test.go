@@ -108,7 +108,7 @@ func TestLookupsMatchGit(t *testing.T) {
 	runWithHistories(t, func(t *testing.T, f *fixture) {
 		for _, commit := range f.commits {
 			all := f.listFilesWithGit(t, commit)
-			expectEqual(t, "WalkFiles", listFiles(t, f.repository.Reader, commit), all)
+			expectEqual(t, "all files", listFiles(t, f.repository.Reader, commit), all)
 			expectEqual(t, "ListAttributeFiles", must(f.repository.ListAttributeFiles(t.Context(), commit)),
 				filterFiles(all, func(file File) bool { return path.Base(file.Path) == ".gitattributes" }))
 			for attempt := range 20 {
@@ -126,14 +126,6 @@ func TestLookupsMatchGit(t *testing.T) {
 					expectEqual(t, "FindEntry", []Entry{must(f.repository.FindEntry(commit, filePath))}, []Entry{file.Entry})
 				}
 			}
-			var below []File
-			mustSucceed(f.repository.WalkFiles(t.Context(), commit, "maps/", func(file File) error {
-				below = append(below, file)
-				return nil
-			}))
-			slices.SortFunc(below, func(left, right File) int { return strings.Compare(left.Path, right.Path) })
-			expectEqual(t, "WalkFiles maps/", below,
-				filterFiles(all, func(file File) bool { return strings.HasPrefix(strings.ToLower(file.Path)+"/", "maps/") }))
 		}
 	})
 }

@@ -223,8 +223,8 @@ func commitWideDirectory(repository *Repository, fileCount int) oid.ID {
 }
 
 func listFiles(t testing.TB, reader *Reader, commit oid.ID) (files []File) {
-	mustSucceed(reader.WalkFiles(t.Context(), commit, "", func(file File) error {
-		files = append(files, file)
+	mustSucceed(reader.DiffCommits(t.Context(), oid.Zero, commit, func(change Change) error {
+		files = append(files, File{Path: change.Path, Entry: change.New})
 		return nil
 	}))
 	return files

@@ -282,7 +282,7 @@ func TestTreeBombsEndInErrors(t *testing.T) {
 	commit := must(incoming.WriteCommit(newTestCommit(tree)))
 	_, findErr := incoming.FindFiles(commit, filekey.Key(strings.Repeat("a/", depth)+"x"))
 	_, attributesErr := incoming.ListAttributeFiles(t.Context(), commit)
-	walkErr := incoming.WalkFiles(t.Context(), commit, "", func(File) error { return nil })
+	walkErr := incoming.DiffCommits(t.Context(), oid.Zero, commit, func(Change) error { return nil })
 	for index, err := range []error{findErr, attributesErr, walkErr} {
 		if !errors.Is(err, ErrInvalid) {
 			t.Errorf("query %d returned %v", index, err)

@@ -52,9 +52,7 @@ type Config struct {
 	Directory string
 	// CacheBytes bounds the caches of all repositories together.
 	CacheBytes int64
-	// MaxGitPrograms bounds the git processes that generate packs at one time.
-	MaxGitPrograms int
-	Logger         *slog.Logger
+	Logger     *slog.Logger
 }
 
 // Store is a directory of repositories with shared caches. It is safe for concurrent use.
@@ -82,7 +80,7 @@ func Open(config Config) (*Store, error) {
 		directory:      directory,
 		logger:         cmp.Or(config.Logger, slog.Default()),
 		caches:         newCaches(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
-		gitSlots:       semaphore.NewWeighted(int64(cmp.Or(config.MaxGitPrograms, max(minGitPrograms, runtime.GOMAXPROCS(0))))),
+		gitSlots:       semaphore.NewWeighted(int64(max(minGitPrograms, runtime.GOMAXPROCS(0)))),
 		packBuildSlots: semaphore.NewWeighted(int64(max(2, getBulkWorkerCount()))),
 		repositories:   make(map[string]func() (*Repository, error)),
 	}, nil
