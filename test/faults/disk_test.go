@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/devcluster"
 )
 
@@ -15,7 +17,7 @@ const journalDirectory = "provisional"
 func (in *injector) copyDisk(replica *devcluster.Replica) string {
 	copyDirectory := filepath.Join(in.t.TempDir(), "data")
 	replica.Kill()
-	requireNoError(in.t, os.CopyFS(copyDirectory, os.DirFS(replica.DataDirectory)))
+	require.NoError(in.t, os.CopyFS(copyDirectory, os.DirFS(replica.DataDirectory)))
 	in.cluster.Restart(replica.Name)
 	in.sleep(time.Second, 2*time.Second)
 	return copyDirectory
@@ -27,19 +29,19 @@ func (in *injector) copyDisk(replica *devcluster.Replica) string {
 func (in *injector) replaceDisk(replica *devcluster.Replica, copyDirectory string) {
 	if copyDirectory == "" {
 		copyDirectory = filepath.Join(in.t.TempDir(), "data")
-		requireNoError(in.t, os.Mkdir(copyDirectory, 0o700))
+		require.NoError(in.t, os.Mkdir(copyDirectory, 0o700))
 	}
 	replica.Kill()
 	entries, _ := filepath.Glob(filepath.Join(replica.DataDirectory, journalDirectory, "*")) // The pattern is valid.
 	for _, entry := range entries {
 		target := filepath.Join(copyDirectory, journalDirectory, filepath.Base(entry))
-		requireNoError(in.t, os.MkdirAll(filepath.Dir(target), 0o700))
-		requireNoError(in.t, os.RemoveAll(target))
-		requireNoError(in.t, os.Rename(entry, target))
+		require.NoError(in.t, os.MkdirAll(filepath.Dir(target), 0o700))
+		require.NoError(in.t, os.RemoveAll(target))
+		require.NoError(in.t, os.Rename(entry, target))
 	}
-	requireNoError(in.t, os.RemoveAll(replica.DataDirectory))
-	requireNoError(in.t, os.CopyFS(replica.DataDirectory, os.DirFS(copyDirectory)))
-	requireNoError(in.t, os.RemoveAll(copyDirectory))
+	require.NoError(in.t, os.RemoveAll(replica.DataDirectory))
+	require.NoError(in.t, os.CopyFS(replica.DataDirectory, os.DirFS(copyDirectory)))
+	require.NoError(in.t, os.RemoveAll(copyDirectory))
 }
 
 func (in *injector) wipeDisk() {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/faults"
 	"causal.example/causal/internal/faults/workload"
 )
@@ -27,7 +29,7 @@ func newOptions(t *testing.T, hasCrunch bool) faults.Options {
 	if hasCrunch {
 		var err error
 		options.Crunch, err = faults.GetCrunchScale("small", *crunchFlag)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return options
 }
@@ -65,7 +67,8 @@ func injectAll(required []func(*injector)) func(*injector) {
 func TestCrashesAndPartitionsUnderCrunch(t *testing.T) {
 	t.Parallel()
 	report := runFaults(t, newOptions(t, true), injectAll(crashesAndPartitions))
-	requireOutcomes(t, report, "lock accepted", "lock held", "lock no_quorum", "release accepted", "push accepted", "note provisional", "chain accepted")
+	requireOutcomes(t, report, "lock accepted", "lock held", "lock no_quorum", "release accepted", "push accepted", "note provisional", "chain accepted",
+		"queue accepted", "lock queued")
 }
 
 // Without crunch, garbage collection runs with no grace period. At the end all disks are lost, and a backup is restored.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/bench/load"
@@ -54,7 +56,7 @@ func (in *injector) sleep(shortest, longest time.Duration) {
 func (in *injector) waitForRecovery() { in.cluster.WaitForReplicas(replicaNames...) }
 
 func (in *injector) startReplica(name string) {
-	requireNoError(in.t, in.cluster.GetReplica(name).Start())
+	require.NoError(in.t, in.cluster.GetReplica(name).Start())
 }
 
 // drawReplica returns the leader half of the time.
@@ -85,7 +87,7 @@ func (in *injector) killReplica() {
 func (in *injector) stopReplica() {
 	name := in.drawReplica()
 	in.recordFault("graceful stop", nil, func() {
-		requireNoError(in.t, in.cluster.GetReplica(name).Stop())
+		require.NoError(in.t, in.cluster.GetReplica(name).Stop())
 		in.startReplica(name)
 	})
 }
@@ -228,7 +230,7 @@ func (in *injector) replaceVoter() {
 	if in.spare == nil {
 		var err error
 		in.spare, err = in.cluster.ConfigureReplica()
-		requireNoError(in.t, err)
+		require.NoError(in.t, err)
 	}
 	voters := make([]string, 3)
 	voters[0], voters[1], voters[2] = in.drawVoters()
@@ -256,7 +258,7 @@ func (in *injector) removeVoter(admin *client.Client, replica *devcluster.Replic
 
 // changeMembers repeats change until the member list shows its effect.
 func (in *injector) changeMembers(admin *client.Client, name string, isExpected bool, change func() ([]api.MemberStatus, error)) {
-	requireNoError(in.t, load.WaitUntil(in.t.Context(), testcluster.Timeout, func() error {
+	require.NoError(in.t, load.WaitUntil(in.t.Context(), testcluster.Timeout, func() error {
 		_, changeErr := change()
 		members, isStale, err := admin.ListMembers(in.t.Context())
 		if err == nil && !isStale && isExpected == slices.ContainsFunc(members, func(member api.MemberStatus) bool { return member.Name == name }) {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/internal/blobstore/s3test"
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/devcluster"
@@ -36,11 +38,11 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	directory := t.TempDir()
 	if *keepFlag != "" {
 		directory = filepath.Join(*keepFlag, t.Name())
-		requireNoError(t, os.MkdirAll(*keepFlag, 0o700))
-		requireNoError(t, os.Mkdir(directory, 0o700))
+		require.NoError(t, os.MkdirAll(*keepFlag, 0o700))
+		require.NoError(t, os.Mkdir(directory, 0o700))
 	}
 	roundTrips, err := devcluster.ParseRoundTrips(*rttFlag)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clusterOptions := testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips}
 	if *s3Flag {
 		server := s3test.Start(t)
@@ -48,7 +50,7 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	}
 	cluster := testcluster.Start(t, clusterOptions)
 	options.Manifest, err = devcluster.ReadManifest(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	shell := testcluster.NewShell(t)
 	options.Restore = func(ctx context.Context, snapshot string) error {
 		return restoreCluster(ctx, cluster, shell, options.BackupDirectory, snapshot)
@@ -71,20 +73,13 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 		injected <- injectErr
 		err := <-checked
 		t.Logf("seed %d\n%s", *seedFlag, &summary)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}()
 	if clients, isStarted := <-started; isStarted {
 		inject(newInjector(t, cluster, clients))
 	}
 	injectErr = nil
 	return
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // requireOutcomes fails a run that proves nothing, because one of outcomes never occurred.

@@ -41,6 +41,8 @@ const (
 	RulePromptRefusal   Rule = "P5 a cut-off replica refuses at once"
 	RuleMinorityServes  Rule = "P5 reads and mergeable pushes continue"
 	RuleProvisionalKept Rule = "P5 every provisional commit becomes reachable"
+	RuleQueueOrder      Rule = "Queue: nobody overtakes an earlier waiter"
+	RuleQueueReserves   Rule = "Queue: a free file is reserved only for a live waiter"
 	RuleRestoreComplete Rule = "Restore: the cluster is as it was during the backup"
 	RuleRestoreEpoch    Rule = "Restore: no newer cursor or lock id is valid"
 )
@@ -72,6 +74,7 @@ func Check(record *history.History) *Report {
 	status := newTimeline(record)
 	checkFeed(report, record, status)
 	checkMinority(report, record, status)
+	checkQueues(report, record, status)
 	if restored != nil {
 		checkRestore(report, record, restored)
 	}
@@ -176,6 +179,10 @@ func checkCodes(report *Report, record *history.History) {
 type describedOperation struct{ *history.Operation }
 
 func (o describedOperation) String() string {
-	return fmt.Sprintf("[%.3f s, %.3f s] %s %s by %s at %s, branch %q, files %+v: %s %s %q",
+	text := fmt.Sprintf("[%.3f s, %.3f s] %s %s by %s at %s, branch %q, files %+v: %s %s %q",
 		o.Start.Seconds(), o.End.Seconds(), o.Kind, o.RequestID, o.User, o.Replica, o.Branch, o.Files, o.Code, o.Revision, o.Message)
+	if o.UploadEnd != 0 {
+		text += fmt.Sprintf(", after an upload until %.3f s", o.UploadEnd.Seconds())
+	}
+	return text
 }

@@ -61,7 +61,7 @@ func (s step) isModeled() bool {
 	switch {
 	case s.IsUnknown():
 		return isWrite
-	case s.IsStale || s.Kind == history.KindDownload:
+	case s.IsStale || s.Kind == history.KindDownload || s.Kind == history.KindLeave:
 		return false
 	case s.Code == history.Accepted:
 		return s.Kind != history.KindQueue || s.file.Owner != ""

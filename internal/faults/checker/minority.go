@@ -24,7 +24,7 @@ func checkMinority(report *Report, record *history.History, status *timeline) {
 		isAttempted[operation.RequestID] = operation.RequestID != ""
 
 		switch operation.Kind {
-		case history.KindLock, history.KindRelease, history.KindRetract, history.KindPush, history.KindSubmit:
+		case history.KindLock, history.KindRelease, history.KindRetract, history.KindPush, history.KindSubmit, history.KindQueue, history.KindLeave:
 			if status.cutOff.contains(operation.Replica, history.Interval{Start: operation.Start, End: operation.Start + refusalLimit}) {
 				duration := operation.End - operation.Start
 				report.addDuration(RulePromptRefusal, duration)
@@ -41,7 +41,7 @@ func checkMinority(report *Report, record *history.History, status *timeline) {
 // needsMajority reports whether only a replica with a majority may give the operation's answer.
 func needsMajority(operation *history.Operation) bool {
 	switch operation.Kind {
-	case history.KindLock, history.KindRelease, history.KindRetract, history.KindBackup:
+	case history.KindLock, history.KindRelease, history.KindRetract, history.KindQueue, history.KindLeave, history.KindBackup:
 		return !operation.IsUndecided()
 	case history.KindPush, history.KindSubmit, history.KindNote:
 		return operation.Code == history.Accepted && !operation.IsProvisional

@@ -8,8 +8,12 @@ import (
 	"causal.example/causal/internal/faults/history"
 )
 
-// maxProbeGap is the longest silence of a replica that still counts as running and connected.
-const maxProbeGap = 750 * time.Millisecond
+const (
+	// maxProbeGap is the longest silence of a replica that still counts as running and connected.
+	maxProbeGap = 750 * time.Millisecond
+	// maxClockOffset is the largest Probe.ClockOffset of a correct clock. It allows for the duration of the probe.
+	maxClockOffset = time.Second
+)
 
 // periods holds, by replica, disjoint intervals in time order.
 type periods map[string][]history.Interval
@@ -21,10 +25,24 @@ func (p periods) contains(replica string, interval history.Interval) bool {
 	return index < len(intervals) && intervals[index].Contains(interval)
 }
 
+// overlapsAny reports whether a period of any replica overlaps interval.
+func (p periods) overlapsAny(interval history.Interval) bool {
+	for _, intervals := range p {
+		if slices.ContainsFunc(intervals, func(period history.Interval) bool {
+			return period.Start <= interval.End && interval.Start <= period.End
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 // timeline says when each replica was in which condition.
 type timeline struct {
 	// responsive, withoutQuorum and cutOff come from the probes, and each implies the one before.
 	responsive, withoutQuorum, cutOff periods
+	// withWrongClock comes from the probes too.
+	withWrongClock periods
 	// isolated comes from the injected faults.
 	isolated periods
 	// restarts last from the last probe of one process to the first probe of the next.
@@ -33,11 +51,12 @@ type timeline struct {
 
 func newTimeline(record *history.History) *timeline {
 	status := &timeline{
-		responsive:    findPeriods(record.Probes, func(*history.Probe) bool { return true }),
-		withoutQuorum: findPeriods(record.Probes, func(probe *history.Probe) bool { return !probe.HasQuorum }),
-		cutOff:        findPeriods(record.Probes, func(probe *history.Probe) bool { return probe.IsCutOff }),
-		isolated:      periods{},
-		restarts:      findRestarts(record.Probes),
+		responsive:     findPeriods(record.Probes, func(*history.Probe) bool { return true }),
+		withoutQuorum:  findPeriods(record.Probes, func(probe *history.Probe) bool { return !probe.HasQuorum }),
+		cutOff:         findPeriods(record.Probes, func(probe *history.Probe) bool { return probe.IsCutOff }),
+		withWrongClock: findPeriods(record.Probes, func(probe *history.Probe) bool { return probe.ClockOffset.Abs() > maxClockOffset }),
+		isolated:       periods{},
+		restarts:       findRestarts(record.Probes),
 	}
 	for _, fault := range record.Faults {
 		for _, replica := range fault.Isolated {

@@ -114,6 +114,8 @@ func TestCutOffReplica(t *testing.T) {
 		"grants a lock":          {newGrant("alice", "v0", "1"), []Rule{RuleMinorityRefuses}},
 		"hides staleness":        {newList("", ""), []Rule{RuleMinorityRefuses}},
 		"commits a note":         {newNote(), []Rule{RuleMinorityRefuses}},
+		"accepts a waiter":       {newPoll("alice", 0), []Rule{RuleMinorityRefuses}},
+		"leaves a poll in doubt": {newPoll("alice", 0, withUnknownOutcome), []Rule{RulePromptRefusal}},
 		"refuses slowly":         {newRefusal(withInterval(1, 3.5)), []Rule{RulePromptRefusal}},
 		"leaves a lock in doubt": {newGrant("alice", "v0", "", withUnknownOutcome), []Rule{RulePromptRefusal}},
 		"refuses a list":         {newList("", "", withCode(api.CodeNoQuorum)), []Rule{RuleMinorityServes}},

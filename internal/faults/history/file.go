@@ -13,13 +13,14 @@ import (
 	"time"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Entry is one line of a history file. Exactly one field is set.
 type Entry struct {
 	Header    *Header    `json:"header,omitempty"`
 	Operation *Operation `json:"operation,omitempty"`
 	Probe     *Probe     `json:"probe,omitempty"`
+	Profile   *Profile   `json:"profile,omitempty"`
 	Stream    *Stream    `json:"stream,omitempty"`
 	Event     *Event     `json:"event,omitempty"`
 	Fault     *Fault     `json:"fault,omitempty"`
@@ -36,14 +37,14 @@ type Recorder struct {
 	writer *bufio.Writer
 }
 
-// Create starts a history file. It sets header.Version.
+// Create starts a history file. It sets header.Version and header.Origin.
 func Create(path string, header Header) (*Recorder, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	recorder := &Recorder{origin: time.Now(), file: file, writer: bufio.NewWriterSize(file, 1<<16)}
-	header.Version = formatVersion
+	header.Version, header.Origin = formatVersion, recorder.origin
 	recorder.Add(Entry{Header: &header})
 	return recorder, nil
 }

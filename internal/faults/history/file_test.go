@@ -32,8 +32,8 @@ func TestReadReturnsOperationsInTheOrderOfTheirEnds(t *testing.T) {
 func TestReadRefusesOtherFiles(t *testing.T) {
 	for content, expected := range map[string]string{
 		`{"probe":{}}`:                              "header",
-		`{"header":{"version":2}}`:                  "format version 2",
-		`{"header":{"version":1}}` + "\n{\"probe\"": "line 2",
+		`{"header":{"version":1}}`:                  "format version 1",
+		`{"header":{"version":2}}` + "\n{\"probe\"": "line 2",
 	} {
 		path := filepath.Join(t.TempDir(), "history.jsonl")
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {

@@ -2,9 +2,8 @@
 // got back, what the replicas reported about themselves, and which faults were
 // injected.
 //
-// All times come from the monotonic clock of the one recording process, so the
-// replicas' clocks do not affect a check. On disk, a history is one JSON Entry
-// per line.
+// All times come from the monotonic clock of the one recording process. On
+// disk, a history is one JSON Entry per line.
 package history
 
 import (
@@ -33,6 +32,7 @@ const (
 	KindLock     Kind = "lock"
 	KindRelease  Kind = "release"
 	KindQueue    Kind = "queue"    // One poll of the wait queue.
+	KindLeave    Kind = "leave"    // A request to leave the wait queue.
 	KindList     Kind = "list"     // A list of locks, or the changes since a cursor.
 	KindChain    Kind = "chain"    // A read of one file's chain and lock.
 	KindRetract  Kind = "retract"  // A retract of one file's head.
@@ -69,6 +69,8 @@ type Operation struct {
 	// revision, because an earlier push has an unknown outcome.
 	IsBranchUncertain bool `json:"is_branch_uncertain,omitempty"`
 
+	// UploadEnd is when the LFS upload that precedes the push of an edit ended.
+	UploadEnd Time `json:"upload_end,omitempty"`
 	// Code is Accepted, or the code of the error.
 	Code    api.Code `json:"code"`
 	Message string   `json:"message,omitempty"`
@@ -76,6 +78,9 @@ type Operation struct {
 	Revision      string `json:"revision,omitempty"`
 	IsStale       bool   `json:"is_stale,omitempty"`
 	IsProvisional bool   `json:"is_provisional,omitempty"`
+	// IsTurn and WaitersAhead are the reply to a poll of the wait queue.
+	IsTurn       bool `json:"is_turn,omitempty"`
+	WaitersAhead int  `json:"waiters_ahead,omitempty"`
 	// Snapshot is the name of a complete backup.
 	Snapshot string `json:"snapshot,omitempty"`
 
@@ -128,6 +133,18 @@ type Probe struct {
 	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsRestarted marks the first probe that a replica's next process answered.
 	IsRestarted bool `json:"is_restarted,omitempty"`
+	// ClockOffset is the replica's Date header minus the recorder's clock, in whole seconds.
+	ClockOffset time.Duration `json:"clock_offset,omitempty"`
+}
+
+// Profile is a replica's goroutine profile, taken because a write had no answer although the
+// replica was cut off. It is evidence for a person, and Read skips it.
+type Profile struct {
+	Interval
+	Replica   string `json:"replica"`
+	RequestID string `json:"request_id"`
+	// Text is the profile, or the error that prevented it.
+	Text string `json:"text"`
 }
 
 // Stream is one connection of a watcher of the default scope. It is recorded when it ends.
@@ -194,6 +211,8 @@ type Header struct {
 	// InitialContent is link 0 of every file.
 	InitialContent string   `json:"initial_content"`
 	Replicas       []string `json:"replicas"`
+	// Origin is the wall-clock time of Time 0, for comparison with the replicas' logs.
+	Origin time.Time `json:"origin"`
 }
 
 // History is a whole record. Operations are in the order of their ends, and

@@ -199,7 +199,7 @@ func (a *artist) submitText(ctx context.Context) {
 }
 
 func (a *artist) waitForLock(ctx context.Context, path string) {
-	if a.pollQueue(ctx, a.branch, path) {
+	if a.pollQueue(ctx, a.branch, path).IsTurn {
 		a.holdLocks(ctx, path)
 	}
 	a.leaveQueue(ctx, a.branch, path)

@@ -43,7 +43,7 @@ func (w *Workload) auditReplicas(ctx context.Context) error {
 func (w *Workload) checkSettled(ctx context.Context, replicaIndex int) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if _, err := w.readPage(ctx, replicaIndex, "/readyz?quorum"); err != nil {
+	if _, _, err := w.readPage(ctx, replicaIndex, "/readyz?quorum"); err != nil {
 		return err
 	}
 	count, err := w.CountProvisionalPushes(ctx, replicaIndex)

@@ -17,6 +17,8 @@ import (
 const (
 	probeInterval = 100 * time.Millisecond
 	probeTimeout  = time.Second
+	// profileDelay is half of the time within which a cut-off replica must refuse a write.
+	profileDelay = time.Second
 	// streamIdleTimeout is far above the server's heartbeat interval.
 	streamIdleTimeout = 15 * time.Second
 	// roamInterval is how long the roaming watcher stays at one replica.
@@ -32,11 +34,12 @@ func (w *Workload) probeReplica(ctx context.Context, replicaIndex int) {
 	for load.Sleep(ctx, probeInterval) == nil {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		// Readiness is read first, because a replica that has just caught up gains both.
-		_, readyErr := w.readPage(probeContext, replicaIndex, "/readyz")
+		_, clockOffset, readyErr := w.readPage(probeContext, replicaIndex, "/readyz")
 		status, err := w.admin.clients[replicaIndex].GetStatus(probeContext)
 		if err == nil {
 			probe := &history.Probe{
 				Time: w.GetTime(), Replica: w.replicas[replicaIndex].name, HasQuorum: status.HasQuorum, IsCutOff: !status.HasQuorum && readyErr == nil,
+				ClockOffset: clockOffset,
 			}
 			if !isProcessKnown {
 				var startTime float64
@@ -44,6 +47,7 @@ func (w *Workload) probeReplica(ctx context.Context, replicaIndex int) {
 					probe.IsRestarted, processStartTime = processStartTime != 0 && startTime != processStartTime, startTime
 				}
 			}
+			w.replicas[replicaIndex].isCutOff.Store(probe.IsCutOff)
 			w.Add(history.Entry{Probe: probe})
 		}
 		isProcessKnown = err == nil
@@ -51,9 +55,30 @@ func (w *Workload) probeReplica(ctx context.Context, replicaIndex int) {
 	}
 }
 
+// profileIfLate records a goroutine profile of a cut-off replica unless stop is called within profileDelay.
+func (w *Workload) profileIfLate(ctx context.Context, replicaIndex int, requestID string) (stop func() bool) {
+	replica := w.replicas[replicaIndex]
+	return time.AfterFunc(profileDelay, func() {
+		if !replica.isCutOff.Load() || !replica.isProfiling.CompareAndSwap(false, true) {
+			return
+		}
+		defer replica.isProfiling.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		profile := &history.Profile{Replica: replica.name, RequestID: requestID}
+		profile.Start = w.GetTime()
+		text, _, err := w.readPage(ctx, replicaIndex, "/debug/pprof/goroutine?debug=1")
+		if err != nil {
+			text = err.Error()
+		}
+		profile.End, profile.Text = w.GetTime(), text
+		w.Add(history.Entry{Profile: profile})
+	}).Stop
+}
+
 // readMetric returns the value of a replica's metric that has no labels.
 func (w *Workload) readMetric(ctx context.Context, replicaIndex int, name string) (value float64, err error) {
-	metrics, err := w.readPage(ctx, replicaIndex, "/metrics")
+	metrics, _, err := w.readPage(ctx, replicaIndex, "/metrics")
 	if err != nil {
 		return 0, err
 	}
@@ -62,23 +87,28 @@ func (w *Workload) readMetric(ctx context.Context, replicaIndex int, name string
 	return value, err
 }
 
-// readPage returns the body of a replica's reply with status 200.
-func (w *Workload) readPage(ctx context.Context, replicaIndex int, path string) (string, error) {
+// readPage returns the body of a replica's reply with status 200, and the clock offset in a reply with any status.
+func (w *Workload) readPage(ctx context.Context, replicaIndex int, path string) (page string, clockOffset time.Duration, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.replicas[replicaIndex].url+path, nil)
 	if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	request.SetBasicAuth(w.admin.Name, w.admin.Token)
 	response, err := w.httpClient.Do(request)
 	if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	defer response.Body.Close()
+	date, err := http.ParseTime(response.Header.Get("Date"))
+	if err != nil {
+		return "", 0, err
+	}
+	clockOffset = time.Until(date).Truncate(time.Second)
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = api.Refusef(api.CodeUnavailable, "%s has status %d: %s", request.URL, response.StatusCode, body)
 	}
-	return string(body), err
+	return string(body), clockOffset, err
 }
 
 // watcher follows the default scope, and resumes from its cursor.

@@ -84,7 +84,8 @@ func (s *session) newPushRequest(kind history.Kind, name string, oldTip oid.ID, 
 	}
 	return request{template, func(ctx context.Context, operation *history.Operation) error {
 		if change.asset != nil {
-			if err := change.asset.upload(ctx, s.getClient()); err != nil {
+			err := change.asset.upload(ctx, s.getClient())
+			if operation.UploadEnd = s.GetTime(); err != nil {
 				if code := api.GetCode(err); code == api.CodeOutcomeUnknown {
 					return api.Refusef(api.CodeUnavailable, "upload: %v", err) // The push was not sent.
 				}

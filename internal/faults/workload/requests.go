@@ -70,6 +70,9 @@ func (s *session) attempt(ctx context.Context, request request) *history.Operati
 	for _, file := range operation.Files {
 		s.usedFiles.LoadOrStore(fileKey{s.scope, file.Path}, true)
 	}
+	if operation.RequestID != "" && s.replicas[s.replicaIndex].isCutOff.Load() {
+		defer s.profileIfLate(ctx, s.replicaIndex, operation.RequestID)()
+	}
 	ctx, cancel := context.WithTimeout(client.WithRequestID(ctx, operation.RequestID), s.attemptTimeout)
 	defer cancel()
 	operation.Start = s.GetTime()
@@ -185,25 +188,6 @@ func (s *session) newReleaseRequest(files ...history.File) request {
 		}
 		return err
 	}}
-}
-
-// pollQueue polls the queue of a file once, and reports whether it is the user's turn.
-func (s *session) pollQueue(ctx context.Context, branch *branch, filePath string) (isTurn bool) {
-	template := history.Operation{Kind: history.KindQueue, Branch: branch.name, Files: newFiles(filePath)}
-	s.attempt(ctx, request{template, func(ctx context.Context, operation *history.Operation) error {
-		reply, err := s.getClient().WaitInQueue(ctx, api.QueueRequest{Branch: branch.name, Paths: []string{filePath}})
-		isTurn = reply.IsTurn
-		setLock(&operation.Files[0], reply.Lock)
-		return err
-	}})
-	return isTurn
-}
-
-func (s *session) leaveQueue(ctx context.Context, branch *branch, filePath string) {
-	s.attempt(ctx, request{history.Operation{Kind: history.KindQueue}, func(ctx context.Context, _ *history.Operation) error {
-		_, err := s.getClient().WaitInQueue(ctx, api.QueueRequest{Branch: branch.name, Paths: []string{filePath}, Leave: true})
-		return err
-	}})
 }
 
 // listLocks lists the locks of paths, which are all the files of one directory.

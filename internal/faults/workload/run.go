@@ -30,6 +30,10 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	if err != nil {
 		return fmt.Errorf("create the writers: %w", err)
 	}
+	waiters, err := w.createUsers(ctx, "waiter", waiterCount+1)
+	if err != nil {
+		return fmt.Errorf("create the waiters: %w", err)
+	}
 	clientsFinished := make(chan struct{})
 	stopObservers, err := w.startObservers(ctx, clientsFinished)
 	if err != nil {
@@ -47,6 +51,7 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	for index, writer := range writers {
 		clients.Go(func() error { return w.newSession(writer, api.DefaultScope, index).writeNotes(ctx, isStopped) })
 	}
+	clients.Go(func() error { w.runQueueRounds(ctx, waiters, isStopped); return nil })
 	adminContext, stopAdmin := context.WithCancel(ctx)
 	clients.Go(func() error { w.newSession(w.admin, "", 0).collectGarbage(adminContext); return nil })
 	var backups []*history.Operation

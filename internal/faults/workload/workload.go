@@ -67,7 +67,7 @@ type Workload struct {
 
 	options    Options
 	name       string // of the repository, and the suffix of user names
-	replicas   []replica
+	replicas   []*replica
 	httpClient *http.Client
 	admin      *user
 	// scratchDirectory holds the repositories of stock git.
@@ -89,6 +89,10 @@ type Workload struct {
 type replica struct {
 	name, url string
 	endpoint  *protocol.Endpoint
+	// isCutOff is the result of the last answered probe.
+	isCutOff atomic.Bool
+	// isProfiling limits the replica to one goroutine profile at a time.
+	isProfiling atomic.Bool
 }
 
 type user struct {
@@ -113,7 +117,8 @@ func New(ctx context.Context, options Options) (_ *Workload, err error) {
 		if err != nil {
 			return nil, err
 		}
-		w.replicas, header.Replicas = append(w.replicas, replica{entry.Name, entry.URL, endpoint}), append(header.Replicas, entry.Name)
+		w.replicas = append(w.replicas, &replica{name: entry.Name, url: entry.URL, endpoint: endpoint})
+		header.Replicas = append(header.Replicas, entry.Name)
 	}
 	if w.admin, err = w.newUser(devcluster.AdminName, options.Manifest.Users[devcluster.AdminName]); err != nil {
 		return nil, err
@@ -202,6 +207,7 @@ func (w *Workload) createRepository(ctx context.Context) (initialContent string,
 		for _, path := range listGenerationPaths(generation) {
 			edits = append(edits, repogen.Edit{Path: path, Blob: blob})
 		}
+		edits = append(edits, repogen.Edit{Path: formatQueuePath(generation), Blob: blob})
 	}
 	for index := range w.options.CloneCount {
 		edits = append(edits, repogen.Edit{Path: formatClonePath(index), Blob: blob})
