@@ -43,6 +43,7 @@ const (
 	RuleProvisionalKept Rule = "P5 every provisional commit becomes reachable"
 	RuleQueueOrder      Rule = "Queue: nobody overtakes an earlier waiter"
 	RuleQueueReserves   Rule = "Queue: a free file is reserved only for a live waiter"
+	RuleAuditLog        Rule = "Audit log: each forced release and retract is there once"
 	RuleRestoreComplete Rule = "Restore: the cluster is as it was during the backup"
 	RuleRestoreEpoch    Rule = "Restore: no newer cursor or lock id is valid"
 )
@@ -71,6 +72,7 @@ func Check(record *history.History) *Report {
 	checkFiles(report, record)
 	checkBatches(report, record)
 	checkDurability(report, record)
+	checkAuditLogs(report, record)
 	status := newTimeline(record)
 	checkFeed(report, record, status)
 	checkMinority(report, record, status)

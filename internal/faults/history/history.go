@@ -65,6 +65,8 @@ type Operation struct {
 	OldTip string `json:"old_tip,omitempty"`
 	// HasUnlock marks a push with -o unlock.
 	HasUnlock bool `json:"has_unlock,omitempty"`
+	// IsForced marks an admin's release of other users' locks.
+	IsForced bool `json:"is_forced,omitempty"`
 	// IsBranchUncertain marks a lock request whose branch may not be at its base
 	// revision, because an earlier push has an unknown outcome.
 	IsBranchUncertain bool `json:"is_branch_uncertain,omitempty"`
@@ -193,6 +195,8 @@ type Audit struct {
 	TrunkSubjects []string `json:"trunk_subjects"`
 	// Diverged lists the revisions that the API reports as diverged.
 	Diverged []string `json:"diverged,omitempty"`
+	// Log is the repository's whole audit log.
+	Log []api.AuditEntry `json:"log,omitempty"`
 }
 
 // Restore is the replacement of the cluster by a backup, after the first audits.

@@ -108,6 +108,9 @@ func (w *Workload) auditReplica(ctx context.Context, replicaIndex int, files []f
 	for _, ref := range diverged {
 		audit.Diverged = append(audit.Diverged, ref.Revision)
 	}
+	if audit.Log, err = s.readAuditLog(ctx); err != nil {
+		return err
+	}
 	git, err := s.createGitRepository(ctx, "audit-"+w.newID())
 	if err != nil {
 		return err
@@ -118,6 +121,16 @@ func (w *Workload) auditReplica(ctx context.Context, replicaIndex int, files []f
 	}
 	w.Add(history.Entry{Audit: audit})
 	return nil
+}
+
+func (s *session) readAuditLog(ctx context.Context) (entries []api.AuditEntry, err error) {
+	for before := uint64(0); ; before = entries[len(entries)-1].Sequence {
+		page, _, err := s.getClient().ListAudit(ctx, before, 0)
+		if err != nil || len(page) == 0 {
+			return entries, err
+		}
+		entries = append(entries, page...)
+	}
 }
 
 // auditCommits fetches every ref, and then by id those of revisions that no ref
