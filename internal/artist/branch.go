@@ -3,8 +3,10 @@ package artist
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/gitcli"
 	"causal.example/causal/internal/oid"
 )
 
@@ -98,6 +100,10 @@ func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, e
 // moveBranch updates the working copy to target, and with it the base revision.
 func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
 	err := s.workingCopy.MoveBranch(ctx, target)
+	// A checkout downloads file contents, so it fails if its replica stops.
+	if _, isGitError := errors.AsType[*gitcli.Error](err); isGitError && s.switchReplica(ctx) {
+		err = s.workingCopy.MoveBranch(ctx, target)
+	}
 	if err == nil {
 		s.base, err = s.workingCopy.FindBaseRevision(ctx)
 	}

@@ -81,9 +81,14 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 	}
 	if revision != request.Commit {
 		if err := s.workingCopy.Fetch(ctx, []string{branch.Name}, nil); err != nil {
-			return revision, fmt.Errorf("the push landed as %s, but the clone was not updated; run the command again: %w", revision, err)
+			return revision, explainFailedUpdate(revision, err)
 		}
 		return revision, nil
 	}
 	return revision, s.workingCopy.RecordPush(ctx, branch.Name, revision)
+}
+
+// explainFailedUpdate wraps err, a failure that followed the accepted push of revision.
+func explainFailedUpdate(revision oid.ID, err error) error {
+	return fmt.Errorf("the push landed as %s, but the working copy was not updated; run the command again: %w", revision, err)
 }

@@ -37,6 +37,8 @@ type Session struct {
 
 	// localGit is the working copy's runner without the settings of one replica.
 	localGit gitcli.Runner
+	// gitReplicaURL is the replica that the working copy's runner uses.
+	gitReplicaURL string
 	// base is the newest pushed ancestor of HEAD, or zero.
 	base oid.ID
 }
@@ -113,7 +115,17 @@ func (s *Session) Close() { s.workingCopy.Close() }
 // No other goroutine may use the working copy meanwhile.
 func (s *Session) followReplica() { s.useReplica(s.server.GetReplicaURL()) }
 
+// switchReplica points git at a replica that answers now, and reports whether
+// that is another one.
+func (s *Session) switchReplica(ctx context.Context) bool {
+	previousURL := s.gitReplicaURL
+	_, _, err := s.server.ListScopes(ctx)
+	s.followReplica()
+	return err == nil && s.gitReplicaURL != previousURL
+}
+
 func (s *Session) useReplica(replicaURL string) {
+	s.gitReplicaURL = replicaURL
 	s.workingCopy.Git = s.remote.ConfigureGit(s.localGit, s.workingCopy.Remote, replicaURL, s.credentials)
 }
 

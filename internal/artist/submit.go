@@ -188,5 +188,8 @@ func (s *Session) followSubmit(ctx context.Context, revision oid.ID) error {
 			explain.QuotePaths(blocked.Paths...) + ".")
 		return nil
 	}
-	return err
+	if err != nil {
+		return explainFailedUpdate(revision, err)
+	}
+	return nil
 }

@@ -104,3 +104,21 @@ func TestStatusReportsADivergedPushUntilItIsDeleted(t *testing.T) {
 		t.Fatalf("the notice remains after its ref was deleted:\n%s", output)
 	}
 }
+
+func TestSubmitFinishesItsCheckoutWhenTheReplicaStopsAfterThePush(t *testing.T) {
+	t.Parallel()
+	studio := seedStudio(t, testcluster.Start(t, testcluster.Options{}))
+	alice := studio.joinWithClone("alice", "b")
+	studio.join("bob", "a").edit(docks, "docks v1")
+	// The only update of origin/main is the fetch of the rebuilt commit.
+	alice.WriteFile(".git/hooks/reference-transaction", fmt.Sprintf(
+		"#!/bin/sh\nif grep -q refs/remotes/origin/main && [ $1 = committed ]; then rm $0; kill -9 %d; fi\n", studio.cluster.GetReplica("b").GetPID()))
+	alice.Run("chmod", "+x", ".git/hooks/reference-transaction")
+
+	alice.WriteFile(notes, "new\n")
+	alice.runCausal("submit", "-m", "Add a note")
+
+	require.NoFileExists(t, alice.GetPath(".git/hooks/reference-transaction"))
+	alice.expectFile(docks, "docks v1")
+	alice.expectChanges()
+}
