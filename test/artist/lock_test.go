@@ -45,11 +45,7 @@ func TestPathsWorkFromAnyDirectoryInAnySpelling(t *testing.T) {
 		{"maps/../Maps", "New.umap", "Maps/New.umap"},
 		{"Props", "maps/New.umap", "Maps/New.umap"},
 	} {
-		inDirectory := alice.enter(testCase.directory)
-		inDirectory.runCausal("lock", testCase.argument)
-		studio.expectLocks(testCase.expected + ":alice")
-		inDirectory.runCausal("unlock", testCase.argument)
-		studio.expectLocks()
+		studio.expectSelection(alice.enter(testCase.directory), testCase.argument, testCase.expected)
 	}
 	for _, argument := range []string{"../outside.umap", alice.Home, "", "*.nothing"} {
 		alice.expectRefusal(exitUsage, "lock", argument)

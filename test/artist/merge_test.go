@@ -97,12 +97,19 @@ func TestMergeRepairsCommittedConflictMarkers(t *testing.T) {
 	studio.expectPushed("main", harbor, "harbor v2")
 }
 
-func TestMergeLeavesOnlyTextConflictsToTheUser(t *testing.T) {
-	studio := newStudio(t)
+// divergeWithTextConflict adds conflicting notes to divergeWithLaterEdit, and
+// returns a clone that is on branch props.
+func divergeWithTextConflict(studio *studio) artist {
 	divergeWithLaterEdit(studio)
-	carol := artist{studio.Clone("carol", "c", "--branch", "props"), t}
+	carol := artist{studio.Clone("carol", "c", "--branch", "props"), studio.t}
 	carol.WriteFile(notes, "props\n")
 	carol.runCausal("submit", "-m", "Change the notes")
+	return carol
+}
+
+func TestMergeLeavesOnlyTextConflictsToTheUser(t *testing.T) {
+	studio := newStudio(t)
+	divergeWithTextConflict(studio)
 	bob := studio.joinWithClone("bob", "b")
 
 	refusal := bob.expectRefusal(exitLocalEdits, "merge", "props")
@@ -248,10 +255,7 @@ func TestUnpushedRevertIsAnEditAndIsNeverDropped(t *testing.T) {
 
 func TestMergeWithTextConflictsKeepsUncommittedEdits(t *testing.T) {
 	studio := newStudio(t)
-	divergeWithLaterEdit(studio)
-	carol := artist{studio.Clone("carol", "c", "--branch", "props"), t}
-	carol.WriteFile(notes, "props\n")
-	carol.runCausal("submit", "-m", "Change the notes")
+	carol := divergeWithTextConflict(studio)
 	carol.runCausal("lock", harbor, docks)
 	carol.WriteFile(docks, "unrelated")
 	// The merge keeps this branch's version of harbor, so only its conflict touches the file.

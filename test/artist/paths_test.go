@@ -19,6 +19,15 @@ func (a artist) addFiles(paths ...string) {
 	a.runCausal("submit", "-m", "Add files")
 }
 
+// expectSelection checks that alice's argument locks and unlocks only expectedPath.
+func (s *studio) expectSelection(alice artist, argument, expectedPath string) {
+	s.t.Helper()
+	alice.runCausal("lock", argument)
+	s.expectLocks(expectedPath + ":alice")
+	alice.runCausal("unlock", argument)
+	s.expectLocks()
+}
+
 func TestGlobCharactersInAnExistingDirectoryAreLiteral(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
@@ -30,11 +39,7 @@ func TestGlobCharactersInAnExistingDirectoryAreLiteral(t *testing.T) {
 		{".", "old [AB]/p*", "Old [ab]/Pier.umap"},
 		{".", "Old [ac]/*", "Old a/Pier.umap"},
 	} {
-		inDirectory := alice.enter(testCase.directory)
-		inDirectory.runCausal("lock", testCase.argument)
-		studio.expectLocks(testCase.expected + ":alice")
-		inDirectory.runCausal("unlock", testCase.argument)
-		studio.expectLocks()
+		studio.expectSelection(alice.enter(testCase.directory), testCase.argument, testCase.expected)
 	}
 }
 
