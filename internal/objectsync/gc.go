@@ -140,6 +140,9 @@ func (c collection) collectGit(ctx context.Context) error {
 		return err
 	}
 	prunedCount, err := repository.Prune(ctx, append(roots, extra.Git...), c.gracePeriod)
+	if prunedCount == 0 && err == nil {
+		return nil
+	}
 	c.report.GitObjectCount += prunedCount
 	return errors.Join(err, s.recheckGit(ctx, repository))
 }
