@@ -1,16 +1,27 @@
 package server
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
 
 	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/hugepages"
+	"causal.example/causal/internal/timing"
 )
 
 // gcPercent lets the heap grow to the memory limit under load, because each
 // collection delays the requests in flight.
 const gcPercent = 300
+
+const (
+	// minHeadroomPercent is the least share of the live heap that may be garbage. With
+	// less, collections run back to back, and a busy replica falls behind for good.
+	minHeadroomPercent  = 50
+	limitUpdateInterval = 250 * time.Millisecond
+)
 
 // memoryBudget is the division of memory_limit, in bytes.
 type memoryBudget struct {
@@ -29,13 +40,28 @@ func divideMemory(limit config.ByteSize) memoryBudget {
 	return budget
 }
 
-// configureHeap applies the budget to the Go runtime. GOMEMLIMIT and GOGC take precedence.
-func (b memoryBudget) configureHeap() {
+// configureHeap applies the budget to the Go runtime until ctx ends. GOMEMLIMIT and GOGC take precedence.
+func (b memoryBudget) configureHeap(ctx context.Context) {
 	hugepages.AdviseHeap(b.goLimit)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.goLimit)
+		go b.keepHeadroom(ctx)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+	}
+}
+
+// keepHeadroom raises the limit while the live heap is close to it, as it is when
+// the log grows for a follower that catches up, or during a very large push.
+func (b memoryBudget) keepHeadroom(ctx context.Context) {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for limit := b.goLimit; timing.Sleep(ctx, limitUpdateInterval); {
+		runtimemetrics.Read(samples)
+		neededBytes := samples[0].Value.Uint64()*(100+minHeadroomPercent)/100 + samples[1].Value.Uint64()
+		if next := max(b.goLimit, int64(neededBytes)); next != limit { // Setting the limit stops the world.
+			limit = next
+			debug.SetMemoryLimit(limit)
+		}
 	}
 }

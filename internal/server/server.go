@@ -23,7 +23,7 @@ import (
 
 // Run serves until ctx ends, and then stops gracefully. It configures the process's heap.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) (err error) {
-	divideMemory(settings.MemoryLimit).configureHeap()
+	divideMemory(settings.MemoryLimit).configureHeap(ctx)
 	directory, err := datadir.Open(settings.DataDirectory)
 	if err != nil {
 		return err
