@@ -56,6 +56,8 @@ type Update struct {
 	NewTip oid.ID `json:"new_tip"`
 	// BranchEpoch is 0 if the replicated state did not have the branch.
 	BranchEpoch uint64 `json:"branch_epoch"`
+	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
+	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
 }
 
 // Attachment is a file to store with an entry.

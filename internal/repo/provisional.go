@@ -40,7 +40,9 @@ func (s *Service) pushProvisionally(ctx context.Context, request Request, attemp
 	}
 	if err != nil {
 		// cause tells the pusher whether the ordinary path may still commit.
-		s.logger.Error("cannot store a provisional push", "repository", request.Repository, "error", err)
+		if ctx.Err() == nil {
+			s.logger.Error("cannot store a provisional push", "repository", request.Repository, "error", err)
+		}
 		return nil, cause
 	}
 	return []string{fmt.Sprintf(
@@ -66,7 +68,7 @@ func (s *Service) appendProvisionalPush(ctx context.Context, request Request, at
 	err := s.readLocally(ctx, request, func(current *session) error {
 		_, objects, err := current.openRules(attempt.incoming)
 		if err == nil {
-			push.Updates, err = objects.checkProvisionalUpdates(attempt.commands)
+			push.Updates, err = objects.checkProvisionalUpdates(attempt)
 		}
 		return err
 	})
@@ -94,7 +96,7 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 		return err
 	}
 	objects.skipsLFSContent = true // Only an edit needs it, and that is refused below.
-	if _, err := objects.checkProvisionalUpdates(attempt.commands); err != nil {
+	if _, err := objects.checkProvisionalUpdates(attempt); err != nil {
 		return err
 	}
 	plan, err := attempt.planBranches(objects, rules, attempt.commands)
@@ -115,8 +117,8 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 	return err
 }
 
-func (h *history) checkProvisionalUpdates(commands []gitproto.Command) ([]pushjournal.Update, error) {
-	provisionalTips := h.listProvisionalTips(h.request.Repository)
+func (h *history) checkProvisionalUpdates(attempt *pushAttempt) ([]pushjournal.Update, error) {
+	commands, provisionalTips := attempt.commands, h.listProvisionalTips(h.request.Repository)
 	updates := make([]pushjournal.Update, len(commands))
 	for index, command := range commands {
 		if err := h.checkProvisionalUpdate(command, provisionalTips); err != nil {
@@ -124,7 +126,7 @@ func (h *history) checkProvisionalUpdates(commands []gitproto.Command) ([]pushjo
 		}
 		updates[index] = pushjournal.Update{
 			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New,
-			BranchEpoch: h.keys.Branch(command.Ref).GetVersion(h.view),
+			BranchEpoch: h.keys.Branch(command.Ref).GetVersion(h.view), SubmittedCommits: attempt.submittedCommits,
 		}
 	}
 	if clashes := h.planRefCreations(commands, provisionalTips).clashes; len(clashes) > 0 {

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/gitproto"
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/gitstore/object"
+	"causal.example/causal/internal/oid"
 	"causal.example/causal/internal/state"
 )
 
@@ -25,6 +26,8 @@ type pushAttempt struct {
 	incoming *gitstore.Incoming
 	// isServerMade marks a replay, which is no contact with its author's working copy.
 	isServerMade bool
+	// submittedCommits is set for a provisional submit. See pushjournal.Update.
+	submittedCommits []oid.ID
 
 	// secured is the object work of the latest evaluation, which the next can reuse.
 	secured *securedObjects

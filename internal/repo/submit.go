@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -27,6 +26,8 @@ type submit struct {
 	attempt *pushAttempt
 	// rebasedCommits are those that it rebased, under their original ids.
 	rebasedCommits []oid.ID
+	// isJournaled has, for a provisional submit, the commits of earlier ones to the branch.
+	isJournaled map[oid.ID]bool
 }
 
 // getTargetRef returns the ref that command moves, which for a submit is a branch.
@@ -128,17 +129,27 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	return u.attempt.evaluate(s)
 }
 
-// hasLanded reports whether tip has commit, or a rebuilt copy of it. Contents
-// cannot tell, once others have edited or reverted the commit's files.
-func (u *submit) hasLanded(objects *history, commit, tip oid.ID) (bool, error) {
-	if isAncestor, err := objects.IsAncestor(commit, tip); isAncestor || err != nil {
+// hasLanded reports whether tip has commit, or a copy that a submit to refName rebuilt.
+// Contents cannot tell, once others have edited or reverted the commit's files.
+func (h *history) hasLanded(refName string, commit, tip oid.ID) (bool, error) {
+	if isAncestor, err := h.IsAncestor(commit, tip); isAncestor || err != nil {
 		return isAncestor, err
 	}
-	rebuilt, exists := objects.keys.SubmittedCommit(u.refName, commit).Get(objects.reader)
+	rebuilt, exists := h.keys.SubmittedCommit(refName, commit).Get(h.reader)
 	if !exists {
 		return false, nil
 	}
-	return objects.IsAncestor(rebuilt, tip)
+	return h.IsAncestor(rebuilt, tip)
+}
+
+// listUnlandedCommits returns the commits that the submit adds to tip, oldest first.
+func (u *submit) listUnlandedCommits(objects *history, tip oid.ID) ([]oid.ID, error) {
+	return u.incoming.ListCommits(objects.ctx, []oid.ID{u.tip}, func(commit oid.ID) (bool, error) {
+		if u.isJournaled[commit] {
+			return true, nil
+		}
+		return objects.hasLanded(u.refName, commit, tip)
+	})
 }
 
 func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
@@ -156,9 +167,7 @@ func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incom
 			return u.tip, err
 		}
 	}
-	commits, err := u.incoming.ListCommits(objects.ctx, []oid.ID{u.tip}, func(commit oid.ID) (bool, error) {
-		return u.hasLanded(objects, commit, tip)
-	})
+	commits, err := u.listUnlandedCommits(objects, tip)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -194,37 +203,4 @@ func (u *submit) explainRebuildError(err error) error {
 		return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  git pull", branch, err)
 	}
 	return err
-}
-
-// submitProvisionally handles a submit without a majority as a push to the tip
-// that this office sees.
-func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause error) ([]string, error) {
-	command := gitproto.Command{Ref: next.refName, Old: s.listProvisionalTips(next.request.Repository)[next.refName]}
-	var hasLanded bool
-	err := s.database.Read(func(view *state.View) error {
-		current := s.newSession(ctx, next.request, view)
-		committed, _ := current.keys.Ref(next.refName).Get(view)
-		if command.Old = cmp.Or(command.Old, committed.Tip); command.Old.IsZero() {
-			return cause
-		}
-		_, objects, err := current.openRules(next.incoming)
-		if err == nil {
-			command.New, err = next.rebuild(objects, command.Old, next.incoming)
-		}
-		hasLanded = command.New == committed.Tip
-		return next.explainRebuildError(err)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if hasLanded {
-		// An earlier attempt committed just before the majority was lost.
-		return []string{api.SubmittedPrefix + command.New.String()}, nil
-	}
-	attempt := &pushAttempt{commands: []gitproto.Command{command}, options: next.options, incoming: next.incoming}
-	messages, err := s.pushProvisionally(ctx, next.request, attempt, cause)
-	if err != nil {
-		return nil, err
-	}
-	return append(messages, api.SubmittedPrefix+command.New.String()), nil
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testcluster"
 )
@@ -174,4 +176,57 @@ func TestSubmitCannotMoveAFileBackPastACarryInItsBatch(t *testing.T) {
 	if carried == "" || alice.RunGit("rev-list", carried+"..origin/main", "--", harborMap) != "" {
 		t.Errorf("expected main to have the carry, and after it no return to the content of %s:\n%s", edit, alice.RunGit("log", "--stat", "origin/main"))
 	}
+}
+
+// startProvisionalSubmit returns with replica c cut off, after it has rebuilt and journaled
+// carol's edit of script. The content before that edit is original.
+func startProvisionalSubmit(t *testing.T) (cluster *testcluster.Cluster, repository *testcluster.Repository, carol *testcluster.Shell, original string) {
+	t.Helper()
+	cluster = startPartitionableCluster(t)
+	repository, _ = seedRepository(cluster)
+	carol, bob := repository.Clone("carol", "c"), repository.Clone("bob", "c")
+	bob.CommitFile("bob.txt", "bob\n")
+	bob.RunGit("push")
+	cutOffReplicaC(cluster)
+	original = carol.ReadFile(script)
+	carol.CommitFile(script, "carol\n")
+	pushProvisionally(t, carol, "HEAD:refs/for/main")
+	return cluster, repository, carol, original
+}
+
+func TestReplaySkipsASubmitThatWasRepeatedAtAnotherReplica(t *testing.T) {
+	t.Parallel()
+	cluster, repository, carol, original := startProvisionalSubmit(t)
+	alice := repository.Clone("alice", "a")
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	carol.RunGit("remote", "set-url", "origin", repository.GetURL("a"))
+	submitHead(t, carol)
+	alice.RunGit("pull")
+	revert := alice.CommitFile(script, original)
+	alice.RunGit("push")
+
+	cluster.Heal()
+	var diverged []api.DivergedRef
+	testcluster.WaitUntil(t, "the replay", func() bool {
+		alice.RunGit("fetch")
+		diverged, _, _ = repository.NewClient("carol", "a").ListDiverged(t.Context(), "carol")
+		return len(diverged) > 0 || alice.GetRevision("origin/main") != revert
+	})
+	require.Equal(t, revert, alice.GetRevision("origin/main"))
+	require.Contains(t, diverged[0].Cause, "already landed")
+}
+
+func TestProvisionalSubmitDoesNotLandAgainBeforeOrAfterItsReplay(t *testing.T) {
+	t.Parallel()
+	cluster, repository, carol, original := startProvisionalSubmit(t)
+	bob := repository.Clone("bob", "c")
+	revert := bob.CommitFile(script, original)
+	pushProvisionally(t, bob, "main")
+	require.Equal(t, revert, submitHead(t, carol))
+
+	cluster.Heal()
+	waitForCommitOnMain(t, repository.Clone("alice", "a"), revert)
+	carol.RunGit("remote", "set-url", "origin", repository.GetURL("a"))
+	require.Equal(t, revert, submitHead(t, carol))
 }
