@@ -71,13 +71,17 @@ func (s *Service) ingestOutboxUntil(ctx context.Context, isSatisfied func() bool
 		if isDone() {
 			return nil
 		}
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("%w: this replica is still storing the Git objects of recent pushes: %w", ErrUnavailable, err)
+		}
 		select {
 		case box.slot <- struct{}{}:
-			defer box.unlock()
-			return s.ingestOutboxLocked(isDone)
+			err := s.ingestOutboxLocked(func() bool { return isDone() || ctx.Err() != nil })
+			if box.unlock(); err != nil {
+				return err
+			}
 		case <-progress:
 		case <-ctx.Done():
-			return fmt.Errorf("%w: this replica is still storing the Git objects of recent pushes: %w", ErrUnavailable, ctx.Err())
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/gitproto"
@@ -163,10 +164,22 @@ func (s *Service) receiveSmallPack(ctx context.Context, name string, repository 
 		if !isMissing || attempt == maxAttempts {
 			return incoming, err
 		}
-		if err := s.objects.EnsureObjects(ctx, name, missing.ID); err != nil {
+		if err := s.ensurePackBase(ctx, name, missing.ID); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// ensurePackBase waits for an object that a pack builds on. No ref that this replica
+// advertised reaches it, so without a majority the refusal need not wait for a backlog of other packs.
+func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID) error {
+	const timeoutWithoutQuorum = 250 * time.Millisecond
+	if !s.getStatus().HasQuorum {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeoutWithoutQuorum)
+		defer cancel()
+	}
+	return s.objects.EnsureObjects(ctx, name, id)
 }
 
 // catchUpObjects waits for the objects of every push acknowledged so far, or
