@@ -21,3 +21,21 @@ reproduced each on a cluster before the fix.
 It costs a second copy of the push until the replay, and one `git pack-objects` process. A pack leaves out what earlier entries
 have, so a long partition takes linear space. An entry whose commits are in neither place is retried each minute and never
 deleted, because a peer that has its base may only be down.
+
+## A submit that lands twice
+
+A fault run at the full write rates found one submit twice on its branch. The client had given up on a replica that was waiting for a snapshot, and
+repeated the submit at another. The first replica then lost its majority, took the open request provisionally, and replayed it. The state remembers
+each commit that a submit rebuilt, but the journal held only the rebuilt tip, so the replay neither read nor wrote that record. A revert in between
+would have been undone.
+
+An entry now lists the submitted commits. If one has landed in another form, there are three choices:
+
+| Option | Why not, or why |
+|---|---|
+| Drop the entry | Its tip was acknowledged, and others in that office may have built on it |
+| Merge it, keeping the branch's files | The change is in the history twice, and once without effect |
+| Keep it as a diverged ref (chosen) | Nothing is lost and the author is told. Later pushes that build on it diverge too |
+
+A replay also used to fast-forward any branch that was at the entry's old tip. If the push had been in doubt and had committed, and someone then reset
+the branch to discard it, the replay brought it back. The branch's epoch now decides first.

@@ -39,3 +39,6 @@ and wait queues were later added without touching apply.
   `DisableIngestAsFlushable` fixes it.
 - Protobuf was the first choice for records. Its strings must be UTF-8 and Git paths need not be, so every name would
   have been a byte slice converted at each use. CBOR with numbered fields encodes the Go structs directly.
+- **The wait queue needs no place in a grant's read set**, because it concerns only fairness. A replica that had not yet applied a join granted the lock
+  to a later user, after the waiter had been told that it was her turn. With office round trips, the fault test's new check found that in 11 of 166 cases,
+  without any fault. Every grant now compares the queue's version too.

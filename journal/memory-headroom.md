@@ -1,0 +1,22 @@
+# The memory limit must leave room for garbage
+
+## Problem
+
+While a follower rebuilt its disk under `crunch`, the leader fell behind and stayed behind, so the healthy offices waited too. A heap profile a minute in
+showed 280 MB of log entries kept for that follower, in a live heap of 980 MB. The log may grow to 512 MiB, and Go's limit is 1,344 MiB. As the live
+heap nears the limit, collections run back to back; requests then queue, and they are live too.
+
+Earlier runs had shown only a p99 of 375 ms. There the rebuilding replica held its clients for 3 s each, so their load never reached the leader in full.
+[Refusing them at once](waits-when-cut-off.md) exposed the collapse.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed limit | Grant p99 at the leader: 25.2 and 20.4 s. The rebuild took 187 and 185 s, and the leader had 1,822 MiB of anonymous memory in the first run |
+| The limit is at least 1.5 times the live heap, plus the stacks (chosen) | 0.74 s. The rebuild took 107 s, with 1,946 MiB |
+| Shrink the tree cache by the log's size | Not built. It covers one cause, and costs CPU when there is least |
+| A higher default | Not built. The heap would always grow to it, and any fixed limit has the same cliff |
+
+These are single runs of `causal-bench interference --slow-paths snapshot --scale studio`, on a machine with other work at a load of 24 to 36.
+The fixed limit did not even keep memory down, because it is soft. An idle or ordinary replica is not affected, since its live heap is about half of the limit.

@@ -1,0 +1,38 @@
+# What a request may wait for, around a partition
+
+## Problem
+
+A cut-off replica must refuse a write at once. Three [fault runs](fault-test.md) each had one refusal later than 2 s: a push and a submit on separate
+machines, and a lock on two cores under the race detector. The first history showed lock refusals that ended in groups, and then 4.7 s in which no
+push or fetch ended. The second had a goroutine profile: 47 pushes waited for the journal's mutex, and 11 for S3.
+
+The fault's kind is that a request did its ordinary work first, and learned only afterwards that there was no majority.
+
+## Each wait, and its fix
+
+| A request waited for | Why | Now |
+|---|---|---|
+| Its own evaluation | `Update` evaluated on local state before it touched the log, to save a trip | Without a majority it takes the barrier first, which fails at once |
+| Every pack in the outbox, several times | One mutex. Each holder also ingested what had arrived while it waited | A request waits for its own object, or for the packs that came before it |
+| The outbox, for a base that only the majority has | The search of the outbox had no bound | 250 ms without a majority. A base that the replica advertised is never affected |
+| Other provisional pushes' disk writes | The whole check held the journal's mutex | Only the tips are checked again under it |
+| S3 and the peers, to look for conflict markers | The provisional check ran the whole chain rule | It skips LFS content, which only an edit needs |
+| The whole replay, after the majority returned | Every push and fetch replayed the journal first. That took 4.7 s for about 13 pushes, so a day's partition would stop the office for minutes | A push waits for its own branches, and a fetch for the first 10 s |
+| A replica that rebuilds its disk | It held each request for 3 s, which is meant for a restart. At crunch the held requests used up the clients' connections, and the median wait there was 45 s | It holds requests only during its first 10 s |
+
+None of these was timed by itself. Tests cover them by order instead: a named pipe stalls a replay, and a test holds the outbox's mutex.
+
+## Options not taken
+
+| Option | Why not |
+|---|---|
+| A deadline of 1 s on every push at a cut-off replica | It would refuse mergeable pushes, which P5 promises, whenever the branch's tip is still in the outbox |
+| Stop applying the log while the outbox has a backlog | It bounds the wait, but lets Git's work delay grants and the feed |
+| One outbox cursor per repository | The test's repository would no longer wait for the load's. A studio has one repository, so that would only have hidden the wait |
+
+What remains: a push needs its branch's tip and the trunk's, so it waits if those are in a backlog that arrived just before the cut.
+
+## Wrong guesses
+
+- I suspected a slow S3 server, because the recorder did not time the upload. The history's own error text showed that the upload had ended.
+- I had ruled out the journal's mutex, because other pushes were refused within 0.3 s in the same second. That was true of the first run, and the mutex caused the second.
