@@ -6,8 +6,7 @@ While a follower rebuilt its disk under `crunch`, the leader fell behind and sta
 showed 280 MB of log entries kept for that follower, in a live heap of 980 MB. The log may grow to 512 MiB, and Go's limit is 1,344 MiB. As the live
 heap nears the limit, collections run back to back; requests then queue, and they are live too.
 
-Earlier runs had shown only a p99 of 375 ms. There the rebuilding replica held its clients for 3 s each, so their load never reached the leader in full.
-[Refusing them at once](waits-when-cut-off.md) exposed the collapse.
+An earlier run on an idle machine had a p99 of 375 ms and a rebuild of 90 s. A busy machine makes the rebuild longer, and so the log.
 
 ## Options
 

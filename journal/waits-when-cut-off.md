@@ -18,7 +18,7 @@ The fault's kind is that a request did its ordinary work first, and learned only
 | Other provisional pushes' disk writes | The whole check held the journal's mutex | Only the tips are checked again under it |
 | S3 and the peers, to look for conflict markers | The provisional check ran the whole chain rule | It skips LFS content, which only an edit needs |
 | The whole replay, after the majority returned | Every push and fetch replayed the journal first. That took 4.7 s for about 13 pushes, so a day's partition would stop the office for minutes | A push waits for its own branches, and a fetch for the first 10 s |
-| A replica that rebuilds its disk | It held each request for 3 s, which is meant for a restart. At crunch the held requests used up the clients' connections, and the median wait there was 45 s | It holds requests only during its first 10 s |
+| A replica that rebuilds its disk | It held each request for 3 s, which is meant for a restart. At crunch on a busy machine, its clients' median wait grew to 45 s | It holds requests only during its first 10 s |
 
 None of these was timed by itself. Tests cover them by order instead: a named pipe stalls a replay, and a test holds the outbox's mutex.
 
