@@ -43,4 +43,5 @@ predecessor, which exposes a truncated or missing file. Damage to the very last 
 counts cover that case ([disk-rejoin.md](disk-rejoin.md)).
 
 The log is never read after startup. All entries stay in memory until compaction, which keeps I/O out of the core and so lets the
-simulation run it unchanged. The price is 32 to 64 MiB normally and 512 MiB while a follower catches up.
+simulation run it unchanged. The price is 32 to 64 MiB normally and up to 544 MiB while a member is away or catches up
+([lagging-replicas.md](lagging-replicas.md)).

@@ -58,7 +58,8 @@ const (
 
 // Errors to test with errors.Is.
 var (
-	// ErrNoQuorum reports that no majority is reachable. The command was certainly not applied.
+	// ErrNoQuorum reports that no majority is reachable, or that this replica is far behind it. The
+	// command was certainly not applied.
 	ErrNoQuorum = core.ErrNoQuorum
 	// ErrOutcomeUnknown reports that the command may have been applied, or may be applied later.
 	ErrOutcomeUnknown = core.ErrOutcomeUnknown
@@ -89,8 +90,8 @@ type Config struct {
 	// CatchUp, if set, runs after a learner has received the state and before it is promoted. It may
 	// call ReadBarrier, must not wait for Status.HasQuorum, and is called again after an error.
 	CatchUp func(ctx context.Context) error
-	// RetainedLogBytes is how much of the log compaction keeps, so that a follower that was briefly
-	// away needs no snapshot. The default is 32 MiB. The log is also held in memory.
+	// RetainedLogBytes is how much of the log compaction keeps, 32 MiB by default. It keeps up to 16
+	// times as much for a follower that is behind. The log is also held in memory.
 	RetainedLogBytes int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/timing"
 )
 
 func startQuietCluster(b *testing.B, hasOfficeLinks bool) *cluster {
@@ -103,4 +105,39 @@ func BenchmarkOffices(b *testing.B) {
 			}
 		}
 	})
+}
+
+// BenchmarkCatchUp cuts off a follower, 140 ms from the others, while b.N MiB are committed. It measures
+// the time from the end of the cut to the follower's quorum, while the log grows by 5 MiB/s.
+func BenchmarkCatchUp(b *testing.B) {
+	const commandsPerMiB, clientCount, interval = 200, 200, 200 * time.Millisecond
+	c := startQuietCluster(b, true)
+	c.setRoundTrip("a", "c", 140*time.Millisecond)
+	c.setCuts("c", true, true)
+	c.waitUntil("c is cut off", func() bool { return !c.getNode("c").GetStatus().HasQuorum })
+	command, node := make([]byte, 1<<20/commandsPerMiB), c.getNode("a")
+	var commandCount atomic.Int64
+	var clients sync.WaitGroup
+	ctx, cancel := context.WithCancel(b.Context())
+	defer clients.Wait()
+	defer cancel()
+	for range clientCount {
+		clients.Go(func() {
+			timing.Sleep(ctx, rand.N(interval))
+			for ticks := time.Tick(interval); ctx.Err() == nil; <-ticks {
+				if _, err := node.Propose(ctx, command); err == nil {
+					commandCount.Add(1)
+				}
+			}
+		})
+	}
+	c.waitUntil("the backlog is committed", func() bool { return commandCount.Load() >= int64(b.N*commandsPerMiB) })
+	installCount := c.replicas["c"].ledger.getInstallCount()
+	c.setCuts("c", false, false)
+	b.ResetTimer()
+	c.waitUntilReady("a", "b", "c")
+	b.StopTimer()
+	b.ReportMetric(b.Elapsed().Seconds(), "s")
+	b.ReportMetric(float64(commandCount.Load())/commandsPerMiB/b.Elapsed().Seconds(), "MiB/s")
+	b.ReportMetric(float64(c.replicas["c"].ledger.getInstallCount()-installCount), "snapshots")
 }

@@ -22,6 +22,8 @@ type ledger struct {
 	mutex            sync.Mutex
 	current, durable ledgerState
 	installCount     int
+	// beforeStage, if set, runs at the start of StageSnapshot.
+	beforeStage func(context.Context) error
 }
 
 // cloneDurable returns what a crash would leave.
@@ -69,7 +71,12 @@ func (l *ledger) OpenSnapshot() (consensus.Snapshot, error) {
 	return &ledgerSnapshot{state: l.getState()}, nil
 }
 
-func (l *ledger) StageSnapshot(_ context.Context, source io.Reader) (consensus.StagedSnapshot, error) {
+func (l *ledger) StageSnapshot(ctx context.Context, source io.Reader) (consensus.StagedSnapshot, error) {
+	if l.beforeStage != nil {
+		if err := l.beforeStage(ctx); err != nil {
+			return nil, err
+		}
+	}
 	snapshot := &ledgerSnapshot{target: l}
 	return snapshot, gob.NewDecoder(source).Decode(&snapshot.state)
 }

@@ -64,18 +64,28 @@ func validateName(member Member) error {
 	return nil
 }
 
+// publishedState is what the event loop publishes after each iteration.
+type publishedState struct {
+	status Status
+	// refusal is the result of Core.CheckAdmission. Requests read it on their own goroutine, because on
+	// a saturated machine a trip through the event loop waits twice for the scheduler.
+	refusal error
+}
+
 // Node is a running replica. Its methods are safe for concurrent use.
 type Node struct {
 	config    Config
 	transport *transport.Transport
-	status    atomic.Pointer[Status]
+	published atomic.Pointer[publishedState]
 	// events are run by the event loop, the only goroutine that uses the core.
 	events       chan func(*session)
 	pendingBytes *semaphore.Weighted
 	// stagingSlot is held from the start of a snapshot's transfer until it is installed or discarded.
 	stagingSlot *semaphore.Weighted
-	// isStopRequested belongs to the event loop.
+	// isStopRequested and abortStaging belong to the event loop. abortStaging ends the latest incoming
+	// snapshot transfer, and is nil before the first.
 	isStopRequested bool
+	abortStaging    context.CancelFunc
 	// loopDone is closed when the event loop has ended, and stopped when everything else has.
 	loopDone chan struct{}
 	stopped  chan struct{}
@@ -110,8 +120,8 @@ func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 	if len(command) > MaxCommandBytes {
 		return 0, fmt.Errorf("%w: %d bytes, limit %d", ErrCommandTooLarge, len(command), MaxCommandBytes)
 	}
-	if isClosed(n.loopDone) {
-		return 0, n.getStoppedError()
+	if err := n.published.Load().refusal; err != nil {
+		return 0, err
 	}
 	weight := int64(len(command) + pendingOverheadBytes)
 	if err := n.pendingBytes.Acquire(ctx, weight); err != nil {
@@ -130,12 +140,15 @@ func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 // ReadBarrier waits until local state is at least as new as any replica's was at the call. It fails
 // with ErrNoQuorum or with the error of ctx.
 func (n *Node) ReadBarrier(ctx context.Context) error {
+	if err := n.published.Load().refusal; err != nil {
+		return err
+	}
 	_, err := n.runRequest(ctx, (*core.Core).ReadBarrier)
 	return err
 }
 
 // GetStatus returns the replica's status without blocking. The caller must not modify its Members.
-func (n *Node) GetStatus() Status { return *n.status.Load() }
+func (n *Node) GetStatus() Status { return n.published.Load().status }
 
 // AddMember adds member to the member table, and succeeds if an equal member is there already. The
 // new replica then joins with an empty directory.

@@ -27,6 +27,8 @@ type session struct {
 	runningTaskCount int
 	// staged is the snapshot that the core has accepted but not yet asked to install.
 	staged StagedSnapshot
+	// transfers holds the running outgoing snapshot transfers, by the recipient's member id.
+	transfers map[uint64]*snapshotTransfer
 }
 
 func (n *Node) getSeeds() []core.Destination {
@@ -76,7 +78,7 @@ func (n *Node) newSession(store *storage.Storage, recovered core.Recovered, know
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	s := &session{node: n, core: replica, storage: store}
+	s := &session{node: n, core: replica, storage: store, transfers: map[uint64]*snapshotTransfer{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.publishStatus()
 	return s, nil
@@ -93,7 +95,7 @@ func (n *Node) runSessions(s *session) {
 				continue
 			}
 			n.config.Logger.Error("cannot rejoin the cluster", "error", err)
-			n.status.Store(&Status{Name: n.config.Name, Err: err})
+			n.published.Store(&publishedState{status: Status{Name: n.config.Name, Err: err}, refusal: fmt.Errorf("%w: %w", ErrNoQuorum, err)})
 		}
 		close(n.loopDone)
 		n.closeErr = errors.Join(err, n.transport.Close())
@@ -134,7 +136,7 @@ func (s *session) runUntilHalted() {
 }
 
 func (s *session) publishStatus() {
-	s.node.status.Store(new(s.core.GetStatus()))
+	s.node.published.Store(&publishedState{status: s.core.GetStatus(), refusal: s.core.CheckAdmission()})
 }
 
 func (s *session) performOutput(output core.Output) {

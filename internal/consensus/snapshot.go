@@ -11,23 +11,39 @@ import (
 
 var errSnapshotRefused = errors.New("the replica cannot take this snapshot now")
 
-// startSnapshotTransfer streams snapshot to a member and closes it.
+// snapshotTransfer is an outgoing transfer.
+type snapshotTransfer struct{ cancel context.CancelFunc }
+
+// startSnapshotTransfer streams snapshot to a member and closes it. It supersedes a running transfer to
+// that member, whose result is not reported: Raft would take it for this one's and start a third.
 func (s *session) startSnapshotTransfer(recipientID uint64, snapshot Snapshot) {
 	message, isNeeded := s.core.StartSnapshot(recipientID)
 	if !isNeeded {
 		s.startTask(snapshot.Close, func() {})
 		return
 	}
+	if previous := s.transfers[recipientID]; previous != nil {
+		previous.cancel()
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	transfer := &snapshotTransfer{cancel: cancel}
+	s.transfers[recipientID] = transfer
 	var sendErr error
 	s.startTask(func() error {
-		sendErr = s.node.transport.SendSnapshot(s.ctx, message, snapshot)
+		defer cancel()
+		sendErr = s.node.transport.SendSnapshot(ctx, message, snapshot)
 		closeErr := snapshot.Close()
-		if sendErr != nil && s.ctx.Err() == nil {
+		if sendErr != nil && ctx.Err() == nil {
 			s.node.config.Logger.Warn("sending a snapshot failed", "peer", message.Destination.Name, "error", sendErr)
-			timing.Sleep(s.ctx, retryDelay)
+			timing.Sleep(ctx, retryDelay)
 		}
 		return closeErr
-	}, func() { s.core.FinishSnapshot(recipientID, sendErr == nil) })
+	}, func() {
+		if s.transfers[recipientID] == transfer {
+			delete(s.transfers, recipientID)
+			s.core.FinishSnapshot(recipientID, sendErr == nil)
+		}
+	})
 }
 
 // peerHandler passes peer traffic to the event loop.
@@ -41,11 +57,24 @@ func (h peerHandler) ReportDisconnect(senderName string) {
 	h.node.postEvent(func(s *session) { s.core.ReportDisconnect(senderName) })
 }
 
+func (h peerHandler) ReportLargeEnvelope(senderName string, byteCount int) {
+	h.node.postEvent(func(s *session) { s.core.ReportLargeEnvelope(senderName, byteCount) })
+}
+
 // ReceiveSnapshot stages the snapshot on the connection's goroutine, so the event loop keeps running.
-func (h peerHandler) ReceiveSnapshot(ctx context.Context, senderName string, envelope *wire.Envelope, data io.Reader) error {
+// It aborts an earlier transfer, because a leader starts one only if the last has failed at its end or
+// belongs to an earlier term.
+func (h peerHandler) ReceiveSnapshot(ctx context.Context, abort context.CancelFunc, senderName string, envelope *wire.Envelope, data io.Reader) error {
 	n, isAccepted := h.node, false
-	n.runEvent(func(s *session) { isAccepted = s.core.CheckSnapshot(senderName, envelope) })
-	if !isAccepted || !n.stagingSlot.TryAcquire(1) {
+	n.runEvent(func(s *session) {
+		if isAccepted = s.core.CheckSnapshot(senderName, envelope); isAccepted {
+			if n.abortStaging != nil {
+				n.abortStaging()
+			}
+			n.abortStaging = abort
+		}
+	})
+	if !isAccepted || n.stagingSlot.Acquire(ctx, 1) != nil {
 		return errSnapshotRefused
 	}
 	staged, err := n.config.StateMachine.StageSnapshot(ctx, data)

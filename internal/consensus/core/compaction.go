@@ -13,10 +13,12 @@ import (
 
 const (
 	defaultRetainedLogBytes = 32 << 20
-	// The log is compacted at compactionFactor times the retained size. While a reachable follower
-	// needs the entries, for example during a snapshot, it may grow to maxLogFactor times that size.
+	// The log is compacted at compactionFactor times the retained size. Entries are kept for a
+	// follower that is behind by less than maxLogFactor times that size, for example during an outage
+	// or a snapshot, unless it has been silent for retentionTimeout.
 	compactionFactor   = 2
 	maxLogFactor       = 16
+	retentionTimeout   = 10 * time.Minute
 	compactionInterval = 250 * time.Millisecond
 )
 
@@ -68,11 +70,18 @@ func (c *Core) chooseCompactionIndex() uint64 {
 	if c.applier.acceptedSnapshot != nil {
 		return 0
 	}
-	index := min(c.log.findIndexBefore(c.compaction.retainedBytes), c.log.applied.index)
-	if c.log.getByteCount() < maxLogFactor*c.compaction.retainedBytes && c.isNeededByFollower(index) {
+	retainedBytes := c.compaction.retainedBytes
+	index := min(c.log.findIndexBefore(retainedBytes), c.log.applied.index)
+	followerIndex := c.findLowestFollowerIndex()
+	switch {
+	case followerIndex >= index:
+		return index
+	case c.log.getByteCount()-c.log.getByteCountAfter(followerIndex) < retainedBytes:
+		// Each compaction costs a flush, so it does not follow a follower in smaller steps.
 		return 0
+	default:
+		return followerIndex
 	}
-	return index
 }
 
 // isApplyBacklogFull reports whether the replica must stop taking entries, to bound its memory, until
@@ -81,25 +90,35 @@ func (c *Core) isApplyBacklogFull() bool {
 	return c.log.getByteCount() > 2*maxLogFactor*c.compaction.retainedBytes && (c.applier.running != nil || c.compaction.isFlushing)
 }
 
-// isNeededByFollower reports whether compaction up to index would force a reachable follower to
-// receive a snapshot, or a second one. A voter that does not lead now may have to send it later.
-func (c *Core) isNeededByFollower(index uint64) (isNeeded bool) {
-	needsEntries := func(peer *peerState, storedIndex uint64) bool {
-		return c.isReachable(peer, quorumTimeout) && storedIndex >= c.log.baseIndex && storedIndex < index
+// findLowestFollowerIndex returns the highest index up to which compaction forces no snapshot, or no
+// second one, on a follower for which entries are kept. A voter that does not lead now keeps them too,
+// since it may have to send them later.
+func (c *Core) findLowestFollowerIndex() uint64 {
+	lowestIndex := c.log.getDurableIndex()
+	keepEntriesAfter := func(peer *peerState, index uint64) {
+		if peer != nil && peer.ping != nil && c.now-peer.pingReceivedAt < retentionTimeout && index >= c.log.baseIndex &&
+			index < lowestIndex && c.log.getByteCountAfter(index) < maxLogFactor*c.compaction.retainedBytes {
+			lowestIndex = index
+		}
 	}
 	// A new leader needs the pings too, since Raft first assumes that every follower has its whole log.
-	isNeeded = slices.Contains(getVoterIDs(c.table), c.id) && slices.ContainsFunc(c.peers, func(peer *peerState) bool {
-		return !peer.ping.GetIsJoining() && needsEntries(peer, peer.ping.GetLastIndex())
-	})
+	if slices.Contains(getVoterIDs(c.table), c.id) {
+		for _, peer := range c.peers {
+			if peer.ping.GetLastIndex() >= c.log.baseIndex {
+				// A power loss or another leader can remove the entries above the stored commit index.
+				keepEntriesAfter(peer, max(peer.ping.GetDurableCommit(), c.log.baseIndex))
+			}
+		}
+	}
 	if !c.isLeader() {
-		return isNeeded
+		return lowestIndex
 	}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		storedIndex := progress.Next - 1
 		if progress.State == tracker.StateReplicate {
 			storedIndex = progress.Match
 		}
-		isNeeded = isNeeded || needsEntries(c.getPeerByID(id), storedIndex)
+		keepEntriesAfter(c.getPeerByID(id), storedIndex)
 	})
-	return isNeeded
+	return lowestIndex
 }

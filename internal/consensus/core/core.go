@@ -92,6 +92,7 @@ type Core struct {
 	election   electionState
 	placement  placementState
 	quorum     quorumState
+	lag        lagState
 	proposer   proposerState
 	inbox      inboxState
 	barrier    barrierState
@@ -115,7 +116,8 @@ func New(config Config) (*Core, error) {
 	if c.disk.isCopy {
 		c.logger.Warn("the log files are copies; waiting until every other voter, or a leader, has checked them")
 	}
-	c.quorum = quorumState{confirmedAt: distantPast, electionSeenAt: distantPast}
+	c.quorum = quorumState{confirmedAt: distantPast, electionSeenAt: distantPast, startupEndsAt: startupTimeout}
+	c.lag = lagState{isLagging: true}
 
 	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -252,10 +254,22 @@ func (c *Core) isJoining() bool { return c.table == nil }
 
 // getRefusal returns the error of a request that was certainly not applied.
 func (c *Core) getRefusal() error {
-	if c.haltReason != nil {
+	switch {
+	case c.haltReason != nil:
 		return fmt.Errorf("%w: %w", ErrNoQuorum, c.haltReason)
+	case c.quorum.isAvailable && c.lag.isLagging:
+		return errLagging
+	default:
+		return ErrNoQuorum
 	}
-	return ErrNoQuorum
+}
+
+// CheckAdmission returns the error with which Propose and ReadBarrier fail at once, or nil.
+func (c *Core) CheckAdmission() error {
+	if c.mayWaitForQuorum() {
+		return nil
+	}
+	return c.getRefusal()
 }
 
 func (c *Core) failRequests() {

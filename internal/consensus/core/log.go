@@ -93,7 +93,13 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) error {
 }
 
 // getByteCount returns the size of the entries.
-func (l *memoryLog) getByteCount() int { return l.endOffsets[len(l.endOffsets)-1] - l.endOffsets[0] }
+func (l *memoryLog) getByteCount() int { return l.getByteCountAfter(l.baseIndex) }
+
+// getByteCountAfter returns the size of the entries after index, which lies between baseIndex and the
+// durable index.
+func (l *memoryLog) getByteCountAfter(index uint64) int {
+	return l.endOffsets[len(l.endOffsets)-1] - l.endOffsets[index-l.baseIndex]
+}
 
 // findIndexBefore returns the highest index such that the entries from it on
 // exceed byteCount, or 0 if all of them together do not.

@@ -304,7 +304,7 @@ func (c *Core) advanceCatchUp() {
 		state.isPromoted = true
 		c.schedulePings()
 	}
-	if c.isJoining() || c.isActive() || !c.quorum.isAvailable {
+	if c.isJoining() || c.isActive() || !c.isFollowingMajority() {
 		return
 	}
 	if ping := c.getRecentPing(c.leaderID, recentContactTimeout); state.catchUp == catchUpIdle && ping != nil {

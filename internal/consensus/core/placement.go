@@ -38,7 +38,7 @@ type placementState struct {
 // if this replica leads. A voter that is not reachable counts as quorumTimeout, so a replica that
 // reaches more voters always costs less. The result is 0 if the replica should not lead.
 func (c *Core) getLeaderCost() time.Duration {
-	if c.placement.isRetiring || c.now < c.placement.stalledUntil || !c.isCaughtUp() {
+	if c.placement.isRetiring || c.now < c.placement.stalledUntil || !c.isCaughtUp() || c.quorum.isAvailable && c.lag.isLagging {
 		return 0
 	}
 	worstRoundTrip, penalty := time.Nanosecond, time.Duration(0)

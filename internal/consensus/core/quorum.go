@@ -9,7 +9,8 @@ const (
 	recentContactTimeout = 500 * time.Millisecond
 	// maxElectionDuration is how long a reachable majority without a leader counts as a quorum.
 	maxElectionDuration = 5 * time.Second
-	// startupTimeout is how long requests wait for a new process to find its peers.
+	// startupTimeout is how long requests wait for a new process to find its peers, and then for it
+	// to apply the entries that it missed.
 	startupTimeout = 2 * time.Second
 )
 
@@ -20,23 +21,27 @@ type quorumState struct {
 	// A majority of the voters was reachable and had no leader from electionStartedAt to electionSeenAt.
 	electionStartedAt time.Duration
 	electionSeenAt    time.Duration
+	startupEndsAt     time.Duration
 	isAvailable       bool
 	wasEverAvailable  bool
 }
 
 // hasQuorum reports whether commands can be expected to commit.
 func (c *Core) hasQuorum() bool {
-	return c.haltReason == nil && c.quorum.isAvailable && !c.table.IsForming
+	return c.haltReason == nil && c.isFollowingMajority() && !c.table.IsForming
 }
 
-// isStarting reports whether the replica has not had the time to find its peers.
+// isFollowingMajority reports whether the replica reaches a majority and keeps up with it.
+func (c *Core) isFollowingMajority() bool { return c.quorum.isAvailable && !c.lag.isLagging }
+
+// isStarting reports whether the replica has not had the time to find its peers and catch up.
 func (c *Core) isStarting() bool {
-	return !c.quorum.wasEverAvailable && c.now < startupTimeout
+	return !c.quorum.wasEverAvailable && c.now < c.quorum.startupEndsAt
 }
 
 // mayWaitForQuorum reports whether requests wait instead of failing at once.
 func (c *Core) mayWaitForQuorum() bool {
-	return c.haltReason == nil && (c.quorum.isAvailable || c.isStarting())
+	return c.haltReason == nil && (c.isFollowingMajority() || c.isStarting())
 }
 
 func (c *Core) updateQuorum() {
@@ -58,6 +63,10 @@ func (c *Core) updateQuorum() {
 		c.logger.Info("quorum changed", "is_reachable", isAvailable)
 	}
 	quorum.isAvailable = isAvailable
+	c.updateLag()
+	if isAvailable && c.lag.isLagging && (c.now < startupTimeout || c.log.applied.index < c.applier.replayIndex) {
+		quorum.startupEndsAt = c.now + startupTimeout
+	}
 	quorum.wasEverAvailable = quorum.wasEverAvailable || c.hasQuorum()
 	if !c.mayWaitForQuorum() {
 		c.failRequests()
@@ -71,7 +80,7 @@ func (c *Core) updateQuorum() {
 // to reach a majority.
 func (c *Core) getLeaderConfirmedAt(voterIDs []uint64) time.Duration {
 	if c.isLeader() {
-		return getMajorityValue(voterIDs, c.getReachableAt)
+		return getMajorityValue(voterIDs, c.getContributingAt)
 	}
 	leader := c.getPeerByID(c.leaderID)
 	if leader == nil || leader.ping.GetLeaderId() != c.leaderID {

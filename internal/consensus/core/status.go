@@ -2,12 +2,13 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
 var (
-	// ErrNoQuorum reports that the replica cannot reach a majority of the voters. A command that
-	// fails with it was not applied and never will be.
+	// ErrNoQuorum reports that the replica cannot reach a majority of the voters, or is far behind
+	// them. A command that fails with it was not applied and never will be.
 	ErrNoQuorum = errors.New("this replica cannot reach a majority of the voters")
 	// ErrOutcomeUnknown reports that a command may have been applied, or may be applied later.
 	ErrOutcomeUnknown = errors.New("the outcome of the command is unknown")
@@ -15,6 +16,8 @@ var (
 	ErrInvalidMembership = errors.New("invalid membership")
 	// ErrRemoved is the Status.Err of a replica whose name is not in the member table.
 	ErrRemoved = errors.New("this replica is not a member of the cluster")
+
+	errLagging = fmt.Errorf("%w: it is connected but has not caught up with their log", ErrNoQuorum)
 )
 
 // Role is the configured function of a member.
@@ -55,10 +58,11 @@ type Status struct {
 	ClusterID uint64
 	// Leader is the name of the leader, or "" if none is known.
 	Leader string
-	// HasQuorum is true while a majority is reachable, including during an ordinary election.
+	// HasQuorum is true while a majority is reachable, including during an ordinary election, and
+	// the replica is close enough behind the leader to answer requests.
 	HasQuorum bool
 	// IsCaughtUp is false while the replica must not answer clients: its disk has not been checked
-	// against its peers yet, or it is a learner. It stays true while the replica is cut off.
+	// against its peers yet, or it is a learner. It stays true while the replica is cut off or lags.
 	IsCaughtUp   bool
 	AppliedIndex uint64
 	Term         uint64

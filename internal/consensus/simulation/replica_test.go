@@ -276,7 +276,7 @@ func (p *process) transferSnapshot(recipientID uint64, data *bytes.Buffer) {
 	}
 	w, senderName := p.replica.world, p.replica.name
 	path, isDelivered := w.getLink(senderName, message.Destination.Name), false
-	duration := 4*path.delay + w.drawDuration(500*time.Millisecond)
+	duration := w.snapshotDelay + 4*path.delay + w.drawDuration(500*time.Millisecond)
 	p.scheduleInput(duration+path.delay, func() { p.core.FinishSnapshot(recipientID, isDelivered) })
 	w.scheduleEvent(duration, func() {
 		recipient := w.getReplica(message.Destination.Name).process

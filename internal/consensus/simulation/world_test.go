@@ -74,6 +74,8 @@ type world struct {
 	logger     *slog.Logger
 	// retainedLogBytes is the replicas' compaction setting.
 	retainedLogBytes int
+	// snapshotDelay is added to every snapshot transfer.
+	snapshotDelay time.Duration
 	// trace is a hash of every message, which shows that a seed replays.
 	trace hash.Hash64
 	// counts says how often each fault and recovery path occurred.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wire"
 )
 
@@ -76,6 +77,8 @@ func appendEnvelope(buffer []byte, envelope *wire.Envelope) ([]byte, error) {
 type frameReader struct {
 	source io.Reader
 	buffer []byte
+	// reportLargeFrame, if set, is called before a payload above core.LargeEnvelopeBytes is read.
+	reportLargeFrame func(byteCount int)
 }
 
 // readFrame returns a payload that is valid until the next call.
@@ -87,6 +90,9 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	length := binary.BigEndian.Uint32(r.buffer)
 	if length > MaxFrameBytes {
 		return nil, fmt.Errorf("%w: a frame of %d bytes exceeds the limit of %d", errProtocol, length, MaxFrameBytes)
+	}
+	if length > core.LargeEnvelopeBytes && r.reportLargeFrame != nil {
+		r.reportLargeFrame(int(length))
 	}
 	payload := slices.Grow(r.buffer[:0], int(length))[:length]
 	if length <= bufferBytes {

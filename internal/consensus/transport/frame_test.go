@@ -31,12 +31,16 @@ func TestPreambleOfAnotherVersionIsRefused(t *testing.T) {
 func TestFrameSizeLimit(t *testing.T) {
 	const largestCommandBytes = 64 << 20
 	frames := frameReader{source: io.MultiReader(bytes.NewReader(buildFrame(t, make([]byte, largestCommandBytes))), strings.NewReader("\xff\xff\xff\xff"))}
+	var reportedSizes []int
+	frames.reportLargeFrame = func(byteCount int) { reportedSizes = append(reportedSizes, byteCount) }
 	if envelope, err := frames.readEnvelope(); err != nil || len(envelope.GetForward().GetPayload()) != largestCommandBytes {
 		t.Fatalf("the largest command did not fit in a frame: %v", err)
 	}
 	if _, err := frames.readEnvelope(); !errors.Is(err, errProtocol) {
 		t.Fatalf("got error %v for an oversized frame, expected errProtocol", err)
 	}
+	require.Len(t, reportedSizes, 1)
+	require.Greater(t, reportedSizes[0], largestCommandBytes)
 }
 
 func TestTruncatedSnapshotNeverEndsWithEOF(t *testing.T) {

@@ -47,14 +47,14 @@ func writeSnapshot(destination io.Writer, header []byte, snapshot io.WriterTo) e
 	return chunks.writeFrame(nil)
 }
 
-func (t *Transport) readSnapshot(ctx context.Context, senderName string, conn net.Conn) error {
+func (t *Transport) readSnapshot(ctx context.Context, abort context.CancelFunc, senderName string, conn net.Conn) error {
 	frames := &frameReader{source: timedConnection{conn}}
 	envelope, err := frames.readEnvelope()
 	if err != nil {
 		return err
 	}
 	data := &chunkReader{frames: frames}
-	if err := t.handler.ReceiveSnapshot(ctx, senderName, envelope, data); err != nil {
+	if err := t.handler.ReceiveSnapshot(ctx, abort, senderName, envelope, data); err != nil {
 		return err
 	}
 	// Closing a connection with unread data would reset it and lose the reply.

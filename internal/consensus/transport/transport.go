@@ -43,8 +43,10 @@ type Handler interface {
 	ReceiveEnvelope(senderName string, envelope *wire.Envelope)
 	// ReportDisconnect follows the last envelope of a connection.
 	ReportDisconnect(senderName string)
-	// ReceiveSnapshot consumes the snapshot that envelope announces.
-	ReceiveSnapshot(ctx context.Context, senderName string, envelope *wire.Envelope, data io.Reader) error
+	// ReportLargeEnvelope precedes the transfer of an envelope above core.LargeEnvelopeBytes.
+	ReportLargeEnvelope(senderName string, byteCount int)
+	// ReceiveSnapshot consumes the snapshot that envelope announces. abort ends ctx and closes the connection.
+	ReceiveSnapshot(ctx context.Context, abort context.CancelFunc, senderName string, envelope *wire.Envelope, data io.Reader) error
 }
 
 // Transport is one replica's endpoint. Its methods are safe for concurrent use.
@@ -97,7 +99,7 @@ func (t *Transport) serveConnection(conn net.Conn) {
 		defer cancel()
 		writeKeepalives(ctx, conn)
 	})
-	if err := t.readStream(ctx, conn); errors.Is(err, errProtocol) {
+	if err := t.readStream(ctx, cancel, conn); errors.Is(err, errProtocol) {
 		t.logger.Error("refusing a peer connection", "peer", peer.GetRemoteName(conn), "error", err)
 		timing.Sleep(ctx, protocolErrorDelay)
 	}
@@ -111,17 +113,18 @@ func writeKeepalives(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (t *Transport) readStream(ctx context.Context, conn net.Conn) error {
+func (t *Transport) readStream(ctx context.Context, abort context.CancelFunc, conn net.Conn) error {
 	senderName := peer.GetRemoteName(conn)
 	kind, err := readPreamble(conn)
 	if err != nil {
 		return err
 	}
 	if kind == snapshotStream {
-		return t.readSnapshot(ctx, senderName, conn)
+		return t.readSnapshot(ctx, abort, senderName, conn)
 	}
 	defer t.handler.ReportDisconnect(senderName)
 	frames := &frameReader{source: bufio.NewReaderSize(conn, bufferBytes)}
+	frames.reportLargeFrame = func(byteCount int) { t.handler.ReportLargeEnvelope(senderName, byteCount) }
 	for {
 		envelope, err := frames.readEnvelope()
 		if err != nil {
