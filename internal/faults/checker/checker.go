@@ -44,6 +44,7 @@ const (
 	RuleQueueOrder      Rule = "Queue: nobody overtakes an earlier waiter"
 	RuleQueueReserves   Rule = "Queue: a free file is reserved only for a live waiter"
 	RuleAuditLog        Rule = "Audit log: each forced release and retract is there once"
+	RuleStatusCurrent   Rule = "Status: a follower that reports a majority is under 10 s behind"
 	RuleRestoreComplete Rule = "Restore: the cluster is as it was during the backup"
 	RuleRestoreEpoch    Rule = "Restore: no newer cursor or lock id is valid"
 )
@@ -76,6 +77,7 @@ func Check(record *history.History) *Report {
 	status := newTimeline(record)
 	checkFeed(report, record, status)
 	checkMinority(report, record, status)
+	checkStatus(report, record, status)
 	checkQueues(report, record, status)
 	if restored != nil {
 		checkRestore(report, record, restored)

@@ -41,8 +41,8 @@ func (p periods) overlapsAny(interval history.Interval) bool {
 type timeline struct {
 	// responsive, withoutQuorum and cutOff come from the probes, and each implies the one before.
 	responsive, withoutQuorum, cutOff periods
-	// withWrongClock comes from the probes too.
-	withWrongClock periods
+	// following and withWrongClock come from the probes too. A replica in following has a majority and another leader.
+	following, withWrongClock periods
 	// isolated comes from the injected faults.
 	isolated periods
 	// restarts last from the last probe of one process to the first probe of the next.
@@ -54,6 +54,7 @@ func newTimeline(record *history.History) *timeline {
 		responsive:     findPeriods(record.Probes, func(*history.Probe) bool { return true }),
 		withoutQuorum:  findPeriods(record.Probes, func(probe *history.Probe) bool { return !probe.HasQuorum }),
 		cutOff:         findPeriods(record.Probes, func(probe *history.Probe) bool { return probe.IsCutOff }),
+		following:      findPeriods(record.Probes, func(probe *history.Probe) bool { return probe.HasQuorum && !probe.IsLeader }),
 		withWrongClock: findPeriods(record.Probes, func(probe *history.Probe) bool { return probe.ClockOffset.Abs() > maxClockOffset }),
 		isolated:       periods{},
 		restarts:       findRestarts(record.Probes),

@@ -130,3 +130,27 @@ func TestCutOffReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestLaggingFollowerMustNotReportAMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasQuorum  bool
+		caughtUpAt float64
+		expected   []Rule
+	}{
+		"catches up in time":     {true, 10.5, nil},
+		"says that it is behind": {false, 20, nil},
+		"hides that it lags":     {true, 11.5, []Rule{RuleStatusCurrent}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			record := newHistory()
+			addProbes(record, 0, 20, test.hasQuorum)
+			for _, probe := range record.Probes {
+				if probe.Time >= toTime(test.caughtUpAt) {
+					probe.AppliedIndex = 7
+				}
+			}
+			record.Probes = append(record.Probes, &history.Probe{Time: toTime(1), Replica: "b", HasQuorum: true, AppliedIndex: 7})
+			requireViolations(t, record, test.expected...)
+		})
+	}
+}

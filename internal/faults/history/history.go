@@ -131,6 +131,9 @@ type Probe struct {
 	Time      Time   `json:"time"`
 	Replica   string `json:"replica"`
 	HasQuorum bool   `json:"has_quorum,omitempty"`
+	IsLeader  bool   `json:"is_leader,omitempty"`
+	// AppliedIndex is the last log index that the replica has applied.
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
 	// IsCutOff marks a replica that has no majority and is ready, unlike one that is catching up.
 	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsRestarted marks the first probe that a replica's next process answered.

@@ -39,7 +39,7 @@ func (w *Workload) probeReplica(ctx context.Context, replicaIndex int) {
 		if err == nil {
 			probe := &history.Probe{
 				Time: w.GetTime(), Replica: w.replicas[replicaIndex].name, HasQuorum: status.HasQuorum, IsCutOff: !status.HasQuorum && readyErr == nil,
-				ClockOffset: clockOffset,
+				IsLeader: status.Leader == status.Name, AppliedIndex: status.AppliedIndex, ClockOffset: clockOffset,
 			}
 			if !isProcessKnown {
 				var startTime float64
