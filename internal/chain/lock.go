@@ -30,11 +30,12 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 			return LockCheck{}, err
 		}
 	}
-	if check.HasRecord || tip.getContent().IsZero() && chain.record.Head.Content.IsZero() {
+	if check.HasRecord {
 		return check, nil
 	}
 	isUnmergeable, err := chain.isUnmergeable(tip)
-	check.IsMergeable = !isUnmergeable
+	isAbsent := tip.getContent().IsZero() && chain.record.Head.Content.IsZero()
+	check.IsMergeable, check.CanBecomeMergeable = !isUnmergeable && !isAbsent, !isUnmergeable && isAbsent
 	return check, err
 }
 

@@ -94,8 +94,10 @@ type LockCheck struct {
 	HasRecord bool
 	// IsMergeable is set for an existing file that needs no lock. An absent
 	// path is not mergeable.
-	IsMergeable     bool
-	TipContainsHead bool
+	IsMergeable bool
+	// CanBecomeMergeable is set for an absent path that a commit could create as a mergeable file.
+	CanBecomeMergeable bool
+	TipContainsHead    bool
 	// BaseContainsHead is also set if the query has no Base.
 	BaseContainsHead bool
 }

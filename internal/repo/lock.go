@@ -129,6 +129,10 @@ func (w *workingCopy) explainRefusedLock(check chain.LockCheck, now time.Time) *
 func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock {
 	id := w.getFileID(check.File)
 	file, exists := w.requireFile(id)
+	// Creating a mergeable file writes no record. On the trunk, the marker in requireFile reveals it.
+	if check.CanBecomeMergeable && getBranchRef(w.branch) != w.requireScope(w.scope).Trunk {
+		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)
+	}
 	if file.Lock == nil {
 		if !exists {
 			file.Head, file.LinkCount = state.Link{Link: check.Record.Head, Path: check.Record.Path}, check.Record.LinkCount

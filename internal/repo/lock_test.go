@@ -154,6 +154,21 @@ func TestLockAtALaggingReplicaDoesNotOvertakeAWaiter(t *testing.T) {
 	testcluster.RequireCode(t, err, api.CodeQueued)
 }
 
+func TestLaggingReplicaRefusesToLockAMergeableFileThatTheBranchHasJustCreated(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", leader), repository.NewClient("bob", follower)
+	alice.RunGit("push", "origin", "HEAD:refs/heads/side")
+	alice.CommitFile("new.txt", "text\n")
+	lockPaths(t, bob, castleMap) // The follower is current, so it evaluates the next request without a barrier.
+	delayLink(cluster, leader, follower)
+
+	alice.RunGit("push", "origin", "HEAD:side")
+	_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "side", Paths: []string{"new.txt"}})
+	testcluster.RequireCode(t, err, api.CodeMergeable)
+}
+
 func TestTurnThatComesFromALapsedEntryIsGranted(t *testing.T) {
 	t.Parallel()
 	repository, _ := seedRepository(testcluster.GetShared(t))

@@ -9,8 +9,8 @@
 //
 //  1. Every method checks the caller's role, in the view that decides the request.
 //  2. Whatever could turn an accepted request into a refused one is in its read
-//     set. A branch's tip is not in a lock's read set: a fast-forward never
-//     lowers a position, and any other update rewrites the branch's epoch.
+//     set. A branch's tip is not in the read set of an unmergeable file's lock: a
+//     fast-forward never lowers a position, and any other update rewrites the branch's epoch.
 //  3. Every Git and LFS object that a command makes reachable is in the command
 //     or durable on a majority before the command is proposed.
 //  4. An error is an *api.Refusal, or a fault that is not for the caller to see.
