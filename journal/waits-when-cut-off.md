@@ -32,6 +32,18 @@ None of these was timed by itself. Tests cover them by order instead: a named pi
 
 What remains: a push needs its branch's tip and the trunk's, so it waits if those are in a backlog that arrived just before the cut.
 
+## Pushes that were refused instead of delayed
+
+A review of these changes found three older cases in which a cut-off replica refused a mergeable push. Each now has a test that failed before its fix.
+
+| Case | Cause | Now |
+|---|---|---|
+| A second cut during the replay | The trunk's committed tip had other offices' commits, so each push on the provisional tip looked like a forced update until the cut ended | The chain rule takes the merge base for the old tip |
+| A cut while the replica pulls a large push to a trunk | The check of every branch in the scope read the trunk's tip, whose objects were absent | It reads the last tip that the replica can serve |
+| Concurrent submits to one branch | All were rebuilt on the same tip, and only the first was journaled | The others are rebuilt again |
+
+The fault test's mergeable pushes go to ordinary branches, which allow a forced update. So it could not find the first case.
+
 ## Wrong guesses
 
 - I suspected a slow S3 server, because the recorder did not time the upload. The history's own error text showed that the upload had ended.

@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,7 +18,11 @@ const (
 )
 
 // ledger implements chain.Ledger. It adds nothing to the read set.
-type ledger struct{ *session }
+type ledger struct {
+	*session
+	// baseTips replaces the tips of branches, by ref name, in the check of a provisional push.
+	baseTips map[string]oid.ID
+}
 
 // cachedAttributes is the attribute cache of one attributes epoch.
 type cachedAttributes struct {
@@ -39,7 +44,7 @@ func (s *session) openRules(incoming *gitstore.Incoming) (chain.Rules, *history,
 	if s.txn != nil {
 		s.keys.AttributesEpoch().Require(s.txn)
 	}
-	return chain.Rules{History: objects, Ledger: ledger{s}, Attributes: s.getAttributes()}, objects, nil
+	return chain.Rules{History: objects, Ledger: ledger{session: s}, Attributes: s.getAttributes()}, objects, nil
 }
 
 func (s *session) getAttributes() *chain.Attributes {
@@ -94,7 +99,7 @@ func (s *session) getFileID(file chain.FileID) state.FileID {
 func (l ledger) convertScope(scope state.Scope) chain.Scope {
 	return chain.Scope{
 		Name: scope.Name, Trunk: state.GetBranchName(scope.Trunk), Base: scope.Base,
-		TrunkTip: l.getTrunkTip(l.reader, scope), IsArchived: scope.IsArchived,
+		TrunkTip: cmp.Or(l.baseTips[scope.Trunk], l.getTrunkTip(l.reader, scope)), IsArchived: scope.IsArchived,
 	}
 }
 
@@ -104,7 +109,7 @@ func (l ledger) GetScope(name string) (chain.Scope, bool, error) {
 		return chain.Scope{}, false, nil
 	}
 	// See history.IsNew.
-	return l.convertScope(scope), true, l.objects.EnsureObjects(l.ctx, l.request.Repository, l.getTrunkTip(l.view, scope))
+	return l.convertScope(scope), true, l.objects.EnsureObjects(l.ctx, l.request.Repository, cmp.Or(l.baseTips[scope.Trunk], l.getTrunkTip(l.view, scope)))
 }
 
 func (l ledger) ListScopes() ([]chain.Scope, error) {
@@ -127,7 +132,7 @@ func (l ledger) ListScopePatterns() ([]chain.ScopePattern, error) {
 func (l ledger) GetBranch(name string) (chain.Branch, bool, error) {
 	branch, exists := l.keys.Branch(state.BranchPrefix + name).Get(l.reader)
 	ref, _ := l.keys.Ref(state.BranchPrefix + name).Get(l.reader)
-	return chain.Branch{Scope: branch.Scope, Tip: ref.Tip}, exists, nil
+	return chain.Branch{Scope: branch.Scope, Tip: cmp.Or(l.baseTips[state.BranchPrefix+name], ref.Tip)}, exists, nil
 }
 
 func (l ledger) ListBranchTips(scope string) ([]oid.ID, error) {

@@ -22,18 +22,28 @@ import (
 // unmergeable file. cause is the refusal of the ordinary path. A push in doubt
 // is journaled too: if it did commit, its replay finds nothing to do.
 func (s *Service) pushProvisionally(ctx context.Context, request Request, attempt *pushAttempt, cause error) ([]string, error) {
-	if ctx.Err() != nil {
-		return nil, cause
+	pushID, err := s.journalPush(ctx, request, attempt)
+	return s.reportProvisionalPush(ctx, request, pushID, err, cause)
+}
+
+func (s *Service) journalPush(ctx context.Context, request Request, attempt *pushAttempt) (pushID string, err error) {
+	if err := ctx.Err(); err != nil {
+		return "", err
 	}
 	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
 		Time: time.Now(), Scope: attempt.options.scope,
 	}}
 	// This check is outside journalMutex, so that a refusal never waits for the disk writes of another push.
-	err := s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })
+	err = s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })
 	if err == nil {
 		err = s.appendProvisionalPush(ctx, request, attempt, push)
 	}
+	return push.ID, err
+}
+
+// reportProvisionalPush turns the results of journalPush into the reply to the pusher.
+func (s *Service) reportProvisionalPush(ctx context.Context, request Request, pushID string, err, cause error) ([]string, error) {
 	if refusal, isRefused := errors.AsType[*api.Refusal](convertError(err)); isRefused {
 		// The local state may be stale, so its verdict is only a detail of the cause.
 		return nil, api.Refusef(api.GetCode(cause), "%v\n\nUntil then it takes only fast-forward pushes of mergeable files.\n%v", cause, refusal)
@@ -47,7 +57,7 @@ func (s *Service) pushProvisionally(ctx context.Context, request Request, attemp
 	}
 	return []string{fmt.Sprintf(
 		"This push is provisional: it is stored in this office only, because replica %s cannot reach a majority.\n"+
-			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, push.ID)}, nil
+			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, pushID)}, nil
 }
 
 // readLocally calls read on the local state, for a caller who may write.
@@ -89,7 +99,7 @@ func (s *Service) appendProvisionalPush(ctx context.Context, request Request, at
 }
 
 // checkProvisionalPush fills in the objects of push. It checks the new tips against
-// the committed ones, which covers the earlier provisional pushes again.
+// committed history, which covers the earlier provisional pushes again.
 func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPush) error {
 	rules, objects, err := s.openRules(attempt.incoming)
 	if err != nil {
@@ -99,6 +109,11 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 	if _, err := objects.checkProvisionalUpdates(attempt); err != nil {
 		return err
 	}
+	baseTips, err := objects.findBaseTips(attempt.commands)
+	if err != nil {
+		return err
+	}
+	rules.Ledger = ledger{session: s, baseTips: baseTips}
 	plan, err := attempt.planBranches(objects, rules, attempt.commands)
 	if err != nil {
 		return err
@@ -144,30 +159,23 @@ func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTi
 	if err := h.checkBranchTip(command); err != nil {
 		return refuseMissingObject(err)
 	}
-	committed, _ := h.keys.Ref(command.Ref).Get(h.view)
-	visibleTip := cmp.Or(provisionalTips[command.Ref], committed.Tip)
-	if command.Old != committed.Tip && command.Old != visibleTip {
-		return refuseMovedRef(command.Ref)
+	committedTip, visibleTip, err := h.findOfficeTips(command.Ref, provisionalTips[command.Ref])
+	if err != nil {
+		return err
 	}
-	if visibleTip.IsZero() {
+	if command.Old != visibleTip {
+		if isFastForward, err := h.IsAncestor(visibleTip, command.New); !isFastForward || command.Old != committedTip {
+			return cmp.Or(err, refuseMovedRef(command.Ref))
+		}
+	}
+	if command.Old.IsZero() {
 		return nil
 	}
-	isFastForward, err := h.IsAncestor(visibleTip, command.New)
+	isFastForward, err := h.IsAncestor(command.Old, command.New)
 	if err == nil && !isFastForward {
 		return api.Refusef(api.CodeNoQuorum, "This push is not a fast-forward of %s.", state.GetBranchName(command.Ref))
 	}
 	return err
-}
-
-// listProvisionalTips returns the newest journaled tip of each branch.
-func (s *Service) listProvisionalTips(repository string) map[string]oid.ID {
-	tips := map[string]oid.ID{}
-	for _, entry := range s.listServableEntries(repository) {
-		for _, update := range entry.Updates {
-			tips[string(update.Ref)] = update.NewTip
-		}
-	}
-	return tips
 }
 
 // CountProvisionalPushes returns the number of pushes that await replay.

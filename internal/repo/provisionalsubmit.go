@@ -14,39 +14,54 @@ import (
 // submitProvisionally handles a submit without a majority as a push to the tip
 // that this office sees.
 func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause error) ([]string, error) {
+	for previousTip := oid.Zero; ; {
+		attempt, isCommitted, err := s.rebuildProvisionally(ctx, next, cause)
+		if err != nil {
+			return nil, err
+		}
+		command := attempt.commands[0]
+		submitted := api.SubmittedPrefix + command.New.String()
+		if isCommitted {
+			// An earlier attempt committed just before the majority was lost.
+			return []string{submitted}, nil
+		}
+		pushID, err := s.journalPush(ctx, next.request, attempt)
+		if api.GetCode(err) == api.CodeRefMoved && command.Old != previousTip {
+			previousTip = command.Old
+			continue // A concurrent push was journaled first.
+		}
+		messages, err := s.reportProvisionalPush(ctx, next.request, pushID, err, cause)
+		if err != nil {
+			return nil, err
+		}
+		return append(messages, submitted), nil
+	}
+}
+
+// rebuildProvisionally turns a submit into a push. isCommitted reports that its new tip is the committed one.
+func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, isCommitted bool, err error) {
+	var provisionalTip oid.ID
+	provisionalTip, next.isJournaled = s.listJournaledSubmits(next.request.Repository, next.refName)
 	command := gitproto.Command{Ref: next.refName}
-	command.Old, next.isJournaled = s.listJournaledSubmits(next.request.Repository, next.refName)
-	attempt := &pushAttempt{options: next.options, incoming: next.incoming}
-	var isCommitted bool
-	err := s.database.Read(func(view *state.View) error {
-		current := s.newSession(ctx, next.request, view)
-		committed, _ := current.keys.Ref(next.refName).Get(view)
-		if command.Old = cmp.Or(command.Old, committed.Tip); command.Old.IsZero() {
-			return cause
+	attempt = &pushAttempt{options: next.options, incoming: next.incoming}
+	err = s.database.Read(func(view *state.View) error {
+		_, objects, err := s.newSession(ctx, next.request, view).openRules(next.incoming)
+		if err != nil {
+			return err
 		}
-		_, objects, err := current.openRules(next.incoming)
-		if err == nil {
-			command.New, err = next.rebuild(objects, command.Old, next.incoming)
+		committedTip, visibleTip, err := objects.findOfficeTips(next.refName, provisionalTip)
+		if err != nil || visibleTip.IsZero() {
+			return cmp.Or(err, cause)
 		}
-		if err == nil {
+		command.Old = visibleTip
+		if command.New, err = next.rebuild(objects, command.Old, next.incoming); err == nil {
 			attempt.submittedCommits, err = next.listUnlandedCommits(objects, command.Old)
 		}
-		isCommitted = command.New == committed.Tip
+		isCommitted = command.New == committedTip
 		return next.explainRebuildError(err)
 	})
-	if err != nil {
-		return nil, err
-	}
-	if isCommitted {
-		// An earlier attempt committed just before the majority was lost.
-		return []string{api.SubmittedPrefix + command.New.String()}, nil
-	}
 	attempt.commands = []gitproto.Command{command}
-	messages, err := s.pushProvisionally(ctx, next.request, attempt, cause)
-	if err != nil {
-		return nil, err
-	}
-	return append(messages, api.SubmittedPrefix+command.New.String()), nil
+	return attempt, isCommitted, err
 }
 
 // listJournaledSubmits returns a branch's provisional tip, or oid.Zero, and the submitted commits that it has.
