@@ -16,7 +16,7 @@ against those two promises, and wrote each suspicion as a test in `test/artist` 
 | `submit -m` skipped a mistyped path, committed the conflict markers of `git stash pop`, and undid `git rm --cached` | It staged every path that `git status` lists. | It refuses the first two, and stages only unstaged changes. |
 | `unlock` released a file that another worktree was editing | It looked at one working tree. | It also opens the one on the lock's branch. |
 | After a failed first checkout, `clone` refused to resume and `submit -m` committed the deletion of every file | Git writes the index last. | A clone without an index is unfinished: `clone` resumes it, and `submit` refuses. |
-| During a rolling upgrade, one of 61 submits landed and then failed in its checkout | Git was pinned to the replica that restarted. | The checkout is repeated at another replica. |
+| During a rolling upgrade, one of 61 submits landed and then failed in its checkout | Git was pinned to the replica that restarted. | A failed fetch or checkout is repeated at another replica. |
 
 ## Options
 

@@ -3,10 +3,8 @@ package artist
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/gitcli"
 	"causal.example/causal/internal/oid"
 )
 
@@ -91,7 +89,7 @@ func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, e
 	if err != nil || tip.String() == branch.Tip {
 		return tip, err
 	}
-	if err := s.workingCopy.Fetch(ctx, []string{branch.Name}, nil); err != nil {
+	if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
 		return oid.Zero, err
 	}
 	return s.workingCopy.ResolveCommit(ctx, trackingRef)
@@ -99,11 +97,8 @@ func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, e
 
 // moveBranch updates the working copy to target, and with it the base revision.
 func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
-	err := s.workingCopy.MoveBranch(ctx, target)
-	// A checkout downloads file contents, so it fails if its replica stops.
-	if _, isGitError := errors.AsType[*gitcli.Error](err); isGitError && s.switchReplica(ctx) {
-		err = s.workingCopy.MoveBranch(ctx, target)
-	}
+	// A checkout downloads file contents.
+	err := s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranch(ctx, target) })
 	if err == nil {
 		s.base, err = s.workingCopy.FindBaseRevision(ctx)
 	}

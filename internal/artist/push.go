@@ -80,7 +80,7 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 		return oid.Zero, err
 	}
 	if revision != request.Commit {
-		if err := s.workingCopy.Fetch(ctx, []string{branch.Name}, nil); err != nil {
+		if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
 			return revision, explainFailedUpdate(revision, err)
 		}
 		return revision, nil

@@ -61,7 +61,7 @@ func (s *Session) CreateScope(ctx context.Context, name, trunk, startPoint strin
 	if isLocalBranch {
 		return scope, s.workingCopy.RecordPush(ctx, scope.Trunk, commit)
 	}
-	return scope, s.workingCopy.Fetch(ctx, []string{scope.Trunk}, nil)
+	return scope, s.fetchCommits(ctx, []string{scope.Trunk}, nil)
 }
 
 // EditPatterns replaces the name patterns by what edit makes of them.

@@ -115,13 +115,21 @@ func (s *Session) Close() { s.workingCopy.Close() }
 // No other goroutine may use the working copy meanwhile.
 func (s *Session) followReplica() { s.useReplica(s.server.GetReplicaURL()) }
 
-// switchReplica points git at a replica that answers now, and reports whether
-// that is another one.
-func (s *Session) switchReplica(ctx context.Context) bool {
-	previousURL := s.gitReplicaURL
-	_, _, err := s.server.ListScopes(ctx)
+// runWithFailover repeats download if git fails and another replica answers now.
+func (s *Session) runWithFailover(ctx context.Context, download func() error) error {
+	err := download()
+	if _, isGitError := errors.AsType[*gitcli.Error](err); !isGitError {
+		return err
+	}
+	if _, _, probeError := s.server.ListScopes(ctx); probeError != nil || s.server.GetReplicaURL() == s.gitReplicaURL {
+		return err
+	}
 	s.followReplica()
-	return err == nil && s.gitReplicaURL != previousURL
+	return download()
+}
+
+func (s *Session) fetchCommits(ctx context.Context, branches []string, revisions []oid.ID) error {
+	return s.runWithFailover(ctx, func() error { return s.workingCopy.Fetch(ctx, branches, revisions) })
 }
 
 func (s *Session) useReplica(replicaURL string) {

@@ -145,7 +145,7 @@ func (s *Session) fetchRevisions(ctx context.Context, links []api.Link) (map[str
 	if err != nil {
 		return nil, err
 	}
-	return revisions, s.workingCopy.Fetch(ctx, nil, missing)
+	return revisions, s.fetchCommits(ctx, nil, missing)
 }
 
 // publishCarry submits a commit whose LFS objects the server has, and returns the

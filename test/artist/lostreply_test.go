@@ -102,3 +102,23 @@ func TestSubmitReportsAnUnconfirmedReleaseAsQueued(t *testing.T) {
 	alice.runCausal("status")
 	studio.expectLocks(docks + ":alice")
 }
+
+func TestSubmitFetchesItsResultFromAnotherReplica(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	studio.join("bob", "a").edit(docks, "docks v1")
+	var hasPushed atomic.Bool
+	studio.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if hasPushed.Load() && "http://"+request.Host == studio.cluster.GetReplica("a").URL {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		hasPushed.CompareAndSwap(false, strings.HasSuffix(request.URL.Path, "/git-receive-pack"))
+		replica.ServeHTTP(writer, request)
+	})
+	alice.WriteFile(notes, "new\n")
+
+	alice.runCausal("submit", "-m", "Add a note")
+
+	alice.expectFile(docks, "docks v1")
+}
