@@ -34,6 +34,9 @@ apply_mutant() {
   skipped_head_check) # The holder may push an edit that does not start from the head.
     replace_text internal/chain/edit.go 'case !isOnHead:' 'case !isOnHead && record.Holder != pusher:'
     ;;
+  reversed_queue) # The last waiter gets a free file.
+    replace_text internal/repo/lock.go 'waiters[0].User ==' 'waiters[len(waiters)-1].User =='
+    ;;
   wiped_voter) # A replica with an empty disk takes its old member id back, and no peer objects.
     replace_text internal/consensus/core/core.go 'MemberId: generateID(c.random)}' 'MemberId: uint64(c.name[0])}'
     replace_text internal/consensus/core/table.go 'founder.IsActive = generateID(random)' 'founder.IsActive = uint64(name[0])'
@@ -48,7 +51,7 @@ apply_mutant() {
 
 scratch_directory=$(mktemp -d)
 trap 'rm -rf "$scratch_directory"' EXIT
-(($# > 0)) || set -- early_acknowledgment deleted_marker skipped_head_check wiped_voter
+(($# > 0)) || set -- early_acknowledgment deleted_marker skipped_head_check reversed_queue wiped_voter
 exit_code=0
 for mutant in "$@"; do
   tree=$scratch_directory/$mutant
@@ -56,7 +59,7 @@ for mutant in "$@"; do
   git archive HEAD | tar -x -C "$tree"
   (cd "$tree" && apply_mutant "$mutant")
   go test -C "$tree" ./test/faults -v -timeout 30m -run 'TestCrashes|TestLostDisks' >"$tree.log" 2>&1 || true
-  if grep -qE 'VIOLATED.*(linearizable|P4)' "$tree.log"; then
+  if grep -qE 'VIOLATED.*(linearizable|P4|overtakes)' "$tree.log"; then
     echo "$mutant was caught:"
     grep -E 'VIOLATED|^--- FAIL' "$tree.log"
   else

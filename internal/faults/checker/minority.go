@@ -30,11 +30,20 @@ func checkMinority(report *Report, record *history.History, status *timeline) {
 				report.addDuration(RulePromptRefusal, duration)
 				report.require(RulePromptRefusal, duration <= refusalLimit && !operation.IsUnknown(), "%v", described)
 			}
-		case history.KindList, history.KindChain, history.KindBranch, history.KindFetch, history.KindNote:
-			if status.cutOff.contains(operation.Replica, operation.Interval) {
-				report.require(RuleMinorityServes, operation.Code == history.Accepted || operation.Code == api.CodeRefMoved, "%v", described)
-			}
 		}
+		if isServedWhileCutOff(operation) && status.cutOff.contains(operation.Replica, operation.Interval) {
+			report.require(RuleMinorityServes, operation.Code == history.Accepted || operation.Code == api.CodeRefMoved, "%v", described)
+		}
+	}
+}
+
+// isServedWhileCutOff reports whether the operation is a read, or a push of only mergeable files.
+func isServedWhileCutOff(operation *history.Operation) bool {
+	switch operation.Kind {
+	case history.KindList, history.KindChain, history.KindBranch, history.KindFetch, history.KindNote:
+		return true
+	default:
+		return operation.Kind == history.KindSubmit && len(operation.Files) == 0
 	}
 }
 

@@ -120,6 +120,7 @@ func TestCutOffReplica(t *testing.T) {
 		"leaves a lock in doubt": {newGrant("alice", "v0", "", withUnknownOutcome), []Rule{RulePromptRefusal}},
 		"refuses a list":         {newList("", "", withCode(api.CodeNoQuorum)), []Rule{RuleMinorityServes}},
 		"refuses a note":         {newNote(withCode(api.CodeNoQuorum)), []Rule{RuleMinorityServes}},
+		"refuses a text submit":  {newNote(withCode(api.CodeNoQuorum), func(note *history.Operation) { note.Kind = history.KindSubmit }), []Rule{RuleMinorityServes}},
 		"takes an edit":          {newPush("alice", "v0", "v1", withProvisional), []Rule{RuleMinorityRefuses, RuleLinearizable, RuleChainOrder}},
 	} {
 		t.Run(name, func(t *testing.T) {
