@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,6 +49,29 @@ func TestARequestWaitsOnlyForThePackThatItNeeds(t *testing.T) {
 	require.ErrorIs(t, cluster.c.EnsureObjects(ctx, testRepository, second), ErrUnavailable)
 	require.NoError(t, cluster.c.ingestOutboxLocked(func() bool { return false }))
 	require.NoError(t, cluster.c.EnsureObjects(ctx, testRepository, second))
+}
+
+func TestACutOffReplicaServesOlderTipsInsteadOfWaitingForALongBacklog(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	served := cluster.a.pushSmall(mainRef, oid.Zero)
+	require.Equal(t, served, cluster.c.getServedTip(mainRef))
+	cluster.c.outbox.lock()
+	unlock := sync.OnceFunc(cluster.c.outbox.unlock)
+	defer unlock()
+	tip := served
+	for range maxShortBacklog + 1 {
+		tip = cluster.a.pushSmall(mainRef, tip)
+	}
+	cluster.c.isCutOff.Store(true)
+
+	require.Equal(t, served, cluster.c.getServedTip(mainRef))
+	isReceived, err := cluster.c.HasReceivedObject(t.Context(), testRepository, tip)
+	require.NoError(t, err)
+	require.False(t, isReceived)
+
+	unlock()
+	require.NoError(t, cluster.c.EnsureObjects(t.Context(), testRepository, tip))
+	require.Equal(t, tip, cluster.c.getServedTip(mainRef))
 }
 
 func TestReplicateGitReturnsAtAMajority(t *testing.T) {

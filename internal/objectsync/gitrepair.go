@@ -75,7 +75,7 @@ func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID)
 	if err != nil {
 		return err
 	}
-	if ids, err = s.listUnreceived(ctx, repository, ids); len(ids) == 0 {
+	if ids, err = s.listUnreceived(ctx, repository, ids, false); len(ids) == 0 {
 		return err
 	}
 	if !s.getStatus().HasQuorum {
@@ -89,18 +89,20 @@ func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID)
 	return s.retryFailedPacks(name, 0)
 }
 
-// HasReceivedObject reports whether EnsureObjects would find id without a peer.
+// HasReceivedObject reports whether EnsureObjects would find id without a peer. A
+// cut-off replica does not search a long backlog for it, and answers false.
 func (s *Service) HasReceivedObject(ctx context.Context, name string, id oid.ID) (bool, error) {
 	repository, err := s.openGitRepository(name)
 	if err != nil {
 		return false, err
 	}
-	absent, err := s.listUnreceived(ctx, repository, []oid.ID{id})
+	absent, err := s.listUnreceived(ctx, repository, []oid.ID{id}, true)
 	return len(absent) == 0, err
 }
 
-// listUnreceived returns the ids that are in neither the store nor the outbox.
-func (s *Service) listUnreceived(ctx context.Context, repository *gitRepository, ids []oid.ID) ([]oid.ID, error) {
+// listUnreceived returns the ids that are in neither the store nor the outbox. If
+// they are optional, a cut-off replica returns those behind a long backlog too.
+func (s *Service) listUnreceived(ctx context.Context, repository *gitRepository, ids []oid.ID, areOptional bool) ([]oid.ID, error) {
 	if ids = repository.listAbsent(ids); len(ids) == 0 {
 		return nil, nil
 	}
@@ -108,7 +110,7 @@ func (s *Service) listUnreceived(ctx context.Context, repository *gitRepository,
 		for len(ids) > 0 && repository.HasObject(ids[0]) {
 			ids = ids[1:]
 		}
-		return len(ids) == 0
+		return len(ids) == 0 || areOptional && !s.getStatus().HasQuorum && s.hasLongBacklog()
 	})
 	if err != nil {
 		return nil, err

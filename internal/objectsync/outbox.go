@@ -14,9 +14,17 @@ import (
 	"causal.example/causal/internal/state"
 )
 
-// outboxFlushInterval is how long ingested packs collect in the Git store's
-// memory before they become one pack file.
-const outboxFlushInterval = 5 * time.Second
+const (
+	// outboxFlushInterval is how long ingested packs collect in the Git store's
+	// memory before they become one pack file.
+	outboxFlushInterval = 5 * time.Second
+	// A request that waits behind a backlog checks less and less often whether its objects
+	// have arrived. Waking thousands after each pack would take the CPU from the ingestion.
+	minRecheckDelay = time.Millisecond
+	maxRecheckDelay = 200 * time.Millisecond
+	// maxShortBacklog is the number of packs for which a cut-off replica waits before it uses older tips.
+	maxShortBacklog = 8
+)
 
 // outbox tracks the ingestion of the packs that rode in the log.
 //
@@ -34,8 +42,6 @@ type outbox struct {
 	slot chan struct{}
 	// cursor is the sequence number up to which every pack was attempted. A read needs no lock.
 	cursor atomic.Uint64
-	// progress is closed and replaced whenever cursor advances.
-	progress atomic.Pointer[chan struct{}]
 	// firstFailures maps a repository to the sequence number of its oldest pack
 	// that is not in the Git store.
 	firstFailures map[string]uint64
@@ -43,18 +49,11 @@ type outbox struct {
 }
 
 func newOutbox() *outbox {
-	box := &outbox{arrivals: newSignal(), slot: make(chan struct{}, 1), firstFailures: map[string]uint64{}}
-	box.progress.Store(new(make(chan struct{})))
-	return box
+	return &outbox{arrivals: newSignal(), slot: make(chan struct{}, 1), firstFailures: map[string]uint64{}}
 }
 
 func (o *outbox) lock()   { o.slot <- struct{}{} }
 func (o *outbox) unlock() { <-o.slot }
-
-func (o *outbox) advanceCursor(sequence uint64) {
-	o.cursor.Store(sequence)
-	close(*o.progress.Swap(new(make(chan struct{}))))
-}
 
 // ingestOutbox returns once every pack that was in local state at the call has been attempted.
 func (s *Service) ingestOutbox(ctx context.Context) error {
@@ -66,11 +65,7 @@ func (s *Service) ingestOutbox(ctx context.Context) error {
 func (s *Service) ingestOutboxUntil(ctx context.Context, isSatisfied func() bool) error {
 	box, target := s.outbox, s.config.State.GetSequence()
 	isDone := func() bool { return !box.needsRewind.Load() && box.cursor.Load() >= target || isSatisfied() }
-	for {
-		progress := *box.progress.Load()
-		if isDone() {
-			return nil
-		}
+	for startTime := time.Now(); !isDone(); {
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("%w: this replica is still storing the Git objects of recent pushes: %w", ErrUnavailable, err)
 		}
@@ -80,10 +75,28 @@ func (s *Service) ingestOutboxUntil(ctx context.Context, isSatisfied func() bool
 			if box.unlock(); err != nil {
 				return err
 			}
-		case <-progress:
+		case <-time.After(minRecheckDelay + min(time.Since(startTime)/8, maxRecheckDelay)):
 		case <-ctx.Done():
 		}
 	}
+	return nil
+}
+
+// hasLongBacklog reports whether more than maxShortBacklog packs remain to be attempted.
+func (s *Service) hasLongBacklog() bool {
+	cursor, packCount := s.outbox.cursor.Load(), 0
+	if s.outbox.needsRewind.Load() {
+		cursor = 0
+	}
+	_ = s.config.State.Read(func(view *state.View) error { // The ingestion reports a failed read.
+		for range view.ScanOutbox(cursor) {
+			if packCount++; packCount > maxShortBacklog {
+				break
+			}
+		}
+		return nil
+	})
+	return packCount > maxShortBacklog
 }
 
 // ingestOutboxLocked attempts packs from the cursor on, until isDone holds or none is left.
@@ -98,7 +111,7 @@ func (s *Service) ingestOutboxLocked(isDone func() bool) error {
 	err := s.config.State.Read(func(view *state.View) error {
 		for pack := range view.ScanOutbox(box.cursor.Load()) {
 			sequence = pack.Sequence - 1 // One command may have several packs.
-			box.advanceCursor(sequence)
+			box.cursor.Store(sequence)
 			if isDone() || s.ctx.Err() != nil {
 				return s.ctx.Err()
 			}
@@ -108,7 +121,7 @@ func (s *Service) ingestOutboxLocked(isDone func() bool) error {
 		return nil
 	})
 	if err == nil {
-		box.advanceCursor(sequence)
+		box.cursor.Store(sequence)
 	}
 	return err
 }

@@ -74,7 +74,7 @@ func (t *refTracker) takeChanges() (names []string, isAll bool) {
 }
 
 // ListServableRefs returns a repository's refs as of local state at the call or
-// later. It waits for the objects of a tip while a peer can supply them.
+// later. It waits for the objects of a tip while there is a majority.
 // Otherwise that ref has the last tip that this replica can serve, if any.
 func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, error) {
 	repository, err := s.openGitRepository(name)
@@ -83,7 +83,7 @@ func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, 
 	}
 	for {
 		list, absent, err := s.refreshRefs(ctx, repository)
-		if err != nil || len(absent) == 0 {
+		if err != nil || len(absent) == 0 || !s.getStatus().HasQuorum {
 			return list, err
 		}
 		if err := s.EnsureObjects(ctx, name, absent...); err != nil {
@@ -128,7 +128,7 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 			tips[index] = target.ID
 		}
 		// Callers share the result, so one whose context ends must not discard it.
-		_, err = s.listUnreceived(context.WithoutCancel(ctx), repository, tips)
+		_, err = s.listUnreceived(context.WithoutCancel(ctx), repository, tips, true)
 	}
 	if err != nil {
 		tracker.markAllChanged()

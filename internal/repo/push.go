@@ -6,9 +6,9 @@ import (
 	"errors"
 	"io"
 	"strings"
-	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/gitproto"
 	"causal.example/causal/internal/gitstore"
 	"causal.example/causal/internal/oid"
@@ -173,11 +173,11 @@ func (s *Service) receiveSmallPack(ctx context.Context, name string, repository 
 // ensurePackBase waits for an object that a pack builds on. No ref that this replica
 // advertised reaches it, so without a majority the refusal need not wait for a backlog of other packs.
 func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID) error {
-	const timeoutWithoutQuorum = 250 * time.Millisecond
+	if isReceived, err := s.objects.HasReceivedObject(ctx, name, id); isReceived || err != nil {
+		return err
+	}
 	if !s.getStatus().HasQuorum {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeoutWithoutQuorum)
-		defer cancel()
+		return state.RefuseWithoutQuorum(consensus.ErrNoQuorum)
 	}
 	return s.objects.EnsureObjects(ctx, name, id)
 }
