@@ -31,7 +31,7 @@ func (c *Client) Release(ctx context.Context, request api.ReleaseRequest) (api.R
 // the reply has IsTurn.
 func (c *Client) WaitInQueue(ctx context.Context, request api.QueueRequest) (api.QueueReply, error) {
 	reply, _, err := exchange[api.QueueReply](ctx, c, call{
-		method: http.MethodPost, path: c.formatAPIPath("/locks/queue"), input: request, extraTimeout: maxPollDuration,
+		method: http.MethodPost, path: c.formatAPIPath("/locks/queue"), input: request, isWrite: true, extraTimeout: maxPollDuration,
 	})
 	return reply, err
 }

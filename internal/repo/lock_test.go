@@ -6,12 +6,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/timing"
 )
 
 var replicaOfUser = map[string]string{"alice": "a", "bob": "b", "carol": "c"}
@@ -137,6 +139,36 @@ func TestQueueGivesTurnsInOrderAndSkipsAWaiterWhoDisconnects(t *testing.T) {
 		return err == nil && reply.IsTurn
 	})
 	lockPaths(t, carol, harborMap)
+}
+
+func TestWaiterKeepsItsPositionWhenAnAbandonedPollEndsLate(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, carol := repository.NewClient("alice", "a"), repository.NewClient("carol", "c")
+	lockPaths(t, alice, harborMap)
+	queue := api.QueueRequest{Branch: "main", Paths: []string{harborMap}}
+	_, err := repository.NewClient("bob", "b").WaitInQueue(t.Context(), queue)
+	require.NoError(t, err)
+
+	// Carol joins behind bob while his poll at a is open. He abandons that poll and goes on at b.
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	abandoned, abandon := context.WithCancel(ctx)
+	defer abandon()
+	polls.Go(func() { _, _ = repository.NewClient("bob", "a").WaitInQueue(abandoned, queue) })
+	polls.Go(func() {
+		for timing.Sleep(ctx, time.Second) {
+			time.AfterFunc(time.Second, abandon)
+			_, _ = repository.NewClient("bob", "b").WaitInQueue(ctx, queue)
+		}
+	})
+	for range 2 {
+		reply, err := carol.WaitInQueue(t.Context(), queue)
+		require.NoError(t, err)
+		require.Equal(t, 1, reply.WaitersAhead)
+	}
 }
 
 func TestLockAtALaggingReplicaDoesNotOvertakeAWaiter(t *testing.T) {

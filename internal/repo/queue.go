@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ import (
 const (
 	// QueueLease is how long a queue entry lasts after its last poll.
 	QueueLease = 12 * time.Second
+	// disconnectedLease is how long it lasts after that poll's connection closed. It
+	// lets a client that fails over keep its position.
+	disconnectedLease = 3 * time.Second
 	// queuePollTime is the longest wait of one poll.
 	queuePollTime = 4 * time.Second
 	// queueLapseInterval is how often a poll looks for entries that have lapsed.
@@ -31,35 +35,41 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 	if err != nil {
 		return api.QueueReply{}, err
 	}
-	// A join that is abandoned halfway could still commit, after the leave below.
-	files, err := s.updateQueues(context.WithoutCancel(ctx), request, body, paths)
-	if err != nil || body.Leave {
+	pollID := rand.Uint64()
+	files, err := s.updateQueues(ctx, request, body.Branch, paths, func(current *session, id state.FileID, now time.Time) {
+		if body.Leave {
+			current.leaveQueue(id, now)
+		} else {
+			current.joinQueue(id, now, pollID)
+		}
+	})
+	// A join that outlasted its client may have replaced the renewal of a later poll, so it keeps its lease.
+	if err != nil || body.Leave || ctx.Err() != nil {
 		return api.QueueReply{}, err
 	}
 	reply, err := s.waitForTurn(ctx, request, files)
 	if ctx.Err() != nil {
-		// The client is gone: free its turn now instead of when the lease ends.
-		body.Leave = true
-		_, err = s.updateQueues(s.ctx, request, body, paths)
+		_, err = s.updateQueues(s.ctx, request, body.Branch, paths, func(current *session, id state.FileID, now time.Time) {
+			current.shortenLease(id, now, pollID)
+		})
 	}
 	return reply, err
 }
 
-func (s *Service) updateQueues(ctx context.Context, request Request, body api.QueueRequest, paths []string) ([]state.FileID, error) {
+// updateQueues calls edit for each of paths, in one command.
+func (s *Service) updateQueues(ctx context.Context, request Request, branchName string, paths []string,
+	edit func(current *session, id state.FileID, now time.Time),
+) ([]state.FileID, error) {
 	files := make([]state.FileID, len(paths))
 	err := s.update(ctx, request, state.RoleWrite, func(current *session) error {
-		branch, err := current.findBranch(getBranchRef(body.Branch))
+		branch, err := current.findBranch(getBranchRef(branchName))
 		if err != nil {
 			return err
 		}
 		now := time.Now()
 		for index, path := range paths {
 			files[index] = state.FileID{Repository: request.Repository, Scope: branch.Scope, Key: filekey.FromPath(path)}
-			if body.Leave {
-				current.leaveQueue(files[index], now)
-			} else {
-				current.joinQueue(files[index], now)
-			}
+			edit(current, files[index], now)
 		}
 		return nil
 	})
@@ -77,16 +87,26 @@ func (s *session) listLiveWaiters(id state.FileID, now time.Time) []state.Waiter
 
 func (s *session) isCaller(waiter state.Waiter) bool { return waiter.User == s.request.Caller.Name }
 
-func (s *session) joinQueue(id state.FileID, now time.Time) {
+func (s *session) joinQueue(id state.FileID, now time.Time, pollID uint64) {
 	id.Queue().Require(s.txn)
 	waiters := s.listLiveWaiters(id, now)
-	entry := state.Waiter{User: s.request.Caller.Name, Deadline: now.Add(QueueLease)}
+	entry := state.Waiter{User: s.request.Caller.Name, Deadline: now.Add(QueueLease), PollID: pollID}
 	if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 {
 		waiters[index] = entry
 	} else {
 		waiters = append(waiters, entry)
 	}
 	id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+}
+
+// shortenLease changes the entry of a poll whose client is gone, unless a later poll has renewed it.
+func (s *session) shortenLease(id state.FileID, now time.Time, pollID uint64) {
+	id.Queue().Require(s.txn)
+	waiters, deadline := s.listLiveWaiters(id, now), now.Add(disconnectedLease)
+	if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 && waiters[index].PollID == pollID && waiters[index].Deadline.After(deadline) {
+		waiters[index].Deadline = deadline
+		id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+	}
 }
 
 // leaveQueue removes the caller's entry and any that have lapsed. It adds the queue to the read

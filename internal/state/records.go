@@ -97,6 +97,8 @@ type Queue struct {
 type Waiter struct {
 	User     string    `cbor:"1,keyasint"`
 	Deadline time.Time `cbor:"2,keyasint"`
+	// PollID is random, and identifies the poll that last renewed the entry.
+	PollID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ForcedRelease tells a former holder who released their lock.
