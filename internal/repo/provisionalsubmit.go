@@ -83,14 +83,15 @@ func (s *Service) listJournaledSubmits(repository, refName string) (tip oid.ID, 
 
 // recordReplayedSubmit makes a later repetition of a provisional submit add nothing. It refuses
 // the replay if a repetition has landed on tip first, as other commits than those of update.
-func (h *history) recordReplayedSubmit(update pushjournal.Update, tip oid.ID) error {
+// isOnBranch reports that tip has update already, because someone pushed it at another replica.
+func (h *history) recordReplayedSubmit(update pushjournal.Update, tip oid.ID, isOnBranch bool) error {
 	refName := string(update.Ref)
 	for _, commit := range update.SubmittedCommits {
 		hasLanded, err := h.hasLanded(refName, commit, tip)
 		if err != nil {
 			return err
 		}
-		if !hasLanded {
+		if !hasLanded || isOnBranch {
 			h.keys.SubmittedCommit(refName, commit).Put(h.txn, update.NewTip)
 			continue
 		}

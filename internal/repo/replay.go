@@ -75,8 +75,8 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 	for _, update := range entry.Updates {
 		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
 		newTip, err := objects.buildReplayedTip(update, ref.Tip, workspace)
-		if err == nil && newTip != ref.Tip {
-			err = objects.recordReplayedSubmit(update, ref.Tip)
+		if err == nil {
+			err = objects.recordReplayedSubmit(update, ref.Tip, newTip == ref.Tip)
 		}
 		if err != nil {
 			return err

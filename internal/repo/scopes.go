@@ -38,6 +38,14 @@ func (s *session) readScopes() api.ScopeList {
 	return list
 }
 
+// readScopesAfterWrite needs a current view, because no read set covers the list of scopes.
+func (s *session) readScopesAfterWrite() (api.ScopeList, error) {
+	if !s.isCurrent() {
+		return api.ScopeList{}, errNeedsCurrentView
+	}
+	return s.readScopes(), nil
+}
+
 // SetPatterns replaces the name patterns, which apply to branches created later.
 func (s *Service) SetPatterns(ctx context.Context, request Request, body api.SetPatternsRequest) (api.ScopeList, error) {
 	if len(body.Patterns) > MaxScopePatterns {
@@ -57,7 +65,7 @@ func (s *Service) SetPatterns(ctx context.Context, request Request, body api.Set
 		}
 		current.keys.Patterns().Put(current.txn, state.ScopePatterns{Patterns: body.Patterns})
 		current.appendAudit(api.AuditEntry{Action: ActionSetPatterns, Detail: fmt.Sprint(body.Patterns)})
-		return current.readScopes(), nil
+		return current.readScopesAfterWrite()
 	})
 }
 
@@ -81,6 +89,6 @@ func (s *Service) ArchiveScope(ctx context.Context, request Request, body api.Ar
 			}
 			current.appendAudit(entry)
 		}
-		return current.readScopes(), nil
+		return current.readScopesAfterWrite()
 	})
 }

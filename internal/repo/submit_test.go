@@ -230,3 +230,15 @@ func TestProvisionalSubmitDoesNotLandAgainBeforeOrAfterItsReplay(t *testing.T) {
 	carol.RunGit("remote", "set-url", "origin", repository.GetURL("a"))
 	require.Equal(t, revert, submitHead(t, carol))
 }
+
+func TestSubmitDoesNotLandAgainIfItsProvisionalCommitWasPushedElsewhere(t *testing.T) {
+	t.Parallel()
+	cluster, repository, carol, original := startProvisionalSubmit(t)
+	bob := repository.Clone("bob", "c")
+	revert := bob.CommitFile(script, original)
+	bob.RunGit("push", repository.GetURL("a"), "main")
+
+	cluster.Heal()
+	cluster.WaitForReplicas("c")
+	require.Equal(t, revert, submitHead(t, carol)) // It waits for the replay.
+}
