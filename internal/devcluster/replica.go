@@ -3,6 +3,7 @@ package devcluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -38,6 +39,8 @@ type Replica struct {
 	mutex   sync.Mutex
 	process *os.Process
 	exited  chan struct{} // closed when process has ended
+	// descendantsExited is closed when the processes that it started have ended too.
+	descendantsExited chan struct{}
 }
 
 // Start runs Command, and does not wait for the replica to be ready. On Linux
@@ -57,6 +60,19 @@ func (r *Replica) Start() error {
 	command.Env = append(os.Environ(), r.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
+	// Every descendant inherits the pipe, so it closes when the last one ends.
+	pipeReader, pipeWriter, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer pipeWriter.Close()
+	command.ExtraFiles = []*os.File{pipeWriter}
+	descendantsExited := make(chan struct{})
+	go func() {
+		defer close(descendantsExited)
+		defer pipeReader.Close()
+		_, _ = io.Copy(io.Discard, pipeReader) // Nothing is written, and reading a pipe does not fail.
+	}()
 
 	started, exited := make(chan error), make(chan struct{})
 	go func() {
@@ -73,7 +89,7 @@ func (r *Replica) Start() error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("start replica %s: %w", r.Name, err)
 	}
-	r.process, r.exited = command.Process, exited
+	r.process, r.exited, r.descendantsExited = command.Process, exited, descendantsExited
 	return nil
 }
 
@@ -134,6 +150,18 @@ func (r *Replica) Kill() {
 	}
 }
 
+// KillAndWaitForGit is Kill that also waits for the replica's git processes,
+// which outlive it and may still write to its data directory.
+func (r *Replica) KillAndWaitForGit() {
+	r.Kill()
+	r.mutex.Lock()
+	descendantsExited := r.descendantsExited
+	r.mutex.Unlock()
+	if descendantsExited != nil {
+		<-descendantsExited
+	}
+}
+
 // Stop sends SIGTERM and waits for the process to end. If that takes longer
 // than stopTimeout, Stop kills it and returns an error.
 func (r *Replica) Stop() error {
@@ -154,7 +182,7 @@ func (r *Replica) Stop() error {
 
 // Wipe kills the replica and empties its data directory.
 func (r *Replica) Wipe() error {
-	r.Kill()
+	r.KillAndWaitForGit()
 	return errors.Join(os.RemoveAll(r.DataDirectory), os.Mkdir(r.DataDirectory, 0o700))
 }
 

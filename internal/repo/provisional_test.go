@@ -298,7 +298,7 @@ func TestJournalIsReplayedFromAnOtherwiseEmptyDiskDespiteADamagedEntry(t *testin
 	last := carol.CommitFile(script, "second\n")
 	pushProvisionally(t, carol, "main")
 
-	cluster.GetReplica("c").Kill()
+	cluster.GetReplica("c").KillAndWaitForGit()
 	packs, _ := filepath.Glob(filepath.Join(replaceDiskKeepingJournal(t, cluster.GetReplica("c")), "*", "*.pack"))
 	if len(packs) != 3 {
 		t.Fatalf("the journal has the packs %q; expected 3", packs)

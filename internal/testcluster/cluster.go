@@ -107,7 +107,7 @@ func killCluster(cluster *devcluster.Cluster) error {
 	const excerptBytes = 8 << 10
 	var problems []error
 	for _, replica := range cluster.Replicas {
-		replica.Kill()
+		replica.KillAndWaitForGit()
 		log := replica.ReadLog()
 		for _, marker := range []string{"WARNING: DATA RACE", "panic: ", "panic serving", "fatal error: "} {
 			if index := strings.Index(log, marker); index >= 0 {

@@ -107,7 +107,7 @@ func TestReplicaWithAnOldDiskCatchesUp(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	w := startWorkload(t, cluster, "a")
 	replica, oldCopy := cluster.GetReplica("c"), filepath.Join(t.TempDir(), "c")
-	replica.Kill()
+	replica.KillAndWaitForGit()
 	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(replica.DataDirectory)))
 	cluster.Restart("c")
 	cluster.GetReplica("b").Kill()

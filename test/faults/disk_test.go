@@ -16,7 +16,7 @@ const journalDirectory = "provisional"
 // copyDisk restarts a replica to copy its data directory, and returns the copy once that is old.
 func (in *injector) copyDisk(replica *devcluster.Replica) string {
 	copyDirectory := filepath.Join(in.t.TempDir(), "data")
-	replica.Kill()
+	replica.KillAndWaitForGit()
 	require.NoError(in.t, os.CopyFS(copyDirectory, os.DirFS(replica.DataDirectory)))
 	in.cluster.Restart(replica.Name)
 	in.sleep(time.Second, 2*time.Second)
@@ -31,7 +31,7 @@ func (in *injector) replaceDisk(replica *devcluster.Replica, copyDirectory strin
 		copyDirectory = filepath.Join(in.t.TempDir(), "data")
 		require.NoError(in.t, os.Mkdir(copyDirectory, 0o700))
 	}
-	replica.Kill()
+	replica.KillAndWaitForGit()
 	entries, _ := filepath.Glob(filepath.Join(replica.DataDirectory, journalDirectory, "*")) // The pattern is valid.
 	for _, entry := range entries {
 		target := filepath.Join(copyDirectory, journalDirectory, filepath.Base(entry))
