@@ -20,7 +20,7 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 			return nil, err
 		}
 		command := attempt.commands[0]
-		submitted := api.SubmittedPrefix + command.New.String()
+		submitted := api.SubmittedPrefix + next.revision.String()
 		if isCommitted {
 			// An earlier attempt committed just before the majority was lost.
 			return []string{submitted}, nil
@@ -57,7 +57,9 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 		if command.New, err = next.rebuild(objects, command.Old, next.incoming); err == nil {
 			attempt.submittedCommits, err = next.listUnlandedCommits(objects, command.Old)
 		}
-		isCommitted = command.New == committedTip
+		if isCommitted = command.New == committedTip; err == nil {
+			next.revision, err = next.findRevision(objects, command.Old, command.New)
+		}
 		return next.explainRebuildError(err)
 	})
 	attempt.commands = []gitproto.Command{command}

@@ -32,6 +32,8 @@ type pushOptions struct {
 	scope     string
 	unlock    bool
 	overwrite bool
+	// isServerRetry marks a submit that this replica repeats, because the leader did not answer.
+	isServerRetry bool
 	// The rest is for "causald import".
 	isImport, isDryRun, allowsMissingLFS bool
 }

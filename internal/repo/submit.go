@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -24,6 +25,8 @@ type submit struct {
 
 	// attempt is the push that the latest evaluation made of the submit.
 	attempt *pushAttempt
+	// revision is what the reply names.
+	revision oid.ID
 	// rebasedCommits are those that it rebased, under their original ids.
 	rebasedCommits []oid.ID
 	// isJournaled has, for a provisional submit, the commits of earlier ones to the branch.
@@ -64,7 +67,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	if err != nil {
 		return nil, err
 	}
-	return append(next.attempt.messages, api.SubmittedPrefix+next.attempt.commands[0].New.String()), nil
+	return append(next.attempt.messages, api.SubmittedPrefix+next.revision.String()), nil
 }
 
 // prepareSubmit does the slow work before the submit can delay others: it
@@ -105,7 +108,7 @@ func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatc
 func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
 	newTip := u.tip
-	u.rebasedCommits = nil
+	u.rebasedCommits, u.revision = nil, newTip
 	if exists {
 		_, objects, err := s.openRules(workspace)
 		if err != nil {
@@ -113,6 +116,9 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 		}
 		if newTip, err = u.rebuild(objects, ref.Tip, workspace); err != nil {
 			return u.explainRebuildError(err)
+		}
+		if u.revision, err = u.findRevision(objects, ref.Tip, newTip); err != nil {
+			return err
 		}
 	} else if _, err := s.findBranch(u.refName); err != nil {
 		return err
@@ -127,6 +133,20 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 		}
 	}
 	return u.attempt.evaluate(s)
+}
+
+// findRevision returns newTip, unless a retry of which the client knows nothing finds that the
+// submit has landed. The client then gets the first attempt's revision, not someone's later one.
+func (u *submit) findRevision(objects *history, oldTip, newTip oid.ID) (oid.ID, error) {
+	if !u.options.isServerRetry || newTip != oldTip {
+		return newTip, nil
+	}
+	rebuilt, _ := objects.keys.SubmittedCommit(u.refName, u.tip).Get(objects.reader)
+	revision := cmp.Or(rebuilt, u.tip)
+	if isOnBranch, err := objects.IsAncestor(revision, oldTip); !isOnBranch || err != nil {
+		return newTip, err
+	}
+	return revision, nil
 }
 
 // hasLanded reports whether tip has commit, or a copy that a submit to refName rebuilt.

@@ -242,3 +242,37 @@ func TestSubmitDoesNotLandAgainIfItsProvisionalCommitWasPushedElsewhere(t *testi
 	cluster.WaitForReplicas("c")
 	require.Equal(t, revert, submitHead(t, carol)) // It waits for the replay.
 }
+
+// The leader lands a forwarded submit and a later push, and dies before its reply gets through.
+func TestSubmitThatAReplicaRetriesNamesTheRevisionThatLanded(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob, carol := repository.Clone("alice", leader), repository.Clone("bob", follower), repository.Clone("carol", follower)
+	bob.CommitFile("bob.txt", "bob\n")
+	before := submitHead(t, bob) // It opens the connection that the next submit is forwarded on.
+	carol.CommitFile("carol.txt", "carol\n")
+	carol.WriteFile(".git/hooks/pre-push", "#!/bin/sh\ntouch advertised\nwhile [ ! -e cut ]; do sleep 0.01; done\n")
+	carol.Run("chmod", "+x", ".git/hooks/pre-push")
+	alice.CommitFile("alice.txt", "alice\n")
+	output := make(chan string, 1)
+	go func() {
+		text, _ := carol.TryRun("git", "push", "origin", "HEAD:refs/for/main")
+		output <- text
+	}()
+	carol.Run("sh", "-c", "while [ ! -e advertised ]; do sleep 0.01; done")
+	cluster.GetLink(leader, follower).SetCut(true)
+	carol.WriteFile("cut", "")
+
+	var landed api.Branch
+	testcluster.WaitUntil(t, "the submit has landed, or has ended", func() bool {
+		landed, _, _ = repository.NewClient("alice", leader).GetBranch(t.Context(), "main")
+		return landed.Tip != "" && landed.Tip != before || len(output) > 0
+	})
+	submitHead(t, alice)
+	cluster.GetReplica(leader).Kill()
+	// On a slow machine the follower notices the cut first, and the submit is provisional or in doubt.
+	if text := <-output; !strings.Contains(text, "provisional") && !strings.Contains(text, "may or may not") {
+		require.Contains(t, text, api.SubmittedPrefix+landed.Tip)
+	}
+}

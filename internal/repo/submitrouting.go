@@ -62,7 +62,7 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 		return nil, unknown
 	}
 	// A repeated submit adds nothing, but the first may still land after a refusal of the second.
-	push.Pack = bytes.NewReader(start)
+	push.Pack, options.isServerRetry = bytes.NewReader(start), true
 	messages, err := s.runSubmit(ctx, request, push, options, true)
 	if err != nil {
 		return nil, unknown
