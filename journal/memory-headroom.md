@@ -18,4 +18,4 @@ An earlier run on an idle machine had a p99 of 375 ms and a rebuild of 90 s. A b
 | A higher default | Not built. The heap would always grow to it, and any fixed limit has the same cliff |
 
 These are single runs of `causal-bench interference --slow-paths snapshot --scale studio`, on a machine with other work at a load of 24 to 36.
-The fixed limit did not even keep memory down, because it is soft. An idle or ordinary replica is not affected, since its live heap is about half of the limit.
+On an idle machine the chosen option gave 0.49 and 0.51 s. The fixed limit did not even keep memory down, because it is soft. An idle or ordinary replica is not affected, since its live heap is about half of the limit.

@@ -41,4 +41,5 @@ and wait queues were later added without touching apply.
   have been a byte slice converted at each use. CBOR with numbered fields encodes the Go structs directly.
 - **The wait queue needs no place in a grant's read set**, because it concerns only fairness. A replica that had not yet applied a join granted the lock
   to a later user, after the waiter had been told that it was her turn. With office round trips, the fault test's new check found that in 11 of 166 cases,
-  without any fault. Every grant now compares the queue's version too.
+  without any fault. Every grant now compares the queue's version too. In three alternating runs of `dee9d21` and `1d05a59`, which differ in other fixes
+  as well, the headline figure was 93 to 98 and 94 to 98 ms, and the median time to lock 10,000 files rose from 413 to 490 ms.

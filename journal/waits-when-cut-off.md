@@ -14,7 +14,7 @@ The fault's kind is that a request did its ordinary work first, and learned only
 |---|---|---|
 | Its own evaluation | `Update` evaluated on local state before it touched the log, to save a trip | Without a majority it takes the barrier first, which fails at once |
 | Every pack in the outbox, several times | One mutex. Each holder also ingested what had arrived while it waited | A request waits for its own object, or for the packs that came before it |
-| The outbox, for a base that only the majority has | The search of the outbox had no bound | 250 ms without a majority. A base that the replica advertised is never affected |
+| A backlog in the outbox, for its branch's tip or for a base that only the majority has | A replica that catches up applies the log faster than it ingests packs | A cut-off replica waits for at most 8 packs, and otherwise uses the last tips that it can serve |
 | Other provisional pushes' disk writes | The whole check held the journal's mutex | Only the tips are checked again under it |
 | S3 and the peers, to look for conflict markers | The provisional check ran the whole chain rule | It skips LFS content, which only an edit needs |
 | The whole replay, after the majority returned | Every push and fetch replayed the journal first. That took 4.7 s for about 13 pushes, so a day's partition would stop the office for minutes | A push waits for its own branches, and a fetch for the first 10 s |
@@ -30,7 +30,7 @@ None of these was timed by itself. Tests cover them by order instead: a named pi
 | Stop applying the log while the outbox has a backlog | It bounds the wait, but lets Git's work delay grants and the feed |
 | One outbox cursor per repository | The test's repository would no longer wait for the load's. A studio has one repository, so that would only have hidden the wait |
 
-What remains: a push needs its branch's tip and the trunk's, so it waits if those are in a backlog that arrived just before the cut.
+What remains: an upload and a provisional push wait for the disk, and a new branch may wait for the backlog to find its scope.
 
 ## Pushes that were refused instead of delayed
 
@@ -48,3 +48,5 @@ The fault test's mergeable pushes go to ordinary branches, which allow a forced 
 
 - I suspected a slow S3 server, because the recorder did not time the upload. The history's own error text showed that the upload had ended.
 - I had ruled out the journal's mutex, because other pushes were refused within 0.3 s in the same second. That was true of the first run, and the mutex caused the second.
+- My first fix woke every waiter after each pack. At the full write rates 2,850 lock requests then competed with the ingestion that they waited for. They now back off.
+- I expected a backlog to be rare at a cut-off replica. Once [a lagging replica](lagging-replicas.md) counted as cut off, it was the normal case.
