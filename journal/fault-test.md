@@ -12,6 +12,9 @@ that knows only what clients send and get back, on machines that really lose pow
 | One Porcupine search per file, and new contended files every 2 s | A search grows exponentially with the unknown outcomes of one file, so no file's history may grow with the run |
 | Time limits apply only while status probes answer | The test must pass on two slow cores and still never excuse a wrong answer |
 | A restored file is checked as a read that lasted as long as the backup | One search then proves that the backup has everything acknowledged before it, nothing sent after it, and no lock that was not live. A separate model of backups was not needed |
+| The wait queue is checked by bounds, not by a search | A long poll acknowledges a join only after 4 s, so most joins are concurrent and a search would accept nearly any order. Dedicated waiters join one after another's reply, and the rule compares an entry that is certainly live with a user who certainly came later |
+| Probes record each replica's `Date` header | Entries lapse by the replicas' clocks, and the recorder does not know of a clock jump on another machine |
+| A late write at a cut-off replica triggers a goroutine profile | One late refusal had left no evidence. The first run with profiles showed the cause of the next |
 | The restore is recognised by the absence of a branch that is newer than every backup | An operator can restore on other machines without talking to the recorder |
 
 ## What it found
@@ -23,16 +26,27 @@ that knows only what clients send and get back, on machines that really lose pow
 | The mutant that acknowledges before a majority passed | `scripts/mutants.sh` | The script ran only the test of lost disks, which isolates the leader by chance | It runs the partitions too, and requires a wrong answer, not just a cluster that stops |
 | The mutant that deletes release markers failed only `causald verify` | `scripts/mutants.sh`, after the state machine was rewritten | It still published the marker, and connected watchers rarely catch up from the state | One watcher stays offline until the end |
 | A graceful stop took 65 s | 16 minutes on five machines | A collection that a peer had requested held a mutex. The job that trims the outbox waited for it, the stop waited for that job, and only a later step of the stop cancelled the collection | Closing the object service cancels requested collections and checks. During a prune of 2.5M files, the old build was still running after 10 s, at that mutex, and the new one ended in 0.2 s |
+| A user got a file whose turn another waiter had already been given: 11 of 166 cases, with no fault | The first run of the queue's check, with the offices' round trips | A grant read the queue but left it out of its read set, so a replica that had not yet applied the join granted the lock | The queue is in every grant's read set |
+| A waiter lost the first position after a failover | 15 minutes at the full write rates | The client gave up on a poll at a stalled replica and renewed its entry at another. The first replica then noticed that the client had gone, and removed the renewed entry | A closed poll only shortens the lease that it wrote itself |
+| A poll that had joined was reported as `unavailable`, which means that nothing changed | The same run | The Go client treated a poll as a read | It is a write, so its outcome is unknown |
+| A submit landed twice | 18 minutes at the full write rates, and again in the 15-minute run | A stalled replica held the request while the client repeated it elsewhere. That replica then lost its majority and took the request provisionally, and the replay did not look for the repetition | A provisional submit lands once, in either order |
+| A follower reported a majority for 30 to 110 s while every write to it hung | The 18-minute run: 1,282 locks of unknown outcome | It was waiting for a snapshot, which any outage over about 10 s needed. No rule covered the status | A follower that is far behind refuses, and voters keep the log for it. The status has a rule now. Outages of 20 to 30 s then needed no snapshot |
+| Writes at a cut-off replica had no answer within 2 s | One push in the 16-minute run, one submit in the 18-minute run, 20 pushes and submits in the 15-minute run, and one lock on two cores under the race detector | Each waited for other work before it learned that there was no majority | [waits-when-cut-off.md](waits-when-cut-off.md) |
 
-### One late refusal
+The first late push left no evidence but the timing of the requests around it, and a slow S3 server was the wrong guess. Repeating its faults, a power loss
+and a partition a minute later, did not provoke it. Partitions a second or two apart did, because the replica is then cut off with a backlog.
 
-Open. In the 16-minute run, a push reached the replica on SeaweedFS 5.7 s after it had reported being cut off, and had no answer at
-the client's timeout of 2.5 s. The replica regained its majority 2.25 s after the push began. The retry was refused for lack of the lock, which was right.
+### A slow disk
 
-The replica had lost power about a minute earlier, and a collection had been requested. Until that push, no operation there took over 0.45 s. In the next 2 s,
-lock refusals took up to 1.2 s and one fetch began that took 6.8 s, while five other pushes were refused within 0.3 s. So the replica or its
-machine was partly stalled, but it answered the probes. The history does not time the LFS upload apart from the push, so a slow
-S3 server is possible too. Neither is shown. The next run should record the upload's end, and a goroutine profile when a refusal is late.
+A follower whose disk is limited to 100 operations a second falls behind, and then reports being cut off. The rule gives every write 2 s, its upload included,
+and the profiles show those writes in `fsync` or behind one. The rule is wider than P5 there, but narrowing it would also excuse a slow upload
+on a healthy disk. So it stays, and such a run fails.
+
+### Seed 307,757
+
+On `4cc2af9`, after a power loss of all three voters, b restarted from an old copy of its disk. No voter remembered a later state, so it voted and served.
+0.3 s after that check a peer remembered 53 writes where the disk had 51, and b erased its log. The scenario had counted b as recovered, and destroyed
+c's disk 0.1 s later. With two logs lost the cluster stopped, as it must, and no answer was wrong. Open: why the check of the copy did not see that peer's count.
 
 ## Where the test was wrong
 
@@ -42,6 +56,7 @@ S3 server is possible too. Neither is shown. The next run should record the uplo
 | 159 releases were not seen within 5 s | A power loss closes no connection. The watcher waited 15 s on a dead one, while the restarted process answered the probes | A stream that delivers nothing after a gap in the probes ends at that gap. The same 83,920 cases were checked again, on the watchers' next streams; the worst took 1.8 s. A review found that this also excused a stream that hangs forever after a pause. The probes now record restarts, by `process_start_time_seconds`, and only a restart ends a stream |
 | 12 pushes at a cut-off replica took over 2 s | The power loss also stopped its S3 server, which was silent while it started, so the uploads before the pushes had nowhere to go | None to the check. The limit is documented, and later runs start the replica after its S3 server |
 | Edits were missing from chains, and no replica had an audit | The short test had ended early, because a replica could not bind its port. That host's ephemeral ports began at 16384 and so included the reserved range | Ranges are reserved below 16384. Two of five runs had ended so, and then none of three |
+| The short test ended early with `directory not empty` | A killed replica's `git` process was still writing while the test removed its disk | The test waits for those processes first. No limit, seed or fault changed |
 | The 3-second limit on streams had almost no case on separate machines | A stream ends before a probe shows the loss of the majority | None to the check. With the four symmetric partitions added to a copy of the history as `fault` entries, it had 14 cases, and the rule that a minority decides nothing had 2,505 in place of 444. None was violated |
 
 ## Load
@@ -51,6 +66,12 @@ repository with a quarter of its write rates and a fortieth of its fetches, lock
 
 At that load a partition of 30 s always ended in a snapshot, and once so did 8 s of flapping. It took about 25 s. A wiped replica needed 1.5 to 3.5
 minutes until its snapshot was installed, longer as the run went on.
+
+Later runs showed that the nodes carry the full write rates with a tenth of the reads, at about 80% of their CPU. The recorder's live heap then
+grows by 0.5 GB a minute, nearly all of it the record of `crunch`, so a 32 GB machine needs `GOMEMLIMIT` for 25 minutes.
+
+At the full rates the first snapshot of an empty replica took 3 and 5 minutes. The log grows past what the voters keep
+in about 100 s, so another snapshot followed. The added voter was still a learner after 230 s, and the wiped one caught up 51 s after the load had ended.
 
 The 16-minute run used half of the write rates. Its longest gap in grants was 32 s, and `crunch` counted 6,912 dropped clients. Its old disk was
 skipped, because another voter did not confirm a majority at that moment.
@@ -62,4 +83,13 @@ Commit `d120c45` ran for 10 minutes at a quarter of the write rates, followed by
 a clock jump and an added voter. It recorded 135,580 operations, 4,555 linearizable files and 180 provisional pushes, at 1,076 lock requests/s.
 The slowest release took 1.6 s and the slowest refusal 0.05 s.
 
-Seeds 1 to 200,000 of the simulation passed on code of that time: 54 days of virtual time, in 12 minutes on 64 cores.
+| Commit | Load | Minutes | Operations | Result |
+|---|---|---|---|---|
+| `5de73a1` | A quarter of the write rates | 30 | 335,032 | No violation. Slowest release 1.4 s, slowest refusal 1.3 s |
+| `97bf34b` | Half of them, and a restore | 16 | 192,861 | One late refusal in 2,294 |
+| `dee9d21` | The full write rates; power losses and partitions of the replica on S3 | 18 | 141,654 | One submit landed twice, and one late refusal in 408. `crunch` dropped 181,950 clients |
+| `6648154` | The full write rates, and a restore | 15 | 188,760 | One submit landed twice, 20 late refusals in 697, and 19 violations of the queue's rules. `crunch` dropped 219,650 clients |
+| `6648154` | Five voters, twice the `small` rates | 15 | | No violation in 7,502 files |
+| `cd2800e` | The full write rates | 10 | 138,038 | 10 late answers in 1,680: nine on a disk limited to 100 IOPS, and a submit that waited for a backlog of packs. `crunch` dropped 4,413 clients |
+
+Seeds 200,001 to 280,000 of the simulation passed on `97bf34b`. Seeds 1 to 200,000 of the simulation passed on code of that time: 54 days of virtual time, in 12 minutes on 64 cores.
