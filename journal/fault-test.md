@@ -46,7 +46,11 @@ on a healthy disk. So it stays, and such a run fails.
 
 On `4cc2af9`, after a power loss of all three voters, b restarted from an old copy of its disk. No voter remembered a later state, so it voted and served.
 0.3 s after that check a peer remembered 53 writes where the disk had 51, and b erased its log. The scenario had counted b as recovered, and destroyed
-c's disk 0.1 s later. With two logs lost the cluster stopped, as it must, and no answer was wrong. Open: why the check of the copy did not see that peer's count.
+c's disk 0.1 s later. With two logs lost the cluster stopped, as it must, and no answer was wrong.
+
+A trace of the deliveries showed where the 53 came from: c's previous process had sent it before the power loss, and the simulated network delivered it to b's
+next process, which TCP cannot do. Both peers had forgotten it. Resuming from a copy is safe in that case, because the replica takes a higher term and votes
+only for the most complete log. The seed was not run again with a changed scenario.
 
 ## Where the test was wrong
 
