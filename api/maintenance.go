@@ -1,6 +1,6 @@
 package api
 
-import "causal.example/causal/internal/oid"
+import "causal.example/causal/internal/git/oid"
 
 // VerifyRequest is the body of POST /api/v1/verify.
 type VerifyRequest struct {

@@ -9,7 +9,7 @@ different processes, and either can crash or pause.
 ## LFS objects
 
 Nothing here was chosen by speed. The counterexamples were found by reasoning; the chosen design's interleavings are tests in
-`internal/objectsync/maintenance_test.go`.
+`internal/server/objectsync/maintenance_test.go`.
 
 | Option | Counterexample |
 |---|---|

@@ -10,7 +10,7 @@ The figures are from a shared 32-core virtual machine at a load average of 40 to
 
 ## Small fetches: both ways
 
-`GOMAXPROCS=8 go test ./internal/gitstore -run '^$' -bench Fetch -benchtime 500ms`, three runs. The repository has
+`GOMAXPROCS=8 go test ./internal/storage/gitstore -run '^$' -bench Fetch -benchtime 500ms`, three runs. The repository has
 120,000 files, and a quarter of its one-file commits edit a directory of 20,000. The times for `git` exclude the flush.
 
 | New commits | `git upload-pack` | Go | Bytes: `git`; Go |

@@ -53,7 +53,7 @@ heap, in one run of the baseline. Two thirds of that time is the sequential infl
 
 ### Growth, one dimension at a time
 
-`GOMAXPROCS=8 go test ./internal/gitstore -run '^$' -bench Scale -benchtime 300ms`, three alternating runs, as lowest to
+`GOMAXPROCS=8 go test ./internal/storage/gitstore -run '^$' -bench Scale -benchtime 300ms`, three alternating runs, as lowest to
 highest in µs. The base has 100,000 files, 2,000 commits and a directory of 2,000 entries that a quarter of the operations
 use. "Stale" picks any commit. "Cold" empties the process's caches before each operation. A push is the receiving
 replica's Git work: receive, diff, lookup, classification, thin pack and commit to the buffer.

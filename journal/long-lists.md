@@ -20,7 +20,7 @@ invalidated: each request compares the runs with the current state, which is che
 
 ## Figures
 
-`go test ./internal/httpapi -run '^$' -bench 'LockList|Advertisement'`, on a busy machine, every run that was made.
+`go test ./internal/server/httpapi -run '^$' -bench 'LockList|Advertisement'`, on a busy machine, every run that was made.
 Between two lists, 250 short-lived locks and one old lock change, or two refs move.
 
 | Reply | Compressed size | Uncached, ms | Cached, ms |

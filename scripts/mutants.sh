@@ -25,7 +25,7 @@ apply_mutant() {
     replace_text .raft/quorum/majority.go 'pos := n - (n/2 + 1)' 'pos := n - 1'
     ;;
   deleted_marker) # A release deletes the record of a file that has no edits.
-    replace_text internal/state/apply.go 'open.addWrite(added)' '
+    replace_text internal/storage/state/apply.go 'open.addWrite(added)' '
       if file := added.file; file != nil && file.Lock == nil && file.LinkCount == 1 {
         added.item = item{file: file}
       }
@@ -35,7 +35,7 @@ apply_mutant() {
     replace_text internal/chain/edit.go 'case !isOnHead:' 'case !isOnHead && record.Holder != pusher:'
     ;;
   reversed_queue) # The last waiter gets a free file.
-    replace_text internal/repo/lock.go 'waiters[0].User ==' 'waiters[len(waiters)-1].User =='
+    replace_text internal/server/repo/lock.go 'waiters[0].User ==' 'waiters[len(waiters)-1].User =='
     ;;
   wiped_voter) # A replica with an empty disk takes its old member id back, and no peer objects.
     replace_text internal/consensus/core/core.go 'MemberId: generateID(c.random)}' 'MemberId: uint64(c.name[0])}'

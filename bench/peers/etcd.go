@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/bench/load"
-	"causal.example/causal/internal/bench/protocol"
-	"causal.example/causal/internal/bench/report"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/protocol"
+	"causal.example/causal/internal/testing/bench/report"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"syscall"
 	"time"
 
-	"causal.example/causal/internal/bench/load"
-	"causal.example/causal/internal/bench/machine"
-	"causal.example/causal/internal/bench/protocol"
-	"causal.example/causal/internal/bench/repogen"
-	"causal.example/causal/internal/bench/report"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/machine"
+	"causal.example/causal/internal/testing/bench/protocol"
+	"causal.example/causal/internal/testing/bench/repogen"
+	"causal.example/causal/internal/testing/bench/report"
 )
 
 const (

@@ -22,12 +22,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causal.example/causal/internal/bench/load"
-	"causal.example/causal/internal/bench/machine"
-	"causal.example/causal/internal/bench/relay"
-	"causal.example/causal/internal/bench/repogen"
-	"causal.example/causal/internal/bench/report"
-	"causal.example/causal/internal/bench/subprocess"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/machine"
+	"causal.example/causal/internal/testing/bench/relay"
+	"causal.example/causal/internal/testing/bench/repogen"
+	"causal.example/causal/internal/testing/bench/report"
+	"causal.example/causal/internal/testing/bench/subprocess"
 )
 
 // options holds the flags.

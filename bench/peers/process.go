@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"causal.example/causal/internal/bench/load"
-	"causal.example/causal/internal/bench/machine"
-	"causal.example/causal/internal/bench/relay"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/machine"
+	"causal.example/causal/internal/testing/bench/relay"
 )
 
 const startTimeout = time.Minute

@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"causal.example/causal/internal/bench/load"
-	"causal.example/causal/internal/bench/machine"
-	"causal.example/causal/internal/bench/scenario"
-	"causal.example/causal/internal/bench/testbed"
-	"causal.example/causal/internal/config"
-	"causal.example/causal/internal/devcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/machine"
+	"causal.example/causal/internal/testing/bench/scenario"
+	"causal.example/causal/internal/testing/bench/testbed"
 )
 
 // repositoryFlags select a scale and replace single values of it.

@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causal.example/causal/internal/bench/relay"
-	"causal.example/causal/internal/bench/repogen"
-	"causal.example/causal/internal/bench/scenario"
-	"causal.example/causal/internal/bench/subprocess"
-	"causal.example/causal/internal/bench/testbed"
-	"causal.example/causal/internal/bench/watchers"
+	"causal.example/causal/internal/testing/bench/relay"
+	"causal.example/causal/internal/testing/bench/repogen"
+	"causal.example/causal/internal/testing/bench/scenario"
+	"causal.example/causal/internal/testing/bench/subprocess"
+	"causal.example/causal/internal/testing/bench/testbed"
+	"causal.example/causal/internal/testing/bench/watchers"
 )
 
 func main() {

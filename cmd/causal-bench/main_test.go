@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/bench/report"
-	"causal.example/causal/internal/devcluster"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/testing/bench/report"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

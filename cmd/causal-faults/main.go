@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causal.example/causal/internal/bench/load"
-	"causal.example/causal/internal/bench/testbed"
-	"causal.example/causal/internal/faults"
-	"causal.example/causal/internal/faults/workload"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/testbed"
+	"causal.example/causal/internal/testing/faults"
+	"causal.example/causal/internal/testing/faults/workload"
 )
 
 const noCrunch = "none"

@@ -7,12 +7,12 @@ import (
 	"os/signal"
 	"syscall"
 
-	"causal.example/causal/internal/admincli"
+	"causal.example/causal/internal/cli/admin"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	exitCode := admincli.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	exitCode := admin.Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	stop()
 	os.Exit(exitCode)
 }

@@ -8,12 +8,12 @@ import (
 	"os/signal"
 	"syscall"
 
-	"causal.example/causal/internal/artistcli"
+	"causal.example/causal/internal/cli/user"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal lets the current step finish. A second one ends the process.
 	context.AfterFunc(ctx, stop)
-	os.Exit(artistcli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	os.Exit(user.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }

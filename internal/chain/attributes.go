@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/gitattr"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/gitattr"
+	"causal.example/causal/internal/git/oid"
 )
 
 // maxReportedMergeableFiles bounds the violations that one change of attributes

@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 // applyRule accepts a change that is unchanged or a carry, and checks any other

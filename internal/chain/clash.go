@@ -4,9 +4,9 @@ import (
 	"hash/fnv"
 	"slices"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/gitattr"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/gitattr"
+	"causal.example/causal/internal/git/oid"
 )
 
 // checkClash refuses a commit that has several paths with one unmergeable key.

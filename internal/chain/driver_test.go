@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 func TestScenarios(t *testing.T) {

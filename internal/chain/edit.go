@@ -1,8 +1,8 @@
 package chain
 
 import (
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // Limits on searching the history of a commit for a blob. Every caller has a

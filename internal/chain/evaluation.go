@@ -3,8 +3,8 @@ package chain
 import (
 	"slices"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // evaluation is the state of one push or import: the Ledger overlaid with the

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // importer is an evaluation that turns the violations of each branch into

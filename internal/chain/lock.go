@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // CheckLock answers a lock request or a status query. It returns no *Refusal:

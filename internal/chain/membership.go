@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 // IsAccepted reports whether commit is in any scope.

@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 // memoryTree maps paths to files.

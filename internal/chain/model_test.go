@@ -11,7 +11,7 @@ import (
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/scenario"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 var walkCount = flag.Int("walks", 300, "number of random histories per variant of the model test")

@@ -3,7 +3,7 @@ package chain
 import (
 	"time"
 
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 // Push is a request to update branches atomically.

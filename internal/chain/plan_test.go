@@ -11,10 +11,10 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/gitattr"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/gitattr"
+	"causal.example/causal/internal/git/oid"
 )
 
 // planSummary is the part of a plan that no scenario can observe.

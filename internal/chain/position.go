@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // fileChain is the chain of one file: the stored links, followed by the links

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // branchGroup orders the branches of one push. An edit is thus linked on its

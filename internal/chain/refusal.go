@@ -3,7 +3,7 @@ package chain
 import (
 	"fmt"
 
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 // Cause is the reason for a Violation.

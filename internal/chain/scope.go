@@ -9,7 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/git/oid"
 )
 
 // MaxScopeNameLength is the limit on the length of a scope name in bytes.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/oid"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // A small pack can change any number of long paths, so an evaluation estimates

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"causal.example/causal/internal/httpapi"
-	"causal.example/causal/internal/maintenance"
+	"causal.example/causal/internal/server/httpapi"
+	"causal.example/causal/internal/server/maintenance"
 )
 
 const (

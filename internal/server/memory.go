@@ -7,8 +7,8 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
-	"causal.example/causal/internal/config"
-	"causal.example/causal/internal/hugepages"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/server/hugepages"
 	"causal.example/causal/internal/timing"
 )
 

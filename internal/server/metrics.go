@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/objectsync"
-	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/state"
 )
 
 // latencyBuckets are in seconds, and densest around the round trips between offices.

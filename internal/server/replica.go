@@ -9,17 +9,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causal.example/causal/internal/accounts"
-	"causal.example/causal/internal/blobstore"
-	"causal.example/causal/internal/config"
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/datadir"
-	"causal.example/causal/internal/gitstore"
-	"causal.example/causal/internal/objectsync"
-	"causal.example/causal/internal/peer"
-	"causal.example/causal/internal/provision"
-	"causal.example/causal/internal/repo"
-	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/server/accounts"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/provision"
+	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/datadir"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
 )
 
 // handoverTimeout is how long a stopping leader waits for its successor.

@@ -16,9 +16,9 @@ import (
 	"fmt"
 	"log/slog"
 
-	"causal.example/causal/internal/config"
-	"causal.example/causal/internal/datadir"
-	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/storage/datadir"
+	"causal.example/causal/internal/storage/state"
 )
 
 // Run serves until ctx ends, and then stops gracefully. It configures the process's heap.

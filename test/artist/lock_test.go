@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestMainJobIsTwoCommands(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/lockview"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 type statusOutput struct {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // expectNoToken fails if a file below directory contains token.

@@ -14,7 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // process is a running git-causal.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/gitproto"
-	"causal.example/causal/internal/oid"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // Type numbers of pack entries, from gitformat-pack(5).

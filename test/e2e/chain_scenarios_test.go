@@ -16,9 +16,9 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/scenario"
-	"causal.example/causal/internal/devcluster"
-	"causal.example/causal/internal/lfspointer"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // TestChainScenarios runs the scripts of the chain rule with stock Git and Git

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // eventReader parses server-sent events without the client package.

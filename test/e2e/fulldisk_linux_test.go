@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestFullDiskStopsOneReplicasWritesAndLosesNothing(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/lfspointer"
-	"causal.example/causal/internal/oid"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // newNeighbor returns a second repository of the same users, which shares no file with f.

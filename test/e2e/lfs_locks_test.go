@@ -12,7 +12,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func formatLockBody(path, ref string) string {

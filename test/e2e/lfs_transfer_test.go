@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func (f *httpFixture) requireObjectAbsent(object client.Object) {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 const mapPath = "Maps/Harbor.umap"

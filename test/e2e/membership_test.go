@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/config"
-	"causal.example/causal/internal/devcluster"
-	"causal.example/causal/internal/provision"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/server/provision"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // addReplica adds the next replica through "causald member add", and starts it.

@@ -11,10 +11,10 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/blobstore/s3test"
-	"causal.example/causal/internal/config"
-	"causal.example/causal/internal/netem"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/storage/blobstore/s3test"
+	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // largePushSize is the size of a Git blob whose pack cannot ride in the log.

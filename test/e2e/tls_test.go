@@ -16,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/config"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // generateCertificate returns a self-signed certificate for 127.0.0.1 and its key, in PEM form.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/devcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
 )
 
 // journalDirectory holds a replica's provisional pushes.

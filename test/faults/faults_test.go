@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/faults"
-	"causal.example/causal/internal/faults/workload"
+	"causal.example/causal/internal/testing/faults"
+	"causal.example/causal/internal/testing/faults/workload"
 )
 
 var (

@@ -13,13 +13,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/internal/blobstore/s3test"
-	"causal.example/causal/internal/config"
-	"causal.example/causal/internal/devcluster"
-	"causal.example/causal/internal/faults"
-	"causal.example/causal/internal/faults/checker"
-	"causal.example/causal/internal/faults/workload"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/storage/blobstore/s3test"
+	"causal.example/causal/internal/testing/faults"
+	"causal.example/causal/internal/testing/faults/checker"
+	"causal.example/causal/internal/testing/faults/workload"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 var (

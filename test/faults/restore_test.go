@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/bench/load"
-	"causal.example/causal/internal/devcluster"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // restoreCluster destroys every replica, restores the voters from a snapshot in directory, and adds the read replica again.

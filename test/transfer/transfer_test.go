@@ -19,8 +19,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/devcluster"
-	"causal.example/causal/internal/testcluster"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

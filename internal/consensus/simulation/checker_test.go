@@ -8,7 +8,7 @@ import (
 
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wire"
-	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/storage/state"
 )
 
 // operation is what a client asked for in one command, and what became of it.

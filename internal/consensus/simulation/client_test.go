@@ -3,9 +3,9 @@ package simulation
 import (
 	"fmt"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/consensus/wire"
-	"causal.example/causal/internal/filekey"
-	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/storage/state"
 )
 
 const repositoryName = "game"

@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/internal/consensus/storage"
 	"causal.example/causal/internal/consensus/wal"
 	"causal.example/causal/internal/consensus/wire"
-	"causal.example/causal/internal/state"
+	"causal.example/causal/internal/storage/state"
 )
 
 // replica is a machine: a name, a disk and at most one process.

@@ -1,0 +1,98 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"causal.example/causal/internal/cli/admin/backup"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/config"
+)
+
+func newBackupCommand() *cobra.Command {
+	var remote connection
+	command := &cobra.Command{
+		Use:   "backup DIR",
+		Short: "Add a consistent backup of a running cluster to a directory",
+		Long: "Add a consistent backup of a running cluster to DIR, and print its snapshot's name.\n\n" +
+			"Only objects that DIR does not have are copied, so an interrupted backup resumes.",
+		Args: requireArguments(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			server, err := remote.getClientConfig("")
+			if err != nil {
+				return err
+			}
+			summary, err := backup.Create(command.Context(), server, arguments[0])
+			if err != nil {
+				return err
+			}
+			return printSummary(command, "Backed up", summary)
+		},
+	}
+	remote.addFlags(command)
+	return command
+}
+
+func printSummary(command *cobra.Command, action string, summary backup.Summary) error {
+	command.PrintErrf("%s sequence %d (repositories: %d, LFS objects: %d).\nCopied %s of Git objects and %d LFS objects (%s).\n",
+		action, summary.Sequence, summary.RepositoryCount, summary.LFSObjectCount,
+		formatBytes(summary.CopiedGitByteCount), summary.CopiedLFSObjectCount, formatBytes(summary.CopiedLFSByteCount))
+	_, err := fmt.Fprintln(command.OutOrStdout(), summary.Snapshot)
+	return err
+}
+
+func newRestoreCommand() *cobra.Command {
+	var configPath, snapshot string
+	command := &cobra.Command{
+		Use:   "restore DIR [NAME=HOST:PORT...]",
+		Short: "Create a cluster from a backup",
+		Long: "Create a cluster from the backup in DIR.\n\n" +
+			"Stop all replicas and empty their data directories. Run this once, on the machine\n" +
+			"of one voter, and then start every replica: the others copy from that one.\n" +
+			"The voters are those listed, or else the peer.seeds of the configuration.",
+		Example: "  causald restore /mnt/backup --config /etc/causal/" + config.FileName,
+		Args: func(command *cobra.Command, arguments []string) error {
+			return requireArguments(max(1, len(arguments)))(command, arguments)
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			settings, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			members, err := listRestoredVoters(settings, arguments[1:])
+			if err != nil {
+				return err
+			}
+			summary, err := backup.Restore(command.Context(), arguments[0], snapshot, settings, members)
+			if err != nil {
+				return err
+			}
+			err = printSummary(command, "Restored", summary)
+			for _, member := range members {
+				command.PrintErrf("Voter %s must listen at %s.\n", member.Name, member.Address)
+			}
+			command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
+			return err
+		},
+	}
+	addConfigFlag(command, &configPath)
+	command.Flags().StringVar(&snapshot, "snapshot", "", "`NAME` of a file in DIR/snapshots (default: the newest)")
+	return command
+}
+
+func listRestoredVoters(settings *config.Config, memberTexts []string) (members []consensus.Member, err error) {
+	if len(memberTexts) == 0 {
+		for _, seed := range settings.Peer.GetSeeds() {
+			memberTexts = append(memberTexts, seed.Name+"="+seed.HostPort)
+		}
+	}
+	for _, text := range memberTexts {
+		member, err := parseMember(text, consensus.RoleVoter)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, member)
+	}
+	return members, nil
+}

@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/durable"
+	"causal.example/causal/internal/storage/state"
+)
+
+// Create adds a snapshot of a running cluster to the backup directory root, which
+// it creates if necessary. server must log in as a cluster admin.
+//
+// The state is taken first. A cluster never deletes an object that it has
+// accepted, so the objects can follow at any later time.
+func Create(ctx context.Context, server client.Config, root string) (Summary, error) {
+	summary := Summary{Snapshot: time.Now().UTC().Format(snapshotTimeLayout) + snapshotSuffix}
+	if err := prepareDirectory(root); err != nil {
+		return summary, err
+	}
+	err := useDirectory(root, func(destination stores) error {
+		scratch := filepath.Join(root, "scratch")
+		if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
+			return err
+		}
+		defer os.RemoveAll(scratch)
+		snapshotPath := filepath.Join(root, snapshotsName, summary.Snapshot)
+		snapshot, err := renameio.NewPendingFile(snapshotPath, renameio.WithTempDir(scratch), renameio.WithPermissions(0o600))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = snapshot.Cleanup() }()
+		// Loading the snapshot both lists its objects and proves that it can be restored.
+		store, err := state.Open(filepath.Join(scratch, "state"), state.Options{})
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		if err := downloadState(ctx, server, snapshot.File, store); err != nil {
+			return fmt.Errorf("copy the state: %w", err)
+		}
+		openSource := func(repository string) (source, error) {
+			server.Repository = repository
+			connection, err := client.New(server)
+			return clusterSource{connection}, err
+		}
+		if err := copyObjects(ctx, store, openSource, destination, &summary); err != nil {
+			return err
+		}
+		// The names of the object stores must be durable before the snapshot's is.
+		if err := durable.SyncPaths(root); err != nil {
+			return err
+		}
+		if err := snapshot.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		return durable.SyncPaths(filepath.Dir(snapshotPath))
+	})
+	return summary, err
+}
+
+// prepareDirectory refuses a directory that holds anything but a backup.
+func prepareDirectory(root string) error {
+	if _, err := listSnapshots(root); err == nil {
+		return nil
+	}
+	if entries, _ := os.ReadDir(root); len(entries) > 0 {
+		return fmt.Errorf("%s is neither empty nor a backup directory", root)
+	}
+	return durable.CreateDirectory(filepath.Join(root, snapshotsName), 0o700)
+}
+
+func downloadState(ctx context.Context, server client.Config, file *os.File, store *state.Store) error {
+	connection, err := client.New(server)
+	if err != nil {
+		return err
+	}
+	body, err := connection.OpenBackupState(ctx)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	size, err := io.Copy(file, body)
+	if err != nil {
+		return err
+	}
+	return store.Restore(io.NewSectionReader(file, 0, size), 0)
+}
+
+// clusterSource reads objects through a replica's client port.
+type clusterSource struct{ server *client.Client }
+
+func (s clusterSource) writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error {
+	pack, err := s.server.OpenBackupPack(ctx, api.PackRequest{Wants: wants, Haves: haves})
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	_, err = io.Copy(output, pack)
+	return err
+}
+
+func (s clusterSource) writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error {
+	return s.server.DownloadObject(ctx, client.Object{OID: object.ID.String(), Size: object.Size}, output)
+}

@@ -1,0 +1,84 @@
+package devcluster
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"causal.example/causal/internal/server/config"
+)
+
+const (
+	// DefaultVoterCount is the size of a new cluster whose Options name none.
+	DefaultVoterCount = 3
+	// MaxReplicaCount is the limit on voters and readers together.
+	MaxReplicaCount = 9
+	// MaxProxiedReplicaCount is the same limit when links have proxies.
+	MaxProxiedReplicaCount = 6
+	// MaxRoundTrip is the limit on a link's round-trip time.
+	MaxRoundTrip = 10 * time.Second
+)
+
+// Options configure Start. Directory and Executable are required.
+type Options struct {
+	// Directory holds everything. If it already has a cluster, that one restarts.
+	Directory string
+	// Executable is the absolute path of causald.
+	Executable string
+	// VoterCount and ReaderCount size a new cluster. Replicas are named a, b,
+	// c and so on, voters first. For an existing cluster, a nonzero count must
+	// match.
+	VoterCount, ReaderCount int
+	// BasePort is the first of PortCount ports. 0 reserves a free range.
+	BasePort int
+	// RoundTrips delays the links between replicas.
+	RoundTrips []RoundTrip
+	// ProxyAllLinks puts a proxy on links without delay too, so that GetLink
+	// and Partition affect them.
+	ProxyAllLinks bool
+	// GetEnvironment returns NAME=value entries to add to a replica's environment.
+	GetEnvironment func(name string) []string
+	// EditConfig changes a replica's configuration before it is written.
+	EditConfig func(*config.Config)
+	// HTTPClient reaches the replicas. Set it if EditConfig enables TLS.
+	HTTPClient *http.Client
+}
+
+// RoundTrip is the round-trip time between two replicas.
+type RoundTrip struct {
+	First, Second string
+	Duration      time.Duration
+}
+
+// ParseRoundTrips parses a list such as "a-b=66ms,a-c=81ms", which may be empty.
+func ParseRoundTrips(text string) ([]RoundTrip, error) {
+	var roundTrips []RoundTrip
+	for _, entry := range strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return r == ',' || r == ' ' }) {
+		pair, durationText, _ := strings.Cut(entry, "=")
+		first, second, isPair := strings.Cut(pair, "-")
+		duration, err := time.ParseDuration(durationText)
+		if !isPair || first == second || err != nil || duration < 0 || duration > MaxRoundTrip {
+			return nil, fmt.Errorf("round trip %q must name two replicas and a duration of at most %v, as in a-b=66ms", entry, MaxRoundTrip)
+		}
+		roundTrips = append(roundTrips, RoundTrip{First: first, Second: second, Duration: duration})
+	}
+	return roundTrips, nil
+}
+
+// resolveCounts returns the size of the cluster. saved is nil for a new one.
+func (o Options) resolveCounts(saved *savedCluster) (voterCount, readerCount int, err error) {
+	if saved == nil {
+		voterCount, readerCount = cmp.Or(o.VoterCount, DefaultVoterCount), o.ReaderCount
+		if voterCount < 1 || readerCount < 0 || voterCount+readerCount > MaxReplicaCount {
+			return 0, 0, fmt.Errorf("%d voters and %d read replicas: a local cluster has 1 to %d replicas", voterCount, readerCount, MaxReplicaCount)
+		}
+		return voterCount, readerCount, nil
+	}
+	if cmp.Or(o.VoterCount, saved.VoterCount) != saved.VoterCount || cmp.Or(o.ReaderCount, saved.ReaderCount) != saved.ReaderCount {
+		return 0, 0, fmt.Errorf("%s holds a cluster of %d voters and %d read replicas: use those counts, or another directory",
+			o.Directory, saved.VoterCount, saved.ReaderCount)
+	}
+	return saved.VoterCount, saved.ReaderCount, nil
+}

@@ -1,0 +1,161 @@
+// Package importer copies an existing Git and Git LFS repository to a server.
+//
+// It uploads the LFS objects, then pushes all branches, tags and notes in one
+// atomic push, which the server adopts. Running it again resumes: the server
+// asks only for the objects and refs that it lacks. The source is never changed.
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/term"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/git/gitcli"
+)
+
+// Options describes one import.
+type Options struct {
+	// Source is the directory of a repository, normally from "git clone --mirror".
+	Source string
+	// DefaultBranch is the source branch that becomes api.DefaultBranch. If it
+	// is empty, that is the branch of the same name, or else the source's HEAD.
+	DefaultBranch    string
+	IsDryRun         bool
+	AllowsMissingLFS bool
+	// UploadCount is the number of concurrent LFS uploads.
+	UploadCount int
+	Server      client.Config
+	// Report receives the server's findings, and Progress everything else.
+	Report, Progress io.Writer
+}
+
+// Run performs the import.
+func Run(ctx context.Context, options Options) error {
+	server, err := client.New(options.Server)
+	if err != nil {
+		return err
+	}
+	if _, _, err := server.GetRepository(ctx); err != nil {
+		return err
+	}
+	refspecs, err := listRefspecs(ctx, options)
+	if err != nil {
+		return err
+	}
+	if !options.IsDryRun {
+		gitDirectory, err := readGit(ctx, options.Source, "rev-parse", "--path-format=absolute", "--git-common-dir")
+		if err != nil {
+			return err
+		}
+		if err := uploadLFSObjects(ctx, server, gitDirectory, options); err != nil {
+			return err
+		}
+	}
+	return pushRefs(ctx, server.GetGitURL(), refspecs, options)
+}
+
+func readGit(ctx context.Context, source string, arguments ...string) (string, error) {
+	output, err := gitcli.Runner{}.Read(ctx, append([]string{"-C", source}, arguments...)...)
+	if gitError, ok := errors.AsType[*gitcli.Error](err); ok {
+		return "", fmt.Errorf("read the repository in %s (make one with: git clone --mirror URL): %s", source, gitError.Output)
+	}
+	return strings.TrimSpace(output), err
+}
+
+// listRefspecs maps the source's refs to the server's.
+func listRefspecs(ctx context.Context, options Options) ([]string, error) {
+	const prefix = api.BranchRefPrefix
+	listing, err := readGit(ctx, options.Source, "for-each-ref", "--format=%(refname)", prefix, "refs/remotes/")
+	if err != nil {
+		return nil, err
+	}
+	isBare, err := readGit(ctx, options.Source, "rev-parse", "--is-bare-repository")
+	if err != nil {
+		return nil, err
+	}
+	isListed := map[string]bool{}
+	for name := range strings.Lines(listing) {
+		isListed[strings.TrimSuffix(name, "\n")] = true
+	}
+	for name := range isListed {
+		branch, isRemote := strings.CutPrefix(name, "refs/remotes/origin/")
+		if isRemote && isBare != "true" && branch != "HEAD" && !isListed[prefix+branch] {
+			return nil, fmt.Errorf("%s has branch %q only as a remote-tracking ref, which would be left out; import from: git clone --mirror URL", options.Source, branch)
+		}
+	}
+	refspecs := []string{"refs/heads/*:refs/heads/*", "refs/tags/*:refs/tags/*", "refs/notes/*:refs/notes/*"}
+	target, source := prefix+api.DefaultBranch, prefix+options.DefaultBranch
+	if options.DefaultBranch == "" {
+		if source = target; !isListed[target] {
+			source, _ = readGit(ctx, options.Source, "symbolic-ref", "HEAD") // A detached HEAD is reported below.
+		}
+	}
+	switch {
+	case !isListed[source]:
+		return nil, fmt.Errorf("%s has no default branch %q; name one with --default-branch", options.Source, strings.TrimPrefix(source, prefix))
+	case source == target:
+		return refspecs, nil
+	case isListed[target]:
+		return nil, fmt.Errorf("%s already has a branch %s; rename it there first", options.Source, api.DefaultBranch)
+	}
+	fmt.Fprintf(options.Progress, "Branch %s becomes %s.\n", strings.TrimPrefix(source, prefix), api.DefaultBranch)
+	return append(refspecs, "^"+source, source+":"+target), nil
+}
+
+func pushRefs(ctx context.Context, url string, refspecs []string, options Options) error {
+	arguments := []string{"-C", options.Source, "push", "--atomic", "--no-verify", "--porcelain", "-o", api.PushOptionImport}
+	if file, isFile := options.Progress.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+		arguments = append(arguments, "--progress")
+	}
+	if options.IsDryRun {
+		arguments = append(arguments, "-o", api.PushOptionImport+"="+api.ImportDryRun)
+	}
+	if options.AllowsMissingLFS {
+		arguments = append(arguments, "-o", api.PushOptionImport+"="+api.ImportAllowMissingLFS)
+	}
+	git := gitcli.Runner{}.WithEnvironment("GIT_TERMINAL_PROMPT=0").WithBasicAuthorization(url, options.Server.User, options.Server.Token)
+	command := git.NewCommand(append(append(arguments, "--", url), refspecs...)...)
+	var refStatuses bytes.Buffer
+	command.Stdout = &refStatuses
+	stderr, err := command.StderrPipe()
+	if err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("run git: %w", err)
+	}
+	// A push changes nothing in the source, so it is safe to kill.
+	defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })()
+	pushErr := errors.Join(splitGitOutput(stderr, options.Report, options.Progress), command.Wait())
+	return interpretRefStatuses(refStatuses.String(), pushErr, options)
+}
+
+// interpretRefStatuses reads the output of "git push --porcelain".
+func interpretRefStatuses(refStatuses string, pushErr error, options Options) error {
+	if pushErr == nil {
+		_, err := fmt.Fprintln(options.Report, "The server has every branch and tag of the source.")
+		return err
+	}
+	for line := range strings.Lines(refStatuses) {
+		rejection, isRejected := strings.CutPrefix(strings.TrimSpace(line), "!\t")
+		switch {
+		case !isRejected || strings.Contains(rejection, "atomic push failed"):
+		case strings.Contains(rejection, "("+string(api.CodeDryRun)+":"):
+			return nil
+		case strings.Contains(rejection, "("+string(api.CodeMissingObject)+":"):
+			return errors.New("no ref was imported, because objects are missing; run \"git lfs fetch --all\" in the source, " +
+				"or pass --allow-missing-lfs if they are lost")
+		default:
+			return fmt.Errorf("no ref was imported: %s", strings.ReplaceAll(rejection, "\t", " "))
+		}
+	}
+	return fmt.Errorf("git push failed; run the import again to resume: %w", pushErr)
+}

@@ -1,0 +1,111 @@
+package admin
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/provision"
+)
+
+func newMemberCommand() *cobra.Command {
+	var remote connection
+	command := newGroupCommand("member", "Add, remove and list replicas",
+		newMemberAddCommand(&remote),
+		remote.newCommand("remove NAME", "Remove a replica from the cluster", removeMember),
+		remote.newCommand("list", "List the replicas as the answering one sees them", listMembers),
+	)
+	remote.addFlags(command)
+	return command
+}
+
+func newMemberAddCommand(remote *connection) *cobra.Command {
+	var template replicaTemplate
+	var isReader bool
+	command := remote.newCommand("add DIR NAME=HOST:PORT",
+		"Add a replica, and write its files to DIR/NAME; DIR is from \"causald init\"",
+		func(command *cobra.Command, server *client.Client, arguments []string) error {
+			role := consensus.RoleVoter
+			if isReader {
+				role = consensus.RoleReader
+			}
+			member, err := parseMember(arguments[1], role)
+			if err != nil {
+				return err
+			}
+			return addMember(command, server, &template, arguments[0], member)
+		})
+	template.addFlags(command)
+	command.Flags().BoolVar(&isReader, "read-replica", false, "add a replica that takes any request but never votes")
+	return command
+}
+
+// addMember can be repeated after a failure at any step.
+func addMember(command *cobra.Command, server *client.Client, template *replicaTemplate, root string, member consensus.Member) error {
+	directory, err := provision.Open(root)
+	if err != nil {
+		return err
+	}
+	current, _, err := server.ListMembers(command.Context())
+	if err != nil {
+		return err
+	}
+	members := []consensus.Member{member}
+	for _, other := range current {
+		members = append(members, consensus.Member{Name: other.Name, Address: other.Address})
+	}
+	settings, err := template.buildConfig(member, members)
+	if err != nil {
+		return err
+	}
+	if _, err := server.AddMember(command.Context(), api.Member{Name: member.Name, Address: member.Address, Role: string(member.Role)}); err != nil {
+		return err
+	}
+	if err := directory.WriteReplica(settings); err != nil {
+		return err
+	}
+	command.PrintErrf("Added %s. Copy its directory to its machine, and start it there:\n  causald serve --config %s\n",
+		member.Name, directory.GetConfigPath(member.Name))
+	command.PrintErrf("Add this line to [peer.seeds] on the other replicas:\n  %s = '%s'\n", member.Name, member.Address)
+	return nil
+}
+
+func removeMember(command *cobra.Command, server *client.Client, arguments []string) error {
+	if _, err := server.RemoveMember(command.Context(), arguments[0]); err != nil {
+		return err
+	}
+	command.PrintErrf("Removed %s. Stop its process, delete its peer key, and remove it from [peer.seeds] on the other replicas.\n", arguments[0])
+	return nil
+}
+
+func listMembers(command *cobra.Command, server *client.Client, _ []string) error {
+	members, isStale, err := server.ListMembers(command.Context())
+	if err != nil {
+		return err
+	}
+	var rows [][]string
+	for _, member := range members {
+		roundTrip := time.Duration(member.RoundTripSeconds * float64(time.Second)).Round(100 * time.Microsecond)
+		rows = append(rows, []string{
+			member.Name, member.Address, member.Role, describeMemberState(member), strconv.FormatUint(member.Lag, 10), roundTrip.String(),
+		})
+	}
+	return printTable(command, isStale, []string{"NAME", "ADDRESS", "ROLE", "STATE", "LAG", "ROUND TRIP"}, rows)
+}
+
+func describeMemberState(member api.MemberStatus) string {
+	switch {
+	case !member.IsReachable:
+		return "unreachable"
+	case member.IsLearner:
+		return "learner"
+	case member.IsLeader:
+		return "leader"
+	default:
+		return "follower"
+	}
+}

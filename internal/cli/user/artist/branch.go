@@ -1,0 +1,106 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
+)
+
+// requireBranch refuses a detached HEAD, and an unfinished clone or Git operation.
+// retryCommand is the command that the user is running.
+func (s *Session) requireBranch(retryCommand string) error {
+	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
+		return refuse(CodeUsage, describeUnfinished(operation),
+			"Cancel it, which discards what you have resolved, and try again:  git "+operation+" --abort && "+retryCommand,
+			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")
+	}
+	if s.workingCopy.IsCheckoutUnfinished() {
+		return refuse(CodeUsage, "This clone's files were never checked out completely.", "Repeat your git causal clone command, which resumes it.")
+	}
+	if s.workingCopy.Branch == "" {
+		return refuse(CodeUsage, "This working copy is not on a branch.", "Start one here:  git switch -c NAME")
+	}
+	return nil
+}
+
+func describeUnfinished(operation string) string {
+	return "A git " + operation + " is unfinished in this working copy."
+}
+
+// findBranch returns the current branch as the server knows it. For a branch
+// that it does not know, the result is the branch whose scope it would join.
+func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
+	name := cmp.Or(s.workingCopy.Branch, api.DefaultBranch)
+	branch, isStale, err = s.server.GetBranch(ctx, name)
+	if api.GetCode(err) != api.CodeUnknownBranch {
+		return branch, isStale, err
+	}
+	return s.findPushedParent(ctx, name)
+}
+
+// maxParentDepth bounds the search through branches that were created from
+// other unpushed branches.
+const maxParentDepth = 8
+
+// findPushedParent returns the nearest branch that name descends from and that
+// the server knows, or else the default branch.
+func (s *Session) findPushedParent(ctx context.Context, name string) (branch api.Branch, isStale bool, err error) {
+	for range maxParentDepth {
+		if name, err = s.workingCopy.FindParentBranch(ctx, name); err != nil {
+			return branch, false, err
+		}
+		if name == "" {
+			break
+		}
+		if branch, isStale, err = s.server.GetBranch(ctx, name); api.GetCode(err) != api.CodeUnknownBranch {
+			return branch, isStale, err
+		}
+	}
+	// Without a known parent, the branches that contain the fork point decide.
+	branch, isStale, err = s.server.GetBranch(ctx, api.DefaultBranch)
+	branch.Name = ""
+	return branch, isStale, err
+}
+
+// registerBranch makes the server know the current branch, and returns it.
+func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
+	branch, _, err := s.findBranch(ctx)
+	if err != nil || branch.Name == s.workingCopy.Branch {
+		return branch, err
+	}
+	request := api.RegisterBranchRequest{Name: s.workingCopy.Branch, Parent: branch.Name, BaseRevision: s.getBaseRevision()}
+	if branch, err = s.server.RegisterBranch(ctx, request); err == nil {
+		s.notifyInfo("Branch " + branch.Name + " shares the locks of scope " + branch.Scope + ".")
+	}
+	return branch, err
+}
+
+// fetchBranch makes a pushed branch's tip available, and returns it. The result
+// is newer than branch.Tip if the branch has moved since.
+func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, error) {
+	s.followReplica()
+	if branch.Tip == "" {
+		return oid.Zero, nil
+	}
+	trackingRef := s.workingCopy.GetTrackingRef(branch.Name)
+	tip, err := s.workingCopy.ResolveCommit(ctx, trackingRef)
+	if err != nil || tip.String() == branch.Tip {
+		return tip, err
+	}
+	if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
+		return oid.Zero, err
+	}
+	return s.workingCopy.ResolveCommit(ctx, trackingRef)
+}
+
+// moveBranch updates the working copy to target, and with it the base revision.
+func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
+	// A checkout downloads file contents.
+	err := s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranch(ctx, target) })
+	if err == nil {
+		s.base, err = s.workingCopy.FindBaseRevision(ctx)
+	}
+	return err
+}

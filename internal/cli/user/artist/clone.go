@@ -1,0 +1,130 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
+)
+
+// MaxDefaultCheckout is the number of files up to which a clone that names no
+// directories checks out everything.
+const MaxDefaultCheckout = 10_000
+
+// CloneOptions are the arguments of Clone.
+type CloneOptions struct {
+	SetupOptions
+	URL string
+	// Destination defaults to the repository's name.
+	Destination string
+	// Branch defaults to the server's default branch.
+	Branch string
+	// Directories are checked out, along with the files at the top level.
+	Directories []string
+	// IsFull checks out every directory, whatever their size.
+	IsFull bool
+}
+
+// Clone makes a partial, sparse clone and sets it up. It resumes a clone of the
+// same URL whose checkout is unfinished.
+func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupResult, error) {
+	var git gitcli.Runner
+	config, err := git.ReadConfig(ctx)
+	if err != nil {
+		return SetupResult{}, err
+	}
+	origin, err := remote.New(ctx, git, config, options.URL)
+	if errors.Is(err, remote.ErrInvalidURL) {
+		err = refuse(CodeUsage, "Cannot clone: "+err.Error()+".")
+	}
+	if err != nil {
+		return SetupResult{}, err
+	}
+	destination := cmp.Or(options.Destination, origin.Repository)
+	gitURL := origin.GetGitURL(origin.ReplicaURLs[0])
+	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
+	if len(entries) > 0 && !isUnfinishedClone(ctx, destination, gitURL) {
+		return SetupResult{}, refuse(CodeUsage, "Directory "+explain.FormatName(destination)+" already exists and is not empty.",
+			"Name another one:  git causal clone URL DESTINATION")
+	}
+	if options.Credentials, err = signIn(ctx, origin, options.SetupOptions); err != nil {
+		return SetupResult{}, err
+	}
+	replicaURL, err := origin.SelectReplica(ctx, options.Credentials)
+	if err != nil {
+		return SetupResult{}, err
+	}
+	if len(entries) == 0 {
+		git = origin.ConfigureGit(git, "origin", replicaURL, options.Credentials)
+		if err := workcopy.Clone(ctx, git, gitURL, destination, options.Branch, reporter.GetTerminal()); err != nil {
+			return SetupResult{}, err
+		}
+	}
+	options.ReplicaURLs = origin.ReplicaURLs
+	result, err := Setup(ctx, destination, options.SetupOptions, reporter)
+	if err != nil {
+		return result, err
+	}
+	s, err := openAs(ctx, destination, options.Credentials, reporter)
+	if err != nil {
+		return result, err
+	}
+	defer s.Close()
+	s.useReplica(replicaURL)
+	result.OmittedDirectories, err = checkOutDirectories(ctx, s.workingCopy, options, reporter)
+	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
+		err = refuse(CodeLocalEdits, "Resuming the clone would overwrite "+explain.QuotePaths(blocked.Paths...)+", which differ from the server's versions.",
+			"Move or delete them, then run the command again.")
+	}
+	return result, err
+}
+
+func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
+	workingCopy, err := workcopy.Open(ctx, directory)
+	if err != nil {
+		return false
+	}
+	defer workingCopy.Close()
+	isRoot := workingCopy.GetRelativePath("") == ""
+	return isRoot && workingCopy.IsCheckoutUnfinished() && workingCopy.Config.Get("remote.origin.url") == gitURL
+}
+
+// checkOutDirectories returns the top-level directories that it left out.
+func checkOutDirectories(ctx context.Context, workingCopy *workcopy.Copy, options CloneOptions, reporter Reporter) ([]string, error) {
+	if workingCopy.Head.IsZero() {
+		return nil, nil
+	}
+	isSmall, err := workingCopy.HasAtMostFiles(workingCopy.Head, MaxDefaultCheckout)
+	if err != nil {
+		return nil, err
+	}
+	if options.IsFull || (isSmall && len(options.Directories) == 0) {
+		return nil, workingCopy.CheckOutHead(ctx)
+	}
+	var directories []string
+	for _, argument := range options.Directories {
+		selectors, err := workingCopy.ParseSelectors([]string{strings.TrimLeft(argument, `/\`)})
+		if err != nil || selectors[0].Kind != workcopy.KindDirectory || selectors[0].Path == "" {
+			reporter.Notify(Notice{Kind: NoticeInfo, Message: "The repository has no directory " + explain.FormatName(argument) + "."})
+			continue
+		}
+		directories = append(directories, selectors[0].Path)
+	}
+	if err := workingCopy.SetSparseDirectories(ctx, directories); err != nil {
+		return nil, err
+	}
+	if err := workingCopy.CheckOutHead(ctx); err != nil {
+		return nil, err
+	}
+	omitted, err := workingCopy.ListTopDirectories(ctx)
+	return slices.DeleteFunc(omitted, func(name string) bool {
+		return slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(directory+"/", name+"/") })
+	}), err
+}

@@ -1,0 +1,234 @@
+package artist
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+const (
+	// maxAttempts bounds the repetitions of a step that lost a race with other users.
+	maxAttempts = 5
+	// maxListedLocks bounds the files that one message names.
+	maxListedLocks = 20
+	// viewRefreshGrace is how long a finished lock request waits for the view's
+	// refresh. A view that needs longer resumes at the next command.
+	viewRefreshGrace = 20 * time.Millisecond
+)
+
+// LockOptions are the arguments of Lock.
+type LockOptions struct {
+	// Paths are files, directories and globs.
+	Paths []string
+	// Sync brings in the missing heads first.
+	Sync bool
+	// Wait queues for held files, and implies Sync.
+	Wait bool
+	// Timeout, if set, limits the wait in the queue, and implies Wait.
+	Timeout time.Duration
+}
+
+// LockResult is the result of Lock.
+type LockResult struct {
+	Locks []api.Lock `json:"locks"`
+	// Synced lists the files whose heads were brought in.
+	Synced []string `json:"synced"`
+	// SkippedCount is the number of mergeable files in directories and globs.
+	SkippedCount int `json:"skipped_count"`
+}
+
+// Lock locks all the files that options select, or none.
+func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, error) {
+	result := LockResult{Synced: []string{}}
+	options.Wait = options.Wait || options.Timeout > 0
+	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
+	if options.Sync || options.Wait || s.workingCopy.Branch == "" {
+		if err := s.requireBranch("git causal lock --sync " + explain.QuotePaths(options.Paths...)); err != nil {
+			return result, err
+		}
+	}
+	request, err := s.buildLockRequest(options.Paths)
+	if err != nil {
+		return result, err
+	}
+	result.Locks, err = s.lockAndReconcile(ctx, request)
+	if options.Sync || options.Wait {
+		err = s.syncAndLock(ctx, request, &result, err)
+	}
+	if options.Wait {
+		err = s.waitAndLock(ctx, request, options.Timeout, &result, err)
+	}
+	if err != nil {
+		return result, s.explainRefusedLock(ctx, request, options.Paths, err)
+	}
+	result.SkippedCount = len(request.Paths) - len(result.Locks)
+	return result, s.prepareEditing(result.Locks)
+}
+
+// buildLockRequest expands directories and globs to the files of the base
+// revision. A file that was never pushed needs no lock, and locking a new text
+// file would make it unmergeable for good.
+func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) {
+	request := api.LockRequest{Branch: s.workingCopy.Branch}
+	selectors, err := s.parseSelectors(arguments)
+	if err != nil {
+		return request, err
+	}
+	isListed := map[filekey.Key]bool{}
+	for index, selector := range selectors {
+		matchCount := 0
+		addFile := func(file workcopy.File) error {
+			matchCount++
+			if key := filekey.FromPath(file.Path); !isListed[key] {
+				isListed[key], request.Paths = true, append(request.Paths, file.Path)
+			}
+			if len(request.Paths) > api.MaxBatchSize {
+				return api.Refusef(api.CodeTooLarge, "That is more than %d files, the limit for one lock request. Name smaller directories.", api.MaxBatchSize)
+			}
+			return nil
+		}
+		if selector.IsSingleFile() {
+			err = addFile(workcopy.File{Path: selector.Path})
+		} else {
+			request.SkipMergeable = true
+			err = s.workingCopy.ExpandSelector(s.base, selector, addFile)
+		}
+		if err != nil {
+			return request, err
+		}
+		if matchCount == 0 {
+			return request, refuse(CodeUsage, explain.FormatName(arguments[index])+" matches no pushed file. A new file needs no lock.")
+		}
+	}
+	return request, nil
+}
+
+// lockAndReconcile makes the first lock request. The ledger and the view are
+// updated beside it, so that they add no round trip.
+func (s *Session) lockAndReconcile(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
+	ledger, err := s.store.ReadLedger()
+	if err != nil {
+		return nil, err
+	}
+	// A queued release must not arrive after the new grant, which may have the same id.
+	if ledger.WasOffline || len(ledger.Releasing) > 0 {
+		if _, err := s.connect(ctx); err != nil {
+			return nil, err
+		}
+		return s.requestLocks(ctx, request)
+	}
+	var own contact
+	var background errgroup.Group
+	background.Go(func() (err error) { own, err = s.reconcile(ctx); return err })
+	waitForView := s.startViewRefresh(ctx, ledger.Scopes[s.workingCopy.Branch])
+	locks, err := s.requestLocks(ctx, request)
+	waitForView()
+	// The lock's own outcome is the answer. A failed reconciliation is repeated by the next command.
+	if background.Wait() == nil && own.isReconnected {
+		_ = s.reportConflicts(ctx)
+	}
+	return locks, err
+}
+
+// startViewRefresh refreshes the view in a goroutine. The first refresh of a
+// branch, whose scope is unknown, takes two requests and has no timeout.
+func (s *Session) startViewRefresh(ctx context.Context, scope string) (wait func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// A view that fails to refresh keeps its age, which offline commands show.
+		if scope == "" {
+			_, _ = s.refreshBranchView(ctx, s.refreshViewQuickly)
+		} else {
+			_ = s.refreshViewQuickly(ctx, scope)
+		}
+	}()
+	return func() {
+		defer cancel()
+		if scope != "" {
+			defer time.AfterFunc(viewRefreshGrace, cancel).Stop()
+		}
+		<-done
+	}
+}
+
+// requestLocks sends one lock request, and registers the branch if it must.
+func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
+	defer s.reporter.StartSpinner("Locking", len(request.Paths))()
+	request.BaseRevision = s.getBaseRevision()
+	locks, err := s.server.Lock(ctx, request)
+	if api.GetCode(err) == api.CodeUnknownBranch && !s.base.IsZero() {
+		if _, err = s.registerBranch(ctx); err == nil {
+			locks, err = s.server.Lock(ctx, request)
+		}
+	}
+	if err != nil || len(locks) == 0 {
+		return locks, err
+	}
+	return locks, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		addLocks(ledger, locks)
+		ledger.Scopes[request.Branch] = locks[0].Scope
+	})
+}
+
+// syncAndLock continues after a lock request that returned err.
+func (s *Session) syncAndLock(ctx context.Context, request api.LockRequest, result *LockResult, err error) error {
+	for attempt := 0; attempt < maxAttempts && isRefusedOnlyAs(err, api.CodeBehind); attempt++ {
+		paths := listRefusedPaths(err)
+		if err := s.syncFiles(ctx, paths); err != nil {
+			return err
+		}
+		result.Synced = slices.Compact(slices.Sorted(slices.Values(append(result.Synced, paths...))))
+		result.Locks, err = s.requestLocks(ctx, request)
+	}
+	return err
+}
+
+// prepareEditing makes locked files writable, and reports those that are not on disk.
+func (s *Session) prepareEditing(locks []api.Lock) error {
+	var absentPaths []string
+	for _, lock := range locks {
+		isOnDisk, err := s.workingCopy.MakeWritable(lock.Path)
+		if err != nil {
+			return err
+		}
+		if !isOnDisk {
+			absentPaths = append(absentPaths, lock.Path)
+		}
+	}
+	return s.reportAbsentFiles(absentPaths[:min(len(absentPaths), maxListedLocks)])
+}
+
+// reportAbsentFiles tells a mistyped or new path from one outside a sparse checkout.
+func (s *Session) reportAbsentFiles(paths []string) error {
+	var omitted []string
+	for _, absentPath := range paths {
+		versions, err := s.workingCopy.LookUpVersions(absentPath, s.base, s.workingCopy.Head)
+		if err != nil {
+			return err
+		}
+		switch pushed, committed := versions[0], versions[1]; {
+		case pushed.Mode == 0 && committed.Mode == 0:
+			s.notifyInfo(explain.FormatName(absentPath)+" does not exist, so the lock only reserves its name.",
+				"If you meant another file:  git causal unlock "+explain.QuotePaths(absentPath))
+		case strings.Contains(committed.Path, "/") && committed.Mode != 0 && s.workingCopy.Config.Get("core.sparsecheckout") == "true":
+			omitted = append(omitted, committed.Path)
+		}
+	}
+	if len(omitted) > 0 {
+		s.notifyInfo(explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
+			"Get it:  git sparse-checkout add --skip-checks "+explain.QuotePaths(s.workingCopy.GetRelativePath(path.Dir(omitted[0]))))
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// MergeOptions are the arguments of Merge.
+type MergeOptions struct {
+	// Source is a branch on the server. It defaults to the current branch.
+	Source string
+	// Ours and Theirs choose a side for the files that both sides edited.
+	Ours, Theirs []string
+}
+
+// MergeResult is the result of Merge.
+type MergeResult struct {
+	Source string `json:"source"`
+	// Revision is the new local HEAD. It is empty if there was nothing to do.
+	Revision string `json:"revision,omitempty"`
+	// Corrected lists the files for which Git's result was replaced.
+	Corrected []string   `json:"corrected"`
+	Locks     []api.Lock `json:"locks"`
+	// NextCommand publishes the merge. It is empty if there is nothing to publish.
+	NextCommand string `json:"next_command"`
+}
+
+// Merge merges a branch of the server into the current one, without pushing. It
+// also corrects the unpushed merges that Git has already made.
+func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult, error) {
+	name := s.workingCopy.TrimBranchPrefix(cmp.Or(options.Source, s.workingCopy.Branch))
+	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}, NextCommand: "git causal submit"}
+	command := "git causal merge " + explain.QuotePaths(name)
+	if err := s.requireBranch(command); err != nil {
+		return result, err
+	}
+	shared, sourceTip, err := s.prepareMerge(ctx, name, options)
+	if err != nil {
+		return result, err
+	}
+	ours, plan, err := s.repairMerges(ctx, s.workingCopy.Head, shared)
+	if err != nil {
+		return result, err
+	}
+	merged, newPlan, err := s.mergeCommits(ctx, ours, sourceTip, shared, "Merge branch "+name+" into "+s.workingCopy.Branch)
+	if err != nil {
+		return result, err
+	}
+	plan.extend(newPlan)
+	if len(plan.undecidedPaths) > 0 {
+		paths := explain.QuotePaths(plan.undecidedPaths...)
+		return result, refuse(CodeMergeConflict, "Both branches edited "+paths+", which cannot be merged. Nothing was changed.",
+			"Keep this branch's version:  "+command+formatChoices(slices.Concat(options.Ours, plan.undecidedPaths), options.Theirs),
+			"Or take the other one:       "+command+formatChoices(options.Ours, slices.Concat(options.Theirs, plan.undecidedPaths)))
+	}
+	for _, fix := range plan.fixes {
+		result.Corrected = append(result.Corrected, fix.Path)
+	}
+	if plan.isOverwrite {
+		result.NextCommand += " --overwrite"
+	}
+	err = s.applyMerge(ctx, ours, merged, plan, &result)
+	if result.Revision == "" && s.workingCopy.Head == s.base {
+		result.NextCommand = ""
+	}
+	return result, explainBlockedMerge(err, command)
+}
+
+func formatChoices(ours, theirs []string) string {
+	var text strings.Builder
+	for _, path := range ours {
+		text.WriteString(" --ours " + explain.QuotePaths(path))
+	}
+	for _, path := range theirs {
+		text.WriteString(" --theirs " + explain.QuotePaths(path))
+	}
+	return text.String()
+}
+
+func (p *mergePlan) extend(other mergePlan) {
+	p.fixes = append(p.fixes, other.fixes...)
+	p.lockPaths = append(p.lockPaths, other.lockPaths...)
+	p.undecidedPaths = append(p.undecidedPaths, other.undecidedPaths...)
+	p.textConflicts = append(p.textConflicts, other.textConflicts...)
+	p.isOverwrite = p.isOverwrite || other.isOverwrite
+}
+
+// prepareMerge fetches the source and returns its tip. The tip is zero for a
+// branch that no longer exists, whose earlier merges can still be corrected.
+func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOptions) (shared mergeContext, sourceTip oid.ID, err error) {
+	ours, oursError := s.parseSelectors(options.Ours)
+	theirs, theirsError := s.parseSelectors(options.Theirs)
+	shared.keepsOurs, shared.takesTheirs = workcopy.NewMatcher(ours), workcopy.NewMatcher(theirs)
+	if err := cmp.Or(oursError, theirsError); err != nil {
+		return shared, oid.Zero, err
+	}
+	if _, err := s.connect(ctx); err != nil {
+		return shared, oid.Zero, err
+	}
+	if shared.branch, err = s.registerBranch(ctx); err != nil {
+		return shared, oid.Zero, err
+	}
+	source, _, err := s.server.GetBranch(ctx, name)
+	if err != nil && api.GetCode(err) != api.CodeUnknownBranch {
+		return shared, oid.Zero, err
+	}
+	if source.Tip == "" {
+		merges, err := s.workingCopy.ListUnpushed(ctx, s.workingCopy.Head, "--merges")
+		if err == nil && len(merges) == 0 {
+			err = refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
+				"If it is yours, push it first:  git push origin "+explain.QuotePaths(name))
+		}
+		return shared, oid.Zero, err
+	}
+	if sourceTip, err = s.fetchBranch(ctx, source); err == nil && source.Scope != shared.branch.Scope {
+		shared.source = &source
+	}
+	return shared, sourceTip, err
+}
+
+// mergeCommits returns the corrected merge of theirs into ours. It has conflict
+// markers if the plan has textConflicts.
+func (s *Session) mergeCommits(ctx context.Context, ours, theirs oid.ID, shared mergeContext, subject string) (oid.ID, mergePlan, error) {
+	if theirs.IsZero() {
+		return ours, mergePlan{}, nil
+	}
+	ancestor, err := s.workingCopy.FindMergeBase(ctx, ours, theirs)
+	if err != nil || ancestor == theirs {
+		return ours, mergePlan{}, err
+	}
+	merge := pendingMerge{ours: ours, theirs: theirs}
+	if merge.tree, merge.conflicts, err = s.workingCopy.MergeTrees(ctx, ours, theirs); err != nil {
+		return ours, mergePlan{}, err
+	}
+	plan, err := s.planMerge(ctx, merge, shared)
+	if err != nil || (ancestor == ours && len(plan.fixes) == 0 && shared.source == nil) {
+		return theirs, plan, err
+	}
+	tree, err := s.workingCopy.ReplaceFiles(ctx, merge.tree, plan.fixes)
+	if err != nil {
+		return ours, plan, err
+	}
+	commit, err := s.workingCopy.CreateCommit(ctx, tree, formatCarryMessage(subject, plan.carriedRevisions), ours, theirs)
+	return commit, plan, err
+}
+
+// applyMerge takes the locks and updates the working copy, in an order that
+// leaves nothing changed if either is refused.
+func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan mergePlan, result *MergeResult) error {
+	if len(plan.textConflicts) > 0 {
+		if err := s.workingCopy.CheckStartMerge(ctx, result.Corrected); err != nil {
+			return err
+		}
+	}
+	if err := s.workingCopy.PrepareUpdate(ctx, merged); err != nil {
+		return err
+	}
+	if len(plan.lockPaths) > 0 {
+		locks, err := s.requestLocks(ctx, api.LockRequest{Branch: s.workingCopy.Branch, Paths: plan.lockPaths, SkipMergeable: true})
+		if err != nil {
+			return err
+		}
+		result.Locks = locks
+	}
+	if len(plan.textConflicts) == 0 {
+		if merged != s.workingCopy.Head {
+			result.Revision = merged.String()
+		}
+		return s.moveBranch(ctx, merged)
+	}
+	if err := s.moveBranch(ctx, ours); err != nil {
+		return err
+	}
+	if err := s.workingCopy.StartMerge(ctx, merged, result.Corrected); err != nil {
+		return err
+	}
+	return refuse(CodeMergeConflict, "The assets are merged, but these text files have conflicts: "+explain.QuotePaths(plan.textConflicts...),
+		"Resolve them in a text editor, then finish:  git commit --no-edit --include -- "+explain.QuotePathspecs(plan.textConflicts...)+" && "+result.NextCommand)
+}
+
+func explainBlockedMerge(err error, command string) error {
+	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
+		return refuse(CodeLocalEdits, "The merge would overwrite your uncommitted changes to "+explain.QuotePaths(blocked.Paths...)+". Nothing was changed.",
+			"Commit them and merge again:  git add -- "+explain.QuotePathspecs(blocked.Paths...)+" && git commit -m \"Describe the change\" && "+command)
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package artist
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
+)
+
+// repairMerges returns tip with its unpushed merges corrected.
+func (s *Session) repairMerges(ctx context.Context, tip oid.ID, shared mergeContext) (oid.ID, mergePlan, error) {
+	tip, total, err := s.repairFastForward(ctx, tip, shared)
+	// Replacing a merge changes the ids of the later ones, but not their order.
+	for index := 0; err == nil; index++ {
+		var merges []oid.ID
+		if merges, err = s.workingCopy.ListUnpushed(ctx, tip, "--merges"); err != nil || index >= len(merges) {
+			break
+		}
+		var plan mergePlan
+		tip, plan, err = s.repairMerge(ctx, tip, merges[index], shared)
+		total.extend(plan)
+	}
+	return tip, total, err
+}
+
+func (s *Session) repairMerge(ctx context.Context, tip, merge oid.ID, shared mergeContext) (oid.ID, mergePlan, error) {
+	commit, err := s.workingCopy.ReadCommit(merge)
+	if err != nil || len(commit.Parents) != 2 {
+		return tip, mergePlan{}, err
+	}
+	if shared.source, err = s.findForeignSource(ctx, shared, commit.Parents[1]); err != nil {
+		return tip, mergePlan{}, err
+	}
+	plan, err := s.planMerge(ctx, pendingMerge{ours: commit.Parents[0], theirs: commit.Parents[1], tree: commit.Tree}, shared)
+	if err != nil || len(plan.fixes) == 0 {
+		return tip, plan, err
+	}
+	tip, err = s.replaceByMerge(ctx, tip, merge, plan, strings.TrimSpace(commit.Message), commit.Parents...)
+	return tip, plan, err
+}
+
+// repairFastForward treats an unpushed fast-forward to another branch's commit as
+// the merge that the server takes it for.
+func (s *Session) repairFastForward(ctx context.Context, tip oid.ID, shared mergeContext) (oid.ID, mergePlan, error) {
+	forkPoint, err := s.workingCopy.FindForkPoint(ctx, tip)
+	if err != nil || forkPoint == s.base || s.base.IsZero() {
+		return tip, mergePlan{}, err
+	}
+	if isForward, err := s.workingCopy.IsAncestor(ctx, s.base, forkPoint); !isForward {
+		return tip, mergePlan{}, err
+	}
+	tree, err := s.workingCopy.GetTreeID(forkPoint)
+	if err != nil {
+		return tip, mergePlan{}, err
+	}
+	if shared.source, err = s.findForeignSource(ctx, shared, forkPoint); err != nil {
+		return tip, mergePlan{}, err
+	}
+	plan, err := s.planMerge(ctx, pendingMerge{ours: s.base, theirs: forkPoint, tree: tree}, shared)
+	if err != nil || len(plan.fixes) == 0 {
+		return tip, plan, err
+	}
+	tip, err = s.replaceByMerge(ctx, tip, forkPoint, plan, "Merge "+forkPoint.String(), s.base, forkPoint)
+	return tip, plan, err
+}
+
+// findForeignSource returns a branch of another scope that commit was merged
+// from: the one that the user named, or else a trunk. It returns nil for a commit
+// of the current scope's trunk, or of none of those branches.
+func (s *Session) findForeignSource(ctx context.Context, shared mergeContext, commit oid.ID) (*api.Branch, error) {
+	scopes, _, err := s.server.ListScopes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var candidates []api.Branch
+	if shared.source != nil {
+		candidates = append(candidates, *shared.source)
+	}
+	for _, scope := range scopes.Scopes {
+		trunk := api.Branch{Name: scope.Trunk, Scope: scope.Name}
+		if scope.Name == shared.branch.Scope {
+			candidates = slices.Insert(candidates, 0, trunk)
+		} else if !strings.HasPrefix(scope.Trunk, rescuePrefix) {
+			candidates = append(candidates, trunk)
+		}
+	}
+	for _, candidate := range candidates {
+		tip, err := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(candidate.Name))
+		if err != nil {
+			return nil, err
+		}
+		switch isContained, err := s.containsRevision(ctx, tip, commit.String()); {
+		case err != nil || (isContained && candidate.Scope == shared.branch.Scope):
+			return nil, err
+		case isContained:
+			return &candidate, nil
+		}
+	}
+	return nil, nil
+}
+
+// replaceByMerge returns tip with its ancestor original replaced by a merge of
+// parents, whose tree is that of original after the plan's fixes.
+func (s *Session) replaceByMerge(ctx context.Context, tip, original oid.ID, plan mergePlan, message string, parents ...oid.ID) (oid.ID, error) {
+	tree, err := s.workingCopy.GetTreeID(original)
+	if err == nil {
+		tree, err = s.workingCopy.ReplaceFiles(ctx, tree, plan.fixes)
+	}
+	if err != nil {
+		return oid.Zero, err
+	}
+	replacement, err := s.workingCopy.CreateCommit(ctx, tree, formatCarryMessage(message, plan.carriedRevisions), parents...)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return s.workingCopy.ReplaceCommit(ctx, tip, original, replacement)
+}

@@ -1,0 +1,94 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// push sends request to the replica that answered last, and returns the revision
+// that the commit became.
+func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
+	s.followReplica()
+	if !request.IsCarry {
+		if err := s.workingCopy.UploadLFSObjects(ctx, request.Commit); err != nil {
+			return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx),
+				refuse(api.CodeUnavailable, "The upload did not finish, so nothing was pushed.", err.Error(), "Run the command again to resume."))
+		}
+	}
+	result, err := s.workingCopy.Push(ctx, request)
+	if err != nil {
+		return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",
+			err.Error(), "Your work is unchanged, and it is safe to run the command again."))
+	}
+	if result.Reason != "" {
+		return oid.Zero, parseRefusedPush(result)
+	}
+	revision := request.Commit
+	// The command's own result names the released locks, and a scope that it asked for.
+	namesScope := slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, api.PushOptionScope+"=") })
+	var notices []string
+	for _, message := range result.Messages {
+		if submitted, isRevision := strings.CutPrefix(message, api.SubmittedPrefix); isRevision {
+			if revision, err = oid.Parse(submitted); err != nil {
+				return oid.Zero, err
+			}
+		} else if !strings.HasPrefix(message, api.ReleasedPrefix) && (!namesScope || !strings.HasPrefix(message, api.CreatedScopePrefix)) {
+			notices = append(notices, message)
+		}
+	}
+	s.notifyInfo(notices...)
+	return revision, nil
+}
+
+// refuseReadOnlyUser returns nil unless the user is known to lack the write role.
+// Git and git-lfs report that refusal like a failure of the network.
+func (s *Session) refuseReadOnlyUser(ctx context.Context) *api.Refusal {
+	account, _, _ := s.server.GetUserAccount(ctx, s.credentials.GetAccountName()) // A failure gives no role.
+	if account.IsAdmin || account.Roles[s.remote.Repository] != api.RoleRead {
+		return nil
+	}
+	return refuse(api.CodeForbidden, "Pushing needs the write role in repository "+s.remote.Repository+", and "+account.Name+" has the read role.",
+		"Your commits are kept. Ask an admin for the write role, then run the command again.")
+}
+
+// parseRefusedPush decodes a reason of the form "code: text". Any other reason
+// is Git's own, which refuses a push that is not a fast-forward.
+func parseRefusedPush(result workcopy.PushResult) *api.Refusal {
+	code, text, hasCode := strings.Cut(result.Reason, ": ")
+	if !hasCode {
+		return refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", "Try again:  git causal submit")
+	}
+	return refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
+}
+
+// pushToBranch submits request.Commit to branch, or creates the branch. After
+// an accepted push the remote-tracking ref contains the resulting revision.
+func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request workcopy.PushRequest) (oid.ID, error) {
+	request.Ref = api.SubmitRefPrefix + branch.Name
+	if branch.Tip == "" {
+		request.Ref = api.BranchRefPrefix + branch.Name
+	}
+	revision, err := s.push(ctx, request)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if revision != request.Commit {
+		if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
+			return revision, explainFailedUpdate(revision, err)
+		}
+		return revision, nil
+	}
+	return revision, s.workingCopy.RecordPush(ctx, branch.Name, revision)
+}
+
+// explainFailedUpdate wraps err, a failure that followed the accepted push of revision.
+func explainFailedUpdate(revision oid.ID, err error) error {
+	return fmt.Errorf("the push landed as %s, but the working copy was not updated; run the command again: %w", revision, err)
+}

@@ -1,0 +1,169 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/lockview"
+)
+
+// errStale reports a reply from a replica that is cut off from the others.
+var errStale = &api.Refusal{Code: api.CodeNoQuorum, Message: "This office's server cannot reach the other offices."}
+
+// requireCurrent turns a stale reply into errStale.
+func requireCurrent(isStale bool, err error) error {
+	if err == nil && isStale {
+		return errStale
+	}
+	return err
+}
+
+// contact is the result of a reconciliation with the server.
+type contact struct {
+	// locks are the user's live locks in all scopes.
+	locks []api.Lock
+	// isReconnected reports that the clone was offline or has lost a lock.
+	isReconnected bool
+}
+
+// reconcile sends the queued releases, and brings the ledger up to date. It may
+// run beside a lock request.
+func (s *Session) reconcile(ctx context.Context) (contact, error) {
+	ledger, err := s.store.ReadLedger()
+	if err != nil {
+		return contact{}, err
+	}
+	if err := s.sendQueuedReleases(ctx, ledger); err != nil {
+		return contact{}, s.recordOffline(err)
+	}
+	locks, isStale, err := s.server.ListLocks(ctx, client.LockFilter{Owner: s.credentials.GetAccountName()})
+	if err := requireCurrent(isStale, err); err != nil {
+		return contact{locks: locks}, s.recordOffline(err)
+	}
+	lost := ledger.Held
+	for _, lock := range locks {
+		delete(lost, lock.ID)
+	}
+	forcedCount, err := s.reportLostLocks(ctx, lost)
+	if err != nil {
+		return contact{}, s.recordOffline(err)
+	}
+	// Only the differences are applied, which keeps the locks granted meanwhile.
+	err = s.store.UpdateLedger(func(current *lockview.Ledger) {
+		for lockID := range lost {
+			delete(current.Held, lockID)
+		}
+		addLocks(current, locks)
+		current.WasOffline = false
+	})
+	return contact{locks: locks, isReconnected: ledger.WasOffline || forcedCount > 0}, err
+}
+
+func addLocks(ledger *lockview.Ledger, locks []api.Lock) {
+	for _, lock := range locks {
+		if _, isReleasing := ledger.Releasing[lock.ID]; !isReleasing {
+			ledger.Held[lock.ID] = lock
+		}
+	}
+}
+
+// recordOffline notes in the ledger whether err means offline, and returns err.
+func (s *Session) recordOffline(err error) error {
+	if !client.IsRetryable(err) || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return cmp.Or(s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.WasOffline = true }), err)
+}
+
+func (s *Session) reportLostLocks(ctx context.Context, lost map[string]api.Lock) (forcedCount int, err error) {
+	gone, isStale, err := s.server.GetLockHistory(ctx, slices.Sorted(maps.Keys(lost)))
+	if err := requireCurrent(isStale, err); err != nil {
+		return 0, err
+	}
+	for _, entry := range gone {
+		if entry.ForcedBy != "" {
+			forcedCount++
+			s.notifyForced(lost[entry.ID], entry)
+		}
+	}
+	return forcedCount, nil
+}
+
+func (s *Session) notifyForced(lock api.Lock, gone api.GoneLock) {
+	message := fmt.Sprintf("Your lock on %s was forced: %s released it.", explain.FormatName(lock.Path), gone.ForcedBy)
+	if gone.Reason != "" {
+		message += "\n  Reason: " + explain.FormatName(gone.Reason)
+	}
+	s.reporter.Notify(Notice{Kind: NoticeForced, Path: lock.Path, Message: message})
+}
+
+func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger) error {
+	released, err := s.sendReleases(ctx, ledger.Releasing)
+	for _, lock := range released {
+		s.reporter.Notify(Notice{
+			Kind: NoticeReleased, Path: lock.Path, Message: "Released " + explain.FormatName(lock.Path) + ", which you unlocked offline.",
+		})
+	}
+	return err
+}
+
+// sendReleases releases the user's locks by id and removes them from the queue.
+// An id that is no longer live releases nothing.
+func (s *Session) sendReleases(ctx context.Context, locks map[string]api.Lock) (released []api.Lock, err error) {
+	var lockIDs []string
+	for lockID, lock := range locks {
+		// A clone that another user has signed in to may have that user's queue.
+		if s.isOwnLock(&lock) {
+			lockIDs = append(lockIDs, lockID)
+		}
+	}
+	defer s.reporter.StartSpinner("Unlocking", len(lockIDs))()
+	for batch := range slices.Chunk(lockIDs, api.MaxBatchSize) {
+		reply, err := s.server.Release(ctx, api.ReleaseRequest{LockIDs: batch})
+		if err != nil {
+			return released, err
+		}
+		released = append(released, reply.Released...)
+		for _, gone := range reply.Gone {
+			if gone.ForcedBy != "" {
+				s.notifyForced(locks[gone.ID], gone)
+			}
+		}
+		err = s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+			for _, lockID := range batch {
+				delete(ledger.Releasing, lockID)
+			}
+		})
+		if err != nil {
+			return released, err
+		}
+	}
+	return released, nil
+}
+
+// connect reconciles, and after a reconnection reports the edits that now conflict.
+func (s *Session) connect(ctx context.Context) (contact, error) {
+	result, err := s.reconcile(ctx)
+	if err == nil && result.isReconnected {
+		err = s.reportConflicts(ctx)
+	}
+	s.followReplica()
+	return result, err
+}
+
+func (s *Session) reportConflicts(ctx context.Context) error {
+	files, err := s.assessChanges(ctx)
+	for _, file := range files {
+		if file.isUnpushableEdit() {
+			s.reporter.Notify(Notice{Kind: NoticeConflict, Path: file.Path, Message: file.refuseUnpushableEdit().Message})
+		}
+	}
+	return err
+}

@@ -1,0 +1,109 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/remote"
+)
+
+const (
+	// RefreshSubcommand runs RefreshInBackground.
+	RefreshSubcommand = "refresh-view"
+
+	// maxInlineRefreshSize is the size in bytes of the largest page of changes,
+	// about 1,000 records, that a command which does not show the view applies itself.
+	maxInlineRefreshSize = 256 << 10
+)
+
+// rememberScope stores the current branch's scope for use offline.
+func (s *Session) rememberScope(scope string) error {
+	return s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.Scopes[s.workingCopy.Branch] = scope })
+}
+
+// guessScope returns the scope of the current branch without asking the server.
+func (s *Session) guessScope(ctx context.Context, ledger lockview.Ledger) (string, error) {
+	if scope := ledger.Scopes[s.workingCopy.Branch]; scope != "" || s.workingCopy.Branch == "" {
+		return cmp.Or(scope, api.DefaultScope), nil
+	}
+	parent, err := s.workingCopy.FindParentBranch(ctx, s.workingCopy.Branch)
+	return cmp.Or(ledger.Scopes[parent], api.DefaultScope), err
+}
+
+// refreshPage applies one page of changes to the view of scope, and reports
+// whether more may follow. A maxSize of zero means no limit.
+func (s *Session) refreshPage(ctx context.Context, scope string, maxSize int64) (hasMore bool, err error) {
+	checkpoint, err := s.store.ReadCheckpoint(scope)
+	if err != nil {
+		return false, err
+	}
+	currentAt := time.Now()
+	changes, isStale, err := s.server.GetChanges(ctx, client.FeedQuery{Scope: scope, Cursor: checkpoint.Cursor, MaxSize: maxSize})
+	if err != nil {
+		return false, err
+	}
+	if isStale || changes.HasMore {
+		currentAt = time.Time{}
+	}
+	err = s.store.ApplyChanges(scope, checkpoint.Cursor, changes, currentAt)
+	if errors.Is(err, lockview.ErrCursorMoved) || (err == nil && changes.HasMore) {
+		return true, nil
+	}
+	return false, requireCurrent(isStale, err)
+}
+
+// refreshView makes the view of scope current, however long that takes.
+func (s *Session) refreshView(ctx context.Context, scope string) error {
+	for hasMore := true; hasMore; {
+		var err error
+		if hasMore, err = s.refreshPage(ctx, scope, 0); err != nil {
+			return err
+		}
+	}
+	return s.store.CompactView(scope)
+}
+
+// refreshViewQuickly applies a few changes itself, and leaves a backlog to a
+// process that outlives the command. A busy studio changes thousands of locks a
+// second, which would otherwise delay the first command after every pause.
+func (s *Session) refreshViewQuickly(ctx context.Context, scope string) error {
+	hasMore, err := s.refreshPage(ctx, scope, maxInlineRefreshSize)
+	if err != nil && api.GetCode(err) != api.CodeTooLarge {
+		return err
+	}
+	if err == nil && !hasMore && !s.store.NeedsCompaction(scope) {
+		return nil
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	command := exec.Command(program, RefreshSubcommand, "--", scope)
+	command.Dir = s.workingCopy.Root
+	command.Env = append(command.Environ(), remote.UserVariable+"="+s.credentials.User, remote.TokenVariable+"="+s.credentials.Token)
+	if err := command.Start(); err != nil {
+		return err
+	}
+	return command.Process.Release()
+}
+
+// RefreshInBackground finishes what a command left of a view's refresh.
+func (s *Session) RefreshInBackground(ctx context.Context, scope string) error {
+	return s.store.RunSingleRefresh(func() error { return s.refreshView(ctx, scope) })
+}
+
+// refreshBranchView runs refresh on the current branch's scope, and returns the scope.
+func (s *Session) refreshBranchView(ctx context.Context, refresh func(context.Context, string) error) (string, error) {
+	branch, _, err := s.findBranch(ctx)
+	if err != nil {
+		return "", err
+	}
+	return branch.Scope, cmp.Or(s.rememberScope(branch.Scope), refresh(ctx, branch.Scope))
+}

@@ -1,0 +1,175 @@
+// Package artist implements the commands of git-causal on a working copy, the
+// server's API and the clone's lock view. It returns results and refusals, and
+// prints nothing.
+//
+// Invariants:
+//   - Only the server grants a lock. Offline, commands answer from the view.
+//   - No command overwrites an uncommitted change, or drops a commit before its
+//     content is on the server.
+//   - Only submit and rescue publish the user's commits.
+//   - A refusal names one command that cures it.
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Session runs commands in one working copy, one at a time.
+type Session struct {
+	workingCopy *workcopy.Copy
+	remote      *remote.Remote
+	credentials remote.Credentials
+	server      *client.Client
+	store       *lockview.Store
+	reporter    Reporter
+
+	// localGit is the working copy's runner without the settings of one replica.
+	localGit gitcli.Runner
+	// gitReplicaURL is the replica that the working copy's runner uses.
+	gitReplicaURL string
+	// base is the newest pushed ancestor of HEAD, or zero.
+	base oid.ID
+}
+
+// Open starts a session in the working copy that contains directory. The caller
+// must close it.
+func Open(ctx context.Context, directory string, reporter Reporter) (*Session, error) {
+	return openAs(ctx, directory, remote.Credentials{}, reporter)
+}
+
+func openAs(ctx context.Context, directory string, given remote.Credentials, reporter Reporter) (*Session, error) {
+	workingCopy, origin, err := openClone(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	credentials, base, err := findCredentialsAndBase(ctx, workingCopy, origin, given, true)
+	if err != nil {
+		workingCopy.Close()
+		return nil, explainMissingCredentials(err)
+	}
+	s := &Session{
+		workingCopy: workingCopy, remote: origin, credentials: credentials, reporter: reporter,
+		store: lockview.NewStore(workingCopy.CommonDirectory), localGit: workingCopy.Git, base: base,
+	}
+	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lfsSettings...) {
+		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
+	}
+	workingCopy.Progress = reporter.GetTerminal()
+	if s.server, err = origin.NewClient(ctx, credentials); err != nil {
+		workingCopy.Close()
+		return nil, err
+	}
+	s.followReplica()
+	return s, nil
+}
+
+// findCredentialsAndBase overlaps the two lookups, which both start processes.
+func findCredentialsAndBase(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, given remote.Credentials, canPrompt bool) (credentials remote.Credentials, base oid.ID, err error) {
+	var lookups errgroup.Group
+	lookups.Go(func() (err error) { base, err = workingCopy.FindBaseRevision(ctx); return err })
+	credentials, err = origin.FindCredentials(ctx, given, canPrompt)
+	err = cmp.Or(lookups.Wait(), err)
+	return credentials, base, err
+}
+
+func openClone(ctx context.Context, directory string) (*workcopy.Copy, *remote.Remote, error) {
+	workingCopy, err := workcopy.Open(ctx, directory)
+	if errors.Is(err, workcopy.ErrNoWorkingCopy) {
+		return nil, nil, refuse(CodeUsage, "Cannot use this directory: "+err.Error(), "Get a working copy:  git causal clone URL")
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	origin, err := remote.New(ctx, workingCopy.Git, workingCopy.Config, workingCopy.Config.Get("remote."+workingCopy.Remote+".url"))
+	if errors.Is(err, remote.ErrInvalidURL) {
+		err = refuse(CodeUsage, "Remote "+workingCopy.Remote+" is not a lock server: "+err.Error()+".",
+			"Point it at one:  git remote set-url "+workingCopy.Remote+" URL")
+	}
+	return workingCopy, origin, err
+}
+
+func explainMissingCredentials(err error) error {
+	if !errors.Is(err, remote.ErrNoCredentials) {
+		return err
+	}
+	return refuse(api.CodeUnauthenticated, "No user name and token were found for this server.",
+		"In a script, pass --user and --token-stdin to setup or clone, or set "+remote.UserVariable+" and "+remote.TokenVariable+".")
+}
+
+// Close releases the session's processes.
+func (s *Session) Close() { s.workingCopy.Close() }
+
+// followReplica points git at the replica that last answered the API client.
+// No other goroutine may use the working copy meanwhile.
+func (s *Session) followReplica() { s.useReplica(s.server.GetReplicaURL()) }
+
+// runWithFailover repeats download if git fails and another replica answers now.
+func (s *Session) runWithFailover(ctx context.Context, download func() error) error {
+	err := download()
+	if _, isGitError := errors.AsType[*gitcli.Error](err); !isGitError {
+		return err
+	}
+	if _, _, probeError := s.server.ListScopes(ctx); probeError != nil || s.server.GetReplicaURL() == s.gitReplicaURL {
+		return err
+	}
+	s.followReplica()
+	return download()
+}
+
+func (s *Session) fetchCommits(ctx context.Context, branches []string, revisions []oid.ID) error {
+	return s.runWithFailover(ctx, func() error { return s.workingCopy.Fetch(ctx, branches, revisions) })
+}
+
+func (s *Session) useReplica(replicaURL string) {
+	s.gitReplicaURL = replicaURL
+	s.workingCopy.Git = s.remote.ConfigureGit(s.localGit, s.workingCopy.Remote, replicaURL, s.credentials)
+}
+
+func (s *Session) getBaseRevision() string { return formatID(s.base) }
+
+// formatID returns the API's form of a revision or content, which is empty for zero.
+func formatID(id oid.ID) string {
+	if id.IsZero() {
+		return ""
+	}
+	return id.String()
+}
+
+func (s *Session) isOwnLock(lock *api.Lock) bool {
+	return lock != nil && lock.Owner.Name == s.credentials.GetAccountName()
+}
+
+// parseSelectors resolves path arguments.
+func (s *Session) parseSelectors(arguments []string) ([]workcopy.Selector, error) {
+	selectors, err := s.workingCopy.ParseSelectors(arguments)
+	if pathError, ok := errors.AsType[*workcopy.PathError](err); ok {
+		return nil, refuse(CodeUsage, pathError.Error()+".")
+	}
+	return selectors, err
+}
+
+// parseFilter resolves path arguments, of which none means every path.
+func (s *Session) parseFilter(arguments []string) (workcopy.Matcher, error) {
+	selectors, err := s.parseSelectors(arguments)
+	return newFilter(selectors), err
+}
+
+// newFilter returns a matcher for selectors, or for every path if there are none.
+func newFilter(selectors []workcopy.Selector) workcopy.Matcher {
+	if len(selectors) == 0 {
+		selectors = []workcopy.Selector{{Kind: workcopy.KindDirectory}}
+	}
+	return workcopy.NewMatcher(selectors)
+}

@@ -1,0 +1,207 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
+)
+
+// Subcommands that Git calls, besides remote.CredentialSubcommand.
+const (
+	MergeDriverSubcommand  = "merge-driver"
+	RemoteHelperSubcommand = "remote-helper"
+)
+
+// lfsSettings turn off two features of git-lfs. Its lock verification blocks
+// valid carries, and its read-only files make rebases fail. The server enforces
+// the locks.
+var lfsSettings = []gitcli.Setting{{Key: "lfs.locksverify", Value: "false"}, {Key: "lfs.setlockablereadonly", Value: "false"}}
+
+// listMissingIdentity returns the settings without which Git refuses to commit.
+func listMissingIdentity(config gitcli.Config, user string) []gitcli.Setting {
+	defaults := []gitcli.Setting{{Key: "user.name", Value: user}, {Key: "user.email", Value: cmp.Or(os.Getenv("EMAIL"), user+"@users.invalid")}}
+	return slices.DeleteFunc(defaults, func(setting gitcli.Setting) bool { return config.Get(setting.Key) != "" })
+}
+
+// SetupOptions are the arguments of Setup.
+type SetupOptions struct {
+	// Credentials may be incomplete; see remote.Remote.FindCredentials.
+	Credentials remote.Credentials
+	// ReplicaURLs replace the list that the server gives.
+	ReplicaURLs []string
+}
+
+// SetupResult is the result of Setup and Clone.
+type SetupResult struct {
+	Directory   string   `json:"directory"`
+	User        string   `json:"user"`
+	ReplicaURLs []string `json:"replica_urls"`
+	// OmittedDirectories are the top-level directories that a clone left out.
+	OmittedDirectories []string `json:"omitted_directories,omitempty"`
+}
+
+// Setup configures the clone that contains directory. It can be repeated.
+func Setup(ctx context.Context, directory string, options SetupOptions, reporter Reporter) (SetupResult, error) {
+	workingCopy, origin, err := openClone(ctx, directory)
+	if err != nil {
+		return SetupResult{}, err
+	}
+	defer workingCopy.Close()
+	credentials, err := signIn(ctx, origin, options)
+	if err != nil {
+		return SetupResult{}, err
+	}
+	if err := origin.StoreCredentials(ctx, credentials); err != nil {
+		return SetupResult{}, err
+	}
+	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
+		return SetupResult{}, err
+	}
+	if err := installLFS(ctx, workingCopy.Git, reporter); err != nil {
+		return SetupResult{}, err
+	}
+	s, err := openAs(ctx, directory, credentials, reporter)
+	if err != nil {
+		return SetupResult{}, err
+	}
+	defer s.Close()
+	// The view is for use offline. An empty repository has none.
+	if _, err = s.connect(ctx); err == nil {
+		_, err = s.refreshBranchView(ctx, s.refreshView)
+	}
+	if isOffline(err) || api.GetCode(err) == api.CodeUnknownBranch {
+		err = nil
+	}
+	return SetupResult{Directory: workingCopy.Root, User: credentials.GetAccountName(), ReplicaURLs: origin.ReplicaURLs}, err
+}
+
+// signIn returns credentials that the server accepts, and completes origin's replicas.
+func signIn(ctx context.Context, origin *remote.Remote, options SetupOptions) (remote.Credentials, error) {
+	if len(options.ReplicaURLs) > 0 {
+		origin.ReplicaURLs = origin.ReplicaURLs[:1]
+	}
+	if err := origin.AddReplicas(options.ReplicaURLs); err != nil {
+		return remote.Credentials{}, refuse(CodeUsage, "A replica's URL must start with http:// or https://.")
+	}
+	credentials, server, err := tryCredentials(ctx, origin, options.Credentials)
+	if api.GetCode(err) == api.CodeUnauthenticated && credentials.Token != "" && options.Credentials.Token == "" {
+		// Forgetting a stored token that was refused makes Git ask for a new one.
+		if err = origin.EraseCredentials(ctx, credentials); err == nil {
+			credentials, server, err = tryCredentials(ctx, origin, options.Credentials)
+		}
+	}
+	if err != nil || len(options.ReplicaURLs) > 0 {
+		return credentials, err
+	}
+	replicas, err := server.ListReplicas(ctx)
+	for _, replica := range replicas {
+		// A token that the user sends encrypted is never sent in clear.
+		if err == nil && (strings.HasPrefix(replica.URL, "https:") || strings.HasPrefix(origin.ReplicaURLs[0], "http:")) {
+			err = origin.AddReplicas([]string{replica.URL})
+		}
+	}
+	return credentials, err
+}
+
+func tryCredentials(ctx context.Context, origin *remote.Remote, given remote.Credentials) (remote.Credentials, *client.Client, error) {
+	credentials, err := origin.FindCredentials(ctx, given, true)
+	if err != nil {
+		return credentials, nil, explainMissingCredentials(err)
+	}
+	server, err := origin.NewClient(ctx, credentials)
+	if err == nil {
+		_, _, err = server.ListScopes(ctx)
+	}
+	return credentials, server, err
+}
+
+func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, user string) error {
+	program, err := findProgram()
+	if err != nil {
+		return err
+	}
+	remoteKey := "remote." + workingCopy.Remote
+	values := map[string][]string{
+		remote.UserKey:     {user},
+		remote.ReplicaKey:  origin.ReplicaURLs,
+		"merge.lfs.name":   {"keep the later edit of a locked file"},
+		"merge.lfs.driver": {strings.ReplaceAll(program, "%", "%%") + " " + MergeDriverSubcommand + " -- %A %B %P"},
+		// Git runs a remote helper as a subcommand, so an alias needs no second program.
+		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
+		remoteKey + ".vcs":                  nil,
+	}
+	if len(origin.ReplicaURLs) > 1 {
+		values[remoteKey+".vcs"] = []string{remote.HelperName}
+	}
+	if origin.HasURLCredentials() {
+		// git-lfs would use them, and never ask the helper for the base revision.
+		values[remoteKey+".url"] = []string{origin.GetGitURL(origin.ReplicaURLs[0])}
+	}
+	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
+		values[setting.Key] = []string{setting.Value}
+	}
+	for _, replicaURL := range origin.ReplicaURLs {
+		// The empty value drops the user's helpers, which would replay an old base revision.
+		values["credential."+replicaURL+".helper"] = []string{"", "!" + program + " " + remote.CredentialSubcommand}
+		values["lfs."+origin.GetLFSURL(replicaURL)+".access"] = []string{"basic"}
+	}
+	if err := origin.RedirectLFS(ctx, workingCopy.Remote, origin.ReplicaURLs[0]); err != nil {
+		return err
+	}
+	// The alias sorts first, so an interrupted setup never leaves a remote without its helper.
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if slices.Equal(workingCopy.Config.GetAll(key), values[key]) {
+			continue
+		}
+		if err := workingCopy.Git.WriteConfig(ctx, key, values[key]...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// installLFS configures the LFS filter and hooks. It leaves the user's own hooks alone.
+func installLFS(ctx context.Context, git gitcli.Runner, reporter Reporter) error {
+	if git.Run(ctx, "lfs", "version") != nil {
+		return refuse(CodeUsage, "Git LFS is not installed. Get it from https://git-lfs.com, then run:  git causal setup")
+	}
+	if err := git.Run(ctx, "lfs", "install", "--local", "--skip-repo"); err != nil {
+		return err
+	}
+	if git.Run(ctx, "lfs", "update") != nil {
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: "The Git LFS hooks were not installed, because other hooks are in the way.\n" +
+			"See what to add to them:  git lfs update --manual"})
+	}
+	return nil
+}
+
+// findProgram returns this program as a shell word. It is an absolute path,
+// because editors often run Git with another PATH. The path on PATH is preferred,
+// as package managers keep it valid across upgrades.
+func findProgram() (string, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	if linked, err := exec.LookPath("git-causal"); err == nil && filepath.IsAbs(linked) {
+		linkedInfo, linkedError := os.Stat(linked)
+		programInfo, programError := os.Stat(program)
+		if linkedError == nil && programError == nil && os.SameFile(linkedInfo, programInfo) {
+			program = linked
+		}
+	}
+	return shellescape.Quote(filepath.ToSlash(program)), nil
+}

@@ -1,0 +1,109 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+// StatusResult is the result of Status.
+type StatusResult struct {
+	Branch string `json:"branch"`
+	Scope  string `json:"scope"`
+	Freshness
+	Files []FileReport `json:"files"`
+}
+
+// Status reports on the changed files and the user's locks that arguments
+// select, and on each file that they name.
+func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult, error) {
+	var (
+		files          localFiles
+		branch         api.Branch
+		own            contact
+		local, network errgroup.Group
+	)
+	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
+		s.notifyInfo(describeUnfinished(operation), "See its conflicts:  git status")
+	}
+	local.Go(func() (err error) { files, err = s.scanChanges(ctx); return err })
+	network.Go(func() (err error) { own, err = s.reconcile(ctx); return err })
+	network.Go(func() (err error) { branch, _, err = s.findBranch(ctx); return err })
+	network.Go(func() error { return s.reportDiverged(ctx) })
+	networkError := network.Wait()
+	if err := local.Wait(); err != nil {
+		return StatusResult{}, err
+	}
+	result := StatusResult{Branch: s.workingCopy.Branch, Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
+	if branch.Scope != "" {
+		// A replica without a majority still has newer records than the view.
+		network.Go(func() error { return cmp.Or(s.rememberScope(branch.Scope), s.refreshViewQuickly(ctx, branch.Scope)) })
+	}
+	if networkError == nil {
+		if files, networkError = s.selectFiles(files, own.locks, branch.Scope, arguments); networkError == nil {
+			result.Files, networkError = s.assessOnline(ctx, branch, files)
+		}
+	}
+	err := cmp.Or(network.Wait(), networkError)
+	// An empty repository has no branch to ask about, and the empty view is exact.
+	if isEmpty := api.GetCode(err) == api.CodeUnknownBranch; isEmpty || isOffline(err) {
+		result, err = s.getOfflineStatus(ctx, files, arguments)
+		result.IsOffline = !isEmpty
+	}
+	return result, err
+}
+
+// reportDiverged tells of the user's pushes to a cut-off office that could not be replayed.
+func (s *Session) reportDiverged(ctx context.Context) error {
+	refs, _, err := s.server.ListDiverged(ctx, s.credentials.GetAccountName())
+	for _, ref := range refs {
+		s.notifyInfo(explain.DescribeDiverged(ref, s.workingCopy.Remote))
+	}
+	return err
+}
+
+// selectFiles adds the user's locks in scope to the changed files, and applies arguments.
+func (s *Session) selectFiles(files localFiles, locks []api.Lock, scope string, arguments []string) (localFiles, error) {
+	for _, lock := range locks {
+		if lock.Scope == scope && s.isOwnLock(&lock) {
+			files.add(lock.Path)
+		}
+	}
+	if len(arguments) == 0 {
+		return files, nil
+	}
+	selectors, err := s.parseSelectors(arguments)
+	for _, selector := range selectors {
+		if selector.IsSingleFile() {
+			files.add(selector.Path)
+		}
+	}
+	matcher := workcopy.NewMatcher(selectors)
+	maps.DeleteFunc(files, func(_ filekey.Key, file localFile) bool { return !matcher.Match(file.path) })
+	return files, err
+}
+
+func (s *Session) getOfflineStatus(ctx context.Context, files localFiles, arguments []string) (StatusResult, error) {
+	view, err := s.readLocalView(ctx, "")
+	result := StatusResult{Branch: s.workingCopy.Branch, Scope: view.scope, Freshness: newFreshness(view.UpdatedAt, true)}
+	if err != nil {
+		return result, err
+	}
+	if files, err = s.selectFiles(files, slices.Collect(maps.Values(view.locks)), view.scope, arguments); err != nil {
+		return result, err
+	}
+	statuses, err := s.checkFilesOffline(ctx, view, files.listPaths())
+	if err == nil {
+		result.Files, err = s.assessStatuses(ctx, view.scope, files, statuses)
+	}
+	return result, err
+}

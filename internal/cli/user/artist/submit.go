@@ -1,0 +1,195 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+const commitCure = `Commit and submit them:  git causal submit -m "Describe the change"`
+
+// SubmitOptions are the arguments of Submit.
+type SubmitOptions struct {
+	// Message, if set, commits the changes to Paths first, or all changes without Paths.
+	Message   string
+	Paths     []string
+	KeepLocks bool
+	// Overwrite lets a merge discard an edit on purpose.
+	Overwrite bool
+}
+
+// SubmitResult is the result of Submit.
+type SubmitResult struct {
+	Branch string `json:"branch"`
+	// Revision is what HEAD became on the server. It is empty if there was nothing to push.
+	Revision string     `json:"revision,omitempty"`
+	Released []api.Lock `json:"released"`
+	// Queued are the locks that will be released at the next contact.
+	Queued []api.Lock `json:"queued"`
+	// Kept are the user's remaining locks in the branch's scope.
+	Kept []api.Lock `json:"kept"`
+}
+
+// Submit pushes the current branch and releases the locks of the pushed files,
+// except those that still have uncommitted changes.
+func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResult, error) {
+	result := SubmitResult{Branch: s.workingCopy.Branch, Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{}}
+	if err := s.commitForSubmit(ctx, options); err != nil {
+		return result, err
+	}
+	// A replica without a majority still takes a push of mergeable files.
+	own, err := s.connect(ctx)
+	isCutOff := api.GetCode(err) == api.CodeNoQuorum
+	if err != nil && !isCutOff {
+		return result, explainOfflineSubmit(err)
+	}
+	branch, err := s.registerBranch(ctx)
+	// The first branch of a repository or of a scope can only be created by a push.
+	if code := api.GetCode(err); code == api.CodeUnknownBranch || code == api.CodeNoQuorum || (code == api.CodeInvalid && s.base.IsZero()) {
+		branch, err = api.Branch{Name: s.workingCopy.Branch}, nil
+	}
+	if err != nil {
+		return result, explainOfflineSubmit(err)
+	}
+	locks := slices.DeleteFunc(own.locks, func(lock api.Lock) bool { return lock.Scope != branch.Scope })
+	plan, err := s.planRelease(ctx, locks, options.KeepLocks || isCutOff)
+	if err != nil {
+		return result, err
+	}
+	switch {
+	case !s.workingCopy.Head.IsZero() && (s.workingCopy.Head != s.base || branch.Tip == ""):
+		revision, err := s.landHead(ctx, branch, plan.listPushOptions(options.Overwrite))
+		if err != nil {
+			return result, s.listUnpushableFiles(ctx, err)
+		}
+		result.Revision = revision.String()
+		if err := s.followSubmit(ctx, revision); err != nil {
+			return result, err
+		}
+	case plan.hasUncommitted:
+		return result, refuse(CodeUsage, "Your changes are not committed, so there is nothing to push.", commitCure)
+	case plan.uncommittedCount > 0:
+		s.notifyInfo(fmt.Sprintf("Files with changes that are not committed: %d", plan.uncommittedCount), commitCure)
+	}
+	if isCutOff {
+		result.Kept = append(result.Kept, locks...)
+		return result, nil
+	}
+	return result, s.finishRelease(ctx, locks, plan, &result)
+}
+
+func explainOfflineSubmit(err error) error {
+	if !isOffline(err) {
+		return err
+	}
+	return refuse(api.GetCode(err), "You are offline, so nothing was pushed. Your commits and locks are kept.",
+		"  "+err.Error(), "Once you are connected:  git causal submit")
+}
+
+// landHead pushes HEAD and returns the revision that it became. The server rebuilds
+// it over unrelated work. If the same text file changed there too, or an earlier
+// attempt has already landed, landHead rebuilds it here.
+func (s *Session) landHead(ctx context.Context, branch api.Branch, options []string) (_ oid.ID, err error) {
+	// Only a decision of the server settles an earlier attempt's unknown outcome.
+	var unknownOutcome error
+	defer func() {
+		if err != nil && (api.GetCode(err) == "" || client.IsRetryable(err)) {
+			err = cmp.Or(unknownOutcome, err)
+		}
+	}()
+	commit := s.workingCopy.Head
+	for attempt := 1; ; attempt++ {
+		replicaURL := s.server.GetReplicaURL()
+		revision, failure := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: commit, Options: options})
+		if api.GetCode(failure) == api.CodeOutcomeUnknown {
+			unknownOutcome = failure
+		}
+		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !client.IsRetryable(failure)) {
+			return revision, failure
+		}
+		current, _, err := s.server.GetBranch(ctx, branch.Name)
+		if err != nil {
+			return oid.Zero, failure
+		}
+		tip, err := s.fetchBranch(ctx, current)
+		rebuilt := commit
+		if err == nil && !tip.IsZero() {
+			rebuilt, err = s.integrate(ctx, current.Scope, commit, tip)
+		}
+		switch {
+		case err != nil:
+			return oid.Zero, s.explainConflict(ctx, err)
+		case rebuilt == tip:
+			return tip, nil
+		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL:
+			return oid.Zero, failure
+		}
+		branch, commit = current, rebuilt
+	}
+}
+
+// listUnpushableFiles adds the files to a refusal of the server, which Git relays
+// only as text, and the one command that cures them all.
+func (s *Session) listUnpushableFiles(ctx context.Context, err error) error {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if !isRefusal || !slices.Contains([]api.Code{api.CodeNoLock, api.CodeHeld, api.CodeBehind}, refusal.Code) {
+		return err
+	}
+	// The server's text is complete without these facts.
+	reports, _ := s.assessChanges(ctx)
+	isUnpushed, _ := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	var paths []string
+	hasUnpushableEdit := false
+	for _, report := range reports {
+		if report.IsSafeToPush || !isUnpushed[filekey.FromPath(report.Path)] {
+			continue
+		}
+		file := &api.Refusal{Code: api.CodeNoLock, Path: report.Path, Message: explain.FormatName(report.Path) + " is not locked."}
+		if report.isUnpushableEdit() {
+			file, hasUnpushableEdit = report.refuseUnpushableEdit(), true
+		}
+		refusal.Files, paths = append(refusal.Files, file), append(paths, report.Path)
+	}
+	if len(refusal.Files) > 0 {
+		first := refusal.Files[0]
+		refusal.Path, refusal.Lock, refusal.MissingRevision = first.Path, first.Lock, first.MissingRevision
+	}
+	if hasUnpushableEdit {
+		return addCommonCure(err, "Save the edits that cannot land:  git causal rescue")
+	}
+	return addCommonCure(err, "Lock them all:  git causal lock "+explain.QuotePaths(paths...))
+}
+
+// explainConflict tells conflicts in unmergeable files, which need a rescue,
+// from those in text files.
+func (s *Session) explainConflict(ctx context.Context, err error) error {
+	if !isObstructed(err) {
+		return err
+	}
+	reports, assessError := s.assessChanges(ctx)
+	return cmp.Or(assessError, refuseUnpushableEdits(reports, "Nothing was pushed."), explainObstruction(err))
+}
+
+// followSubmit moves the branch to the revision that it became. If that fails,
+// the next submit or sync recognizes the commits as landed and drops them.
+func (s *Session) followSubmit(ctx context.Context, revision oid.ID) error {
+	err := s.moveBranch(ctx, revision)
+	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
+		s.notifyInfo("The working copy was not updated, because the branch has newer changes to files that you are editing: " +
+			explain.QuotePaths(blocked.Paths...) + ".")
+		return nil
+	}
+	if err != nil {
+		return explainFailedUpdate(revision, err)
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package artist
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) error {
+	if err := s.requireBranch("git causal submit"); err != nil {
+		return err
+	}
+	if options.Message == "" {
+		if len(options.Paths) > 0 {
+			return refuse(CodeUsage, "Paths choose what to commit, which needs a message.",
+				"Add one:  git causal submit -m \"Describe the change\" "+explain.QuotePaths(options.Paths...))
+		}
+		return nil
+	}
+	selectors, err := s.parseSelectors(options.Paths)
+	if err == nil {
+		err = s.refuseUnmatched(ctx, options.Paths, selectors)
+	}
+	if err != nil {
+		return err
+	}
+	return explainObstruction(s.workingCopy.CommitFiles(ctx, options.Message, newFilter(selectors).Match))
+}
+
+// refuseUnmatched refuses a mistyped argument, which would leave a file out of
+// the commit. selectors are the parsed arguments.
+func (s *Session) refuseUnmatched(ctx context.Context, arguments []string, selectors []workcopy.Selector) error {
+	scanChanges := sync.OnceValues(func() (localFiles, error) { return s.scanChanges(ctx) })
+	for index, selector := range selectors {
+		if selector.Kind == workcopy.KindFile || selector.Kind == workcopy.KindDirectory {
+			continue
+		}
+		files, err := scanChanges()
+		hasMatch := slices.ContainsFunc(files.listPaths(), workcopy.NewMatcher([]workcopy.Selector{selector}).Match)
+		if err == nil && !hasMatch {
+			err = s.workingCopy.ExpandSelector(s.workingCopy.Head, selector, func(workcopy.File) error { hasMatch = true; return nil })
+		}
+		if err != nil {
+			return err
+		}
+		if !hasMatch {
+			return refuse(CodeUsage, explain.FormatName(arguments[index])+" matches no file. Nothing was committed.", "List your changes:  git causal status")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
+)
+
+// releasePlan says which locks a submit releases.
+type releasePlan struct {
+	// locks are those of the files that unpushed commits change, and that have
+	// no uncommitted changes.
+	locks []api.Lock
+	// isInPush reports that the push itself can release them: it releases every
+	// file that it changes.
+	isInPush bool
+	// hasUncommitted reports uncommitted changes to a locked file.
+	hasUncommitted bool
+	// uncommittedCount counts the files with uncommitted changes, locked or not.
+	uncommittedCount int
+}
+
+func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks bool) (releasePlan, error) {
+	files, err := s.scanChanges(ctx)
+	if err != nil {
+		return releasePlan{}, err
+	}
+	isPushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	if err != nil {
+		return releasePlan{}, err
+	}
+	plan := releasePlan{isInPush: !keepsLocks}
+	for _, file := range files {
+		if file.change == ChangeUncommitted {
+			plan.uncommittedCount++
+		}
+	}
+	for _, lock := range locks {
+		switch change := files.getChange(lock.Path); {
+		case change == ChangeUncommitted:
+			plan.isInPush, plan.hasUncommitted = false, true
+		case !keepsLocks && (change == ChangeUnpushed || isPushed[filekey.FromPath(lock.Path)]):
+			plan.locks = append(plan.locks, lock)
+		}
+	}
+	return plan, nil
+}
+
+func (p releasePlan) listPushOptions(overwrites bool) []string {
+	var options []string
+	if p.isInPush {
+		options = append(options, api.PushOptionUnlock)
+	}
+	if overwrites {
+		options = append(options, api.PushOptionOverwrite)
+	}
+	return options
+}
+
+// finishRelease releases the planned locks, and sorts locks into result. The
+// push may have released them already, which makes the request change nothing.
+func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
+	switch _, err := s.releaseOwnLocks(ctx, plan.locks); {
+	case err != nil && !isOffline(err):
+		return err
+	case err != nil && !plan.isInPush:
+		result.Queued = append(result.Queued, plan.locks...)
+	default:
+		result.Released = append(result.Released, plan.locks...)
+	}
+	isReleased := map[string]bool{}
+	for _, lock := range plan.locks {
+		isReleased[lock.ID] = true
+	}
+	result.Kept = append(result.Kept, slices.DeleteFunc(locks, func(lock api.Lock) bool { return isReleased[lock.ID] })...)
+	return nil
+}

@@ -1,0 +1,115 @@
+package artist
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/timing"
+)
+
+const (
+	// reconnectDelay is the pause before a failed poll or watch is repeated.
+	reconnectDelay = 500 * time.Millisecond
+	// turnRenewalInterval keeps a turn reserved during a long sync. It must be
+	// well below the lease of a queue entry.
+	turnRenewalInterval = 3 * time.Second
+	// leaveTimeout limits the attempt to leave the queue, whose entries also lapse.
+	leaveTimeout = 2 * time.Second
+)
+
+// waitAndLock continues after a lock request that returned err. If the timeout
+// ends the wait, it returns the last refusal.
+func (s *Session) waitAndLock(ctx context.Context, request api.LockRequest, timeout time.Duration, result *LockResult, err error) error {
+	isWaitable := func() bool {
+		return isRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) && !isRefusedOnlyAs(err, api.CodeBehind)
+	}
+	if !isWaitable() {
+		return err
+	}
+	s.notifyInfo("Joining the queue.")
+	queue := api.QueueRequest{Branch: request.Branch, Paths: request.Paths}
+	waitContext := ctx
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	for isWaitable() {
+		if waitError := s.waitForTurn(waitContext, queue); waitError != nil {
+			if ctx.Err() != nil || waitContext.Err() == nil {
+				err = waitError
+			}
+			break
+		}
+		stopRenewal := s.startTurnRenewal(ctx, queue)
+		result.Locks, err = s.requestLocks(ctx, request)
+		err = s.syncAndLock(ctx, request, result, err)
+		// A renewal that raced with the grant has queued the user again.
+		if hasRenewed := stopRenewal(); hasRenewed && err == nil {
+			s.leaveQueue(ctx, queue)
+		}
+	}
+	// A grant leaves the queues of the locked files only.
+	if err != nil || len(result.Locks) < len(request.Paths) {
+		s.leaveQueue(ctx, queue)
+	}
+	return err
+}
+
+// waitForTurn repeats the server's long poll, across failovers and outages.
+func (s *Session) waitForTurn(ctx context.Context, queue api.QueueRequest) error {
+	lastMessage := ""
+	for ctx.Err() == nil {
+		reply, err := s.server.WaitInQueue(ctx, queue)
+		if reply.IsTurn || (err != nil && !client.IsRetryable(err)) {
+			return err
+		}
+		message := describeWait(reply)
+		if err != nil {
+			message = "Waiting for the server to come back."
+			timing.Sleep(ctx, reconnectDelay)
+		}
+		if message != lastMessage && ctx.Err() == nil {
+			s.notifyInfo(message)
+			lastMessage = message
+		}
+	}
+	return ctx.Err()
+}
+
+func describeWait(reply api.QueueReply) string {
+	message := "Waiting for your turn."
+	if reply.Lock != nil {
+		message = fmt.Sprintf("Waiting for %s, which %s holds.", explain.FormatName(reply.Lock.Path), reply.Lock.Owner.Name)
+	}
+	return fmt.Sprintf("%s You are number %d in the queue.", message, reply.WaitersAhead+1)
+}
+
+func (s *Session) startTurnRenewal(ctx context.Context, queue api.QueueRequest) (stop func() (hasRenewed bool)) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan bool)
+	go func() {
+		hasRenewed := false
+		for timing.Sleep(ctx, turnRenewalInterval) {
+			hasRenewed = true
+			// A turn that is lost shows as a refusal of the lock request.
+			_, _ = s.server.WaitInQueue(ctx, queue)
+		}
+		done <- hasRenewed
+	}()
+	return func() bool {
+		cancel()
+		return <-done
+	}
+}
+
+func (s *Session) leaveQueue(ctx context.Context, queue api.QueueRequest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	queue.Leave = true
+	_, _ = s.server.WaitInQueue(ctx, queue)
+}

@@ -1,0 +1,47 @@
+package user
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"causal.example/causal/internal/cli/user/artist"
+	"causal.example/causal/internal/cli/user/remote"
+)
+
+// maxCredentialMessageSize is the limit in bytes on a credential message from Git.
+const maxCredentialMessageSize = 64 << 10
+
+// listHelperCommands returns the commands that Git and git-causal itself run.
+func (a *application) listHelperCommands() []*cobra.Command {
+	return []*cobra.Command{{
+		Use: remote.CredentialSubcommand + " ACTION", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			message, err := io.ReadAll(io.LimitReader(a.stdin, maxCredentialMessageSize))
+			if err != nil {
+				return err
+			}
+			reply, err := artist.AnswerCredentialRequest(command.Context(), arguments[0], string(message))
+			if err == nil {
+				_, err = io.WriteString(a.stdout, reply)
+			}
+			return err
+		},
+	}, {
+		Use: artist.RemoteHelperSubcommand + " REMOTE URL", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return artist.RunRemoteHelper(command.Context(), arguments[0], arguments[1])
+		},
+	}, {
+		Use: artist.MergeDriverSubcommand + " OURS THEIRS PATH", Hidden: true, Args: cobra.ExactArgs(3),
+		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
+			return session.ResolveMerge(ctx, arguments[0], arguments[1], arguments[2])
+		}),
+	}, {
+		Use: artist.RefreshSubcommand + " SCOPE", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
+			return session.RefreshInBackground(ctx, arguments[0])
+		}),
+	}}
+}

@@ -1,0 +1,106 @@
+package user
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"causal.example/causal/internal/cli/user/artist"
+)
+
+func (a *application) newLockCommand() *cobra.Command {
+	var options artist.LockOptions
+	command := &cobra.Command{
+		Use:     "lock PATH...",
+		Short:   "Lock files, directories or globs: all of them or none",
+		Example: "  git causal lock --sync Maps/Harbor.umap 'Props/**/Crate*.uasset'",
+		Args: func(_ *cobra.Command, paths []string) error {
+			if len(paths) == 0 {
+				return errors.New("give at least one file, directory or glob")
+			}
+			return nil
+		},
+		RunE: withResult(a, renderLock, func(ctx context.Context, session *artist.Session, paths []string) (artist.LockResult, error) {
+			options.Paths = paths
+			return session.Lock(ctx, options)
+		}),
+	}
+	command.Flags().BoolVar(&options.Sync, "sync", false, "first take the latest edit of each file")
+	command.Flags().BoolVar(&options.Wait, "wait", false, "queue for files that others hold; implies --sync")
+	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "stop waiting after this `duration`, such as 10m; implies --wait")
+	return command
+}
+
+func renderLock(w *textWriter, result artist.LockResult) {
+	w.printPaths("Took the latest edit of", result.Synced)
+	w.printLocks("Locked", result.Locks)
+	if result.SkippedCount > 0 {
+		w.printf("Skipped mergeable files, which need no lock: %d", result.SkippedCount)
+	}
+}
+
+func (a *application) newUnlockCommand() *cobra.Command {
+	var options artist.UnlockOptions
+	var isAll bool
+	command := &cobra.Command{
+		Use:   "unlock {PATH... | --all}",
+		Short: "Release locks without submitting",
+		Args: func(_ *cobra.Command, paths []string) error {
+			if isAll == (len(paths) > 0) {
+				return errors.New("give either paths or --all")
+			}
+			return nil
+		},
+		RunE: withResult(a, renderUnlock, func(ctx context.Context, session *artist.Session, paths []string) (artist.UnlockResult, error) {
+			options.Paths = paths
+			return session.Unlock(ctx, options)
+		}),
+	}
+	command.Flags().BoolVar(&isAll, "all", false, "release all your locks in this branch's scope")
+	command.Flags().BoolVarP(&options.Force, "force", "f", false, "release despite unpushed edits; as an admin, release another user's lock")
+	command.Flags().StringVar(&options.Reason, "reason", "", "`text` for the holder of a forced lock")
+	return command
+}
+
+func renderUnlock(w *textWriter, result artist.UnlockResult) {
+	w.printLocks("Unlocked", result.Released)
+	w.printLocks("Queued the release of", result.Queued)
+	if len(result.Released)+len(result.Queued) == 0 {
+		w.printf("Nothing to unlock.")
+	}
+	if result.IsOffline {
+		w.printf("%s", result.Describe())
+		w.printf("Queued releases are sent by your next git causal command that reaches the server.")
+	}
+}
+
+func (a *application) newSubmitCommand() *cobra.Command {
+	var options artist.SubmitOptions
+	command := &cobra.Command{
+		Use:   "submit [-m MESSAGE [PATH...]]",
+		Short: "Commit, push and release your locks in one step",
+		Long: `Push the current branch and release the locks of the pushed files.
+
+With -m, first commit the changes to PATH, or all changes including new files.`,
+		RunE: withResult(a, renderSubmit, func(ctx context.Context, session *artist.Session, paths []string) (artist.SubmitResult, error) {
+			options.Paths = paths
+			return session.Submit(ctx, options)
+		}),
+	}
+	command.Flags().StringVarP(&options.Message, "message", "m", "", "commit first, with this `message`")
+	command.Flags().BoolVar(&options.KeepLocks, "keep-locks", false, "push without releasing")
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "let a merge discard an edit on purpose")
+	return command
+}
+
+func renderSubmit(w *textWriter, result artist.SubmitResult) {
+	if result.Revision == "" {
+		w.printf("Nothing to submit on %s.", result.Branch)
+	} else {
+		w.printf("Submitted to %s as %s", result.Branch, result.Revision)
+	}
+	w.printLocks("Unlocked", result.Released)
+	w.printLocks("Queued the release of", result.Queued)
+	w.printLocks("You still hold", result.Kept)
+}

@@ -1,0 +1,73 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+
+	"causal.example/causal/client"
+	"causal.example/causal/internal/git/gitcli"
+)
+
+// newHTTPClient applies Git's proxy and certificate settings for the remote.
+func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
+	var settings gitcli.Config
+	if r.config.HasSection("http") {
+		output, err := r.git.Read(ctx, "config", "-z", "--get-urlmatch", "http", r.GetGitURL(r.ReplicaURLs[0]))
+		if err != nil && !gitcli.HasExitCode(err, 1) {
+			return nil, err
+		}
+		settings = gitcli.ParseConfig(output)
+	}
+	transport := client.NewTransport()
+	if proxy := settings.Get("http.proxy"); proxy != "" {
+		if !strings.Contains(proxy, "://") {
+			proxy = "http://" + proxy
+		}
+		proxyURL, err := url.Parse(proxy)
+		if err != nil {
+			return nil, errors.New("the Git setting http.proxy is not a URL")
+		}
+		transport.Proxy = http.ProxyURL(proxyURL)
+	}
+	var err error
+	transport.TLSClientConfig, err = r.newTLSConfig(ctx, settings)
+	return &http.Client{Transport: transport}, err
+}
+
+func (r *Remote) newTLSConfig(ctx context.Context, settings gitcli.Config) (*tls.Config, error) {
+	verifies, verifyError := r.readTypedSetting(ctx, settings, "http.sslverify", "bool")
+	bundlePath, pathError := r.readTypedSetting(ctx, settings, "http.sslcainfo", "path")
+	if err := cmp.Or(verifyError, pathError); err != nil {
+		return nil, err
+	}
+	config := &tls.Config{InsecureSkipVerify: os.Getenv("GIT_SSL_NO_VERIFY") != "" || verifies == "false"}
+	if bundlePath = cmp.Or(os.Getenv("GIT_SSL_CAINFO"), bundlePath); bundlePath == "" || !strings.HasPrefix(r.ReplicaURLs[0], "https:") {
+		return config, nil
+	}
+	bundle, err := os.ReadFile(bundlePath)
+	if err != nil {
+		return nil, fmt.Errorf("read the certificates of http.sslCAInfo: %w", err)
+	}
+	if config.RootCAs, err = x509.SystemCertPool(); err != nil {
+		return nil, err
+	}
+	config.RootCAs.AppendCertsFromPEM(bundle)
+	return config, nil
+}
+
+// readTypedSetting has Git convert key, if settings has it, to the canonical form
+// of valueType: a boolean such as "no" to "false", or "~/" in a path to the home directory.
+func (r *Remote) readTypedSetting(ctx context.Context, settings gitcli.Config, key, valueType string) (string, error) {
+	if settings.Get(key) == "" {
+		return "", nil
+	}
+	return r.git.Read(ctx, "config", "--type="+valueType, "--get-urlmatch", key, r.GetGitURL(r.ReplicaURLs[0]))
+}

@@ -1,0 +1,133 @@
+// Package remote finds a clone's server: its replicas, the user's credentials,
+// and the HTTP settings that Git uses to reach it.
+//
+// A token is sent only to the remote's URL and to the replicas in the clone's
+// own configuration. It is never written to the clone or to a command line.
+package remote
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/client"
+	"causal.example/causal/internal/git/gitcli"
+)
+
+const (
+	// ReplicaKey is the configuration key that lists the replicas' base URLs.
+	ReplicaKey = "causal.replica"
+	// UserKey is the configuration key of the login.
+	UserKey = "causal.user"
+
+	// attemptTimeout is the wait for the reply of a replica that answers probes.
+	attemptTimeout = 20 * time.Second
+	// probeTimeout is the wait for a replica's status or health.
+	probeTimeout = 2 * time.Second
+)
+
+// ErrInvalidURL reports a remote URL that cannot name a repository on the server.
+var ErrInvalidURL = errors.New("expected a URL of the form https://HOST/REPOSITORY.git")
+
+// Remote is a repository on a cluster.
+type Remote struct {
+	Repository string
+	// ReplicaURLs are base URLs in order of preference. The first is the remote's.
+	ReplicaURLs []string
+
+	git    gitcli.Runner
+	config gitcli.Config
+	// configuredURL is the remote's URL as the configuration spells it.
+	configuredURL string
+	// urlCredentials are the parts of the credentials that the URL has.
+	urlCredentials Credentials
+}
+
+// New returns the remote at configuredURL. git and config are those of the
+// clone, or of the user if there is no clone yet.
+func New(ctx context.Context, git gitcli.Runner, config gitcli.Config, configuredURL string) (*Remote, error) {
+	effectiveURL := configuredURL
+	if config.HasSection("url") && configuredURL != "" {
+		var err error
+		if effectiveURL, err = git.Read(ctx, "ls-remote", "--get-url", "--", configuredURL); err != nil {
+			return nil, err
+		}
+	}
+	parsed, err := url.Parse(strings.TrimRight(effectiveURL, "/"))
+	if err != nil || !isHTTP(parsed) || parsed.Path == "" {
+		return nil, ErrInvalidURL
+	}
+	r := &Remote{git: git, config: config, configuredURL: configuredURL}
+	r.Repository = strings.TrimSuffix(path.Base(parsed.Path), ".git")
+	r.urlCredentials.User = parsed.User.Username()
+	r.urlCredentials.Token, _ = parsed.User.Password()
+	base := url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: strings.TrimSuffix(path.Dir(parsed.Path), "/")}
+	r.ReplicaURLs = []string{base.String()}
+	// A remote that was pointed elsewhere after setup may be another cluster.
+	if listed := config.GetAll(ReplicaKey); slices.Contains(listed, r.ReplicaURLs[0]) {
+		return r, r.AddReplicas(listed)
+	}
+	return r, nil
+}
+
+func isHTTP(parsed *url.URL) bool {
+	return parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
+}
+
+// AddReplicas appends the replicas that are new. It accepts base URLs and the
+// repository's Git URLs.
+func (r *Remote) AddReplicas(replicaURLs []string) error {
+	for _, replicaURL := range replicaURLs {
+		parsed, err := url.Parse(strings.TrimSuffix(strings.TrimRight(replicaURL, "/"), "/"+r.Repository+".git"))
+		if err != nil || !isHTTP(parsed) {
+			return ErrInvalidURL
+		}
+		parsed.User = nil
+		if !slices.Contains(r.ReplicaURLs, parsed.String()) {
+			r.ReplicaURLs = append(r.ReplicaURLs, parsed.String())
+		}
+	}
+	return nil
+}
+
+// GetGitURL returns the repository's URL at a replica, without credentials.
+func (r *Remote) GetGitURL(replicaURL string) string {
+	return replicaURL + "/" + url.PathEscape(r.Repository) + ".git"
+}
+
+// GetLFSURL returns the repository's Git LFS endpoint at a replica.
+func (r *Remote) GetLFSURL(replicaURL string) string { return r.GetGitURL(replicaURL) + "/info/lfs" }
+
+// NewClient returns a client that fails over between the replicas.
+func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*client.Client, error) {
+	httpClient, err := r.newHTTPClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{
+		ReplicaURLs: r.ReplicaURLs, Repository: r.Repository, User: credentials.User, Token: credentials.Token,
+		HTTPClient: httpClient, AttemptTimeout: attemptTimeout, ProbeTimeout: probeTimeout,
+	})
+}
+
+// ConfigureGit returns a runner whose git and git-lfs processes reach the remote
+// named remoteName at one replica, already authenticated.
+func (r *Remote) ConfigureGit(git gitcli.Runner, remoteName, replicaURL string, credentials Credentials) gitcli.Runner {
+	git = git.WithBasicAuthorization(replicaURL+"/", credentials.User, credentials.Token)
+	// Git has no timeout by default. A replica that works sends keepalives above this limit in bytes per second.
+	git = git.WithSetting("http.lowSpeedLimit", "1").WithSetting("http.lowSpeedTime", "60")
+	if r.config.Get("remote."+remoteName+".vcs") == HelperName {
+		git = git.WithSetting("remote."+remoteName+".vcs", "http").WithSetting("remote."+remoteName+".lfsurl", r.GetLFSURL(replicaURL))
+	}
+	if replicaURL != r.ReplicaURLs[0] {
+		git = git.WithSetting("url."+r.GetGitURL(replicaURL)+".insteadOf", r.configuredURL)
+	}
+	return git
+}
+
+// HasURLCredentials reports whether the remote's URL has a user name or a token.
+func (r *Remote) HasURLCredentials() bool { return r.urlCredentials != Credentials{} }

@@ -1,0 +1,69 @@
+package workcopy
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/gitcli"
+)
+
+// UnmergedError reports conflicts that are not marked as resolved, such as those
+// that "git stash pop" leaves.
+type UnmergedError struct{ Paths []string }
+
+// Error lists the paths.
+func (e *UnmergedError) Error() string {
+	return "unresolved conflicts in " + strings.Join(e.Paths, ", ")
+}
+
+// CommitFiles commits the changes that isSelected accepts, if there are any, or
+// returns an *UnmergedError. options are further options of "git commit".
+func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(path string) bool, options ...string) error {
+	changes, err := c.ListChanges(ctx)
+	if err != nil {
+		return err
+	}
+	if unmerged := listChangedPaths(changes, func(change Change) bool { return change.isUnmerged }); len(unmerged) > 0 {
+		return &UnmergedError{Paths: unmerged}
+	}
+	// Git lists a nested repository as a directory, and it is never added.
+	paths := listChangedPaths(changes, func(change Change) bool {
+		return change.isUnstaged && isSelected(change.Path) && !strings.HasSuffix(change.Path, "/")
+	})
+	if err := c.stageFiles(ctx, paths); err != nil {
+		return err
+	}
+	// Staging a file can also undo its change.
+	output, err := c.Git.Read(ctx, "diff", "--cached", "--name-only", "--no-renames", "-z")
+	staged := gitcli.SplitFields(output)
+	paths = slices.DeleteFunc(slices.Clone(staged), func(path string) bool { return !isSelected(path) })
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	git, arguments := c.Git, append([]string{"commit", "--quiet", "--message=" + message}, options...)
+	if len(paths) < len(staged) {
+		// With paths, Git reads all of HEAD into a second index, so they are given only when needed.
+		git, arguments = withPathspecs(git, arguments, paths)
+	}
+	if err := git.Run(ctx, arguments...); err != nil {
+		return err
+	}
+	c.Head, err = c.ResolveCommit(ctx, "HEAD")
+	return err
+}
+
+func withPathspecs(git gitcli.Runner, arguments, paths []string) (gitcli.Runner, []string) {
+	pathspecs := make([]string, len(paths))
+	for index, path := range paths {
+		pathspecs[index] = ":(literal)" + path
+	}
+	return git.WithInput(gitcli.JoinFields(pathspecs)), append(arguments, "--pathspec-from-file=-", "--pathspec-file-nul")
+}
+
+func (c *Copy) stageFiles(ctx context.Context, paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	return c.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "update-index", "--add", "--remove", "--replace", "-z", "--stdin")
+}

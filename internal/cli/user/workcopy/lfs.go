@@ -1,0 +1,74 @@
+package workcopy
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// uploadBatchSize is the number of LFS object ids that fit in a command line on Windows.
+const uploadBatchSize = 400
+
+// UploadLFSObjects uploads the local LFS objects that the unpushed ancestors of
+// tip introduce. It costs the size of their changes, whereas the pre-push hook of
+// git-lfs reads every tree of the base revision.
+func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
+	blobs, err := c.listNewSmallBlobs(ctx, tip)
+	if err != nil {
+		return err
+	}
+	storage := cmp.Or(c.Config.Get("lfs.storage"), "lfs")
+	if !filepath.IsAbs(storage) {
+		storage = filepath.Join(c.CommonDirectory, storage)
+	}
+	objectIDs := map[string]bool{}
+	for _, blob := range blobs {
+		content, err := c.objects.read(c.Git, blob, object.TypeBlob)
+		if err != nil {
+			return err
+		}
+		// An object that is not here came from the server, which refuses the push otherwise.
+		if pointer, isPointer := lfspointer.Parse(content); isPointer {
+			if _, err := os.Stat(filepath.Join(storage, "objects", pointer.OID[:2], pointer.OID[2:4], pointer.OID)); err == nil {
+				objectIDs[pointer.OID] = true
+			}
+		}
+	}
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(objectIDs)), uploadBatchSize) {
+		if err := c.withProgress().Run(ctx, append([]string{"lfs", "push", "--object-id", c.Remote}, batch...)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listNewSmallBlobs returns the blobs that unpushed commits add, that are in the
+// clone, and that are small enough to be pointers.
+func (c *Copy) listNewSmallBlobs(ctx context.Context, tip oid.ID) ([]oid.ID, error) {
+	output, err := c.Git.WithSetting("log.showRoot", "true").Read(ctx, "log", "--format=", "--no-abbrev", "--no-renames",
+		"--no-show-signature", "--diff-merges=first-parent", "--raw", "-z", tip.String(), "--not", "--remotes="+c.Remote, "--")
+	if err != nil {
+		return nil, err
+	}
+	differences, err := parseRawDiff(output)
+	if err != nil {
+		return nil, err
+	}
+	var input strings.Builder
+	for _, difference := range differences {
+		if difference.New.Mode.IsRegular() {
+			input.WriteString(difference.New.ID.String() + "\n")
+		}
+	}
+	return readIDs(ctx, c.Git.WithInput(input.String()), "rev-list", "--objects", "--no-object-names", "--missing=allow-any", "--ignore-missing",
+		"--filter=blob:limit="+strconv.Itoa(lfspointer.MaxSize+1), "--filter-provided-objects", "--stdin")
+}

@@ -1,0 +1,79 @@
+package workcopy
+
+import (
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Matcher tests paths against selectors, in any letter case.
+type Matcher struct {
+	// keys has files and directories; a path matches if it or a parent is in it.
+	keys  map[filekey.Key]bool
+	globs []glob
+}
+
+// glob is a KindGlob selector in the form of keys.
+type glob struct{ literalPrefix, pattern string }
+
+func (g glob) match(key string) bool {
+	rest, hasPrefix := strings.CutPrefix(key, g.literalPrefix)
+	return hasPrefix && doublestar.MatchUnvalidated(g.pattern, rest)
+}
+
+// NewMatcher returns a matcher for the union of selectors.
+func NewMatcher(selectors []Selector) Matcher {
+	matcher := Matcher{keys: make(map[filekey.Key]bool, len(selectors))}
+	for _, selector := range selectors {
+		matcher.keys[filekey.FromPath(selector.Path)] = true
+		if selector.Kind == KindGlob {
+			pattern := selector.Path[len(selector.literalPrefix):]
+			matcher.globs = append(matcher.globs, glob{string(filekey.FromPath(selector.literalPrefix)), string(filekey.FromPath(pattern))})
+		}
+	}
+	return matcher
+}
+
+// MatchFiles returns a function that tests for one of paths, in any letter case.
+func MatchFiles(paths []string) func(filePath string) bool {
+	selectors := make([]Selector, len(paths))
+	for index, filePath := range paths {
+		selectors[index] = Selector{Path: filePath, Kind: KindFile}
+	}
+	return NewMatcher(selectors).Match
+}
+
+// Match reports whether a selector matches filePath or one of its directories.
+func (m Matcher) Match(filePath string) bool {
+	for key := string(filekey.FromPath(filePath)); ; key = getParent(key) {
+		if m.keys[filekey.Key(key)] {
+			return true
+		}
+		if key == "" {
+			return false
+		}
+		for _, glob := range m.globs {
+			if glob.match(key) {
+				return true
+			}
+		}
+	}
+}
+
+// ExpandSelector calls visit for each file in commit that a directory or glob
+// selector matches.
+func (c *Copy) ExpandSelector(commit oid.ID, selector Selector, visit func(File) error) error {
+	if selector.Kind != KindGlob {
+		return c.WalkFiles(commit, selector.Path, visit)
+	}
+	matcher := NewMatcher([]Selector{selector})
+	return c.WalkFiles(commit, getParent(selector.literalPrefix), func(file File) error {
+		if matcher.Match(file.Path) {
+			return visit(file)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,218 @@
+package workcopy
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/object"
+)
+
+// SelectorKind is the way in which a Selector matches paths.
+type SelectorKind int
+
+// Kinds of a Selector.
+const (
+	// KindAbsent is a path that is neither on disk nor in HEAD.
+	KindAbsent SelectorKind = iota
+	KindFile
+	KindDirectory
+	KindGlob
+)
+
+const (
+	// wildcards make an absent path a glob. File names rarely have them, and never
+	// on Windows, whereas names such as "Crate[1]" are common.
+	wildcards = "*?"
+	// globCharacters are special within a glob.
+	globCharacters = wildcards + "[{"
+)
+
+// Selector is a command-line argument, resolved against the working copy.
+type Selector struct {
+	// Path is relative to the root, with the real spelling where it exists. It
+	// is empty for the root itself.
+	Path string
+	Kind SelectorKind
+
+	// literalPrefix is the start of a glob's Path that is no pattern: empty or
+	// ending in "/".
+	literalPrefix string
+}
+
+// IsSingleFile reports whether the selector names exactly one path.
+func (s Selector) IsSingleFile() bool { return s.Kind == KindAbsent || s.Kind == KindFile }
+
+// ParseSelectors resolves arguments that use either separator and any letter
+// case. A relative argument starts at the current directory, or at the root if
+// it matches more there, because the server's messages print paths that way.
+func (c *Copy) ParseSelectors(arguments []string) ([]Selector, error) {
+	selectors := make([]Selector, len(arguments))
+	for index, argument := range arguments {
+		candidates, err := c.listCandidates(argument)
+		if err != nil {
+			return nil, err
+		}
+		bestScore := -1
+		for _, candidate := range candidates {
+			selector, score, err := c.resolveCandidate(candidate)
+			if err != nil {
+				return nil, err
+			}
+			if score > bestScore {
+				selectors[index], bestScore = selector, score
+			}
+		}
+	}
+	return selectors, nil
+}
+
+// candidate is one reading of an argument: a clean path from the root whose
+// first prefixDepth components were not typed.
+type candidate struct {
+	path        string
+	prefixDepth int
+}
+
+func (c *Copy) listCandidates(argument string) ([]candidate, error) {
+	typed := strings.ReplaceAll(argument, `\`, "/")
+	readings := []candidate{{c.prefix + typed, strings.Count(c.prefix, "/")}}
+	if filepath.IsAbs(typed) {
+		readings = []candidate{{path: c.makeRelative(typed)}}
+	} else if c.prefix != "" && !isExplicitlyRelative(typed) {
+		readings = append(readings, candidate{path: typed})
+	}
+	for index, reading := range readings {
+		if argument != "" && path.Clean(reading.path) == "." {
+			readings[index].path = ""
+			continue
+		}
+		cleaned, err := filekey.CleanPath(reading.path)
+		if err != nil || argument == "" {
+			return nil, &PathError{Argument: argument}
+		}
+		readings[index].path = cleaned
+	}
+	return readings, nil
+}
+
+// isExplicitlyRelative reports a path that can only start at the current
+// directory. Messages print "./" before a leading dash, so that does not count.
+func isExplicitlyRelative(typed string) bool {
+	first, rest, _ := strings.Cut(typed, "/")
+	return first == ".." || (first == "." && !strings.HasPrefix(rest, "-"))
+}
+
+// PathError reports an argument that names nothing inside the working copy.
+type PathError struct{ Argument string }
+
+// Error names the argument.
+func (e *PathError) Error() string {
+	return fmt.Sprintf("%.200q is not a path inside the working copy", e.Argument)
+}
+
+// makeRelative converts an absolute path, which may lead to the root through a
+// symbolic link. It returns ".." for a path outside the working copy.
+func (c *Copy) makeRelative(absolutePath string) string {
+	rootInfo, err := os.Stat(c.Root)
+	relativePath := "."
+	for directory := filepath.Clean(absolutePath); err == nil; directory = filepath.Dir(directory) {
+		if info, err := os.Stat(directory); err == nil && os.SameFile(info, rootInfo) {
+			return relativePath
+		}
+		if directory == filepath.Dir(directory) {
+			break
+		}
+		relativePath = path.Join(filepath.Base(directory), relativePath)
+	}
+	return ".."
+}
+
+// resolveCandidate also returns a score, which is higher the more of the typed
+// components exist.
+func (c *Copy) resolveCandidate(reading candidate) (selector Selector, score int, err error) {
+	for existing := reading.path; ; existing = getParent(existing) {
+		found, err := c.findExisting(existing)
+		switch {
+		case err != nil:
+			return selector, 0, err
+		case found.Kind == KindAbsent:
+			continue
+		case existing == reading.path:
+			return found, math.MaxInt, nil
+		case existing == "":
+			return newAbsentSelector("", reading.path), 0, nil
+		}
+		selector = newAbsentSelector(found.Path+"/", reading.path[len(existing)+1:])
+		return selector, max(0, strings.Count(existing, "/")+1-reading.prefixDepth), nil
+	}
+}
+
+// newAbsentSelector returns the selector of a path that exists only as far as
+// existingPrefix, whose glob characters are therefore literal.
+func newAbsentSelector(existingPrefix, rest string) Selector {
+	if !strings.ContainsAny(rest, wildcards) {
+		return Selector{Path: existingPrefix + rest, Kind: KindAbsent}
+	}
+	literalDirectories, _ := path.Split(rest[:strings.IndexAny(rest, globCharacters)])
+	return Selector{Path: existingPrefix + rest, Kind: KindGlob, literalPrefix: existingPrefix + literalDirectories}
+}
+
+func getParent(filePath string) string {
+	return filePath[:max(0, strings.LastIndexByte(filePath, '/'))]
+}
+
+// findExisting looks in HEAD, which has the files outside a sparse checkout too,
+// and then on disk.
+func (c *Copy) findExisting(filePath string) (Selector, error) {
+	root, err := c.GetTreeID(c.Head)
+	if err != nil {
+		return Selector{}, err
+	}
+	matches, err := c.findEntries(root, filePath)
+	if err != nil || len(matches) == 0 {
+		return c.findOnDisk(filePath), err
+	}
+	best := matches[0]
+	for _, match := range matches {
+		if match.Path == filePath {
+			best = match
+		}
+	}
+	if best.Mode == object.ModeTree {
+		return Selector{Path: best.Path, Kind: KindDirectory}, nil
+	}
+	return Selector{Path: best.Path, Kind: KindFile}, nil
+}
+
+func (c *Copy) findOnDisk(filePath string) Selector {
+	if info, err := os.Lstat(c.GetAbsolutePath(filePath)); err == nil && info.IsDir() {
+		return Selector{Path: filePath, Kind: KindDirectory}
+	} else if err == nil {
+		return Selector{Path: filePath, Kind: KindFile}
+	}
+	if filePath == "" {
+		return Selector{}
+	}
+	parent := c.findOnDisk(getParent(filePath))
+	if parent.Kind != KindDirectory {
+		return Selector{}
+	}
+	// An unreadable directory has no match.
+	entries, _ := os.ReadDir(c.GetAbsolutePath(parent.Path))
+	key := filekey.FromPath(path.Base(filePath))
+	for _, entry := range entries {
+		if filekey.FromPath(entry.Name()) != key {
+			continue
+		}
+		if entry.IsDir() {
+			return Selector{Path: joinPath(parent.Path, entry.Name()), Kind: KindDirectory}
+		}
+		return Selector{Path: joinPath(parent.Path, entry.Name()), Kind: KindFile}
+	}
+	return Selector{}
+}

@@ -1,0 +1,99 @@
+package workcopy
+
+import (
+	"context"
+	"strings"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+func (c *Copy) withProgress() gitcli.Runner { return c.Git.WithProgress(c.Progress) }
+
+func (c *Copy) getProgressOption() string {
+	if c.Progress == nil {
+		return "--no-progress"
+	}
+	return "--progress"
+}
+
+// Fetch updates the remote-tracking refs of branches and downloads revisions.
+func (c *Copy) Fetch(ctx context.Context, branches []string, revisions []oid.ID) error {
+	var refspecs strings.Builder
+	for _, branch := range branches {
+		refspecs.WriteString("+refs/heads/" + branch + ":" + c.GetTrackingRef(branch) + "\n")
+	}
+	for _, revision := range revisions {
+		refspecs.WriteString(revision.String() + "\n")
+	}
+	if refspecs.Len() == 0 {
+		return nil
+	}
+	// Only protocol version 2 can fetch a revision that is not a branch's tip.
+	git := c.withProgress().WithSetting("protocol.version", "2").WithInput(refspecs.String())
+	return git.Run(ctx, "fetch", c.getProgressOption(), "--stdin", "--no-tags", "--no-write-fetch-head",
+		"--no-recurse-submodules", "--no-auto-maintenance", "--", c.Remote)
+}
+
+// PushRequest describes the update of one ref.
+type PushRequest struct {
+	Commit oid.ID
+	// Ref is the full name of the ref on the server.
+	Ref     string
+	Options []string
+	// IsCarry marks a commit with nothing of the user's: it has no LFS objects to
+	// upload, and skips the pre-push hook.
+	IsCarry bool
+}
+
+// PushResult is the server's or Git's decision about a push.
+type PushResult struct {
+	// Reason is the one-line cause of a refusal, or empty if the push was accepted.
+	Reason string
+	// Messages are the lines that the server printed.
+	Messages []string
+}
+
+// Push sends one commit, after UploadLFSObjects. An error means that no decision
+// arrived, so the ref may or may not have been updated.
+func (c *Copy) Push(ctx context.Context, request PushRequest) (PushResult, error) {
+	arguments := []string{"push", "--porcelain", c.getProgressOption(), "--no-follow-tags", "--no-recurse-submodules"}
+	for _, option := range request.Options {
+		arguments = append(arguments, "--push-option="+option)
+	}
+	if request.IsCarry {
+		arguments = append(arguments, "--no-verify")
+	}
+	refspec := request.Commit.String() + ":" + request.Ref
+	stdout, stderr, err := c.withProgress().WithEnvironment("GIT_LFS_SKIP_PUSH=1").Capture(ctx, append(arguments, "--", c.Remote, refspec)...)
+	var result PushResult
+	for line := range strings.Lines(stderr) {
+		if message, ok := strings.CutPrefix(line, "remote: "); ok {
+			result.Messages = append(result.Messages, strings.TrimRight(strings.TrimSuffix(message, "\n"), " \r"))
+		}
+	}
+	// A refusal is reported as "!<tab>refspec<tab>[summary] (reason)".
+	_, report, isRefused := strings.Cut(stdout, "!\t"+refspec+"\t")
+	report, _, _ = strings.Cut(report, "\n")
+	summary, reason, _ := strings.Cut(report, " (")
+	if !isRefused || summary == "[remote failure]" {
+		return result, err
+	}
+	result.Reason = strings.TrimSuffix(reason, ")")
+	return result, nil
+}
+
+// RecordPush notes that the server's branch contains commit, and makes it the
+// upstream of the local branch of that name, because git-lfs locks on the upstream.
+func (c *Copy) RecordPush(ctx context.Context, branch string, commit oid.ID) error {
+	if err := c.Git.Run(ctx, "update-ref", "-m", "update by push", c.GetTrackingRef(branch), commit.String()); err != nil {
+		return err
+	}
+	if c.GetUpstream(branch) == branch {
+		return nil
+	}
+	if err := c.Git.WriteConfig(ctx, "branch."+branch+".remote", c.Remote); err != nil {
+		return err
+	}
+	return c.Git.WriteConfig(ctx, "branch."+branch+".merge", "refs/heads/"+branch)
+}

@@ -1,0 +1,99 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Change is an uncommitted change of a path.
+type Change struct {
+	Path     string
+	IsStaged bool
+	// IsMissing reports a tracked file that is not on disk, with nothing staged.
+	IsMissing bool
+
+	// isUnstaged reports a file that differs from the index.
+	isUnstaged bool
+	isUnmerged bool
+}
+
+// ListChanges returns the uncommitted changes, including untracked files.
+func (c *Copy) ListChanges(ctx context.Context) ([]Change, error) {
+	output, err := c.Git.Read(ctx, "status", "--porcelain=v1", "-z", "--no-renames", "--untracked-files=all", "--ignore-submodules=all")
+	var changes []Change
+	for _, record := range gitcli.SplitFields(output) {
+		// A record is "XY path": X is the state of the index and Y that of the file.
+		state := record[:2]
+		changes = append(changes, Change{
+			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D",
+			isUnstaged: state[1] != ' ', isUnmerged: strings.Contains(state, "U") || state == "AA" || state == "DD",
+		})
+	}
+	return changes, err
+}
+
+// HashWorkingFile returns the blob that committing path would store, or zero if
+// it is not a file on disk.
+func (c *Copy) HashWorkingFile(ctx context.Context, path string) (oid.ID, error) {
+	info, err := os.Lstat(c.GetAbsolutePath(path))
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || (err == nil && info.IsDir()):
+		return oid.Zero, nil
+	case err != nil:
+		return oid.Zero, err
+	case info.Mode()&fs.ModeSymlink != 0:
+		target, err := os.Readlink(c.GetAbsolutePath(path))
+		if err != nil {
+			return oid.Zero, err
+		}
+		return object.ComputeID(object.TypeBlob, []byte(target))
+	}
+	return readID(ctx, c.Git, "hash-object", "--", path)
+}
+
+func listChangedPaths(changes []Change, isSelected func(Change) bool) []string {
+	var paths []string
+	for _, change := range changes {
+		if isSelected(change) {
+			paths = append(paths, change.Path)
+		}
+	}
+	return paths
+}
+
+// MakeWritable undoes the read-only mode that git-lfs gives to lockable files.
+// It reports whether path is on disk.
+func (c *Copy) MakeWritable(path string) (bool, error) {
+	const ownerWrite = 0o200
+	info, err := os.Lstat(c.GetAbsolutePath(path))
+	if err != nil {
+		return false, nil //nolint:nilerr // A path that cannot be examined is not checked out.
+	}
+	if !info.Mode().IsRegular() || info.Mode()&ownerWrite != 0 {
+		return true, nil
+	}
+	return true, os.Chmod(c.GetAbsolutePath(path), info.Mode()|ownerWrite)
+}
+
+// FindUnmergeable returns the paths that the local attributes mark as
+// unmergeable. Only the server's decision is authoritative.
+func (c *Copy) FindUnmergeable(ctx context.Context, paths []string) (map[string]bool, error) {
+	output, err := c.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "lockable", "filter", "merge")
+	unmergeable := map[string]bool{}
+	// Each path has three records of the form (path, attribute, value).
+	for fields := range slices.Chunk(gitcli.SplitFields(output), 9) {
+		if len(fields) == 9 {
+			lockable, filter, merge := fields[2], fields[5], fields[8]
+			unmergeable[fields[0]] = lockable == "set" || (lockable != "unset" && (filter == "lfs" || merge == "unset"))
+		}
+	}
+	return unmergeable, err
+}

@@ -1,0 +1,221 @@
+package object
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Limits on objects, in bytes unless the name says otherwise.
+const (
+	// MaxBlobSize bounds the memory that applying a delta takes. Larger files belong in Git LFS.
+	MaxBlobSize = 256 << 20
+	// MaxTreeSize allows about one million entries in a directory.
+	MaxTreeSize = 64 << 20
+	// MaxCommitSize also applies to tags.
+	MaxCommitSize = 8 << 20
+	// MaxParentCount is the limit on the parents of a commit.
+	MaxParentCount = 256
+	// minTagSize is the size below which Git does not parse a tag.
+	minTagSize = 64
+)
+
+// CheckSize returns an error if size exceeds the limit for objectType.
+func CheckSize(objectType Type, size int64) error {
+	limit, advice := int64(MaxCommitSize), ""
+	switch objectType {
+	case TypeBlob:
+		limit, advice = MaxBlobSize, " (store larger files in Git LFS)"
+	case TypeTree:
+		limit = MaxTreeSize
+	}
+	if size > limit {
+		return fmt.Errorf("%s has %d bytes; the limit is %d%s", objectType, size, limit, advice)
+	}
+	return nil
+}
+
+// Link is a reference from one object to another.
+type Link struct {
+	ID   oid.ID
+	Type Type
+	// Role is set for a blob whose content must also pass ValidateBlob.
+	Role BlobRole
+}
+
+// Validate checks an object and calls visit for each object that it references.
+//
+// validBase is nil or, for a tree, any other tree that is valid. Entries that it
+// also has are neither checked nor visited, so the cost is that of the change.
+func Validate(objectType Type, content, validBase []byte, visit func(Link)) error {
+	switch objectType {
+	case TypeCommit:
+		return validateCommit(content, visit)
+	case TypeTree:
+		return validateTree(content, validBase, visit)
+	case TypeTag:
+		return validateTag(content, visit)
+	case TypeBlob:
+		return nil
+	}
+	return fmt.Errorf("%s is not an object type", objectType)
+}
+
+func validateCommit(content []byte, visit func(Link)) error {
+	if bytes.IndexByte(content, 0) >= 0 {
+		return errors.New("commit contains a NUL byte")
+	}
+	if err := validateHeaderEnd(content); err != nil {
+		return err
+	}
+	tree, parents, rest, err := cutCommitLinks(content)
+	if err != nil {
+		return err
+	}
+	if len(parents) > MaxParentCount {
+		return fmt.Errorf("commit has %d parents; the limit is %d", len(parents), MaxParentCount)
+	}
+	for _, key := range [...]string{"author", "committer"} {
+		var signature []byte
+		var isFound bool
+		if signature, rest, isFound = cutHeader(rest, key); !isFound {
+			return fmt.Errorf("expected the %s header at %.40q", key, rest)
+		}
+		if err := validateSignature(key, signature); err != nil {
+			return err
+		}
+	}
+	visit(Link{ID: tree, Type: TypeTree})
+	for _, parent := range parents {
+		visit(Link{ID: parent, Type: TypeCommit})
+	}
+	return nil
+}
+
+func validateTag(content []byte, visit func(Link)) error {
+	if len(content) < minTagSize {
+		return fmt.Errorf("tag has %d bytes; the minimum is %d", len(content), minTagSize)
+	}
+	if err := validateHeaderEnd(content); err != nil {
+		return err
+	}
+	tag, rest, err := cutTagTarget(content)
+	if err != nil {
+		return err
+	}
+	_, rest, hasName := cutHeader(rest, "tag")
+	if !hasName {
+		return fmt.Errorf("expected the tag header at %.40q", rest)
+	}
+	// Early versions of Git wrote tags without a tagger.
+	if signature, _, hasTagger := cutHeader(rest, "tagger"); hasTagger {
+		if err := validateSignature("tagger", signature); err != nil {
+			return err
+		}
+	}
+	visit(Link{ID: tag.Target, Type: tag.TargetType})
+	return nil
+}
+
+// validateHeaderEnd checks that the headers end with a newline and contain no NUL.
+func validateHeaderEnd(content []byte) error {
+	headers, _, hasMessage := bytes.Cut(content, []byte("\n\n"))
+	if !hasMessage && !bytes.HasSuffix(content, []byte("\n")) {
+		return errors.New("the last header has no newline")
+	}
+	if bytes.IndexByte(headers, 0) >= 0 {
+		return errors.New("a header contains a NUL byte")
+	}
+	return nil
+}
+
+var signaturePattern = regexp.MustCompile(`^[^<>]* <[^<>]*> [ \t]*(0|[1-9][0-9]*) [+-][0-9]{4}$`)
+
+func validateSignature(key string, signature []byte) error {
+	match := signaturePattern.FindSubmatch(signature)
+	if match == nil {
+		return fmt.Errorf("%s %.100q does not have the form \"Name <email> seconds +hhmm\"", key, signature)
+	}
+	if _, err := strconv.ParseInt(string(match[1]), 10, 64); err != nil {
+		return fmt.Errorf("%s time %.40q overflows 64 bits", key, match[1])
+	}
+	return nil
+}
+
+func validateTree(content, validBase []byte, visit func(Link)) error {
+	hasNewName := false
+	err := DiffTreeEntries(validBase, content, func(change TreeChange) error {
+		if len(change.NewBytes) == 0 {
+			return nil
+		}
+		if change.NewBytes[0] == '0' {
+			return fmt.Errorf("entry %.100q has a zero-padded mode", change.New.Name)
+		}
+		hasNewName = hasNewName || len(change.OldBytes) == 0
+		return validateTreeEntry(change.New, visit)
+	})
+	// Without a new name, the names are a subsequence of those of validBase.
+	if err != nil || !hasNewName {
+		return err
+	}
+	return validateTreeOrder(content)
+}
+
+func validateTreeEntry(entry TreeEntry, visit func(Link)) error {
+	name := entry.Name
+	switch {
+	case entry.Mode != ModeTree && entry.Mode != ModeGitlink && !entry.Mode.IsBlob():
+		return fmt.Errorf("entry %.100q has the invalid mode %o", name, uint32(entry.Mode))
+	case entry.ID.IsZero():
+		return fmt.Errorf("entry %.100q has the zero object id", name)
+	case len(name) > filekey.MaxPathLength:
+		return fmt.Errorf("entry name %.100q has %d bytes; the limit is %d", name, len(name), filekey.MaxPathLength)
+	case string(name) == "." || string(name) == ".." || bytes.IndexByte(name, '/') >= 0:
+		return fmt.Errorf("entry name %.100q is not a single path component", name)
+	}
+	role, isGitDirectory := classifyName(name)
+	switch {
+	case isGitDirectory:
+		return fmt.Errorf("entry name %.100q is, or on some file systems means, \".git\"", name)
+	case role&RoleModules != 0 && !entry.Mode.IsRegular(), role&RoleAttributes != 0 && !entry.Mode.IsBlob():
+		return fmt.Errorf("entry %.100q has mode %o but must be a regular file", name, uint32(entry.Mode))
+	case entry.Mode == ModeTree:
+		visit(Link{ID: entry.ID, Type: TypeTree})
+	case entry.Mode.IsBlob():
+		visit(Link{ID: entry.ID, Type: TypeBlob, Role: role})
+	}
+	return nil
+}
+
+// validateTreeOrder checks that entries are sorted and that names are distinct.
+func validateTreeOrder(content []byte) error {
+	var previous TreeEntry
+	// A file and a subtree with one name need not be adjacent: "a", "a.txt", "a/".
+	// fileNames holds the files that a later subtree could still duplicate; each is a prefix of the next.
+	var fileNames [][]byte
+	for len(content) > 0 {
+		entry, length, err := ParseTreeEntry(content)
+		if err != nil {
+			return err
+		}
+		for len(fileNames) > 0 && !bytes.HasPrefix(entry.Name, fileNames[len(fileNames)-1]) {
+			fileNames = fileNames[:len(fileNames)-1]
+		}
+		if len(fileNames) > 0 && len(fileNames[len(fileNames)-1]) == len(entry.Name) {
+			return fmt.Errorf("entry name %.100q is duplicated", entry.Name)
+		}
+		if previous.Name != nil && CompareTreeEntries(previous, entry) >= 0 {
+			return fmt.Errorf("entry %.100q is duplicated or out of order after %.100q", entry.Name, previous.Name)
+		}
+		if entry.Mode != ModeTree {
+			fileNames = append(fileNames, entry.Name)
+		}
+		previous, content = entry, content[length:]
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+// Package accounts manages users, tokens, roles and repositories in the
+// replicated state.
+//
+// A token is 130 random bits, so a fast hash protects it: only its SHA-256 is
+// stored. Every change checks the caller's rights in the transaction that makes
+// it. User and repository names are lower-case, and a user name in another
+// letter case means the same user.
+package accounts
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+// Limits.
+const (
+	MaxNameLength    = 64
+	MaxLabelLength   = 200
+	MaxTokensPerUser = 100
+)
+
+var (
+	userNamePattern       = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9._@-]{0,%d}$`, MaxNameLength-1))
+	repositoryNamePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9._-]{0,%d}$`, MaxNameLength-1))
+)
+
+// Service is the accounts of one replica. Its methods are safe for concurrent
+// use, and their refusals are of type *api.Refusal.
+type Service struct {
+	database *state.Database
+	logger   *slog.Logger
+}
+
+// New returns a Service that logs each change to logger.
+func New(database *state.Database, logger *slog.Logger) *Service {
+	return &Service{database: database, logger: logger}
+}
+
+// Authenticate checks Basic credentials. password is a token, optionally with
+// a base revision (see api.SplitPassword), which is returned unchecked.
+//
+// A token that this replica knows costs no round trip. An unknown one may have
+// just been created elsewhere, so it is refused only after a read barrier.
+// Without a majority the refusal has api.CodeNoQuorum, since a 401 would make
+// Git erase a stored credential that may be valid.
+func (s *Service) Authenticate(ctx context.Context, userName, password string) (caller state.Caller, baseRevision string, err error) {
+	secret, baseRevision := api.SplitPassword(password)
+	userName = strings.ToLower(userName)
+	hash := hashSecret(secret)
+
+	var token state.Token
+	var isKnown bool
+	findToken := func(view *state.View) error {
+		user, _ := state.UserKey(userName).Get(view)
+		for index := range user.Tokens {
+			if subtle.ConstantTimeCompare(user.Tokens[index].Hash[:], hash[:]) == 1 {
+				token, isKnown = user.Tokens[index], true
+			}
+		}
+		return nil
+	}
+	if err = s.database.Read(findToken); err == nil && !isKnown && secret != "" {
+		err = s.database.ReadCurrent(ctx, findToken)
+	}
+	switch {
+	case err != nil:
+		return state.Caller{}, "", err
+	case !isKnown:
+		return state.Caller{}, "", api.Refusef(api.CodeUnauthenticated, "The user name or the token is wrong, or the token has been revoked.")
+	case isExpired(token):
+		return state.Caller{}, "", api.Refusef(api.CodeUnauthenticated,
+			"The token of %s expired at %s. Ask an admin for a new one.", userName, token.ExpiresAt.UTC().Format(time.RFC3339))
+	}
+	return state.Caller{Name: userName, TokenID: token.ID}, baseRevision, nil
+}
+
+// Authorize returns the caller's role in a repository, or a refusal if it is
+// below minimum. Like Authenticate, it takes a read barrier only to refuse;
+// without a majority it refuses from local state.
+func (s *Service) Authorize(ctx context.Context, caller state.Caller, repository string, minimum state.Role) (state.Role, error) {
+	var role state.Role
+	err := s.database.CheckAccess(ctx, func(view *state.View) (err error) {
+		role, err = caller.Authorize(view, repository, minimum)
+		return err
+	})
+	return role, err
+}
+
+// AuthorizeClusterAdmin is Authorize for the cluster as a whole.
+func (s *Service) AuthorizeClusterAdmin(ctx context.Context, caller state.Caller) error {
+	return s.database.CheckAccess(ctx, func(view *state.View) error { return caller.AuthorizeClusterAdmin(view) })
+}
+
+func hashSecret(secret string) [sha256.Size]byte { return sha256.Sum256([]byte(secret)) }
+
+func isExpired(token state.Token) bool {
+	return !token.ExpiresAt.IsZero() && !time.Now().Before(token.ExpiresAt)
+}
+
+// getCurrentTime returns the time at the precision that the state stores.
+func getCurrentTime() time.Time { return time.Now().UTC().Truncate(time.Second) }

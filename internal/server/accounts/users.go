@@ -1,0 +1,235 @@
+package accounts
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"unicode"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	// secretPrefix lets secret scanners recognize a token.
+	secretPrefix  = "causal_"
+	tokenIDLength = 12
+)
+
+// GetUser describes a user, to that user or to a cluster admin.
+func (s *Service) GetUser(ctx context.Context, caller state.Caller, userName string) (described api.User, isStale bool, err error) {
+	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) error {
+		if err := authorizeOwnerOrAdmin(view, caller, userName); err != nil {
+			return err
+		}
+		user, err := getUser(view, userName)
+		described = describeUser(user)
+		return err
+	})
+	return described, isStale, err
+}
+
+// ListUsers returns all users in name order.
+func (s *Service) ListUsers(ctx context.Context, caller state.Caller) (list api.UserList, isStale bool, err error) {
+	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) error {
+		if err := caller.AuthorizeClusterAdmin(view); err != nil {
+			return err
+		}
+		for user := range state.Users.Scan(view) {
+			list.Users = append(list.Users, describeUser(user))
+		}
+		return nil
+	})
+	return list, isStale, err
+}
+
+// CreateUser creates a user without tokens or roles.
+func (s *Service) CreateUser(ctx context.Context, caller state.Caller, request api.CreateUserRequest) (api.User, error) {
+	name, err := parseUserName(request.Name)
+	if err != nil {
+		return api.User{}, err
+	}
+	user := state.User{Name: name, IsAdmin: request.IsAdmin}
+	if _, err := s.database.Update(ctx, func(txn *state.Txn) error {
+		if err := caller.AuthorizeClusterAdmin(txn); err != nil {
+			return err
+		}
+		if _, exists := state.UserKey(name).Get(txn); exists {
+			return api.Refusef(api.CodeConflict, "User %s already exists.", name)
+		}
+		state.UserKey(name).Put(txn, user)
+		return nil
+	}); err != nil {
+		return api.User{}, err
+	}
+	s.logger.Info("user created", "actor", caller.Name, "user", name, "is_admin", user.IsAdmin)
+	return describeUser(user), nil
+}
+
+// BootstrapAdmin makes userName a cluster admin, creating the user if needed,
+// and returns a new token. Its caller must have proved control of a replica.
+func (s *Service) BootstrapAdmin(ctx context.Context, userName string) (api.Token, error) {
+	name, err := parseUserName(userName)
+	if err != nil {
+		return api.Token{}, err
+	}
+	token, described := generateToken(api.CreateTokenRequest{Label: "bootstrap"})
+	if _, err := s.database.Update(ctx, func(txn *state.Txn) error {
+		user, _ := state.UserKey(name).Get(txn)
+		user.Name, user.IsAdmin = name, true
+		if err := addToken(&user, token); err != nil {
+			return err
+		}
+		state.UserKey(name).Put(txn, user)
+		return nil
+	}); err != nil {
+		return api.Token{}, err
+	}
+	s.logger.Warn("cluster admin bootstrapped with a peer key", "user", name, "token_id", token.ID)
+	return described, nil
+}
+
+// SetAdmin makes another user a cluster admin, or ends that.
+func (s *Service) SetAdmin(ctx context.Context, caller state.Caller, userName string, isAdmin bool) (api.User, error) {
+	return s.editUser(ctx, caller, userName, "cluster admin right changed", caller.AuthorizeClusterAdmin, func(user *state.User) error {
+		user.IsAdmin = isAdmin
+		return refuseOwnDemotion(caller, *user)
+	})
+}
+
+// DisableUser removes all tokens and rights of another user. The account stays,
+// so that its name in chains and audit entries is never reused by accident.
+func (s *Service) DisableUser(ctx context.Context, caller state.Caller, userName string) (api.User, error) {
+	return s.editUser(ctx, caller, userName, "user disabled", caller.AuthorizeClusterAdmin, func(user *state.User) error {
+		*user = state.User{Name: user.Name}
+		return refuseOwnDemotion(caller, *user)
+	})
+}
+
+// CreateToken returns a new token with its secret. It needs a cluster admin, so
+// that nobody can outlast a token's expiry by creating another.
+func (s *Service) CreateToken(ctx context.Context, caller state.Caller, userName string, request api.CreateTokenRequest) (api.Token, error) {
+	if len(request.Label) > MaxLabelLength || strings.ContainsFunc(request.Label, unicode.IsControl) {
+		return api.Token{}, api.Refusef(api.CodeInvalid, "A token's label has at most %d bytes and no control characters.", MaxLabelLength)
+	}
+	token, described := generateToken(request)
+	if isExpired(token) {
+		return api.Token{}, api.Refusef(api.CodeInvalid, "expires_at %v is in the past.", request.ExpiresAt)
+	}
+	if _, err := s.editUser(ctx, caller, userName, "token created", caller.AuthorizeClusterAdmin, func(user *state.User) error {
+		return addToken(user, token)
+	}); err != nil {
+		return api.Token{}, err
+	}
+	return described, nil
+}
+
+// RevokeToken deletes a token. Users may revoke their own.
+func (s *Service) RevokeToken(ctx context.Context, caller state.Caller, userName, tokenID string) (api.User, error) {
+	authorize := func(reader state.Reader) error { return authorizeOwnerOrAdmin(reader, caller, userName) }
+	return s.editUser(ctx, caller, userName, "token revoked", authorize, func(user *state.User) error {
+		remaining := slices.DeleteFunc(slices.Clone(user.Tokens), func(token state.Token) bool { return strings.EqualFold(token.ID, tokenID) })
+		if len(remaining) == len(user.Tokens) {
+			return api.Refusef(api.CodeNotFound, "User %s has no token with id %.100q.", user.Name, tokenID)
+		}
+		user.Tokens = remaining
+		return nil
+	})
+}
+
+// editUser commits edit to an existing user if authorize allows it, and logs event.
+func (s *Service) editUser(ctx context.Context, caller state.Caller, userName, event string,
+	authorize func(state.Reader) error, edit func(*state.User) error,
+) (api.User, error) {
+	var user state.User
+	if _, err := s.database.Update(ctx, func(txn *state.Txn) (err error) {
+		if err := authorize(txn); err != nil {
+			return err
+		}
+		if user, err = getUser(txn, userName); err != nil {
+			return err
+		}
+		if err := edit(&user); err != nil {
+			return err
+		}
+		state.UserKey(user.Name).Put(txn, user)
+		return nil
+	}); err != nil {
+		return api.User{}, err
+	}
+	s.logger.Info(event, "actor", caller.Name, "user", user.Name, "is_admin", user.IsAdmin, "token_count", len(user.Tokens))
+	return describeUser(user), nil
+}
+
+func authorizeOwnerOrAdmin(reader state.Reader, caller state.Caller, userName string) error {
+	if strings.ToLower(userName) != caller.Name {
+		return caller.AuthorizeClusterAdmin(reader)
+	}
+	_, err := caller.GetUser(reader)
+	return err
+}
+
+func getUser(reader state.Reader, userName string) (state.User, error) {
+	user, exists := state.UserKey(strings.ToLower(userName)).Get(reader)
+	if !exists {
+		return state.User{}, api.Refusef(api.CodeNotFound, "User %.100q does not exist.", userName)
+	}
+	return user, nil
+}
+
+// refuseOwnDemotion keeps at least one cluster admin: the caller.
+func refuseOwnDemotion(caller state.Caller, edited state.User) error {
+	if edited.Name == caller.Name && !edited.IsAdmin {
+		return api.Refusef(api.CodeConflict, "You cannot remove your own admin rights. Ask another cluster admin.")
+	}
+	return nil
+}
+
+func parseUserName(text string) (string, error) {
+	name := strings.ToLower(text)
+	if !userNamePattern.MatchString(name) {
+		return "", api.Refusef(api.CodeInvalid,
+			"User name %.100q must be 1 to %d ASCII letters, digits or the characters . _ @ - and start with a letter or digit.", text, MaxNameLength)
+	}
+	return name, nil
+}
+
+// generateToken returns a new token in its stored form and with its secret.
+func generateToken(request api.CreateTokenRequest) (state.Token, api.Token) {
+	secret := secretPrefix + rand.Text()
+	token := state.Token{
+		ID:        strings.ToLower(rand.Text()[:tokenIDLength]),
+		Hash:      hashSecret(secret),
+		Label:     request.Label,
+		CreatedAt: getCurrentTime(),
+		ExpiresAt: request.ExpiresAt,
+	}
+	described := describeToken(token)
+	described.Secret = secret
+	return token, described
+}
+
+// addToken appends token, and drops the user's expired ones.
+func addToken(user *state.User, token state.Token) error {
+	user.Tokens = append(slices.DeleteFunc(slices.Clone(user.Tokens), isExpired), token)
+	if len(user.Tokens) > MaxTokensPerUser {
+		return api.Refusef(api.CodeTooLarge, "User %s has reached the limit of %d tokens. Revoke one first.", user.Name, MaxTokensPerUser)
+	}
+	return nil
+}
+
+func describeUser(user state.User) api.User {
+	described := api.User{Name: user.Name, IsAdmin: user.IsAdmin, Roles: map[string]api.Role{}, Tokens: []api.Token{}}
+	for repository, role := range user.Roles {
+		described.Roles[repository] = api.Role(role.String())
+	}
+	for _, token := range user.Tokens {
+		described.Tokens = append(described.Tokens, describeToken(token))
+	}
+	return described
+}
+
+func describeToken(token state.Token) api.Token {
+	return api.Token{ID: token.ID, Label: token.Label, CreatedAt: token.CreatedAt.UTC(), ExpiresAt: token.ExpiresAt.UTC()}
+}

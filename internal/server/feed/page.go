@@ -1,0 +1,135 @@
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/server/gzipsegment"
+	"causal.example/causal/internal/storage/state"
+)
+
+// eventSize is the largest number of records in one event.
+const eventSize = 5000
+
+// Message is an immutable part of a reply, which many clients may share.
+type Message struct {
+	// Text is an event or a comment in a stream, and array elements in Changes.
+	Text []byte
+	// GetSegment returns Text compressed. Only the first call does the work.
+	GetSegment func() *gzipsegment.Segment
+	// HasMore reports that another message follows at once, so that this one need not be flushed.
+	HasMore bool
+}
+
+var heartbeatMessage = newMessage([]byte(": heartbeat\n\n"), false)
+
+func newMessage(text []byte, hasMore bool) *Message {
+	return &Message{Text: text, HasMore: hasMore, GetSegment: sync.OnceValue(func() *gzipsegment.Segment { return gzipsegment.Compress(text) })}
+}
+
+// page is the set of records that takes a client to end. It is immutable once it is shared.
+type page struct {
+	// files is in order of version.
+	files   []*state.VersionedFile
+	end     cursor
+	isReset bool
+	hasMore bool
+
+	encodings [formCount]encoding
+}
+
+// pageForm is a way to encode a page.
+type pageForm int
+
+const (
+	// formEvents is one or more server-sent events.
+	formEvents pageForm = iota
+	// formElements is zero or more runs of elements of a JSON array of records.
+	formElements
+	formCount
+)
+
+type encoding struct {
+	once     sync.Once
+	messages []*Message
+	err      error
+	// isCompressed reports that every message has its segment.
+	isCompressed atomic.Bool
+}
+
+// getMessages returns the page in form. Only the first call encodes.
+func (p *page) getMessages(form pageForm) ([]*Message, error) {
+	encoded := &p.encodings[form]
+	encoded.once.Do(func() {
+		encode := (*page).encodeEvent
+		if form == formElements {
+			encode = (*page).encodeElements
+		}
+		for start := 0; encoded.err == nil && (start < len(p.files) || start == 0 && form == formEvents); start += eventSize {
+			part := p.getPart(start)
+			var text []byte
+			text, encoded.err = encode(part)
+			encoded.messages = append(encoded.messages, newMessage(text, part.hasMore))
+		}
+	})
+	return encoded.messages, encoded.err
+}
+
+// getPart returns up to eventSize records from index start, as a page.
+func (p *page) getPart(start int) *page {
+	part := &page{files: p.files[start:], end: p.end, isReset: p.isReset && start == 0, hasMore: p.hasMore}
+	if len(part.files) > eventSize {
+		// A client that resumes here gets the whole interrupted command.
+		part.end.sequence = part.files[eventSize].Version - 1
+		part.files, part.hasMore = part.files[:eventSize], true
+	}
+	return part
+}
+
+func (p *page) renderRecords() []api.Record {
+	records := make([]api.Record, len(p.files))
+	for index, file := range p.files {
+		records[index] = file.RenderRecord()
+	}
+	return records
+}
+
+// encodeEvent relies on JSON having no raw line breaks: no path can end the data line.
+func (p *page) encodeEvent() ([]byte, error) {
+	data, err := json.Marshal(api.Changes{Records: p.renderRecords(), Cursor: p.end.String(), Reset: p.isReset, HasMore: p.hasMore})
+	return slices.Concat([]byte("id: "+p.end.String()+"\ndata: "), data, []byte("\n\n")), err
+}
+
+func (p *page) encodeElements() ([]byte, error) {
+	array, err := json.Marshal(p.renderRecords())
+	return bytes.Trim(array, "[]"), err
+}
+
+// encodeLargePage does in a scan slot what sending found would do anyway.
+func (f *Feed) encodeLargePage(ctx context.Context, found *page, form pageForm) error {
+	isCompressed := &found.encodings[form].isCompressed
+	if len(found.files) < minPageSize || isCompressed.Load() {
+		return nil
+	}
+	return f.runInScanSlot(ctx, func() error {
+		messages, err := found.getMessages(form)
+		for _, message := range messages {
+			message.GetSegment()
+		}
+		isCompressed.Store(true)
+		return err
+	})
+}
+
+func compareVersions(left, right *state.VersionedFile) int {
+	if left.Version != right.Version {
+		return cmp.Compare(left.Version, right.Version)
+	}
+	return cmp.Compare(left.Key, right.Key)
+}

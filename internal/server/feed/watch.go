@@ -1,0 +1,228 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	// MaxWatchers is the limit on open streams at one replica.
+	MaxWatchers = 50_000
+
+	// heartbeatInterval is the longest silence in a stream.
+	heartbeatInterval = 2 * time.Second
+	// cursorInterval is how often a stream without changes gets a newer cursor,
+	// so that it can reconnect within maxHistoryAge.
+	cursorInterval = maxHistoryAge / 2
+	// maxMergedFileCount is the backlog up to which a watcher gets an event of
+	// its own. A larger one is sent as shared events, one per batch.
+	maxMergedFileCount = 1000
+)
+
+// watcher is the state of one stream, and belongs to the goroutine in Watch.
+type watcher struct {
+	feed   *Feed
+	topic  *topic
+	cancel context.CancelCauseFunc
+	send   func(*Message) error
+
+	// position is a cursor up to which the client has every selected change.
+	position cursor
+	// owesEvent reports that the client waits for an event without has_more.
+	owesEvent bool
+
+	sentCursor                 cursor
+	cursorSentAt, lastActiveAt time.Time
+}
+
+// Watch sends the records that changed after the query's cursor, in at least
+// one event, and then every later change. It returns the reason why the stream
+// ended. A refusal of the query is returned before the first call of send.
+//
+// send must fail after a timeout when the client stops reading.
+func (f *Feed) Watch(ctx context.Context, query Query, send func(*Message) error) error {
+	selection, start, err := query.parse()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream := &watcher{feed: f, cancel: cancel, send: send, position: start, owesEvent: true}
+	if err := f.addWatcher(stream, selection); err != nil {
+		return err
+	}
+	defer f.removeWatcher(stream)
+	if err = stream.startStream(ctx); err == nil {
+		err = stream.followHistory(ctx)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (f *Feed) addWatcher(stream *watcher, selection filter) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isClosed {
+		return errClosed
+	}
+	if len(f.watchers) >= MaxWatchers {
+		return api.Refusef(api.CodeUnavailable, "This replica already has %d watchers. Use another one.", MaxWatchers)
+	}
+	if stream.topic = f.topics[selection]; stream.topic == nil {
+		stream.topic = &topic{filter: selection}
+		stream.topic.wakeWatchers()
+		f.topics[selection] = stream.topic
+	}
+	stream.topic.watcherCount.Add(1)
+	f.watchers[stream] = struct{}{}
+	return nil
+}
+
+func (f *Feed) removeWatcher(stream *watcher) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.watchers, stream)
+	if stream.topic.watcherCount.Add(-1) == 0 {
+		delete(f.topics, stream.topic.filter)
+	}
+}
+
+// startStream makes sure that the first event without has_more is current.
+func (w *watcher) startStream(ctx context.Context) error {
+	if err := w.feed.database.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	current, err := w.feed.checkFilter(w.topic.filter)
+	if err != nil {
+		return err
+	}
+	if !w.position.leadsTo(current) {
+		found, err := w.feed.readLiveLocks(ctx, w.topic.filter, current, formEvents)
+		if err != nil {
+			return err
+		}
+		return w.sendPage(ctx, found)
+	}
+	for recent := w.feed.history.Load(); current.isAfter(recent.end); recent = w.feed.history.Load() {
+		select {
+		case <-recent.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (w *watcher) followHistory(ctx context.Context) error {
+	heartbeat := time.NewTimer(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		// Loading the channel before the history cannot miss a wakeup.
+		changed := *w.topic.changed.Load()
+		if err := w.sendBacklog(ctx); err != nil {
+			return err
+		}
+		if time.Since(w.lastActiveAt) >= heartbeatInterval {
+			if err := w.sendHeartbeat(ctx); err != nil {
+				return err
+			}
+		}
+		heartbeat.Reset(heartbeatInterval - time.Since(w.lastActiveAt))
+		select {
+		case <-changed:
+		case <-heartbeat.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// sendBacklog sends what the state has before the history's start, and then the history.
+func (w *watcher) sendBacklog(ctx context.Context) error {
+	recent := w.feed.history.Load()
+	for ; recent.start.isAfter(w.position); recent = w.feed.history.Load() {
+		found, err := w.feed.readPage(ctx, w.topic.filter, w.position)
+		if err == nil {
+			err = w.feed.encodeLargePage(ctx, found, formEvents)
+		}
+		if err == nil {
+			err = w.sendPage(ctx, found)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, next := range w.planPages(recent) {
+		if err := w.sendPage(ctx, next); err != nil {
+			return err
+		}
+	}
+	if recent.end.isAfter(w.position) {
+		w.position = recent.end
+	}
+	if w.owesEvent {
+		return w.sendPage(ctx, &page{end: w.position})
+	}
+	return nil
+}
+
+// planPages returns the pages that take the watcher to the end of recent.
+func (w *watcher) planPages(recent *history) (pages []*page) {
+	var affected []*batch
+	var fileCount int
+	for _, candidate := range recent.listBatchesAfter(w.position) {
+		if count := len(candidate.selectFiles(w.topic.filter)); count > 0 {
+			affected, fileCount = append(affected, candidate), fileCount+count
+		}
+	}
+	isInStep := len(affected) == 1 && !w.position.isAfter(affected[0].start)
+	if isInStep || fileCount > maxMergedFileCount {
+		for index, shared := range affected {
+			pages = append(pages, shared.getPage(w.topic.filter, index < len(affected)-1))
+		}
+		return pages
+	}
+	var files []*state.VersionedFile
+	for _, merged := range affected {
+		files = append(files, merged.selectFiles(w.topic.filter)...)
+	}
+	files = slices.DeleteFunc(coalesceFiles(files), func(file *state.VersionedFile) bool { return file.Version <= w.position.sequence })
+	if len(files) == 0 {
+		return nil
+	}
+	slices.SortFunc(files, compareVersions)
+	return []*page{{files: files, end: recent.end}}
+}
+
+func (w *watcher) sendHeartbeat(ctx context.Context) error {
+	if w.position != w.sentCursor && time.Since(w.cursorSentAt) >= cursorInterval {
+		return w.sendPage(ctx, &page{end: w.position})
+	}
+	w.lastActiveAt = time.Now()
+	return w.send(heartbeatMessage)
+}
+
+func (w *watcher) sendPage(ctx context.Context, next *page) error {
+	messages, err := next.getMessages(formEvents)
+	if err != nil {
+		return err
+	}
+	for _, message := range messages {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := w.send(message); err != nil {
+			return err
+		}
+	}
+	w.position, w.sentCursor, w.owesEvent = next.end, next.end, next.hasMore
+	w.cursorSentAt = time.Now()
+	w.lastActiveAt = w.cursorSentAt
+	return nil
+}

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"syscall"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+// statusClientClosed is the status that metrics record for a client that left.
+const statusClientClosed = 499
+
+// publicErrors lists the errors of other packages whose text is safe to show.
+var publicErrors = []struct {
+	target error
+	code   api.Code
+}{
+	{gitproto.ErrMalformed, api.CodeInvalid},
+	{gitproto.ErrTooLarge, api.CodeTooLarge},
+	{gitstore.ErrInvalid, api.CodeInvalid},
+	{gitstore.ErrMissingObject, api.CodeMissingObject},
+	{blobstore.ErrInvalidContent, api.CodeInvalid},
+	{blobstore.ErrNotFound, api.CodeNotFound},
+	{objectsync.ErrUnavailable, api.CodeUnavailable},
+}
+
+// convertError returns what the client is told about err. It logs an
+// unexpected error, whose text may contain server paths.
+func (h *Handler) convertError(call *exchange, err error) *api.Refusal {
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
+		return refusal
+	}
+	if call.hasBrokenBody() {
+		return api.Refusef(api.CodeInvalid, "The request's body is incomplete after %d bytes. Nothing was changed.", call.readByteCount.Load())
+	}
+	for _, public := range publicErrors {
+		if errors.Is(err, public.target) {
+			return api.Refusef(public.code, "%v", err)
+		}
+	}
+	if call.ctx.Err() == nil {
+		h.config.Logger.Error("request failed",
+			"method", call.request.Method, "path", call.request.URL.Path, "user", call.caller.Name, "error", err)
+	}
+	replicaName := h.config.Node.GetStatus().Name
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full. Tell an admin, and use another replica meanwhile.", replicaName)
+	}
+	if errors.Is(err, blobstore.ErrUnavailable) {
+		return api.Refusef(api.CodeUnavailable, "The S3 bucket of replica %s is unavailable. Tell an admin, and use another replica meanwhile.", replicaName)
+	}
+	return api.Refusef(api.CodeInternal, "Replica %s failed to serve the request. Its log has the cause.", replicaName)
+}
+
+func (h *Handler) writeError(call *exchange, err error) {
+	refusal := *h.convertError(call, err)
+	if call.status != 0 {
+		// Only a broken connection tells the client that the reply is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+	status := refusal.Code.GetHTTPStatus()
+	if errors.Is(call.ctx.Err(), context.Canceled) {
+		status = statusClientClosed
+	}
+	header := call.Header()
+	header.Del("Content-Encoding")
+	if status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", `Basic realm="causal", charset="UTF-8"`)
+		if call.dialect == dialectLFS {
+			header.Set("LFS-Authenticate", `Basic realm="causal"`)
+		}
+	}
+	// Git and Git LFS print the message to a terminal as it is.
+	refusal.Message = gitproto.SanitizeMessage(refusal.Message)
+	// A failure to write the error means that the client is gone.
+	if call.dialect == dialectGit {
+		call.setContentType("text/plain; charset=utf-8")
+		call.WriteHeader(status)
+		_, _ = io.WriteString(call, refusal.Message+"\n")
+	} else {
+		_ = call.writeJSON(status, &refusal)
+	}
+}

@@ -1,0 +1,245 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+const staleFetchMessage = "This office's replica cannot reach a majority of the replicas, so this fetch may lack other offices' pushes."
+
+func (e *exchange) isGitVersion2() bool {
+	return gitproto.IsVersion2(e.request.Header.Get("Git-Protocol"))
+}
+
+// openGitBody returns the request's body, decompressed.
+func (e *exchange) openGitBody() (io.Reader, error) {
+	switch encoding := strings.ToLower(e.request.Header.Get("Content-Encoding")); encoding {
+	case "", "identity":
+		return e, nil
+	case "gzip", "x-gzip":
+		reader, err := gzip.NewReader(e)
+		if err != nil {
+			return nil, refuseGzipBody(err)
+		}
+		return gzipBody{reader}, nil
+	default:
+		return nil, api.Refusef(api.CodeInvalid, "Content-Encoding %.40q is not supported; use gzip.", encoding)
+	}
+}
+
+// gzipBody attributes decompression errors to the client.
+type gzipBody struct{ reader io.Reader }
+
+func (g gzipBody) Read(buffer []byte) (int, error) {
+	byteCount, err := g.reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = refuseGzipBody(err)
+	}
+	return byteCount, err
+}
+
+func refuseGzipBody(cause error) error {
+	return api.Refusef(api.CodeInvalid, "The request's body is not a complete gzip stream: %v.", cause)
+}
+
+func (h *Handler) advertiseRefs(call *exchange) error {
+	service := gitproto.Service(call.getParameter("service"))
+	if service != gitproto.UploadPack && service != gitproto.ReceivePack {
+		code := api.CodeForbidden // gitprotocol-http(5) requires 403 for an unknown service.
+		if service == "" {
+			code = api.CodeInvalid
+		}
+		return api.Refusef(code, "This server speaks only Git's smart protocol: set service to %s or %s.", gitproto.UploadPack, gitproto.ReceivePack)
+	}
+	call.setContentType("application/x-" + string(service) + "-advertisement")
+	if service == gitproto.UploadPack && call.isGitVersion2() {
+		call.markStale(!h.config.Node.GetStatus().HasQuorum)
+		_, err := call.Write(gitproto.AppendCapabilities(nil))
+		return err
+	}
+	return h.writeRefListing(call, service, func(listing gitproto.Listing) gitproto.RefReply {
+		return gitproto.NewAdvertisement(service, listing)
+	})
+}
+
+func (h *Handler) writeRefListing(call *exchange, service gitproto.Service, newReply func(gitproto.Listing) gitproto.RefReply) error {
+	advertisement, err := h.config.Repo.AdvertiseRefs(call.ctx, call.getRepoRequest(), service)
+	if err != nil {
+		return err
+	}
+	call.markStale(advertisement.IsStale)
+	return h.writeRefReply(call, newReply(advertisement.Listing))
+}
+
+func (h *Handler) uploadPack(call *exchange) error {
+	source, err := call.openGitBody()
+	if err != nil {
+		return err
+	}
+	return call.readBody(source, gitproto.MaxUploadRequestSize, h.gates.largeFetchBody, func(body []byte) error {
+		request, err := gitproto.ParseUploadRequest(body, call.isGitVersion2())
+		if err != nil {
+			return err
+		}
+		call.setContentType("application/x-git-upload-pack-result")
+		switch {
+		case request.ListRefs != nil:
+			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.NewReply)
+		case request.Fetch != nil:
+			err = h.serveFetch(call, request.Fetch, body)
+		}
+		if err == nil {
+			return nil
+		}
+		// Git hides the body of an error status, and prints an error packet.
+		refusal := h.convertError(call, err)
+		if call.status != 0 {
+			return nil // git upload-pack has reported the failure, or the reply visibly lacks its end.
+		}
+		call.Header().Del("Content-Encoding")
+		_, err = call.Write(gitproto.AppendError(nil, gitproto.SanitizeMessage(refusal.Message)))
+		return err
+	})
+}
+
+func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body []byte) error {
+	repository, err := h.prepareFetch(call, fetch)
+	if err != nil {
+		return err
+	}
+	messages := h.config.Repo.ListNotices(call.getRepoRequest())
+	if !h.config.Node.GetStatus().HasQuorum {
+		call.markStale(true)
+		messages = append(messages, staleFetchMessage)
+	}
+	output := gitproto.InjectMessages(flushingWriter{call}, messages)
+	selection, err := h.selectObjects(call, fetch)
+	if err != nil {
+		return err
+	}
+	isPlain := call.isGitVersion2() && !fetch.HasOtherArguments && fetch.AcceptsOffsetDeltas && (fetch.AcceptsThinPack || len(fetch.Haves) == 0)
+	if isPlain {
+		if err := serveSmallFetch(call, repository, fetch, selection, output); !errors.Is(err, gitstore.ErrPackTooLarge) {
+			return err
+		}
+	}
+	if isClone(repository, fetch) {
+		if isPlain && fetch.IsDone {
+			return h.serveClone(call, repository, fetch, selection, output)
+		}
+		if err := h.gates.clone.enter(call.ctx); err != nil {
+			return err
+		}
+		defer h.gates.clone.leave()
+	}
+	if fetch.IncludesTags {
+		if err := h.config.Objects.SyncMirroredTags(call.ctx, call.repository); err != nil {
+			return err
+		}
+	}
+	protocolVersion := 0
+	if call.isGitVersion2() {
+		protocolVersion = 2
+	}
+	return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), output)
+}
+
+// selectObjects describes the objects that fetch asks for.
+func (h *Handler) selectObjects(call *exchange, fetch *gitproto.FetchRequest) (gitstore.Fetch, error) {
+	selection := gitstore.Fetch{Wants: fetch.Wants, Haves: fetch.Haves, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs}
+	if fetch.IncludesTags {
+		refs, err := h.config.Objects.ListLocalRefs(call.ctx, call.repository)
+		if err != nil {
+			return selection, err
+		}
+		selection.Tags = refs.ListAnnotatedTags()
+	}
+	return selection, nil
+}
+
+// serveSmallFetch has written nothing if it returns gitstore.ErrPackTooLarge.
+func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, selection gitstore.Fetch, output io.Writer) error {
+	reply, err := repository.AnswerSmallFetch(call.ctx, selection)
+	if err != nil {
+		return err
+	}
+	encoded := fetch.AppendReplyHeader(nil, reply.Common, reply.Pack != nil)
+	if reply.Pack != nil {
+		encoded = append(gitproto.AppendSideband(encoded, gitproto.BandData, reply.Pack), gitproto.FlushPacket...)
+	}
+	_, err = output.Write(encoded)
+	return err
+}
+
+// serveClone sends a cached pack and what has changed since it was generated.
+func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, selection gitstore.Fetch, output io.Writer) error {
+	if _, err := output.Write(fetch.AppendReplyHeader(nil, nil, true)); err != nil {
+		return err
+	}
+	stopKeepalives := startKeepalives(call, keepaliveInterval)
+	err := h.gates.cloneTransfer.run(call.ctx, func() error {
+		var clone *gitstore.Clone
+		err := h.gates.clone.run(call.ctx, func() (err error) {
+			clone, err = repository.PrepareClone(call.ctx, selection)
+			return err
+		})
+		if stopKeepalives(); err != nil {
+			return err
+		}
+		return clone.WritePack(gitproto.NewPackWriter(output))
+	})
+	stopKeepalives()
+	ending := []byte(gitproto.FlushPacket)
+	if err != nil {
+		ending = gitproto.AppendSideband(nil, gitproto.BandError, []byte(gitproto.SanitizeMessage(h.convertError(call, err).Message)+"\n"))
+	}
+	_, err = output.Write(ending)
+	return err
+}
+
+// prepareFetch makes the Git directory able to answer fetch.
+func (h *Handler) prepareFetch(call *exchange, fetch *gitproto.FetchRequest) (*gitstore.Repository, error) {
+	objects := h.config.Objects
+	err := objects.EnsureObjects(call.ctx, call.repository, fetch.Wants...)
+	if missing, ok := errors.AsType[*gitstore.MissingObjectError](err); ok {
+		return nil, api.Refusef(api.CodeNotFound, "Repository %s has no object %s.", call.repository, missing.ID)
+	}
+	if err == nil && fetch.NeedsRefs {
+		err = objects.SyncRefMirror(call.ctx, call.repository)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return objects.GetRepository(call.repository)
+}
+
+// isClone reports whether fetch asks for history and offers none. A partial
+// clone's request for blobs offers none either, but is cheap.
+func isClone(repository *gitstore.Repository, fetch *gitproto.FetchRequest) bool {
+	if len(fetch.Haves) > 0 {
+		return false
+	}
+	objectType, err := repository.GetType(fetch.Wants[0])
+	return err != nil || objectType != object.TypeBlob && objectType != object.TypeTree
+}
+
+// flushingWriter sends each write at once, so that progress and keepalive
+// packets reach the client.
+type flushingWriter struct{ call *exchange }
+
+func (f flushingWriter) Write(data []byte) (int, error) {
+	byteCount, err := f.call.Write(data)
+	if err != nil {
+		return byteCount, err
+	}
+	return byteCount, f.call.flush()
+}

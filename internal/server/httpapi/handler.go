@@ -1,0 +1,145 @@
+// Package httpapi serves clients: Git smart HTTP, the Git LFS batch, transfer
+// and locking APIs, and the JSON API.
+//
+// Every request passes through the same steps: readiness, authentication, the
+// access check and admission class that its row in routes.go declares, and then
+// the handler. A handler returns an error instead of writing one; errors.go
+// turns it into a reply, and shows the client only what is an *api.Refusal.
+//
+// No timeout limits a whole request, because transfers and watches may last
+// hours. Each read and write of a body has an idle timeout instead.
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/accounts"
+	"causal.example/causal/internal/server/feed"
+	"causal.example/causal/internal/server/maintenance"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	readHeaderTimeout     = 20 * time.Second
+	idleConnectionTimeout = 5 * time.Minute
+	maxHeaderSize         = 256 << 10
+)
+
+// Config holds what a Handler serves.
+type Config struct {
+	Database *state.Database
+	Accounts *accounts.Service
+	Repo     *repo.Service
+	Objects  *objectsync.Service
+	Node     *consensus.Node
+	Logger   *slog.Logger
+	// Maintenance serves verification and garbage collection.
+	Maintenance *maintenance.Service
+	// ListReplicas returns the members' public URLs.
+	ListReplicas func(context.Context) api.ReplicaList
+	// Metrics serves /metrics.
+	Metrics http.Handler
+	// ObserveRequest, if set, is called after each request with its route's pattern.
+	ObserveRequest func(pattern string, status int, duration time.Duration)
+}
+
+// Handler is the http.Handler of a replica's client port.
+type Handler struct {
+	config     Config
+	feed       *feed.Feed
+	gates      gates
+	readiness  *readiness
+	lockCaches *lockCaches
+	refChunks  *refChunkCache
+	// gitMux has the paths below /{repository}.git/, and apiMux all others.
+	gitMux, apiMux *http.ServeMux
+}
+
+// New returns the handler of a replica. The caller closes it.
+func New(config Config) *Handler {
+	handler := &Handler{
+		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
+		readiness: &readiness{getStatus: config.Node.GetStatus},
+		refChunks: newRefChunkCache(), gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
+	}
+	for _, row := range append(handler.listAPIRoutes(), handler.listPageRoutes()...) {
+		handler.addRoute(row)
+	}
+	return handler
+}
+
+// NewServer returns a server for handler, which is a Handler or wraps one.
+func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleConnectionTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// Close ends all watch streams. Call it before http.Server.Shutdown, which
+// would wait for them. Other requests are still served.
+func (h *Handler) Close() { h.feed.Close() }
+
+// CountWatchers returns the number of open watch streams.
+func (h *Handler) CountWatchers() int { return h.feed.CountWatchers() }
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	firstSegment, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	if strings.HasSuffix(firstSegment, gitSuffix) {
+		h.gitMux.ServeHTTP(writer, request)
+	} else {
+		h.apiMux.ServeHTTP(writer, request)
+	}
+}
+
+func (h *Handler) addRoute(row route) {
+	mux, dialect := h.apiMux, dialectJSON
+	if strings.Contains(row.pattern, gitRoot) {
+		mux, dialect = h.gitMux, dialectGit
+	}
+	if strings.Contains(row.pattern, lfsRoot) {
+		dialect = dialectLFS
+	}
+	// A ServeMux wildcard must be a whole segment, so it includes the suffix.
+	mux.HandleFunc(strings.Replace(row.pattern, gitRoot, "/{repository}", 1), func(writer http.ResponseWriter, request *http.Request) {
+		start := time.Now()
+		call := newExchange(writer, request, dialect)
+		defer func() {
+			call.finish()
+			if h.config.ObserveRequest != nil {
+				h.config.ObserveRequest(row.pattern, call.status, time.Since(start))
+			}
+		}()
+		if err := h.serveRoute(call, row); err != nil {
+			h.writeError(call, err)
+		}
+	})
+}
+
+func (h *Handler) serveRoute(call *exchange, row route) error {
+	if row.pattern != statusPattern && row.pattern != metricsPattern {
+		if err := h.readiness.waitUntilReady(call.ctx); err != nil {
+			return err
+		}
+	}
+	if err := h.checkAccess(call, row.access); err != nil {
+		return err
+	}
+	if err := row.gate.enter(call.ctx); err != nil {
+		return err
+	}
+	defer row.gate.leave()
+	return row.handle(call)
+}

@@ -1,0 +1,195 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+const (
+	// maxBatchObjects is the limit on objects in one batch request. Clients send 100.
+	maxBatchObjects = 50_000
+
+	operationUpload   = "upload"
+	operationDownload = "download"
+	basicTransfer     = "basic"
+	hashAlgorithm     = "sha256"
+)
+
+type batchRequest struct {
+	Operation     string        `json:"operation"`
+	Transfers     []string      `json:"transfers"`
+	HashAlgorithm string        `json:"hash_algo"`
+	Objects       []batchObject `json:"objects"`
+}
+
+// batchObject keeps its size as text, so that a bad one fails only that object.
+type batchObject struct {
+	OID  string      `json:"oid"`
+	Size json.Number `json:"size"`
+}
+
+type batchReply struct {
+	Transfer      string        `json:"transfer"`
+	HashAlgorithm string        `json:"hash_algo"`
+	Objects       []batchResult `json:"objects"`
+}
+
+type batchResult struct {
+	batchObject
+	IsAuthenticated bool                   `json:"authenticated,omitempty"`
+	Actions         map[string]batchAction `json:"actions,omitempty"`
+	Error           *batchError            `json:"error,omitempty"`
+}
+
+type batchAction struct {
+	Href   string            `json:"href"`
+	Header map[string]string `json:"header"`
+}
+
+type batchError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+func (r batchRequest) validate() error {
+	switch {
+	case r.Operation != operationUpload && r.Operation != operationDownload:
+		return api.Refusef(api.CodeInvalid, "Operation %.40q is neither upload nor download.", r.Operation)
+	case len(r.Transfers) > 0 && !slices.Contains(r.Transfers, basicTransfer):
+		return api.Refusef(api.CodeInvalid, "This server supports only the basic transfer adapter.")
+	case r.HashAlgorithm != "" && r.HashAlgorithm != hashAlgorithm:
+		return api.Refusef(api.CodeConflict, "Hash algorithm %.40q is not supported; use sha256.", r.HashAlgorithm)
+	case len(r.Objects) > maxBatchObjects:
+		return api.Refusef(api.CodeTooLarge, "The request has %d objects; the limit is %d.", len(r.Objects), maxBatchObjects)
+	}
+	return nil
+}
+
+func parseLFSObject(idText, sizeText string) (blobstore.Object, error) {
+	id, err := parseLFSObjectID(idText)
+	if err != nil {
+		return blobstore.Object{}, err
+	}
+	size, err := strconv.ParseInt(sizeText, 10, 64)
+	if err != nil || size < 0 || size > blobstore.MaxObjectSize {
+		return blobstore.Object{}, api.Refusef(api.CodeInvalid, "Size %.40q is not a number of bytes from 0 to %d.", sizeText, blobstore.MaxObjectSize)
+	}
+	return blobstore.Object{ID: id, Size: size}, nil
+}
+
+func parseLFSObjectID(text string) (blobstore.ID, error) {
+	id, err := blobstore.ParseID(text)
+	if err != nil {
+		return id, api.Refusef(api.CodeInvalid, "%v.", err)
+	}
+	return id, nil
+}
+
+func (h *Handler) planTransfers(call *exchange, request batchRequest) (batchReply, error) {
+	if err := request.validate(); err != nil {
+		return batchReply{}, err
+	}
+	reply := batchReply{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchResult, len(request.Objects))}
+	// objects[index] is answered in results[index].
+	var objects []blobstore.Object
+	var results []*batchResult
+	for index, named := range request.Objects {
+		result := &reply.Objects[index]
+		result.batchObject = named
+		if object, err := parseLFSObject(named.OID, named.Size.String()); err != nil {
+			result.Error = &batchError{http.StatusUnprocessableEntity, err.Error()}
+		} else {
+			objects, results = append(objects, object), append(results, result)
+		}
+	}
+	if request.Operation == operationUpload {
+		return reply, h.planUploads(call, objects, results)
+	}
+	return reply, h.planDownloads(call, objects, results)
+}
+
+func (h *Handler) planUploads(call *exchange, objects []blobstore.Object, results []*batchResult) error {
+	if err := h.authorize(call, accessWrite); err != nil {
+		return err
+	}
+	needsUpload, err := h.config.Objects.ListNeededUploads(call.ctx, call.repository, objects)
+	for index, isNeeded := range needsUpload {
+		if object := objects[index]; isNeeded {
+			results[index].setAction(call, operationUpload, object.ID.String()+"?size="+strconv.FormatInt(object.Size, 10))
+		}
+	}
+	return err
+}
+
+func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, results []*batchResult) error {
+	ids := make([]blobstore.ID, len(objects))
+	for index, object := range objects {
+		ids[index] = object.ID
+	}
+	sizes, err := h.config.Objects.StatLFS(call.ctx, call.repository, ids)
+	for index, size := range sizes {
+		if size < 0 {
+			results[index].Error = &batchError{http.StatusNotFound, "The object was never uploaded to this repository."}
+			continue
+		}
+		results[index].Size = json.Number(strconv.FormatInt(size, 10))
+		results[index].setAction(call, operationDownload, ids[index].String())
+	}
+	return err
+}
+
+// setAction points at the address that the client used. It returns the client's
+// own credentials, without which git-lfs would send each object twice.
+func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
+	scheme := "http://"
+	if call.request.TLS != nil || call.request.Header.Get("X-Forwarded-Proto") == "https" {
+		scheme = "https://"
+	}
+	r.IsAuthenticated = true
+	r.Actions = map[string]batchAction{operation: {
+		Href:   scheme + call.request.Host + "/" + call.repository + gitSuffix + "/info/lfs/objects/" + objectPath,
+		Header: map[string]string{"Authorization": call.request.Header.Get("Authorization")},
+	}}
+}
+
+func (h *Handler) uploadObject(call *exchange) error {
+	sizeText, contentLength := call.getParameter("size"), call.request.ContentLength
+	if sizeText == "" {
+		sizeText = strconv.FormatInt(contentLength, 10)
+	}
+	object, err := parseLFSObject(call.request.PathValue("oid"), sizeText)
+	if err != nil {
+		return err
+	}
+	if contentLength >= 0 && contentLength != object.Size {
+		return api.Refusef(api.CodeInvalid, "The body has %d bytes, and the object's size is %d.", contentLength, object.Size)
+	}
+	return h.config.Objects.UploadLFS(call.ctx, call.repository, object, call)
+}
+
+func (h *Handler) downloadObject(call *exchange) error {
+	id, err := parseLFSObjectID(call.request.PathValue("oid"))
+	if err != nil {
+		return err
+	}
+	content, _, err := h.config.Objects.OpenLFS(call.ctx, call.repository, id)
+	if errors.Is(err, blobstore.ErrNotFound) {
+		return api.Refusef(api.CodeNotFound, "Repository %s has no LFS object %s.", call.repository, id)
+	}
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	call.setContentType("application/octet-stream")
+	call.Header().Set("ETag", strconv.Quote(id.String()))
+	// After a failed read the reply is shorter than its Content-Length, which the client detects.
+	http.ServeContent(call, call.request, "", time.Time{}, content)
+	return nil
+}

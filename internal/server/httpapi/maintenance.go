@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+// listMaintenanceRoutes returns the routes for verification, garbage collection and backup.
+func (h *Handler) listMaintenanceRoutes() []route {
+	idle := h.gates.idle
+	return []route{
+		{"POST " + apiRoot + "/verify", accessClusterAdmin, idle, serveJSON(h, maxSmallBodySize, h.verifyCluster)},
+		{"POST " + apiRoot + "/gc", accessClusterAdmin, idle, serveJSON(h, maxSmallBodySize, h.collectGarbage)},
+		{"GET " + apiRoot + "/backup/state", accessClusterAdmin, idle, h.writeBackupState},
+		{"POST " + repositoryRoot + "/backup/pack", accessAdmin, h.gates.fetch, withJSONBody(h, maxBatchBodySize, h.writeBackupPack)},
+	}
+}
+
+func (h *Handler) verifyCluster(call *exchange, request api.VerifyRequest) (api.VerifyReport, error) {
+	return h.config.Maintenance.Verify(call.ctx, request)
+}
+
+func (h *Handler) collectGarbage(call *exchange, request api.GCRequest) (api.GCReport, error) {
+	return h.config.Maintenance.CollectGarbage(call.ctx, request)
+}
+
+func (h *Handler) writeBackupState(call *exchange) error {
+	return h.config.Database.ReadCurrent(call.ctx, func(view *state.View) error {
+		call.setContentType("application/octet-stream")
+		_, err := view.WriteTo(call)
+		return err
+	})
+}
+
+func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error {
+	if err := h.config.Objects.EnsureObjects(call.ctx, call.repository, request.Wants...); err != nil {
+		return err
+	}
+	repository, err := h.config.Objects.GetRepository(call.repository)
+	if err != nil {
+		return err
+	}
+	call.setContentType("application/x-git-packed-objects")
+	return repository.WritePack(call.ctx, request.Wants, request.Haves, call)
+}

@@ -1,0 +1,29 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+
+	"causal.example/causal/internal/server/webui"
+)
+
+// listPageRoutes returns the routes of the web pages.
+func (h *Handler) listPageRoutes() []route {
+	pages := webui.New(webui.Config{Accounts: h.config.Accounts, Repo: h.config.Repo, GetStatus: h.config.Node.GetStatus, Logger: h.config.Logger})
+	servePage := func(call *exchange) error {
+		// The body is read first, so that a slow client holds no rendering slot.
+		request := call.request.WithContext(call.ctx)
+		return call.readBody(call, maxSmallBodySize, nil, func(body []byte) error {
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			return h.gates.rendering.run(call.ctx, func() error {
+				pages.ServeHTTP(call, request)
+				return nil
+			})
+		})
+	}
+	return []route{
+		{webui.Root, accessDelegated, h.gates.page, servePage},
+		{"GET /{$}", accessDelegated, h.gates.page, adaptHandler(http.RedirectHandler(webui.Root, http.StatusFound).ServeHTTP)},
+	}
+}

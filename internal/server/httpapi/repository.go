@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/server/repo"
+)
+
+// Sizes of a page of the audit log, in entries.
+const (
+	defaultAuditLimit = 100
+	maxAuditLimit     = 10_000
+)
+
+func (e *exchange) getRepoRequest() repo.Request {
+	return repo.Request{Repository: e.repository, Caller: e.caller, RequestID: e.request.Header.Get(api.RequestIDHeader)}
+}
+
+// serveUpdate returns the handler for a method of repo.Service that takes the body as it is.
+func serveUpdate[Request, Reply any](h *Handler, sizeLimit int64, update func(context.Context, repo.Request, Request) (Reply, error)) handlerFunc {
+	return serveJSON(h, sizeLimit, func(call *exchange, request Request) (Reply, error) {
+		return update(call.ctx, call.getRepoRequest(), request)
+	})
+}
+
+func (h *Handler) lockFiles(call *exchange, request api.LockRequest) (api.LockList, error) {
+	request.BaseRevision = cmp.Or(request.BaseRevision, call.baseRevision)
+	return h.config.Repo.Lock(call.ctx, call.getRepoRequest(), request)
+}
+
+func (h *Handler) checkFiles(call *exchange, request api.CheckRequest) (api.CheckReply, error) {
+	request.BaseRevision = cmp.Or(request.BaseRevision, call.baseRevision)
+	reply, isStale, err := h.config.Repo.CheckFiles(call.ctx, call.getRepoRequest(), request)
+	call.markStale(isStale)
+	return reply, err
+}
+
+// listLocks bypasses the cache, because its reply is ordered by scope and path.
+func (h *Handler) listLocks(call *exchange) error {
+	prefix, err := parsePrefix(call.getParameter("prefix"))
+	if err != nil {
+		return err
+	}
+	filter := api.LockFilter{
+		Scope: call.getParameter("scope"), Branch: call.getParameter("branch"), Prefix: string(prefix),
+		Path: call.getParameter("path"), Owner: strings.ToLower(call.getParameter("owner")), ID: call.getParameter("id"),
+	}
+	var chunks []*lockChunk
+	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) error {
+		chunks = appendChunks(nil, slices.Collect(listing.Files))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
+		chunk.hasExactPaths = true
+	}
+	call.markStale(isStale)
+	return h.writeLockList(call, "", lockArray{"locks", chunks})
+}
+
+func (h *Handler) listGoneLocks(call *exchange) (api.ReleaseReply, bool, error) {
+	return h.config.Repo.ListGoneLocks(call.ctx, call.getRepoRequest(), call.getQuery()["id"])
+}
+
+func (h *Handler) getChain(call *exchange) (api.Chain, bool, error) {
+	query := repo.ChainQuery{Scope: call.getParameter("scope"), Branch: call.getParameter("branch"), Path: call.getParameter("path")}
+	return h.config.Repo.GetChain(call.ctx, call.getRepoRequest(), query)
+}
+
+func (h *Handler) getBranch(call *exchange) (api.Branch, bool, error) {
+	return h.config.Repo.GetBranch(call.ctx, call.getRepoRequest(), call.getParameter("name"))
+}
+
+func (h *Handler) listScopes(call *exchange) (api.ScopeList, bool, error) {
+	return h.config.Repo.ListScopes(call.ctx, call.getRepoRequest())
+}
+
+func (h *Handler) listDiverged(call *exchange) (api.DivergedList, bool, error) {
+	return h.config.Repo.ListDiverged(call.ctx, call.getRepoRequest(), strings.ToLower(call.getParameter("author")))
+}
+
+func (h *Handler) listAudit(call *exchange) (api.AuditLog, bool, error) {
+	beforeSequence, beforeErr := call.getNumberParameter("before")
+	limit, limitErr := call.getNumberParameter("limit")
+	if err := cmp.Or(beforeErr, limitErr); err != nil {
+		return api.AuditLog{}, false, err
+	}
+	return h.config.Repo.ListAudit(call.ctx, call.getRepoRequest(), beforeSequence, int(min(cmp.Or(limit, defaultAuditLimit), maxAuditLimit)))
+}

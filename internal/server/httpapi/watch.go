@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/server/feed"
+	"causal.example/causal/internal/server/gzipsegment"
+)
+
+const (
+	// watchStallTimeout drops a watcher that stops reading. It resumes from its cursor.
+	watchStallTimeout = 5 * time.Second
+	// watchExpiryInterval is how often an open stream checks whether its token has expired.
+	watchExpiryInterval = time.Second
+)
+
+// parsePrefix converts a typed path prefix to the start of a file key.
+func parsePrefix(typedPrefix string) (filekey.Key, error) {
+	if strings.Trim(typedPrefix, `/\`) == "" || typedPrefix == "./" {
+		return "", nil
+	}
+	// The added character keeps a trailing separator or dot from being cleaned away.
+	cleaned, err := filekey.CleanPath(typedPrefix + "_")
+	if err != nil {
+		return "", api.Refusef(api.CodeInvalid, "Prefix %.200q does not begin a path inside the repository.", typedPrefix)
+	}
+	return filekey.FromPath(strings.TrimSuffix(cleaned, "_")), nil
+}
+
+func parseFeedQuery(call *exchange) (feed.Query, error) {
+	prefix, err := parsePrefix(call.getParameter("prefix"))
+	return feed.Query{
+		Repository: call.repository, Scope: call.getParameter("scope"), Prefix: prefix,
+		// An EventSource reconnects to its first URL, so the header is the newer cursor.
+		Cursor: cmp.Or(call.request.Header.Get("Last-Event-ID"), call.getParameter("cursor")),
+	}, err
+}
+
+func (h *Handler) listChanges(call *exchange) error {
+	query, err := parseFeedQuery(call)
+	if err != nil {
+		return err
+	}
+	changes, isStale, err := h.feed.GetChanges(call.ctx, query)
+	if err != nil {
+		return err
+	}
+	envelope, err := json.Marshal(changes.Envelope)
+	if err != nil {
+		return err
+	}
+	call.markStale(isStale)
+	call.setJSONContentType()
+	beforeRecords, afterRecords, _ := strings.Cut(string(envelope), "[]")
+	isLong := slices.ContainsFunc(changes.Records, func(run *feed.Message) bool { return len(run.Text) >= minCompressedSize })
+	writer := newFragmentWriter(call, isLong, nil)
+	writer.writeText(beforeRecords + "[")
+	for index, run := range changes.Records {
+		if index > 0 {
+			writer.writeFragment(commaFragment)
+		}
+		writer.writeEncoded(run.Text, run.GetSegment)
+	}
+	writer.writeText("]" + afterRecords + "\n")
+	return writer.finish()
+}
+
+func (h *Handler) watchChanges(call *exchange) error {
+	query, err := parseFeedQuery(call)
+	if err != nil {
+		return err
+	}
+	stream := &eventStream{handler: h, call: call}
+	err = h.feed.Watch(call.ctx, query, stream.sendMessage)
+	if call.status == 0 {
+		return err
+	}
+	// The client reconnects whatever the cause, and is then told it if it persists.
+	h.config.Logger.Debug("watch ended", "user", call.caller.Name, "cause", err)
+	if stream.compressor != nil {
+		_ = stream.compressor.Close()
+	}
+	return nil
+}
+
+// eventStream is the reply to a watch.
+type eventStream struct {
+	handler         *Handler
+	call            *exchange
+	compressor      *gzipsegment.Writer
+	authenticatedAt time.Time
+}
+
+func (s *eventStream) sendMessage(message *feed.Message) (err error) {
+	if s.call.status == 0 {
+		s.writeHeader()
+	} else if err := s.checkAccess(); err != nil {
+		return err
+	}
+	if s.compressor != nil {
+		err = s.compressor.WriteSegment(message.GetSegment())
+	} else {
+		_, err = s.call.Write(message.Text)
+	}
+	if err != nil || message.HasMore {
+		return err
+	}
+	return s.call.flush()
+}
+
+func (s *eventStream) writeHeader() {
+	s.call.writeTimeout = watchStallTimeout
+	s.call.setContentType("text/event-stream")
+	s.call.Header().Set("X-Accel-Buffering", "no") // Disables buffering in nginx.
+	if s.call.negotiateGzip() {
+		s.compressor = gzipsegment.NewWriter(s.call)
+	}
+}
+
+// checkAccess precedes every message, so none reports a change that followed a revocation.
+func (s *eventStream) checkAccess() error {
+	if time.Since(s.authenticatedAt) < watchExpiryInterval {
+		return s.handler.authorize(s.call, accessRead)
+	}
+	s.authenticatedAt = time.Now()
+	return s.handler.checkAccess(s.call, accessRead)
+}

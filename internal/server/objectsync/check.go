@@ -1,0 +1,107 @@
+package objectsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+const (
+	// parallelHashCount is the number of objects that CheckObjects reads at once.
+	parallelHashCount = 4
+	// maxProblemCount bounds ObjectReport.Problems.
+	maxProblemCount = 100
+)
+
+// ObjectReport is the result of CheckObjects.
+type ObjectReport struct {
+	// CorruptCount counts damaged LFS objects and Git packs.
+	CorruptCount int
+	// FetchedCount counts absent Git roots and LFS objects that peers supplied.
+	FetchedCount int
+	// Problems describes the first of the objects that are still absent or unreadable.
+	Problems []string
+}
+
+func (r *ObjectReport) addProblem(format string, arguments ...any) {
+	if len(r.Problems) < maxProblemCount {
+		r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// CheckObjects checks that this replica has every object of a repository that
+// local state names at the call, and if shouldHash is set, that they are intact.
+// It repairs what it can, so that a replica that was merely behind has no problems.
+func (s *Service) CheckObjects(ctx context.Context, repository string, shouldHash bool) (ObjectReport, error) {
+	ctx, cancel := s.cancelOnClose(ctx)
+	defer cancel()
+	var report ObjectReport
+	if err := s.checkGit(ctx, repository, shouldHash, &report); err != nil {
+		report.addProblem("Git objects: %v", err)
+	}
+	err := s.scanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
+		_ = s.fetchLFS(ctx, repository, absent) // What it could not fetch is listed below.
+		remaining, err := s.listAbsentLFS(ctx, repository, absent)
+		report.FetchedCount += len(absent) - len(remaining)
+		for _, object := range remaining {
+			report.addProblem("LFS object %s is absent, and no peer supplied it", object.ID)
+		}
+		return err
+	})
+	if err == nil && shouldHash {
+		err = s.hashAllLFS(ctx, repository, &report)
+	}
+	return report, err
+}
+
+func (s *Service) checkGit(ctx context.Context, name string, shouldHash bool, report *ObjectReport) error {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return err
+	}
+	if shouldHash {
+		if report.CorruptCount, err = s.scrubGit(ctx, name); err != nil {
+			return err
+		}
+	}
+	roots, _, err := s.readRoots(name)
+	if err := errors.Join(err, s.ingestOutbox(ctx)); err != nil {
+		return err
+	}
+	absent := repository.listAbsent(roots)
+	err = s.fetchRoots(ctx, repository, absent)
+	report.FetchedCount += len(absent) - len(repository.listAbsent(absent))
+	return err
+}
+
+func (s *Service) hashAllLFS(ctx context.Context, repository string, report *ObjectReport) error {
+	var reportMutex sync.Mutex
+	var hashes errgroup.Group
+	hashes.SetLimit(parallelHashCount)
+	for batch, err := range s.scanLFSRecords(repository, blobstore.ID{}) {
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return errors.Join(err, hashes.Wait())
+		}
+		for _, object := range batch {
+			hashes.Go(func() error {
+				isCorrupt, err := s.scrubLFSObject(ctx, repository, object, nil)
+				reportMutex.Lock()
+				defer reportMutex.Unlock()
+				if isCorrupt {
+					report.CorruptCount++
+				}
+				// An absent object was listed already, or is newer than the call.
+				if err != nil && (isCorrupt || !errors.Is(err, blobstore.ErrNotFound)) {
+					report.addProblem("LFS object %s: %v", object.ID, err)
+				}
+				return ctx.Err()
+			})
+		}
+	}
+	return hashes.Wait()
+}

@@ -1,0 +1,237 @@
+package objectsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// gitRepairInterval is the time between checks of the refs that have changed.
+const gitRepairInterval = 250 * time.Millisecond
+
+// gitRepository is an open repository with this package's state about it.
+type gitRepository struct {
+	*gitstore.Repository
+	name      string
+	refs      refTracker
+	pullSlots *semaphore.Weighted
+	pruneSlot *semaphore.Weighted // held during garbage collection
+	// completeAt is when the store last had every root, or nil if it may not.
+	completeAt atomic.Pointer[time.Time]
+	// lastPulled are the wants of the latest pull, which no ref may name yet.
+	lastPulled atomic.Pointer[[]oid.ID]
+}
+
+func (s *Service) openGitRepository(name string) (*gitRepository, error) {
+	if repository, ok := s.repositories.Load(name); ok {
+		return repository.(*gitRepository), nil
+	}
+	opened, err := s.config.Git.OpenRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	repository, _ := s.repositories.LoadOrStore(name, &gitRepository{
+		Repository: opened, name: name, pullSlots: semaphore.NewWeighted(pullSlotCount), pruneSlot: semaphore.NewWeighted(1),
+	})
+	return repository.(*gitRepository), nil
+}
+
+// invalidate discards what is known about the presence of the roots.
+func (r *gitRepository) invalidate() {
+	r.refs.markAllChanged()
+	r.completeAt.Store(nil)
+}
+
+func (r *gitRepository) listAbsent(ids []oid.ID) []oid.ID {
+	return selectByIndex(ids, func(index int) bool { return !ids[index].IsZero() && !r.HasObject(ids[index]) })
+}
+
+// GetRepository returns the Git objects of a repository, creating an empty store
+// for a new name. It does not check that the repository exists in the state.
+func (s *Service) GetRepository(name string) (*gitstore.Repository, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	return repository.Repository, nil
+}
+
+// EnsureObjects makes ids, with all that they reach, present in the local store.
+// It ignores zero ids, and costs one lookup for each id that is present. The
+// error matches gitstore.ErrMissingObject if the peers lack an object too, and
+// ErrUnavailable if they could not be asked.
+func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID) error {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return err
+	}
+	if ids, err = s.listUnreceived(ctx, repository, ids, false); len(ids) == 0 {
+		return err
+	}
+	if !s.getStatus().HasQuorum {
+		return fmt.Errorf("fetch Git object %s: %w", ids[0], errQuorumLost)
+	}
+	ctx, cancel := s.cancelOnQuorumLoss(ctx)
+	defer cancel()
+	if err := s.pullFromPeers(ctx, repository, ids); err != nil {
+		return err
+	}
+	return s.retryFailedPacks(name, 0)
+}
+
+// HasReceivedObject reports whether EnsureObjects would find id without a peer. A
+// cut-off replica does not search a long backlog for it, and answers false.
+func (s *Service) HasReceivedObject(ctx context.Context, name string, id oid.ID) (bool, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return false, err
+	}
+	absent, err := s.listUnreceived(ctx, repository, []oid.ID{id}, true)
+	return len(absent) == 0, err
+}
+
+// listUnreceived returns the ids that are in neither the store nor the outbox. If
+// they are optional, a cut-off replica returns those behind a long backlog too.
+func (s *Service) listUnreceived(ctx context.Context, repository *gitRepository, ids []oid.ID, areOptional bool) ([]oid.ID, error) {
+	if ids = repository.listAbsent(ids); len(ids) == 0 {
+		return nil, nil
+	}
+	err := s.ingestOutboxUntil(ctx, func() bool {
+		for len(ids) > 0 && repository.HasObject(ids[0]) {
+			ids = ids[1:]
+		}
+		return len(ids) == 0 || areOptional && !s.getStatus().HasQuorum && s.hasLongBacklog()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return repository.listAbsent(ids), nil
+}
+
+// ListRoots returns the refs' tips and the retired tips, without duplicates.
+// They reach every Git object that a repository ever accepted.
+func ListRoots(view *state.View, repository string) []oid.ID {
+	keys := state.RepositoryKeys(repository)
+	roots := slices.Collect(keys.RetiredTips().Scan(view))
+	for ref := range keys.Refs("").Scan(view) {
+		roots = append(roots, ref.Tip)
+	}
+	return removeDuplicates(roots)
+}
+
+func removeDuplicates(ids []oid.ID) []oid.ID {
+	slices.SortFunc(ids, func(left, right oid.ID) int { return slices.Compare(left[:], right[:]) })
+	return slices.Compact(ids)
+}
+
+func (s *Service) readRoots(repository string) (roots []oid.ID, sequence uint64, err error) {
+	err = s.config.State.Read(func(view *state.View) error {
+		roots, sequence = ListRoots(view, repository), view.GetSequence()
+		return nil
+	})
+	return roots, sequence, err
+}
+
+// repairGitRepositories repairs each repository that shows a gap, or that has
+// not been checked for sweepInterval.
+func (s *Service) repairGitRepositories(ctx context.Context) error {
+	return s.forEachRepository(func(name string) error {
+		repository, err := s.openGitRepository(name)
+		if err != nil {
+			return err
+		}
+		_, absent, err := s.refreshRefs(ctx, repository)
+		if err != nil {
+			return err
+		}
+		completeAt := repository.completeAt.Load()
+		if len(absent) == 0 && !s.hasFailedPacks(name) && completeAt != nil && time.Since(*completeAt) < sweepInterval {
+			return nil
+		}
+		return s.repairGit(ctx, name)
+	})
+}
+
+// repairGit makes everything that local state names durable in the Git store.
+func (s *Service) repairGit(ctx context.Context, name string) error {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return err
+	}
+	// Set first, so that an invalidation during the repair is not overwritten.
+	repository.completeAt.Store(new(time.Now()))
+	roots, sequence, err := s.readRoots(name)
+	if err == nil {
+		err = s.fetchRoots(ctx, repository, roots)
+	}
+	if err != nil {
+		repository.completeAt.Store(nil)
+		sequence = 0
+	}
+	return errors.Join(err, s.retryFailedPacks(name, sequence))
+}
+
+func (s *Service) fetchRoots(ctx context.Context, repository *gitRepository, roots []oid.ID) error {
+	if err := s.ingestOutbox(ctx); err != nil {
+		return err
+	}
+	pullErr := s.pullFromPeers(ctx, repository, roots)
+	if err := repository.Flush(); err != nil {
+		return err
+	}
+	return pullErr
+}
+
+// fetchSnapshotObjects is the state's SnapshotHook.
+func (s *Service) fetchSnapshotObjects(ctx context.Context, rootsByRepository map[string][]oid.ID) error {
+	if _, err := s.waitForDatabase(ctx); err != nil {
+		return err
+	}
+	for name, roots := range rootsByRepository {
+		repository, err := s.openGitRepository(name)
+		if err == nil {
+			err = s.tolerateLoss(s.fetchRoots(ctx, repository, removeDuplicates(roots)))
+		}
+		if err != nil {
+			return fmt.Errorf("repository %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// tolerateLoss lets a replica join although an object is absent even from the
+// leader. Waiting would not bring it back, and if it is in an inline pack, that
+// is still in the leader's outbox, which is part of a snapshot.
+func (s *Service) tolerateLoss(err error) error {
+	if errors.Is(err, gitstore.ErrMissingObject) {
+		s.logger.Warn("joining without a Git object that no reachable replica has", "error", err)
+		return nil
+	}
+	return err
+}
+
+// loadHistories keeps each default branch in the commit graph, which a start or a prune empties.
+func (s *Service) loadHistories(ctx context.Context) error {
+	return s.forEachRepository(func(name string) error {
+		refs, err := s.ListLocalRefs(ctx, name)
+		if err != nil {
+			return err
+		}
+		trunk, exists := refs.Get(state.BranchPrefix + api.DefaultBranch)
+		repository, err := s.GetRepository(name)
+		if err != nil || !exists {
+			return err
+		}
+		return repository.LoadHistory(ctx, trunk.ID)
+	})
+}

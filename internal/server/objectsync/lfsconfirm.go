@@ -1,0 +1,151 @@
+package objectsync
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+const (
+	// confirmationLifetime is how long a majority's statement that it has an
+	// object is used without asking again.
+	confirmationLifetime = 15 * time.Minute
+	parallelBatchCount   = 4
+)
+
+// confirmation records that an object was durable during a GC epoch.
+type confirmation struct {
+	gcEpoch uint64
+	copies  []lfsCopy
+	expiry  time.Time
+}
+
+func (s *Service) recordConfirmation(key objectKey, gcEpoch uint64, copies []lfsCopy) {
+	s.confirmations.Set(key, confirmation{gcEpoch: gcEpoch, copies: copies, expiry: time.Now().Add(confirmationLifetime)})
+}
+
+// isConfirmed does not count the copy of a replica that is now unreachable or
+// a learner, since it may have lost its disk.
+func (s *Service) isConfirmed(current cluster, repository string, gcEpoch uint64, object blobstore.Object) bool {
+	confirmed, ok := s.confirmations.GetIfPresent(objectKey{repository, object.ID})
+	if !ok || confirmed.gcEpoch != gcEpoch || time.Now().After(confirmed.expiry) {
+		return false
+	}
+	return s.isDurable(current, selectByIndex(confirmed.copies, func(index int) bool {
+		stored := confirmed.copies[index]
+		return stored.size == object.Size && slices.ContainsFunc(current.Members, func(member consensus.MemberStatus) bool {
+			return member.Name == stored.address.Name && member.IsReachable && !member.IsLearner
+		})
+	}))
+}
+
+// announceRejoin tells the peers that this replica may have lost what it confirmed.
+// A failed call is ignored: a peer does not count a replica that it cannot reach.
+func (s *Service) announceRejoin(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stragglerTimeout)
+	defer cancel()
+	drain(broadcast(s, s.getCluster().peers, func(address peer.Address) (struct{}, error) {
+		return callPeer[struct{}](ctx, s, address, pathRejoin, struct{}{})
+	}))
+}
+
+func (s *Service) handleRejoin(context.Context, string, struct{}) (struct{}, error) {
+	s.confirmations.InvalidateAll()
+	return struct{}{}, nil
+}
+
+// ConfirmLFS makes objects durable on a majority, and returns those that no
+// replica has with that size. It takes no trip for an object that has a record
+// or was just uploaded through this replica.
+//
+// gcEpoch is the version of the repository's GCEpoch key. The caller reads it
+// before the call, and commits the objects' records only if it is unchanged.
+func (s *Service) ConfirmLFS(ctx context.Context, repository string, gcEpoch uint64, objects []blobstore.Object) (missing []blobstore.Object, err error) {
+	current := s.getCluster()
+	objects = selectByIndex(objects, func(index int) bool { return !s.isConfirmed(current, repository, gcEpoch, objects[index]) })
+	if objects, err = s.listUnrecordedLFS(repository, objects); err != nil || len(objects) == 0 {
+		return nil, err
+	}
+	if !current.HasQuorum {
+		return nil, errQuorumLost
+	}
+	ctx, cancel := s.cancelOnQuorumLoss(ctx)
+	defer cancel()
+	batches := slices.Collect(slices.Chunk(objects, lfsBatchSize))
+	missingByBatch := make([][]blobstore.Object, len(batches))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelBatchCount)
+	for index, batch := range batches {
+		if index > 0 && ctx.Err() != nil {
+			group.Go(func() error { return context.Cause(ctx) })
+			break
+		}
+		group.Go(func() (err error) {
+			missingByBatch[index], err = s.confirmBatch(ctx, repository, gcEpoch, batch)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(missingByBatch...), nil
+}
+
+// confirmBatch counts copies, and then has the voters fetch the objects that
+// have some but too few.
+func (s *Service) confirmBatch(ctx context.Context, repository string, gcEpoch uint64, objects []blobstore.Object) (missing []blobstore.Object, err error) {
+	current := s.getCluster()
+	isDurable := func(copies []lfsCopy) bool { return s.isDurable(current, copies) }
+	for _, shouldFetch := range []bool{false, true} {
+		copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: objects, ShouldFetch: shouldFetch}, isDurable)
+		if err != nil {
+			return nil, err
+		}
+		var underReplicated []blobstore.Object
+		for index, object := range objects {
+			switch {
+			case isDurable(copies[index]):
+				s.recordConfirmation(objectKey{repository, object.ID}, gcEpoch, copies[index])
+			case !shouldFetch && len(copies[index]) == 0:
+				missing = append(missing, object)
+			default:
+				underReplicated = append(underReplicated, object)
+			}
+		}
+		if objects = underReplicated; len(objects) == 0 {
+			return missing, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %d LFS objects, such as %s, could not be copied to a majority of the stores", ErrUnavailable, len(objects), objects[0].ID)
+}
+
+// ConfirmLocalLFS is ConfirmLFS for a provisional push. It returns the objects
+// that have no record and are not in the local store.
+func (s *Service) ConfirmLocalLFS(ctx context.Context, repository string, objects []blobstore.Object) (missing []blobstore.Object, err error) {
+	if objects, err = s.listUnrecordedLFS(repository, objects); err != nil {
+		return nil, err
+	}
+	s.leaseLFS(repository, objects)
+	return s.listAbsentLFS(ctx, repository, objects)
+}
+
+func (s *Service) listUnrecordedLFS(repository string, objects []blobstore.Object) ([]blobstore.Object, error) {
+	recorded, err := s.readLFSRecords(repository, objects)
+	return selectByIndex(objects, func(index int) bool { return recorded[index] != objects[index] }), err
+}
+
+// leaseLFS keeps garbage collection away from objects until a push has had time
+// to record them. Take the lease before checking that they are present.
+func (s *Service) leaseLFS(repository string, objects []blobstore.Object) {
+	expiry := time.Now().Add(confirmationLifetime)
+	for _, object := range objects {
+		s.leases.Set(objectKey{repository, object.ID}, expiry)
+	}
+}

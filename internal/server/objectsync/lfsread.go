@@ -1,0 +1,115 @@
+package objectsync
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+// StatLFS answers a download batch from the records, then from the stores. A
+// size is -1 if no reachable replica has the object.
+func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
+	objects := make([]blobstore.Object, len(ids))
+	for index, id := range ids {
+		objects[index].ID = id
+	}
+	if objects, err = s.readLFSRecords(repository, objects); err != nil {
+		return nil, err
+	}
+	unrecorded := selectByIndex(objects, func(index int) bool { return objects[index].Size == unknownSize })
+	var copies [][]lfsCopy
+	for batch := range slices.Chunk(unrecorded, lfsBatchSize) {
+		located, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: batch}, hasAnyCopy)
+		if err != nil && s.getStatus().HasQuorum {
+			return nil, err
+		}
+		copies = append(copies, located...)
+	}
+	sizes = make([]int64, len(ids))
+	for index, object := range objects {
+		if sizes[index] = object.Size; object.Size == unknownSize {
+			if hasAnyCopy(copies[0]) {
+				sizes[index] = copies[0][0].size
+			}
+			copies = copies[1:]
+		}
+	}
+	return sizes, nil
+}
+
+// OpenLFS returns an object's content and size, or blobstore.ErrNotFound. If the
+// local store lacks the object or is down, the content comes from the nearest
+// peer that has it, and the local copy is repaired in the background.
+func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	recorded, err := s.readLFSRecords(repository, []blobstore.Object{{ID: id}})
+	if err != nil {
+		return nil, 0, err
+	}
+	object := recorded[0]
+	isRecorded := object.Size != unknownSize
+	if content, size, err := s.openLocalLFS(ctx, repository, id); err == nil {
+		if !isRecorded || size == object.Size {
+			return content, size, nil
+		}
+		_ = content.Close() // A truncated copy counts as absent.
+	}
+	copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: recorded}, hasAnyCopy)
+	switch {
+	case hasAnyCopy(copies[0]) && copies[0][0].address.Name != s.config.Name:
+		if isRecorded {
+			s.enqueueLFSRepair(repository, object)
+		}
+		source := copies[0][0]
+		content := blobstore.NewRangeReader(source.size, func(offset int64) (io.ReadCloser, error) {
+			return s.openPeerLFS(ctx, source.address, repository, id, offset)
+		})
+		return peerContent{content, s.logger, id}, source.size, nil
+	case hasAnyCopy(copies[0]), isRecorded && s.restoreFromTrash(ctx, repository, id):
+		return s.openLocalLFS(ctx, repository, id)
+	case err != nil:
+		return nil, 0, err
+	case isRecorded:
+		return nil, 0, fmt.Errorf("%w: no reachable replica has LFS object %s", ErrUnavailable, id)
+	default:
+		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
+	}
+}
+
+// peerContent is an object that is read from a peer. The peer may fail, or collect
+// the object, at any time, which is ErrUnavailable and no fault of this replica.
+type peerContent struct {
+	io.ReadSeekCloser
+	logger *slog.Logger
+	id     blobstore.ID
+}
+
+func (c peerContent) Read(buffer []byte) (int, error) {
+	byteCount, err := c.ReadSeekCloser.Read(buffer)
+	if err == nil || err == io.EOF { //nolint:errorlint // An error that wraps io.EOF is a broken connection.
+		return byteCount, err
+	}
+	// Clients see the text of ErrUnavailable, and err may name the peer's paths.
+	c.logger.Warn("cannot read an LFS object from a peer", "oid", c.id, "error", err)
+	return byteCount, fmt.Errorf("%w: a peer stopped serving LFS object %s", ErrUnavailable, c.id)
+}
+
+// openLocalLFS opens the local copy so that reading it also checks it. A corrupt
+// copy fails that read and is replaced, so the client's retry succeeds.
+func (s *Service) openLocalLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	content, size, err := s.config.LFS.Open(ctx, repository, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	object := blobstore.Object{ID: id, Size: size}
+	return blobstore.NewVerifyingReader(object, content, func() {
+		s.spawn(func() {
+			if _, err := s.scrubLFSObject(s.ctx, repository, object, nil); err != nil {
+				s.logger.Error("cannot replace a corrupt LFS object", "repository", repository, "oid", id, "error", err)
+			}
+		})
+	}), size, nil
+}

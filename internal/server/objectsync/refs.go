@@ -1,0 +1,259 @@
+package objectsync
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/git/reflist"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	refMirrorInterval = 10 * time.Second
+	tagPrefix         = "refs/tags/"
+	// RetiredPrefix holds the retired tips in the mirror. It is never advertised.
+	RetiredPrefix = "refs/causal-retired/"
+)
+
+// RefList is an immutable set of refs whose objects this replica has.
+type RefList struct {
+	reflist.List
+	// tagVersion is equal in two lists of one refTracker only if their annotated tags are.
+	tagVersion uint64
+}
+
+// ListAnnotatedTags yields each annotated tag and the object that it peels to.
+func (l *RefList) ListAnnotatedTags() iter.Seq2[oid.ID, oid.ID] {
+	return func(yield func(tag, target oid.ID) bool) {
+		l.ListPrefix(tagPrefix)(func(ref reflist.Ref) bool { return ref.Peeled.IsZero() || yield(ref.ID, ref.Peeled) })
+	}
+}
+
+// refTracker maintains a repository's servable refs at a cost proportional to
+// the number that change: each list shares the rest with the previous one.
+type refTracker struct {
+	// changesMutex is taken by the goroutine that applies the log.
+	changesMutex sync.Mutex
+	// changedNames are the refs that may differ between list and the state. nil means all.
+	changedNames map[string]struct{}
+
+	refreshMutex sync.Mutex
+	list         *RefList
+
+	mirrorMutex  sync.Mutex
+	mirroredList *RefList
+}
+
+func (t *refTracker) markChanged(name string) {
+	t.changesMutex.Lock()
+	defer t.changesMutex.Unlock()
+	if t.changedNames != nil {
+		t.changedNames[name] = struct{}{}
+	}
+}
+
+func (t *refTracker) markAllChanged() {
+	t.changesMutex.Lock()
+	defer t.changesMutex.Unlock()
+	t.changedNames = nil
+}
+
+func (t *refTracker) takeChanges() (names []string, isAll bool) {
+	t.changesMutex.Lock()
+	changed := t.changedNames
+	t.changedNames = map[string]struct{}{}
+	t.changesMutex.Unlock()
+	return slices.Collect(maps.Keys(changed)), changed == nil
+}
+
+// ListServableRefs returns a repository's refs as of local state at the call or
+// later. It waits for the objects of a tip while there is a majority.
+// Otherwise that ref has the last tip that this replica can serve, if any.
+func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		list, absent, err := s.refreshRefs(ctx, repository)
+		if err != nil || len(absent) == 0 || !s.getStatus().HasQuorum {
+			return list, err
+		}
+		if err := s.EnsureObjects(ctx, name, absent...); err != nil {
+			if ctx.Err() != nil {
+				return nil, err
+			}
+			s.logger.Debug("serving older refs", "repository", name, "error", err)
+			list, _, err = s.refreshRefs(ctx, repository)
+			return list, err
+		}
+	}
+}
+
+// ListLocalRefs is ListServableRefs without the wait for peers.
+func (s *Service) ListLocalRefs(ctx context.Context, name string) (*RefList, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	list, _, err := s.refreshRefs(ctx, repository)
+	return list, err
+}
+
+// refreshRefs returns the servable refs, and the tips in the state that it had
+// to leave out. It contacts no peer.
+func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (list *RefList, absent []oid.ID, err error) {
+	tracker := &repository.refs
+	tracker.refreshMutex.Lock()
+	defer tracker.refreshMutex.Unlock()
+	if tracker.list == nil {
+		tracker.list = s.readRefMirror(repository)
+	}
+	names, isAll := tracker.takeChanges()
+	if len(names) == 0 && !isAll {
+		return tracker.list, nil, nil
+	}
+	targets, err := s.readRefs(repository.name, names, isAll)
+	isAbsent := func(ref reflist.Ref) bool { return !ref.ID.IsZero() && !repository.HasObject(ref.ID) }
+	if err == nil {
+		tips := make([]oid.ID, len(targets))
+		for index, target := range targets {
+			tips[index] = target.ID
+		}
+		// Callers share the result, so one whose context ends must not discard it.
+		_, err = s.listUnreceived(context.WithoutCancel(ctx), repository, tips, true)
+	}
+	if err != nil {
+		tracker.markAllChanged()
+		return nil, nil, err
+	}
+	updated := *tracker.list
+	if isAll {
+		updated = RefList{tagVersion: updated.tagVersion + 1}
+	}
+	var changes []reflist.Ref
+	for _, target := range targets {
+		previous, _ := tracker.list.Get(target.Name)
+		next := target
+		if isAbsent(target) {
+			absent = append(absent, target.ID)
+			tracker.markChanged(target.Name)
+			next = previous
+		}
+		if next.ID.IsZero() || isAbsent(next) {
+			next = reflist.Ref{Name: target.Name}
+		}
+		if next.ID == previous.ID && !isAll {
+			continue
+		}
+		if changes = append(changes, next); !next.Peeled.IsZero() || !previous.Peeled.IsZero() {
+			updated.tagVersion++
+		}
+	}
+	if len(changes) > 0 || isAll {
+		updated.List = updated.Update(changes...)
+		tracker.list = &updated
+	}
+	return tracker.list, absent, nil
+}
+
+// readRefs returns the named refs, with a zero ID if deleted, or all refs.
+func (s *Service) readRefs(repository string, names []string, isAll bool) (refs []reflist.Ref, err error) {
+	keys := state.RepositoryKeys(repository)
+	err = s.config.State.Read(func(view *state.View) error {
+		if isAll {
+			for ref := range keys.Refs("").Scan(view) {
+				refs = append(refs, reflist.Ref{Name: ref.Name, ID: ref.Tip, Peeled: ref.Peeled})
+			}
+		}
+		for _, name := range names {
+			ref, _ := keys.Ref(name).Get(view)
+			refs = append(refs, reflist.Ref{Name: name, ID: ref.Tip, Peeled: ref.Peeled})
+		}
+		return nil
+	})
+	return refs, err
+}
+
+// readRefMirror returns the refs that were servable before a restart.
+func (s *Service) readRefMirror(repository *gitRepository) *RefList {
+	var refs []reflist.Ref
+	mirrored, err := repository.ReadRefs()
+	if err != nil {
+		s.logger.Warn("cannot read the ref mirror", "repository", repository.name, "error", err)
+	}
+	for _, stored := range mirrored {
+		ref := reflist.Ref{Name: stored.Name, ID: stored.ID}
+		if strings.HasPrefix(ref.Name, tagPrefix) {
+			if peeled, _, err := repository.PeelTag(ref.ID); err == nil && peeled != ref.ID {
+				ref.Peeled = peeled
+			}
+		}
+		refs = append(refs, ref)
+	}
+	return &RefList{List: reflist.List{}.Update(refs...)}
+}
+
+// SyncRefMirror writes the servable refs and the retired tips to the bare
+// repository, for the git program, unless they have not changed.
+func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
+	return s.syncRefMirror(ctx, name, func(current, mirrored *RefList) bool { return current == mirrored })
+}
+
+// SyncMirroredTags is SyncRefMirror for a caller that needs only the annotated
+// tags, which change far less often than the branches.
+func (s *Service) SyncMirroredTags(ctx context.Context, name string) error {
+	return s.syncRefMirror(ctx, name, func(current, mirrored *RefList) bool { return current.tagVersion == mirrored.tagVersion })
+}
+
+func (s *Service) syncRefMirror(ctx context.Context, name string, isUpToDate func(current, mirrored *RefList) bool) error {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return err
+	}
+	tracker := &repository.refs
+	tracker.mirrorMutex.Lock()
+	defer tracker.mirrorMutex.Unlock()
+	list, _, err := s.refreshRefs(ctx, repository)
+	if err != nil || tracker.mirroredList != nil && isUpToDate(list, tracker.mirroredList) {
+		return err
+	}
+	var refs []gitstore.Ref
+	for ref := range list.All() {
+		if !strings.HasPrefix(ref.Name, RetiredPrefix) {
+			refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.ID})
+		}
+	}
+	err = s.config.State.Read(func(view *state.View) error {
+		refs = append(refs, ListRetiredRefs(view, name)...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := repository.WriteRefs(refs); err != nil {
+		return err
+	}
+	tracker.mirroredList = list
+	return nil
+}
+
+func (s *Service) syncRefMirrors(ctx context.Context) error {
+	return s.forEachRepository(func(name string) error { return s.SyncRefMirror(ctx, name) })
+}
+
+// ListRetiredRefs returns the refs that keep a repository's retired tips
+// reachable in a bare repository.
+func ListRetiredRefs(view *state.View, repository string) (refs []gitstore.Ref) {
+	for tip := range state.RepositoryKeys(repository).RetiredTips().Scan(view) {
+		refs = append(refs, gitstore.Ref{Name: RetiredPrefix + tip.String(), ID: tip})
+	}
+	return refs
+}

@@ -1,0 +1,48 @@
+package objectsync
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+// usersNamespace has one small object per cluster that has used a store. No
+// repository's name contains "@".
+const usersNamespace = "store@clusters"
+
+func (s *Service) buildUserMarker() (blobstore.Object, []byte) {
+	content := fmt.Appendf(nil, "This store is used by cluster %016x.\n", s.getStatus().ClusterID)
+	return blobstore.Object{ID: sha256.Sum256(content), Size: int64(len(content))}, content
+}
+
+// markStoreUsed stores this cluster's marker, again if an operator has deleted it.
+func (s *Service) markStoreUsed(ctx context.Context) error {
+	if s.getStatus().ClusterID == 0 {
+		return nil
+	}
+	marker, content := s.buildUserMarker()
+	if _, err := s.config.LFS.Stat(ctx, usersNamespace, marker.ID); !errors.Is(err, blobstore.ErrNotFound) {
+		return err
+	}
+	return blobstore.PutObject(ctx, s.config.LFS, usersNamespace, marker, bytes.NewReader(content))
+}
+
+// checkStoreIsExclusive fails if another cluster, such as a trial restore, has
+// used the local store. Its objects would look unreferenced here.
+func (s *Service) checkStoreIsExclusive(ctx context.Context) error {
+	marker, _ := s.buildUserMarker()
+	for info, err := range s.config.LFS.List(ctx, usersNamespace) {
+		if err != nil {
+			return err
+		}
+		if info.ID != marker.ID {
+			return fmt.Errorf("another cluster has used this LFS store, so none of its objects is collected; "+
+				"once that cluster is gone for good, delete objects/%s/%.2s/%[2]s from the store", usersNamespace, info.ID.String())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package repo
+
+import (
+	"context"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/git/reflist"
+	"causal.example/causal/internal/storage/state"
+)
+
+// Advertisement is the set of refs that this replica can serve.
+type Advertisement struct {
+	// IsStale reports that the replica had no majority, or has provisional pushes left to replay.
+	IsStale bool
+
+	// Listing includes the tips that exist only in this office.
+	gitproto.Listing
+}
+
+// AdvertiseRefs returns the refs for a fetch or for a push. A fetch that is not stale
+// counts as contact for the test of stale working copies.
+func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gitproto.Service) (*Advertisement, error) {
+	required := state.RoleWrite
+	if service == gitproto.UploadPack {
+		required = state.RoleRead
+		s.waitForShortReplay(ctx, request.Repository)
+	}
+	// Reading the journal first cannot miss a push that is replayed in between.
+	provisional := s.listProvisionalTips(request.Repository)
+	advertisement := &Advertisement{IsStale: len(provisional) > 0}
+	// Update is a read barrier, or else a write that serves as one.
+	err := s.update(ctx, request, required, func(current *session) error {
+		if service == gitproto.UploadPack && !advertisement.IsStale {
+			current.recordFetch()
+		}
+		return nil
+	})
+	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
+		advertisement.IsStale = true
+		err = s.authorize(ctx, request, required)
+	}
+	if err != nil {
+		return nil, err
+	}
+	committed, err := s.objects.ListServableRefs(ctx, request.Repository)
+	if err == nil {
+		advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
+	}
+	head, _ := advertisement.Refs.Get(defaultBranchRef)
+	advertisement.Head = gitproto.Ref{Name: defaultBranchRef, ID: head.ID}
+	return advertisement, convertError(err)
+}
+
+// recordFetch writes only for a user's first fetch, and for a writer's first
+// fetch after an edit.
+func (s *session) recordFetch() {
+	contact := s.keys.LastContact(s.request.Caller.Name)
+	sequence := contact.GetVersion(s.view)
+	if sequence == 0 || s.role >= state.RoleWrite && sequence < s.keys.LastEdit().GetVersion(s.view) {
+		contact.Put(s.txn, state.Marker{})
+	}
+}
+
+// addProvisionalTips returns committed with the tips that their branch does not contain yet.
+func (s *Service) addProvisionalTips(name string, committed reflist.List, tips map[string]oid.ID) (reflist.List, error) {
+	repository, err := s.objects.GetRepository(name)
+	if err != nil {
+		return committed, err
+	}
+	var added []reflist.Ref
+	for refName, tip := range tips {
+		isCommitted := false
+		if ref, exists := committed.Get(refName); exists {
+			if isCommitted, err = repository.IsAncestor(tip, ref.ID); err != nil {
+				return committed, err
+			}
+		}
+		if !isCommitted {
+			added = append(added, reflist.Ref{Name: refName, ID: tip})
+		}
+	}
+	return committed.Update(added...), nil
+}

@@ -1,0 +1,176 @@
+package repo
+
+import (
+	"errors"
+	"io"
+	"strings"
+
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+// carryTrailer is the lower-case key of the trailer that names a carried revision.
+const carryTrailer = "causal-carry"
+
+// history implements chain.History. State can be ahead of the local Git store,
+// so it waits for each commit before reading it.
+type history struct {
+	*session
+	repository *gitstore.Repository
+	// git also sees the quarantine of a push.
+	git *gitstore.Reader
+	// skipsLFSContent keeps a check from waiting for an LFS store or a peer.
+	skipsLFSContent bool
+}
+
+func (h *history) ensureObjects(ids ...oid.ID) error {
+	for _, id := range ids {
+		if !id.IsZero() && !h.git.HasObject(id) {
+			if err := h.objects.EnsureObjects(h.ctx, h.request.Repository, id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (h *history) ReadCommit(id oid.ID) (chain.Commit, error) {
+	if err := h.ensureObjects(id); err != nil {
+		return chain.Commit{}, err
+	}
+	commit, err := h.git.ReadCommit(id)
+	if err != nil {
+		return chain.Commit{}, err
+	}
+	return chain.Commit{Parents: commit.Parents, CarriedRevisions: parseCarryTrailers(commit.Message)}, nil
+}
+
+// parseCarryTrailers accepts the trailer on any line, indented or not, because
+// a squash moves the trailers of the squashed commits into the message's body.
+func parseCarryTrailers(message string) []oid.ID {
+	var revisions []oid.ID
+	for line := range strings.Lines(message) {
+		key, value, _ := strings.Cut(line, ":")
+		if !strings.EqualFold(strings.TrimSpace(key), carryTrailer) {
+			continue
+		}
+		if revision, err := oid.Parse(strings.TrimSpace(value)); err == nil {
+			revisions = append(revisions, revision)
+		}
+	}
+	return revisions
+}
+
+func (h *history) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
+	if err := h.ensureObjects(descendant); err != nil {
+		return false, err
+	}
+	// The store has the whole history of descendant, so an absent commit is not in it.
+	if !h.git.HasObject(ancestor) {
+		return false, nil
+	}
+	return h.git.IsAncestor(ancestor, descendant)
+}
+
+func (h *history) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry, error) {
+	if err := h.ensureObjects(commit); err != nil {
+		return nil, err
+	}
+	return convertFiles(h.git.FindFiles(commit, key))
+}
+
+func (h *history) ListAttributeFiles(commit oid.ID) ([]chain.Entry, error) {
+	if err := h.ensureObjects(commit); err != nil {
+		return nil, err
+	}
+	return convertFiles(h.git.ListAttributeFiles(h.ctx, commit))
+}
+
+func convertFiles(files []gitstore.File, err error) ([]chain.Entry, error) {
+	var entries []chain.Entry
+	for _, file := range files {
+		if file.Mode.IsBlob() {
+			entries = append(entries, chain.Entry{Path: file.Path, Blob: file.ID})
+		}
+	}
+	return entries, err
+}
+
+func (h *history) Diff(oldCommit, newCommit oid.ID, visit func(chain.Change) error) error {
+	if err := h.ensureObjects(oldCommit, newCommit); err != nil {
+		return err
+	}
+	return h.git.DiffCommits(h.ctx, oldCommit, newCommit, func(change gitstore.Change) error {
+		oldBlob, newBlob := getBlob(change.Old), getBlob(change.New)
+		if oldBlob.IsZero() && newBlob.IsZero() {
+			return nil
+		}
+		return visit(chain.Change{Path: change.Path, OldBlob: oldBlob, NewBlob: newBlob})
+	})
+}
+
+func getBlob(entry gitstore.Entry) oid.ID {
+	if entry.Mode.IsBlob() {
+		return entry.ID
+	}
+	return oid.Zero
+}
+
+func (h *history) classifyBlob(blob oid.ID) (gitstore.BlobClass, error) {
+	if err := h.ensureObjects(blob); err != nil {
+		return gitstore.BlobClass{}, err
+	}
+	return h.git.ClassifyBlob(blob)
+}
+
+func (h *history) IsOpaque(blob oid.ID) (bool, error) {
+	class, err := h.classifyBlob(blob)
+	return class.Kind != gitstore.BlobText, err
+}
+
+func (h *history) HasPointerConflict(blob oid.ID) (bool, error) {
+	class, err := h.classifyBlob(blob)
+	if err != nil || class.Kind != gitstore.BlobLFSPointer {
+		return class.Kind == gitstore.BlobLFSConflict, err
+	}
+	if h.skipsLFSContent || class.Pointer.Size > lfspointer.MaxConflictSize {
+		return false, nil
+	}
+	id, err := blobstore.ParseID(class.Pointer.OID)
+	if err != nil {
+		return false, err
+	}
+	content, _, err := h.objects.OpenLFS(h.ctx, h.request.Repository, id)
+	if errors.Is(err, blobstore.ErrNotFound) {
+		return false, nil // The check of LFS objects refuses the push.
+	}
+	if err != nil {
+		return false, err
+	}
+	defer content.Close()
+	text, err := io.ReadAll(io.LimitReader(content, lfspointer.MaxConflictSize+1))
+	return lfspointer.HasConflictMarkers(text), err
+}
+
+func (h *history) ReadBlob(blob oid.ID, _ int) ([]byte, error) {
+	if err := h.ensureObjects(blob); err != nil {
+		return nil, err
+	}
+	return h.git.ReadBlob(blob)
+}
+
+// IsNew answers only for blobs. The store may lack an accepted commit that is
+// still in the outbox, whereas the blobs that matter, those in the history of a
+// link 0, arrive with the trunk's tip that ledger.GetScope waits for.
+func (h *history) IsNew(id oid.ID) (bool, error) {
+	if h.repository.HasObject(id) || !h.git.HasObject(id) {
+		return false, nil
+	}
+	objectType, err := h.git.GetType(id)
+	return objectType == object.TypeBlob, err
+}

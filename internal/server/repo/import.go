@@ -1,0 +1,55 @@
+package repo
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/storage/state"
+)
+
+// importRefs is an admin's push that the chain rule adopts instead of checking.
+// It is never provisional.
+func (s *Service) importRefs(ctx context.Context, request Request, push Push, options pushOptions) ([]string, error) {
+	if err := s.authorize(ctx, request, state.RoleAdmin); err != nil {
+		return nil, err
+	}
+	incoming, _, err := s.receivePack(ctx, request.Repository, push)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Discard()
+	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming}
+	err = s.update(ctx, request, state.RoleAdmin, func(current *session) error {
+		if !current.isCurrent() {
+			return errNeedsCurrentView // An import is too slow to evaluate twice.
+		}
+		current.appendAudit(api.AuditEntry{Action: ActionImport, Detail: fmt.Sprintf("%d refs", len(push.Commands))})
+		return attempt.evaluate(current)
+	})
+	if err != nil && api.GetCode(err) != api.CodeDryRun {
+		return nil, err
+	}
+	return attempt.messages, err
+}
+
+func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain.Push) (*chain.Plan, error) {
+	plan, err := rules.PlanImport(push)
+	if err != nil {
+		return nil, objects.explainViolations(err)
+	}
+	for _, fork := range plan.Forks {
+		p.messages = append(p.messages, fmt.Sprintf("forked: %s in scope %s, on branches %s",
+			explain.FormatName(fork.Path), fork.Scope, strings.Join(fork.Branches, " ")))
+	}
+	for _, clash := range plan.Clashes {
+		p.messages = append(p.messages, fmt.Sprintf("clash: %s and %s on branch %s",
+			explain.FormatName(clash.Path), explain.FormatName(clash.OtherPath), clash.Branch))
+	}
+	p.messages = append(p.messages, fmt.Sprintf("Branches: %d. Files with unlanded edits adopted: %d. Forked files: %d. Path clashes: %d.",
+		len(plan.Branches), len(plan.Files), len(plan.Forks), len(plan.Clashes)))
+	return &plan.Plan, nil
+}

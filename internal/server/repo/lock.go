@@ -1,0 +1,185 @@
+package repo
+
+import (
+	"context"
+	"crypto/rand"
+	"strconv"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/storage/state"
+)
+
+// lockIDRandomLength is the number of base32 digits, 80 bits, that make a lock id unique.
+const lockIDRandomLength = 16
+
+// Lock grants all of body.Paths to the caller, or none. A path that the caller
+// already holds returns its existing lock.
+func (s *Service) Lock(ctx context.Context, request Request, body api.LockRequest) (api.LockList, error) {
+	paths, err := cleanPaths(body.Paths)
+	if err != nil {
+		return api.LockList{}, err
+	}
+	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
+		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
+		if err != nil {
+			return api.LockList{}, err
+		}
+		if err := origin.requireLockable(); err != nil {
+			return api.LockList{}, err
+		}
+		return origin.lockFiles(paths, body.SkipMergeable)
+	})
+	s.refusals.addRefusal(request.Repository, err, time.Now())
+	return reply, err
+}
+
+// requireLockable adds what all grants in the scope depend on to the read set.
+func (w *workingCopy) requireLockable() error {
+	if scope := w.requireScope(w.scope); scope.IsArchived {
+		return explain.RefuseArchivedScope(w.scope)
+	}
+	if settings, _ := w.keys.Settings().Get(w.txn); settings.RequiresBase && w.base.IsZero() {
+		return api.Refusef(api.CodeInvalid,
+			"This repository needs to know which revision your working copy has.\nSet this clone up once:  git causal setup")
+	}
+	return nil
+}
+
+// requireScope adds a scope's record, or its absence, and its retract epoch to the read set.
+func (s *session) requireScope(name string) state.Scope {
+	s.keys.RetractEpoch(name).Require(s.txn)
+	scope, _ := s.keys.Scope(name).Get(s.txn)
+	return scope
+}
+
+func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockList, error) {
+	reply := api.LockList{Locks: make([]api.Lock, 0, len(paths))}
+	var refusals []*api.Refusal
+	isSeen := make(map[chain.FileID]bool, len(paths))
+	now := time.Now()
+	for _, path := range paths {
+		check, err := w.checkFile(path)
+		if err != nil {
+			return reply, err
+		}
+		if isSeen[check.File] {
+			continue
+		}
+		isSeen[check.File] = true
+		if check.IsMergeable && skipsMergeable && w.isCurrent() {
+			continue
+		}
+		if holder := check.Record.Holder; len(paths) == 1 && !w.isCurrent() && holder != "" && holder != w.request.Caller.Name {
+			// A refusal would need a barrier, and the lock may be released during it. A grant
+			// that expects that release takes the same one trip, and its conflict is the barrier.
+			w.txn.PredictRelease(w.getFileID(check.File))
+			check.Record.Holder = ""
+		}
+		if !w.isGrantable(check, now) {
+			if !w.isCurrent() {
+				return reply, errNeedsCurrentView
+			}
+			refusals = append(refusals, w.explainRefusedLock(check, now))
+		} else if len(refusals) == 0 {
+			reply.Locks = append(reply.Locks, *w.grantLock(check, now))
+		}
+	}
+	if len(refusals) > 0 {
+		return api.LockList{}, explain.CombineFiles(refusals, "Nothing was locked.")
+	}
+	return reply, nil
+}
+
+func (w *workingCopy) isGrantable(check chain.LockCheck, now time.Time) bool {
+	if check.IsMergeable || !check.TipContainsHead || w.isBaseBehind(check) {
+		return false
+	}
+	if check.Record.Holder != "" {
+		return check.Record.Holder == w.request.Caller.Name
+	}
+	waiters := w.listLiveWaiters(w.getFileID(check.File), now)
+	return len(waiters) == 0 || waiters[0].User == w.request.Caller.Name
+}
+
+func (w *workingCopy) explainRefusedLock(check chain.LockCheck, now time.Time) *api.Refusal {
+	id, path := w.getFileID(check.File), check.Record.Path
+	var missing *api.Link
+	if !check.TipContainsHead || w.isBaseBehind(check) {
+		missing = renderHead(check.Record)
+	}
+	switch holder := check.Record.Holder; {
+	case check.IsMergeable:
+		return explain.RefuseMergeableLock(path, w.branch)
+	case holder != "" && holder != w.request.Caller.Name:
+		file, _ := id.Record().Get(w.reader)
+		return explain.RefuseHeldLock(file.RenderLock(w.scope), w.branch, missing)
+	case !check.TipContainsHead:
+		return explain.RefuseBranchBehind(path, w.branch, missing)
+	case missing != nil:
+		return explain.RefuseWorkingCopyBehind(path, w.branch, missing)
+	default:
+		return explain.RefuseQueuedLock(path, w.branch, w.listLiveWaiters(id, now)[0].User)
+	}
+}
+
+func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock {
+	id := w.getFileID(check.File)
+	file, exists := w.requireFile(id)
+	// Creating a mergeable file writes no record. On the trunk, the marker in requireFile reveals it.
+	if check.CanBecomeMergeable && getBranchRef(w.branch) != w.requireScope(w.scope).Trunk {
+		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)
+	}
+	if file.Lock == nil {
+		if !exists {
+			file.Head, file.LinkCount = state.Link{Link: check.Record.Head, Path: check.Record.Path}, check.Record.LinkCount
+		}
+		file.Path, file.ReleasedLockID = check.Record.Path, ""
+		file.Lock = &state.Lock{ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch, Time: now.Truncate(time.Second)}
+		id.Record().Put(w.txn, file)
+	}
+	w.leaveQueue(id, now)
+	return file.RenderLock(w.scope)
+}
+
+func newLockID(epoch uint64) string {
+	return strconv.FormatUint(epoch, 36) + "-" + strings.ToLower(rand.Text()[:lockIDRandomLength])
+}
+
+// CheckFiles reports, for each path, what a lock request would find.
+func (s *Service) CheckFiles(ctx context.Context, request Request, body api.CheckRequest) (reply api.CheckReply, isStale bool, err error) {
+	paths, err := cleanPaths(body.Paths)
+	if err != nil {
+		return reply, false, err
+	}
+	return query(ctx, s, request, func(current *session) (api.CheckReply, error) {
+		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
+		if err != nil {
+			return api.CheckReply{}, err
+		}
+		files := make([]api.FileStatus, len(paths))
+		for index, path := range paths {
+			if files[index], err = origin.getFileStatus(path); err != nil {
+				return api.CheckReply{}, err
+			}
+		}
+		return api.CheckReply{Scope: origin.scope, Files: files}, nil
+	})
+}
+
+func (w *workingCopy) getFileStatus(path string) (api.FileStatus, error) {
+	check, err := w.checkFile(path)
+	status := api.FileStatus{Path: check.Record.Path, IsMergeable: check.IsMergeable}
+	if err != nil || check.IsMergeable {
+		return status, err
+	}
+	status.Head, status.IsBranchBehind, status.IsBaseBehind = renderHead(check.Record), !check.TipContainsHead, w.isBaseBehind(check)
+	if check.HasRecord {
+		file, _ := w.getFileID(check.File).Record().Get(w.reader)
+		status.Lock, status.Head = file.RenderLock(w.scope), file.Head.Render()
+	}
+	return status, nil
+}

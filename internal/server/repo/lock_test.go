@@ -1,0 +1,273 @@
+package repo_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+	"causal.example/causal/internal/timing"
+)
+
+var replicaOfUser = map[string]string{"alice": "a", "bob": "b", "carol": "c"}
+
+func TestBatchLockGrantsAllPathsOrNone(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.NewClient("alice", "a"), repository.NewClient("bob", "b")
+	held := lockPaths(t, alice, `maps\HARBOR.umap`)
+
+	_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap, harborMap}})
+	testcluster.RequireCode(t, err, api.CodeHeld)
+	_, err = bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap, script}})
+	testcluster.RequireCode(t, err, api.CodeMergeable)
+	requireHolders(t, bob, "alice "+harborMap)
+
+	locks, err := alice.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{harborMap, script, castleMap, castleMap}, SkipMergeable: true})
+	if err != nil || len(locks) != 2 || locks[0] != held[0] {
+		t.Fatalf("locks = %v, %v; expected the existing lock and one new one", locks, err)
+	}
+	requireHolders(t, bob, "alice "+castleMap, "alice "+harborMap)
+}
+
+func TestOverlappingBatchesFromThreeOfficesHaveOneWinner(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	for round := range 10 {
+		var paths []string
+		for index := range 200 {
+			paths = append(paths, fmt.Sprintf("New/%d/%d.uasset", round, index))
+		}
+		codes := make(chan api.Code, len(replicaOfUser))
+		var requests sync.WaitGroup
+		for user, replica := range replicaOfUser {
+			slices.Reverse(paths)
+			request := api.LockRequest{Branch: "main", Paths: slices.Clone(paths)}
+			requests.Go(func() {
+				_, err := repository.NewClient(user, replica).Lock(t.Context(), request)
+				codes <- api.GetCode(err)
+			})
+		}
+		requests.Wait()
+		actual := []api.Code{<-codes, <-codes, <-codes}
+		if slices.Sort(actual); !slices.Equal(actual, []api.Code{"", api.CodeHeld, api.CodeHeld}) {
+			t.Fatalf("round %d: codes = %q; expected one grant and two refusals", round, actual)
+		}
+	}
+}
+
+func TestRepeatedRequestIDReturnsTheFirstOutcomeAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	ctx := client.WithRequestID(t.Context(), "grant-"+repository.Name)
+	request := api.LockRequest{Branch: "main", Paths: []string{harborMap}}
+	first, err := repository.NewClient("alice", "a").Lock(ctx, request)
+	require.NoError(t, err)
+	alice := repository.NewClient("alice", "c")
+	releaseLocks(t, alice, first...)
+
+	if second, err := alice.Lock(ctx, request); err != nil || !slices.Equal(first, second) {
+		t.Fatalf("repetition = %v, %v; expected %v", second, err, first)
+	}
+	requireHolders(t, alice)
+	_, err = alice.Lock(ctx, api.LockRequest{Branch: "main", Paths: []string{castleMap}})
+	testcluster.RequireCode(t, err, api.CodeInvalid)
+}
+
+func TestLateReleaseOfAForcedLockLeavesTheNextHolder(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob, admin := repository.NewClient("alice", "a"), repository.NewClient("bob", "b"), repository.NewClient("admin", "c")
+	forced := lockPaths(t, alice, harborMap)[0]
+	force := api.ReleaseRequest{LockIDs: []string{forced.ID}, Force: true, Reason: "on leave"}
+	_, err := bob.Release(t.Context(), force)
+	testcluster.RequireCode(t, err, api.CodeForbidden)
+	_, err = admin.Release(t.Context(), force)
+	require.NoError(t, err)
+	lockPaths(t, bob, harborMap)
+
+	expected := []api.GoneLock{{ID: forced.ID, ForcedBy: "admin", Reason: "on leave"}}
+	if reply := releaseLocks(t, alice, forced); len(reply.Released) != 0 || !slices.Equal(reply.Gone, expected) {
+		t.Errorf("late release = %+v; expected only %v", reply, expected)
+	}
+	requireHolders(t, alice, "bob "+harborMap)
+	entries, _, err := bob.ListAudit(t.Context(), 0, 1)
+	if err != nil || len(entries) != 1 || entries[0].Actor != "admin" || entries[0].Subject != "alice" || entries[0].Path != harborMap {
+		t.Errorf("audit log = %+v, %v; expected admin's release of alice's lock", entries, err)
+	}
+}
+
+func TestQueueGivesTurnsInOrderAndSkipsAWaiterWhoDisconnects(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob, carol := repository.NewClient("alice", "a"), repository.NewClient("bob", "b"), repository.NewClient("carol", "c")
+	held := lockPaths(t, alice, harborMap)
+	queue := api.QueueRequest{Branch: "main", Paths: []string{harborMap}}
+	if reply, err := bob.WaitInQueue(t.Context(), queue); err != nil || reply.IsTurn || reply.Lock.ID != held[0].ID {
+		t.Fatalf("bob's standing = %+v, %v; expected to wait for alice's lock", reply, err)
+	}
+	releaseLocks(t, alice, held...)
+	if reply, err := bob.WaitInQueue(t.Context(), queue); err != nil || !reply.IsTurn {
+		t.Fatalf("bob's standing = %+v, %v; expected his turn", reply, err)
+	}
+	_, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: queue.Paths})
+	testcluster.RequireCode(t, err, api.CodeQueued)
+	held = lockPaths(t, bob, harborMap)
+
+	ctx, disconnect := context.WithCancel(t.Context())
+	var poll sync.WaitGroup
+	poll.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = alice.WaitInQueue(ctx, queue)
+		}
+	})
+	if _, err := carol.WaitInQueue(t.Context(), queue); err != nil {
+		t.Fatal(err)
+	}
+	disconnect()
+	poll.Wait()
+	releaseLocks(t, bob, held...)
+	testcluster.WaitUntil(t, "carol's turn", func() bool {
+		reply, err := carol.WaitInQueue(t.Context(), queue)
+		return err == nil && reply.IsTurn
+	})
+	lockPaths(t, carol, harborMap)
+}
+
+func TestWaiterKeepsItsPositionWhenAnAbandonedPollEndsLate(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, carol := repository.NewClient("alice", "a"), repository.NewClient("carol", "c")
+	lockPaths(t, alice, harborMap)
+	queue := api.QueueRequest{Branch: "main", Paths: []string{harborMap}}
+	_, err := repository.NewClient("bob", "b").WaitInQueue(t.Context(), queue)
+	require.NoError(t, err)
+
+	// Carol joins behind bob while his poll at a is open. He abandons that poll and goes on at b.
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	abandoned, abandon := context.WithCancel(ctx)
+	defer abandon()
+	polls.Go(func() { _, _ = repository.NewClient("bob", "a").WaitInQueue(abandoned, queue) })
+	polls.Go(func() {
+		for timing.Sleep(ctx, time.Second) {
+			time.AfterFunc(time.Second, abandon)
+			_, _ = repository.NewClient("bob", "b").WaitInQueue(ctx, queue)
+		}
+	})
+	for range 2 {
+		reply, err := carol.WaitInQueue(t.Context(), queue)
+		require.NoError(t, err)
+		require.Equal(t, 1, reply.WaitersAhead)
+	}
+}
+
+func TestLockAtALaggingReplicaDoesNotOvertakeAWaiter(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.NewClient("alice", leader), repository.NewClient("bob", follower)
+	lockPaths(t, bob, castleMap) // The follower is current, so it evaluates the next request without a barrier.
+	delayLink(cluster, leader, follower)
+
+	reply, err := alice.WaitInQueue(t.Context(), api.QueueRequest{Branch: "main", Paths: []string{harborMap}})
+	require.NoError(t, err)
+	require.True(t, reply.IsTurn)
+	_, err = bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{harborMap}})
+	testcluster.RequireCode(t, err, api.CodeQueued)
+}
+
+func TestLaggingReplicaRefusesToLockAMergeableFileThatTheBranchHasJustCreated(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob := repository.Clone("alice", leader), repository.NewClient("bob", follower)
+	alice.RunGit("push", "origin", "HEAD:refs/heads/side")
+	alice.CommitFile("new.txt", "text\n")
+	lockPaths(t, bob, castleMap) // The follower is current, so it evaluates the next request without a barrier.
+	delayLink(cluster, leader, follower)
+
+	alice.RunGit("push", "origin", "HEAD:side")
+	_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "side", Paths: []string{"new.txt"}})
+	testcluster.RequireCode(t, err, api.CodeMergeable)
+}
+
+func TestTurnThatComesFromALapsedEntryIsGranted(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.NewClient("alice", "a"), repository.NewClient("bob", "a")
+	queue := api.QueueRequest{Branch: "main", Paths: []string{harborMap}}
+	if _, err := alice.WaitInQueue(t.Context(), queue); err != nil { // She never polls again.
+		t.Fatal(err)
+	}
+	testcluster.WaitUntil(t, "bob's turn", func() bool {
+		reply, err := bob.WaitInQueue(t.Context(), queue)
+		return err == nil && reply.IsTurn
+	})
+	lockPaths(t, bob, harborMap)
+}
+
+// Link 0 of an absent path is read from the trunk's tip, which is not in a
+// lock's read set. A stale link 0 would leave the trunk behind forever.
+func TestLockOfAnAbsentPathRacingWithItsCreationKeepsTheTrunkLockable(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	clone, alice := repository.Clone("bob", "b"), repository.NewClient("alice", "a")
+	for round := range 5 {
+		path := fmt.Sprintf("Notes/%d.txt", round)
+		clone.CommitFile(path, "text\n")
+		var pushErr error
+		var push sync.WaitGroup
+		push.Go(func() { _, pushErr = clone.TryRun("git", "push") })
+		_, lockErr := alice.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{path}})
+		push.Wait()
+		if (pushErr == nil) == (lockErr == nil) {
+			t.Fatalf("push error = %v, lock error = %v; expected exactly one", pushErr, lockErr)
+		}
+		clone.RunGit("reset", "--hard", "origin/main")
+	}
+}
+
+func TestRegisteredBranchLocksInItsParentsScopeBeforeItIsPushed(t *testing.T) {
+	t.Parallel()
+	repository, base := seedRepository(testcluster.GetShared(t))
+	clone, alice := repository.Clone("alice", "a"), repository.NewClient("alice", "b")
+	clone.RunGit("push", "-o", "scope=release", "origin", "main:refs/heads/release")
+	request := api.LockRequest{Branch: "fix", BaseRevision: base, Paths: []string{harborMap}}
+	_, err := alice.Lock(t.Context(), request)
+	testcluster.RequireCode(t, err, api.CodeUnknownBranch)
+
+	_, err = alice.RegisterBranch(t.Context(), api.RegisterBranchRequest{Name: "fix", Parent: "release", BaseRevision: base})
+	require.NoError(t, err)
+	if locks, err := alice.Lock(t.Context(), request); err != nil || locks[0].Scope != "release" {
+		t.Fatalf("locks = %v, %v; expected one in scope release", locks, err)
+	}
+	clone.CommitFile(harborMap, "harbor 1")
+	clone.RunGit("push", "-o", "unlock", "origin", "HEAD:refs/heads/fix")
+	requireHolders(t, alice)
+	requireChain(t, alice, harborMap)
+}
+
+func TestLockWithoutABaseIsRefusedOnlyAfterAKnownEarlierContact(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	bob, alice := repository.Clone("bob", "b"), repository.Clone("alice", "a") // before any edit
+	bob.RunGit("lfs", "lock", harborMap)
+	edit := bob.CommitFile(harborMap, "harbor 1")
+	bob.RunGit("push", "-o", "unlock")
+
+	alice.RunExpectingFailure(edit, "git", "lfs", "lock", harborMap)
+	carol := repository.NewClient("carol", "c") // She has never fetched.
+	releaseLocks(t, carol, lockPaths(t, carol, harborMap)...)
+	alice.RunGit("pull")
+	alice.RunGit("lfs", "lock", harborMap)
+}

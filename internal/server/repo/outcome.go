@@ -1,0 +1,97 @@
+package repo
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	// OutcomeRetention is the least time for which a request id returns its first outcome.
+	OutcomeRetention = 30 * time.Minute
+	// MaxRequestIDLength is the limit on a request id in bytes.
+	MaxRequestIDLength = 128
+
+	outcomeExpiryInterval = time.Minute
+	fingerprintSize       = 8
+)
+
+// updateOnce is update for a request that returns a reply. If the request has
+// an id, the reply is stored with the writes and answers every repetition.
+func updateOnce[Reply any](ctx context.Context, s *Service, request Request, required state.Role, body any,
+	evaluate func(*session) (Reply, error),
+) (Reply, error) {
+	var reply Reply
+	if len(request.RequestID) > MaxRequestIDLength || strings.ContainsRune(request.RequestID, 0) {
+		return reply, api.Refusef(api.CodeInvalid, "A request id has at most %d bytes, and no NUL.", MaxRequestIDLength)
+	}
+	err := s.update(ctx, request, required, func(current *session) (err error) {
+		if request.RequestID == "" {
+			reply, err = evaluate(current)
+		} else {
+			reply, err = evaluateOnce(current, body, evaluate)
+		}
+		return err
+	})
+	return reply, err
+}
+
+func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Reply, error)) (reply Reply, err error) {
+	encodedBody, err := json.Marshal(body)
+	if err != nil {
+		return reply, err
+	}
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %T %s", s.request.Repository, body, encodedBody))
+	fingerprint := hash[:fingerprintSize]
+	key := state.NewRequestKey(s.request.Caller.Name, s.request.RequestID)
+	if outcome, exists := s.txn.FindOutcome(key); exists {
+		if !bytes.Equal(outcome.Fingerprint, fingerprint) {
+			return reply, api.Refusef(api.CodeInvalid, "Request id %q was already used for a different request.", s.request.RequestID)
+		}
+		err = json.Unmarshal(outcome.Reply, &reply)
+		return reply, err
+	}
+	if reply, err = evaluate(s); err != nil || !s.txn.HasWrites() {
+		return reply, err
+	}
+	encodedReply, err := json.Marshal(reply)
+	s.txn.PutOutcome(key, state.Outcome{Fingerprint: fingerprint, Reply: encodedReply})
+	return reply, err
+}
+
+// runOutcomeExpiry deletes old outcomes while this replica leads.
+func (s *Service) runOutcomeExpiry() {
+	s.runPeriodically(outcomeExpiryInterval, "expire request outcomes", func() error {
+		if status := s.getStatus(); status.Leader != status.Name {
+			return nil
+		}
+		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error {
+			txn.ExpireOutcomes(time.Now(), OutcomeRetention)
+			return nil
+		})
+		return err
+	})
+}
+
+// runPeriodically calls task until the service closes, and logs its failures.
+func (s *Service) runPeriodically(interval time.Duration, name string, task func() error) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if err := task(); err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("background task failed and will be retried", "task", name, "error", err)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/pushjournal"
+	"causal.example/causal/internal/storage/state"
+)
+
+// pushProvisionally journals a push that found no majority, if it affects no
+// unmergeable file. cause is the refusal of the ordinary path. A push in doubt
+// is journaled too: if it did commit, its replay finds nothing to do.
+func (s *Service) pushProvisionally(ctx context.Context, request Request, attempt *pushAttempt, cause error) ([]string, error) {
+	pushID, err := s.journalPush(ctx, request, attempt)
+	return s.reportProvisionalPush(ctx, request, pushID, err, cause)
+}
+
+func (s *Service) journalPush(ctx context.Context, request Request, attempt *pushAttempt) (pushID string, err error) {
+	if err := ctx.Err(); err != nil {
+		return "", err
+	}
+	push := provisionalPush{Entry: pushjournal.Entry{
+		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
+		Time: time.Now(), Scope: attempt.options.scope,
+	}}
+	// This check is outside journalMutex, so that a refusal never waits for the disk writes of another push.
+	err = s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })
+	if err == nil {
+		err = s.appendProvisionalPush(ctx, request, attempt, push)
+	}
+	return push.ID, err
+}
+
+// reportProvisionalPush turns the results of journalPush into the reply to the pusher.
+func (s *Service) reportProvisionalPush(ctx context.Context, request Request, pushID string, err, cause error) ([]string, error) {
+	if refusal, isRefused := errors.AsType[*api.Refusal](convertError(err)); isRefused {
+		// The local state may be stale, so its verdict is only a detail of the cause.
+		return nil, api.Refusef(api.GetCode(cause), "%v\n\nUntil then it takes only fast-forward pushes of mergeable files.\n%v", cause, refusal)
+	}
+	if err != nil {
+		// cause tells the pusher whether the ordinary path may still commit.
+		if ctx.Err() == nil {
+			s.logger.Error("cannot store a provisional push", "repository", request.Repository, "error", err)
+		}
+		return nil, cause
+	}
+	return []string{fmt.Sprintf(
+		"This push is provisional: it is stored in this office only, because replica %s cannot reach a majority.\n"+
+			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, pushID)}, nil
+}
+
+// readLocally calls read on the local state, for a caller who may write.
+func (s *Service) readLocally(ctx context.Context, request Request, read func(*session) error) error {
+	return s.database.Read(func(view *state.View) (err error) {
+		current := s.newSession(ctx, request, view)
+		if current.role, err = checkRole(view, request, state.RoleWrite); err != nil {
+			return err
+		}
+		return read(current)
+	})
+}
+
+// appendProvisionalPush orders a checked push after the journal's entries, and stores it.
+func (s *Service) appendProvisionalPush(ctx context.Context, request Request, attempt *pushAttempt, push provisionalPush) error {
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	err := s.readLocally(ctx, request, func(current *session) error {
+		_, objects, err := current.openRules(attempt.incoming)
+		if err == nil {
+			push.Updates, err = objects.checkProvisionalUpdates(attempt)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	earlier, err := s.listProvisionalRoots(request.Repository)
+	if err != nil {
+		return err
+	}
+	push.bases = append(push.bases, earlier.Git...)
+	isJournaled := make(map[blobstore.ID]bool, len(earlier.LFS))
+	for _, id := range earlier.LFS {
+		isJournaled[id] = true
+	}
+	push.LFSObjects = slices.DeleteFunc(push.LFSObjects, func(needed blobstore.Object) bool { return isJournaled[needed.ID] })
+	return s.storeProvisionalPush(ctx, attempt, push)
+}
+
+// checkProvisionalPush fills in the objects of push. It checks the new tips against
+// committed history, which covers the earlier provisional pushes again.
+func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPush) error {
+	rules, objects, err := s.openRules(attempt.incoming)
+	if err != nil {
+		return err
+	}
+	objects.skipsLFSContent = true // Only an edit needs it, and that is refused below.
+	if _, err := objects.checkProvisionalUpdates(attempt); err != nil {
+		return err
+	}
+	baseTips, err := objects.findBaseTips(attempt.commands)
+	if err != nil {
+		return err
+	}
+	rules.Ledger = ledger{session: s, baseTips: baseTips}
+	plan, err := attempt.planBranches(objects, rules, attempt.commands)
+	if err != nil {
+		return err
+	}
+	if plan.ChangesUnmergeable || len(plan.NewScopes) > 0 {
+		return api.Refusef(api.CodeNoQuorum, "This push changes an unmergeable file or creates a scope.")
+	}
+	added, err := objects.listNewObjects(rules, listNewTips(attempt.commands))
+	if err != nil {
+		return err
+	}
+	push.bases = added.boundary
+	push.LFSObjects, err = objects.confirmLFSObjects(added.ids, attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
+		return s.objects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
+	})
+	return err
+}
+
+func (h *history) checkProvisionalUpdates(attempt *pushAttempt) ([]pushjournal.Update, error) {
+	commands, provisionalTips := attempt.commands, h.listProvisionalTips(h.request.Repository)
+	updates := make([]pushjournal.Update, len(commands))
+	for index, command := range commands {
+		if err := h.checkProvisionalUpdate(command, provisionalTips); err != nil {
+			return nil, err
+		}
+		updates[index] = pushjournal.Update{
+			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New,
+			BranchEpoch: h.keys.Branch(command.Ref).GetVersion(h.view), SubmittedCommits: attempt.submittedCommits,
+		}
+	}
+	if clashes := h.planRefCreations(commands, provisionalTips).clashes; len(clashes) > 0 {
+		return nil, clashes[0].refuse()
+	}
+	return updates, nil
+}
+
+// checkProvisionalUpdate requires a new branch, or a fast-forward from the tip
+// that this office sees.
+func (h *history) checkProvisionalUpdate(command gitproto.Command, provisionalTips map[string]oid.ID) error {
+	if !isBranchRef(command.Ref) || command.New.IsZero() {
+		return api.Refusef(api.CodeNoQuorum, "This push deletes a ref, or updates one that is not a branch.")
+	}
+	if err := h.checkBranchTip(command); err != nil {
+		return refuseMissingObject(err)
+	}
+	committedTip, visibleTip, err := h.findOfficeTips(command.Ref, provisionalTips[command.Ref])
+	if err != nil {
+		return err
+	}
+	if command.Old != visibleTip {
+		if isFastForward, err := h.IsAncestor(visibleTip, command.New); !isFastForward || command.Old != committedTip {
+			return cmp.Or(err, refuseMovedRef(command.Ref))
+		}
+	}
+	if command.Old.IsZero() {
+		return nil
+	}
+	isFastForward, err := h.IsAncestor(command.Old, command.New)
+	if err == nil && !isFastForward {
+		return api.Refusef(api.CodeNoQuorum, "This push is not a fast-forward of %s.", state.GetBranchName(command.Ref))
+	}
+	return err
+}
+
+// CountProvisionalPushes returns the number of pushes that await replay.
+func (s *Service) CountProvisionalPushes() int { return len(s.journal.List()) }

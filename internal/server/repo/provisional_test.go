@@ -1,0 +1,205 @@
+package repo_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func startPartitionableCluster(t *testing.T) *testcluster.Cluster {
+	t.Helper()
+	return testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+}
+
+func startClusterWithFollower(t *testing.T) (cluster *testcluster.Cluster, leader, follower string) {
+	t.Helper()
+	cluster = startPartitionableCluster(t)
+	if leader = cluster.WaitForLeader("a"); leader == "c" {
+		return cluster, leader, "b"
+	}
+	return cluster, leader, "c"
+}
+
+// delayLink makes the receiver's state lag.
+func delayLink(cluster *testcluster.Cluster, sender, receiver string) {
+	cluster.GetLink(sender, receiver).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
+}
+
+func cutOffReplicaC(cluster *testcluster.Cluster) {
+	cluster.Partition("c")
+	cluster.WaitForQuorumLoss("c")
+}
+
+func pushProvisionally(t *testing.T, clone *testcluster.Shell, arguments ...string) {
+	t.Helper()
+	if output := clone.RunGit(append([]string{"push", "origin"}, arguments...)...); !strings.Contains(output, "stored in this office only") {
+		t.Fatalf("the push was not announced as provisional:\n%s", output)
+	}
+}
+
+// waitForCommitOnMain fetches until main contains commit.
+func waitForCommitOnMain(t *testing.T, clone *testcluster.Shell, commit string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "commit "+commit+" on main", func() bool {
+		clone.RunGit("fetch")
+		_, err := clone.TryRun("git", "merge-base", "--is-ancestor", commit, "origin/main")
+		return err == nil
+	})
+}
+
+func TestCutOffReplicaRefusesWhatNeedsAMajorityAndServesTheRest(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	clone, carol := repository.Clone("carol", "c"), repository.NewClient("carol", "c")
+	held := lockPaths(t, carol, harborMap)
+	clone.CommitFile(script, "side\n")
+	clone.RunGit("push", "origin", "HEAD:refs/heads/side")
+	clone.RunGit("reset", "--hard", base)
+	cutOffReplicaC(cluster)
+
+	_, err := carol.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{castleMap}})
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
+	_, err = carol.Release(t.Context(), api.ReleaseRequest{LockIDs: []string{held[0].ID}})
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
+	for _, refspec := range []string{":side", "+HEAD:side", "HEAD:refs/tags/v1", "HEAD:refs/heads/side/nested", "HEAD:refs/heads/Side"} {
+		clone.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", refspec)
+	}
+	clone.CommitFile(harborMap, "harbor 1")
+	for _, refspec := range []string{"main", "HEAD:refs/heads/new", "HEAD:refs/for/main"} {
+		clone.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", refspec)
+	}
+	requireHolders(t, carol, "carol "+harborMap)
+	requireContent(t, repository.Clone("bob", "c"), harborMap, "harbor 0")
+
+	cluster.Heal()
+	cluster.WaitForReplicas("c")
+	requireChain(t, carol, harborMap)
+}
+
+func TestRepeatedSubmitThatHasLandedIsNotProvisional(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	clone := repository.Clone("carol", "c")
+	clone.RunGit("lfs", "lock", harborMap)
+	clone.CommitFile(harborMap, "harbor 1")
+	landed := submitHead(t, clone)
+	requireChain(t, repository.NewClient("carol", "c"), harborMap, landed)
+	cutOffReplicaC(cluster)
+
+	if output := clone.RunGit("push", "origin", "HEAD:refs/for/main"); !strings.Contains(output, landed) || strings.Contains(output, "provisional") {
+		t.Fatalf("expected the repeated submit to name %s and not to be provisional:\n%s", landed, output)
+	}
+}
+
+// The second cut begins after c has learned of the majority's commits, and before it has replayed its own.
+func TestTrunkTakesProvisionalPushesAfterAnInterruptedReplay(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository := cluster.NewRepository()
+	repository.Seed(map[string]string{
+		".gitattributes": "*.csv filter=lfs -text -lockable\n*.umap filter=lfs -text lockable\n", harborMap: "harbor 0", castleMap: "castle 0",
+	})
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	carol.CommitFile("prices.csv", "sword,10\n")
+	pushProvisionally(t, carol, "main")
+	alice.RunGit("lfs", "lock", harborMap)
+	edit := alice.CommitFile(harborMap, "harbor 1")
+	alice.RunGit("push")
+	resumeReplay := stallReplay(t, cluster.GetReplica("c"), "sword,10\n")
+	cluster.Heal()
+	testcluster.WaitUntil(t, "the edit at c", func() bool {
+		branch, isStale, _ := repository.NewClient("carol", "c").GetBranch(t.Context(), "main")
+		return !isStale && branch.Tip == edit
+	})
+	cutOffReplicaC(cluster)
+	resumeReplay()
+
+	carol.CommitFile("pushed.txt", "text\n")
+	pushProvisionally(t, carol, "main")
+	last := carol.CommitFile("submitted.txt", "text\n")
+	pushProvisionally(t, carol, "HEAD:refs/for/main")
+	carol.CommitFile(castleMap, "castle 1")
+	carol.RunExpectingFailure("cannot reach a majority", "git", "push")
+
+	cluster.Heal()
+	waitForCommitOnMain(t, alice, last)
+	alice.RunGit("merge", "--ff-only")
+	requireContent(t, alice, harborMap, "harbor 1")
+}
+
+func TestConcurrentProvisionalSubmitsAllLand(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	carol := repository.Clone("carol", "c")
+	commits := make([]string, 8)
+	for index := range commits {
+		carol.RunGit("reset", "--hard", base)
+		commits[index] = carol.CommitFile(fmt.Sprintf("%d.txt", index), "text\n")
+	}
+	cutOffReplicaC(cluster)
+
+	var submits errgroup.Group
+	for _, commit := range commits {
+		submits.Go(func() error {
+			_, err := carol.TryRun("git", "push", "--no-verify", "origin", commit+":refs/for/main")
+			return err
+		})
+	}
+	require.NoError(t, submits.Wait())
+	carol.RunGit("fetch")
+	require.Equal(t, fmt.Sprint(len(commits)), carol.RunGit("rev-list", "--count", base+"..origin/main"))
+	cluster.Heal()
+	waitForCommitOnMain(t, repository.Clone("alice", "a"), carol.GetRevision("origin/main"))
+}
+
+// The cut begins after the follower has applied a large push, and while it is still pulling the objects.
+func TestProvisionalPushesBuildOnTheLastTipThatTheReplicaCanServe(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", leader), repository.Clone("carol", follower)
+	setRate := func(bytesPerSecond int64) {
+		for _, other := range cluster.Replicas {
+			if other.Name != follower {
+				cluster.GetLink(other.Name, follower).Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = bytesPerSecond })
+			}
+		}
+	}
+	setRate(256 << 10)
+	var text strings.Builder
+	for range 6 {
+		text.WriteString(generateLargeText())
+	}
+	large := alice.CommitFile("large.txt", text.String())
+	alice.RunGit("push")
+	testcluster.WaitUntil(t, "the large push at the follower", func() bool {
+		branch, _, _ := repository.NewClient("carol", follower).GetBranch(t.Context(), "main")
+		return branch.Tip == large
+	})
+	cluster.Partition(follower)
+	cluster.WaitForQuorumLoss(follower)
+
+	carol.RunGit("pull")
+	carol.CommitFile("side.txt", "text\n")
+	pushProvisionally(t, carol, "HEAD:refs/heads/side")
+	pushProvisionally(t, carol, "main")
+	last := carol.CommitFile("submitted.txt", "text\n")
+	pushProvisionally(t, carol, "HEAD:refs/for/main")
+
+	setRate(0)
+	cluster.Heal()
+	waitForCommitOnMain(t, alice, last)
+	waitForCommitOnMain(t, alice, large)
+}

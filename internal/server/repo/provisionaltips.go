@@ -1,0 +1,75 @@
+package repo
+
+import (
+	"cmp"
+
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+)
+
+// listProvisionalTips returns the newest journaled tip of each branch.
+func (s *Service) listProvisionalTips(repository string) map[string]oid.ID {
+	tips := map[string]oid.ID{}
+	for _, entry := range s.listServableEntries(repository) {
+		for _, update := range entry.Updates {
+			tips[string(update.Ref)] = update.NewTip
+		}
+	}
+	return tips
+}
+
+// findServableTip returns a ref's committed tip, or an earlier one if the
+// replica was cut off before it had the objects. It contacts no peer.
+func (h *history) findServableTip(refName string) (oid.ID, error) {
+	committed, _ := h.keys.Ref(refName).Get(h.view)
+	if isReceived, err := h.objects.HasReceivedObject(h.ctx, h.request.Repository, committed.Tip); isReceived || err != nil {
+		return committed.Tip, err
+	}
+	refs, err := h.objects.ListLocalRefs(h.ctx, h.request.Repository)
+	if err != nil {
+		return oid.Zero, err
+	}
+	servable, _ := refs.Get(refName)
+	return servable.ID, nil
+}
+
+// findOfficeTips returns a branch's servable tip, and the tip that a fetch in this office
+// gets: provisionalTip, unless that is oid.Zero or already committed.
+func (h *history) findOfficeTips(refName string, provisionalTip oid.ID) (committedTip, visibleTip oid.ID, err error) {
+	if committedTip, err = h.findServableTip(refName); err != nil || committedTip.IsZero() || provisionalTip.IsZero() {
+		return committedTip, cmp.Or(committedTip, provisionalTip), err
+	}
+	if isCommitted, err := h.IsAncestor(provisionalTip, committedTip); isCommitted || err != nil {
+		return committedTip, committedTip, err
+	}
+	return committedTip, provisionalTip, nil
+}
+
+// findBaseTips returns, by ref name, the committed commits that the chain rule takes for the tips of the
+// trunks and of the branches in commands. A branch's is where its new tip leaves it: an interrupted replay
+// may have brought in the commits of other offices, which the next replay will merge.
+func (h *history) findBaseTips(commands []gitproto.Command) (tips map[string]oid.ID, err error) {
+	tips = map[string]oid.ID{}
+	for scope := range h.keys.Scopes().Scan(h.view) {
+		if tips[scope.Trunk], err = h.findServableTip(scope.Trunk); err != nil {
+			return nil, err
+		}
+	}
+	for _, command := range commands {
+		tip, err := h.findServableTip(command.Ref)
+		if err != nil {
+			return nil, err
+		}
+		if tip.IsZero() {
+			continue
+		}
+		bases, err := h.git.FindMergeBases(tip, command.New)
+		if err != nil {
+			return nil, err
+		}
+		if len(bases) > 0 {
+			tips[command.Ref] = bases[0]
+		}
+	}
+	return tips, nil
+}

@@ -1,0 +1,213 @@
+package repo
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// smallPackSize is the size in bytes up to which a received pack is held in
+// memory, so that it can be read again after this replica has caught up.
+const smallPackSize = 1 << 20
+
+// Push is a request to update refs atomically.
+type Push struct {
+	Commands []gitproto.Command
+	// Options holds the values of "git push -o".
+	Options []string
+	// Pack is nil if the push only deletes.
+	Pack io.Reader
+}
+
+type pushOptions struct {
+	scope     string
+	unlock    bool
+	overwrite bool
+	// isServerRetry marks a submit that this replica repeats, because the leader did not answer.
+	isServerRetry bool
+	// The rest is for "causald import".
+	isImport, isDryRun, allowsMissingLFS bool
+}
+
+func parsePushOptions(values []string) (pushOptions, error) {
+	var options pushOptions
+	for _, value := range values {
+		name, argument, _ := strings.Cut(value, "=")
+		switch name, argument = strings.ToLower(strings.TrimSpace(name)), strings.TrimSpace(argument); {
+		case name == api.PushOptionUnlock && argument == "":
+			options.unlock = true
+		case name == api.PushOptionOverwrite && argument == "":
+			options.overwrite = true
+		case name == api.PushOptionScope && argument != "":
+			options.scope = argument
+		case name == api.PushOptionImport && (argument == "" || argument == api.ImportDryRun || argument == api.ImportAllowMissingLFS):
+			options.isImport = true
+			options.isDryRun = options.isDryRun || argument == api.ImportDryRun
+			options.allowsMissingLFS = options.allowsMissingLFS || argument == api.ImportAllowMissingLFS
+		default:
+			return options, api.Refusef(api.CodeInvalid, "Push option %q is unknown. The options are unlock, overwrite and scope=NAME.", value)
+		}
+	}
+	return options, nil
+}
+
+// Push applies all commands of push or none. It returns the lines to show to the
+// pusher, with a refusal too.
+//
+// A push to api.SubmitRefPrefix + branch is a submit. Without a majority, a push that
+// affects no unmergeable file is accepted as provisional.
+func (s *Service) Push(ctx context.Context, request Request, push Push) (messages []string, err error) {
+	if err := s.authorize(ctx, request, state.RoleWrite); err != nil {
+		return nil, err
+	}
+	options, err := parsePushOptions(push.Options)
+	if err != nil {
+		return nil, err
+	}
+	isSubmit, err := validateCommands(push.Commands)
+	if err != nil {
+		return nil, err
+	}
+	s.waitForEarlierPushes(ctx, request.Repository, push.Commands)
+	switch {
+	case options.isImport && isSubmit:
+		err = api.Refusef(api.CodeInvalid, "An import cannot be a submit.")
+	case options.isImport:
+		messages, err = s.importRefs(ctx, request, push, options)
+	case isSubmit:
+		messages, err = s.routeSubmit(ctx, request, push, options)
+	default:
+		messages, err = s.pushRefs(ctx, request, push, options)
+	}
+	return append(messages, s.ListNotices(request)...), convertError(err)
+}
+
+func validateCommands(commands []gitproto.Command) (isSubmit bool, err error) {
+	isSeen := make(map[string]bool, len(commands))
+	for _, command := range commands {
+		if err := validateRefName(command.Ref); err != nil {
+			return false, err
+		}
+		isSubmit = strings.HasPrefix(command.Ref, api.SubmitRefPrefix)
+		switch {
+		case isSeen[command.Ref]:
+			return false, api.Refusef(api.CodeInvalid, "The push names %s twice.", command.Ref)
+		case isSubmit && (len(commands) > 1 || command.New.IsZero()):
+			return false, api.Refusef(api.CodeInvalid, "A push to %s submits one commit, and can name no other ref.", command.Ref)
+		case strings.HasPrefix(command.Ref, DivergedPrefix) && !command.New.IsZero():
+			return false, api.Refusef(api.CodeInvalid, "Refs under %s can only be deleted.", DivergedPrefix)
+		}
+		isSeen[command.Ref] = true
+	}
+	return isSubmit, nil
+}
+
+func (s *Service) pushRefs(ctx context.Context, request Request, push Push, options pushOptions) ([]string, error) {
+	incoming, _, err := s.receivePack(ctx, request.Repository, push)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Discard()
+	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming}
+	err = s.update(ctx, request, state.RoleWrite, attempt.evaluate)
+	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
+		return s.pushProvisionally(ctx, request, attempt, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return attempt.messages, nil
+}
+
+// receivePack reads the pack into a quarantine. The pack may build on commits
+// that another replica accepted and this one does not have yet.
+func (s *Service) receivePack(ctx context.Context, name string, push Push) (incoming *gitstore.Incoming, isSmall bool, err error) {
+	repository, err := s.objects.GetRepository(name)
+	if err != nil {
+		return nil, false, err
+	}
+	if push.Pack == nil {
+		return repository.NewIncoming(), true, nil
+	}
+	start, isSmall, err := readPackStart(push.Pack)
+	if err != nil {
+		return nil, false, err
+	}
+	if isSmall {
+		incoming, err = s.receiveSmallPack(ctx, name, repository, start)
+	} else if err = s.catchUpObjects(ctx, name); err == nil {
+		incoming, err = repository.Receive(ctx, io.MultiReader(bytes.NewReader(start), push.Pack))
+	}
+	return incoming, isSmall, refuseMissingObject(err)
+}
+
+// readPackStart reads up to smallPackSize bytes, and reports whether they are the whole pack.
+func readPackStart(pack io.Reader) (start []byte, isWhole bool, err error) {
+	if start, err = io.ReadAll(io.LimitReader(pack, smallPackSize)); err != nil {
+		return nil, false, api.Refusef(api.CodeInvalid, "The pack did not arrive whole: %v.", err)
+	}
+	return start, len(start) < smallPackSize, nil
+}
+
+func (s *Service) receiveSmallPack(ctx context.Context, name string, repository *gitstore.Repository, pack []byte) (*gitstore.Incoming, error) {
+	const maxAttempts = 16
+	for attempt := 1; ; attempt++ {
+		incoming, err := repository.Receive(ctx, bytes.NewReader(pack))
+		missing, isMissing := errors.AsType[*gitstore.MissingObjectError](err)
+		if !isMissing || attempt == maxAttempts {
+			return incoming, err
+		}
+		if err := s.ensurePackBase(ctx, name, missing.ID); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// ensurePackBase waits for an object that a pack builds on. No ref that this replica
+// advertised reaches it, so without a majority the refusal need not wait for a backlog of other packs.
+func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID) error {
+	if isReceived, err := s.objects.HasReceivedObject(ctx, name, id); isReceived || err != nil {
+		return err
+	}
+	if !s.getStatus().HasQuorum {
+		return state.RefuseWithoutQuorum(consensus.ErrNoQuorum)
+	}
+	return s.objects.EnsureObjects(ctx, name, id)
+}
+
+// catchUpObjects waits for the objects of every push acknowledged so far, or
+// for those that this replica knows of if it has no majority.
+func (s *Service) catchUpObjects(ctx context.Context, name string) error {
+	_ = s.database.ReadBarrier(ctx) // Without a majority the push can still be provisional.
+	_, err := s.objects.ListServableRefs(ctx, name)
+	return err
+}
+
+// refuseMissingObject blames the client for an object that no replica has.
+func refuseMissingObject(err error) error {
+	if missing, ok := errors.AsType[*gitstore.MissingObjectError](err); ok {
+		return api.Refusef(api.CodeMissingObject,
+			"The push needs object %s, which is missing from the pack and the server.\n"+
+				"If this clone is shallow, complete it first:  git fetch --unshallow", missing.ID)
+	}
+	return err
+}
+
+func listNewTips(commands []gitproto.Command) []oid.ID {
+	var tips []oid.ID
+	for _, command := range commands {
+		if !command.New.IsZero() {
+			tips = append(tips, command.New)
+		}
+	}
+	return tips
+}

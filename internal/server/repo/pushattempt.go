@@ -1,0 +1,261 @@
+package repo
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// maxScopeMessages bounds the "joins scope" lines of one push.
+const maxScopeMessages = 20
+
+// pushAttempt is a push whose objects are in a quarantine. It may be evaluated
+// several times. Ordinary pushes, submits and replays all commit through it.
+type pushAttempt struct {
+	commands []gitproto.Command
+	options  pushOptions
+	incoming *gitstore.Incoming
+	// isServerMade marks a replay, which is no contact with its author's working copy.
+	isServerMade bool
+	// submittedCommits is set for a provisional submit. See pushjournal.Update.
+	submittedCommits []oid.ID
+
+	// secured is the object work of the latest evaluation, which the next can reuse.
+	secured *securedObjects
+	// plan and messages are the result of the latest evaluation.
+	plan     *chain.Plan
+	messages []string
+}
+
+// evaluate checks the push against s and writes its effects there.
+func (p *pushAttempt) evaluate(s *session) error {
+	p.plan, p.messages = &chain.Plan{}, nil
+	commands, err := s.compareTips(p.commands)
+	if err != nil || len(commands) == 0 {
+		return err
+	}
+	// No read set covers an inherited scope: a lagging view may lack the fork point's scope altogether.
+	if p.options.scope == "" && !s.isCurrent() && slices.ContainsFunc(commands, isBranchCreation) {
+		return errNeedsCurrentView
+	}
+	if err := p.checkRefCreations(s, commands); err != nil {
+		return err
+	}
+	rules, objects, err := s.openRules(p.incoming)
+	if err != nil {
+		return err
+	}
+	if p.plan, err = p.planBranches(objects, rules, commands); err != nil {
+		return err
+	}
+	if p.options.isDryRun {
+		return api.Refusef(api.CodeDryRun, "This was a dry run, and nothing was changed.")
+	}
+	// This reads which commits are accepted, so it precedes the writes.
+	if err := p.secureObjects(objects, rules); err != nil {
+		return err
+	}
+	p.messages = append(p.messages, describePlan(p.plan)...)
+	s.writePlan(p.plan)
+	if p.plan.ChangesAttributes {
+		s.keys.AttributesEpoch().Put(s.txn, state.Marker{})
+		if err := objects.writeAttributeFiles(p.plan); err != nil {
+			return err
+		}
+	}
+	if err := s.writeRefs(objects.git, commands); err != nil {
+		return err
+	}
+	if p.options.unlock {
+		p.messages = append(p.messages, fmt.Sprintf(api.ReleasedPrefix+"%d", s.releasePushedLocks(p.plan)))
+	}
+	if p.options.overwrite {
+		for _, update := range p.plan.Files {
+			s.appendAudit(api.AuditEntry{
+				Action: ActionOverwrite, Scope: update.File.Scope, Path: update.Record.Path,
+				Detail: "revision " + update.Record.Head.Revision.String(),
+			})
+		}
+	}
+	if !p.isServerMade {
+		s.keys.LastContact(s.request.Caller.Name).Put(s.txn, state.Marker{})
+	}
+	return nil
+}
+
+func isBranchCreation(command gitproto.Command) bool {
+	return command.Old.IsZero() && isBranchRef(command.Ref)
+}
+
+// compareTips checks each expected tip, and returns the commands that change a
+// ref. A ref that is already at its new tip makes a repeated push succeed.
+func (s *session) compareTips(commands []gitproto.Command) ([]gitproto.Command, error) {
+	changing := make([]gitproto.Command, 0, len(commands))
+	for _, command := range commands {
+		switch ref, _ := s.keys.Ref(command.Ref).Get(s.txn); ref.Tip {
+		case command.New:
+		case command.Old:
+			changing = append(changing, command)
+		default:
+			return nil, refuseMovedRef(command.Ref)
+		}
+	}
+	return changing, nil
+}
+
+func refuseMovedRef(refName string) error {
+	return api.Refusef(api.CodeRefMoved, "%s has moved since this push began (fetch first).\n"+
+		"Bring in the new work, then push again:  git pull", state.GetBranchName(refName))
+}
+
+// planBranches applies the chain rule to the commands that name branches.
+func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands []gitproto.Command) (*chain.Plan, error) {
+	if err := objects.ensureObjects(listNewTips(commands)...); err != nil {
+		return nil, refuseMissingObject(err)
+	}
+	push := chain.Push{
+		Pusher: objects.request.Caller.Name, IsAdmin: objects.role == state.RoleAdmin, Time: time.Now(),
+		Scope: p.options.scope, Overwrite: p.options.overwrite,
+	}
+	for _, command := range commands {
+		if !isBranchRef(command.Ref) {
+			continue
+		}
+		if err := objects.checkBranchTip(command); err != nil {
+			return nil, err
+		}
+		push.Updates = append(push.Updates, chain.BranchUpdate{Branch: state.GetBranchName(command.Ref), NewTip: command.New})
+	}
+	if len(push.Updates) == 0 {
+		return &chain.Plan{}, nil
+	}
+	if p.options.isImport {
+		return p.planImport(objects, rules, push)
+	}
+	plan, err := rules.EvaluatePush(push)
+	return plan, objects.explainViolations(err)
+}
+
+func (h *history) checkBranchTip(command gitproto.Command) error {
+	if command.New.IsZero() {
+		return nil
+	}
+	objectType, err := h.git.GetType(command.New)
+	if err == nil && objectType != object.TypeCommit {
+		return api.Refusef(api.CodeInvalid, "%s must name a commit, and %s is a %s.", command.Ref, command.New, objectType)
+	}
+	return err
+}
+
+func describePlan(plan *chain.Plan) []string {
+	var messages []string
+	for _, scope := range plan.NewScopes {
+		messages = append(messages, fmt.Sprintf(api.CreatedScopePrefix+"%s with trunk %s.", scope.Name, scope.Trunk))
+	}
+	for _, branch := range plan.Branches {
+		if branch.OldTip.IsZero() && !branch.IsTrunk && len(messages) < maxScopeMessages {
+			messages = append(messages, fmt.Sprintf("Branch %s is in scope %s.", branch.Branch, branch.Scope))
+		}
+	}
+	return messages
+}
+
+// writePlan writes everything in plan except the refs and the attributes, and adds its read set.
+func (s *session) writePlan(plan *chain.Plan) {
+	for _, branch := range plan.Branches {
+		s.writeBranch(branch)
+	}
+	for _, scope := range plan.NewScopes {
+		s.keys.Scope(scope.Name).Put(s.txn, state.Scope{Name: scope.Name, Trunk: state.BranchPrefix + scope.Trunk, Base: scope.Base})
+	}
+	for _, membership := range plan.Memberships {
+		s.keys.Membership(membership.Scope, membership.Commit).Put(s.txn, state.Marker{})
+	}
+	for _, file := range plan.ReadSet {
+		s.getFileID(file).Record().Require(s.txn)
+	}
+	for _, update := range plan.Files {
+		s.writeFileUpdate(update)
+	}
+	for _, anchor := range plan.Anchors {
+		s.getFileID(anchor.File).Anchor(anchor.LinkIndex, anchor.Commit).Put(s.txn, anchor.Commit)
+	}
+	for _, file := range plan.MergeableTrunkChanges {
+		s.keys.TrunkChange(file.Scope, file.Key).Put(s.txn, state.Marker{})
+	}
+	if len(plan.Files) > 0 {
+		s.keys.LastEdit().Put(s.txn, state.Marker{})
+	}
+}
+
+// writeBranch maintains the branch's record, whose version is its epoch.
+func (s *session) writeBranch(branch chain.BranchPlan) {
+	key := s.keys.Branch(state.BranchPrefix + branch.Branch)
+	key.Require(s.txn)
+	scope := s.requireScope(branch.Scope)
+	switch {
+	case branch.NewTip.IsZero():
+		key.Delete(s.txn)
+		if branch.IsTrunk {
+			scope.DeletedTip = branch.OldTip
+			s.keys.Scope(scope.Name).Put(s.txn, scope)
+		}
+	case branch.OldTip.IsZero():
+		s.keys.Patterns().Require(s.txn)
+		fallthrough
+	case branch.IsForced:
+		key.Put(s.txn, state.Branch{Scope: branch.Scope})
+	}
+	if branch.IsForced {
+		s.keys.RetiredTip(branch.OldTip).Put(s.txn, branch.OldTip)
+	}
+}
+
+func (s *session) writeRefs(git *gitstore.Reader, commands []gitproto.Command) error {
+	for _, command := range commands {
+		if err := s.writeRef(git, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) writeRef(git *gitstore.Reader, command gitproto.Command) error {
+	if !command.Old.IsZero() && (command.New.IsZero() || !isBranchRef(command.Ref)) {
+		s.keys.RetiredTip(command.Old).Put(s.txn, command.Old)
+	}
+	if command.New.IsZero() {
+		s.keys.Ref(command.Ref).Delete(s.txn)
+		if strings.HasPrefix(command.Ref, DivergedPrefix) {
+			return s.deleteDivergedRecord(command.Ref)
+		}
+		return nil
+	}
+	ref := state.Ref{Name: command.Ref, Tip: command.New}
+	peeled, _, err := git.PeelTag(command.New)
+	if peeled != command.New {
+		ref.Peeled = peeled
+	}
+	s.keys.Ref(command.Ref).Put(s.txn, ref)
+	return err
+}
+
+func (s *session) releasePushedLocks(plan *chain.Plan) (count int) {
+	for _, pushed := range plan.PushedLocks {
+		id := s.getFileID(pushed)
+		if file, _ := id.Record().Get(s.txn); file.Lock != nil && file.Lock.Holder == s.request.Caller.Name {
+			id.Record().Put(s.txn, file.BuildReleaseMarker())
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,186 @@
+// Package repo implements the use cases of a repository: lock, release, push,
+// submit, provisional push, retract and the queries beside them.
+//
+// A request is evaluated on the replica that received it, against a view of
+// the replicated state and the local Git objects, and commits as one
+// compare-and-swap.
+//
+// Invariants:
+//
+//  1. Every method checks the caller's role, in the view that decides the request.
+//  2. Whatever could turn an accepted request into a refused one is in its read
+//     set. A branch's tip is not in the read set of an unmergeable file's lock: a
+//     fast-forward never lowers a position, and any other update rewrites the branch's epoch.
+//  3. Every Git and LFS object that a command makes reachable is in the command
+//     or durable on a majority before the command is proposed.
+//  4. An error is an *api.Refusal, or a fault that is not for the caller to see.
+package repo
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/pushjournal"
+	"causal.example/causal/internal/storage/state"
+)
+
+// Config lists what a Service is built on.
+type Config struct {
+	Database *state.Database
+	Objects  *objectsync.Service
+	// GetStatus describes this replica and its peers.
+	GetStatus func() consensus.Status
+	// Network carries submits to the leader.
+	Network *peer.Network
+	// JournalDirectory holds provisional pushes. It must outlive the state and the log.
+	JournalDirectory string
+	Logger           *slog.Logger
+}
+
+// Service serves all repositories of one replica. It is safe for concurrent use.
+type Service struct {
+	database  *state.Database
+	objects   *objectsync.Service
+	getStatus func() consensus.Status
+	network   *peer.Network
+	logger    *slog.Logger
+
+	attributes sync.Map // repository name -> cachedAttributes
+	watchers   fileWatchers
+	sequencers sequencers
+	refusals   refusalCounter
+	unlanded   sync.Map // repository name -> *unlandedIndex
+
+	journal *pushjournal.Journal
+	// journalMutex orders provisional pushes and their replay.
+	journalMutex sync.Mutex
+	replay       replayProgress
+
+	ctx         context.Context // ends at Close
+	cancel      context.CancelFunc
+	unsubscribe func()
+	background  sync.WaitGroup
+}
+
+// Request identifies who asks, and of which repository.
+type Request struct {
+	Repository string
+	Caller     state.Caller
+	// RequestID, if set, makes a repeated write return its first accepted outcome.
+	RequestID string
+}
+
+func (r Request) getKeys() state.RepositoryKeys { return state.RepositoryKeys(r.Repository) }
+
+// New returns a running Service.
+func New(config Config) (*Service, error) {
+	journal, err := pushjournal.Open(config.JournalDirectory)
+	if err != nil {
+		return nil, err
+	}
+	service := &Service{
+		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
+		network: config.Network, logger: config.Logger, journal: journal,
+	}
+	service.ctx, service.cancel = context.WithCancel(context.Background())
+	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
+	service.objects.SetExtraRoots(service.listProvisionalRoots)
+	service.network.Handle("POST "+submitPath, service.newSubmitHandler())
+	peer.HandleCall(service.network, contentionPath, service.handleContentionCall)
+	service.background.Go(service.runReplayLoop)
+	service.background.Go(service.runOutcomeExpiry)
+	return service, nil
+}
+
+// Close stops the background work.
+func (s *Service) Close() {
+	s.cancel()
+	s.unsubscribe()
+	s.background.Wait()
+}
+
+// session is one evaluation of one request.
+type session struct {
+	*Service
+	ctx     context.Context
+	request Request
+	keys    state.RepositoryKeys
+	view    *state.View
+	// reader sees the writes of txn and tracks nothing.
+	reader state.Reader
+	// txn is nil in a query.
+	txn  *state.Txn
+	role state.Role
+}
+
+func (s *Service) newSession(ctx context.Context, request Request, view *state.View) *session {
+	return &session{Service: s, ctx: ctx, request: request, keys: request.getKeys(), view: view, reader: view}
+}
+
+// newWriteSession returns a session without a role whose writes go to txn.
+func (s *Service) newWriteSession(ctx context.Context, request Request, txn *state.Txn) *session {
+	current := s.newSession(ctx, request, txn.GetView())
+	current.txn, current.reader = txn, txn.Untracked()
+	return current
+}
+
+// beginWrite returns an authorized session whose writes go to txn.
+func (s *Service) beginWrite(ctx context.Context, request Request, txn *state.Txn, required state.Role) (current *session, err error) {
+	current = s.newWriteSession(ctx, request, txn)
+	current.role, err = checkRole(txn, request, required)
+	return current, err
+}
+
+// errNeedsCurrentView makes Database.Update evaluate again after a barrier.
+var errNeedsCurrentView = errors.New("the evaluation needs a current view")
+
+// isCurrent reports whether a refusal from this session is final.
+func (s *session) isCurrent() bool { return s.txn == nil || s.txn.IsCurrent() }
+
+// update evaluates and commits a write by a caller who has the required role.
+func (s *Service) update(ctx context.Context, request Request, required state.Role, evaluate func(*session) error) error {
+	_, err := s.database.Update(ctx, func(txn *state.Txn) error {
+		current, err := s.beginWrite(ctx, request, txn, required)
+		if err != nil {
+			return err
+		}
+		return evaluate(current)
+	})
+	return convertError(err)
+}
+
+// query answers a reader from the current state, or from the local state if
+// there is no majority.
+func query[Reply any](ctx context.Context, s *Service, request Request, read func(*session) (Reply, error)) (reply Reply, isStale bool, err error) {
+	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) (err error) {
+		current := s.newSession(ctx, request, view)
+		if current.role, err = checkRole(view, request, state.RoleRead); err != nil {
+			return err
+		}
+		reply, err = read(current)
+		return err
+	})
+	return reply, isStale, convertError(err)
+}
+
+// convertError turns the errors of lower layers that a caller can act on into refusals.
+func convertError(err error) error {
+	switch {
+	case err == nil || api.GetCode(err) != "":
+		return err
+	case errors.Is(err, gitstore.ErrInvalid):
+		return api.Refusef(api.CodeInvalid, "%v", err)
+	case errors.Is(err, objectsync.ErrUnavailable):
+		return state.RefuseWithoutQuorum(err)
+	case errors.Is(err, gitstore.ErrMissingObject):
+		return api.Refusef(api.CodeUnavailable, "This replica cannot answer until a peer supplies data: %v. Nothing was changed.", err)
+	}
+	return err
+}

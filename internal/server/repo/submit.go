@@ -1,0 +1,226 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/treemerge"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// submit is a request to land a commit on a branch, wherever its tip is by then.
+type submit struct {
+	request  Request
+	refName  string
+	tip      oid.ID
+	options  pushOptions
+	incoming *gitstore.Incoming
+
+	// attempt is the push that the latest evaluation made of the submit.
+	attempt *pushAttempt
+	// revision is what the reply names.
+	revision oid.ID
+	// rebasedCommits are those that it rebased, under their original ids.
+	rebasedCommits []oid.ID
+	// isJournaled has, for a provisional submit, the commits of earlier ones to the branch.
+	isJournaled map[oid.ID]bool
+}
+
+// getTargetRef returns the ref that command moves, which for a submit is a branch.
+func getTargetRef(command gitproto.Command) string {
+	if branch, isSubmit := strings.CutPrefix(command.Ref, api.SubmitRefPrefix); isSubmit {
+		return getBranchRef(branch)
+	}
+	return command.Ref
+}
+
+// runSubmit lands a submit through this replica's sequencer. Only a submit from
+// this replica's own office can become provisional.
+func (s *Service) runSubmit(ctx context.Context, request Request, push Push, options pushOptions, isFromOffice bool) ([]string, error) {
+	incoming, isSmall, err := s.receivePack(ctx, request.Repository, push)
+	if err != nil {
+		return nil, err
+	}
+	defer incoming.Discard()
+	command := push.Commands[0]
+	next := &submit{
+		request: request, refName: getTargetRef(command),
+		tip: command.New, options: options, incoming: incoming,
+	}
+	isShared, err := s.prepareSubmit(ctx, next)
+	if err == nil {
+		err = s.sequenceSubmit(next, isSmall && isShared)
+	}
+	if errors.Is(err, errNotInBatch) {
+		err = s.update(ctx, request, state.RoleWrite, func(current *session) error { return next.evaluate(current, incoming) })
+	}
+	if isFromOffice && api.GetCode(err) == api.CodeNoQuorum {
+		return s.submitProvisionally(ctx, next, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append(next.attempt.messages, api.SubmittedPrefix+next.revision.String()), nil
+}
+
+// prepareSubmit does the slow work before the submit can delay others: it
+// confirms the LFS objects. It reports whether the submit can share a batch,
+// which needs a history without merges.
+func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatch bool, err error) {
+	err = s.database.Read(func(view *state.View) error {
+		current := s.newSession(ctx, next.request, view)
+		rules, objects, err := current.openRules(next.incoming)
+		if err != nil {
+			return err
+		}
+		if err := objects.ensureObjects(next.tip); err != nil {
+			return refuseMissingObject(err)
+		}
+		if err := objects.checkBranchTip(gitproto.Command{Ref: next.refName, New: next.tip}); err != nil {
+			return err
+		}
+		added, err := objects.listNewObjects(rules, []oid.ID{next.tip})
+		if err != nil {
+			return err
+		}
+		if canShareBatch, err = isLinearHistory(objects.git, added.ids); err != nil {
+			return err
+		}
+		gcEpoch := current.keys.GCEpoch().GetVersion(view)
+		_, err = objects.confirmLFSObjects(added.ids, next.options, current.newLFSConfirmer(gcEpoch))
+		return err
+	})
+	if err != nil {
+		return false, errNotInBatch // The evaluation on a current view finds the cause again.
+	}
+	return canShareBatch, nil
+}
+
+// evaluate rebuilds the submit on the branch's tip in s, in workspace, and
+// pushes the result.
+func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
+	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
+	newTip := u.tip
+	u.rebasedCommits, u.revision = nil, newTip
+	if exists {
+		_, objects, err := s.openRules(workspace)
+		if err != nil {
+			return err
+		}
+		if newTip, err = u.rebuild(objects, ref.Tip, workspace); err != nil {
+			return u.explainRebuildError(err)
+		}
+		if u.revision, err = u.findRevision(objects, ref.Tip, newTip); err != nil {
+			return err
+		}
+	} else if _, err := s.findBranch(u.refName); err != nil {
+		return err
+	}
+	command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: newTip}
+	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
+		u.attempt = &pushAttempt{commands: []gitproto.Command{command}, options: u.options, incoming: workspace}
+	}
+	if command.New != command.Old && command.New != u.tip {
+		for _, commit := range u.rebasedCommits {
+			s.keys.SubmittedCommit(u.refName, commit).Put(s.txn, command.New)
+		}
+	}
+	return u.attempt.evaluate(s)
+}
+
+// findRevision returns newTip, unless a retry of which the client knows nothing finds that the
+// submit has landed. The client then gets the first attempt's revision, not someone's later one.
+func (u *submit) findRevision(objects *history, oldTip, newTip oid.ID) (oid.ID, error) {
+	if !u.options.isServerRetry || newTip != oldTip {
+		return newTip, nil
+	}
+	rebuilt, _ := objects.keys.SubmittedCommit(u.refName, u.tip).Get(objects.reader)
+	revision := cmp.Or(rebuilt, u.tip)
+	if isOnBranch, err := objects.IsAncestor(revision, oldTip); !isOnBranch || err != nil {
+		return newTip, err
+	}
+	return revision, nil
+}
+
+// hasLanded reports whether tip has commit, or a copy that a submit to refName rebuilt.
+// Contents cannot tell, once others have edited or reverted the commit's files.
+func (h *history) hasLanded(refName string, commit, tip oid.ID) (bool, error) {
+	if isAncestor, err := h.IsAncestor(commit, tip); isAncestor || err != nil {
+		return isAncestor, err
+	}
+	rebuilt, exists := h.keys.SubmittedCommit(refName, commit).Get(h.reader)
+	if !exists {
+		return false, nil
+	}
+	return h.IsAncestor(rebuilt, tip)
+}
+
+// listUnlandedCommits returns the commits that the submit adds to tip, oldest first.
+func (u *submit) listUnlandedCommits(objects *history, tip oid.ID) ([]oid.ID, error) {
+	return u.incoming.ListCommits(objects.ctx, []oid.ID{u.tip}, func(commit oid.ID) (bool, error) {
+		if u.isJournaled[commit] {
+			return true, nil
+		}
+		return objects.hasLanded(u.refName, commit, tip)
+	})
+}
+
+func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
+	if err := objects.ensureObjects(tip); err != nil {
+		return oid.Zero, err
+	}
+	if workspace == u.incoming {
+		if err := objects.ensureObjects(u.tip); err != nil {
+			return oid.Zero, refuseMissingObject(err)
+		}
+		if err := objects.checkBranchTip(gitproto.Command{Ref: u.refName, New: u.tip}); err != nil {
+			return oid.Zero, err
+		}
+		if isFastForward, err := objects.IsAncestor(tip, u.tip); isFastForward || err != nil {
+			return u.tip, err
+		}
+	}
+	commits, err := u.listUnlandedCommits(objects, tip)
+	if err != nil {
+		return oid.Zero, err
+	}
+	merger := treemerge.Merger{Workspace: workspace, Source: u.incoming.Reader}
+	switch isLinear, err := isLinearHistory(u.incoming.Reader, commits); {
+	case err != nil:
+		return oid.Zero, err
+	case isLinear:
+		u.rebasedCommits = commits
+		return merger.Rebase(objects.ctx, tip, commits)
+	case workspace != u.incoming:
+		return oid.Zero, errNotInBatch
+	default:
+		return merger.Merge(objects.ctx, tip, u.tip, "Merge a submit into "+state.GetBranchName(u.refName)+"\n")
+	}
+}
+
+func isLinearHistory(git *gitstore.Reader, commits []oid.ID) (bool, error) {
+	for _, commit := range commits {
+		if parents, err := git.GetParents(commit); err != nil || len(parents) != 1 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (u *submit) explainRebuildError(err error) error {
+	branch := state.GetBranchName(u.refName)
+	if overlap, ok := errors.AsType[*treemerge.OverlapError](err); ok {
+		return explain.RefuseOverlap(overlap.Path, branch)
+	}
+	if errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
+		return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  git pull", branch, err)
+	}
+	return err
+}

@@ -1,0 +1,278 @@
+package repo_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// submitHead submits the clone's HEAD to main and returns the revision that landed.
+func submitHead(t *testing.T, clone *testcluster.Shell, options ...string) string {
+	t.Helper()
+	output := clone.RunGit(append(append([]string{"push"}, options...), "origin", "HEAD:refs/for/main")...)
+	_, revision, _ := strings.Cut(output, api.SubmittedPrefix)
+	if len(revision) < 40 {
+		t.Fatalf("the submit named no revision:\n%s", output)
+	}
+	return revision[:40]
+}
+
+func TestSubmitsFromThreeOfficesAllLandWithoutARetry(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	const clonesPerUser = 4
+	var clones []*testcluster.Shell
+	for user, replica := range replicaOfUser {
+		for range clonesPerUser {
+			clone := repository.Clone(user, replica)
+			clone.CommitFile(fmt.Sprintf("Props/%d.uasset", len(clones)), fmt.Sprint("prop ", len(clones)))
+			clones = append(clones, clone)
+		}
+	}
+	var submits sync.WaitGroup
+	for _, clone := range clones {
+		submits.Go(func() {
+			if output, err := clone.TryRun("git", "push", "origin", "HEAD:refs/for/main"); err != nil {
+				t.Errorf("submit failed: %v\n%s", err, output)
+			}
+		})
+	}
+	submits.Wait()
+
+	result := repository.Clone("alice", "b")
+	result.RunGit("fsck", "--strict")
+	if count := result.RunGit("rev-list", "--count", "--no-merges", "main"); count != fmt.Sprint(len(clones)+1) {
+		t.Errorf("main has %s commits; expected %d", count, len(clones)+1)
+	}
+	for index := range clones {
+		path := fmt.Sprintf("Props/%d.uasset", index)
+		requireContent(t, result, path, fmt.Sprint("prop ", index))
+		requireChain(t, repository.NewClient("bob", "c"), path, result.RunGit("log", "-1", "--format=%H", "--", path))
+	}
+}
+
+func TestRebuiltSubmitIsTheLinkReleasesItsLockAndLandsOnce(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	bob.RunGit("lfs", "lock", harborMap)
+	bob.CommitFile(harborMap, "harbor 1")
+	bob.CommitFile(harborMap, "harbor 2")
+	alice.CommitFile(script, "unrelated\n")
+	alice.RunGit("push")
+
+	landed := submitHead(t, bob, "-o", "unlock")
+	if repeated := submitHead(t, bob, "-o", "unlock"); repeated != landed {
+		t.Errorf("the repeated submit gave %s; expected %s", repeated, landed)
+	}
+	alice.RunGit("pull")
+	requireChain(t, repository.NewClient("carol", "b"), harborMap, alice.GetRevision("HEAD~"), landed)
+	requireHolders(t, repository.NewClient("carol", "b"))
+	requireContent(t, alice, script, "unrelated\n")
+	if author := alice.RunGit("log", "-1", "--format=%an"); author != bob.RunGit("log", "-1", "--format=%an") {
+		t.Errorf("author = %q; expected bob's name", author)
+	}
+}
+
+func TestSubmittedCommitDoesNotLandAgainAfterItWasRevertedOrEdited(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	original := alice.ReadFile(script)
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	bob.CommitFile(script, "bob\n")
+	submitHead(t, bob)
+
+	for _, content := range []string{original, "alice\n"} {
+		alice.RunGit("pull")
+		alice.CommitFile(script, content)
+		alice.RunGit("push")
+		bob.CommitFile("bob.txt", content) // He has not pulled, so he sends his first commit again.
+		submitHead(t, bob)
+		alice.RunGit("pull")
+		requireContent(t, alice, script, content)
+		requireContent(t, alice, "bob.txt", content)
+	}
+}
+
+func TestSubmitIsRefusedForOverlapOrAMissingLock(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	tip := alice.CommitFile(script, "alice\n")
+	alice.RunGit("push")
+
+	bob.CommitFile(script, "bob\n")
+	bob.RunExpectingFailure(script+" also changed on branch main", "git", "push", "origin", "HEAD:refs/for/main")
+	bob.RunGit("reset", "--hard", "HEAD~")
+	bob.CommitFile(harborMap, "harbor 1")
+	bob.RunExpectingFailure("without holding its lock", "git", "push", "origin", "HEAD:refs/for/main")
+	bob.RunExpectingFailure("not on the server", "git", "push", "origin", "HEAD:refs/for/absent")
+	if listing := bob.RunGit("ls-remote", "--refs", "origin"); listing != tip+"\trefs/heads/main" {
+		t.Errorf("refs = %q; expected only main at %s", listing, tip)
+	}
+}
+
+func TestSubmitWithAMergeLandsAsAMerge(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	bob.CommitFile("bob.txt", "bob\n")
+	alice.CommitFile(script, "first\n")
+	alice.RunGit("push")
+	bob.RunGit("pull", "--no-rebase", "--no-edit")
+	alice.CommitFile(script, "second\n")
+	alice.RunGit("push")
+
+	submitHead(t, bob)
+	alice.RunGit("pull")
+	alice.RunGit("merge-base", "--is-ancestor", bob.GetRevision("HEAD"), "HEAD")
+	requireContent(t, alice, script, "second\n")
+	requireContent(t, alice, "bob.txt", "bob\n")
+}
+
+// Only an anchor shows that the first submit has raised the trunk's position. A
+// later submit of the same batch that missed it would pass as a carry.
+func TestSubmitCannotMoveAFileBackPastACarryInItsBatch(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	leader := cluster.WaitForLeader("a")
+	alice := repository.Clone("alice", leader)
+	alice.RunGit("lfs", "lock", harborMap)
+	edit := alice.CommitFile(harborMap, "harbor 1")
+	revert := alice.CommitFile(harborMap, "harbor 0")
+	alice.RunGit("push", "-o", "unlock", "origin", "HEAD:refs/heads/props")
+	alice.RunGit("reset", "--hard", base)
+	alice.RunGit("commit", "--allow-empty", "-m", "Take the revert", "-m", "Causal-Carry: "+revert)
+	carry := alice.GetRevision("HEAD")
+	alice.RunGit("reset", "--hard", base)
+	unrelated := alice.CommitFile(script, "unrelated\n")
+	alice.RunGit("reset", "--hard", base)
+	stale := alice.CommitFile(harborMap, "harbor 1")
+
+	// The first submit is in flight while the other two form a batch. Any other order must be right too.
+	for _, other := range cluster.Replicas {
+		if other.Name != leader {
+			delayLink(cluster, leader, other.Name)
+		}
+	}
+	var submits sync.WaitGroup
+	for _, commit := range []string{unrelated, carry, stale} {
+		submits.Go(func() { _, _ = alice.TryRun("git", "push", "--no-verify", "origin", commit+":refs/for/main") }) // One may be refused.
+		time.Sleep(60 * time.Millisecond)
+	}
+	submits.Wait()
+	alice.RunGit("fetch")
+	carried := alice.RunGit("rev-list", "--grep", revert, "origin/main")
+	if carried == "" || alice.RunGit("rev-list", carried+"..origin/main", "--", harborMap) != "" {
+		t.Errorf("expected main to have the carry, and after it no return to the content of %s:\n%s", edit, alice.RunGit("log", "--stat", "origin/main"))
+	}
+}
+
+// startProvisionalSubmit returns with replica c cut off, after it has rebuilt and journaled
+// carol's edit of script. The content before that edit is original.
+func startProvisionalSubmit(t *testing.T) (cluster *testcluster.Cluster, repository *testcluster.Repository, carol *testcluster.Shell, original string) {
+	t.Helper()
+	cluster = startPartitionableCluster(t)
+	repository, _ = seedRepository(cluster)
+	carol, bob := repository.Clone("carol", "c"), repository.Clone("bob", "c")
+	bob.CommitFile("bob.txt", "bob\n")
+	bob.RunGit("push")
+	cutOffReplicaC(cluster)
+	original = carol.ReadFile(script)
+	carol.CommitFile(script, "carol\n")
+	pushProvisionally(t, carol, "HEAD:refs/for/main")
+	return cluster, repository, carol, original
+}
+
+func TestReplaySkipsASubmitThatWasRepeatedAtAnotherReplica(t *testing.T) {
+	t.Parallel()
+	cluster, repository, carol, original := startProvisionalSubmit(t)
+	alice := repository.Clone("alice", "a")
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	carol.RunGit("remote", "set-url", "origin", repository.GetURL("a"))
+	submitHead(t, carol)
+	alice.RunGit("pull")
+	revert := alice.CommitFile(script, original)
+	alice.RunGit("push")
+
+	cluster.Heal()
+	var diverged []api.DivergedRef
+	testcluster.WaitUntil(t, "the replay", func() bool {
+		alice.RunGit("fetch")
+		diverged, _, _ = repository.NewClient("carol", "a").ListDiverged(t.Context(), "carol")
+		return len(diverged) > 0 || alice.GetRevision("origin/main") != revert
+	})
+	require.Equal(t, revert, alice.GetRevision("origin/main"))
+	require.Contains(t, diverged[0].Cause, "already landed")
+}
+
+func TestProvisionalSubmitDoesNotLandAgainBeforeOrAfterItsReplay(t *testing.T) {
+	t.Parallel()
+	cluster, repository, carol, original := startProvisionalSubmit(t)
+	bob := repository.Clone("bob", "c")
+	revert := bob.CommitFile(script, original)
+	pushProvisionally(t, bob, "main")
+	require.Equal(t, revert, submitHead(t, carol))
+
+	cluster.Heal()
+	waitForCommitOnMain(t, repository.Clone("alice", "a"), revert)
+	carol.RunGit("remote", "set-url", "origin", repository.GetURL("a"))
+	require.Equal(t, revert, submitHead(t, carol))
+}
+
+func TestSubmitDoesNotLandAgainIfItsProvisionalCommitWasPushedElsewhere(t *testing.T) {
+	t.Parallel()
+	cluster, repository, carol, original := startProvisionalSubmit(t)
+	bob := repository.Clone("bob", "c")
+	revert := bob.CommitFile(script, original)
+	bob.RunGit("push", repository.GetURL("a"), "main")
+
+	cluster.Heal()
+	cluster.WaitForReplicas("c")
+	require.Equal(t, revert, submitHead(t, carol)) // It waits for the replay.
+}
+
+// The leader lands a forwarded submit and a later push, and dies before its reply gets through.
+func TestSubmitThatAReplicaRetriesNamesTheRevisionThatLanded(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob, carol := repository.Clone("alice", leader), repository.Clone("bob", follower), repository.Clone("carol", follower)
+	bob.CommitFile("bob.txt", "bob\n")
+	before := submitHead(t, bob) // It opens the connection that the next submit is forwarded on.
+	carol.CommitFile("carol.txt", "carol\n")
+	carol.WriteFile(".git/hooks/pre-push", "#!/bin/sh\ntouch advertised\nwhile [ ! -e cut ]; do sleep 0.01; done\n")
+	carol.Run("chmod", "+x", ".git/hooks/pre-push")
+	alice.CommitFile("alice.txt", "alice\n")
+	output := make(chan string, 1)
+	go func() {
+		text, _ := carol.TryRun("git", "push", "origin", "HEAD:refs/for/main")
+		output <- text
+	}()
+	carol.Run("sh", "-c", "while [ ! -e advertised ]; do sleep 0.01; done")
+	cluster.GetLink(leader, follower).SetCut(true)
+	carol.WriteFile("cut", "")
+
+	var landed api.Branch
+	testcluster.WaitUntil(t, "the submit has landed, or has ended", func() bool {
+		landed, _, _ = repository.NewClient("alice", leader).GetBranch(t.Context(), "main")
+		return landed.Tip != "" && landed.Tip != before || len(output) > 0
+	})
+	submitHead(t, alice)
+	cluster.GetReplica(leader).Kill()
+	// On a slow machine the follower notices the cut first, and the submit is provisional or in doubt.
+	if text := <-output; !strings.Contains(text, "provisional") && !strings.Contains(text, "may or may not") {
+		require.Contains(t, text, api.SubmittedPrefix+landed.Tip)
+	}
+}

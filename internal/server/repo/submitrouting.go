@@ -1,0 +1,127 @@
+package repo
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/storage/state"
+	"causal.example/causal/internal/timing"
+)
+
+// submitPath is the peer route whose body is a forwardedSubmit and then the pack.
+const submitPath = "/v1/submit"
+
+type forwardedSubmit struct {
+	Repository string           `json:"repository"`
+	Caller     state.Caller     `json:"caller"`
+	Command    gitproto.Command `json:"command"`
+	Options    []string         `json:"options"`
+}
+
+type submitReply struct {
+	Messages []string     `json:"messages"`
+	Refusal  *api.Refusal `json:"refusal,omitempty"`
+}
+
+// routeSubmit sends a submit to the leader, so that all offices share one
+// sequencer. If the leader is unknown or does not answer, it runs here.
+func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, options pushOptions) ([]string, error) {
+	status := s.getStatus()
+	index := slices.IndexFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Name == status.Leader })
+	if status.Leader == status.Name || index < 0 || !status.HasQuorum || !status.Members[index].IsReachable {
+		return s.runSubmit(ctx, request, push, options, true)
+	}
+	start, isSmall, err := readPackStart(push.Pack)
+	if err != nil {
+		return nil, err
+	}
+	push.Pack = io.MultiReader(bytes.NewReader(start), push.Pack)
+	leader := peer.Address{Name: status.Leader, HostPort: status.Members[index].Address}
+	if reply, err := s.forwardSubmit(ctx, leader, request, push); err == nil {
+		if reply.Refusal == nil {
+			return reply.Messages, nil
+		}
+		if reply.Refusal.Code != api.CodeOutcomeUnknown {
+			return nil, reply.Refusal
+		}
+	}
+	unknown := api.Refusef(api.CodeOutcomeUnknown,
+		"The submit may or may not have landed: replica %s did not confirm it.\nIt is safe to submit again.", leader.Name)
+	if !isSmall {
+		return nil, unknown
+	}
+	// A repeated submit adds nothing, but the first may still land after a refusal of the second.
+	push.Pack, options.isServerRetry = bytes.NewReader(start), true
+	messages, err := s.runSubmit(ctx, request, push, options, true)
+	if err != nil {
+		return nil, unknown
+	}
+	return messages, nil
+}
+
+func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push) (submitReply, error) {
+	header, err := json.Marshal(forwardedSubmit{Repository: request.Repository, Caller: request.Caller, Command: push.Commands[0], Options: push.Options})
+	if err != nil {
+		return submitReply{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.cancelWhenUnreachable(ctx, cancel, leader.Name)
+	response, err := s.network.Do(ctx, leader, http.MethodPost, submitPath, io.MultiReader(bytes.NewReader(header), push.Pack))
+	if err != nil {
+		return submitReply{}, err
+	}
+	defer response.Body.Close()
+	if err := peer.CheckResponse(response); err != nil {
+		return submitReply{}, err
+	}
+	var reply submitReply
+	err = json.NewDecoder(response.Body).Decode(&reply)
+	return reply, err
+}
+
+// cancelWhenUnreachable ends a forwarded submit that a partition would leave waiting.
+func (s *Service) cancelWhenUnreachable(ctx context.Context, cancel context.CancelFunc, name string) {
+	const interval = 250 * time.Millisecond
+	isReachable := func(member consensus.MemberStatus) bool { return member.Name == name && member.IsReachable }
+	for slices.ContainsFunc(s.getStatus().Members, isReachable) {
+		if !timing.Sleep(ctx, interval) {
+			return
+		}
+	}
+	cancel()
+}
+
+func (s *Service) newSubmitHandler() http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var forwarded forwardedSubmit
+		decoder := json.NewDecoder(httpRequest.Body)
+		err := decoder.Decode(&forwarded)
+		options, optionsErr := parsePushOptions(forwarded.Options)
+		if err = cmp.Or(err, optionsErr); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		request := Request{Repository: forwarded.Repository, Caller: forwarded.Caller}
+		push := Push{Commands: []gitproto.Command{forwarded.Command}, Pack: io.MultiReader(decoder.Buffered(), httpRequest.Body)}
+		var reply submitReply
+		reply.Messages, err = s.runSubmit(httpRequest.Context(), request, push, options, false)
+		if err = convertError(err); err != nil && !errors.As(err, &reply.Refusal) {
+			s.logger.Error("forwarded submit failed", "repository", request.Repository, "error", err)
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(reply) // The caller treats a lost reply as an unknown outcome.
+	})
+}

@@ -1,0 +1,161 @@
+package repo
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+	"unicode/utf8"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// workingCopy is the branch and base revision from which a user asks for locks.
+type workingCopy struct {
+	*session
+	rules  chain.Rules
+	branch string
+	scope  string
+	tip    oid.ID
+	// base is oid.Zero if the client did not supply it.
+	base oid.ID
+}
+
+// getBranchRef accepts a branch name or its full ref name. A client that sends
+// neither is taken to be on the default branch.
+func getBranchRef(name string) string {
+	if name == "" {
+		return defaultBranchRef
+	}
+	return state.BranchPrefix + state.GetBranchName(name)
+}
+
+// findBranch adds the branch to the read set of a write, since a re-created branch may be in another scope.
+func (s *session) findBranch(refName string) (state.Branch, error) {
+	key := s.keys.Branch(refName)
+	if s.txn != nil {
+		key.Require(s.txn)
+	}
+	branch, exists := key.Get(s.reader)
+	if !exists {
+		return branch, explain.RefuseUnknownBranch(state.GetBranchName(refName))
+	}
+	return branch, nil
+}
+
+func (s *session) openWorkingCopy(branchName, baseRevision string) (*workingCopy, error) {
+	refName := getBranchRef(branchName)
+	branch, err := s.findBranch(refName)
+	if err != nil {
+		return nil, err
+	}
+	rules, objects, err := s.openRules(nil)
+	if err != nil {
+		return nil, err
+	}
+	base, err := objects.resolveBase(baseRevision)
+	if err != nil {
+		return nil, err
+	}
+	ref, _ := s.keys.Ref(refName).Get(s.reader)
+	return &workingCopy{
+		session: s, rules: rules, branch: state.GetBranchName(refName), scope: branch.Scope,
+		tip: cmp.Or(ref.Tip, base, branch.Base), base: base,
+	}, nil
+}
+
+// resolveBase returns the commit that a client named, or oid.Zero for "".
+func (h *history) resolveBase(revision string) (oid.ID, error) {
+	if revision == "" {
+		return oid.Zero, nil
+	}
+	base, err := oid.Parse(revision)
+	if err != nil {
+		return oid.Zero, api.Refusef(api.CodeInvalid, "The base revision is invalid: %v.", err)
+	}
+	isReceived, err := h.objects.HasReceivedObject(h.ctx, h.request.Repository, base)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if !isReceived && !h.isCurrent() {
+		// A push at another replica is probably on its way, and a barrier costs the peers less than a pull.
+		return oid.Zero, errNeedsCurrentView
+	}
+	if !isReceived {
+		err = h.ensureObjects(base)
+	}
+	var objectType object.Type
+	if err == nil {
+		objectType, err = h.git.GetType(base)
+	}
+	if errors.Is(err, gitstore.ErrMissingObject) || err == nil && objectType != object.TypeCommit {
+		return oid.Zero, api.Refusef(api.CodeInvalid,
+			"Base revision %s is not a commit on the server.\nSend the newest pushed ancestor of the working copy, or run:  git fetch --prune", base)
+	}
+	return base, err
+}
+
+func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
+	return w.rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
+}
+
+// isBaseBehind reports whether the working copy lacks the head. Without a base
+// revision it can only tell that the user's last contact preceded the edit. A
+// user without any contact has no working copy that the server knows of.
+func (w *workingCopy) isBaseBehind(check chain.LockCheck) bool {
+	head := check.Record.Head
+	if !w.base.IsZero() || head.Index == 0 || head.Author == w.request.Caller.Name {
+		return !check.BaseContainsHead
+	}
+	editSequence := w.getFileID(check.File).Link(head.Index).GetVersion(w.reader)
+	contactSequence := w.keys.LastContact(w.request.Caller.Name).GetVersion(w.reader)
+	return contactSequence != 0 && contactSequence < editSequence
+}
+
+func renderHead(record chain.Record) *api.Link {
+	return state.Link{Link: record.Head, Path: record.Path}.Render()
+}
+
+// cleanPaths validates the paths of one request.
+func cleanPaths(typedPaths []string) ([]string, error) {
+	if err := checkBatchSize(len(typedPaths), "paths"); err != nil {
+		return nil, err
+	}
+	paths := make([]string, len(typedPaths))
+	for index, typedPath := range typedPaths {
+		var err error
+		if paths[index], err = cleanPath(typedPath); err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+// cleanPath also reads the quoted form of a path that is not UTF-8, which JSON
+// cannot carry in any other way.
+func cleanPath(typedPath string) (string, error) {
+	if unquoted, err := strconv.Unquote(typedPath); err == nil && !utf8.ValidString(unquoted) {
+		typedPath = unquoted
+	}
+	path, err := filekey.CleanPath(typedPath)
+	if err != nil {
+		return "", api.Refusef(api.CodeInvalid, "The %v.", err)
+	}
+	return path, nil
+}
+
+func checkBatchSize(count int, noun string) error {
+	switch {
+	case count == 0:
+		return api.Refusef(api.CodeInvalid, "The request has no %s.", noun)
+	case count > api.MaxBatchSize:
+		return api.Refusef(api.CodeTooLarge, "The request has %d %s; the limit is %d.", count, noun, api.MaxBatchSize)
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+// Package treemerge builds commits on the server: it rebases a submit and
+// merges a provisional push.
+//
+// It never chooses between two versions of a file. A path that both sides
+// changed is an *OverlapError, unless the caller allows text merges and Git
+// merges the lines cleanly.
+package treemerge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+// OverlapError reports a path that both sides changed in different ways.
+type OverlapError struct{ Path string }
+
+func (e *OverlapError) Error() string { return fmt.Sprintf("both sides changed %q", e.Path) }
+
+// ErrNoMergeBase reports histories that have no merge base, or several.
+var ErrNoMergeBase = errors.New("the histories do not have exactly one merge base")
+
+// Merger writes new objects to Workspace.
+type Merger struct {
+	Workspace *gitstore.Incoming
+	// Source has the commits to bring in. Rebase copies the blobs that it needs;
+	// for Merge, Workspace must already have all of them.
+	Source *gitstore.Reader
+	// MergesText allows a line merge of text files that both sides changed.
+	MergesText bool
+}
+
+// Rebase applies commits, which have one parent each and are oldest first, on
+// top of tip, and returns the new tip. It drops a commit whose changes tip
+// already has, so repeating a rebase adds nothing.
+func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.ID, error) {
+	if isLanded, err := m.isLanded(ctx, tip, commits); isLanded || err != nil {
+		return tip, err
+	}
+	for _, id := range commits {
+		commit, err := m.Source.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		changes, err := m.resolveChanges(ctx, tip, commit.Parents[0], id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if changes.isLanded() {
+			continue
+		}
+		rebuilt := *commit
+		rebuilt.Parents = []oid.ID{tip}
+		if tip, err = m.writeCommit(&rebuilt, changes.files); err != nil {
+			return oid.Zero, err
+		}
+	}
+	return tip, nil
+}
+
+// isLanded reports whether tip has the net effect of several commits, which
+// would overlap their own earlier rebase if they were applied one by one.
+func (m Merger) isLanded(ctx context.Context, tip oid.ID, commits []oid.ID) (bool, error) {
+	if len(commits) < 2 {
+		return false, nil
+	}
+	parents, err := m.Source.GetParents(commits[0])
+	if err != nil {
+		return false, err
+	}
+	changes, err := m.resolveChanges(ctx, tip, parents[0], commits[len(commits)-1])
+	return changes.isLanded(), err
+}
+
+// Merge returns a new commit whose parents are tip and other.
+func (m Merger) Merge(ctx context.Context, tip, other oid.ID, message string) (oid.ID, error) {
+	bases, err := m.Workspace.FindMergeBases(tip, other)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if len(bases) != 1 {
+		return oid.Zero, ErrNoMergeBase
+	}
+	changes, err := m.resolveChanges(ctx, tip, bases[0], other)
+	if err != nil {
+		return oid.Zero, err
+	}
+	commit, err := m.Source.ReadCommit(other)
+	if err != nil {
+		return oid.Zero, err
+	}
+	merge := &object.Commit{Parents: []oid.ID{tip, other}, Author: commit.Committer, Committer: commit.Committer, Message: message}
+	return m.writeCommit(merge, changes.files)
+}
+
+// resolvedChanges is what remains of a diff once it is applied to a tip.
+type resolvedChanges struct {
+	files       []gitstore.File
+	changeCount int
+}
+
+func (r resolvedChanges) isLanded() bool { return r.changeCount > 0 && len(r.files) == 0 }
+
+func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (resolvedChanges, error) {
+	var resolved resolvedChanges
+	err := m.Source.DiffCommits(ctx, base, other, func(change gitstore.Change) error {
+		resolved.changeCount++
+		current, err := m.Workspace.FindEntry(tip, change.Path)
+		if err != nil {
+			return err
+		}
+		if current.Mode == object.ModeTree {
+			current = gitstore.Entry{} // EditTree reports the clash if the directory stays.
+		}
+		result := change.New
+		switch current {
+		case change.New:
+			return nil
+		case change.Old:
+			err = m.copyBlob(result)
+		default:
+			result, err = m.mergeText(ctx, change, current)
+		}
+		resolved.files = append(resolved.files, gitstore.File{Path: change.Path, Entry: result})
+		return err
+	})
+	return resolved, err
+}
+
+func (m Merger) copyBlob(entry gitstore.Entry) error {
+	if !entry.Mode.IsBlob() || m.Workspace.HasObject(entry.ID) {
+		return nil
+	}
+	content, err := m.Source.ReadBlob(entry.ID)
+	if err == nil {
+		_, err = m.Workspace.WriteObject(object.TypeBlob, content)
+	}
+	return err
+}
+
+// writeCommit stores commit with the tree of its first parent plus files.
+func (m Merger) writeCommit(commit *object.Commit, files []gitstore.File) (oid.ID, error) {
+	tree, err := m.Workspace.GetTree(commit.Parents[0])
+	if err != nil {
+		return oid.Zero, err
+	}
+	if commit.Tree, err = m.Workspace.EditTree(tree, files); err != nil {
+		return oid.Zero, err
+	}
+	return m.Workspace.WriteCommit(commit)
+}

@@ -1,0 +1,153 @@
+package treemerge_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/treemerge"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// tree maps paths to contents.
+type tree map[string]string
+
+func newMerger(t *testing.T) (treemerge.Merger, *gitstore.Repository) {
+	store := must(gitstore.Open(gitstore.Config{Directory: t.TempDir()}))
+	t.Cleanup(func() { _ = store.Close() })
+	repository := must(store.OpenRepository("game"))
+	workspace := repository.NewIncoming()
+	return treemerge.Merger{Workspace: workspace, Source: workspace.Reader}, repository
+}
+
+func writeCommit(workspace *gitstore.Incoming, contents tree, parents ...oid.ID) oid.ID {
+	var files []gitstore.File
+	for path, content := range contents {
+		blob := must(workspace.WriteObject(object.TypeBlob, []byte(content)))
+		files = append(files, gitstore.File{Path: path, Entry: gitstore.Entry{Mode: object.ModeFile, ID: blob}})
+	}
+	author := object.Signature{Name: "Ada", Email: "ada@example.com", Time: time.Unix(1e9, 0).UTC()}
+	root := must(workspace.EditTree(oid.Zero, files))
+	return must(workspace.WriteCommit(&object.Commit{Tree: root, Parents: parents, Author: author, Committer: author, Message: "Edit\n"}))
+}
+
+// changeTree deletes, edits or creates files. A new file may replace a directory,
+// and the reverse. No two paths have similar content, so Git sees no rename.
+func changeTree(random *rand.Rand, base tree, changeCount int) tree {
+	paths := []string{"a", "a/x", "a/y", "a.b", "b", "b/c", "b/c/z", "image"}
+	changed := maps.Clone(base)
+	for range changeCount {
+		path := paths[random.IntN(len(paths))]
+		content, exists := changed[path]
+		switch {
+		case !exists:
+			maps.DeleteFunc(changed, func(other, _ string) bool {
+				return strings.HasPrefix(other, path+"/") || strings.HasPrefix(path, other+"/")
+			})
+			for line := range 8 {
+				changed[path] += fmt.Sprintf("%s %d\n", path, line)
+			}
+			if path == "image" {
+				changed[path] += "\x00"
+			}
+		case random.IntN(4) == 0:
+			delete(changed, path)
+		default:
+			changed[path] = strings.Replace(content, fmt.Sprintf("%d\n", random.IntN(8)), fmt.Sprintf("edit %c\n", 'a'+random.IntN(2)), 1)
+		}
+	}
+	return changed
+}
+
+func TestMergeAgreesWithGit(t *testing.T) {
+	t.Parallel()
+	merger, repository := newMerger(t)
+	merger.MergesText = true
+	workspace, outcomeCounts := merger.Workspace, map[string]int{}
+	var sides [][2]oid.ID
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		files := changeTree(random, tree{"seed": fmt.Sprint(seed)}, 8)
+		base := writeCommit(workspace, files)
+		sides = append(sides, [2]oid.ID{writeCommit(workspace, changeTree(random, files, 3), base), writeCommit(workspace, changeTree(random, files, 3), base)})
+	}
+	require.NoError(t, errors.Join(workspace.Commit(), repository.Flush()))
+	for seed, side := range sides {
+		git := exec.CommandContext(t.Context(), "git", "--git-dir", repository.GetDirectory(), "merge-tree", "--write-tree", side[0].String(), side[1].String())
+		git.Env = []string{"GIT_CONFIG_NOSYSTEM=1", "PATH=" + os.Getenv("PATH")}
+		output, err := git.Output()
+		expected := strings.TrimSpace(string(output))
+		if git.ProcessState.ExitCode() == 1 {
+			expected = "conflict"
+		} else if err != nil {
+			t.Fatal(err)
+		}
+
+		actual := "conflict"
+		merge, err := merger.Merge(t.Context(), side[0], side[1], "Merge\n")
+		_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
+		switch {
+		case isOverlap:
+			outcomeCounts["overlap"]++
+		case errors.Is(err, gitstore.ErrPathConflict):
+			outcomeCounts["path conflict"]++
+		default:
+			outcomeCounts["clean"]++
+			actual = must(workspace.GetTree(must(merge, err))).String()
+		}
+		if actual != expected {
+			t.Errorf("seed %d: Merge gave %s (%v); git gave %s", seed, actual, err, output)
+		}
+	}
+	if len(outcomeCounts) != 3 {
+		t.Errorf("outcomes = %v; expected all three kinds", outcomeCounts)
+	}
+}
+
+func TestMergeRefusesUnrelatedHistories(t *testing.T) {
+	t.Parallel()
+	merger, _ := newMerger(t)
+	left, right := writeCommit(merger.Workspace, tree{"a": "1"}), writeCommit(merger.Workspace, tree{"b": "1"})
+	if _, err := merger.Merge(t.Context(), left, right, "Merge\n"); !errors.Is(err, treemerge.ErrNoMergeBase) {
+		t.Errorf("error = %v; expected %v", err, treemerge.ErrNoMergeBase)
+	}
+}
+
+func TestRebaseKeepsEachCommitOnceAndNeverMergesLines(t *testing.T) {
+	t.Parallel()
+	merger, _ := newMerger(t)
+	workspace := merger.Workspace
+	base := writeCommit(workspace, tree{"a": "1\n2\n3\n4\n5\n", "old": "0"})
+	first := writeCommit(workspace, tree{"a": "one\n2\n3\n4\n5\n"}, base)
+	commits := []oid.ID{first, writeCommit(workspace, tree{"a": "ONE\n2\n3\n4\n5\n"}, first)}
+	tip := writeCommit(workspace, tree{"a": "1\n2\n3\n4\n5\n", "old": "0", "b": "1"}, base)
+
+	expected := writeCommit(workspace, tree{"a": "ONE\n2\n3\n4\n5\n", "b": "1"}, writeCommit(workspace, tree{"a": "one\n2\n3\n4\n5\n", "b": "1"}, tip))
+	for _, onto := range []oid.ID{tip, expected} {
+		if rebased, err := merger.Rebase(t.Context(), onto, slices.Clone(commits)); err != nil || rebased != expected {
+			t.Errorf("Rebase on %s = %s, %v; expected %s", onto, rebased, err, expected)
+		}
+	}
+	_, err := merger.Rebase(t.Context(), writeCommit(workspace, tree{"a": "1\n2\n3\n4\nfive\n"}, base), commits)
+	if overlap, ok := errors.AsType[*treemerge.OverlapError](err); !ok || overlap.Path != "a" {
+		t.Errorf("error = %v; expected an overlap in a", err)
+	}
+}

@@ -1,0 +1,176 @@
+package webui
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"embed"
+	"encoding/base64"
+	"html/template"
+	"maps"
+	"net/http"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	// rowsPerPage and maxPageNumber bound a table and the sorting that precedes it.
+	rowsPerPage   = 100
+	maxPageNumber = 200
+
+	shortRevisionLength = 10
+)
+
+var (
+	//go:embed templates
+	templateFiles embed.FS
+	// styleSheet is inlined, so that the sign-in form needs no anonymous route.
+	//go:embed style.css
+	styleSheet string
+
+	templates = template.Must(template.New("").Funcs(template.FuncMap{
+		"getStyleSheet":  func() template.CSS { return template.CSS(styleSheet) },
+		"formatLink":     formatLink,
+		"formatCount":    func(count int) string { return humanize.Comma(int64(count)) },
+		"formatAge":      humanize.Time,
+		"formatTime":     func(moment time.Time) string { return moment.UTC().Format(time.RFC3339) },
+		"formatAction":   func(action string) string { return strings.ReplaceAll(action, "_", " ") },
+		"roundDuration":  func(duration time.Duration) time.Duration { return duration.Round(100 * time.Microsecond) },
+		"shortenID":      func(revision string) string { return revision[:min(len(revision), shortRevisionLength)] },
+		"describeFile":   describeFile,
+		"listNavigation": func() []navigationItem { return navigation },
+	}).ParseFS(templateFiles, "templates/*.html"))
+
+	contentSecurityPolicy = "default-src 'none'; style-src '" + hashSource(styleSheet) +
+		"'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
+)
+
+func hashSource(source string) string {
+	hash := sha256.Sum256([]byte(source))
+	return "sha256-" + base64.StdEncoding.EncodeToString(hash[:])
+}
+
+type navigationItem struct{ Name, Label string }
+
+var navigation = []navigationItem{
+	{"locks", "Locks"}, {"unlanded", "Unlanded heads"}, {"contended", "Contended files"},
+	{"diverged", "Diverged refs"}, {"audit", "Audit log"}, {"replicas", "Replicas"},
+}
+
+// notices are the confirmations that a redirect can select with "done".
+var notices = map[string]string{"released": "The lock was released.", "retracted": "The edits were retracted."}
+
+// page is the data of every template.
+type page struct {
+	// Name is the template's name.
+	Name, Title               string
+	Replica, Repository, User string
+	Notice                    string
+	HasSession, IsStale       bool
+	Content                   any
+
+	role   state.Role
+	status int
+}
+
+// CanUndo reports whether the user may release the lock, or retract the edit, of owner.
+func (p page) CanUndo(owner string) bool {
+	return p.role == state.RoleAdmin || p.role == state.RoleWrite && p.User == owner
+}
+
+// render fails only before it has written anything.
+func (v *visit) render(name, title string, content any) error {
+	v.page.Name, v.page.Title, v.page.Content, v.page.Notice = name, title, content, notices[v.getField("done")]
+	var html bytes.Buffer
+	if err := templates.ExecuteTemplate(&html, name+".html", v.page); err != nil {
+		return err
+	}
+	header := v.writer.Header()
+	header.Set("Content-Type", "text/html; charset=utf-8")
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "same-origin")
+	header.Set("Cache-Control", "no-store")
+	if v.page.IsStale {
+		header.Set(api.StaleHeader, "true")
+	}
+	v.writer.WriteHeader(cmp.Or(v.page.status, http.StatusOK))
+	_, _ = html.WriteTo(v.writer) // A failure means that the browser is gone.
+	return nil
+}
+
+// formatLink returns a link relative to a repository's pages. queryPairs
+// alternates names and values; empty values are left out.
+func formatLink(pageName string, queryPairs ...string) string {
+	query := url.Values{}
+	for index := 0; index < len(queryPairs); index += 2 {
+		if value := queryPairs[index+1]; value != "" {
+			query.Set(queryPairs[index], value)
+		}
+	}
+	return (&url.URL{Path: pageName, RawQuery: query.Encode()}).String()
+}
+
+// fileLabel is a link to a file's chain.
+type fileLabel struct{ Link, Path, Directory, Name string }
+
+func describeFile(scope, filePath string) fileLabel {
+	directory, name := path.Split(filePath)
+	return fileLabel{formatLink("chain", "scope", scope, "path", filePath), filePath, directory, name}
+}
+
+// pager describes one page of a table. Rows are numbered from 1.
+type pager struct {
+	FirstRow, LastRow, RowCount int
+	PreviousLink, NextLink      string
+}
+
+func (v *visit) getPageNumber() (int, error) {
+	text := cmp.Or(v.getField("page"), "1")
+	number, err := strconv.Atoi(text)
+	if err != nil || number < 1 || number > maxPageNumber {
+		return 0, api.Refusef(api.CodeInvalid, "Page %.20q is not a number from 1 to %d.", text, maxPageNumber)
+	}
+	return number, nil
+}
+
+// selectPage returns one page of a table that has rowCount rows and begins with leadingRows.
+func selectPage[Row any](v *visit, pageNumber int, leadingRows []Row, rowCount int) ([]Row, pager) {
+	start, end := min((pageNumber-1)*rowsPerPage, len(leadingRows)), min(pageNumber*rowsPerPage, len(leadingRows))
+	formatPageLink := func(number int) string {
+		query := maps.Clone(v.request.Form)
+		query.Set("page", strconv.Itoa(number))
+		query.Del("done")
+		return "?" + query.Encode()
+	}
+	links := pager{FirstRow: min(start+1, end), LastRow: end, RowCount: rowCount}
+	if pageNumber > 1 {
+		links.PreviousLink = formatPageLink(pageNumber - 1)
+	}
+	if end < rowCount && pageNumber < maxPageNumber {
+		links.NextLink = formatPageLink(pageNumber + 1)
+	}
+	return leadingRows[start:end], links
+}
+
+// renderTable renders a page whose content is one table.
+func renderTable[Row any](v *visit, name, title string, rows []Row) error {
+	pageNumber, err := v.getPageNumber()
+	if err != nil {
+		return err
+	}
+	var table struct {
+		Rows  []Row
+		Pager pager
+	}
+	table.Rows, table.Pager = selectPage(v, pageNumber, rows, len(rows))
+	return v.render(name, title, table)
+}

@@ -1,0 +1,109 @@
+package webui
+
+import (
+	"crypto/rand"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	sessionLifetime = 12 * time.Hour
+	maxSessions     = 20_000
+)
+
+var errNotSignedIn = api.Refusef(api.CodeUnauthenticated, "Sign in with your user name and token.")
+
+// credentials are checked on every request, so revoking a token ends its sessions.
+type credentials struct{ userName, token string }
+
+// sessionStore is in memory. The cookie holds a random id and never the token,
+// because a browser sends cookies to every port of a host.
+type sessionStore struct {
+	cookieName string
+	byID       *otter.Cache[string, credentials]
+}
+
+func newSessionStore(replicaName string) *sessionStore {
+	return &sessionStore{
+		cookieName: "causal-session-" + replicaName,
+		byID: otter.Must(&otter.Options[string, credentials]{
+			MaximumSize: maxSessions, ExpiryCalculator: otter.ExpiryWriting[string, credentials](sessionLifetime),
+		}),
+	}
+}
+
+func (s *sessionStore) getID(request *http.Request) string {
+	cookie, err := request.Cookie(s.cookieName)
+	if err != nil {
+		return ""
+	}
+	return cookie.Value
+}
+
+// setCookie stores id for lifetime. A negative lifetime deletes the cookie.
+func (s *sessionStore) setCookie(v *visit, id string, lifetime time.Duration) {
+	http.SetCookie(v.writer, &http.Cookie{
+		Name: s.cookieName, Value: id, Path: Root, MaxAge: int(lifetime.Seconds()), HttpOnly: true, SameSite: http.SameSiteLaxMode,
+		Secure: v.request.TLS != nil || v.request.Header.Get("X-Forwarded-Proto") == "https",
+	})
+}
+
+func (s *site) authenticate(v *visit) (state.Caller, error) {
+	presented, isPresent := s.sessions.byID.GetIfPresent(s.sessions.getID(v.request))
+	if v.page.HasSession = isPresent; !isPresent {
+		presented.userName, presented.token, isPresent = v.request.BasicAuth()
+	}
+	if !isPresent {
+		return state.Caller{}, errNotSignedIn
+	}
+	caller, _, err := s.Accounts.Authenticate(v.ctx, presented.userName, presented.token)
+	return caller, err
+}
+
+// showSignIn answers 401 at the requested address, to which signing in returns.
+func showSignIn(v *visit, cause *api.Refusal) error {
+	// A browser would cover the form with its own dialog.
+	if !strings.Contains(v.request.Header.Get("Accept"), "text/html") {
+		v.writer.Header().Set("WWW-Authenticate", `Basic realm="causal", charset="UTF-8"`)
+	}
+	form := struct{ Next, Problem string }{Next: v.getField("next")}
+	if v.request.Method == http.MethodGet {
+		form.Next = v.request.URL.RequestURI()
+	}
+	if cause != errNotSignedIn {
+		form.Problem = cause.Message
+	}
+	v.page.User, v.page.Repository, v.page.HasSession = "", "", false
+	return v.render("signin", "Sign in", form)
+}
+
+func (s *site) signIn(v *visit) error {
+	// A pasted token often has white space around it.
+	token, _ := api.SplitPassword(strings.TrimSpace(v.request.PostForm.Get("token")))
+	caller, _, err := s.Accounts.Authenticate(v.ctx, strings.TrimSpace(v.request.PostForm.Get("user")), token)
+	if err != nil {
+		return err
+	}
+	id := rand.Text()
+	s.sessions.byID.Set(id, credentials{strings.Clone(caller.Name), strings.Clone(token)})
+	s.sessions.setCookie(v, id, sessionLifetime)
+	next := v.getField("next")
+	if !strings.HasPrefix(next, Root) || strings.ContainsAny(next, "\\\t\r\n") {
+		next = Root
+	}
+	http.Redirect(v.writer, v.request, next, http.StatusSeeOther)
+	return nil
+}
+
+func (s *site) signOut(v *visit) error {
+	s.sessions.byID.Invalidate(s.sessions.getID(v.request))
+	s.sessions.setCookie(v, "", -time.Second)
+	http.Redirect(v.writer, v.request, Root, http.StatusSeeOther)
+	return nil
+}

@@ -1,0 +1,154 @@
+// Package webui serves the pages below /ui/ for producers and leads.
+//
+// Pages are rendered on the server and have no scripts. Invariants:
+//
+//  1. A request without a session or Basic credentials gets only the sign-in form.
+//  2. Every query and action goes through package repo, which checks the role.
+//  3. Only a same-origin POST changes state.
+//  4. Users' text reaches a page only through html/template.
+package webui
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/url"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/accounts"
+	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/storage/state"
+)
+
+const (
+	// Root is the path below which the pages are.
+	Root = "/ui/"
+
+	repositoryRoot = Root + "{repository}/"
+
+	// maxFormSize is the limit on a posted form in bytes.
+	maxFormSize = 64 << 10
+)
+
+// Config lists what the pages are built on.
+type Config struct {
+	Accounts  *accounts.Service
+	Repo      *repo.Service
+	GetStatus func() consensus.Status
+	Logger    *slog.Logger
+}
+
+type site struct {
+	Config
+	sessions *sessionStore
+}
+
+// New returns the handler of all paths below Root.
+func New(config Config) http.Handler {
+	s := &site{Config: config, sessions: newSessionStore(config.GetStatus().Name)}
+	mux := http.NewServeMux()
+	for pattern, handle := range s.listRoutes() {
+		mux.Handle(pattern, s.adaptHandler(s.requireUser(handle)))
+	}
+	mux.Handle("POST "+Root+"sign-in", s.adaptHandler(s.signIn))
+	return http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormSize)
+}
+
+// listRoutes returns the handlers that need a user, by pattern.
+func (s *site) listRoutes() map[string]func(*visit) error {
+	return map[string]func(*visit) error{
+		"GET " + Root + "{$}":                 s.showRepositories,
+		"GET " + repositoryRoot + "{$}":       redirectToLocks,
+		"GET " + repositoryRoot + "locks":     s.showLocks,
+		"GET " + repositoryRoot + "chain":     s.showChain,
+		"GET " + repositoryRoot + "unlanded":  s.showUnlandedHeads,
+		"GET " + repositoryRoot + "contended": s.showContendedFiles,
+		"GET " + repositoryRoot + "diverged":  s.showDivergedRefs,
+		"GET " + repositoryRoot + "audit":     s.showAuditLog,
+		"GET " + repositoryRoot + "replicas":  s.showReplicas,
+		"GET " + repositoryRoot + "release":   s.confirmRelease,
+		"POST " + repositoryRoot + "release":  s.releaseLock,
+		"GET " + repositoryRoot + "retract":   s.confirmRetract,
+		"POST " + repositoryRoot + "retract":  s.retractLinks,
+		"POST " + Root + "sign-out":           s.signOut,
+		Root:                                  refuseUnknownPage,
+	}
+}
+
+// visit is one request for a page.
+type visit struct {
+	ctx     context.Context
+	writer  http.ResponseWriter
+	request *http.Request
+	// identity names the caller and, on a repository's page, the repository.
+	identity repo.Request
+	page     page
+}
+
+func (v *visit) getField(name string) string { return v.request.Form.Get(name) }
+
+// redirectTo sends the browser to a page of the repository. queryPairs alternates names and values.
+func (v *visit) redirectTo(pageName string, queryPairs ...string) {
+	http.Redirect(v.writer, v.request, Root+url.PathEscape(v.identity.Repository)+"/"+formatLink(pageName, queryPairs...), http.StatusSeeOther)
+}
+
+func (s *site) adaptHandler(handle func(*visit) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		v := &visit{ctx: request.Context(), writer: writer, request: request, page: page{Replica: s.GetStatus().Name}}
+		err := request.ParseForm()
+		if err != nil {
+			err = api.Refusef(api.CodeInvalid, "The form cannot be read: %v.", err)
+		} else {
+			err = handle(v)
+		}
+		if err != nil {
+			s.showError(v, err)
+		}
+	}
+}
+
+func (s *site) requireUser(handle func(*visit) error) func(*visit) error {
+	return func(v *visit) (err error) {
+		if v.identity.Caller, err = s.authenticate(v); err != nil {
+			return err
+		}
+		v.page.User = v.identity.Caller.Name
+		if name := v.request.PathValue("repository"); name != "" {
+			if v.page.role, err = s.Accounts.Authorize(v.ctx, v.identity.Caller, name, state.RoleRead); err != nil {
+				return err
+			}
+			v.identity.Repository, v.page.Repository = name, name
+		}
+		return handle(v)
+	}
+}
+
+func (s *site) showError(v *visit, err error) {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if !isRefusal {
+		if v.ctx.Err() == nil {
+			s.Logger.Error("page failed", "path", v.request.URL.Path, "user", v.page.User, "error", err)
+		}
+		refusal = api.Refusef(api.CodeInternal, "This replica failed to build the page. Its log has the cause.")
+	}
+	v.page.status = refusal.Code.GetHTTPStatus()
+	if refusal.Code == api.CodeUnauthenticated {
+		err = showSignIn(v, refusal)
+	} else {
+		err = v.render("error", http.StatusText(v.page.status), refusal)
+	}
+	if err != nil {
+		http.Error(v.writer, refusal.Message, v.page.status)
+	}
+}
+
+func redirectToLocks(v *visit) error {
+	v.redirectTo("locks")
+	return nil
+}
+
+func refuseUnknownPage(v *visit) error {
+	return api.Refusef(api.CodeNotFound, "There is no page at %.200s.", v.request.URL.Path)
+}

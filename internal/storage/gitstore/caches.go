@@ -1,0 +1,79 @@
+package gitstore
+
+import (
+	"github.com/maypok86/otter/v2"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/git/pack"
+	"causal.example/causal/internal/storage/gitstore/treeindex"
+)
+
+// cacheEntryOverhead estimates the bytes that a cache spends on a key and its bookkeeping.
+const cacheEntryOverhead = 160
+
+// caches are shared by all repositories. An entry keyed by object ID alone may
+// come from another repository or from a discarded quarantine, so it is used only
+// for an object that is known to be present, such as a tree that a present commit reaches.
+type caches struct {
+	treeIndexes    *otter.Cache[oid.ID, indexedTree] // trees on the paths of lookups
+	overlayBases   treeindex.SimilarityIndex         // wide trees that were given a whole index
+	treeContents   *otter.Cache[oid.ID, []byte]      // trees recently received or compared
+	attributeFiles *otter.Cache[oid.ID, []File]      // by tree, with paths relative to it
+	commits        *otter.Cache[commitKey, commitLinks]
+	deltaBases     *pack.BaseCache
+}
+
+// indexedTree is either a whole index, or an overlay on the whole index of the tree baseID.
+type indexedTree struct {
+	index   *treeindex.Index
+	overlay *treeindex.Overlay
+	baseID  oid.ID
+}
+
+func (t indexedTree) getByteCount() int {
+	if t.overlay != nil {
+		return t.overlay.GetByteCount()
+	}
+	return t.index.GetByteCount()
+}
+
+// findWholeIndex returns nil if the tree is not cached, or is cached as an overlay.
+func (c *caches) findWholeIndex(id oid.ID) *treeindex.Index {
+	cached, _ := c.treeIndexes.GetIfPresent(id)
+	return cached.index
+}
+
+// commitKey names a commit that is present in one history or one quarantine.
+type commitKey struct {
+	ownerSerial uint64
+	id          oid.ID
+}
+
+type commitLinks struct {
+	tree    oid.ID
+	parents []oid.ID
+}
+
+func newCaches(byteLimit int64) *caches {
+	percent := byteLimit / 100
+	return &caches{
+		treeIndexes:  newCache[oid.ID](55*percent, indexedTree.getByteCount),
+		treeContents: newCache[oid.ID](18*percent, func(content []byte) int { return cap(content) }),
+		attributeFiles: newCache[oid.ID](8*percent, func(files []File) (byteCount int) {
+			for _, file := range files {
+				byteCount += len(file.Path) + 2*oid.Size
+			}
+			return byteCount
+		}),
+		commits:    newCache[commitKey](4*percent, func(links commitLinks) int { return (3 + len(links.parents)) * oid.Size }),
+		deltaBases: pack.NewBaseCache(15 * percent),
+	}
+}
+
+func newCache[Key comparable, Value any](byteLimit int64, getByteCount func(Value) int) *otter.Cache[Key, Value] {
+	return otter.Must(&otter.Options[Key, Value]{
+		MaximumWeight: uint64(max(byteLimit, 1)),
+		Executor:      func(task func()) { task() }, // Evicting inline is cheaper than waking a goroutine.
+		Weigher:       func(_ Key, value Value) uint32 { return uint32(getByteCount(value) + cacheEntryOverhead) },
+	})
+}

@@ -1,0 +1,148 @@
+package gitstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+func formatIDs(ids []oid.ID) (texts []string) {
+	for _, id := range ids {
+		texts = append(texts, id.String())
+	}
+	return texts
+}
+
+// expectReachableObjects fails unless clone has exactly the objects that git lists for tips in source.
+func expectReachableObjects(t *testing.T, source, clone gitDirectory, tips []oid.ID, omitsBlobs bool) {
+	t.Helper()
+	arguments := append([]string{"rev-list", "--objects"}, formatIDs(tips)...)
+	if omitsBlobs {
+		arguments = append(arguments, "--filter=blob:none")
+	}
+	actual := clone.listIDs(t, "cat-file", "--batch-all-objects", "--batch-check")
+	expectEqual(t, "objects", sortIDs(actual), sortIDs(source.listIDs(t, arguments...)))
+}
+
+func TestSmallFetchesGiveGitExactlyTheReachableObjects(t *testing.T) {
+	runWithHistories(t, func(t *testing.T, f *fixture) {
+		for _, omitsBlobs := range []bool{false, true} {
+			clone := newGitDirectory(t)
+			haves := []oid.ID{{1}}
+			for range 8 {
+				wants := []oid.ID{f.pickCommit(), f.pickCommit()}
+				reply := must(f.repository.AnswerSmallFetch(t.Context(), Fetch{Wants: wants, Haves: haves, IsDone: true, OmitsBlobs: omitsBlobs}))
+				expectEqual(t, "common", reply.Common, haves[1:])
+				clone.run(t, string(reply.Pack), "index-pack", "--stdin", "--fix-thin")
+				haves = append(haves, wants...)
+				expectReachableObjects(t, f.source, clone, haves[1:], omitsBlobs)
+			}
+		}
+	})
+}
+
+func TestNegotiationEndsWhenEveryWantReachesACommonCommit(t *testing.T) {
+	t.Parallel()
+	repository := newTestRepository(t)
+	root := commitFiles(repository, oid.Zero, "a", "0")
+	left, right := commitFiles(repository, root, "a", "left"), commitFiles(repository, root, "a", "right")
+	wants := []oid.ID{commitFiles(repository, left, "b", "1"), commitFiles(repository, right, "b", "2")}
+	for name, test := range map[string]struct {
+		haves               []oid.ID
+		expectedObjectCount byte // zero for no pack
+	}{
+		"unknown have":     {[]oid.ID{{1}}, 0},
+		"one of two tips":  {[]oid.ID{left}, 0},
+		"both tips":        {[]oid.ID{left, right}, 6},
+		"only the root":    {[]oid.ID{root}, 12},
+		"one want is held": {[]oid.ID{wants[0], right}, 3},
+	} {
+		reply := must(repository.AnswerSmallFetch(t.Context(), Fetch{Wants: wants, Haves: test.haves}))
+		if (reply.Pack == nil) != (test.expectedObjectCount == 0) || reply.Pack != nil && reply.Pack[11] != test.expectedObjectCount {
+			t.Errorf("%s: the pack starts with %.12q; expected %d objects", name, reply.Pack, test.expectedObjectCount)
+		}
+	}
+	if len(repository.getPacks()) > 0 {
+		t.Error("a small fetch flushed the buffer")
+	}
+}
+
+func TestSmallFetchSendsWantedBlobsAndRefusesLargeOnes(t *testing.T) {
+	t.Parallel()
+	repository, replica := newTestRepository(t), newTestRepository(t)
+	small := newBlob("small")
+	tip := commitFiles(repository, oid.Zero, "a", string(small.Data))
+	receivePack(t, replica, must(repository.AnswerSmallFetch(t.Context(), Fetch{Wants: []oid.ID{computeID(small)}, IsDone: true, OmitsBlobs: true})).Pack)
+	expectEqual(t, "blob", must(replica.ReadBlob(computeID(small))), small.Data)
+
+	incoming, tree := repository.NewIncoming(), must(repository.GetTree(tip))
+	for range smallFetchLimits.commitCount {
+		tip = must(incoming.WriteCommit(newTestCommit(tree, tip)))
+	}
+	mustSucceed(incoming.Commit())
+	if _, err := repository.AnswerSmallFetch(t.Context(), Fetch{Wants: []oid.ID{tip}, IsDone: true}); !errors.Is(err, ErrPackTooLarge) {
+		t.Errorf("a fetch of too many commits returned %v", err)
+	}
+}
+
+func TestThinPackLimitsDeltaDepth(t *testing.T) {
+	t.Parallel()
+	repository, clone := newTestRepository(t), newGitDirectory(t)
+	tip := commitFiles(repository, oid.Zero, "a", "0", "b", "0", "c", "0", "d", "0", "e", "0")
+	for index := range maxThinDeltaDepth + 20 {
+		tip = commitFiles(repository, tip, "a", fmt.Sprint("edit ", index))
+	}
+	clone.run(t, string(must(repository.AnswerSmallFetch(t.Context(), Fetch{Wants: []oid.ID{tip}, IsDone: true})).Pack), "index-pack", "--stdin", "fetched.pack")
+	statistics := clone.run(t, "", "verify-pack", "--stat-only", "fetched.pack")
+	if !strings.HasSuffix(statistics, fmt.Sprintf("chain length = %d: 1 object\n", maxThinDeltaDepth)) {
+		t.Errorf("the longest chain is not %d:\n%s", maxThinDeltaDepth, statistics[len(statistics)-60:])
+	}
+}
+
+func TestCachedClonesHaveExactlyTheReachableObjects(t *testing.T) {
+	runWithHistories(t, func(t *testing.T, f *fixture) {
+		cloneInto := func(wants []oid.ID, omitsBlobs bool) *clonePack {
+			prepared, clone := must(f.repository.PrepareClone(t.Context(), Fetch{Wants: wants, OmitsBlobs: omitsBlobs})), newGitDirectory(t)
+			var data bytes.Buffer
+			mustSucceed(prepared.WritePack(&data))
+			arguments := []string{"index-pack", "--stdin", "--strict"} // It refuses duplicates and thin packs.
+			if omitsBlobs {
+				arguments = arguments[:2]
+			}
+			clone.run(t, data.String(), arguments...)
+			expectReachableObjects(t, f.source, clone, wants, omitsBlobs)
+			return prepared.base
+		}
+		for _, omitsBlobs := range []bool{false, true} {
+			first := cloneInto(f.commits[:40], omitsBlobs)
+			if cloneInto(f.commits[:40], omitsBlobs) != first || cloneInto(slices.Clone(f.commits), omitsBlobs) != first {
+				t.Error("a clone that reaches all of the cached pack did not use it")
+			}
+			if cloneInto(f.commits[:39], omitsBlobs) == first {
+				t.Error("a clone used a cached pack that has a commit too many")
+			}
+		}
+	})
+}
+
+func TestListIntroducedCoversHistoryThatWorkersShare(t *testing.T) {
+	t.Parallel()
+	incoming := newTestRepository(t).NewIncoming()
+	var commits, expected, actual []oid.ID
+	tip := oid.Zero
+	for index := range 2*commitsPerWalk + 10 {
+		content := fmt.Sprint(index % (commitsPerWalk + 500)) // Later commits repeat blobs and trees of earlier ones.
+		tip = writeFiles(incoming, tip, "maps/a", content)
+		commits, expected = append(commits, tip), append(expected, computeID(newBlob(content)))
+	}
+	mustSucceed(incoming.ListIntroduced(t.Context(), commits, func(file File) error {
+		actual = append(actual, file.ID)
+		return nil
+	}))
+	expectEqual(t, "blobs", sortIDs(actual), slices.Compact(sortIDs(expected)))
+}

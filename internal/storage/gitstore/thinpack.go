@@ -1,0 +1,106 @@
+package gitstore
+
+import (
+	"context"
+
+	"causal.example/causal/internal/git/delta"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/git/pack"
+)
+
+const (
+	// maxExpectedCompression is the ratio above which an object is not even read to try whether it fits.
+	maxExpectedCompression = 16
+	// minSplicedBlobSize is the size from which a blob is worth a delta on its previous version.
+	minSplicedBlobSize = 1024
+	// maxThinDeltaDepth bounds the cost of reading an object for a client that stores the pack as it is.
+	maxThinDeltaDepth = 200
+)
+
+// BuildThinPack returns a pack of what objects introduce (see ListIntroduced), or
+// nil if objects is empty. A repository that has the parents outside objects can
+// receive it. It returns ErrPackTooLarge as soon as the pack would exceed byteLimit.
+func (r *Reader) BuildThinPack(ctx context.Context, objects []oid.ID, byteLimit int) ([]byte, error) {
+	if len(objects) == 0 {
+		return nil, nil
+	}
+	if len(objects) > byteLimit/oid.Size {
+		return nil, ErrPackTooLarge // Each commit or tag contains an ID, which does not compress.
+	}
+	commits, others, err := r.sortNewObjects(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	builder := r.newThinPackBuilder(ctx, byteLimit)
+	if err := builder.walk.walkObjects(commits, others); err != nil {
+		return nil, err
+	}
+	return builder.Finish(), nil
+}
+
+// thinPackBuilder stores each object of its walk as a delta on the previous version, where that is cheap.
+type thinPackBuilder struct {
+	pack.Builder
+	walk      *introductionWalk
+	reader    *Reader
+	byteLimit int
+	depths    map[oid.ID]int // of the deltas added so far
+	// offsets lets a delta name a base in this pack by offset. A partial clone
+	// fetches every base that is named by ID and not resolved yet, with all its subtrees.
+	offsets map[oid.ID]int64
+}
+
+func (r *Reader) newThinPackBuilder(ctx context.Context, byteLimit int) *thinPackBuilder {
+	builder := &thinPackBuilder{reader: r, byteLimit: byteLimit, depths: make(map[oid.ID]int), offsets: make(map[oid.ID]int64)}
+	builder.walk = r.newIntroductionWalk(ctx, builder.addObject)
+	return builder
+}
+
+func (b *thinPackBuilder) addObject(introduced introducedObject) error {
+	maxDataLength := maxExpectedCompression * (b.byteLimit - b.GetByteCount())
+	if b.depths[introduced.previous] == maxThinDeltaDepth {
+		introduced.previous = oid.Zero
+	}
+	content, encoded, err := b.encodeObject(introduced, int64(maxDataLength))
+	if err != nil {
+		return err
+	}
+	entry := pack.Entry{Type: introduced.objectType, Data: content}
+	if encoded != nil {
+		entry.Data, entry.BaseID = encoded, introduced.previous
+		b.depths[introduced.id] = b.depths[introduced.previous] + 1
+	}
+	if len(entry.Data) > maxDataLength {
+		return ErrPackTooLarge
+	}
+	if b.offsets[introduced.id] = b.AddOnBase(entry, b.offsets[entry.BaseID]); b.GetByteCount() > b.byteLimit {
+		return ErrPackTooLarge
+	}
+	return nil
+}
+
+// encodeObject returns the content of an object, and a delta if one is at most half
+// as long. It reads no object that is longer than sizeLimit.
+func (b *thinPackBuilder) encodeObject(introduced introducedObject, sizeLimit int64) (content, encoded []byte, err error) {
+	if introduced.objectType == object.TypeTree {
+		if content = introduced.content; !introduced.previous.IsZero() {
+			encoded = object.EncodeTreeDelta(introduced.previousContent, content, len(content)/2)
+		}
+		return content, encoded, nil
+	}
+	if size, err := b.reader.GetSize(introduced.id); err != nil {
+		return nil, nil, err
+	} else if size > sizeLimit {
+		return nil, nil, ErrPackTooLarge
+	}
+	content, err = b.reader.readTyped(introduced.id, introduced.objectType, wholeContent)
+	if err != nil || introduced.previous.IsZero() || len(content) < minSplicedBlobSize {
+		return content, nil, err
+	}
+	if size, err := b.reader.GetSize(introduced.previous); err != nil || size > sizeLimit {
+		return content, nil, err
+	}
+	base, err := b.reader.ReadBlob(introduced.previous)
+	return content, delta.EncodeSplice(base, content, len(content)/2), err
+}

@@ -1,0 +1,201 @@
+// Package pushjournal stores the provisional pushes that a replica accepted
+// while it had no majority.
+//
+// Each entry is one directory, which appears and disappears atomically. It holds
+// the description of the push and, as attachments, the objects that no other
+// replica has, so the journal can move to an otherwise empty disk. An entry is
+// durable when Append returns, and stays until Remove. The journal is independent
+// of the replica's member id and replicated state, and keeps the order of Append.
+package pushjournal
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/durable"
+)
+
+const (
+	entryFormat     = 1
+	descriptionName = "push.json"
+	// temporarySuffix marks the directory of an unfinished Append or Remove.
+	temporarySuffix = ".tmp"
+)
+
+// Entry is one provisional push.
+type Entry struct {
+	// Format and Index are set by Append.
+	Format int    `json:"format"`
+	Index  uint64 `json:"index"`
+
+	ID         string    `json:"id"`
+	Repository string    `json:"repository"`
+	User       string    `json:"user"`
+	Time       time.Time `json:"time"`
+	// Scope is the value of the push option "scope".
+	Scope   string   `json:"scope,omitempty"`
+	Updates []Update `json:"updates"`
+	// LFSObjects are referenced by neither the replicated state nor an earlier entry.
+	LFSObjects []blobstore.Object `json:"lfs_objects,omitempty"`
+}
+
+// Update is a fast-forward or the creation of a branch.
+type Update struct {
+	// Ref holds bytes because a ref name need not be UTF-8.
+	Ref    []byte `json:"ref"`
+	OldTip oid.ID `json:"old_tip"`
+	NewTip oid.ID `json:"new_tip"`
+	// BranchEpoch is 0 if the replicated state did not have the branch.
+	BranchEpoch uint64 `json:"branch_epoch"`
+	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
+	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
+}
+
+// Attachment is a file to store with an entry.
+type Attachment struct {
+	Name  string
+	Write func(destination io.Writer) error
+}
+
+// Journal is safe for concurrent use.
+type Journal struct {
+	directory string
+
+	// writeMutex serializes Append and Remove, so that List never waits for the disk.
+	writeMutex sync.Mutex
+	lastIndex  uint64
+
+	mutex   sync.Mutex
+	entries []*Entry
+}
+
+// Open loads the journal in directory, which it creates if necessary.
+func Open(directory string) (*Journal, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create push journal: %w", err)
+	}
+	files, err := os.ReadDir(directory) // sorted by name, and so by index
+	if err != nil {
+		return nil, fmt.Errorf("list push journal: %w", err)
+	}
+	journal := &Journal{directory: directory}
+	for _, file := range files {
+		path := filepath.Join(directory, file.Name())
+		switch {
+		case filepath.Ext(path) == temporarySuffix:
+			err = os.RemoveAll(path)
+		case file.IsDir():
+			err = journal.loadEntry(path)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return journal, durable.SyncPaths(directory, filepath.Dir(directory))
+}
+
+func (j *Journal) loadEntry(path string) error {
+	var entry Entry
+	content, err := os.ReadFile(filepath.Join(path, descriptionName))
+	if err == nil {
+		err = json.Unmarshal(content, &entry)
+	}
+	if err != nil {
+		return fmt.Errorf("provisional push %s is unreadable; move it away to start without it: %w", path, err)
+	}
+	if entry.Format != entryFormat {
+		return fmt.Errorf("provisional push %s has format %d, and this causald reads %d; upgrade it", path, entry.Format, entryFormat)
+	}
+	j.entries, j.lastIndex = append(j.entries, &entry), entry.Index
+	return nil
+}
+
+// Append stores entry and its attachments durably, after all other entries.
+func (j *Journal) Append(entry Entry, attachments ...Attachment) error {
+	j.writeMutex.Lock()
+	defer j.writeMutex.Unlock()
+	j.lastIndex++
+	entry.Format, entry.Index = entryFormat, j.lastIndex
+	description := Attachment{Name: descriptionName, Write: func(file io.Writer) error { return json.NewEncoder(file).Encode(entry) }}
+	path := j.getPath(&entry)
+	if err := writeDirectory(path, append([]Attachment{description}, attachments...)); err != nil {
+		return errors.Join(fmt.Errorf("store provisional push: %w", err), os.RemoveAll(path+temporarySuffix), removeDirectory(path))
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.entries = append(j.entries, &entry)
+	return nil
+}
+
+// writeDirectory creates the directory at path with files, atomically and durably.
+func writeDirectory(path string, files []Attachment) error {
+	temporaryPath := path + temporarySuffix
+	if err := os.Mkdir(temporaryPath, 0o700); err != nil {
+		return err
+	}
+	for _, attachment := range files {
+		file, err := os.OpenFile(filepath.Join(temporaryPath, attachment.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(attachment.Write(file), file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	if err := durable.SyncPaths(temporaryPath); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return durable.SyncPaths(filepath.Dir(path))
+}
+
+// removeDirectory deletes the directory at path, if it exists, atomically and durably.
+func removeDirectory(path string) error {
+	if err := os.Rename(path, path+temporarySuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := durable.SyncPaths(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return os.RemoveAll(path + temporarySuffix)
+}
+
+// List returns the entries, oldest first. They must not be changed.
+func (j *Journal) List() []*Entry {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return slices.Clone(j.entries)
+}
+
+// OpenAttachment opens a file that was appended with entry.
+func (j *Journal) OpenAttachment(entry *Entry, name string) (io.ReadCloser, error) {
+	return os.Open(filepath.Join(j.getPath(entry), name))
+}
+
+// Remove deletes an entry that List returned.
+func (j *Journal) Remove(entry *Entry) error {
+	j.writeMutex.Lock()
+	defer j.writeMutex.Unlock()
+	if err := removeDirectory(j.getPath(entry)); err != nil {
+		return fmt.Errorf("remove provisional push: %w", err)
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.entries = slices.DeleteFunc(j.entries, func(other *Entry) bool { return other == entry })
+	return nil
+}
+
+func (j *Journal) getPath(entry *Entry) string {
+	return filepath.Join(j.directory, fmt.Sprintf("%020d-%s", entry.Index, entry.ID))
+}

@@ -1,0 +1,93 @@
+package pushjournal_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/pushjournal"
+)
+
+func openJournal(t *testing.T, directory string, expectedIDs ...string) *pushjournal.Journal {
+	t.Helper()
+	journal, err := pushjournal.Open(directory)
+	require.NoError(t, err)
+	var ids []string
+	for _, entry := range journal.List() {
+		ids = append(ids, entry.ID)
+	}
+	if !slices.Equal(ids, expectedIDs) {
+		t.Fatalf("entries = %q; expected %q", ids, expectedIDs)
+	}
+	return journal
+}
+
+func newAttachment(content string, result error) pushjournal.Attachment {
+	return pushjournal.Attachment{Name: "objects", Write: func(destination io.Writer) error {
+		_, err := io.WriteString(destination, content)
+		return errors.Join(err, result)
+	}}
+}
+
+func TestEntriesKeepTheirOrderAndContentAcrossRestarts(t *testing.T) {
+	directory := t.TempDir()
+	journal := openJournal(t, directory)
+	update := pushjournal.Update{Ref: []byte("refs/heads/\xff"), NewTip: oid.ID{1}, BranchEpoch: 7}
+	var ids []string
+	for index := 12; index > 0; index-- { // Neither the ids nor unpadded indexes sort in this order.
+		ids = append(ids, fmt.Sprint(index))
+		entry := pushjournal.Entry{ID: fmt.Sprint(index), Updates: []pushjournal.Update{update}}
+		require.NoError(t, journal.Append(entry, newAttachment("pack "+entry.ID, nil)))
+	}
+	require.NoError(t, journal.Remove(journal.List()[0]))
+	journal = openJournal(t, directory, ids[1:]...)
+	require.NoError(t, journal.Append(pushjournal.Entry{ID: "0"}))
+	journal = openJournal(t, directory, append(ids[1:], "0")...)
+
+	first := journal.List()[0]
+	if stored := first.Updates[0]; string(stored.Ref) != string(update.Ref) || stored.NewTip != update.NewTip || stored.BranchEpoch != update.BranchEpoch {
+		t.Errorf("update = %+v; expected %+v", stored, update)
+	}
+	file, err := journal.OpenAttachment(first, "objects")
+	require.NoError(t, err)
+	defer file.Close()
+	if content, err := io.ReadAll(file); err != nil || string(content) != "pack 11" {
+		t.Errorf("attachment = %q, %v; expected %q", content, err, "pack 11")
+	}
+}
+
+func TestFailedOrInterruptedAppendLeavesNothing(t *testing.T) {
+	directory, crashCopy := t.TempDir(), t.TempDir()
+	journal, errDiskFull := openJournal(t, directory), errors.New("disk is full")
+	copyJournal := pushjournal.Attachment{Name: "first", Write: func(io.Writer) error { return os.CopyFS(crashCopy, os.DirFS(directory)) }}
+	if err := journal.Append(pushjournal.Entry{ID: "a"}, copyJournal, newAttachment("part", errDiskFull)); !errors.Is(err, errDiskFull) || len(journal.List()) > 0 {
+		t.Fatalf("Append = %v with %d entries; expected %v and none", err, len(journal.List()), errDiskFull)
+	}
+	openJournal(t, crashCopy)
+	for _, path := range []string{directory, crashCopy} {
+		if files, err := os.ReadDir(path); err != nil || len(files) > 0 {
+			t.Errorf("%s has %v, %v; expected no files", path, files, err)
+		}
+	}
+}
+
+func TestOpenRefusesADamagedOrNewerEntry(t *testing.T) {
+	for content, expectedText := range map[string]string{`{"format": 1, "id`: "is unreadable", `{"format": 2}`: "has format 2"} {
+		directory := t.TempDir()
+		require.NoError(t, openJournal(t, directory).Append(pushjournal.Entry{ID: "a"}))
+		paths, err := filepath.Glob(filepath.Join(directory, "*", "*.json"))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(paths[0], []byte(content), 0o600))
+		if _, err := pushjournal.Open(directory); err == nil || !strings.Contains(err.Error(), filepath.Dir(paths[0])+" "+expectedText) {
+			t.Errorf("Open with %s = %v; expected the entry's path and %q", content, err, expectedText)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/oid"
+)
+
+// File and Link are read and written by every lock request, and a replica keeps
+// hundreds of thousands decoded. Their encoding is positional, so that decoding
+// makes all strings of a record share one allocation. A new field goes at the end.
+
+var errTruncatedRecord = errors.New("record is truncated")
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (f File) MarshalBinary() ([]byte, error) {
+	const usualSize = 256
+	fields := make(recordWriter, 0, usualSize)
+	fields.writeString(f.Path)
+	fields.writeNumber(int64(f.LinkCount))
+	fields.writeString(f.ReleasedLockID)
+	if fields.writeBool(f.Lock != nil); f.Lock != nil {
+		fields.writeString(f.Lock.ID)
+		fields.writeString(f.Lock.Holder)
+		fields.writeString(f.Lock.Branch)
+		fields.writeTime(f.Lock.Time)
+	}
+	fields.writeLink(f.Head, f.Path)
+	return fields, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (f *File) UnmarshalBinary(encoded []byte) error {
+	fields := recordReader{encoded: encoded, text: string(encoded)}
+	*f = File{Path: fields.readString(), LinkCount: int(fields.readNumber()), ReleasedLockID: fields.readString()}
+	if fields.readBool() {
+		f.Lock = &Lock{ID: fields.readString(), Holder: fields.readString(), Branch: fields.readString(), Time: fields.readTime()}
+	}
+	f.Head = fields.readLink(f.Path)
+	return fields.err
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l Link) MarshalBinary() ([]byte, error) {
+	var fields recordWriter
+	fields.writeLink(l, "")
+	return fields, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *Link) UnmarshalBinary(encoded []byte) error {
+	fields := recordReader{encoded: encoded, text: string(encoded)}
+	*l = fields.readLink("")
+	return fields.err
+}
+
+type recordWriter []byte
+
+func (w *recordWriter) writeNumber(number int64) { *w = binary.AppendVarint(*w, number) }
+
+func (w *recordWriter) writeString(text string) {
+	w.writeNumber(int64(len(text)))
+	*w = append(*w, text...)
+}
+
+func (w *recordWriter) writeBool(isSet bool) {
+	if isSet {
+		w.writeNumber(1)
+	} else {
+		w.writeNumber(0)
+	}
+}
+
+func (w *recordWriter) writeTime(instant time.Time) {
+	if w.writeBool(!instant.IsZero()); !instant.IsZero() {
+		w.writeNumber(instant.Unix())
+	}
+}
+
+// writeLink omits the link's path if it equals filePath.
+func (w *recordWriter) writeLink(link Link, filePath string) {
+	w.writeNumber(int64(link.Index))
+	w.writeString(string(link.Revision.Bytes()))
+	w.writeString(string(link.Content.Bytes()))
+	w.writeString(link.Author)
+	w.writeString(link.Branch)
+	w.writeTime(link.Time)
+	w.writeBool(link.IsRepeated)
+	w.writeBool(link.IsVoid)
+	if w.writeBool(link.Path != filePath); link.Path != filePath {
+		w.writeString(link.Path)
+	}
+}
+
+// recordReader returns zero values after its first error.
+type recordReader struct {
+	encoded []byte
+	// text is a copy of encoded, of which the returned strings are parts.
+	text   string
+	offset int
+	err    error
+}
+
+func (r *recordReader) readNumber() int64 {
+	number, length := binary.Varint(r.encoded[r.offset:])
+	if length <= 0 {
+		r.offset, r.err = len(r.encoded), errTruncatedRecord
+		return 0
+	}
+	r.offset += length
+	return number
+}
+
+func (r *recordReader) readString() string {
+	length := r.readNumber()
+	if length < 0 || length > int64(len(r.text)-r.offset) {
+		r.offset, r.err = len(r.encoded), errTruncatedRecord
+		return ""
+	}
+	r.offset += int(length)
+	return r.text[r.offset-int(length) : r.offset]
+}
+
+func (r *recordReader) readBool() bool { return r.readNumber() != 0 }
+
+func (r *recordReader) readID() (id oid.ID) {
+	copy(id[:], r.readString())
+	return id
+}
+
+func (r *recordReader) readTime() time.Time {
+	if !r.readBool() {
+		return time.Time{}
+	}
+	return time.Unix(r.readNumber(), 0).UTC()
+}
+
+func (r *recordReader) readLink(filePath string) Link {
+	link := Link{Path: filePath, Link: chain.Link{
+		Index: int(r.readNumber()), Revision: r.readID(), Content: r.readID(), Author: r.readString(), Branch: r.readString(),
+		Time: r.readTime(), IsRepeated: r.readBool(), IsVoid: r.readBool(),
+	}}
+	if r.readBool() {
+		link.Path = r.readString()
+	}
+	return link
+}

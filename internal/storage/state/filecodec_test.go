@@ -1,0 +1,51 @@
+package state
+
+import (
+	"encoding/hex"
+	"reflect"
+	"testing"
+	"time"
+
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/oid"
+)
+
+var sampleFile = File{
+	Path: "Caf\xe9", LinkCount: 3, ReleasedLockID: "r",
+	Lock: &Lock{ID: "i", Holder: "h", Branch: "b", Time: time.Unix(1_800_000_000, 0).UTC()},
+	Head: Link{Path: "p", Link: chain.Link{
+		Index: 2, Revision: oid.ID{1}, Content: oid.ID{2}, Author: "a", Branch: "c",
+		Time: time.Unix(7, 0).UTC(), IsRepeated: true, IsVoid: true,
+	}},
+}
+
+func TestFileEncodingIsStableAndComplete(t *testing.T) {
+	const expected = "584b08436166e9060272020269026802620280c8ceb40d0428010000000000000000000000000000000000000028020000000000000000000000000000000000000002610263020e0202020270"
+	encoded, err := recordEncoder.Marshal(sampleFile)
+	if actual := hex.EncodeToString(encoded); err != nil || actual != expected {
+		t.Fatalf("encoding = %s, %v; expected %s", actual, err, expected)
+	}
+	for _, file := range []File{sampleFile, {Path: "same", Head: Link{Path: "same"}}, {}} {
+		var decoded File
+		encoded, _ := file.MarshalBinary()
+		if err := decoded.UnmarshalBinary(encoded); err != nil || !reflect.DeepEqual(decoded, file) {
+			t.Errorf("decoded %+v, %v; expected %+v", decoded, err, file)
+		}
+		for length := range encoded {
+			if decoded.UnmarshalBinary(encoded[:length]) == nil {
+				t.Errorf("%d of %d bytes were decoded", length, len(encoded))
+			}
+		}
+	}
+}
+
+func BenchmarkDecodeFile(b *testing.B) {
+	encoded, _ := recordEncoder.Marshal(sampleFile)
+	key := getTestFile("f").Record().raw
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := decodeIndexed(key, item{encoded: encoded}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package state
+
+import (
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/oid"
+)
+
+// The numbers in the field tags below are the disk and log format. Never reuse
+// one. File and Link are encoded in filecodec.go. Times are stored in whole seconds.
+
+// Marker is a record without content, of which only the version matters.
+type Marker struct{}
+
+// Ref is a Git ref.
+type Ref struct {
+	Name string `cbor:"1,keyasint"`
+	Tip  oid.ID `cbor:"2,keyasint"`
+	// Peeled is the object that an annotated tag finally names.
+	Peeled oid.ID `cbor:"3,keyasint,omitzero"`
+}
+
+// Branch records a branch's scope. Its version is the branch's epoch: it is
+// rewritten by creation and by a forced update, and not by a fast-forward.
+type Branch struct {
+	Scope string `cbor:"1,keyasint"`
+	// Base stands for the tip of a branch that is registered but not pushed.
+	Base oid.ID `cbor:"2,keyasint,omitzero"`
+}
+
+// Scope is a set of branches that share locks and chains.
+type Scope struct {
+	Name string `cbor:"1,keyasint"`
+	// Trunk is the full ref name of the scope's first branch.
+	Trunk string `cbor:"2,keyasint"`
+	// Base is the trunk's tip at creation. All its ancestors are in the scope.
+	Base oid.ID `cbor:"3,keyasint"`
+	// DeletedTip is the trunk's tip when the trunk was last deleted.
+	DeletedTip oid.ID `cbor:"4,keyasint,omitzero"`
+	IsArchived bool   `cbor:"5,keyasint,omitempty"`
+}
+
+// ScopePatterns assigns new branches to scopes by name.
+type ScopePatterns struct {
+	Patterns []api.ScopePattern `cbor:"1,keyasint"`
+}
+
+// AttributeFile is a .gitattributes file.
+type AttributeFile struct {
+	Path string `cbor:"1,keyasint"`
+	Blob oid.ID `cbor:"2,keyasint"`
+}
+
+// File is the lock state and the head of one file in one scope.
+type File struct {
+	// Path is the latest known spelling.
+	Path string
+	// Lock is nil in a release marker.
+	Lock *Lock
+	Head Link
+	// LinkCount includes link 0 and void links. While it is 1, Head is the
+	// only copy of link 0.
+	LinkCount int
+	// ReleasedLockID is, in a release marker, the id of the last lock.
+	ReleasedLockID string
+}
+
+// BuildReleaseMarker returns the record that the release of f's lock writes.
+func (f File) BuildReleaseMarker() File {
+	f.Lock, f.ReleasedLockID = nil, f.Lock.ID
+	return f
+}
+
+// Lock is a grant. Its ID is never reused.
+type Lock struct {
+	ID     string
+	Holder string
+	Branch string
+	Time   time.Time
+}
+
+// Link is one entry of a file's chain.
+type Link struct {
+	chain.Link
+	// Path is the spelling at Revision.
+	Path string
+}
+
+// Queue lists the users who wait for a file, in order of arrival.
+type Queue struct {
+	Waiters []Waiter `cbor:"1,keyasint"`
+}
+
+// Waiter is an entry of a Queue. It is ignored after Deadline.
+type Waiter struct {
+	User     string    `cbor:"1,keyasint"`
+	Deadline time.Time `cbor:"2,keyasint"`
+	// PollID is random, and identifies the poll that last renewed the entry.
+	PollID uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// ForcedRelease tells a former holder who released their lock.
+type ForcedRelease struct {
+	Actor  string `cbor:"1,keyasint"`
+	Reason string `cbor:"2,keyasint,omitempty"`
+}
+
+// LFSObject records that an accepted commit references an LFS object, which
+// was durable on a majority at that time.
+type LFSObject struct {
+	// OID is the SHA-256 of the content.
+	OID  [32]byte `cbor:"1,keyasint"`
+	Size int64    `cbor:"2,keyasint"`
+}

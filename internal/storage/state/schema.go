@@ -1,0 +1,277 @@
+package state
+
+import (
+	"hash/crc32"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// A key's first byte names its table. The values are the disk format.
+const (
+	tableMeta byte = 0x01
+
+	// Resident tables are also kept in memory, decoded.
+	tableUser          byte = 0x10
+	tableRepository    byte = 0x11
+	tableRef           byte = 0x12
+	tableBranch        byte = 0x13
+	tableScope         byte = 0x14
+	tablePatterns      byte = 0x15
+	tableEpoch         byte = 0x16
+	tableQueue         byte = 0x17
+	tableOutcomePeriod byte = 0x18
+	tableLockID        byte = 0x1e // Files by the id of their Lock, in overlays only
+	tableHeld          byte = 0x1f // a copy of each File that has a Lock, to load the lock index at start
+	tableResidentEnd   byte = 0x20
+	tableFile          byte = 0x20
+	tableChange        byte = 0x21 // Files by version
+	tableLink          byte = 0x22
+	tableContent       byte = 0x23
+	tableAnchor        byte = 0x24
+	tableMembership    byte = 0x25
+	tableRetiredTip    byte = 0x26
+	tableLFSObject     byte = 0x27
+	tableAudit         byte = 0x28
+	tableForced        byte = 0x29
+	tableRequest       byte = 0x2a
+	tableDiverged      byte = 0x2b
+	tableReplayedPush  byte = 0x2c
+	tableRepeatedLink  byte = 0x2d
+	tableAwaitedLFS    byte = 0x2e
+	tableSubmitted     byte = 0x2f
+	tableAttributes    byte = 0x3f
+	tableOutcome       byte = 0x40
+
+	// Tables from tableLocalStart on differ between replicas.
+	tableLocalStart byte = 0xf0
+	tableOutbox     byte = 0xf0
+)
+
+// residentRecords allocates the record type of each resident table.
+var residentRecords = [tableResidentEnd]func() any{
+	tableUser:          newRecord[User],
+	tableRepository:    newRecord[Repository],
+	tableRef:           newRecord[Ref],
+	tableBranch:        newRecord[Branch],
+	tableScope:         newRecord[Scope],
+	tablePatterns:      newRecord[ScopePatterns],
+	tableEpoch:         newRecord[Marker],
+	tableQueue:         newRecord[Queue],
+	tableOutcomePeriod: newRecord[outcomePeriod],
+}
+
+func newRecord[T any]() any { return new(T) }
+
+func isResident(table byte) bool { return table < tableResidentEnd && residentRecords[table] != nil }
+
+// Users is the range of all accounts.
+var Users = newRange[User](joinKey(tableUser))
+
+// UserKey names an account.
+func UserKey(name string) Key[User] { return Key[User]{joinKey(tableUser, name)} }
+
+// Repositories is the range of all repositories.
+var Repositories = newRange[Repository](joinKey(tableRepository))
+
+// RepositoryKeys builds the keys of the repository that it names.
+type RepositoryKeys string
+
+// Settings names the record whose presence means that the repository exists.
+func (r RepositoryKeys) Settings() Key[Repository] {
+	return Key[Repository]{joinKey(tableRepository, string(r))}
+}
+
+// Ref names a ref by its full name.
+func (r RepositoryKeys) Ref(name string) Key[Ref] {
+	return Key[Ref]{joinKey(tableRef, string(r), name)}
+}
+
+// Refs is the range of refs whose full names start with prefix.
+func (r RepositoryKeys) Refs(prefix string) Range[Ref] {
+	return newRange[Ref](joinKey(tableRef, string(r)) + prefix)
+}
+
+// Branch names a branch's record by its full ref name.
+func (r RepositoryKeys) Branch(name string) Key[Branch] {
+	return Key[Branch]{joinKey(tableBranch, string(r), name)}
+}
+
+// RetiredTip names a commit that a forced update or a deletion abandoned.
+func (r RepositoryKeys) RetiredTip(tip oid.ID) Key[oid.ID] {
+	return Key[oid.ID]{joinKey(tableRetiredTip, string(r)) + string(tip[:])}
+}
+
+// RetiredTips is the range of abandoned tips. With the refs, they reach every
+// commit that was ever accepted.
+func (r RepositoryKeys) RetiredTips() Range[oid.ID] {
+	return newRange[oid.ID](joinKey(tableRetiredTip, string(r)))
+}
+
+// Scope names a scope's record.
+func (r RepositoryKeys) Scope(name string) Key[Scope] {
+	return Key[Scope]{joinKey(tableScope, string(r), name)}
+}
+
+// Scopes is the range of the repository's scopes.
+func (r RepositoryKeys) Scopes() Range[Scope] { return newRange[Scope](joinKey(tableScope, string(r))) }
+
+// Patterns names the repository's scope patterns.
+func (r RepositoryKeys) Patterns() Key[ScopePatterns] {
+	return Key[ScopePatterns]{joinKey(tablePatterns, string(r))}
+}
+
+// Membership names the marker that a push brought commit into scope. A commit
+// is also in each scope whose Base descends from it.
+func (r RepositoryKeys) Membership(scope string, commit oid.ID) Key[Marker] {
+	return Key[Marker]{joinKey(tableMembership, string(r), scope) + string(commit[:])}
+}
+
+// RepeatedLink names the entry that revision made a repeated link of a file.
+func (r RepositoryKeys) RepeatedLink(scope string, revision oid.ID, key filekey.Key) Key[filekey.Key] {
+	return Key[filekey.Key]{r.RepeatedLinks(scope, revision).start + string(key)}
+}
+
+// RepeatedLinks is the range of the files of which revision made a repeated link.
+func (r RepositoryKeys) RepeatedLinks(scope string, revision oid.ID) Range[filekey.Key] {
+	return newRange[filekey.Key](joinKey(tableRepeatedLink, string(r), scope) + string(revision[:]))
+}
+
+// LFSObject names the record of a referenced LFS object.
+func (r RepositoryKeys) LFSObject(hash [32]byte) Key[LFSObject] {
+	return Key[LFSObject]{joinKey(tableLFSObject, string(r)) + string(hash[:])}
+}
+
+// LFSObjects is the range of referenced LFS objects.
+func (r RepositoryKeys) LFSObjects() Range[LFSObject] {
+	return newRange[LFSObject](joinKey(tableLFSObject, string(r)))
+}
+
+// AwaitedLFSObject names an LFS object that a commit refers to, but that no
+// replica had when the commit was imported or kept as diverged.
+func (r RepositoryKeys) AwaitedLFSObject(hash [32]byte) Key[LFSObject] {
+	return Key[LFSObject]{joinKey(tableAwaitedLFS, string(r)) + string(hash[:])}
+}
+
+// ForcedRelease names the record of the forced release of a lock.
+func (r RepositoryKeys) ForcedRelease(lockID string) Key[ForcedRelease] {
+	return Key[ForcedRelease]{joinKey(tableForced, string(r), lockID)}
+}
+
+// DivergedRef names the description of a ref under refs/diverged/.
+func (r RepositoryKeys) DivergedRef(author, name string) Key[api.DivergedRef] {
+	return Key[api.DivergedRef]{joinKey(tableDiverged, string(r), author, name)}
+}
+
+// DivergedRefs is the range of an author's diverged refs, or of all if author is empty.
+func (r RepositoryKeys) DivergedRefs(author string) Range[api.DivergedRef] {
+	if author == "" {
+		return newRange[api.DivergedRef](joinKey(tableDiverged, string(r)))
+	}
+	return newRange[api.DivergedRef](joinKey(tableDiverged, string(r), author))
+}
+
+// ReplayedPush names the marker that a provisional push was replayed.
+func (r RepositoryKeys) ReplayedPush(pushID string) Key[Marker] {
+	return Key[Marker]{joinKey(tableReplayedPush, string(r), pushID)}
+}
+
+// SubmittedCommit names the tip that a branch got when a submit rebuilt commit on it.
+func (r RepositoryKeys) SubmittedCommit(refName string, commit oid.ID) Key[oid.ID] {
+	return Key[oid.ID]{joinKey(tableSubmitted, string(r), refName) + string(commit[:])}
+}
+
+// GCEpoch is rewritten before each garbage collection, which invalidates the
+// object confirmations of pushes in flight.
+func (r RepositoryKeys) GCEpoch() Key[Marker] { return r.epoch("gc") }
+
+// AttributesEpoch is rewritten when the default branch's attributes change.
+func (r RepositoryKeys) AttributesEpoch() Key[Marker] { return r.epoch("attributes") }
+
+// AttributeFiles names the list of the default branch's attributes files, as of AttributesEpoch.
+func (r RepositoryKeys) AttributeFiles() Key[[]AttributeFile] {
+	return Key[[]AttributeFile]{joinKey(tableAttributes, string(r))}
+}
+
+// RetractEpoch is rewritten by each retract in a scope.
+func (r RepositoryKeys) RetractEpoch(scope string) Key[Marker] { return r.epoch("retract", scope) }
+
+// RefDirectory is rewritten when a ref is created below the directory with the case-folded name pathKey.
+func (r RepositoryKeys) RefDirectory(pathKey string) Key[Marker] { return r.epoch("refs", pathKey) }
+
+// RefPathCreation is rewritten when a ref or a directory of refs is created with
+// the case-folded name pathKey, or another with the same hash.
+func (r RepositoryKeys) RefPathCreation(pathKey string) Key[Marker] {
+	return r.epoch("ref path", getBucket(pathKey))
+}
+
+// LastEdit is rewritten by each push that appends a link.
+func (r RepositoryKeys) LastEdit() Key[Marker] { return r.epoch("edit") }
+
+// LastContact is rewritten when a user fetches or pushes.
+func (r RepositoryKeys) LastContact(user string) Key[Marker] { return r.epoch("contact", user) }
+
+// bucketCount bounds the state behind TrunkChange and RefPathCreation.
+const bucketCount = 4096
+
+func getBucket(key string) string {
+	return encodeNumber(uint64(crc32.ChecksumIEEE([]byte(key)) % bucketCount))
+}
+
+// TrunkChange is rewritten when a scope's trunk changes a mergeable file with
+// this key, or another with the same hash. It guards a new link 0, which is
+// read from the trunk's tip, without making locks depend on that tip.
+func (r RepositoryKeys) TrunkChange(scope string, key filekey.Key) Key[Marker] {
+	return r.epoch("trunk", scope, getBucket(string(key)))
+}
+
+func (r RepositoryKeys) epoch(components ...string) Key[Marker] {
+	return Key[Marker]{joinKey(tableEpoch, append([]string{string(r)}, components...)...)}
+}
+
+// FileID identifies a file within a scope, and builds the keys of its chain.
+type FileID struct {
+	Repository string
+	Scope      string
+	Key        filekey.Key
+}
+
+func parseFileID(key string) FileID {
+	repository, rest, _ := strings.Cut(key[1:], "\x00")
+	scope, rest, _ := strings.Cut(rest, "\x00")
+	fileKey, _, _ := strings.Cut(rest, "\x00")
+	return FileID{Repository: repository, Scope: scope, Key: filekey.Key(fileKey)}
+}
+
+func (f FileID) join(table byte) string { return joinKey(table, f.Repository, f.Scope, string(f.Key)) }
+
+// Record names the file's record.
+func (f FileID) Record() Key[File] { return Key[File]{f.join(tableFile)} }
+
+// Queue names the file's wait queue.
+func (f FileID) Queue() Key[Queue] { return Key[Queue]{f.join(tableQueue)} }
+
+// Link names one link.
+func (f FileID) Link(index int) Key[Link] {
+	return Key[Link]{f.join(tableLink) + encodeNumber(uint64(index))}
+}
+
+// Links is the range of the file's links, oldest first.
+func (f FileID) Links() Range[Link] { return newRange[Link](f.join(tableLink)) }
+
+// LinksWithContent names the ascending indexes of the links that have content.
+func (f FileID) LinksWithContent(content oid.ID) Key[[]int] {
+	return Key[[]int]{f.join(tableContent) + string(content[:])}
+}
+
+// Anchor names one anchor of a link, other than the link's revision.
+func (f FileID) Anchor(index int, commit oid.ID) Key[oid.ID] {
+	return Key[oid.ID]{f.Anchors(index).start + string(commit[:])}
+}
+
+// Anchors is the range of a link's anchors, other than its revision.
+func (f FileID) Anchors(index int) Range[oid.ID] {
+	return newRange[oid.ID](f.join(tableAnchor) + encodeNumber(uint64(index)))
+}

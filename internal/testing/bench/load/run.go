@@ -1,0 +1,185 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/testing/bench/record"
+)
+
+// maxActiveClientCount bounds the driver's memory when the server falls behind.
+const maxActiveClientCount = 100_000
+
+// Workload describes one run. Rates are per second over all offices.
+type Workload struct {
+	Warmup   time.Duration `json:"-"`
+	Duration time.Duration `json:"-"`
+	// LockRate counts first lock requests, those of the PushRate editors included.
+	LockRate     float64 `json:"lock_rate"`
+	PushRate     float64 `json:"push_rate"`
+	FetchRate    float64 `json:"fetch_rate"`
+	ListRate     float64 `json:"list_rate"`
+	WatcherCount int     `json:"watchers"`
+	// During, if set, starts after the warm-up. The measured period lasts until
+	// it has returned and Duration has passed. Faults and slow paths go here.
+	During func(ctx context.Context) error `json:"-"`
+}
+
+// Validate reports values that no run can have.
+func (w Workload) Validate() error {
+	if w.Duration <= 0 || w.Warmup < 0 || w.WatcherCount < 0 || w.PushRate > w.LockRate || min(w.PushRate, w.FetchRate, w.ListRate) < 0 {
+		return errors.New("a workload needs a positive duration, no negative value, and a lock rate of at least the push rate")
+	}
+	return nil
+}
+
+// task is one client's work. An error is a wrong answer, or none within protocol.RetryTimeout.
+type task func(metrics *metrics, scheduled record.Time) error
+
+// run is the state of one call of Run.
+type run struct {
+	driver  *Driver
+	metrics *metrics
+	// measureFrom and end delimit the measured period. end is record.Never until During has returned.
+	measureFrom record.Time
+	end         atomic.Int64
+
+	clients     sync.WaitGroup
+	activeCount atomic.Int64
+}
+
+// Run applies workload, waits for all its clients and checks their answers. Wrong answers are in the Result.
+func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
+	if err := workload.Validate(); err != nil {
+		return nil, err
+	}
+	if workload.PushRate > 0 {
+		if err := d.editHotFiles(ctx); err != nil {
+			return nil, fmt.Errorf("edit the hot files: %w", err)
+		}
+	}
+	d.Record.CheckLocks(d.getRules())
+	d.Record.Compact()
+	feed, err := d.startWatchers(ctx, workload.WatcherCount, d.newRandom())
+	if err != nil {
+		return nil, err
+	}
+	defer feed.stop()
+
+	defer postponeCollection()()
+	run := &run{driver: d, metrics: newMetrics(len(d.Offices)), measureFrom: d.Record.GetTime() + workload.Warmup}
+	run.end.Store(int64(record.Never))
+	for _, stream := range []struct {
+		rate float64
+		plan func(*rand.Rand) task
+	}{
+		{workload.LockRate - workload.PushRate, d.planLock},
+		{workload.PushRate, func(random *rand.Rand) task { return d.planEdit(ctx, random) }},
+		{workload.FetchRate, d.planFetch},
+		{workload.ListRate, d.planList},
+	} {
+		if random := d.newRandom(); stream.rate > 0 {
+			run.clients.Go(func() { run.scheduleArrivals(ctx, stream.rate, random, stream.plan) })
+		}
+	}
+	if workload.During != nil {
+		if err = Sleep(ctx, workload.Warmup); err == nil {
+			err = workload.During(ctx)
+		}
+	}
+	end := max(d.Record.GetTime(), run.measureFrom+workload.Duration)
+	if err != nil {
+		end = 0
+	}
+	run.end.Store(int64(end))
+	run.clients.Wait()
+	if err := errors.Join(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+
+	result := run.metrics.summarize(d.Offices, end-run.measureFrom, end)
+	result.Workload = workload
+	if result.ReleaseVisibility, err = feed.check(ctx); err != nil {
+		return nil, err
+	}
+	result.Violations = d.CheckAnswers()
+	d.Record.Compact()
+	result.findVoidReasons()
+	return result, nil
+}
+
+// CheckAnswers checks the lock answers in the record and returns all violations since its last call.
+func (d *Driver) CheckAnswers() record.Violations {
+	d.Record.CheckLocks(d.getRules())
+	return d.Record.TakeViolations()
+}
+
+func (d *Driver) getRules() record.Rules {
+	return record.Rules{IgnoresChains: d.IsLockOnly, IsBaseRevision: d.isBaseRevision}
+}
+
+// Sleep waits for duration, or returns the error of ctx if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// isBaseRevision reports whether revision is a tip that main has had, which is where link 0 comes from.
+func (d *Driver) isBaseRevision(_ *record.File, revision string) bool {
+	id, _ := oid.Parse(revision) // A malformed revision gives oid.Zero, which was never a tip.
+	index, _ := d.GetMain().findRevision(id)
+	return index >= 0
+}
+
+// scheduleArrivals starts one client per arrival of a Poisson process until the run ends.
+func (r *run) scheduleArrivals(ctx context.Context, rate float64, random *rand.Rand, plan func(*rand.Rand) task) {
+	const maxSleep = 100 * time.Millisecond // Bounds the delay in noticing the end.
+	clock := r.driver.Record
+	for scheduled := clock.GetTime(); ; {
+		scheduled += time.Duration(math.Round(random.ExpFloat64() / rate * float64(time.Second)))
+		client := plan(random)
+		for {
+			if ctx.Err() != nil || scheduled >= record.Time(r.end.Load()) {
+				return
+			}
+			remaining := scheduled - clock.GetTime()
+			if remaining <= 0 {
+				break
+			}
+			sleepPrecisely(min(remaining, maxSleep))
+		}
+		r.startClient(client, scheduled)
+	}
+}
+
+func (r *run) startClient(client task, scheduled record.Time) {
+	metrics := r.metrics
+	if scheduled < r.measureFrom {
+		metrics = nil
+	}
+	if r.activeCount.Load() >= maxActiveClientCount {
+		metrics.addDropped()
+		return
+	}
+	r.activeCount.Add(1)
+	r.clients.Go(func() {
+		defer r.activeCount.Add(-1)
+		if metrics != nil {
+			metrics.lateness.Add(r.driver.Record.GetTime() - scheduled)
+		}
+		if err := client(metrics, scheduled); err != nil {
+			r.driver.Record.AddViolation("%v", err)
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package load
+
+import (
+	"fmt"
+	"time"
+
+	"causal.example/causal/internal/testing/bench/repogen"
+)
+
+// OfficeRoundTrips holds the round-trip time between each two of the offices a, b and c.
+var OfficeRoundTrips = [3][3]time.Duration{
+	{0, 66 * time.Millisecond, 81 * time.Millisecond},
+	{66 * time.Millisecond, 0, 140 * time.Millisecond},
+	{81 * time.Millisecond, 140 * time.Millisecond, 0},
+}
+
+// OfficeLinks is OfficeRoundTrips as a value of the flag --rtt.
+var OfficeLinks = fmt.Sprintf("a-b=%v,a-c=%v,b-c=%v", OfficeRoundTrips[0][1], OfficeRoundTrips[0][2], OfficeRoundTrips[1][2])
+
+// NoLinks is the value of --rtt for links without delay.
+const NoLinks = "none"
+
+// Scale is a repository together with the load that its studio puts on it.
+type Scale struct {
+	Name              string
+	Size              repogen.Size
+	UserCount         int
+	StandingLockCount int
+	Workload          Workload
+}
+
+var scales = []Scale{
+	{"small", repogen.Small, 200, 1_000, Workload{
+		Warmup: time.Second, Duration: 10 * time.Second, LockRate: 500, PushRate: 10, FetchRate: 2, ListRate: 2, WatcherCount: 50,
+	}},
+	{"studio", repogen.Studio, 1_800, 50_000, Workload{
+		Warmup: 5 * time.Second, Duration: 30 * time.Second, LockRate: 4_000, PushRate: 100, FetchRate: 30, ListRate: 5, WatcherCount: 1_800,
+	}},
+	{"10x", repogen.TenTimes, 18_000, 500_000, Workload{
+		Warmup: 10 * time.Second, Duration: 30 * time.Second, LockRate: 40_000, PushRate: 500, FetchRate: 30, ListRate: 2, WatcherCount: 18_000,
+	}},
+}
+
+// GetScale returns the scale called small, studio or 10x.
+func GetScale(name string) (Scale, error) {
+	for _, scale := range scales {
+		if scale.Name == name {
+			return scale, nil
+		}
+	}
+	return Scale{}, fmt.Errorf("scale %q is not small, studio or 10x", name)
+}

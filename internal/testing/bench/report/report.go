@@ -1,0 +1,166 @@
+// Package report holds the results of a benchmark and prints them. A Report is also the format of --json.
+package report
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"causal.example/causal/internal/testing/bench/latency"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/machine"
+	"causal.example/causal/internal/testing/bench/record"
+	"causal.example/causal/internal/testing/bench/repogen"
+)
+
+// Setup describes what was measured.
+type Setup struct {
+	Scale             string       `json:"scale"`
+	Seed              uint64       `json:"seed"`
+	Size              repogen.Size `json:"repository"`
+	StandingLockCount int          `json:"standing_locks"`
+	ReplicaCount      int          `json:"replicas"`
+	// CoresPerReplica is 0 if the processes share all cores.
+	CoresPerReplica int `json:"cores_per_replica"`
+	// Links is the emulated round-trip times.
+	Links    string `json:"links"`
+	Hardware string `json:"hardware"`
+}
+
+// Figure is one measured number.
+type Figure struct {
+	Name  string  `json:"name"`
+	Value float64 `json:"value"`
+	Unit  string  `json:"unit"`
+}
+
+// Run is one run of the open-loop load.
+type Run struct {
+	Name string `json:"name"`
+	// Leader is the replica that led when the run began.
+	Leader string `json:"leader,omitempty"`
+	*load.Result
+	Processes []machine.Usage `json:"processes,omitempty"`
+}
+
+// Report is the result of one benchmark.
+type Report struct {
+	Benchmark string   `json:"benchmark"`
+	Setup     Setup    `json:"setup"`
+	Figures   []Figure `json:"figures"`
+	Runs      []Run    `json:"runs,omitempty"`
+	// Violations has those of all runs and of the final comparison of the replicas.
+	Violations  record.Violations `json:"violations"`
+	VoidReasons []string          `json:"void_reasons,omitempty"`
+}
+
+// AddFigure appends a figure.
+func (r *Report) AddFigure(name string, value float64, unit string) {
+	r.Figures = append(r.Figures, Figure{name, value, unit})
+}
+
+// AddLatency appends the median, the p99 and the maximum of a histogram that is not empty.
+func (r *Report) AddLatency(name string, histogram *latency.Histogram) {
+	summary := histogram.Summarize()
+	if summary.Count == 0 {
+		return
+	}
+	r.AddFigure(name+", p50", summary.P50, "ms")
+	if summary.Count >= 100 {
+		r.AddFigure(name+", p99", summary.P99, "ms")
+	}
+	r.AddFigure(name+", max", summary.Max, "ms")
+}
+
+// AddViolations appends wrong answers.
+func (r *Report) AddViolations(violations record.Violations) {
+	r.Violations.Count += violations.Count
+	r.Violations.Examples = append(r.Violations.Examples, violations.Examples...)
+}
+
+// AddRun appends a run with its violations and void reasons.
+func (r *Report) AddRun(run Run) {
+	r.Runs = append(r.Runs, run)
+	r.AddViolations(run.Violations)
+	for _, reason := range run.VoidReasons {
+		r.VoidReasons = append(r.VoidReasons, run.Name+": "+reason)
+	}
+}
+
+// Validate returns an error if an answer was wrong or a run is void.
+func (r *Report) Validate() error {
+	switch {
+	case r.Violations.Count > 0:
+		return fmt.Errorf("%s got %d wrong answers, such as: %s", r.Benchmark, r.Violations.Count, r.Violations.Examples[0])
+	case len(r.VoidReasons) > 0:
+		return errors.New(r.Benchmark + " is void: " + strings.Join(r.VoidReasons, "; "))
+	}
+	return nil
+}
+
+// WriteText prints the report as tables.
+func (r *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	setup := r.Setup
+	fmt.Fprintf(table, "%s: scale %s, seed %d, %d files, %d branches, %d commits, %d standing locks\n",
+		r.Benchmark, setup.Scale, setup.Seed, setup.Size.FileCount, setup.Size.BranchCount, setup.Size.CommitCount, setup.StandingLockCount)
+	cores := "shared cores"
+	if setup.CoresPerReplica > 0 {
+		cores = fmt.Sprintf("%d cores each", setup.CoresPerReplica)
+	}
+	fmt.Fprintf(table, "%d replicas, %s, links %s; %s\n\n", setup.ReplicaCount, cores, setup.Links, setup.Hardware)
+	for _, run := range r.Runs {
+		run.writeText(table)
+	}
+	for _, figure := range r.Figures {
+		fmt.Fprintf(table, "%s\t%.1f %s\n", figure.Name, figure.Value, figure.Unit)
+	}
+	fmt.Fprintf(table, "wrong answers\t%d\n", r.Violations.Count)
+	for _, example := range r.Violations.Examples {
+		fmt.Fprintf(table, "  %s\n", example)
+	}
+	for _, reason := range r.VoidReasons {
+		fmt.Fprintf(table, "VOID: %s\n", reason)
+	}
+	fmt.Fprintln(table)
+	return table.Flush()
+}
+
+func (r Run) writeText(table io.Writer) {
+	fmt.Fprintf(table, "%s: %.0f s, %.0f lock requests/s, %d refused as held, %d as behind, %d watchers, longest gap in grants %.0f ms\n",
+		r.Name, r.Seconds, r.LockRequestsPerSecond, r.HeldCount, r.BehindCount, r.Workload.WatcherCount, r.LongestGrantGap)
+	if r.Leader != "" {
+		fmt.Fprintf(table, "  leader at the start: %s\n", r.Leader)
+	}
+	fmt.Fprintln(table, "  ms\tcount\tp50\tp90\tp99\tp99.9\tmax")
+	writeRow := func(name string, summary latency.Summary) {
+		if summary.Count > 0 {
+			fmt.Fprintf(table, "  %s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\n", name, summary.Count, summary.P50, summary.P90, summary.P99, summary.P999, summary.Max)
+		}
+	}
+	for _, office := range r.Offices {
+		writeRow("grant at "+office.Office, office.Grants)
+	}
+	for _, office := range r.Offices {
+		writeRow("refusal at "+office.Office, office.Refusals)
+	}
+	for _, office := range r.Offices {
+		writeRow("push at "+office.Office, office.Pushes)
+	}
+	writeRow("catch-up push", r.Total.Carries)
+	writeRow("release", r.Total.Releases)
+	writeRow("whole edit cycle", r.Total.Cycles)
+	writeRow("fetch", r.Total.Fetches)
+	writeRow("lock list", r.Total.Lists)
+	writeRow("release visible", r.ReleaseVisibility)
+	writeRow("driver lateness", r.DriverLateness)
+	for _, usage := range r.Processes {
+		if usage.PeakResidentMiB == 0 {
+			continue
+		}
+		fmt.Fprintf(table, "  %s: %.2f cores, %d MiB anonymous, %d MiB resident\n", usage.Name, usage.Cores, usage.PeakAnonymousMiB, usage.PeakResidentMiB)
+	}
+	fmt.Fprintln(table)
+}

@@ -1,0 +1,139 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/testing/bench/latency"
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/protocol"
+	"causal.example/causal/internal/testing/bench/repogen"
+)
+
+// submitStride spreads the submitted files over many directories.
+const submitStride = 97
+
+var submittedPattern = regexp.MustCompile(`submitted as ([0-9a-f]{40})`)
+
+// submitter is an artist who has locked some files and submits them one by one.
+type submitter struct {
+	office    int
+	user      *protocol.User
+	paths     []string
+	objects   []repogen.LFSObject
+	revisions []string
+}
+
+// measureSubmits bases every commit on the same tip of main, so the server must
+// rebuild all but the first. A refusal fails the benchmark: the files are unrelated.
+func measureSubmits(ctx context.Context, s *session) error {
+	submitters := make([]submitter, pickByScale(s, 12, 120))
+	submitCount := pickByScale(s, 5, 25)
+	files, err := s.ReserveFiles(len(submitters)*submitCount, submitStride)
+	if err != nil {
+		return err
+	}
+	base := s.GetMain().GetTip()
+	forEachSubmitter := func(limit int, work func(context.Context, *submitter) error) error {
+		return load.RunConcurrently(ctx, len(submitters), limit, func(ctx context.Context, index int) error { return work(ctx, &submitters[index]) })
+	}
+	for index, file := range files {
+		artist := &submitters[index%len(submitters)]
+		artist.office, artist.user = index%len(submitters)%len(s.Offices), s.Users[index%len(submitters)]
+		artist.paths = append(artist.paths, s.Repository.GetPath(file))
+	}
+	err = forEachSubmitter(setupConcurrency/8, func(ctx context.Context, artist *submitter) (err error) {
+		request := api.LockRequest{Branch: api.DefaultBranch, BaseRevision: base.ID.String(), Paths: artist.paths}
+		if _, err := s.NewClient(artist.office, artist.user).Lock(ctx, request); err != nil {
+			return err
+		}
+		artist.objects, err = s.uploadObjects(ctx, artist.office, submitCount)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	var histogram latency.Histogram
+	start := time.Now()
+	err = forEachSubmitter(len(submitters), func(_ context.Context, artist *submitter) error { return s.submitAll(artist, base, &histogram) })
+	if err != nil {
+		return err
+	}
+	s.AddFigure(fmt.Sprintf("one-file submits to main by %d artists", len(submitters)), float64(len(files))/time.Since(start).Seconds(), "/s")
+	s.AddLatency("submit time at that rate", &histogram)
+	if err := forEachSubmitter(len(submitters), s.checkSubmittedChains); err != nil {
+		return err
+	}
+	return s.adoptSubmits(base, submitters)
+}
+
+func (s *session) submitAll(artist *submitter, base load.Commit, histogram *latency.Histogram) error {
+	for index, path := range artist.paths {
+		commit, pack := load.NewFileCommit(base, artist.user, path, artist.objects[index].Pointer.Encode())
+		push := protocol.Push{
+			Commands: []gitproto.Command{{Ref: "refs/for/" + api.DefaultBranch, New: commit.ID}},
+			Options:  []string{"unlock"}, Pack: pack, RequestID: s.NewRequestID(),
+		}
+		start := time.Now()
+		messages, err := s.Offices[artist.office].Endpoint.Push(artist.user, push)
+		if err != nil {
+			return fmt.Errorf("submit %s: %w", path, err)
+		}
+		match := submittedPattern.FindStringSubmatch(messages)
+		if match == nil {
+			return fmt.Errorf("the submit of %s printed no revision: %q", path, messages)
+		}
+		histogram.Add(time.Since(start))
+		artist.revisions = append(artist.revisions, match[1])
+	}
+	return nil
+}
+
+// checkSubmittedChains checks at another office that each submit made one link and released its lock.
+func (s *session) checkSubmittedChains(ctx context.Context, artist *submitter) error {
+	apiClient := s.NewClient((artist.office+1)%len(s.Offices), artist.user)
+	for index, path := range artist.paths {
+		chain, _, err := apiClient.GetChain(ctx, client.ChainQuery{Path: path})
+		if err != nil {
+			return err
+		}
+		if len(chain.Links) != 1 || chain.Links[0].Revision != artist.revisions[index] || chain.Lock != nil {
+			s.Record.AddViolation("after the submit of %s as %s, its chain is %+v", path, artist.revisions[index], chain)
+		}
+	}
+	return nil
+}
+
+// adoptSubmits moves the driver's main to the server's. It then pushes a commit
+// whose deltas resolve only if the server's tree has every submitted edit.
+func (s *session) adoptSubmits(base load.Commit, submitters []submitter) error {
+	tip, _, err := s.Offices[0].Endpoint.FindTip(s.Users[0], "refs/heads/"+api.DefaultBranch, api.DefaultBranch)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(submitters, func(artist submitter) bool { return slices.Contains(artist.revisions, tip.String()) }) {
+		return fmt.Errorf("main is at %s, which no submit returned", tip)
+	}
+	var unsent repogen.Pack
+	var edits []repogen.Edit
+	for _, artist := range submitters {
+		for index, path := range artist.paths {
+			edits = append(edits, repogen.Edit{Path: path, Blob: unsent.AddBlob(artist.objects[index].Pointer.Encode())})
+		}
+	}
+	s.GetMain().Advance(load.Commit{ID: tip, Tree: base.Tree.Apply(edits, &unsent)})
+	commit, pack := s.newTextCommit(s.GetMain().GetTip(), s.Users[0])
+	return s.PushCommit(0, s.Users[0], s.GetMain(), commit, pack)
+}
+
+// newTextCommit returns a commit that edits one mergeable file, and its pack.
+func (s *session) newTextCommit(parent load.Commit, user *protocol.User) (load.Commit, [][]byte) {
+	return load.NewFileCommit(parent, user, s.Repository.GetPath(s.Repository.AssetCount), s.NewText())
+}
