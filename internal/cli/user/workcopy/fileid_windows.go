@@ -1,0 +1,19 @@
+package workcopy
+
+import (
+	"os"
+
+	"golang.org/x/sys/windows"
+)
+
+// getFileID returns the index of path within its volume.
+func getFileID(path string) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	var information windows.ByHandleFileInformation
+	err = windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &information)
+	return uint64(information.FileIndexHigh)<<32 | uint64(information.FileIndexLow), err
+}
