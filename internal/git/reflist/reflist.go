@@ -79,6 +79,29 @@ func (l List) ListPrefix(prefix string) iter.Seq[Ref] {
 	}
 }
 
+// RemovePrefix returns the list without the refs whose names start with prefix. It copies
+// no run, so equal lists give results with the same slices.
+func (l List) RemovePrefix(prefix string) List {
+	var result List
+	hasPrefix := func(ref Ref) bool { return strings.HasPrefix(ref.Name, prefix) }
+	for run := range l.ListRuns(prefix) {
+		index := l.findRun(run[0].Name)
+		if result.runs == nil {
+			result.runs = append(make([][]Ref, 0, len(l.runs)+1), l.runs[:index]...)
+		}
+		start := slices.IndexFunc(l.runs[index], hasPrefix)
+		for _, part := range [][]Ref{l.runs[index][:start:start], l.runs[index][start+len(run):]} {
+			if len(part) > 0 {
+				result.runs = append(result.runs, part)
+			}
+		}
+		if next := l.runs[index+1:]; len(next) == 0 || !hasPrefix(next[0][0]) {
+			return List{runs: append(result.runs, next...)}
+		}
+	}
+	return l
+}
+
 // All yields every ref.
 func (l List) All() iter.Seq[Ref] { return l.ListPrefix("") }
 

@@ -38,6 +38,11 @@ func TestListsMatchAMapAndNeverChange(t *testing.T) {
 			if actual := slices.Collect(list.ListPrefix(prefix)); !slices.Equal(actual, expected) {
 				t.Fatalf("list %d has %v under %q; expected %v", index, actual, prefix, expected)
 			}
+			hasPrefix := func(ref Ref) bool { return strings.HasPrefix(ref.Name, prefix) }
+			expected = slices.DeleteFunc(slices.Collect(list.All()), hasPrefix)
+			if actual := slices.Collect(list.RemovePrefix(prefix).All()); !slices.Equal(actual, expected) {
+				t.Fatalf("list %d has %v outside %q; expected %v", index, actual, prefix, expected)
+			}
 			if actual, _ := list.Get(prefix); actual != models[index][prefix] {
 				t.Fatalf("list %d has %v at %q; expected %v", index, actual, prefix, models[index][prefix])
 			}

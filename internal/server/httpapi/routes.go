@@ -69,6 +69,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 
 		{"GET " + repositoryRoot + "/branch", accessRead, gates.small, serveQuery(h.getBranch)},
 		{"POST " + repositoryRoot + "/branches", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.RegisterBranch)},
+		{"POST " + repositoryRoot + "/branches/drop-private", accessWrite, gates.small, serveUpdate(h, maxSmallBodySize, service.DropPrivateBranch)},
 		{"GET " + repositoryRoot + "/scopes", accessRead, gates.batch, serveQuery(h.listScopes)},
 		{"PUT " + repositoryRoot + "/scopes/patterns", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.SetPatterns)},
 		{"POST " + repositoryRoot + "/scopes/archive", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.ArchiveScope)},

@@ -48,6 +48,7 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	if err == nil {
 		advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
 	}
+	advertisement.Refs = advertisement.Refs.RemovePrefix(privateRefPrefix)
 	head, _ := advertisement.Refs.Get(defaultBranchRef)
 	advertisement.Head = gitproto.Ref{Name: defaultBranchRef, ID: head.ID}
 	return advertisement, convertError(err)

@@ -65,6 +65,9 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return err
 	}
 	p.messages = append(p.messages, describePlan(p.plan)...)
+	if err := p.replacePrivateBranch(s, objects.git); err != nil {
+		return err
+	}
 	s.writePlan(p.plan)
 	if p.plan.ChangesAttributes {
 		s.keys.AttributesEpoch().Put(s.txn, state.Marker{})

@@ -104,7 +104,8 @@ type refCreations struct {
 func (s *session) planRefCreations(commands []gitproto.Command, provisionalTips map[string]oid.ID) (creations refCreations) {
 	var created []string
 	for _, command := range commands {
-		if command.Old.IsZero() {
+		// No clone stores the name of a private branch, so it clashes with nothing.
+		if command.Old.IsZero() && !isPrivateRef(command.Ref) {
 			created = append(created, command.Ref)
 		}
 	}

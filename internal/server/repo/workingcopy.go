@@ -102,7 +102,12 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 }
 
 func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
-	return w.rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
+	check, err := w.rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
+	// A working copy at the tip of its private branch asks from that branch.
+	if !check.TipContainsHead && check.BaseContainsHead && !w.base.IsZero() {
+		check.TipContainsHead = w.isPrivateTip(w.base, w.scope)
+	}
+	return check, err
 }
 
 // isBaseBehind reports whether the working copy lacks the head. Without a base
