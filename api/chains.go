@@ -79,6 +79,9 @@ type AuditEntry struct {
 	// Subject is the user whom the action affected.
 	Subject string `json:"subject,omitempty"`
 	Detail  string `json:"detail,omitempty"`
+	// Ref and OldTip are set for a deletion or a forced update. OldTip stays fetchable by id.
+	Ref    string `json:"ref,omitempty"`
+	OldTip string `json:"old_tip,omitempty"`
 }
 
 // AuditLog is the reply to GET {R}/audit?before=SEQUENCE&limit=, newest first.

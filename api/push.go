@@ -13,6 +13,8 @@ const (
 	PushOptionUnlock = "unlock"
 	// PushOptionOverwrite lets the holder's merge discard an edit.
 	PushOptionOverwrite = "overwrite"
+	// PushOptionBulk lets one push delete or rewind several refs that hold other users' unlanded commits.
+	PushOptionBulk = "bulk"
 	// PushOptionScope, as "scope=NAME", puts new branches in that scope.
 	PushOptionScope = "scope"
 )

@@ -36,6 +36,9 @@ type evaluation struct {
 	// retainedBytes counts against maxEvaluationBytes.
 	retainedBytes int
 
+	// newWindowsProblems holds the paths that this push introduced and Windows cannot check out.
+	newWindowsProblems orderedSet[string]
+
 	violations   []Violation
 	refusedFiles orderedSet[FileID]
 }

@@ -365,6 +365,6 @@ func (w *walk) recreateBranch(branch string) {
 	options := []string{"scope=" + w.GetScope(branch)}
 	w.localTips[branch] = w.getTip(branch)
 	for _, ref := range []string{":" + branch, branch} {
-		w.require(w.Push("bob", []string{ref}, options).Cause == "" && len(w.lastPlan.Files) == 0, "push of %s was refused or linked", ref)
+		w.require(w.Push("admin", []string{ref}, options).Cause == "" && len(w.lastPlan.Files) == 0, "push of %s was refused or linked", ref)
 	}
 }

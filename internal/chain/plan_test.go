@@ -137,7 +137,7 @@ func TestArchivedScopeAcceptsOnlyDeletions(t *testing.T) {
 		push bob X => archived_scope
 		commit R a.txt=t2
 		push bob R => archived_scope
-		push bob :R`)
+		push admin :R`)
 }
 
 func TestAttributesThatAreNotTextAreRefused(t *testing.T) {

@@ -94,6 +94,7 @@ func (e *evaluation) checkBranch(branch BranchPlan) error {
 	switch {
 	case err != nil:
 	case branch.NewTip.IsZero():
+		err = e.checkDeletion(branch)
 	case !exists:
 		err = e.createScope(&branch)
 	case scope.IsArchived:

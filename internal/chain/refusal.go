@@ -23,6 +23,8 @@ const (
 	CauseDiscards Cause = "discards"
 	// CauseKeyClash means that Path and OtherPath have one key in one tree.
 	CauseKeyClash Cause = "key_clash"
+	// CauseWindowsName means that Path is new, and Windows rejects it or treats it as another path.
+	CauseWindowsName Cause = "windows_name"
 	// CausePointerConflict means that the content is an unresolved conflict.
 	CausePointerConflict Cause = "pointer_conflict"
 	// CauseMakesMergeable means that a user who is not an admin changed the
@@ -38,6 +40,8 @@ const (
 	// CauseForcedTrunk means that the new tip of a trunk does not descend from
 	// its last tip, which is Commit.
 	CauseForcedTrunk Cause = "forced_trunk"
+	// CauseDeletedTrunk means that the pusher may not delete the trunk.
+	CauseDeletedTrunk Cause = "deleted_trunk"
 	// CauseAmbiguousScope means that the fork point is in each of ScopeChoices.
 	CauseAmbiguousScope Cause = "ambiguous_scope"
 	// CauseInvalidScope means that Scope is not a valid name, as Detail explains.

@@ -91,26 +91,57 @@ func (e *evaluation) matchScopePattern(branch string) (string, error) {
 
 // inheritScope returns the scope of the branches that have the fork point of tip.
 func (e *evaluation) inheritScope(branch string, tip oid.ID) (string, error) {
-	choices, err := e.listForkScopes(tip)
-	switch {
-	case err != nil:
-		return "", err
-	case len(choices) == 0 || slices.Contains(choices, DefaultScope):
-		return DefaultScope, nil
-	case len(choices) == 1 || e.isImport:
-		return choices[0], nil
-	default:
-		return "", newRefusal(Violation{Cause: CauseAmbiguousScope, Branch: branch, ScopeChoices: choices})
-	}
-}
-
-// listForkScopes returns the scopes that have the fork point of tip. Of several,
-// it prefers those that are not archived and still have it on a branch.
-func (e *evaluation) listForkScopes(tip oid.ID) ([]string, error) {
 	forkPoint, err := e.findFirstParentAncestor(tip, e.isAccepted)
 	if err != nil || forkPoint.IsZero() {
+		return DefaultScope, err
+	}
+	choices, err := e.listForkScopes(forkPoint)
+	if err != nil {
+		return "", err
+	}
+	if len(choices) == 0 || slices.Contains(choices, DefaultScope) {
+		rivals, err := e.listScopesCutAt(forkPoint)
+		if err != nil {
+			return "", err
+		}
+		choices = append([]string{DefaultScope}, rivals...)
+	}
+	if len(choices) > 1 && !e.isImport {
+		return "", newRefusal(Violation{Cause: CauseAmbiguousScope, Branch: branch, ScopeChoices: choices})
+	}
+	return choices[0], nil
+}
+
+// listScopesCutAt returns the open scopes whose trunk is at forkPoint, unless DefaultBranch is there too.
+// A branch from such a commit is as likely a fix for the release as work on an old commit of DefaultBranch,
+// and in the wrong scope it would take unreleased edits into the release.
+func (e *evaluation) listScopesCutAt(forkPoint oid.ID) ([]string, error) {
+	scopes, err := e.listScopes()
+	if err != nil {
 		return nil, err
 	}
+	var names []string
+	for _, scope := range scopes {
+		if scope.TrunkTip != forkPoint || scope.IsArchived {
+			continue
+		}
+		if scope.Name == DefaultScope {
+			return nil, nil
+		}
+		trunk, _, err := e.Ledger.GetBranch(scope.Trunk)
+		if err != nil {
+			return nil, err
+		}
+		if !trunk.Tip.IsZero() {
+			names = append(names, scope.Name)
+		}
+	}
+	return names, nil
+}
+
+// listForkScopes returns the scopes that have forkPoint. Of several, it prefers
+// those that are not archived and still have it on a branch.
+func (e *evaluation) listForkScopes(forkPoint oid.ID) ([]string, error) {
 	scopes, err := e.listScopes()
 	if err != nil {
 		return nil, err

@@ -223,6 +223,8 @@ var refusalForms = []struct {
 	{chain.CausePointerConflict, api.CodeConflictMarkers, ""},
 	{chain.CauseMakesMergeable, api.CodeForbidden, "mergeable"},
 	{chain.CauseNotAuthor, api.CodeForbidden, "another user"},
+	{chain.CauseDeletedTrunk, api.CodeForbidden, "is the trunk"},
+	{chain.CauseWindowsName, api.CodeInvalid, "on Windows"},
 	{chain.CauseForcedTrunk, api.CodeConflict, "forced updates"},
 	{chain.CauseNoDefaultBranch, api.CodeConflict, "come first"},
 	{chain.CauseOnTrunk, api.CodeConflict, "on the trunk"},

@@ -235,12 +235,13 @@ func TestLargeClonesFollowTheRefsAlthoughTheirPackIsCached(t *testing.T) {
 	writer.RunGit("push", "origin", "main", "v2")
 	requireExactClone("--single-branch")
 	requireExactClone()
-	writer.RunGit("push", "origin", "--delete", "v2")
+	admin := fixture.Clone("admin", "a", "--no-checkout", "--depth=1", "--filter=blob:none")
+	admin.RunGit("push", "origin", ":refs/tags/v2")
 	writer.RunGit("tag", "--delete", "v2")
 	requireExactClone("--single-branch")
 
 	writer.RunGit("tag", "--delete", "v1")
-	writer.RunGit("push", "origin", "--delete", "v1")
+	admin.RunGit("push", "origin", ":refs/tags/v1")
 	requireExactClone()
 }
 

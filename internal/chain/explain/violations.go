@@ -2,7 +2,6 @@ package explain
 
 import (
 	"fmt"
-	"strings"
 	"unicode/utf8"
 
 	"al.essio.dev/pkg/shellescape"
@@ -52,6 +51,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeKeyClash, nil,
 			fmt.Sprintf("%s and %s clash: they are one file on Windows and macOS.", name, FormatName(violation.OtherPath)),
 			"Rename or remove one of them in commit "+violation.Commit.String()+", then push again.")
+	case chain.CauseWindowsName:
+		return refuseWindowsName(violation)
 	case chain.CausePointerConflict:
 		return refuse(api.CodeConflictMarkers, nil,
 			name+" contains conflict markers from an unresolved merge, not an asset.",
@@ -104,11 +105,10 @@ func refuseBranchViolation(violation chain.Violation) *api.Refusal {
 		return refuse(api.CodeConflict,
 			fmt.Sprintf("Branch %s is the trunk of scope %s, and refuses forced updates.", violation.Branch, violation.Scope),
 			fmt.Sprintf("Build on its last tip:  git fetch origin %[1]s && git merge %[1]s", violation.Commit))
+	case chain.CauseDeletedTrunk:
+		return refuseTrunkDeletion(violation)
 	case chain.CauseAmbiguousScope:
-		return refuse(api.CodeAmbiguousScope,
-			fmt.Sprintf("The scope of branch %s is ambiguous: it could join %s.", violation.Branch, strings.Join(violation.ScopeChoices, " or ")),
-			fmt.Sprintf("Choose one:  git push -o %s origin %s",
-				shellescape.Quote("scope="+violation.ScopeChoices[0]), shellescape.Quote(violation.Branch)))
+		return refuseAmbiguousScope(violation)
 	case chain.CauseArchivedScope:
 		return RefuseArchivedScope(violation.Scope)
 	case chain.CauseTooManyChanges:

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
@@ -32,6 +33,7 @@ type pushOptions struct {
 	scope     string
 	unlock    bool
 	overwrite bool
+	isBulk    bool
 	// isServerRetry marks a submit that this replica repeats, because the leader did not answer.
 	isServerRetry bool
 	// The rest is for "causald import".
@@ -47,6 +49,8 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.unlock = true
 		case name == api.PushOptionOverwrite && argument == "":
 			options.overwrite = true
+		case name == api.PushOptionBulk && argument == "":
+			options.isBulk = true
 		case name == api.PushOptionScope && argument != "":
 			options.scope = argument
 		case name == api.PushOptionImport && (argument == "" || argument == api.ImportDryRun || argument == api.ImportAllowMissingLFS):
@@ -54,7 +58,8 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.isDryRun = options.isDryRun || argument == api.ImportDryRun
 			options.allowsMissingLFS = options.allowsMissingLFS || argument == api.ImportAllowMissingLFS
 		default:
-			return options, api.Refusef(api.CodeInvalid, "Push option %q is unknown. The options are unlock, overwrite and scope=NAME.", value)
+			return options, api.Refusef(api.CodeInvalid,
+				"Push option %q is unknown. The options are unlock, overwrite, bulk and scope=NAME.", value)
 		}
 	}
 	return options, nil
@@ -103,6 +108,8 @@ func validateCommands(commands []gitproto.Command) (isSubmit bool, err error) {
 			return false, api.Refusef(api.CodeInvalid, "The push names %s twice.", command.Ref)
 		case isSubmit && (len(commands) > 1 || command.New.IsZero()):
 			return false, api.Refusef(api.CodeInvalid, "A push to %s submits one commit, and can name no other ref.", command.Ref)
+		case strings.HasPrefix(command.Ref, remoteTrackingPrefix) && !command.New.IsZero():
+			return false, explain.RefuseRemoteTrackingRef(command.Ref)
 		case strings.HasPrefix(command.Ref, DivergedPrefix) && !command.New.IsZero():
 			return false, api.Refusef(api.CodeInvalid, "Refs under %s can only be deleted.", DivergedPrefix)
 		}

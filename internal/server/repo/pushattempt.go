@@ -57,6 +57,9 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if p.plan, err = p.planBranches(objects, rules, commands); err != nil {
 		return err
 	}
+	if err := protectRefs(objects, p.plan, commands, p.options); err != nil {
+		return err
+	}
 	if p.options.isDryRun {
 		return api.Refusef(api.CodeDryRun, "This was a dry run, and nothing was changed.")
 	}
@@ -243,7 +246,7 @@ func (s *session) writeRef(git *gitstore.Reader, command gitproto.Command) error
 		}
 		return nil
 	}
-	ref := state.Ref{Name: command.Ref, Tip: command.New}
+	ref := state.Ref{Name: command.Ref, Tip: command.New, Pusher: s.request.Caller.Name}
 	peeled, _, err := git.PeelTag(command.New)
 	if peeled != command.New {
 		ref.Peeled = peeled

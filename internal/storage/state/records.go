@@ -20,6 +20,8 @@ type Ref struct {
 	Tip  oid.ID `cbor:"2,keyasint"`
 	// Peeled is the object that an annotated tag finally names.
 	Peeled oid.ID `cbor:"3,keyasint,omitzero"`
+	// Pusher is the user who set Tip. It is empty in a record of the first release.
+	Pusher string `cbor:"4,keyasint,omitempty"`
 }
 
 // Branch records a branch's scope. Its version is the branch's epoch: it is

@@ -1,0 +1,133 @@
+package repo
+
+import (
+	"fmt"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/state"
+)
+
+// Actions in the audit log for a push that takes commits off a ref.
+const (
+	ActionDeleteRef   = "delete_ref"
+	ActionForceUpdate = "force_update"
+)
+
+const (
+	tagPrefix            = "refs/tags/"
+	remoteTrackingPrefix = "refs/remotes/"
+)
+
+// rewrite is a deletion, a forced update, or any change of an existing tag.
+type rewrite struct {
+	gitproto.Command
+	// branch is zero for a ref that is not a branch.
+	branch chain.BranchPlan
+	// lastPusher is empty for a ref that an earlier version wrote.
+	lastPusher string
+}
+
+// protectRefs refuses the rewrites in commands that the pusher may not make, and audits the others.
+// It must run before the push's writes. The chain rule has already protected the trunks.
+//
+// The wire protocol does not mark --mirror or --prune. They show as remote-tracking refs, which
+// validateCommands refuses, or as rewrites of several refs that hold other users' unlanded commits.
+func protectRefs(objects *history, plan *chain.Plan, commands []gitproto.Command, options pushOptions) error {
+	rewrites, err := listRewrites(objects, plan, commands)
+	if err != nil {
+		return err
+	}
+	var foreignNames []string
+	for _, change := range rewrites {
+		tag, isTag := strings.CutPrefix(change.Ref, tagPrefix)
+		if isTag && objects.role < state.RoleAdmin {
+			return explain.RefuseTagChange(tag)
+		}
+		isForeign, err := change.discardsForeignCommits(objects)
+		if err != nil {
+			return err
+		}
+		if isForeign {
+			foreignNames = append(foreignNames, state.GetBranchName(change.Ref))
+		}
+		objects.appendAudit(change.buildAuditEntry())
+	}
+	if len(foreignNames) > 1 && !options.isBulk {
+		return explain.RefuseBulkRewrite(foreignNames)
+	}
+	return nil
+}
+
+func listRewrites(objects *history, plan *chain.Plan, commands []gitproto.Command) ([]rewrite, error) {
+	branches := make(map[string]chain.BranchPlan, len(plan.Branches))
+	for _, branch := range plan.Branches {
+		branches[state.BranchPrefix+branch.Branch] = branch
+	}
+	var rewrites []rewrite
+	for _, command := range commands {
+		if command.Old.IsZero() {
+			continue
+		}
+		branch, isBranch := branches[command.Ref]
+		isRewrite := command.New.IsZero() || branch.IsForced || strings.HasPrefix(command.Ref, tagPrefix)
+		if !isRewrite && !isBranch {
+			isFastForward, err := isCommitAncestor(objects, command.Old, command.New)
+			if err != nil {
+				return nil, err
+			}
+			isRewrite = !isFastForward
+		}
+		if isRewrite {
+			ref, _ := objects.keys.Ref(command.Ref).Get(objects.reader)
+			rewrites = append(rewrites, rewrite{Command: command, branch: branch, lastPusher: ref.Pusher})
+		}
+	}
+	return rewrites, nil
+}
+
+// isCommitAncestor is history.IsAncestor for objects that need not be commits.
+func isCommitAncestor(objects *history, ancestor, descendant oid.ID) (bool, error) {
+	if err := objects.ensureObjects(ancestor); err != nil {
+		return false, err
+	}
+	for _, id := range []oid.ID{ancestor, descendant} {
+		objectType, err := objects.git.GetType(id)
+		if err != nil || objectType != object.TypeCommit {
+			return false, err
+		}
+	}
+	return objects.IsAncestor(ancestor, descendant)
+}
+
+// discardsForeignCommits reports whether another user pushed the old tip, and no trunk of its scope has it.
+// Tags, trunks and diverged refs do not count, because a role or ownership already guards them.
+func (r rewrite) discardsForeignCommits(objects *history) (bool, error) {
+	isGuarded := r.branch.IsTrunk || strings.HasPrefix(r.Ref, tagPrefix) || strings.HasPrefix(r.Ref, DivergedPrefix)
+	if isGuarded || r.lastPusher == objects.request.Caller.Name {
+		return false, nil
+	}
+	if !isBranchRef(r.Ref) {
+		return true, nil
+	}
+	scope, _ := objects.keys.Scope(r.branch.Scope).Get(objects.reader)
+	isLanded, err := objects.IsAncestor(r.Old, objects.getTrunkTip(objects.reader, scope))
+	return !isLanded, err
+}
+
+func (r rewrite) buildAuditEntry() api.AuditEntry {
+	entry := api.AuditEntry{
+		Action: ActionDeleteRef, Scope: r.branch.Scope, Subject: r.lastPusher, Ref: r.Ref, OldTip: r.Old.String(),
+		Detail: fmt.Sprintf("%s was at %s", r.Ref, r.Old),
+	}
+	if !r.New.IsZero() {
+		entry.Action = ActionForceUpdate
+		entry.Detail += fmt.Sprintf(", and is now at %s", r.New)
+	}
+	return entry
+}
