@@ -43,7 +43,8 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// ProbeTimeout, if set, tells a paused replica from a slow request. An attempt
 	// that takes half as long probes its replica, and fails over if that does not
-	// answer within ProbeTimeout and another replica does.
+	// answer within ProbeTimeout and another replica does. It also makes a read
+	// whose reply is stale look for a replica with a majority, for that long.
 	ProbeTimeout time.Duration
 }
 
@@ -52,6 +53,7 @@ type Client struct {
 	config Config
 	// preferredIndex is the index in ReplicaURLs of the replica to try first.
 	preferredIndex atomic.Int64
+	majority       majoritySearch
 }
 
 var defaultHTTPClient = &http.Client{Transport: NewTransport()}

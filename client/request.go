@@ -91,7 +91,16 @@ func write[Reply any](ctx context.Context, c *Client, method, path string, input
 	return reply, err
 }
 
+// exchange performs request, and repeats it at a replica with a majority if the reply is stale.
 func exchange[Reply any](ctx context.Context, c *Client, request call) (reply Reply, isStale bool, err error) {
+	reply, isStale, err = exchangeOnce[Reply](ctx, c, request)
+	if isStale && c.preferMajority(ctx) {
+		return exchangeOnce[Reply](ctx, c, request)
+	}
+	return reply, isStale, err
+}
+
+func exchangeOnce[Reply any](ctx context.Context, c *Client, request call) (reply Reply, isStale bool, err error) {
 	err = c.perform(ctx, request, func(response *http.Response) error {
 		defer func() { _ = response.Body.Close() }()
 		var decoded Reply

@@ -31,7 +31,7 @@ func (a *application) listHelperCommands() []*cobra.Command {
 	}, {
 		Use: artist.RemoteHelperSubcommand + " REMOTE URL", Hidden: true, Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return artist.RunRemoteHelper(command.Context(), arguments[0], arguments[1])
+			return artist.RunRemoteHelper(command.Context(), arguments[0], arguments[1], a.printer)
 		},
 	}, {
 		Use: artist.MergeDriverSubcommand + " OURS THEIRS PATH", Hidden: true, Args: cobra.ExactArgs(3),

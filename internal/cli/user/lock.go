@@ -85,7 +85,11 @@ func (a *application) newSubmitCommand() *cobra.Command {
 With -m, first commit the changes to PATH, or all changes including new files.`,
 		RunE: withResult(a, renderSubmit, func(ctx context.Context, session *artist.Session, paths []string) (artist.SubmitResult, error) {
 			options.Paths = paths
-			return session.Submit(ctx, options)
+			result, err := session.Submit(ctx, options)
+			if err == nil && result.Revision == "" {
+				err = session.RefuseMissingWork(ctx)
+			}
+			return result, err
 		}),
 	}
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "commit first, with this `message`")

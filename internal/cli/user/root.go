@@ -121,7 +121,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newCloneCommand(), a.newSetupCommand(),
 		a.newLockCommand(), a.newSubmitCommand(), a.newUnlockCommand(),
 		a.newStatusCommand(), a.newLocksCommand(), a.newLogCommand(),
-		a.newMergeCommand(), a.newRescueCommand(), a.newRetractCommand(), a.newScopeCommand(),
+		a.newMergeCommand(), a.newRescueCommand(), a.newResendCommand(), a.newRetractCommand(), a.newScopeCommand(),
 		newCompletionCommand(),
 	)
 	root.AddCommand(a.listHelperCommands()...)
@@ -146,6 +146,7 @@ func (a *application) inSession(action func(ctx context.Context, session *artist
 func withResult[Result any](a *application, render func(*textWriter, Result), action func(context.Context, *artist.Session, []string) (Result, error)) runFunc {
 	return a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
 		result, err := action(ctx, session, arguments)
+		session.ReportMissingWork(ctx)
 		if err != nil {
 			return err
 		}

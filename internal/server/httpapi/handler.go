@@ -141,5 +141,6 @@ func (h *Handler) serveRoute(call *exchange, row route) error {
 		return err
 	}
 	defer row.gate.leave()
+	h.announceEpoch(call)
 	return row.handle(call)
 }

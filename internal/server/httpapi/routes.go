@@ -73,6 +73,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"GET " + repositoryRoot + "/scopes", accessRead, gates.batch, serveQuery(h.listScopes)},
 		{"PUT " + repositoryRoot + "/scopes/patterns", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.SetPatterns)},
 		{"POST " + repositoryRoot + "/scopes/archive", accessAdmin, gates.batch, serveUpdate(h, maxSmallBodySize, service.ArchiveScope)},
+		{"POST " + repositoryRoot + "/revisions/missing", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.listMissingRevisions)},
 		{"GET " + repositoryRoot + "/diverged", accessRead, gates.batch, serveQuery(h.listDiverged)},
 		{"GET " + repositoryRoot + "/audit", accessRead, gates.batch, serveQuery(h.listAudit)},
 

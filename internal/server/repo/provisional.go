@@ -56,7 +56,7 @@ func (s *Service) reportProvisionalPush(ctx context.Context, request Request, pu
 		return nil, cause
 	}
 	return []string{fmt.Sprintf(
-		"This push is provisional: it is stored in this office only, because replica %s cannot reach a majority.\n"+
+		api.ProvisionalPrefix+": it is stored in this office only, because replica %s cannot reach a majority.\n"+
 			"It is replayed for the other offices when the replica reconnects (push id %s).", s.getStatus().Name, pushID)}, nil
 }
 

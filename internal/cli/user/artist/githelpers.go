@@ -9,7 +9,6 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/remote"
-	"causal.example/causal/internal/git/gitcli"
 )
 
 // AnswerCredentialRequest serves Git's credential helper protocol. The password
@@ -48,31 +47,6 @@ func selectReplica(ctx context.Context, origin *remote.Remote, remoteName string
 		_ = origin.RedirectLFS(ctx, remoteName, replicaURL)
 	}
 	return replicaURL, err
-}
-
-// RunRemoteHelper connects stock Git to the nearest working replica.
-func RunRemoteHelper(ctx context.Context, remoteName, url string) error {
-	var git gitcli.Runner
-	config, err := git.ReadConfig(ctx)
-	if err != nil {
-		return err
-	}
-	origin, err := remote.New(ctx, git, config, url)
-	if errors.Is(err, remote.ErrInvalidURL) {
-		return refuse(CodeUsage, "Remote "+remoteName+" is no longer a lock server.", "Turn failover off:  git config --unset remote."+remoteName+".vcs")
-	}
-	if err != nil {
-		return err
-	}
-	credentials, err := origin.FindCredentials(ctx, remote.Credentials{}, false)
-	if err != nil && !errors.Is(err, remote.ErrNoCredentials) {
-		return err
-	}
-	replicaURL, err := selectReplica(ctx, origin, remoteName, credentials)
-	if err != nil {
-		return err
-	}
-	return origin.RunTransport(remoteName, replicaURL)
 }
 
 // ResolveMerge is Git's merge driver for LFS files. It leaves the later link's

@@ -30,6 +30,9 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	if result.Reason != "" {
 		return oid.Zero, parseRefusedPush(result)
 	}
+	if err := s.keepIfProvisional(ctx, request, result); err != nil {
+		return oid.Zero, err
+	}
 	revision := request.Commit
 	// The command's own result names the released locks, and a scope that it asked for.
 	namesScope := slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, api.PushOptionScope+"=") })

@@ -29,6 +29,8 @@ const (
 	NoticeConflict NoticeKind = "conflict"
 	// NoticeReleased means that a release queued offline was confirmed.
 	NoticeReleased NoticeKind = "released"
+	// NoticeMissing means that a majority lacks commits which the server had reported as saved.
+	NoticeMissing NoticeKind = "missing"
 	// NoticeInfo is anything else, such as a message from the server.
 	NoticeInfo NoticeKind = "info"
 )

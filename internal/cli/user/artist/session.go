@@ -6,7 +6,7 @@
 //   - Only the server grants a lock. Offline, commands answer from the view.
 //   - No command overwrites an uncommitted change, or drops a commit before its
 //     content is on the server.
-//   - Only submit and rescue publish the user's commits.
+//   - Only submit, resend and rescue publish the user's commits.
 //   - A refusal names one command that cures it.
 package artist
 
@@ -41,6 +41,8 @@ type Session struct {
 	gitReplicaURL string
 	// base is the newest pushed ancestor of HEAD, or zero.
 	base oid.ID
+	// hasCheckedMissingWork reports that the command has told the user of missing work itself.
+	hasCheckedMissingWork bool
 }
 
 // Open starts a session in the working copy that contains directory. The caller

@@ -141,10 +141,7 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		"merge.lfs.driver": {strings.ReplaceAll(program, "%", "%%") + " " + MergeDriverSubcommand + " -- %A %B %P"},
 		// Git runs a remote helper as a subcommand, so an alias needs no second program.
 		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
-		remoteKey + ".vcs":                  nil,
-	}
-	if len(origin.ReplicaURLs) > 1 {
-		values[remoteKey+".vcs"] = []string{remote.HelperName}
+		remoteKey + ".vcs":                  {remote.HelperName},
 	}
 	if origin.HasURLCredentials() {
 		// git-lfs would use them, and never ask the helper for the base revision.

@@ -3,7 +3,6 @@ package remote
 import (
 	"cmp"
 	"context"
-	"os"
 
 	"causal.example/causal/client"
 )
@@ -12,15 +11,21 @@ import (
 // RunTransport.
 const HelperName = "causal"
 
-// SelectReplica returns the first replica that has a majority, or else the first
-// that answers, or else the first.
+// SelectReplica is ProbeReplicas for a caller that needs no request to a single replica.
 func (r *Remote) SelectReplica(ctx context.Context, credentials Credentials) (string, error) {
 	if len(r.ReplicaURLs) == 1 {
 		return r.ReplicaURLs[0], nil
 	}
+	replicaURL, _, err := r.ProbeReplicas(ctx, credentials)
+	return replicaURL, err
+}
+
+// ProbeReplicas returns the first replica that has a majority, or else the first
+// that answers, or else the first.
+func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (selectedURL string, hasMajority bool, err error) {
 	httpClient, err := r.newHTTPClient(ctx)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	fallbackURL := ""
 	for _, replicaURL := range r.ReplicaURLs {
@@ -29,18 +34,18 @@ func (r *Remote) SelectReplica(ctx context.Context, credentials Credentials) (st
 			HTTPClient: httpClient, AttemptTimeout: probeTimeout,
 		})
 		if err != nil {
-			return "", err
+			return "", false, err
 		}
 		status, err := replica.GetStatus(ctx)
 		// A replica that refuses the credentials is up, and Git reports the refusal.
 		if status.HasQuorum || (err != nil && !client.IsRetryable(err)) {
-			return replicaURL, nil
+			return replicaURL, status.HasQuorum, nil
 		}
 		if err == nil && fallbackURL == "" {
 			fallbackURL = replicaURL
 		}
 	}
-	return cmp.Or(fallbackURL, r.ReplicaURLs[0]), nil
+	return cmp.Or(fallbackURL, r.ReplicaURLs[0]), false, nil
 }
 
 // RedirectLFS points stock git-lfs at a replica. git-lfs has no transport hook,
@@ -56,16 +61,4 @@ func (r *Remote) RedirectLFS(ctx context.Context, remoteName, replicaURL string)
 		return r.git.WriteConfig(ctx, key, r.GetLFSURL(replicaURL))
 	}
 	return nil
-}
-
-// RunTransport serves Git's remote helper protocol on the standard streams, by
-// running Git's HTTP helper against a replica.
-func (r *Remote) RunTransport(remoteName, replicaURL string) error {
-	gitURL := r.configuredURL
-	if replicaURL != r.ReplicaURLs[0] {
-		gitURL = r.GetGitURL(replicaURL)
-	}
-	command := r.git.NewCommand("remote-http", remoteName, gitURL)
-	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-	return command.Run()
 }

@@ -39,7 +39,7 @@ func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
 	}
 	var err error
 	transport.TLSClientConfig, err = r.newTLSConfig(ctx, settings)
-	return &http.Client{Transport: transport}, err
+	return &http.Client{Transport: epochRecorder{RoundTripper: transport, remote: r}}, err
 }
 
 func (r *Remote) newTLSConfig(ctx context.Context, settings gitcli.Config) (*tls.Config, error) {

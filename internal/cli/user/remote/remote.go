@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"causal.example/causal/client"
@@ -45,6 +46,8 @@ type Remote struct {
 	configuredURL string
 	// urlCredentials are the parts of the credentials that the URL has.
 	urlCredentials Credentials
+	// epoch is the result of GetEpoch.
+	epoch atomic.Pointer[string]
 }
 
 // New returns the remote at configuredURL. git and config are those of the

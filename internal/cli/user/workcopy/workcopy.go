@@ -162,8 +162,13 @@ func readIDs(ctx context.Context, git gitcli.Runner, arguments ...string) ([]oid
 	if err != nil {
 		return nil, err
 	}
+	return parseIDs(output)
+}
+
+// parseIDs decodes object ids that white space separates.
+func parseIDs(text string) ([]oid.ID, error) {
 	var ids []oid.ID
-	for field := range strings.FieldsSeq(output) {
+	for field := range strings.FieldsSeq(text) {
 		id, err := oid.Parse(field)
 		if err != nil {
 			return nil, err

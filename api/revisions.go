@@ -1,0 +1,27 @@
+package api
+
+// EpochHeader is on the reply to each GET request below /api/v1. Its value is
+// FirstEpoch until the cluster is restored from a backup, and changes with each restore.
+const EpochHeader = "Causal-Epoch"
+
+// FirstEpoch is the value of EpochHeader in a cluster that was never restored.
+const FirstEpoch = "1"
+
+// ProvisionalPrefix starts the line with which the server answers a push that
+// only one replica has stored.
+const ProvisionalPrefix = "This push is provisional"
+
+// BranchRevision is a commit that was pushed to a branch.
+type BranchRevision struct {
+	// Branch may be empty. It lets the server recognize a commit that it rebuilt on that branch.
+	Branch   string `json:"branch,omitempty"`
+	Revision string `json:"revision"`
+}
+
+// RevisionList is the body of POST {R}/revisions/missing, with at most MaxBatchSize
+// entries, and its reply. The reply has the entries that a majority has neither
+// accepted, nor rebuilt on their branch, nor kept as a diverged ref. It is marked
+// as stale while the replica has provisional pushes to replay.
+type RevisionList struct {
+	Revisions []BranchRevision `json:"revisions"`
+}

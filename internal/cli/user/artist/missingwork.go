@@ -1,0 +1,161 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+const (
+	// epochKey is the configuration key of the epoch in which the remote-tracking refs were last verified.
+	epochKey = "causal.epoch"
+	// maxListedCommits and maxListedBranches bound a notice of missing work.
+	maxListedCommits, maxListedBranches = 3, 5
+)
+
+// missingWork is a kept ref whose commit a majority does not have.
+type missingWork struct {
+	workcopy.KeptRef
+	// commits are its ancestors that a majority does not have either.
+	commits []workcopy.CommitSummary
+	// own and foreign are the user's and others' commits, except merges, of which the branch has no copy.
+	own, foreign []workcopy.CommitSummary
+}
+
+// keepProvisionalPush protects revision, whose push to refName was accepted as provisional.
+func keepProvisionalPush(ctx context.Context, git gitcli.Runner, revision, refName string) error {
+	branch, isSubmit := strings.CutPrefix(refName, api.SubmitRefPrefix)
+	if !isSubmit {
+		branch = strings.TrimPrefix(refName, api.BranchRefPrefix)
+	}
+	// The push has been accepted, so an interrupt must not skip its record.
+	return workcopy.KeepProvisionalPush(context.WithoutCancel(ctx), git, revision, branch)
+}
+
+// keepIfProvisional protects the commit of an accepted push that only one replica has stored.
+func (s *Session) keepIfProvisional(ctx context.Context, request workcopy.PushRequest, result workcopy.PushResult) error {
+	isAnnouncement := func(message string) bool { return strings.HasPrefix(message, api.ProvisionalPrefix) }
+	if !slices.ContainsFunc(result.Messages, isAnnouncement) {
+		return nil
+	}
+	return keepProvisionalPush(ctx, s.localGit, request.Commit.String(), request.Ref)
+}
+
+// ReportMissingWork tells the user of commits that the server reported as saved and a
+// majority does not have. Call it after a command. It sends a request only if the command
+// reached a majority, and the clone has a kept ref or the cluster was restored.
+func (s *Session) ReportMissingWork(ctx context.Context) {
+	if s.hasCheckedMissingWork {
+		return
+	}
+	missing, _, err := s.findMissingWork(ctx)
+	if err != nil && !isOffline(err) && ctx.Err() == nil {
+		s.notifyInfo("Cannot verify that the server still has your earlier pushes: " + err.Error())
+	}
+	if len(missing) > 0 {
+		s.reporter.Notify(Notice{Kind: NoticeMissing, Message: describeMissingWork(missing)})
+	}
+}
+
+// RefuseMissingWork returns a refusal if a majority lacks commits that the user pushed to the current branch.
+func (s *Session) RefuseMissingWork(ctx context.Context) error {
+	missing, _, _ := s.findMissingWork(ctx) // ReportMissingWork reports a failure.
+	isOwnOnBranch := func(work missingWork) bool { return work.Branch == s.workingCopy.Branch && len(work.own) > 0 }
+	if !slices.ContainsFunc(missing, isOwnOnBranch) {
+		return nil
+	}
+	s.hasCheckedMissingWork = true
+	return refuse(CodeLocalEdits, describeMissingWork(missing))
+}
+
+func isEpochNew(config gitcli.Config, epoch string) bool {
+	return epoch != cmp.Or(config.Get(epochKey), api.FirstEpoch)
+}
+
+// findMissingWork compares the kept refs, and after a restore the remote-tracking refs, with
+// the server. isRewound reports that the remote-tracking refs or their reflogs had missing commits.
+func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, isRewound bool, err error) {
+	epoch := s.remote.GetEpoch()
+	if epoch == "" {
+		return nil, false, nil
+	}
+	kept, err := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
+	isRestored := isEpochNew(s.workingCopy.Config, epoch)
+	if err != nil || (len(kept) == 0 && !isRestored) {
+		return nil, false, err
+	}
+	check := &refCheck{workingCopy: s.workingCopy, server: s.server}
+	if missing, err = check.run(ctx, kept, isRestored); err != nil {
+		return nil, false, err
+	}
+	if isRestored {
+		err = s.workingCopy.Git.WriteConfig(ctx, epochKey, epoch)
+	}
+	if err == nil && check.isRewound {
+		s.base, err = s.workingCopy.FindBaseRevision(ctx)
+	}
+	return missing, check.isRewound, err
+}
+
+// archiveKeptRef ends the reports of kept, and leaves its commits in the clone.
+func archiveKeptRef(ctx context.Context, git gitcli.Runner, kept workcopy.KeptRef) (archivedName string, err error) {
+	oldName := kept.GetName()
+	kept.Kind = workcopy.KeptArchived
+	return kept.GetName(), workcopy.WriteRefs(ctx, git, map[string]oid.ID{oldName: oid.Zero, kept.GetName(): kept.Commit})
+}
+
+func describeMissingWork(missing []missingWork) string {
+	var lines []string
+	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptLost }) {
+		lines = append(lines, "The server was restored from a backup, and lost the commits that were pushed after it.")
+	}
+	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptProvisional }) {
+		lines = append(lines, "A provisional push has not reached the other offices. It arrives by itself only if its replica reconnects with its disk.")
+	}
+	for _, work := range missing[:min(len(missing), maxListedBranches)] {
+		lines = append(lines, work.describe()...)
+	}
+	if len(missing) > maxListedBranches {
+		lines = append(lines, fmt.Sprintf("Other branches with missing commits: %d", len(missing)-maxListedBranches))
+	}
+	return strings.Join(append(lines, "This clone keeps them. Send yours again and update your branches:  git causal resend"), "\n")
+}
+
+func (w missingWork) describe() []string {
+	branch := explain.FormatName(w.Branch)
+	var lines []string
+	if len(w.own) > 0 {
+		lines = append(lines, fmt.Sprintf("Your commits that are missing from %s: %d", branch, len(w.own)))
+	}
+	for _, commit := range w.own[:min(len(w.own), maxListedCommits)] {
+		lines = append(lines, fmt.Sprintf("  %.12s %s", commit.ID, explain.FormatName(commit.Subject)))
+	}
+	if len(w.foreign) > 0 {
+		lines = append(lines, fmt.Sprintf("Commits of %s that are missing from %s: %d", formatAuthors(w.foreign), branch, len(w.foreign)))
+	}
+	if len(lines) == 0 {
+		lines = append(lines, "Your copy of "+branch+" has commits that the server has replaced.")
+	}
+	return lines
+}
+
+func formatAuthors(commits []workcopy.CommitSummary) string {
+	isAuthor := map[string]bool{}
+	for _, commit := range commits {
+		isAuthor[explain.FormatName(commit.AuthorName)] = true
+	}
+	names := slices.Sorted(maps.Keys(isAuthor))
+	if len(names) > maxListedCommits {
+		return strings.Join(names[:maxListedCommits], ", ") + " and others"
+	}
+	return strings.Join(names, ", ")
+}

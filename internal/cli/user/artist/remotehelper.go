@@ -1,0 +1,78 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"strings"
+
+	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
+)
+
+// RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
+// for missing work before the transfer, and keeps a provisional push after it.
+func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Reporter) error {
+	var git gitcli.Runner
+	config, err := git.ReadConfig(ctx)
+	if err != nil {
+		return err
+	}
+	origin, err := remote.New(ctx, git, config, url)
+	if errors.Is(err, remote.ErrInvalidURL) {
+		return refuse(CodeUsage, "Remote "+remoteName+" is no longer a lock server.", "Turn failover off:  git config --unset remote."+remoteName+".vcs")
+	}
+	if err != nil {
+		return err
+	}
+	credentials, err := origin.FindCredentials(ctx, remote.Credentials{}, false)
+	if err != nil && !errors.Is(err, remote.ErrNoCredentials) {
+		return err
+	}
+	replicaURL, hasMajority, err := origin.ProbeReplicas(ctx, credentials)
+	if err != nil {
+		return err
+	}
+	// Another process may be writing the same choice, and holds the configuration's lock.
+	_ = origin.RedirectLFS(ctx, remoteName, replicaURL)
+	if hasMajority {
+		kept, _ := workcopy.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
+		if len(kept) > 0 || isEpochNew(config, origin.GetEpoch()) {
+			if err := checkBeforeTransfer(ctx, remoteName, credentials, reporter); err != nil {
+				return err
+			}
+		}
+	}
+	refspecs, err := origin.RunTransport(remoteName, replicaURL)
+	for _, refspec := range refspecs {
+		source, refName, _ := strings.Cut(refspec, ":")
+		err = cmp.Or(err, keepProvisionalPush(ctx, git, source, refName))
+	}
+	return err
+}
+
+// checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.
+func checkBeforeTransfer(ctx context.Context, remoteName string, credentials remote.Credentials, reporter Reporter) error {
+	s, err := openAs(ctx, "", credentials, reporter)
+	if err != nil {
+		return nil //nolint:nilerr // A bare repository has no branch to rebase, and must still fetch.
+	}
+	defer s.Close()
+	if s.workingCopy.Remote != remoteName {
+		return nil
+	}
+	_, _, _ = s.server.ListScopes(ctx) // Without a current reply the epoch is unknown, and nothing is checked.
+	missing, isRewound, _ := s.findMissingWork(ctx)
+	if len(missing) == 0 {
+		return nil
+	}
+	// "git pull" sets this variable, and has chosen the commits to drop before it starts the fetch.
+	if isRewound && os.Getenv("GIT_REFLOG_ACTION") != "" {
+		return refuse(CodeLocalEdits, describeMissingWork(missing),
+			"This pull was stopped, because a rebase would have dropped them. The next one keeps them.")
+	}
+	reporter.Notify(Notice{Kind: NoticeMissing, Message: describeMissingWork(missing)})
+	return nil
+}

@@ -1,0 +1,46 @@
+package user
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"causal.example/causal/internal/cli/user/artist"
+)
+
+func (a *application) newResendCommand() *cobra.Command {
+	var options artist.ResendOptions
+	command := &cobra.Command{
+		Use:   "resend [--all | --discard]",
+		Short: "Send your pushed commits again that the server has lost",
+		Long: `Send your pushed commits again, with their LFS objects, that are missing after a
+restore from a backup or a provisional push. Then update your local branches.
+
+The original commits stay in this clone, under refs/causal/archived/.`,
+		Args: cobra.NoArgs,
+		RunE: withResult(a, renderResend, func(ctx context.Context, session *artist.Session, _ []string) (artist.ResendResult, error) {
+			return session.Resend(ctx, options)
+		}),
+	}
+	command.Flags().BoolVar(&options.IncludesOthers, "all", false, "also send other users' missing commits that this clone has")
+	command.Flags().BoolVar(&options.Discards, "discard", false, "send nothing, and remove the missing commits from your branches")
+	command.MarkFlagsMutuallyExclusive("all", "discard")
+	return command
+}
+
+func renderResend(w *textWriter, result artist.ResendResult) {
+	if len(result.Branches) == 0 {
+		w.printf("Nothing to resend: the server has everything that this clone pushed.")
+	}
+	for _, branch := range result.Branches {
+		if branch.SentCount > 0 {
+			w.printf("Commits sent to %s again: %d, as %s", branch.Branch, branch.SentCount, branch.Revision)
+		} else {
+			w.printf("Updated %s, and sent nothing.", branch.Branch)
+		}
+		if branch.OmittedCount > 0 {
+			w.printf("Commits of %s that are still missing: %d. The clones that made them can resend them, and this one keeps them at %s",
+				branch.OmittedAuthors, branch.OmittedCount, branch.ArchivedRef)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package repo
+
+import (
+	"context"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// ListMissingRevisions tells a clone which of its pushed commits a majority does not have.
+func (s *Service) ListMissingRevisions(
+	ctx context.Context, request Request, body api.RevisionList,
+) (missing api.RevisionList, isStale bool, err error) {
+	if len(body.Revisions) > api.MaxBatchSize {
+		return missing, false, api.Refusef(api.CodeTooLarge,
+			"The request names %d revisions; the limit is %d.", len(body.Revisions), api.MaxBatchSize)
+	}
+	s.waitForShortReplay(ctx, request.Repository)
+	// Reading the journal before the state cannot miss a push that is replayed in between.
+	hasUnreplayedPushes := len(s.listServableEntries(request.Repository)) > 0
+	missing, isStale, err = query(ctx, s, request, func(current *session) (api.RevisionList, error) {
+		return current.listMissingRevisions(body.Revisions)
+	})
+	return missing, isStale || hasUnreplayedPushes, err
+}
+
+func (s *session) listMissingRevisions(revisions []api.BranchRevision) (api.RevisionList, error) {
+	missing := api.RevisionList{Revisions: []api.BranchRevision{}}
+	// The store then has every commit of s.view, so an absent commit was never accepted.
+	if _, err := s.objects.ListServableRefs(s.ctx, s.request.Repository); err != nil {
+		return missing, err
+	}
+	rules, objects, err := s.openRules(nil)
+	if err != nil {
+		return missing, err
+	}
+	isDiverged := map[string]bool{}
+	for diverged := range s.keys.DivergedRefs("").Scan(s.view) {
+		isDiverged[diverged.Revision] = true
+	}
+	for _, pushed := range revisions {
+		isStored, err := objects.isRevisionStored(rules, pushed)
+		if err != nil {
+			return missing, err
+		}
+		if !isStored && !isDiverged[pushed.Revision] {
+			missing.Revisions = append(missing.Revisions, pushed)
+		}
+	}
+	return missing, nil
+}
+
+func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision) (bool, error) {
+	commit, err := oid.Parse(pushed.Revision)
+	if err != nil {
+		return false, api.Refusef(api.CodeInvalid, "A revision is invalid: %v.", err)
+	}
+	if pushed.Branch != "" {
+		refName := getBranchRef(pushed.Branch)
+		if err := validateRefName(refName); err != nil {
+			return false, err
+		}
+		if _, isRebuilt := h.keys.SubmittedCommit(refName, commit).Get(h.view); isRebuilt {
+			return true, nil
+		}
+	}
+	if !h.git.HasObject(commit) {
+		return false, nil
+	}
+	if objectType, err := h.git.GetType(commit); err != nil || objectType != object.TypeCommit {
+		return false, err
+	}
+	return rules.IsAccepted(commit)
+}

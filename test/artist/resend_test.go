@@ -1,0 +1,204 @@
+package artist_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+const resendAdvice = "git causal resend"
+
+func (a artist) listKeptRefs() string {
+	return a.RunGit("for-each-ref", "--format=%(refname)", "refs/causal/provisional", "refs/causal/lost")
+}
+
+// limitToReplica makes the clone's other replicas unknown to it, as if its office had no link to them.
+func (a artist) limitToReplica(s *studio, replicaName string) {
+	a.RunGit("config", "--replace-all", "causal.replica", s.cluster.GetReplica(replicaName).URL)
+}
+
+func startStudioWithCutOffClone(t *testing.T) (*studio, artist) {
+	t.Parallel()
+	studio := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice := studio.joinWithClone("alice", "c")
+	studio.cluster.Partition("c")
+	studio.cluster.WaitForQuorumLoss("c")
+	studio.cluster.WaitForReplicas("a", "b")
+	return studio, alice
+}
+
+func TestCommandsLeaveACutOffReplicaForOneWithAMajority(t *testing.T) {
+	studio, alice := startStudioWithCutOffClone(t)
+	alice.WriteFile(notes, "new\n")
+	require.NotContains(t, alice.runCausal("submit", "-m", "Add a note"), "provisional")
+	studio.expectPushed("main", notes, "new\n")
+
+	alice.edit(harbor, "harbor v1")
+	alice.RunGit("pull", "--rebase")
+	alice.expectFile(notes, "new\n")
+	require.NotContains(t, alice.runCausal("status"), "offline")
+	studio.expectPushed("main", harbor, "harbor v1")
+}
+
+func TestProvisionalPushesAreResentAfterTheirReplicaLosesItsDisk(t *testing.T) {
+	studio, alice := startStudioWithCutOffClone(t)
+	alice.limitToReplica(studio, "c")
+	alice.WriteFile(notes, "submitted\n")
+	require.Contains(t, alice.runCausal("submit", "-m", "Add a note"), "provisional")
+	alice.RunGit("switch", "-c", "side")
+	alice.CommitFile("side.txt", "pushed\n")
+	require.Contains(t, alice.RunGit("push", "-u", "origin", "side"), "provisional")
+	alice.RunGit("switch", "main")
+	require.Len(t, strings.Fields(alice.listKeptRefs()), 2)
+	studio.join("bob", "a").edit(docks, "docks v1")
+	require.NoError(t, studio.cluster.GetReplica("c").Wipe())
+	studio.cluster.Heal()
+	studio.cluster.Restart("c")
+
+	alice.RunExpectingFailure(resendAdvice, "git", "pull", "--rebase")
+	require.Contains(t, alice.RunGit("pull", "--rebase"), "Add a note")
+	alice.expectFile(notes, "submitted\n")
+	alice.runCure(alice.runCausal("status"))
+
+	studio.expectPushed("main", notes, "submitted\n")
+	studio.expectPushed("side", "side.txt", "pushed\n")
+	require.Equal(t, alice.GetRevision("origin/main"), alice.GetRevision("HEAD"))
+	require.Empty(t, alice.listKeptRefs())
+}
+
+func TestKeptRefEndsWhenAMajorityHasTheProvisionalPush(t *testing.T) {
+	studio, alice := startStudioWithCutOffClone(t)
+	alice.limitToReplica(studio, "c")
+	alice.WriteFile(notes, "new\n")
+	alice.runCausal("submit", "-m", "Add a note")
+	require.NotContains(t, alice.runCausal("status"), resendAdvice)
+	require.NotEmpty(t, alice.listKeptRefs())
+	studio.cluster.Heal()
+	studio.cluster.WaitForReplicas("c")
+
+	testcluster.WaitUntil(t, "the kept ref is deleted", func() bool {
+		require.NotContains(t, alice.runCausal("status"), resendAdvice)
+		return alice.RunGit("for-each-ref", "refs/causal") == ""
+	})
+}
+
+// startRestorableStudio returns a studio with one replica, and a function that restores its seeded state.
+func startRestorableStudio(t *testing.T) (_ *studio, restore func()) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	studio, replica := seedStudio(t, cluster), cluster.GetReplica("a")
+	admin, directory := testcluster.NewShell(t), filepath.Join(t.TempDir(), "backup")
+	admin.Environment = append(admin.Environment, "CAUSAL_SERVER="+replica.URL, "CAUSAL_TOKEN="+cluster.Tokens["admin"])
+	admin.Run("causald", "backup", directory)
+	return studio, func() {
+		require.NoError(t, replica.Wipe())
+		admin.Run("causald", "restore", "--config", replica.ConfigPath, directory)
+		cluster.Restart("a")
+	}
+}
+
+func TestEachUserResendsTheirOwnCommitsAfterARestore(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice, bob, carol := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a"), studio.joinWithClone("carol", "a")
+	// The later clones never download the first version.
+	alice.edit(harbor, "harbor v1")
+	alice.edit(harbor, "harbor v2")
+	bob.edit(docks, "docks v1")
+	carol.WriteFile(notes, "carol\n")
+	carol.runCausal("submit", "-m", "Rewrite the notes")
+	bob.CommitFile("draft.txt", "never pushed\n")
+	restore()
+
+	refusal := carol.expectRefusal(exitLocalEdits, "submit")
+	testcluster.RequireContainsAll(t, refusal, "restored from a backup", "Rewrite the notes", "alice, bob")
+	require.Contains(t, carol.runCure(refusal), "Commits of alice, bob that are still missing: 3")
+	carol.expectFile(harbor, "harbor v0")
+	bob.runCure(bob.RunExpectingFailure("Edit "+docks, "git", "pull", "--rebase"))
+	alice.RunGit("fetch")
+	alice.RunGit("rebase")
+	alice.expectFile(harbor, "harbor v2")
+	alice.runCure(alice.runCausal("status"))
+
+	studio.expectLocks()
+	for _, user := range []artist{alice, bob, carol} {
+		require.NotContains(t, user.RunGit("pull", "--rebase"), resendAdvice)
+		user.expectFile(harbor, "harbor v2")
+		user.expectFile(docks, "docks v1")
+		user.expectFile(notes, "carol\n")
+		user.RunGit("log", "--patch")
+	}
+	require.Equal(t, "Edit draft.txt", bob.RunGit("log", "--format=%s", "origin/main..HEAD"))
+	require.Equal(t, "5", studio.Clone("admin", "a").RunGit("rev-list", "--count", "HEAD"))
+	require.Contains(t, alice.runCausal("resend"), "Nothing to resend")
+}
+
+func TestResendNamesTheAuthorOfAMissingEditThatItBuildsOn(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a")
+	alice.edit(harbor, "harbor v1")
+	bob.edit(harbor, "harbor v2")
+	restore()
+
+	refusal := bob.expectRefusal(exitLocalEdits, "resend")
+	testcluster.RequireContainsAll(t, refusal, harbor, "alice")
+	bob.runCure(refusal)
+	studio.expectPushed("main", harbor, "harbor v2")
+	require.NotContains(t, alice.RunGit("pull", "--rebase"), resendAdvice)
+	alice.expectFile(harbor, "harbor v2")
+}
+
+func TestResendRecoversWorkThatAStockCloneHasAlreadyDropped(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.join("alice", "a")
+	alice.edit(harbor, "harbor v1")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(crate, "crate v1")
+	alice.RunGit("switch", "main")
+	restore()
+	alice.RunGit("pull", "--rebase")
+	alice.expectFile(harbor, "harbor v0")
+
+	alice.runCure(alice.runCausal("status"))
+	alice.expectFile(harbor, "harbor v1")
+	studio.expectPushed("main", harbor, "harbor v1")
+	studio.expectPushed("props", crate, "crate v1")
+	studio.expectLocks()
+}
+
+func TestResendKeepsAnEditThatConflictsWithOneMadeAfterTheRestore(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	lostRevision := alice.edit(harbor, "alice's harbor")
+	restore()
+	studio.join("bob", "a").edit(harbor, "bob's harbor")
+
+	cures := listCures(alice.expectRefusal(exitLocalEdits, "resend"))
+	alice.expectFile(harbor, "alice's harbor")
+	alice.RunExpectingFailure("git causal rescue", "sh", "-c", cures[0])
+	alice.Run("sh", "-c", cures[1])
+	alice.expectFile(harbor, "bob's harbor")
+	require.Equal(t, lostRevision, alice.RunGit("for-each-ref", "--format=%(objectname)", "refs/causal/archived"))
+	studio.expectPushed("main", harbor, "bob's harbor")
+	studio.expectLocks()
+}
+
+func TestResendKeepsALostMergeWithoutOtherUsersCommits(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a")
+	bob.edit(docks, "docks v1")
+	alice.CommitFile(notes, "alice\n")
+	alice.RunGit("pull", "--no-commit")
+	alice.CommitFile("Maps/readme.txt", "changed in the merge\n")
+	alice.RunGit("push")
+	restore()
+
+	alice.runCausal("resend")
+	studio.expectPushed("main", notes, "alice\n")
+	studio.expectPushed("main", "Maps/readme.txt", "changed in the merge\n")
+	studio.expectPushed("main", docks, "docks v0")
+	require.Equal(t, alice.GetRevision("origin/main"), alice.GetRevision("HEAD"))
+}
