@@ -37,7 +37,8 @@ func JoinPassword(token, baseRevision string) string {
 
 // SplitPassword is the inverse of JoinPassword. Tokens contain no colon.
 func SplitPassword(password string) (token, baseRevision string) {
-	token, baseRevision, _ = strings.Cut(password, ":")
+	token, rest, _ := strings.Cut(password, ":")
+	baseRevision, _, _ = strings.Cut(rest, ":")
 	return token, baseRevision
 }
 

@@ -15,6 +15,8 @@ type Lock struct {
 	Owner    Owner     `json:"owner"`
 	Scope    string    `json:"scope"`
 	Branch   string    `json:"branch"`
+	// WorkingCopy is the one that took the lock, if the client named it.
+	WorkingCopy WorkingCopy `json:"working_copy,omitzero"`
 }
 
 // LockRequest is the body of POST {R}/locks. It locks all of its paths or none.
@@ -26,6 +28,9 @@ type LockRequest struct {
 	Paths        []string `json:"paths"`
 	// SkipMergeable leaves out mergeable files instead of refusing the request.
 	SkipMergeable bool `json:"skip_mergeable,omitempty"`
+	// Move replaces the caller's locks that belong to another working copy, or
+	// to none, by new locks of the sender's.
+	Move bool `json:"move,omitempty"`
 }
 
 // LockFilter selects live locks. Empty fields select all.
@@ -72,7 +77,8 @@ type QueueReply struct {
 // compare-and-swap, so a late or repeated request never releases a newer lock.
 type ReleaseRequest struct {
 	LockIDs []string `json:"lock_ids"`
-	// Force lets an admin release other users' locks, which is audited.
+	// Force releases the locks of the caller's other working copies. It lets an
+	// admin release other users' locks, which is audited and needs a Reason.
 	Force  bool   `json:"force,omitempty"`
 	Reason string `json:"reason,omitempty"`
 }

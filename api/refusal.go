@@ -11,7 +11,7 @@ type Code string
 
 // Causes of a refusal.
 const (
-	CodeHeld            Code = "held"             // Another user holds the lock.
+	CodeHeld            Code = "held"             // Another user, or another working copy, holds the lock.
 	CodeBehind          Code = "behind"           // The branch or working copy lacks the file's head.
 	CodeQueued          Code = "queued"           // The lock is free, and it is another user's turn.
 	CodeUnknownBranch   Code = "unknown_branch"   // The server has no such branch.

@@ -22,6 +22,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"causal.example/causal/api"
 )
 
 // DialTimeout limits each connection attempt of the default HTTP client.
@@ -34,6 +36,8 @@ type Config struct {
 	Repository  string
 	User        string
 	Token       string
+	// WorkingCopy, if set, is the one to which new locks belong.
+	WorkingCopy api.WorkingCopy
 	// HTTPClient defaults to a client with NewTransport that all Clients share.
 	HTTPClient *http.Client
 	// RetryTimeout is how long a call keeps retrying after every replica failed.

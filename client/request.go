@@ -156,6 +156,9 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 		if request.isWrite && requestID != "" {
 			httpRequest.Header.Set(api.RequestIDHeader, requestID)
 		}
+		if c.config.WorkingCopy.ID != "" {
+			httpRequest.Header.Set(api.WorkingCopyHeader, api.Sender{WorkingCopy: c.config.WorkingCopy}.Encode())
+		}
 		httpRequest.SetBasicAuth(c.config.User, c.config.Token)
 		if c.config.ProbeTimeout > 0 && len(c.config.ReplicaURLs) > 1 {
 			return c.sendWhileProbing(replicaURL, httpRequest, request.isWrite, timeout, consume)

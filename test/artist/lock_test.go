@@ -260,7 +260,9 @@ func TestUnlockRefusesWhileAnotherWorktreeHasEdits(t *testing.T) {
 	alice := studio.join("alice", "a")
 	lighting := alice.enter(t.TempDir())
 	alice.RunGit("worktree", "add", "-b", "lighting", lighting.Directory, "main")
-	lighting.runCausal("lock", harbor)
+	// A stock client's lock belongs to no working copy, so every worktree may release it.
+	lighting.RunGit("push", "--set-upstream", "origin", "lighting")
+	lighting.RunGit("lfs", "lock", harbor)
 	lighting.WriteFile(harbor, "harbor v1")
 
 	alice.runCure(alice.expectRefusal(exitLocalEdits, "unlock", "--all"))

@@ -144,7 +144,8 @@ func TestCloneRestoredFromAnOldBackup(t *testing.T) {
 	alice.runCausal("lock", harbor)
 	bob.runCausal("lock", docks)
 
-	restored := alice.enter("../backup")
+	alice.enter("..").Run("sh", "-c", "rm -rf game && mv backup game")
+	restored := alice
 	restored.expectStatus(crate + " locked edit push")
 	restored.goOnline()
 	restored.expectStatus(harbor + " locked edit push")

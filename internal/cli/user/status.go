@@ -62,6 +62,8 @@ func describeState(file artist.FileReport) string {
 		return "takes over a pushed edit"
 	case artist.StateHeld:
 		return "locked by " + file.Lock.Owner.Name
+	case artist.StateElsewhere:
+		return "locked by you in another working copy, " + explain.DescribeWorkingCopy(file.Lock.WorkingCopy)
 	case artist.StateBehind:
 		return "behind"
 	case artist.StateConflict:

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 
 	"causal.example/causal/api"
@@ -47,6 +48,10 @@ func (h *Handler) authenticate(call *exchange) (err error) {
 		return api.Refusef(api.CodeUnauthenticated, "Sign in with your user name, and your token as the password.")
 	}
 	call.caller, call.baseRevision, err = h.config.Accounts.Authenticate(call.ctx, userName, password)
+	if err != nil {
+		return err
+	}
+	call.sender, err = api.ParseSender(cmp.Or(call.request.Header.Get(api.WorkingCopyHeader), api.GetEncodedSender(password)))
 	return err
 }
 

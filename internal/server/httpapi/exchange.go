@@ -48,6 +48,7 @@ type exchange struct {
 	caller     state.Caller
 	// baseRevision is the revision appended to the token, if any.
 	baseRevision string
+	sender       api.Sender
 
 	writer       http.ResponseWriter
 	controller   *http.ResponseController

@@ -78,6 +78,7 @@ func (c *lockChunk) encodeText() ([]byte, error) {
 		locks[index] = file.RenderLock(file.Scope)
 		if !c.hasExactPaths {
 			locks[index].Path = strings.Map(replaceControlCharacter, file.Path)
+			locks[index].WorkingCopy = api.WorkingCopy{} // Git LFS ignores it, and it would double the list's size.
 		}
 	}
 	var text bytes.Buffer

@@ -17,7 +17,9 @@ const (
 )
 
 func (e *exchange) getRepoRequest() repo.Request {
-	return repo.Request{Repository: e.repository, Caller: e.caller, RequestID: e.request.Header.Get(api.RequestIDHeader)}
+	return repo.Request{
+		Repository: e.repository, Caller: e.caller, RequestID: e.request.Header.Get(api.RequestIDHeader), Sender: e.sender,
+	}
 }
 
 // serveUpdate returns the handler for a method of repo.Service that takes the body as it is.

@@ -17,11 +17,14 @@ import (
 const lockIDRandomLength = 16
 
 // Lock grants all of body.Paths to the caller, or none. A path that the caller
-// already holds returns its existing lock.
+// already holds returns its existing lock, unless that belongs to another working copy.
 func (s *Service) Lock(ctx context.Context, request Request, body api.LockRequest) (api.LockList, error) {
 	paths, err := cleanPaths(body.Paths)
 	if err != nil {
 		return api.LockList{}, err
+	}
+	if body.Move && request.Sender.ID == "" {
+		return api.LockList{}, api.Refusef(api.CodeInvalid, "A request with move needs the header %s.", api.WorkingCopyHeader)
 	}
 	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
@@ -31,6 +34,7 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
+		origin.movesLocks = body.Move
 		return origin.lockFiles(paths, body.SkipMergeable)
 	})
 	s.refusals.addRefusal(request.Repository, err, time.Now())
@@ -99,7 +103,8 @@ func (w *workingCopy) isGrantable(check chain.LockCheck, now time.Time) bool {
 		return false
 	}
 	if check.Record.Holder != "" {
-		return check.Record.Holder == w.request.Caller.Name
+		file, _ := w.getFileID(check.File).Record().Get(w.reader)
+		return check.Record.Holder == w.request.Caller.Name && (w.movesLocks || !w.isHeldElsewhere(file.Lock))
 	}
 	waiters := w.listLiveWaiters(w.getFileID(check.File), now)
 	return len(waiters) == 0 || waiters[0].User == w.request.Caller.Name
@@ -111,12 +116,14 @@ func (w *workingCopy) explainRefusedLock(check chain.LockCheck, now time.Time) *
 	if !check.TipContainsHead || w.isBaseBehind(check) {
 		missing = renderHead(check.Record)
 	}
+	file, _ := id.Record().Get(w.reader)
 	switch holder := check.Record.Holder; {
 	case check.IsMergeable:
 		return explain.RefuseMergeableLock(path, w.branch)
 	case holder != "" && holder != w.request.Caller.Name:
-		file, _ := id.Record().Get(w.reader)
 		return explain.RefuseHeldLock(file.RenderLock(w.scope), w.branch, missing)
+	case w.isHeldElsewhere(file.Lock) && !w.movesLocks:
+		return explain.RefuseLockHeldElsewhere(file.RenderLock(w.scope), w.branch, missing)
 	case !check.TipContainsHead:
 		return explain.RefuseBranchBehind(path, w.branch, missing)
 	case missing != nil:
@@ -133,16 +140,25 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 	if check.CanBecomeMergeable && getBranchRef(w.branch) != w.requireScope(w.scope).Trunk {
 		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)
 	}
-	if file.Lock == nil {
+	// A moved lock gets a new id, so that a release queued by its former working copy misses it.
+	if file.Lock == nil || (w.movesLocks && file.Lock.WorkingCopy.ID != w.request.Sender.ID) {
 		if !exists {
 			file.Head, file.LinkCount = state.Link{Link: check.Record.Head, Path: check.Record.Path}, check.Record.LinkCount
 		}
 		file.Path, file.ReleasedLockID = check.Record.Path, ""
-		file.Lock = &state.Lock{ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch, Time: now.Truncate(time.Second)}
+		file.Lock = &state.Lock{
+			ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch,
+			Time: now.Truncate(time.Second), WorkingCopy: w.request.Sender.WorkingCopy,
+		}
 		id.Record().Put(w.txn, file)
 	}
 	w.leaveQueue(id, now)
 	return file.RenderLock(w.scope)
+}
+
+// isHeldElsewhere reports a lock of the caller that belongs to a working copy other than the sender.
+func (s *session) isHeldElsewhere(lock *state.Lock) bool {
+	return lock != nil && lock.Holder == s.request.Caller.Name && lock.WorkingCopy.IsOtherThan(s.request.Sender.WorkingCopy)
 }
 
 func newLockID(epoch uint64) string {

@@ -64,6 +64,9 @@ func checkReason(reason string) error {
 }
 
 func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest) error {
+	if s.isHeldElsewhere(held.Lock) && !body.Force {
+		return explain.RefuseReleaseElsewhere(held.RenderLock(held.Scope))
+	}
 	if held.Lock.Holder != s.request.Caller.Name {
 		if !body.Force || s.role < state.RoleAdmin {
 			refusal := api.Refusef(api.CodeForbidden, "%s is locked by %s. Only they can release it, or an admin with --force.",

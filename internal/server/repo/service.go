@@ -75,6 +75,8 @@ type Request struct {
 	Caller     state.Caller
 	// RequestID, if set, makes a repeated write return its first accepted outcome.
 	RequestID string
+	// Sender is zero unless the client named its working copy.
+	Sender api.Sender
 }
 
 func (r Request) getKeys() state.RepositoryKeys { return state.RepositoryKeys(r.Repository) }

@@ -25,6 +25,8 @@ type workingCopy struct {
 	tip    oid.ID
 	// base is oid.Zero if the client did not supply it.
 	base oid.ID
+	// movesLocks is api.LockRequest.Move.
+	movesLocks bool
 }
 
 // getBranchRef accepts a branch name or its full ref name. A client that sends

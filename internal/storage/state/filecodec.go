@@ -22,12 +22,7 @@ func (f File) MarshalBinary() ([]byte, error) {
 	fields.writeString(f.Path)
 	fields.writeNumber(int64(f.LinkCount))
 	fields.writeString(f.ReleasedLockID)
-	if fields.writeBool(f.Lock != nil); f.Lock != nil {
-		fields.writeString(f.Lock.ID)
-		fields.writeString(f.Lock.Holder)
-		fields.writeString(f.Lock.Branch)
-		fields.writeTime(f.Lock.Time)
-	}
+	fields.writeLock(f.Lock)
 	fields.writeLink(f.Head, f.Path)
 	return fields, nil
 }
@@ -36,9 +31,7 @@ func (f File) MarshalBinary() ([]byte, error) {
 func (f *File) UnmarshalBinary(encoded []byte) error {
 	fields := recordReader{encoded: encoded, text: string(encoded)}
 	*f = File{Path: fields.readString(), LinkCount: int(fields.readNumber()), ReleasedLockID: fields.readString()}
-	if fields.readBool() {
-		f.Lock = &Lock{ID: fields.readString(), Holder: fields.readString(), Branch: fields.readString(), Time: fields.readTime()}
-	}
+	f.Lock = fields.readLock()
 	f.Head = fields.readLink(f.Path)
 	return fields.err
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/oid"
 )
@@ -25,7 +26,8 @@ func TestFileEncodingIsStableAndComplete(t *testing.T) {
 	if actual := hex.EncodeToString(encoded); err != nil || actual != expected {
 		t.Fatalf("encoding = %s, %v; expected %s", actual, err, expected)
 	}
-	for _, file := range []File{sampleFile, {Path: "same", Head: Link{Path: "same"}}, {}} {
+	bound := File{Lock: &Lock{ID: "i", Holder: "h", WorkingCopy: api.WorkingCopy{ID: "w", Description: "host:/d"}}}
+	for _, file := range []File{sampleFile, bound, {Path: "same", Head: Link{Path: "same"}}, {}} {
 		var decoded File
 		encoded, _ := file.MarshalBinary()
 		if err := decoded.UnmarshalBinary(encoded); err != nil || !reflect.DeepEqual(decoded, file) {

@@ -81,6 +81,8 @@ type Lock struct {
 	Holder string
 	Branch string
 	Time   time.Time
+	// WorkingCopy is zero if the client named none.
+	WorkingCopy api.WorkingCopy
 }
 
 // Link is one entry of a file's chain.

@@ -19,7 +19,7 @@ func (f *File) RenderLock(scope string) *api.Lock {
 	}
 	return &api.Lock{
 		ID: f.Lock.ID, Path: f.Path, LockedAt: f.Lock.Time.UTC(),
-		Owner: api.Owner{Name: f.Lock.Holder}, Scope: scope, Branch: f.Lock.Branch,
+		Owner: api.Owner{Name: f.Lock.Holder}, Scope: scope, Branch: f.Lock.Branch, WorkingCopy: f.Lock.WorkingCopy,
 	}
 }
 

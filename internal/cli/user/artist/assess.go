@@ -40,6 +40,8 @@ const (
 	StateUnlocked State = "unlocked"
 	// StateHeld means that another user holds the lock.
 	StateHeld State = "held"
+	// StateElsewhere means that the user holds the lock in another working copy.
+	StateElsewhere State = "elsewhere"
 	// StateBehind means that the file is not edited and lacks the head.
 	StateBehind State = "behind"
 	// StateConflict means that the file is edited and lacks the head.
@@ -203,6 +205,8 @@ func (s *Session) assessFile(ctx context.Context, scope string, file localFile, 
 	switch isOwn := s.isOwnLock(status.Lock); {
 	case standing.lacksHead && standing.isEdited:
 		report.State, command = StateConflict, "git causal rescue "
+	case s.isHeldElsewhere(status.Lock):
+		report.State, command = StateElsewhere, "git causal lock --move "+lockOption
 	case status.Lock != nil && !isOwn:
 		report.State, command = StateHeld, "git causal lock --wait "
 	case standing.lacksHead:

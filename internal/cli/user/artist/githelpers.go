@@ -12,7 +12,7 @@ import (
 )
 
 // AnswerCredentialRequest serves Git's credential helper protocol. The password
-// that it returns carries the base revision, which is how stock git-lfs and
+// that it returns carries the sender and the base revision, which is how stock git-lfs and
 // editor plugins tell the server what the working copy contains.
 func AnswerCredentialRequest(ctx context.Context, action, message string) (reply string, err error) {
 	workingCopy, origin, err := openClone(ctx, "")
@@ -37,7 +37,9 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	if _, err := selectReplica(ctx, origin, workingCopy.Remote, stored); err != nil {
 		return "", err
 	}
-	return strings.Join([]string{"username=" + stored.User, "password=" + api.JoinPassword(stored.Token, formatID(base)), ""}, "\n"), nil
+	sender, err := describeSender(ctx, workingCopy, origin)
+	password := api.JoinPasswordWithSender(stored.Token, formatID(base), sender)
+	return strings.Join([]string{"username=" + stored.User, "password=" + password, ""}, "\n"), err
 }
 
 func selectReplica(ctx context.Context, origin *remote.Remote, remoteName string, credentials remote.Credentials) (string, error) {

@@ -32,6 +32,8 @@ type LockOptions struct {
 	Paths []string
 	// Sync brings in the missing heads first.
 	Sync bool
+	// Move takes over the locks of the user's other working copies.
+	Move bool
 	// Wait queues for held files, and implies Sync.
 	Wait bool
 	// Timeout, if set, limits the wait in the queue, and implies Wait.
@@ -61,11 +63,12 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if err != nil {
 		return result, err
 	}
+	request.Move = options.Move
 	result.Locks, err = s.lockAndReconcile(ctx, request)
 	if options.Sync || options.Wait {
 		err = s.syncAndLock(ctx, request, &result, err)
 	}
-	if options.Wait {
+	if options.Wait && !s.isRefusedAsHeldElsewhere(err) {
 		err = s.waitAndLock(ctx, request, options.Timeout, &result, err)
 	}
 	if err != nil {
@@ -121,7 +124,8 @@ func (s *Session) lockAndReconcile(ctx context.Context, request api.LockRequest)
 		return nil, err
 	}
 	// A queued release must not arrive after the new grant, which may have the same id.
-	if ledger.WasOffline || len(ledger.Releasing) > 0 {
+	// Nor may a list from before a move restore the lock that the move replaced.
+	if ledger.WasOffline || len(ledger.Releasing) > 0 || request.Move {
 		if _, err := s.connect(ctx); err != nil {
 			return nil, err
 		}
@@ -177,6 +181,9 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 		return locks, err
 	}
 	return locks, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		for _, lock := range locks {
+			delete(ledger.Releasing, lock.ID) // Another worktree may have queued its release.
+		}
 		addLocks(ledger, locks)
 		ledger.Scopes[request.Branch] = locks[0].Scope
 	})

@@ -52,6 +52,9 @@ func (s *Session) explainRefusedLock(ctx context.Context, request api.LockReques
 		}
 		return addCommonCure(err, "Take them all:  git causal lock --sync "+explain.QuotePaths(arguments...))
 	}
+	if s.isRefusedAsHeldElsewhere(err) {
+		return addCommonCure(err, formatMoveRemedy(arguments))
+	}
 	if isRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) {
 		return addCommonCure(err, "Wait for them all:  git causal lock --wait "+explain.QuotePaths(arguments...))
 	}

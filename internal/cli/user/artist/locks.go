@@ -56,7 +56,7 @@ func (s *Session) ListLocks(ctx context.Context, options LocksOptions) (LocksRes
 	view, err := s.readLocalView(ctx, scope)
 	result := LocksResult{Scope: view.scope, Freshness: newFreshness(view.UpdatedAt, wasOffline), Locks: []api.Lock{}, cursor: view.Cursor}
 	for _, lock := range view.locks {
-		if matcher.Match(lock.Path) && (!options.OnlyMine || s.isOwnLock(&lock)) {
+		if matcher.Match(lock.Path) && (!options.OnlyMine || s.isUsersLock(&lock)) {
 			result.Locks = append(result.Locks, lock)
 		}
 	}

@@ -47,9 +47,12 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	if err := requireCurrent(isStale, err); err != nil {
 		return contact{locks: locks}, s.recordOffline(err)
 	}
-	lost := ledger.Held
+	// ended has the releases that were sent, and those that a deleted working copy will never send.
+	lost, ended := ledger.Held, ledger.Releasing
+	maps.DeleteFunc(ended, func(_ string, queued lockview.QueuedRelease) bool { return !s.isUsersLock(&queued.Lock) })
 	for _, lock := range locks {
 		delete(lost, lock.ID)
+		delete(ended, lock.ID)
 	}
 	forcedCount, err := s.reportLostLocks(ctx, lost)
 	if err != nil {
@@ -60,13 +63,26 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 		for lockID := range lost {
 			delete(current.Held, lockID)
 		}
+		for lockID := range ended {
+			delete(current.Releasing, lockID)
+		}
 		addLocks(current, locks)
 		current.WasOffline = false
 	})
 	return contact{locks: locks, isReconnected: ledger.WasOffline || forcedCount > 0}, err
 }
 
+// addLocks records live locks, and forgets the earlier locks of their files.
 func addLocks(ledger *lockview.Ledger, locks []api.Lock) {
+	type file struct{ scope, path string }
+	liveIDs := make(map[file]string, len(locks))
+	for _, lock := range locks {
+		liveIDs[file{lock.Scope, lock.Path}] = lock.ID
+	}
+	maps.DeleteFunc(ledger.Held, func(lockID string, lock api.Lock) bool {
+		liveID, isLive := liveIDs[file{lock.Scope, lock.Path}]
+		return isLive && liveID != lockID
+	})
 	for _, lock := range locks {
 		if _, isReleasing := ledger.Releasing[lock.ID]; !isReleasing {
 			ledger.Held[lock.ID] = lock
@@ -102,50 +118,6 @@ func (s *Session) notifyForced(lock api.Lock, gone api.GoneLock) {
 		message += "\n  Reason: " + explain.FormatName(gone.Reason)
 	}
 	s.reporter.Notify(Notice{Kind: NoticeForced, Path: lock.Path, Message: message})
-}
-
-func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger) error {
-	released, err := s.sendReleases(ctx, ledger.Releasing)
-	for _, lock := range released {
-		s.reporter.Notify(Notice{
-			Kind: NoticeReleased, Path: lock.Path, Message: "Released " + explain.FormatName(lock.Path) + ", which you unlocked offline.",
-		})
-	}
-	return err
-}
-
-// sendReleases releases the user's locks by id and removes them from the queue.
-// An id that is no longer live releases nothing.
-func (s *Session) sendReleases(ctx context.Context, locks map[string]api.Lock) (released []api.Lock, err error) {
-	var lockIDs []string
-	for lockID, lock := range locks {
-		// A clone that another user has signed in to may have that user's queue.
-		if s.isOwnLock(&lock) {
-			lockIDs = append(lockIDs, lockID)
-		}
-	}
-	defer s.reporter.StartSpinner("Unlocking", len(lockIDs))()
-	for batch := range slices.Chunk(lockIDs, api.MaxBatchSize) {
-		reply, err := s.server.Release(ctx, api.ReleaseRequest{LockIDs: batch})
-		if err != nil {
-			return released, err
-		}
-		released = append(released, reply.Released...)
-		for _, gone := range reply.Gone {
-			if gone.ForcedBy != "" {
-				s.notifyForced(locks[gone.ID], gone)
-			}
-		}
-		err = s.store.UpdateLedger(func(ledger *lockview.Ledger) {
-			for _, lockID := range batch {
-				delete(ledger.Releasing, lockID)
-			}
-		})
-		if err != nil {
-			return released, err
-		}
-	}
-	return released, nil
 }
 
 // connect reconciles, and after a reconnection reports the edits that now conflict.

@@ -99,6 +99,11 @@ func openClone(ctx context.Context, directory string) (*workcopy.Copy, *remote.R
 		err = refuse(CodeUsage, "Remote "+workingCopy.Remote+" is not a lock server: "+err.Error()+".",
 			"Point it at one:  git remote set-url "+workingCopy.Remote+" URL")
 	}
+	if err != nil {
+		return nil, nil, err
+	}
+	identity, err := workingCopy.GetIdentity()
+	origin.WorkingCopy = api.WorkingCopy(identity)
 	return workingCopy, origin, err
 }
 
@@ -147,10 +152,6 @@ func formatID(id oid.ID) string {
 		return ""
 	}
 	return id.String()
-}
-
-func (s *Session) isOwnLock(lock *api.Lock) bool {
-	return lock != nil && lock.Owner.Name == s.credentials.GetAccountName()
 }
 
 // parseSelectors resolves path arguments.

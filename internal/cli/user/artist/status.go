@@ -74,7 +74,7 @@ func (s *Session) reportDiverged(ctx context.Context) error {
 // selectFiles adds the user's locks in scope to the changed files, and applies arguments.
 func (s *Session) selectFiles(files localFiles, locks []api.Lock, scope string, arguments []string) (localFiles, error) {
 	for _, lock := range locks {
-		if lock.Scope == scope && s.isOwnLock(&lock) {
+		if lock.Scope == scope && s.isUsersLock(&lock) {
 			files.add(lock.Path)
 		}
 	}

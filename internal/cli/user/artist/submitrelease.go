@@ -11,7 +11,7 @@ import (
 // releasePlan says which locks a submit releases.
 type releasePlan struct {
 	// locks are those of the files that unpushed commits change, and that have
-	// no uncommitted changes.
+	// no uncommitted or stashed changes.
 	locks []api.Lock
 	// isInPush reports that the push itself can release them: it releases every
 	// file that it changes.
@@ -31,7 +31,15 @@ func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks 
 	if err != nil {
 		return releasePlan{}, err
 	}
-	plan := releasePlan{isInPush: !keepsLocks}
+	mayCarryHeldFile, err := s.refuseEditsHeldElsewhere(ctx, locks, files)
+	if err != nil {
+		return releasePlan{}, err
+	}
+	stashed, err := s.findStashedEdits(ctx, locks)
+	if err != nil {
+		return releasePlan{}, err
+	}
+	plan := releasePlan{isInPush: !keepsLocks && !mayCarryHeldFile && len(stashed) == 0}
 	for _, file := range files {
 		if file.change == ChangeUncommitted {
 			plan.uncommittedCount++
@@ -39,8 +47,10 @@ func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks 
 	}
 	for _, lock := range locks {
 		switch change := files.getChange(lock.Path); {
+		case s.isHeldElsewhere(&lock):
 		case change == ChangeUncommitted:
 			plan.isInPush, plan.hasUncommitted = false, true
+		case stashed[lock.ID] != "":
 		case !keepsLocks && (change == ChangeUnpushed || isPushed[filekey.FromPath(lock.Path)]):
 			plan.locks = append(plan.locks, lock)
 		}

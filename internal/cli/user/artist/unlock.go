@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -10,7 +11,6 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/workcopy"
 )
 
@@ -18,8 +18,9 @@ import (
 type UnlockOptions struct {
 	// Paths select locks. If it is empty, all of the user's locks in the scope are selected.
 	Paths []string
-	// Force releases in spite of unpushed edits, and lets an admin release
-	// another user's lock on a file that Paths names.
+	// Force releases in spite of unpushed edits. Within Paths it also releases the
+	// locks of the user's other working copies, and lets an admin release another
+	// user's lock on a named file, which needs a Reason.
 	Force  bool
 	Reason string
 }
@@ -43,19 +44,20 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	if err != nil {
 		return result, err
 	}
-	matcher := newFilter(selectors)
-	var locks []api.Lock
-	for _, key := range slices.Sorted(maps.Keys(held)) {
-		if matcher.Match(held[key].Path) {
-			locks = append(locks, held[key])
-		}
-	}
-	foreign, err := s.findForeignLocks(ctx, scope, selectors, held, result.IsOffline, options.Force)
-	if err == nil && !options.Force {
-		err = s.refuseUnpushedEdits(ctx, locks)
-	}
+	locks, err := s.selectLocksToRelease(held, selectors, options.Force)
 	if err != nil {
 		return result, err
+	}
+	foreign, err := s.findForeignLocks(ctx, scope, selectors, held, result.IsOffline, options.Force)
+	if err != nil {
+		return result, err
+	}
+	edits, err := s.findLockedEdits(ctx, locks)
+	if err != nil {
+		return result, err
+	}
+	if len(edits) > 0 && !options.Force {
+		return result, refuseLockedEdits(locks, edits)
 	}
 	if len(foreign) > 0 {
 		reply, err := s.server.Release(ctx, api.ReleaseRequest{LockIDs: foreign, Force: true, Reason: options.Reason})
@@ -64,17 +66,52 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 		}
 		result.Released = append(result.Released, reply.Released...)
 	}
-	if result.IsOffline {
-		result.Queued = append(result.Queued, locks...)
-		_, err := s.queueReleases(locks)
+	if err := s.queueReleases(locks, edits); err != nil {
 		return result, err
 	}
-	released, err := s.releaseOwnLocks(ctx, locks)
+	if result.IsOffline {
+		result.Queued = append(result.Queued, locks...)
+		return result, nil
+	}
+	released, err := s.sendReleases(ctx, locks)
 	result.Released = append(result.Released, released...)
 	if isOffline(err) {
 		result.Queued, result.IsOffline, err = locks, true, nil
 	}
 	return result, err
+}
+
+// selectLocksToRelease returns those of held that selectors match. The locks of
+// another working copy, whose edits cannot be seen from here, need both a path and isForced.
+func (s *Session) selectLocksToRelease(
+	held map[filekey.Key]api.Lock, selectors []workcopy.Selector, isForced bool,
+) ([]api.Lock, error) {
+	var refusals []*api.Refusal
+	for _, selector := range selectors {
+		if lock := held[filekey.FromPath(selector.Path)]; s.isHeldElsewhere(&lock) && !isForced {
+			refusals = append(refusals, explain.RefuseReleaseElsewhere(&lock))
+		}
+	}
+	if len(refusals) > 0 {
+		return nil, explain.CombineFiles(refusals, "Nothing was unlocked.")
+	}
+	matcher := newFilter(selectors)
+	var locks, kept []api.Lock
+	for _, key := range slices.Sorted(maps.Keys(held)) {
+		switch lock := held[key]; {
+		case !matcher.Match(lock.Path):
+		case s.isHeldElsewhere(&lock) && (!isForced || len(selectors) == 0):
+			kept = append(kept, lock)
+		default:
+			locks = append(locks, lock)
+		}
+	}
+	if len(kept) > 0 {
+		s.notifyInfo(fmt.Sprintf("Locks that were kept, because they belong to another working copy: %d", len(kept)),
+			"  "+explain.FormatName(kept[0].Path)+" is locked in "+explain.DescribeWorkingCopy(kept[0].WorkingCopy),
+			"See them all:  git causal status")
+	}
+	return locks, nil
 }
 
 // listOwnLocks returns the user's locks in the current branch's scope, from the
@@ -95,8 +132,8 @@ func (s *Session) listOwnLocks(ctx context.Context, freshness *Freshness) (scope
 		return "", nil, err
 	}
 	locks = map[filekey.Key]api.Lock{}
-	for _, lock := range slices.Concat(slices.Collect(maps.Values(ledger.Releasing)), slices.Collect(maps.Values(ledger.Held))) {
-		if lock.Scope == scope && s.isOwnLock(&lock) {
+	for _, lock := range slices.AppendSeq(listQueuedLocks(ledger), maps.Values(ledger.Held)) {
+		if lock.Scope == scope && s.isUsersLock(&lock) {
 			locks[filekey.FromPath(lock.Path)] = lock
 		}
 	}
@@ -128,34 +165,12 @@ func (s *Session) findForeignLocks(ctx context.Context, scope string, selectors 
 			lockIDs = append(lockIDs, locks[0].ID)
 		default:
 			refusal := refuse(api.CodeHeld, name+" is locked by "+locks[0].Owner.Name+", not by you.",
-				"An admin can release it:  git causal unlock --force "+explain.QuotePaths(selector.Path))
+				"An admin can release it:  git causal unlock --force --reason \"Tell them why\" "+explain.QuotePaths(selector.Path))
 			refusal.Path, refusal.Lock = selector.Path, &locks[0]
 			return nil, refusal
 		}
 	}
 	return lockIDs, nil
-}
-
-// releaseOwnLocks queues the releases before it sends them, so that the next
-// command repeats those that a failure or an interrupt leaves in doubt.
-func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) ([]api.Lock, error) {
-	queued, err := s.queueReleases(locks)
-	if err != nil {
-		return nil, err
-	}
-	released, err := s.sendReleases(ctx, queued)
-	slices.SortFunc(released, compareLocks)
-	return released, s.recordOffline(err)
-}
-
-func (s *Session) queueReleases(locks []api.Lock) (map[string]api.Lock, error) {
-	queued := make(map[string]api.Lock, len(locks))
-	return queued, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
-		for _, lock := range locks {
-			queued[lock.ID], ledger.Releasing[lock.ID] = lock, lock
-			delete(ledger.Held, lock.ID)
-		}
-	})
 }
 
 func compareLocks(left, right api.Lock) int { return cmp.Compare(left.Path, right.Path) }

@@ -1,13 +1,20 @@
 package artist
 
 import (
-	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
+
+// clockTolerance is how far the clone's clock may be behind the server's.
+const clockTolerance = time.Hour
 
 // unpushedEdits are the edits of one local branch that the server does not have.
 type unpushedEdits struct {
@@ -28,33 +35,80 @@ func (e unpushedEdits) getCure(path string) string {
 	return ""
 }
 
-// refuseUnpushedEdits looks at the current branch and at the one on which each
-// lock was taken.
-func (s *Session) refuseUnpushedEdits(ctx context.Context, locks []api.Lock) error {
-	editsByBranch := map[string]unpushedEdits{}
-	var refusals []*api.Refusal
-	for _, lock := range locks {
-		for _, branch := range []string{s.workingCopy.Branch, lock.Branch} {
-			if _, isKnown := editsByBranch[branch]; !isKnown {
-				var err error
-				if editsByBranch[branch], err = s.findUnpushedEdits(ctx, branch); err != nil {
-					return err
-				}
-			}
-		}
-		cure := cmp.Or(editsByBranch[s.workingCopy.Branch].getCure(lock.Path), editsByBranch[lock.Branch].getCure(lock.Path))
-		if cure == "" {
-			continue
-		}
-		refusal := refuse(CodeLocalEdits, explain.FormatName(lock.Path)+" has unpushed edits, which could not land once someone else edits it.",
-			"Push them and release the lock:  "+cure, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(lock.Path))
-		refusal.Path = lock.Path
-		refusals = append(refusals, refusal)
+// lockedEdits maps the id of a lock to the advice that pushes its file's unpushed edit.
+type lockedEdits map[string]string
+
+// findLockedEdits looks at the current branch, the one on which each lock was
+// taken, those that were committed to since, and the stash.
+func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (lockedEdits, error) {
+	if len(locks) == 0 {
+		return lockedEdits{}, nil
 	}
-	if len(refusals) > 0 {
-		return explain.CombineFiles(refusals, "Nothing was unlocked.")
+	edits, err := s.findStashedEdits(ctx, locks)
+	if err != nil {
+		return nil, err
+	}
+	oldest := slices.MinFunc(locks, func(left, right api.Lock) int { return left.LockedAt.Compare(right.LockedAt) })
+	recentTips, err := s.workingCopy.ListBranchesChangedSince(ctx, oldest.LockedAt.Add(-clockTolerance))
+	if err != nil {
+		return nil, err
+	}
+	branches := slices.Collect(maps.Keys(recentTips))
+	for _, lock := range locks {
+		branches = append(branches, lock.Branch)
+	}
+	slices.Sort(branches)
+	branches = slices.DeleteFunc(slices.Compact(branches), func(branch string) bool { return branch == s.workingCopy.Branch })
+	// The current branch is last, so that its advice replaces any other.
+	for _, branch := range append(branches, s.workingCopy.Branch) {
+		if err := s.addBranchEdits(ctx, branch, recentTips[branch], locks, edits); err != nil {
+			return nil, err
+		}
+	}
+	return edits, nil
+}
+
+// addBranchEdits adds the unpushed edits of branch. recentTip is its tip, or zero if that is older than locks.
+func (s *Session) addBranchEdits(ctx context.Context, branch string, recentTip oid.ID, locks []api.Lock, edits lockedEdits) error {
+	unpushed, err := s.findUnpushedEdits(ctx, branch)
+	if err != nil {
+		return err
+	}
+	findForkPoint := sync.OnceValues(func() (oid.ID, error) { return s.workingCopy.FindMergeBase(ctx, s.base, recentTip) })
+	for _, lock := range locks {
+		command := unpushed.getCure(lock.Path)
+		isEdited := command != "" && (branch == lock.Branch || branch == s.workingCopy.Branch)
+		if command != "" && !isEdited && !recentTip.IsZero() && !s.base.IsZero() {
+			// On an unrelated branch, an edit that has landed or has been superseded does not count.
+			forkPoint, err := findForkPoint()
+			if err != nil {
+				return err
+			}
+			versions, err := s.workingCopy.LookUpVersions(lock.Path, s.base, forkPoint, recentTip)
+			if err != nil {
+				return err
+			}
+			isEdited = versions[0].ID == versions[1].ID && versions[0].ID != versions[2].ID
+		}
+		if isEdited {
+			edits[lock.ID] = "Push them and release the lock:  " + command
+		}
 	}
 	return nil
+}
+
+func refuseLockedEdits(locks []api.Lock, edits lockedEdits) error {
+	var refusals []*api.Refusal
+	for _, lock := range locks {
+		if advice, isEdited := edits[lock.ID]; isEdited {
+			refusal := refuse(CodeLocalEdits,
+				explain.FormatName(lock.Path)+" has unpushed edits, which could not land once someone else edits it.",
+				advice, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(lock.Path))
+			refusal.Path = lock.Path
+			refusals = append(refusals, refusal)
+		}
+	}
+	return explain.CombineFiles(refusals, "Nothing was unlocked.")
 }
 
 // findUnpushedEdits includes the uncommitted changes of the worktree, if any, that is on branch.

@@ -19,14 +19,26 @@ type Ledger struct {
 	// Held maps an id to a lock that the user held at the last contact.
 	Held map[string]api.Lock `json:"held"`
 	// Releasing maps an id to a lock whose release the server has not confirmed.
-	Releasing map[string]api.Lock `json:"releasing"`
+	Releasing map[string]QueuedRelease `json:"releasing"`
 	// Retracting maps a file to the head that a retract with an unknown outcome
 	// was to void. The key is the scope, a colon and the file's key.
 	Retracting map[string]string `json:"retracting"`
 	// Scopes maps a branch to its scope.
 	Scopes map[string]string `json:"scopes"`
+	// SeenVersion is the server's version after this clone's last release. See api.LockRequest.
+	SeenVersion uint64 `json:"seen_version,omitempty"`
 	// WasOffline reports that the last command did not reach a majority.
 	WasOffline bool `json:"was_offline"`
+}
+
+// QueuedRelease is a lock that the user has unlocked.
+type QueuedRelease struct {
+	api.Lock
+	// QueuedBy is the id of the working copy that sends the release, after it has
+	// looked for new edits. If it is empty, any working copy does.
+	QueuedBy string `json:"queued_by,omitempty"`
+	// IgnoresEdits reports that the user forced the release of an edited file.
+	IgnoresEdits bool `json:"ignores_edits,omitempty"`
 }
 
 func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledger.json") }
@@ -39,8 +51,9 @@ func (l Ledger) clone() Ledger {
 
 func (l Ledger) isEqual(other Ledger) bool {
 	isSameLock := func(left, right api.Lock) bool { return left.ID == right.ID && left.Path == right.Path }
-	return l.WasOffline == other.WasOffline && maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
-		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.EqualFunc(l.Releasing, other.Releasing, isSameLock)
+	return l.WasOffline == other.WasOffline && l.SeenVersion == other.SeenVersion &&
+		maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
+		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.Equal(l.Releasing, other.Releasing)
 }
 
 // decodedLedger saves decoding a file again, which dominates with 100,000 locks.
@@ -53,7 +66,7 @@ type decodedLedger struct {
 func (s *Store) ReadLedger() (Ledger, error) {
 	path := s.getLedgerPath()
 	ledger := Ledger{
-		Version: formatVersion, Held: map[string]api.Lock{}, Releasing: map[string]api.Lock{},
+		Version: formatVersion, Held: map[string]api.Lock{}, Releasing: map[string]QueuedRelease{},
 		Retracting: map[string]string{}, Scopes: map[string]string{},
 	}
 	encoded, err := os.ReadFile(path)

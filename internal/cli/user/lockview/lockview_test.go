@@ -111,7 +111,7 @@ func TestConcurrentLedgerUpdatesAreAllKept(t *testing.T) {
 	var writers sync.WaitGroup
 	for index := range writerCount {
 		writers.Go(func() {
-			if err := NewStore(directory).UpdateLedger(func(ledger *Ledger) { ledger.Releasing[fmt.Sprint(index)] = api.Lock{} }); err != nil {
+			if err := NewStore(directory).UpdateLedger(func(ledger *Ledger) { ledger.Releasing[fmt.Sprint(index)] = QueuedRelease{} }); err != nil {
 				t.Error(err)
 			}
 		})

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/git/gitcli"
 )
@@ -39,6 +40,8 @@ type Remote struct {
 	Repository string
 	// ReplicaURLs are base URLs in order of preference. The first is the remote's.
 	ReplicaURLs []string
+	// WorkingCopy is the one that clients name, if there is a clone.
+	WorkingCopy api.WorkingCopy
 
 	git    gitcli.Runner
 	config gitcli.Config
@@ -113,7 +116,7 @@ func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*clien
 	}
 	return client.New(client.Config{
 		ReplicaURLs: r.ReplicaURLs, Repository: r.Repository, User: credentials.User, Token: credentials.Token,
-		HTTPClient: httpClient, AttemptTimeout: attemptTimeout, ProbeTimeout: probeTimeout,
+		HTTPClient: httpClient, AttemptTimeout: attemptTimeout, ProbeTimeout: probeTimeout, WorkingCopy: r.WorkingCopy,
 	})
 }
 

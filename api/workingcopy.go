@@ -1,0 +1,74 @@
+package api
+
+import (
+	"net/url"
+	"regexp"
+	"strings"
+)
+
+const (
+	// WorkingCopyHeader names the working copy that sends a request. Its value is Sender.Encode.
+	WorkingCopyHeader = "Causal-Working-Copy"
+	// MaxDescriptionLength is the length in bytes at which a working copy's description is cut.
+	MaxDescriptionLength = 256
+)
+
+var workingCopyIDPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+// WorkingCopy identifies one of a user's working copies. The zero value names none.
+type WorkingCopy struct {
+	ID string `json:"id"`
+	// Description tells the user where it is, such as "host:directory".
+	Description string `json:"description,omitempty"`
+}
+
+// IsOtherThan reports whether w and other both name a working copy, and not the same one.
+func (w WorkingCopy) IsOtherThan(other WorkingCopy) bool {
+	return w.ID != "" && other.ID != "" && w.ID != other.ID
+}
+
+// Sender is what a client says about the working copy that sends a request.
+type Sender struct {
+	WorkingCopy
+	// Branch is the checked-out branch, if it has been pushed. Git LFS names its upstream instead.
+	Branch string
+}
+
+// Encode returns the sender as a URL query.
+func (s Sender) Encode() string {
+	values := url.Values{"id": {s.ID}, "description": {truncateDescription(s.Description)}}
+	if s.Branch != "" {
+		values.Set("branch", s.Branch)
+	}
+	return values.Encode()
+}
+
+// ParseSender is the inverse of Sender.Encode. Empty text gives the zero Sender.
+func ParseSender(text string) (Sender, error) {
+	if text == "" {
+		return Sender{}, nil
+	}
+	values, err := url.ParseQuery(text)
+	if err != nil || !workingCopyIDPattern.MatchString(values.Get("id")) {
+		return Sender{}, Refusef(CodeInvalid,
+			"The working copy %.100q must be a URL query whose id has 1 to 64 letters, digits, - or _.", text)
+	}
+	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
+	return Sender{WorkingCopy: workingCopy, Branch: values.Get("branch")}, nil
+}
+
+func truncateDescription(description string) string {
+	return strings.ToValidUTF8(description[:min(len(description), MaxDescriptionLength)], "")
+}
+
+// JoinPasswordWithSender is JoinPassword for a client that cannot set WorkingCopyHeader.
+func JoinPasswordWithSender(token, baseRevision string, sender Sender) string {
+	return token + ":" + baseRevision + ":" + sender.Encode()
+}
+
+// GetEncodedSender returns the sender that password carries, or "".
+func GetEncodedSender(password string) string {
+	_, rest, _ := strings.Cut(password, ":")
+	_, encoded, _ := strings.Cut(rest, ":")
+	return encoded
+}

@@ -1,0 +1,46 @@
+package explain
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"causal.example/causal/api"
+)
+
+// DescribeWorkingCopy returns where a working copy is, as one line of printable text.
+func DescribeWorkingCopy(workingCopy api.WorkingCopy) string {
+	return FormatName(cmp.Or(workingCopy.Description, workingCopy.ID))
+}
+
+// RefuseLockHeldElsewhere refuses a working copy other than the one to which the
+// user's own lock belongs. missing is the head if this one lacks it, and otherwise nil.
+func RefuseLockHeldElsewhere(lock *api.Lock, branch string, missing *api.Link) *api.Refusal {
+	lines, options := describeLockHeldElsewhere(lock), "--move "
+	if missing != nil {
+		lines = append(lines, "It also has a newer edit that you do not have here.", DescribeLink(missing))
+		options += "--sync "
+	}
+	lines = append(lines, "Or move the lock here:  git causal lock "+options+quotePath(lock.Path))
+	refusal := newFileRefusal(api.CodeHeld, lock.Path, branch, missing, lines...)
+	refusal.Lock = lock
+	return refusal
+}
+
+// RefuseReleaseElsewhere refuses a working copy that would release another one's lock.
+func RefuseReleaseElsewhere(lock *api.Lock) *api.Refusal {
+	remedy := "Or release it from here:  git causal unlock --force " + quotePath(lock.Path)
+	refusal := newFileRefusal(api.CodeHeld, lock.Path, "", nil, append(describeLockHeldElsewhere(lock), remedy)...)
+	refusal.Lock = lock
+	return refusal
+}
+
+func describeLockHeldElsewhere(lock *api.Lock) []string {
+	return []string{
+		FormatName(lock.Path) + " is locked by you in another working copy.",
+		fmt.Sprintf("  %s, on branch %s, taken %s",
+			DescribeWorkingCopy(lock.WorkingCopy), lock.Branch, humanize.Time(lock.LockedAt)),
+		"If you edited it there, submit it there first: without the lock, that edit cannot land.",
+	}
+}

@@ -1,0 +1,131 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/lockview"
+)
+
+// A release is queued in the ledger before it is sent, so that the next command
+// repeats one that a failure or an interrupt leaves in doubt.
+
+// releaseOwnLocks releases locks whose files have no unpushed edits.
+func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) ([]api.Lock, error) {
+	if err := s.queueReleases(locks, nil); err != nil {
+		return nil, err
+	}
+	return s.sendReleases(ctx, locks)
+}
+
+// queueReleases queues locks. edits are those in spite of which the user releases them.
+func (s *Session) queueReleases(locks []api.Lock, edits lockedEdits) error {
+	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		for _, lock := range locks {
+			_, isEdited := edits[lock.ID]
+			ledger.Releasing[lock.ID] = lockview.QueuedRelease{
+				Lock: lock, QueuedBy: s.remote.WorkingCopy.ID, IgnoresEdits: isEdited,
+			}
+			delete(ledger.Held, lock.ID)
+		}
+	})
+}
+
+func listQueuedLocks(ledger lockview.Ledger) []api.Lock {
+	var locks []api.Lock
+	for _, queued := range ledger.Releasing {
+		locks = append(locks, queued.Lock)
+	}
+	return locks
+}
+
+// sendQueuedReleases sends what this working copy has queued, except for the
+// files that were edited since. Their locks are kept.
+func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger) error {
+	locks := slices.DeleteFunc(listQueuedLocks(ledger), func(lock api.Lock) bool {
+		// The ledger is shared with other worktrees, and with other users who sign in to the clone.
+		queuedBy := api.WorkingCopy{ID: ledger.Releasing[lock.ID].QueuedBy}
+		return !s.isUsersLock(&lock) || queuedBy.IsOtherThan(s.remote.WorkingCopy)
+	})
+	edits, err := s.findLockedEdits(ctx, locks)
+	if err != nil {
+		return err
+	}
+	var unedited, kept []api.Lock
+	for _, lock := range locks {
+		if _, isEdited := edits[lock.ID]; isEdited && !ledger.Releasing[lock.ID].IgnoresEdits {
+			kept = append(kept, lock)
+		} else {
+			unedited = append(unedited, lock)
+		}
+	}
+	if err := s.cancelReleases(kept); err != nil {
+		return err
+	}
+	released, err := s.sendReleases(ctx, unedited)
+	for _, lock := range released {
+		message := "Released " + explain.FormatName(lock.Path) + ", which you unlocked offline."
+		s.reporter.Notify(Notice{Kind: NoticeReleased, Path: lock.Path, Message: message})
+	}
+	return err
+}
+
+// cancelReleases takes locks out of the queue. One that an earlier attempt did
+// release is found to be lost by the next reconciliation.
+func (s *Session) cancelReleases(locks []api.Lock) error {
+	if len(locks) == 0 {
+		return nil
+	}
+	slices.SortFunc(locks, compareLocks)
+	for _, lock := range locks[:min(len(locks), maxListedLocks)] {
+		message := "The queued release of " + explain.FormatName(lock.Path) + " was canceled, because you have edited it since."
+		s.reporter.Notify(Notice{Kind: NoticeInfo, Path: lock.Path, Message: message})
+	}
+	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		for _, lock := range locks {
+			delete(ledger.Releasing, lock.ID)
+			ledger.Held[lock.ID] = lock
+		}
+	})
+}
+
+// sendReleases releases the user's locks by id and removes them from the queue.
+// An id that is no longer live releases nothing.
+func (s *Session) sendReleases(ctx context.Context, locks []api.Lock) (released []api.Lock, err error) {
+	defer s.reporter.StartSpinner("Unlocking", len(locks))()
+	for batch := range slices.Chunk(locks, api.MaxBatchSize) {
+		batchReleased, err := s.sendReleaseBatch(ctx, batch)
+		released = append(released, batchReleased...)
+		if err != nil {
+			return released, s.recordOffline(err)
+		}
+	}
+	slices.SortFunc(released, compareLocks)
+	return released, nil
+}
+
+func (s *Session) sendReleaseBatch(ctx context.Context, locks []api.Lock) ([]api.Lock, error) {
+	var request api.ReleaseRequest
+	locksByID := make(map[string]api.Lock, len(locks))
+	for _, lock := range locks {
+		locksByID[lock.ID] = lock
+		request.LockIDs = append(request.LockIDs, lock.ID)
+		request.Force = request.Force || s.isHeldElsewhere(&lock)
+	}
+	reply, err := s.server.Release(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, gone := range reply.Gone {
+		if gone.ForcedBy != "" {
+			s.notifyForced(locksByID[gone.ID], gone)
+		}
+	}
+	return reply.Released, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		for _, lockID := range request.LockIDs {
+			delete(ledger.Releasing, lockID)
+		}
+	})
+}

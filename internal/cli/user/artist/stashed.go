@@ -1,0 +1,67 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+// findStashedEdits returns the locks whose files have an edit in the stash that can still land.
+func (s *Session) findStashedEdits(ctx context.Context, locks []api.Lock) (lockedEdits, error) {
+	edits := lockedEdits{}
+	if len(locks) == 0 {
+		return edits, nil
+	}
+	stashes, err := s.workingCopy.ListStashes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	locksByKey := make(map[filekey.Key]api.Lock, len(locks))
+	for _, lock := range locks {
+		locksByKey[filekey.FromPath(lock.Path)] = lock
+	}
+	// The newest entry is last, so that its advice replaces any other.
+	for _, stash := range slices.Backward(stashes) {
+		if err := s.addStashedEdits(ctx, stash, locksByKey, edits); err != nil {
+			return nil, err
+		}
+	}
+	return edits, nil
+}
+
+// addStashedEdits leaves out an edit that was applied and committed, and one that
+// a later edit has superseded. Otherwise a forgotten entry would block every unlock.
+func (s *Session) addStashedEdits(
+	ctx context.Context, stash workcopy.Stash, locksByKey map[filekey.Key]api.Lock, edits lockedEdits,
+) error {
+	changes := slices.DeleteFunc(stash.Changes, func(change workcopy.Difference) bool {
+		_, isLocked := locksByKey[filekey.FromPath(change.New.Path)]
+		return !isLocked || change.Old.ID == change.New.ID
+	})
+	if len(changes) == 0 || s.workingCopy.Head.IsZero() {
+		return nil
+	}
+	isFromThisBranch, err := s.workingCopy.IsAncestor(ctx, stash.Parent, s.workingCopy.Head)
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		lock := locksByKey[filekey.FromPath(change.New.Path)]
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, lock.Path)
+		if err != nil {
+			return err
+		}
+		switch name := explain.QuotePaths(stash.Name); {
+		case change.New.ID == committed.ID:
+		case change.Old.ID == committed.ID:
+			edits[lock.ID] = "They are stashed. Bring them back, then submit them:  git stash pop " + name
+		case !isFromThisBranch && stash.Time.After(lock.LockedAt.Add(-clockTolerance)):
+			edits[lock.ID] = "They were stashed on another branch. See which:  git log -1 --format=%s " + name
+		}
+	}
+	return nil
+}

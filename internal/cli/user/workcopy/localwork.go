@@ -1,0 +1,95 @@
+package workcopy
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+// Stash is an entry of "git stash list".
+type Stash struct {
+	// Name is the entry's reflog selector, such as "stash@{0}".
+	Name string
+	Time time.Time
+	// Parent is the commit that HEAD was at.
+	Parent oid.ID
+	// Changes are those of the working tree, of the index and of untracked files.
+	Changes []Difference
+}
+
+// ListStashes returns the stash, which all worktrees share, newest first.
+func (c *Copy) ListStashes(ctx context.Context) ([]Stash, error) {
+	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--walk-reflogs", "--no-show-signature",
+		"--format=%ct %H", "refs/stash", "--")
+	if err != nil {
+		return nil, err
+	}
+	var stashes []Stash
+	for line := range strings.Lines(output) {
+		commitTime, id, _, err := parseDatedCommit(line)
+		if err != nil {
+			return nil, err
+		}
+		stash := Stash{Name: fmt.Sprintf("stash@{%d}", len(stashes)), Time: commitTime}
+		if err := c.readStash(ctx, id, &stash); err != nil {
+			return nil, err
+		}
+		stashes = append(stashes, stash)
+	}
+	return stashes, nil
+}
+
+// readStash sets Parent and Changes. The commit has the working tree, and its
+// parents are HEAD, the index and, optionally, a commit of only the untracked files.
+func (c *Copy) readStash(ctx context.Context, id oid.ID, stash *Stash) error {
+	commit, err := c.ReadCommit(id)
+	if err != nil || len(commit.Parents) < 2 {
+		return err
+	}
+	stash.Parent = commit.Parents[0]
+	comparisons := [][2]oid.ID{{stash.Parent, id}, {stash.Parent, commit.Parents[1]}}
+	if len(commit.Parents) > 2 {
+		comparisons = append(comparisons, [2]oid.ID{oid.Zero, commit.Parents[2]})
+	}
+	for _, comparison := range comparisons {
+		changes, err := c.Diff(ctx, comparison[0], comparison[1])
+		if err != nil {
+			return err
+		}
+		stash.Changes = append(stash.Changes, changes...)
+	}
+	return nil
+}
+
+// ListBranchesChangedSince returns the tips of the local branches that were committed to after since.
+func (c *Copy) ListBranchesChangedSince(ctx context.Context, since time.Time) (map[string]oid.ID, error) {
+	output, err := c.Git.Read(ctx, "for-each-ref",
+		"--format=%(committerdate:unix) %(objectname) %(refname:lstrip=2)", "refs/heads/")
+	if err != nil {
+		return nil, err
+	}
+	tips := map[string]oid.ID{}
+	for line := range strings.Lines(output) {
+		commitTime, tip, branch, err := parseDatedCommit(line)
+		if err != nil {
+			return nil, err
+		}
+		if commitTime.After(since) {
+			tips[branch] = tip
+		}
+	}
+	return tips, nil
+}
+
+// parseDatedCommit decodes a line with a Unix time, a commit's id and an optional name.
+func parseDatedCommit(line string) (commitTime time.Time, id oid.ID, name string, err error) {
+	timeText, rest, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+	idText, name, _ := strings.Cut(rest, " ")
+	seconds, _ := strconv.ParseInt(timeText, 10, 64) // Git prints nothing for a malformed date.
+	id, err = oid.Parse(idText)
+	return time.Unix(seconds, 0), id, name, err
+}

@@ -1,0 +1,83 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnlockKeepsTheLockOfAStashedEdit(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	const added = "Maps/New.umap"
+	alice.runCausal("lock", harbor, added)
+	alice.WriteFile(harbor, "stashed")
+	alice.WriteFile(added, "untracked")
+	alice.RunGit("stash", "--include-untracked")
+	alice.expectRefusal(exitLocalEdits, "unlock", added)
+	refusal := alice.expectRefusal(exitLocalEdits, "unlock", "--all")
+	s.expectLocks(harbor+":alice", added+":alice")
+	alice.runCure(refusal)
+	alice.runCausal("submit", "-m", "Edit")
+	s.expectPushed("main", harbor, "stashed")
+	s.expectLocks()
+}
+
+func TestStashThatHasLandedOrWasSupersededBlocksNoUnlock(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "v1")
+	alice.RunGit("stash")
+	alice.RunGit("stash", "apply")
+	alice.runCausal("submit", "-m", "Edit")
+	s.expectLocks()
+	alice.edit(harbor, "v2")
+	alice.runCausal("lock", harbor)
+	alice.runCausal("unlock", "--all")
+	s.expectLocks()
+}
+
+func TestSubmitKeepsTheLockOfALaterEditInTheStash(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor, docks)
+	alice.CommitFile(docks, "v1")
+	alice.CommitFile(harbor, "v1")
+	alice.WriteFile(harbor, "v2")
+	alice.RunGit("stash")
+	alice.runCausal("submit")
+	s.expectLocks(harbor + ":alice")
+}
+
+func TestUnlockKeepsTheLockOfAnEditOnABranchThatDidNotTakeIt(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("switch", "--create", "experiment")
+	alice.CommitFile(harbor, "v1")
+	alice.RunGit("switch", "main")
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "unlock", "--all"))
+	s.expectPushed("experiment", harbor, "v1")
+	s.expectLocks()
+}
+
+func TestEditAfterAQueuedReleaseKeepsTheLock(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("worktree", "add", "-b", "other", "../other")
+	alice.runCausal("lock", harbor, docks, crate)
+	alice.goOffline()
+	alice.WriteFile(crate, "abandoned on purpose")
+	alice.runCausal("unlock", "--all", "--force")
+	alice.WriteFile(harbor, "edited afterwards")
+	alice.goOnline()
+
+	// The other worktree shares the queue, and cannot see the edit.
+	alice.enter("../other").runCausal("status")
+	s.expectLocks(harbor+":alice", docks+":alice", crate+":alice")
+	require.Contains(t, alice.runCausal("status"), "The queued release of "+harbor+" was canceled")
+	s.expectLocks(harbor + ":alice")
+	alice.runCausal("submit", "-m", "Edit", harbor)
+	s.expectPushed("main", harbor, "edited afterwards")
+}
