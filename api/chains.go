@@ -14,6 +14,13 @@ type Link struct {
 	Branch  string    `json:"branch"`
 	Time    time.Time `json:"time,omitzero"`
 	Void    bool      `json:"void"`
+	// IsSymlink reports that Content is the target of a symbolic link.
+	IsSymlink bool `json:"is_symlink,omitempty"`
+	// MovedTo has, for a delete that is a move, the first 10 paths where the file is
+	// now, and MovedToCount counts all of them. They are set in a refusal, in a
+	// CarryReply, and in the FileStatus of a branch or working copy that is behind.
+	MovedTo      []string `json:"moved_to,omitempty"`
+	MovedToCount int      `json:"moved_to_count,omitempty"`
 }
 
 // Chain is the reply to GET {R}/chain?scope=&branch=&path=. Without scope, the

@@ -29,6 +29,12 @@ func (c *Client) CheckFiles(ctx context.Context, request api.CheckRequest) (repl
 	return exchange[api.CheckReply](ctx, c, call{method: http.MethodPost, path: c.formatAPIPath("/files/check"), input: request})
 }
 
+// PlanCarry returns the files and links that a carry of the heads of request.Paths must bring.
+func (c *Client) PlanCarry(ctx context.Context, request api.CarryRequest) (api.CarryReply, bool, error) {
+	path := c.formatAPIPath("/files/carry")
+	return exchange[api.CarryReply](ctx, c, call{method: http.MethodPost, path: path, input: request})
+}
+
 // ChainQuery names a file's chain. Without Scope, the scope is that of Branch,
 // or the default scope.
 type ChainQuery struct {

@@ -10,9 +10,15 @@ import (
 // as an edit. It does not classify the file first, so a merge reads no blob of
 // a file that it takes from the trunk.
 func (e *evaluation) applyRule(step *step, chain *fileChain, change fileChange) error {
-	// No parent is above the head, so this is unchanged or a carry without a new anchor.
-	if isAtHead, err := chain.containsHead(change.result); err != nil || isAtHead {
+	isAtHead, err := chain.containsHead(change.result)
+	if err != nil {
 		return err
+	}
+	// No parent is above the head, so this is unchanged or a carry without a new anchor.
+	if isAtHead {
+		if canSkipDelete, err := chain.canSkipDelete(step, change); err != nil || !canSkipDelete {
+			return err
+		}
 	}
 	parents := change.parents
 	if !step.isNewCommit {
@@ -32,11 +38,37 @@ func (e *evaluation) applyRule(step *step, chain *fileChain, change fileChange) 
 	if err != nil {
 		return err
 	}
-	if carriedIndex > floor {
-		return e.carryLink(chain, change.result, carriedIndex)
-	}
 	change.parents = parents
+	if carriedIndex > floor {
+		return e.addCarry(step, chain, pendingCarry{change: change, floor: floor, index: carriedIndex})
+	}
 	return e.checkEdit(step, chain, change, floor)
+}
+
+// canSkipDelete reports whether a change that ends at the head may pass over a
+// delete on its way there. It reads no link, and is false for nearly every file.
+func (c *fileChain) canSkipDelete(step *step, change fileChange) (bool, error) {
+	head := c.record.Head
+	hasHeadContent := func(parent snapshot) bool { return parent.getContent() == head.Content }
+	if !step.isNewCommit || head.IsRepeated || head.Index < head.BaseIndex+2 ||
+		slices.ContainsFunc(change.parents, hasHeadContent) {
+		return false, nil
+	}
+	deletes, err := c.listIndexes(oid.Zero)
+	return len(deletes) > 0 && deletes[len(deletes)-1] > head.BaseIndex, err
+}
+
+// addCarry accepts a carry, or leaves it to checkCarries if it reaches or passes a delete.
+func (e *evaluation) addCarry(step *step, chain *fileChain, carry pendingCarry) error {
+	firstDelete, err := chain.findLinkAbove(max(carry.floor, chain.record.Head.BaseIndex), oid.Zero, oid.Zero)
+	if err != nil {
+		return err
+	}
+	if firstDelete == OffChain || firstDelete > carry.index {
+		return e.carryLink(chain, carry.change.result, carry.index)
+	}
+	step.carries = append(step.carries, carry)
+	return nil
 }
 
 // findFloor returns the highest position of parents, and whether a parent at
@@ -114,5 +146,6 @@ func (e *evaluation) applyTrailer(step *step, chain *fileChain, revision oid.ID)
 	if err != nil || index == OffChain {
 		return err
 	}
-	return e.carryLink(chain, result, index)
+	change := fileChange{key: chain.file.Key, result: result, parents: parents}
+	return e.addCarry(step, chain, pendingCarry{change: change, floor: floor, index: index, isByTrailer: true})
 }

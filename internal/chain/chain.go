@@ -199,7 +199,17 @@ type Link struct {
 	// IsRepeated is set if Content alone does not identify the link.
 	IsRepeated bool
 	IsVoid     bool
+	// IsSymlink is set if Content is the target of a symbolic link.
+	IsSymlink bool
+	// OldTip is set if the edit is the difference between OldTip and Revision,
+	// the tips of one update, and not that of Revision from its parents.
+	OldTip oid.ID
+	// BaseIndex is the index of the latest base link at or before this link.
+	BaseIndex int
 }
+
+// IsBase reports whether the link is a trunk's content and not an edit.
+func (l Link) IsBase() bool { return l.Index == l.BaseIndex }
 
 // Anchor is a commit that carried a repeated link.
 type Anchor struct {

@@ -133,13 +133,27 @@ func (d *memoryDriver) describeRefusal(err error) scenario.Outcome {
 	}
 	outcome := scenario.Outcome{Cause: string(refusal.Violations[0].Cause)}
 	for _, violation := range refusal.Violations {
-		outcome.Message += fmt.Sprintln(violation.Path, violation.OtherPath, violation.Holder,
+		outcome.Message += fmt.Sprintln(violation.Path, violation.OtherPath, violation.MissingPath, violation.Holder,
 			violation.Link, violation.ScopeChoices, violation.Detail)
+		if violation.Link != nil {
+			outcome.Message += d.describeMove(chain.FileID{Scope: violation.Scope, Key: filekey.FromPath(violation.Path)}, *violation.Link)
+		}
 		if violation.Cause == chain.CauseNoDefaultBranch {
 			outcome.Message += chain.DefaultBranch
 		}
 	}
 	return outcome
+}
+
+func (d *memoryDriver) describeMove(file chain.FileID, link chain.Link) string {
+	move, err := d.rules.NewMoveFinder().FindMove(file, link)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	if move.Count == 0 {
+		return "was deleted"
+	}
+	return "was moved to " + strings.Join(move.Paths, " or ")
 }
 
 func (d *memoryDriver) buildPush(user string, refs, options []string) chain.Push {
@@ -213,7 +227,7 @@ func (d *memoryDriver) grantLock(check chain.LockCheck, user string) {
 
 func (d *memoryDriver) Lock(user, branch, path, baseID string) scenario.Outcome {
 	check := d.checkLock(branch, path, baseID)
-	message := fmt.Sprint(check.Record)
+	message := fmt.Sprint(check.Record, d.describeMove(check.File, check.Record.Head))
 	switch {
 	case check.IsMergeable:
 		return scenario.Outcome{Cause: "mergeable", Message: check.Record.Path + " lockable"}
@@ -235,13 +249,16 @@ func (d *memoryDriver) Unlock(user, branch, path string) {
 }
 
 func (d *memoryDriver) Retract(user, branch, path, revisionID string) scenario.Outcome {
-	update, err := d.rules.EvaluateRetract(chain.Retract{
-		File: d.getFileID(branch, path), Revision: d.resolve(revisionID), User: user, IsAdmin: user == "admin",
+	updates, err := d.rules.EvaluateRetract(chain.Retract{
+		Scope: d.GetScope(branch), User: user, IsAdmin: user == "admin",
+		Targets: []chain.RetractTarget{{Key: filekey.FromPath(path), Revision: d.resolve(revisionID)}},
 	})
 	if err != nil {
 		return d.describeRefusal(err)
 	}
-	d.ledger.applyFileUpdate(update)
+	for _, update := range updates {
+		d.ledger.applyFileUpdate(update)
+	}
 	return scenario.Outcome{}
 }
 

@@ -53,6 +53,7 @@ func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, 
 	}
 	if violation.Cause != "" {
 		violation.Commit, violation.Path = step.commit, change.getPath()
+		violation.MissingPath, violation.OtherPath = change.defect.missingPath, change.defect.recreatedPath
 		e.addViolation(step.branch, change.key, violation)
 		// An import moves a trunk regardless, and a trunk must stay on its chain.
 		if !e.isImport || !step.branch.IsTrunk {
@@ -143,10 +144,17 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 	if err != nil {
 		return err
 	}
-	chain.appendLink(Link{
+	link := Link{
 		Revision: step.commit, Content: content, IsRepeated: isRepeated,
 		Author: e.push.Pusher, Branch: step.branch.Branch, Time: e.push.Time,
-	}, change.getPath())
+	}
+	if !step.isNewCommit {
+		link.OldTip = step.parents[0]
+	}
+	if chain.record.Head.Content.IsZero() && !content.IsZero() {
+		step.creations = append(step.creations, change.result.entries[0])
+	}
+	chain.appendLink(link, change.getPath())
 	e.chains[chain.file] = chain
 	e.editedFiles.add(chain.file)
 	if isRepeated {

@@ -29,8 +29,10 @@ type evaluation struct {
 	chains       map[FileID]*fileChain
 	editedFiles  orderedSet[FileID]
 	repeatedKeys map[Membership][]filekey.Key
-	readSet      orderedSet[FileID]
-	pushedLocks  orderedSet[FileID]
+	// revisions caches loadRevision.
+	revisions   map[revisionID]*revision
+	readSet     orderedSet[FileID]
+	pushedLocks orderedSet[FileID]
 	// searchedCommitCount counts against maxSearchedCommitsPerPush.
 	searchedCommitCount int
 	// retainedBytes counts against maxEvaluationBytes.
@@ -50,6 +52,7 @@ func newEvaluation(rules Rules, push Push) *evaluation {
 		scopes:       map[string]Scope{},
 		sourceScopes: map[oid.ID][]Scope{},
 		chains:       map[FileID]*fileChain{},
+		revisions:    map[revisionID]*revision{},
 		repeatedKeys: map[Membership][]filekey.Key{},
 	}
 }
@@ -60,6 +63,15 @@ func (e *evaluation) getChain(scope Scope, key filekey.Key, known ...snapshot) (
 		return chain, nil
 	}
 	return e.openChain(scope, key, known...)
+}
+
+// getScopedChain is getChain for a scope that is known by name.
+func (e *evaluation) getScopedChain(scopeName string, key filekey.Key) (*fileChain, error) {
+	scope, _, err := e.getScope(scopeName)
+	if err != nil {
+		return nil, err
+	}
+	return e.getChain(scope, key)
 }
 
 // addViolation records the first violation of each file.

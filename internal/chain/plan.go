@@ -3,6 +3,7 @@ package chain
 import (
 	"time"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -102,13 +103,19 @@ type LockCheck struct {
 	BaseContainsHead bool
 }
 
-// Retract is a request to void the trailing links of a chain.
+// Retract is a request to void the trailing links of chains in one scope.
 type Retract struct {
-	File FileID
+	Scope   string
+	Targets []RetractTarget
+	User    string
+	IsAdmin bool
+}
+
+// RetractTarget selects the links to void in one chain.
+type RetractTarget struct {
+	Key filekey.Key
 	// Revision names the oldest link to void. oid.Zero names the head.
 	Revision oid.ID
-	User     string
-	IsAdmin  bool
 }
 
 // ImportPlan is the outcome of an import. Imports are never refused because of

@@ -102,6 +102,33 @@ func (c *fileChain) getLink(index int) (Link, error) {
 	}
 }
 
+// getPreviousLink returns the link that link, which is not a base link, was
+// appended to. If link is void, it may return an earlier one.
+func (c *fileChain) getPreviousLink(link Link) (Link, error) {
+	for index := link.Index - 1; ; index-- {
+		previous, err := c.getLink(index)
+		if err != nil || !previous.IsVoid {
+			return previous, err
+		}
+	}
+}
+
+// listEdits returns the live links above the index after, up to and including
+// the index last, in ascending order. It omits base links and all before them.
+func (c *fileChain) listEdits(after, last int) ([]Link, error) {
+	var links []Link
+	for index := max(after, c.record.Head.BaseIndex) + 1; index <= last; index++ {
+		link, err := c.getLink(index)
+		if err != nil {
+			return nil, err
+		}
+		if !link.IsVoid {
+			links = append(links, link)
+		}
+	}
+	return links, nil
+}
+
 // listIndexes returns the ascending indexes of the links that have content.
 func (c *fileChain) listIndexes(content oid.ID) ([]int, error) {
 	if c.record.LinkCount == 1 {
@@ -196,7 +223,7 @@ func (c *fileChain) appendLink(link Link, path string) {
 	if !c.hasRecord() {
 		c.addLink(c.record.Head)
 	}
-	link.Index = c.record.LinkCount
+	link.Index, link.BaseIndex = c.record.LinkCount, c.record.Head.BaseIndex
 	c.addLink(link)
 	c.record.Path, c.record.Head, c.record.LinkCount = path, link, link.Index+1
 }

@@ -15,6 +15,8 @@ const (
 	// head if the commit also lacks it.
 	CauseHeld Cause = "held"
 	// CauseBehind means that the edit is not on top of the head, which is Link.
+	// If it takes half of a move, MissingPath is a file that the commit lacks. If
+	// it moves a file that a link has deleted, OtherPath is its new path.
 	CauseBehind Cause = "behind"
 	// CauseNoLock means that the edit needs the lock, which is free. Link is the
 	// head if the edit is a merge that also discards it.
@@ -63,6 +65,9 @@ const (
 	CauseOnTrunk Cause = "on_trunk"
 	// CauseNotAuthor means that another user pushed Link.
 	CauseNotAuthor Cause = "not_author"
+	// CauseSplitsMove means that Path is the other half of a move of OtherPath, and
+	// has the later edit Link, which the request does not name.
+	CauseSplitsMove Cause = "splits_move"
 )
 
 // Violation is one reason to refuse a request. Fields that do not apply to its
@@ -74,6 +79,7 @@ type Violation struct {
 	Commit       oid.ID
 	Path         string
 	OtherPath    string
+	MissingPath  string
 	Holder       string
 	Link         *Link
 	ScopeChoices []string

@@ -3,21 +3,187 @@ package chain
 import (
 	"cmp"
 	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
-// EvaluateRetract returns the new record and the voided links in ascending
-// order, or a *Refusal. The result depends on the file's record and on the tip
-// of the scope's trunk.
-func (r Rules) EvaluateRetract(retract Retract) (FileUpdate, error) {
-	scope, err := r.getExistingScope(retract.File.Scope)
+// retraction is the set of links that one Retract voids.
+type retraction struct {
+	*evaluation
+	scope Scope
+	// links has the selected links and the other halves of their moves.
+	links orderedSet[fileLink]
+	// files has the keys of links, targets first, and firstIndexes their lowest links.
+	files        orderedSet[filekey.Key]
+	firstIndexes map[filekey.Key]int
+	// partnerPaths has, for a file that is only the other half of a move, the path of the first half.
+	partnerPaths map[filekey.Key]string
+	visitedSets  map[*linkSet]bool
+	// redirectors caches findRedirectors.
+	redirectors map[*revision]*linkSet
+}
+
+// EvaluateRetract returns one update per file, with the new record and the voided
+// links in ascending order, or a *Refusal. The targets come first, followed by
+// the other halves of their moves: a retract voids both halves or neither. The
+// result depends on the records of those files and on the tip of the scope's trunk.
+func (r Rules) EvaluateRetract(retract Retract) ([]FileUpdate, error) {
+	scope, err := r.getExistingScope(retract.Scope)
+	if err != nil {
+		return nil, err
+	}
+	run := &retraction{
+		evaluation: newEvaluation(r, Push{}), scope: scope, firstIndexes: map[filekey.Key]int{},
+		partnerPaths: map[filekey.Key]string{}, visitedSets: map[*linkSet]bool{}, redirectors: map[*revision]*linkSet{},
+	}
+	for _, target := range retract.Targets {
+		if err := run.selectLinks(target); err != nil {
+			return nil, err
+		}
+	}
+	for next := 0; next < len(run.links.values); next++ {
+		if err := run.addOtherHalves(run.links.values[next]); err != nil {
+			return nil, err
+		}
+	}
+	updates := make([]FileUpdate, len(run.files.values))
+	for index, key := range run.files.values {
+		if updates[index], err = run.voidLinks(key, retract); err != nil {
+			return nil, err
+		}
+	}
+	if len(run.violations) > 0 {
+		return nil, &Refusal{Violations: run.violations}
+	}
+	return updates, nil
+}
+
+// selectLinks adds the live links from target.Revision to the head.
+func (r *retraction) selectLinks(target RetractTarget) error {
+	chain, err := r.getChain(r.scope, target.Key)
+	if err != nil {
+		return err
+	}
+	var indexes []int
+	for link := chain.record.Head; !link.IsBase(); {
+		indexes = append(indexes, link.Index)
+		if target.Revision.IsZero() || link.Revision == target.Revision {
+			for _, index := range indexes {
+				r.addLink(fileLink{target.Key, index})
+			}
+			return nil
+		}
+		if link, err = chain.getPreviousLink(link); err != nil {
+			return err
+		}
+	}
+	r.refuseFile(chain, Violation{Cause: CauseNoSuchLink, Commit: target.Revision})
+	return nil
+}
+
+func (r *retraction) addLink(link fileLink) {
+	r.links.add(link)
+	if r.files.add(link.key) || link.index < r.firstIndexes[link.key] {
+		r.firstIndexes[link.key] = link.index
+	}
+}
+
+// addOtherHalves adds the destinations of a delete, or the sources of any other link.
+func (r *retraction) addOtherHalves(voided fileLink) error {
+	chain, link, err := r.readLink(r.scope.Name, voided)
+	if err != nil {
+		return err
+	}
+	sets, err := r.listOtherHalves(chain, link)
+	if err != nil {
+		return err
+	}
+	for _, set := range sets {
+		if r.visitedSets[set] {
+			continue
+		}
+		r.visitedSets[set] = true
+		for _, half := range set.links {
+			halfChain, halfLink, err := r.readLink(r.scope.Name, half)
+			if err != nil {
+				return err
+			}
+			if halfLink.IsVoid || half.index < halfChain.record.Head.BaseIndex || r.links.contains(half) {
+				continue
+			}
+			r.partnerPaths[half.key] = chain.record.Path
+			r.addLink(half)
+		}
+	}
+	return nil
+}
+
+func (r *retraction) listOtherHalves(chain *fileChain, link Link) ([]*linkSet, error) {
+	if link.Content.IsZero() {
+		destinations, err := r.findDestinations(chain, link)
+		return []*linkSet{destinations}, err
+	}
+	sources, err := r.listSources(chain, link)
+	if err != nil {
+		return nil, err
+	}
+	previous, err := chain.getPreviousLink(link)
+	if err != nil || !previous.Content.IsZero() {
+		return sources, err
+	}
+	redirectors, err := r.findRedirectors(chain, link)
+	return append(slices.Clip(sources), redirectors), err
+}
+
+// findRedirectors returns the edits by the revision of link that a delete follows
+// directly. Without the files that the revision created, that delete would remove the asset.
+func (r *retraction) findRedirectors(chain *fileChain, link Link) (*linkSet, error) {
+	indexed, err := r.loadRevision(chain, link)
+	if err != nil {
+		return nil, err
+	}
+	if r.redirectors[indexed] == nil {
+		edits, err := r.resolveLinks(&indexed.edited)
+		if err != nil {
+			return nil, err
+		}
+		if edits, err = selectMatches(edits, r.isRedirector); err != nil {
+			return nil, err
+		}
+		r.redirectors[indexed] = &linkSet{links: edits}
+	}
+	return r.redirectors[indexed], nil
+}
+
+func (r *retraction) isRedirector(edit fileLink) (bool, error) {
+	chain, err := r.getChain(r.scope, edit.key)
+	if err != nil {
+		return false, err
+	}
+	nextDelete, err := chain.findLinkAbove(edit.index, oid.Zero, oid.Zero)
+	if err != nil {
+		return false, err
+	}
+	links, err := chain.listEdits(edit.index, nextDelete)
+	if err != nil || len(links) != 1 {
+		return false, err
+	}
+	indexed, err := r.loadRevision(chain, links[0])
+	if err != nil {
+		return false, err
+	}
+	destinations, err := r.findMatchingFiles(indexed, chain, links[0])
+	return destinations == nil, err
+}
+
+// voidLinks returns the update of one file, and records its violation if it has one.
+func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, error) {
+	trunk, err := r.readSnapshot(r.scope.TrunkTip, key)
 	if err != nil {
 		return FileUpdate{}, err
 	}
-	trunk, err := r.readSnapshot(scope.TrunkTip, retract.File.Key)
-	if err != nil {
-		return FileUpdate{}, err
-	}
-	chain, err := r.openChain(scope, retract.File.Key, trunk)
+	chain, err := r.getChain(r.scope, key, trunk)
 	if err != nil {
 		return FileUpdate{}, err
 	}
@@ -25,48 +191,36 @@ func (r Rules) EvaluateRetract(retract Retract) (FileUpdate, error) {
 	if err != nil {
 		return FileUpdate{}, err
 	}
-	links, newHead, err := chain.listTrailingLinks(retract)
+	links, err := chain.listEdits(r.firstIndexes[key]-1, chain.record.Head.Index)
 	if err != nil {
 		return FileUpdate{}, err
 	}
-	if violation := findRetractViolation(retract, chain.record.Holder, links, trunkPosition); violation.Cause != "" {
-		violation.Scope, violation.Branch = scope.Name, scope.Trunk
-		violation.Path = cmp.Or(chain.record.Path, string(retract.File.Key))
-		return FileUpdate{}, newRefusal(violation)
+	violation := findRetractViolation(retract, chain.record.Holder, links, trunkPosition)
+	for index, link := range slices.Backward(links) {
+		if violation.Cause == "" && !r.links.contains(fileLink{key, link.Index}) {
+			violation = Violation{Cause: CauseSplitsMove, Link: &links[index]}
+		}
+	}
+	if violation.Cause != "" {
+		violation.OtherPath = r.partnerPaths[key]
+		r.refuseFile(chain, violation)
+		return FileUpdate{}, nil
 	}
 	for index := range links {
 		links[index].IsVoid = true
 	}
-	chain.record.Head = newHead
-	return FileUpdate{File: retract.File, Record: chain.record, Links: links}, nil
+	update := FileUpdate{File: chain.file, Record: chain.record, Links: links}
+	update.Record.Head, err = chain.getPreviousLink(links[0])
+	return update, err
 }
 
-// listTrailingLinks returns the live links from retract.Revision to the head,
-// and the live link before them. It returns no links if none matches.
-func (c *fileChain) listTrailingLinks(retract Retract) (links []Link, previous Link, err error) {
-	isComplete := false
-	for index := c.record.Head.Index; index >= 0; index-- {
-		link, err := c.getLink(index)
-		switch {
-		case err != nil:
-			return nil, Link{}, err
-		case link.IsVoid:
-			continue
-		case isComplete:
-			slices.Reverse(links)
-			return links, link, nil
-		}
-		links = append(links, link)
-		isComplete = retract.Revision.IsZero() || link.Revision == retract.Revision
-	}
-	return nil, Link{}, nil
+func (r *retraction) refuseFile(chain *fileChain, violation Violation) {
+	violation.Path = cmp.Or(chain.record.Path, string(chain.file.Key))
+	r.addViolation(&BranchPlan{Scope: r.scope.Name, Branch: r.scope.Trunk}, chain.file.Key, violation)
 }
 
 // findRetractViolation returns the zero Violation if links may be voided.
 func findRetractViolation(retract Retract, holder string, links []Link, trunkPosition int) Violation {
-	if len(links) == 0 {
-		return Violation{Cause: CauseNoSuchLink, Commit: retract.Revision}
-	}
 	if links[0].Index <= trunkPosition {
 		return Violation{Cause: CauseOnTrunk, Link: &links[0]}
 	}

@@ -36,6 +36,11 @@ type step struct {
 	appliesRule bool
 	// spansUpdate is set if parents[0] is the old tip and commit is the new tip.
 	spansUpdate bool
+
+	// carries wait for checkCarries, because they depend on the step's other files.
+	carries []pendingCarry
+	// creations are the files whose new links create them.
+	creations []Entry
 }
 
 // fileChange is one file at a step's commit and at each of its parents.
@@ -45,6 +50,8 @@ type fileChange struct {
 	parents []snapshot
 	// differsFromFirstParent is set for a change of content, mode or spelling.
 	differsFromFirstParent bool
+	// defect is set if the change would be a carry, but for a move.
+	defect moveDefect
 }
 
 // getPath returns the spelling in the commit, or in a parent for a delete.
@@ -115,7 +122,7 @@ func (e *evaluation) checkStep(step *step) error {
 			return err
 		}
 	}
-	return nil
+	return e.checkCarries(step)
 }
 
 func estimateChangeBytes(change Change) int { return changeOverhead + 2*len(change.Path) }

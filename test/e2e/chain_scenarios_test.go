@@ -228,6 +228,7 @@ var refusalForms = []struct {
 	{chain.CauseForcedTrunk, api.CodeConflict, "forced updates"},
 	{chain.CauseNoDefaultBranch, api.CodeConflict, "come first"},
 	{chain.CauseOnTrunk, api.CodeConflict, "on the trunk"},
+	{chain.CauseSplitsMove, api.CodeConflict, "halves of a move"},
 	{chain.CauseNoSuchLink, api.CodeNotFound, "retract"},
 }
 

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"strings"
 	"unicode/utf8"
 
 	"al.essio.dev/pkg/shellescape"
@@ -21,6 +22,9 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseHeld:
 		return refuseHeldEdit(violation, link, lock)
 	case chain.CauseBehind:
+		if violation.MissingPath != "" || link.Content == "" && link.Author != "" {
+			return refuse(api.CodeBehind, link, describeChangeOfMovedFile(violation, link)...)
+		}
 		return refuse(api.CodeBehind, link,
 			fmt.Sprintf("%s has a newer edit that your change on branch %s is not based on.", name, violation.Branch),
 			DescribeLink(link),
@@ -72,8 +76,54 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			"Lock the file and push the earlier content as a new edit:  git causal lock "+word)
 	case chain.CauseNotAuthor:
 		return refuse(api.CodeForbidden, nil, name+" has an edit by another user, which only an admin may retract.", DescribeLink(link))
+	case chain.CauseSplitsMove:
+		return refuse(api.CodeConflict, nil,
+			fmt.Sprintf("%s and %s are the two halves of a move, and %[2]s has a later edit.", FormatName(violation.OtherPath), name),
+			DescribeLink(link),
+			"Retract that edit first:  git causal retract "+word)
 	default:
 		return refuseBranchViolation(violation)
+	}
+}
+
+// describeChangeOfMovedFile returns the lines that refuse a change which is behind a delete or a move.
+func describeChangeOfMovedFile(violation chain.Violation, head *api.Link) []string {
+	lines := []string{
+		fmt.Sprintf("%s %s, and your change on branch %s is not based on that.",
+			FormatName(violation.Path), DescribeDelete(head), violation.Branch),
+		DescribeLink(head),
+	}
+	if head.Content != "" {
+		lines[0] = fmt.Sprintf("%s was moved and then created again, and branch %s takes only the new file.",
+			FormatName(violation.Path), violation.Branch)
+	}
+	if violation.MissingPath != "" {
+		lines = append(lines, fmt.Sprintf("Commit %s would also need %s.", violation.Commit, FormatName(violation.MissingPath)))
+	}
+	paths := []string{violation.Path}
+	if violation.OtherPath != "" {
+		paths = append(paths, violation.OtherPath)
+		lines = append(lines, FormatName(violation.OtherPath)+" would be a second copy of it.")
+	}
+	return append(lines,
+		"Save your version and make the branch pushable:  git causal rescue "+QuotePaths(paths...),
+		"Then take the newer change as a whole:  git causal lock --sync "+quotePath(violation.Path))
+}
+
+// DescribeDelete returns a predicate such as "was moved to Maps/Dock.umap" for a link that is a delete.
+func DescribeDelete(link *api.Link) string {
+	const maxNamedPaths = 3
+	var names []string
+	for _, path := range link.MovedTo[:min(len(link.MovedTo), maxNamedPaths)] {
+		names = append(names, FormatName(path))
+	}
+	switch otherCount := link.MovedToCount - len(names); {
+	case len(names) == 0:
+		return "was deleted"
+	case otherCount > 0:
+		return fmt.Sprintf("was moved to %s or one of %d other files", strings.Join(names, ", "), otherCount)
+	default:
+		return "was moved to " + strings.Join(names, " or ")
 	}
 }
 

@@ -41,6 +41,12 @@ func (h *Handler) checkFiles(call *exchange, request api.CheckRequest) (api.Chec
 	return reply, err
 }
 
+func (h *Handler) planCarry(call *exchange, request api.CarryRequest) (api.CarryReply, error) {
+	reply, isStale, err := h.config.Repo.PlanCarry(call.ctx, call.getRepoRequest(), request)
+	call.markStale(isStale)
+	return reply, err
+}
+
 // listLocks bypasses the cache, because its reply is ordered by scope and path.
 func (h *Handler) listLocks(call *exchange) error {
 	prefix, err := parsePrefix(call.getParameter("prefix"))

@@ -64,6 +64,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"GET " + repositoryRoot + "/watch", accessRead, gates.idle, h.watchChanges},
 
 		{"POST " + repositoryRoot + "/files/check", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.checkFiles)},
+		{"POST " + repositoryRoot + "/files/carry", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.planCarry)},
 		{"GET " + repositoryRoot + "/chain", accessRead, gates.batch, serveQuery(h.getChain)},
 		{"POST " + repositoryRoot + "/retract", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.Retract)},
 

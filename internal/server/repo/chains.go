@@ -69,10 +69,10 @@ func (s *session) readChain(id state.FileID, typedPath string) api.Chain {
 
 // Retract voids the trailing links of a file's chain, and returns the chain.
 func (s *Service) Retract(ctx context.Context, request Request, body api.RetractRequest) (api.Chain, error) {
-	retract := chain.Retract{User: request.Caller.Name}
+	var revision oid.ID
 	if body.Revision != "" {
 		var err error
-		if retract.Revision, err = oid.Parse(body.Revision); err != nil {
+		if revision, err = oid.Parse(body.Revision); err != nil {
 			return api.Chain{}, api.Refusef(api.CodeInvalid, "The revision is invalid: %v.", err)
 		}
 	}
@@ -84,16 +84,18 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 		if err != nil {
 			return api.Chain{}, err
 		}
-		retract.File, retract.IsAdmin = chain.FileID{Scope: id.Scope, Key: id.Key}, current.role == state.RoleAdmin
-		if err := current.retractLinks(retract, body); err != nil {
+		retract := chain.Retract{
+			Scope: id.Scope, Targets: []chain.RetractTarget{{Key: id.Key, Revision: revision}},
+			User: request.Caller.Name, IsAdmin: current.role == state.RoleAdmin,
+		}
+		if err := current.retractLinks(id, retract, body); err != nil {
 			return api.Chain{}, err
 		}
 		return current.readChain(id, body.Path), nil
 	})
 }
 
-func (s *session) retractLinks(retract chain.Retract, body api.RetractRequest) error {
-	id := s.getFileID(retract.File)
+func (s *session) retractLinks(id state.FileID, retract chain.Retract, body api.RetractRequest) error {
 	file, _ := s.requireFile(id)
 	if body.ExpectedHead != "" && !strings.EqualFold(body.ExpectedHead, file.Head.Revision.String()) {
 		return api.Refusef(api.CodeConflict, "The head of %s has changed. Look at its chain again.", explain.FormatName(body.Path))
@@ -104,17 +106,19 @@ func (s *session) retractLinks(retract chain.Retract, body api.RetractRequest) e
 	if err != nil {
 		return err
 	}
-	update, err := rules.EvaluateRetract(retract)
+	updates, err := rules.EvaluateRetract(retract)
 	if err != nil {
 		return s.explainViolations(err)
 	}
-	s.writeFileUpdate(update)
 	s.keys.RetractEpoch(id.Scope).Put(s.txn, state.Marker{})
-	for _, link := range update.Links {
-		s.appendAudit(api.AuditEntry{
-			Action: ActionRetract, Scope: id.Scope, Path: file.Path, Subject: link.Author,
-			Detail: strings.TrimSpace(fmt.Sprintf("revision %s %s", link.Revision, body.Reason)),
-		})
+	for _, update := range updates {
+		s.writeFileUpdate(update)
+		for _, link := range update.Links {
+			s.appendAudit(api.AuditEntry{
+				Action: ActionRetract, Scope: id.Scope, Path: update.Record.Path, Subject: link.Author,
+				Detail: strings.TrimSpace(fmt.Sprintf("revision %s %s", link.Revision, body.Reason)),
+			})
+		}
 	}
 	return nil
 }
@@ -127,11 +131,14 @@ func (s *session) explainViolations(err error) error {
 	}
 	files := make([]*api.Refusal, len(refusal.Violations))
 	for index, violation := range refusal.Violations {
+		refusedFile := chain.FileID{Scope: violation.Scope, Key: filekey.FromPath(violation.Path)}
 		var link *api.Link
 		if violation.Link != nil {
-			link = state.Link{Link: *violation.Link, Path: violation.Path}.Render()
+			if link, err = s.renderLink(refusedFile, state.Link{Link: *violation.Link, Path: violation.Path}); err != nil {
+				return err
+			}
 		}
-		id := s.getFileID(chain.FileID{Scope: violation.Scope, Key: filekey.FromPath(violation.Path)})
+		id := s.getFileID(refusedFile)
 		file, _ := id.Record().Get(s.reader)
 		files[index] = explain.RefuseViolation(violation, link, file.RenderLock(id.Scope))
 	}

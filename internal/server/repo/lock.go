@@ -87,7 +87,11 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockLi
 			if !w.isCurrent() {
 				return reply, errNeedsCurrentView
 			}
-			refusals = append(refusals, w.explainRefusedLock(check, now))
+			head, err := w.renderHead(check)
+			if err != nil {
+				return reply, err
+			}
+			refusals = append(refusals, w.explainRefusedLock(check, head, now))
 		} else if len(refusals) == 0 {
 			reply.Locks = append(reply.Locks, *w.grantLock(check, now))
 		}
@@ -110,11 +114,11 @@ func (w *workingCopy) isGrantable(check chain.LockCheck, now time.Time) bool {
 	return len(waiters) == 0 || waiters[0].User == w.request.Caller.Name
 }
 
-func (w *workingCopy) explainRefusedLock(check chain.LockCheck, now time.Time) *api.Refusal {
+func (w *workingCopy) explainRefusedLock(check chain.LockCheck, head *api.Link, now time.Time) *api.Refusal {
 	id, path := w.getFileID(check.File), check.Record.Path
 	var missing *api.Link
 	if !check.TipContainsHead || w.isBaseBehind(check) {
-		missing = renderHead(check.Record)
+		missing = head
 	}
 	file, _ := id.Record().Get(w.reader)
 	switch holder := check.Record.Holder; {
@@ -192,10 +196,11 @@ func (w *workingCopy) getFileStatus(path string) (api.FileStatus, error) {
 	if err != nil || check.IsMergeable {
 		return status, err
 	}
-	status.Head, status.IsBranchBehind, status.IsBaseBehind = renderHead(check.Record), !check.TipContainsHead, w.isBaseBehind(check)
+	status.IsBranchBehind, status.IsBaseBehind = !check.TipContainsHead, w.isBaseBehind(check)
 	if check.HasRecord {
 		file, _ := w.getFileID(check.File).Record().Get(w.reader)
-		status.Lock, status.Head = file.RenderLock(w.scope), file.Head.Render()
+		status.Lock = file.RenderLock(w.scope)
 	}
-	return status, nil
+	status.Head, err = w.renderHead(check)
+	return status, err
 }

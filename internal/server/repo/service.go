@@ -23,6 +23,7 @@ import (
 	"sync"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/server/objectsync"
@@ -120,6 +121,8 @@ type session struct {
 	// txn is nil in a query.
 	txn  *state.Txn
 	role state.Role
+	// moves is nil until renderLink has met a delete.
+	moves *chain.MoveFinder
 }
 
 func (s *Service) newSession(ctx context.Context, request Request, view *state.View) *session {

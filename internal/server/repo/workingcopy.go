@@ -125,8 +125,18 @@ func (w *workingCopy) isBaseBehind(check chain.LockCheck) bool {
 	return contactSequence != 0 && contactSequence < editSequence
 }
 
-func renderHead(record chain.Record) *api.Link {
-	return state.Link{Link: record.Head, Path: record.Path}.Render()
+// renderHead says where a deleted file went only if the working copy lacks the
+// delete, because that reads the delete's commit.
+func (w *workingCopy) renderHead(check chain.LockCheck) (*api.Link, error) {
+	head := state.Link{Link: check.Record.Head, Path: check.Record.Path}
+	if check.HasRecord {
+		file, _ := w.getFileID(check.File).Record().Get(w.reader)
+		head.Path = file.Head.Path
+	}
+	if check.TipContainsHead && !w.isBaseBehind(check) {
+		return head.Render(), nil
+	}
+	return w.renderLink(check.File, head)
 }
 
 // cleanPaths validates the paths of one request.

@@ -82,9 +82,34 @@ func (w *recordWriter) writeLink(link Link, filePath string) {
 	w.writeString(link.Branch)
 	w.writeTime(link.Time)
 	w.writeBool(link.IsRepeated)
-	w.writeBool(link.IsVoid)
+	w.writeLinkOptions(link.Link)
 	if w.writeBool(link.Path != filePath); link.Path != filePath {
 		w.writeString(link.Path)
+	}
+}
+
+// Bits of a link's options. State format 1 has only optionVoid.
+const (
+	optionVoid = 1 << iota
+	optionSymlink
+	optionOldTip
+	optionBaseIndex
+)
+
+// writeLinkOptions writes a set of bits, followed by the rare fields that they announce.
+func (w *recordWriter) writeLinkOptions(link chain.Link) {
+	var options int64
+	for bit, isSet := range [...]bool{link.IsVoid, link.IsSymlink, !link.OldTip.IsZero(), link.BaseIndex != 0} {
+		if isSet {
+			options |= 1 << bit
+		}
+	}
+	w.writeNumber(options)
+	if options&optionOldTip != 0 {
+		w.writeString(string(link.OldTip.Bytes()))
+	}
+	if options&optionBaseIndex != 0 {
+		w.writeNumber(int64(link.BaseIndex))
 	}
 }
 
@@ -134,8 +159,16 @@ func (r *recordReader) readTime() time.Time {
 func (r *recordReader) readLink(filePath string) Link {
 	link := Link{Path: filePath, Link: chain.Link{
 		Index: int(r.readNumber()), Revision: r.readID(), Content: r.readID(), Author: r.readString(), Branch: r.readString(),
-		Time: r.readTime(), IsRepeated: r.readBool(), IsVoid: r.readBool(),
+		Time: r.readTime(), IsRepeated: r.readBool(),
 	}}
+	options := r.readNumber()
+	link.IsVoid, link.IsSymlink = options&optionVoid != 0, options&optionSymlink != 0
+	if options&optionOldTip != 0 {
+		link.OldTip = r.readID()
+	}
+	if options&optionBaseIndex != 0 {
+		link.BaseIndex = int(r.readNumber())
+	}
 	if r.readBool() {
 		link.Path = r.readString()
 	}

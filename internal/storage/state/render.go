@@ -41,7 +41,7 @@ func (f *VersionedFile) RenderRecord() api.Record {
 func (l Link) Render() *api.Link {
 	link := &api.Link{
 		Index: l.Index, Revision: l.Revision.String(), Path: l.Path,
-		Author: l.Author, Branch: l.Branch, Time: l.Time.UTC(), Void: l.IsVoid,
+		Author: l.Author, Branch: l.Branch, Time: l.Time.UTC(), Void: l.IsVoid, IsSymlink: l.IsSymlink,
 	}
 	if !l.Content.IsZero() {
 		link.Content = l.Content.String()

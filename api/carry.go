@@ -1,0 +1,47 @@
+package api
+
+// CarryRequest is the body of POST {R}/files/carry, which changes nothing.
+type CarryRequest struct {
+	Branch string `json:"branch"`
+	// Revision is the pushed commit that the carry will be a child of. If it is
+	// empty, that is the tip of Branch.
+	Revision string `json:"revision,omitempty"`
+	// Paths are the files whose heads the carry is to contain.
+	Paths []string `json:"paths"`
+}
+
+// CarryReply is the reply to CarryRequest. A child of the request's revision that
+// gives each file the entry that it has at Link.Revision, and has one Causal-Carry
+// trailer per such revision, is accepted without a lock.
+type CarryReply struct {
+	Scope string `json:"scope"`
+	// Files starts with the requested files. It omits mergeable files, and those
+	// of which the revision already has the link.
+	Files []CarriedFile `json:"files"`
+	// Revisions are those of all edits that the carry takes or skips. The mergeable
+	// files that they created are not in Files.
+	Revisions []string `json:"revisions,omitempty"`
+}
+
+// CarryReason says why a carry includes a file.
+type CarryReason string
+
+// Reasons of a CarriedFile.
+const (
+	CarryRequested   CarryReason = "requested"   // The request names the file.
+	CarryDestination CarryReason = "destination" // A carried file was moved there.
+	CarrySource      CarryReason = "source"      // The file was moved to a carried file, so it is deleted.
+	CarryCreated     CarryReason = "created"     // The file was created with a carried or skipped edit.
+)
+
+// CarriedFile is one file of a carry.
+type CarriedFile struct {
+	Link   Link        `json:"link"`
+	Reason CarryReason `json:"reason"`
+	// RequestedPath is the first of the request's paths that needs the file.
+	RequestedPath string `json:"requested_path"`
+	// IsUnlanded reports that the scope's trunk lacks the link.
+	IsUnlanded bool `json:"is_unlanded"`
+	// IsBranchDeleted reports an unlanded link whose branch no longer exists.
+	IsBranchDeleted bool `json:"is_branch_deleted"`
+}

@@ -1,0 +1,201 @@
+package chain
+
+import (
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// CarryReason says why a carry includes a file.
+type CarryReason string
+
+// Reasons of a CarriedFile.
+const (
+	// ReasonRequested marks a file that the caller named.
+	ReasonRequested CarryReason = "requested"
+	// ReasonDestination marks a destination of a carried delete.
+	ReasonDestination CarryReason = "destination"
+	// ReasonSource marks the delete that completes a move to a carried file.
+	ReasonSource CarryReason = "source"
+	// ReasonCreated marks a file that was created with a carried or skipped link.
+	ReasonCreated CarryReason = "created"
+)
+
+// CarriedFile is one file of a carry, with the link to take.
+type CarriedFile struct {
+	File   FileID
+	Path   string
+	Link   Link
+	Reason CarryReason
+	// RequestIndex is the index of the first requested key that needs the file.
+	RequestIndex int
+}
+
+// CarryPlan is the result of PlanCarry.
+type CarryPlan struct {
+	Files []CarriedFile
+	// Revisions are those of all edits that the carry takes or skips.
+	Revisions []oid.ID
+}
+
+// carryPlanner computes the closure of a carry. It expands each link and each linkSet once.
+type carryPlanner struct {
+	*evaluation
+	scope  Scope
+	commit oid.ID
+	// queue has the links that are still to be expanded.
+	queue        []carryNeed
+	expandedSets map[*linkSet]bool
+	// files has the highest link so far of each key in keys.
+	files             map[filekey.Key]CarriedFile
+	keys              []filekey.Key
+	expandedRevisions orderedSet[oid.ID]
+}
+
+type carryNeed struct {
+	link         fileLink
+	reason       CarryReason
+	requestIndex int
+}
+
+// PlanCarry returns what a child of commit must take to contain the heads of
+// keys, to leave no move half done, and to have the files that those edits may
+// refer to. With a trailer for each link's revision, such a child is a carry. The
+// result omits mergeable files, and files that commit already has.
+func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (CarryPlan, error) {
+	scope, err := r.getExistingScope(scopeName)
+	if err != nil {
+		return CarryPlan{}, err
+	}
+	planner := &carryPlanner{
+		evaluation: newEvaluation(r, Push{}), scope: scope, commit: commit,
+		expandedSets: map[*linkSet]bool{}, files: map[filekey.Key]CarriedFile{},
+	}
+	for requestIndex, key := range keys {
+		planner.queue = append(planner.queue, carryNeed{fileLink{key: key}, ReasonRequested, requestIndex})
+	}
+	for next := 0; next < len(planner.queue); next++ {
+		if err := planner.addFile(planner.queue[next]); err != nil {
+			return CarryPlan{}, err
+		}
+	}
+	files := make([]CarriedFile, len(planner.keys))
+	for index, key := range planner.keys {
+		files[index] = planner.files[key]
+	}
+	return CarryPlan{files, planner.expandedRevisions.values}, nil
+}
+
+func (p *carryPlanner) addFile(need carryNeed) error {
+	at, err := p.readSnapshot(p.commit, need.link.key)
+	if err != nil {
+		return err
+	}
+	chain, err := p.getChain(p.scope, need.link.key, at)
+	if err != nil {
+		return err
+	}
+	if isUnmergeable, err := chain.isUnmergeable(at); err != nil || !isUnmergeable {
+		return err
+	}
+	position, err := chain.getPosition(at)
+	if err != nil {
+		return err
+	}
+	file, isPlanned := p.files[need.link.key]
+	if isPlanned {
+		position = file.Link.Index
+	} else {
+		file = CarriedFile{File: chain.file, Path: chain.record.Path, Reason: need.reason, RequestIndex: need.requestIndex}
+	}
+	index, err := p.chooseLink(chain, at, position, need)
+	if err != nil || index <= position {
+		return err
+	}
+	if file.Link, err = chain.getLink(index); err != nil {
+		return err
+	}
+	if !isPlanned {
+		p.keys = append(p.keys, need.link.key)
+	}
+	p.files[need.link.key] = file
+	links, err := chain.listEdits(position, index)
+	if err != nil {
+		return err
+	}
+	for _, link := range links {
+		if err := p.expandLink(chain, link, need.requestIndex); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chooseLink returns the index of the link that satisfies need, or OffChain if
+// position does. A companion comes as its branch or the trunk last had it, so that
+// the carry neither revives a replaced version nor publishes a third branch's work.
+func (p *carryPlanner) chooseLink(chain *fileChain, at snapshot, position int, need carryNeed) (int, error) {
+	head := chain.record.Head
+	if need.reason == ReasonRequested {
+		return head.Index, nil
+	}
+	needed, err := chain.getLink(need.link.index)
+	if err != nil || needed.IsVoid || needed.Index <= max(position, head.BaseIndex) {
+		return OffChain, err
+	}
+	if need.reason == ReasonSource {
+		if at.getContent().IsZero() {
+			return OffChain, nil
+		}
+		return needed.Index, nil
+	}
+	trunk, err := p.readSnapshot(p.scope.TrunkTip, chain.file.Key, at)
+	if err != nil {
+		return OffChain, err
+	}
+	trunkPosition, err := chain.getPosition(trunk)
+	if err != nil || trunkPosition >= needed.Index {
+		return trunkPosition, err
+	}
+	laterLinks, err := chain.listEdits(needed.Index, head.Index)
+	for _, link := range laterLinks {
+		if link.Branch != needed.Branch {
+			break
+		}
+		needed = link
+	}
+	return needed.Index, err
+}
+
+func (p *carryPlanner) expandLink(chain *fileChain, link Link, requestIndex int) error {
+	p.expandedRevisions.add(link.Revision)
+	if link.Content.IsZero() {
+		destinations, err := p.findDestinations(chain, link)
+		if err != nil {
+			return err
+		}
+		p.enqueueSet(destinations, ReasonDestination, requestIndex)
+		return nil
+	}
+	sources, err := p.listSources(chain, link)
+	if err != nil {
+		return err
+	}
+	for _, set := range sources {
+		p.enqueueSet(set, ReasonSource, requestIndex)
+	}
+	created, err := p.findCreatedFiles(chain, link)
+	if err == nil {
+		p.enqueueSet(created, ReasonCreated, requestIndex)
+	}
+	return err
+}
+
+func (p *carryPlanner) enqueueSet(set *linkSet, reason CarryReason, requestIndex int) {
+	if p.expandedSets[set] {
+		return
+	}
+	p.expandedSets[set] = true
+	for _, link := range set.links {
+		p.queue = append(p.queue, carryNeed{link, reason, requestIndex})
+	}
+}

@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// MaxListedDestinations bounds Move.Paths.
+const MaxListedDestinations = 10
+
+// Move says where a deleted file is now.
+type Move struct {
+	// Paths are the first destinations that still exist, after further moves.
+	Paths []string
+	// Count includes the destinations that Paths omits. It is 0 for an outright delete.
+	Count int
+}
+
+// MoveFinder describes deletes for one request. It reads each revision once.
+type MoveFinder struct {
+	evaluation *evaluation
+	moves      map[*linkSet]Move
+}
+
+// NewMoveFinder returns a MoveFinder for the view of r.
+func (r Rules) NewMoveFinder() *MoveFinder {
+	return &MoveFinder{evaluation: newEvaluation(r, Push{}), moves: map[*linkSet]Move{}}
+}
+
+// FindMove returns the zero Move unless link is a stored, live delete of file with destinations.
+func (f *MoveFinder) FindMove(file FileID, link Link) (Move, error) {
+	if !link.Content.IsZero() || link.IsBase() || link.IsVoid {
+		return Move{}, nil
+	}
+	chain, err := f.evaluation.getScopedChain(file.Scope, file.Key)
+	// A refusal can name a link of the refused push.
+	if err != nil || link.Index >= chain.storedLinkCount {
+		return Move{}, err
+	}
+	destinations, err := f.evaluation.findDestinations(chain, link)
+	if err == nil && len(destinations.links) == 0 {
+		destinations, err = f.findRedirectorTargets(chain, link)
+	}
+	if err != nil || destinations == nil {
+		return Move{}, err
+	}
+	if move, isKnown := f.moves[destinations]; isKnown {
+		return move, nil
+	}
+	var move Move
+	for _, destination := range destinations.links {
+		next, err := f.locateFile(file.Scope, destination)
+		if err != nil {
+			return Move{}, err
+		}
+		move.addMove(next)
+	}
+	f.moves[destinations] = move
+	return move, nil
+}
+
+func (m *Move) addMove(other Move) {
+	m.Count += other.Count
+	for _, path := range other.Paths {
+		if slices.Contains(m.Paths, path) {
+			m.Count--
+		} else if len(m.Paths) < MaxListedDestinations {
+			m.Paths = append(m.Paths, path)
+		}
+	}
+}
+
+// findRedirectorTargets returns the files that took over the content or the name
+// of the file in the edit before link, or nil.
+func (f *MoveFinder) findRedirectorTargets(chain *fileChain, link Link) (*linkSet, error) {
+	redirector, err := chain.getPreviousLink(link)
+	if err != nil || redirector.IsBase() {
+		return nil, err
+	}
+	replaced, err := chain.getPreviousLink(redirector)
+	if err != nil || replaced.Content.IsZero() {
+		return nil, err
+	}
+	indexed, err := f.evaluation.loadRevision(chain, redirector)
+	if err != nil {
+		return nil, err
+	}
+	return f.evaluation.findMatchingFiles(indexed, chain, redirector)
+}
+
+// locateFile returns the path of the file that has the link destination, or where it went.
+func (f *MoveFinder) locateFile(scope string, destination fileLink) (Move, error) {
+	chain, link, err := f.evaluation.readLink(scope, destination)
+	if err != nil || link.IsVoid {
+		return Move{}, err
+	}
+	nextDelete, err := chain.findLinkAbove(destination.index, oid.Zero, oid.Zero)
+	if err != nil || nextDelete == OffChain {
+		return Move{Paths: []string{chain.record.Path}, Count: 1}, err
+	}
+	if link, err = chain.getLink(nextDelete); err != nil {
+		return Move{}, err
+	}
+	return f.FindMove(chain.file, link)
+}
+
+// ChooseDestinations returns the destinations of each of deleted, for a commit
+// that has no links yet and creates the unmergeable files created. Deletes with
+// the same destinations share one slice.
+func ChooseDestinations(deleted, created []Entry) [][]Entry {
+	byContent, byName := map[oid.ID][]Entry{}, map[string][]Entry{}
+	for _, entry := range created {
+		name := getFileName(filekey.FromPath(entry.Path))
+		byContent[entry.Blob] = append(byContent[entry.Blob], entry)
+		byName[name] = append(byName[name], entry)
+	}
+	destinations := make([][]Entry, len(deleted))
+	for index, entry := range deleted {
+		name := getFileName(filekey.FromPath(entry.Path))
+		for _, candidates := range [][]Entry{byContent[entry.Blob], byName[name], created} {
+			if destinations[index] == nil {
+				destinations[index] = candidates
+			}
+		}
+	}
+	return destinations
+}

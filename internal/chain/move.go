@@ -1,0 +1,243 @@
+package chain
+
+import (
+	"cmp"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// pendingCarry is a change that raises a file from floor to the link at index,
+// and reaches or passes a delete on the way.
+type pendingCarry struct {
+	change       fileChange
+	floor, index int
+	// isByTrailer is set if a Causal-Carry trailer asks for the carry. The file
+	// may then be unchanged, and if it is changed, it has a second pendingCarry.
+	isByTrailer bool
+}
+
+// moveDefect is the reason why a pendingCarry is no carry. The zero value is none.
+type moveDefect struct {
+	// missingPath is a file that the commit needs and lacks.
+	missingPath string
+	// recreatedPath is a new file that continues the deleted one.
+	recreatedPath string
+}
+
+// moveCheck decides the pending carries of one step. It visits each linkSet
+// once, so its cost is linear in the size of the moves.
+type moveCheck struct {
+	*evaluation
+	step *step
+	// missingPaths memoizes findMissingFile. "" means that the commit has the set.
+	missingPaths map[*linkSet]string
+	// followedDeletes are the later deletes that excuse the commit from a file of a set.
+	followedDeletes map[*linkSet][]followedDelete
+	// createdByContent and createdByName index step.creations.
+	createdByContent map[oid.ID]string
+	createdByName    map[string]string
+}
+
+// followedDelete is a delete of a file that the commit lacks, with the sets that it needs in turn.
+type followedDelete struct {
+	link  fileLink
+	needs []*linkSet
+}
+
+// checkCarries accepts the pending carries that leave no move half done, and
+// checks the others as edits, which are behind.
+func (e *evaluation) checkCarries(step *step) error {
+	if len(step.carries) == 0 {
+		return nil
+	}
+	check := newMoveCheck(e, step)
+	// Content positions a file with or without a move, and the deletes rely on those positions.
+	for _, carry := range step.carries {
+		if !carry.change.result.getContent().IsZero() {
+			if err := check.anchorLink(fileLink{carry.change.key, carry.index}); err != nil {
+				return err
+			}
+		}
+	}
+	for _, carry := range step.carries {
+		if err := check.checkCarry(carry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newMoveCheck(e *evaluation, step *step) *moveCheck {
+	check := &moveCheck{
+		evaluation: e, step: step, missingPaths: map[*linkSet]string{}, followedDeletes: map[*linkSet][]followedDelete{},
+		createdByContent: map[oid.ID]string{}, createdByName: map[string]string{},
+	}
+	for _, entry := range step.creations {
+		check.createdByContent[entry.Blob] = entry.Path
+		check.createdByName[getFileName(filekey.FromPath(entry.Path))] = entry.Path
+	}
+	return check
+}
+
+func (m *moveCheck) checkCarry(carry pendingCarry) error {
+	chain, err := m.getChain(m.step.scope, carry.change.key)
+	if err != nil {
+		return err
+	}
+	isDelete := carry.change.result.getContent().IsZero()
+	if isDelete {
+		// A trailer, or the anchor of an earlier carry, may already have placed the commit there.
+		position, err := chain.getPosition(carry.change.result)
+		if err != nil || position >= carry.index {
+			return err
+		}
+	}
+	needs, err := m.listNeeds(chain, carry.floor, carry.index)
+	if err != nil {
+		return err
+	}
+	var defect moveDefect
+	if defect.missingPath, err = m.findMissingFile(needs); err != nil {
+		return err
+	}
+	if isDelete {
+		if defect.recreatedPath, err = m.findRecreation(chain, carry); err != nil {
+			return err
+		}
+	}
+	if defect == (moveDefect{}) {
+		return m.anchorDelete(followedDelete{fileLink{carry.change.key, carry.index}, needs})
+	}
+	if isDelete && carry.isByTrailer {
+		return nil
+	}
+	carry.change.defect = defect
+	return m.checkEdit(m.step, chain, carry.change, carry.floor)
+}
+
+// listNeeds returns the sets that a carry from floor to index needs: the
+// destinations of each delete, and the files created with each link that it skips
+// before a delete. Unreal moves an asset in one commit and deletes the redirector later.
+func (e *evaluation) listNeeds(chain *fileChain, floor, index int) ([]*linkSet, error) {
+	links, err := chain.listEdits(floor, index)
+	if err != nil {
+		return nil, err
+	}
+	for len(links) > 0 && !links[len(links)-1].Content.IsZero() {
+		links = links[:len(links)-1]
+	}
+	needs := make([]*linkSet, len(links))
+	for position, link := range links {
+		findSet := e.findCreatedFiles
+		if link.Content.IsZero() {
+			findSet = e.findDestinations
+		}
+		if needs[position], err = findSet(chain, link); err != nil {
+			return nil, err
+		}
+	}
+	return needs, nil
+}
+
+// findMissingFile returns the path of a file in needs that the commit lacks, or "".
+func (m *moveCheck) findMissingFile(needs []*linkSet) (string, error) {
+	for _, set := range needs {
+		if _, isChecked := m.missingPaths[set]; !isChecked {
+			// Further moves lead only to later revisions, so this never returns to set.
+			for _, needed := range set.links {
+				missingPath, err := m.checkNeededLink(set, needed)
+				if err != nil {
+					return "", err
+				}
+				if m.missingPaths[set] = missingPath; missingPath != "" {
+					break
+				}
+			}
+		}
+		if missingPath := m.missingPaths[set]; missingPath != "" {
+			return missingPath, nil
+		}
+	}
+	return "", nil
+}
+
+// checkNeededLink returns "" if the commit has the link, a later one, or all that
+// the file's next delete needs. Otherwise it returns the path of a missing file.
+func (m *moveCheck) checkNeededLink(set *linkSet, needed fileLink) (string, error) {
+	chain, link, err := m.readLink(m.step.scope.Name, needed)
+	if err != nil || link.IsVoid || link.Index < chain.record.Head.BaseIndex {
+		return "", err
+	}
+	at, err := m.readSnapshot(m.step.commit, needed.key)
+	if err != nil {
+		return "", err
+	}
+	if position, err := chain.getPosition(at); err != nil || position >= needed.index {
+		return "", err
+	}
+	nextDelete, err := chain.findLinkAbove(needed.index, oid.Zero, oid.Zero)
+	if err != nil || nextDelete == OffChain || !at.getContent().IsZero() {
+		return chain.record.Path, err
+	}
+	needs, err := m.listNeeds(chain, needed.index, nextDelete)
+	if err != nil {
+		return "", err
+	}
+	m.followedDeletes[set] = append(m.followedDeletes[set], followedDelete{fileLink{needed.key, nextDelete}, needs})
+	return m.findMissingFile(needs)
+}
+
+// findRecreation returns the path of a file that the commit creates in place of
+// the one that it deletes, or "". Such a commit is a second move, not a carry.
+func (m *moveCheck) findRecreation(chain *fileChain, carry pendingCarry) (string, error) {
+	if len(m.step.creations) == 0 {
+		return "", nil
+	}
+	link, err := chain.getLink(carry.index)
+	if err != nil {
+		return "", err
+	}
+	previous, err := chain.getPreviousLink(link)
+	if err != nil {
+		return "", err
+	}
+	deletedContent := carry.change.parents[0].getContent()
+	recreatedPath := cmp.Or(
+		m.createdByContent[deletedContent], m.createdByContent[previous.Content], m.createdByName[getFileName(chain.file.Key)],
+	)
+	// An editor rewrites an asset when it renames it. If the deleted content is stale, any
+	// new file may be that asset without the skipped edits, unless a trailer says otherwise.
+	if recreatedPath == "" && !carry.isByTrailer && deletedContent != previous.Content {
+		return m.step.creations[0].Path, nil
+	}
+	return recreatedPath, nil
+}
+
+// anchorDelete places the commit at an accepted link, and at the deletes that
+// were followed for it. Without those anchors, a later merge could bring back an
+// intermediate path of the move beside its destination.
+func (m *moveCheck) anchorDelete(accepted followedDelete) error {
+	for _, set := range accepted.needs {
+		followed := m.followedDeletes[set]
+		delete(m.followedDeletes, set)
+		for _, next := range followed {
+			if err := m.anchorDelete(next); err != nil {
+				return err
+			}
+		}
+	}
+	return m.anchorLink(accepted.link)
+}
+
+func (m *moveCheck) anchorLink(link fileLink) error {
+	chain, err := m.getChain(m.step.scope, link.key)
+	if err != nil {
+		return err
+	}
+	at, err := m.readSnapshot(m.step.commit, link.key)
+	if err != nil {
+		return err
+	}
+	return m.carryLink(chain, at, link.index)
+}

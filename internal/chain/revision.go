@@ -1,0 +1,239 @@
+package chain
+
+import (
+	"path"
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// fileLink names one link of one file in a known scope.
+type fileLink struct {
+	key   filekey.Key
+	index int
+}
+
+// linkSet is a subset of the links of one revision. Many deletes can share one
+// set, so checks are memoized by its pointer.
+type linkSet struct {
+	source revisionID
+	// changes are the changed files that resolveLinks has not looked up yet.
+	changes []keyedContent
+	links   []fileLink
+}
+
+type keyedContent struct {
+	key     filekey.Key
+	content oid.ID
+}
+
+// revisionID identifies the step that appended a link.
+type revisionID struct {
+	scope            string
+	revision, oldTip oid.ID
+}
+
+// revision indexes the links that one step appended. It is derived from the
+// step's diff, once per request, so moves need no state of their own.
+type revision struct {
+	created, edited, deleted linkSet
+	// byContent has the created and the edited files, and byName the created ones.
+	byContent map[oid.ID]*linkSet
+	byName    map[string]*linkSet
+	// sources maps each destination to its deletes. It is nil until indexSources has run.
+	sources map[fileLink][]*linkSet
+}
+
+func getFileName(key filekey.Key) string { return path.Base(string(key)) }
+
+// loadRevision returns the index of the step that appended link to chain.
+func (e *evaluation) loadRevision(chain *fileChain, link Link) (*revision, error) {
+	id := revisionID{chain.file.Scope, link.Revision, link.OldTip}
+	if indexed := e.revisions[id]; indexed != nil {
+		return indexed, nil
+	}
+	parents, err := e.listStepParents(chain, link)
+	if err != nil {
+		return nil, err
+	}
+	indexed := &revision{byContent: map[oid.ID]*linkSet{}, byName: map[string]*linkSet{}}
+	indexed.created.source, indexed.edited.source, indexed.deleted.source = id, id, id
+	for _, parent := range parents {
+		err := e.History.Diff(parent, link.Revision, func(change Change) error {
+			indexed.addChange(id, change)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	e.revisions[id] = indexed
+	return indexed, nil
+}
+
+func (r *revision) addChange(id revisionID, change Change) {
+	file := keyedContent{filekey.FromPath(change.Path), change.NewBlob}
+	switch {
+	case change.NewBlob.IsZero():
+		r.deleted.changes = append(r.deleted.changes, file)
+		return
+	case change.OldBlob.IsZero():
+		r.created.changes = append(r.created.changes, file)
+		addToSet(r.byName, getFileName(file.key), id, file)
+	default:
+		r.edited.changes = append(r.edited.changes, file)
+	}
+	addToSet(r.byContent, file.content, id, file)
+}
+
+func addToSet[K comparable](sets map[K]*linkSet, key K, id revisionID, file keyedContent) {
+	set := sets[key]
+	if set == nil {
+		set = &linkSet{source: id}
+		sets[key] = set
+	}
+	set.changes = append(set.changes, file)
+}
+
+// listStepParents returns the commits against which link was checked.
+func (e *evaluation) listStepParents(chain *fileChain, link Link) ([]oid.ID, error) {
+	if !link.OldTip.IsZero() {
+		return []oid.ID{link.OldTip}, nil
+	}
+	commit, err := e.History.ReadCommit(link.Revision)
+	if err != nil || len(commit.Parents) == 0 {
+		return []oid.ID{oid.Zero}, err
+	}
+	isChanged, err := containsMatch(commit.Parents, func(parent oid.ID) (bool, error) {
+		at, err := e.readSnapshot(parent, chain.file.Key)
+		return at.getContent() != link.Content, err
+	})
+	if err != nil || isChanged {
+		return commit.Parents, err
+	}
+	// A link of state format 1 has no OldTip. The previous link precedes the whole update.
+	previous, err := chain.getPreviousLink(link)
+	return []oid.ID{previous.Revision}, err
+}
+
+// resolveLinks returns the links of set, void ones included. A changed file has
+// none if it is mergeable or was carried.
+func (e *evaluation) resolveLinks(set *linkSet) ([]fileLink, error) {
+	if set == nil {
+		return nil, nil
+	}
+	for _, file := range set.changes {
+		chain, err := e.getScopedChain(set.source.scope, file.key)
+		if err != nil {
+			return nil, err
+		}
+		indexes, err := chain.listIndexes(file.content)
+		if err != nil {
+			return nil, err
+		}
+		for _, index := range slices.Backward(indexes) {
+			link, err := chain.getLink(index)
+			if err != nil {
+				return nil, err
+			}
+			if !link.IsBase() && link.Revision == set.source.revision && link.OldTip == set.source.oldTip {
+				set.links = append(set.links, fileLink{file.key, index})
+				break
+			}
+		}
+	}
+	set.changes = nil
+	return set.links, nil
+}
+
+// findDestinations returns the destinations of a delete: the files to which its
+// revision gave the deleted content, else those that it created with the same
+// name, else all that it created. The set is empty for an outright delete.
+func (e *evaluation) findDestinations(chain *fileChain, link Link) (*linkSet, error) {
+	indexed, err := e.loadRevision(chain, link)
+	if err != nil {
+		return nil, err
+	}
+	matches, err := e.findMatchingFiles(indexed, chain, link)
+	if err != nil || matches != nil {
+		return matches, err
+	}
+	return e.findCreatedFiles(chain, link)
+}
+
+// findMatchingFiles returns the files of indexed that have the content which
+// link replaced, else the name of its file, else nil.
+func (e *evaluation) findMatchingFiles(indexed *revision, chain *fileChain, link Link) (*linkSet, error) {
+	previous, err := chain.getPreviousLink(link)
+	if err != nil {
+		return nil, err
+	}
+	for _, set := range []*linkSet{indexed.byContent[previous.Content], indexed.byName[getFileName(chain.file.Key)]} {
+		if links, err := e.resolveLinks(set); err != nil || len(links) > 0 {
+			return set, err
+		}
+	}
+	return nil, nil
+}
+
+// findCreatedFiles returns the files that the revision of link created.
+func (e *evaluation) findCreatedFiles(chain *fileChain, link Link) (*linkSet, error) {
+	indexed, err := e.loadRevision(chain, link)
+	if err != nil {
+		return nil, err
+	}
+	_, err = e.resolveLinks(&indexed.created)
+	return &indexed.created, err
+}
+
+// listSources returns the deletes that have link among their destinations,
+// grouped by set of destinations.
+func (e *evaluation) listSources(chain *fileChain, link Link) ([]*linkSet, error) {
+	indexed, err := e.loadRevision(chain, link)
+	if err == nil && indexed.sources == nil {
+		err = e.indexSources(indexed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return indexed.sources[fileLink{chain.file.Key, link.Index}], nil
+}
+
+func (e *evaluation) indexSources(indexed *revision) error {
+	deletes, err := e.resolveLinks(&indexed.deleted)
+	if err != nil {
+		return err
+	}
+	indexed.sources = map[fileLink][]*linkSet{}
+	sourcesByDestinations := map[*linkSet]*linkSet{}
+	for _, deleted := range deletes {
+		chain, link, err := e.readLink(indexed.deleted.source.scope, deleted)
+		if err != nil {
+			return err
+		}
+		destinations, err := e.findDestinations(chain, link)
+		if err != nil {
+			return err
+		}
+		sources := sourcesByDestinations[destinations]
+		if sources == nil {
+			sources = &linkSet{source: destinations.source}
+			sourcesByDestinations[destinations] = sources
+			for _, destination := range destinations.links {
+				indexed.sources[destination] = append(indexed.sources[destination], sources)
+			}
+		}
+		sources.links = append(sources.links, deleted)
+	}
+	return nil
+}
+
+func (e *evaluation) readLink(scope string, name fileLink) (*fileChain, Link, error) {
+	chain, err := e.getScopedChain(scope, name.key)
+	if err != nil {
+		return nil, Link{}, err
+	}
+	link, err := chain.getLink(name.index)
+	return chain, link, err
+}
