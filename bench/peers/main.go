@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/machine"
@@ -32,11 +33,14 @@ import (
 
 // options holds the flags.
 type options struct {
-	products       []string
-	benchmarks     []string
-	scaleName      string
-	seed           uint64
-	roundTrips     string
+	products    []string
+	benchmarks  []string
+	scaleName   string
+	seed        uint64
+	roundTrips  string
+	linkOptions relay.Options
+	// linkArguments are the flags of linkOptions, for causal-bench.
+	linkArguments  []string
 	coreCount      int
 	duration       time.Duration
 	checkoutPath   string
@@ -79,11 +83,19 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	var flags options
+	linkFlags := pflag.NewFlagSet("links", pflag.ContinueOnError)
+	flags.linkOptions.AddFlags(linkFlags)
 	root := &cobra.Command{
 		Use: "peers", Short: "Compare lock latency and throughput with etcd and Gitea",
 		Args: cobra.NoArgs, SilenceUsage: true,
-		RunE: func(command *cobra.Command, _ []string) error { return compareProducts(command.Context(), flags) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			linkFlags.VisitAll(func(flag *pflag.Flag) {
+				flags.linkArguments = append(flags.linkArguments, "--"+flag.Name+"="+flag.Value.String())
+			})
+			return compareProducts(command.Context(), flags)
+		},
 	}
+	root.Flags().AddFlagSet(linkFlags)
 	root.Flags().StringSliceVar(&flags.products, "products", []string{"causal", "etcd", "gitea"}, "products to measure")
 	root.Flags().StringSliceVar(&flags.benchmarks, "benchmarks", benchmarkNames, "benchmarks to run; saturate and push run only without link delay")
 	root.Flags().StringVar(&flags.scaleName, "scale", "small", "small, studio or 10x")
@@ -143,6 +155,9 @@ func compareProducts(ctx context.Context, flags options) (err error) {
 	if err := flags.validate(); err != nil {
 		return err
 	}
+	if err := flags.linkOptions.Prepare(); err != nil {
+		return err
+	}
 	c.workload = load.Workload{Warmup: c.scale.Workload.Warmup, Duration: flags.duration, LockRate: c.scale.Workload.LockRate}
 	// The product goes first, because a child process inherits the affinity that AllocateCores sets.
 	if slices.Contains(flags.products, "causal") {
@@ -153,7 +168,7 @@ func compareProducts(ctx context.Context, flags options) (err error) {
 	if c.repository, err = repogen.Generate(c.scale.Size, flags.seed); err != nil {
 		return err
 	}
-	if c.links, err = relay.Start(); err != nil {
+	if c.links, err = relay.Start(flags.linkOptions); err != nil {
 		return err
 	}
 	defer c.links.Stop()
@@ -173,7 +188,7 @@ func compareProducts(ctx context.Context, flags options) (err error) {
 		}
 		result := &report.Report{Benchmark: peer.name, Setup: report.Setup{
 			Scale: c.scale.Name, Seed: flags.seed, Size: c.scale.Size, ReplicaCount: len(officeNames),
-			CoresPerReplica: len(c.cores[0]), Links: c.getLinks(), Hardware: machine.Describe(),
+			CoresPerReplica: len(c.cores[0]), Links: flags.linkOptions.DescribeLinks(c.getLinks()), Hardware: machine.Describe(),
 		}}
 		if err := peer.measure(ctx, result); err != nil {
 			return fmt.Errorf("%s: %w", peer.name, err)
@@ -215,6 +230,7 @@ func (c *comparison) measureCausal(ctx context.Context) error {
 		"--rtt", c.getLinks(), "--cores", strconv.Itoa(c.coreCount), "--duration", c.duration.String(), "--json=" + strconv.FormatBool(c.isJSON),
 		"--cache-dir", c.cacheDirectory, "--push-rate=0", "--fetch-rate=0", "--list-rate=0", "--watchers=0",
 	}
+	arguments = append(arguments, c.linkArguments...)
 	for _, benchmark := range benchmarkNames {
 		if c.isSelected(benchmark) {
 			arguments = append(arguments, benchmark)

@@ -88,6 +88,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 		defaultLinks = load.NoLinks
 	}
 	set.StringVar(&flags.local.Links, "rtt", defaultLinks, `round-trip times between replicas, or "`+load.NoLinks+`"`)
+	flags.local.LinkOptions.AddFlags(set)
 	set.IntVar(&flags.local.VoterCount, "replicas", devcluster.DefaultVoterCount, "voting replicas")
 	set.IntVar(&flags.local.ReaderCount, "read-replicas", 0, "non-voting replicas")
 	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
@@ -96,7 +97,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
 	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it; with --cluster, reuse the loaded repository")
 	set.StringVar(&flags.manifestPath, "cluster", "", "cluster.json of a running cluster to use, with the replicas' URLs and the admin's token")
-	for _, name := range []string{"rtt", "replicas", "read-replicas", "cores", "causald", "data-dir"} {
+	for _, name := range []string{"rtt", "packet-links", "jitter", "block-udp", "replicas", "read-replicas", "cores", "causald", "data-dir"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch, kill the leader halfway through")

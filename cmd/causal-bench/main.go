@@ -99,6 +99,9 @@ func runBenchmarks(command *cobra.Command, flags *benchmarkFlags, benchmarks []s
 	if err != nil {
 		return err
 	}
+	if err := options.Local.LinkOptions.Prepare(); err != nil {
+		return err
+	}
 	ctx := command.Context()
 	bed, err := testbed.Start(ctx, options)
 	if err != nil {

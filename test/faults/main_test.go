@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"log"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,18 +20,36 @@ import (
 	"causal.example/causal/internal/testing/faults"
 	"causal.example/causal/internal/testing/faults/checker"
 	"causal.example/causal/internal/testing/faults/workload"
+	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
 var (
-	seedFlag     = flag.Uint64("seed", 1, "seed of the faults and of the clients' choices")
-	durationFlag = flag.Duration("duration", 0, "keep drawing faults until this much time has passed")
-	rttFlag      = flag.String("rtt", "", "round-trip times between replicas, as in a-b=66ms,a-c=81ms")
-	s3Flag       = flag.Bool("s3", false, "keep the LFS objects in an S3 server")
-	keepFlag     = flag.String("keep", "", "directory in which to keep each test's history, logs and data")
+	seedFlag        = flag.Uint64("seed", 1, "seed of the faults and of the clients' choices")
+	durationFlag    = flag.Duration("duration", 0, "keep drawing faults until this much time has passed")
+	rttFlag         = flag.String("rtt", "", "round-trip times between replicas, as in a-b=66ms,a-c=81ms")
+	lossFlag        = flag.Float64("loss", 0, "percentage of packets lost on each link; only datagrams, without -packet-links")
+	packetLinksFlag = flag.String("packet-links", "", "emulate the links at packet level, with this TCP congestion control")
+	s3Flag          = flag.Bool("s3", false, "keep the LFS objects in an S3 server")
+	keepFlag        = flag.String("keep", "", "directory in which to keep each test's history, logs and data")
 )
 
-func TestMain(m *testing.M) { testcluster.Main(m) }
+// router is nil without -packet-links.
+var router *netem.Router
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *packetLinksFlag != "" {
+		err := netem.RunInNamespace(*packetLinksFlag)
+		if err == nil {
+			router, err = netem.StartRouter()
+		}
+		if err != nil {
+			log.Fatal(err)
+		}
+	}
+	testcluster.Main(m)
+}
 
 // runFaults starts three voters and a read replica, runs the load during inject, and checks the history.
 func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (report *checker.Report) {
@@ -43,12 +62,13 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	}
 	roundTrips, err := devcluster.ParseRoundTrips(*rttFlag)
 	require.NoError(t, err)
-	clusterOptions := testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips}
+	clusterOptions := testcluster.Options{Directory: directory, ReaderCount: 1, ProxyAllLinks: true, RoundTrips: roundTrips, Router: router}
 	if *s3Flag {
 		server := s3test.Start(t)
 		clusterOptions.EditConfig = func(settings *config.Config) { settings.S3 = new(server.NewConfig("office-" + settings.Name)) }
 	}
 	cluster := testcluster.Start(t, clusterOptions)
+	cluster.UpdateLinks(func(conditions *netem.Conditions) { conditions.LossRate = *lossFlag / 100 })
 	options.Manifest, err = devcluster.ReadManifest(directory)
 	require.NoError(t, err)
 	shell := testcluster.NewShell(t)

@@ -1,9 +1,14 @@
 // Package netem emulates wide-area links between processes on one machine.
 //
-// A Proxy relays TCP connections through two Links, one per direction. A Link
-// delays bytes, limits their rate or is cut. It never drops or reorders them:
-// as with real TCP, a cut stalls its connections without closing them, and
-// what was in flight arrives when the cut ends.
+// A Link is one direction of a path. It delays packets, limits their rate, loses
+// them or is cut, and never reorders them. Traffic enters a pair of Links in one
+// of two ways:
+//
+//   - A Router carries IP packets, so the kernel's own TCP sees the delay and the
+//     loss. It needs a private network namespace on Linux.
+//   - A Proxy needs no privileges. It treats UDP as a Router does, but terminates
+//     TCP, whose bytes it never loses: a cut stalls the connections without closing
+//     them, and what was in flight arrives when the cut ends.
 package netem
 
 import (
@@ -27,6 +32,12 @@ type Conditions struct {
 	Jitter time.Duration
 	// BytesPerSecond is shared by all connections on the link. 0 is unlimited.
 	BytesPerSecond int64
+	// LossRate is the fraction of packets that is lost, from 0 to 1.
+	LossRate float64
+	// LossBurstLength is the number of consecutive packets in each loss. 0 means 1.
+	LossBurstLength int
+	// BlocksUDP drops all datagrams, as a firewall may.
+	BlocksUDP bool
 	// IsCut stops all delivery.
 	IsCut bool
 }
@@ -38,6 +49,10 @@ type Link struct {
 	conditions Conditions
 	busyUntil  time.Time     // when the last reserved byte has been transmitted
 	healed     chan struct{} // non-nil during a cut, and closed at its end
+
+	remainingLossCount int // of the current burst
+	// inFlight is in order of arrival. A goroutine delivers it while it is not empty.
+	inFlight []packet
 }
 
 // Update edits the conditions. Bytes in flight keep their arrival time.
@@ -64,6 +79,10 @@ func (l *Link) SetCut(isCut bool) {
 func (l *Link) reserve(byteCount int) (departure, arrival time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.reserveLocked(byteCount)
+}
+
+func (l *Link) reserveLocked(byteCount int) (departure, arrival time.Time) {
 	departure = time.Now()
 	if rate := l.conditions.BytesPerSecond; rate > 0 {
 		if l.busyUntil.After(departure) {

@@ -3,12 +3,15 @@ package netem
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"causal.example/causal/internal/consensus/peer/wan"
 )
 
 const (
@@ -22,9 +25,10 @@ const (
 	maxChunksInFlight = 8192
 )
 
-// Proxy relays the connections of one listener to a target address.
+// Proxy relays the connections and datagrams of one port to a target address.
 type Proxy struct {
 	listener          net.Listener
+	socket            *net.UDPConn
 	targetAddress     string
 	forward, backward *Link
 	cancel            context.CancelFunc
@@ -34,12 +38,13 @@ type Proxy struct {
 // Listen starts a proxy on listenAddress. Bytes toward targetAddress cross the
 // link forward, and replies cross backward.
 func Listen(listenAddress, targetAddress string, forward, backward *Link) (*Proxy, error) {
-	listener, err := net.Listen("tcp", listenAddress)
+	listener, socket, err := wan.BindPort(listenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("start the proxy to %s: %w", targetAddress, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Proxy{listener: listener, targetAddress: targetAddress, forward: forward, backward: backward, cancel: cancel}
+	p := &Proxy{listener: listener, socket: socket, targetAddress: targetAddress, forward: forward, backward: backward, cancel: cancel}
+	p.goroutines.Go(p.relayDatagrams)
 	p.goroutines.Go(func() {
 		for {
 			client, err := listener.Accept()
@@ -58,7 +63,7 @@ func (p *Proxy) GetAddress() string { return p.listener.Addr().String() }
 // Close closes the listener and all connections, and waits for their goroutines.
 func (p *Proxy) Close() error {
 	p.cancel()
-	err := p.listener.Close()
+	err := errors.Join(p.listener.Close(), p.socket.Close())
 	p.goroutines.Wait()
 	return err
 }

@@ -41,11 +41,12 @@ type Cluster struct {
 	// Tokens maps AdminName and each of WriterNames to a token.
 	Tokens map[string]string
 
-	options   Options
-	ports     PortRange
-	links     map[[2]string]*netem.Link // by the names of sender and receiver
-	provision *provision.Directory
-	closers   []io.Closer
+	options       Options
+	ports         PortRange
+	links         map[[2]string]*netem.Link // by the names of sender and receiver
+	linkAddresses map[[2]string]string      // where the sender dials the receiver
+	provision     *provision.Directory
+	closers       []io.Closer
 }
 
 // Start creates or restarts the cluster in options.Directory, and returns when

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,13 @@ func getReplicaName(index int) string { return string(rune('a' + index)) }
 // GetLink returns the link that carries bytes from one replica to another, or
 // nil if that pair has no proxy.
 func (c *Cluster) GetLink(from, to string) *netem.Link { return c.links[[2]string{from, to}] }
+
+// UpdateLinks edits the conditions of every link that GetLink returns.
+func (c *Cluster) UpdateLinks(edit func(*netem.Conditions)) {
+	for _, link := range c.links {
+		link.Update(edit)
+	}
+}
 
 // Partition cuts the links between the named replicas and all others, in both
 // directions, and heals the rest. It needs Options.ProxyAllLinks. Clients still
@@ -57,11 +65,20 @@ func (c *Cluster) createLinks(replicaCount int) error {
 	return nil
 }
 
-// startProxies starts a proxy for each link.
-func (c *Cluster) startProxies() error {
+// startProxies starts a proxy, or adds a route, for each link.
+func (c *Cluster) startProxies() (err error) {
+	c.linkAddresses = make(map[[2]string]string)
 	for pair, forward := range c.links {
 		from, to := int(pair[0][0]-'a'), int(pair[1][0]-'a')
-		proxy, err := netem.Listen(c.ports.getProxyAddress(from, to), c.ports.GetPeerAddress(to), forward, c.GetLink(pair[1], pair[0]))
+		target, backward := c.ports.GetPeerAddress(to), c.GetLink(pair[1], pair[0])
+		if c.options.Router != nil {
+			if c.linkAddresses[pair], err = c.options.Router.AddRoute(target, forward, backward); err != nil {
+				return err
+			}
+			continue
+		}
+		c.linkAddresses[pair] = c.ports.getProxyAddress(from, to)
+		proxy, err := netem.Listen(c.linkAddresses[pair], target, forward, backward)
 		if err != nil {
 			return err
 		}
@@ -77,10 +94,7 @@ func (c *Cluster) getAddressOverrides(from int) map[string]string {
 	overrides := make(map[string]string)
 	for to := range MaxReplicaCount {
 		name := getReplicaName(to)
-		overrides[name] = c.ports.GetPeerAddress(to)
-		if c.GetLink(getReplicaName(from), name) != nil {
-			overrides[name] = c.ports.getProxyAddress(from, to)
-		}
+		overrides[name] = cmp.Or(c.linkAddresses[[2]string{getReplicaName(from), name}], c.ports.GetPeerAddress(to))
 	}
 	return overrides
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/testing/netem"
 )
 
 const (
@@ -38,6 +39,8 @@ type Options struct {
 	// ProxyAllLinks puts a proxy on links without delay too, so that GetLink
 	// and Partition affect them.
 	ProxyAllLinks bool
+	// Router, if set, carries the links in place of proxies.
+	Router *netem.Router
 	// GetEnvironment returns NAME=value entries to add to a replica's environment.
 	GetEnvironment func(name string) []string
 	// EditConfig changes a replica's configuration before it is written.

@@ -6,6 +6,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"sync"
@@ -25,21 +26,38 @@ type Route struct {
 }
 
 type service struct {
-	mutex   sync.Mutex
-	links   map[[2]string]*netem.Link
-	proxies []*netem.Proxy
+	mutex sync.Mutex
+	// conditions are those of a new link, without its delay.
+	conditions netem.Conditions
+	links      map[[2]string]*netem.Link
+	// router is nil if the links are proxies.
+	router  *netem.Router
+	closers []io.Closer
 }
 
 func (s *service) Close() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, proxy := range s.proxies {
-		err = errors.Join(err, proxy.Close())
+	for _, closer := range s.closers {
+		err = errors.Join(err, closer.Close())
 	}
 	return err
 }
 
-func (s *service) Listen(route Route, address *string) error {
+func (s *service) Configure(options Options, _ *struct{}) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.conditions = options.getConditions()
+	if options.CongestionControl == "" {
+		return nil
+	}
+	if s.router, err = netem.StartRouter(); err == nil {
+		s.closers = append(s.closers, s.router)
+	}
+	return err
+}
+
+func (s *service) Listen(route Route, address *string) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	forward, backward := [2]string{route.From, route.To}, [2]string{route.To, route.From}
@@ -47,11 +65,18 @@ func (s *service) Listen(route Route, address *string) error {
 		if s.links[pair] == nil {
 			s.links[pair] = &netem.Link{}
 		}
-		s.links[pair].Update(func(conditions *netem.Conditions) { conditions.Delay = route.RoundTrip / 2 })
+		s.links[pair].Update(func(conditions *netem.Conditions) {
+			*conditions = s.conditions
+			conditions.Delay = route.RoundTrip / 2
+		})
+	}
+	if s.router != nil {
+		*address, err = s.router.AddRoute(route.Target, s.links[forward], s.links[backward])
+		return err
 	}
 	proxy, err := netem.Listen("127.0.0.1:0", route.Target, s.links[forward], s.links[backward])
 	if err == nil {
-		*address, s.proxies = proxy.GetAddress(), append(s.proxies, proxy)
+		*address, s.closers = proxy.GetAddress(), append(s.closers, proxy)
 	}
 	return err
 }
@@ -60,7 +85,9 @@ func (s *service) SetBandwidth(bytesPerSecond int64, _ *struct{}) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, link := range s.links {
-		link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = bytesPerSecond })
+		link.Update(func(conditions *netem.Conditions) {
+			conditions.BytesPerSecond = cmp.Or(bytesPerSecond, s.conditions.BytesPerSecond)
+		})
 	}
 	return nil
 }
@@ -68,22 +95,26 @@ func (s *service) SetBandwidth(bytesPerSecond int64, _ *struct{}) error {
 // Relay is the caller's handle on the links.
 type Relay struct{ *subprocess.Process }
 
-// Start starts a relay without links.
-func Start() (*Relay, error) {
+// Start starts a relay without links, after options.Prepare.
+func Start(options Options) (*Relay, error) {
 	process, err := Service.Start()
 	if err != nil {
+		return nil, err
+	}
+	if err := process.Call("Configure", options, nil); err != nil {
+		process.Stop()
 		return nil, err
 	}
 	return &Relay{process}, nil
 }
 
-// Listen returns a loopback address that leads to the route's target across its link.
+// Listen returns an address that leads to the route's target across its link.
 func (r *Relay) Listen(route Route) (address string, err error) {
 	err = r.Call("Listen", route, &address)
 	return address, err
 }
 
-// SetBandwidth limits each direction of every link. 0 removes the limit.
+// SetBandwidth limits each direction of every link. 0 restores the limit of the options.
 func (r *Relay) SetBandwidth(bytesPerSecond int64) error {
 	return r.Call("SetBandwidth", bytesPerSecond, nil)
 }

@@ -26,7 +26,8 @@ type LocalOptions struct {
 	Executable              string
 	VoterCount, ReaderCount int
 	// Links is a list of round-trip times, as devcluster.ParseRoundTrips reads it.
-	Links string
+	Links       string
+	LinkOptions relay.Options
 	// CoreCount is the cores per replica, 0 or machine.AutomaticCores.
 	CoreCount int
 	// MemoryLimit is each replica's memory_limit, or 0 for the default.
@@ -93,7 +94,7 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 	if options.Executable, err = FindProgram(ctx, "causald", options.Executable, cluster.scratchDirectory); err != nil {
 		return nil, err
 	}
-	if cluster.Relay, err = relay.Start(); err != nil {
+	if cluster.Relay, err = relay.Start(options.LinkOptions); err != nil {
 		return nil, err
 	}
 	var linkErr error

@@ -102,7 +102,8 @@ func Start(ctx context.Context, options Options) (_ *Testbed, err error) {
 		return nil, err
 	}
 	if bed.Local != nil {
-		bed.Setup.Links, bed.Setup.CoresPerReplica = cmp.Or(options.Local.Links, load.NoLinks), len(bed.Local.cores[0])
+		bed.Setup.Links = options.Local.LinkOptions.DescribeLinks(cmp.Or(options.Local.Links, load.NoLinks))
+		bed.Setup.CoresPerReplica = len(bed.Local.cores[0])
 	}
 	return bed, nil
 }

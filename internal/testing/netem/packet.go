@@ -1,0 +1,60 @@
+package netem
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// maxQueueDelay is the size of a rate-limited link's buffer. A packet that would wait longer is dropped.
+const maxQueueDelay = 100 * time.Millisecond
+
+type packet struct {
+	arrival time.Time
+	deliver func()
+}
+
+// sendPacket calls deliver when a packet of byteCount bytes arrives, or never if the link drops it.
+func (l *Link) sendPacket(byteCount int, isUDP bool, deliver func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.conditions.IsCut || isUDP && l.conditions.BlocksUDP || time.Until(l.busyUntil) > maxQueueDelay {
+		return
+	}
+	_, arrival := l.reserveLocked(byteCount)
+	if l.drawLoss() {
+		return
+	}
+	l.inFlight = append(l.inFlight, packet{arrival, deliver})
+	if len(l.inFlight) == 1 {
+		go l.deliverPackets(l.inFlight[0])
+	}
+}
+
+// drawLoss reports whether the next packet is lost.
+func (l *Link) drawLoss() bool {
+	burstLength := max(l.conditions.LossBurstLength, 1)
+	if rand.Float64() < l.conditions.LossRate/float64(burstLength) {
+		l.remainingLossCount += burstLength
+	}
+	if l.remainingLossCount == 0 {
+		return false
+	}
+	l.remainingLossCount--
+	return true
+}
+
+// deliverPackets delivers next, the first element of inFlight, and the others until none is left.
+func (l *Link) deliverPackets(next packet) {
+	for hasNext := true; hasNext; {
+		sleepUntil(context.Background(), next.arrival)
+		next.deliver()
+		l.mutex.Lock()
+		l.inFlight[0], l.inFlight = packet{}, l.inFlight[1:]
+		hasNext = len(l.inFlight) > 0
+		if hasNext {
+			next = l.inFlight[0]
+		}
+		l.mutex.Unlock()
+	}
+}
