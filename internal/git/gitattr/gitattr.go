@@ -1,5 +1,5 @@
 // Package gitattr evaluates the Git attributes that decide whether a file needs
-// a lock: lockable, merge and binary.
+// a lock: lockable and merge, and the macros that set them, such as binary.
 //
 // Syntax, precedence and macros follow gitattributes(5), with these differences:
 //
@@ -44,7 +44,7 @@ const (
 
 // Attributes are the attributes of one file.
 type Attributes struct {
-	Lockable, Merge, Binary State
+	Lockable, Merge State
 }
 
 // IsLockable reports whether Git LFS treats the file as lockable.
@@ -53,10 +53,9 @@ func (a Attributes) IsLockable() bool { return a.Lockable == Set || a.Lockable =
 // IsExempt reports whether the file is explicitly marked as not lockable.
 func (a Attributes) IsExempt() bool { return a.Lockable == Unset || a.Lockable == "=false" }
 
-// IsBinary reports whether the attributes stop Git from merging the file.
-func (a Attributes) IsBinary() bool {
-	return a.Binary == Set || a.Merge == Unset || a.Merge == "=binary"
-}
+// IsBinary reports whether the attributes stop Git from merging the file. The macro
+// "binary" counts only through its "-merge", which a later rule can override.
+func (a Attributes) IsBinary() bool { return a.Merge == Unset || a.Merge == "=binary" }
 
 // File is an attributes file and its path from the repository root.
 type File struct {
@@ -77,7 +76,6 @@ func (e *FileError) Error() string { return fmt.Sprintf("attributes file %q %s",
 const (
 	lockableIndex = iota
 	mergeIndex
-	binaryIndex
 )
 
 // Matcher holds the rules of all attributes files of one tree. It is immutable.
@@ -154,8 +152,8 @@ func indexAttributes(macros map[string][]namedState) map[string]int {
 			users[state.name] = append(users[state.name], name)
 		}
 	}
-	indexes := map[string]int{"lockable": lockableIndex, "merge": mergeIndex, "binary": binaryIndex}
-	for queue := []string{"lockable", "merge", "binary"}; len(queue) > 0; queue = queue[1:] {
+	indexes := map[string]int{"lockable": lockableIndex, "merge": mergeIndex}
+	for queue := []string{"lockable", "merge"}; len(queue) > 0; queue = queue[1:] {
 		for _, name := range users[queue[0]] {
 			if _, isIndexed := indexes[name]; !isIndexed {
 				indexes[name] = len(indexes)
@@ -240,12 +238,12 @@ func (m *Matcher) assignStates(assignments []assignment, states []State) {
 }
 
 func newAttributes(states []State) Attributes {
-	for index, state := range states[:binaryIndex+1] {
+	for index, state := range states[:mergeIndex+1] {
 		if state == "" {
 			states[index] = Unspecified
 		}
 	}
-	return Attributes{Lockable: states[lockableIndex], Merge: states[mergeIndex], Binary: states[binaryIndex]}
+	return Attributes{Lockable: states[lockableIndex], Merge: states[mergeIndex]}
 }
 
 // Equal reports whether both matchers have the same rules for the attributes
