@@ -3,11 +3,15 @@ package repo
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -49,7 +53,47 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 		p.messages = append(p.messages, fmt.Sprintf("clash: %s and %s on branch %s",
 			explain.FormatName(clash.Path), explain.FormatName(clash.OtherPath), clash.Branch))
 	}
+	findings, err := describeLFSEndpoints(objects, push.Updates)
+	if err != nil {
+		return nil, err
+	}
+	p.messages = append(p.messages, findings...)
 	p.messages = append(p.messages, fmt.Sprintf("Branches: %d. Files with unlanded edits adopted: %d. Forked files: %d. Path clashes: %d.",
 		len(plan.Branches), len(plan.Files), len(plan.Forks), len(plan.Clashes)))
 	return &plan.Plan, nil
+}
+
+// describeLFSEndpoints reports each setting in the branches' .lfsconfig files that sends a stock
+// clone's locks and uploads to another server, where they would protect nothing.
+func describeLFSEndpoints(objects *history, updates []chain.BranchUpdate) (findings []string, err error) {
+	const maxConfigSize = 1 << 20
+	keysByBlob, branchesByKey := map[oid.ID][]string{}, map[string][]string{}
+	for _, update := range updates {
+		if update.NewTip.IsZero() {
+			continue
+		}
+		files, err := objects.FindFiles(update.NewTip, object.LFSConfigName)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			if _, isParsed := keysByBlob[file.Blob]; !isParsed {
+				content, err := objects.ReadBlob(file.Blob, maxConfigSize)
+				if err != nil {
+					return nil, err
+				}
+				keysByBlob[file.Blob] = slices.Compact(slices.Sorted(slices.Values(object.ListLFSEndpointKeys(content))))
+			}
+			for _, key := range keysByBlob[file.Blob] {
+				branchesByKey[key] = append(branchesByKey[key], update.Branch)
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(branchesByKey)) {
+		findings = append(findings, fmt.Sprintf("lfs endpoint: %[1]s sets %[2]s on branches %[3]s\n"+
+			"  Stock clones send their locks and uploads to that server, not this one.\n"+
+			"  Remove it and commit:  git config --file %[1]s --unset-all %[4]s",
+			object.LFSConfigName, explain.FormatName(key), explain.FormatList(branchesByKey[key]), explain.QuotePaths(key)))
+	}
+	return findings, nil
 }

@@ -115,3 +115,24 @@ func TestImportWithALostLFSObjectChangesNoRefUnlessAllowed(t *testing.T) {
 		t.Errorf("g.umap = %q; expected the uploaded content", content)
 	}
 }
+
+func TestImportReportsAnLFSConfigThatNamesAnotherServer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	source := cluster.NewUserShell("admin")
+	source.RunGit("init")
+	source.CommitFile(".lfsconfig", "[lfs]\n\tlocksverify = false\n")
+	source.RunGit("branch", "clean")
+	source.CommitFile(".lfsconfig", "\ufeff[LFS]\r\n\tURL = https://ci:secret@old.example/lfs\r\n")
+	source.RunGit("switch", "--create", "old")
+	source.CommitFile(".lfsconfig", "[lfs]\nurl = x\npushurl = y\n[remote \"origin\"]\nlfsurl = z\n")
+
+	for _, isDryRun := range []bool{true, false} {
+		options := importer.Options{Source: source.Directory, IsDryRun: isDryRun}
+		report, err := runImport(t, cluster, cluster.NewRepository(), options)
+		requireReport(t, report, err, "sets lfs.url on branches main, old", "sets lfs.pushurl on branches old",
+			"sets remote.origin.lfsurl on branches old", "git config --file .lfsconfig --unset-all lfs.url")
+		require.NotContains(t, report, "on branches clean")
+		require.NotContains(t, report, "secret")
+	}
+}
