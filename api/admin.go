@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // The routes in this file are for cluster admins unless they say otherwise.
 // They ignore RequestIDHeader: a repeated creation is refused with
@@ -72,6 +75,16 @@ type OffboardReply struct {
 type Repository struct {
 	Name string `json:"name"`
 	RepositorySettings
+}
+
+// ParseRepositoryName returns the name that the last path segment of a Git URL spells, in any
+// letter case and with or without ".git". Git LFS adds a second suffix to one in upper case.
+func ParseRepositoryName(segment string) string {
+	name := strings.ToLower(segment)
+	for strings.HasSuffix(name, ".git") {
+		name = strings.TrimSuffix(name, ".git")
+	}
+	return name
 }
 
 // RepositorySettings is the body of PUT {R}/settings, for the repository's admins.

@@ -66,12 +66,10 @@ type exchange struct {
 
 func newExchange(writer http.ResponseWriter, request *http.Request, dialect dialect) *exchange {
 	call := &exchange{
-		ctx: request.Context(), request: request, dialect: dialect, repository: request.PathValue("repository"),
-		writer: writer, controller: http.NewResponseController(writer),
+		ctx: request.Context(), request: request, dialect: dialect,
+		repository: api.ParseRepositoryName(request.PathValue("repository")),
+		writer:     writer, controller: http.NewResponseController(writer),
 		readTimeout: idleTimeout, writeTimeout: idleTimeout,
-	}
-	if dialect != dialectJSON {
-		call.repository = strings.TrimSuffix(call.repository, gitSuffix)
 	}
 	if request.ContentLength == 0 {
 		call.readErr = io.EOF

@@ -45,6 +45,8 @@ type Config struct {
 	Maintenance *maintenance.Service
 	// ListReplicas returns the members' public URLs.
 	ListReplicas func(context.Context) api.ReplicaList
+	// GetClusterStatus is Node.GetStatus, with a peer's view of the members if this replica has failed.
+	GetClusterStatus func(context.Context) consensus.Status
 	// Metrics serves /metrics.
 	Metrics http.Handler
 	// ObserveRequest, if set, is called after each request with its route's pattern.
@@ -96,12 +98,16 @@ func (h *Handler) CountWatchers() int { return h.feed.CountWatchers() }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	firstSegment, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if strings.HasSuffix(firstSegment, gitSuffix) {
-		h.gitMux.ServeHTTP(writer, request)
-	} else {
+	path, isGitPath := normalizeGitPath(request.URL.Path)
+	if !isGitPath {
 		h.apiMux.ServeHTTP(writer, request)
+		return
 	}
+	if path != request.URL.Path {
+		request = request.Clone(request.Context())
+		request.URL.Path, request.URL.RawPath = path, ""
+	}
+	h.gitMux.ServeHTTP(writer, request)
 }
 
 func (h *Handler) addRoute(row route) {

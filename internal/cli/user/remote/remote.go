@@ -63,21 +63,29 @@ func New(ctx context.Context, git gitcli.Runner, config gitcli.Config, configure
 			return nil, err
 		}
 	}
-	parsed, err := url.Parse(strings.TrimRight(effectiveURL, "/"))
-	if err != nil || !isHTTP(parsed) || parsed.Path == "" {
+	parsed, err := url.Parse(effectiveURL)
+	if err != nil || !isHTTP(parsed) {
 		return nil, ErrInvalidURL
 	}
 	r := &Remote{git: git, config: config, configuredURL: configuredURL}
-	r.Repository = strings.TrimSuffix(path.Base(parsed.Path), ".git")
+	if parsed.Path, r.Repository = splitRepositoryPath(parsed.Path); r.Repository == "" {
+		return nil, ErrInvalidURL
+	}
 	r.urlCredentials.User = parsed.User.Username()
 	r.urlCredentials.Token, _ = parsed.User.Password()
-	base := url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: strings.TrimSuffix(path.Dir(parsed.Path), "/")}
+	base := url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path}
 	r.ReplicaURLs = []string{base.String()}
 	// A remote that was pointed elsewhere after setup may be another cluster.
 	if listed := config.GetAll(ReplicaKey); slices.Contains(listed, r.ReplicaURLs[0]) {
 		return r, r.AddReplicas(listed)
 	}
 	return r, nil
+}
+
+// splitRepositoryPath splits the path of a Git URL into that of the base URL and the repository's name.
+func splitRepositoryPath(urlPath string) (basePath, repository string) {
+	basePath, segment := path.Split(strings.TrimSuffix(path.Clean("/"+urlPath), "/.git"))
+	return strings.TrimSuffix(basePath, "/"), api.ParseRepositoryName(segment)
 }
 
 func isHTTP(parsed *url.URL) bool {
@@ -88,9 +96,14 @@ func isHTTP(parsed *url.URL) bool {
 // repository's Git URLs.
 func (r *Remote) AddReplicas(replicaURLs []string) error {
 	for _, replicaURL := range replicaURLs {
-		parsed, err := url.Parse(strings.TrimSuffix(strings.TrimRight(replicaURL, "/"), "/"+r.Repository+".git"))
+		parsed, err := url.Parse(strings.TrimRight(replicaURL, "/"))
 		if err != nil || !isHTTP(parsed) {
 			return ErrInvalidURL
+		}
+		// A proxy's base path can end in the repository's name too, and then the remote's own base path does.
+		basePath, repository := splitRepositoryPath(parsed.Path)
+		if repository == r.Repository && !strings.HasSuffix(r.ReplicaURLs[0], parsed.Path) {
+			parsed.Path = basePath
 		}
 		parsed.User = nil
 		if !slices.Contains(r.ReplicaURLs, parsed.String()) {
