@@ -24,12 +24,14 @@ const (
 
 func (r *replica) listenToClients() error {
 	metrics := newMetrics()
+	observer := newClusterObserver(r.network, r.node.GetStatus)
 	handler := httpapi.New(httpapi.Config{
 		Database: r.database, Accounts: r.accounts, Objects: r.objects, Repo: r.repo, Node: r.node, Logger: r.logger,
-		Maintenance:    maintenance.New(maintenance.Config{Database: r.database, Objects: r.objects, Network: r.network, GetStatus: r.node.GetStatus}),
-		ListReplicas:   newURLDirectory(r.network, r.node.GetStatus, r.settings.HTTP.PublicURL).listReplicas,
-		Metrics:        metrics.newHandler(),
-		ObserveRequest: metrics.observeRequest,
+		Maintenance:      maintenance.New(maintenance.Config{Database: r.database, Objects: r.objects, Network: r.network, GetStatus: r.node.GetStatus}),
+		ListReplicas:     newURLDirectory(r.network, observer, r.settings.HTTP.PublicURL).listReplicas,
+		GetClusterStatus: observer.getClusterStatus,
+		Metrics:          metrics.newHandler(),
+		ObserveRequest:   metrics.observeRequest,
 	})
 	metrics.registerReplica(r, handler.CountWatchers)
 	server := httpapi.NewServer(r.addHealthChecks(handler), r.logger)

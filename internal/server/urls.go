@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 )
 
@@ -18,15 +17,15 @@ const (
 // urlDirectory knows the http.public_url of each member. That is a setting of
 // each replica and not replicated state, so it asks the members.
 type urlDirectory struct {
-	network   *peer.Network
-	getStatus func() consensus.Status
+	network  *peer.Network
+	observer clusterObserver
 	// lastKnown maps a replica name to its URL, for use while it is unreachable.
 	lastKnown sync.Map
 }
 
-func newURLDirectory(network *peer.Network, getStatus func() consensus.Status, ownURL string) *urlDirectory {
+func newURLDirectory(network *peer.Network, observer clusterObserver, ownURL string) *urlDirectory {
 	peer.HandleCall(network, publicURLPath, func(context.Context, string, struct{}) (string, error) { return ownURL, nil })
-	directory := &urlDirectory{network: network, getStatus: getStatus}
+	directory := &urlDirectory{network: network, observer: observer}
 	directory.lastKnown.Store(network.GetName(), ownURL)
 	return directory
 }
@@ -35,7 +34,7 @@ func newURLDirectory(network *peer.Network, getStatus func() consensus.Status, o
 func (d *urlDirectory) listReplicas(ctx context.Context) api.ReplicaList {
 	ctx, cancel := context.WithTimeout(ctx, publicURLTimeout)
 	defer cancel()
-	members := d.getStatus().Members
+	members := d.observer.getClusterStatus(ctx).Members
 	var calls sync.WaitGroup
 	for _, member := range members {
 		if !member.IsReachable || member.Name == d.network.GetName() {

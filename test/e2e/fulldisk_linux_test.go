@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,7 +30,21 @@ func TestFullDiskStopsOneReplicasWritesAndLosesNothing(t *testing.T) {
 	}
 	require.Contains(t, err.Error(), unix.EFBIG.Error())
 	w.requireIntact(survivors[1])
+	requireShownAsFailed(t, cluster, leader)
 
 	cluster.Restart(leader)
 	w.requireIntact(leader)
+}
+
+// requireShownAsFailed requires the replica to report itself as failed and its two peers as healthy.
+func requireShownAsFailed(t *testing.T, cluster *testcluster.Cluster, name string) {
+	_, page := sendGet(t, cluster.GetReplica(name).URL+"/ui/game/replicas", "bob", cluster.Tokens["bob"])
+	require.Regexp(t, `<td class="wide"><b>`+name+`</b>[^/]*/td>\s*<td>voter</td>\s*<td>\s*<span [^>]*>failed<`, page)
+	require.Equal(t, 2, strings.Count(page, ">healthy<"), page)
+	members, _, err := cluster.NewClient("admin", name, "game").ListMembers(t.Context())
+	require.NoError(t, err)
+	require.Len(t, members, 3)
+	for _, member := range members {
+		require.Equal(t, member.Name != name, member.IsReachable, "whether %s is reachable", member.Name)
+	}
 }

@@ -21,7 +21,7 @@ func (h *Handler) listReplicas(call *exchange) (api.ReplicaList, bool, error) {
 
 func (h *Handler) listMembers(call *exchange) (api.MemberList, bool, error) {
 	isStale := h.config.Database.ReadBarrier(call.ctx) != nil
-	return describeMembers(h.config.Node.GetStatus()), isStale, nil
+	return describeMembers(h.config.GetClusterStatus(call.ctx)), isStale, nil
 }
 
 func (h *Handler) addMember(call *exchange, member api.Member) (api.MemberList, error) {

@@ -10,7 +10,10 @@ import (
 
 // listPageRoutes returns the routes of the web pages.
 func (h *Handler) listPageRoutes() []route {
-	pages := webui.New(webui.Config{Accounts: h.config.Accounts, Repo: h.config.Repo, GetStatus: h.config.Node.GetStatus, Logger: h.config.Logger})
+	pages := webui.New(webui.Config{
+		Accounts: h.config.Accounts, Repo: h.config.Repo, Logger: h.config.Logger,
+		GetStatus: h.config.Node.GetStatus, GetClusterStatus: h.config.GetClusterStatus,
+	})
 	servePage := func(call *exchange) error {
 		// The body is read first, so that a slow client holds no rendering slot.
 		request := call.request.WithContext(call.ctx)

@@ -133,18 +133,22 @@ type pager struct {
 	PreviousLink, NextLink      string
 }
 
+// getPageNumber returns the requested page, or maxPageNumber for a higher one.
 func (v *visit) getPageNumber() (int, error) {
 	text := cmp.Or(v.getField("page"), "1")
-	number, err := strconv.Atoi(text)
-	if err != nil || number < 1 || number > maxPageNumber {
-		return 0, api.Refusef(api.CodeInvalid, "Page %.20q is not a number from 1 to %d.", text, maxPageNumber)
+	// ParseUint returns its maximum for a number that is out of range.
+	number, _ := strconv.ParseUint(text, 10, 64)
+	if number == 0 {
+		return 0, api.Refusef(api.CodeInvalid, "Page %.20q is not a positive integer.", text)
 	}
-	return number, nil
+	return int(min(number, maxPageNumber)), nil
 }
 
 // selectPage returns one page of a table that has rowCount rows and begins with leadingRows.
+// A pageNumber past the end selects the last page, because a list shrinks while its link is open.
 func selectPage[Row any](v *visit, pageNumber int, leadingRows []Row, rowCount int) ([]Row, pager) {
-	start, end := min((pageNumber-1)*rowsPerPage, len(leadingRows)), min(pageNumber*rowsPerPage, len(leadingRows))
+	pageNumber = min(pageNumber, max(rowCount-1, 0)/rowsPerPage+1)
+	start, end := (pageNumber-1)*rowsPerPage, min(pageNumber*rowsPerPage, len(leadingRows))
 	formatPageLink := func(number int) string {
 		query := maps.Clone(v.request.Form)
 		query.Set("page", strconv.Itoa(number))

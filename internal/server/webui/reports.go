@@ -47,22 +47,31 @@ func (s *site) showDivergedRefs(v *visit) error {
 
 // showAuditLog pages by sequence number, and within one command by a row count:
 // an offboarding can write thousands of entries under one sequence number.
+// A position past the end shows the oldest entries.
 func (s *site) showAuditLog(v *visit) error {
 	beforeSequence, beforeErr := strconv.ParseUint(cmp.Or(v.getField("before"), "0"), 10, 64)
-	skippedCount, skipErr := strconv.ParseUint(cmp.Or(v.getField("skip"), "0"), 10, 20)
+	skippedCount, skipErr := strconv.ParseUint(cmp.Or(v.getField("skip"), "0"), 10, 30)
 	if cmp.Or(beforeErr, skipErr) != nil {
 		return api.Refusef(api.CodeInvalid, "Parameters before and skip must be non-negative integers.")
 	}
-	end := int(skippedCount) + rowsPerPage
-	log, isStale, err := s.Repo.ListAudit(v.ctx, v.identity, beforeSequence, end+1)
+	log, isStale, err := s.Repo.ListAudit(v.ctx, v.identity, beforeSequence, int(skippedCount)+rowsPerPage+1)
 	if err != nil {
 		return err
 	}
+	start := int(skippedCount)
+	if start >= len(log.Entries) {
+		log, isStale, err = s.Repo.ListOldestAudit(v.ctx, v.identity, rowsPerPage)
+		if err != nil {
+			return err
+		}
+		start = 0
+	}
 	v.page.IsStale = isStale
+	end := start + rowsPerPage
 	content := struct {
 		Entries   []api.AuditEntry
 		OlderLink string
-	}{Entries: log.Entries[min(int(skippedCount), len(log.Entries)):min(end, len(log.Entries))]}
+	}{Entries: log.Entries[start:min(end, len(log.Entries))]}
 	if end < len(log.Entries) {
 		sequence := log.Entries[end].Sequence
 		shownCount := end - slices.IndexFunc(log.Entries, func(entry api.AuditEntry) bool { return entry.Sequence == sequence })
@@ -72,7 +81,7 @@ func (s *site) showAuditLog(v *visit) error {
 }
 
 func (s *site) showReplicas(v *visit) error {
-	status := s.GetStatus()
-	v.page.IsStale = !status.HasQuorum
+	status := s.GetClusterStatus(v.ctx)
+	v.page.IsStale = !status.HasQuorum && status.Err == nil
 	return v.render("replicas", "Replicas", status)
 }

@@ -37,7 +37,9 @@ type Config struct {
 	Accounts  *accounts.Service
 	Repo      *repo.Service
 	GetStatus func() consensus.Status
-	Logger    *slog.Logger
+	// GetClusterStatus is GetStatus, with a peer's view of the members if this replica has failed.
+	GetClusterStatus func(context.Context) consensus.Status
+	Logger           *slog.Logger
 }
 
 type site struct {
@@ -115,7 +117,7 @@ func (s *site) requireUser(handle func(*visit) error) func(*visit) error {
 			return err
 		}
 		v.page.User = v.identity.Caller.Name
-		if name := v.request.PathValue("repository"); name != "" {
+		if name := api.ParseRepositoryName(v.request.PathValue("repository")); name != "" {
 			if v.page.role, err = s.Accounts.Authorize(v.ctx, v.identity.Caller, name, state.RoleRead); err != nil {
 				return err
 			}

@@ -89,3 +89,18 @@ func (v *View) ScanAudit(repository string, beforeSequence uint64) iter.Seq[api.
 		}
 	}
 }
+
+// ListOldestAudit returns a repository's oldest limit audit entries, newest first.
+func (v *View) ListOldestAudit(repository string, limit int) (entries []api.AuditEntry) {
+	prefix := joinKey(tableAudit, repository)
+	for key, found := range v.scan(prefix, getPrefixEnd(prefix)) {
+		entry, ok := decodeItem[api.AuditEntry](v, key, found)
+		if !ok || len(entries) == limit {
+			break
+		}
+		entry.Sequence = found.version
+		entries = append(entries, entry)
+	}
+	slices.Reverse(entries)
+	return entries
+}
