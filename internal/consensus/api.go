@@ -67,6 +67,8 @@ var (
 	ErrInvalidMembership = core.ErrInvalidMembership
 	// ErrRemoved is the Status.Err of a replica whose name is not in the member table.
 	ErrRemoved = core.ErrRemoved
+	// ErrDiverged is the Status.Err of a replica whose committed log contradicts that of the other voters.
+	ErrDiverged = core.ErrDiverged
 	// ErrCommandTooLarge reports a command above MaxCommandBytes. It was not applied.
 	ErrCommandTooLarge = errors.New("command is too large")
 )

@@ -81,3 +81,21 @@ func TestSnapshotOfANewLeaderSupersedesARunningTransfer(t *testing.T) {
 	c.commitCommands("c", 1)
 	c.requireEqualLedgers()
 }
+
+func TestLeaderWithAStalledStateMachineHandsOverAndRefuses(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a", "b", "c")
+	leader := c.waitUntilReady("a", "b", "c")
+	node, others := c.getNode(leader), c.getOtherNames(leader)
+	func() {
+		c.replicas[leader].ledger.applyMutex.Lock()
+		defer c.replicas[leader].ledger.applyMutex.Unlock()
+		require.False(t, c.proposeCommand(c.newContext(), node, c.newCommand()))
+		c.waitUntilReady(others...)
+		c.commitCommands(others[0], 1)
+		c.waitUntil("the former leader reports the stall", func() bool { return node.GetStatus().IsStalled })
+		require.ErrorIs(t, node.ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
+	}()
+	c.requireEqualLedgers()
+	require.False(t, node.GetStatus().IsStalled)
+}

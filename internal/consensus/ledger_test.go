@@ -24,6 +24,8 @@ type ledger struct {
 	installCount     int
 	// beforeStage, if set, runs at the start of StageSnapshot.
 	beforeStage func(context.Context) error
+	// applyMutex is held to stall Apply.
+	applyMutex sync.Mutex
 }
 
 // cloneDurable returns what a crash would leave.
@@ -49,6 +51,8 @@ func (l *ledger) getInstallCount() int {
 func (l *ledger) GetAppliedIndex() uint64 { return l.getState().Index }
 
 func (l *ledger) Apply(index uint64, commands [][]byte) ([]uint64, error) {
+	l.applyMutex.Lock()
+	defer l.applyMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	results := make([]uint64, len(commands))

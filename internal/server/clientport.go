@@ -109,8 +109,11 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 	if problem := r.checkHealth(); problem != "" {
 		return problem
 	}
-	if !r.node.GetStatus().IsCaughtUp {
+	switch status := r.node.GetStatus(); {
+	case !status.IsCaughtUp:
 		return "this replica is catching up"
+	case status.IsStalled:
+		return "this replica's storage has stalled"
 	}
 	if needsQuorum {
 		ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)

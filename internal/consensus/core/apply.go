@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,8 +20,8 @@ type applyTask struct {
 type applierState struct {
 	next    applyTask
 	running *applyTask
-	// replayIndex is the commit index that was found on disk.
-	replayIndex uint64
+	// startedAt is when running began.
+	startedAt time.Duration
 	// snapshotRecipients are the members for which a snapshot must be opened.
 	snapshotRecipients []uint64
 	// acceptedSnapshot is set from when Raft accepts a snapshot until it is installed.
@@ -45,7 +46,7 @@ func (c *Core) startApply() {
 		output.SnapshotRecipient, applier.snapshotRecipients = applier.snapshotRecipients[0], applier.snapshotRecipients[1:]
 	}
 	if len(task.entries) > 0 || output.SnapshotRecipient != 0 {
-		applier.running, applier.next = &task, applyTask{}
+		applier.running, applier.next, applier.startedAt = &task, applyTask{}, c.now
 		c.output.Apply = &output
 	}
 }
@@ -78,16 +79,20 @@ func (c *Core) FinishApply(batches []AppliedBatch) {
 // recipientID. If it returns true, the caller streams the snapshot and calls FinishSnapshot.
 func (c *Core) StartSnapshot(recipientID uint64) (Message, bool) {
 	recipient := c.getPeerByID(recipientID)
-	table, err := proto.Marshal(c.table)
+	base, err := proto.Marshal(c.log.describeBase(c.log.applied.index))
 	if c.haltReason != nil || !c.isLeader() || recipient == nil || err != nil {
 		c.FinishSnapshot(recipientID, false)
 		return Message{}, false
 	}
 	snapshot := buildSnapshot(c.log.applied, c.table)
-	snapshot.Data = table
+	snapshot.Data = base
 	message := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(c.id), To: &recipientID, Term: new(c.term), Snapshot: snapshot}
 	envelope := &wire.Envelope{Body: &wire.Envelope_Raft{Raft: message}, LastAcceptedBatch: c.getLastAcceptedBatch(recipient.incarnation)}
-	return c.buildMessage(recipient, true, envelope), true
+	announcement, isAddressed := c.buildMessage(recipientID, true, envelope)
+	if !isAddressed {
+		c.FinishSnapshot(recipientID, false)
+	}
+	return announcement, isAddressed
 }
 
 // FinishSnapshot reports whether the recipient received the whole snapshot.
@@ -102,7 +107,7 @@ func (c *Core) FinishSnapshot(recipientID uint64, isDelivered bool) {
 // CheckSnapshot reports whether the snapshot that envelope announces is worth staging.
 func (c *Core) CheckSnapshot(senderName string, envelope *wire.Envelope) bool {
 	message := envelope.GetRaft()
-	return c.checkEnvelope(senderName, envelope) && c.isFromMember(senderName, envelope) &&
+	return c.admitEnvelope(senderName, envelope) != nil &&
 		message.GetType() == raftpb.MsgSnap && message.GetTo() == c.id && message.GetTerm() >= c.term &&
 		c.applier.acceptedSnapshot == nil
 }
@@ -113,12 +118,11 @@ func (c *Core) ReceiveSnapshot(senderName string, envelope *wire.Envelope) bool 
 	if !c.CheckSnapshot(senderName, envelope) {
 		return false
 	}
-	snapshot := envelope.GetRaft().GetSnapshot()
-	base := &wire.LogBase{Index: snapshot.GetMetadata().GetIndex(), Term: snapshot.GetMetadata().GetTerm(), Table: &wire.MemberTable{}}
-	if err := proto.Unmarshal(snapshot.GetData(), base.Table); err != nil {
+	base := &wire.LogBase{}
+	if err := proto.Unmarshal(envelope.GetRaft().GetSnapshot().GetData(), base); err != nil || base.Table == nil {
 		return false
 	}
-	c.receiveRaftMessage(envelope.Sender.MemberId, envelope.GetRaft())
+	c.receiveRaftMessage(c.getPeer(senderName).memberID, envelope.GetRaft())
 	ready := c.raft.Ready()
 	isAccepted := !raft.IsEmptySnap(ready.Snapshot)
 	if isAccepted {

@@ -63,7 +63,7 @@ func (c *Core) startBarrierRound() {
 	isLeaderEnough := !c.isLeader() && getMajority(len(voterIDs)) == 2 && slices.Contains(voterIDs, c.id)
 	for _, memberID := range voterIDs {
 		if memberID == c.id {
-			c.receiveBarrierReply(c.id, c.buildBarrierReply(c.incarnation, request))
+			c.receiveBarrierReply(c.id, c.buildBarrierReply(request))
 		} else if memberID == c.leaderID || !isLeaderEnough {
 			c.sendToMember(memberID, false, &wire.Envelope{Body: &wire.Envelope_BarrierRequest{BarrierRequest: request}})
 		}
@@ -77,8 +77,8 @@ func (c *Core) resendBarrierRound() {
 	}
 }
 
-func (c *Core) buildBarrierReply(incarnation uint64, request *wire.BarrierRequest) *wire.BarrierReply {
-	reply := &wire.BarrierReply{Incarnation: incarnation, Round: request.GetRound(), Term: c.term}
+func (c *Core) buildBarrierReply(request *wire.BarrierRequest) *wire.BarrierReply {
+	reply := &wire.BarrierReply{Round: request.GetRound(), Term: c.term}
 	if c.isLeader() {
 		reply.ReadIndex, reply.TableIndex = c.getReadIndex(), c.table.Index
 	}
@@ -97,7 +97,7 @@ func (c *Core) getReadIndex() uint64 {
 
 func (c *Core) receiveBarrierReply(senderID uint64, reply *wire.BarrierReply) {
 	barrier := &c.barrier
-	if reply.GetIncarnation() != c.incarnation || reply.Term > c.term || c.isJoining() {
+	if reply.GetTerm() > c.term || c.isJoining() {
 		return
 	}
 	if senderID == c.leaderID && reply.Term == c.term && reply.TableIndex == c.table.Index {

@@ -7,8 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
-
-	"causal.example/causal/internal/consensus/wire"
 )
 
 const (
@@ -51,18 +49,14 @@ func (c *Core) FinishFlush(flushedIndex uint64) {
 	if c.haltReason != nil || index <= c.log.baseIndex {
 		return
 	}
-	term, err := c.log.Term(index)
-	if err == nil {
-		err = c.log.Compact(index)
-	}
-	if err != nil {
+	if err := c.log.Compact(index); err != nil {
 		c.Halt(err)
 		return
 	}
-	table := c.log.getTableAt(index)
+	base := c.log.describeBase(index)
 	c.log.endOffsets = c.log.endOffsets[index-c.log.baseIndex:]
-	c.log.baseIndex, c.log.tables = index, c.log.tables[slices.Index(c.log.tables, table):]
-	c.writer.next.base = &wire.LogBase{Index: index, Term: term, Table: table}
+	c.log.baseIndex, c.log.tables = index, c.log.tables[slices.Index(c.log.tables, base.Table):]
+	c.writer.next.base = base
 }
 
 // chooseCompactionIndex returns the index of the last entry to discard, or 0 to discard none.

@@ -114,7 +114,7 @@ func New(config Config) (*Core, error) {
 	c.compaction = newCompactionState(config.RetainedLogBytes)
 	c.disk = newDiskState(state, c.isJoining())
 	if c.disk.isCopy {
-		c.logger.Warn("the log files are copies; waiting until every other voter, or a leader, has checked them")
+		c.logger.Warn("the log files are copies or were modified; waiting until every other voter, or a leader, has checked them")
 	}
 	c.quorum = quorumState{confirmedAt: distantPast, electionSeenAt: distantPast, startupEndsAt: startupTimeout}
 	c.lag = lagState{isLagging: true}
@@ -169,6 +169,8 @@ func (c *Core) Drain() Output {
 		c.runTimers()
 	}
 	if c.haltReason == nil {
+		// A ping may complete the handshake that the other messages need.
+		c.sendPings()
 		c.sendProposals()
 		c.appendInbox()
 		c.startBarrierRound()
@@ -199,33 +201,34 @@ func (c *Core) runTimers() {
 
 // Receive processes an envelope from the replica whose authenticated name is senderName.
 func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
-	if !c.checkEnvelope(senderName, envelope) {
+	if c.haltReason != nil || senderName == c.name {
 		return
 	}
 	if ping := envelope.GetPing(); ping != nil {
-		c.receivePing(senderName, envelope.Sender, ping)
+		c.receivePing(senderName, ping)
 		return
 	}
-	if !c.isFromMember(senderName, envelope) {
+	sender := c.admitEnvelope(senderName, envelope)
+	if sender == nil {
 		return
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:
 		if body.Raft.GetType() != raftpb.MsgSnap {
-			c.receiveRaftMessage(envelope.Sender.MemberId, body.Raft)
+			c.receiveRaftMessage(sender.memberID, body.Raft)
 		}
 	case *wire.Envelope_Forward:
 		// A sender that needs a snapshot could not learn the results. It repeats the batch later.
-		if c.getPeer(senderName).ping.GetLastIndex() >= c.log.baseIndex {
-			c.acceptForward(envelope.Sender.Incarnation, body.Forward)
+		if sender.ping.LastIndex >= c.log.baseIndex {
+			c.acceptForward(sender.incarnation, body.Forward)
 		}
 	case *wire.Envelope_DurableIndex:
-		c.receiveDurableIndex(envelope.Sender.MemberId, body.DurableIndex)
+		c.receiveDurableIndex(sender.memberID, body.DurableIndex)
 	case *wire.Envelope_BarrierRequest:
-		reply := c.buildBarrierReply(envelope.Sender.Incarnation, body.BarrierRequest)
-		c.sendToMember(envelope.Sender.MemberId, false, &wire.Envelope{Body: &wire.Envelope_BarrierReply{BarrierReply: reply}})
+		reply := &wire.Envelope_BarrierReply{BarrierReply: c.buildBarrierReply(body.BarrierRequest)}
+		c.sendToMember(sender.memberID, false, &wire.Envelope{Body: reply})
 	case *wire.Envelope_BarrierReply:
-		c.receiveBarrierReply(envelope.Sender.MemberId, body.BarrierReply)
+		c.receiveBarrierReply(sender.memberID, body.BarrierReply)
 	case *wire.Envelope_MemberChange:
 		c.acceptMemberChange(body.MemberChange)
 	}
@@ -257,6 +260,8 @@ func (c *Core) getRefusal() error {
 	switch {
 	case c.haltReason != nil:
 		return fmt.Errorf("%w: %w", ErrNoQuorum, c.haltReason)
+	case c.isDiverged():
+		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrDiverged)
 	case c.quorum.isAvailable && c.lag.isLagging:
 		return errLagging
 	default:

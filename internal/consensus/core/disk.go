@@ -11,9 +11,16 @@ import (
 	"causal.example/causal/internal/consensus/wire"
 )
 
-// diskCheckTimeout is how long a restarted replica waits for every other voter to check its disk
-// before it relies on the ones that have answered.
-const diskCheckTimeout = 1500 * time.Millisecond
+const (
+	// diskCheckTimeout is how long a restarted replica waits for every other voter to check its disk
+	// before it relies on the ones that have answered.
+	diskCheckTimeout = 1500 * time.Millisecond
+	// A voter that then starts an election skips between minSkippedTermCount and twice as many terms. If its
+	// disk is old, the terms that it has forgotten are not used again, so that a fork can be detected.
+	minSkippedTermCount = 4096
+	// writeCountTermShift leaves room for 2^32 writes per term. See retireOldMarks.
+	writeCountTermShift = 32
+)
 
 // diskState detects disks that lost durable writes, this replica's or a peer's.
 //
@@ -24,13 +31,19 @@ const diskCheckTimeout = 1500 * time.Millisecond
 // Marks cannot help if all replicas that remember them are unreachable. So a log whose files are
 // known to be copies takes no part in Raft until every other voter has answered.
 type diskState struct {
+	// recoveredWriteCount is the write count found at startup, or minWriteCount once that is durable.
 	recoveredWriteCount uint64
+	// minWriteCount is a lower bound of the count of the next write.
+	minWriteCount uint64
 	// marks is keyed by member id. The values are immutable.
 	marks map[uint64]*wire.DiskMark
 	// isChecked is true once the replica takes part in Raft.
 	isChecked bool
+	// mayVote is true once the replica takes part in elections too.
+	mayVote bool
 	// isCopy is true until a copied log has applied an entry of resumeTerm or later.
-	isCopy     bool
+	isCopy bool
+	// resumeTerm is the term that skipTerms chose, until the replica has applied an entry of it or later.
 	resumeTerm uint64
 	// voterLogs holds the last entry of each other voter, as last reported while isCopy.
 	voterLogs map[uint64]entryID
@@ -41,6 +54,7 @@ func newDiskState(state *wire.ReplicaState, isEmpty bool) diskState {
 		recoveredWriteCount: state.WriteCount,
 		marks:               map[uint64]*wire.DiskMark{},
 		isChecked:           isEmpty,
+		mayVote:             isEmpty,
 		isCopy:              state.IsCopy,
 		voterLogs:           map[uint64]entryID{},
 	}
@@ -73,6 +87,11 @@ func hasLostWrites(mark *wire.DiskMark, incarnation, recoveredWriteCount uint64)
 // recordMark remembers a peer's mark, or checks this replica's disk against its own.
 func (c *Core) recordMark(mark *wire.DiskMark) {
 	switch memberID := mark.GetMemberId(); {
+	case memberID == c.id && mark.Incarnation == c.incarnation:
+		if writeCount := c.writer.durableState.GetWriteCount(); mark.WriteCount > writeCount {
+			c.Halt(fmt.Errorf("%w: it has made %d writes but a peer remembers %d, so its memory was rolled back",
+				ErrMustRejoin, writeCount, mark.WriteCount))
+		}
 	case memberID == c.id:
 		if hasLostWrites(mark, c.incarnation, c.disk.recoveredWriteCount) {
 			c.Halt(fmt.Errorf("%w: its disk holds %d writes but a peer remembers %d",
@@ -84,65 +103,70 @@ func (c *Core) recordMark(mark *wire.DiskMark) {
 	}
 }
 
-// checkEnvelope checks the cluster id, processes the marks, and reports whether to read the body.
-func (c *Core) checkEnvelope(senderName string, envelope *wire.Envelope) bool {
-	if c.haltReason != nil || envelope.GetSender().GetIncarnation() == 0 || senderName == c.name {
-		return false
+// recordMarks processes the marks in ping. They are facts about the past, so those of a dead process count.
+func (c *Core) recordMarks(ping *wire.Ping) {
+	for _, mark := range ping.Marks {
+		c.recordMark(mark)
 	}
-	if clusterID := c.knownTable.GetClusterId(); clusterID != 0 && envelope.ClusterId != 0 && envelope.ClusterId != clusterID {
-		if peer := c.getPeer(senderName); peer != nil && !peer.isForeign {
-			peer.isForeign = true
-			c.logger.Error("ignoring a peer whose data directory belongs to another cluster", "peer", senderName)
-		}
-		return false
+	if c.isDiskCurrent(ping) {
+		c.recordMark(ping.Sender)
 	}
-	if isRemoved(c.knownTable, senderName) {
-		// Its key may be in other hands by now, and a mark can make a replica erase its log.
-		return envelope.GetPing() != nil
-	}
-	c.recordMark(envelope.Recipient)
-	if c.isSenderDiskCurrent(envelope) {
-		c.recordMark(envelope.Sender)
-	}
-	return c.haltReason == nil
 }
 
-func (c *Core) isSenderDiskCurrent(envelope *wire.Envelope) bool {
-	return !hasLostWrites(c.disk.marks[envelope.Sender.MemberId], envelope.Sender.Incarnation, envelope.RecoveredWriteCount)
+// isDiskCurrent reports whether the sender of ping has every write that this replica knows of.
+func (c *Core) isDiskCurrent(ping *wire.Ping) bool {
+	return !hasLostWrites(c.disk.marks[ping.Sender.MemberId], ping.Sender.Incarnation, ping.RecoveredWriteCount)
 }
 
-// isFromMember reports whether this replica may act on an envelope that is not a ping.
-func (c *Core) isFromMember(senderName string, envelope *wire.Envelope) bool {
-	member := findMemberByID(c.knownTable, envelope.Sender.MemberId)
-	return c.disk.isChecked && member != nil && member.Name == senderName && c.isSenderDiskCurrent(envelope)
-}
-
-// checkDisk decides when a restarted replica may take part in Raft.
+// checkDisk decides when a restarted replica may take part in Raft, and when it may vote.
 func (c *Core) checkDisk() {
 	disk := &c.disk
-	if disk.isChecked && !disk.isCopy {
+	if disk.mayVote && !disk.isCopy && disk.resumeTerm == 0 {
 		return
 	}
-	pings := c.getVoterPings()
-	hasAllAnswers := !disk.isChecked && c.hasAllAnswers(pings)
+	pings, isLate := c.getVoterPings(), c.now >= diskCheckTimeout
 	if disk.isCopy {
 		for memberID, ping := range pings {
 			disk.voterLogs[memberID] = entryID{term: ping.LastTerm, index: ping.LastIndex}
 		}
 	}
-	switch isLate := c.now >= diskCheckTimeout; {
-	case !disk.isCopy:
-		disk.isChecked = hasAllAnswers || isLate
-	case disk.isChecked:
+	switch {
+	case disk.mayVote:
 		if c.log.applied.term >= disk.resumeTerm {
-			disk.isCopy = false
-			c.scheduleStateWrite()
+			c.retireOldMarks()
 		}
-	case hasAllAnswers && c.table.Index == c.knownTable.Index:
+	case !disk.isCopy:
+		c.checkOriginal(pings, isLate)
+	case c.hasAllAnswers(pings) && c.table.Index == c.knownTable.Index:
 		c.resumeCopy(pings)
-	case isLate && c.hasActiveLeader(pings):
+	case isLate && hasActiveLeader(pings):
 		c.Halt(fmt.Errorf("%w: its log files are copies that not every voter can check", ErrMustRejoin))
 	}
+}
+
+// checkOriginal admits a log whose files show no sign of a rollback. If a voter stays away, the replica
+// goes on without its answer, or two crashes and one restart would stop the cluster.
+func (c *Core) checkOriginal(pings map[uint64]*wire.Ping, isLate bool) {
+	disk, voterIDs := &c.disk, getVoterIDs(c.knownTable)
+	hasAllAnswers := c.hasAllAnswers(pings)
+	disk.isChecked = hasAllAnswers || isLate
+	switch {
+	case !disk.isChecked:
+	case hasAllAnswers || hasActiveLeader(pings) || len(voterIDs) == 1 || !slices.Contains(voterIDs, c.id):
+		disk.mayVote = true
+	case len(pings) > 0:
+		c.logger.Warn("voting although not every voter has checked this replica's disk")
+		c.skipTerms(pings, minSkippedTermCount+c.random.Uint64N(minSkippedTermCount))
+	}
+}
+
+// retireOldMarks ends the check of a disk that has applied an entry of resumeTerm or later. Its log is that
+// of a majority now, so erasing it for a mark that arrives late would only lose a good copy. The write
+// count therefore jumps above those of the earlier terms.
+func (c *Core) retireOldMarks() {
+	disk := &c.disk
+	disk.minWriteCount, disk.resumeTerm, disk.isCopy = disk.resumeTerm<<writeCountTermShift, 0, false
+	c.scheduleStateWrite()
 }
 
 // getVoterPings returns the pings of the other voters that have heard from this process, by member id.
@@ -168,13 +192,15 @@ func (c *Core) hasAllAnswers(voterPings map[uint64]*wire.Ping) bool {
 			return false
 		}
 	}
-	// Members that it cannot name ping it by themselves.
-	return !c.disk.isCopy || len(c.peers) > 0 || c.now >= diskCheckTimeout
+	// Members that it cannot name ping it by themselves. A log that was just bootstrapped has none.
+	isNew := c.disk.recoveredWriteCount == 1 && !c.disk.isCopy
+	return isNew || len(c.peers) > 0 || c.now >= diskCheckTimeout
 }
 
-func (c *Core) hasActiveLeader(pings map[uint64]*wire.Ping) bool {
-	for memberID, ping := range pings {
-		if ping.LeaderId == memberID && time.Duration(ping.QuorumAge) < recentContactTimeout {
+// hasActiveLeader reports whether a voter has recent evidence of a leader with a majority.
+func hasActiveLeader(pings map[uint64]*wire.Ping) bool {
+	for _, ping := range pings {
+		if ping.LeaderId != 0 && time.Duration(ping.QuorumAge) < recentContactTimeout {
 			return true
 		}
 	}
@@ -185,15 +211,20 @@ func (c *Core) hasActiveLeader(pings map[uint64]*wire.Ping) bool {
 // votes and entries. A term above every voter's makes lost votes irrelevant, and mayVoteFor covers
 // lost entries.
 func (c *Core) resumeCopy(pings map[uint64]*wire.Ping) {
-	c.disk.isChecked = true
+	c.disk.isChecked, c.disk.mayVote = true, true
 	c.logger.Info("the log files are copies, and no voter remembers a later state")
-	if len(pings) == 0 {
-		return
+	if len(pings) > 0 {
+		c.skipTerms(pings, 1)
 	}
-	c.disk.resumeTerm = c.term + 1
+}
+
+// skipTerms moves the replica to termCount terms above its own and those in pings, where it may vote.
+func (c *Core) skipTerms(pings map[uint64]*wire.Ping, termCount uint64) {
+	highestTerm := c.term
 	for _, ping := range pings {
-		c.disk.resumeTerm = max(c.disk.resumeTerm, ping.Term+1)
+		highestTerm = max(highestTerm, ping.Term)
 	}
+	c.disk.mayVote, c.disk.resumeTerm = true, highestTerm+termCount
 	// Raft adopts the term of any message. This type has no other effect on a follower.
 	senderID := slices.Min(slices.Collect(maps.Keys(pings)))
 	c.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &senderID, Term: new(c.disk.resumeTerm)})
@@ -202,6 +233,9 @@ func (c *Core) resumeCopy(pings map[uint64]*wire.Ping) {
 // mayVoteFor reports whether this replica may vote for a log that ends at candidate. Every committed
 // entry that a copy lost is in another voter's log, so a copy votes only for the most up-to-date one.
 func (c *Core) mayVoteFor(candidate entryID) bool {
+	if !c.disk.mayVote || c.isBehindCommitted(candidate) {
+		return false
+	}
 	if !c.disk.isCopy {
 		return true
 	}

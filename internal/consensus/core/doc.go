@@ -14,4 +14,6 @@
 //  3. Consecutive member tables differ by at most one voter, and an id that left the table never
 //     returns with a log.
 //  4. No Raft message is processed from or by a disk that is behind a mark that either end remembers.
+//  5. Apart from the marks in a ping, a message has no effect once a later process has replaced either end.
+//  6. Replicas that know that they have committed different entries exchange only pings.
 package core

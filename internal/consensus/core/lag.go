@@ -3,10 +3,12 @@ package core
 import "time"
 
 const (
-	// A replica lags once it is more than lagTimeout behind the leader's applied index, and until it is
+	// A replica lags once it is more than lagTimeout behind getReferenceIndex, and until it is
 	// at most lagRecoveryTimeout behind. The gap between the two prevents flapping.
 	lagTimeout         = 5 * time.Second
 	lagRecoveryTimeout = time.Second
+	// maxTaskDuration is how long an apply or a log write may take when no voter is ahead of this one.
+	maxTaskDuration = 20 * time.Second
 	// LargeEnvelopeBytes is exceeded only by an envelope with one large command, which delays the entries
 	// after it. It extends lagTimeout by its transfer time at largeEnvelopeBytesPerSecond.
 	LargeEnvelopeBytes          = 2 * maxBatchBytes
@@ -14,7 +16,7 @@ const (
 	maxLagExtension             = 16 * time.Second
 )
 
-// lagSample records when this replica learned that the leader had applied index.
+// lagSample records when this replica learned that a peer had applied index.
 type lagSample struct {
 	index     uint64
 	learnedAt time.Duration
@@ -55,13 +57,14 @@ func (c *Core) updateLag() {
 		}
 		lag.isLagging = c.now-learnedAt > timeout
 	}
+	lag.isLagging = lag.isLagging || c.getTaskDuration() > maxTaskDuration
 	if lag.isLagging != wasLagging {
 		c.logger.Info("lag changed", "is_lagging", lag.isLagging, "applied_index", c.log.applied.index)
 	}
 }
 
 func (c *Core) updateLagSamples() {
-	lag, sample := &c.lag, lagSample{index: c.getLeaderAppliedIndex(), learnedAt: c.now}
+	lag, sample := &c.lag, lagSample{index: c.getReferenceIndex(), learnedAt: c.now}
 	count := len(lag.samples)
 	if count == 0 && lag.isLagging {
 		// This is the first sample after an outage, so the leader may have applied the index long ago.
@@ -79,15 +82,27 @@ func (c *Core) updateLagSamples() {
 	}
 }
 
-// getLeaderAppliedIndex returns the applied index that the leader last reported, or during an election
-// the highest that a voter did. At the leader it returns 0.
-func (c *Core) getLeaderAppliedIndex() (index uint64) {
+// getReferenceIndex returns the applied index that the leader last reported. At the leader and during an
+// election it returns the highest that another voter did.
+func (c *Core) getReferenceIndex() (index uint64) {
 	for _, member := range c.knownTable.GetMembers() {
-		if peer := c.getPeer(member.Name); peer != nil && isVoter(member) && (c.leaderID == 0 || c.leaderID == member.Id) {
+		isReference := isVoter(member) && (c.leaderID == 0 || c.isLeader() || c.leaderID == member.Id)
+		if peer := c.getPeer(member.Name); peer != nil && isReference && !peer.isForked {
 			index = max(index, peer.ping.GetAppliedIndex())
 		}
 	}
 	return index
+}
+
+// getTaskDuration returns the age of the running apply or log write, whichever is older, or 0.
+func (c *Core) getTaskDuration() (duration time.Duration) {
+	if c.applier.running != nil {
+		duration = c.now - c.applier.startedAt
+	}
+	if c.writer.running != nil {
+		duration = max(duration, c.now-c.writer.running.startedAt)
+	}
+	return duration
 }
 
 // getContributingAt returns when a voter was last reachable from this leader, provided that it could

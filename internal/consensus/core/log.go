@@ -41,6 +41,10 @@ type memoryLog struct {
 	// last is the last entry, durable or not.
 	last    entryID
 	applied entryID
+	// recoveredCommit is the committed entry that was found on disk.
+	recoveredCommit entryID
+	// terms covers the durable entries.
+	terms termHistory
 	// lastTableIndex is at least the index of the last unapplied member table, and at most last.index.
 	lastTableIndex uint64
 	// endOffsets[i] is the total size of the entries up to baseIndex+i, from any origin.
@@ -78,6 +82,7 @@ func (l *memoryLog) getTableAt(index uint64) (result *wire.MemberTable) {
 // resetToBase discards all entries and makes base the applied entry.
 func (l *memoryLog) resetToBase(base *wire.LogBase) error {
 	l.applied = entryID{term: base.Term, index: base.Index}
+	l.terms = newTermHistory(base)
 	l.baseIndex, l.endOffsets, l.tables = base.Index, []int{0}, []*wire.MemberTable{base.Table}
 	return l.ApplySnapshot(buildSnapshot(l.applied, base.Table))
 }
@@ -85,11 +90,26 @@ func (l *memoryLog) resetToBase(base *wire.LogBase) error {
 func (l *memoryLog) appendEntries(entries []*raftpb.Entry) error {
 	for index, entry := range entries {
 		if entry.GetIndex() > l.baseIndex {
+			l.terms = l.terms.addEntry(getEntryID(entry))
 			keptCount := entry.GetIndex() - l.baseIndex
 			l.endOffsets = append(l.endOffsets[:keptCount], l.endOffsets[keptCount-1]+sumEntryBytes(entries[index:index+1]))
 		}
 	}
 	return l.Append(entries)
+}
+
+// getCommitted returns a recent entry that is committed and durable.
+func (l *memoryLog) getCommitted() entryID {
+	if l.recoveredCommit.index > l.applied.index {
+		return l.recoveredCommit
+	}
+	return l.applied
+}
+
+// describeBase describes the applied entry at index as the base of a log.
+func (l *memoryLog) describeBase(index uint64) *wire.LogBase {
+	terms := l.terms.getLatestUpTo(index)
+	return &wire.LogBase{Index: index, Term: terms.getTerm(index), Table: l.getTableAt(index), TermStarts: terms}
 }
 
 // getByteCount returns the size of the entries.
@@ -157,7 +177,7 @@ func (c *Core) restoreLog(recovered Recovered, state *wire.ReplicaState) error {
 	// The commit index is stored lazily, so the state machine can be ahead of it.
 	commit := max(state.Commit, recovered.AppliedIndex)
 	c.writer = writerState{term: state.Term, vote: state.Vote, commit: commit, durableState: state}
-	c.applier.replayIndex = commit
+	c.log.recoveredCommit = entryID{term: c.log.terms.getTerm(commit), index: commit}
 	c.membership.isPromoted = c.isActive()
 	return c.log.SetHardState(&raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: &commit})
 }

@@ -22,7 +22,10 @@ type peerState struct {
 	// table while the peer asks to join.
 	memberID    uint64
 	incarnation uint64
-	// ping is the latest ping, or nil.
+	// confirmedAt is when the handshake with incarnation ended.
+	confirmedAt time.Duration
+	echo        pingEcho
+	// ping is the latest ping of incarnation, or nil before the first handshake.
 	ping           *wire.Ping
 	pingReceivedAt time.Duration
 	// reachableAt is when a ping last proved that messages pass in both directions.
@@ -33,8 +36,10 @@ type peerState struct {
 	// entriesSentAt is when this replica, as the leader, last sent the peer entries.
 	entriesSentAt time.Duration
 	nextPingAt    time.Duration
-	// isForeign is true if the peer's last envelope named another cluster.
+	// isForeign is true if the peer's last ping named another cluster.
 	isForeign bool
+	// isForked is true if incarnation has committed other entries than this replica.
+	isForked bool
 }
 
 func (c *Core) getPeer(name string) *peerState {
@@ -60,7 +65,7 @@ func (c *Core) addSeedPeers() {
 	for _, seed := range c.seeds {
 		if seed.Name != c.name && c.getPeer(seed.Name) == nil {
 			peer := c.getOrAddPeer(seed.Name)
-			peer.address, peer.pingReceivedAt = seed.Address, c.now
+			peer.address, peer.echo.receivedAt = seed.Address, c.now
 		}
 	}
 }
@@ -101,19 +106,8 @@ func (c *Core) getRecentPing(memberID uint64, timeout time.Duration) *wire.Ping 
 	return nil
 }
 
-// buildMessage fills in the header of envelope.
-func (c *Core) buildMessage(peer *peerState, isBulk bool, envelope *wire.Envelope) Message {
-	envelope.ClusterId = c.knownTable.GetClusterId()
-	envelope.Sender = c.getOwnMark()
-	envelope.RecoveredWriteCount = c.disk.recoveredWriteCount
-	envelope.Recipient = c.disk.marks[findMemberByName(c.knownTable, peer.name).GetId()]
-	return Message{Destination: Destination{Name: peer.name, Address: peer.address}, IsBulk: isBulk, Envelope: envelope}
-}
-
-func (c *Core) sendToMember(memberID uint64, isBulk bool, envelope *wire.Envelope) {
-	if peer := c.getPeerByID(memberID); peer != nil {
-		c.output.Messages = append(c.output.Messages, c.buildMessage(peer, isBulk, envelope))
-	}
+func (p *peerState) getDestination() Destination {
+	return Destination{Name: p.name, Address: p.address}
 }
 
 // schedulePings makes the next Drain ping every peer, because what a ping reports has changed.
@@ -125,74 +119,99 @@ func (c *Core) schedulePings() {
 
 func (c *Core) sendPings() {
 	c.peers = slices.DeleteFunc(c.peers, func(peer *peerState) bool {
-		return c.now-peer.pingReceivedAt > strangerTimeout && c.knownTable != nil && findMemberByName(c.knownTable, peer.name) == nil
+		isSilent := c.now-peer.echo.receivedAt > strangerTimeout
+		return isSilent && c.knownTable != nil && findMemberByName(c.knownTable, peer.name) == nil
 	})
 	for _, peer := range c.peers {
 		if c.now >= peer.nextPingAt && peer.address != "" {
 			peer.nextPingAt = c.now + heartbeatInterval
 			envelope := &wire.Envelope{Body: &wire.Envelope_Ping{Ping: c.buildPing(peer)}}
-			c.output.Messages = append(c.output.Messages, c.buildMessage(peer, false, envelope))
+			c.output.Messages = append(c.output.Messages, Message{Destination: peer.getDestination(), Envelope: envelope})
 		}
 	}
 }
 
 func (c *Core) buildPing(peer *peerState) *wire.Ping {
+	committed := c.log.getCommitted()
 	ping := &wire.Ping{
-		SentAt:          int64(c.now),
-		EchoIncarnation: peer.incarnation,
-		EchoSentAt:      peer.ping.GetSentAt(),
-		EchoDelay:       int64(c.now - peer.pingReceivedAt),
-		Address:         c.membership.ownAddress,
-		TableIndex:      c.knownTable.GetIndex(),
-		Marks:           c.getPeerMarks(),
-		Term:            c.term,
-		LeaderId:        c.leaderID,
-		QuorumAge:       int64(c.now - c.quorum.confirmedAt),
-		LastIndex:       c.log.last.index,
-		LastTerm:        c.log.last.term,
-		AppliedIndex:    c.log.applied.index,
-		DurableCommit:   c.writer.durableState.GetCommit(),
-		LeaderCost:      int64(c.getLeaderCost()),
-		IsJoining:       c.isJoining(),
-		IsPromotable:    c.membership.catchUp == catchUpFinished,
+		ClusterId:           c.knownTable.GetClusterId(),
+		Sender:              c.getOwnMark(),
+		RecoveredWriteCount: c.disk.recoveredWriteCount,
+		CommittedIndex:      committed.index,
+		CommittedTerm:       committed.term,
+		SentAt:              int64(c.now),
+		EchoIncarnation:     peer.echo.incarnation,
+		EchoSentAt:          peer.echo.sentAt,
+		EchoDelay:           int64(c.now - peer.echo.receivedAt),
+		Address:             c.membership.ownAddress,
+		TableIndex:          c.knownTable.GetIndex(),
+		Marks:               c.getPeerMarks(),
+		Term:                c.term,
+		LeaderId:            c.leaderID,
+		QuorumAge:           int64(c.now - c.quorum.confirmedAt),
+		LastIndex:           c.log.last.index,
+		LastTerm:            c.log.last.term,
+		AppliedIndex:        c.log.applied.index,
+		DurableCommit:       c.writer.durableState.GetCommit(),
+		LeaderCost:          int64(c.getLeaderCost()),
+		IsJoining:           c.isJoining(),
+		IsPromotable:        c.membership.catchUp == catchUpFinished,
 	}
-	if peer.ping.GetTableIndex() < ping.TableIndex {
+	if peer.isForked {
+		ping.ForkedIncarnation = peer.incarnation
+	} else if peer.ping != nil && peer.ping.TableIndex < ping.TableIndex {
 		ping.Table = c.knownTable
 	}
 	return ping
 }
 
-func (c *Core) receivePing(senderName string, sender *wire.DiskMark, ping *wire.Ping) {
-	// A removed replica is only answered, so that it learns of its removal or of its return. A sender
-	// that no known table has listed is believed, since it may have been added meanwhile.
-	if !isRemoved(c.knownTable, senderName) {
-		c.learnTable(ping.Table)
-		for _, mark := range ping.Marks {
-			c.recordMark(mark)
-		}
+func (c *Core) receivePing(senderName string, ping *wire.Ping) {
+	if ping.GetSender().GetIncarnation() == 0 || c.isForeign(senderName, ping) {
+		return
 	}
 	peer := c.getOrAddPeer(senderName)
 	if findMemberByName(c.knownTable, senderName) == nil && ping.Address != "" {
 		peer.address = ping.Address
 	}
-	switch {
-	case peer.incarnation != sender.Incarnation:
-		// Answer a new process at once, because it waits for this replica to check its disk.
-		*peer = peerState{name: peer.name, address: peer.address, reachableAt: distantPast,
-			memberID: sender.MemberId, incarnation: sender.Incarnation}
-	case ping.SentAt < peer.ping.GetSentAt():
+	isNewest := c.confirmSender(peer, ping)
+	// A removed replica is only answered, so that it learns of its removal or of its return. Its key may be
+	// in other hands by now, and a mark can make a replica erase its log. A sender that no known table has
+	// listed is believed, since it may have been added meanwhile.
+	if !isRemoved(c.knownTable, senderName) {
+		if isNewest {
+			c.checkFork(peer, ping)
+		}
+		if isNewest && !peer.isForked {
+			c.learnTable(ping.Table)
+		}
+		if !peer.isForked && !c.hasForkedFrom(ping) {
+			c.recordMarks(ping)
+		}
+	}
+	if !isNewest {
 		return
-	default:
-		peer.silence.recordGap(c.now, c.now-peer.pingReceivedAt)
 	}
 	// A ping counts as a round trip only if the peer received a recent one shortly before.
 	roundTrip := c.now - time.Duration(ping.EchoSentAt) - time.Duration(ping.EchoDelay)
-	if ping.EchoIncarnation == c.incarnation && roundTrip < quorumTimeout {
+	if ping.EchoIncarnation == c.incarnation && roundTrip < quorumTimeout && !peer.isForked {
 		peer.reachableAt = max(peer.reachableAt, c.now-time.Duration(ping.EchoDelay))
 		peer.recordRoundTrip(max(roundTrip, 0))
 	}
 	peer.ping, peer.pingReceivedAt = ping, c.now
 	c.checkOwnMembership()
+}
+
+// isForeign reports whether ping comes from another cluster.
+func (c *Core) isForeign(senderName string, ping *wire.Ping) bool {
+	clusterID := c.knownTable.GetClusterId()
+	if clusterID == 0 || ping.ClusterId == 0 || ping.ClusterId == clusterID {
+		return false
+	}
+	if peer := c.getPeer(senderName); peer != nil && !peer.isForeign {
+		peer.isForeign = true
+		c.logger.Error("ignoring a peer whose data directory belongs to another cluster", "peer", senderName)
+	}
+	return true
 }
 
 // recordRoundTrip tracks the propagation delay: it follows a lower sample at once and a higher one

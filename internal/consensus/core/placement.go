@@ -12,7 +12,9 @@ const (
 	minPlacementGain = 10 * time.Millisecond
 	placementDelay   = 2 * time.Second
 	// A replica whose log write takes longer than stalledWriteTimeout, or whose apply backlog is full,
-	// avoids leadership for stallPenalty.
+	// avoids leadership for stallPenalty. So does a leader that applies an entry stalledApplyTimeout later
+	// than another voter.
+	stalledApplyTimeout = 2 * time.Second
 	stalledWriteTimeout = time.Second
 	stallPenalty        = 10 * time.Second
 	// transferRetryDelay follows each attempt, because commands wait while a transfer is in progress.
@@ -68,9 +70,21 @@ func (c *Core) chooseSuccessor(minIndex uint64) (successorID uint64, lowestCost 
 	return successorID, lowestCost
 }
 
+// isStorageSlow reports whether this replica's log or state machine would delay the cluster under its lead.
+func (c *Core) isStorageSlow() bool {
+	if c.isApplyBacklogFull() || c.writer.running != nil && c.now-c.writer.running.startedAt > stalledWriteTimeout {
+		return true
+	}
+	// At the leader, leaderContactAt is the start of its term. A new leader gets time to apply its backlog.
+	if !c.isLeader() || len(c.lag.samples) == 0 || c.now-c.election.leaderContactAt < stalledApplyTimeout {
+		return false
+	}
+	return c.lag.isLagging || c.now-c.lag.samples[0].learnedAt > stalledApplyTimeout
+}
+
 func (c *Core) placeLeader() {
 	state := &c.placement
-	if c.isApplyBacklogFull() || c.writer.running != nil && c.now-c.writer.running.startedAt > stalledWriteTimeout {
+	if c.isStorageSlow() {
 		state.stalledUntil = c.now + stallPenalty
 	}
 	if !c.isLeader() {

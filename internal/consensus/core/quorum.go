@@ -58,13 +58,13 @@ func (c *Core) updateQuorum() {
 	}
 	isElecting := c.now-quorum.electionSeenAt < quorumTimeout &&
 		c.now-max(quorum.electionStartedAt, quorum.confirmedAt) < maxElectionDuration
-	isAvailable := isElecting || c.now-quorum.confirmedAt < quorumTimeout
+	isAvailable := (isElecting || c.now-quorum.confirmedAt < quorumTimeout) && !c.isDiverged()
 	if isAvailable != quorum.isAvailable {
 		c.logger.Info("quorum changed", "is_reachable", isAvailable)
 	}
 	quorum.isAvailable = isAvailable
 	c.updateLag()
-	if isAvailable && c.lag.isLagging && (c.now < startupTimeout || c.log.applied.index < c.applier.replayIndex) {
+	if isAvailable && c.lag.isLagging && (c.now < startupTimeout || c.log.applied.index < c.log.recoveredCommit.index) {
 		quorum.startupEndsAt = c.now + startupTimeout
 	}
 	quorum.wasEverAvailable = quorum.wasEverAvailable || c.hasQuorum()

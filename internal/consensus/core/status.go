@@ -62,19 +62,23 @@ type Status struct {
 	// the replica is close enough behind the leader to answer requests.
 	HasQuorum bool
 	// IsCaughtUp is false while the replica must not answer clients: its disk has not been checked
-	// against its peers yet, or it is a learner. It stays true while the replica is cut off or lags.
-	IsCaughtUp   bool
+	// against its peers yet, it is a learner, or it has diverged. It stays true while the replica is cut
+	// off or lags.
+	IsCaughtUp bool
+	// IsStalled is true while the replica refuses requests because its own apply or log write hangs.
+	IsStalled    bool
 	AppliedIndex uint64
 	Term         uint64
 	// Members is sorted by name. It is empty until a replica with an empty disk has reached a peer.
 	Members []MemberStatus
-	// Err is the reason why the replica takes no writes: a disk failure or ErrRemoved.
+	// Err is the reason why the replica takes no writes: a disk failure, ErrRemoved or ErrDiverged.
 	Err error
 }
 
 func (c *Core) isCaughtUp() bool {
 	return c.disk.isChecked && !c.writer.durableState.GetIsCopy() && c.membership.isPromoted &&
-		c.log.applied.index >= c.applier.replayIndex && !c.isStarting() && !errors.Is(c.haltReason, ErrMustRejoin)
+		c.log.applied.index >= c.log.recoveredCommit.index && !c.isStarting() &&
+		!errors.Is(c.haltReason, ErrMustRejoin) && !c.isDiverged()
 }
 
 // GetStatus describes the replica.
@@ -84,6 +88,7 @@ func (c *Core) GetStatus() Status {
 		ClusterID:    c.knownTable.GetClusterId(),
 		HasQuorum:    c.hasQuorum(),
 		IsCaughtUp:   c.isCaughtUp(),
+		IsStalled:    c.lag.isLagging && c.getTaskDuration() > lagTimeout,
 		AppliedIndex: c.log.applied.index,
 		Term:         c.term,
 		Members:      make([]MemberStatus, len(c.knownTable.GetMembers())),
@@ -93,6 +98,8 @@ func (c *Core) GetStatus() Status {
 		status.Leader = c.getMemberName(c.leaderID)
 		if c.knownTable != nil && findMemberByName(c.knownTable, c.name) == nil {
 			status.Err = ErrRemoved
+		} else if c.isDiverged() {
+			status.Err = ErrDiverged
 		}
 	}
 	for i, record := range c.knownTable.GetMembers() {

@@ -88,7 +88,7 @@ func (c *Core) startWrite() bool {
 	task.startedAt = c.now
 	task.state = &wire.ReplicaState{
 		MemberId:   c.id,
-		WriteCount: writer.durableState.GetWriteCount(),
+		WriteCount: max(writer.durableState.GetWriteCount(), c.disk.minWriteCount),
 		Term:       writer.term,
 		Vote:       writer.vote,
 		Commit:     writer.commit,
@@ -110,6 +110,9 @@ func (c *Core) FinishWrite() {
 		return
 	}
 	c.writer.durableState = task.state
+	if task.state.WriteCount >= c.disk.minWriteCount {
+		c.disk.recoveredWriteCount = max(c.disk.recoveredWriteCount, c.disk.minWriteCount)
+	}
 	if task.isSnapshot {
 		c.finishSnapshotInstall(task.base)
 	}

@@ -33,6 +33,8 @@ type checker struct {
 	// lockIDs maps each held file to its lock.
 	lockIDs map[string]string
 	leaders map[uint64]string
+	// isForkExpected turns off the checks that assume one history.
+	isForkExpected bool
 }
 
 func newChecker() *checker {
@@ -57,6 +59,7 @@ func (m observedMachine) Apply(index uint64, commands [][]byte) ([]uint64, error
 // file never has two holders. A second application of a command has another result than the first.
 func (c *checker) checkApply(op *operation, result uint64) {
 	switch {
+	case c.isForkExpected:
 	case op.isRefused:
 		failRun("command %s was applied after ErrNoQuorum", op.id)
 	case op.isApplied && op.result != result:
@@ -107,6 +110,12 @@ func (c *checker) startBarrier() func(localSequence uint64) {
 }
 
 func (c *checker) checkStatus(status core.Status) {
+	if c.isForkExpected {
+		return
+	}
+	if errors.Is(status.Err, core.ErrDiverged) {
+		failRun("replica %s reports a fork", status.Name)
+	}
 	if status.Leader != status.Name {
 		return
 	}

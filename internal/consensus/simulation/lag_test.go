@@ -227,3 +227,42 @@ func TestEntriesForAnUnreachableReplicaAreBounded(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderWithAStalledApplyHandsOverAndRefuses(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		a, b := w.replicas[0], w.replicas[1]
+		stream := w.startCommitStream(20 * time.Millisecond)
+		a.applyDelay = 30 * time.Second
+		w.requireWithin(3*time.Second, "b leads", func() bool { return b.getStatus().Leader == "b" })
+		w.runFor(3 * time.Second)
+		a.applyDelay = 0
+		if a.process.pendingCount > 1 || !a.getStatus().IsStalled {
+			failRun("%d requests wait at a, whose status is %+v", a.process.pendingCount, a.getStatus())
+		}
+		a.requireRefusalsFor(20 * time.Second)
+		if leader, gap := b.getStatus().Leader, stream.getLongestGap(); leader != "b" || gap > time.Second {
+			failRun("the leader is %q after a gap of %v", leader, gap)
+		}
+		a.requireRecovery()
+	})
+}
+
+// No voter is ahead of another, so only the duration of the apply shows the stall.
+func TestRequestsEndWhenEveryApplyStalls(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		w.startCommitStream(100 * time.Millisecond)
+		for _, r := range w.replicas {
+			r.applyDelay = 40 * time.Second
+		}
+		w.runFor(21 * time.Second)
+		for _, r := range w.replicas {
+			r.applyDelay = 0
+			if r.process.pendingCount > 1 || !r.getStatus().IsStalled {
+				failRun("%d requests wait, and the status is %+v", r.process.pendingCount, r.getStatus())
+			}
+		}
+		w.waitUntilReady(w.replicas)
+	})
+}

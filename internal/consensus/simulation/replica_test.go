@@ -24,6 +24,7 @@ type replica struct {
 	syncDelay time.Duration
 	// applyDelay is added to every apply.
 	applyDelay time.Duration
+	hasNoSeeds bool
 }
 
 func newReplica(w *world, name string) *replica {
@@ -67,6 +68,9 @@ func (r *replica) startSession(machine observedMachine, previous *core.Core) {
 	config := core.Config{Name: r.name, RetainedLogBytes: w.retainedLogBytes, Random: w.random, Logger: w.logger.With("replica", r.name)}
 	for _, other := range w.replicas {
 		config.Seeds = append(config.Seeds, core.Destination{Name: other.name, Address: other.name + ":1"})
+	}
+	if r.hasNoSeeds {
+		config.Seeds = nil
 	}
 	err := storage.ErrUnusable
 	if previous == nil {

@@ -126,18 +126,24 @@ func TestRemovedReplicaIsNotBelievedUntilItIsAddedAgain(t *testing.T) {
 		falseTable := proto.CloneOf(table)
 		falseTable.Index, falseTable.Members[0].Name, falseTable.Members[0].Id = table.Index+1, "c", 1
 		falseMark := &wire.DiskMark{MemberId: table.Members[0].Id, Incarnation: 1, WriteCount: 1 << 40}
-		for _, envelope := range []*wire.Envelope{
-			{Body: &wire.Envelope_Ping{Ping: &wire.Ping{Table: falseTable}}},
-			{Body: &wire.Envelope_Ping{Ping: &wire.Ping{Marks: []*wire.DiskMark{falseMark}}}},
-			{Body: &wire.Envelope_Ping{Ping: &wire.Ping{}}, Recipient: falseMark},
+		c.killProcess()
+		for _, ping := range []*wire.Ping{
+			{Table: falseTable},
+			{Marks: []*wire.DiskMark{falseMark}},
+			{CommittedIndex: 1, CommittedTerm: 1 << 40},
 		} {
-			envelope.Sender = &wire.DiskMark{MemberId: 1, Incarnation: 1}
+			// The ping echoes one of a, so it completes the handshake.
+			echoed := w.recordMessages("a", "c", 100*time.Millisecond)[0].GetPing()
+			ping.EchoIncarnation, ping.EchoSentAt = echoed.Sender.Incarnation, echoed.SentAt
+			ping.Sender = &wire.DiskMark{MemberId: 1, Incarnation: 1}
+			envelope := &wire.Envelope{Body: &wire.Envelope_Ping{Ping: ping}}
 			original.handleInput(func() { original.core.Receive("c", envelope) })
 			w.runFor(time.Second)
-			if a.process != original || original.core.GetKnownTable() != table {
+			if a.process != original || original.core.GetKnownTable() != table || !a.getStatus().IsCaughtUp {
 				failRun("a believed the envelope %v", envelope)
 			}
 		}
+		c.startProcess()
 		original.handleInput(func() {
 			original.core.AddMember(c.getMember(core.RoleVoter), func(_ uint64, err error) { requireNoError(err) })
 		})

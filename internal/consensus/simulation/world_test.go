@@ -76,6 +76,8 @@ type world struct {
 	retainedLogBytes int
 	// snapshotDelay is added to every snapshot transfer.
 	snapshotDelay time.Duration
+	// observeMessage, if set, sees every message that is sent.
+	observeMessage func(senderName string, message core.Message)
 	// trace is a hash of every message, which shows that a seed replays.
 	trace hash.Hash64
 	// counts says how often each fault and recovery path occurred.
@@ -179,6 +181,9 @@ func (w *world) sendMessage(senderName string, message core.Message) {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message.Envelope)
 	requireNoError(err)
 	w.trace.Write(data)
+	if w.observeMessage != nil {
+		w.observeMessage(senderName, message)
+	}
 	recipient, path := w.getReplica(message.Destination.Name), w.getLink(senderName, message.Destination.Name)
 	for isDuplicate := false; !path.isCut && !w.drawChance(w.lossRate); isDuplicate = true {
 		w.scheduleEvent(w.drawDelay(path, message.IsBulk, isDuplicate), func() {

@@ -15,7 +15,7 @@ import (
 )
 
 func buildFrame(t testing.TB, payload []byte) []byte {
-	frame, err := appendEnvelope(nil, &wire.Envelope{ClusterId: 1, Body: &wire.Envelope_Forward{Forward: &wire.Forward{Payload: payload}}})
+	frame, err := appendEnvelope(nil, &wire.Envelope{Session: 1, Body: &wire.Envelope_Forward{Forward: &wire.Forward{Payload: payload}}})
 	require.NoError(t, err)
 	return frame
 }

@@ -5,12 +5,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getFileIdentity combines the inode number and the birth time of file. A copy can keep the birth
-// time, but APFS never reuses an inode number. It returns 0 for a file without a descriptor.
-func getFileIdentity(file vfs.File) uint64 {
+// getFileStatus combines the inode number and the birth time of file into its identity. A copy can keep
+// the birth time, but APFS never reuses an inode number.
+func getFileStatus(file vfs.File) fileStatus {
 	var status unix.Stat_t
 	if file.Fd() == vfs.InvalidFd || unix.Fstat(int(file.Fd()), &status) != nil {
-		return 0
+		return fileStatus{}
 	}
-	return status.Ino<<32 ^ uint64(status.Btim.Nano())
+	return fileStatus{
+		identity: status.Ino<<32 ^ uint64(status.Btim.Nano()), changedAt: status.Ctim.Nano(), ownerID: status.Uid,
+	}
 }

@@ -4,5 +4,5 @@ package wal
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// getFileIdentity returns 0: on this platform only the peers detect a restored log.
-func getFileIdentity(vfs.File) uint64 { return 0 }
+// getFileStatus returns nothing: on this platform only the peers detect a restored log.
+func getFileStatus(vfs.File) fileStatus { return fileStatus{} }

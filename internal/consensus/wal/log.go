@@ -13,6 +13,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -76,9 +77,10 @@ type Log struct {
 	options  Options
 	segments []segmentInfo
 	// file is the last segment, or nil if there is none. offset is the end of its valid data.
-	file   vfs.File
-	salt   [saltBytes]byte
-	offset int64
+	file    vfs.File
+	ownerID uint32
+	salt    [saltBytes]byte
+	offset  int64
 	// filledLength is the length of the file's prefix that this process has written.
 	filledLength int64
 	state        *wire.ReplicaState
@@ -86,7 +88,7 @@ type Log struct {
 	buffer       []byte
 }
 
-// Append makes record durable and deletes the segments that its base makes obsolete. After an
+// Append stamps record, makes it durable and deletes the segments that its base makes obsolete. After an
 // error the caller must not append again, because a failed sync leaves the file's content unknown.
 func (l *Log) Append(record *wire.LogRecord) error {
 	if l.file == nil || l.offset >= l.options.SegmentBytes {
@@ -94,6 +96,7 @@ func (l *Log) Append(record *wire.LogRecord) error {
 			return fmt.Errorf("create a log segment in %s: %w", l.options.Directory, err)
 		}
 	}
+	record.WrittenAt, record.OwnerId = time.Now().UnixNano(), l.ownerID
 	data, err := appendRecord(l.buffer[:0], l.salt, record)
 	if err != nil {
 		return err
@@ -177,6 +180,7 @@ func (l *Log) startSegment() error {
 		return errors.Join(err, file.Close())
 	}
 	l.file, l.salt, l.offset, l.filledLength = file, salt, length, length
+	l.ownerID = getFileStatus(file).ownerID
 	l.segments = append(l.segments, segmentInfo{number: number})
 	return nil
 }
@@ -188,7 +192,7 @@ func (l *Log) initializeSegment(file vfs.File) (salt [saltBytes]byte, length int
 		Magic:          [8]byte([]byte(segmentMagic)),
 		Version:        formatVersion,
 		Salt:           salt,
-		FileIdentity:   getFileIdentity(file),
+		FileIdentity:   getFileStatus(file).identity,
 		PreviousLength: uint64(l.offset),
 	})
 	if err != nil {

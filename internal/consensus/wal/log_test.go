@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -236,6 +237,23 @@ func TestCopiedFilesAreMarkedButRenamedOnesAreNot(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCopyIntoTheExistingFileIsMarked(t *testing.T) {
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentBytes: 1024}
+	appendRecords(t, options, &wire.LogRecord{State: &wire.ReplicaState{MemberId: 7}, Base: &wire.LogBase{Index: 1, Term: 1}})
+	backup := readSegment(t, options, 1)
+	time.Sleep(maxStampDelay + 100*time.Millisecond)
+	// Open writes to the file too, which the second one must not take for a copy.
+	for range 2 {
+		contents, err := readContents(options)
+		require.NoError(t, err)
+		require.False(t, contents.State.IsCopy)
+	}
+	require.NoError(t, os.WriteFile(options.getSegmentPath(1), backup, 0o600))
+	contents, err := readContents(options)
+	require.NoError(t, err)
+	require.Equal(t, runtime.GOOS == "linux" || runtime.GOOS == "darwin", contents.State.IsCopy)
 }
 
 // FuzzOpen feeds Open arbitrary bytes as a segment, and as the payload of a record with a valid checksum.

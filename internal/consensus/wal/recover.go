@@ -25,7 +25,7 @@ type Contents struct {
 }
 
 // Open reads the log, ignoring a torn last record. It creates the directory if that is missing. If
-// the files are copies of the ones that were written, it durably sets State.IsCopy.
+// the files are copies of the ones that were written, or were modified since, it durably sets State.IsCopy.
 func Open(options Options) (*Log, *Contents, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	if err := options.FS.MkdirAll(options.Directory, 0o700); err != nil {
@@ -126,18 +126,26 @@ func (l *Log) reopenSegment(number uint64, segment decodedSegment) error {
 	if err != nil {
 		return err
 	}
-	l.file = file
+	status := getFileStatus(file)
+	l.file, l.ownerID = file, status.ownerID
 	// After a process crash, the last record or the segment's name may be only in the page cache.
 	// After a failed sync, Linux marks the record's pages clean, so only writing it again stores it.
 	err = writeDurably(file, segment.lastRecord, int64(segment.length-len(segment.lastRecord)))
 	if err := errors.Join(err, syncDirectory(l.options.FS, l.options.Directory)); err != nil {
 		return err
 	}
-	if getFileIdentity(file) == segment.header.FileIdentity {
+	lastRecord := segment.records[len(segment.records)-1]
+	if status.identity != segment.header.FileIdentity || status.isModifiedAfter(lastRecord) {
+		l.state.IsCopy = true
+		if err := l.startSegment(); err != nil {
+			return err
+		}
+	}
+	if status.changedAt == 0 {
 		return nil
 	}
-	l.state.IsCopy = true
-	return l.startSegment()
+	// The writes above have changed the file, so its last record needs a new stamp.
+	return l.Append(&wire.LogRecord{State: l.state})
 }
 
 // trimToBase drops the entries that Base covers and checks that the rest are consecutive.

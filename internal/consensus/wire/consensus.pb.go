@@ -200,19 +200,74 @@ func (x *MemberTable) GetRemovedNames() []string {
 	return nil
 }
 
+// TermStart is the first known entry of a term.
+type TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // LogBase describes the entry that precedes the first entry of a log.
 type LogBase struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Table         *MemberTable           `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Table *MemberTable           `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// The latest terms up to index, in order.
+	TermStarts    []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogBase) Reset() {
 	*x = LogBase{}
-	mi := &file_consensus_proto_msgTypes[2]
+	mi := &file_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +279,7 @@ func (x *LogBase) String() string {
 func (*LogBase) ProtoMessage() {}
 
 func (x *LogBase) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[2]
+	mi := &file_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +292,7 @@ func (x *LogBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBase.ProtoReflect.Descriptor instead.
 func (*LogBase) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{2}
+	return file_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogBase) GetIndex() uint64 {
@@ -261,6 +316,13 @@ func (x *LogBase) GetTable() *MemberTable {
 	return nil
 }
 
+func (x *LogBase) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
 // DiskMark records that a member's disk once held write_count durable writes.
 type DiskMark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +336,7 @@ type DiskMark struct {
 
 func (x *DiskMark) Reset() {
 	*x = DiskMark{}
-	mi := &file_consensus_proto_msgTypes[3]
+	mi := &file_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +348,7 @@ func (x *DiskMark) String() string {
 func (*DiskMark) ProtoMessage() {}
 
 func (x *DiskMark) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[3]
+	mi := &file_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +361,7 @@ func (x *DiskMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskMark.ProtoReflect.Descriptor instead.
 func (*DiskMark) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{3}
+	return file_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskMark) GetMemberId() uint64 {
@@ -327,7 +389,7 @@ func (x *DiskMark) GetWriteCount() uint64 {
 type ReplicaState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MemberId uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	// The number of writes that changed the term, the vote, the entries or the snapshot.
+	// Rises with each write that changes the term, the vote, the entries or the snapshot.
 	WriteCount uint64      `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	Term       uint64      `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Vote       uint64      `protobuf:"fixed64,4,opt,name=vote,proto3" json:"vote,omitempty"`
@@ -341,7 +403,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensus_proto_msgTypes[4]
+	mi := &file_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +415,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[4]
+	mi := &file_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +428,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{4}
+	return file_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaState) GetMemberId() uint64 {
@@ -431,13 +493,16 @@ type LogRecord struct {
 	Entries []*raftpb.Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Written before a snapshot is installed, so that recovery can explain a state ahead of the log.
 	PendingSnapshot *LogBase `protobuf:"bytes,5,opt,name=pending_snapshot,json=pendingSnapshot,proto3" json:"pending_snapshot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by package wal: when the record was written, in Unix nanoseconds, and who owned the file.
+	WrittenAt     int64  `protobuf:"fixed64,6,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
+	OwnerId       uint32 `protobuf:"varint,7,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +514,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +527,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogRecord) GetState() *ReplicaState {
@@ -500,6 +565,20 @@ func (x *LogRecord) GetPendingSnapshot() *LogBase {
 	return nil
 }
 
+func (x *LogRecord) GetWrittenAt() int64 {
+	if x != nil {
+		return x.WrittenAt
+	}
+	return 0
+}
+
+func (x *LogRecord) GetOwnerId() uint32 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
 // BatchHeader identifies a group of consecutive commands from one process.
 type BatchHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -512,7 +591,7 @@ type BatchHeader struct {
 
 func (x *BatchHeader) Reset() {
 	*x = BatchHeader{}
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +603,7 @@ func (x *BatchHeader) String() string {
 func (*BatchHeader) ProtoMessage() {}
 
 func (x *BatchHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +616,7 @@ func (x *BatchHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchHeader.ProtoReflect.Descriptor instead.
 func (*BatchHeader) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BatchHeader) GetIncarnation() uint64 {
@@ -574,7 +653,7 @@ type EntryPayload struct {
 
 func (x *EntryPayload) Reset() {
 	*x = EntryPayload{}
-	mi := &file_consensus_proto_msgTypes[7]
+	mi := &file_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +665,7 @@ func (x *EntryPayload) String() string {
 func (*EntryPayload) ProtoMessage() {}
 
 func (x *EntryPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[7]
+	mi := &file_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +678,7 @@ func (x *EntryPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPayload.ProtoReflect.Descriptor instead.
 func (*EntryPayload) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryPayload) GetCommands() [][]byte {
@@ -631,7 +710,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +722,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +735,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -699,7 +778,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +790,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +803,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberChange) GetTableIndex() uint64 {
@@ -760,7 +839,7 @@ type DurableIndex struct {
 
 func (x *DurableIndex) Reset() {
 	*x = DurableIndex{}
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +851,7 @@ func (x *DurableIndex) String() string {
 func (*DurableIndex) ProtoMessage() {}
 
 func (x *DurableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +864,7 @@ func (x *DurableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableIndex.ProtoReflect.Descriptor instead.
 func (*DurableIndex) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DurableIndex) GetTerm() uint64 {
@@ -812,7 +891,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +903,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +916,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BarrierRequest) GetRound() uint64 {
@@ -847,12 +926,11 @@ func (x *BarrierRequest) GetRound() uint64 {
 	return 0
 }
 
-// BarrierReply answers the BarrierRequest of one round of one process.
+// BarrierReply answers the BarrierRequest of one round.
 type BarrierReply struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Round       uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Set by a leader: no replica has applied an entry above read_index in this or an earlier term.
 	ReadIndex uint64 `protobuf:"varint,4,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	// Set by a leader: the member table whose voters must confirm the term.
@@ -863,7 +941,7 @@ type BarrierReply struct {
 
 func (x *BarrierReply) Reset() {
 	*x = BarrierReply{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +953,7 @@ func (x *BarrierReply) String() string {
 func (*BarrierReply) ProtoMessage() {}
 
 func (x *BarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,14 +966,7 @@ func (x *BarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
 func (*BarrierReply) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *BarrierReply) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BarrierReply) GetRound() uint64 {
@@ -956,13 +1027,24 @@ type Ping struct {
 	LeaderCost int64 `protobuf:"varint,17,opt,name=leader_cost,json=leaderCost,proto3" json:"leader_cost,omitempty"`
 	// The commit index that the sender would recover after a crash.
 	DurableCommit uint64 `protobuf:"varint,18,opt,name=durable_commit,json=durableCommit,proto3" json:"durable_commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 0 if the sender has not learned the cluster id yet.
+	ClusterId uint64 `protobuf:"fixed64,19,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The sender's member id, process and durable write count.
+	Sender *DiskMark `protobuf:"bytes,20,opt,name=sender,proto3" json:"sender,omitempty"`
+	// Marks of the sender's earlier processes above this count prove that its disk is old.
+	RecoveredWriteCount uint64 `protobuf:"varint,21,opt,name=recovered_write_count,json=recoveredWriteCount,proto3" json:"recovered_write_count,omitempty"`
+	// An entry that the sender knows to be committed.
+	CommittedIndex uint64 `protobuf:"varint,22,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	CommittedTerm  uint64 `protobuf:"varint,23,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	// The recipient's process, if its committed entries contradict the sender's.
+	ForkedIncarnation uint64 `protobuf:"fixed64,24,opt,name=forked_incarnation,json=forkedIncarnation,proto3" json:"forked_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1056,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1069,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -1116,17 +1198,55 @@ func (x *Ping) GetDurableCommit() uint64 {
 	return 0
 }
 
+func (x *Ping) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Ping) GetSender() *DiskMark {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *Ping) GetRecoveredWriteCount() uint64 {
+	if x != nil {
+		return x.RecoveredWriteCount
+	}
+	return 0
+}
+
+func (x *Ping) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *Ping) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *Ping) GetForkedIncarnation() uint64 {
+	if x != nil {
+		return x.ForkedIncarnation
+	}
+	return 0
+}
+
 // Envelope is the unit of peer traffic. The transport authenticates the sender's name.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if the sender has not learned the cluster id yet.
-	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The sender's member id, process and durable write count.
-	Sender *DiskMark `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
-	// The write count that the sender's process found on disk when it started.
-	RecoveredWriteCount uint64 `protobuf:"varint,3,opt,name=recovered_write_count,json=recoveredWriteCount,proto3" json:"recovered_write_count,omitempty"`
-	// The highest mark of the recipient that the sender remembers.
-	Recipient *DiskMark `protobuf:"bytes,4,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// Identifies the sending and the receiving process. A ping has none.
+	Session uint32 `protobuf:"fixed32,1,opt,name=session,proto3" json:"session,omitempty"`
+	// The sender's durable write count.
+	WriteCount uint64 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -1145,7 +1265,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1277,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,35 +1290,21 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Envelope) GetClusterId() uint64 {
+func (x *Envelope) GetSession() uint32 {
 	if x != nil {
-		return x.ClusterId
+		return x.Session
 	}
 	return 0
 }
 
-func (x *Envelope) GetSender() *DiskMark {
+func (x *Envelope) GetWriteCount() uint64 {
 	if x != nil {
-		return x.Sender
-	}
-	return nil
-}
-
-func (x *Envelope) GetRecoveredWriteCount() uint64 {
-	if x != nil {
-		return x.RecoveredWriteCount
+		return x.WriteCount
 	}
 	return 0
-}
-
-func (x *Envelope) GetRecipient() *DiskMark {
-	if x != nil {
-		return x.Recipient
-	}
-	return nil
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -1345,11 +1451,16 @@ const file_consensus_proto_rawDesc = "" +
 	"\x11retired_voter_ids\x18\x05 \x03(\x06R\x0fretiredVoterIds\x12\x1d\n" +
 	"\n" +
 	"is_forming\x18\x06 \x01(\bR\tisForming\x12#\n" +
-	"\rremoved_names\x18\a \x03(\tR\fremovedNames\"h\n" +
+	"\rremoved_names\x18\a \x03(\tR\fremovedNames\"5\n" +
+	"\tTermStart\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa6\x01\n" +
 	"\aLogBase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
-	"\x05table\x18\x03 \x01(\v2\x1d.causal.consensus.MemberTableR\x05table\"j\n" +
+	"\x05table\x18\x03 \x01(\v2\x1d.causal.consensus.MemberTableR\x05table\x12<\n" +
+	"\vterm_starts\x18\x04 \x03(\v2\x1b.causal.consensus.TermStartR\n" +
+	"termStarts\"j\n" +
 	"\bDiskMark\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
@@ -1364,14 +1475,17 @@ const file_consensus_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x129\n" +
 	"\n" +
 	"peer_marks\x18\x06 \x03(\v2\x1a.causal.consensus.DiskMarkR\tpeerMarks\x12\x17\n" +
-	"\ais_copy\x18\a \x01(\bR\x06isCopy\"\x80\x02\n" +
+	"\ais_copy\x18\a \x01(\bR\x06isCopy\"\xba\x02\n" +
 	"\tLogRecord\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.causal.consensus.ReplicaStateR\x05state\x12-\n" +
 	"\x04base\x18\x02 \x01(\v2\x19.causal.consensus.LogBaseR\x04base\x12\x1f\n" +
 	"\vis_snapshot\x18\x03 \x01(\bR\n" +
 	"isSnapshot\x12'\n" +
 	"\aentries\x18\x04 \x03(\v2\r.raftpb.EntryR\aentries\x12D\n" +
-	"\x10pending_snapshot\x18\x05 \x01(\v2\x19.causal.consensus.LogBaseR\x0fpendingSnapshot\"p\n" +
+	"\x10pending_snapshot\x18\x05 \x01(\v2\x19.causal.consensus.LogBaseR\x0fpendingSnapshot\x12\x1d\n" +
+	"\n" +
+	"written_at\x18\x06 \x01(\x10R\twrittenAt\x12\x19\n" +
+	"\bowner_id\x18\a \x01(\rR\aownerId\"p\n" +
 	"\vBatchHeader\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -1394,15 +1508,14 @@ const file_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"&\n" +
 	"\x0eBarrierRequest\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"\x9a\x01\n" +
-	"\fBarrierReply\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"x\n" +
+	"\fBarrierReply\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x04 \x01(\x04R\treadIndex\x12\x1f\n" +
 	"\vtable_index\x18\x05 \x01(\x04R\n" +
-	"tableIndex\"\xea\x04\n" +
+	"tableIndex\"\xf0\x06\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -1429,13 +1542,18 @@ const file_consensus_proto_rawDesc = "" +
 	"\ris_promotable\x18\x10 \x01(\bR\fisPromotable\x12\x1f\n" +
 	"\vleader_cost\x18\x11 \x01(\x03R\n" +
 	"leaderCost\x12%\n" +
-	"\x0edurable_commit\x18\x12 \x01(\x04R\rdurableCommit\"\xd0\x05\n" +
-	"\bEnvelope\x12\x1d\n" +
+	"\x0edurable_commit\x18\x12 \x01(\x04R\rdurableCommit\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
-	"\x06sender\x18\x02 \x01(\v2\x1a.causal.consensus.DiskMarkR\x06sender\x122\n" +
-	"\x15recovered_write_count\x18\x03 \x01(\x04R\x13recoveredWriteCount\x128\n" +
-	"\trecipient\x18\x04 \x01(\v2\x1a.causal.consensus.DiskMarkR\trecipient\x12%\n" +
+	"cluster_id\x18\x13 \x01(\x06R\tclusterId\x122\n" +
+	"\x06sender\x18\x14 \x01(\v2\x1a.causal.consensus.DiskMarkR\x06sender\x122\n" +
+	"\x15recovered_write_count\x18\x15 \x01(\x04R\x13recoveredWriteCount\x12'\n" +
+	"\x0fcommitted_index\x18\x16 \x01(\x04R\x0ecommittedIndex\x12%\n" +
+	"\x0ecommitted_term\x18\x17 \x01(\x04R\rcommittedTerm\x12-\n" +
+	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\"\xca\x04\n" +
+	"\bEnvelope\x12\x18\n" +
+	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
+	"\vwrite_count\x18\x02 \x01(\x04R\n" +
+	"writeCount\x12%\n" +
 	"\x04raft\x18\x05 \x01(\v2\x0f.raftpb.MessageH\x00R\x04raft\x12,\n" +
 	"\x04ping\x18\x06 \x01(\v2\x16.causal.consensus.PingH\x00R\x04ping\x125\n" +
 	"\aforward\x18\a \x01(\v2\x19.causal.consensus.ForwardH\x00R\aforward\x12E\n" +
@@ -1459,48 +1577,49 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_consensus_proto_goTypes = []any{
 	(*MemberRecord)(nil),   // 0: causal.consensus.MemberRecord
 	(*MemberTable)(nil),    // 1: causal.consensus.MemberTable
-	(*LogBase)(nil),        // 2: causal.consensus.LogBase
-	(*DiskMark)(nil),       // 3: causal.consensus.DiskMark
-	(*ReplicaState)(nil),   // 4: causal.consensus.ReplicaState
-	(*LogRecord)(nil),      // 5: causal.consensus.LogRecord
-	(*BatchHeader)(nil),    // 6: causal.consensus.BatchHeader
-	(*EntryPayload)(nil),   // 7: causal.consensus.EntryPayload
-	(*Forward)(nil),        // 8: causal.consensus.Forward
-	(*MemberChange)(nil),   // 9: causal.consensus.MemberChange
-	(*DurableIndex)(nil),   // 10: causal.consensus.DurableIndex
-	(*BarrierRequest)(nil), // 11: causal.consensus.BarrierRequest
-	(*BarrierReply)(nil),   // 12: causal.consensus.BarrierReply
-	(*Ping)(nil),           // 13: causal.consensus.Ping
-	(*Envelope)(nil),       // 14: causal.consensus.Envelope
-	(*raftpb.Entry)(nil),   // 15: raftpb.Entry
-	(*raftpb.Message)(nil), // 16: raftpb.Message
+	(*TermStart)(nil),      // 2: causal.consensus.TermStart
+	(*LogBase)(nil),        // 3: causal.consensus.LogBase
+	(*DiskMark)(nil),       // 4: causal.consensus.DiskMark
+	(*ReplicaState)(nil),   // 5: causal.consensus.ReplicaState
+	(*LogRecord)(nil),      // 6: causal.consensus.LogRecord
+	(*BatchHeader)(nil),    // 7: causal.consensus.BatchHeader
+	(*EntryPayload)(nil),   // 8: causal.consensus.EntryPayload
+	(*Forward)(nil),        // 9: causal.consensus.Forward
+	(*MemberChange)(nil),   // 10: causal.consensus.MemberChange
+	(*DurableIndex)(nil),   // 11: causal.consensus.DurableIndex
+	(*BarrierRequest)(nil), // 12: causal.consensus.BarrierRequest
+	(*BarrierReply)(nil),   // 13: causal.consensus.BarrierReply
+	(*Ping)(nil),           // 14: causal.consensus.Ping
+	(*Envelope)(nil),       // 15: causal.consensus.Envelope
+	(*raftpb.Entry)(nil),   // 16: raftpb.Entry
+	(*raftpb.Message)(nil), // 17: raftpb.Message
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: causal.consensus.MemberTable.members:type_name -> causal.consensus.MemberRecord
 	1,  // 1: causal.consensus.LogBase.table:type_name -> causal.consensus.MemberTable
-	3,  // 2: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
-	4,  // 3: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
-	2,  // 4: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
-	15, // 5: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
-	2,  // 6: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
-	6,  // 7: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
-	0,  // 8: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
-	1,  // 9: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
-	3,  // 10: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
-	3,  // 11: causal.consensus.Envelope.sender:type_name -> causal.consensus.DiskMark
-	3,  // 12: causal.consensus.Envelope.recipient:type_name -> causal.consensus.DiskMark
-	16, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	13, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
-	8,  // 15: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
-	9,  // 16: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	11, // 17: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
-	12, // 18: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
-	10, // 19: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
-	6,  // 20: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	2,  // 2: causal.consensus.LogBase.term_starts:type_name -> causal.consensus.TermStart
+	4,  // 3: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
+	5,  // 4: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
+	3,  // 5: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
+	16, // 6: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
+	3,  // 7: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
+	7,  // 8: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
+	0,  // 9: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
+	1,  // 10: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
+	4,  // 11: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
+	4,  // 12: causal.consensus.Ping.sender:type_name -> causal.consensus.DiskMark
+	17, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	14, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	9,  // 15: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
+	10, // 16: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
+	12, // 17: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
+	13, // 18: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
+	11, // 19: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
+	7,  // 20: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -1513,7 +1632,7 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
-	file_consensus_proto_msgTypes[14].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[15].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Forward)(nil),
@@ -1528,7 +1647,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
