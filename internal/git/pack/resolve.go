@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/panics"
 )
 
 const (
@@ -158,7 +159,7 @@ func (r *resolver) runWorkers(ctx context.Context, taskCount int, runTask func(w
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range r.options.WorkerCount {
-		group.Go(func() error { return runWorker(ctx) })
+		group.Go(panics.Wrap(func() error { return runWorker(ctx) }))
 	}
 	return group.Wait()
 }

@@ -19,6 +19,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/feed"
 	"causal.example/causal/internal/server/maintenance"
@@ -128,7 +129,7 @@ func (h *Handler) addRoute(row route) {
 				h.config.ObserveRequest(row.pattern, call.status, time.Since(start))
 			}
 		}()
-		if err := h.serveRoute(call, row); err != nil {
+		if err := panics.Catch(func() error { return h.serveRoute(call, row) }); err != nil {
 			h.writeError(call, err)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 )
@@ -56,7 +57,10 @@ func callMembers[Input, Output any](
 		calls.Go(func() {
 			var err error
 			if member.Name == status.Name {
-				outputs[index], err = handler(ctx, status.Name, input)
+				err = panics.Catch(func() (err error) {
+					outputs[index], err = handler(ctx, status.Name, input)
+					return err
+				})
 			} else {
 				err = s.config.Network.Call(ctx, peer.Address{Name: member.Name, HostPort: member.Address}, path, input, &outputs[index])
 			}

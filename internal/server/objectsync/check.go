@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
 )
 
@@ -88,7 +89,7 @@ func (s *Service) hashAllLFS(ctx context.Context, repository string, report *Obj
 			return errors.Join(err, hashes.Wait())
 		}
 		for _, object := range batch {
-			hashes.Go(func() error {
+			hashes.Go(panics.Wrap(func() error {
 				isCorrupt, err := s.scrubLFSObject(ctx, repository, object, nil)
 				reportMutex.Lock()
 				defer reportMutex.Unlock()
@@ -100,7 +101,7 @@ func (s *Service) hashAllLFS(ctx context.Context, repository string, report *Obj
 					report.addProblem("LFS object %s: %v", object.ID, err)
 				}
 				return ctx.Err()
-			})
+			}))
 		}
 	}
 	return hashes.Wait()

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
 )
 
@@ -87,10 +88,10 @@ func (s *Service) ConfirmLFS(ctx context.Context, repository string, gcEpoch uin
 			group.Go(func() error { return context.Cause(ctx) })
 			break
 		}
-		group.Go(func() (err error) {
+		group.Go(panics.Wrap(func() (err error) {
 			missingByBatch[index], err = s.confirmBatch(ctx, repository, gcEpoch, batch)
 			return err
-		})
+		}))
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err

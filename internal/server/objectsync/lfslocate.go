@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -62,7 +63,7 @@ func (s *Service) statLocalLFS(ctx context.Context, repository string, objects [
 	sizes := slices.Repeat([]int64{unknownSize}, len(objects))
 	group, ctx := errgroup.WithContext(ctx)
 	for first := range min(parallelStatCount, len(objects)) {
-		group.Go(func() error {
+		group.Go(panics.Wrap(func() error {
 			for index := first; index < len(objects); index += parallelStatCount {
 				info, err := s.config.LFS.Stat(ctx, repository, objects[index].ID)
 				if err != nil && !errors.Is(err, blobstore.ErrNotFound) {
@@ -73,7 +74,7 @@ func (s *Service) statLocalLFS(ctx context.Context, repository string, objects [
 				}
 			}
 			return nil
-		})
+		}))
 	}
 	return sizes, group.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -168,7 +169,7 @@ func (s *Service) fetchLFS(ctx context.Context, repository string, objects []blo
 		}
 		fetches.Go(func() {
 			defer s.fetchSlots.Release(slotCount)
-			failures[index] = s.fetchObject(ctx, repository, object, copies[index])
+			failures[index] = panics.Catch(func() error { return s.fetchObject(ctx, repository, object, copies[index]) })
 		})
 	}
 	fetches.Wait()

@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/panics"
 )
 
 // Paths on the peer port. v1 is the version of the protocol.
@@ -133,7 +134,11 @@ func broadcast[Output any](s *Service, addresses []peer.Address, ask func(peer.A
 		var calls sync.WaitGroup
 		for _, address := range addresses {
 			calls.Go(func() {
-				output, err := ask(address)
+				var output Output
+				err := panics.Catch(func() (err error) {
+					output, err = ask(address)
+					return err
+				})
 				replies <- reply[Output]{address, output, err}
 			})
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -79,24 +80,11 @@ func (q *sequencers) takeBatch(branch branchID) []*queuedSubmit {
 // commitBatch evaluates each submit on the tip that the previous one left, and
 // commits them in one command.
 func (s *Service) commitBatch(batch []*queuedSubmit) {
-	workspace := batch[0].incoming
 	isIncluded := make([]bool, len(batch))
-	_, err := s.database.Update(s.ctx, func(txn *state.Txn) error {
-		clear(isIncluded)
-		for index, queued := range batch {
-			isIncluded[index] = nil == txn.Try(func() error {
-				current, err := s.beginWrite(s.ctx, queued.request, txn, state.RoleWrite)
-				if err != nil {
-					return err
-				}
-				return queued.evaluate(current, workspace)
-			})
-			// Later submits would be checked against the attributes and anchors from before this one.
-			if isIncluded[index] && (queued.attempt.plan.ChangesAttributes || len(queued.attempt.plan.Anchors) > 0) {
-				break
-			}
-		}
-		return nil
+	// This goroutine serves many requests, and no handler recovers its panics.
+	err := panics.Catch(func() error {
+		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, isIncluded) })
+		return err
 	})
 	// The first submit owns the workspace, so it is answered last.
 	for index, queued := range slices.Backward(batch) {
@@ -106,4 +94,31 @@ func (s *Service) commitBatch(batch []*queuedSubmit) {
 			queued.result <- errNotInBatch
 		}
 	}
+}
+
+// evaluateBatch writes the submits that it can to txn, and marks them in isIncluded. After a panic it
+// includes none, so the panic recurs in the request that causes it and fails only that one.
+func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, isIncluded []bool) error {
+	clear(isIncluded)
+	for index, queued := range batch {
+		err := txn.Try(panics.Wrap(func() error {
+			current, err := s.beginWrite(s.ctx, queued.request, txn, state.RoleWrite)
+			if err != nil {
+				return err
+			}
+			return queued.evaluate(current, batch[0].incoming)
+		}))
+		if _, isPanic := errors.AsType[*panics.Error](err); isPanic {
+			s.logger.Error("a submit failed in its batch", "repository", queued.request.Repository, "error", err)
+			// The shared quarantine may be inconsistent, so every submit is evaluated alone.
+			clear(isIncluded)
+			return err
+		}
+		isIncluded[index] = err == nil
+		// Later submits would be checked against the attributes and anchors from before this one.
+		if isIncluded[index] && (queued.attempt.plan.ChangesAttributes || len(queued.attempt.plan.Anchors) > 0) {
+			break
+		}
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/timing"
 )
@@ -116,7 +117,10 @@ func (s *Service) newSubmitHandler() http.Handler {
 		request := Request{Repository: forwarded.Repository, Caller: forwarded.Caller}
 		push := Push{Commands: []gitproto.Command{forwarded.Command}, Pack: io.MultiReader(decoder.Buffered(), httpRequest.Body)}
 		var reply submitReply
-		reply.Messages, err = s.runSubmit(httpRequest.Context(), request, push, options, false)
+		err = panics.Catch(func() (err error) {
+			reply.Messages, err = s.runSubmit(httpRequest.Context(), request, push, options, false)
+			return err
+		})
 		if err = convertError(err); err != nil && !errors.As(err, &reply.Refusal) {
 			s.logger.Error("forwarded submit failed", "repository", request.Repository, "error", err)
 			http.Error(writer, err.Error(), http.StatusInternalServerError)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/panics"
 )
 
 const (
@@ -91,10 +93,10 @@ func (s *S3) putParts(ctx context.Context, key, uploadID string, spool *Spool, b
 	fillErr := spool.fill(ctx, body, partSize, func(content *io.SectionReader) error {
 		_, offset, _ := content.Outer()
 		index := int(offset / partSize)
-		uploads.Go(func() (err error) {
+		uploads.Go(panics.Wrap(func() (err error) {
 			parts[index], err = s.putPart(uploadCtx, key, uploadID, index+1, content)
 			return s.annotateError(err, spool.object.ID)
-		})
+		}))
 		if hasReaders {
 			return nil
 		}

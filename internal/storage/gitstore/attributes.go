@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/panics"
 )
 
 const (
@@ -131,7 +132,12 @@ func (s *attributeSearch) listSources(tree oid.ID, directoryLength int) (sources
 			continue
 		}
 		subtree := entry.ID
-		search := func() { source.files, source.err = s.listFiles(subtree, directoryLength+len(source.prefix)) }
+		search := func() {
+			source.err = panics.Catch(func() (err error) {
+				source.files, err = s.listFiles(subtree, directoryLength+len(source.prefix))
+				return err
+			})
+		}
 		select {
 		case s.workerSlots <- struct{}{}:
 			workers.Go(func() {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -68,9 +69,12 @@ func (r *Repository) runGit(ctx context.Context, command gitCommand) error {
 	var stderr boundedBuffer
 	process.Stdin, process.Stdout, process.Stderr = command.input, command.output, &stderr
 	// upload-pack starts pack-objects, so cancellation kills the process group.
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	process.SysProcAttr = newProcessAttributes()
 	process.Cancel = func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGKILL) }
 	process.WaitDelay = pipeCloseTimeout
+	// The parent-death signal is sent when the starting thread ends, so that thread must outlive git.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	err := process.Start()
 	if err == nil {
 		// Requests keep their cores. If the priority cannot be lowered, git only competes with them.

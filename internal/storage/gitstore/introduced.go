@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
+	"causal.example/causal/internal/panics"
 )
 
 // commitsPerWalk is the number of commits that ListIntroduced gives to one worker at a time.
@@ -244,7 +245,7 @@ func (r *Reader) ListIntroduced(ctx context.Context, objects []oid.ID, visit fun
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(getBulkWorkerCount())
 	for run := range slices.Chunk(commits, commitsPerWalk) {
-		group.Go(func() error { return r.newIntroductionWalk(groupCtx, visitBlob).walkObjects(run, nil) })
+		group.Go(panics.Wrap(func() error { return r.newIntroductionWalk(groupCtx, visitBlob).walkObjects(run, nil) }))
 	}
 	if err := group.Wait(); err != nil {
 		return err

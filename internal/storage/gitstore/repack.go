@@ -15,6 +15,7 @@ import (
 
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
+	"causal.example/causal/internal/panics"
 )
 
 const (
@@ -95,7 +96,7 @@ func streamIDs(ids []oid.ID, packs []*storedPack) func(io.Writer) error {
 func (r *Repository) runPackObjects(ctx context.Context, options []string, writeInput func(io.Writer) error) (string, *pack.File, error) {
 	input, pipe := io.Pipe()
 	defer func() { _ = input.Close() }() // It releases the goroutine, and never fails.
-	go func() { pipe.CloseWithError(writeInput(pipe)) }()
+	go func() { pipe.CloseWithError(panics.Catch(func() error { return writeInput(pipe) })) }()
 	// git writes to a private object directory, so that a killed process leaves nothing among the packs.
 	stem := r.newTemporaryStem()
 	if err := os.Mkdir(stem, directoryMode); err != nil {

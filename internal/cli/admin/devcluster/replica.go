@@ -151,7 +151,7 @@ func (r *Replica) Kill() {
 }
 
 // KillAndWaitForGit is Kill that also waits for the replica's git processes,
-// which outlive it and may still write to its data directory.
+// which may write to its data directory until they have handled their signal.
 func (r *Replica) KillAndWaitForGit() {
 	r.Kill()
 	r.mutex.Lock()
