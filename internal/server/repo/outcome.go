@@ -66,16 +66,41 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 	return reply, err
 }
 
-// runOutcomeExpiry deletes old outcomes while this replica leads.
+// periodTimer measures how long this process has known the current period of outcomes, which
+// is at most the period's age. No wall clock enters it, so a wrong one cannot end a period early.
+type periodTimer struct {
+	isStarted bool
+	period    uint64
+	// firstUptime is the monotonic time at which the process first saw period.
+	firstUptime time.Duration
+}
+
+// isExpired reports whether period has lasted for OutcomeRetention at uptime.
+func (t *periodTimer) isExpired(period uint64, uptime time.Duration) bool {
+	if !t.isStarted || period != t.period {
+		*t = periodTimer{isStarted: true, period: period, firstUptime: uptime}
+	}
+	return uptime-t.firstUptime >= OutcomeRetention
+}
+
+// runOutcomeExpiry deletes old outcomes while this replica leads. Followers
+// keep the timer too, so that a change of leader does not prolong a period.
 func (s *Service) runOutcomeExpiry() {
+	var timer periodTimer
+	startTime := time.Now()
 	s.runPeriodically(outcomeExpiryInterval, "expire request outcomes", func() error {
-		if status := s.getStatus(); status.Leader != status.Name {
+		status := s.getStatus()
+		expire := func(txn *state.Txn) error {
+			if timer.isExpired(txn.GetOutcomePeriod(), time.Since(startTime)) && status.Leader == status.Name {
+				txn.StartOutcomePeriod()
+			}
 			return nil
 		}
-		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error {
-			txn.ExpireOutcomes(time.Now(), OutcomeRetention)
-			return nil
-		})
+		if status.Leader != status.Name {
+			_, err := s.database.Evaluate(expire)
+			return err
+		}
+		_, err := s.database.Update(s.ctx, expire)
 		return err
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"sync/atomic"
-	"time"
 )
 
 // Outcomes are stored by period. Requests read the current period and the one
@@ -33,9 +32,9 @@ type Outcome struct {
 	Reply       []byte `cbor:"2,keyasint"`
 }
 
+// outcomePeriod once had a start time as field 2.
 type outcomePeriod struct {
-	Number uint64    `cbor:"1,keyasint"`
-	Start  time.Time `cbor:"2,keyasint"`
+	Number uint64 `cbor:"1,keyasint"`
 }
 
 var outcomePeriodKey = Key[outcomePeriod]{joinKey(tableOutcomePeriod)}
@@ -78,12 +77,15 @@ func (t *Txn) PutOutcome(request RequestKey, outcome Outcome) {
 	t.appends = append(t.appends, operation{kind: operationAppend, key: getPeriodPrefix(tableOutcome, period.Number), value: t.encode(outcome)})
 }
 
-// ExpireOutcomes starts a new period if the current one began at least retention
-// before now, or after it by a clock that was wrong.
-func (t *Txn) ExpireOutcomes(now time.Time, retention time.Duration) {
-	if period, _ := outcomePeriodKey.Get(t); now.Sub(period.Start).Abs() >= retention {
-		outcomePeriodKey.Put(t, outcomePeriod{Number: period.Number + 1, Start: now})
-	}
+// GetOutcomePeriod returns the number of the current period.
+func (t *Txn) GetOutcomePeriod() uint64 {
+	period, _ := outcomePeriodKey.Get(t)
+	return period.Number
+}
+
+// StartOutcomePeriod ends the current period, which expires the outcomes of the one before it.
+func (t *Txn) StartOutcomePeriod() {
+	outcomePeriodKey.Put(t, outcomePeriod{Number: t.GetOutcomePeriod() + 1})
 }
 
 // expiredRanges are the request markers and the outcomes that nothing reads any more. The next merge deletes them.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
@@ -146,8 +145,7 @@ func TestScanOfAnOverlayIsTheSameBeforeAndAfterItIsSorted(t *testing.T) {
 }
 
 func TestOutcomeLastsForOneWholePeriodAndIsThenDeleted(t *testing.T) {
-	const retention = time.Hour
-	fs, now := vfs.NewMem(), time.Unix(1_800_000_000, 0)
+	fs := vfs.NewMem()
 	store, unmerged := openTestStore(t, fs), openTestStore(t, vfs.NewMem())
 	apply := func(evaluate func(*Txn)) {
 		if command := buildTestCommand(t, store, evaluate); command != nil {
@@ -158,21 +156,20 @@ func TestOutcomeLastsForOneWholePeriodAndIsThenDeleted(t *testing.T) {
 		store.Close()
 		store = openTestStore(t, fs)
 	}
-	apply(func(txn *Txn) { txn.ExpireOutcomes(now, retention) })
+	apply((*Txn).StartOutcomePeriod)
 	apply(func(txn *Txn) { txn.PutOutcome(NewRequestKey("alice", "1"), Outcome{Reply: []byte("reply")}) })
-	for _, step := range []struct {
-		age    time.Duration
-		isKept bool
-	}{{retention - time.Second, true}, {retention, true}, {2*retention - time.Second, true}, {2 * retention, false}} {
-		apply(func(txn *Txn) { txn.ExpireOutcomes(now.Add(step.age), retention) })
+	for periodCount, isKept := range []bool{true, true, false} {
+		if periodCount > 0 {
+			apply((*Txn).StartOutcomePeriod)
+		}
 		buildTestCommand(t, store, func(txn *Txn) {
 			outcome, exists := txn.FindOutcome(NewRequestKey("alice", "1"))
-			if _, isShared := txn.FindOutcome(NewRequestKey("bob", "1")); isShared || exists != step.isKept || exists && string(outcome.Reply) != "reply" {
-				t.Errorf("after %v: outcome = %q, exists = %t, bob has it = %t; expected exists = %t", step.age, outcome.Reply, exists, isShared, step.isKept)
+			if _, isShared := txn.FindOutcome(NewRequestKey("bob", "1")); isShared || exists != isKept || exists && string(outcome.Reply) != "reply" {
+				t.Errorf("after %d periods: outcome = %q, exists = %t, bob has it = %t; expected exists = %t", periodCount, outcome.Reply, exists, isShared, isKept)
 			}
 		})
 		if first, second := readValue(t, store, (*View).ComputeDigest), readValue(t, unmerged, (*View).ComputeDigest); first != second {
-			t.Errorf("after %v: digests differ: %v and %v", step.age, first, second)
+			t.Errorf("after %d periods: digests differ: %v and %v", periodCount, first, second)
 		}
 	}
 	readValue(t, store, func(view *View) any {
