@@ -26,9 +26,11 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	if service == gitproto.UploadPack {
 		required = state.RoleRead
 		s.waitForShortReplay(ctx, request.Repository)
+	} else {
+		s.restoreJournaledCommits(ctx, request.Repository)
 	}
 	// Reading the journal first cannot miss a push that is replayed in between.
-	provisional := s.listProvisionalTips(request.Repository)
+	provisional := collectTips(s.listServableEntries(request.Repository))
 	advertisement := &Advertisement{IsStale: len(provisional) > 0}
 	// Update is a read barrier, or else a write that serves as one.
 	err := s.update(ctx, request, required, func(current *session) error {

@@ -19,8 +19,8 @@ func (s *Service) ListDiverged(ctx context.Context, request Request, author stri
 	})
 }
 
-// ListNotices tells an authorized caller of their diverged refs, from the local
-// state. A notice repeats until its ref is deleted, so a lost reply loses nothing.
+// ListNotices tells an authorized caller of their diverged refs and failing replays, from the
+// local state. A notice repeats until its ref is deleted, so a lost reply loses nothing.
 func (s *Service) ListNotices(request Request) []string {
 	var notices []string
 	_ = s.database.Read(func(view *state.View) error { // A failed read delays the notice to the next contact.
@@ -32,6 +32,11 @@ func (s *Service) ListNotices(request Request) []string {
 		}
 		return nil
 	})
+	for _, entry := range s.listFailingEntries(request.Repository) {
+		if entry.User == request.Caller.Name && len(notices) < maxNotices {
+			notices = append(notices, s.describeFailingEntry(entry))
+		}
+	}
 	return notices
 }
 

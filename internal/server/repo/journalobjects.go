@@ -8,9 +8,12 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/git/pack"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/pushjournal"
 )
 
@@ -23,23 +26,49 @@ type provisionalPush struct {
 	pushjournal.Entry
 	// bases are commits that the cluster or an earlier entry has.
 	bases []oid.ID
+	// smallPack is the thin pack, or nil if it is too large to build in memory.
+	smallPack []byte
+	// generation is that of the journal when the push was ordered.
+	generation uint64
 }
 
-// storeProvisionalPush puts the objects in the stores, which serve this office,
-// and in the journal, which needs nothing else of this disk for a replay.
-func (s *Service) storeProvisionalPush(ctx context.Context, attempt *pushAttempt, push provisionalPush) error {
+// buildJournalPack returns a thin pack of what tips add to the accepted commits and to
+// earlierTips, or nil if it is large. Unlike "git pack-objects" it needs no flush of the store.
+func (h *history) buildJournalPack(rules chain.Rules, tips, earlierTips []oid.ID) ([]byte, error) {
+	commits, err := h.git.ListCommits(h.ctx, tips, func(commit oid.ID) (bool, error) {
+		if slices.Contains(earlierTips, commit) {
+			return true, nil
+		}
+		return rules.IsAccepted(commit)
+	})
+	if err != nil || len(commits) == 0 {
+		return new(pack.Builder).Finish(), err
+	}
+	smallPack, err := h.git.BuildThinPack(h.ctx, commits, smallPackSize)
+	if errors.Is(err, gitstore.ErrPackTooLarge) {
+		return nil, nil
+	}
+	return smallPack, err
+}
+
+// storeProvisionalPush puts the objects in the stores, which serve this office, and in the
+// journal, which needs nothing else of this disk for a replay. Only the journal is synced.
+func (s *Service) storeProvisionalPush(
+	ctx context.Context, attempt *pushAttempt, push provisionalPush,
+) (waitUntilDurable func() error, err error) {
 	repository, err := s.objects.GetRepository(push.Repository)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := attempt.storeObjects(); err != nil {
-		return err
-	}
-	if err := repository.Flush(); err != nil {
-		return err
+		return nil, err
 	}
 	attachments := []pushjournal.Attachment{{Name: packAttachmentName, Write: func(file io.Writer) error {
-		return repository.WritePack(ctx, listNewTips(attempt.commands), push.bases, file)
+		if push.smallPack == nil {
+			return repository.WritePack(ctx, listNewTips(attempt.commands), push.bases, file)
+		}
+		_, err := file.Write(push.smallPack)
+		return err
 	}}}
 	for _, object := range push.LFSObjects {
 		attachments = append(attachments, pushjournal.Attachment{Name: object.ID.String(), Write: func(file io.Writer) error {
@@ -52,7 +81,21 @@ func (s *Service) storeProvisionalPush(ctx context.Context, attempt *pushAttempt
 			return err
 		}})
 	}
-	return s.journal.Append(push.Entry, attachments...)
+	return s.journal.Enqueue(push.Entry, push.generation, attachments...)
+}
+
+// restoreJournaledCommits lets a replica that restarted while cut off serve its provisional
+// pushes, whose objects the Git store may have had in memory only. With a majority, the replay does this.
+func (s *Service) restoreJournaledCommits(ctx context.Context, repository string) {
+	if s.canReplay() {
+		return
+	}
+	for _, entry := range s.journal.List() {
+		if entry.Repository == repository && !s.hasCommits(entry) {
+			// The entry stays unserved after a failure, and its replay reports the cause.
+			_ = s.restorePack(ctx, entry)
+		}
+	}
 }
 
 // restoreObjects copies from the journal what the stores have lost of entry.
@@ -80,12 +123,12 @@ func (s *Service) restoreObjects(ctx context.Context, entry *pushjournal.Entry) 
 }
 
 func (s *Service) restorePack(ctx context.Context, entry *pushjournal.Entry) error {
-	pack, err := s.journal.OpenAttachment(entry, packAttachmentName)
+	file, err := s.journal.OpenAttachment(entry, packAttachmentName)
 	if err != nil {
 		return api.Refusef(api.CodeMissingObject, "The journal's pack is unreadable: %v.", err)
 	}
-	defer pack.Close()
-	incoming, _, err := s.receivePack(ctx, entry.Repository, Push{Pack: pack})
+	defer file.Close()
+	incoming, _, err := s.receivePack(ctx, entry.Repository, Push{Pack: file})
 	if err != nil {
 		return err
 	}
@@ -99,9 +142,19 @@ func (s *Service) hasCommits(entry *pushjournal.Entry) bool {
 	return err == nil && !slices.ContainsFunc(entry.Updates, func(update pushjournal.Update) bool { return !repository.HasObject(update.NewTip) })
 }
 
-// listServableEntries returns a repository's entries whose commits the Git store has.
+// listServableEntries returns a repository's durable entries whose commits the Git store has.
 func (s *Service) listServableEntries(repository string) []*pushjournal.Entry {
-	return slices.DeleteFunc(s.journal.List(), func(entry *pushjournal.Entry) bool {
+	return s.selectServable(s.journal.List(), repository)
+}
+
+// listOrderedEntries is listServableEntries with the entries that still wait for
+// their sync. The next provisional push builds on these, and no fetch sees them.
+func (s *Service) listOrderedEntries(repository string) []*pushjournal.Entry {
+	return s.selectServable(s.journal.ListWithQueued(), repository)
+}
+
+func (s *Service) selectServable(entries []*pushjournal.Entry, repository string) []*pushjournal.Entry {
+	return slices.DeleteFunc(entries, func(entry *pushjournal.Entry) bool {
 		return entry.Repository != repository || !s.hasCommits(entry)
 	})
 }
@@ -111,7 +164,7 @@ func (s *Service) listServableEntries(repository string) []*pushjournal.Entry {
 // A push that it misses for that reason is restored from the journal.
 func (s *Service) listProvisionalRoots(repository string) (objectsync.Roots, error) {
 	var roots objectsync.Roots
-	for _, entry := range s.listServableEntries(repository) {
+	for _, entry := range s.listOrderedEntries(repository) {
 		for _, update := range entry.Updates {
 			roots.Git = append(roots.Git, update.NewTip)
 		}

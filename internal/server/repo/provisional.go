@@ -36,10 +36,15 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 	}}
 	// This check is outside journalMutex, so that a refusal never waits for the disk writes of another push.
 	err = s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })
-	if err == nil {
-		err = s.appendProvisionalPush(ctx, request, attempt, push)
+	if err != nil {
+		return "", err
 	}
-	return push.ID, err
+	// The sync is outside it too, so that concurrent pushes share one.
+	waitUntilDurable, err := s.appendProvisionalPush(ctx, request, attempt, push)
+	if err != nil {
+		return "", err
+	}
+	return push.ID, waitUntilDurable()
 }
 
 // reportProvisionalPush turns the results of journalPush into the reply to the pusher.
@@ -71,23 +76,30 @@ func (s *Service) readLocally(ctx context.Context, request Request, read func(*s
 	})
 }
 
-// appendProvisionalPush orders a checked push after the journal's entries, and stores it.
-func (s *Service) appendProvisionalPush(ctx context.Context, request Request, attempt *pushAttempt, push provisionalPush) error {
+// appendProvisionalPush orders a checked push after the journal's entries, and writes it without a sync.
+func (s *Service) appendProvisionalPush(
+	ctx context.Context, request Request, attempt *pushAttempt, push provisionalPush,
+) (waitUntilDurable func() error, err error) {
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
-	err := s.readLocally(ctx, request, func(current *session) error {
-		_, objects, err := current.openRules(attempt.incoming)
-		if err == nil {
-			push.Updates, err = objects.checkProvisionalUpdates(attempt)
+	push.generation = s.journal.GetGeneration()
+	earlier, err := s.listProvisionalRoots(request.Repository)
+	if err != nil {
+		return nil, err
+	}
+	err = s.readLocally(ctx, request, func(current *session) error {
+		rules, objects, err := current.openRules(attempt.incoming)
+		if err != nil {
+			return err
 		}
+		if push.Updates, err = objects.checkProvisionalUpdates(attempt); err != nil {
+			return err
+		}
+		push.smallPack, err = objects.buildJournalPack(rules, listNewTips(attempt.commands), earlier.Git)
 		return err
 	})
 	if err != nil {
-		return err
-	}
-	earlier, err := s.listProvisionalRoots(request.Repository)
-	if err != nil {
-		return err
+		return nil, err
 	}
 	push.bases = append(push.bases, earlier.Git...)
 	isJournaled := make(map[blobstore.ID]bool, len(earlier.LFS))
@@ -133,15 +145,17 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 }
 
 func (h *history) checkProvisionalUpdates(attempt *pushAttempt) ([]pushjournal.Update, error) {
-	commands, provisionalTips := attempt.commands, h.listProvisionalTips(h.request.Repository)
+	commands, provisionalTips := attempt.commands, collectTips(h.listOrderedEntries(h.request.Repository))
 	updates := make([]pushjournal.Update, len(commands))
 	for index, command := range commands {
 		if err := h.checkProvisionalUpdate(command, provisionalTips); err != nil {
 			return nil, err
 		}
+		// A push in doubt may have committed and been discarded since it began. The replay must see that as a later change.
 		updates[index] = pushjournal.Update{
-			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New,
-			BranchEpoch: h.keys.Branch(command.Ref).GetVersion(h.view), SubmittedCommits: attempt.submittedCommits,
+			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New, SubmittedCommits: attempt.submittedCommits,
+			BranchEpoch:     min(h.keys.Branch(command.Ref).GetVersion(h.view), attempt.startSequence),
+			DeletionVersion: min(h.keys.BranchDeletion(command.Ref).GetVersion(h.view), attempt.startSequence),
 		}
 	}
 	if clashes := h.planRefCreations(commands, provisionalTips).clashes; len(clashes) > 0 {

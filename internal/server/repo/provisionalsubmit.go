@@ -45,6 +45,7 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 	command := gitproto.Command{Ref: next.refName}
 	attempt = &pushAttempt{options: next.options, incoming: next.incoming}
 	err = s.database.Read(func(view *state.View) error {
+		attempt.startSequence = view.GetSequence()
 		_, objects, err := s.newSession(ctx, next.request, view).openRules(next.incoming)
 		if err != nil {
 			return err
@@ -69,7 +70,7 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 // listJournaledSubmits returns a branch's provisional tip, or oid.Zero, and the submitted commits that it has.
 func (s *Service) listJournaledSubmits(repository, refName string) (tip oid.ID, commits map[oid.ID]bool) {
 	commits = map[oid.ID]bool{}
-	for _, entry := range s.listServableEntries(repository) {
+	for _, entry := range s.listOrderedEntries(repository) {
 		for _, update := range entry.Updates {
 			if string(update.Ref) != refName {
 				continue
@@ -85,16 +86,16 @@ func (s *Service) listJournaledSubmits(repository, refName string) (tip oid.ID, 
 
 // recordReplayedSubmit makes a later repetition of a provisional submit add nothing. It refuses
 // the replay if a repetition has landed on tip first, as other commits than those of update.
-// isOnBranch reports that tip has update already, because someone pushed it at another replica.
-func (h *history) recordReplayedSubmit(update pushjournal.Update, tip oid.ID, isOnBranch bool) error {
+// newTip equals tip if the branch has update already, because someone pushed it at another replica.
+func (h *history) recordReplayedSubmit(update pushjournal.Update, tip, newTip oid.ID) error {
 	refName := string(update.Ref)
 	for _, commit := range update.SubmittedCommits {
 		hasLanded, err := h.hasLanded(refName, commit, tip)
 		if err != nil {
 			return err
 		}
-		if !hasLanded || isOnBranch {
-			h.keys.SubmittedCommit(refName, commit).Put(h.txn, update.NewTip)
+		if !hasLanded || newTip == tip {
+			h.keys.SubmittedCommit(refName, commit).Put(h.txn, newTip)
 			continue
 		}
 		isShared, err := h.IsAncestor(commit, update.NewTip)

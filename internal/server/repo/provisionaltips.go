@@ -5,12 +5,13 @@ import (
 
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/pushjournal"
 )
 
-// listProvisionalTips returns the newest journaled tip of each branch.
-func (s *Service) listProvisionalTips(repository string) map[string]oid.ID {
+// collectTips returns the newest tip of each branch in entries.
+func collectTips(entries []*pushjournal.Entry) map[string]oid.ID {
 	tips := map[string]oid.ID{}
-	for _, entry := range s.listServableEntries(repository) {
+	for _, entry := range entries {
 		for _, update := range entry.Updates {
 			tips[string(update.Ref)] = update.NewTip
 		}

@@ -82,7 +82,9 @@ func (s *Service) Push(ctx context.Context, request Request, push Push) (message
 	if err != nil {
 		return nil, err
 	}
-	s.waitForEarlierPushes(ctx, request.Repository, push.Commands)
+	if err := s.waitForEarlierPushes(ctx, request.Repository, push.Commands); err != nil {
+		return nil, err
+	}
 	switch {
 	case options.isImport && isSubmit:
 		err = api.Refusef(api.CodeInvalid, "An import cannot be a submit.")
@@ -124,7 +126,7 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 		return nil, err
 	}
 	defer incoming.Discard()
-	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming}
+	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming, startSequence: s.database.GetSequence()}
 	err = s.update(ctx, request, state.RoleWrite, attempt.evaluate)
 	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
 		return s.pushProvisionally(ctx, request, attempt, err)

@@ -28,6 +28,8 @@ type pushAttempt struct {
 	isServerMade bool
 	// submittedCommits is set for a provisional submit. See pushjournal.Update.
 	submittedCommits []oid.ID
+	// startSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
+	startSequence uint64
 
 	// secured is the object work of the latest evaluation, which the next can reuse.
 	secured *securedObjects
@@ -211,6 +213,7 @@ func (s *session) writeBranch(branch chain.BranchPlan) {
 	switch {
 	case branch.NewTip.IsZero():
 		key.Delete(s.txn)
+		s.keys.BranchDeletion(state.BranchPrefix+branch.Branch).Put(s.txn, state.Marker{})
 		if branch.IsTrunk {
 			scope.DeletedTip = branch.OldTip
 			s.keys.Scope(scope.Name).Put(s.txn, scope)

@@ -72,52 +72,83 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		return err
 	}
 	attempt := &pushAttempt{options: pushOptions{scope: entry.Scope}, incoming: workspace, isServerMade: true}
-	for _, update := range entry.Updates {
+	for index, update := range entry.Updates {
 		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
-		newTip, err := objects.buildReplayedTip(update, ref.Tip, workspace)
+		newTip, isCopy, err := objects.buildReplayedTip(update, ref.Tip, workspace)
 		if err == nil {
-			err = objects.recordReplayedSubmit(update, ref.Tip, newTip == ref.Tip)
+			err = objects.recordReplayedSubmit(update, ref.Tip, newTip)
 		}
 		if err != nil {
 			return err
 		}
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: string(update.Ref), Old: ref.Tip, New: newTip})
+		if isCopy {
+			s.keys.SubmittedCommit(string(update.Ref), update.NewTip).Put(s.txn, newTip)
+			attempt.commands = append(attempt.commands, gitproto.Command{Ref: s.formatKeptRef(ReplayedPrefix, entry, index), New: update.NewTip})
+		}
 	}
 	return attempt.evaluate(s)
 }
 
-// buildReplayedTip returns the tip that has both the branch's tip and update.
-func (h *history) buildReplayedTip(update pushjournal.Update, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
+// formatKeptRef names the ref that keeps the commits of one update of entry.
+func (s *session) formatKeptRef(prefix string, entry *pushjournal.Entry, updateIndex int) string {
+	name := prefix + s.getStatus().Name + "/" + entry.ID
+	if len(entry.Updates) > 1 {
+		name += fmt.Sprintf("-%d", updateIndex+1)
+	}
+	return name
+}
+
+// isRewritten reports whether the branch was deleted or forced since update was journaled.
+func (h *history) isRewritten(update pushjournal.Update) bool {
 	refName := string(update.Ref)
 	// Epoch 0 is a new branch, or one that an earlier journal entry created.
-	isRewritten := update.BranchEpoch != 0 && update.BranchEpoch != h.keys.Branch(refName).GetVersion(h.txn)
+	isForced := update.BranchEpoch != 0 && update.BranchEpoch != h.keys.Branch(refName).GetVersion(h.txn)
+	return isForced || h.keys.BranchDeletion(refName).GetVersion(h.txn) > update.DeletionVersion
+}
+
+// buildReplayedTip returns the tip that has the changes of both the branch's tip
+// and update. isCopy reports that it has those of update as other commits.
+func (h *history) buildReplayedTip(
+	update pushjournal.Update, tip oid.ID, workspace *gitstore.Incoming,
+) (newTip oid.ID, isCopy bool, err error) {
+	isRewritten := h.isRewritten(update)
 	// A rewritten branch at the old tip may have been reset to discard this very push, if that was in doubt.
 	if tip == update.OldTip && !isRewritten {
-		return update.NewTip, nil
+		return update.NewTip, false, nil
 	}
-	rewritten := api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", state.GetBranchName(refName))
+	branch := state.GetBranchName(string(update.Ref))
+	rewritten := api.Refusef(api.CodeRefMoved, "Branch %s was created, deleted or rewritten in another office.", branch)
 	if tip.IsZero() {
-		return oid.Zero, rewritten
+		return oid.Zero, false, rewritten
 	}
 	if isLanded, err := h.IsAncestor(update.NewTip, tip); isLanded || err != nil {
-		return tip, err
+		return tip, false, err
+	}
+	if isCopy, err := h.hasLandedAsCopy(update, tip); isCopy || err != nil {
+		return tip, true, err
 	}
 	if update.OldTip.IsZero() || isRewritten {
-		return oid.Zero, rewritten
+		return oid.Zero, false, rewritten
 	}
-	if hasOldTip, err := h.IsAncestor(update.OldTip, tip); !hasOldTip || err != nil {
-		return oid.Zero, cmp.Or(err, error(api.Refusef(api.CodeRefMoved, "The push that it builds on could not be replayed.")))
-	}
-	if isFastForward, err := h.IsAncestor(tip, update.NewTip); isFastForward || err != nil {
-		return update.NewTip, err
-	}
+	hasOldTip, oldTipError := h.IsAncestor(update.OldTip, tip)
+	isFastForward, newTipError := h.IsAncestor(tip, update.NewTip)
 	merger := treemerge.Merger{Workspace: workspace, Source: workspace.Reader, MergesText: true}
-	message := fmt.Sprintf("Merge a provisional push to %s from replica %s\n", state.GetBranchName(refName), h.getStatus().Name)
-	merge, err := merger.Merge(h.ctx, tip, update.NewTip, message)
-	if _, isOverlap := errors.AsType[*treemerge.OverlapError](err); isOverlap || errors.Is(err, treemerge.ErrNoMergeBase) {
-		return oid.Zero, api.Refusef(api.CodeRefMoved, "It conflicts with work from another office: %v.", err)
+	switch err = cmp.Or(oldTipError, newTipError); {
+	case err != nil:
+	case !hasOldTip:
+		newTip, err = h.copyUpdate(update, tip, merger)
+	case isFastForward:
+		newTip = update.NewTip
+	default:
+		message := fmt.Sprintf("Merge a provisional push to %s from replica %s\n", branch, h.getStatus().Name)
+		newTip, err = merger.Merge(h.ctx, tip, update.NewTip, message)
 	}
-	return merge, err
+	_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
+	if isOverlap || errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
+		err = api.Refusef(api.CodeRefMoved, "It conflicts with work from another office: %v.", err)
+	}
+	return newTip, !hasOldTip, err
 }
 
 // keepDiverged stores the commits of entry, unchecked, under DivergedPrefix.
@@ -125,10 +156,7 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 	attempt := &pushAttempt{options: pushOptions{allowsMissingLFS: true}, incoming: workspace, isServerMade: true}
 	firstLine, _, _ := strings.Cut(cause.Error(), "\n")
 	for index, update := range entry.Updates {
-		name := DivergedPrefix + s.getStatus().Name + "/" + entry.ID
-		if len(entry.Updates) > 1 {
-			name += fmt.Sprintf("-%d", index+1)
-		}
+		name := s.formatKeptRef(DivergedPrefix, entry, index)
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: name, New: update.NewTip})
 		s.keys.DivergedRef(entry.User, name).Put(s.txn, api.DivergedRef{
 			Ref: name, Revision: update.NewTip.String(), Branch: state.GetBranchName(string(update.Ref)),

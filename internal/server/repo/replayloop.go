@@ -8,8 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/pushjournal"
+	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/timing"
 )
 
@@ -20,6 +24,8 @@ const (
 	// maxReplayWait is for how long after the start of a replay fetches wait for its end.
 	// A replay takes two trips per push, so that of a long partition takes minutes.
 	maxReplayWait = 10 * time.Second
+	// maxReplayRetryDelay bounds the delay before the next attempt on an entry, which doubles with each failure.
+	maxReplayRetryDelay = 10 * time.Second
 	// damagedEntryDelay separates the attempts on an entry whose commits cannot be found.
 	damagedEntryDelay = time.Minute
 )
@@ -27,15 +33,53 @@ const (
 // replayProgress is what waiting requests read of the replay loop, which alone writes it.
 type replayProgress struct {
 	// startTime is nil unless the loop is replaying.
-	startTime    atomic.Pointer[time.Time]
-	failureCount atomic.Uint64
-	// retryTimes maps the push id of a damaged entry to the time.Time at which it is due again.
-	retryTimes sync.Map
+	startTime atomic.Pointer[time.Time]
+	// failures maps a push id to the replayFailure of its last attempt.
+	failures sync.Map
 }
 
-func (p *replayProgress) isDue(entry *pushjournal.Entry) bool {
-	retryTime, isDamaged := p.retryTimes.Load(entry.ID)
-	return !isDamaged || time.Now().After(retryTime.(time.Time))
+// replayFailure is a failed attempt on one entry while the replica had a majority.
+type replayFailure struct {
+	time       time.Time
+	retryDelay time.Duration
+	// isDamaged reports that the entry's commits are lost. Such an entry delays no other.
+	isDamaged bool
+}
+
+func (p *replayProgress) getFailure(entry *pushjournal.Entry) (failure replayFailure, hasFailed bool) {
+	stored, hasFailed := p.failures.Load(entry.ID)
+	failure, _ = stored.(replayFailure)
+	return failure, hasFailed
+}
+
+// selectDue returns the entries that can be replayed now, in order. It leaves out an entry that
+// waits for its next attempt, and the later ones that depend on it.
+func (p *replayProgress) selectDue(entries []*pushjournal.Entry) (due []*pushjournal.Entry) {
+	type blockedRef struct{ repository, name string }
+	isBlocked := map[blockedRef]bool{}
+	for _, entry := range entries {
+		failure, hasFailed := p.getFailure(entry)
+		isWaiting := hasFailed && time.Since(failure.time) < failure.retryDelay
+		// The empty name stands for every new branch, which may inherit the scope that an entry names.
+		isDependent := slices.ContainsFunc(entry.Updates, func(update pushjournal.Update) bool {
+			return isBlocked[blockedRef{entry.Repository, string(update.Ref)}] ||
+				(update.OldTip.IsZero() && isBlocked[blockedRef{entry.Repository, ""}])
+		})
+		if !isWaiting && !isDependent {
+			due = append(due, entry)
+			continue
+		}
+		if failure.isDamaged {
+			continue
+		}
+		for _, update := range entry.Updates {
+			isBlocked[blockedRef{entry.Repository, string(update.Ref)}] = true
+		}
+		if entry.Scope != "" {
+			isBlocked[blockedRef{entry.Repository, ""}] = true
+		}
+	}
+	return due
 }
 
 func (s *Service) runReplayLoop() {
@@ -47,49 +91,55 @@ func (s *Service) canReplay() bool {
 	return status.HasQuorum && status.IsCaughtUp
 }
 
-// replayJournal replays the journal in order while there is a majority.
+// replayJournal replays the due entries in order while there is a majority.
 func (s *Service) replayJournal() error {
 	s.replay.startTime.Store(new(time.Now()))
 	defer s.replay.startTime.Store(nil)
-	for s.canReplay() {
-		entries := s.journal.List()
-		index := slices.IndexFunc(entries, s.replay.isDue)
-		if index < 0 {
-			break
+	for s.canReplay() && s.ctx.Err() == nil {
+		due := s.replay.selectDue(s.journal.List())
+		if len(due) == 0 {
+			return nil
 		}
-		if err := s.replayAndRemove(entries[index]); err != nil {
-			s.replay.failureCount.Add(1)
-			return fmt.Errorf("replay push %s: %w", entries[index].ID, err)
+		if err := panics.Catch(func() error { return s.replayAndRemove(due[0]) }); err != nil {
+			s.recordReplayFailure(due[0], convertError(err))
+		} else {
+			s.replay.failures.Delete(due[0].ID)
 		}
 	}
+	s.replay.failures.Clear() // The loss of the majority may have caused them.
 	return nil
 }
 
-// replayAndRemove postpones a damaged entry, so that it blocks no other.
 func (s *Service) replayAndRemove(entry *pushjournal.Entry) error {
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
-	switch err := convertError(s.replayEntry(s.ctx, entry)); {
-	case err == nil:
-		s.replay.retryTimes.Delete(entry.ID)
-		return s.journal.Remove(entry)
-	case isPermanentRefusal(err):
-		s.logger.Error("a provisional push is damaged; its author must push it again",
-			"push", entry.ID, "repository", entry.Repository, "user", entry.User, "error", err)
-		s.replay.retryTimes.Store(entry.ID, time.Now().Add(damagedEntryDelay))
-		return nil
-	default:
+	if err := s.replayEntry(s.ctx, entry); err != nil {
 		return err
 	}
+	return s.journal.Remove(entry)
+}
+
+// recordReplayFailure postpones entry, so that the entries which do not depend on it proceed.
+func (s *Service) recordReplayFailure(entry *pushjournal.Entry, err error) {
+	if !s.canReplay() || s.ctx.Err() != nil {
+		return
+	}
+	previous, _ := s.replay.getFailure(entry)
+	failure := replayFailure{time: time.Now(), retryDelay: min(max(replayInterval, 2*previous.retryDelay), maxReplayRetryDelay)}
+	message := "the replay of a provisional push failed and will be retried"
+	if isPermanentRefusal(err) {
+		failure.isDamaged, failure.retryDelay = true, damagedEntryDelay
+		message = "a provisional push is damaged; its author must push it again"
+	}
+	s.logger.Error(message, "push", entry.ID, "repository", entry.Repository, "user", entry.User, "error", err)
+	s.replay.failures.Store(entry.ID, failure)
 }
 
 // waitForReplay returns once no entry of repository that isAwaited selects is due, or the replay cannot go on.
 func (s *Service) waitForReplay(ctx context.Context, repository string, isAwaited func(*pushjournal.Entry) bool) {
-	isPending := func(entry *pushjournal.Entry) bool {
-		return entry.Repository == repository && s.replay.isDue(entry) && isAwaited(entry)
-	}
-	failureCount := s.replay.failureCount.Load()
-	for slices.ContainsFunc(s.journal.List(), isPending) && s.canReplay() && s.replay.failureCount.Load() == failureCount {
+	s.restoreJournaledCommits(ctx, repository)
+	isPending := func(entry *pushjournal.Entry) bool { return entry.Repository == repository && isAwaited(entry) }
+	for slices.ContainsFunc(s.replay.selectDue(s.journal.List()), isPending) && s.canReplay() {
 		if !timing.Sleep(ctx, replayPollInterval) {
 			return
 		}
@@ -106,12 +156,39 @@ func (s *Service) waitForShortReplay(ctx context.Context, repository string) {
 
 // waitForEarlierPushes orders a push after this office's provisional pushes to its branches.
 // A new branch waits for all, because it may inherit its scope from any of them.
-func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, commands []gitproto.Command) {
-	s.waitForReplay(ctx, repository, func(entry *pushjournal.Entry) bool {
+//
+// It refuses the push if one to the same branch cannot be replayed. This replica advertises
+// that push's tip, so the client could never name the committed one.
+func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, commands []gitproto.Command) error {
+	sharesBranch := func(entry *pushjournal.Entry) bool {
 		return slices.ContainsFunc(commands, func(command gitproto.Command) bool {
-			return isBranchCreation(command) || slices.ContainsFunc(entry.Updates, func(update pushjournal.Update) bool {
+			return slices.ContainsFunc(entry.Updates, func(update pushjournal.Update) bool {
 				return string(update.Ref) == getTargetRef(command)
 			})
 		})
+	}
+	s.waitForReplay(ctx, repository, func(entry *pushjournal.Entry) bool {
+		return slices.ContainsFunc(commands, isBranchCreation) || sharesBranch(entry)
 	})
+	for _, entry := range s.listFailingEntries(repository) {
+		if sharesBranch(entry) {
+			return api.Refusef(api.CodeUnavailable, "%s\nNothing was changed. Push through another replica, or again once an admin has fixed the cause.",
+				s.describeFailingEntry(entry))
+		}
+	}
+	return nil
+}
+
+// listFailingEntries returns the entries of repository whose last replay failed for a cause that an admin can fix.
+func (s *Service) listFailingEntries(repository string) []*pushjournal.Entry {
+	return slices.DeleteFunc(s.journal.List(), func(entry *pushjournal.Entry) bool {
+		failure, hasFailed := s.replay.getFailure(entry)
+		return entry.Repository != repository || !hasFailed || failure.isDamaged || !s.canReplay()
+	})
+}
+
+// describeFailingEntry leaves out the error, whose text may contain server paths.
+func (s *Service) describeFailingEntry(entry *pushjournal.Entry) string {
+	return fmt.Sprintf("Replica %s failed to replay the provisional push of %s to %s, and keeps trying. Its log has the cause, under push id %s.",
+		s.getStatus().Name, entry.User, explain.FormatName(state.GetBranchName(string(entry.Updates[0].Ref))), entry.ID)
 }

@@ -207,14 +207,13 @@ func TestReplaySkipsASubmitThatWasRepeatedAtAnotherReplica(t *testing.T) {
 	alice.RunGit("push")
 
 	cluster.Heal()
-	var diverged []api.DivergedRef
 	testcluster.WaitUntil(t, "the replay", func() bool {
 		alice.RunGit("fetch")
-		diverged, _, _ = repository.NewClient("carol", "a").ListDiverged(t.Context(), "carol")
-		return len(diverged) > 0 || alice.GetRevision("origin/main") != revert
+		return alice.RunGit("ls-remote", "origin", "refs/replayed/*") != "" || alice.GetRevision("origin/main") != revert
 	})
+	alice.RunGit("fetch")
 	require.Equal(t, revert, alice.GetRevision("origin/main"))
-	require.Contains(t, diverged[0].Cause, "already landed")
+	require.Empty(t, listDiverged(t, repository, "carol"))
 }
 
 func TestProvisionalSubmitDoesNotLandAgainBeforeOrAfterItsReplay(t *testing.T) {

@@ -69,7 +69,7 @@ func OpenDirectory(root string) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open LFS store %s: %w", root, err)
 	}
-	store := &Directory{root: root, id: id, syncPaths: durable.SyncPaths}
+	store := &Directory{root: root, id: id, syncPaths: durable.SyncPathsConcurrently}
 	for index := range store.shards {
 		store.shards[index].isSynced = map[string]bool{}
 	}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // SyncPaths makes the content of files, and the entries of directories, durable, in order.
@@ -20,6 +22,18 @@ func SyncPaths(paths ...string) error {
 		}
 	}
 	return nil
+}
+
+// SyncPathsConcurrently is SyncPaths in any order. A journaling file system
+// serves concurrent syncs with one commit, and consecutive ones with one each.
+func SyncPathsConcurrently(paths ...string) error {
+	const maxSyncCount = 64
+	var syncs errgroup.Group
+	syncs.SetLimit(maxSyncCount)
+	for _, path := range paths {
+		syncs.Go(func() error { return SyncPaths(path) })
+	}
+	return syncs.Wait()
 }
 
 // CreateDirectory is os.MkdirAll, and makes the directories that it creates durable.

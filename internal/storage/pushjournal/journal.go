@@ -3,9 +3,12 @@
 //
 // Each entry is one directory, which appears and disappears atomically. It holds
 // the description of the push and, as attachments, the objects that no other
-// replica has, so the journal can move to an otherwise empty disk. An entry is
-// durable when Append returns, and stays until Remove. The journal is independent
-// of the replica's member id and replicated state, and keeps the order of Append.
+// replica has, so the journal can move to an otherwise empty disk. An entry stays
+// until Remove. The journal is independent of the replica's member id and replicated
+// state, and keeps the order of Enqueue.
+//
+// Entries that are queued together become durable together, in two rounds of syncs.
+// An entry may build on those before it, so it never becomes durable without them.
 package pushjournal
 
 import (
@@ -27,13 +30,13 @@ import (
 const (
 	entryFormat     = 1
 	descriptionName = "push.json"
-	// temporarySuffix marks the directory of an unfinished Append or Remove.
+	// temporarySuffix marks the directory of an unfinished Enqueue or Remove.
 	temporarySuffix = ".tmp"
 )
 
 // Entry is one provisional push.
 type Entry struct {
-	// Format and Index are set by Append.
+	// Format and Index are set by Enqueue.
 	Format int    `json:"format"`
 	Index  uint64 `json:"index"`
 
@@ -56,6 +59,8 @@ type Update struct {
 	NewTip oid.ID `json:"new_tip"`
 	// BranchEpoch is 0 if the replicated state did not have the branch.
 	BranchEpoch uint64 `json:"branch_epoch"`
+	// DeletionVersion is the version of the branch's last deletion that the replica knew of, or 0.
+	DeletionVersion uint64 `json:"deletion_version,omitempty"`
 	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
 	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
 }
@@ -70,12 +75,15 @@ type Attachment struct {
 type Journal struct {
 	directory string
 
-	// writeMutex serializes Append and Remove, so that List never waits for the disk.
-	writeMutex sync.Mutex
-	lastIndex  uint64
+	// enqueueMutex serializes Enqueue, and syncMutex the syncs and Remove. List takes neither.
+	enqueueMutex, syncMutex sync.Mutex
+	lastIndex               uint64
 
 	mutex   sync.Mutex
 	entries []*Entry
+	queue   []*queuedEntry
+	// generation counts the times that the queue was dropped.
+	generation uint64
 }
 
 // Open loads the journal in directory, which it creates if necessary.
@@ -119,47 +127,6 @@ func (j *Journal) loadEntry(path string) error {
 	return nil
 }
 
-// Append stores entry and its attachments durably, after all other entries.
-func (j *Journal) Append(entry Entry, attachments ...Attachment) error {
-	j.writeMutex.Lock()
-	defer j.writeMutex.Unlock()
-	j.lastIndex++
-	entry.Format, entry.Index = entryFormat, j.lastIndex
-	description := Attachment{Name: descriptionName, Write: func(file io.Writer) error { return json.NewEncoder(file).Encode(entry) }}
-	path := j.getPath(&entry)
-	if err := writeDirectory(path, append([]Attachment{description}, attachments...)); err != nil {
-		return errors.Join(fmt.Errorf("store provisional push: %w", err), os.RemoveAll(path+temporarySuffix), removeDirectory(path))
-	}
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	j.entries = append(j.entries, &entry)
-	return nil
-}
-
-// writeDirectory creates the directory at path with files, atomically and durably.
-func writeDirectory(path string, files []Attachment) error {
-	temporaryPath := path + temporarySuffix
-	if err := os.Mkdir(temporaryPath, 0o700); err != nil {
-		return err
-	}
-	for _, attachment := range files {
-		file, err := os.OpenFile(filepath.Join(temporaryPath, attachment.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(attachment.Write(file), file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	if err := durable.SyncPaths(temporaryPath); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return durable.SyncPaths(filepath.Dir(path))
-}
-
 // removeDirectory deletes the directory at path, if it exists, atomically and durably.
 func removeDirectory(path string) error {
 	if err := os.Rename(path, path+temporarySuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -171,7 +138,7 @@ func removeDirectory(path string) error {
 	return os.RemoveAll(path + temporarySuffix)
 }
 
-// List returns the entries, oldest first. They must not be changed.
+// List returns the durable entries, oldest first. They must not be changed.
 func (j *Journal) List() []*Entry {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
@@ -185,8 +152,8 @@ func (j *Journal) OpenAttachment(entry *Entry, name string) (io.ReadCloser, erro
 
 // Remove deletes an entry that List returned.
 func (j *Journal) Remove(entry *Entry) error {
-	j.writeMutex.Lock()
-	defer j.writeMutex.Unlock()
+	j.syncMutex.Lock()
+	defer j.syncMutex.Unlock()
 	if err := removeDirectory(j.getPath(entry)); err != nil {
 		return fmt.Errorf("remove provisional push: %w", err)
 	}

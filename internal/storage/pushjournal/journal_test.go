@@ -45,11 +45,11 @@ func TestEntriesKeepTheirOrderAndContentAcrossRestarts(t *testing.T) {
 	for index := 12; index > 0; index-- { // Neither the ids nor unpadded indexes sort in this order.
 		ids = append(ids, fmt.Sprint(index))
 		entry := pushjournal.Entry{ID: fmt.Sprint(index), Updates: []pushjournal.Update{update}}
-		require.NoError(t, journal.Append(entry, newAttachment("pack "+entry.ID, nil)))
+		require.NoError(t, appendEntry(journal, entry, newAttachment("pack "+entry.ID, nil)))
 	}
 	require.NoError(t, journal.Remove(journal.List()[0]))
 	journal = openJournal(t, directory, ids[1:]...)
-	require.NoError(t, journal.Append(pushjournal.Entry{ID: "0"}))
+	require.NoError(t, appendEntry(journal, pushjournal.Entry{ID: "0"}))
 	journal = openJournal(t, directory, append(ids[1:], "0")...)
 
 	first := journal.List()[0]
@@ -68,7 +68,7 @@ func TestFailedOrInterruptedAppendLeavesNothing(t *testing.T) {
 	directory, crashCopy := t.TempDir(), t.TempDir()
 	journal, errDiskFull := openJournal(t, directory), errors.New("disk is full")
 	copyJournal := pushjournal.Attachment{Name: "first", Write: func(io.Writer) error { return os.CopyFS(crashCopy, os.DirFS(directory)) }}
-	if err := journal.Append(pushjournal.Entry{ID: "a"}, copyJournal, newAttachment("part", errDiskFull)); !errors.Is(err, errDiskFull) || len(journal.List()) > 0 {
+	if err := appendEntry(journal, pushjournal.Entry{ID: "a"}, copyJournal, newAttachment("part", errDiskFull)); !errors.Is(err, errDiskFull) || len(journal.List()) > 0 {
 		t.Fatalf("Append = %v with %d entries; expected %v and none", err, len(journal.List()), errDiskFull)
 	}
 	openJournal(t, crashCopy)
@@ -82,7 +82,7 @@ func TestFailedOrInterruptedAppendLeavesNothing(t *testing.T) {
 func TestOpenRefusesADamagedOrNewerEntry(t *testing.T) {
 	for content, expectedText := range map[string]string{`{"format": 1, "id`: "is unreadable", `{"format": 2}`: "has format 2"} {
 		directory := t.TempDir()
-		require.NoError(t, openJournal(t, directory).Append(pushjournal.Entry{ID: "a"}))
+		require.NoError(t, appendEntry(openJournal(t, directory), pushjournal.Entry{ID: "a"}))
 		paths, err := filepath.Glob(filepath.Join(directory, "*", "*.json"))
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(paths[0], []byte(content), 0o600))
@@ -90,4 +90,50 @@ func TestOpenRefusesADamagedOrNewerEntry(t *testing.T) {
 			t.Errorf("Open with %s = %v; expected the entry's path and %q", content, err, expectedText)
 		}
 	}
+}
+
+func appendEntry(journal *pushjournal.Journal, entry pushjournal.Entry, attachments ...pushjournal.Attachment) error {
+	waitUntilDurable, err := journal.Enqueue(entry, journal.GetGeneration(), attachments...)
+	if err != nil {
+		return err
+	}
+	return waitUntilDurable()
+}
+
+func enqueueEntries(t *testing.T, journal *pushjournal.Journal, ids ...string) (waits []func() error) {
+	t.Helper()
+	for _, id := range ids {
+		waitUntilDurable, err := journal.Enqueue(pushjournal.Entry{ID: id}, journal.GetGeneration())
+		require.NoError(t, err)
+		waits = append(waits, waitUntilDurable)
+	}
+	return waits
+}
+
+func TestQueuedEntriesShareOneSyncAndAreListedOnlyAfterIt(t *testing.T) {
+	directory := t.TempDir()
+	journal := openJournal(t, directory)
+	waits := enqueueEntries(t, journal, "a", "b", "c")
+	require.Empty(t, journal.List())
+	require.Len(t, journal.ListWithQueued(), 3)
+
+	require.NoError(t, waits[0]())
+	require.Len(t, journal.List(), 3)
+	require.NoError(t, errors.Join(waits[2](), waits[1]()))
+	openJournal(t, directory, "a", "b", "c")
+}
+
+func TestFailedSyncDropsEveryEntryThatMayBuildOnIt(t *testing.T) {
+	directory := t.TempDir()
+	journal := openJournal(t, directory)
+	waits, generation := enqueueEntries(t, journal, "a", "b"), journal.GetGeneration()
+	paths, _ := filepath.Glob(filepath.Join(directory, "*-a.tmp", "*.json"))
+	require.NoError(t, os.Remove(paths[0]))
+
+	require.Error(t, waits[1]())
+	require.Error(t, waits[0]())
+	_, err := journal.Enqueue(pushjournal.Entry{ID: "c"}, generation)
+	require.Error(t, err)
+	require.NoError(t, appendEntry(journal, pushjournal.Entry{ID: "d"}))
+	openJournal(t, directory, "d")
 }

@@ -198,6 +198,11 @@ func (r RepositoryKeys) AttributeFiles() Key[[]AttributeFile] {
 // RetractEpoch is rewritten by each retract in a scope.
 func (r RepositoryKeys) RetractEpoch(scope string) Key[Marker] { return r.epoch("retract", scope) }
 
+// BranchDeletion is rewritten when the branch with this ref name is deleted, and outlives it.
+func (r RepositoryKeys) BranchDeletion(refName string) Key[Marker] {
+	return r.epoch("deletion", refName)
+}
+
 // RefDirectory is rewritten when a ref is created below the directory with the case-folded name pathKey.
 func (r RepositoryKeys) RefDirectory(pathKey string) Key[Marker] { return r.epoch("refs", pathKey) }
 

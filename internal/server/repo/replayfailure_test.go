@@ -1,0 +1,161 @@
+package repo_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func listDiverged(t *testing.T, repository *testcluster.Repository, author string) []api.DivergedRef {
+	t.Helper()
+	diverged, _, err := repository.NewClient("admin", "a").ListDiverged(t.Context(), author)
+	require.NoError(t, err)
+	return diverged
+}
+
+// healAndReplay returns once replica c has replayed what it can.
+func healAndReplay(cluster *testcluster.Cluster, cloneOfC *testcluster.Shell) {
+	cluster.Heal()
+	cluster.WaitForReplicas("a", "b", "c")
+	cloneOfC.RunGit("ls-remote", "origin")
+}
+
+func TestReplayDoesNotRecreateABranchThatTheMajorityDeleted(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	carol := repository.Clone("carol", "c")
+	// A deletion before the provisional push does not count.
+	carol.RunGit("push", "origin", "HEAD:refs/heads/reused")
+	carol.RunGit("push", "origin", ":reused")
+	cutOffReplicaC(cluster)
+	cluster.WaitForReplicas("a", "b")
+	commit := carol.CommitFile("new.txt", "new\n")
+	pushProvisionally(t, carol, "HEAD:refs/heads/deleted")
+	pushProvisionally(t, carol, "HEAD:refs/heads/reused")
+	// The majority has the same push, as it does if the outcome was in doubt.
+	carol.RunGit("push", repository.GetURL("a"), "HEAD:refs/heads/deleted")
+	carol.RunGit("push", repository.GetURL("a"), ":deleted")
+
+	healAndReplay(cluster, carol)
+	require.Equal(t, commit+"\trefs/heads/reused", carol.RunGit("ls-remote", repository.GetURL("a"), "deleted", "reused"))
+	diverged := listDiverged(t, repository, "carol")
+	require.Len(t, diverged, 1)
+	require.Equal(t, commit, diverged[0].Revision)
+}
+
+func TestFailingReplayDelaysOnlyItsBranchAndReportsItsCause(t *testing.T) {
+	t.Parallel()
+	temporaryDirectory := t.TempDir()
+	cluster := testcluster.Start(t, testcluster.Options{
+		ProxyAllLinks: true, GetEnvironment: func(string) []string { return []string{"TMPDIR=" + temporaryDirectory} },
+	})
+	repository, base := seedRepository(cluster)
+	otherRepository, _ := seedRepository(cluster)
+	alice, carol, bob := repository.Clone("alice", "a"), repository.Clone("carol", "c"), otherRepository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	cluster.WaitForReplicas("a", "b")
+	carol.CommitFile(script, "one\n2\n3\n4\n5\n6\n7\n8\n9\n")
+	pushProvisionally(t, carol, "main")
+	dependent := carol.CommitFile("second.txt", "second\n")
+	pushProvisionally(t, carol, "main")
+	carol.RunGit("switch", "-c", "side", base)
+	side := carol.CommitFile("side.txt", "side\n")
+	pushProvisionally(t, carol, "side")
+	unrelated := bob.CommitFile("bob.txt", "bob\n")
+	pushProvisionally(t, bob, "main")
+	alice.CommitFile(script, "1\n2\n3\n4\n5\n6\n7\n8\nnine\n")
+	alice.RunGit("push")
+	require.NoError(t, os.Remove(temporaryDirectory)) // The line merge of the first push needs it.
+
+	healAndReplay(cluster, bob)
+	waitForCommitOnMain(t, otherRepository.Clone("alice", "a"), unrelated)
+	require.Contains(t, alice.RunGit("ls-remote", "origin", "side"), side)
+	carol.RunGit("switch", "main")
+	carol.CommitFile("third.txt", "third\n")
+	refusal := carol.RunExpectingFailure("failed to replay the provisional push of carol to main", "git", "push")
+	require.NotContains(t, refusal, "has moved")
+	require.Contains(t, cluster.GetReplica("c").ReadLog(), temporaryDirectory)
+
+	require.NoError(t, os.Mkdir(temporaryDirectory, 0o700))
+	waitForCommitOnMain(t, alice, dependent)
+	require.Empty(t, listDiverged(t, repository, ""))
+}
+
+func TestUnrelatedPushesLandAfterAProvisionalPushThatConflicts(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	bob, admin := repository.Clone("bob", "c"), repository.Clone("admin", "c")
+	cutOffReplicaC(cluster)
+	cluster.WaitForReplicas("a", "b")
+	carol.CommitFile("helper.txt", "carol\n")
+	carol.CommitFile(script, "carol\n")
+	pushProvisionally(t, carol, "main")
+	// A submit, a push of a merge, and a second change of the same file.
+	bob.CommitFile("bob.txt", "1\n")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	admin.CommitFile("admin.txt", "admin\n")
+	admin.RunGit("pull", "--no-edit")
+	pushProvisionally(t, admin, "main")
+	bob.RunGit("pull", "--rebase")
+	original := bob.CommitFile("bob.txt", "2\n")
+	pushProvisionally(t, bob, "main")
+	// These two may need the first push: one changes its file, and one has its author.
+	bob.RunGit("rm", "helper.txt")
+	bob.RunGit("commit", "--message", "Remove the helper")
+	pushProvisionally(t, bob, "main")
+	carol.RunGit("pull")
+	carol.CommitFile("later.txt", "carol\n")
+	pushProvisionally(t, carol, "main")
+	alice.CommitFile(script, "alice\n")
+	alice.RunGit("push")
+
+	healAndReplay(cluster, bob)
+	alice.RunGit("pull")
+	requireContent(t, alice, script, "alice\n")
+	requireContent(t, alice, "bob.txt", "2\n")
+	requireContent(t, alice, "admin.txt", "admin\n")
+	require.NoFileExists(t, alice.GetPath("helper.txt"))
+	require.Len(t, listDiverged(t, repository, "bob"), 1)
+	require.Len(t, listDiverged(t, repository, "carol"), 2)
+	require.Contains(t, alice.RunGit("ls-remote", "origin", "refs/replayed/c/*"), original)
+
+	// The diverged commits are not in the history of main, so merging them still brings in their changes.
+	alice.RunExpectingFailure("CONFLICT", "git", "pull", "--no-edit", "origin", listDiverged(t, repository, "carol")[0].Ref)
+	requireContent(t, alice, "admin.txt", "admin\n")
+}
+
+func TestReplicaThatRestartsWhileCutOffServesItsProvisionalPushes(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	carol := repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	carol.CommitFile("first.txt", "first\n")
+	pushProvisionally(t, carol, "main")
+	last := carol.CommitFile("second.txt", "second\n")
+	pushProvisionally(t, carol, "main")
+	pushProvisionally(t, carol, "HEAD:refs/heads/side")
+	replica := cluster.GetReplica("c")
+	replica.KillAndWaitForGit()
+	packs, _ := filepath.Glob(filepath.Join(replica.DataDirectory, "provisional", "*", "*.pack"))
+	require.Len(t, packs, 3)
+	require.NoError(t, replica.Start())
+
+	var listing string
+	testcluster.WaitUntil(t, "replica c serves refs", func() bool {
+		var err error
+		listing, err = carol.TryRun("git", "ls-remote", "--heads", "origin")
+		return err == nil
+	})
+	require.Equal(t, 2, strings.Count(listing, last), listing)
+	requireContent(t, repository.Clone("bob", "c"), "second.txt", "second\n")
+}
