@@ -217,7 +217,7 @@ func TestFailedStepLeavesNoWriteAndKeepsItsReads(t *testing.T) {
 
 func TestNewerCommandFormatIsRefused(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem())
-	if _, err := store.Apply(1, [][]byte{{compressedFormat + 1}}); !errors.Is(err, ErrNewerFormat) {
+	if _, err := store.Apply(1, [][]byte{{commandFormat + 1}}); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("error = %v; expected ErrNewerFormat", err)
 	}
 }
@@ -227,7 +227,7 @@ func TestFlushAfterAFailedApplyStoresNoPartOfIt(t *testing.T) {
 	fs := vfs.NewMem()
 	store := openTestStore(t, fs)
 	grant := buildLockCommand(t, store, "f", "id")
-	_, applyErr := store.Apply(1, [][]byte{grant, {compressedFormat + 1}})
+	_, applyErr := store.Apply(1, [][]byte{grant, {commandFormat + 1}})
 	if _, err := store.Flush(); applyErr == nil || !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("Apply = %v and Flush = %v; expected ErrNewerFormat from both", applyErr, err)
 	}

@@ -10,9 +10,11 @@ import (
 
 // The first byte of a command in the replicated log is its format.
 const (
-	commandFormat = 1
+	// firstCommandFormat has the layout of commandFormat, with records of state format 1.
+	firstCommandFormat = 1
 	// compressedFormat precedes a whole command as an S2 block.
 	compressedFormat = 2
+	commandFormat    = 3
 )
 
 const (
@@ -108,8 +110,8 @@ func (c *command) decode(encoded []byte) error {
 	if len(encoded) == 0 {
 		return errMalformedCommand
 	}
-	if encoded[0] != commandFormat {
-		return fmt.Errorf("%w: the log has command format %d, and this causald reads up to %d", ErrNewerFormat, encoded[0], compressedFormat)
+	if encoded[0] != commandFormat && encoded[0] != firstCommandFormat {
+		return fmt.Errorf("%w: the log has command format %d, and this causald reads up to %d", ErrNewerFormat, encoded[0], commandFormat)
 	}
 	fields := fieldReader{remaining: encoded[1:]}
 	c.readSequence = readField(&fields, protowire.ConsumeVarint)

@@ -17,7 +17,8 @@ import (
 )
 
 // diskFormat is the version of the keys and records on disk and in snapshots.
-const diskFormat = 1
+// Format 2 adds optional fields, so data of format 1 needs no migration.
+const diskFormat = 2
 
 var (
 	// ErrCorrupt reports stored state that cannot be decoded. See IsCorrupt.
@@ -51,6 +52,8 @@ func decodeMeta(encoded []byte) (meta, error) {
 	if decoded.Format > diskFormat {
 		return meta{}, fmt.Errorf("%w: state format is %d, and this causald reads %d", ErrNewerFormat, decoded.Format, diskFormat)
 	}
+	// The next write may use the current format, so it must not keep an older label.
+	decoded.Format = diskFormat
 	return decoded, nil
 }
 
