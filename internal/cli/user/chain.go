@@ -122,7 +122,12 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 		w.printf("Nothing to rescue: none of your edits conflicts.")
 		return
 	}
-	for _, file := range result.Files {
+	const maxDescribedCount = 10
+	for index, file := range result.Files {
+		if index == maxDescribedCount {
+			w.printf("%d more files are on that branch.", len(result.Files)-index)
+			break
+		}
 		w.printf("%s", file.Path)
 		w.printf("  your version:\trevision %s on branch %s, on the server", result.Revision, result.Branch)
 		if file.Head != nil {
@@ -130,7 +135,7 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 		}
 	}
 	path := explain.QuotePaths(result.Files[0].Path)
-	w.printf("Your other changes are intact. Push them:  git causal submit")
+	w.printf("Your other changes are intact. Continue with them:  %s", result.NextCommand)
 	w.printf("Redo the edit on the latest version:  git causal lock --wait %s", path)
 	w.printf("Once you hold the lock, you may instead put your version back:  git restore --source %s -- %s",
 		explain.QuotePaths(result.Branch), explain.QuotePathspecs(result.Files[0].Path))

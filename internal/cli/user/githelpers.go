@@ -34,9 +34,12 @@ func (a *application) listHelperCommands() []*cobra.Command {
 			return artist.RunRemoteHelper(command.Context(), arguments[0], arguments[1], a.printer)
 		},
 	}, {
-		Use: artist.MergeDriverSubcommand + " OURS THEIRS PATH", Hidden: true, Args: cobra.ExactArgs(3),
+		Use: artist.MergeDriverSubcommand + " OURS THEIRS PATH [BASE]", Hidden: true, Args: cobra.RangeArgs(3, 4),
 		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
-			return session.ResolveMerge(ctx, arguments[0], arguments[1], arguments[2])
+			arguments = append(arguments, "")
+			return session.ResolveMerge(ctx, artist.DriverFiles{
+				Ours: arguments[0], Theirs: arguments[1], Path: arguments[2], Base: arguments[3],
+			})
 		}),
 	}, {
 		Use: artist.RefreshSubcommand + " SCOPE", Hidden: true, Args: cobra.ExactArgs(1),

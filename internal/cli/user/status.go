@@ -37,7 +37,14 @@ func renderStatus(w *textWriter, result artist.StatusResult) {
 		if link := file.MissingLink; link != nil {
 			w.printf("  newer edit: %s", describeLink(*link))
 		}
-		if file.NextCommand != "" {
+		if file.Problem != "" {
+			w.printf("  %s", file.Problem)
+		}
+		switch {
+		case file.NextCommand == "":
+		case result.IsOffline && strings.Contains(file.NextCommand, "git causal "):
+			w.printf("  next, once you are connected:  %s", file.NextCommand)
+		default:
 			w.printf("  next:  %s", file.NextCommand)
 		}
 	}
@@ -67,6 +74,9 @@ func describeState(file artist.FileReport) string {
 	case artist.StateBehind:
 		return "behind"
 	case artist.StateConflict:
+		if file.Problem != "" {
+			return "conflict"
+		}
 		if file.Lock != nil {
 			return "conflicts with a newer edit, locked by " + file.Lock.Owner.Name
 		}

@@ -65,6 +65,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 
 		{"POST " + repositoryRoot + "/files/check", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.checkFiles)},
 		{"POST " + repositoryRoot + "/files/carry", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.planCarry)},
+		{"POST " + repositoryRoot + "/files/positions", accessRead, gates.batch, serveJSON(h, 2*maxBatchBodySize, h.findPositions)},
 		{"GET " + repositoryRoot + "/chain", accessRead, gates.batch, serveQuery(h.getChain)},
 		{"POST " + repositoryRoot + "/retract", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.Retract)},
 

@@ -5,12 +5,12 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
-	"causal.example/causal/internal/git/oid"
 )
 
 // Change is how a file differs from the base revision.
@@ -44,7 +44,7 @@ const (
 	StateElsewhere State = "elsewhere"
 	// StateBehind means that the file is not edited and lacks the head.
 	StateBehind State = "behind"
-	// StateConflict means that the file is edited and lacks the head.
+	// StateConflict means that the file is edited and lacks the head, or has an unresolved conflict.
 	StateConflict State = "conflict"
 )
 
@@ -58,13 +58,20 @@ type FileReport struct {
 	Lock         *api.Lock `json:"lock,omitempty"`
 	// MissingLink is the head, if the working copy lacks it.
 	MissingLink *api.Link `json:"missing_link,omitempty"`
-	// NextCommand makes the file safe.
+	// Problem describes a conflict other than an edit that lacks the head.
+	Problem string `json:"problem,omitempty"`
+	// NextCommand makes the file safe. It is empty if only a text editor can.
 	NextCommand string `json:"next_command,omitempty"`
+
+	// needsRescue reports a conflict that only a rescue resolves.
+	needsRescue bool
+	// hasStaleCommit reports that HEAD has the conflicting edit, so a rescue must rewrite the branch.
+	hasStaleCommit bool
 }
 
 // isUnpushableEdit reports an edit that cannot land as it is.
 func (f FileReport) isUnpushableEdit() bool {
-	return f.State == StateConflict || (f.State == StateHeld && f.Change != ChangeNone && !f.IsSafeToPush)
+	return f.needsRescue || (f.State == StateHeld && f.Change != ChangeNone && !f.IsSafeToPush)
 }
 
 // refuseUnpushableEdit explains why an edit cannot land.
@@ -72,10 +79,13 @@ func (f FileReport) refuseUnpushableEdit() *api.Refusal {
 	name := explain.FormatName(f.Path)
 	cure := "Save your version and make the branch pushable:  git causal rescue " + explain.QuotePaths(f.Path)
 	var refusal *api.Refusal
-	if f.State == StateConflict {
+	switch {
+	case f.Problem != "":
+		refusal = refuse(CodeLocalEdits, name+": "+f.Problem, cure)
+	case f.State == StateConflict:
 		refusal = refuse(CodeLocalEdits, "Your "+string(f.Change)+" edit of "+name+" conflicts with a newer edit.", explain.DescribeLink(f.MissingLink), cure)
 		refusal.MissingLink, refusal.MissingRevision = f.MissingLink, f.MissingLink.Revision
-	} else {
+	default:
 		refusal = refuse(api.CodeHeld, "Your "+string(f.Change)+" edit of "+name+" cannot be pushed, because "+f.Lock.Owner.Name+" holds the lock.", cure)
 	}
 	refusal.Path, refusal.Lock = f.Path, f.Lock
@@ -86,6 +96,8 @@ func (f FileReport) refuseUnpushableEdit() *api.Refusal {
 type localFile struct {
 	path   string
 	change Change
+	// isMissing reports a tracked file that is not on disk, with nothing staged.
+	isMissing, isUnmerged bool
 }
 
 type localFiles map[filekey.Key]localFile
@@ -93,14 +105,14 @@ type localFiles map[filekey.Key]localFile
 // add includes an unchanged path.
 func (l localFiles) add(path string) {
 	if key := filekey.FromPath(path); l[key].path == "" {
-		l[key] = localFile{path, ChangeNone}
+		l[key] = localFile{path: path, change: ChangeNone}
 	}
 }
 
 func (l localFiles) addUncommitted(ctx context.Context, workingCopy *workcopy.Copy) error {
 	changes, err := workingCopy.ListChanges(ctx)
 	for _, change := range changes {
-		l[filekey.FromPath(change.Path)] = localFile{change.Path, ChangeUncommitted}
+		l[filekey.FromPath(change.Path)] = localFile{change.Path, ChangeUncommitted, change.IsMissing, change.IsUnmerged()}
 	}
 	return err
 }
@@ -117,17 +129,24 @@ func (l localFiles) listPaths() []string {
 	return paths
 }
 
-// scanChanges returns the files that differ from the base revision.
+// scanChanges returns the files that differ from the base revision, now or in an unpushed commit.
 func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 	files := localFiles{}
 	differences, err := s.workingCopy.Diff(ctx, s.base, s.workingCopy.Head)
 	if err != nil {
 		return nil, err
 	}
+	paths, err := s.workingCopy.ListEditedPaths(ctx, s.base, s.workingCopy.Head)
+	if err != nil {
+		return nil, err
+	}
 	for _, difference := range differences {
-		if path := difference.New.Path; difference.Old.ID != difference.New.ID {
-			files[filekey.FromPath(path)] = localFile{path, ChangeUnpushed}
+		if !hasSameContent(difference.Old, difference.New) || difference.Old.ID != difference.New.ID {
+			paths = append(paths, difference.New.Path)
 		}
+	}
+	for _, path := range paths {
+		files[filekey.FromPath(path)] = localFile{path: path, change: ChangeUnpushed}
 	}
 	return files, files.addUncommitted(ctx, s.workingCopy)
 }
@@ -151,7 +170,7 @@ func (s *Session) assessChanges(ctx context.Context) ([]FileReport, error) {
 	if err != nil || len(files) == 0 {
 		return nil, err
 	}
-	branch, _, err := s.findBranch(ctx)
+	branch, err := s.findOperationBranch(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -163,59 +182,96 @@ func (s *Session) assessOnline(ctx context.Context, branch api.Branch, files loc
 	if err := requireCurrent(isStale, err); err != nil {
 		return nil, err
 	}
-	if branch.Name != s.workingCopy.Branch {
+	if branch.Name != s.workingCopy.GetOperationBranch() {
+		branch.Tip = ""
 		for index := range statuses {
 			statuses[index].IsBranchBehind = false
 		}
 	}
-	return s.assessStatuses(ctx, branch.Scope, files, statuses)
+	return s.assessWith(ctx, files, statuses, func(changed []*assessedFile) error {
+		return s.placeOnline(ctx, branch, changed, files)
+	})
 }
 
+// assessStatuses returns one report per status. files are the local changes.
 func (s *Session) assessStatuses(ctx context.Context, scope string, files localFiles, statuses []api.FileStatus) ([]FileReport, error) {
-	reports := make([]FileReport, len(statuses))
+	return s.assessWith(ctx, files, statuses, func(changed []*assessedFile) error {
+		return s.placeOnline(ctx, api.Branch{Scope: scope}, changed, files)
+	})
+}
+
+// assessWith calls place once, to correct the standings of the changed unmergeable files.
+func (s *Session) assessWith(
+	ctx context.Context, files localFiles, statuses []api.FileStatus, place func([]*assessedFile) error,
+) ([]FileReport, error) {
+	assessed := make([]assessedFile, len(statuses))
+	var changed []*assessedFile
 	for index, status := range statuses {
-		file := files[filekey.FromPath(status.Path)]
-		var err error
-		if reports[index], err = s.assessFile(ctx, scope, localFile{cmp.Or(file.path, status.Path), cmp.Or(file.change, ChangeNone)}, status); err != nil {
+		file := &assessed[index]
+		file.localFile = cmp.Or(files[filekey.FromPath(status.Path)], localFile{path: status.Path, change: ChangeNone})
+		file.status = status
+		if file.change != ChangeNone {
+			entries, err := s.workingCopy.LookUpVersions(file.path, s.base, s.workingCopy.Head)
+			if err != nil {
+				return nil, err
+			}
+			file.base, file.committed = entries[0], entries[1]
+		}
+		file.assumeEdit()
+		if file.change != ChangeNone && !status.IsMergeable {
+			changed = append(changed, file)
+		}
+	}
+	if err := place(changed); err != nil {
+		return nil, err
+	}
+	reports := make([]FileReport, len(assessed))
+	for index, file := range assessed {
+		reports[index] = s.assessFile(file)
+		if err := s.reportUnresolved(ctx, file, &reports[index]); err != nil {
 			return nil, err
 		}
 	}
 	return reports, nil
 }
 
-func (s *Session) assessFile(ctx context.Context, scope string, file localFile, status api.FileStatus) (FileReport, error) {
-	report := FileReport{Path: file.path, Change: file.change, Lock: status.Lock}
+func (s *Session) assessFile(file assessedFile) FileReport {
+	status := file.status
+	report := FileReport{Path: file.path, Change: file.change, Lock: status.Lock, hasStaleCommit: file.hasStaleCommit}
 	if status.IsMergeable {
 		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateMergeable, true, true
-		return report, nil
+		return report
 	}
-	standing, err := s.findStanding(ctx, scope, file, status)
-	if err != nil {
-		return report, err
-	}
-	if standing.lacksHead {
+	if file.lacksHead {
 		report.MissingLink = status.Head
 	}
-	report.IsSafeToPush = !standing.isEdited && (!standing.lacksHead || file.change != ChangeUncommitted)
+	report.IsSafeToPush = !file.isEdited && (!file.lacksHead || file.change != ChangeUncommitted)
 	lockOption := ""
 	if status.IsBaseBehind || status.IsBranchBehind {
 		lockOption = "--sync "
 	}
 	command := "git causal lock " + lockOption
 	switch isOwn := s.isOwnLock(status.Lock); {
-	case standing.lacksHead && standing.isEdited:
-		report.State, command = StateConflict, "git causal rescue "
+	case file.lacksHead && file.isEdited:
+		report.State, report.needsRescue, command = StateConflict, true, "git causal rescue "
+	case file.refusal != nil:
+		report.State, report.MissingLink = StateConflict, file.refusal.MissingLink
+		report.Problem, _, _ = strings.Cut(file.refusal.Message, "\n")
+		if report.MissingLink != nil {
+			report.NextCommand = "git causal merge"
+		}
+		return report
 	case s.isHeldElsewhere(status.Lock):
 		report.State, command = StateElsewhere, "git causal lock --move "+lockOption
 	case status.Lock != nil && !isOwn:
 		report.State, command = StateHeld, "git causal lock --wait "
-	case standing.lacksHead:
+	case file.lacksHead:
 		report.State = StateBehind
 	case isOwn:
 		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateLocked, true, true
-	case standing.isNew:
+	case file.isNew:
 		report.State, report.IsSafeToEdit, report.IsSafeToPush = StateNew, true, true
-	case file.change != ChangeNone && !standing.isEdited:
+	case file.change != ChangeNone && !file.isEdited:
 		report.State = StateCarried
 	default:
 		report.State = StateUnlocked
@@ -223,54 +279,38 @@ func (s *Session) assessFile(ctx context.Context, scope string, file localFile, 
 	if !report.IsSafeToEdit {
 		report.NextCommand = command + explain.QuotePaths(file.path)
 	}
-	return report, nil
+	return report
 }
 
-// standing relates the local version of an unmergeable file to its chain.
-type standing struct {
-	// isEdited reports content that the server does not have as a later link.
-	isEdited bool
-	// lacksHead reports that the local version neither is nor follows the head.
-	lacksHead bool
-	// isNew reports a file that neither the base revision nor the scope has.
-	isNew bool
-}
-
-func (s *Session) findStanding(ctx context.Context, scope string, file localFile, status api.FileStatus) (standing, error) {
-	result := standing{isEdited: file.change != ChangeNone, lacksHead: status.IsBaseBehind}
-	if !result.isEdited {
-		return result, nil
-	}
-	versions, err := s.workingCopy.LookUpVersions(file.path, s.base, s.workingCopy.Head)
-	if err != nil {
-		return result, err
-	}
-	baseContent, content := versions[0].ID, versions[1].ID
-	if !status.IsBaseBehind {
-		// A case-only rename is no edit.
-		result.isEdited = file.change == ChangeUncommitted || content != baseContent
-		result.isNew = baseContent.IsZero()
-		return result, nil
-	}
-	headContent, _ := oid.Parse(status.Head.Content) // A delete gives zero.
-	hadHead, err := s.workingCopy.HadContent(ctx, s.base, s.workingCopy.Head, file.path, headContent)
-	if err != nil {
-		return result, err
-	}
-	if file.change == ChangeUncommitted {
-		if content, err = s.workingCopy.HashWorkingFile(ctx, file.path); err != nil {
-			return result, err
+// reportUnresolved overrides the report of a file that is unmerged in the index or has new conflict markers.
+func (s *Session) reportUnresolved(ctx context.Context, file assessedFile, report *FileReport) error {
+	hasMarkers := file.change != ChangeNone && s.workingCopy.HasWorkingMarkers(file.path)
+	if !file.isUnmerged {
+		if !hasMarkers {
+			return nil
+		}
+		// A pushed file may have such lines on purpose.
+		if hadMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file.base); err != nil || hadMarkers {
+			return err
 		}
 	}
-	// An interrupted update leaves the head's content, or no file, uncommitted.
-	if content == headContent || (content.IsZero() && !versions[1].ID.IsZero() && versions[1].ID == baseContent) {
-		return standing{lacksHead: content != headContent}, nil
+	isText := file.status.IsMergeable
+	if file.isNew && file.status.Lock == nil {
+		isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, []string{file.path})
+		if err != nil {
+			return err
+		}
+		isText = !isUnmergeable[file.path]
 	}
-	result.lacksHead = !hadHead
-	if hadHead || file.change == ChangeUncommitted || status.Head.Index < 2 {
-		return result, nil
+	report.State, report.IsSafeToEdit, report.IsSafeToPush, report.needsRescue = StateConflict, false, false, !isText
+	switch {
+	case !isText:
+		report.Problem, report.NextCommand = "It has an unresolved conflict.", "git causal rescue "+explain.QuotePaths(file.path)
+	case hasMarkers:
+		report.Problem, report.NextCommand = "It has conflict markers. Resolve them in a text editor.", ""
+	default:
+		report.Problem = "Its conflict is not marked as resolved."
+		report.NextCommand = "git add -- " + explain.QuotePathspecs(file.path)
 	}
-	links, err := s.readLinks(ctx, scope, file.path)
-	result.isEdited = !links.isCarry(baseContent, content)
-	return result, err
+	return nil
 }

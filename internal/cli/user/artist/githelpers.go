@@ -3,11 +3,9 @@ package artist
 import (
 	"context"
 	"errors"
-	"os"
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/remote"
 )
 
@@ -49,30 +47,4 @@ func selectReplica(ctx context.Context, origin *remote.Remote, remoteName string
 		_ = origin.RedirectLFS(ctx, remoteName, replicaURL)
 	}
 	return replicaURL, err
-}
-
-// ResolveMerge is Git's merge driver for LFS files. It leaves the later link's
-// pointer in oursFile. If the chain does not order the two versions it leaves
-// oursFile intact, because conflict markers would be committed as an asset.
-func (s *Session) ResolveMerge(ctx context.Context, oursFile, theirsFile, path string) error {
-	contents, err := s.workingCopy.HashFiles(ctx, []string{oursFile, theirsFile}, "--no-filters")
-	if err != nil {
-		return err
-	}
-	chain, _, err := s.fetchChain(ctx, "", path)
-	if err != nil && !isOffline(err) {
-		return err
-	}
-	switch links := listLinks(chain); {
-	case contents[0] == contents[1] || links.isLater(contents[0], contents[1]):
-		return nil
-	case links.isLater(contents[1], contents[0]):
-		pointer, err := os.ReadFile(theirsFile)
-		if err != nil {
-			return err
-		}
-		return os.WriteFile(oursFile, pointer, 0o666)
-	}
-	return refuse(CodeMergeConflict, explain.FormatName(path)+" has two versions, and neither is known to be the later edit.",
-		"Cancel this merge or rebase, then find out what to do:  git causal status")
 }

@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -170,7 +171,7 @@ func (s *Session) startViewRefresh(ctx context.Context, scope string) (wait func
 // requestLocks sends one lock request, and registers the branch if it must.
 func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
 	defer s.reporter.StartSpinner("Locking", len(request.Paths))()
-	request.BaseRevision = s.getBaseRevision()
+	request.BaseRevision = cmp.Or(request.BaseRevision, s.getBaseRevision())
 	locks, err := s.server.Lock(ctx, request)
 	if api.GetCode(err) == api.CodeUnknownBranch && !s.base.IsZero() {
 		if _, err = s.registerBranch(ctx); err == nil {

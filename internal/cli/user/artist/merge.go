@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -55,11 +56,8 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		return result, err
 	}
 	plan.extend(newPlan)
-	if len(plan.undecidedPaths) > 0 {
-		paths := explain.QuotePaths(plan.undecidedPaths...)
-		return result, refuse(CodeMergeConflict, "Both branches edited "+paths+", which cannot be merged. Nothing was changed.",
-			"Keep this branch's version:  "+command+formatChoices(slices.Concat(options.Ours, plan.undecidedPaths), options.Theirs),
-			"Or take the other one:       "+command+formatChoices(options.Ours, slices.Concat(options.Theirs, plan.undecidedPaths)))
+	if err := refuseConflicts(plan, options, command); err != nil {
+		return result, err
 	}
 	for _, fix := range plan.fixes {
 		result.Corrected = append(result.Corrected, fix.Path)
@@ -74,6 +72,34 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	return result, explainBlockedMerge(err, command)
 }
 
+// refuseConflicts returns nil if the plan leaves the user nothing to decide.
+func refuseConflicts(plan mergePlan, options MergeOptions, command string) error {
+	if paths := plan.stalePaths; len(paths) > 0 {
+		return refuse(CodeMergeConflict,
+			"Your unpushed change to "+summarizePaths(paths)+" conflicts with a newer edit. Nothing was changed.",
+			"Save your version to a branch of its own, then merge:  git causal rescue "+explain.QuotePaths(paths...)+
+				" && "+command+formatChoices(options.Ours, options.Theirs))
+	}
+	paths := plan.undecidedPaths
+	if len(paths) == 0 {
+		return nil
+	}
+	ours, theirs := slices.Concat(options.Ours, paths), slices.Concat(options.Theirs, paths)
+	return refuse(CodeMergeConflict,
+		"The branches have conflicting versions of "+summarizePaths(paths)+", which cannot be merged. Nothing was changed.",
+		"Keep this branch's version:  "+command+formatChoices(ours, options.Theirs),
+		"Or take the other one:       "+command+formatChoices(options.Ours, theirs))
+}
+
+// summarizePaths names a few of paths in a sentence.
+func summarizePaths(paths []string) string {
+	const maxNamedCount = 3
+	if len(paths) <= maxNamedCount {
+		return explain.QuotePaths(paths...)
+	}
+	return fmt.Sprintf("%s and %d more files", explain.QuotePaths(paths[:maxNamedCount-1]...), len(paths)-maxNamedCount+1)
+}
+
 func formatChoices(ours, theirs []string) string {
 	var text strings.Builder
 	for _, path := range ours {
@@ -83,14 +109,6 @@ func formatChoices(ours, theirs []string) string {
 		text.WriteString(" --theirs " + explain.QuotePaths(path))
 	}
 	return text.String()
-}
-
-func (p *mergePlan) extend(other mergePlan) {
-	p.fixes = append(p.fixes, other.fixes...)
-	p.lockPaths = append(p.lockPaths, other.lockPaths...)
-	p.undecidedPaths = append(p.undecidedPaths, other.undecidedPaths...)
-	p.textConflicts = append(p.textConflicts, other.textConflicts...)
-	p.isOverwrite = p.isOverwrite || other.isOverwrite
 }
 
 // prepareMerge fetches the source and returns its tip. The tip is zero for a
@@ -123,6 +141,7 @@ func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOp
 	if sourceTip, err = s.fetchBranch(ctx, source); err == nil && source.Scope != shared.branch.Scope {
 		shared.source = &source
 	}
+	shared.named = api.Branch{Name: source.Name, Tip: sourceTip.String()}
 	return shared, sourceTip, err
 }
 
@@ -136,19 +155,23 @@ func (s *Session) mergeCommits(ctx context.Context, ours, theirs oid.ID, shared 
 	if err != nil || ancestor == theirs {
 		return ours, mergePlan{}, err
 	}
-	merge := pendingMerge{ours: ours, theirs: theirs}
-	if merge.tree, merge.conflicts, err = s.workingCopy.MergeTrees(ctx, ours, theirs); err != nil {
+	if ancestor == ours && shared.named.Name == s.workingCopy.Branch {
+		// The branch's own commits were accepted on it, whatever became of their links.
+		return theirs, mergePlan{}, nil
+	}
+	merge, err := s.workingCopy.MergeCommits(ctx, ours, theirs)
+	if err != nil {
 		return ours, mergePlan{}, err
 	}
-	plan, err := s.planMerge(ctx, merge, shared)
+	plan, err := s.planMerge(ctx, pendingMerge{Merge: merge}, shared)
 	if err != nil || (ancestor == ours && len(plan.fixes) == 0 && shared.source == nil) {
 		return theirs, plan, err
 	}
-	tree, err := s.workingCopy.ReplaceFiles(ctx, merge.tree, plan.fixes)
+	tree, err := s.workingCopy.ReplaceFiles(ctx, merge.Tree, plan.fixes)
 	if err != nil {
 		return ours, plan, err
 	}
-	commit, err := s.workingCopy.CreateCommit(ctx, tree, formatCarryMessage(subject, plan.carriedRevisions), ours, theirs)
+	commit, err := s.workingCopy.CreateCommit(ctx, tree, subject+"\n", ours, theirs)
 	return commit, plan, err
 }
 
@@ -163,12 +186,8 @@ func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan merg
 	if err := s.workingCopy.PrepareUpdate(ctx, merged); err != nil {
 		return err
 	}
-	if len(plan.lockPaths) > 0 {
-		locks, err := s.requestLocks(ctx, api.LockRequest{Branch: s.workingCopy.Branch, Paths: plan.lockPaths, SkipMergeable: true})
-		if err != nil {
-			return err
-		}
-		result.Locks = locks
+	if err := s.lockForMerge(ctx, plan.locks, result); err != nil {
+		return err
 	}
 	if len(plan.textConflicts) == 0 {
 		if merged != s.workingCopy.Head {
@@ -179,11 +198,35 @@ func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan merg
 	if err := s.moveBranch(ctx, ours); err != nil {
 		return err
 	}
-	if err := s.workingCopy.StartMerge(ctx, merged, result.Corrected); err != nil {
+	if err := s.workingCopy.StartMerge(ctx, merged, result.Corrected, plan.textConflicts); err != nil {
 		return err
 	}
 	return refuse(CodeMergeConflict, "The assets are merged, but these text files have conflicts: "+explain.QuotePaths(plan.textConflicts...),
 		"Resolve them in a text editor, then finish:  git commit --no-edit --include -- "+explain.QuotePathspecs(plan.textConflicts...)+" && "+result.NextCommand)
+}
+
+// lockForMerge sends one request per side that the locks are based on.
+func (s *Session) lockForMerge(ctx context.Context, needed []neededLock, result *MergeResult) error {
+	var requests []api.LockRequest
+	for _, lock := range needed {
+		branch := cmp.Or(lock.branch, s.workingCopy.Branch)
+		index := slices.IndexFunc(requests, func(request api.LockRequest) bool {
+			return request.Branch == branch && request.BaseRevision == lock.base
+		})
+		if index < 0 {
+			index = len(requests)
+			requests = append(requests, api.LockRequest{Branch: branch, BaseRevision: lock.base, SkipMergeable: true})
+		}
+		requests[index].Paths = append(requests[index].Paths, lock.path)
+	}
+	for _, request := range requests {
+		locks, err := s.requestLocks(ctx, request)
+		if err != nil {
+			return err
+		}
+		result.Locks = append(result.Locks, locks...)
+	}
+	return nil
 }
 
 func explainBlockedMerge(err error, command string) error {

@@ -1,26 +1,22 @@
 package artist
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/threeway"
 	"causal.example/causal/internal/cli/user/workcopy"
-	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 )
-
-// maxChainRequests bounds the concurrent requests for chains.
-const maxChainRequests = 16
 
 // mergeContext is what the merges of one command have in common.
 type mergeContext struct {
 	// branch is the current branch, as findBranch returns it.
 	branch api.Branch
+	// named is the branch that the user named, with the tip that was fetched.
+	named api.Branch
 	// source is the merged branch, if it is in another scope.
 	source *api.Branch
 	// keepsOurs and takesTheirs are the user's choices for true conflicts.
@@ -29,214 +25,172 @@ type mergeContext struct {
 
 // pendingMerge is a merge that the server has not seen.
 type pendingMerge struct {
-	ours, theirs oid.ID
-	// tree is Git's result, or the user's if the merge is already committed.
-	tree      oid.ID
-	conflicts []string
+	workcopy.Merge
+	// committedTree is the user's result if the merge is already committed, and otherwise zero.
+	committedTree oid.ID
+}
+
+func (m pendingMerge) getResultTree() oid.ID {
+	if m.committedTree.IsZero() {
+		return m.Tree
+	}
+	return m.committedTree
 }
 
 // mergePlan corrects a pendingMerge.
 type mergePlan struct {
 	// fixes replace files in the merge's tree.
 	fixes []workcopy.File
-	// carriedRevisions are the links that the fixes take over.
-	carriedRevisions []string
-	// lockPaths are the files whose result is an edit in the current scope.
-	lockPaths []string
-	// undecidedPaths are unmergeable files that both sides edited.
+	// locks are needed for the files whose result is an edit in the current scope.
+	locks []neededLock
+	// undecidedPaths are the files for which the user must choose a side.
 	undecidedPaths []string
+	// stalePaths are conflicting files with an unpushed edit that lacks the head. No
+	// choice helps, because the server refuses the commit of that edit.
+	stalePaths []string
 	// textConflicts are mergeable files with conflicts.
 	textConflicts []string
 	// isOverwrite reports that the user chose to discard an edit.
 	isOverwrite bool
 }
 
-// mergedFile is one file that differs between the sides of a merge.
+// neededLock is a lock to take. The server grants it only to a branch that contains the head.
+type neededLock struct {
+	path string
+	// branch and base are empty if the current branch is the side with the later link.
+	branch, base string
+}
+
+func (p *mergePlan) extend(other mergePlan) {
+	p.fixes = append(p.fixes, other.fixes...)
+	p.locks = append(p.locks, other.locks...)
+	p.undecidedPaths = append(p.undecidedPaths, other.undecidedPaths...)
+	p.stalePaths = append(p.stalePaths, other.stalePaths...)
+	p.textConflicts = append(p.textConflicts, other.textConflicts...)
+	p.isOverwrite = p.isOverwrite || other.isOverwrite
+}
+
+// Indexes of a merge's commits in a query for positions.
+const (
+	baseIndex = iota
+	oursIndex
+	theirsIndex
+)
+
+// mergedFile is one path for which Git's result may be wrong.
 type mergedFile struct {
-	ancestor, ours, theirs, result workcopy.File
-	isConflict                     bool
-	status                         api.FileStatus
+	path string
+	// entries has the base, ours and theirs.
+	entries []workcopy.File
+	// automatic is Git's result, and result is the one that the merge has now.
+	automatic, result workcopy.File
+	isConflict        bool
+	// chain is the server's answer in the current scope, and sourceChain that in the scope of the source.
+	chain, sourceChain api.FilePositions
 }
 
-// resolution is the result that the chain rule expects for a mergedFile.
-type resolution struct {
-	// file is nil to keep the merge's result.
-	file        *workcopy.File
-	link        *api.Link
-	needsLock   bool
-	isUndecided bool
-	isOverwrite bool
+// listVersions returns the base, ours and theirs at their positions in chain.
+func (f mergedFile) listVersions(chain api.FilePositions) (base, ours, theirs threeway.Version) {
+	getVersion := func(index int) threeway.Version { return newVersion(f.entries[index], chain.Positions[index]) }
+	return getVersion(baseIndex), getVersion(oursIndex), getVersion(theirsIndex)
 }
 
+func hasSameContent(left, right workcopy.File) bool {
+	return newVersion(left, api.Position{}).HasContentOf(newVersion(right, api.Position{}))
+}
+
+// planMerge decides every unmergeable file from its own path's three versions. It never trusts
+// Git's result, which can come from a line merge or follow a rename to another path.
 func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared mergeContext) (mergePlan, error) {
-	var plan mergePlan
-	files, err := s.listUnmergeableFiles(ctx, merge, shared)
+	files, err := s.listMergedFiles(ctx, merge, shared)
 	if err != nil {
-		return plan, err
+		return mergePlan{}, err
 	}
-	resolutions := make([]resolution, len(files))
-	advance, finish := s.reporter.StartProgress("Comparing versions", len(files))
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxChainRequests)
-	for index, file := range files {
-		group.Go(func() (err error) {
-			defer advance()
-			resolutions[index], err = s.resolveFile(groupContext, merge, shared, file)
-			return err
-		})
+	planner := mergePlanner{merge: merge, shared: shared}
+	if err := planner.findClashes(s.workingCopy, files); err != nil {
+		return mergePlan{}, err
 	}
-	err = group.Wait()
-	finish()
-	isUnmergeable := map[filekey.Key]bool{}
-	for index, file := range files {
-		isUnmergeable[filekey.FromPath(file.ours.Path)] = true
-		plan.add(file, resolutions[index])
-	}
-	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.conflicts), func(path string) bool { return isUnmergeable[filekey.FromPath(path)] })
-	return plan, err
-}
-
-func (p *mergePlan) add(file mergedFile, result resolution) {
-	p.isOverwrite = p.isOverwrite || result.isOverwrite
-	if result.isUndecided {
-		p.undecidedPaths = append(p.undecidedPaths, file.ours.Path)
-	}
-	if result.needsLock {
-		p.lockPaths = append(p.lockPaths, file.theirs.Path)
-	}
-	if result.file != nil && (file.isConflict || result.file.ID != file.result.ID) {
-		p.fixes = append(p.fixes, *result.file)
-		if result.link != nil && result.link.Index > 0 {
-			p.carriedRevisions = append(p.carriedRevisions, result.link.Revision)
+	for _, file := range files {
+		isUserResolution, err := s.isUserResolution(ctx, merge, file)
+		if err != nil {
+			return mergePlan{}, err
+		}
+		if !isUserResolution {
+			planner.planFile(file)
 		}
 	}
+	planner.plan.undecidedPaths = slices.Compact(planner.plan.undecidedPaths)
+	return planner.plan, nil
 }
 
-// listUnmergeableFiles returns the files that differ between the sides and for
-// which Git's result may be wrong.
-func (s *Session) listUnmergeableFiles(ctx context.Context, merge pendingMerge, shared mergeContext) ([]mergedFile, error) {
-	differences, err := s.workingCopy.Diff(ctx, merge.ours, merge.theirs)
+// listMergedFiles asks the server once about all the files that the merge can get wrong.
+func (s *Session) listMergedFiles(ctx context.Context, merge pendingMerge, shared mergeContext) ([]mergedFile, error) {
+	paths, err := s.workingCopy.ListAffectedPaths(ctx, merge.Merge)
 	if err != nil {
 		return nil, err
 	}
-	differing := localFiles{}
-	for _, difference := range differences {
-		differing.add(difference.New.Path)
-	}
-	paths := differing.listPaths()
-	statuses, isStale, err := s.checkFiles(ctx, shared.branch, "", paths)
-	if err := requireCurrent(isStale, err); err != nil {
+	query := positionQuery{scope: shared.branch.Scope, paths: paths, commits: []oid.ID{merge.Base, merge.Ours, merge.Theirs}}
+	chains, err := s.findPositions(ctx, query)
+	if err != nil {
 		return nil, err
 	}
-	// A file that only the source has is classified there.
-	sourceStatuses := statuses
+	sourceChains := make([]api.FilePositions, len(paths))
 	if shared.source != nil {
-		if sourceStatuses, _, err = s.checkFiles(ctx, *shared.source, "", paths); err != nil {
+		query.scope = shared.source.Scope
+		if sourceChains, err = s.findPositions(ctx, query); err != nil {
 			return nil, err
 		}
-	}
-	ancestor, err := s.workingCopy.FindMergeBase(ctx, merge.ours, merge.theirs)
-	if err != nil {
-		return nil, err
 	}
 	isConflict := map[filekey.Key]bool{}
-	for _, path := range merge.conflicts {
+	for _, path := range merge.Conflicts {
 		isConflict[filekey.FromPath(path)] = true
 	}
-	var files []mergedFile
+	files := make([]mergedFile, len(paths))
 	for index, path := range paths {
-		status := statuses[index]
-		hasEdits := status.Head != nil && status.Head.Index > 0
-		if status.IsMergeable || (!hasEdits && sourceStatuses[index].IsMergeable) {
-			continue
-		}
-		versions, err := s.workingCopy.LookUpVersions(path, ancestor, merge.ours, merge.theirs)
-		result, resultError := s.workingCopy.LookUpInTree(merge.tree, path)
-		if err := cmp.Or(err, resultError); err != nil {
+		file := mergedFile{path: path, chain: chains[index], sourceChain: sourceChains[index]}
+		file.isConflict = isConflict[filekey.FromPath(path)]
+		if file.entries, err = s.workingCopy.LookUpVersions(path, query.commits...); err != nil {
 			return nil, err
 		}
-		file := mergedFile{versions[0], versions[1], versions[2], result, isConflict[filekey.FromPath(path)], status}
-		// A path that the scope has never had may be text, so within a scope Git decides it.
-		isKnown := hasEdits || (status.Head != nil && status.Head.Content != "") || shared.source != nil
-		if file.ours.ID != file.theirs.ID && isKnown {
-			files = append(files, file)
+		if file.automatic, err = s.workingCopy.LookUpInTree(merge.Tree, path); err != nil {
+			return nil, err
 		}
+		if file.result, err = s.workingCopy.LookUpInTree(merge.getResultTree(), path); err != nil {
+			return nil, err
+		}
+		files[index] = file
 	}
 	return files, nil
 }
 
-// resolveFile keeps the later link. Content from another scope is an edit, which
-// needs the lock.
-func (s *Session) resolveFile(ctx context.Context, merge pendingMerge, shared mergeContext, file mergedFile) (resolution, error) {
-	head := file.status.Head
-	if !file.isConflict && file.result.ID != file.ours.ID && file.result.ID != file.theirs.ID {
-		// The user's own resolution is an edit to keep, unless it is Git's conflict text.
-		content, err := s.workingCopy.ReadSmallFile(ctx, file.result, lfspointer.MaxConflictSize)
-		if err != nil || !lfspointer.HasConflictMarkers(content) {
-			return resolution{}, err
+// isUserResolution reports content that the user gave a file in a committed merge. That is an
+// edit to keep, unlike either side's content, Git's own result or conflict markers.
+func (s *Session) isUserResolution(ctx context.Context, merge pendingMerge, file mergedFile) (bool, error) {
+	switch {
+	case merge.committedTree.IsZero():
+		return false, nil
+	case file.chain.IsMergeable:
+		return true, nil
+	case hasSameContent(file.result, file.automatic),
+		hasSameContent(file.result, file.entries[oursIndex]),
+		hasSameContent(file.result, file.entries[theirsIndex]):
+		return false, nil
+	}
+	hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file.result)
+	return !hasMarkers, err
+}
+
+// integrate returns the local commits on top of target, a commit of scope. It returns a
+// *workcopy.ConflictError for the files that the user must decide.
+func (s *Session) integrate(ctx context.Context, scope string, local, target oid.ID) (oid.ID, error) {
+	return s.workingCopy.Integrate(ctx, local, target, func(merge workcopy.Merge) (oid.ID, error) {
+		plan, err := s.planMerge(ctx, pendingMerge{Merge: merge}, mergeContext{branch: api.Branch{Scope: scope}})
+		if err != nil {
+			return oid.Zero, err
 		}
-		file.isConflict = true
-	}
-	if !file.isConflict && formatID(file.result.ID) == head.Content && (shared.source == nil || file.theirs.ID == file.ancestor.ID) {
-		return resolution{}, nil
-	}
-	links, err := s.readLinks(ctx, shared.branch.Scope, file.ours.Path)
-	if err != nil {
-		return resolution{}, err
-	}
-	if len(links) == 0 {
-		links = linkList{*head} // A file without a record has only link 0.
-	}
-	ourPosition, ourError := s.findPosition(ctx, links, merge.ours, file.ours.ID)
-	theirPosition, theirError := s.findPosition(ctx, links, merge.theirs, file.theirs.ID)
-	baseFile, baseError := s.workingCopy.LookUpFile(s.base, file.ours.Path)
-	if err := cmp.Or(ourError, theirError, baseError); err != nil {
-		return resolution{}, err
-	}
-	isTheirChange := file.theirs.ID != file.ancestor.ID
-	// The chain cannot order an edit that it has not accepted.
-	isUnknownEdit := func(oldContent, content oid.ID) bool {
-		return content != oldContent && !links.isCarry(oldContent, content) && !links.isVoid(content)
-	}
-	isOurEdit, isTheirEdit := isUnknownEdit(baseFile.ID, file.ours.ID), isUnknownEdit(file.ancestor.ID, file.theirs.ID)
-	switch {
-	case isOurEdit && !isTheirEdit:
-		return resolution{file: &file.ours}, nil
-	case theirPosition > ourPosition && !isOurEdit:
-		return resolution{file: &file.theirs, link: &links[theirPosition]}, nil
-	case isTheirChange && shared.source != nil:
-		return s.resolveForeignEdit(ctx, shared, file, theirPosition)
-	case ourPosition > theirPosition && !isTheirEdit:
-		return resolution{file: &file.ours, link: &links[ourPosition]}, nil
-	case file.isConflict:
-		return applyChoice(shared, file), nil
-	}
-	return resolution{}, nil
-}
-
-// resolveForeignEdit decides a file that the source changed in its own scope.
-func (s *Session) resolveForeignEdit(ctx context.Context, shared mergeContext, file mergedFile, theirPosition int) (resolution, error) {
-	sourceLinks, err := s.readLinks(ctx, shared.source.Scope, file.theirs.Path)
-	switch {
-	case err != nil:
-		return resolution{}, err
-	case sourceLinks.isLater(file.theirs.ID, file.ours.ID):
-		return resolution{file: &file.theirs, needsLock: true}, nil
-	case file.ours.ID == file.ancestor.ID && file.status.Head.Index == 0:
-		// The change predates the source's chain, and this scope has no edit to lose.
-		return resolution{file: &file.theirs, needsLock: true, isOverwrite: !file.ours.ID.IsZero()}, nil
-	case file.ours.ID != file.ancestor.ID && theirPosition != offChain:
-		return resolution{file: &file.ours}, nil
-	}
-	return applyChoice(shared, file), nil
-}
-
-func applyChoice(shared mergeContext, file mergedFile) resolution {
-	switch {
-	case shared.keepsOurs.Match(file.ours.Path):
-		return resolution{file: &file.ours}
-	case shared.takesTheirs.Match(file.ours.Path):
-		return resolution{file: &file.theirs, needsLock: true, isOverwrite: true}
-	}
-	return resolution{isUndecided: true}
+		if conflicts := slices.Concat(plan.stalePaths, plan.undecidedPaths, plan.textConflicts); len(conflicts) > 0 {
+			return oid.Zero, &workcopy.ConflictError{Paths: conflicts}
+		}
+		return s.workingCopy.ReplaceFiles(ctx, merge.Tree, plan.fixes)
+	})
 }

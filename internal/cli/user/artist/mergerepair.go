@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -33,11 +35,15 @@ func (s *Session) repairMerge(ctx context.Context, tip, merge oid.ID, shared mer
 	if shared.source, err = s.findForeignSource(ctx, shared, commit.Parents[1]); err != nil {
 		return tip, mergePlan{}, err
 	}
-	plan, err := s.planMerge(ctx, pendingMerge{ours: commit.Parents[0], theirs: commit.Parents[1], tree: commit.Tree}, shared)
+	automatic, err := s.workingCopy.MergeCommits(ctx, commit.Parents[0], commit.Parents[1])
+	if err != nil {
+		return tip, mergePlan{}, err
+	}
+	plan, err := s.planMerge(ctx, pendingMerge{Merge: automatic, committedTree: commit.Tree}, shared)
 	if err != nil || len(plan.fixes) == 0 {
 		return tip, plan, err
 	}
-	tip, err = s.replaceByMerge(ctx, tip, merge, plan, strings.TrimSpace(commit.Message), commit.Parents...)
+	tip, err = s.replaceByMerge(ctx, tip, merge, plan, commit.Message, commit.Parents...)
 	return tip, plan, err
 }
 
@@ -58,11 +64,12 @@ func (s *Session) repairFastForward(ctx context.Context, tip oid.ID, shared merg
 	if shared.source, err = s.findForeignSource(ctx, shared, forkPoint); err != nil {
 		return tip, mergePlan{}, err
 	}
-	plan, err := s.planMerge(ctx, pendingMerge{ours: s.base, theirs: forkPoint, tree: tree}, shared)
+	merge := workcopy.Merge{Base: s.base, Ours: s.base, Theirs: forkPoint, Tree: tree}
+	plan, err := s.planMerge(ctx, pendingMerge{Merge: merge, committedTree: tree}, shared)
 	if err != nil || len(plan.fixes) == 0 {
 		return tip, plan, err
 	}
-	tip, err = s.replaceByMerge(ctx, tip, forkPoint, plan, "Merge "+forkPoint.String(), s.base, forkPoint)
+	tip, err = s.replaceByMerge(ctx, tip, forkPoint, plan, "Merge "+forkPoint.String()+"\n", s.base, forkPoint)
 	return tip, plan, err
 }
 
@@ -82,7 +89,7 @@ func (s *Session) findForeignSource(ctx context.Context, shared mergeContext, co
 		trunk := api.Branch{Name: scope.Trunk, Scope: scope.Name}
 		if scope.Name == shared.branch.Scope {
 			candidates = slices.Insert(candidates, 0, trunk)
-		} else if !strings.HasPrefix(scope.Trunk, rescuePrefix) {
+		} else if !strings.HasPrefix(scope.Trunk, chain.RescuePrefix) {
 			candidates = append(candidates, trunk)
 		}
 	}
@@ -111,7 +118,7 @@ func (s *Session) replaceByMerge(ctx context.Context, tip, original oid.ID, plan
 	if err != nil {
 		return oid.Zero, err
 	}
-	replacement, err := s.workingCopy.CreateCommit(ctx, tree, formatCarryMessage(message, plan.carriedRevisions), parents...)
+	replacement, err := s.workingCopy.CreateCommit(ctx, tree, message, parents...)
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -23,7 +23,7 @@ func explainObstruction(err error) error {
 	}
 	if conflict, ok := errors.AsType[*workcopy.ConflictError](err); ok {
 		return refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+explain.QuotePaths(conflict.Paths...)+".",
-			"Merge them, and resolve the conflicts in a text editor:  git causal merge")
+			"Merge them, which shows how to resolve each conflict:  git causal merge")
 	}
 	if unmerged, ok := errors.AsType[*workcopy.UnmergedError](err); ok {
 		return refuse(CodeLocalEdits, "Nothing was committed, because of unresolved conflicts in "+explain.QuotePaths(unmerged.Paths...)+".",

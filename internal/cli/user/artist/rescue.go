@@ -3,18 +3,20 @@ package artist
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
-// rescuePrefix starts the names of rescue branches and their scopes.
-const rescuePrefix = "rescue/"
+const rescueSubject = "Save edits that could not land"
 
 // RescueResult is the result of Rescue. Files is empty if nothing needed saving.
 type RescueResult struct {
@@ -23,6 +25,8 @@ type RescueResult struct {
 	Branch   string        `json:"branch,omitempty"`
 	Revision string        `json:"revision,omitempty"`
 	Files    []RescuedFile `json:"files"`
+	// NextCommand continues with the user's other changes.
+	NextCommand string `json:"next_command,omitempty"`
 }
 
 // RescuedFile is a file whose local edit was moved to the rescue branch.
@@ -39,83 +43,147 @@ type RescuedFile struct {
 // The edits are committed first and pushed second. Only then are they removed.
 func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult, error) {
 	result := RescueResult{Files: []RescuedFile{}}
-	if err := s.requireBranch(strings.TrimSpace("git causal rescue " + explain.QuotePaths(arguments...))); err != nil {
+	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	if err != nil {
 		return result, err
+	}
+	// Git cannot commit or check out in these states.
+	isInPlace := len(unmerged) > 0 || s.workingCopy.GetOperationInProgress() != ""
+	notOnBranch := s.requireBranch(strings.TrimSpace("git causal rescue " + explain.QuotePaths(arguments...)))
+	if notOnBranch != nil && !isInPlace {
+		return result, notOnBranch
 	}
 	if _, err := s.reconcile(ctx); err != nil {
-		return result, err
+		return result, explainOfflineRescue(err)
 	}
-	paths, err := s.selectRescuedPaths(ctx, arguments)
-	if err != nil || len(paths) == 0 {
+	selection, err := s.selectRescued(ctx, arguments, isInPlace)
+	switch {
+	case err != nil:
 		return result, err
+	case notOnBranch != nil && (selection.needsRewrite || len(selection.paths) == 0):
+		return result, notOnBranch
+	case selection.needsRewrite && len(selection.paths) == 0:
+		return result, explainObstruction(&workcopy.UnmergedError{Paths: slices.Sorted(maps.Keys(unmerged))})
+	case len(selection.paths) == 0:
+		return result, nil
 	}
-	branch, _, err := s.findBranch(ctx)
+	branch, err := s.findOperationBranch(ctx)
 	if err != nil {
 		return result, err
 	}
-	statuses, _, err := s.checkFiles(ctx, branch, s.getBaseRevision(), paths)
+	statuses, _, err := s.checkFiles(ctx, branch, s.getBaseRevision(), selection.paths)
 	if err != nil {
 		return result, err
 	}
-	if result.Branch, result.Revision, err = s.saveEdits(ctx, paths); err != nil {
-		return result, err
-	}
-	for index, path := range paths {
+	for index, path := range selection.paths {
 		result.Files = append(result.Files, RescuedFile{Path: path, Head: statuses[index].Head})
 	}
-	if err := s.removeEdits(ctx, branch, paths); err != nil {
-		return result, fmt.Errorf("your versions are saved on branch %s, but the working copy was not updated: %w", result.Branch, err)
+	if isInPlace {
+		err = s.rescueInPlace(ctx, branch, selection.paths, &result)
+	} else {
+		err = s.rescueByRewriting(ctx, branch, selection.paths, &result)
 	}
-	return result, nil
+	return result, err
 }
 
-func (s *Session) selectRescuedPaths(ctx context.Context, arguments []string) ([]string, error) {
+func explainOfflineRescue(err error) error {
+	if !isOffline(err) {
+		return err
+	}
+	return refuse(api.GetCode(err), "You are offline, and a rescue saves your version on the server. Nothing was changed.",
+		"  "+err.Error(), "Run the command again once you are connected.")
+}
+
+func explainUnfinishedRescue(branch string, err error) error {
+	return fmt.Errorf("your versions are saved on branch %s, but the working copy was not updated: %w", branch, err)
+}
+
+// rescueSelection is what one rescue takes.
+type rescueSelection struct {
+	paths []string
+	// needsRewrite reports a selected edit in an unpushed commit, which a rescue in place leaves there.
+	needsRewrite bool
+}
+
+func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPlace bool) (rescueSelection, error) {
+	var selection rescueSelection
 	selectors, err := s.parseSelectors(arguments)
 	if err != nil {
-		return nil, err
+		return selection, err
 	}
 	reports, err := s.assessChanges(ctx)
 	if err != nil {
-		return nil, err
+		return selection, err
 	}
-	selected, matcher := localFiles{}, newFilter(selectors)
-	isChanged, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
-	for _, report := range reports {
-		isChanged[filekey.FromPath(report.Path)] = true
-		if report.isUnpushableEdit() && matcher.Match(report.Path) {
-			selected.add(report.Path)
-		}
+	isUnpushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	if err != nil {
+		return selection, err
 	}
+	selected, isNamed, matcher := localFiles{}, map[filekey.Key]bool{}, newFilter(selectors)
 	for _, selector := range selectors {
-		if selector.IsSingleFile() && isChanged[filekey.FromPath(selector.Path)] {
+		key := filekey.FromPath(selector.Path)
+		isNamed[key] = selector.IsSingleFile()
+		if isNamed[key] && isUnpushed[key] && !isInPlace {
 			selected.add(selector.Path)
 		}
 	}
-	return selected.listPaths(), err
+	for _, report := range reports {
+		if !isNamed[filekey.FromPath(report.Path)] && (!report.isUnpushableEdit() || !matcher.Match(report.Path)) {
+			continue
+		}
+		isUncommitted := report.Change == ChangeUncommitted
+		selection.needsRewrite = selection.needsRewrite || report.hasStaleCommit || !isUncommitted
+		if isUncommitted || !isInPlace {
+			selected.add(report.Path)
+		}
+	}
+	if len(selected) > 0 {
+		err = s.addMoveHalves(ctx, selected, isInPlace)
+	}
+	selection.paths = selected.listPaths()
+	return selection, err
 }
 
-// saveEdits commits the uncommitted changes to paths, and pushes a copy of HEAD
-// as the trunk of a new scope, which the server checks against no chain. The
-// result depends only on HEAD, so a repeated attempt reuses the branch.
-func (s *Session) saveEdits(ctx context.Context, paths []string) (branch, revision string, err error) {
-	if err := s.workingCopy.CommitFiles(ctx, "Save edits that could not land", workcopy.MatchFiles(paths), "--no-verify"); err != nil {
-		return "", "", explainObstruction(err)
+// rescueByRewriting commits the uncommitted changes to paths, saves a copy of HEAD, and then removes
+// the edits. The copy depends only on HEAD, so a repeated attempt reuses the rescue branch.
+func (s *Session) rescueByRewriting(ctx context.Context, branch api.Branch, paths []string, result *RescueResult) error {
+	if err := s.workingCopy.CommitFiles(ctx, rescueSubject, workcopy.MatchFiles(paths), "--no-verify"); err != nil {
+		return explainObstruction(err)
 	}
-	// The commits that stay on the working branch must not become another scope's,
-	// or the server would take their later push for a cross-scope merge.
-	saved, err := s.workingCopy.AnnotateUnpushed(ctx, s.workingCopy.Head, "Rescued from branch "+s.workingCopy.Branch+".")
+	saved, err := s.annotateHead(ctx)
 	if err != nil {
-		return "", "", err
+		return err
 	}
+	if err := s.pushRescueBranch(ctx, saved, result); err != nil {
+		return err
+	}
+	if err := s.removeEdits(ctx, branch, paths); err != nil {
+		return explainUnfinishedRescue(result.Branch, err)
+	}
+	result.NextCommand = "git causal submit"
+	return nil
+}
+
+// annotateHead returns a copy of HEAD that shares no unpushed commit with it. The commits that stay on the
+// working branch must not become another scope's, or the server would take their push for a cross-scope merge.
+func (s *Session) annotateHead(ctx context.Context) (oid.ID, error) {
+	return s.workingCopy.AnnotateUnpushed(ctx, s.workingCopy.Head, "Rescued from branch "+s.workingCopy.GetOperationBranch()+".")
+}
+
+// pushRescueBranch pushes saved as the trunk of a new scope, which the server checks against no chain.
+func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *RescueResult) error {
 	commit, err := s.workingCopy.ReadCommit(saved)
 	if err != nil {
-		return "", "", err
+		return err
 	}
-	branch = fmt.Sprintf("%s%s/%s-%.8s", rescuePrefix, s.credentials.GetAccountName(), commit.Committer.Time.Format(time.DateOnly), saved)
-	if _, err := s.push(ctx, workcopy.PushRequest{Commit: saved, Ref: api.BranchRefPrefix + branch, Options: []string{api.PushOptionScope + "=" + branch}}); err != nil {
-		return "", "", err
+	date := commit.Committer.Time.Format(time.DateOnly)
+	branch := fmt.Sprintf("%s%s/%s-%.8s", chain.RescuePrefix, s.credentials.GetAccountName(), date, saved)
+	request := workcopy.PushRequest{Commit: saved, Ref: api.BranchRefPrefix + branch, Options: []string{api.PushOptionScope + "=" + branch}}
+	if _, err := s.push(ctx, request); err != nil {
+		return err
 	}
-	return branch, saved.String(), s.workingCopy.Git.Run(ctx, "update-ref", api.BranchRefPrefix+branch, saved.String())
+	result.Branch, result.Revision = branch, saved.String()
+	return s.workingCopy.Git.Run(ctx, "update-ref", request.Ref, saved.String())
 }
 
 // removeEdits rewrites the unpushed commits without paths, and brings the result

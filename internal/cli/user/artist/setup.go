@@ -138,7 +138,7 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		remote.UserKey:     {user},
 		remote.ReplicaKey:  origin.ReplicaURLs,
 		"merge.lfs.name":   {"keep the later edit of a locked file"},
-		"merge.lfs.driver": {strings.ReplaceAll(program, "%", "%%") + " " + MergeDriverSubcommand + " -- %A %B %P"},
+		"merge.lfs.driver": {strings.ReplaceAll(program, "%", "%%") + " " + MergeDriverSubcommand + " -- %A %B %P %O"},
 		// Git runs a remote helper as a subcommand, so an alias needs no second program.
 		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
 		remoteKey + ".vcs":                  {remote.HelperName},
@@ -156,6 +156,9 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		values["lfs."+origin.GetLFSURL(replicaURL)+".access"] = []string{"basic"}
 	}
 	if err := origin.RedirectLFS(ctx, workingCopy.Remote, origin.ReplicaURLs[0]); err != nil {
+		return err
+	}
+	if err := workingCopy.AddLocalAttribute(lockableMacro); err != nil {
 		return err
 	}
 	// The alias sorts first, so an interrupted setup never leaves a remote without its helper.

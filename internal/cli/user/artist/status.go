@@ -32,18 +32,15 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		own            contact
 		local, network errgroup.Group
 	)
-	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
-		s.notifyInfo(describeUnfinished(operation), "See its conflicts:  git status")
-	}
 	local.Go(func() (err error) { files, err = s.scanChanges(ctx); return err })
 	network.Go(func() (err error) { own, err = s.reconcile(ctx); return err })
-	network.Go(func() (err error) { branch, _, err = s.findBranch(ctx); return err })
+	network.Go(func() (err error) { branch, err = s.findOperationBranch(ctx); return err })
 	network.Go(func() error { return s.reportDiverged(ctx) })
 	networkError := network.Wait()
 	if err := local.Wait(); err != nil {
 		return StatusResult{}, err
 	}
-	result := StatusResult{Branch: s.workingCopy.Branch, Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
+	result := StatusResult{Branch: s.workingCopy.GetOperationBranch(), Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
 	if branch.Scope != "" {
 		// A replica without a majority still has newer records than the view.
 		network.Go(func() error { return cmp.Or(s.rememberScope(branch.Scope), s.refreshViewQuickly(ctx, branch.Scope)) })
@@ -59,7 +56,48 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		result, err = s.getOfflineStatus(ctx, files, arguments)
 		result.IsOffline = !isEmpty
 	}
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	return result, s.adviseDuringOperation(ctx, result)
+}
+
+// adviseDuringOperation replaces the commands in result that an unfinished Git operation would make fail.
+func (s *Session) adviseDuringOperation(ctx context.Context, result StatusResult) error {
+	operation := s.workingCopy.GetOperationInProgress()
+	if operation == "" {
+		return nil
+	}
+	changes, err := s.workingCopy.ListChanges(ctx)
+	if err != nil {
+		return err
+	}
+	isResolved := !slices.ContainsFunc(changes, workcopy.Change.IsUnmerged)
+	abortCommand := "git " + operation + " --abort"
+	for index := range result.Files {
+		file := &result.Files[index]
+		isPlainLock := file.State == StateUnlocked && file.Change != ChangeNone && s.workingCopy.Branch != ""
+		switch {
+		case file.needsRescue && (file.hasStaleCommit || file.Change != ChangeUncommitted):
+			file.NextCommand = abortCommand + " && " + file.NextCommand
+		case file.State != StateConflict && !isPlainLock:
+			file.NextCommand = ""
+		}
+		isResolved = isResolved && file.State != StateConflict
+	}
+	lines := []string{describeUnfinished(operation)}
+	switch {
+	case isResolved:
+		command, err := s.getContinueCommand(ctx)
+		if err != nil {
+			return err
+		}
+		lines = append(lines, "Finish it:  "+command)
+	case result.IsOffline:
+		lines = append(lines, "To keep working offline, cancel it, which discards what you have resolved:  "+abortCommand)
+	}
+	s.notifyInfo(lines...)
+	return nil
 }
 
 // reportDiverged tells of the user's pushes to a cut-off office that could not be replayed.
@@ -103,7 +141,9 @@ func (s *Session) getOfflineStatus(ctx context.Context, files localFiles, argume
 	}
 	statuses, err := s.checkFilesOffline(ctx, view, files.listPaths())
 	if err == nil {
-		result.Files, err = s.assessStatuses(ctx, view.scope, files, statuses)
+		result.Files, err = s.assessWith(ctx, files, statuses, func(changed []*assessedFile) error {
+			return s.placeOffline(ctx, changed, files)
+		})
 	}
 	return result, err
 }

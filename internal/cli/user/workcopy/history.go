@@ -217,3 +217,32 @@ func (c *Copy) TrimBranchPrefix(name string) string {
 	}
 	return name
 }
+
+// DiffUnpushed returns the changes of each unpushed ancestor of tip that has one parent, oldest first.
+func (c *Copy) DiffUnpushed(ctx context.Context, tip oid.ID) ([][]Difference, error) {
+	commits, err := c.ListUnpushed(ctx, tip, "--min-parents=1", "--max-parents=1")
+	if err != nil {
+		return nil, err
+	}
+	changes := make([][]Difference, len(commits))
+	for index, commit := range commits {
+		if changes[index], err = c.diffWithParent(ctx, commit); err != nil {
+			return nil, err
+		}
+	}
+	return changes, nil
+}
+
+// ListEditedPaths returns the paths that the commits on the first-parent line from base to tip
+// change, other than merges. It returns nothing for a single commit, whose diff has them all.
+func (c *Copy) ListEditedPaths(ctx context.Context, base, tip oid.ID) ([]string, error) {
+	if base == tip || base.IsZero() {
+		return nil, nil
+	}
+	if commit, err := c.ReadCommit(tip); err != nil || getFirst(commit.Parents) == base {
+		return nil, err
+	}
+	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
+		"--first-parent", "--no-merges", base.String()+".."+tip.String(), "--")
+	return gitcli.SplitFields(output), err
+}

@@ -1,11 +1,18 @@
 package workcopy
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -16,15 +23,82 @@ func (c *Copy) withPlainMerge() gitcli.Runner {
 	return c.Git.WithSetting("merge.lfs.driver", "false").WithSetting("merge.directoryRenames", "false")
 }
 
+// Merge is Git's automatic merge of two commits.
+type Merge struct {
+	// Base is zero if the commits are unrelated.
+	Base, Ours, Theirs oid.ID
+	// Tree has conflict markers in Conflicts. Where a file meets a directory, it has only the directory.
+	Tree      oid.ID
+	Conflicts []string
+
+	// isCherryPick reports that Base is the parent of Ours, and need not be an ancestor of Theirs.
+	isCherryPick bool
+}
+
 // MergeTrees returns Git's merge of two commits and the paths with conflicts.
 func (c *Copy) MergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
-	output, err := c.withPlainMerge().Read(ctx, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
+	output, err := c.withPlainMerge().Read(ctx,
+		"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
 	fields := gitcli.SplitFields(output)
 	if len(fields) == 0 || (err != nil && !gitcli.HasExitCode(err, 1)) {
 		return oid.Zero, nil, fmt.Errorf("merge %s into %s: %w", theirs, ours, err)
 	}
 	tree, err = oid.Parse(fields[0])
 	return tree, fields[1:], err
+}
+
+// MergeCommits merges theirs into ours without changing the working tree.
+func (c *Copy) MergeCommits(ctx context.Context, ours, theirs oid.ID) (merge Merge, err error) {
+	merge.Ours, merge.Theirs = ours, theirs
+	if merge.Tree, merge.Conflicts, err = c.MergeTrees(ctx, ours, theirs); err != nil {
+		return merge, err
+	}
+	if merge.Base, err = c.FindMergeBase(ctx, ours, theirs); err != nil {
+		return merge, err
+	}
+	err = c.removeDisplacedFiles(ctx, &merge)
+	return merge, err
+}
+
+// removeDisplacedFiles undoes Git's renaming of a file to "PATH~COMMIT" where it meets a
+// directory or a symbolic link, and reports the conflict at PATH instead.
+func (c *Copy) removeDisplacedFiles(ctx context.Context, merge *Merge) (err error) {
+	var displaced []File
+	for index, path := range merge.Conflicts {
+		for _, side := range []oid.ID{merge.Ours, merge.Theirs} {
+			if original, isDisplaced := strings.CutSuffix(path, "~"+side.String()); isDisplaced {
+				merge.Conflicts[index], displaced = original, append(displaced, File{Path: path})
+			}
+		}
+	}
+	merge.Tree, err = c.ReplaceFiles(ctx, merge.Tree, displaced)
+	return err
+}
+
+// ListAffectedPaths returns, in order and in one spelling, the paths for which the merge had a
+// choice to make, and those to which a detected rename took a change.
+func (c *Copy) ListAffectedPaths(ctx context.Context, merge Merge) ([]string, error) {
+	// A cherry-pick leaves alone what only the other side changed, however much that is.
+	other := merge.Theirs
+	if merge.isCherryPick {
+		other = merge.Base
+	}
+	choices, err := c.Diff(ctx, merge.Ours, other)
+	if err != nil {
+		return nil, err
+	}
+	results, err := c.Diff(ctx, merge.Theirs, merge.Tree)
+	if err != nil {
+		return nil, err
+	}
+	pathsByKey := map[filekey.Key]string{}
+	for _, difference := range slices.Concat(choices, results) {
+		pathsByKey[filekey.FromPath(difference.New.Path)] = difference.New.Path
+	}
+	for _, path := range merge.Conflicts {
+		pathsByKey[filekey.FromPath(path)] = path
+	}
+	return slices.Sorted(maps.Values(pathsByKey)), nil
 }
 
 // CheckStartMerge returns a *BlockedError for the uncommitted changes that are in
@@ -42,10 +116,10 @@ func (c *Copy) CheckStartMerge(ctx context.Context, resolvedPaths []string) erro
 	return err
 }
 
-// StartMerge repeats draft, a merge whose first parent is HEAD, in the working
-// tree and leaves its conflicts to the user. It overwrites resolvedPaths with
-// draft's content, so CheckStartMerge must have accepted them.
-func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths []string) error {
+// StartMerge repeats draft, a merge whose first parent is HEAD, in the working tree and
+// leaves textConflicts to the user. It overwrites resolvedPaths and Git's other conflicts
+// with draft's content, so CheckStartMerge must have accepted resolvedPaths.
+func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, textConflicts []string) error {
 	commit, err := c.ReadCommit(draft)
 	if err != nil {
 		return err
@@ -55,12 +129,13 @@ func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths []str
 	if c.GetOperationInProgress() != "merge" {
 		return err
 	}
-	if len(resolvedPaths) == 0 {
-		return nil
+	ctx = context.WithoutCancel(ctx)
+	unmerged, err := c.ListUnmerged(ctx)
+	if err != nil {
+		return err
 	}
-	arguments := []string{"checkout", "--quiet", "--no-overlay", "--ignore-skip-worktree-bits", draft.String()}
-	git, arguments := withPathspecs(c.Git, arguments, resolvedPaths)
-	return git.Run(context.WithoutCancel(ctx), arguments...)
+	otherConflicts := slices.DeleteFunc(slices.Collect(maps.Keys(unmerged)), MatchFiles(textConflicts))
+	return c.RestoreFiles(ctx, commit.Tree, slices.Concat(resolvedPaths, otherConflicts))
 }
 
 // ConflictError reports paths that both local and pushed commits change.
@@ -71,14 +146,13 @@ func (e *ConflictError) Error() string {
 	return "local commits conflict with pushed ones in " + strings.Join(e.Paths, ", ")
 }
 
-// Resolver chooses the result of a conflict between a local and a pushed version
-// of a file, or reports that it cannot.
-type Resolver func(local, pushed File) (result File, isResolved bool, err error)
+// Resolver returns the tree that a merge should have, or a *ConflictError.
+type Resolver func(Merge) (tree oid.ID, err error)
 
 // Integrate returns a commit that has the changes of local and descends from
 // the pushed commit target, without moving any ref. It rebases a linear series of
-// unpushed commits and merges anything else. It returns a *ConflictError for the
-// conflicts that resolve leaves.
+// unpushed commits and merges anything else. resolve decides each step, in
+// which Ours is the local side.
 func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Resolver) (oid.ID, error) {
 	base, err := c.FindMergeBase(ctx, local, target)
 	switch {
@@ -100,39 +174,15 @@ func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Reso
 	if len(unpushed) == len(commits) {
 		return c.rebase(ctx, local, target, commits, resolve)
 	}
-	tree, err := c.mergeAndResolve(ctx, local, target, resolve)
+	merge, err := c.MergeCommits(ctx, local, target)
+	if err != nil {
+		return oid.Zero, err
+	}
+	tree, err := resolve(merge)
 	if err != nil {
 		return oid.Zero, err
 	}
 	return c.CreateCommit(ctx, tree, "Merge the pushed commits of "+c.Branch+"\n", local, target)
-}
-
-func (c *Copy) mergeAndResolve(ctx context.Context, local, pushed oid.ID, resolve Resolver) (oid.ID, error) {
-	tree, conflicts, err := c.MergeTrees(ctx, local, pushed)
-	if err != nil {
-		return oid.Zero, err
-	}
-	var results []File
-	var unresolved []string
-	for _, path := range conflicts {
-		versions, err := c.LookUpVersions(path, local, pushed)
-		if err != nil {
-			return oid.Zero, err
-		}
-		result, isResolved, err := resolve(versions[0], versions[1])
-		switch {
-		case err != nil:
-			return oid.Zero, err
-		case isResolved:
-			results = append(results, result)
-		default:
-			unresolved = append(unresolved, path)
-		}
-	}
-	if len(unresolved) > 0 {
-		return oid.Zero, &ConflictError{Paths: unresolved}
-	}
-	return c.ReplaceFiles(ctx, tree, results)
 }
 
 func (c *Copy) rebase(ctx context.Context, local, target oid.ID, commits []oid.ID, resolve Resolver) (oid.ID, error) {
@@ -166,7 +216,13 @@ func (c *Copy) cherryPick(ctx context.Context, id, onto oid.ID, resolve Resolver
 	if err != nil {
 		return oid.Zero, err
 	}
-	tree, err := c.mergeAndResolve(ctx, id, sibling, resolve)
+	merge, err := c.MergeCommits(ctx, id, sibling)
+	if err != nil {
+		return oid.Zero, err
+	}
+	// The sibling has the tree of onto, but only onto has its positions.
+	merge.Base, merge.Theirs, merge.isCherryPick = original.Parents[0], onto, true
+	tree, err := resolve(merge)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -196,4 +252,23 @@ func (c *Copy) listSubmitted(ctx context.Context, local, target oid.ID) ([]strin
 		}
 	}
 	return submitted, nil
+}
+
+// AddLocalAttribute appends line to the clone's own attributes file, unless that has it.
+func (c *Copy) AddLocalAttribute(line string) error {
+	path := filepath.Join(c.CommonDirectory, "info", "attributes")
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if strings.Contains(string(content), line) {
+		return nil
+	}
+	if len(content) > 0 && !bytes.HasSuffix(content, []byte("\n")) {
+		content = append(content, '\n')
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(content, line+"\n"...), 0o666)
 }

@@ -25,6 +25,9 @@ type File struct {
 	ID   oid.ID
 }
 
+// IsAbsent reports whether the entry stands for a missing file.
+func (f File) IsAbsent() bool { return f.Mode == 0 }
+
 // tree is a decoded tree object.
 type tree struct {
 	entries []object.TreeEntry
@@ -38,7 +41,7 @@ func (c *Copy) readTree(id oid.ID) (*tree, error) {
 		return cached.(*tree), nil
 	}
 	decoded := &tree{}
-	if !id.IsZero() {
+	if !id.IsZero() && id != object.EmptyTreeID {
 		content, err := c.objects.read(c.Git, id, object.TypeTree)
 		if err != nil {
 			return nil, err
@@ -95,6 +98,12 @@ func (c *Copy) LookUpInTree(root oid.ID, path string) (File, error) {
 		}
 	}
 	return result, err
+}
+
+// IsDirectory reports whether a root tree has a directory at exactly path.
+func (c *Copy) IsDirectory(root oid.ID, path string) (bool, error) {
+	matches, err := c.findEntries(root, path)
+	return slices.ContainsFunc(matches, func(match File) bool { return match.Mode == object.ModeTree && match.Path == path }), err
 }
 
 // findEntries returns every entry whose path has the key of path. The empty
@@ -273,18 +282,26 @@ func (c *Copy) editSubtree(id oid.ID, files []File, contents *[][]byte) (oid.ID,
 // ReplaceFiles stores root with files added, replaced or, if absent, removed, and
 // returns the new root. Another spelling of a file is removed too.
 func (c *Copy) ReplaceFiles(ctx context.Context, root oid.ID, files []File) (oid.ID, error) {
-	var edits []File
+	var removals, additions []File
 	for _, file := range files {
 		current, err := c.LookUpInTree(root, file.Path)
 		if err != nil {
 			return oid.Zero, err
 		}
-		if current.Path != file.Path {
-			edits = append(edits, File{Path: current.Path})
+		if current == file {
+			continue
 		}
-		if current != file {
-			edits = append(edits, file)
+		if current.Path != file.Path || file.IsAbsent() {
+			removals = append(removals, File{Path: current.Path})
+		}
+		if !file.IsAbsent() {
+			additions = append(additions, file)
 		}
 	}
-	return c.editTree(ctx, root, edits)
+	// Removals come first, so that a file can replace a directory and the reverse.
+	root, err := c.editTree(ctx, root, removals)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.editTree(ctx, root, additions)
 }

@@ -1,0 +1,16 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"causal.example/causal/api"
+)
+
+// FindPositions returns the positions of pushed and unpushed commits in the chains of many files.
+func (c *Client) FindPositions(
+	ctx context.Context, request api.PositionsRequest,
+) (reply api.PositionsReply, isStale bool, err error) {
+	path := c.formatAPIPath("/files/positions")
+	return exchange[api.PositionsReply](ctx, c, call{method: http.MethodPost, path: path, input: request})
+}

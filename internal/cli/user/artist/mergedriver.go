@@ -1,0 +1,161 @@
+package artist
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/threeway"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// lockableMacro gives every lockable file the merge driver, so that Git does not merge lockable text by line.
+const lockableMacro = "[attr]lockable merge=lfs"
+
+// DriverFiles are the arguments that Git gives a merge driver.
+type DriverFiles struct {
+	// Base, Ours and Theirs are temporary files. Base is empty if setup predates that argument.
+	Base, Ours, Theirs string
+	// Path is the file's path in the repository.
+	Path string
+}
+
+// ResolveMerge is Git's merge driver for unmergeable files, in a merge, rebase, cherry-pick, revert
+// or stash. It leaves the result in files.Ours. In a conflict it leaves that file intact, because
+// conflict markers would be committed as an asset.
+func (s *Session) ResolveMerge(ctx context.Context, files DriverFiles) error {
+	result, isMergeable, err := s.resolveDriverFiles(ctx, files)
+	if err != nil && !isOffline(err) {
+		return err
+	}
+	switch {
+	case isMergeable:
+		return s.mergeByLine(ctx, files)
+	case result == threeway.Theirs:
+		content, err := os.ReadFile(files.Theirs)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(files.Ours, content, 0o666)
+	case result == threeway.Conflict:
+		return refuseDriverFiles(files)
+	}
+	return nil
+}
+
+func refuseDriverFiles(files DriverFiles) error {
+	lines := []string{
+		explain.FormatName(files.Path) + " has two versions, and neither is known to replace the other.",
+		"Find out what to do:  git causal status",
+	}
+	if files.Base == "" {
+		lines = append(lines, "This clone's merge settings are outdated. Update them:  git causal setup")
+	}
+	return refuse(CodeMergeConflict, lines...)
+}
+
+func (s *Session) resolveDriverFiles(ctx context.Context, files DriverFiles) (_ threeway.Result, isMergeable bool, _ error) {
+	commits, err := s.guessDriverCommits(ctx)
+	if err != nil || (files.Base == "" && commits[baseIndex].IsZero()) {
+		return threeway.Conflict, false, err
+	}
+	file := mergedFile{path: files.Path}
+	if file.entries, err = s.workingCopy.LookUpVersions(files.Path, commits...); err != nil {
+		return threeway.Conflict, false, err
+	}
+	branch, err := s.findOperationBranch(ctx)
+	if err != nil {
+		return threeway.Conflict, false, err
+	}
+	query := positionQuery{scope: branch.Scope, paths: []string{files.Path}}
+	for index, temporaryFile := range []string{files.Base, files.Ours, files.Theirs} {
+		content, err := s.hashDriverFile(ctx, temporaryFile, file.entries[index], index == baseIndex)
+		if err != nil {
+			return threeway.Conflict, false, err
+		}
+		// A commit places content exactly. Content alone can match several links.
+		if !commits[index].IsZero() && content.ID == file.entries[index].ID {
+			query.commits = append(query.commits, commits[index])
+			continue
+		}
+		file.entries[index] = content
+		query.addVirtualCommit([]workcopy.File{content})
+	}
+	chains, err := s.findPositions(ctx, query)
+	if err != nil || chains[0].IsMergeable {
+		return threeway.Conflict, err == nil, err
+	}
+	return threeway.ResolveCandidates(file.listVersions(chains[0])), false, nil
+}
+
+// guessDriverCommits returns the base, ours and theirs, with zero for an unknown one. Git gives a
+// driver no commits, but "git merge" names the other side in a variable GITHEAD_<id>.
+func (s *Session) guessDriverCommits(ctx context.Context) (commits []oid.ID, err error) {
+	commits = []oid.ID{baseIndex: oid.Zero, oursIndex: s.workingCopy.Head, theirsIndex: oid.Zero}
+	var mergeHeads []oid.ID
+	for _, variable := range os.Environ() {
+		name, _, _ := strings.Cut(variable, "=")
+		if text, isMergeHead := strings.CutPrefix(name, "GITHEAD_"); isMergeHead {
+			if commit, err := oid.Parse(text); err == nil {
+				mergeHeads = append(mergeHeads, commit)
+			}
+		}
+	}
+	if len(mergeHeads) == 1 {
+		commits[theirsIndex] = mergeHeads[0]
+		commits[baseIndex], err = s.workingCopy.FindMergeBase(ctx, s.workingCopy.Head, mergeHeads[0])
+	}
+	return commits, err
+}
+
+// hashDriverFile returns guessed if there is no temporaryFile. Git passes an empty base for a file that both sides added.
+func (s *Session) hashDriverFile(ctx context.Context, temporaryFile string, guessed workcopy.File, isBase bool) (workcopy.File, error) {
+	if temporaryFile == "" {
+		return guessed, nil
+	}
+	if info, err := os.Stat(temporaryFile); err != nil || (isBase && info.Size() == 0) {
+		return workcopy.File{Path: guessed.Path}, err
+	}
+	ids, err := s.workingCopy.HashFiles(ctx, []string{temporaryFile}, "--no-filters")
+	if err != nil {
+		return workcopy.File{}, err
+	}
+	return workcopy.File{Path: guessed.Path, Mode: object.ModeFile, ID: ids[0]}, nil
+}
+
+// mergeByLine serves a file that only this branch's attributes mark as unmergeable.
+func (s *Session) mergeByLine(ctx context.Context, files DriverFiles) error {
+	content, err := os.ReadFile(files.Ours)
+	if err != nil {
+		return err
+	}
+	if _, isPointer := lfspointer.Parse(content); isPointer || files.Base == "" {
+		return refuseDriverFiles(files)
+	}
+	err = s.workingCopy.Git.Run(ctx, "merge-file", "-L", "ours", "-L", "base", "-L", "theirs", "--", files.Ours, files.Base, files.Theirs)
+	if _, isConflict := errors.AsType[*gitcli.Error](err); isConflict {
+		return refuse(CodeMergeConflict, explain.FormatName(files.Path)+" has conflicts. Resolve them in a text editor.")
+	}
+	return err
+}
+
+// findOperationBranch is findBranch for a working copy that may be in a rebase, where HEAD is detached.
+func (s *Session) findOperationBranch(ctx context.Context) (api.Branch, error) {
+	name := s.workingCopy.GetOperationBranch()
+	if name == s.workingCopy.Branch {
+		branch, _, err := s.findBranch(ctx)
+		return branch, err
+	}
+	branch, _, err := s.server.GetBranch(ctx, name)
+	if api.GetCode(err) == api.CodeUnknownBranch {
+		branch, _, err = s.findPushedParent(ctx, name)
+	}
+	return branch, err
+}

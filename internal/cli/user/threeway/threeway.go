@@ -1,0 +1,125 @@
+// Package threeway decides which version of an unmergeable file a merge keeps. It
+// serves "git causal merge", Git's merge driver, and the rebase after a sync or a submit.
+//
+// The server supplies every position, so the package has no copy of the chain rule,
+// and no I/O.
+//
+// Invariants:
+//   - Swapping the two sides swaps the result.
+//   - A side that changed the file loses only if it is a live link that the other side
+//     follows and the base does not, or if it was retracted.
+//   - An unpushed edit never loses.
+package threeway
+
+import (
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
+)
+
+// Version is a file at one commit.
+type Version struct {
+	// Blob is zero if the file is absent.
+	Blob      oid.ID
+	IsSymlink bool
+	api.Position
+}
+
+// Result names the side that a merge keeps.
+type Result int
+
+// Values of Result.
+const (
+	// Conflict means that the user must decide.
+	Conflict Result = iota
+	// Same means that both sides have the content to keep.
+	Same
+	Ours
+	Theirs
+)
+
+// Resolve returns the side to keep, given the version that both started from.
+func Resolve(base, ours, theirs Version) Result {
+	if ours.HasContentOf(theirs) {
+		if isCompetingDelete(ours, theirs) || isCompetingDelete(theirs, ours) {
+			return Conflict
+		}
+		return Same
+	}
+	base, ours, theirs = base.AssumeEdit(), ours.AssumeEdit(), theirs.AssumeEdit()
+	keepsOurs, keepsTheirs := supersedes(ours, theirs, base), supersedes(theirs, ours, base)
+	switch {
+	case keepsOurs == keepsTheirs:
+		return Conflict
+	case keepsOurs:
+		return Ours
+	}
+	return Theirs
+}
+
+// ResolveCandidates is Resolve for versions whose commits may be unknown. It returns
+// Conflict unless every combination of their Candidates gives the same result.
+func ResolveCandidates(base, ours, theirs Version) Result {
+	result := Resolve(base, ours, theirs)
+	for _, base := range base.listExtremes() {
+		for _, ours := range ours.listExtremes() {
+			for _, theirs := range theirs.listExtremes() {
+				if Resolve(base, ours, theirs) != result {
+					return Conflict
+				}
+			}
+		}
+	}
+	return result
+}
+
+// listExtremes returns v at its lowest and its highest candidate. Resolve only compares
+// indexes, so a result that holds for both holds for the candidates between them.
+func (v Version) listExtremes() []Version {
+	if len(v.Candidates) < 2 {
+		return []Version{v}
+	}
+	highest := v
+	highest.Index = v.Candidates[len(v.Candidates)-1]
+	return []Version{v, highest}
+}
+
+// HasContentOf reports whether v and other differ at most in spelling and the executable bit.
+func (v Version) HasContentOf(other Version) bool {
+	return v.Blob == other.Blob && v.IsSymlink == other.IsSymlink
+}
+
+// AssumeEdit returns v with an inferred carry replaced by an edit. Every delete has the same
+// content, so the user's own delete or move must not outrank a link that the user never had.
+func (v Version) AssumeEdit() Version {
+	if v.IsInferred {
+		v.Position = api.Position{Index: v.Floor, IsEdit: true}
+	}
+	return v
+}
+
+// IsBelow orders versions along the chain. An edit is above its base link and below the next one.
+func (v Version) IsBelow(other Version) bool {
+	return v.Index < other.Index || (v.Index == other.Index && !v.IsEdit && other.IsEdit)
+}
+
+// isCompetingDelete reports an unpushed delete that the server does not take for the other
+// side's later one. One of the two is then a move, and merging them would fork the file.
+func isCompetingDelete(side, other Version) bool {
+	return side.Blob.IsZero() && side.IsEdit && side.Index < other.Index
+}
+
+// supersedes reports whether keeping winner loses nothing of loser.
+func supersedes(winner, loser, base Version) bool {
+	switch {
+	case loser.IsVoid && !winner.IsVoid && winner.Index != api.OffChain:
+		return true
+	case winner.IsVoid && !loser.IsVoid && loser.Index != api.OffChain:
+		return false
+	case loser.HasContentOf(base) && !base.IsBelow(loser):
+		// Only winner changed. Below loser's link, the server would take it for a discard.
+		return winner.IsEdit || winner.Index >= loser.Index
+	case loser.IsEdit || loser.Index == api.OffChain:
+		return false
+	}
+	return !loser.IsBelow(base) && loser.IsBelow(winner)
+}

@@ -1,0 +1,219 @@
+package workcopy
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+const (
+	// binaryProbeSize is the length of the prefix in which a NUL byte makes a file binary for Git.
+	binaryProbeSize = 8000
+	// maxCommittedTextSize is the size in bytes of the largest committed file that is searched for markers.
+	maxCommittedTextSize = 64 << 20
+)
+
+// UnmergedFile is a conflict in the index. A side that lacks the file is absent.
+type UnmergedFile struct{ Base, Ours, Theirs File }
+
+// ListUnmerged returns the conflicts in the index by path.
+func (c *Copy) ListUnmerged(ctx context.Context) (map[string]UnmergedFile, error) {
+	output, err := c.Git.Read(ctx, "ls-files", "--unmerged", "--sparse", "-z")
+	if err != nil {
+		return nil, err
+	}
+	unmerged := map[string]UnmergedFile{}
+	for _, record := range gitcli.SplitFields(output) {
+		// A record is "mode id stage<tab>path".
+		header, path, _ := strings.Cut(record, "\t")
+		fields := strings.Fields(header)
+		if len(fields) != 3 {
+			return nil, fmt.Errorf("invalid record %q in the list of unmerged files", record)
+		}
+		file, err := parseFile(path, fields[0], fields[1])
+		if err != nil {
+			return nil, err
+		}
+		conflict := cmp.Or(unmerged[path], UnmergedFile{Ours: File{Path: path}, Theirs: File{Path: path}})
+		switch fields[2] {
+		case "1":
+			conflict.Base = file
+		case "2":
+			conflict.Ours = file
+		case "3":
+			conflict.Theirs = file
+		}
+		unmerged[path] = conflict
+	}
+	return unmerged, nil
+}
+
+// RestoreFiles gives the index and the working tree the entries that tree has for paths, and
+// removes the paths that it lacks. It overwrites their changes and clears their conflicts.
+func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, paths []string) error {
+	var presentPaths, absentPaths []string
+	for _, path := range paths {
+		file, err := c.LookUpInTree(tree, path)
+		if err != nil {
+			return err
+		}
+		if file.IsAbsent() || file.Path != path {
+			absentPaths = append(absentPaths, path)
+		}
+		if !file.IsAbsent() {
+			presentPaths = append(presentPaths, file.Path)
+		}
+	}
+	if len(absentPaths) > 0 {
+		git := c.Git.WithInput(gitcli.JoinFields(absentPaths))
+		if err := git.Run(ctx, "update-index", "--force-remove", "-z", "--stdin"); err != nil {
+			return err
+		}
+	}
+	for _, path := range absentPaths {
+		if c.IsOnDisk(path) {
+			if err := os.Remove(c.GetAbsolutePath(path)); err != nil {
+				return err
+			}
+		}
+	}
+	if len(presentPaths) == 0 {
+		return nil
+	}
+	arguments := []string{"checkout", "--quiet", "--ignore-skip-worktree-bits", tree.String()}
+	git, arguments := withPathspecs(c.Git, arguments, presentPaths)
+	return git.Run(context.WithoutCancel(ctx), arguments...)
+}
+
+// ReadWorkingFiles returns the entries that committing paths would store. With isStored it also stores their blobs.
+func (c *Copy) ReadWorkingFiles(ctx context.Context, paths []string, isStored bool) ([]File, error) {
+	var options []string
+	if isStored {
+		options = []string{"-w"}
+	}
+	files := make([]File, len(paths))
+	var regularPaths []string
+	for index, path := range paths {
+		files[index].Path = path
+		info, err := os.Lstat(c.GetAbsolutePath(path))
+		switch {
+		case err != nil || info.IsDir():
+		case info.Mode().IsRegular():
+			files[index].Mode, regularPaths = object.ModeFile, append(regularPaths, path)
+		default:
+			target, err := os.Readlink(c.GetAbsolutePath(path))
+			if err != nil {
+				return nil, err
+			}
+			id, err := readID(ctx, c.Git.WithInput(target), append([]string{"hash-object", "--stdin"}, options...)...)
+			if err != nil {
+				return nil, err
+			}
+			files[index].Mode, files[index].ID = object.ModeSymlink, id
+		}
+	}
+	if len(regularPaths) == 0 {
+		return files, nil
+	}
+	ids, err := c.HashFiles(ctx, regularPaths, options...)
+	if err != nil {
+		return nil, err
+	}
+	for index := range files {
+		if files[index].Mode == object.ModeFile {
+			files[index].ID, ids = ids[0], ids[1:]
+		}
+	}
+	return files, nil
+}
+
+// HasWorkingMarkers reports whether the file on disk is text with conflict markers.
+func (c *Copy) HasWorkingMarkers(path string) bool {
+	if info, err := os.Lstat(c.GetAbsolutePath(path)); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(c.GetAbsolutePath(path))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return hasConflictMarkers(file)
+}
+
+// HasCommittedMarkers is like HasWorkingMarkers for the content that a checkout of file would write.
+func (c *Copy) HasCommittedMarkers(ctx context.Context, file File) (bool, error) {
+	if !file.Mode.IsRegular() {
+		return false, nil
+	}
+	content, err := c.ReadSmallFile(ctx, file, maxCommittedTextSize)
+	return hasConflictMarkers(bytes.NewReader(content)), err
+}
+
+// hasConflictMarkers looks for lines that start with each of Git's three markers, in order.
+func hasConflictMarkers(content io.Reader) bool {
+	reader := bufio.NewReaderSize(content, binaryProbeSize)
+	if prefix, _ := reader.Peek(binaryProbeSize); slices.Contains(prefix, 0) {
+		return false
+	}
+	markers := []string{"<<<<<<< ", "=======", ">>>>>>> "}
+	for isLineStart := true; len(markers) > 0; {
+		line, isPartial, err := reader.ReadLine()
+		if err != nil {
+			return false
+		}
+		if isLineStart && bytes.HasPrefix(line, []byte(markers[0])) {
+			markers = markers[1:]
+		}
+		isLineStart = !isPartial
+	}
+	return true
+}
+
+// GetOperationBranch returns the current branch, which during a rebase is the branch being rebased.
+func (c *Copy) GetOperationBranch() string {
+	for _, directory := range []string{"rebase-merge", "rebase-apply"} {
+		content, _ := os.ReadFile(filepath.Join(c.gitDirectory, directory, "head-name")) // It is absent outside a rebase.
+		if branch, isBranch := strings.CutPrefix(strings.TrimSpace(string(content)), "refs/heads/"); isBranch {
+			return branch
+		}
+	}
+	return c.Branch
+}
+
+// GetMergeHead returns the commit that an unfinished merge brings in, or zero.
+func (c *Copy) GetMergeHead() oid.ID { return c.readPseudoRef("MERGE_HEAD") }
+
+// GetIncomingCommit returns the commit that an unfinished merge, rebase or cherry-pick stopped at, or zero.
+func (c *Copy) GetIncomingCommit() oid.ID {
+	if c.GetOperationInProgress() == "rebase" {
+		return c.readPseudoRef("REBASE_HEAD")
+	}
+	return cmp.Or(c.GetMergeHead(), c.readPseudoRef("CHERRY_PICK_HEAD"))
+}
+
+func (c *Copy) readPseudoRef(name string) oid.ID {
+	content, _ := os.ReadFile(filepath.Join(c.gitDirectory, name)) // It is absent outside its operation.
+	firstLine, _, _ := strings.Cut(string(content), "\n")
+	commit, _ := oid.Parse(firstLine)
+	return commit
+}
+
+// IsUnmerged reports a conflict that is not marked as resolved.
+func (c Change) IsUnmerged() bool { return c.isUnmerged }
+
+// IsOnDisk reports whether path is a file or a symbolic link in the working tree.
+func (c *Copy) IsOnDisk(path string) bool {
+	info, err := os.Lstat(c.GetAbsolutePath(path))
+	return err == nil && !info.IsDir()
+}

@@ -1,0 +1,9 @@
+package httpapi
+
+import "causal.example/causal/api"
+
+func (h *Handler) findPositions(call *exchange, request api.PositionsRequest) (api.PositionsReply, error) {
+	reply, isStale, err := h.config.Repo.FindPositions(call.ctx, call.getRepoRequest(), request)
+	call.markStale(isStale)
+	return reply, err
+}
