@@ -66,8 +66,7 @@ func (c *Core) getLeaderTimeout() time.Duration {
 	if leader == nil {
 		return minLeaderTimeout
 	}
-	silence := max(leader.silence.getLongest(c.now), c.election.ownSilence.getLongest(c.now))
-	return min(max(minLeaderTimeout+leader.roundTrip, silenceFactor*silence), maxLeaderTimeout)
+	return c.getSilenceTimeout(leader)
 }
 
 func (c *Core) resetElectionTimers() {

@@ -30,7 +30,9 @@ type peerState struct {
 	pingReceivedAt time.Duration
 	// reachableAt is when a ping last proved that messages pass in both directions.
 	reachableAt time.Duration
-	roundTrip   time.Duration
+	// reachableSince is the end of the last gap in reachableAt.
+	reachableSince time.Duration
+	roundTrip      time.Duration
 	// silence tracks the gaps between the peer's pings.
 	silence silenceTracker
 	// entriesSentAt is when this replica, as the leader, last sent the peer entries.
@@ -157,6 +159,9 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		IsJoining:           c.isJoining(),
 		IsPromotable:        c.membership.catchUp == catchUpFinished,
 	}
+	if c.leaderID != 0 && peer.memberID == c.leaderID && ping.LeaderCost > 0 {
+		ping.Contacts = c.listContacts()
+	}
 	if peer.isForked {
 		ping.ForkedIncarnation = peer.incarnation
 	} else if peer.ping != nil && peer.ping.TableIndex < ping.TableIndex {
@@ -194,7 +199,7 @@ func (c *Core) receivePing(senderName string, ping *wire.Ping) {
 	// A ping counts as a round trip only if the peer received a recent one shortly before.
 	roundTrip := c.now - time.Duration(ping.EchoSentAt) - time.Duration(ping.EchoDelay)
 	if ping.EchoIncarnation == c.incarnation && roundTrip < quorumTimeout && !peer.isForked {
-		peer.reachableAt = max(peer.reachableAt, c.now-time.Duration(ping.EchoDelay))
+		c.extendContact(peer, c.now-time.Duration(ping.EchoDelay))
 		peer.recordRoundTrip(max(roundTrip, 0))
 	}
 	peer.ping, peer.pingReceivedAt = ping, c.now

@@ -58,17 +58,21 @@ func (c *Core) getLeaderCost() time.Duration {
 	return worstRoundTrip + penalty
 }
 
-// chooseSuccessor returns the reachable voter with the lowest cost among those that have applied
-// minIndex, or 0.
-func (c *Core) chooseSuccessor(minIndex uint64) (successorID uint64, lowestCost time.Duration) {
+// chooseSuccessor returns the reachable voter with the lowest cost among those that need no snapshot and
+// satisfy isEligible, or 0.
+func (c *Core) chooseSuccessor(isEligible func(voter *peerState) bool) (successorID uint64, lowestCost time.Duration) {
 	for _, memberID := range getVoterIDs(c.table) {
 		ping := c.getRecentPing(memberID, recentContactTimeout)
-		if cost := time.Duration(ping.GetLeaderCost()); cost > 0 && ping.AppliedIndex >= minIndex && (successorID == 0 || cost < lowestCost) {
+		cost := time.Duration(ping.GetLeaderCost())
+		isCheapest := cost > 0 && (successorID == 0 || cost < lowestCost)
+		if isCheapest && ping.AppliedIndex >= c.log.baseIndex && isEligible(c.getPeerByID(memberID)) {
 			successorID, lowestCost = memberID, cost
 		}
 	}
 	return successorID, lowestCost
 }
+
+func isAnyVoter(*peerState) bool { return true }
 
 // isStorageSlow reports whether this replica's log or state machine would delay the cluster under its lead.
 func (c *Core) isStorageSlow() bool {
@@ -95,8 +99,15 @@ func (c *Core) placeLeader() {
 		c.handOverLeadership()
 		return
 	}
+	if successorID, _ := c.chooseSuccessor(c.reachesMore); successorID != 0 && c.now >= state.nextTransferAt {
+		c.transferLeadership(successorID)
+		return
+	}
 	ownCost := c.getLeaderCost()
-	successorID, cost := c.chooseSuccessor(0)
+	successorID, cost := c.chooseSuccessor(func(voter *peerState) bool {
+		// A voter that reaches more voters is better even if it loses a read replica.
+		return time.Duration(voter.ping.LeaderCost)/quorumTimeout < ownCost/quorumTimeout || !c.hasUnstableLink(voter)
+	})
 	if ownRoundTrip := ownCost % quorumTimeout; ownCost-cost < max(minPlacementGain, ownRoundTrip/5) {
 		successorID = 0
 	}
@@ -115,7 +126,7 @@ func (c *Core) placeLeader() {
 
 // handOverLeadership makes the best available voter the leader without delay.
 func (c *Core) handOverLeadership() {
-	if successorID, _ := c.chooseSuccessor(c.log.baseIndex); successorID != 0 {
+	if successorID, _ := c.chooseSuccessor(isAnyVoter); successorID != 0 {
 		c.transferLeadership(successorID)
 	}
 }
@@ -143,7 +154,7 @@ func (c *Core) IsRetired() bool {
 		return false
 	}
 	if c.isLeader() {
-		successorID, _ := c.chooseSuccessor(c.log.baseIndex)
+		successorID, _ := c.chooseSuccessor(isAnyVoter)
 		return successorID == 0
 	}
 	// The successor may still need this replica's vote.

@@ -35,13 +35,17 @@ type commitStream struct {
 }
 
 func (w *world) startCommitStream(interval time.Duration) *commitStream {
+	return w.startCommitStreamAt(interval, w.replicas...)
+}
+
+func (w *world) startCommitStreamAt(interval time.Duration, replicas ...*replica) *commitStream {
 	stream := &commitStream{}
 	var proposeNext func()
 	turn := 0
 	proposeNext = func() {
 		w.scheduleEvent(interval, proposeNext)
 		turn++
-		if p := w.replicas[turn%len(w.replicas)].process; p != nil {
+		if p := replicas[turn%len(replicas)].process; p != nil {
 			p.proposeCommand("", func(err error) {
 				if err != nil {
 					stream.failureCount++

@@ -997,6 +997,68 @@ func (x *BarrierReply) GetTableIndex() uint64 {
 	return 0
 }
 
+// Contact says that messages passed between the sender and a member, in both directions and without a gap,
+// for duration until age ago.
+type Contact struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	Duration      int64                  `protobuf:"varint,3,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contact) Reset() {
+	*x = Contact{}
+	mi := &file_consensus_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contact) ProtoMessage() {}
+
+func (x *Contact) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contact.ProtoReflect.Descriptor instead.
+func (*Contact) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Contact) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Contact) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Contact) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
 // Ping is the periodic report of every replica to every other. Times are nanoseconds.
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1038,13 +1100,15 @@ type Ping struct {
 	CommittedTerm  uint64 `protobuf:"varint,23,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	// The recipient's process, if its committed entries contradict the sender's.
 	ForkedIncarnation uint64 `protobuf:"fixed64,24,opt,name=forked_incarnation,json=forkedIncarnation,proto3" json:"forked_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set in a ping to the leader.
+	Contacts      []*Contact `protobuf:"bytes,25,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1120,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1133,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -1240,6 +1304,13 @@ func (x *Ping) GetForkedIncarnation() uint64 {
 	return 0
 }
 
+func (x *Ping) GetContacts() []*Contact {
+	if x != nil {
+		return x.Contacts
+	}
+	return nil
+}
+
 // Envelope is the unit of peer traffic. The transport authenticates the sender's name.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1265,7 +1336,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1348,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1361,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Envelope) GetSession() uint32 {
@@ -1515,7 +1586,11 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"read_index\x18\x04 \x01(\x04R\treadIndex\x12\x1f\n" +
 	"\vtable_index\x18\x05 \x01(\x04R\n" +
-	"tableIndex\"\xf0\x06\n" +
+	"tableIndex\"T\n" +
+	"\aContact\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x1a\n" +
+	"\bduration\x18\x03 \x01(\x03R\bduration\"\xa7\a\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -1549,7 +1624,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x15recovered_write_count\x18\x15 \x01(\x04R\x13recoveredWriteCount\x12'\n" +
 	"\x0fcommitted_index\x18\x16 \x01(\x04R\x0ecommittedIndex\x12%\n" +
 	"\x0ecommitted_term\x18\x17 \x01(\x04R\rcommittedTerm\x12-\n" +
-	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\"\xca\x04\n" +
+	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\x125\n" +
+	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\xca\x04\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1577,7 +1653,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_consensus_proto_goTypes = []any{
 	(*MemberRecord)(nil),   // 0: causal.consensus.MemberRecord
 	(*MemberTable)(nil),    // 1: causal.consensus.MemberTable
@@ -1593,10 +1669,11 @@ var file_consensus_proto_goTypes = []any{
 	(*DurableIndex)(nil),   // 11: causal.consensus.DurableIndex
 	(*BarrierRequest)(nil), // 12: causal.consensus.BarrierRequest
 	(*BarrierReply)(nil),   // 13: causal.consensus.BarrierReply
-	(*Ping)(nil),           // 14: causal.consensus.Ping
-	(*Envelope)(nil),       // 15: causal.consensus.Envelope
-	(*raftpb.Entry)(nil),   // 16: raftpb.Entry
-	(*raftpb.Message)(nil), // 17: raftpb.Message
+	(*Contact)(nil),        // 14: causal.consensus.Contact
+	(*Ping)(nil),           // 15: causal.consensus.Ping
+	(*Envelope)(nil),       // 16: causal.consensus.Envelope
+	(*raftpb.Entry)(nil),   // 17: raftpb.Entry
+	(*raftpb.Message)(nil), // 18: raftpb.Message
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: causal.consensus.MemberTable.members:type_name -> causal.consensus.MemberRecord
@@ -1605,26 +1682,27 @@ var file_consensus_proto_depIdxs = []int32{
 	4,  // 3: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
 	5,  // 4: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
 	3,  // 5: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
-	16, // 6: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
+	17, // 6: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
 	3,  // 7: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
 	7,  // 8: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
 	0,  // 9: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
 	1,  // 10: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
 	4,  // 11: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
 	4,  // 12: causal.consensus.Ping.sender:type_name -> causal.consensus.DiskMark
-	17, // 13: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	14, // 14: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
-	9,  // 15: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
-	10, // 16: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	12, // 17: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
-	13, // 18: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
-	11, // 19: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
-	7,  // 20: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 13: causal.consensus.Ping.contacts:type_name -> causal.consensus.Contact
+	18, // 14: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	15, // 15: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	9,  // 16: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
+	10, // 17: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
+	12, // 18: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
+	13, // 19: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
+	11, // 20: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
+	7,  // 21: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1632,7 +1710,7 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
-	file_consensus_proto_msgTypes[15].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[16].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Forward)(nil),
@@ -1647,7 +1725,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,31 @@
+# One cut link
+
+## Problem
+
+With the link between the leader and one office cut, that office still reaches a majority, but only the leader replicates. Placement noticed
+after 1.5 s of silence and 2 s of confirmation, so the office refused requests for about 5 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Relay messages through the third replica | The cut office would wait 66 + 140 ms per command for as long as the cut lasts, and the transport would need routing. Not built |
+| Shorten the timeouts of placement | The cost of a voter counts unreachable peers, and a dead peer becomes unreachable at different moments for each. A short timeout moves leadership at every crash |
+| Voters report their contacts to the leader, which compares them with its own | Kept |
+
+The leader moves only if another voter had an unbroken contact with a member for a whole leader timeout in which the leader had none. A member that dies or
+returns does so for both within about a round trip. The successor must also reach all that the leader does, so no sequence of such moves is a cycle. The move back,
+for latency, needs links that have worked for 30 s, so a flapping link costs one handover.
+
+## Figures
+
+The longest gap between commits in any office, in the simulation with office links and 10 seeds per case:
+
+| Cut | Gap |
+|---|---|
+| a to b; b to a; both | 971, 853 and 911 ms |
+| a to c; c to a; both | 950, 840 and 877 ms |
+| b and c, neither of which leads | 22 ms, the interval of the commands |
+
+About 550 ms of that is detection. The handover and the first commit at the new leader are three more trips. On real processes without link delay, `git lfs lock` at the cut
+office was granted 0.32 s after the cut, in one run.

@@ -1,0 +1,28 @@
+package e2e_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// The simulation asserts the length of the gap, which on real processes depends on the machine.
+func TestOfficeKeepsLockingWhileItsLinkToTheLeaderIsCut(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	leader := cluster.WaitForLeader("a")
+	others := listOtherReplicas(cluster, leader)
+	w := startWorkload(t, cluster, others[0])
+
+	cluster.GetLink(leader, others[0]).SetCut(true)
+	cluster.GetLink(others[0], leader).SetCut(true)
+	cutAt := time.Now()
+	for index := range 3 {
+		w.alice.RunGit("lfs", "lock", fmt.Sprintf("Maps/New%d.umap", index))
+		t.Logf("grant %d came %v after the cut", index, time.Since(cutAt))
+	}
+	w.pushEdit("during the cut")
+	w.requireIntact(leader)
+}
