@@ -1,0 +1,150 @@
+#!/usr/bin/env bash
+# Builds the release at COMMIT, has it write a cluster, a backup and a clone, and
+# archives them for test/upgrade with the answers that the release itself gave.
+# The tokens in the archive are valid only for that archive; it has no peer keys.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+commit=${1:?usage: scripts/upgrade-fixture.sh COMMIT}
+archive=$PWD/test/upgrade/testdata/$commit.tar.gz
+scratch=$(mktemp -d)
+fixture=$scratch/fixture
+dev_pid=
+trap '[[ -z $dev_pid ]] || kill "$dev_pid"; wait; rm -rf "$scratch"' EXIT
+
+mkdir -p "$scratch/source" "$scratch/home" "$fixture"
+git archive "$commit" | tar -x -C "$scratch/source"
+go build -C "$scratch/source" -buildvcs=false -o "$scratch/bin/" ./cmd/causald ./cmd/git-causal
+export PATH=$scratch/bin:$PATH HOME=$scratch/home XDG_CONFIG_HOME='' GIT_CONFIG_NOSYSTEM=1
+git lfs install --skip-repo
+
+wait_until() {
+  local deadline=$((SECONDS + 60))
+  until "$@"; do
+    ((SECONDS < deadline)) || { echo "timed out waiting until: $*" >&2 && return 1; }
+    sleep 0.1
+  done
+}
+
+read_manifest() { jq -r "$1" "$fixture/cluster/cluster.json"; }
+
+start_cluster() {
+  rm -f "$fixture/cluster/cluster.json"
+  causald dev --data-dir "$fixture/cluster" --base-port "$1" >/dev/null &
+  dev_pid=$!
+  wait_until test -f "$fixture/cluster/cluster.json"
+}
+
+stop_cluster() {
+  kill "$dev_pid"
+  wait "$dev_pid"
+  dev_pid=
+}
+
+# send_request REPLICA_INDEX PATH
+send_request() { curl -fsS -u "admin:$(read_manifest .users.admin)" "$(read_manifest ".replicas[$1].url")$2"; }
+
+has_no_quorum() { [[ $(send_request "$1" /api/v1/status | jq .has_quorum) == false ]]; }
+
+# record_answers FILE writes an object that maps each request's path to its answer.
+record_answers() {
+  local routes=(/locks /scopes /audit "/branch?name="{main,props,release}) name route
+  for name in Harbor Docks Pier Gate Portal Sign Fence Lamp Lantern Crane Tower; do
+    routes+=("/chain?scope=default&path=$name.umap")
+  done
+  for route in "${routes[@]}" '/chain?scope=release&path=Harbor.umap'; do
+    send_request 0 "/api/v1/repos/game$route" | jq --arg path "/api/v1/repos/game$route" '{($path): .}'
+  done | jq -s add >"$1"
+}
+
+# create_clone USER REPLICA_INDEX DIRECTORY
+create_clone() {
+  read_manifest ".users.$1" |
+    git causal clone --user "$1" --token-stdin "$(read_manifest ".replicas[$2].url")/game.git" "$3"
+}
+
+edit_file() {
+  git causal lock --sync "$1"
+  echo "$1 $2" >"$1"
+  git causal submit -m "Edit $1"
+}
+
+# change_files BRANCH MOVED DESTINATION DELETED RETRACTED leaves three kinds of link on a new branch.
+change_files() {
+  git switch --no-track --create "$1" origin/main
+  git causal lock "$2" "$4"
+  git mv "$2" "$3"
+  git causal submit -m "Move $2"
+  git rm "$4"
+  git causal submit -m "Delete $4"
+  git switch --no-track --create "$1-draft" origin/main
+  edit_file "$5" draft
+  git causal retract "$5" --reason 'not approved'
+  git switch main
+}
+
+# The first part is flushed to the replicas' state, and is in the backup.
+start_cluster 0
+git init --initial-branch main "$scratch/admin"
+cd "$scratch/admin"
+git remote add origin "$(read_manifest '.replicas[0].url' | sed "s|//|//admin:$(read_manifest .users.admin)@|")/game.git"
+git causal setup
+echo '*.umap filter=lfs diff=lfs merge=lfs -text lockable' >.gitattributes
+echo 'first line' >notes.txt
+for name in Harbor Docks Pier Gate Sign Fence Lamp Crane Tower; do
+  echo "$name.umap v0" >"$name.umap"
+done
+git causal submit -m 'Add the first files'
+git causal scope patterns add 'hotfix/*'
+git causal scope create release
+git switch release
+edit_file Harbor.umap r1
+export HOME=$scratch/home/bob
+mkdir "$HOME"
+create_clone bob 1 "$scratch/bob"
+cd "$scratch/bob"
+edit_file Harbor.umap v1
+change_files props Gate.umap Portal.umap Sign.umap Fence.umap
+git causal lock Docks.umap
+causald backup "$fixture/backup" --dev "$fixture/cluster"
+record_answers "$fixture/backup-answers.json"
+first_url=$(read_manifest '.replicas[0].url')
+stop_cluster
+
+# The second part is only in the log, because the replicas are killed before they flush it.
+start_cluster "${first_url##*:}"
+state_digest=$(cat "$fixture"/cluster/?/state/* | sha256sum)
+change_files lighting Lamp.umap Lantern.umap Crane.umap Tower.umap
+export HOME=$scratch/home/alice
+mkdir "$HOME"
+create_clone alice 0 "$fixture/clone"
+cd "$fixture/clone"
+git causal lock Harbor.umap Pier.umap
+echo 'Harbor.umap v2' >Harbor.umap
+git causal locks
+git config http.proxy "http://127.0.0.1:$((${first_url##*:} + 8))" # Reserved for a ninth replica, so it is closed.
+git causal unlock Pier.umap
+git config --unset http.proxy
+record_answers "$fixture/answers.json"
+
+# Replica c, without a majority, takes a provisional push.
+export HOME=$scratch/home/bob
+cd "$scratch/bob"
+kill -KILL "$(read_manifest '.replicas[0].pid')" "$(read_manifest '.replicas[1].pid')"
+wait_until has_no_quorum 2
+echo 'provisional line' >>notes.txt
+git commit --all -m 'Add a line while cut off'
+git push --no-verify "$(read_manifest '.replicas[2].url')/game.git" main
+kill -KILL "$(read_manifest '.replicas[2].pid')"
+jq '{urls: [.replicas[].url], program: $program}' --arg program "$scratch/bin/git-causal" \
+  "$fixture/cluster/cluster.json" >"$fixture/locations.json"
+stop_cluster
+if [[ $(cat "$fixture"/cluster/?/state/* | sha256sum) != "$state_digest" ]]; then
+  echo 'a replica flushed its state, so its log has no unapplied entries; run this again' >&2
+  exit 1
+fi
+
+cp "$fixture/cluster/config/a/causald.toml" "$fixture"
+rm -r "$fixture"/cluster/{logs,cluster.json,urls.sh,config/{a,b,c,authority.*}} "$fixture"/clone/.git/hooks/*.sample
+tar -czf "$archive" --owner 0 --group 0 -C "$fixture" .
+echo "wrote $archive"

@@ -1,0 +1,281 @@
+package model_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The rules of invariant 4.
+const (
+	// ruleNoAdvice: a refusal that the user must overcome prints no command.
+	ruleNoAdvice = "no-advice"
+	// ruleNoProgress: an advised command changed nothing, or all advice leads back to a refusal.
+	ruleNoProgress = "no-progress"
+	// ruleCrash: git-causal timed out or failed with an internal error.
+	ruleCrash = "crash"
+	// ruleStuck: at the end, a working copy cannot submit or nobody can lock a file.
+	ruleStuck = "stuck"
+)
+
+// maxCommandCount bounds the commands that one goal may need.
+const maxCommandCount = 40
+
+// advice is a command to run. label and refusal are empty if no message advised it.
+type advice struct {
+	label   string
+	command string
+	// refusal is the message that printed the advice, if that command had failed.
+	refusal string
+}
+
+var (
+	advicePattern      = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next): +(git .*?) *$`)
+	productVerbPattern = regexp.MustCompile(`git (?:-C \S+ )?causal (\w+)[^&]*$`)
+	goalPattern        = regexp.MustCompile(`git (?:-C \S+ )?(?:causal |lfs )?(lock|unlock|submit|push|merge)\b[^&]*$`)
+	// conditionalPattern matches the label of advice that need not apply.
+	conditionalPattern = regexp.MustCompile(`(?i)\b(if|once|admin|author)\b`)
+	// agePattern matches the part of a message that changes with time.
+	agePattern = regexp.MustCompile(`\d+ \w+ ago|\bnow\b`)
+	// placeholders fills in what a message leaves to the user.
+	placeholders = strings.NewReplacer(" TEXT", " obsolete")
+)
+
+func parseAdvice(finished result) []advice {
+	var options []advice
+	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
+		option := advice{label: match[1], command: placeholders.Replace(match[2])}
+		if finished.exitCode != 0 {
+			option.refusal = agePattern.ReplaceAllString(finished.output, "")
+		}
+		options = append(options, option)
+	}
+	return options
+}
+
+// getProductVerb returns the git-causal subcommand that a command line ends with, or "".
+func getProductVerb(command string) string {
+	if match := productVerbPattern.FindStringSubmatch(command); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+// getGoalKind is equal for two command lines if one's success makes the other needless.
+func getGoalKind(command string) string {
+	if match := goalPattern.FindStringSubmatch(command); match != nil {
+		return strings.Replace(match[1], "submit", "push", 1)
+	}
+	return command
+}
+
+// pursuit is a user's attempt to get one command accepted by following advice.
+type pursuit struct {
+	*world
+	// isPersistent means that the user never gives up or turns to something else.
+	isPersistent bool
+	// depth counts the pursuits that led to this one.
+	depth        int
+	commandCount int
+	// attempts has each advised command with the refusal and the state that it was run in.
+	attempts    set
+	isAbandoned bool
+}
+
+// pursue runs command, and follows advice until it succeeds or the user gives up.
+func (w *world) pursue(actor *workingCopy, command string) bool {
+	return (&pursuit{world: w, attempts: set{}}).reachGoal(actor, advice{command: command})
+}
+
+// insist is pursue for a user who does not give up.
+func (w *world) insist(actor *workingCopy, command string) bool {
+	return (&pursuit{world: w, attempts: set{}, isPersistent: true}).reachGoal(actor, advice{command: command})
+}
+
+func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
+	// idleAdvice is the last advice, if it succeeded and changed nothing.
+	var idleAdvice advice
+	for !p.isAbandoned {
+		finished := p.runAttempt(actor, goal)
+		options := parseAdvice(finished)
+		if finished.exitCode == 0 {
+			p.followSuggestions(actor, goal, options)
+			return true
+		}
+		if actor.isOffline {
+			actor.deferredAdvice = options
+			return false
+		}
+		if len(options) == 0 {
+			p.checkFinalRefusal(goal, finished)
+			return false
+		}
+		if idleAdvice.refusal == options[0].refusal && !conditionalPattern.MatchString(idleAdvice.label) {
+			p.abandon("%q succeeded and changed nothing", idleAdvice.command)
+		}
+		state := p.describeState(actor)
+		chosen := p.chooseAdvice(actor, options, state)
+		isSuccess := !p.isAbandoned && p.reachGoal(p.selectActor(actor, chosen), chosen)
+		if isSuccess && p.isGoalReplaced(actor, goal, chosen) {
+			return true
+		}
+		idleAdvice = advice{}
+		if isSuccess && !isQuery(chosen.command) && p.describeState(actor) == state {
+			idleAdvice = chosen
+		}
+		// The repeated command is the user's own, so the statistics do not count it as advice.
+		goal.label = ""
+	}
+	return false
+}
+
+func isQuery(command string) bool {
+	return slices.Contains([]string{"status", "log", "locks"}, getProductVerb(command)) ||
+		strings.Contains(command, "--dry-run") || strings.HasSuffix(command, " -h") || command == "git status"
+}
+
+// runAttempt runs a command, with what a user does by hand before and after it.
+func (p *pursuit) runAttempt(actor *workingCopy, goal advice) result {
+	if strings.Contains(goal.command, " --wait") && !actor.isOffline {
+		p.freeLocks(actor, goal.command, p.depth == 0)
+	}
+	p.commandCount++
+	finished := p.runAdvice(actor, goal)
+	isProduct := getProductVerb(goal.command) != "" && !strings.Contains(goal.command, "&&")
+	if finished.exitCode < 0 || (isProduct && finished.exitCode == 1) {
+		p.report(ruleCrash, "exit code %d", finished.exitCode)
+	}
+	if finished.exitCode != 0 {
+		actor.resolveTextConflicts()
+		if updatePattern.MatchString(goal.command) && !p.continueOperation(actor) {
+			p.abortOperation(actor)
+		}
+	}
+	return finished
+}
+
+func (p *pursuit) abandon(format string, arguments ...any) {
+	p.report(ruleNoProgress, format, arguments...)
+	p.isAbandoned = true
+}
+
+// chooseAdvice returns an option that was not tried in this state, or abandons the pursuit.
+func (p *pursuit) chooseAdvice(actor *workingCopy, options []advice, state string) advice {
+	const giveUpProbability = 0.15
+	hasBinaryConflict := slices.ContainsFunc(actor.listConflicts(), isBinaryPath)
+	options = slices.DeleteFunc(options, func(option advice) bool {
+		return p.attempts[state+option.refusal+option.command] ||
+			(hasBinaryConflict && strings.Contains(option.label, "only text"))
+	})
+	switch {
+	case len(options) == 0:
+		p.abandon("every advised command leads back to the same refusal")
+	case p.commandCount > maxCommandCount:
+		p.abandon("the advice has not ended after %d commands", maxCommandCount)
+	case !p.isPersistent && p.decide(giveUpProbability):
+		p.isAbandoned = true
+	default:
+		chosen := options[p.random.IntN(len(options))]
+		p.attempts[state+chosen.refusal+chosen.command] = true
+		return chosen
+	}
+	return advice{}
+}
+
+// selectActor returns the working copy that a command names with -C. It gives the
+// admin the commands that a message addresses to an admin.
+func (p *pursuit) selectActor(actor *workingCopy, chosen advice) *workingCopy {
+	for _, other := range p.copies {
+		if strings.HasPrefix(chosen.command, "git -C "+other.directory+" ") {
+			return other
+		}
+	}
+	if strings.Contains(strings.ToLower(chosen.label), "admin") && !strings.Contains(chosen.command, "git push") {
+		return p.copies[adminName]
+	}
+	return actor
+}
+
+// isGoalReplaced reports whether the successful advice did what goal was for.
+func (p *pursuit) isGoalReplaced(actor *workingCopy, goal, chosen advice) bool {
+	kind := getGoalKind(goal.command)
+	if kind == "unlock" {
+		return getGoalKind(chosen.command) == kind || !slices.ContainsFunc(p.observer.listLocks(), func(lock serverLock) bool {
+			return lock.Owner.Name == actor.user && isPathSelected(goal.command, lock.Path)
+		})
+	}
+	return getGoalKind(chosen.command) == kind
+}
+
+// checkFinalRefusal checks a failure without advice. Stock Git's own messages need
+// none, nor does a lock that the file does not need.
+func (p *pursuit) checkFinalRefusal(goal advice, finished result) {
+	verb := getProductVerb(goal.command)
+	isProduct := slices.Contains([]string{"lock", "submit", "merge", "rescue"}, verb) && !strings.Contains(goal.command, "&&")
+	isNeedless := strings.Contains(finished.output, "needs no lock")
+	if (isProduct || strings.Contains(finished.output, "[remote rejected]")) && !isNeedless {
+		p.report(ruleNoAdvice, "exit code %d", finished.exitCode)
+	}
+}
+
+// followSuggestions may run what a successful command suggests. The user always acts
+// on a query that a refusal advised. Other suggestions replace the original goal.
+func (p *pursuit) followSuggestions(actor *workingCopy, goal advice, suggestions []advice) {
+	const maxDepth, followProbability = 2, 0.6
+	if goal.refusal != "" && isQuery(goal.command) && len(suggestions) > 0 {
+		p.reachGoal(actor, suggestions[p.random.IntN(len(suggestions))])
+		return
+	}
+	if p.isPersistent || p.depth >= maxDepth || actor.isOffline {
+		return
+	}
+	isPreviousDone := false
+	for _, suggestion := range suggestions {
+		if (strings.HasPrefix(suggestion.label, "Once") && !isPreviousDone) || !p.decide(followProbability) {
+			isPreviousDone = false
+			continue
+		}
+		p.isAbandoned = true
+		next := &pursuit{world: p.world, attempts: set{}, depth: p.depth + 1}
+		isPreviousDone = next.reachGoal(p.selectActor(actor, suggestion), suggestion)
+	}
+}
+
+// describeState is equal for two moments only if no branch, lock, chain or file changed.
+func (p *pursuit) describeState(actor *workingCopy) string {
+	audit := p.cluster.sendRequest("GET", "/api/v1/repos/"+p.observer.repository+"/audit?limit=1", "")
+	locks := p.cluster.sendRequest("GET", "/api/v1/repos/"+p.observer.repository+"/locks", "")
+	return fmt.Sprint(p.tips, string(locks), string(audit), actor.state, actor.getOperation(), actor.listConflicts())
+}
+
+// isPathSelected reports whether a command names path, its directory or all files.
+func isPathSelected(command, path string) bool {
+	return slices.ContainsFunc(strings.Fields(command), func(word string) bool {
+		return word == path || word == "--all" || strings.HasPrefix(path, word+"/")
+	})
+}
+
+// freeLocks ends the locks that command would wait for. If mayAskHolder is set, the
+// holder may release a lock, following advice. The admin releases the remaining ones.
+func (w *world) freeLocks(waiter *workingCopy, command string, mayAskHolder bool) {
+	isBlocking := func(lock serverLock) bool { return lock.Owner.Name != waiter.user && isPathSelected(command, lock.Path) }
+	for _, lock := range w.observer.listLocks() {
+		if isBlocking(lock) && mayAskHolder && w.decide(0.5) {
+			holder := &pursuit{world: w, attempts: set{}, isPersistent: true, depth: 1}
+			holder.reachGoal(w.copies[lock.Owner.Name], advice{command: "git causal unlock " + lock.Path})
+		}
+	}
+	for _, lock := range w.observer.listLocks() {
+		if isBlocking(lock) {
+			w.forceRelease(lock)
+		}
+	}
+}
+
+// forceRelease uses the API, as the web page does, because the admin's clone is in one scope.
+func (w *world) forceRelease(lock serverLock) {
+	body := fmt.Sprintf(`{"lock_ids": [%q], "force": true, "reason": "needed"}`, lock.ID)
+	w.cluster.sendRequest("POST", "/api/v1/repos/"+w.observer.repository+"/locks/release", body)
+	w.recordNote(w.copies[adminName], "release %s's lock of %s", lock.Owner.Name, lock.Path)
+}

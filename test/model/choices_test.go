@@ -1,0 +1,143 @@
+package model_test
+
+import (
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// This file defines "a user chose that". Each choice excuses only the edits or
+// the assets that the user named or saw.
+
+var (
+	// versionChoicePattern matches a command that picks a version of the paths that it names.
+	versionChoicePattern = regexp.MustCompile(` --(ours|theirs) |git (restore|checkout) `)
+	overwritePattern     = regexp.MustCompile(`(-o |--)overwrite`)
+	// replayPattern matches the stock commands that apply a change again as a new one.
+	replayPattern = regexp.MustCompile(`git (rebase|pull --rebase|cherry-pick|revert|merge --squash|stash pop)`)
+	// updatePattern matches the stock commands that update files beneath uncommitted changes.
+	updatePattern = regexp.MustCompile(`git (pull|merge|switch)`)
+)
+
+func (o *oracle) recordWrite(path, asset string) {
+	if o.assetsByPath[path] == nil {
+		o.assetsByPath[path] = set{}
+	}
+	o.assetsByPath[path][asset] = true
+}
+
+func (o *oracle) recordDeletion(deleted version) {
+	o.deletions[deleted.asset] = append(o.deletions[deleted.asset], deleted.edits)
+}
+
+// listNamedAssets returns the assets that were ever at a path that text names.
+func (o *oracle) listNamedAssets(text string) set {
+	assets := set{}
+	for path, candidates := range o.assetsByPath {
+		if strings.Contains(text, path) {
+			assets.add(candidates)
+		}
+	}
+	return assets
+}
+
+func (o *oracle) recordChoices(change transition) {
+	command := change.advice.command
+	o.chosenAssets = set{}
+	if overwritePattern.MatchString(command) {
+		o.chosenAssets = o.listNamedAssets(change.advice.refusal)
+	}
+	if versionChoicePattern.MatchString(command) {
+		o.chosenAssets.add(o.listNamedAssets(command))
+		o.recordChosenVersions(change)
+	}
+	if strings.Contains(command, "git causal retract") {
+		o.recordRetractions()
+	}
+	if replayPattern.MatchString(command) || updatePattern.MatchString(command) {
+		o.recordStockCopies(change)
+	}
+}
+
+// recordChosenVersions discards what the working tree now lacks of chosenAssets,
+// compared with its earlier files and with the parents of its unpushed merges.
+func (o *oracle) recordChosenVersions(change transition) {
+	observer, state := o.world.observer, change.actor.state
+	rejected := []snapshot{change.oldState.files}
+	parents := strings.Fields(readOptionalFile(filepath.Join(change.actor.gitDirectory, "MERGE_HEAD")))
+	for id := range observer.listAncestors(state.head).subtract(observer.listAncestors(change.oldState.head)) {
+		if candidate := observer.readCommit(id); len(candidate.parents) > 1 || id == state.head {
+			parents = append(parents, candidate.parents...)
+		}
+	}
+	for _, parent := range parents {
+		rejected = append(rejected, observer.readCommit(parent).files)
+	}
+	kept := state.files.groupEdits()
+	for asset := range o.chosenAssets {
+		for _, files := range rejected {
+			o.discarded.add(files.groupEdits()[asset].subtract(kept[asset]))
+		}
+		o.restorable.add(kept[asset])
+		if len(state.files.listPaths(asset)) > 1 {
+			o.duplicated[asset] = true
+		}
+	}
+}
+
+// recordRetractions discards the edits that only void links have. A retract can also
+// void a revert or a delete, so the live links' edits may come back.
+func (o *oracle) recordRetractions() {
+	for _, scope := range o.world.observer.listScopes() {
+		voidEdits, liveEdits := set{}, set{}
+		for path := range o.assetsByPath {
+			void, live := o.world.observer.readChain(scope, path)
+			for _, linked := range void {
+				voidEdits.add(linked.edits)
+			}
+			for _, linked := range live {
+				liveEdits.add(linked.edits)
+				if len(void) > 0 {
+					o.restorable.add(linked.edits)
+				}
+			}
+		}
+		o.discarded.add(voidEdits.subtract(liveEdits))
+	}
+}
+
+// recordStockCopies covers what stock Git does by itself, where no server sees it. It can
+// replay a change that was undone. It also turns an unpushed move into a copy when the
+// new base has already replaced the source: the server then receives only a new file.
+func (o *oracle) recordStockCopies(change transition) {
+	files := change.actor.state.files
+	isReplay := replayPattern.MatchString(change.advice.command)
+	if isReplay {
+		o.restorable.add(files.listEdits())
+	}
+	committed := o.world.observer.readCommit(change.oldState.head).files
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		_, isCommitted := committed[path]
+		if o.unpushedMoves[path] != "" && (isReplay || !isCommitted) {
+			o.restorable.add(files[path].edits)
+			o.recordCopies(files[path].asset, files)
+		}
+	}
+}
+
+func (o *oracle) recordCopies(asset string, files snapshot) {
+	if len(files.listPaths(asset)) > 1 && !o.duplicated[asset] {
+		o.duplicated[asset] = true
+		o.world.statistics.record("oracle: stock Git made a copy of an asset", true)
+	}
+}
+
+// recordChange declares that a user applies the change from before to after, with a
+// cherry-pick or a revert. The result cancels that, for a command that failed.
+func (o *oracle) recordChange(before, after snapshot) (cancel func()) {
+	previous := maps.Clone(o.discarded)
+	o.discarded.add(before.listEdits().subtract(after.listEdits()))
+	return func() { o.discarded = previous }
+}

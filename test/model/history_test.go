@@ -1,0 +1,206 @@
+package model_test
+
+import (
+	"slices"
+	"strings"
+)
+
+// The actions that work on branches and commits.
+
+const (
+	trunkBranch = "main"
+	// releaseBranch is the trunk of a second scope.
+	releaseBranch = "release"
+)
+
+var (
+	featureBranches = []string{"props", "lighting"}
+	// sharedBranches are those that users work on. The product's own branches are not.
+	sharedBranches = append([]string{trunkBranch, releaseBranch}, featureBranches...)
+)
+
+// fetchBranch returns the tip of origin's branch as the working copy knows it, or "".
+func (w *world) fetchBranch(actor *workingCopy, branch string) string {
+	if !actor.isOffline {
+		w.run(actor, "git fetch --quiet --prune origin")
+	}
+	return actor.resolveRevision("refs/remotes/origin/" + branch)
+}
+
+// switchBranch creates a missing branch from main, as the working copy last fetched it.
+func (w *world) switchBranch(actor *workingCopy, arguments map[string]string) bool {
+	branch := arguments["branch"]
+	switch {
+	case actor.state.tips[branch] != "":
+		return w.tryRun(actor, "git switch "+branch)
+	case w.tips[branch] != "":
+		return w.fetchBranch(actor, branch) != "" && w.tryRun(actor, "git switch "+branch)
+	case branch == releaseBranch:
+		return w.pursue(actor, "git causal scope create "+branch+" --from origin/main") && w.tryRun(actor, "git switch "+branch)
+	case !w.tryRun(actor, "git switch --no-track --create "+branch+" origin/main"):
+		return false
+	default:
+		return arguments["finish"] != "push" || w.pursue(actor, "git push -u origin "+branch)
+	}
+}
+
+func (w *world) deleteBranch(actor *workingCopy, arguments map[string]string) bool {
+	branch := arguments["branch"]
+	if w.tips[branch] == "" || (actor.state.branch == branch && !w.tryRun(actor, "git switch "+trunkBranch)) {
+		return false
+	}
+	if actor.state.tips[branch] != "" {
+		w.run(actor, "git branch -D "+branch)
+	}
+	return w.pursue(actor, "git push origin --delete "+branch)
+}
+
+// continueOperation resolves text conflicts until the unfinished Git command ends.
+// It is false if a binary file conflicts.
+func (w *world) continueOperation(actor *workingCopy) bool {
+	for {
+		operation, conflicts := actor.getOperation(), actor.listConflicts()
+		if len(conflicts) == 0 || slices.ContainsFunc(conflicts, isBinaryPath) {
+			return false
+		}
+		actor.resolveTextConflicts()
+		command := "git add -- " + strings.Join(conflicts, " ")
+		if operation != "" {
+			command += " && git " + operation + " --continue"
+		}
+		if w.tryRun(actor, command) {
+			return true
+		}
+	}
+}
+
+func (w *world) abortOperation(actor *workingCopy) {
+	if operation := actor.getOperation(); operation != "" {
+		w.run(actor, "git "+operation+" --abort")
+	}
+}
+
+// integrate runs a stock command that may conflict, and reports whether it ended. At a binary
+// conflict the user asks git-causal, or cancels, or commits a merge without looking.
+func (w *world) integrate(actor *workingCopy, command string) bool {
+	if w.tryRun(actor, command) || w.continueOperation(actor) {
+		return true
+	}
+	conflicts := actor.listConflicts()
+	switch {
+	case len(conflicts) == 0:
+	case actor.getOperation() == "merge" && w.decide(0.3):
+		actor.resolveTextConflicts()
+		// This keeps both sides' files, which is the user's choice where they are copies of one asset.
+		for _, path := range conflicts {
+			w.oracle.recordCopies(actor.state.files[path].asset, actor.state.files)
+		}
+		return w.tryRun(actor, "git add -- "+strings.Join(conflicts, " ")+" && git commit --quiet --no-edit")
+	case actor.getOperation() != "" && w.decide(0.3):
+		w.pursue(actor, "git causal status")
+	}
+	w.abortOperation(actor)
+	return false
+}
+
+func (w *world) pullBranch(actor *workingCopy, arguments map[string]string) bool {
+	if actor.isOffline || w.tips[actor.state.branch] == "" {
+		return false
+	}
+	if arguments["kind"] == "rebase" {
+		return w.commitChanges(actor) && w.integrate(actor, "git pull --rebase origin "+actor.state.branch)
+	}
+	return w.integrate(actor, "git pull --no-rebase origin "+actor.state.branch)
+}
+
+func (w *world) stashChanges(actor *workingCopy, _ map[string]string) bool {
+	return actor.hasChanges() && w.tryRun(actor, "git stash --include-untracked")
+}
+
+// popStash leaves a binary conflict to git-causal. Git keeps the stash in that case.
+func (w *world) popStash(actor *workingCopy, _ map[string]string) bool {
+	if len(actor.state.stashes) == 0 || !w.commitChanges(actor) {
+		return false
+	}
+	if w.tryRun(actor, "git stash pop") || w.continueOperation(actor) {
+		return true
+	}
+	if len(actor.listConflicts()) > 0 {
+		w.pursue(actor, "git causal status")
+	}
+	return false
+}
+
+func (w *world) revertCommit(actor *workingCopy, arguments map[string]string) bool {
+	return w.commitChanges(actor) && w.applyCommit(actor, "revert", arguments)
+}
+
+func (w *world) pickCommit(actor *workingCopy, arguments map[string]string) bool {
+	return w.commitChanges(actor) && w.fetchBranch(actor, arguments["branch"]) != "" &&
+		w.applyCommit(actor, "cherry-pick", arguments)
+}
+
+// applyCommit reverts or cherry-picks the argument commit, which has one parent.
+func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[string]string) bool {
+	id := actor.resolveRevision(arguments["commit"])
+	if id == "" || len(w.observer.readCommit(id).parents) != 1 {
+		return false
+	}
+	applied := w.observer.readCommit(id)
+	before, after := w.observer.readCommit(applied.parents[0]).files, applied.files
+	if verb == "revert" {
+		before, after = after, before
+	}
+	oldHead := actor.state.head
+	cancel := w.oracle.recordChange(before, after)
+	if !w.integrate(actor, "git "+verb+" --no-edit '"+arguments["commit"]+"'") || actor.state.head == oldHead {
+		cancel()
+		return false
+	}
+	w.oracle.checkApplied(before, after, actor.state.files)
+	// Creating a file again, beside the one that it was moved to, is what the user asked for.
+	for path, file := range after {
+		if before[path].asset != file.asset {
+			w.oracle.recordCopies(file.asset, actor.state.files)
+		}
+	}
+	return w.finishWork(actor, arguments)
+}
+
+// rebaseBranch rebases a feature branch on another, and replaces only commits that it had.
+func (w *world) rebaseBranch(actor *workingCopy, arguments map[string]string) bool {
+	branch := actor.state.branch
+	if !slices.Contains(featureBranches, branch) || !w.commitChanges(actor) || w.fetchBranch(actor, arguments["branch"]) == "" {
+		return false
+	}
+	pushedTip := actor.resolveRevision("refs/remotes/origin/" + branch)
+	if pushedTip != "" && !w.observer.listAncestors(actor.state.head)[pushedTip] {
+		return false
+	}
+	return w.integrate(actor, "git rebase origin/"+arguments["branch"]) &&
+		w.pursue(actor, "git push -u --force-with-lease="+branch+":"+pushedTip+" origin "+branch)
+}
+
+func (w *world) squashBranch(actor *workingCopy, arguments map[string]string) bool {
+	if !w.commitChanges(actor) || w.fetchBranch(actor, arguments["branch"]) == "" {
+		return false
+	}
+	if !w.integrate(actor, "git merge --squash origin/"+arguments["branch"]) {
+		w.run(actor, "git reset --hard")
+		return false
+	}
+	return actor.hasChanges() && w.commitChanges(actor) && w.finishWork(actor, arguments)
+}
+
+// mergeBranch takes the argument kind: git or causal.
+func (w *world) mergeBranch(actor *workingCopy, arguments map[string]string) bool {
+	branch := arguments["branch"]
+	if w.tips[branch] == "" {
+		return false
+	}
+	if arguments["kind"] == "causal" {
+		return w.pursue(actor, "git causal merge "+branch) && actor.getOperation() == "" && w.finishWork(actor, arguments)
+	}
+	return w.commitChanges(actor) && w.fetchBranch(actor, branch) != "" &&
+		w.integrate(actor, "git merge --no-edit origin/"+branch) && w.finishWork(actor, arguments)
+}

@@ -1,0 +1,212 @@
+package model_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// observer reads a repository on the server, and the commits of the server and of all
+// clones. It fetches into a bare repository of its own, so it never changes a clone.
+type observer struct {
+	cluster    *cluster
+	repository string
+	shell      shell
+	contents   contentStore
+
+	// reader is a "git cat-file --batch" that also sees the clones' objects.
+	reader  *exec.Cmd
+	input   io.WriteCloser
+	output  *bufio.Reader
+	commits map[string]*commit
+}
+
+type commit struct {
+	id      string
+	parents []string
+	subject string
+	files   snapshot
+}
+
+// serverLock is a live lock, as the server lists it.
+type serverLock struct {
+	ID    string `json:"id"`
+	Path  string `json:"path"`
+	Scope string `json:"scope"`
+	Owner struct {
+		Name string `json:"name"`
+	} `json:"owner"`
+}
+
+// serverLink is a link of a chain, as the server lists it.
+type serverLink struct {
+	Content string `json:"content"`
+	IsVoid  bool   `json:"void"`
+}
+
+func (o *observer) startReader(objectDirectories []string) {
+	o.commits = map[string]*commit{}
+	o.reader = exec.Command("git", "cat-file", "--batch")
+	o.reader.Dir = o.shell.directory
+	o.reader.Env = append(slices.Clone(o.shell.environment),
+		"GIT_ALTERNATE_OBJECT_DIRECTORIES="+strings.Join(objectDirectories, string(filepath.ListSeparator)))
+	var err error
+	o.input, err = o.reader.StdinPipe()
+	abortOnError(err)
+	output, err := o.reader.StdoutPipe()
+	abortOnError(err)
+	o.output = bufio.NewReader(output)
+	abortOnError(o.reader.Start())
+}
+
+func (o *observer) stopReader() {
+	if o.output != nil {
+		o.input.Close()
+		_ = o.reader.Wait() // readObject has reported any failure.
+	}
+}
+
+func (o *observer) requestObject(id string) (header string) {
+	_, err := fmt.Fprintln(o.input, id)
+	abortOnError(err)
+	header, err = o.output.ReadString('\n')
+	abortOnError(err)
+	return header
+}
+
+// readObject fetches only if no clone has the object.
+func (o *observer) readObject(id string) []byte {
+	header := o.requestObject(id)
+	if strings.HasSuffix(header, " missing\n") {
+		o.shell.mustRun("git fetch --quiet --prune origin")
+		header = o.requestObject(id)
+	}
+	var kind string
+	var size int
+	if _, err := fmt.Sscan(header, &id, &kind, &size); err != nil {
+		abortOnError(fmt.Errorf("git cat-file answered %q", header))
+	}
+	content := make([]byte, size+1)
+	_, err := io.ReadFull(o.output, content)
+	abortOnError(err)
+	return content[:size]
+}
+
+func (o *observer) readCommit(id string) *commit {
+	if o.commits[id] != nil {
+		return o.commits[id]
+	}
+	header, message, _ := strings.Cut(string(o.readObject(id)), "\n\n")
+	read := &commit{id: id, files: snapshot{}}
+	read.subject, _, _ = strings.Cut(message, "\n")
+	for line := range strings.Lines(header) {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(line), " "); name {
+		case "tree":
+			o.readTree(value, "", read.files)
+		case "parent":
+			read.parents = append(read.parents, value)
+		}
+	}
+	o.commits[id] = read
+	return read
+}
+
+func (o *observer) readTree(id, directory string, files snapshot) {
+	const idLength = 20
+	for entries := o.readObject(id); len(entries) > 0; {
+		header, rest, _ := bytes.Cut(entries, []byte{0})
+		mode, name, _ := strings.Cut(string(header), " ")
+		childID, childPath := hex.EncodeToString(rest[:idLength]), path.Join(directory, name)
+		if mode == "40000" {
+			o.readTree(childID, childPath, files)
+		} else if childPath != attributesPath {
+			files[childPath] = o.contents.parseBlob(childPath, string(o.readObject(childID)))
+		}
+		entries = rest[idLength:]
+	}
+}
+
+// listAncestors returns tips and their ancestors. An empty id is ignored.
+func (o *observer) listAncestors(tips ...string) set {
+	ancestors := set{}
+	for pending := slices.Clone(tips); len(pending) > 0; pending = pending[1:] {
+		if id := pending[0]; id != "" && !ancestors[id] {
+			ancestors[id] = true
+			pending = append(pending, o.readCommit(id).parents...)
+		}
+	}
+	return ancestors
+}
+
+var advertisedPattern = regexp.MustCompile(`([0-9a-f]{40}) refs/heads/([^\x00\n]+)`)
+
+// readTips returns the tip of each branch on the server.
+func (o *observer) readTips() map[string]string {
+	tips := map[string]string{}
+	advertisement := o.cluster.sendRequest(http.MethodGet, "/"+o.repository+".git/info/refs?service=git-upload-pack", "")
+	for _, match := range advertisedPattern.FindAllStringSubmatch(string(advertisement), -1) {
+		tips[match[2]] = match[1]
+	}
+	return tips
+}
+
+func (o *observer) readJSON(route string, query url.Values, result any) {
+	reply := o.cluster.sendRequest(http.MethodGet, "/api/v1/repos/"+o.repository+route+"?"+query.Encode(), "")
+	abortOnError(json.Unmarshal(reply, result))
+}
+
+// listLocks returns the live locks of all scopes.
+func (o *observer) listLocks() []serverLock {
+	var reply struct{ Locks []serverLock }
+	abortOnError(json.Unmarshal(o.cluster.sendRequest(http.MethodGet, "/"+o.repository+".git/info/lfs/locks", ""), &reply))
+	slices.SortFunc(reply.Locks, func(a, b serverLock) int { return strings.Compare(a.ID, b.ID) })
+	return reply.Locks
+}
+
+func (o *observer) readScope(branch string) string {
+	var reply struct{ Scope string }
+	o.readJSON("/branch", url.Values{"name": {branch}}, &reply)
+	return reply.Scope
+}
+
+func (o *observer) listScopes() []string {
+	var reply struct{ Scopes []struct{ Name string } }
+	o.readJSON("/scopes", nil, &reply)
+	var names []string
+	for _, scope := range reply.Scopes {
+		names = append(names, scope.Name)
+	}
+	return names
+}
+
+// readChain returns the versions in a file's void links, and in its other links.
+func (o *observer) readChain(scope, path string) (void, live []version) {
+	var reply struct {
+		Links []serverLink
+		Base  serverLink
+	}
+	o.readJSON("/chain", url.Values{"scope": {scope}, "path": {path}}, &reply)
+	for _, link := range append(reply.Links, reply.Base) {
+		var linked version
+		if link.Content != "" {
+			linked = o.contents.parseBlob(path, string(o.readObject(link.Content)))
+		}
+		if link.IsVoid {
+			void = append(void, linked)
+		} else {
+			live = append(live, linked)
+		}
+	}
+	return void, live
+}

@@ -1,0 +1,169 @@
+package model_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// shell runs command lines in a directory, isolated from the machine's configuration.
+type shell struct {
+	directory   string
+	environment []string
+}
+
+type result struct {
+	exitCode int
+	output   string
+}
+
+// run returns the exit code -1 for a command that timed out.
+func (s shell) run(commandLine string, environment ...string) result {
+	ctx, cancel := context.WithTimeout(context.Background(), testcluster.Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "sh", "-c", commandLine)
+	command.Dir, command.Env = s.directory, slices.Concat(s.environment, environment)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	command.WaitDelay = 10 * time.Second
+	output, err := command.CombinedOutput()
+	if command.ProcessState == nil {
+		abortOnError(err)
+	}
+	return result{command.ProcessState.ExitCode(), strings.TrimSpace(string(output))}
+}
+
+func (s shell) mustRun(commandLine string, environment ...string) string {
+	finished := s.run(commandLine, environment...)
+	if finished.exitCode != 0 {
+		abortOnError(fmt.Errorf("%s: exit code %d: %s", commandLine, finished.exitCode, finished.output))
+	}
+	return finished.output
+}
+
+// workingCopy is a clone, or a worktree of one.
+type workingCopy struct {
+	shell
+	name string
+	user string
+	// gitDirectory has HEAD. commonDirectory has the refs, and differs in a linked worktree.
+	gitDirectory, commonDirectory string
+	// isStock means that "git causal setup" has not run.
+	isStock   bool
+	isOffline bool
+	// deferredAdvice was printed while the working copy was offline.
+	deferredAdvice []advice
+	state          localState
+}
+
+// localState is everything in a working copy that can hold an edit.
+type localState struct {
+	// branch is empty if HEAD is detached.
+	branch string
+	head   string
+	// tips are the commits of the local branches, by name.
+	tips    map[string]string
+	stashes []string
+	files   snapshot
+}
+
+func (c *workingCopy) getPath(path string) string { return filepath.Join(c.directory, path) }
+
+// readOptionalFile returns "" for a file that does not exist.
+func readOptionalFile(path string) string {
+	content, err := os.ReadFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		abortOnError(err)
+	}
+	return string(content)
+}
+
+// writeFile replaces a file, even a read-only one.
+func writeFile(path, content string) {
+	abortOnError(os.MkdirAll(filepath.Dir(path), 0o700))
+	abortOnError(os.RemoveAll(path))
+	abortOnError(os.WriteFile(path, []byte(content), 0o600))
+}
+
+func (c *workingCopy) readFiles(contents contentStore) snapshot {
+	files := snapshot{}
+	abortOnError(fs.WalkDir(os.DirFS(c.directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case path == ".git" && entry.IsDir():
+			return fs.SkipDir
+		case path != ".git" && path != attributesPath && !entry.IsDir():
+			files[path] = contents.parseContent(path, readOptionalFile(c.getPath(path)))
+		}
+		return nil
+	}))
+	return files
+}
+
+func (c *workingCopy) readState(contents contentStore) localState {
+	state := localState{tips: map[string]string{}, files: c.readFiles(contents)}
+	for line := range strings.Lines(c.mustRun("git show-ref --heads")) {
+		id, branch, _ := strings.Cut(strings.TrimSpace(line), " refs/heads/")
+		state.tips[branch] = id
+	}
+	state.head = strings.TrimSpace(readOptionalFile(filepath.Join(c.gitDirectory, "HEAD")))
+	if branch, isAttached := strings.CutPrefix(state.head, "ref: refs/heads/"); isAttached {
+		state.branch, state.head = branch, state.tips[branch]
+	}
+	for line := range strings.Lines(readOptionalFile(filepath.Join(c.commonDirectory, "logs", "refs", "stash"))) {
+		state.stashes = append(state.stashes, strings.Fields(line)[1])
+	}
+	return state
+}
+
+// getOperation returns the unfinished Git command, or "".
+func (c *workingCopy) getOperation() string {
+	for _, marker := range [][2]string{
+		{"rebase-merge", "rebase"}, {"MERGE_HEAD", "merge"}, {"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
+	} {
+		if _, err := os.Stat(filepath.Join(c.gitDirectory, marker[0])); err == nil {
+			return marker[1]
+		}
+	}
+	return ""
+}
+
+func (c *workingCopy) listConflicts() []string {
+	paths := set{}
+	for line := range strings.Lines(c.mustRun("git ls-files --unmerged")) {
+		_, path, _ := strings.Cut(strings.TrimSpace(line), "\t")
+		paths[path] = true
+	}
+	return paths.listSorted()
+}
+
+func (c *workingCopy) hasChanges() bool { return c.mustRun("git status --porcelain") != "" }
+
+// resolveRevision returns "" for a revision that the working copy does not have.
+func (c *workingCopy) resolveRevision(revision string) string {
+	resolved := c.run("git rev-parse --quiet --verify '" + revision + "'")
+	if resolved.exitCode != 0 {
+		return ""
+	}
+	return resolved.output
+}
+
+// resolveTextConflicts edits the text files as a user would, without staging them.
+func (c *workingCopy) resolveTextConflicts() {
+	for _, path := range []string{scenePath, codePath, attributesPath} {
+		if content := readOptionalFile(c.getPath(path)); conflictPattern.MatchString(content) {
+			writeFile(c.getPath(path), resolveConflicts(content))
+		}
+	}
+}
