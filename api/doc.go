@@ -13,6 +13,9 @@ import "strings"
 const (
 	// RequestIDHeader carries a client-chosen id that makes a write idempotent.
 	RequestIDHeader = "Causal-Request-Id"
+	// RepeatHeader is "true" on an attempt that follows one of unknown outcome. If it
+	// is refused, the server also refuses every other attempt with that request id.
+	RepeatHeader = "Causal-Repeat"
 	// StaleHeader is "true" on a reply that a replica without a majority gave
 	// from its local state.
 	StaleHeader = "Causal-Stale"

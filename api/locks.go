@@ -31,6 +31,10 @@ type LockRequest struct {
 	// Move replaces the caller's locks that belong to another working copy, or
 	// to none, by new locks of the sender's.
 	Move bool `json:"move,omitempty"`
+	// SeenVersion, if set, is the Version of the caller's last ReleaseReply or of a
+	// refusal with CodeReleased, or 1 if there was none. If the caller has released
+	// one of the files at a later version, the request is refused with CodeReleased.
+	SeenVersion uint64 `json:"seen_version,omitempty"`
 }
 
 // LockFilter selects live locks. Empty fields select all.
@@ -88,6 +92,8 @@ type ReleaseReply struct {
 	Released []Lock `json:"released"`
 	// Gone lists the ids that named no live lock.
 	Gone []GoneLock `json:"gone"`
+	// Version is at least that of the release. See LockRequest.SeenVersion.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // GoneLock is a lock id that is not live. GET {R}/locks/history?id=&id= replies

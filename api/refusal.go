@@ -14,6 +14,7 @@ const (
 	CodeHeld            Code = "held"             // Another user, or another working copy, holds the lock.
 	CodeBehind          Code = "behind"           // The branch or working copy lacks the file's head.
 	CodeQueued          Code = "queued"           // The lock is free, and it is another user's turn.
+	CodeReleased        Code = "released"         // The caller released the file after the version that the request saw.
 	CodeUnknownBranch   Code = "unknown_branch"   // The server has no such branch.
 	CodeMergeable       Code = "mergeable"        // The file takes no locks.
 	CodeNoLock          Code = "no_lock"          // A push edits a file without its lock.
@@ -74,6 +75,12 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 	// copy is behind, with CodeHeld too.
 	MissingRevision string `json:"missing_revision,omitempty"`
 	MissingLink     *Link  `json:"missing_link,omitempty"`
+	// Version and ReleaseAgeMilliseconds are set with CodeReleased. They are the
+	// LockRequest.SeenVersion for a new request, and the time since the release.
+	Version                uint64 `json:"version,omitempty"`
+	ReleaseAgeMilliseconds int64  `json:"release_age_ms,omitempty"`
+	// IsFinal reports that no other attempt with the request's id can take effect. See RepeatHeader.
+	IsFinal bool `json:"is_final,omitempty"`
 	// Files has one refusal per refused file when a request names several. The
 	// other fields, except Message, then repeat the first of them.
 	Files []*Refusal `json:"files,omitempty"`

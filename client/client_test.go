@@ -54,19 +54,24 @@ func newClient(t *testing.T, config client.Config) *client.Client {
 
 func TestOutcomeOfAWriteAcrossReplicas(t *testing.T) {
 	truncateReply := func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `{"locks":[`) }
+	refuseRepetition := func(writer http.ResponseWriter, request *http.Request) {
+		writer.WriteHeader(http.StatusConflict)
+		fmt.Fprintf(writer, `{"code":"behind","is_final":%t}`, request.Header.Get(api.RepeatHeader) == "true")
+	}
 	failInProxy := func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) }
 	for name, testCase := range map[string]struct {
 		replicas []http.HandlerFunc
 		expected api.Code
 	}{
-		"a refusal is final":                       {[]http.HandlerFunc{refuseWith(api.CodeHeld), grantLock}, api.CodeHeld},
-		"no quorum fails over":                     {[]http.HandlerFunc{refuseWith(api.CodeNoQuorum), grantLock}, ""},
-		"a dropped connection is unknown":          {[]http.HandlerFunc{dropConnection}, api.CodeOutcomeUnknown},
-		"a truncated reply is unknown":             {[]http.HandlerFunc{truncateReply}, api.CodeOutcomeUnknown},
-		"a proxy's error is unknown":               {[]http.HandlerFunc{failInProxy}, api.CodeOutcomeUnknown},
-		"no quorum does not hide unknown":          {[]http.HandlerFunc{dropConnection, refuseWith(api.CodeNoQuorum)}, api.CodeOutcomeUnknown},
-		"a failed login does not hide unknown":     {[]http.HandlerFunc{dropConnection, refuseWith(api.CodeUnauthenticated)}, api.CodeOutcomeUnknown},
-		"an evaluated refusal settles the unknown": {[]http.HandlerFunc{dropConnection, refuseWith(api.CodeBehind)}, api.CodeBehind},
+		"a refusal is final":                    {[]http.HandlerFunc{refuseWith(api.CodeHeld), grantLock}, api.CodeHeld},
+		"no quorum fails over":                  {[]http.HandlerFunc{refuseWith(api.CodeNoQuorum), grantLock}, ""},
+		"a dropped connection is unknown":       {[]http.HandlerFunc{dropConnection}, api.CodeOutcomeUnknown},
+		"a truncated reply is unknown":          {[]http.HandlerFunc{truncateReply}, api.CodeOutcomeUnknown},
+		"a proxy's error is unknown":            {[]http.HandlerFunc{failInProxy}, api.CodeOutcomeUnknown},
+		"no quorum does not hide unknown":       {[]http.HandlerFunc{dropConnection, refuseWith(api.CodeNoQuorum)}, api.CodeOutcomeUnknown},
+		"a failed login does not hide unknown":  {[]http.HandlerFunc{dropConnection, refuseWith(api.CodeUnauthenticated)}, api.CodeOutcomeUnknown},
+		"a plain refusal does not hide unknown": {[]http.HandlerFunc{dropConnection, refuseWith(api.CodeBehind)}, api.CodeOutcomeUnknown},
+		"a final refusal settles the unknown":   {[]http.HandlerFunc{dropConnection, refuseRepetition}, api.CodeBehind},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var config client.Config

@@ -143,7 +143,9 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 	if c.config.AttemptTimeout > 0 {
 		timeout = c.config.AttemptTimeout + request.extraTimeout
 	}
-	return c.failOver(ctx, func(replicaURL string) error {
+	isRepeated := false
+	return c.failOver(ctx, func(replicaURL string) (err error) {
+		defer func() { isRepeated = isRepeated || api.GetCode(err) == api.CodeOutcomeUnknown }()
 		httpRequest, err := http.NewRequestWithContext(ctx, request.method, replicaURL+request.path, bytes.NewReader(body))
 		if err != nil {
 			return api.Refusef(api.CodeInvalid, "build request: %v", err)
@@ -155,6 +157,9 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 		}
 		if request.isWrite && requestID != "" {
 			httpRequest.Header.Set(api.RequestIDHeader, requestID)
+		}
+		if isRepeated {
+			httpRequest.Header.Set(api.RepeatHeader, "true")
 		}
 		if c.config.WorkingCopy.ID != "" {
 			httpRequest.Header.Set(api.WorkingCopyHeader, api.Sender{WorkingCopy: c.config.WorkingCopy}.Encode())
@@ -184,7 +189,7 @@ func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string) e
 			err := attempt(c.config.ReplicaURLs[index])
 			if !IsRetryable(err) {
 				c.preferredIndex.Store(index)
-				if err != nil && api.GetCode(failure) == api.CodeOutcomeUnknown && !isEvaluated(err) {
+				if err != nil && api.GetCode(failure) == api.CodeOutcomeUnknown && !isFinal(err) {
 					return failure
 				}
 				return err
@@ -202,11 +207,11 @@ func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string) e
 	}
 }
 
-// isEvaluated reports whether the server refused after it looked up the
-// request id, which settles an earlier attempt's unknown outcome.
-func isEvaluated(err error) bool {
-	status := api.GetCode(err).GetHTTPStatus()
-	return status == http.StatusConflict || status == http.StatusUnprocessableEntity
+// isFinal reports a refusal that settles an earlier attempt's unknown outcome.
+// After any other refusal, that attempt may still take effect.
+func isFinal(err error) bool {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	return isRefusal && refusal.IsFinal
 }
 
 // rankFailure orders retryable errors. An unknown outcome must never be hidden

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/internal/server/httpapi"
 	"causal.example/causal/internal/server/maintenance"
+	"causal.example/causal/internal/server/outage"
 )
 
 const (
@@ -26,6 +27,7 @@ func (r *replica) listenToClients() error {
 	metrics := newMetrics()
 	observer := newClusterObserver(r.network, r.node.GetStatus)
 	handler := httpapi.New(httpapi.Config{
+		Outages:  r.startOutageMonitor(),
 		Database: r.database, Accounts: r.accounts, Objects: r.objects, Repo: r.repo, Node: r.node, Logger: r.logger,
 		Maintenance:      maintenance.New(maintenance.Config{Database: r.database, Objects: r.objects, Network: r.network, GetStatus: r.node.GetStatus}),
 		ListReplicas:     newURLDirectory(r.network, observer, r.settings.HTTP.PublicURL).listReplicas,
@@ -68,6 +70,17 @@ func (r *replica) listenToClients() error {
 	}()
 	r.logger.Info("listening", "clients", listener.Addr().String(), "tls", r.settings.HTTP.IsTLSEnabled(), "peers", r.network.GetAddress().HostPort)
 	return nil
+}
+
+func (r *replica) startOutageMonitor() *outage.Monitor {
+	monitor := outage.NewMonitor(func() outage.Sample {
+		// The time is read last, so that a sample from before a pause has no sequence from after it.
+		return outage.Sample{Sequence: r.database.GetSequence(), HasQuorum: r.node.GetStatus().HasQuorum, Time: time.Now()}
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	r.addStop(func() error { cancel(); return nil })
+	go monitor.Run(ctx)
+	return monitor
 }
 
 // addHealthChecks serves the only two anonymous paths in front of next.

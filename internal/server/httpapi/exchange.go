@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/server/outage"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -49,6 +50,7 @@ type exchange struct {
 	// baseRevision is the revision appended to the token, if any.
 	baseRevision string
 	sender       api.Sender
+	arrival      outage.Arrival
 
 	writer       http.ResponseWriter
 	controller   *http.ResponseController

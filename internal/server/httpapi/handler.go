@@ -13,6 +13,7 @@ package httpapi
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"causal.example/causal/internal/server/feed"
 	"causal.example/causal/internal/server/maintenance"
 	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/outage"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )
@@ -42,6 +44,8 @@ type Config struct {
 	Objects  *objectsync.Service
 	Node     *consensus.Node
 	Logger   *slog.Logger
+	// Outages bounds how long each request may have waited.
+	Outages *outage.Monitor
 	// Maintenance serves verification and garbage collection.
 	Maintenance *maintenance.Service
 	// ListReplicas returns the members' public URLs.
@@ -86,6 +90,7 @@ func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleConnectionTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
+		ConnContext:       func(ctx context.Context, _ net.Conn) context.Context { return outage.TrackConnection(ctx, time.Now()) },
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 }
@@ -123,7 +128,9 @@ func (h *Handler) addRoute(row route) {
 	mux.HandleFunc(strings.Replace(row.pattern, gitRoot, "/{repository}", 1), func(writer http.ResponseWriter, request *http.Request) {
 		start := time.Now()
 		call := newExchange(writer, request, dialect)
+		call.arrival = h.config.Outages.BeginRequest(call.ctx)
 		defer func() {
+			h.config.Outages.EndRequest(call.ctx)
 			call.finish()
 			if h.config.ObserveRequest != nil {
 				h.config.ObserveRequest(row.pattern, call.status, time.Since(start))

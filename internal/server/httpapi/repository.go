@@ -19,6 +19,7 @@ const (
 func (e *exchange) getRepoRequest() repo.Request {
 	return repo.Request{
 		Repository: e.repository, Caller: e.caller, RequestID: e.request.Header.Get(api.RequestIDHeader), Sender: e.sender,
+		IsRepeated: e.request.Header.Get(api.RepeatHeader) == "true", Arrival: e.arrival,
 	}
 }
 

@@ -34,10 +34,13 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
-		origin.movesLocks = body.Move
+		origin.movesLocks, origin.late = body.Move, lateCheck{session: current, seenVersion: body.SeenVersion}
+		// A late copy of a holder's request, which writes nothing, must not follow a release.
+		current.recordsOutcome = true
 		return origin.lockFiles(paths, body.SkipMergeable)
 	})
 	s.refusals.addRefusal(request.Repository, err, time.Now())
+	delayLateRefusal(ctx, request, err)
 	return reply, err
 }
 
@@ -99,6 +102,9 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockLi
 	if len(refusals) > 0 {
 		return api.LockList{}, explain.CombineFiles(refusals, "Nothing was locked.")
 	}
+	if err := w.late.getRefusal(); err != nil {
+		return api.LockList{}, err
+	}
 	return reply, nil
 }
 
@@ -146,6 +152,10 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 	}
 	// A moved lock gets a new id, so that a release queued by its former working copy misses it.
 	if file.Lock == nil || (w.movesLocks && file.Lock.WorkingCopy.ID != w.request.Sender.ID) {
+		w.late.addFile(id, check.Record.Path, exists)
+		if file.Lock != nil {
+			w.endLock(id, file)
+		}
 		if !exists {
 			file.Head, file.LinkCount = state.Link{Link: check.Record.Head, Path: check.Record.Path}, check.Record.LinkCount
 		}

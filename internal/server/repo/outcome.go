@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -32,14 +34,21 @@ func updateOnce[Reply any](ctx context.Context, s *Service, request Request, req
 	if len(request.RequestID) > MaxRequestIDLength || strings.ContainsRune(request.RequestID, 0) {
 		return reply, api.Refusef(api.CodeInvalid, "A request id has at most %d bytes, and no NUL.", MaxRequestIDLength)
 	}
+	var refusal *api.Refusal
 	err := s.update(ctx, request, required, func(current *session) (err error) {
 		if request.RequestID == "" {
 			reply, err = evaluate(current)
 		} else {
 			reply, err = evaluateOnce(current, body, evaluate)
 		}
+		if refusal, _ = errors.AsType[*api.Refusal](err); refusal != nil && refusal.IsFinal {
+			return nil // The refusal is an outcome to commit.
+		}
 		return err
 	})
+	if err == nil && refusal != nil {
+		return reply, refusal
+	}
 	return reply, err
 }
 
@@ -51,19 +60,48 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 	hash := sha256.Sum256(fmt.Appendf(nil, "%s %T %s", s.request.Repository, body, encodedBody))
 	fingerprint := hash[:fingerprintSize]
 	key := state.NewRequestKey(s.request.Caller.Name, s.request.RequestID)
-	if outcome, exists := s.txn.FindOutcome(key); exists {
-		if !bytes.Equal(outcome.Fingerprint, fingerprint) {
-			return reply, api.Refusef(api.CodeInvalid, "Request id %q was already used for a different request.", s.request.RequestID)
-		}
+	outcome, exists := s.txn.FindOutcome(key)
+	switch {
+	case exists && !bytes.Equal(outcome.Fingerprint, fingerprint):
+		return reply, api.Refusef(api.CodeInvalid, "Request id %q was already used for a different request.", s.request.RequestID)
+	case exists && !outcome.IsRefused:
 		err = json.Unmarshal(outcome.Reply, &reply)
 		return reply, err
+	case exists || s.request.IsRepeated:
+		reply, err = evaluateRepetition(s, exists, evaluate)
+	default:
+		reply, err = evaluate(s)
 	}
-	if reply, err = evaluate(s); err != nil || !s.txn.HasWrites() {
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok && refusal.IsFinal && !exists {
+		s.txn.PutOutcome(key, state.Outcome{Fingerprint: fingerprint, IsRefused: true})
+	}
+	if err != nil || (!s.txn.HasWrites() && !s.recordsOutcome) {
 		return reply, err
 	}
 	encodedReply, err := json.Marshal(reply)
 	s.txn.PutOutcome(key, state.Outcome{Fingerprint: fingerprint, Reply: encodedReply})
 	return reply, err
+}
+
+// evaluateRepetition evaluates a request of which another attempt may still be in
+// flight. A refusal from a current view is final and leaves no writes. isRefused
+// reports that such a refusal is stored, so that evaluate only supplies the cause.
+func evaluateRepetition[Reply any](s *session, isRefused bool, evaluate func(*session) (Reply, error)) (reply Reply, err error) {
+	err = s.txn.Try(func() (err error) {
+		reply, err = evaluate(s)
+		if err == nil && isRefused {
+			return api.Refusef(api.CodeConflict, "Another attempt of this request was refused. Run the command again.")
+		}
+		return err
+	})
+	s.recordsOutcome = s.recordsOutcome || s.isCurrent()
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if !isRefusal || !s.isCurrent() || refusal.Code.GetHTTPStatus() >= http.StatusInternalServerError {
+		return reply, err
+	}
+	final := *refusal
+	final.IsFinal = true
+	return reply, &final
 }
 
 // periodTimer measures how long this process has known the current period of outcomes, which

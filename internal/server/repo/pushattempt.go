@@ -262,7 +262,7 @@ func (s *session) releasePushedLocks(plan *chain.Plan) (count int) {
 	for _, pushed := range plan.PushedLocks {
 		id := s.getFileID(pushed)
 		if file, _ := id.Record().Get(s.txn); file.Lock != nil && file.Lock.Holder == s.request.Caller.Name {
-			id.Record().Put(s.txn, file.BuildReleaseMarker())
+			s.endLock(id, file)
 			count++
 		}
 	}

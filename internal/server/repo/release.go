@@ -36,7 +36,7 @@ func (s *Service) Release(ctx context.Context, request Request, body api.Release
 		return api.ReleaseReply{}, err
 	}
 	lockIDs := slices.Compact(slices.Sorted(slices.Values(body.LockIDs)))
-	return updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.ReleaseReply, error) {
+	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.ReleaseReply, error) {
 		reply := api.ReleaseReply{Released: []api.Lock{}, Gone: []api.GoneLock{}}
 		for _, lockID := range lockIDs {
 			held := current.view.FindLock(request.Repository, lockID)
@@ -54,6 +54,8 @@ func (s *Service) Release(ctx context.Context, request Request, body api.Release
 		}
 		return reply, nil
 	})
+	reply.Version = s.database.GetSequence()
+	return reply, err
 }
 
 func checkReason(reason string) error {
@@ -77,7 +79,7 @@ func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest
 		s.keys.ForcedRelease(held.Lock.ID).Put(s.txn, state.ForcedRelease{Actor: s.request.Caller.Name, Reason: body.Reason})
 		s.appendAudit(api.AuditEntry{Action: ActionForceRelease, Scope: held.Scope, Path: held.Path, Subject: held.Lock.Holder, Detail: body.Reason})
 	}
-	held.Record().Put(s.txn, held.BuildReleaseMarker())
+	s.endLock(held.FileID, held.File)
 	return nil
 }
 

@@ -27,6 +27,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/server/outage"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
@@ -76,6 +77,10 @@ type Request struct {
 	Caller     state.Caller
 	// RequestID, if set, makes a repeated write return its first accepted outcome.
 	RequestID string
+	// IsRepeated is api.RepeatHeader.
+	IsRepeated bool
+	// Arrival bounds when a client sent the request.
+	Arrival outage.Arrival
 	// Sender is zero unless the client named its working copy.
 	Sender api.Sender
 }
@@ -121,6 +126,9 @@ type session struct {
 	// txn is nil in a query.
 	txn  *state.Txn
 	role state.Role
+	// recordsOutcome stores the reply of a request with an id even if it writes nothing.
+	// Its read set must then cover the reply.
+	recordsOutcome bool
 	// moves is nil until renderLink has met a delete.
 	moves *chain.MoveFinder
 }

@@ -27,6 +27,7 @@ type workingCopy struct {
 	base oid.ID
 	// movesLocks is api.LockRequest.Move.
 	movesLocks bool
+	late       lateCheck
 }
 
 // getBranchRef accepts a branch name or its full ref name. A client that sends

@@ -30,6 +30,8 @@ type Outcome struct {
 	// Fingerprint is a hash of the request, which detects a reused id.
 	Fingerprint []byte `cbor:"1,keyasint"`
 	Reply       []byte `cbor:"2,keyasint"`
+	// IsRefused marks a request of which no attempt may take effect. It has no Reply.
+	IsRefused bool `cbor:"3,keyasint,omitempty"`
 }
 
 // outcomePeriod once had a start time as field 2.

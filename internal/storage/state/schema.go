@@ -42,6 +42,7 @@ const (
 	tableRepeatedLink  byte = 0x2d
 	tableAwaitedLFS    byte = 0x2e
 	tableSubmitted     byte = 0x2f
+	tableLastRelease   byte = 0x3e
 	tableAttributes    byte = 0x3f
 	tableOutcome       byte = 0x40
 

@@ -172,10 +172,10 @@ func (s *Session) startViewRefresh(ctx context.Context, scope string) (wait func
 func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
 	defer s.reporter.StartSpinner("Locking", len(request.Paths))()
 	request.BaseRevision = cmp.Or(request.BaseRevision, s.getBaseRevision())
-	locks, err := s.server.Lock(ctx, request)
+	locks, err := s.sendLockRequest(ctx, request)
 	if api.GetCode(err) == api.CodeUnknownBranch && !s.base.IsZero() {
 		if _, err = s.registerBranch(ctx); err == nil {
-			locks, err = s.server.Lock(ctx, request)
+			locks, err = s.sendLockRequest(ctx, request)
 		}
 	}
 	if err != nil || len(locks) == 0 {

@@ -124,6 +124,7 @@ func (s *Session) sendReleaseBatch(ctx context.Context, locks []api.Lock) ([]api
 		}
 	}
 	return reply.Released, s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		ledger.SeenVersion = reply.Version
 		for _, lockID := range request.LockIDs {
 			delete(ledger.Releasing, lockID)
 		}

@@ -230,7 +230,7 @@ func (s *Session) lockChangedFiles(ctx context.Context, branch api.Branch, base,
 	}
 	var locks []api.Lock
 	for request.Paths = range slices.Chunk(freePaths, api.MaxBatchSize) {
-		granted, err := s.server.Lock(ctx, request)
+		granted, err := s.sendLockRequest(ctx, request)
 		if err != nil {
 			return locks, err
 		}

@@ -1,0 +1,175 @@
+// Package outage tells a replica how old a request may be. A stock Git LFS
+// request has no version and no time, and it can wait in a socket while the
+// replica is paused, or in the network while the replica is cut off.
+//
+// An outage is an interval in which the process did not run or had no majority.
+// Invariants:
+//   - A request was sent after its connection was accepted, and after the previous
+//     reply on it. So it can have waited for an outage only if its connection was
+//     last active before that outage had drained.
+//   - The package affects only whether a request is refused as late, never who
+//     holds a lock. A wrong clock makes it refuse a request that a repetition
+//     then passes, or miss a late one.
+package outage
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// minPauseDuration is the shortest gap between two samples that counts as a pause.
+	minPauseDuration = 100 * time.Millisecond
+	sampleInterval   = 20 * time.Millisecond
+	// maxDrainDuration bounds the time that a replica takes to accept the connections
+	// that waited. A shorter outage drains in its own duration.
+	maxDrainDuration = time.Second
+	// maxRetransmissionDelay is the limit of TCP's backoff, which is otherwise about
+	// as long as the outage that caused it.
+	maxRetransmissionDelay = 2 * time.Minute
+)
+
+// Sample is the replica's state at one instant.
+type Sample struct {
+	Time time.Time
+	// Sequence is that of the last applied command.
+	Sequence  uint64
+	HasQuorum bool
+}
+
+// interval is one outage.
+type interval struct {
+	// before is the last sample that preceded it.
+	before Sample
+	end    time.Time
+}
+
+func (i interval) getDrainedAt() time.Time {
+	return i.end.Add(min(getElapsed(i.before.Time, i.end), maxDrainDuration))
+}
+
+// getExpiresAt returns when no request that waited for the outage can arrive any more.
+func (i interval) getExpiresAt() time.Time {
+	return i.getDrainedAt().Add(min(2*getElapsed(i.before.Time, i.end), maxRetransmissionDelay))
+}
+
+// getElapsed consults the wall clock too, because the monotonic one stops while the machine is suspended.
+func getElapsed(start, end time.Time) time.Duration {
+	return max(end.Sub(start), end.Round(0).Sub(start.Round(0)))
+}
+
+// Monitor records a replica's recent outages. It is safe for concurrent use.
+type Monitor struct {
+	takeSample func() Sample
+
+	mutex sync.Mutex
+	last  Sample
+	// hasStarted is set by the first majority. No request is older than the process,
+	// so the wait for that majority is no outage.
+	hasStarted bool
+	// outages have not expired, and are in order.
+	outages []interval
+}
+
+// NewMonitor returns a monitor. The caller runs Run.
+func NewMonitor(takeSample func() Sample) *Monitor {
+	first := takeSample()
+	return &Monitor{takeSample: takeSample, last: first, hasStarted: first.HasQuorum}
+}
+
+// Run takes samples until ctx ends, so that an idle replica is not taken for a paused one.
+func (m *Monitor) Run(ctx context.Context) {
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		m.mutex.Lock()
+		m.advance()
+		m.mutex.Unlock()
+	}
+}
+
+// advance takes a sample. Requests call it too, since after a pause they may run before Run does.
+func (m *Monitor) advance() {
+	previous := m.last
+	m.last = m.takeSample()
+	wasPaused := getElapsed(previous.Time, m.last.Time) >= minPauseDuration
+	wasCutOff := m.hasStarted && (!previous.HasQuorum || !m.last.HasQuorum)
+	m.hasStarted = m.hasStarted || m.last.HasQuorum
+	switch lastIndex := len(m.outages) - 1; {
+	case !wasPaused && !wasCutOff:
+	case lastIndex >= 0 && m.outages[lastIndex].end.Equal(previous.Time):
+		m.outages[lastIndex].end = m.last.Time
+	default:
+		m.outages = append(m.outages, interval{before: previous, end: m.last.Time})
+	}
+	m.outages = slices.DeleteFunc(m.outages, func(past interval) bool { return m.last.Time.After(past.getExpiresAt()) })
+}
+
+// BeginRequest returns the arrival of the request that ctx belongs to. Call EndRequest after its reply.
+func (m *Monitor) BeginRequest(ctx context.Context) Arrival {
+	client, isTracked := ctx.Value(connectionKey{}).(*connection)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advance()
+	arrival := Arrival{time: m.last.Time, sequence: m.last.Sequence}
+	for _, past := range m.outages {
+		if drainedAt := past.getDrainedAt(); isTracked && client.activeAt.Before(drainedAt) {
+			arrival.sequence, arrival.outageEnd = min(arrival.sequence, past.before.Sequence), past.end
+			arrival.drainDelay = max(arrival.drainDelay, drainedAt.Sub(arrival.time))
+		}
+	}
+	return arrival
+}
+
+// EndRequest notes that the next request on the connection of ctx will be sent after now.
+func (m *Monitor) EndRequest(ctx context.Context) {
+	client, isTracked := ctx.Value(connectionKey{}).(*connection)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advance()
+	if isTracked {
+		client.activeAt = m.last.Time
+	}
+}
+
+type connectionKey struct{}
+
+// connection is guarded by the monitor's mutex.
+type connection struct{ activeAt time.Time }
+
+// TrackConnection returns the base context for the requests of a connection that was accepted at acceptedAt.
+func TrackConnection(ctx context.Context, acceptedAt time.Time) context.Context {
+	return context.WithValue(ctx, connectionKey{}, &connection{activeAt: acceptedAt})
+}
+
+// Arrival bounds when a request was sent. The zero Arrival precedes nothing.
+type Arrival struct {
+	time time.Time
+	// sequence had been applied here before the request was sent.
+	sequence uint64
+	// outageEnd is that of the last outage for which the request may have waited, or zero.
+	outageEnd  time.Time
+	drainDelay time.Duration
+}
+
+// MayPrecede reports whether the request may have been sent before a command that
+// has sequence, and that some replica evaluated at commandTime. The sequence alone
+// would also hold for a command that this replica applied a moment late.
+func (a Arrival) MayPrecede(sequence uint64, commandTime time.Time) bool {
+	return a.MayPrecedeSequence(sequence) && (commandTime.After(a.time) || commandTime.Before(a.outageEnd))
+}
+
+// MayPrecedeSequence is MayPrecede for a command whose time is unknown.
+func (a Arrival) MayPrecedeSequence(sequence uint64) bool {
+	return !a.time.IsZero() && sequence > a.sequence
+}
+
+// GetRetryTime returns the time from which a repetition of the request counts as new.
+func (a Arrival) GetRetryTime() time.Time { return a.time.Add(a.drainDelay) }

@@ -1,0 +1,84 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/storage/state"
+	"causal.example/causal/internal/timing"
+)
+
+// A released lock stays released: no request that the user sent before the
+// release takes the lock again. A client proves that its request is newer with
+// api.LockRequest.SeenVersion. For all clients, package outage bounds its age.
+
+// errLateRequest is api.CodeUnavailable, because the cause is this replica's and a repetition succeeds.
+var errLateRequest = api.Refusef(api.CodeUnavailable,
+	"This lock request may have waited at the server since before you unlocked the file, so nothing was locked.\n"+
+		"If you do want the lock, run the command again.")
+
+// endLock writes the release of a file that is held. Every release goes through it.
+func (s *session) endLock(id state.FileID, held state.File) {
+	id.Record().Put(s.txn, held.BuildReleaseMarker())
+	id.LastRelease(held.Lock.Holder).Put(s.txn, state.LastRelease{UnixMicroseconds: time.Now().UnixMicro()})
+}
+
+// lateCheck compares one lock request with the caller's releases of the files that it would lock.
+type lateCheck struct {
+	*session
+	seenVersion uint64
+	// unseenPath and unseenTime describe the newest release above seenVersion.
+	unseenPath string
+	unseenTime time.Time
+	isLate     bool
+}
+
+// addFile needs no read set: a release rewrites the file's record too, which is in the grant's.
+func (c *lateCheck) addFile(id state.FileID, path string, hasRecord bool) {
+	fileVersion := id.Record().GetVersion(c.reader)
+	if fileVersion == 0 && hasRecord {
+		fileVersion = id.Record().GetVersion(c.view) // A predicted release has no version.
+	}
+	mayBeUnseen := c.seenVersion != 0 && fileVersion > c.seenVersion
+	if !mayBeUnseen && !c.request.Arrival.MayPrecedeSequence(fileVersion) {
+		return
+	}
+	key := id.LastRelease(c.request.Caller.Name)
+	release, exists := key.Get(c.view)
+	if !exists {
+		return
+	}
+	// A later write of the key was for another file with the same hash.
+	version, releaseTime := min(key.GetVersion(c.view), fileVersion), time.UnixMicro(release.UnixMicroseconds)
+	c.isLate = c.isLate || c.request.Arrival.MayPrecede(version, releaseTime)
+	if c.seenVersion != 0 && version > c.seenVersion && releaseTime.After(c.unseenTime) {
+		c.unseenPath, c.unseenTime = path, releaseTime
+	}
+}
+
+// getRefusal returns nil if the request is newer than every release. A client that
+// sends a version can tell whether it is, so its refusal takes precedence.
+func (c *lateCheck) getRefusal() error {
+	switch {
+	case c.unseenPath != "":
+		return &api.Refusal{
+			Code: api.CodeReleased, Path: c.unseenPath,
+			Version: c.view.GetSequence(), ReleaseAgeMilliseconds: time.Since(c.unseenTime).Milliseconds(),
+			Message: "You may have unlocked " + explain.FormatName(c.unseenPath) +
+				" after this request was sent, so nothing was locked.\nIf you do want the lock, run the command again.",
+		}
+	case c.isLate && c.seenVersion == 0:
+		return errLateRequest
+	}
+	return nil
+}
+
+// delayLateRefusal holds back errLateRequest until a repetition cannot get it again.
+func delayLateRefusal(ctx context.Context, request Request, err error) {
+	if errors.Is(err, errLateRequest) {
+		timing.Sleep(ctx, time.Until(request.Arrival.GetRetryTime()))
+	}
+}

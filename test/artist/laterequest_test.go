@@ -1,0 +1,205 @@
+package artist_test
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// startStudioWithFollower returns a studio on its own cluster, its leader and one of its followers.
+func startStudioWithFollower(t *testing.T) (s *studio, leader, follower string) {
+	t.Parallel()
+	s = seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	leader, follower = s.cluster.WaitForLeader("a"), "c"
+	if leader == follower {
+		follower = "b"
+	}
+	return s, leader, follower
+}
+
+// prepareStockLock returns a function that writes alice's Git LFS lock request to a new connection
+// or, with reusesConnection, to one that is open now. The channel receives the request's result.
+func (s *studio) prepareStockLock(replicaName, path string, reusesConnection bool) (send func() <-chan error) {
+	config := s.cluster.NewClientConfig(replicaName, s.Name, "alice")
+	config.HTTPClient = &http.Client{Transport: client.NewTransport()}
+	stock, err := client.New(config)
+	require.NoError(s.t, err)
+	if reusesConnection {
+		_, _, err = stock.ListLFSLocks(s.t.Context(), client.LFSLockFilter{})
+		require.NoError(s.t, err)
+	}
+	return func() <-chan error {
+		written, result := make(chan struct{}), make(chan error, 1)
+		trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { close(written) }}
+		go func() {
+			_, err := stock.LockLFS(httptrace.WithClientTrace(s.t.Context(), trace), client.LFSLockRequest{Path: path})
+			result <- err
+		}()
+		<-written
+		return result
+	}
+}
+
+// startGitLFSLock returns once git-lfs has begun its request.
+func (a artist) startGitLFSLock(path string) (wait func() error) {
+	command := a.NewCommand(a.t.Context(), "env", "GIT_TRACE=1", "git", "lfs", "lock", path)
+	trace, err := command.StderrPipe()
+	require.NoError(a.t, err)
+	require.NoError(a.t, command.Start())
+	for lines := bufio.NewScanner(trace); lines.Scan() && !strings.Contains(lines.Text(), "HTTP: POST"); {
+	}
+	return func() error {
+		_, _ = io.Copy(io.Discard, trace)
+		return command.Wait()
+	}
+}
+
+func TestLockRequestsThatWaitedAtAPausedReplicaTakeNoReleasedLock(t *testing.T) {
+	s, leader, follower := startStudioWithFollower(t)
+	atFollower, alice, bob := s.join("alice", follower), s.join("alice", leader), s.join("bob", leader)
+	sendToAcceptQueue, sendToSocketBuffer := s.prepareStockLock(follower, harbor, false), s.prepareStockLock(follower, docks, true)
+
+	s.cluster.GetReplica(follower).Pause()
+	inAcceptQueue, inSocketBuffer, waitForGitLFS := sendToAcceptQueue(), sendToSocketBuffer(), atFollower.startGitLFSLock(crate)
+	alice.runCausal("lock", harbor, docks, crate)
+	alice.runCausal("unlock", docks, crate)
+	alice.CommitFile(harbor, "v1")
+	alice.RunGit("push", "--push-option=unlock")
+	// Another user's grant replaces the release marker.
+	bob.RunGit("lfs", "lock", docks)
+	bob.RunGit("lfs", "unlock", docks)
+	s.cluster.GetReplica(follower).Resume()
+
+	require.Error(t, <-inAcceptQueue)
+	require.Error(t, <-inSocketBuffer)
+	require.Error(t, waitForGitLFS())
+	s.cluster.WaitForReplicas(follower)
+	s.expectLocks()
+	// The replica may take the first new request for one that waited, but not the second.
+	_, _ = atFollower.TryRun("git", "lfs", "lock", crate)
+	atFollower.RunGit("lfs", "lock", crate)
+}
+
+func TestLockRequestThatWaitedAtACutOffReplicaTakesNoReleasedLock(t *testing.T) {
+	s, leader, follower := startStudioWithFollower(t)
+	alice := s.join("alice", leader)
+	send := s.prepareStockLock(follower, harbor, true)
+
+	s.cluster.Partition(follower)
+	waiting := send()
+	alice.RunGit("lfs", "lock", harbor)
+	alice.RunGit("lfs", "unlock", harbor)
+	s.cluster.Heal()
+
+	require.Error(t, <-waiting)
+	s.cluster.WaitForReplicas(follower)
+	s.expectLocks()
+}
+
+func isLockRequest(request *http.Request) bool {
+	return request.Method == http.MethodPost && strings.HasSuffix(request.URL.Path, "/locks")
+}
+
+func TestLockRequestThatTheNetworkDelayedTakesNoReleasedLock(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	deliveries := make(chan func() string, 1)
+	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if !isLockRequest(request) {
+			replica.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		delayed := request.Clone(t.Context())
+		deliveries <- func() string {
+			reply := httptest.NewRecorder()
+			delayed.Body = io.NopCloser(bytes.NewReader(body))
+			replica.ServeHTTP(reply, delayed)
+			return reply.Body.String()
+		}
+		panic(http.ErrAbortHandler)
+	})
+	alice.expectRefusal(exitOutcomeUnknown, "lock", harbor)
+	alice.goOnline()
+	alice.runCausal("lock", harbor)
+	alice.runCausal("unlock", harbor)
+
+	require.Contains(t, (<-deliveries)(), `"code":"released"`)
+	s.expectLocks()
+}
+
+func TestWaitingLockCommandDoesNotUndoAnUnlockInAnotherClone(t *testing.T) {
+	s := newStudio(t)
+	waiting, other := s.join("alice", "a"), s.join("alice", "b")
+	// A release from before the command only costs it a second request.
+	other.RunGit("lfs", "lock", harbor)
+	other.RunGit("lfs", "unlock", harbor)
+	waiting.runCausal("lock", harbor)
+	waiting.runCausal("unlock", harbor)
+
+	var delayOnce sync.Once
+	s.routeThroughProxy(waiting, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if isLockRequest(request) {
+			delayOnce.Do(func() {
+				time.Sleep(time.Second) // The user gives up on the command.
+				_, _ = other.TryRun("sh", "-c", "git lfs lock "+harbor+" && git lfs unlock "+harbor)
+			})
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	require.Contains(t, waiting.expectRefusal(exitRefused, "lock", harbor), "You may have unlocked "+harbor)
+	s.expectLocks()
+	waiting.runCausal("lock", harbor)
+	s.expectLocks(harbor + ":alice")
+}
+
+func TestLateCopyOfAHoldersRepeatedRequestTakesNoReleasedLock(t *testing.T) {
+	s := newStudio(t)
+	alice := s.NewClient("alice", "a")
+	request := api.LockRequest{Paths: []string{harbor}}
+	locks, err := alice.Lock(t.Context(), request)
+	require.NoError(t, err)
+	repetition := client.WithRequestID(t.Context(), s.Name)
+	_, err = alice.Lock(repetition, request)
+	require.NoError(t, err)
+	_, err = alice.UnlockLFS(t.Context(), locks[0].ID, false)
+	require.NoError(t, err)
+
+	replayed, err := s.NewClient("alice", "b").Lock(repetition, request)
+	require.NoError(t, err)
+	require.Equal(t, locks, replayed)
+	s.expectLocks()
+}
+
+func TestRefusedRepetitionVoidsTheAttemptWhoseOutcomeWasUnknown(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "a")
+	bob.runCausal("lock", harbor)
+	lost := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(lost.Close)
+	config := s.cluster.NewClientConfig("a", s.Name, "alice")
+	config.ReplicaURLs = append([]string{lost.URL}, config.ReplicaURLs...)
+	alice, err := client.New(config)
+	require.NoError(t, err)
+	ctx, request := client.WithRequestID(t.Context(), s.Name), api.LockRequest{Paths: []string{harbor}}
+	_, err = alice.Lock(ctx, request)
+	testcluster.RequireCode(t, err, api.CodeHeld)
+
+	bob.runCausal("unlock", harbor)
+	_, err = s.NewClient("alice", "b").Lock(ctx, request)
+	testcluster.RequireCode(t, err, api.CodeConflict)
+	s.expectLocks()
+}
