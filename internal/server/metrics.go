@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer/wan"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 )
@@ -61,7 +62,13 @@ func (m *metrics) observeRequest(pattern string, status int, duration time.Durat
 func (m *metrics) registerReplica(r *replica, countWatchers func() int) {
 	m.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		samples := sampleWriter(output)
-		samples.writeConsensus(r.node.GetStatus())
+		status := r.node.GetStatus()
+		samples.writeConsensus(status)
+		for _, member := range status.Members {
+			if member.Name != status.Name {
+				samples.writeLink(member.Name, r.network.GetLinkStatistics(member.Name))
+			}
+		}
 		samples.writeObjects(r.objects.GetStatistics())
 		samples.writeGauge("causal_watchers", "Open streams of the lock feed.", float64(countWatchers()))
 		samples.writeGauge("causal_provisional_pushes", "Pushes stored in this office only, which await a majority.", float64(r.repo.CountProvisionalPushes()))
@@ -105,6 +112,27 @@ func (w sampleWriter) writeConsensus(status consensus.Status) {
 		w.writeMemberGauge("causal_member_lag_entries", "Committed entries that the member has not applied.", member.Name, float64(member.Lag))
 		w.writeMemberGauge("causal_member_round_trip_seconds", "Measured round-trip time to the member.", member.Name, member.RoundTrip.Seconds())
 	}
+}
+
+func (w sampleWriter) writeLink(member string, link wan.Statistics) {
+	writeCounters := func(name, help string, values map[string]uint64) {
+		description := prometheus.NewDesc(name, help, []string{"member", "kind"}, nil)
+		for kind, value := range values {
+			w <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), member, kind)
+		}
+	}
+	writeCounters("causal_link_payload_bytes_total", "Bytes for the member: written once, or sent again.", map[string]uint64{
+		"urgent": link.WrittenBytes[wan.Urgent], "bulk": link.WrittenBytes[wan.Bulk],
+		"repeated": link.RepeatedBytes, "retransmitted": link.RetransmittedBytes,
+	})
+	writeCounters("causal_link_packets_total", "Packets sent to the member on a long link.",
+		map[string]uint64{"udp": link.UDPPacketCount, "tcp": link.TCPPacketCount})
+	writeCounters("causal_link_packet_bytes_total", "Bytes of those packets, without IP, UDP and TCP headers.",
+		map[string]uint64{"udp": link.UDPBytes, "tcp": link.TCPBytes})
+	writeCounters("causal_link_datagrams_total", "Datagrams whose fate the member has reported, and those that were lost.",
+		map[string]uint64{"reported": link.ReportedCount, "lost": link.LostCount})
+	w.writeMemberGauge("causal_link_queue_delay_seconds", "Delay of the link to the member above its lowest.", member, link.QueueDelay.Seconds())
+	w.writeMemberGauge("causal_link_bulk_bytes_per_second", "Rate that bulk transfers to the member may take.", member, link.BulkRate)
 }
 
 func (w sampleWriter) writeObjects(statistics objectsync.Statistics) {

@@ -39,14 +39,9 @@ var router *netem.Router
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	if *packetLinksFlag != "" {
-		err := netem.RunInNamespace(*packetLinksFlag)
-		if err == nil {
-			router, err = netem.StartRouter()
-		}
-		if err != nil {
-			log.Fatal(err)
-		}
+	var err error
+	if router, err = netem.StartRouterInNamespace(*packetLinksFlag); err != nil {
+		log.Fatal(err)
 	}
 	testcluster.Main(m)
 }

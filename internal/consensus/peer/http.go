@@ -68,6 +68,15 @@ func (n *Network) Do(ctx context.Context, address Address, method, path string, 
 	return n.DoRequest(address, request)
 }
 
+// DoUrgent is Do for a small request that a user waits for. It shares the connection of Call.
+func (n *Network) DoUrgent(ctx context.Context, address Address, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := NewRequest(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return n.getTransport(address, callProtocol).RoundTrip(request)
+}
+
 // NewRequest builds a request for DoRequest.
 func NewRequest(ctx context.Context, method, path string, body io.Reader) (*http.Request, error) {
 	// The transport of the peer's address does the dialing, so the host is unused.
@@ -94,11 +103,7 @@ func (n *Network) call(ctx context.Context, address Address, path string, input,
 	if err != nil {
 		return err
 	}
-	request, err := NewRequest(ctx, http.MethodPost, path, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	response, err := n.getTransport(address, callProtocol).RoundTrip(request)
+	response, err := n.DoUrgent(ctx, address, http.MethodPost, path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

@@ -4,12 +4,15 @@
 // that the cluster's authority signed and that names the replica, so every
 // connection has an authenticated name at each end.
 //
-// ALPN separates three kinds of traffic, which never share a TCP connection,
-// so that a large transfer cannot delay a vote:
+// ALPN separates three kinds of traffic, which never share a connection, so
+// that a large transfer cannot delay a vote:
 //
 //   - raw streams for Raft (DialRaft, RaftListener);
-//   - small JSON calls, multiplexed over HTTP/2 (Call, HandleCall);
+//   - small requests, multiplexed over HTTP/2 (Call, HandleCall, DoUrgent);
 //   - bulk transfers, one per pooled HTTP/1.1 connection (Do, Handle).
+//
+// TLS runs over the connections of package wan, in which the first two kinds
+// are urgent and bulk transfers take the capacity that they leave.
 package peer
 
 import (
@@ -22,6 +25,10 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"causal.example/causal/internal/consensus/peer/wan"
 )
 
 const (
@@ -30,7 +37,7 @@ const (
 	callProtocol = "h2"
 	bulkProtocol = "http/1.1"
 
-	// handshakeTimeout bounds the TCP and TLS handshakes together.
+	// handshakeTimeout bounds the handshakes of TCP, package wan and TLS together.
 	handshakeTimeout = 5 * time.Second
 	// acceptRetryDelay is the pause after a failed accept, such as EMFILE.
 	acceptRetryDelay = 50 * time.Millisecond
@@ -47,7 +54,7 @@ func (a Address) String() string { return a.Name + "@" + a.HostPort }
 
 // Config holds the parameters of Listen.
 type Config struct {
-	// ListenAddress is the HOST:PORT to bind. Port 0 selects a free port.
+	// ListenAddress is the HOST:PORT to bind, for TCP and UDP. Port 0 selects a free port.
 	ListenAddress string
 	// Credentials name this replica and the authority that it trusts.
 	Credentials Credentials
@@ -67,8 +74,10 @@ type Network struct {
 	overrides map[string]string
 	isMember  func(name string) bool
 	logger    *slog.Logger
+	// otherProtocolLog limits the log lines about a peer of another release, which redials many times a second.
+	otherProtocolLog rate.Sometimes
 
-	listener     net.Listener
+	endpoint     *wan.Endpoint
 	raftListener *channelListener
 	httpListener *channelListener
 	mux          *http.ServeMux
@@ -82,6 +91,8 @@ type Network struct {
 
 	mutex      sync.Mutex
 	transports map[transportKey]*http.Transport
+	// paths is keyed by replica name.
+	paths map[string]*wan.Path
 }
 
 // Listen binds the peer port and starts to accept connections. A request for a
@@ -91,20 +102,22 @@ func Listen(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	endpoint, err := wan.Listen(config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	n := &Network{
-		identity:     identity,
-		overrides:    config.AddressOverrides,
-		isMember:     config.IsMember,
-		logger:       config.Logger,
-		listener:     listener,
-		raftListener: newChannelListener(listener.Addr()),
-		httpListener: newChannelListener(listener.Addr()),
-		mux:          http.NewServeMux(),
-		transports:   make(map[transportKey]*http.Transport),
+		identity:         identity,
+		overrides:        config.AddressOverrides,
+		isMember:         config.IsMember,
+		logger:           config.Logger,
+		otherProtocolLog: rate.Sometimes{Interval: 5 * time.Second},
+		endpoint:         endpoint,
+		raftListener:     newChannelListener(endpoint.Addr()),
+		httpListener:     newChannelListener(endpoint.Addr()),
+		mux:              http.NewServeMux(),
+		transports:       make(map[transportKey]*http.Transport),
+		paths:            make(map[string]*wan.Path),
 	}
 	if n.logger == nil {
 		n.logger = slog.Default()
@@ -121,7 +134,7 @@ func (n *Network) GetName() string { return n.identity.name }
 
 // GetAddress returns this replica's name and the address that it is bound to.
 func (n *Network) GetAddress() Address {
-	return Address{Name: n.identity.name, HostPort: n.listener.Addr().String()}
+	return Address{Name: n.identity.name, HostPort: n.endpoint.Addr().String()}
 }
 
 // RaftListener returns the listener of incoming Raft streams, whose handshakes
@@ -138,7 +151,7 @@ func (n *Network) DialRaft(ctx context.Context, address Address) (net.Conn, erro
 // handlers and closes the idle outgoing HTTP connections.
 func (n *Network) Close() error {
 	n.cancel()
-	err := errors.Join(n.listener.Close(), n.raftListener.Close(), n.httpServer.Close())
+	err := errors.Join(n.endpoint.Close(), n.raftListener.Close(), n.httpServer.Close())
 	n.goroutines.Wait()
 	n.handlerMutex.Lock()
 	defer n.handlerMutex.Unlock()
@@ -166,21 +179,41 @@ func (n *Network) dial(ctx context.Context, address Address, protocol string) (n
 	if override, ok := n.overrides[address.Name]; ok {
 		hostPort = override
 	}
-	dialer := tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: handshakeTimeout},
-		Config:    n.identity.newClientConfig(address.Name, protocol),
+	class := wan.Urgent
+	if protocol == bulkProtocol {
+		class = wan.Bulk
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", hostPort)
-	if err != nil {
-		return nil, fmt.Errorf("connect to replica %s at %s: %w", address.Name, hostPort, err)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	plain, err := n.endpoint.Dial(ctx, hostPort, n.getPath(address.Name), class)
+	if err == nil {
+		conn := tls.Client(plain, n.identity.newClientConfig(address.Name, protocol))
+		if err = conn.HandshakeContext(ctx); err == nil {
+			return conn, nil
+		}
+		plain.Close()
 	}
-	return conn, nil
+	return nil, fmt.Errorf("connect to replica %s at %s: %w", address.Name, hostPort, err)
+}
+
+func (n *Network) getPath(name string) *wan.Path {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.paths[name] == nil {
+		n.paths[name] = wan.NewPath()
+	}
+	return n.paths[name]
+}
+
+// GetLinkStatistics describes what this replica sends to the replica called name.
+func (n *Network) GetLinkStatistics(name string) wan.Statistics {
+	return n.getPath(name).GetStatistics()
 }
 
 func (n *Network) acceptConnections() {
 	tlsConfig := n.identity.newServerConfig(raftProtocol, callProtocol, bulkProtocol)
 	for {
-		conn, err := n.listener.Accept()
+		conn, err := n.endpoint.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -189,15 +222,25 @@ func (n *Network) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		n.goroutines.Go(func() { n.routeConnection(tls.Server(conn, tlsConfig)) })
+		n.goroutines.Go(func() { n.routeConnection(conn, tlsConfig) })
 	}
 }
 
-// routeConnection completes the handshake and passes conn to the listener of
-// its ALPN protocol.
-func (n *Network) routeConnection(conn *tls.Conn) {
+// routeConnection completes the handshakes and passes the connection to the
+// listener of its ALPN protocol.
+func (n *Network) routeConnection(tcp net.Conn, tlsConfig *tls.Config) {
 	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
 	defer cancel()
+	plain, err := n.endpoint.Negotiate(ctx, tcp)
+	if errors.Is(err, wan.ErrOtherProtocol) {
+		n.otherProtocolLog.Do(func() {
+			n.logger.Error("refusing a peer connection", "remote", tcp.RemoteAddr().String(), "error", err)
+		})
+	}
+	if err != nil || plain == nil {
+		return
+	}
+	conn := tls.Server(plain, tlsConfig)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		level := slog.LevelDebug
 		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
@@ -207,6 +250,7 @@ func (n *Network) routeConnection(conn *tls.Conn) {
 		conn.Close()
 		return
 	}
+	wan.BindPath(plain, n.getPath(GetRemoteName(conn)))
 	if conn.ConnectionState().NegotiatedProtocol == raftProtocol {
 		n.raftListener.deliver(ctx, conn)
 	} else {

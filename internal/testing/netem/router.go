@@ -51,6 +51,17 @@ func StartRouter() (*Router, error) {
 	return r, nil
 }
 
+// StartRouterInNamespace calls RunInNamespace and StartRouter. If congestionControl is empty, it returns nil.
+func StartRouterInNamespace(congestionControl string) (*Router, error) {
+	if congestionControl == "" {
+		return nil, nil
+	}
+	if err := RunInNamespace(congestionControl); err != nil {
+		return nil, err
+	}
+	return StartRouter()
+}
+
 // AddRoute returns a HOST:PORT that leads to targetAddress, a TCP and UDP port of 127.0.0.1. Packets toward
 // it cross the link forward, and replies cross backward.
 func (r *Router) AddRoute(targetAddress string, forward, backward *Link) (string, error) {

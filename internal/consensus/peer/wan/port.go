@@ -1,4 +1,3 @@
-// Package wan holds what connections between offices need.
 package wan
 
 import (

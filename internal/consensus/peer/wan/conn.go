@@ -1,0 +1,256 @@
+package wan
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// maxUnsentBytes is how far a writer may be ahead of the path.
+	maxUnsentBytes = 512 << 10
+	// lingerTimeout is how long a closed connection tries to deliver what was written.
+	lingerTimeout = 10 * time.Second
+)
+
+var processStart = time.Now()
+
+// readClock returns a monotonic time.
+func readClock() time.Duration { return time.Since(processStart) }
+
+// conn is a net.Conn that carries a stream in packets.
+type conn struct {
+	// primary is the first TCP connection. Its end is the end of the conn.
+	primary net.Conn
+	// onEnd is called once, without mutex.
+	onEnd func()
+
+	// sendMutex orders calls of sendPackets, and guards packetBuffer. It is taken before mutex, and lets
+	// packets arrive during a system call.
+	sendMutex    sync.Mutex
+	packetBuffer [maxPacketBytes]byte
+
+	mutex              sync.Mutex
+	stream             *stream
+	readable, writable waiter
+	udp                udpCarrier
+	lanes              lanePool
+	// timer calls sendPackets at timerAt.
+	timer   *time.Timer
+	timerAt time.Duration
+	// isClosed is set by Close, and hasEnded once no more packets pass.
+	isClosed, hasEnded bool
+}
+
+// waiter blocks one direction of a conn until a signal or its deadline. The conn's mutex guards it.
+type waiter struct {
+	sync.Cond
+	deadline time.Time
+	timer    *time.Timer
+}
+
+func (w *waiter) isExpired() bool { return !w.deadline.IsZero() && time.Until(w.deadline) <= 0 }
+
+func (w *waiter) setDeadline(deadline time.Time) {
+	w.L.Lock()
+	defer w.L.Unlock()
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+	w.deadline = deadline
+	if !deadline.IsZero() {
+		w.timer = time.AfterFunc(time.Until(deadline), func() {
+			w.L.Lock()
+			defer w.L.Unlock()
+			w.Broadcast()
+		})
+	}
+}
+
+func newConn(primary net.Conn, s *stream) *conn {
+	c := &conn{primary: primary, stream: s, timerAt: never}
+	c.readable.L, c.writable.L = &c.mutex, &c.mutex
+	c.timer = time.AfterFunc(never, c.sendPackets)
+	return c
+}
+
+func (c *conn) Read(destination []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		switch {
+		case c.isClosed:
+			return 0, net.ErrClosed
+		case c.readable.isExpired():
+			return 0, os.ErrDeadlineExceeded
+		case c.stream.receiver.ready.Len() > 0 || len(destination) == 0:
+			return c.stream.receiver.read(destination), nil
+		case c.hasEnded:
+			return 0, io.EOF
+		}
+		c.stream.receiver.releaseBuffer()
+		c.readable.Wait()
+	}
+}
+
+func (c *conn) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) {
+		chunk := data[writtenBytes:min(writtenBytes+maxUnsentBytes, len(data))]
+		if err := c.queueBytes(chunk); err != nil {
+			return writtenBytes, err
+		}
+		writtenBytes += len(chunk)
+		c.sendPackets()
+	}
+	return writtenBytes, nil
+}
+
+func (c *conn) queueBytes(data []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for sender := &c.stream.sender; ; c.writable.Wait() {
+		switch {
+		case c.isClosed:
+			return net.ErrClosed
+		case c.hasEnded:
+			return io.ErrClosedPipe
+		case c.writable.isExpired():
+			return os.ErrDeadlineExceeded
+		case len(sender.unsent) < maxUnsentBytes:
+			sender.unsent = append(sender.unsent, data...)
+			c.stream.path.countWritten(c.stream.class, len(data))
+			return nil
+		}
+	}
+}
+
+// Close returns at once. The peer reads the end of the stream after the bytes that were written.
+func (c *conn) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	c.isClosed = true
+	c.readable.Broadcast()
+	c.writable.Broadcast()
+	if c.stream.sender.isEmpty() {
+		c.endLocked()
+	} else {
+		time.AfterFunc(lingerTimeout, c.end)
+	}
+	return nil
+}
+
+func (c *conn) end() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.endLocked()
+}
+
+func (c *conn) endLocked() {
+	if c.hasEnded {
+		return
+	}
+	c.hasEnded = true
+	c.timer.Stop()
+	c.readable.Broadcast()
+	c.writable.Broadcast()
+	c.lanes.closeAll()
+	go c.onEnd()
+}
+
+// receivePacket never blocks for long, because one goroutine reads the datagrams of all accepted connections.
+// It reports whether data is a valid packet.
+func (c *conn) receivePacket(data []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := readClock()
+	if c.hasEnded || !c.stream.receivePacket(now, data) {
+		return false
+	}
+	c.udp.recordActivity(now)
+	if c.stream.receiver.ready.Len() > 0 {
+		c.readable.Broadcast()
+	}
+	if c.isClosed && c.stream.sender.isEmpty() {
+		c.endLocked()
+	}
+	c.scheduleSend(now)
+	return true
+}
+
+// scheduleSend makes the timer fire no later than the next packet is due.
+func (c *conn) scheduleSend(now time.Duration) {
+	dueAt := c.udp.getPingTime()
+	// A lane that becomes idle calls sendPackets itself.
+	if c.udp.isUsable(now, c.stream) || c.lanes.hasIdleLane() {
+		dueAt = min(dueAt, c.stream.getSendTime(now))
+	}
+	if dueAt < c.timerAt && !c.hasEnded {
+		c.timerAt = dueAt
+		c.timer.Reset(dueAt - now)
+	}
+}
+
+// sendPackets sends every packet that is due, and sets the timer for the next one.
+func (c *conn) sendPackets() {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for hasSent := true; hasSent && !c.hasEnded; {
+		now := readClock()
+		c.stream.isOverTCP = !c.udp.isUsable(now, c.stream)
+		switch {
+		case now >= c.udp.getPingTime():
+			c.sendDatagram(c.udp.buildPing(now, c.stream, c.packetBuffer[:]))
+		case c.stream.isOverTCP:
+			hasSent = c.fillLane(now)
+		default:
+			datagram := c.stream.buildPacket(now, c.packetBuffer[:], flagPrefersUDP)
+			hasSent = datagram != nil
+			if hasSent {
+				c.udp.recordActivity(now)
+				c.sendDatagram(datagram)
+			}
+		}
+	}
+	if len(c.stream.sender.unsent) <= maxUnsentBytes/2 {
+		c.writable.Broadcast()
+	}
+	now := readClock()
+	if c.timerAt <= now {
+		c.timerAt = never
+	}
+	c.scheduleSend(now)
+}
+
+// sendDatagram releases mutex during the system call.
+func (c *conn) sendDatagram(datagram []byte) {
+	socket, address := c.udp.socket, c.udp.address
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	_, _ = socket.WriteToUDPAddrPort(datagram, address) // A failure is a loss.
+}
+
+func (c *conn) LocalAddr() net.Addr  { return c.primary.LocalAddr() }
+func (c *conn) RemoteAddr() net.Addr { return c.primary.RemoteAddr() }
+
+func (c *conn) SetDeadline(deadline time.Time) error {
+	c.readable.setDeadline(deadline)
+	c.writable.setDeadline(deadline)
+	return nil
+}
+
+func (c *conn) SetReadDeadline(deadline time.Time) error {
+	c.readable.setDeadline(deadline)
+	return nil
+}
+
+func (c *conn) SetWriteDeadline(deadline time.Time) error {
+	c.writable.setDeadline(deadline)
+	return nil
+}

@@ -1,0 +1,274 @@
+package wan
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// A TCP connection begins with greetings, which tell it from TLS and from each other by their first byte.
+//
+//	greetingEcho                            returned unchanged, which measures the round trip
+//	greetingDirect class[1]                 the stream follows as it is
+//	greetingPackets class[1] connectionID   the primary lane of a new conn
+//	greetingLane class[1] connectionID      another lane of that conn
+const (
+	greetingDirect  = 'D'
+	greetingPackets = 'P'
+	greetingLane    = 'L'
+	// greetingEcho is as long as a TLS record header, so a replica that expects TLS refuses it at once.
+	greetingEcho = "ECHO3"
+
+	// minLongRoundTrip is where packets of this package begin to pay. Below it, TCP repairs a loss about as
+	// fast as a repeat would, and costs less CPU.
+	minLongRoundTrip = 5 * time.Millisecond
+	laneDialTimeout  = 5 * time.Second
+)
+
+// ErrOtherProtocol reports a peer that does not begin its connections with this package's greetings.
+var ErrOtherProtocol = errors.New("the peer uses another version of the peer protocol; run the same release on all replicas")
+
+// Endpoint is a TCP and UDP port, and the connections that it has dialed and accepted.
+type Endpoint struct {
+	// Listener yields TCP connections for Negotiate.
+	net.Listener
+	socket *net.UDPConn
+	done   chan struct{}
+
+	mutex sync.RWMutex
+	// conns is nil after Close.
+	conns map[connKey]*conn
+}
+
+// connKey tells the two ends of a conn apart, since an endpoint can dial itself.
+type connKey struct {
+	id       connectionID
+	isDialer bool
+}
+
+// Listen binds the TCP and the UDP port of address.
+func Listen(address string) (*Endpoint, error) {
+	listener, socket, err := BindPort(address)
+	if err != nil {
+		return nil, err
+	}
+	e := &Endpoint{Listener: listener, socket: socket, done: make(chan struct{}), conns: map[connKey]*conn{}}
+	go func() {
+		defer close(e.done)
+		readDatagrams(socket, func(id connectionID) *conn { return e.findConn(connKey{id, false}) })
+	}()
+	return e, nil
+}
+
+// Close closes the port and ends the connections that use packets.
+func (e *Endpoint) Close() error {
+	e.mutex.Lock()
+	conns := e.conns
+	e.conns = nil
+	e.mutex.Unlock()
+	for _, c := range conns {
+		c.end()
+	}
+	err := errors.Join(e.Listener.Close(), e.socket.Close())
+	<-e.done
+	return err
+}
+
+func (e *Endpoint) findConn(key connKey) *conn {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.conns[key]
+}
+
+// startConn registers c until it ends, and starts its primary lane.
+func (e *Endpoint) startConn(c *conn) error {
+	key := connKey{c.stream.id, c.udp.isDialer}
+	c.onEnd = func() {
+		e.mutex.Lock()
+		delete(e.conns, key)
+		e.mutex.Unlock()
+		if key.isDialer {
+			c.udp.socket.Close()
+		}
+	}
+	e.mutex.Lock()
+	isRefused := e.conns == nil || e.conns[key] != nil
+	if !isRefused {
+		e.conns[key] = c
+	}
+	e.mutex.Unlock()
+	if isRefused {
+		return net.ErrClosed
+	}
+	c.addLane(c.primary)
+	return nil
+}
+
+// Dial opens a connection to the endpoint at hostPort. All connections to one peer must share path.
+func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class Class) (_ net.Conn, err error) {
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { tcp.Close() })()
+	defer func() {
+		if err != nil {
+			tcp.Close()
+		}
+	}()
+	if time.Duration(path.baseRoundTrip.Load()) < minLongRoundTrip {
+		if err := measureRoundTrip(tcp, path); err != nil {
+			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
+	if path.getRoundTrip() >= minLongRoundTrip {
+		return e.dialPackets(tcp, path, class)
+	}
+	_, err = tcp.Write([]byte{greetingDirect, byte(class)})
+	return &directConn{Conn: tcp, class: class, path: path}, err
+}
+
+// measureRoundTrip sets the round trip of path.
+func measureRoundTrip(tcp net.Conn, path *Path) error {
+	sentAt := readClock()
+	if _, err := io.WriteString(tcp, greetingEcho); err != nil {
+		return err
+	}
+	var reply [len(greetingEcho)]byte
+	if _, err := io.ReadFull(tcp, reply[:]); err != nil || string(reply[:]) != greetingEcho {
+		return errors.Join(errors.New("no answer to the greeting; the peer may be stopping or run another release"), err)
+	}
+	path.mutex.Lock()
+	defer path.mutex.Unlock()
+	path.baseRoundTrip.Store(int64(readClock() - sentAt))
+	return nil
+}
+
+func (e *Endpoint) dialPackets(tcp net.Conn, path *Path, class Class) (net.Conn, error) {
+	var id connectionID
+	rand.Read(id[:])
+	if _, err := tcp.Write(append([]byte{greetingPackets, byte(class)}, id[:]...)); err != nil {
+		return nil, err
+	}
+	// The socket is not connected, because a peer with several addresses may answer from another one.
+	local, remote := tcp.LocalAddr().(*net.TCPAddr), tcp.RemoteAddr().(*net.TCPAddr)
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
+	if err != nil {
+		return nil, err
+	}
+	c := newConn(tcp, newStream(id, class, path))
+	c.stream.bindPath(path)
+	c.udp = udpCarrier{socket: socket, address: remote.AddrPort(), isDialer: true}
+	c.lanes.dialMore = func() {
+		for range maxLaneCount - 1 {
+			go dialLane(c, append([]byte{greetingLane, byte(class)}, id[:]...))
+		}
+	}
+	if err := e.startConn(c); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	go readDatagrams(socket, func(received connectionID) *conn {
+		if received != id {
+			return nil
+		}
+		return c
+	})
+	return c, nil
+}
+
+// dialLane adds a lane to c. If that fails, c works with fewer.
+func dialLane(c *conn, greeting []byte) {
+	tcp, err := net.DialTimeout("tcp", c.RemoteAddr().String(), laneDialTimeout)
+	if err != nil {
+		return
+	}
+	if _, err := tcp.Write(greeting); err != nil {
+		tcp.Close()
+		return
+	}
+	c.addLane(tcp)
+}
+
+// Negotiate reads the greetings of tcp, which Accept returned, and takes ownership of it. It returns the new
+// connection, or nil if tcp belongs to an existing one. The caller passes the connection to BindPath once it
+// has authenticated the peer.
+func (e *Endpoint) Negotiate(ctx context.Context, tcp net.Conn) (_ net.Conn, err error) {
+	defer context.AfterFunc(ctx, func() { tcp.Close() })()
+	defer func() {
+		if err != nil {
+			tcp.Close()
+		}
+	}()
+	kind, class, err := readGreeting(tcp)
+	if err != nil {
+		return nil, err
+	}
+	if kind == greetingDirect {
+		return &directConn{Conn: tcp, class: class, path: NewPath()}, nil
+	}
+	var id connectionID
+	if _, err := io.ReadFull(tcp, id[:]); err != nil {
+		return nil, err
+	}
+	if kind == greetingPackets {
+		c := newConn(tcp, newStream(id, class, NewPath()))
+		c.udp.socket = e.socket
+		return c, e.startConn(c)
+	}
+	c := e.findConn(connKey{id, false})
+	if c == nil {
+		return nil, fmt.Errorf("no connection has the id %x", id)
+	}
+	c.addLane(tcp)
+	return nil, nil
+}
+
+// readGreeting answers an echo, and returns the first two bytes of the greeting after it.
+func readGreeting(tcp net.Conn) (kind byte, class Class, err error) {
+	var greeting [len(greetingEcho)]byte
+	start := greeting[:2]
+	if _, err := io.ReadFull(tcp, start); err != nil {
+		return 0, 0, err
+	}
+	kind, class = start[0], Class(start[1])
+	if (kind == greetingDirect || kind == greetingPackets || kind == greetingLane) && class <= Bulk {
+		return kind, class, nil
+	}
+	if _, err := io.ReadFull(tcp, greeting[len(start):]); err != nil || string(greeting[:]) != greetingEcho {
+		return 0, 0, ErrOtherProtocol
+	}
+	if _, err := tcp.Write(greeting[:]); err != nil {
+		return 0, 0, err
+	}
+	return readGreeting(tcp)
+}
+
+// BindPath tells an accepted connection the path of its authenticated peer. It must precede concurrent use.
+func BindPath(accepted net.Conn, path *Path) {
+	switch c := accepted.(type) {
+	case *directConn:
+		c.path = path
+	case *conn:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.stream.bindPath(path)
+	}
+}
+
+// directConn is plain TCP on a short link. It only counts bytes.
+type directConn struct {
+	net.Conn
+	class Class
+	path  *Path
+}
+
+func (c *directConn) Write(data []byte) (int, error) {
+	c.path.countWritten(c.class, len(data))
+	return c.Conn.Write(data)
+}
