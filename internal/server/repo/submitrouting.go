@@ -49,7 +49,7 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 	}
 	push.Pack = io.MultiReader(bytes.NewReader(start), push.Pack)
 	leader := peer.Address{Name: status.Leader, HostPort: status.Members[index].Address}
-	if reply, err := s.forwardSubmit(ctx, leader, request, push); err == nil {
+	if reply, err := s.forwardSubmit(ctx, leader, request, push, isSmall); err == nil {
 		if reply.Refusal == nil {
 			return reply.Messages, nil
 		}
@@ -71,7 +71,7 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 	return messages, nil
 }
 
-func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push) (submitReply, error) {
+func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push, isSmall bool) (submitReply, error) {
 	header, err := json.Marshal(forwardedSubmit{Repository: request.Repository, Caller: request.Caller, Command: push.Commands[0], Options: push.Options})
 	if err != nil {
 		return submitReply{}, err
@@ -79,7 +79,11 @@ func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, reques
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.cancelWhenUnreachable(ctx, cancel, leader.Name)
-	response, err := s.network.Do(ctx, leader, http.MethodPost, submitPath, io.MultiReader(bytes.NewReader(header), push.Pack))
+	send := s.network.Do
+	if isSmall {
+		send = s.network.DoUrgent
+	}
+	response, err := send(ctx, leader, http.MethodPost, submitPath, io.MultiReader(bytes.NewReader(header), push.Pack))
 	if err != nil {
 		return submitReply{}, err
 	}

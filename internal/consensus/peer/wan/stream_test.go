@@ -137,9 +137,7 @@ func TestBulkDoesNotStarveBehindAQueueOfOtherTraffic(t *testing.T) {
 	transfer := s.addTransfer(Bulk, 1e12)
 	s.runFor(2 * time.Second)
 	s.links[0].foreignQueueDelay = 50 * time.Millisecond
-	for range 8 {
-		t.Logf("%.2f MB/s", s.measureRate(transfer, 3*time.Second)/1e6)
-	}
+	require.Greater(t, s.measureRate(transfer, 9*time.Second), 0.2*model.rate)
 	require.Greater(t, s.measureRate(transfer, 3*time.Second), 0.5*model.rate)
 }
 
