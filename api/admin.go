@@ -69,6 +69,8 @@ type CreateTokenRequest struct {
 // removes the user's tokens and roles and then releases their locks.
 type OffboardReply struct {
 	ReleasedLockCount int `json:"released_lock_count"`
+	// Blocking lists the user's unlanded edits, which stay until they land or are retracted.
+	Blocking []BlockingEdits `json:"blocking,omitempty"`
 }
 
 // Repository is the body of POST /api/v1/repos, and the reply to GET {R}.

@@ -33,6 +33,8 @@ type Chain struct {
 	// Base is link 0, if the file has a record.
 	Base *Link `json:"base,omitempty"`
 	Lock *Lock `json:"lock,omitempty"`
+	// Voided is set in the reply to RetractRequest. It includes the other half of a move.
+	Voided []VoidedEdits `json:"voided,omitempty"`
 }
 
 // CheckRequest is the body of POST {R}/files/check, which changes nothing.
@@ -72,7 +74,10 @@ type RetractRequest struct {
 	Revision string `json:"revision,omitempty"`
 	// ExpectedHead, if set, must be the revision of the current head.
 	ExpectedHead string `json:"expected_head,omitempty"`
-	Reason       string `json:"reason,omitempty"`
+	// Reason is required to void another user's edit.
+	Reason string `json:"reason,omitempty"`
+	// DryRun sets Chain.Voided and changes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
 }
 
 // AuditEntry records a privileged action.

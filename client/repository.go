@@ -53,6 +53,11 @@ func (c *Client) Retract(ctx context.Context, request api.RetractRequest) (api.C
 	return write[api.Chain](ctx, c, http.MethodPost, c.formatAPIPath("/retract"), request)
 }
 
+// RetractUnlanded voids the unlanded edits of a branch, an author or paths, and reports those that it kept.
+func (c *Client) RetractUnlanded(ctx context.Context, request api.RetractUnlandedRequest) (api.RetractReport, error) {
+	return write[api.RetractReport](ctx, c, http.MethodPost, c.formatAPIPath("/unlanded/retract"), request)
+}
+
 // ListScopes returns the repository's scopes and name patterns.
 func (c *Client) ListScopes(ctx context.Context) (scopes api.ScopeList, isStale bool, err error) {
 	return read[api.ScopeList](ctx, c, c.formatAPIPath("/scopes"))

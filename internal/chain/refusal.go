@@ -65,6 +65,10 @@ const (
 	CauseOnTrunk Cause = "on_trunk"
 	// CauseNotAuthor means that another user pushed Link.
 	CauseNotAuthor Cause = "not_author"
+	// CauseBuiltUpon means that Link, which was not selected, follows a selected link.
+	CauseBuiltUpon Cause = "built_upon"
+	// CausePartOfKeptMove means that another file of the same move has a violation.
+	CausePartOfKeptMove Cause = "part_of_kept_move"
 	// CauseSplitsMove means that Path is the other half of a move of OtherPath, and
 	// has the later edit Link, which the request does not name.
 	CauseSplitsMove Cause = "splits_move"

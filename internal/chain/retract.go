@@ -19,7 +19,10 @@ type retraction struct {
 	firstIndexes map[filekey.Key]int
 	// partnerPaths has, for a file that is only the other half of a move, the path of the first half.
 	partnerPaths map[filekey.Key]string
-	visitedSets  map[*linkSet]bool
+	// setMembers has one file of each visited set, or "" if the set has no live link.
+	setMembers map[*linkSet]filekey.Key
+	// moveGroups joins the files whose selected links are halves of one move.
+	moveGroups keyGroups
 	// redirectors caches findRedirectors.
 	redirectors map[*revision]*linkSet
 }
@@ -29,32 +32,48 @@ type retraction struct {
 // the other halves of their moves: a retract voids both halves or neither. The
 // result depends on the records of those files and on the tip of the scope's trunk.
 func (r Rules) EvaluateRetract(retract Retract) ([]FileUpdate, error) {
-	scope, err := r.getExistingScope(retract.Scope)
+	run, err := r.newRetraction(retract.Scope)
 	if err != nil {
 		return nil, err
-	}
-	run := &retraction{
-		evaluation: newEvaluation(r, Push{}), scope: scope, firstIndexes: map[filekey.Key]int{},
-		partnerPaths: map[filekey.Key]string{}, visitedSets: map[*linkSet]bool{}, redirectors: map[*revision]*linkSet{},
 	}
 	for _, target := range retract.Targets {
 		if err := run.selectLinks(target); err != nil {
 			return nil, err
 		}
 	}
-	for next := 0; next < len(run.links.values); next++ {
-		if err := run.addOtherHalves(run.links.values[next]); err != nil {
-			return nil, err
-		}
-	}
-	updates := make([]FileUpdate, len(run.files.values))
-	for index, key := range run.files.values {
-		if updates[index], err = run.voidLinks(key, retract); err != nil {
-			return nil, err
-		}
-	}
-	if len(run.violations) > 0 {
+	updates, err := run.voidSelectedLinks(retract)
+	if err == nil && len(run.violations) > 0 {
 		return nil, &Refusal{Violations: run.violations}
+	}
+	return updates, err
+}
+
+func (r Rules) newRetraction(scopeName string) (*retraction, error) {
+	scope, err := r.getExistingScope(scopeName)
+	return &retraction{
+		evaluation: newEvaluation(r, Push{}), scope: scope, firstIndexes: map[filekey.Key]int{},
+		partnerPaths: map[filekey.Key]string{}, setMembers: map[*linkSet]filekey.Key{}, moveGroups: keyGroups{},
+		redirectors: map[*revision]*linkSet{},
+	}, err
+}
+
+// voidSelectedLinks completes the moves among the selected links. It returns the
+// update of each file that has no violation, and records the violations.
+func (r *retraction) voidSelectedLinks(retract Retract) ([]FileUpdate, error) {
+	for next := 0; next < len(r.links.values); next++ {
+		if err := r.addOtherHalves(r.links.values[next]); err != nil {
+			return nil, err
+		}
+	}
+	updates := make([]FileUpdate, 0, len(r.files.values))
+	for _, key := range r.files.values {
+		update, err := r.voidLinks(key, retract)
+		if err != nil {
+			return nil, err
+		}
+		if len(update.Links) > 0 {
+			updates = append(updates, update)
+		}
 	}
 	return updates, nil
 }
@@ -78,7 +97,7 @@ func (r *retraction) selectLinks(target RetractTarget) error {
 			return err
 		}
 	}
-	r.refuseFile(chain, Violation{Cause: CauseNoSuchLink, Commit: target.Revision})
+	r.refuseFile(target.Key, Violation{Cause: CauseNoSuchLink, Path: chain.record.Path, Commit: target.Revision})
 	return nil
 }
 
@@ -100,23 +119,36 @@ func (r *retraction) addOtherHalves(voided fileLink) error {
 		return err
 	}
 	for _, set := range sets {
-		if r.visitedSets[set] {
-			continue
-		}
-		r.visitedSets[set] = true
-		for _, half := range set.links {
-			halfChain, halfLink, err := r.readLink(r.scope.Name, half)
-			if err != nil {
+		if _, isVisited := r.setMembers[set]; !isVisited {
+			if r.setMembers[set], err = r.addSet(set, chain); err != nil {
 				return err
 			}
-			if halfLink.IsVoid || half.index < halfChain.record.Head.BaseIndex || r.links.contains(half) {
-				continue
-			}
-			r.partnerPaths[half.key] = chain.record.Path
-			r.addLink(half)
+		}
+		if member := r.setMembers[set]; member != "" {
+			r.moveGroups.joinGroups(voided.key, member)
 		}
 	}
 	return nil
+}
+
+// addSet adds the live links of set as the other halves of a link of partner, and returns the file of one, or "".
+func (r *retraction) addSet(set *linkSet, partner *fileChain) (member filekey.Key, err error) {
+	for _, half := range set.links {
+		chain, link, err := r.readLink(r.scope.Name, half)
+		if err != nil {
+			return "", err
+		}
+		if link.IsVoid || half.index < chain.record.Head.BaseIndex {
+			continue
+		}
+		member = half.key
+		r.moveGroups.joinGroups(member, partner.file.Key)
+		if !r.links.contains(half) {
+			r.partnerPaths[half.key] = partner.record.Path
+			r.addLink(half)
+		}
+	}
+	return member, nil
 }
 
 func (r *retraction) listOtherHalves(chain *fileChain, link Link) ([]*linkSet, error) {
@@ -177,17 +209,23 @@ func (r *retraction) isRedirector(edit fileLink) (bool, error) {
 	return destinations == nil, err
 }
 
-// voidLinks returns the update of one file, and records its violation if it has one.
-func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, error) {
+// locateTrunk returns the chain of key, and the trunk's position in it.
+func (r *retraction) locateTrunk(key filekey.Key) (*fileChain, int, error) {
 	trunk, err := r.readSnapshot(r.scope.TrunkTip, key)
 	if err != nil {
-		return FileUpdate{}, err
+		return nil, OffChain, err
 	}
 	chain, err := r.getChain(r.scope, key, trunk)
 	if err != nil {
-		return FileUpdate{}, err
+		return nil, OffChain, err
 	}
-	trunkPosition, err := chain.getPosition(trunk)
+	position, err := chain.getPosition(trunk)
+	return chain, position, err
+}
+
+// voidLinks returns the update of one file, and records its violation if it has one.
+func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, error) {
+	chain, trunkPosition, err := r.locateTrunk(key)
 	if err != nil {
 		return FileUpdate{}, err
 	}
@@ -202,8 +240,8 @@ func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, er
 		}
 	}
 	if violation.Cause != "" {
-		violation.OtherPath = r.partnerPaths[key]
-		r.refuseFile(chain, violation)
+		violation.Path, violation.OtherPath = chain.record.Path, r.partnerPaths[key]
+		r.refuseFile(key, violation)
 		return FileUpdate{}, nil
 	}
 	for index := range links {
@@ -214,9 +252,9 @@ func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, er
 	return update, err
 }
 
-func (r *retraction) refuseFile(chain *fileChain, violation Violation) {
-	violation.Path = cmp.Or(chain.record.Path, string(chain.file.Key))
-	r.addViolation(&BranchPlan{Scope: r.scope.Name, Branch: r.scope.Trunk}, chain.file.Key, violation)
+func (r *retraction) refuseFile(key filekey.Key, violation Violation) {
+	violation.Path = cmp.Or(violation.Path, string(key))
+	r.addViolation(&BranchPlan{Scope: r.scope.Name, Branch: r.scope.Trunk}, key, violation)
 }
 
 // findRetractViolation returns the zero Violation if links may be voided.

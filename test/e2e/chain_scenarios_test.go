@@ -296,7 +296,8 @@ func (d *gitDriver) Unlock(user, branch, path string) {
 }
 
 func (d *gitDriver) Retract(user, branch, path, revisionID string) scenario.Outcome {
-	_, err := d.newClient(user).Retract(d.t.Context(), api.RetractRequest{Branch: branch, Path: path, Revision: revisionID})
+	request := api.RetractRequest{Branch: branch, Path: path, Revision: revisionID, Reason: "abandoned"}
+	_, err := d.newClient(user).Retract(d.t.Context(), request)
 	return convertToOutcome(err)
 }
 

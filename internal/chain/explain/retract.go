@@ -1,9 +1,15 @@
 package explain
 
 import (
+	"fmt"
 	"strings"
 
 	"al.essio.dev/pkg/shellescape"
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 )
 
 // RetractCommand selects the unlanded edits that a printed command voids. Empty fields are omitted.
@@ -26,4 +32,91 @@ func FormatRetractCommand(command RetractCommand) string {
 		words = append(words, QuotePaths(command.Paths...))
 	}
 	return strings.Join(words, " ")
+}
+
+// RefuseBlankReason refuses a retract whose reason has only white space.
+func RefuseBlankReason() *api.Refusal {
+	return api.Refusef(api.CodeInvalid, "The reason is blank. Say why the edits are retracted. Nothing was changed.")
+}
+
+// FormatFileCount returns "1 file" or, for example, "1,200 files".
+func FormatFileCount(count int) string {
+	return humanize.Comma(int64(count)) + " " + english.PluralWord(count, "file", "")
+}
+
+// AskToRetract returns the line that tells a user whom to ask for command. author is empty
+// if the edits' author can no longer run it.
+func AskToRetract(author string, admins []string, command RetractCommand) string {
+	whom := "an admin (" + FormatList(admins) + ")"
+	if author != "" {
+		whom = author + " or " + whom
+	}
+	return fmt.Sprintf("Ask %s to run:  %s", whom, FormatRetractCommand(command))
+}
+
+// KeptCause is why a retract left the selected edits of some files live.
+type KeptCause struct {
+	Cause chain.Cause
+	Scope string
+	// User is the holder, or with Branch the author of the edit that is in the way.
+	User, Branch string
+}
+
+// NewKeptCause returns what violation has in common with those that one message can describe.
+func NewKeptCause(violation chain.Violation) KeptCause {
+	cause := KeptCause{Cause: violation.Cause, Scope: violation.Scope, User: violation.Holder}
+	if violation.Link != nil {
+		cause.User, cause.Branch = violation.Link.Author, violation.Link.Branch
+	}
+	return cause
+}
+
+// DescribeKeptEdits explains cause in three lines. selectedPaths are the paths that the retract
+// named, and ask returns the result of AskToRetract.
+func DescribeKeptEdits(cause KeptCause, paths, selectedPaths []string, ask func(RetractCommand) string) api.KeptEdits {
+	kept := api.KeptEdits{Code: api.CodeConflict, Scope: cause.Scope, Paths: paths}
+	namedPaths := paths[:min(len(paths), maxNamedItems)]
+	command := RetractCommand{Branch: cause.Branch, User: cause.User, Scope: cause.Scope, Paths: namedPaths}
+	var reason, advice string
+	switch cause.Cause {
+	case chain.CauseHeld:
+		kept.Code, reason = api.CodeHeld, "locked by "+cause.User
+		advice = fmt.Sprintf("Ask %s to release the locks, or an admin to force that, and repeat this command.", cause.User)
+	case chain.CauseNotAuthor:
+		if len(paths) > maxNamedItems && len(selectedPaths) <= maxNamedItems {
+			command.Paths = selectedPaths
+		}
+		kept.Code, advice = api.CodeForbidden, ask(command)
+		reason = fmt.Sprintf("edited by another user, %s, on branch %s", cause.User, FormatName(cause.Branch))
+	case chain.CauseBuiltUpon, chain.CauseSplitsMove:
+		reason = fmt.Sprintf("edited again by %s on branch %s", cause.User, FormatName(cause.Branch))
+		advice = "That work keeps the earlier edits unless it is abandoned too. " + ask(command)
+	case chain.CauseOnTrunk:
+		reason = "half of a move that is already on the trunk"
+		advice = "Complete the move there instead: lock its other half with --sync, and submit."
+	default:
+		reason = "moved together with a file that was not retracted"
+		advice = "A move is retracted as a whole or not at all."
+	}
+	kept.Message = fmt.Sprintf("Not retracted: %s in scope %s, %s.\n  %s\n%s",
+		FormatFileCount(len(paths)), cause.Scope, reason, FormatList(paths), advice)
+	return kept
+}
+
+// DescribeStrandedEdits tells the pusher which edits a deletion or a forced update left on no branch.
+func DescribeStrandedEdits(branch chain.BranchPlan, paths []string) string {
+	command := RetractCommand{Branch: branch.Branch}
+	voidLabel := "To void them, their author or an admin runs:  "
+	// The branch's remaining edits are not abandoned.
+	if !branch.NewTip.IsZero() {
+		command.Paths = paths[:min(len(paths), maxNamedItems)]
+	}
+	if len(command.Paths) == maxNamedItems && len(paths) > maxNamedItems {
+		voidLabel = "To void the first of them, their author or an admin runs:  "
+	}
+	return fmt.Sprintf("Branch %s leaves unlanded edits of %s, which no branch without them can lock:\n  %s\n"+
+		"%s%s\nTo keep them on a branch:  git fetch origin %s && git push -o %s origin %s",
+		FormatName(branch.Branch), FormatFileCount(len(paths)), FormatList(paths), voidLabel, FormatRetractCommand(command),
+		branch.OldTip, shellescape.Quote("scope="+branch.Scope),
+		shellescape.Quote(fmt.Sprintf("%s:%srestored/%.8s", branch.OldTip, api.BranchRefPrefix, branch.OldTip)))
 }

@@ -14,6 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/provision"
 )
@@ -153,6 +154,13 @@ func offboardUser(command *cobra.Command, server *client.Client, arguments []str
 		return err
 	}
 	command.PrintErrf("Removed the tokens and roles of %s. Locks released: %d\n", arguments[0], reply.ReleasedLockCount)
+	for _, edits := range reply.Blocking {
+		retract := explain.RetractCommand{User: strings.ToLower(arguments[0]), Scope: edits.Scope}
+		command.PrintErrf("Their unlanded edits of %s block other branches in scope %s of repository %s:\n  %s\n"+
+			"Land their branches (%s), or void the edits in a clone:  %s\n",
+			explain.FormatFileCount(len(edits.Paths)), edits.Scope, edits.Repository, explain.FormatList(edits.Paths),
+			explain.FormatList(edits.Branches), explain.FormatRetractCommand(retract))
+	}
 	return nil
 }
 

@@ -54,23 +54,6 @@ func renderChain(w *textWriter, result artist.ChainResult) {
 	}
 }
 
-func (a *application) newRetractCommand() *cobra.Command {
-	var options artist.RetractOptions
-	command := &cobra.Command{
-		Use:   "retract PATH",
-		Short: "Void a file's latest edit, so that nobody has to build on it",
-		Args:  cobra.ExactArgs(1),
-		RunE: withResult(a, renderChain, func(ctx context.Context, session *artist.Session, arguments []string) (artist.ChainResult, error) {
-			options.Path = arguments[0]
-			return session.Retract(ctx, options)
-		}),
-	}
-	command.Flags().StringVar(&options.Revision, "revision", "", "void this `revision` and all later edits")
-	command.Flags().StringVar(&options.Reason, "reason", "", "`text` for the audit log")
-	addScopeFlag(command, &options.Scope)
-	return command
-}
-
 func (a *application) newMergeCommand() *cobra.Command {
 	var options artist.MergeOptions
 	command := &cobra.Command{

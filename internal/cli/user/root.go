@@ -66,18 +66,20 @@ type application struct {
 	stdin io.Reader
 	// hasStarted reports that the arguments were valid.
 	hasStarted bool
+	// resultExitCode is the exit code of a command that printed a result, which may be a partial one.
+	resultExitCode int
 }
 
 // Run executes one command and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	app := &application{printer: newPrinter(stdout, stderr), stdin: stdin}
+	app := &application{printer: newPrinter(stdout, stderr), stdin: stdin, resultExitCode: exitSuccess}
 	root := app.newRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
-		return exitSuccess
+		return app.resultExitCode
 	}
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
 	switch {

@@ -92,19 +92,45 @@ func (s *Service) BootstrapAdmin(ctx context.Context, userName string) (api.Toke
 
 // SetAdmin makes another user a cluster admin, or ends that.
 func (s *Service) SetAdmin(ctx context.Context, caller state.Caller, userName string, isAdmin bool) (api.User, error) {
-	return s.editUser(ctx, caller, userName, "cluster admin right changed", caller.AuthorizeClusterAdmin, func(user *state.User) error {
+	return s.editUser(ctx, caller, userName, "cluster admin right changed", caller.AuthorizeClusterAdmin, func(_ *state.Txn, user *state.User) error {
 		user.IsAdmin = isAdmin
 		return refuseOwnDemotion(caller, *user)
 	})
 }
 
-// DisableUser removes all tokens and rights of another user. The account stays,
-// so that its name in chains and audit entries is never reused by accident.
+// ActionOffboard is the action of DisableUser in the audit log.
+const ActionOffboard = "offboard"
+
+// DisableUser removes all tokens and rights of another user, and audits that in the same command.
+// The account stays, so that its name in chains and audit entries is never reused by accident.
 func (s *Service) DisableUser(ctx context.Context, caller state.Caller, userName string) (api.User, error) {
-	return s.editUser(ctx, caller, userName, "user disabled", caller.AuthorizeClusterAdmin, func(user *state.User) error {
+	return s.editUser(ctx, caller, userName, "user disabled", caller.AuthorizeClusterAdmin, func(txn *state.Txn, user *state.User) error {
+		entry := api.AuditEntry{
+			Time: getCurrentTime(), Actor: caller.Name, Action: ActionOffboard, Subject: user.Name,
+			Detail: "tokens and roles removed",
+		}
+		for _, repository := range listAuditedRepositories(txn.GetView(), *user) {
+			txn.AppendAudit(repository, entry)
+		}
 		*user = state.User{Name: user.Name}
 		return refuseOwnDemotion(caller, *user)
 	})
+}
+
+// listAuditedRepositories returns the repositories in which user has a role. There is no log
+// outside repositories, so for a user without any it returns all.
+func listAuditedRepositories(view *state.View, user state.User) []string {
+	var all, accessible []string
+	for repository := range state.Repositories.Scan(view) {
+		all = append(all, repository.Name)
+		if user.GetRole(repository.Name) > state.RoleNone {
+			accessible = append(accessible, repository.Name)
+		}
+	}
+	if len(accessible) == 0 {
+		return all
+	}
+	return accessible
 }
 
 // CreateToken returns a new token with its secret. It needs a cluster admin, so
@@ -117,7 +143,7 @@ func (s *Service) CreateToken(ctx context.Context, caller state.Caller, userName
 	if isExpired(token) {
 		return api.Token{}, api.Refusef(api.CodeInvalid, "expires_at %v is in the past.", request.ExpiresAt)
 	}
-	if _, err := s.editUser(ctx, caller, userName, "token created", caller.AuthorizeClusterAdmin, func(user *state.User) error {
+	if _, err := s.editUser(ctx, caller, userName, "token created", caller.AuthorizeClusterAdmin, func(_ *state.Txn, user *state.User) error {
 		return addToken(user, token)
 	}); err != nil {
 		return api.Token{}, err
@@ -128,7 +154,7 @@ func (s *Service) CreateToken(ctx context.Context, caller state.Caller, userName
 // RevokeToken deletes a token. Users may revoke their own.
 func (s *Service) RevokeToken(ctx context.Context, caller state.Caller, userName, tokenID string) (api.User, error) {
 	authorize := func(reader state.Reader) error { return authorizeOwnerOrAdmin(reader, caller, userName) }
-	return s.editUser(ctx, caller, userName, "token revoked", authorize, func(user *state.User) error {
+	return s.editUser(ctx, caller, userName, "token revoked", authorize, func(_ *state.Txn, user *state.User) error {
 		remaining := slices.DeleteFunc(slices.Clone(user.Tokens), func(token state.Token) bool { return strings.EqualFold(token.ID, tokenID) })
 		if len(remaining) == len(user.Tokens) {
 			return api.Refusef(api.CodeNotFound, "User %s has no token with id %.100q.", user.Name, tokenID)
@@ -140,7 +166,7 @@ func (s *Service) RevokeToken(ctx context.Context, caller state.Caller, userName
 
 // editUser commits edit to an existing user if authorize allows it, and logs event.
 func (s *Service) editUser(ctx context.Context, caller state.Caller, userName, event string,
-	authorize func(state.Reader) error, edit func(*state.User) error,
+	authorize func(state.Reader) error, edit func(*state.Txn, *state.User) error,
 ) (api.User, error) {
 	var user state.User
 	if _, err := s.database.Update(ctx, func(txn *state.Txn) (err error) {
@@ -150,7 +176,7 @@ func (s *Service) editUser(ctx context.Context, caller state.Caller, userName, e
 		if user, err = getUser(txn, userName); err != nil {
 			return err
 		}
-		if err := edit(&user); err != nil {
+		if err := edit(txn, &user); err != nil {
 			return err
 		}
 		state.UserKey(user.Name).Put(txn, user)

@@ -97,11 +97,17 @@ func (h *Handler) offboardUser(call *exchange, _ struct{}) (reply api.OffboardRe
 		return reply, err
 	}
 	for _, repository := range list.Repositories {
-		count, err := h.config.Repo.ReleaseAllOfUser(call.ctx, repo.Request{Repository: repository.Name, Caller: call.caller}, user.Name, "offboarded")
+		request := repo.Request{Repository: repository.Name, Caller: call.caller}
+		count, err := h.config.Repo.ReleaseAllOfUser(call.ctx, request, user.Name, "offboarded")
 		if err != nil {
 			return reply, err
 		}
 		reply.ReleasedLockCount += count
+		blocking, err := h.config.Repo.ListBlockingEdits(call.ctx, request, user.Name)
+		if err != nil {
+			return reply, err
+		}
+		reply.Blocking = append(reply.Blocking, blocking...)
 	}
 	return reply, nil
 }

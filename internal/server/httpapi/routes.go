@@ -68,6 +68,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"POST " + repositoryRoot + "/files/positions", accessRead, gates.batch, serveJSON(h, 2*maxBatchBodySize, h.findPositions)},
 		{"GET " + repositoryRoot + "/chain", accessRead, gates.batch, serveQuery(h.getChain)},
 		{"POST " + repositoryRoot + "/retract", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.Retract)},
+		{"POST " + repositoryRoot + "/unlanded/retract", accessWrite, gates.batch, serveUpdate(h, maxBatchBodySize, service.RetractUnlanded)},
 
 		{"GET " + repositoryRoot + "/branch", accessRead, gates.small, serveQuery(h.getBranch)},
 		{"POST " + repositoryRoot + "/branches", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.RegisterBranch)},

@@ -3,14 +3,11 @@ package repo
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -65,62 +62,6 @@ func (s *session) readChain(id state.FileID, typedPath string) api.Chain {
 		reply.Links = append(reply.Links, *link.Render())
 	}
 	return reply
-}
-
-// Retract voids the trailing links of a file's chain, and returns the chain.
-func (s *Service) Retract(ctx context.Context, request Request, body api.RetractRequest) (api.Chain, error) {
-	var revision oid.ID
-	if body.Revision != "" {
-		var err error
-		if revision, err = oid.Parse(body.Revision); err != nil {
-			return api.Chain{}, api.Refusef(api.CodeInvalid, "The revision is invalid: %v.", err)
-		}
-	}
-	if err := checkReason(body.Reason); err != nil {
-		return api.Chain{}, err
-	}
-	return updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.Chain, error) {
-		id, err := current.resolveFile(ChainQuery{Scope: body.Scope, Branch: body.Branch, Path: body.Path})
-		if err != nil {
-			return api.Chain{}, err
-		}
-		retract := chain.Retract{
-			Scope: id.Scope, Targets: []chain.RetractTarget{{Key: id.Key, Revision: revision}},
-			User: request.Caller.Name, IsAdmin: current.role == state.RoleAdmin,
-		}
-		if err := current.retractLinks(id, retract, body); err != nil {
-			return api.Chain{}, err
-		}
-		return current.readChain(id, body.Path), nil
-	})
-}
-
-func (s *session) retractLinks(id state.FileID, retract chain.Retract, body api.RetractRequest) error {
-	file, _ := s.requireFile(id)
-	if body.ExpectedHead != "" && !strings.EqualFold(body.ExpectedHead, file.Head.Revision.String()) {
-		return api.Refusef(api.CodeConflict, "The head of %s has changed. Look at its chain again.", explain.FormatName(body.Path))
-	}
-	// A carry to the trunk does not change the file's version, so the tip guards against it.
-	s.keys.Ref(s.requireScope(id.Scope).Trunk).Require(s.txn)
-	rules, _, err := s.openRules(nil)
-	if err != nil {
-		return err
-	}
-	updates, err := rules.EvaluateRetract(retract)
-	if err != nil {
-		return s.explainViolations(err)
-	}
-	s.keys.RetractEpoch(id.Scope).Put(s.txn, state.Marker{})
-	for _, update := range updates {
-		s.writeFileUpdate(update)
-		for _, link := range update.Links {
-			s.appendAudit(api.AuditEntry{
-				Action: ActionRetract, Scope: id.Scope, Path: update.Record.Path, Subject: link.Author,
-				Detail: strings.TrimSpace(fmt.Sprintf("revision %s %s", link.Revision, body.Reason)),
-			})
-		}
-	}
-	return nil
 }
 
 // explainViolations renders a *chain.Refusal, and returns any other error as it is.

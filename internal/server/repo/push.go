@@ -134,7 +134,7 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 	if err != nil {
 		return nil, err
 	}
-	return attempt.messages, nil
+	return append(attempt.messages, s.describeStrandedEdits(ctx, request, attempt.plan)...), nil
 }
 
 // receivePack reads the pack into a quarantine. The pack may build on commits

@@ -8,6 +8,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
@@ -15,6 +16,7 @@ import (
 // UnlandedHead is a file whose head is not on its scope's trunk.
 type UnlandedHead struct {
 	Scope, Trunk string
+	Key          filekey.Key
 	Head         *api.Link
 	// Lock is nil if the file is free.
 	Lock *api.Lock
@@ -75,12 +77,13 @@ func (s *session) checkCandidates(candidates map[state.FileID]struct{}) (heads [
 		if err = cmp.Or(err, s.ctx.Err()); err != nil {
 			return nil, err
 		}
-		if file.Head.Index == 0 || position == file.Head.Index {
+		if file.Head.IsBase() || position == file.Head.Index {
 			delete(candidates, id)
 			continue
 		}
 		heads = append(heads, UnlandedHead{
-			Scope: id.Scope, Trunk: state.GetBranchName(scope.Trunk), Head: file.Head.Render(), Lock: file.RenderLock(id.Scope),
+			Scope: id.Scope, Trunk: state.GetBranchName(scope.Trunk), Key: id.Key,
+			Head: file.Head.Render(), Lock: file.RenderLock(id.Scope),
 		})
 	}
 	return heads, nil

@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/server/repo"
+	"causal.example/causal/internal/storage/state"
 )
 
 // Each action has a confirmation page. Its form names the lock id or the head
@@ -66,6 +68,9 @@ func (s *site) retractLinks(v *visit) error {
 	request := api.RetractRequest{
 		Scope: v.getField("scope"), Path: v.getField("path"), Revision: v.getField("revision"),
 		ExpectedHead: cmp.Or(v.getField("head"), v.getField("revision")), Reason: strings.TrimSpace(v.getField("reason")),
+	}
+	if request.Reason == "" && v.page.role >= state.RoleWrite {
+		return explain.RefuseBlankReason()
 	}
 	if _, err := s.Repo.Retract(v.ctx, v.identity, request); err != nil {
 		return err

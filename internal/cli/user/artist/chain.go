@@ -11,7 +11,7 @@ import (
 	"causal.example/causal/internal/cli/user/workcopy"
 )
 
-// ChainResult is the result of GetLog and Retract. Offline, Links has at most
+// ChainResult is the result of GetLog. Offline, Links has at most
 // the last head that the view knows.
 type ChainResult struct {
 	api.Chain

@@ -12,53 +12,128 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // RetractOptions are the arguments of Retract.
 type RetractOptions struct {
-	Path string
-	// Revision, which may be abbreviated, is the oldest link to void. It defaults to the head.
+	// Paths are files or directories. Paths, Branch and User each narrow the selection.
+	Paths        []string
+	Branch, User string
+	// Revision, which may be abbreviated, is the oldest link of one file to void. It defaults to the head.
 	Revision string
+	// Scope defaults to the current branch's if there are Paths and no Branch, and otherwise to all.
 	Scope    string
 	Reason   string
+	IsDryRun bool
 }
 
-// Retract voids the trailing links of a file's chain. The ledger records the
-// attempt, so that repeating it after an unknown outcome voids no further link.
-func (s *Session) Retract(ctx context.Context, options RetractOptions) (ChainResult, error) {
-	result := ChainResult{Freshness: newFreshness(time.Now(), false)}
-	path, err := s.parseFile(options.Path)
+// RetractResult is the result of Retract.
+type RetractResult struct {
+	// Chain is set by the retract of one file. The field below shadows its Voided.
+	*api.Chain
+	Voided   []api.VoidedEdits `json:"voided"`
+	Kept     []api.KeptEdits   `json:"kept"`
+	IsDryRun bool              `json:"is_dry_run"`
+	Freshness
+	RemoteName string `json:"-"`
+}
+
+// Retract voids the trailing links of one file's chain, or all unlanded edits that any other selection matches.
+func (s *Session) Retract(ctx context.Context, options RetractOptions) (RetractResult, error) {
+	result := RetractResult{
+		Voided: []api.VoidedEdits{}, Kept: []api.KeptEdits{}, IsDryRun: options.IsDryRun,
+		Freshness: newFreshness(time.Now(), false), RemoteName: s.workingCopy.Remote,
+	}
+	paths, isOneFile, err := s.parseRetractSelection(options)
 	if err != nil {
 		return result, err
 	}
 	if _, err := s.connect(ctx); err != nil {
 		return result, err
 	}
-	chain, _, err := s.fetchChain(ctx, options.Scope, path)
-	if err != nil {
-		return result, err
+	if options.Scope == "" && options.Branch == "" && len(paths) > 0 {
+		branch, _, err := s.findBranch(ctx)
+		if err != nil {
+			return result, err
+		}
+		options.Scope = branch.Scope
 	}
+	var chain api.Chain
+	if isOneFile {
+		if chain, _, err = s.fetchChain(ctx, options.Scope, paths[0]); err != nil {
+			return result, err
+		}
+	}
+	// A path without edits can be a directory that only another branch has.
+	if len(chain.Links) == 0 && options.Revision == "" {
+		report, err := s.server.RetractUnlanded(ctx, api.RetractUnlandedRequest{
+			Scope: options.Scope, Branch: options.Branch, Author: options.User, Paths: paths,
+			Reason: options.Reason, DryRun: options.IsDryRun,
+		})
+		if err != nil || !isOneFile || len(report.Voided)+len(report.Kept) > 0 {
+			result.Voided, result.Kept = report.Voided, report.Kept
+			return result, err
+		}
+		return result, refuse(api.CodeNotFound, explain.FormatName(paths[0])+" has no edit to retract.")
+	}
+	chain, err = s.retractFile(ctx, chain, paths[0], options)
+	result.Chain, result.Voided = &chain, append(result.Voided, chain.Voided...)
+	return result, err
+}
+
+// parseRetractSelection returns the paths from the root, and whether options may name one file and nothing else.
+func (s *Session) parseRetractSelection(options RetractOptions) (paths []string, isOneFile bool, err error) {
+	selectors, err := s.parseSelectors(options.Paths)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, selector := range selectors {
+		if selector.Kind == workcopy.KindGlob {
+			return nil, false, refuse(CodeUsage, explain.FormatName(selector.Path)+" is a pattern. Name files or directories.")
+		}
+		paths = append(paths, cmp.Or(selector.Path, "."))
+	}
+	hasFilter := options.Branch != "" || options.User != ""
+	isOneFile = !hasFilter && len(selectors) == 1 && selectors[0].IsSingleFile()
+	switch {
+	case !hasFilter && len(paths) == 0:
+		err = refuse(CodeUsage, "Name a file, a directory, --branch or --user.")
+	case options.Revision != "" && !isOneFile:
+		err = refuse(CodeUsage, "The option --revision needs one file, and no --branch or --user.")
+	}
+	return paths, isOneFile, err
+}
+
+// retractFile voids the trailing links of chain. The ledger records the attempt,
+// so that repeating it after an unknown outcome voids no further link.
+func (s *Session) retractFile(ctx context.Context, chain api.Chain, path string, options RetractOptions) (api.Chain, error) {
 	ledger, err := s.store.ReadLedger()
 	if err != nil {
-		return result, err
+		return chain, err
 	}
 	ledgerKey := chain.Scope + ":" + string(filekey.FromPath(path))
 	request, err := buildRetractRequest(chain, path, options)
 	switch {
+	case err == nil && options.IsDryRun:
+		return s.server.Retract(ctx, request)
 	case isRetractedFrom(chain, ledger.Retracting[ledgerKey]) && request.Revision == "":
 		s.notifyInfo("Your previous retract of " + explain.FormatName(path) + " took effect, so nothing more was retracted.")
-		result.Chain, err = chain, nil
+		err = nil
 	case err != nil:
-		return result, err
+		return chain, err
 	default:
-		if err := s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.Retracting[ledgerKey] = request.ExpectedHead }); err != nil {
-			return result, err
+		err = s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.Retracting[ledgerKey] = request.ExpectedHead })
+		if err != nil {
+			return chain, err
 		}
-		if result.Chain, err = s.server.Retract(ctx, request); client.IsRetryable(err) {
-			return result, err
+		chain, err = s.server.Retract(ctx, request)
+		if client.IsRetryable(err) {
+			return chain, err
 		}
 	}
-	return result, cmp.Or(err, s.store.UpdateLedger(func(ledger *lockview.Ledger) { delete(ledger.Retracting, ledgerKey) }))
+	ledgerErr := s.store.UpdateLedger(func(ledger *lockview.Ledger) { delete(ledger.Retracting, ledgerKey) })
+	return chain, cmp.Or(err, ledgerErr)
 }
 
 // isRetractedFrom reports whether chain has revision, and it and all later links are void.
@@ -68,7 +143,7 @@ func isRetractedFrom(chain api.Chain, revision string) bool {
 }
 
 func buildRetractRequest(chain api.Chain, path string, options RetractOptions) (api.RetractRequest, error) {
-	request := api.RetractRequest{Scope: chain.Scope, Path: path, Reason: options.Reason}
+	request := api.RetractRequest{Scope: chain.Scope, Path: path, Reason: options.Reason, DryRun: options.IsDryRun}
 	matchCount := 0
 	for _, link := range chain.Links {
 		if link.Void {

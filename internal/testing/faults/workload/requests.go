@@ -230,7 +230,9 @@ func findHead(file history.File) (head history.Link, isFound bool) {
 func (s *session) retractHead(ctx context.Context, filePath string, head history.Link) *history.Operation {
 	template := history.Operation{Kind: history.KindRetract, RequestID: s.newID(), Files: []history.File{{Path: filePath, Base: head.Content}}}
 	return s.perform(ctx, request{template, func(ctx context.Context, _ *history.Operation) error {
-		_, err := s.getClient().Retract(ctx, api.RetractRequest{Scope: s.scope, Path: filePath, ExpectedHead: head.Revision})
+		_, err := s.getClient().Retract(ctx, api.RetractRequest{
+			Scope: s.scope, Path: filePath, ExpectedHead: head.Revision, Reason: "fault test",
+		})
 		return err
 	}})
 }

@@ -3,6 +3,7 @@ package webui
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -11,6 +12,18 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testing/testcluster"
 )
+
+func TestTheRetractFormRefusesABlankReason(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	s := newStudio(t, cluster, cluster.NewRepository())
+	s.pushEdit("alice", "props", "main")
+
+	form := url.Values{"path": {mapPath}, "reason": {"  "}}
+	require.Contains(t, s.requireStatus(http.StatusUnprocessableEntity, "alice", "retract", form, nil), "blank")
+	form.Set("reason", "wrong map")
+	s.requireStatus(http.StatusSeeOther, "alice", "retract", form, nil)
+}
 
 func TestAPagePastTheEndShowsTheLastPage(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,69 @@
+package repo
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/storage/state"
+)
+
+// describeStrandedEdits names the edits that the deletions and forced updates in a committed plan leave
+// blocking others. The push has succeeded, so a failure here only costs the notice.
+func (s *Service) describeStrandedEdits(ctx context.Context, request Request, plan *chain.Plan) (notices []string) {
+	isRewrite := func(branch chain.BranchPlan) bool { return branch.IsForced || branch.NewTip.IsZero() }
+	if !slices.ContainsFunc(plan.Branches, isRewrite) {
+		return nil
+	}
+	err := s.database.Read(func(view *state.View) error {
+		rules, _, err := s.newSession(ctx, request, view).openRules(nil)
+		if err != nil {
+			return err
+		}
+		for _, branch := range plan.Branches {
+			if !isRewrite(branch) {
+				continue
+			}
+			paths, err := rules.ListStrandedPaths(branch)
+			if err != nil {
+				return err
+			}
+			if len(paths) > 0 && len(notices) == maxNotices {
+				notices = append(notices, "More branches leave unlanded edits. The web page of unlanded heads lists them.")
+				return nil
+			}
+			if len(paths) > 0 {
+				notices = append(notices, explain.DescribeStrandedEdits(branch, paths))
+			}
+		}
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		s.logger.Warn("cannot list the edits that a push stranded", "repository", request.Repository, "error", err)
+	}
+	return notices
+}
+
+// ListBlockingEdits returns the unlanded heads by author, by scope.
+func (s *Service) ListBlockingEdits(ctx context.Context, request Request, author string) ([]api.BlockingEdits, error) {
+	heads, _, err := s.ListUnlandedHeads(ctx, request)
+	var groups []api.BlockingEdits
+	for _, unlanded := range heads {
+		if unlanded.Head.Author != author {
+			continue
+		}
+		index := slices.IndexFunc(groups, func(group api.BlockingEdits) bool { return group.Scope == unlanded.Scope })
+		if index < 0 {
+			index = len(groups)
+			groups = append(groups, api.BlockingEdits{Repository: request.Repository, Scope: unlanded.Scope})
+		}
+		group := &groups[index]
+		group.Paths = append(group.Paths, unlanded.Head.Path)
+		if !slices.Contains(group.Branches, unlanded.Head.Branch) {
+			group.Branches = append(group.Branches, unlanded.Head.Branch)
+		}
+	}
+	return groups, err
+}

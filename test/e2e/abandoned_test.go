@@ -1,0 +1,61 @@
+package e2e_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestOffboardingIsAuditedAndNamesTheEditsThatBlockOthers(t *testing.T) {
+	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
+	cluster := addUser(t, testcluster.GetShared(t), "uma")
+	fixture, admin := seedHTTPFixture(t, cluster), newAdminShell(t, cluster, "c")
+	admin.Run("causald", "repo", "grant", fixture.Name, "uma", "write")
+	uma := fixture.Clone("uma", "a")
+	uma.RunGit("lfs", "lock", mapPath)
+	uma.CommitFile(mapPath, "harbor 1")
+	uma.RunGit("push", "-o", "unlock", "origin", "HEAD:refs/heads/props")
+
+	output := admin.Run("causald", "user", "offboard", "Uma")
+
+	testcluster.RequireContainsAll(t, output, "Locks released: 0", mapPath, "props", fixture.Name)
+	entry := readAuditLog(t, fixture.Repository)[0]
+	require.Equal(t, []string{"admin", "offboard", "uma"}, []string{entry.Actor, entry.Action, entry.Subject})
+	bob := fixture.Clone("bob", "b")
+	bob.RunExpectingFailure("Ask an admin (admin", "git", "causal", "retract", mapPath)
+	fixture.Clone("admin", "a").Run("sh", "-c", output[strings.Index(output, "git causal retract"):])
+	bob.RunGit("lfs", "lock", mapPath)
+}
+
+func TestRetractOfALargeCommitIsOneAuditEntry(t *testing.T) {
+	const fileCount = 3000
+	fixture := newHTTPFixture(t)
+	alice := fixture.Clone("alice", "a")
+	var stream strings.Builder
+	fmt.Fprintf(&stream, "commit refs/heads/props\ncommitter A <a@example.com> 1 +0000\ndata 0\nfrom %s\n", fixture.seed)
+	for index := range fileCount {
+		fmt.Fprintf(&stream, "M 100644 inline Props/%d/Rock%d.uasset\ndata 7\n%07d\n", index/500, index, index)
+	}
+	alice.WriteFile(".git/stream", stream.String())
+	alice.Run("sh", "-c", "git fast-import --quiet < .git/stream")
+	alice.RunGit("push", "--no-verify", "origin", "props")
+	require.Contains(t, alice.RunGit("push", "origin", ":props"), "3,000 files")
+
+	request := api.RetractUnlandedRequest{Branch: "props", Reason: "cut"}
+	report, err := fixture.NewClient("admin", "b").RetractUnlanded(t.Context(), request)
+
+	require.NoError(t, err)
+	require.Len(t, report.Voided[0].Paths, fileCount)
+	entries := readAuditLog(t, fixture.Repository)
+	require.Regexp(t, `^revision [0-9a-f]{40} \(3,000 files\) cut$`, entries[0].Detail)
+	require.Equal(t, "delete_ref", entries[1].Action)
+	report, err = fixture.NewClient("admin", "c").RetractUnlanded(t.Context(), request)
+	require.NoError(t, err)
+	require.Empty(t, report.Voided)
+}
