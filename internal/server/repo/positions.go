@@ -54,6 +54,7 @@ func (s *session) previewFiles(query chain.PreviewQuery) (api.PositionsReply, er
 func (s *session) renderPreview(id chain.FileID, preview chain.FilePreview) api.FilePositions {
 	file := api.FilePositions{
 		IsMergeable: preview.IsMergeable, HeadIndex: preview.Head.Index, HeadBranch: preview.Head.Branch,
+		HasEdits: !preview.Head.IsBase(),
 	}
 	for _, position := range preview.Positions {
 		file.Positions = append(file.Positions, api.Position(position))

@@ -141,7 +141,7 @@ func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 		return nil, err
 	}
 	for _, difference := range differences {
-		if !hasSameContent(difference.Old, difference.New) || difference.Old.ID != difference.New.ID {
+		if difference.Old.ID != difference.New.ID || !hasSameContent(difference.Old, difference.New) {
 			paths = append(paths, difference.New.Path)
 		}
 	}

@@ -106,7 +106,7 @@ func (p *mergePlanner) planForeignEdit(file mergedFile) {
 			return
 		}
 	}
-	if ours.HasContentOf(base) && file.chain.HeadIndex == 0 {
+	if ours.HasContentOf(base) && !file.chain.HasEdits {
 		// The change predates the source's chain, and this scope has no edit to lose.
 		p.takeForeignEdit(file, !ours.Blob.IsZero())
 		return
