@@ -157,6 +157,8 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 	chain.appendLink(link, change.getPath())
 	e.chains[chain.file] = chain
 	e.editedFiles.add(chain.file)
+	// A merge that overwrites the other side's link leaves the first parent's bytes unchanged.
+	e.notePushedFile(chain)
 	if isRepeated {
 		revision := Membership{step.commit, step.scope.Name}
 		e.repeatedKeys[revision] = append(e.repeatedKeys[revision], change.key)

@@ -171,11 +171,10 @@ func TestStatusAdvisesCancelingAMergeOfAStaleCommit(t *testing.T) {
 
 func TestStatusOfflineInARebaseAdvisesAWayOut(t *testing.T) {
 	studio := newStudio(t)
-	bob := studio.joinWithClone("bob", "b")
 	studio.join("alice", "a").edit(harbor, "harbor v1")
+	bob := studio.joinWithClone("bob", "b")
+	bob.RunGit("reset", "--hard", "HEAD~")
 	bob.CommitFile(harbor, "bob's edit")
-	bob.RunGit("fetch")
-	bob.RunGit("lfs", "fetch", "origin", "origin/main")
 	bob.goOffline()
 	bob.RunExpectingFailure("two versions", "git", "rebase", "origin/main")
 	bob.expectState(harbor, "conflict")

@@ -107,6 +107,7 @@ func (r resolvedChanges) isLanded() bool { return r.changeCount > 0 && len(r.fil
 
 func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (resolvedChanges, error) {
 	var resolved resolvedChanges
+	sharedDelete, hasCreation := "", false
 	err := m.Source.DiffCommits(ctx, base, other, func(change gitstore.Change) error {
 		resolved.changeCount++
 		current, err := m.Workspace.FindEntry(tip, change.Path)
@@ -119,8 +120,12 @@ func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (re
 		result := change.New
 		switch current {
 		case change.New:
+			if change.New.ID.IsZero() {
+				sharedDelete = change.Path
+			}
 			return nil
 		case change.Old:
+			hasCreation = hasCreation || change.Old.ID.IsZero()
 			err = m.copyBlob(result)
 		default:
 			result, err = m.mergeText(ctx, change, current)
@@ -128,6 +133,11 @@ func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (re
 		resolved.files = append(resolved.files, gitstore.File{Path: change.Path, Entry: result})
 		return err
 	})
+	// The two may be the halves of a move. Without its delete, which the chain
+	// rule would refuse, it would land as a second copy of the file.
+	if err == nil && sharedDelete != "" && hasCreation && !m.MergesText {
+		err = &OverlapError{Path: sharedDelete}
+	}
 	return resolved, err
 }
 

@@ -59,6 +59,11 @@ func Resolve(base, ours, theirs Version) Result {
 // ResolveCandidates is Resolve for versions whose commits may be unknown. It returns
 // Conflict unless every combination of their Candidates gives the same result.
 func ResolveCandidates(base, ours, theirs Version) Result {
+	// A base of unknown origin may be an unpushed edit, which a revert would undo.
+	mayBeEdit := ours.IsEdit || (base.Index == api.OffChain && !base.Blob.IsZero())
+	if len(base.Candidates) > 0 && mayBeEdit && !ours.HasContentOf(theirs) {
+		return Conflict
+	}
 	result := Resolve(base, ours, theirs)
 	for _, base := range base.listExtremes() {
 		for _, ours := range ours.listExtremes() {

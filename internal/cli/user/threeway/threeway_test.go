@@ -97,6 +97,12 @@ func TestResolve(t *testing.T) {
 	}
 }
 
+func TestABaseOfUnknownOriginMayBeAnUnpushedEdit(t *testing.T) {
+	original := newAmbiguous('a', 0)
+	require.Equal(t, threeway.Conflict, threeway.ResolveCandidates(newAmbiguous('x', api.OffChain), newLink('b', 1), original))
+	require.Equal(t, threeway.Conflict, threeway.ResolveCandidates(original, newEdit('x', 1), newAmbiguous('b', 1)))
+}
+
 // listTriples yields every base, ours and theirs with three contents and a chain of three links.
 func listTriples() iter.Seq[[3]threeway.Version] {
 	var versions []threeway.Version
