@@ -34,8 +34,10 @@ type Directory struct {
 	root string
 	id   string
 	// shards is indexed by the first byte of an id.
-	shards    [256]shardState
-	syncPaths func(paths ...string) error
+	shards [256]shardState
+	// syncedNamespaces has, as keys, the namespaces whose own directory entry this process has made durable.
+	syncedNamespaces sync.Map
+	syncPaths        func(paths ...string) error
 }
 
 // shardState hides a renamed file from Stat until its path is durable.
@@ -113,6 +115,9 @@ func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {
 	path := d.GetPath(namespace, id)
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		delete(shard.isSynced, namespace)
+		if _, err := os.Stat(filepath.Join(d.root, objectsName, namespace)); err != nil {
+			d.syncedNamespaces.Delete(namespace)
+		}
 		if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 			return err
 		}
@@ -128,9 +133,15 @@ func (d *Directory) syncShard(namespace string, id ID) error {
 	shard, shardPath := &d.shards[id[0]], filepath.Dir(d.GetPath(namespace, id))
 	paths := []string{shardPath}
 	if !shard.isSynced[namespace] {
-		paths = append(paths, filepath.Dir(shardPath), filepath.Join(d.root, objectsName))
+		paths = append(paths, filepath.Dir(shardPath))
+	}
+	if _, isSynced := d.syncedNamespaces.Load(namespace); !isSynced {
+		paths = append(paths, filepath.Join(d.root, objectsName))
 	}
 	err := d.syncPaths(paths...)
+	if err == nil {
+		d.syncedNamespaces.Store(namespace, true)
+	}
 	shard.isSynced[namespace] = err == nil
 	return err
 }
