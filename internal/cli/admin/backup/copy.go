@@ -89,13 +89,21 @@ func (j copyJob) copyGit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A corrupt pack is set aside, so the copy below fetches its objects again.
+	if j.destination.scrub.isDue(0) {
+		if _, err := repository.Scrub(ctx); err != nil {
+			return fmt.Errorf("verify Git objects: %w", err)
+		}
+	}
 	earlierRefs, err := repository.ReadRefs()
 	if err != nil {
 		return err
 	}
 	var haves []oid.ID
 	for _, ref := range earlierRefs {
-		haves = append(haves, ref.ID)
+		if repository.HasObject(ref.ID) {
+			haves = append(haves, ref.ID)
+		}
 	}
 	wants := slices.DeleteFunc(objectsync.ListRoots(j.view, j.repository), repository.HasObject)
 	if len(wants) > 0 {
@@ -129,8 +137,8 @@ func (j copyJob) copyLFS(ctx context.Context) error {
 		j.summary.LFSObjectCount++
 		object := blobstore.Object{ID: record.OID, Size: record.Size}
 		copies.Go(func() error {
-			if info, err := j.destination.lfs.Stat(copyCtx, j.repository, object.ID); err == nil && info.Object == object {
-				return nil
+			if isValid, err := j.hasValidCopy(copyCtx, object); isValid || err != nil {
+				return err
 			}
 			err := runPipe(
 				func(content io.Writer) error { return j.source.writeLFSObject(copyCtx, object, content) },

@@ -30,6 +30,7 @@ func Create(ctx context.Context, server client.Config, root string) (Summary, er
 		return summary, err
 	}
 	err := useDirectory(root, func(destination stores) error {
+		destination.scrub = newScrubWindow(root, time.Now())
 		scratch := filepath.Join(root, "scratch")
 		if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
 			return err

@@ -49,6 +49,8 @@ type Summary struct {
 type stores struct {
 	git *gitstore.Store
 	lfs blobstore.Store
+	// scrub selects the stored objects that a copy to these stores verifies, and replaces if they are corrupt.
+	scrub scrubWindow
 }
 
 // useDirectory locks a backup directory and calls use with its objects.
@@ -66,7 +68,7 @@ func useDirectory(root string, use func(stores) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(stores{git, lfs}), git.Close())
+	return errors.Join(use(stores{git: git, lfs: lfs}), git.Close())
 }
 
 // listSnapshots returns the names of the complete snapshots, oldest first.

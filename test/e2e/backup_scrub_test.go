@@ -1,0 +1,35 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestBackupReplacesObjectsThatHaveBecomeCorruptInItsDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w := startWorkload(t, cluster, "a")
+	admin, directory := newAdminShell(t, cluster, "a"), filepath.Join(t.TempDir(), "backup")
+	admin.Run("causald", "backup", directory)
+	for _, pattern := range []string{"lfs/objects/*/*/*", "git/*/objects/pack/*.pack"} {
+		paths, _ := filepath.Glob(filepath.Join(directory, pattern))
+		require.NotEmpty(t, paths, pattern)
+		content := []byte(admin.ReadFile(paths[0]))
+		content[len(content)/2] ^= 1
+		admin.WriteFile(paths[0], string(content))
+	}
+	// The first backup is now 40 days old, so every object is due.
+	snapshots, _ := filepath.Glob(filepath.Join(directory, "snapshots", "*"))
+	oldName := time.Now().UTC().AddDate(0, 0, -40).Format("20060102T150405.000Z") + ".state"
+	require.NoError(t, os.Rename(snapshots[0], filepath.Join(directory, "snapshots", oldName)))
+
+	require.Contains(t, admin.Run("causald", "backup", directory), "and 1 LFS objects")
+	restoreCluster(t, cluster, directory)
+	w.requireIntact("a")
+}
