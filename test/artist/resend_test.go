@@ -202,3 +202,14 @@ func TestResendKeepsALostMergeWithoutOtherUsersCommits(t *testing.T) {
 	studio.expectPushed("main", docks, "docks v0")
 	require.Equal(t, alice.GetRevision("origin/main"), alice.GetRevision("HEAD"))
 }
+
+func TestRestoreIsReportedToTheHolderOfALockThatItLost(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor)
+	restore()
+
+	alice.runCure(alice.RunGit("fetch"))
+	studio.expectLocks(harbor + ":alice")
+	require.NotContains(t, alice.runCausal("status"), "restored")
+}

@@ -81,6 +81,25 @@ func isEpochNew(config gitcli.Config, epoch string) bool {
 	return epoch != cmp.Or(config.Get(epochKey), api.FirstEpoch)
 }
 
+// reportLocksLostInRestore tells of the locks that the clone knew of and a restored cluster does not have.
+func (s *Session) reportLocksLostInRestore(lost map[string]api.Lock) {
+	if epoch := s.remote.GetEpoch(); len(lost) == 0 || epoch == "" || !isEpochNew(s.workingCopy.Config, epoch) {
+		return
+	}
+	var paths []string
+	for _, lock := range lost {
+		paths = append(paths, s.workingCopy.GetRelativePath(lock.Path))
+	}
+	slices.Sort(paths)
+	lines := []string{fmt.Sprintf("The server was restored from a backup. Locks of yours that it does not have: %d", len(paths))}
+	if len(paths) <= maxListedLocks {
+		lines = append(lines, "Take them again:  git causal lock "+explain.QuotePaths(paths...))
+	} else {
+		lines = append(lines, "See which of your changes need a lock again:  git causal status")
+	}
+	s.reporter.Notify(Notice{Kind: NoticeMissing, Message: strings.Join(lines, "\n")})
+}
+
 // findMissingWork compares the kept refs, and after a restore the remote-tracking refs, with
 // the server. isRewound reports that the remote-tracking refs or their reflogs had missing commits.
 func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, isRewound bool, err error) {
@@ -92,6 +111,12 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 	isRestored := isEpochNew(s.workingCopy.Config, epoch)
 	if err != nil || (len(kept) == 0 && !isRestored) {
 		return nil, false, err
+	}
+	if isRestored {
+		// The stored epoch changes below, after which a lost lock would look like a released one.
+		if _, err := s.reconcile(ctx); err != nil {
+			return nil, false, err
+		}
 	}
 	check := &refCheck{workingCopy: s.workingCopy, server: s.server}
 	if missing, err = check.run(ctx, kept, isRestored); err != nil {

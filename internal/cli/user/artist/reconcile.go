@@ -58,6 +58,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	if err != nil {
 		return contact{}, s.recordOffline(err)
 	}
+	s.reportLocksLostInRestore(lost)
 	// Only the differences are applied, which keeps the locks granted meanwhile.
 	err = s.store.UpdateLedger(func(current *lockview.Ledger) {
 		for lockID := range lost {

@@ -29,7 +29,7 @@ const (
 	NoticeConflict NoticeKind = "conflict"
 	// NoticeReleased means that a release queued offline was confirmed.
 	NoticeReleased NoticeKind = "released"
-	// NoticeMissing means that a majority lacks commits which the server had reported as saved.
+	// NoticeMissing means that a majority lacks commits or locks which the server had reported as saved.
 	NoticeMissing NoticeKind = "missing"
 	// NoticeInfo is anything else, such as a message from the server.
 	NoticeInfo NoticeKind = "info"
