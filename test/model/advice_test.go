@@ -28,6 +28,8 @@ type advice struct {
 	command string
 	// refusal is the message that printed the advice, if that command had failed.
 	refusal string
+	// sequel is the next line's advice, if its label starts with "Then".
+	sequel *advice
 }
 
 var (
@@ -36,8 +38,8 @@ var (
 	goalPattern        = regexp.MustCompile(`git (?:-C \S+ )?(?:causal |lfs )?(lock|unlock|submit|push|merge)\b[^&]*$`)
 	// conditionalPattern matches the label of advice that need not apply.
 	conditionalPattern = regexp.MustCompile(`(?i)\b(if|once|admin|author)\b`)
-	// agePattern matches the part of a message that changes with time.
-	agePattern = regexp.MustCompile(`\d+ \w+ ago|\bnow\b`)
+	// volatilePattern matches the parts of a message that change with time.
+	volatilePattern = regexp.MustCompile(`\d+ \w+ ago|\bnow\b|[0-9a-f]{40}`)
 	// placeholders fills in what a message leaves to the user.
 	placeholders = strings.NewReplacer(" TEXT", " obsolete")
 )
@@ -47,9 +49,13 @@ func parseAdvice(finished result) []advice {
 	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
 		option := advice{label: match[1], command: placeholders.Replace(match[2])}
 		if finished.exitCode != 0 {
-			option.refusal = agePattern.ReplaceAllString(finished.output, "")
+			option.refusal = volatilePattern.ReplaceAllString(finished.output, "")
 		}
-		options = append(options, option)
+		if len(options) > 0 && strings.HasPrefix(option.label, "Then") {
+			options[len(options)-1].sequel = &option
+		} else {
+			options = append(options, option)
+		}
 	}
 	return options
 }
@@ -116,9 +122,13 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 		}
 		state := p.describeState(actor)
 		chosen := p.chooseAdvice(actor, options, state)
-		isSuccess := !p.isAbandoned && p.reachGoal(p.selectActor(actor, chosen), chosen)
+		isSuccess := p.followAdvice(actor, chosen)
 		if isSuccess && p.isGoalReplaced(actor, goal, chosen) {
 			return true
+		}
+		// A command such as a retract of nothing cannot succeed, and its refusal only explains that.
+		if isQuery(chosen.command) && !isEssential(goal.command) && getGoalKind(goal.command) != "push" {
+			return false
 		}
 		idleAdvice = advice{}
 		if isSuccess && !isQuery(chosen.command) && p.describeState(actor) == state {
@@ -128,6 +138,16 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 		goal.label = ""
 	}
 	return false
+}
+
+func (p *pursuit) followAdvice(actor *workingCopy, chosen advice) bool {
+	isSuccess := p.reachGoal(p.selectActor(actor, chosen), chosen)
+	return isSuccess && (chosen.sequel == nil || p.followAdvice(actor, *chosen.sequel))
+}
+
+// isEssential reports a command of git-causal that some advice must always make possible.
+func isEssential(command string) bool {
+	return slices.Contains([]string{"lock", "submit", "merge", "rescue"}, getProductVerb(command))
 }
 
 func isQuery(command string) bool {
@@ -199,6 +219,9 @@ func (p *pursuit) selectActor(actor *workingCopy, chosen advice) *workingCopy {
 
 // isGoalReplaced reports whether the successful advice did what goal was for.
 func (p *pursuit) isGoalReplaced(actor *workingCopy, goal, chosen advice) bool {
+	if chosen.sequel != nil {
+		chosen = *chosen.sequel
+	}
 	kind := getGoalKind(goal.command)
 	if kind == "unlock" {
 		return getGoalKind(chosen.command) == kind || !slices.ContainsFunc(p.observer.listLocks(), func(lock serverLock) bool {
@@ -211,8 +234,7 @@ func (p *pursuit) isGoalReplaced(actor *workingCopy, goal, chosen advice) bool {
 // checkFinalRefusal checks a failure without advice. Stock Git's own messages need
 // none, nor does a lock that the file does not need.
 func (p *pursuit) checkFinalRefusal(goal advice, finished result) {
-	verb := getProductVerb(goal.command)
-	isProduct := slices.Contains([]string{"lock", "submit", "merge", "rescue"}, verb) && !strings.Contains(goal.command, "&&")
+	isProduct := isEssential(goal.command) && !strings.Contains(goal.command, "&&")
 	isNeedless := strings.Contains(finished.output, "needs no lock")
 	if (isProduct || strings.Contains(finished.output, "[remote rejected]")) && !isNeedless {
 		p.report(ruleNoAdvice, "exit code %d", finished.exitCode)
@@ -238,7 +260,7 @@ func (p *pursuit) followSuggestions(actor *workingCopy, goal advice, suggestions
 		}
 		p.isAbandoned = true
 		next := &pursuit{world: p.world, attempts: set{}, depth: p.depth + 1}
-		isPreviousDone = next.reachGoal(p.selectActor(actor, suggestion), suggestion)
+		isPreviousDone = next.followAdvice(actor, suggestion)
 	}
 }
 
