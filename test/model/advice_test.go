@@ -126,8 +126,8 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 		if isSuccess && p.isGoalReplaced(actor, goal, chosen) {
 			return true
 		}
-		// A command such as a retract of nothing cannot succeed, and its refusal only explains that.
-		if isQuery(chosen.command) && !isEssential(goal.command) && getGoalKind(goal.command) != "push" {
+		// A command such as a retract of a landed edit cannot succeed. Its advice is an alternative.
+		if !isEssential(goal.command) && !goalPattern.MatchString(goal.command) {
 			return false
 		}
 		idleAdvice = advice{}
