@@ -224,9 +224,10 @@ func (p *pursuit) isGoalReplaced(actor *workingCopy, goal, chosen advice) bool {
 	}
 	kind := getGoalKind(goal.command)
 	if kind == "unlock" {
-		return getGoalKind(chosen.command) == kind || !slices.ContainsFunc(p.observer.listLocks(), func(lock serverLock) bool {
+		isHeld := slices.ContainsFunc(p.observer.listLocks(), func(lock serverLock) bool {
 			return lock.Owner.Name == actor.user && isPathSelected(goal.command, lock.Path)
 		})
+		return !isHeld || getGoalKind(chosen.command) == kind
 	}
 	return getGoalKind(chosen.command) == kind
 }
@@ -281,7 +282,9 @@ func isPathSelected(command, path string) bool {
 // freeLocks ends the locks that command would wait for. If mayAskHolder is set, the
 // holder may release a lock, following advice. The admin releases the remaining ones.
 func (w *world) freeLocks(waiter *workingCopy, command string, mayAskHolder bool) {
-	isBlocking := func(lock serverLock) bool { return lock.Owner.Name != waiter.user && isPathSelected(command, lock.Path) }
+	isBlocking := func(lock serverLock) bool {
+		return lock.Owner.Name != waiter.user && isPathSelected(command, lock.Path)
+	}
 	for _, lock := range w.observer.listLocks() {
 		if isBlocking(lock) && mayAskHolder && w.decide(0.5) {
 			holder := &pursuit{world: w, attempts: set{}, isPersistent: true, depth: 1}

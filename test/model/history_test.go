@@ -36,7 +36,8 @@ func (w *world) switchBranch(actor *workingCopy, arguments map[string]string) bo
 	case w.tips[branch] != "":
 		return w.fetchBranch(actor, branch) != "" && w.tryRun(actor, "git switch "+branch)
 	case branch == releaseBranch:
-		return w.pursue(actor, "git causal scope create "+branch+" --from origin/main") && w.tryRun(actor, "git switch "+branch)
+		return w.pursue(actor, "git causal scope create "+branch+" --from origin/main") &&
+			w.tryRun(actor, "git switch "+branch)
 	case !w.tryRun(actor, "git switch --no-track --create "+branch+" origin/main"):
 		return false
 	default:
@@ -170,7 +171,8 @@ func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[strin
 // rebaseBranch rebases a feature branch on another, and replaces only commits that it had.
 func (w *world) rebaseBranch(actor *workingCopy, arguments map[string]string) bool {
 	branch := actor.state.branch
-	if !slices.Contains(featureBranches, branch) || !w.commitChanges(actor) || w.fetchBranch(actor, arguments["branch"]) == "" {
+	isFeature := slices.Contains(featureBranches, branch)
+	if !isFeature || !w.commitChanges(actor) || w.fetchBranch(actor, arguments["branch"]) == "" {
 		return false
 	}
 	pushedTip := actor.resolveRevision("refs/remotes/origin/" + branch)

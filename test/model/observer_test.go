@@ -154,7 +154,8 @@ var advertisedPattern = regexp.MustCompile(`([0-9a-f]{40}) refs/heads/([^\x00\n]
 // readTips returns the tip of each branch on the server.
 func (o *observer) readTips() map[string]string {
 	tips := map[string]string{}
-	advertisement := o.cluster.sendRequest(http.MethodGet, "/"+o.repository+".git/info/refs?service=git-upload-pack", "")
+	route := "/" + o.repository + ".git/info/refs?service=git-upload-pack"
+	advertisement := o.cluster.sendRequest(http.MethodGet, route, "")
 	for _, match := range advertisedPattern.FindAllStringSubmatch(string(advertisement), -1) {
 		tips[match[2]] = match[1]
 	}
@@ -169,7 +170,8 @@ func (o *observer) readJSON(route string, query url.Values, result any) {
 // listLocks returns the live locks of all scopes.
 func (o *observer) listLocks() []serverLock {
 	var reply struct{ Locks []serverLock }
-	abortOnError(json.Unmarshal(o.cluster.sendRequest(http.MethodGet, "/"+o.repository+".git/info/lfs/locks", ""), &reply))
+	body := o.cluster.sendRequest(http.MethodGet, "/"+o.repository+".git/info/lfs/locks", "")
+	abortOnError(json.Unmarshal(body, &reply))
 	slices.SortFunc(reply.Locks, func(a, b serverLock) int { return strings.Compare(a.ID, b.ID) })
 	return reply.Locks
 }

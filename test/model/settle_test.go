@@ -40,7 +40,8 @@ func (w *world) settleCopy(actor *workingCopy) {
 	if actor.hasChanges() || !w.observer.listAncestors(w.tips[actor.state.branch])[actor.state.head] {
 		w.requireSuccess(actor, "git causal submit -m "+w.getMessage())
 	}
-	if slices.ContainsFunc(w.observer.listLocks(), func(lock serverLock) bool { return lock.Owner.Name == actor.user }) {
+	isOwnLock := func(lock serverLock) bool { return lock.Owner.Name == actor.user }
+	if slices.ContainsFunc(w.observer.listLocks(), isOwnLock) {
 		w.insist(actor, "git causal unlock --all")
 	}
 }

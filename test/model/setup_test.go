@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 const (
@@ -15,31 +17,8 @@ const (
 	lockableAttribute  = "*.unity lockable\n"
 	mergeableAttribute = "*.unity -lockable\n"
 
-	// gitConfigFormat is a user's global configuration, given the user name.
-	gitConfigFormat = `[user]
-name = %[1]s
-email = %[1]s@example.com
-[advice]
-diverging = false
-[credential]
-helper = store
-[core]
-fsync = none
-[maintenance]
-auto = false
-[gc]
-auto = 0
-[filter "lfs"]
-clean = git-lfs clean -- %%f
-smudge = git-lfs smudge -- %%f
-process = git-lfs filter-process
-required = true
-[lfs]
-locksverify = false
-setlockablereadonly = false
-[lfs "transfer"]
-maxretries = 1
-`
+	// gitConfigFormat saves time: clones need no durability, and an offline transfer no retries.
+	gitConfigFormat = testcluster.GitConfigFormat + "[core]\nfsync = none\n[lfs \"transfer\"]\nmaxretries = 1\n"
 )
 
 var (

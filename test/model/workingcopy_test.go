@@ -130,7 +130,8 @@ func (c *workingCopy) readState(contents contentStore) localState {
 // getOperation returns the unfinished Git command, or "".
 func (c *workingCopy) getOperation() string {
 	for _, marker := range [][2]string{
-		{"rebase-merge", "rebase"}, {"MERGE_HEAD", "merge"}, {"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
+		{"rebase-merge", "rebase"}, {"MERGE_HEAD", "merge"},
+		{"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
 	} {
 		if _, err := os.Stat(filepath.Join(c.gitDirectory, marker[0])); err == nil {
 			return marker[1]

@@ -129,7 +129,9 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 			"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=http.proxy", "GIT_CONFIG_VALUE_0="+w.cluster.offlineProxyURL)
 	}
 	actor.state.files = actor.readFiles(w.contents)
-	change := transition{actor: actor, advice: advised, oldState: actor.state, oldTips: w.tips, oldEdits: w.listKeptEdits()}
+	change := transition{
+		actor: actor, advice: advised, oldState: actor.state, oldTips: w.tips, oldEdits: w.listKeptEdits(),
+	}
 	change.result = actor.run(advised.command, environment...)
 	w.transcript = append(w.transcript, transcriptEntry{w.getStepID(), actor.name, advised.command, change.result})
 	w.tips = w.observer.readTips()

@@ -14,8 +14,8 @@ import (
 // Attributes is the .gitattributes file that Seed commits.
 const Attributes = "*.uasset filter=lfs diff=lfs merge=lfs -text lockable\n*.umap filter=lfs diff=lfs merge=lfs -text lockable\n"
 
-// gitConfigFormat is a user's global Git configuration, given the user name.
-const gitConfigFormat = `[user]
+// GitConfigFormat is a user's global Git configuration, given the user name.
+const GitConfigFormat = `[user]
 	name = %[1]s
 	email = %[1]s@example.com
 [init]
@@ -71,7 +71,7 @@ func (c *Cluster) NewUserShell(user string) *Shell {
 	}
 	shell := NewShell(c.t)
 	shell.Environment = append(shell.Environment, c.ShellEnvironment...)
-	shell.WriteFile(filepath.Join(shell.Home, ".gitconfig"), fmt.Sprintf(gitConfigFormat, user))
+	shell.WriteFile(filepath.Join(shell.Home, ".gitconfig"), fmt.Sprintf(GitConfigFormat, user))
 	shell.WriteFile(filepath.Join(shell.Home, ".git-credentials"), credentials.String())
 	return shell
 }
