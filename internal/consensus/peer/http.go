@@ -173,7 +173,11 @@ func (n *Network) getTransport(address Address, protocol string) *http.Transport
 	}
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return n.dial(ctx, address, protocol)
+			conn, err := n.dial(ctx, address, protocol)
+			if err != nil {
+				return nil, err
+			}
+			return conn, nil
 		},
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},

@@ -34,8 +34,10 @@ import (
 const (
 	// raftProtocol is the ALPN name of Raft streams. The suffix is its version.
 	raftProtocol = "causal-raft/1"
-	callProtocol = "h2"
-	bulkProtocol = "http/1.1"
+	// compressedRaftProtocol replaces raftProtocol on a long link, where bytes cost more than CPU.
+	compressedRaftProtocol = "causal-raft-zstd/1"
+	callProtocol           = "h2"
+	bulkProtocol           = "http/1.1"
 
 	// handshakeTimeout bounds the handshakes of TCP, package wan and TLS together.
 	handshakeTimeout = 5 * time.Second
@@ -144,7 +146,11 @@ func (n *Network) RaftListener() net.Listener { return n.raftListener }
 // DialRaft opens a Raft stream and verifies that the remote end is address.Name.
 // The caller owns the connection.
 func (n *Network) DialRaft(ctx context.Context, address Address) (net.Conn, error) {
-	return n.dial(ctx, address, raftProtocol)
+	conn, err := n.dial(ctx, address, raftProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return newRaftConn(conn, true)
 }
 
 // Close stops the listener, cancels the requests being served, waits for their
@@ -163,18 +169,7 @@ func (n *Network) Close() error {
 	return err
 }
 
-// GetRemoteName returns the authenticated replica name at the other end of a
-// connection from DialRaft or RaftListener.
-func GetRemoteName(conn net.Conn) string {
-	tlsConn, ok := conn.(*tls.Conn)
-	if !ok {
-		return ""
-	}
-	state := tlsConn.ConnectionState()
-	return getCertificateName(&state)
-}
-
-func (n *Network) dial(ctx context.Context, address Address, protocol string) (net.Conn, error) {
+func (n *Network) dial(ctx context.Context, address Address, protocol string) (*tls.Conn, error) {
 	hostPort := address.HostPort
 	if override, ok := n.overrides[address.Name]; ok {
 		hostPort = override
@@ -185,7 +180,11 @@ func (n *Network) dial(ctx context.Context, address Address, protocol string) (n
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	plain, err := n.endpoint.Dial(ctx, hostPort, n.getPath(address.Name), class)
+	path := n.getPath(address.Name)
+	plain, err := n.endpoint.Dial(ctx, hostPort, path, class)
+	if protocol == raftProtocol && path.IsLong() {
+		protocol = compressedRaftProtocol
+	}
 	if err == nil {
 		conn := tls.Client(plain, n.identity.newClientConfig(address.Name, protocol))
 		if err = conn.HandshakeContext(ctx); err == nil {
@@ -211,7 +210,7 @@ func (n *Network) GetLinkStatistics(name string) wan.Statistics {
 }
 
 func (n *Network) acceptConnections() {
-	tlsConfig := n.identity.newServerConfig(raftProtocol, callProtocol, bulkProtocol)
+	tlsConfig := n.identity.newServerConfig(raftProtocol, compressedRaftProtocol, callProtocol, bulkProtocol)
 	for {
 		conn, err := n.endpoint.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -250,10 +249,17 @@ func (n *Network) routeConnection(tcp net.Conn, tlsConfig *tls.Config) {
 		conn.Close()
 		return
 	}
-	wan.BindPath(plain, n.getPath(GetRemoteName(conn)))
-	if conn.ConnectionState().NegotiatedProtocol == raftProtocol {
-		n.raftListener.deliver(ctx, conn)
-	} else {
+	state := conn.ConnectionState()
+	wan.BindPath(plain, n.getPath(getCertificateName(&state)))
+	if state.NegotiatedProtocol != raftProtocol && state.NegotiatedProtocol != compressedRaftProtocol {
 		n.httpListener.deliver(ctx, conn)
+		return
 	}
+	raft, err := newRaftConn(conn, false)
+	if err != nil {
+		n.logger.Error("cannot decompress a Raft stream", "error", err)
+		conn.Close()
+		return
+	}
+	n.raftListener.deliver(ctx, raft)
 }

@@ -1,9 +1,12 @@
 package peer_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -14,6 +17,8 @@ import (
 
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/consensus/peer/peertest"
+	"causal.example/causal/internal/consensus/peer/wan"
+	"causal.example/causal/internal/testing/netem"
 )
 
 func handleGreeting(network *peer.Network) {
@@ -135,4 +140,41 @@ func TestValidateName(t *testing.T) {
 			t.Errorf("ValidateName(%q) = %v", name, err)
 		}
 	}
+}
+
+func TestRaftStreamOnALongLinkDeliversEachWriteAtOnceInFewerBytes(t *testing.T) {
+	cluster := peertest.NewCluster(t)
+	a, b := cluster.Listen("a"), cluster.Listen("b")
+	link := new(netem.Link)
+	link.Update(func(conditions *netem.Conditions) { conditions.Delay = 4 * time.Millisecond })
+	proxy, err := netem.Listen("127.0.0.1:0", b.GetAddress().HostPort, link, link)
+	require.NoError(t, err)
+	defer proxy.Close()
+	outgoing, err := a.DialRaft(t.Context(), peer.Address{Name: "b", HostPort: proxy.GetAddress()})
+	require.NoError(t, err)
+	defer outgoing.Close()
+	incoming, err := b.RaftListener().Accept()
+	require.NoError(t, err)
+	defer incoming.Close()
+	require.Equal(t, "a", peer.GetRemoteName(incoming))
+
+	// Random bytes shrink only by reference to an earlier write.
+	const copyCount = 20
+	message := make([]byte, 1000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(message)
+	bytesBefore := a.GetLinkStatistics("b").WrittenBytes[wan.Urgent]
+	requireDelivery := func(source, destination net.Conn, content []byte) {
+		go func() { _, _ = source.Write(content) }() // The read notices a failure.
+		received := make([]byte, 2*len(content))
+		require.NoError(t, destination.SetReadDeadline(time.Now().Add(time.Minute)))
+		byteCount, err := io.ReadAtLeast(destination, received, len(content))
+		require.NoError(t, err)
+		require.Equal(t, content, received[:byteCount])
+	}
+	for range copyCount {
+		requireDelivery(outgoing, incoming, message)
+	}
+	require.Less(t, int(a.GetLinkStatistics("b").WrittenBytes[wan.Urgent]-bytesBefore), 3*len(message))
+	requireDelivery(outgoing, incoming, bytes.Repeat(message, 5000))
+	requireDelivery(incoming, outgoing, message)
 }

@@ -121,12 +121,12 @@ func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class 
 			tcp.Close()
 		}
 	}()
-	if time.Duration(path.baseRoundTrip.Load()) < minLongRoundTrip {
+	if !path.IsLong() {
 		if err := measureRoundTrip(tcp, path); err != nil {
 			return nil, errors.Join(ctx.Err(), err)
 		}
 	}
-	if path.getRoundTrip() >= minLongRoundTrip {
+	if path.IsLong() {
 		return e.dialPackets(tcp, path, class)
 	}
 	_, err = tcp.Write([]byte{greetingDirect, byte(class)})

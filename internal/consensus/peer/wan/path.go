@@ -100,6 +100,9 @@ func NewPath() *Path {
 	return p
 }
 
+// IsLong reports whether the link is known to be long enough for new connections to use packets.
+func (p *Path) IsLong() bool { return time.Duration(p.baseRoundTrip.Load()) >= minLongRoundTrip }
+
 func (p *Path) getRoundTrip() time.Duration {
 	if base := p.baseRoundTrip.Load(); base > 0 {
 		return time.Duration(base)

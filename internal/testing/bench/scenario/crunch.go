@@ -2,12 +2,22 @@ package scenario
 
 import (
 	"context"
+	"time"
 
 	"causal.example/causal/internal/testing/bench/load"
 )
 
 func measureCrunch(ctx context.Context, s *session) error {
 	workload := s.Scale.Workload
+	var linkGrowth linkCounters
+	workload.During = func(ctx context.Context) error {
+		end := time.Now().Add(workload.Duration)
+		leader, err := s.FindLeader(ctx)
+		if err == nil {
+			linkGrowth, err = s.measureLinks(ctx, leader, func() error { return load.Sleep(ctx, time.Until(end)) })
+		}
+		return err
+	}
 	if s.options.KillsLeader {
 		workload.During = func(ctx context.Context) error {
 			if err := load.Sleep(ctx, workload.Duration/2); err != nil {
@@ -22,6 +32,7 @@ func measureCrunch(ctx context.Context, s *session) error {
 	}
 	s.AddFigure("grant p99 in the worst office", result.WorstGrantP99, "ms")
 	s.AddFigure("longest gap in grants", result.LongestGrantGap, "ms")
+	addLinkFigures(s.Report, linkGrowth, s.Offices, result)
 	s.Figures = append(s.Figures, s.LoadFigures...)
 	return nil
 }
