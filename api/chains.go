@@ -14,6 +14,9 @@ type Link struct {
 	Branch  string    `json:"branch"`
 	Time    time.Time `json:"time,omitzero"`
 	Void    bool      `json:"void"`
+	// IsBase marks the trunk's content at which the chain starts, which is no edit. Its
+	// Index is 0, unless the file has been mergeable in between.
+	IsBase bool `json:"is_base,omitempty"`
 	// IsSymlink reports that Content is the target of a symbolic link.
 	IsSymlink bool `json:"is_symlink,omitempty"`
 	// MovedTo has, for a delete that is a move, the first 10 paths where the file is
@@ -28,7 +31,7 @@ type Link struct {
 type Chain struct {
 	Path  string `json:"path"`
 	Scope string `json:"scope"`
-	// Links is oldest first, without link 0.
+	// Links is oldest first, without link 0. It has any later base link.
 	Links []Link `json:"links"`
 	// Base is link 0, if the file has a record.
 	Base *Link `json:"base,omitempty"`

@@ -106,7 +106,7 @@ func (r *Rules) isUnmergeable(attributes gitattr.Attributes, contents ...oid.ID)
 // isUnmergeable classifies the file by its content in snapshots and on the
 // trunk, so that replacing binary content with text is still an edit.
 func (c *fileChain) isUnmergeable(snapshots ...snapshot) (bool, error) {
-	if c.hasRecord() {
+	if !c.isDormant {
 		return true, nil
 	}
 	matcher, err := c.rules.loadAttributes()

@@ -24,21 +24,30 @@ func (e *evaluation) applyRule(step *step, chain *fileChain, change fileChange) 
 	if !step.isNewCommit {
 		parents = change.listSnapshots()
 	}
-	content := change.result.getContent()
-	floor, isUnchanged, err := chain.findFloor(parents, content)
-	if err != nil || isUnchanged {
+	floor, isUnchanged, err := chain.findFloor(parents, change.result)
+	if err != nil {
 		return err
+	}
+	change.parents = parents
+	if isUnchanged && floor == OffChain && step.isMerge {
+		isExternal, err := e.takesExternalContent(step, chain, change)
+		if err != nil {
+			return err
+		}
+		isUnchanged = !isExternal
+	}
+	if isUnchanged {
+		return nil
 	}
 	var carriedIndex int
 	if step.isMerge {
 		carriedIndex, err = chain.getPosition(change.result)
 	} else {
-		carriedIndex, err = chain.findLinkAbove(floor, content, oid.Zero)
+		carriedIndex, err = chain.findLinkAbove(floor, change.result, oid.Zero)
 	}
 	if err != nil {
 		return err
 	}
-	change.parents = parents
 	if carriedIndex > floor {
 		return e.addCarry(step, chain, pendingCarry{change: change, floor: floor, index: carriedIndex})
 	}
@@ -60,7 +69,7 @@ func (c *fileChain) canSkipDelete(step *step, change fileChange) (bool, error) {
 
 // addCarry accepts a carry, or leaves it to checkCarries if it reaches or passes a delete.
 func (e *evaluation) addCarry(step *step, chain *fileChain, carry pendingCarry) error {
-	firstDelete, err := chain.findLinkAbove(max(carry.floor, chain.record.Head.BaseIndex), oid.Zero, oid.Zero)
+	firstDelete, err := chain.findDeleteAbove(carry.floor)
 	if err != nil {
 		return err
 	}
@@ -72,8 +81,8 @@ func (e *evaluation) addCarry(step *step, chain *fileChain, carry pendingCarry) 
 }
 
 // findFloor returns the highest position of parents, and whether a parent at
-// that position has content.
-func (c *fileChain) findFloor(parents []snapshot, content oid.ID) (floor int, hasContent bool, err error) {
+// that position has the content of result.
+func (c *fileChain) findFloor(parents []snapshot, result snapshot) (floor int, hasContent bool, err error) {
 	floor = OffChain
 	for _, parent := range parents {
 		position, err := c.getPosition(parent)
@@ -83,7 +92,7 @@ func (c *fileChain) findFloor(parents []snapshot, content oid.ID) (floor int, ha
 		if position > floor {
 			floor, hasContent = position, false
 		}
-		hasContent = hasContent || position == floor && parent.getContent() == content
+		hasContent = hasContent || position == floor && parent.hasSameContent(result)
 	}
 	return floor, hasContent, nil
 }
@@ -114,7 +123,7 @@ func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 		if err != nil {
 			return err
 		}
-		for _, key := range slices.Concat(storedKeys, e.repeatedKeys[Membership{revision, step.scope.Name}]) {
+		for _, key := range slices.Concat(storedKeys, e.repeatedKeys[scopedCommit{revision, step.scope.Name}]) {
 			chain, err := e.getChain(step.scope, key)
 			if err != nil {
 				return err
@@ -138,11 +147,11 @@ func (e *evaluation) applyTrailer(step *step, chain *fileChain, revision oid.ID)
 			return err
 		}
 	}
-	floor, _, err := chain.findFloor(parents, result.getContent())
+	floor, _, err := chain.findFloor(parents, result)
 	if err != nil {
 		return err
 	}
-	index, err := chain.findLinkAbove(floor, result.getContent(), revision)
+	index, err := chain.findLinkAbove(floor, result, revision)
 	if err != nil || index == OffChain {
 		return err
 	}

@@ -87,14 +87,17 @@ type Commit struct {
 
 // Entry is a file in a tree.
 type Entry struct {
-	Path string
-	Blob oid.ID
+	Path      string
+	Blob      oid.ID
+	IsSymlink bool
 }
 
 // Change is a file that differs between two trees. oid.Zero is absent.
 type Change struct {
 	Path             string
 	OldBlob, NewBlob oid.ID
+	// WasSymlink describes OldBlob.
+	WasSymlink bool
 }
 
 // Ledger reads the replicated state of one repository. The rules report the
@@ -114,8 +117,9 @@ type Ledger interface {
 	// called only when a fork point is in several scopes and not on the default
 	// branch.
 	ListBranchTips(scope string) ([]oid.ID, error)
-	// HasMembership reports whether a Plan recorded commit in scope.
-	HasMembership(commit oid.ID, scope string) (bool, error)
+	// GetStanding returns the standing that a Plan last recorded for commit in
+	// scope, or false if there is none.
+	GetStanding(commit oid.ID, scope string) (Standing, bool, error)
 
 	// GetRecord returns the record of file, or false if it has none.
 	GetRecord(file FileID) (Record, bool, error)
@@ -162,9 +166,25 @@ type Branch struct {
 
 // Membership records that a branch of Scope had Commit in its history.
 type Membership struct {
-	Commit oid.ID
-	Scope  string
+	Commit   oid.ID
+	Scope    string
+	Standing Standing
 }
+
+// Standing says whether the files of a commit were checked against the chains of
+// a scope that has the commit. The values are stored.
+type Standing uint8
+
+const (
+	// StandingChecked marks a commit that was a tip in the scope, or was checked on top of one.
+	StandingChecked Standing = iota
+	// StandingUnchecked marks a commit from another scope, or one built on such a
+	// commit. Only the merge or tip that brought it in was checked.
+	StandingUnchecked
+	// StandingUnrelated marks an unchecked commit of a merged history that has its own
+	// root, such as a subtree. Its paths need not name the scope's files.
+	StandingUnrelated
+)
 
 // FileID identifies one chain and its lock.
 type FileID struct {

@@ -43,7 +43,7 @@ func (f *MoveFinder) FindMove(file FileID, link Link) (Move, error) {
 	if err == nil && len(destinations.links) == 0 {
 		destinations, err = f.findRedirectorTargets(chain, link)
 	}
-	if err != nil || destinations == nil {
+	if err != nil {
 		return Move{}, err
 	}
 	if move, isKnown := f.moves[destinations]; isKnown {
@@ -72,22 +72,13 @@ func (m *Move) addMove(other Move) {
 	}
 }
 
-// findRedirectorTargets returns the files that took over the content or the name
-// of the file in the edit before link, or nil.
+// findRedirectorTargets returns the destinations of the edit before link.
 func (f *MoveFinder) findRedirectorTargets(chain *fileChain, link Link) (*linkSet, error) {
 	redirector, err := chain.getPreviousLink(link)
 	if err != nil || redirector.IsBase() {
-		return nil, err
+		return &linkSet{}, err
 	}
-	replaced, err := chain.getPreviousLink(redirector)
-	if err != nil || replaced.Content.IsZero() {
-		return nil, err
-	}
-	indexed, err := f.evaluation.loadRevision(chain, redirector)
-	if err != nil {
-		return nil, err
-	}
-	return f.evaluation.findMatchingFiles(indexed, chain, redirector)
+	return f.evaluation.findDestinations(chain, redirector)
 }
 
 // locateFile returns the path of the file that has the link destination, or where it went.
@@ -96,7 +87,7 @@ func (f *MoveFinder) locateFile(scope string, destination fileLink) (Move, error
 	if err != nil || link.IsVoid {
 		return Move{}, err
 	}
-	nextDelete, err := chain.findLinkAbove(destination.index, oid.Zero, oid.Zero)
+	nextDelete, err := chain.findDeleteAbove(destination.index)
 	if err != nil || nextDelete == OffChain {
 		return Move{Paths: []string{chain.record.Path}, Count: 1}, err
 	}

@@ -121,6 +121,16 @@ func (d *memoryDriver) Squash(branch, revision string) {
 	d.Commit(branch, d.listMergeChanges(branch, d.findMergeBase(d.resolve(branch), source), source, nil), "")
 }
 
+func (d *memoryDriver) MergeSubtree(branch, directory, revision string) {
+	source := d.resolve(revision)
+	var changes []scenario.Change
+	for _, file := range d.getTree(source) {
+		file.Path = directory + "/" + file.Path
+		changes = append(changes, file)
+	}
+	d.addCommit(branch, chain.Commit{Parents: []oid.ID{source}}, changes)
+}
+
 func (d *memoryDriver) CherryPick(branch, revision string) {
 	source := d.resolve(revision)
 	d.Commit(branch, d.listMergeChanges(branch, d.history.commits[source].Parents[0], source, nil), "")
@@ -264,7 +274,7 @@ func (d *memoryDriver) Retract(user, branch, path, revisionID string) scenario.O
 
 func (d *memoryDriver) ListLinks(branch, path string) (links []scenario.Link) {
 	for _, link := range d.ledger.links[d.getFileID(branch, path)] {
-		if link.Index > 0 {
+		if !link.IsBase() {
 			links = append(links, scenario.Link{Content: d.history.blobs[link.Content].Content, IsVoid: link.IsVoid})
 		}
 	}

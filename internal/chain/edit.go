@@ -28,9 +28,17 @@ func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, 
 	}
 	e.plan.ChangesUnmergeable = true
 	isOnHead := floor == chain.record.Head.Index
-	isLockWaived := chain.isLockWaived || e.isImport
+	isLockWaived := chain.isLockWaived || e.isImport || step.mergesUnrelated && chain.record.Head.Content.IsZero()
+	parent := change.parents[0]
+	if step.isMerge && !isLockWaived && !parent.getContent().IsZero() {
+		// A file that the merge first makes unmergeable cannot be locked beforehand.
+		isLockable, err := chain.isUnmergeable(parent)
+		if err != nil {
+			return err
+		}
+		isLockWaived = !isLockable
+	}
 	if !step.isMerge {
-		parent := change.parents[0]
 		isLockWaived = isLockWaived || !wasUnmergeable || parent.getContent().IsZero()
 		if !isOnHead && !wasUnmergeable {
 			if isOnHead, err = e.includesTrunkContent(chain, parent); err != nil {
@@ -106,7 +114,7 @@ func (e *evaluation) findContentViolation(step *step, chain *fileChain, change f
 	}
 	var violation Violation
 	for _, parent := range change.parents {
-		if parent.getContent() != change.result.getContent() {
+		if !parent.hasSameContent(change.result) {
 			continue
 		}
 		if supersedes, err := e.supersedesHead(step.scope, chain, parent); err != nil || supersedes {
@@ -117,27 +125,6 @@ func (e *evaluation) findContentViolation(step *step, chain *fileChain, change f
 	return violation, nil
 }
 
-// supersedesHead reports whether parent brings in commits from another scope
-// whose chain has the head's content below the position of parent.
-func (e *evaluation) supersedesHead(scope Scope, chain *fileChain, parent snapshot) (bool, error) {
-	sources, err := e.listSourceScopes(parent.commit, scope)
-	if err != nil {
-		return false, err
-	}
-	return containsMatch(sources, func(source Scope) (bool, error) {
-		sourceChain, err := e.getChain(source, chain.file.Key, parent)
-		if err != nil {
-			return false, err
-		}
-		index, err := sourceChain.findLinkAbove(OffChain, chain.record.Head.Content, oid.Zero)
-		if err != nil || index == OffChain {
-			return false, err
-		}
-		position, err := sourceChain.getPosition(parent)
-		return index < position, err
-	})
-}
-
 func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange) error {
 	content := change.result.getContent()
 	isRepeated, err := e.isRepeated(chain, content)
@@ -145,7 +132,7 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 		return err
 	}
 	link := Link{
-		Revision: step.commit, Content: content, IsRepeated: isRepeated,
+		Revision: step.commit, Content: content, IsSymlink: change.result.isSymlink(), IsRepeated: isRepeated,
 		Author: e.push.Pusher, Branch: step.branch.Branch, Time: e.push.Time,
 	}
 	if !step.isNewCommit {
@@ -160,7 +147,7 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 	// A merge that overwrites the other side's link leaves the first parent's bytes unchanged.
 	e.notePushedFile(chain)
 	if isRepeated {
-		revision := Membership{step.commit, step.scope.Name}
+		revision := scopedCommit{step.commit, step.scope.Name}
 		e.repeatedKeys[revision] = append(e.repeatedKeys[revision], change.key)
 	}
 	return nil
@@ -176,10 +163,10 @@ func (e *evaluation) isRepeated(chain *fileChain, content oid.ID) (bool, error) 
 		return true, err
 	}
 	isNew, err := e.History.IsNew(content)
-	if err != nil || isNew && chain.storedLinkCount > 0 {
+	if err != nil || isNew && chain.record.Head.BaseIndex < chain.storedLinkCount {
 		return false, err
 	}
-	first, err := chain.getLink(0)
+	first, err := chain.getLink(chain.record.Head.BaseIndex)
 	// A new blob can be in the history of link 0 only if this push brings that too.
 	if err != nil || isNew && !e.newCommits.contains(first.Revision) {
 		return false, err

@@ -20,21 +20,26 @@ type evaluation struct {
 	scopes map[string]Scope
 	// sortedScopes is nil until listScopes has read all scopes.
 	sortedScopes []Scope
-	memberships  orderedSet[Membership]
-	newCommits   orderedSet[oid.ID]
-	// sourceScopes caches listSourceScopes while one branch is checked.
-	sourceScopes map[oid.ID][]Scope
+	// standings has the Memberships of the branches that were checked so far.
+	standings  map[scopedCommit]Standing
+	newCommits orderedSet[oid.ID]
+	// incomingStandings has the commits that the branch under check brings into its scope.
+	incomingStandings map[oid.ID]Standing
+	// origins caches findOrigin while one branch is checked.
+	origins map[oid.ID]origin
 
 	// chains holds only the files with new links or anchors.
 	chains       map[FileID]*fileChain
 	editedFiles  orderedSet[FileID]
-	repeatedKeys map[Membership][]filekey.Key
+	repeatedKeys map[scopedCommit][]filekey.Key
 	// revisions caches loadRevision.
 	revisions   map[revisionID]*revision
 	readSet     orderedSet[FileID]
 	pushedLocks orderedSet[FileID]
 	// searchedCommitCount counts against maxSearchedCommitsPerPush.
 	searchedCommitCount int
+	// tracedCommitCount counts against maxTracedCommitsPerPush.
+	tracedCommitCount int
 	// retainedBytes counts against maxEvaluationBytes.
 	retainedBytes int
 
@@ -50,10 +55,11 @@ func newEvaluation(rules Rules, push Push) *evaluation {
 		Rules:        rules,
 		push:         push,
 		scopes:       map[string]Scope{},
-		sourceScopes: map[oid.ID][]Scope{},
+		standings:    map[scopedCommit]Standing{},
+		origins:      map[oid.ID]origin{},
 		chains:       map[FileID]*fileChain{},
 		revisions:    map[revisionID]*revision{},
-		repeatedKeys: map[Membership][]filekey.Key{},
+		repeatedKeys: map[scopedCommit][]filekey.Key{},
 	}
 }
 
@@ -85,7 +91,7 @@ func (e *evaluation) addViolation(branch *BranchPlan, key filekey.Key, violation
 // buildPlan returns the writes of the branches that were checked.
 func (e *evaluation) buildPlan() *Plan {
 	plan := e.plan
-	plan.NewCommits, plan.Memberships = e.newCommits.values, e.memberships.values
+	plan.NewCommits = e.newCommits.values
 	plan.ReadSet, plan.PushedLocks = e.readSet.values, e.pushedLocks.values
 	plan.Files = make([]FileUpdate, 0, len(e.editedFiles.values))
 	for _, file := range e.editedFiles.values {

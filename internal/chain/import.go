@@ -139,7 +139,7 @@ func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 		return err
 	}
 	stored, err := i.openChain(i.scopes[found.file.Scope], found.file.Key)
-	if err != nil || !stored.hasRecord() {
+	if err != nil || stored.isDormant {
 		return err
 	}
 	isLanded, err := stored.containsHead(oldTip)
@@ -220,7 +220,7 @@ func (i *importer) dropUnlandedLinks(file FileID) (branches []string) {
 	}
 	chain, keptCount := i.chains[file], 0
 	for index, link := range chain.newLinks {
-		if link.Index == 0 {
+		if link.IsBase() {
 			continue
 		}
 		if branches = append(branches, link.Branch); link.Branch == trunk {

@@ -16,7 +16,7 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 	if err != nil {
 		return LockCheck{}, err
 	}
-	check := LockCheck{File: chain.file, Record: chain.record, HasRecord: chain.hasRecord(), BaseContainsHead: true}
+	check := LockCheck{File: chain.file, Record: chain.record, HasRecord: !chain.hasUnstoredHead(), BaseContainsHead: true}
 	check.Record.Path = cmp.Or(tip.getPath(), chain.record.Path, query.Path)
 	if check.TipContainsHead, err = chain.containsHead(tip); err != nil {
 		return LockCheck{}, err
@@ -30,7 +30,7 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 			return LockCheck{}, err
 		}
 	}
-	if check.HasRecord {
+	if !chain.isDormant {
 		return check, nil
 	}
 	isUnmergeable, err := chain.isUnmergeable(tip)

@@ -8,6 +8,11 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+type scopedCommit struct {
+	commit oid.ID
+	scope  string
+}
+
 // IsAccepted reports whether commit is in any scope.
 func (r Rules) IsAccepted(commit oid.ID) (bool, error) {
 	return newEvaluation(r, Push{}).isAccepted(commit)
@@ -59,16 +64,33 @@ func (e *evaluation) isUnseen(commit oid.ID) (bool, error) {
 
 // isInScope reports whether a branch of scope ever had commit in its history.
 func (e *evaluation) isInScope(commit oid.ID, scope Scope) (bool, error) {
-	if commit == scope.TrunkTip || e.memberships.contains(Membership{commit, scope.Name}) {
-		return true, nil
+	_, isInScope, err := e.getStanding(commit, scope)
+	return isInScope, err
+}
+
+// getStanding returns the standing of commit, and whether it is in scope.
+func (e *evaluation) getStanding(commit oid.ID, scope Scope) (Standing, bool, error) {
+	if commit == scope.TrunkTip {
+		return StandingChecked, true, nil
+	}
+	if standing, isAdded := e.standings[scopedCommit{commit, scope.Name}]; isAdded {
+		return standing, true, nil
 	}
 	if isUnseen, err := e.isUnseen(commit); err != nil || isUnseen {
-		return false, err
+		return StandingUnchecked, false, err
 	}
-	if isRecorded, err := e.Ledger.HasMembership(commit, scope.Name); err != nil || isRecorded {
-		return isRecorded, err
+	if standing, isRecorded, err := e.Ledger.GetStanding(commit, scope.Name); err != nil || isRecorded {
+		return standing, isRecorded, err
 	}
-	return e.History.IsAncestor(commit, scope.Base)
+	if isInBase, err := e.History.IsAncestor(commit, scope.Base); err != nil || !isInBase {
+		return StandingUnchecked, false, err
+	}
+	return StandingChecked, true, nil
+}
+
+func (e *evaluation) addMembership(membership Membership) {
+	e.standings[scopedCommit{membership.Commit, membership.Scope}] = membership.Standing
+	e.plan.Memberships = append(e.plan.Memberships, membership)
 }
 
 func (e *evaluation) isAccepted(commit oid.ID) (bool, error) {
@@ -83,26 +105,6 @@ func (e *evaluation) isAccepted(commit oid.ID) (bool, error) {
 		return false, err
 	}
 	return containsMatch(scopes, func(scope Scope) (bool, error) { return e.isInScope(commit, scope) })
-}
-
-// listSourceScopes returns the scopes from which parent brings commits into scope.
-func (e *evaluation) listSourceScopes(parent oid.ID, scope Scope) ([]Scope, error) {
-	if sources, isCached := e.sourceScopes[parent]; isCached {
-		return sources, nil
-	}
-	commits, err := e.listCommits(parent, func(commit oid.ID) (bool, error) { return e.isInScope(commit, scope) })
-	if err != nil {
-		return nil, err
-	}
-	scopes, err := e.listScopes()
-	if err != nil {
-		return nil, err
-	}
-	sources, err := selectMatches(scopes, func(source Scope) (bool, error) {
-		return containsMatch(commits, func(commit oid.ID) (bool, error) { return e.isInScope(commit, source) })
-	})
-	e.sourceScopes[parent] = sources
-	return sources, err
 }
 
 // listCommits returns the commits that tip reaches without passing one for

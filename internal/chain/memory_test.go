@@ -61,7 +61,7 @@ func (h *memoryHistory) addCommit(header chain.Commit, baseTree memoryTree, chan
 	}
 	for filePath, file := range commit.tree {
 		key := filekey.FromPath(filePath)
-		commit.entriesByKey[key] = append(commit.entriesByKey[key], chain.Entry{Path: filePath, Blob: hashBlob(file)})
+		commit.entriesByKey[key] = append(commit.entriesByKey[key], chain.Entry{Path: filePath, Blob: hashBlob(file), IsSymlink: file.IsSymlink})
 	}
 	id := oid.ID(sha1.Sum([]byte("commit " + strconv.Itoa(commit.sequence))))
 	h.commits[id] = commit
@@ -117,6 +117,7 @@ func (h *memoryHistory) Diff(oldCommit, newCommit oid.ID, visit func(chain.Chang
 	oldTree, newTree := h.commits[oldCommit].tree, h.commits[newCommit].tree
 	for _, filePath := range listChangedPaths(oldTree, newTree) {
 		change := chain.Change{Path: filePath, OldBlob: hashBlob(oldTree[filePath]), NewBlob: hashBlob(newTree[filePath])}
+		change.WasSymlink = oldTree[filePath].IsSymlink
 		if err := visit(change); err != nil {
 			return err
 		}
@@ -148,12 +149,17 @@ func (h *memoryHistory) storeCommits(commits []oid.ID) {
 	}
 }
 
+type memoryMembership struct {
+	commit oid.ID
+	scope  string
+}
+
 // memoryLedger implements chain.Ledger.
 type memoryLedger struct {
 	scopes      map[string]chain.Scope
 	patterns    []chain.ScopePattern
 	branches    map[string]chain.Branch
-	memberships map[chain.Membership]bool
+	memberships map[memoryMembership]chain.Standing
 	records     map[chain.FileID]chain.Record
 	links       map[chain.FileID][]chain.Link
 	anchors     []chain.Anchor
@@ -165,7 +171,7 @@ func newMemoryLedger() *memoryLedger {
 	return &memoryLedger{
 		scopes:      map[string]chain.Scope{},
 		branches:    map[string]chain.Branch{},
-		memberships: map[chain.Membership]bool{},
+		memberships: map[memoryMembership]chain.Standing{},
 		records:     map[chain.FileID]chain.Record{},
 		links:       map[chain.FileID][]chain.Link{},
 	}
@@ -198,8 +204,9 @@ func (l *memoryLedger) ListBranchTips(scope string) (tips []oid.ID, err error) {
 	return tips, nil
 }
 
-func (l *memoryLedger) HasMembership(commit oid.ID, scope string) (bool, error) {
-	return l.memberships[chain.Membership{Commit: commit, Scope: scope}], nil
+func (l *memoryLedger) GetStanding(commit oid.ID, scope string) (chain.Standing, bool, error) {
+	standing, exists := l.memberships[memoryMembership{commit, scope}]
+	return standing, exists, nil
 }
 
 func (l *memoryLedger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
@@ -268,7 +275,7 @@ func (l *memoryLedger) applyPlan(plan *chain.Plan) {
 		}
 	}
 	for _, membership := range plan.Memberships {
-		l.memberships[membership] = true
+		l.memberships[memoryMembership{membership.Commit, membership.Scope}] = membership.Standing
 	}
 	for _, update := range plan.Files {
 		l.applyFileUpdate(update)

@@ -250,14 +250,12 @@ func (w *walk) markEdit(revision oid.ID) {
 }
 
 // isExcused reports whether tip may drop edits of the head without the overwrite
-// option. It must have a version from the other scope that started from the
-// head's bytes. Then the dropped edits either cancel out, or the holder in the
-// other scope has overwritten them.
+// option. It must have a version from the other scope, whose holder has either
+// overwritten those edits or made the same delete or revert there.
 func (w *walk) isExcused(scope *modelScope, tip oid.ID) bool {
-	_, isDerived := w.ancestorEdits[tip][scope.getHead().content]
 	return slices.ContainsFunc(slices.Collect(maps.Values(w.scopes)), func(other *modelScope) bool {
 		isForeign := other != scope && other.getRank(w.versions[tip].content) > 0
-		return isForeign && (scope.hasRepeats && isDerived || other.hasOverwrites)
+		return isForeign && (other.hasOverwrites || scope.hasRepeats && other.getRank(scope.getHead().content) > 0)
 	})
 }
 
@@ -296,10 +294,14 @@ func (w *walk) editWithoutLock(branch string) {
 // replaced, as a random choice of holder or not.
 func (w *walk) pushMove(branch string, commit oid.ID, replaced ...oid.ID) {
 	scope := w.getModelScope(branch)
-	isSafe, isExact := true, !scope.hasRepeats
+	// Content that the scope never had is an edit, even on a branch that is off-chain.
+	isSafe, isExact := scope.seenContents[w.versions[commit].content], !scope.hasRepeats
 	for _, other := range replaced {
 		isSafe = isSafe && scope.getRank(w.versions[commit].content) >= scope.getRank(w.versions[other].content)
 	}
+	// The other scope's holder may have chosen a version below link 0, which makes it an edit too.
+	isOffChain := scope.getRank(w.versions[commit].content) < 0
+	isExact = isExact && (!isSafe || !isOffChain || w.versions[commit].content == w.versions[replaced[0]].content)
 	isHolder := w.random.IntN(3) == 0
 	isAccepted, isLinked := w.pushCommit(branch, commit, isHolder, isHolder && w.random.IntN(3) == 0)
 	isCarried := isAccepted && !isLinked

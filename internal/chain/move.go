@@ -176,7 +176,7 @@ func (m *moveCheck) checkNeededLink(set *linkSet, needed fileLink) (string, erro
 	if position, err := chain.getPosition(at); err != nil || position >= needed.index {
 		return "", err
 	}
-	nextDelete, err := chain.findLinkAbove(needed.index, oid.Zero, oid.Zero)
+	nextDelete, err := chain.findDeleteAbove(needed.index)
 	if err != nil || nextDelete == OffChain || !at.getContent().IsZero() {
 		return chain.record.Path, err
 	}

@@ -46,7 +46,7 @@ type Plan struct {
 	// ReadSet lists the files whose record, or lack of one, must be unchanged
 	// when the plan commits: all changed files except those that are carried.
 	ReadSet []FileID
-	// MergeableTrunkChanges lists the files without a record whose content at
+	// MergeableTrunkChanges lists the files without a record that counts whose content at
 	// the trunk's tip changes. A concurrent request that stores link 0 of one
 	// of them must conflict with this push.
 	MergeableTrunkChanges []FileID
@@ -89,7 +89,7 @@ type LockQuery struct {
 type LockCheck struct {
 	File FileID
 	// Record is the stored record if HasRecord is set. Otherwise it is the
-	// record to store with a grant, and Record.Head is link 0. Record.Path is
+	// record to store with a grant, and Record.Head is a new base link. Record.Path is
 	// the spelling at the tip if the file exists there.
 	Record    Record
 	HasRecord bool

@@ -24,6 +24,10 @@ type fileChain struct {
 	// isLockWaived is set once the current push has created the file or made it
 	// unmergeable.
 	isLockWaived bool
+	// isDormant is set while no record makes the file unmergeable. The head is then a base link.
+	isDormant bool
+	// endsWithEdit is set if the chain is dormant although the stored head is an edit.
+	endsWithEdit bool
 }
 
 // snapshot is the content of one file at one commit.
@@ -32,6 +36,22 @@ type snapshot struct {
 	// entries are in path order. There are several only if paths clash, and then
 	// the first one counts.
 	entries []Entry
+	// replacesSymlink is set if the file is a symbolic link in a parent of commit.
+	replacesSymlink bool
+}
+
+// getLinkSnapshot returns the file at the revision of link.
+func getLinkSnapshot(link Link) snapshot {
+	if link.Content.IsZero() {
+		return snapshot{commit: link.Revision}
+	}
+	return snapshot{commit: link.Revision, entries: []Entry{{Blob: link.Content, IsSymlink: link.IsSymlink}}}
+}
+
+func (s snapshot) isSymlink() bool { return len(s.entries) > 0 && s.entries[0].IsSymlink }
+
+func (s snapshot) hasSameContent(other snapshot) bool {
+	return s.getContent() == other.getContent() && s.isSymlink() == other.isSymlink()
 }
 
 func (s snapshot) getContent() oid.ID {
@@ -64,32 +84,13 @@ func (r *Rules) readSnapshot(commit oid.ID, key filekey.Key, known ...snapshot) 
 	if len(entries) > 1 {
 		entries = slices.SortedFunc(slices.Values(entries), compareEntries)
 	}
-	return snapshot{commit, entries}, err
+	return snapshot{commit: commit, entries: entries}, err
 }
 
-// openChain reads the record of key. Without one, link 0 is the content at the
-// tip of the trunk, which known may provide.
-func (r *Rules) openChain(scope Scope, key filekey.Key, known ...snapshot) (*fileChain, error) {
-	chain := &fileChain{rules: r, file: FileID{scope.Name, key}}
-	record, hasRecord, err := r.Ledger.GetRecord(chain.file)
-	if err != nil {
-		return nil, err
-	}
-	if hasRecord {
-		chain.record, chain.storedLinkCount = record, record.LinkCount
-		return chain, nil
-	}
-	trunk, err := r.readSnapshot(scope.TrunkTip, key, known...)
-	if err != nil {
-		return nil, err
-	}
-	head := Link{Revision: scope.TrunkTip, Content: trunk.getContent(), Branch: scope.Trunk}
-	chain.record = Record{Path: trunk.getPath(), Head: head, LinkCount: 1}
-	return chain, nil
+// hasUnstoredHead reports whether the head is a base link that only this request knows.
+func (c *fileChain) hasUnstoredHead() bool {
+	return c.record.LinkCount > c.storedLinkCount+len(c.newLinks)
 }
-
-// hasRecord reports whether the file has a record, or gets one from this request.
-func (c *fileChain) hasRecord() bool { return c.storedLinkCount+len(c.newLinks) > 0 }
 
 func (c *fileChain) getLink(index int) (Link, error) {
 	switch {
@@ -131,24 +132,39 @@ func (c *fileChain) listEdits(after, last int) ([]Link, error) {
 
 // listIndexes returns the ascending indexes of the links that have content.
 func (c *fileChain) listIndexes(content oid.ID) ([]int, error) {
-	if c.record.LinkCount == 1 {
-		if content == c.record.Head.Content {
-			return []int{0}, nil
+	var indexes []int
+	if c.storedLinkCount > 1 || c.storedLinkCount == 1 && c.record.LinkCount > 1 {
+		stored, err := c.rules.Ledger.ListLinkIndexes(c.file, content)
+		if err != nil {
+			return nil, err
 		}
-		return nil, nil
+		indexes = slices.Clip(stored)
 	}
-	if c.storedLinkCount == 0 {
-		return c.newIndexes[content], nil
+	indexes = append(indexes, c.newIndexes[content]...)
+	if head := c.record.Head; head.Content == content && !slices.Contains(indexes, head.Index) {
+		indexes = append(indexes, head.Index)
 	}
-	stored, err := c.rules.Ledger.ListLinkIndexes(c.file, content)
-	return append(slices.Clip(stored), c.newIndexes[content]...), err
+	return indexes, nil
+}
+
+// hasContent reports whether link is live and has the content of the snapshot.
+func (c *fileChain) hasContent(at snapshot, link Link) (bool, error) {
+	if link.IsVoid || at.getContent() != link.Content {
+		return false, nil
+	}
+	if link.IsSymlink || link.Content.IsZero() || !at.isSymlink() && !at.replacesSymlink {
+		return at.isSymlink() == link.IsSymlink, nil
+	}
+	// State format 1 did not mark symbolic links, so the revision decides where one is involved.
+	original, err := c.rules.readSnapshot(link.Revision, c.file.Key)
+	return at.isSymlink() == original.isSymlink(), err
 }
 
 // isAtLink reports whether the snapshot has the content of link and, if that is
 // ambiguous, descends from one of its anchors.
 func (c *fileChain) isAtLink(at snapshot, link Link) (bool, error) {
-	if link.IsVoid || at.getContent() != link.Content {
-		return false, nil
+	if hasContent, err := c.hasContent(at, link); err != nil || !hasContent {
+		return false, err
 	}
 	if !link.IsRepeated {
 		return true, nil
@@ -184,7 +200,7 @@ func (c *fileChain) getPosition(at snapshot) (int, error) {
 		return OffChain, err
 	}
 	for _, index := range slices.Backward(indexes) {
-		if index >= c.record.Head.Index {
+		if index >= c.record.Head.Index || index < c.record.Head.BaseIndex {
 			continue
 		}
 		link, err := c.getLink(index)
@@ -198,34 +214,51 @@ func (c *fileChain) getPosition(at snapshot) (int, error) {
 	return OffChain, nil
 }
 
-// findLinkAbove returns the index of the lowest live link above floor that has
-// content and, unless it is oid.Zero, revision. It returns OffChain for none.
-func (c *fileChain) findLinkAbove(floor int, content, revision oid.ID) (int, error) {
+// findLinkAbove returns the index of the lowest live link above floor that has the
+// content of at and, unless it is oid.Zero, revision. It returns OffChain for none.
+func (c *fileChain) findLinkAbove(floor int, at snapshot, revision oid.ID) (int, error) {
 	if floor >= c.record.Head.Index {
 		return OffChain, nil
 	}
-	indexes, err := c.listIndexes(content)
+	indexes, err := c.listIndexes(at.getContent())
 	if err != nil {
 		return OffChain, err
 	}
-	start, _ := slices.BinarySearch(indexes, floor+1)
+	start, _ := slices.BinarySearch(indexes, max(floor+1, c.record.Head.BaseIndex))
 	for _, index := range indexes[start:] {
 		link, err := c.getLink(index)
-		if err != nil || !link.IsVoid && (revision.IsZero() || link.Revision == revision) {
+		if err != nil {
+			return OffChain, err
+		}
+		if !revision.IsZero() && link.Revision != revision {
+			continue
+		}
+		if hasContent, err := c.hasContent(at, link); err != nil || hasContent {
 			return index, err
 		}
 	}
 	return OffChain, nil
 }
 
-// appendLink makes link the head. The first link also stores link 0.
+// findDeleteAbove returns the index of the lowest live delete above floor, or OffChain.
+func (c *fileChain) findDeleteAbove(floor int) (int, error) {
+	return c.findLinkAbove(max(floor, c.record.Head.BaseIndex), snapshot{}, oid.Zero)
+}
+
+// appendLink makes link the head.
 func (c *fileChain) appendLink(link Link, path string) {
-	if !c.hasRecord() {
-		c.addLink(c.record.Head)
-	}
+	c.storeHead()
 	link.Index, link.BaseIndex = c.record.LinkCount, c.record.Head.BaseIndex
 	c.addLink(link)
 	c.record.Path, c.record.Head, c.record.LinkCount = path, link, link.Index+1
+	c.isDormant = false
+}
+
+// storeHead adds the head to newLinks if it is a base link that is not stored yet.
+func (c *fileChain) storeHead() {
+	if c.hasUnstoredHead() {
+		c.addLink(c.record.Head)
+	}
 }
 
 func (c *fileChain) addLink(link Link) {

@@ -194,7 +194,7 @@ func (t *positionTracer) placeDraft(at snapshot, draft Commit) (Position, error)
 		if traced.position.Index > floor {
 			floor, unchanged = traced.position.Index, nil
 		}
-		if traced.position.Index == floor && traced.at.getContent() == at.getContent() {
+		if traced.position.Index == floor && traced.at.hasSameContent(at) {
 			unchanged = &traced.position
 		}
 	}
@@ -222,6 +222,8 @@ func (t *positionTracer) placeDraft(at snapshot, draft Commit) (Position, error)
 // listLinks returns the stored links that have the snapshot's content, in ascending order.
 func (t *positionTracer) listLinks(at snapshot) ([]Link, error) {
 	indexes, err := t.stored.listIndexes(at.getContent())
+	start, _ := slices.BinarySearch(indexes, t.stored.record.Head.BaseIndex)
+	indexes = indexes[start:]
 	links := make([]Link, len(indexes))
 	for offset, index := range indexes {
 		if err == nil {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/git/oid"
 )
 
 // retraction is the set of links that one Retract voids.
@@ -108,7 +107,7 @@ func (r *retraction) addLink(link fileLink) {
 	}
 }
 
-// addOtherHalves adds the destinations of a delete, or the sources of any other link.
+// addOtherHalves adds the destinations and the sources of a link.
 func (r *retraction) addOtherHalves(voided fileLink) error {
 	chain, link, err := r.readLink(r.scope.Name, voided)
 	if err != nil {
@@ -152,20 +151,21 @@ func (r *retraction) addSet(set *linkSet, partner *fileChain) (member filekey.Ke
 }
 
 func (r *retraction) listOtherHalves(chain *fileChain, link Link) ([]*linkSet, error) {
-	if link.Content.IsZero() {
-		destinations, err := r.findDestinations(chain, link)
+	destinations, err := r.findDestinations(chain, link)
+	if err != nil || link.Content.IsZero() {
 		return []*linkSet{destinations}, err
 	}
 	sources, err := r.listSources(chain, link)
 	if err != nil {
 		return nil, err
 	}
+	sources = append(slices.Clip(sources), destinations)
 	previous, err := chain.getPreviousLink(link)
 	if err != nil || !previous.Content.IsZero() {
 		return sources, err
 	}
 	redirectors, err := r.findRedirectors(chain, link)
-	return append(slices.Clip(sources), redirectors), err
+	return append(sources, redirectors), err
 }
 
 // findRedirectors returns the edits by the revision of link that a delete follows
@@ -193,7 +193,7 @@ func (r *retraction) isRedirector(edit fileLink) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	nextDelete, err := chain.findLinkAbove(edit.index, oid.Zero, oid.Zero)
+	nextDelete, err := chain.findDeleteAbove(edit.index)
 	if err != nil {
 		return false, err
 	}
@@ -201,12 +201,8 @@ func (r *retraction) isRedirector(edit fileLink) (bool, error) {
 	if err != nil || len(links) != 1 {
 		return false, err
 	}
-	indexed, err := r.loadRevision(chain, links[0])
-	if err != nil {
-		return false, err
-	}
-	destinations, err := r.findMatchingFiles(indexed, chain, links[0])
-	return destinations == nil, err
+	destinations, err := r.findMatchingFiles(chain, links[0])
+	return err == nil && len(destinations.links) == 0, err
 }
 
 // locateTrunk returns the chain of key, and the trunk's position in it.

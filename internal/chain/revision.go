@@ -147,25 +147,24 @@ func (e *evaluation) resolveLinks(set *linkSet) ([]fileLink, error) {
 	return set.links, nil
 }
 
-// findDestinations returns the destinations of a delete: the files to which its
-// revision gave the deleted content, else those that it created with the same
-// name, else all that it created. The set is empty for an outright delete.
+// findDestinations returns the files to which the revision of link gave the content
+// that link replaced, else those that it created with the same name. An edit with such
+// destinations leaves a redirector. If a delete has none, they are all created files.
 func (e *evaluation) findDestinations(chain *fileChain, link Link) (*linkSet, error) {
-	indexed, err := e.loadRevision(chain, link)
-	if err != nil {
-		return nil, err
-	}
-	matches, err := e.findMatchingFiles(indexed, chain, link)
-	if err != nil || matches != nil {
+	matches, err := e.findMatchingFiles(chain, link)
+	if err != nil || len(matches.links) > 0 || !link.Content.IsZero() {
 		return matches, err
 	}
 	return e.findCreatedFiles(chain, link)
 }
 
-// findMatchingFiles returns the files of indexed that have the content which
-// link replaced, else the name of its file, else nil.
-func (e *evaluation) findMatchingFiles(indexed *revision, chain *fileChain, link Link) (*linkSet, error) {
+// findMatchingFiles is findDestinations without the last resort.
+func (e *evaluation) findMatchingFiles(chain *fileChain, link Link) (*linkSet, error) {
 	previous, err := chain.getPreviousLink(link)
+	if err != nil || previous.Content.IsZero() {
+		return &linkSet{}, err
+	}
+	indexed, err := e.loadRevision(chain, link)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +173,7 @@ func (e *evaluation) findMatchingFiles(indexed *revision, chain *fileChain, link
 			return set, err
 		}
 	}
-	return nil, nil
+	return &linkSet{}, nil
 }
 
 // findCreatedFiles returns the files that the revision of link created.
@@ -187,7 +186,7 @@ func (e *evaluation) findCreatedFiles(chain *fileChain, link Link) (*linkSet, er
 	return &indexed.created, err
 }
 
-// listSources returns the deletes that have link among their destinations,
+// listSources returns the deletes and redirectors that have link among their destinations,
 // grouped by set of destinations.
 func (e *evaluation) listSources(chain *fileChain, link Link) ([]*linkSet, error) {
 	indexed, err := e.loadRevision(chain, link)
@@ -205,10 +204,14 @@ func (e *evaluation) indexSources(indexed *revision) error {
 	if err != nil {
 		return err
 	}
+	edits, err := e.resolveLinks(&indexed.edited)
+	if err != nil {
+		return err
+	}
 	indexed.sources = map[fileLink][]*linkSet{}
 	sourcesByDestinations := map[*linkSet]*linkSet{}
-	for _, deleted := range deletes {
-		chain, link, err := e.readLink(indexed.deleted.source.scope, deleted)
+	for _, source := range slices.Concat(deletes, edits) {
+		chain, link, err := e.readLink(indexed.deleted.source.scope, source)
 		if err != nil {
 			return err
 		}
@@ -224,7 +227,7 @@ func (e *evaluation) indexSources(indexed *revision) error {
 				indexed.sources[destination] = append(indexed.sources[destination], sources)
 			}
 		}
-		sources.links = append(sources.links, deleted)
+		sources.links = append(sources.links, source)
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ type step struct {
 	// parents[0] and commit itself.
 	isNewCommit bool
 	isMerge     bool
+	// mergesUnrelated is set if a parent has StandingUnrelated. Its files are first created by this step.
+	mergesUnrelated bool
 	// appliesRule is false for an update whose tip needs no check against chains.
 	appliesRule bool
 	// spansUpdate is set if parents[0] is the old tip and commit is the new tip.
@@ -109,7 +111,8 @@ func (e *evaluation) checkStep(step *step) error {
 		change := fileChange{key: key, result: result, parents: make([]snapshot, len(step.parents))}
 		change.differsFromFirstParent = changesByKey[key][0].parentIndex == 0
 		for parentIndex, parent := range step.parents {
-			change.parents[parentIndex] = snapshot{parent, revertChanges(result.entries, changesByKey[key], parentIndex)}
+			change.parents[parentIndex] = snapshot{commit: parent, entries: revertChanges(result.entries, changesByKey[key], parentIndex)}
+			change.result.replacesSymlink = change.result.replacesSymlink || change.parents[parentIndex].isSymlink()
 		}
 		retainedCount := e.countRetainedFiles()
 		if err := e.checkFile(step, change); err != nil {
@@ -162,7 +165,7 @@ func revertChanges(childEntries []Entry, changes []parentChange, parentIndex int
 		}
 		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Path == change.Path })
 		if !change.OldBlob.IsZero() {
-			entries = append(entries, Entry{change.Path, change.OldBlob})
+			entries = append(entries, Entry{change.Path, change.OldBlob, change.WasSymlink})
 		}
 	}
 	slices.SortFunc(entries, compareEntries)
@@ -185,15 +188,15 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 	if step.spansUpdate && change.differsFromFirstParent && step.branch.Branch == DefaultBranch && isAttributesFile(change.key) {
 		e.plan.ChangesAttributes = true
 	}
-	if change.result.getContent() == change.parents[0].getContent() {
+	if change.result.hasSameContent(change.parents[0]) {
 		return nil
 	}
 	e.notePushedFile(chain)
 	if !step.spansUpdate {
 		return nil
 	}
-	if step.branch.IsTrunk && step.appliesRule && !chain.hasRecord() {
-		e.plan.MergeableTrunkChanges = append(e.plan.MergeableTrunkChanges, chain.file)
+	if step.branch.IsTrunk && step.appliesRule && chain.isDormant {
+		e.noteMergeableTrunkChange(chain)
 	}
 	if !e.plan.ChangesUnmergeable {
 		e.plan.ChangesUnmergeable, err = chain.isUnmergeable(change.listSnapshots()...)

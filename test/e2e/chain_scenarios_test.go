@@ -164,6 +164,8 @@ func (d *gitDriver) applyChange(change scenario.Change) {
 	case change.IsBinary():
 		content += "\x00"
 	}
+	// Writing to a symbolic link would change its target instead.
+	d.requireNoError(os.RemoveAll(d.local.GetPath(change.Path)))
 	d.local.WriteFile(change.Path, content)
 	if change.IsExecutable {
 		d.makeExecutable(change.Path)
@@ -203,6 +205,15 @@ func (d *gitDriver) Merge(branch string, revisions []string, changes []scenario.
 func (d *gitDriver) Squash(branch, revision string) {
 	d.switchBranch(branch)
 	d.local.RunGit("merge", "--squash", revision)
+	d.Commit(branch, nil, "")
+}
+
+// MergeSubtree makes the commit that "git subtree" does, which not every Git installation has.
+func (d *gitDriver) MergeSubtree(branch, directory, revision string) {
+	d.switchBranch(branch)
+	d.local.RunGit("merge", "--strategy=ours", "--no-commit", "--allow-unrelated-histories", revision)
+	d.local.RunGit("rm", "-r", "--quiet", "--ignore-unmatch", "--", directory)
+	d.local.RunGit("read-tree", "-u", "--prefix="+directory, revision)
 	d.Commit(branch, nil, "")
 }
 
@@ -315,6 +326,9 @@ func (d *gitDriver) ListLinks(branch, path string) (links []scenario.Link) {
 	reply, _, err := d.newClient("carol").GetChain(d.t.Context(), client.ChainQuery{Branch: branch, Path: path})
 	d.requireNoError(err)
 	for _, link := range reply.Links {
+		if link.IsBase {
+			continue
+		}
 		links = append(links, scenario.Link{Content: d.contentsByBlob[link.Content], IsVoid: link.Void})
 	}
 	return links

@@ -97,6 +97,8 @@ func (r runner) runCommand(words []string) Outcome {
 		r.driver.Merge(names[0], names[1:], changes)
 	case "squash":
 		r.driver.Squash(names[0], names[1])
+	case "subtree":
+		r.driver.MergeSubtree(names[0], names[1], names[2])
 	case "pick":
 		for _, revision := range names[1:] {
 			r.driver.CherryPick(names[0], revision)

@@ -13,6 +13,7 @@
 //	commit BRANCH [--carry=REV] CHANGE...
 //	merge  BRANCH REV... CHANGE...    CHANGE overrides the result of the merge
 //	squash BRANCH REV
+//	subtree BRANCH DIRECTORY REV      add or update REV as a subtree
 //	pick   BRANCH REV...              cherry-pick each revision
 //
 // A CHANGE is PATH=CONTENT. The content "-" deletes, "" is empty, and
@@ -125,6 +126,7 @@ type Driver interface {
 	Commit(branch string, changes []Change, carriedID string)
 	Merge(branch string, revisions []string, changes []Change)
 	Squash(branch, revision string)
+	MergeSubtree(branch, directory, revision string)
 	CherryPick(branch, revision string)
 
 	// Push force-pushes refs atomically with push options.

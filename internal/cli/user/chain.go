@@ -36,6 +36,9 @@ func renderChain(w *textWriter, result artist.ChainResult) {
 	label := "latest"
 	for _, link := range slices.Backward(result.Links) {
 		description := describeLink(link)
+		if link.IsBase {
+			description = "revision " + link.Revision + ", after edits that needed no lock"
+		}
 		if link.Content == "" {
 			description += " (deleted)"
 		}

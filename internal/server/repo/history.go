@@ -95,7 +95,7 @@ func convertFiles(files []gitstore.File, err error) ([]chain.Entry, error) {
 	var entries []chain.Entry
 	for _, file := range files {
 		if file.Mode.IsBlob() {
-			entries = append(entries, chain.Entry{Path: file.Path, Blob: file.ID})
+			entries = append(entries, chain.Entry{Path: file.Path, Blob: file.ID, IsSymlink: file.Mode == object.ModeSymlink})
 		}
 	}
 	return entries, err
@@ -110,7 +110,8 @@ func (h *history) Diff(oldCommit, newCommit oid.ID, visit func(chain.Change) err
 		if oldBlob.IsZero() && newBlob.IsZero() {
 			return nil
 		}
-		return visit(chain.Change{Path: change.Path, OldBlob: oldBlob, NewBlob: newBlob})
+		wasSymlink := change.Old.Mode == object.ModeSymlink
+		return visit(chain.Change{Path: change.Path, OldBlob: oldBlob, NewBlob: newBlob, WasSymlink: wasSymlink})
 	})
 }
 

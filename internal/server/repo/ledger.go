@@ -57,7 +57,7 @@ func (s *session) getAttributes() *chain.Attributes {
 	if stored, exists := s.keys.AttributeFiles().Get(s.view); exists {
 		files = make([]chain.Entry, len(stored))
 		for index, file := range stored {
-			files[index] = chain.Entry(file)
+			files[index] = chain.Entry{Path: file.Path, Blob: file.Blob}
 		}
 	}
 	attributes := chain.NewAttributes(s.getTrunkTip(s.view, scope), files)
@@ -79,7 +79,7 @@ func (h *history) writeAttributeFiles(plan *chain.Plan) error {
 	}
 	stored := make([]state.AttributeFile, len(files))
 	for index, file := range files {
-		stored[index] = state.AttributeFile(file)
+		stored[index] = state.AttributeFile{Path: file.Path, Blob: file.Blob}
 	}
 	h.keys.AttributeFiles().Put(h.txn, stored)
 	return nil
@@ -145,9 +145,9 @@ func (l ledger) ListBranchTips(scope string) ([]oid.ID, error) {
 	return tips, nil
 }
 
-func (l ledger) HasMembership(commit oid.ID, scope string) (bool, error) {
-	_, exists := l.keys.Membership(scope, commit).Get(l.reader)
-	return exists, nil
+func (l ledger) GetStanding(commit oid.ID, scope string) (chain.Standing, bool, error) {
+	membership, exists := l.keys.Membership(scope, commit).Get(l.reader)
+	return membership.Standing, exists, nil
 }
 
 func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
@@ -190,7 +190,8 @@ func (l ledger) ListRepeatedKeys(scope string, revision oid.ID) ([]filekey.Key, 
 // requireFile adds a file to the read set, and returns its record if it has one.
 func (s *session) requireFile(id state.FileID) (state.File, bool) {
 	file, exists := id.Record().Get(s.txn)
-	if !exists {
+	// The trunk can change such a file as a mergeable one, which writes no record.
+	if !exists || file.Lock == nil && file.Head.IsBase() {
 		s.keys.TrunkChange(id.Scope, id.Key).Require(s.txn)
 	}
 	return file, exists
@@ -209,6 +210,19 @@ func (s *session) writeFileUpdate(update chain.FileUpdate) {
 	file.Path, file.LinkCount = update.Record.Path, update.Record.LinkCount
 	file.Head = state.Link{Link: update.Record.Head, Path: update.Record.Path}
 	id.Record().Put(s.txn, file)
+}
+
+// startChain makes the base link of check, which is not stored yet, the head of file.
+func (s *session) startChain(file *state.File, check chain.LockCheck) {
+	id := s.getFileID(check.File)
+	base := state.Link{Link: check.Record.Head, Path: check.Record.Path}
+	if file.LinkCount == 1 {
+		s.writeLink(id, file.Head)
+	}
+	if file.LinkCount > 0 {
+		s.writeLink(id, base)
+	}
+	file.Head, file.LinkCount = base, check.Record.LinkCount
 }
 
 // writeLink needs no read set of its own: the file's record guards its links.

@@ -156,8 +156,8 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 		if file.Lock != nil {
 			w.endLock(id, file)
 		}
-		if !exists {
-			file.Head, file.LinkCount = state.Link{Link: check.Record.Head, Path: check.Record.Path}, check.Record.LinkCount
+		if !check.HasRecord {
+			w.startChain(&file, check)
 		}
 		file.Path, file.ReleasedLockID = check.Record.Path, ""
 		file.Lock = &state.Lock{

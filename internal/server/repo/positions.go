@@ -46,12 +46,15 @@ func (s *session) previewFiles(query chain.PreviewQuery) (api.PositionsReply, er
 	}
 	reply.Files = make([]api.FilePositions, len(previews))
 	for index, preview := range previews {
-		reply.Files[index] = s.renderPreview(chain.FileID{Scope: query.Scope, Key: query.Keys[index]}, preview)
+		id := chain.FileID{Scope: query.Scope, Key: query.Keys[index]}
+		if reply.Files[index], err = s.renderPreview(id, preview); err != nil {
+			return reply, err
+		}
 	}
 	return reply, nil
 }
 
-func (s *session) renderPreview(id chain.FileID, preview chain.FilePreview) api.FilePositions {
+func (s *session) renderPreview(id chain.FileID, preview chain.FilePreview) (_ api.FilePositions, err error) {
 	file := api.FilePositions{
 		IsMergeable: preview.IsMergeable, HeadIndex: preview.Head.Index, HeadBranch: preview.Head.Branch,
 		HasEdits: !preview.Head.IsBase(),
@@ -62,12 +65,14 @@ func (s *session) renderPreview(id chain.FileID, preview chain.FilePreview) api.
 	if violation := preview.Violation; violation != nil {
 		var link *api.Link
 		if violation.Link != nil {
-			link = state.Link{Link: *violation.Link, Path: violation.Path}.Render()
+			if link, err = s.renderLink(id, state.Link{Link: *violation.Link, Path: violation.Path}); err != nil {
+				return file, err
+			}
 		}
 		record, _ := s.getFileID(id).Record().Get(s.reader)
 		file.Refusal = explain.RefuseViolation(*violation, link, record.RenderLock(id.Scope))
 	}
-	return file
+	return file, nil
 }
 
 // resolvePushedCommits refuses a query that names a commit which is neither an earlier draft nor on the server.
@@ -162,7 +167,7 @@ func parseDraft(body api.Draft) (chain.Draft, error) {
 		if err != nil {
 			return chain.Draft{}, err
 		}
-		draft.Changes = append(draft.Changes, chain.Entry{Path: path, Blob: blobs[0]})
+		draft.Changes = append(draft.Changes, chain.Entry{Path: path, Blob: blobs[0], IsSymlink: change.IsSymlink})
 	}
 	return draft, nil
 }

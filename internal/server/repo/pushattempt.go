@@ -186,7 +186,7 @@ func (s *session) writePlan(plan *chain.Plan) {
 		s.keys.Scope(scope.Name).Put(s.txn, state.Scope{Name: scope.Name, Trunk: state.BranchPrefix + scope.Trunk, Base: scope.Base})
 	}
 	for _, membership := range plan.Memberships {
-		s.keys.Membership(membership.Scope, membership.Commit).Put(s.txn, state.Marker{})
+		s.keys.Membership(membership.Scope, membership.Commit).Put(s.txn, state.Membership{Standing: membership.Standing})
 	}
 	for _, file := range plan.ReadSet {
 		s.getFileID(file).Record().Require(s.txn)

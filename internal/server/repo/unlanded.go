@@ -77,7 +77,7 @@ func (s *session) checkCandidates(candidates map[state.FileID]struct{}) (heads [
 		if err = cmp.Or(err, s.ctx.Err()); err != nil {
 			return nil, err
 		}
-		if file.Head.IsBase() || position == file.Head.Index {
+		if file.Head.IsBase() || position >= file.Head.Index {
 			delete(candidates, id)
 			continue
 		}

@@ -118,7 +118,7 @@ func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
 // user without any contact has no working copy that the server knows of.
 func (w *workingCopy) isBaseBehind(check chain.LockCheck) bool {
 	head := check.Record.Head
-	if !w.base.IsZero() || head.Index == 0 || head.Author == w.request.Caller.Name {
+	if !w.base.IsZero() || head.IsBase() || head.Author == w.request.Caller.Name {
 		return !check.BaseContainsHead
 	}
 	editSequence := w.getFileID(check.File).Link(head.Index).GetVersion(w.reader)

@@ -27,7 +27,8 @@ func TestFileEncodingIsStableAndComplete(t *testing.T) {
 		t.Fatalf("encoding = %s, %v; expected %s", actual, err, expected)
 	}
 	bound := File{Lock: &Lock{ID: "i", Holder: "h", WorkingCopy: api.WorkingCopy{ID: "w", Description: "host:/d"}}}
-	for _, file := range []File{sampleFile, bound, {Path: "same", Head: Link{Path: "same"}}, {}} {
+	restarted := File{Head: Link{Link: chain.Link{Index: 4, BaseIndex: 3, IsSymlink: true, OldTip: oid.ID{5}}}}
+	for _, file := range []File{sampleFile, bound, restarted, {Path: "same", Head: Link{Path: "same"}}, {}} {
 		var decoded File
 		encoded, _ := file.MarshalBinary()
 		if err := decoded.UnmarshalBinary(encoded); err != nil || !reflect.DeepEqual(decoded, file) {

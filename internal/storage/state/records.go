@@ -44,6 +44,11 @@ type Scope struct {
 	IsArchived bool   `cbor:"5,keyasint,omitempty"`
 }
 
+// Membership records that a scope has a commit.
+type Membership struct {
+	Standing chain.Standing `cbor:"1,keyasint,omitempty"`
+}
+
 // ScopePatterns assigns new branches to scopes by name.
 type ScopePatterns struct {
 	Patterns []api.ScopePattern `cbor:"1,keyasint"`

@@ -30,7 +30,7 @@ func (f *VersionedFile) RenderRecord() api.Record {
 		record.State, record.Owner, record.LockID = api.StateHeld, f.Lock.Holder, f.Lock.ID
 		record.Branch, record.LockedAt = f.Lock.Branch, f.Lock.Time.UTC()
 	}
-	if f.Head.Index > 0 {
+	if !f.Head.IsBase() {
 		head := f.Head.Render()
 		record.HeadRevision, record.HeadContent = head.Revision, head.Content
 	}
@@ -41,7 +41,8 @@ func (f *VersionedFile) RenderRecord() api.Record {
 func (l Link) Render() *api.Link {
 	link := &api.Link{
 		Index: l.Index, Revision: l.Revision.String(), Path: l.Path,
-		Author: l.Author, Branch: l.Branch, Time: l.Time.UTC(), Void: l.IsVoid, IsSymlink: l.IsSymlink,
+		Author: l.Author, Branch: l.Branch, Time: l.Time.UTC(), Void: l.IsVoid,
+		IsSymlink: l.IsSymlink, IsBase: l.IsBase(),
 	}
 	if !l.Content.IsZero() {
 		link.Content = l.Content.String()

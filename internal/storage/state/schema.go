@@ -124,10 +124,10 @@ func (r RepositoryKeys) Patterns() Key[ScopePatterns] {
 	return Key[ScopePatterns]{joinKey(tablePatterns, string(r))}
 }
 
-// Membership names the marker that a push brought commit into scope. A commit
+// Membership names the record that a push brought commit into scope. A commit
 // is also in each scope whose Base descends from it.
-func (r RepositoryKeys) Membership(scope string, commit oid.ID) Key[Marker] {
-	return Key[Marker]{joinKey(tableMembership, string(r), scope) + string(commit[:])}
+func (r RepositoryKeys) Membership(scope string, commit oid.ID) Key[Membership] {
+	return Key[Membership]{joinKey(tableMembership, string(r), scope) + string(commit[:])}
 }
 
 // RepeatedLink names the entry that revision made a repeated link of a file.

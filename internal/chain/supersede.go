@@ -1,0 +1,217 @@
+package chain
+
+import (
+	"causal.example/causal/internal/git/oid"
+)
+
+// origin describes the commits that one parent of a merge brings into a scope.
+type origin struct {
+	// isExternal is set if any of them come from another scope or an unrelated history.
+	isExternal bool
+	// scopes are the other scopes that have any of them.
+	scopes []Scope
+	// forkPoints are their parents in the scope, with oid.Zero for a root commit.
+	forkPoints []oid.ID
+}
+
+// supersedesHead reports whether parent brings in content from outside scope
+// that was derived from the head, so that taking it discards nothing.
+func (e *evaluation) supersedesHead(scope Scope, chain *fileChain, parent snapshot) (bool, error) {
+	source, err := e.findOrigin(parent.commit, scope)
+	if err != nil || !source.isExternal {
+		return false, err
+	}
+	isOnAnyChain := false
+	for _, sourceScope := range source.scopes {
+		sourceChain, err := e.getChain(sourceScope, chain.file.Key, parent)
+		if err != nil {
+			return false, err
+		}
+		position, err := sourceChain.getPosition(parent)
+		if err != nil {
+			return false, err
+		}
+		if position == OffChain {
+			continue
+		}
+		isOnAnyChain = true
+		if isContinued, err := chain.isContinuedBy(sourceChain, position); err != nil || isContinued {
+			return isContinued, err
+		}
+		// Edits that precede the other scope's base link, as after an import, are only in its history.
+		base, err := sourceChain.getLink(sourceChain.record.Head.BaseIndex)
+		if err != nil {
+			return false, err
+		}
+		isDerived, err := e.isDerivedFromHead(scope, chain, getLinkSnapshot(base), base.Revision == sourceScope.TrunkTip)
+		if err != nil || isDerived {
+			return isDerived, err
+		}
+	}
+	if isOnAnyChain {
+		return false, nil
+	}
+	return e.isDerivedFromHead(scope, chain, parent, true)
+}
+
+// takesExternalContent reports whether a merge of parents that are all off-chain
+// takes an unmergeable file from outside the scope. Positions cannot tell that from
+// an old version of this scope, which a checked ancestor has.
+func (e *evaluation) takesExternalContent(step *step, chain *fileChain, change fileChange) (bool, error) {
+	var suppliers []snapshot
+	for _, parent := range change.parents {
+		if !parent.hasSameContent(change.result) {
+			continue
+		}
+		if source, err := e.findOrigin(parent.commit, step.scope); err != nil || !source.isExternal {
+			return false, err
+		}
+		suppliers = append(suppliers, parent)
+	}
+	if isUnmergeable, err := chain.isUnmergeable(change.listSnapshots()...); err != nil || !isUnmergeable {
+		return false, err
+	}
+	isInherited, err := e.traceFile(step.scope, change.key, suppliers, func(at snapshot) (verdict, error) {
+		if !at.hasSameContent(change.result) {
+			return verdictSkip, nil
+		}
+		if standing, _, err := e.getStanding(at.commit, step.scope); err != nil || standing == StandingChecked {
+			return verdictFound, err
+		}
+		return verdictContinue, nil
+	})
+	return !isInherited, err
+}
+
+// findOrigin describes the commits that parent has and scope lacks.
+func (e *evaluation) findOrigin(parent oid.ID, scope Scope) (origin, error) {
+	if source, isCached := e.origins[parent]; isCached {
+		return source, nil
+	}
+	var source origin
+	if parent.IsZero() {
+		return source, nil
+	}
+	commits, err := e.listCommits(parent, func(commit oid.ID) (bool, error) {
+		standing, isInScope, err := e.getStanding(commit, scope)
+		// An earlier merge may have brought parent in without its content.
+		if err != nil || isInScope && (commit != parent || standing == StandingChecked) {
+			source.forkPoints = append(source.forkPoints, commit)
+			return true, err
+		}
+		if source.isExternal = source.isExternal || e.incomingStandings[commit] != StandingChecked; !source.isExternal {
+			source.isExternal, err = e.isAccepted(commit)
+		}
+		return false, err
+	})
+	if err != nil {
+		return origin{}, err
+	}
+	hasRoot, err := containsMatch(commits, func(id oid.ID) (bool, error) {
+		commit, err := e.History.ReadCommit(id)
+		return len(commit.Parents) == 0, err
+	})
+	if err != nil {
+		return origin{}, err
+	}
+	if hasRoot {
+		source.forkPoints = append(source.forkPoints, oid.Zero)
+	}
+	scopes, err := e.listScopes()
+	if err != nil {
+		return origin{}, err
+	}
+	source.scopes, err = selectMatches(scopes, func(other Scope) (bool, error) {
+		if !source.isExternal || other.Name == scope.Name {
+			return false, nil
+		}
+		return containsMatch(commits, func(commit oid.ID) (bool, error) { return e.isInScope(commit, other) })
+	})
+	e.origins[parent] = source
+	return source, err
+}
+
+// isContinuedBy reports whether source, the chain of the file in another scope,
+// reaches the head of c below position.
+func (c *fileChain) isContinuedBy(source *fileChain, position int) (bool, error) {
+	head := c.record.Head
+	first, err := source.findLinkAbove(OffChain, getLinkSnapshot(head), oid.Zero)
+	if err != nil || first == OffChain || first >= position {
+		return false, err
+	}
+	if !head.IsRepeated {
+		return true, nil
+	}
+	// Equal bytes would also match the version before an edit and its revert.
+	reached := OffChain
+	for index := source.record.Head.BaseIndex; index < position && reached < head.Index; index++ {
+		link, err := source.getLink(index)
+		if err != nil {
+			return false, err
+		}
+		if reached, err = c.advancePosition(reached, link); err != nil {
+			return false, err
+		}
+	}
+	return reached == head.Index, nil
+}
+
+// advancePosition returns the position in c of another scope's link, given that
+// the links before it have reached the index reached. An edit matches a link of c
+// by content alone if that link is the next one, or the first with that content.
+func (c *fileChain) advancePosition(reached int, foreign Link) (int, error) {
+	if foreign.IsVoid {
+		return reached, nil
+	}
+	at := getLinkSnapshot(foreign)
+	position, err := c.getPosition(at)
+	if reached = max(reached, position); err != nil || foreign.IsBase() {
+		return reached, err
+	}
+	next, err := c.findLinkAbove(reached, at, oid.Zero)
+	if err != nil || next == OffChain {
+		return reached, err
+	}
+	first, err := c.findLinkAbove(OffChain, at, oid.Zero)
+	if err != nil || first == next {
+		return next, err
+	}
+	skipped, err := c.listEdits(reached, next-1)
+	if len(skipped) == 0 {
+		return next, err
+	}
+	return reached, nil
+}
+
+// isDerivedFromHead reports whether the file's history leads from tip to the head.
+// If many files share tip, its fork points are worth listing: they settle most without that walk.
+func (e *evaluation) isDerivedFromHead(scope Scope, chain *fileChain, tip snapshot, isTipShared bool) (bool, error) {
+	if isTipShared {
+		if isForkedAtHead, err := e.isForkedAtHead(scope, chain, tip.commit); err != nil || isForkedAtHead {
+			return isForkedAtHead, err
+		}
+	}
+	return e.traceFile(scope, chain.file.Key, []snapshot{tip}, func(at snapshot) (verdict, error) {
+		if containsHead, err := chain.containsHead(at); err != nil || containsHead {
+			return verdictFound, err
+		}
+		return verdictContinue, nil
+	})
+}
+
+// isForkedAtHead reports whether all fork points of tip contain the head.
+func (e *evaluation) isForkedAtHead(scope Scope, chain *fileChain, tip oid.ID) (bool, error) {
+	source, err := e.findOrigin(tip, scope)
+	if err != nil {
+		return false, err
+	}
+	isAnyBehind, err := containsMatch(source.forkPoints, func(forkPoint oid.ID) (bool, error) {
+		at, err := e.readSnapshot(forkPoint, chain.file.Key)
+		if err != nil {
+			return false, err
+		}
+		containsHead, err := chain.containsHead(at)
+		return !containsHead, err
+	})
+	return !isAnyBehind, err
+}
