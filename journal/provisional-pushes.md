@@ -39,3 +39,25 @@ An entry now lists the submitted commits. If one has landed in another form, the
 
 A replay also used to fast-forward any branch that was at the entry's old tip. If the push had been in doubt and had committed, and someone then reset
 the branch to discard it, the replay brought it back. The branch's epoch now decides first.
+
+## One entry that stopped or diverted the others
+
+| Fault | Cause | Now |
+|---|---|---|
+| A replay recreated a branch that the majority had created and deleted | A branch that does not exist has no epoch, so "absent then" equalled "absent now" | A deletion leaves a marker, and the entry stores the marker's version from before its first evaluation |
+| One server error stopped the replays of all repositories, and pushes got "main has moved" | The loop retried the first entry forever, while the replica advertised that entry's tip | Each entry backs off by itself and blocks only its branches. A push to one is told the cause |
+| One conflict diverted every later push to that branch | Each later tip has the conflicting commit as an ancestor | The later push's own commits are copied onto the branch |
+
+For the first I considered marking the push id in the ordinary attempt. That covers a push in doubt, but not one that the user
+repeated at another replica before deleting the branch.
+
+For the third, the options were:
+
+| Option | Why not, or why |
+|---|---|
+| Merge the later tip, with a tree that leaves out the conflicting push | Ids survive, but the conflicting commit becomes an ancestor of the branch. Merging its diverged ref then says "Already up to date", and its changes are lost without a message |
+| Copy every later push that applies | A revert of the diverged push applies as nothing, and is undone when the author lands that push. The author's own later commits may need it |
+| Copy it if it has another author and shares no file with the commits that did not land (chosen) | The originals stay under `refs/replayed/`, so an acknowledged revision is still reachable from a ref |
+
+A push with a merge commit is copied as one commit, since its merge may have the diverged commit as a parent. The same ref now keeps a
+submit that landed twice: "diverged and is not on the branch" was false for it, and `git causal resend` makes that case ordinary.
