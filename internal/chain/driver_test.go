@@ -197,8 +197,10 @@ func (d *memoryDriver) Push(user string, refs, options []string) scenario.Outcom
 	}
 	d.applyPlan(plan)
 	if slices.Contains(options, "unlock") {
-		for _, file := range plan.PushedLocks {
-			d.ledger.setHolder(file, "")
+		for _, file := range plan.PushedFiles {
+			if record, _, _ := d.ledger.GetRecord(file); record.Holder == user {
+				d.ledger.setHolder(file, "")
+			}
 		}
 	}
 	return scenario.Outcome{}

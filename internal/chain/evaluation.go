@@ -35,7 +35,7 @@ type evaluation struct {
 	// revisions caches loadRevision.
 	revisions   map[revisionID]*revision
 	readSet     orderedSet[FileID]
-	pushedLocks orderedSet[FileID]
+	pushedFiles orderedSet[FileID]
 	// searchedCommitCount counts against maxSearchedCommitsPerPush.
 	searchedCommitCount int
 	// tracedCommitCount counts against maxTracedCommitsPerPush.
@@ -92,7 +92,7 @@ func (e *evaluation) addViolation(branch *BranchPlan, key filekey.Key, violation
 func (e *evaluation) buildPlan() *Plan {
 	plan := e.plan
 	plan.NewCommits = e.newCommits.values
-	plan.ReadSet, plan.PushedLocks = e.readSet.values, e.pushedLocks.values
+	plan.ReadSet, plan.PushedFiles = e.readSet.values, e.pushedFiles.values
 	plan.Files = make([]FileUpdate, 0, len(e.editedFiles.values))
 	for _, file := range e.editedFiles.values {
 		if chain := e.chains[file]; len(chain.newLinks) > 0 {

@@ -50,9 +50,9 @@ type Plan struct {
 	// the trunk's tip changes. A concurrent request that stores link 0 of one
 	// of them must conflict with this push.
 	MergeableTrunkChanges []FileID
-	// PushedLocks lists the pushed files, edited or carried, that the pusher
-	// holds. The push option "unlock" releases them.
-	PushedLocks []FileID
+	// PushedFiles lists the edited and carried files that have a record. The
+	// push option "unlock" releases those that the pusher holds.
+	PushedFiles []FileID
 	// ChangesAttributes is set if the push creates the default branch or changes
 	// an attributes file on it.
 	ChangesAttributes bool

@@ -205,7 +205,7 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 }
 
 func (e *evaluation) notePushedFile(chain *fileChain) {
-	if chain.record.Holder != "" && chain.record.Holder == e.push.Pusher {
-		e.pushedLocks.add(chain.file)
+	if chain.storedLinkCount > 0 {
+		e.pushedFiles.add(chain.file)
 	}
 }

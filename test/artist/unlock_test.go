@@ -1,9 +1,13 @@
 package artist_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/netem"
 )
 
 func TestUnlockKeepsTheLockOfAStashedEdit(t *testing.T) {
@@ -80,4 +84,38 @@ func TestEditAfterAQueuedReleaseKeepsTheLock(t *testing.T) {
 	s.expectLocks(harbor + ":alice")
 	alice.runCausal("submit", "-m", "Edit", harbor)
 	s.expectPushed("main", harbor, "edited afterwards")
+}
+
+func TestForcedReleaseOfAnotherUsersLockAlwaysHasAReason(t *testing.T) {
+	s := newStudio(t)
+	s.join("alice", "a").runCausal("lock", harbor, docks)
+	admin := s.join("admin", "b")
+	admin.expectRefusal(exitRefused, "unlock", "--force", harbor)
+	refusal := admin.expectRefusal(exitRefused, "unlock", "--force", "--reason", " \t\u00a0\u200b", harbor)
+	s.expectLocks(harbor+":alice", docks+":alice")
+
+	admin.runCure(refusal)
+	admin.RunGit("lfs", "unlock", "--force", docks)
+	s.expectLocks()
+	entries, _, err := s.NewClient("admin", "b").ListAudit(t.Context(), 0, 2)
+	require.NoError(t, err)
+	require.Contains(t, entries[0].Detail, "git lfs unlock --force")
+	require.Equal(t, "Tell them why", entries[1].Detail)
+}
+
+func TestPushReleasesTheLockOfACarriedFileThatItsReplicaHadNotSeen(t *testing.T) {
+	s, leader, follower := startStudioWithFollower(t)
+	onProps, onMain := s.join("alice", leader), s.join("alice", follower)
+	onProps.RunGit("switch", "--create", "props")
+	revision := onProps.edit(harbor, "v1")
+	onProps.RunGit("branch", "--set-upstream-to", "origin/props")
+	onMain.RunGit("fetch")
+	onMain.RunGit("cherry-pick", "-x", revision)
+	// The hook runs after the advertisement, which is the push's last read barrier.
+	onMain.WriteFile(".git/hooks/pre-push", fmt.Sprintf("#!/bin/sh\ncd %q && git lfs lock %s\n", onProps.Directory, harbor))
+	onMain.Run("chmod", "+x", ".git/hooks/pre-push")
+	s.cluster.GetLink(leader, follower).Update(func(link *netem.Conditions) { link.Delay = 400 * time.Millisecond })
+
+	require.Contains(t, onMain.RunGit("push", "--push-option=unlock"), "Locks released: 1")
+	s.expectLocks()
 }

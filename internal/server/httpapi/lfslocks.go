@@ -3,15 +3,20 @@ package httpapi
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"iter"
 	"net/http"
 	"slices"
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )
+
+// lfsForceReason is the reason of a forced release through the Git LFS API, which has no field for one.
+const lfsForceReason = "Forced with git lfs unlock --force, which cannot give a reason."
 
 // lfsRef is the client's upstream ref. It may also be an unpushed name or "HEAD".
 type lfsRef struct {
@@ -39,8 +44,21 @@ type lfsLockReply struct {
 	Lock *api.Lock `json:"lock"`
 }
 
+// selectBranch prefers the branch that a configured clone is on to the upstream that git-lfs names.
+func (e *exchange) selectBranch(refName string) string {
+	if refName == "" {
+		return ""
+	}
+	return cmp.Or(e.sender.Branch, refName)
+}
+
 func (h *Handler) createLFSLock(call *exchange, request lfsLockRequest) error {
-	granted, err := h.lockFiles(call, api.LockRequest{Branch: request.Ref.Name, BaseRevision: request.BaseRevision, Paths: []string{request.Path}})
+	granted, err := h.lockFiles(call, api.LockRequest{
+		Branch: call.selectBranch(request.Ref.Name), BaseRevision: request.BaseRevision, Paths: []string{request.Path},
+	})
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok && call.sender.ID == "" {
+		explain.AddUpstreamAdvice(refusal)
+	}
 	if err != nil {
 		return err
 	}
@@ -49,7 +67,8 @@ func (h *Handler) createLFSLock(call *exchange, request lfsLockRequest) error {
 
 func (h *Handler) releaseLFSLock(call *exchange, request lfsUnlockRequest) (lfsLockReply, error) {
 	lockID := call.request.PathValue("id")
-	reply, err := h.config.Repo.Release(call.ctx, call.getRepoRequest(), api.ReleaseRequest{LockIDs: []string{lockID}, Force: request.Force})
+	release := api.ReleaseRequest{LockIDs: []string{lockID}, Force: request.Force, Reason: lfsForceReason}
+	reply, err := h.config.Repo.Release(call.ctx, call.getRepoRequest(), release)
 	switch {
 	case err != nil:
 		return lfsLockReply{}, err
@@ -71,7 +90,9 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 	if err != nil {
 		return err
 	}
-	filter := api.LockFilter{Branch: call.getParameter("refspec"), Path: call.getParameter("path"), ID: call.getParameter("id")}
+	filter := api.LockFilter{
+		Branch: call.selectBranch(call.getParameter("refspec")), Path: call.getParameter("path"), ID: call.getParameter("id"),
+	}
 	var list lockList
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {
 		if filter.Path != "" && listing.Scope == "" {

@@ -95,7 +95,15 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockLi
 				return reply, err
 			}
 			refusals = append(refusals, w.explainRefusedLock(check, head, now))
-		} else if len(refusals) == 0 {
+			continue
+		}
+		refusal, err := w.checkAbsentPath(check)
+		switch {
+		case err != nil:
+			return reply, err
+		case refusal != nil:
+			refusals = append(refusals, refusal)
+		case len(refusals) == 0:
 			reply.Locks = append(reply.Locks, *w.grantLock(check, now))
 		}
 	}

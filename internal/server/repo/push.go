@@ -134,6 +134,7 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 	if err != nil {
 		return nil, err
 	}
+	s.finishUnlock(ctx, request, attempt)
 	return append(attempt.messages, s.describeStrandedEdits(ctx, request, attempt.plan)...), nil
 }
 

@@ -84,7 +84,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return err
 	}
 	if p.options.unlock {
-		p.messages = append(p.messages, fmt.Sprintf(api.ReleasedPrefix+"%d", s.releasePushedLocks(p.plan)))
+		p.messages = append(p.messages, fmt.Sprintf(api.ReleasedPrefix+"%d", s.releaseHeldFiles(p.plan.PushedFiles)))
 	}
 	if p.options.overwrite {
 		for _, update := range p.plan.Files {
@@ -256,15 +256,4 @@ func (s *session) writeRef(git *gitstore.Reader, command gitproto.Command) error
 	}
 	s.keys.Ref(command.Ref).Put(s.txn, ref)
 	return err
-}
-
-func (s *session) releasePushedLocks(plan *chain.Plan) (count int) {
-	for _, pushed := range plan.PushedLocks {
-		id := s.getFileID(pushed)
-		if file, _ := id.Record().Get(s.txn); file.Lock != nil && file.Lock.Holder == s.request.Caller.Name {
-			s.endLock(id, file)
-			count++
-		}
-	}
-	return count
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -65,6 +67,10 @@ func checkReason(reason string) error {
 	return nil
 }
 
+func isVisible(character rune) bool {
+	return unicode.IsGraphic(character) && !unicode.IsSpace(character)
+}
+
 func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest) error {
 	if s.isHeldElsewhere(held.Lock) && !body.Force {
 		return explain.RefuseReleaseElsewhere(held.RenderLock(held.Scope))
@@ -75,6 +81,10 @@ func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest
 				explain.FormatName(held.Path), held.Lock.Holder)
 			refusal.Path, refusal.Lock = held.Path, held.RenderLock(held.Scope)
 			return refusal
+		}
+		if !strings.ContainsFunc(body.Reason, isVisible) {
+			return api.Refusef(api.CodeInvalid, "Releasing the lock of %s needs a reason, for them and for the audit log.\n"+
+				`Give one:  git causal unlock --force --reason "Tell them why" %s`, held.Lock.Holder, explain.QuotePaths(held.Path))
 		}
 		s.keys.ForcedRelease(held.Lock.ID).Put(s.txn, state.ForcedRelease{Actor: s.request.Caller.Name, Reason: body.Reason})
 		s.appendAudit(api.AuditEntry{Action: ActionForceRelease, Scope: held.Scope, Path: held.Path, Subject: held.Lock.Holder, Detail: body.Reason})

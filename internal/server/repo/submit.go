@@ -67,6 +67,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	if err != nil {
 		return nil, err
 	}
+	s.finishUnlock(ctx, request, next.attempt)
 	return append(next.attempt.messages, api.SubmittedPrefix+next.revision.String()), nil
 }
 

@@ -20,6 +20,7 @@ import (
 type workingCopy struct {
 	*session
 	rules  chain.Rules
+	git    *gitstore.Reader
 	branch string
 	scope  string
 	tip    oid.ID
@@ -68,7 +69,7 @@ func (s *session) openWorkingCopy(branchName, baseRevision string) (*workingCopy
 	}
 	ref, _ := s.keys.Ref(refName).Get(s.reader)
 	return &workingCopy{
-		session: s, rules: rules, branch: state.GetBranchName(refName), scope: branch.Scope,
+		session: s, rules: rules, git: objects.git, branch: state.GetBranchName(refName), scope: branch.Scope,
 		tip: cmp.Or(ref.Tip, base, branch.Base), base: base,
 	}, nil
 }

@@ -287,7 +287,7 @@ func TestTheAuditLogPagesThroughOneLargeCommand(t *testing.T) {
 	for _, lock := range s.lockPaths("alice", "main", paths...) {
 		lockIDs = append(lockIDs, lock.ID)
 	}
-	_, err := s.NewClient("admin", "a").Release(t.Context(), api.ReleaseRequest{LockIDs: lockIDs, Force: true})
+	_, err := s.NewClient("admin", "a").Release(t.Context(), api.ReleaseRequest{LockIDs: lockIDs, Force: true, Reason: "cleanup"})
 	require.NoError(t, err)
 
 	var pages string

@@ -147,8 +147,8 @@ func (s *fileSearch) searchTree(tree oid.ID, key filekey.Key, directory []byte) 
 	return nil
 }
 
-// findEntries returns the files and subtrees of commit whose path has the key, in path order.
-func (r *Reader) findEntries(commit oid.ID, key filekey.Key) ([]File, error) {
+// FindEntries returns the files and subtrees of commit whose path has the key, in path order.
+func (r *Reader) FindEntries(commit oid.ID, key filekey.Key) ([]File, error) {
 	tree, err := r.GetTree(commit)
 	if err != nil {
 		return nil, err
@@ -161,7 +161,7 @@ func (r *Reader) findEntries(commit oid.ID, key filekey.Key) ([]File, error) {
 
 // FindFiles returns all files of commit whose path has the key, in path order.
 func (r *Reader) FindFiles(commit oid.ID, key filekey.Key) ([]File, error) {
-	entries, err := r.findEntries(commit, key)
+	entries, err := r.FindEntries(commit, key)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +170,7 @@ func (r *Reader) FindFiles(commit oid.ID, key filekey.Key) ([]File, error) {
 
 // FindEntry returns the file or subtree of commit at exactly this path, or the zero Entry.
 func (r *Reader) FindEntry(commit oid.ID, path string) (Entry, error) {
-	entries, err := r.findEntries(commit, filekey.FromPath(path))
+	entries, err := r.FindEntries(commit, filekey.FromPath(path))
 	if index := slices.IndexFunc(entries, func(entry File) bool { return entry.Path == path }); index >= 0 && err == nil {
 		return entries[index].Entry, nil
 	}

@@ -84,7 +84,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 // file would make it unmergeable for good.
 func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) {
 	request := api.LockRequest{Branch: s.workingCopy.Branch}
-	selectors, err := s.parseSelectors(arguments)
+	selectors, err := s.parseLockSelectors(arguments)
 	if err != nil {
 		return request, err
 	}

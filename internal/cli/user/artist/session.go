@@ -156,7 +156,7 @@ func formatID(id oid.ID) string {
 
 // parseSelectors resolves path arguments.
 func (s *Session) parseSelectors(arguments []string) ([]workcopy.Selector, error) {
-	selectors, err := s.workingCopy.ParseSelectors(arguments)
+	selectors, err := s.workingCopy.ParseSelectors(arguments, s.base)
 	if pathError, ok := errors.AsType[*workcopy.PathError](err); ok {
 		return nil, refuse(CodeUsage, pathError.Error()+".")
 	}

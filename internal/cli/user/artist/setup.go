@@ -78,6 +78,9 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 		return SetupResult{}, err
 	}
 	defer s.Close()
+	if err := s.overrideForeignLFSURLs(ctx); err != nil {
+		return SetupResult{}, err
+	}
 	// The view is for use offline. An empty repository has none.
 	if _, err = s.connect(ctx); err == nil {
 		_, err = s.refreshBranchView(ctx, s.refreshView)
@@ -171,6 +174,20 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		}
 	}
 	return nil
+}
+
+// overrideForeignLFSURLs keeps git-lfs from locking and uploading on another
+// server, which the .lfsconfig of an imported repository may still name.
+func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
+	lfsURLs, err := s.workingCopy.ListLFSURLs(ctx)
+	if err != nil || len(lfsURLs) == 0 {
+		return err
+	}
+	// Even a replica's URL must be overridden, or git-lfs would not follow a failover.
+	if slices.ContainsFunc(lfsURLs, func(lfsURL string) bool { return !s.remote.IsOwnLFSURL(lfsURL) }) {
+		s.notifyInfo("A .lfsconfig file or Git's configuration names another Git LFS server. This clone now overrides it.")
+	}
+	return s.remote.OverrideLFSURL(ctx, s.remote.ReplicaURLs[0])
 }
 
 // installLFS configures the LFS filter and hooks. It leaves the user's own hooks alone.

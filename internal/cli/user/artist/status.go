@@ -119,7 +119,7 @@ func (s *Session) selectFiles(files localFiles, locks []api.Lock, scope string, 
 	if len(arguments) == 0 {
 		return files, nil
 	}
-	selectors, err := s.parseSelectors(arguments)
+	selectors, err := s.parseLockSelectors(arguments)
 	for _, selector := range selectors {
 		if selector.IsSingleFile() {
 			files.add(selector.Path)

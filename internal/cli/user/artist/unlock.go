@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
 	"causal.example/causal/api"
@@ -145,9 +146,16 @@ func (s *Session) listOwnLocks(ctx context.Context, freshness *Freshness) (scope
 // findForeignLocks returns the ids of other users' locks on the files that
 // selectors name. Without isForced, such a lock is a refusal.
 func (s *Session) findForeignLocks(ctx context.Context, scope string, selectors []workcopy.Selector, held map[filekey.Key]api.Lock, wasOffline, isForced bool) ([]string, error) {
+	// A directory that was moved or deleted is no longer known to be one.
+	isOwn := map[filekey.Key]bool{}
+	for key := range held {
+		for ; key != "." && !isOwn[key]; key = filekey.Key(path.Dir(string(key))) {
+			isOwn[key] = true
+		}
+	}
 	var lockIDs []string
 	for _, selector := range selectors {
-		if _, isOwn := held[filekey.FromPath(selector.Path)]; isOwn || !selector.IsSingleFile() {
+		if isOwn[filekey.FromPath(selector.Path)] || !selector.IsSingleFile() {
 			continue
 		}
 		name := explain.FormatName(selector.Path)

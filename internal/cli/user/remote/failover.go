@@ -51,6 +51,9 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 // RedirectLFS points stock git-lfs at a replica. git-lfs has no transport hook,
 // so the choice is stored in the clone until the first replica is selected again.
 func (r *Remote) RedirectLFS(ctx context.Context, remoteName, replicaURL string) error {
+	if r.IsOwnLFSURL(r.config.Get(lfsURLKeys[0])) {
+		return r.OverrideLFSURL(ctx, replicaURL)
+	}
 	key := "remote." + remoteName + ".lfsurl"
 	switch current := r.config.Get(key); {
 	case r.config.Get("remote."+remoteName+".vcs") != HelperName:

@@ -140,7 +140,10 @@ func (r *Remote) ConfigureGit(git gitcli.Runner, remoteName, replicaURL string, 
 	// Git has no timeout by default. A replica that works sends keepalives above this limit in bytes per second.
 	git = git.WithSetting("http.lowSpeedLimit", "1").WithSetting("http.lowSpeedTime", "60")
 	if r.config.Get("remote."+remoteName+".vcs") == HelperName {
-		git = git.WithSetting("remote."+remoteName+".vcs", "http").WithSetting("remote."+remoteName+".lfsurl", r.GetLFSURL(replicaURL))
+		git = git.WithSetting("remote."+remoteName+".vcs", "http")
+	}
+	for _, key := range lfsURLKeys {
+		git = git.WithSetting(key, r.GetLFSURL(replicaURL))
 	}
 	if replicaURL != r.ReplicaURLs[0] {
 		git = git.WithSetting("url."+r.GetGitURL(replicaURL)+".insteadOf", r.configuredURL)

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
 )
 
 // SelectorKind is the way in which a Selector matches paths.
@@ -50,7 +51,9 @@ func (s Selector) IsSingleFile() bool { return s.Kind == KindAbsent || s.Kind ==
 // ParseSelectors resolves arguments that use either separator and any letter
 // case. A relative argument starts at the current directory, or at the root if
 // it matches more there, because the server's messages print paths that way.
-func (c *Copy) ParseSelectors(arguments []string) ([]Selector, error) {
+// A path that is neither in HEAD nor on disk is looked up in olderCommits, since
+// an unpushed commit may have moved or deleted it.
+func (c *Copy) ParseSelectors(arguments []string, olderCommits ...oid.ID) ([]Selector, error) {
 	selectors := make([]Selector, len(arguments))
 	for index, argument := range arguments {
 		candidates, err := c.listCandidates(argument)
@@ -59,7 +62,7 @@ func (c *Copy) ParseSelectors(arguments []string) ([]Selector, error) {
 		}
 		bestScore := -1
 		for _, candidate := range candidates {
-			selector, score, err := c.resolveCandidate(candidate)
+			selector, score, err := c.resolveCandidate(candidate, olderCommits)
 			if err != nil {
 				return nil, err
 			}
@@ -134,9 +137,9 @@ func (c *Copy) makeRelative(absolutePath string) string {
 
 // resolveCandidate also returns a score, which is higher the more of the typed
 // components exist.
-func (c *Copy) resolveCandidate(reading candidate) (selector Selector, score int, err error) {
+func (c *Copy) resolveCandidate(reading candidate, olderCommits []oid.ID) (selector Selector, score int, err error) {
 	for existing := reading.path; ; existing = getParent(existing) {
-		found, err := c.findExisting(existing)
+		found, err := c.findExisting(existing, olderCommits)
 		switch {
 		case err != nil:
 			return selector, 0, err
@@ -167,15 +170,39 @@ func getParent(filePath string) string {
 }
 
 // findExisting looks in HEAD, which has the files outside a sparse checkout too,
-// and then on disk.
-func (c *Copy) findExisting(filePath string) (Selector, error) {
-	root, err := c.GetTreeID(c.Head)
+// then on disk, and then in olderCommits.
+func (c *Copy) findExisting(filePath string, olderCommits []oid.ID) (Selector, error) {
+	entry, err := c.findEntry(c.Head, filePath)
+	if err != nil || entry.Mode != 0 {
+		return newSelector(entry), err
+	}
+	if found := c.findOnDisk(filePath); found.Kind != KindAbsent {
+		return found, nil
+	}
+	for _, commit := range olderCommits {
+		if entry, err = c.findEntry(commit, filePath); err != nil || entry.Mode != 0 {
+			return newSelector(entry), err
+		}
+	}
+	return Selector{}, nil
+}
+
+func newSelector(entry File) Selector {
+	if entry.Mode == object.ModeTree {
+		return Selector{Path: entry.Path, Kind: KindDirectory}
+	}
+	return Selector{Path: entry.Path, Kind: KindFile}
+}
+
+// findEntry returns the file, directory or submodule at filePath in commit, or the zero File.
+func (c *Copy) findEntry(commit oid.ID, filePath string) (File, error) {
+	root, err := c.GetTreeID(commit)
 	if err != nil {
-		return Selector{}, err
+		return File{}, err
 	}
 	matches, err := c.findEntries(root, filePath)
 	if err != nil || len(matches) == 0 {
-		return c.findOnDisk(filePath), err
+		return File{}, err
 	}
 	best := matches[0]
 	for _, match := range matches {
@@ -183,10 +210,25 @@ func (c *Copy) findExisting(filePath string) (Selector, error) {
 			best = match
 		}
 	}
-	if best.Mode == object.ModeTree {
-		return Selector{Path: best.Path, Kind: KindDirectory}, nil
+	return best, nil
+}
+
+// FindSubmodule returns the submodule that is or contains filePath, or "". One that
+// is not committed yet is recognized by its .git.
+func (c *Copy) FindSubmodule(filePath string) (string, error) {
+	for ; filePath != ""; filePath = getParent(filePath) {
+		entry, err := c.findEntry(c.Head, filePath)
+		switch {
+		case entry.Mode == object.ModeGitlink:
+			return entry.Path, nil
+		case err != nil || entry.Mode != 0:
+			return "", err
+		}
+		if _, err := os.Lstat(c.GetAbsolutePath(filePath + "/.git")); err == nil {
+			return filePath, nil
+		}
 	}
-	return Selector{Path: best.Path, Kind: KindFile}, nil
+	return "", nil
 }
 
 func (c *Copy) findOnDisk(filePath string) Selector {

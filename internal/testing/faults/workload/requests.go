@@ -166,7 +166,7 @@ func (s *session) newLockRequest(branch *branch, paths ...string) request {
 // newReleaseRequest releases the locks of files, which come from a reply. The admin forces the release.
 func (s *session) newReleaseRequest(files ...history.File) request {
 	template := history.Operation{Kind: history.KindRelease, RequestID: s.newID(), IsForced: s.user == s.admin}
-	release := api.ReleaseRequest{Force: template.IsForced}
+	release := api.ReleaseRequest{Force: template.IsForced, Reason: "fault test"}
 	for _, file := range files {
 		template.Files = append(template.Files, history.File{Path: file.Path, LockID: file.LockID})
 		release.LockIDs = append(release.LockIDs, file.LockID)

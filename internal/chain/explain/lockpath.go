@@ -1,0 +1,38 @@
+package explain
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"causal.example/causal/api"
+)
+
+// RefuseSubmoduleLock refuses a lock on submodule, or on a path inside it.
+// directory is the path of submodule from where the user runs the next command.
+func RefuseSubmoduleLock(filePath, submodule, directory string) *api.Refusal {
+	innerComponents := strings.Split(filePath, "/")[strings.Count(submodule, "/")+1:]
+	innerPath := cmp.Or(strings.Join(innerComponents, "/"), ".")
+	return newFileRefusal(api.CodeInvalid, filePath, "", nil,
+		fmt.Sprintf("%s belongs to the submodule %s, so a lock in this repository would protect nothing.",
+			FormatName(filePath), FormatName(submodule)),
+		"Lock it in the submodule's repository:  git -C "+quotePath(directory)+" causal lock "+quotePath(innerPath))
+}
+
+// RefuseDirectoryLock refuses a lock whose path is a directory, which would lock none of its files.
+func RefuseDirectoryLock(directory, branch string) *api.Refusal {
+	return newFileRefusal(api.CodeInvalid, directory, branch, nil,
+		fmt.Sprintf("%s is a directory on branch %s, and a lock is for one file.", FormatName(directory), FormatName(branch)),
+		"Update your working copy, and lock its files:  git pull && git causal lock "+quotePath(directory))
+}
+
+// AddUpstreamAdvice extends the refusal of a stock Git LFS request whose branch is
+// behind. Git LFS names the upstream, which after "git switch -c x origin/main" is
+// main, so the user's real branch may well have the edit.
+func AddUpstreamAdvice(refusal *api.Refusal) {
+	if refusal.Code != api.CodeBehind || refusal.MissingLink == nil || refusal.MissingLink.Branch == refusal.Branch {
+		return
+	}
+	refusal.Message += fmt.Sprintf("\nIf you are not on %s, Git LFS has named your branch's upstream. Correct that:  %s",
+		FormatName(refusal.Branch), `git branch --set-upstream-to "origin/$(git branch --show-current)"`)
+}

@@ -1,0 +1,55 @@
+package repo
+
+import (
+	"path"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+// checkAbsentPath refuses a lock that would protect nothing, because its path is
+// a directory, or is in a submodule. It returns nil for a file, and for a name
+// that a new file can take.
+func (w *workingCopy) checkAbsentPath(check chain.LockCheck) (*api.Refusal, error) {
+	if !check.Record.Head.Content.IsZero() {
+		return nil, nil
+	}
+	for _, commit := range slices.Compact([]oid.ID{w.tip, w.base}) {
+		if commit.IsZero() {
+			continue
+		}
+		nearest, err := findNearestEntry(w.git, commit, check.Record.Path)
+		isItself := filekey.FromPath(nearest.Path) == check.File.Key
+		switch {
+		case err != nil:
+			return nil, err
+		case nearest.Mode == object.ModeGitlink:
+			return explain.RefuseSubmoduleLock(check.Record.Path, nearest.Path, nearest.Path), nil
+		// A file that a directory has replaced keeps its chain, and its lock.
+		case nearest.Mode == object.ModeTree && isItself && check.Record.Head.Index == 0:
+			return explain.RefuseDirectoryLock(nearest.Path, w.branch), nil
+		}
+	}
+	return nil, nil
+}
+
+// findNearestEntry returns the entry of commit at filePath or else at its nearest
+// parent, in any letter case. It returns the zero File for the root.
+func findNearestEntry(git *gitstore.Reader, commit oid.ID, filePath string) (gitstore.File, error) {
+	for ; filePath != "."; filePath = path.Dir(filePath) {
+		entries, err := git.FindEntries(commit, filekey.FromPath(filePath))
+		if err != nil {
+			return gitstore.File{}, err
+		}
+		if len(entries) > 0 {
+			return entries[0], nil
+		}
+	}
+	return gitstore.File{}, nil
+}
