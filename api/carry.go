@@ -18,9 +18,9 @@ type CarryReply struct {
 	// Files starts with the requested files. It omits mergeable files, and those
 	// of which the revision already has the link.
 	Files []CarriedFile `json:"files"`
-	// Revisions are those of all edits that the carry takes or skips. The mergeable
-	// files that they created are not in Files.
-	Revisions []string `json:"revisions,omitempty"`
+	// MergeableFiles are the sidecars and created files that have no chain. Each Link has only
+	// Path, Revision, Author and Branch. A sidecar is to be merged with its version at that revision.
+	MergeableFiles []CarriedFile `json:"mergeable_files,omitempty"`
 }
 
 // CarryReason says why a carry includes a file.
@@ -32,6 +32,7 @@ const (
 	CarryDestination CarryReason = "destination" // A carried file was moved there.
 	CarrySource      CarryReason = "source"      // The file was moved to a carried file, so it is deleted.
 	CarryCreated     CarryReason = "created"     // The file was created with a carried or skipped edit.
+	CarrySidecar     CarryReason = "sidecar"     // The file's path is that of a carried file with ".meta" appended.
 )
 
 // CarriedFile is one file of a carry.

@@ -18,6 +18,8 @@ const (
 	ReasonSource CarryReason = "source"
 	// ReasonCreated marks a file that was created with a carried or skipped link.
 	ReasonCreated CarryReason = "created"
+	// ReasonSidecar marks the sidecar of a carried file.
+	ReasonSidecar CarryReason = "sidecar"
 )
 
 // CarriedFile is one file of a carry, with the link to take.
@@ -33,8 +35,8 @@ type CarriedFile struct {
 // CarryPlan is the result of PlanCarry.
 type CarryPlan struct {
 	Files []CarriedFile
-	// Revisions are those of all edits that the carry takes or skips.
-	Revisions []oid.ID
+	// MergeableFiles come along without a chain. The Link of each is that of the file that it comes with.
+	MergeableFiles []CarriedFile
 }
 
 // carryPlanner computes the closure of a carry. It expands each link and each linkSet once.
@@ -49,6 +51,8 @@ type carryPlanner struct {
 	files             map[filekey.Key]CarriedFile
 	keys              []filekey.Key
 	expandedRevisions orderedSet[oid.ID]
+	// edits has one entry for each of expandedRevisions.
+	edits []carriedEdit
 }
 
 type carryNeed struct {
@@ -60,7 +64,7 @@ type carryNeed struct {
 // PlanCarry returns what a child of commit must take to contain the heads of
 // keys, to leave no move half done, and to have the files that those edits may
 // refer to. With a trailer for each link's revision, such a child is a carry. The
-// result omits mergeable files, and files that commit already has.
+// result omits the files that commit already has.
 func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (CarryPlan, error) {
 	scope, err := r.getExistingScope(scopeName)
 	if err != nil {
@@ -82,7 +86,8 @@ func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (C
 	for index, key := range planner.keys {
 		files[index] = planner.files[key]
 	}
-	return CarryPlan{files, planner.expandedRevisions.values}, nil
+	mergeableFiles, err := planner.listMergeableFiles(files)
+	return CarryPlan{files, mergeableFiles}, err
 }
 
 func (p *carryPlanner) addFile(need carryNeed) error {
@@ -127,7 +132,7 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 			return err
 		}
 	}
-	return nil
+	return p.enqueueSidecar(file)
 }
 
 // chooseLink returns the index of the link that satisfies need, or OffChain if
@@ -135,7 +140,7 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 // the carry neither revives a replaced version nor publishes a third branch's work.
 func (p *carryPlanner) chooseLink(chain *fileChain, at snapshot, position int, need carryNeed) (int, error) {
 	head := chain.record.Head
-	if need.reason == ReasonRequested {
+	if need.reason == ReasonRequested || (need.reason == ReasonSidecar && need.link.index == head.Index) {
 		return head.Index, nil
 	}
 	needed, err := chain.getLink(need.link.index)
@@ -167,7 +172,9 @@ func (p *carryPlanner) chooseLink(chain *fileChain, at snapshot, position int, n
 }
 
 func (p *carryPlanner) expandLink(chain *fileChain, link Link, requestIndex int) error {
-	p.expandedRevisions.add(link.Revision)
+	if p.expandedRevisions.add(link.Revision) {
+		p.edits = append(p.edits, carriedEdit{link, chain.file.Key})
+	}
 	if link.Content.IsZero() {
 		destinations, err := p.findDestinations(chain, link)
 		if err != nil {

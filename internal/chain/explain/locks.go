@@ -25,13 +25,15 @@ func RefuseHeldLock(lock *api.Lock, branch string, missing *api.Link) *api.Refus
 	return refusal
 }
 
-// RefuseBranchBehind refuses a lock on a branch that lacks the file's head.
+// RefuseBranchBehind refuses a lock on a branch that lacks the file's head. Stock Git can
+// catch up only by a push to the branch, so that advice says what it publishes.
 func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {
 	return newFileRefusal(api.CodeBehind, filePath, branch, head,
 		fmt.Sprintf("%s has a newer edit that branch %s does not contain.", FormatName(filePath), branch),
 		DescribeLink(head),
-		"Take only this file:  git causal lock --sync "+quotePath(filePath),
-		fmt.Sprintf("Or merge the edit:    git fetch origin %[1]s && git merge %[1]s && git push", head.Revision))
+		formatSyncAdvice(filePath, head),
+		fmt.Sprintf("Or merge the edit, which publishes it and all earlier work of branch %s on %s:", head.Branch, branch)+
+			fmt.Sprintf("  git fetch origin %[1]s && git merge %[1]s && git push", head.Revision))
 }
 
 // RefuseWorkingCopyBehind refuses a lock from a working copy that lacks a head
@@ -40,8 +42,15 @@ func RefuseWorkingCopyBehind(filePath, branch string, head *api.Link) *api.Refus
 	return newFileRefusal(api.CodeBehind, filePath, branch, head,
 		FormatName(filePath)+" has a newer edit that your working copy does not contain.",
 		DescribeLink(head),
-		"Take only this file:  git causal lock --sync "+quotePath(filePath),
+		formatSyncAdvice(filePath, head),
 		"Or update everything: git pull")
+}
+
+func formatSyncAdvice(filePath string, head *api.Link) string {
+	if head.Content == "" {
+		return "The file " + DescribeDelete(head) + ". Take that change:  git causal lock --take " + quotePath(filePath)
+	}
+	return "Take only this file:  git causal lock --sync " + quotePath(filePath)
 }
 
 // RefuseQueuedLock refuses a free lock that is reserved for a waiting user.

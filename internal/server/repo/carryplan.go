@@ -30,8 +30,13 @@ func (s *Service) PlanCarry(ctx context.Context, request Request, body api.Carry
 			return api.CarryReply{}, err
 		}
 		reply := api.CarryReply{Scope: origin.scope, Files: make([]api.CarriedFile, len(plan.Files))}
-		for _, revision := range plan.Revisions {
-			reply.Revisions = append(reply.Revisions, revision.String())
+		for _, file := range plan.MergeableFiles {
+			link := api.Link{
+				Path: file.Path, Revision: file.Link.Revision.String(), Author: file.Link.Author, Branch: file.Link.Branch,
+			}
+			reply.MergeableFiles = append(reply.MergeableFiles, api.CarriedFile{
+				Link: link, Reason: api.CarryReason(file.Reason), RequestedPath: body.Paths[file.RequestIndex],
+			})
 		}
 		for index, file := range plan.Files {
 			if reply.Files[index], err = origin.renderCarriedFile(file, body.Paths[file.RequestIndex]); err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -33,12 +32,26 @@ type LockOptions struct {
 	Paths []string
 	// Sync brings in the missing heads first.
 	Sync bool
+	// Take implies Sync, and confirms a carry of a delete, of work whose branch is gone, or of many files.
+	Take bool
 	// Move takes over the locks of the user's other working copies.
 	Move bool
 	// Wait queues for held files, and implies Sync.
 	Wait bool
 	// Timeout, if set, limits the wait in the queue, and implies Wait.
 	Timeout time.Duration
+}
+
+// formatCommand returns the command that repeats a sync with these options.
+func (o LockOptions) formatCommand() string {
+	command := "git causal lock --sync "
+	if o.Take {
+		command = "git causal lock --take "
+	}
+	if o.Move {
+		command += "--move "
+	}
+	return command + explain.QuotePaths(o.Paths...)
 }
 
 // LockResult is the result of Lock.
@@ -54,9 +67,10 @@ type LockResult struct {
 func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, error) {
 	result := LockResult{Synced: []string{}}
 	options.Wait = options.Wait || options.Timeout > 0
+	options.Sync = options.Sync || options.Wait || options.Take
 	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
-	if options.Sync || options.Wait || s.workingCopy.Branch == "" {
-		if err := s.requireBranch("git causal lock --sync " + explain.QuotePaths(options.Paths...)); err != nil {
+	if options.Sync || s.workingCopy.Branch == "" {
+		if err := s.requireBranch(options.formatCommand()); err != nil {
 			return result, err
 		}
 	}
@@ -66,16 +80,17 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	}
 	request.Move = options.Move
 	result.Locks, err = s.lockAndReconcile(ctx, request)
-	if options.Sync || options.Wait {
-		err = s.syncAndLock(ctx, request, &result, err)
+	job := &lockJob{options: options, request: request, result: &result}
+	if options.Sync {
+		err = s.syncAndLock(ctx, job, err)
 	}
 	if options.Wait && !s.isRefusedAsHeldElsewhere(err) {
-		err = s.waitAndLock(ctx, request, options.Timeout, &result, err)
+		err = s.waitAndLock(ctx, job, err)
 	}
 	if err != nil {
-		return result, s.explainRefusedLock(ctx, request, options.Paths, err)
+		return result, s.finishRefusedLock(ctx, job, err)
 	}
-	result.SkippedCount = len(request.Paths) - len(result.Locks)
+	result.SkippedCount = len(job.request.Paths) - len(result.Locks)
 	return result, s.prepareEditing(result.Locks)
 }
 
@@ -173,6 +188,11 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 	defer s.reporter.StartSpinner("Locking", len(request.Paths))()
 	request.BaseRevision = cmp.Or(request.BaseRevision, s.getBaseRevision())
 	locks, err := s.sendLockRequest(ctx, request)
+	// A restore from a backup can drop the carry that the clone takes for its base revision.
+	if api.GetCode(err) == api.CodeInvalid && s.base != s.workingCopy.SharedBase {
+		request.BaseRevision = formatID(s.workingCopy.SharedBase)
+		locks, err = s.sendLockRequest(ctx, request)
+	}
 	if api.GetCode(err) == api.CodeUnknownBranch && !s.base.IsZero() {
 		if _, err = s.registerBranch(ctx); err == nil {
 			locks, err = s.sendLockRequest(ctx, request)
@@ -188,19 +208,6 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 		addLocks(ledger, locks)
 		ledger.Scopes[request.Branch] = locks[0].Scope
 	})
-}
-
-// syncAndLock continues after a lock request that returned err.
-func (s *Session) syncAndLock(ctx context.Context, request api.LockRequest, result *LockResult, err error) error {
-	for attempt := 0; attempt < maxAttempts && isRefusedOnlyAs(err, api.CodeBehind); attempt++ {
-		paths := listRefusedPaths(err)
-		if err := s.syncFiles(ctx, paths); err != nil {
-			return err
-		}
-		result.Synced = slices.Compact(slices.Sorted(slices.Values(append(result.Synced, paths...))))
-		result.Locks, err = s.requestLocks(ctx, request)
-	}
-	return err
 }
 
 // prepareEditing makes locked files writable, and reports those that are not on disk.

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // listRefusedFiles returns one refusal per file in err.
@@ -38,19 +40,30 @@ func listRefusedPaths(err error) []string {
 	return paths
 }
 
+// finishRefusedLock drops the carry of a sync that ended without the lock, and explains err.
+func (s *Session) finishRefusedLock(ctx context.Context, job *lockJob, err error) error {
+	if job.carriedScope != "" && len(listRefusedFiles(err)) > 0 {
+		// The refusal is the answer. After a failure, the next sync, submit or unlock drops the carry.
+		_ = s.dropUnusedCarries(ctx, job.carriedScope, nil)
+	}
+	return s.explainRefusedLock(ctx, job, err)
+}
+
 // explainRefusedLock replaces a refusal whose command would not cure it.
-func (s *Session) explainRefusedLock(ctx context.Context, request api.LockRequest, arguments []string, err error) error {
+func (s *Session) explainRefusedLock(ctx context.Context, job *lockJob, err error) error {
+	arguments := job.options.Paths
 	if isOffline(err) && api.GetCode(err) != api.CodeOutcomeUnknown {
-		return s.refuseOfflineLock(ctx, request.Paths, s.recordOffline(err))
+		return s.refuseOfflineLock(ctx, job.request.Paths, s.recordOffline(err))
 	}
 	if isRefusedOnlyAs(err, api.CodeBehind) {
-		branch, _, findError := s.findBranch(ctx)
-		if findError == nil {
-			if _, conflict := s.checkSyncable(ctx, branch, listRefusedPaths(err)); api.GetCode(conflict) == CodeLocalEdits {
-				return conflict
-			}
+		if job.options.Sync {
+			return err // The sync has explained it, or has lost every race.
 		}
-		return addCommonCure(err, "Take them all:  git causal lock --sync "+explain.QuotePaths(arguments...))
+		job.behind = listRefusedFiles(err)
+		if refusal := s.explainBehind(ctx, job); refusal != nil {
+			return refusal
+		}
+		return addCommonCure(err, "Take them all:  "+job.options.formatCommand())
 	}
 	if s.isRefusedAsHeldElsewhere(err) {
 		return addCommonCure(err, formatMoveRemedy(arguments))
@@ -59,6 +72,40 @@ func (s *Session) explainRefusedLock(ctx context.Context, request api.LockReques
 		return addCommonCure(err, "Wait for them all:  git causal lock --wait "+explain.QuotePaths(arguments...))
 	}
 	return err
+}
+
+// explainBehind says what a sync of job.behind would run into or take. It returns
+// nil if it cannot find that out, which leaves the server's refusal.
+func (s *Session) explainBehind(ctx context.Context, job *lockJob) error {
+	branch, _, err := s.findBranch(ctx)
+	if err != nil {
+		return nil //nolint:nilerr // See above.
+	}
+	local, err := s.readLocalCarries(ctx, branch)
+	if err != nil {
+		return nil //nolint:nilerr // See above.
+	}
+	if conflict := s.refuseStrandedEdits(ctx, local, job.behind); api.GetCode(conflict) == CodeLocalEdits {
+		return conflict
+	}
+	// The server plans for its own tip, which an unpushed branch lacks.
+	parent := oid.Zero
+	if branch.Tip == "" {
+		parent = s.workingCopy.SharedBase
+	}
+	plan, err := s.planCarry(ctx, branch, parent, local.listRetakenPaths(job))
+	if err != nil {
+		return nil //nolint:nilerr // See above.
+	}
+	if refusal := plan.refuseUnconfirmed(job, local.Files); refusal != nil {
+		return refusal
+	}
+	first := job.behind[0]
+	firstLine, _, _ := strings.Cut(first.Message, "\n")
+	if len(job.behind) > 1 {
+		firstLine = fmt.Sprintf("%d files have newer edits. Nothing was locked. %s", len(job.behind), firstLine)
+	}
+	return refuseBehind(job.behind, plan.listNewFiles(local.Files), firstLine, first.MissingLink, job.options)
 }
 
 func (s *Session) refuseOfflineLock(ctx context.Context, paths []string, cause error) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
@@ -61,24 +62,40 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		return result, explainOfflineSubmit(err)
 	}
 	locks := slices.DeleteFunc(own.locks, func(lock api.Lock) bool { return lock.Scope != branch.Scope })
-	plan, err := s.planRelease(ctx, locks, options.KeepLocks || isCutOff)
+	// A carry is pushed only to the private branch, so for a submit it is unpushed work.
+	s.base = s.workingCopy.SharedBase
+	local, err := s.readLocalCarries(ctx, branch)
+	if err != nil {
+		return result, err
+	}
+	submitted, err := s.planSubmission(ctx, local, options)
+	if err != nil {
+		return result, explainOfflineSubmit(err)
+	}
+	plan, err := s.planRelease(ctx, locks, submitted, options.KeepLocks || isCutOff)
 	if err != nil {
 		return result, err
 	}
 	switch {
-	case !s.workingCopy.Head.IsZero() && (s.workingCopy.Head != s.base || branch.Tip == ""):
-		revision, err := s.landHead(ctx, branch, plan.listPushOptions(options.Overwrite))
+	case !submitted.commit.IsZero() && (submitted.commit != s.base || branch.Tip == ""):
+		revision, err := s.landCommit(ctx, branch, submitted.commit, plan.listPushOptions(options.Overwrite))
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, err)
 		}
 		result.Revision = revision.String()
-		if err := s.followSubmit(ctx, revision); err != nil {
+		s.notifyInfo(submitted.describeCarries()...)
+		if err := s.followSubmit(ctx, submitted, revision); err != nil {
 			return result, err
 		}
 	case plan.hasUncommitted:
 		return result, refuse(CodeUsage, "Your changes are not committed, so there is nothing to push.", commitCure)
 	case plan.uncommittedCount > 0:
 		s.notifyInfo(fmt.Sprintf("Files with changes that are not committed: %d", plan.uncommittedCount), commitCure)
+	}
+	if result.Revision == "" {
+		if err := s.finishEmptySubmit(ctx, submitted); err != nil {
+			return result, err
+		}
 	}
 	if isCutOff {
 		result.Kept = append(result.Kept, locks...)
@@ -95,10 +112,10 @@ func explainOfflineSubmit(err error) error {
 		"  "+err.Error(), "Once you are connected:  git causal submit")
 }
 
-// landHead pushes HEAD and returns the revision that it became. The server rebuilds
+// landCommit pushes commit and returns the revision that it became. The server rebuilds
 // it over unrelated work. If the same text file changed there too, or an earlier
-// attempt has already landed, landHead rebuilds it here.
-func (s *Session) landHead(ctx context.Context, branch api.Branch, options []string) (_ oid.ID, err error) {
+// attempt has already landed, landCommit rebuilds it here.
+func (s *Session) landCommit(ctx context.Context, branch api.Branch, commit oid.ID, options []string) (_ oid.ID, err error) {
 	// Only a decision of the server settles an earlier attempt's unknown outcome.
 	var unknownOutcome error
 	defer func() {
@@ -106,7 +123,6 @@ func (s *Session) landHead(ctx context.Context, branch api.Branch, options []str
 			err = cmp.Or(unknownOutcome, err)
 		}
 	}()
-	commit := s.workingCopy.Head
 	for attempt := 1; ; attempt++ {
 		replicaURL := s.server.GetReplicaURL()
 		revision, failure := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: commit, Options: options})
@@ -179,10 +195,25 @@ func (s *Session) explainConflict(ctx context.Context, err error) error {
 	return cmp.Or(assessError, refuseUnpushableEdits(reports, "Nothing was pushed."), explainObstruction(err))
 }
 
-// followSubmit moves the branch to the revision that it became. If that fails,
-// the next submit or sync recognizes the commits as landed and drops them.
-func (s *Session) followSubmit(ctx context.Context, revision oid.ID) error {
-	err := s.moveBranch(ctx, revision)
+// followSubmit moves the branch to the revision that it became, with the withheld carries on
+// top. If that fails, the next submit or sync recognizes the commits as landed and drops them.
+func (s *Session) followSubmit(ctx context.Context, submitted submission, revision oid.ID) error {
+	target, withheld, err := s.carryWithheldFiles(ctx, submitted, revision)
+	if err != nil {
+		return explainFailedUpdate(revision, err)
+	}
+	s.notifyInfo(describeWithheld(withheld)...)
+	if len(withheld) == 0 && s.hasPrivateBranch(submitted.local) {
+		// The deletion overlaps the checkout. After a failure, a later command repeats it.
+		var deletion sync.WaitGroup
+		deletion.Go(func() { _ = s.dropPrivateBranch(ctx) })
+		defer deletion.Wait()
+	}
+	err = s.moveBranch(ctx, target)
+	if err == nil && len(withheld) > 0 {
+		// The locks are held already, and the next sync pushes the carry again if this fails.
+		_ = s.pushPrivateBranch(ctx, submitted.local.branch.Scope, target, revision)
+	}
 	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
 		s.notifyInfo("The working copy was not updated, because the branch has newer changes to files that you are editing: " +
 			explain.QuotePaths(blocked.Paths...) + ".")

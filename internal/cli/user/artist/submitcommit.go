@@ -27,7 +27,35 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err != nil {
 		return err
 	}
-	return explainObstruction(s.workingCopy.CommitFiles(ctx, options.Message, newFilter(selectors).Match))
+	isSelected := newFilter(selectors).Match
+	if err := s.stageSubmodules(ctx, isSelected); err != nil {
+		return err
+	}
+	return explainObstruction(s.workingCopy.CommitFiles(ctx, options.Message, isSelected))
+}
+
+// stageSubmodules stages the selected submodules that the user has updated.
+func (s *Session) stageSubmodules(ctx context.Context, isSelected func(path string) bool) error {
+	changes, err := s.workingCopy.ListSubmoduleChanges(ctx)
+	if err != nil {
+		return err
+	}
+	var updated, stale []string
+	for _, change := range changes {
+		switch {
+		case !isSelected(change.Path):
+		case change.IsStale:
+			stale = append(stale, change.Path)
+		default:
+			updated = append(updated, change.Path)
+		}
+	}
+	if len(stale) > 0 {
+		s.notifyInfo("Left out, because the branch has replaced the commit that it has checked out: submodule "+describePaths(stale),
+			"Update it:  git submodule update -- "+explain.QuotePathspecs(stale...),
+			"To submit its older commit on purpose, stage it with git add first.")
+	}
+	return s.workingCopy.StageFiles(ctx, updated)
 }
 
 // refuseUnmatched refuses a mistyped argument, which would leave a file out of

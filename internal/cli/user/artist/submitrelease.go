@@ -22,11 +22,8 @@ type releasePlan struct {
 	uncommittedCount int
 }
 
-func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks bool) (releasePlan, error) {
-	files, err := s.scanChanges(ctx)
-	if err != nil {
-		return releasePlan{}, err
-	}
+func (s *Session) planRelease(ctx context.Context, locks []api.Lock, submitted submission, keepsLocks bool) (releasePlan, error) {
+	files := submitted.local.changes
 	isPushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
 	if err != nil {
 		return releasePlan{}, err
@@ -46,12 +43,14 @@ func (s *Session) planRelease(ctx context.Context, locks []api.Lock, keepsLocks 
 		}
 	}
 	for _, lock := range locks {
+		key := filekey.FromPath(lock.Path)
 		switch change := files.getChange(lock.Path); {
 		case s.isHeldElsewhere(&lock):
 		case change == ChangeUncommitted:
 			plan.isInPush, plan.hasUncommitted = false, true
 		case stashed[lock.ID] != "":
-		case !keepsLocks && (change == ChangeUnpushed || isPushed[filekey.FromPath(lock.Path)]):
+		case submitted.isOmitted(key):
+		case !keepsLocks && (change == ChangeUnpushed || isPushed[key] || submitted.isPublished[key]):
 			plan.locks = append(plan.locks, lock)
 		}
 	}

@@ -3,71 +3,149 @@ package artist
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
-// carryTrailer names the revision of a link that a commit takes over.
-const carryTrailer = "Causal-Carry: "
+// lockJob is the state of one lock command.
+type lockJob struct {
+	options LockOptions
+	request api.LockRequest
+	result  *LockResult
+	// behind are the files that the latest attempt was refused, because their heads are missing.
+	behind []*api.Refusal
+	// carriedScope is set once the command may have made a carry.
+	carriedScope string
+}
 
-// syncFiles gives the branch and the working copy the heads of paths.
+// syncAndLock continues after a lock request that returned err.
+func (s *Session) syncAndLock(ctx context.Context, job *lockJob, err error) error {
+	for attempt := 0; attempt < maxAttempts && isRefusedOnlyAs(err, api.CodeBehind); attempt++ {
+		job.behind = listRefusedFiles(err)
+		if err := s.syncFiles(ctx, job); err != nil {
+			return err
+		}
+		synced := append(job.result.Synced, listRefusedPaths(err)...)
+		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
+		job.addDestinations()
+		job.result.Locks, err = s.requestLocks(ctx, job.request)
+	}
+	return err
+}
+
+// addDestinations extends the request to the new paths of the files that were moved.
+func (j *lockJob) addDestinations() {
+	isRequested := workcopy.MatchFiles(j.request.Paths)
+	for _, file := range j.behind {
+		if head := file.MissingLink; head != nil && head.MovedToCount == 1 && !isRequested(head.MovedTo[0]) {
+			j.request.Paths = append(j.request.Paths, head.MovedTo[0])
+		}
+	}
+}
+
+// syncFiles gives the working copy the heads of job.behind. It changes no shared branch.
 //
-// The server tests the branch's pushed tip and the base revision, so both must
-// be pushed commits that contain the heads. Carries are therefore built on pushed
-// commits only, and the user's unpushed commits are then replayed on top of them.
-func (s *Session) syncFiles(ctx context.Context, paths []string) error {
+// The server grants a lock on a pushed base revision that contains the head. If the branch
+// has the heads, that is its tip. Otherwise it is a carry on that tip, pushed to the private
+// branch. The user's unpushed commits are replayed on top. The working copy moves before the
+// push, so a sync that stops anywhere leaves at most a local carry, which the next one replaces.
+func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	branch, err := s.registerBranch(ctx)
 	if err != nil {
 		return err
 	}
-	statuses, err := s.checkSyncable(ctx, branch, paths)
+	local, err := s.readLocalCarries(ctx, branch)
 	if err != nil {
+		return err
+	}
+	if err := s.refuseStrandedEdits(ctx, local, job.behind); err != nil {
 		return err
 	}
 	tip, err := s.fetchBranch(ctx, branch)
 	if err != nil {
 		return err
 	}
-	if branchHeads := listHeads(statuses, func(status api.FileStatus) bool { return status.IsBranchBehind }); len(branchHeads) > 0 {
-		carry, err := s.createCarry(ctx, cmp.Or(tip, s.base), branchHeads)
+	tip = cmp.Or(tip, s.workingCopy.SharedBase)
+	paths := local.listRetakenPaths(job)
+	plan, err := s.planCarry(ctx, branch, tip, paths)
+	if err != nil {
+		return err
+	}
+	if refusal := plan.refuseUnconfirmed(job, local.Files); refusal != nil && !job.options.Take {
+		return refusal
+	}
+	// The new carry takes the unedited files again, as far as they are still needed.
+	isKept, err := s.findNeededFiles(ctx, local, local.isEdited)
+	if err != nil {
+		return err
+	}
+	ownCommits, err := local.Remove(ctx, isKept)
+	if err != nil {
+		return err
+	}
+	job.carriedScope = branch.Scope
+	err = s.applyCarry(ctx, branch, plan, ownCommits)
+	if isObstructed(err) && tip != s.workingCopy.SharedBase {
+		// Other local changes prevent the pull, so the carry starts from what the working copy has.
+		var partial carryPlan
+		partial, err = s.planCarry(ctx, branch, s.workingCopy.SharedBase, paths)
 		if err != nil {
 			return err
 		}
-		if tip, err = s.publishCarry(ctx, branch, carry); err != nil || tip.IsZero() {
-			return err
-		}
+		partial.tipPlan = &plan
+		err = s.applyCarry(ctx, branch, partial, ownCommits)
 	}
-	err = s.updateWorkingCopy(ctx, branch.Scope, tip)
-	if isObstructed(err) {
-		err = s.syncWithoutUpdate(ctx, branch, tip, listHeads(statuses, func(status api.FileStatus) bool { return status.IsBaseBehind }))
+	if err != nil {
+		return explainBlockedSync(err, job.options)
 	}
-	return explainObstruction(err)
+	s.notifyInfo(plan.describeTaken(local.Files)...)
+	return nil
 }
 
-// checkSyncable returns the standing of paths, or refuses if a sync would
-// replace a local edit.
-func (s *Session) checkSyncable(ctx context.Context, branch api.Branch, paths []string) ([]api.FileStatus, error) {
-	statuses, isStale, err := s.checkFiles(ctx, branch, s.getBaseRevision(), paths)
+// listRetakenPaths returns the files that are behind, and the carried ones that the user holds or requests.
+func (l localCarries) listRetakenPaths(job *lockJob) []string {
+	var paths []string
+	for _, file := range job.behind {
+		paths = append(paths, file.Path)
+	}
+	isRequested := workcopy.MatchFiles(job.request.Paths)
+	for _, file := range l.ListFiles(func(filekey.Key) bool { return true }) {
+		if l.isHeld[file.GetKey()] || isRequested(file.Path) {
+			paths = append(paths, file.Path)
+		}
+	}
+	return paths
+}
+
+// refuseStrandedEdits refuses if a sync would replace a local edit of a file in behind.
+func (s *Session) refuseStrandedEdits(ctx context.Context, local localCarries, behind []*api.Refusal) error {
+	var changedPaths []string
+	for _, file := range behind {
+		if key := filekey.FromPath(file.Path); local.changes.getChange(file.Path) != ChangeNone && !local.isOnlyCarried(key) {
+			changedPaths = append(changedPaths, file.Path)
+		}
+	}
+	if len(changedPaths) == 0 {
+		return nil
+	}
+	statuses, isStale, err := s.checkFiles(ctx, local.branch, s.getBaseRevision(), changedPaths)
 	if err := requireCurrent(isStale, err); err != nil {
-		return nil, err
+		return err
 	}
-	files, err := s.scanChanges(ctx)
+	reports, err := s.assessStatuses(ctx, local.branch.Scope, local.changes, statuses)
 	if err != nil {
-		return nil, err
-	}
-	reports, err := s.assessStatuses(ctx, branch.Scope, files, statuses)
-	if err != nil {
-		return nil, err
+		return err
 	}
 	reports = slices.DeleteFunc(reports, func(report FileReport) bool { return report.State != StateConflict })
-	return statuses, refuseUnpushableEdits(reports, "Nothing was changed.")
+	return refuseUnpushableEdits(reports, "Nothing was changed.")
 }
 
 // refuseUnpushableEdits returns nil if no report is of a stranded edit.
@@ -84,52 +162,63 @@ func refuseUnpushableEdits(reports []FileReport, consequence string) error {
 	return addCommonCure(explain.CombineFiles(refusals, consequence), "Save them all:  git causal rescue")
 }
 
-func listHeads(statuses []api.FileStatus, isSelected func(api.FileStatus) bool) []api.Link {
-	var heads []api.Link
-	for _, status := range statuses {
-		if status.Head != nil && isSelected(status) {
-			heads = append(heads, *status.Head)
+// applyCarry puts ownCommits on top of the carry of plan, or of its parent if it takes nothing.
+func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryPlan, ownCommits oid.ID) error {
+	files, conflicts, err := s.loadCarriedFiles(ctx, plan)
+	if err != nil {
+		return err
+	}
+	target := plan.parent
+	if len(files) > 0 {
+		target, err = carry.NewStore(s.workingCopy).Create(ctx, plan.parent, files)
+		if err != nil {
+			return err
 		}
 	}
-	return heads
+	integrated, err := s.integrate(ctx, branch.Scope, ownCommits, target)
+	if err != nil {
+		return err
+	}
+	if err := s.moveBranch(ctx, integrated); err != nil {
+		return err
+	}
+	s.notifyInfo(describeSidecarConflicts(conflicts)...)
+	if len(files) == 0 {
+		if s.workingCopy.ReadPrivateBranch().LocalBranch != branch.Name {
+			return nil
+		}
+		return s.dropPrivateBranch(ctx)
+	}
+	err = s.pushPrivateBranch(ctx, branch.Scope, target, plan.parent)
+	// A retract has voided a link since the plan. The next lock request finds the new head.
+	if code := api.GetCode(err); code == api.CodeBehind || code == api.CodeNoLock || code == api.CodeHeld {
+		return nil
+	}
+	return err
 }
 
-// createCarry returns a child of parent that takes over heads and nothing else.
-func (s *Session) createCarry(ctx context.Context, parent oid.ID, heads []api.Link) (oid.ID, error) {
-	revisions, err := s.fetchRevisions(ctx, heads)
-	if err != nil {
-		return oid.Zero, err
+// explainBlockedSync adds to explainObstruction the case of a file that the user has deleted or moved.
+func explainBlockedSync(err error, options LockOptions) error {
+	blocked, isBlocked := errors.AsType[*workcopy.BlockedError](err)
+	if !isBlocked || len(blocked.DeletedPaths) < len(blocked.Paths) {
+		return explainObstruction(err)
 	}
-	files := make([]workcopy.File, len(heads))
-	for index, head := range heads {
-		if files[index], err = s.workingCopy.LookUpFile(revisions[head.Revision], head.Path); err != nil {
-			return oid.Zero, err
-		}
-	}
-	tree, err := s.workingCopy.GetTreeID(parent)
-	if err == nil {
-		tree, err = s.workingCopy.ReplaceFiles(ctx, tree, files)
-	}
-	if err != nil {
-		return oid.Zero, err
-	}
-	subject := "Take the latest " + explain.FormatName(files[0].Path)
-	if len(files) > 1 {
-		subject = fmt.Sprintf("Take the latest edits of %d files", len(files))
-	}
-	return s.workingCopy.CreateCommit(ctx, tree, formatCarryMessage(subject, slices.Collect(maps.Keys(revisions))), parent)
+	return refuse(CodeLocalEdits,
+		"You have deleted or moved "+describePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
+		"Take that edit first, and then delete or move it again:  git restore -- "+
+			explain.QuotePathspecs(blocked.Paths...)+" && "+options.formatCommand())
 }
 
-func formatCarryMessage(subject string, revisions []string) string {
-	var message strings.Builder
-	message.WriteString(subject + "\n")
-	for index, revision := range slices.Compact(slices.Sorted(slices.Values(revisions))) {
-		if index == 0 {
-			message.WriteString("\n")
-		}
-		message.WriteString(carryTrailer + revision + "\n")
+// updateWorkingCopy puts the unpushed commits on top of target, a pushed commit.
+func (s *Session) updateWorkingCopy(ctx context.Context, scope string, target oid.ID) error {
+	if target.IsZero() {
+		return nil
 	}
-	return message.String()
+	integrated, err := s.integrate(ctx, scope, s.workingCopy.Head, target)
+	if err != nil {
+		return err
+	}
+	return s.moveBranch(ctx, integrated)
 }
 
 // fetchRevisions downloads the links' commits, and returns their ids by revision.
@@ -146,60 +235,4 @@ func (s *Session) fetchRevisions(ctx context.Context, links []api.Link) (map[str
 		return nil, err
 	}
 	return revisions, s.fetchCommits(ctx, nil, missing)
-}
-
-// publishCarry submits a commit whose LFS objects the server has, and returns the
-// revision that it became. The result is zero if the branch has moved, in which
-// case the next lock request finds out what is still missing.
-func (s *Session) publishCarry(ctx context.Context, branch api.Branch, carry oid.ID) (oid.ID, error) {
-	revision, err := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: carry, IsCarry: true})
-	if api.GetCode(err) == api.CodeRefMoved {
-		return oid.Zero, nil
-	}
-	return revision, err
-}
-
-// updateWorkingCopy puts the unpushed commits on top of target, a pushed commit.
-func (s *Session) updateWorkingCopy(ctx context.Context, scope string, target oid.ID) error {
-	if target.IsZero() {
-		return nil
-	}
-	integrated, err := s.integrate(ctx, scope, s.workingCopy.Head, target)
-	if err != nil {
-		return err
-	}
-	return s.moveBranch(ctx, integrated)
-}
-
-// syncWithoutUpdate serves a working copy whose other changes conflict with its
-// branch's tip. It carries heads onto the base revision, and makes that carry a
-// pushed ancestor of the branch through a merge that changes nothing.
-func (s *Session) syncWithoutUpdate(ctx context.Context, branch api.Branch, tip oid.ID, heads []api.Link) error {
-	if len(heads) == 0 {
-		return nil
-	}
-	carry, err := s.createCarry(ctx, s.base, heads)
-	if err != nil {
-		return err
-	}
-	integrated, err := s.integrate(ctx, branch.Scope, s.workingCopy.Head, carry)
-	if err == nil {
-		err = s.workingCopy.PrepareUpdate(ctx, integrated)
-	}
-	if err != nil {
-		return err
-	}
-	tree, err := s.workingCopy.GetTreeID(tip)
-	if err != nil {
-		return err
-	}
-	merge, err := s.workingCopy.CreateCommit(ctx, tree, "Record a working copy's catch-up\n", tip, carry)
-	if err != nil {
-		return err
-	}
-	branch.Tip = tip.String()
-	if revision, err := s.publishCarry(ctx, branch, merge); err != nil || revision.IsZero() {
-		return err
-	}
-	return s.moveBranch(ctx, integrated)
 }

@@ -72,14 +72,17 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	}
 	if result.IsOffline {
 		result.Queued = append(result.Queued, locks...)
-		return result, nil
+		return result, s.dropUnusedCarries(ctx, scope, locks)
 	}
 	released, err := s.sendReleases(ctx, locks)
 	result.Released = append(result.Released, released...)
 	if isOffline(err) {
 		result.Queued, result.IsOffline, err = locks, true, nil
 	}
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	return result, s.dropUnusedCarries(ctx, scope, locks)
 }
 
 // selectLocksToRelease returns those of held that selectors match. The locks of

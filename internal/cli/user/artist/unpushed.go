@@ -74,6 +74,9 @@ func (s *Session) addBranchEdits(ctx context.Context, branch string, recentTip o
 	if err != nil {
 		return err
 	}
+	if err := s.removeCarriedFiles(ctx, branch, &unpushed); err != nil {
+		return err
+	}
 	findForkPoint := sync.OnceValues(func() (oid.ID, error) { return s.workingCopy.FindMergeBase(ctx, s.base, recentTip) })
 	for _, lock := range locks {
 		command := unpushed.getCure(lock.Path)

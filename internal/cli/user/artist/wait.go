@@ -23,7 +23,7 @@ const (
 
 // waitAndLock continues after a lock request that returned err. If the timeout
 // ends the wait, it returns the last refusal.
-func (s *Session) waitAndLock(ctx context.Context, request api.LockRequest, timeout time.Duration, result *LockResult, err error) error {
+func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) error {
 	isWaitable := func() bool {
 		return isRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) && !isRefusedOnlyAs(err, api.CodeBehind)
 	}
@@ -31,11 +31,11 @@ func (s *Session) waitAndLock(ctx context.Context, request api.LockRequest, time
 		return err
 	}
 	s.notifyInfo("Joining the queue.")
-	queue := api.QueueRequest{Branch: request.Branch, Paths: request.Paths}
+	queue := api.QueueRequest{Branch: job.request.Branch, Paths: job.request.Paths}
 	waitContext := ctx
-	if timeout > 0 {
+	if job.options.Timeout > 0 {
 		var cancel context.CancelFunc
-		waitContext, cancel = context.WithTimeout(ctx, timeout)
+		waitContext, cancel = context.WithTimeout(ctx, job.options.Timeout)
 		defer cancel()
 	}
 	for isWaitable() {
@@ -46,15 +46,15 @@ func (s *Session) waitAndLock(ctx context.Context, request api.LockRequest, time
 			break
 		}
 		stopRenewal := s.startTurnRenewal(ctx, queue)
-		result.Locks, err = s.requestLocks(ctx, request)
-		err = s.syncAndLock(ctx, request, result, err)
+		job.result.Locks, err = s.requestLocks(ctx, job.request)
+		err = s.syncAndLock(ctx, job, err)
 		// A renewal that raced with the grant has queued the user again.
 		if hasRenewed := stopRenewal(); hasRenewed && err == nil {
 			s.leaveQueue(ctx, queue)
 		}
 	}
 	// A grant leaves the queues of the locked files only.
-	if err != nil || len(result.Locks) < len(request.Paths) {
+	if err != nil || len(job.result.Locks) < len(job.request.Paths) {
 		s.leaveQueue(ctx, queue)
 	}
 	return err

@@ -31,11 +31,11 @@ func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(
 	paths := listChangedPaths(changes, func(change Change) bool {
 		return change.isUnstaged && isSelected(change.Path) && !strings.HasSuffix(change.Path, "/")
 	})
-	if err := c.stageFiles(ctx, paths); err != nil {
+	if err := c.StageFiles(ctx, paths); err != nil {
 		return err
 	}
 	// Staging a file can also undo its change.
-	output, err := c.Git.Read(ctx, "diff", "--cached", "--name-only", "--no-renames", "-z")
+	output, err := c.Git.Read(ctx, "diff", "--cached", "--name-only", "--no-renames", "--ignore-submodules=none", "-z")
 	staged := gitcli.SplitFields(output)
 	paths = slices.DeleteFunc(slices.Clone(staged), func(path string) bool { return !isSelected(path) })
 	if err != nil || len(paths) == 0 {
@@ -61,7 +61,8 @@ func withPathspecs(git gitcli.Runner, arguments, paths []string) (gitcli.Runner,
 	return git.WithInput(gitcli.JoinFields(pathspecs)), append(arguments, "--pathspec-from-file=-", "--pathspec-file-nul")
 }
 
-func (c *Copy) stageFiles(ctx context.Context, paths []string) error {
+// StageFiles gives the index the working tree's version of each of paths.
+func (c *Copy) StageFiles(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}

@@ -27,10 +27,10 @@ func (c *Copy) GetUpstream(branch string) string {
 	return strings.TrimPrefix(c.Config.Get("branch."+branch+".merge"), "refs/heads/")
 }
 
-// FindBaseRevision returns the newest pushed ancestor of HEAD, or zero if it has
+// findSharedBase returns the newest ancestor of HEAD on a shared branch, or zero if it has
 // none. Comparing with every remote-tracking ref takes 100 ms at 12,000 branches,
 // so where it can, it compares only with the branch itself or with its parent.
-func (c *Copy) FindBaseRevision(ctx context.Context) (oid.ID, error) {
+func (c *Copy) findSharedBase(ctx context.Context) (oid.ID, error) {
 	if c.Head.IsZero() {
 		return oid.Zero, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
@@ -12,7 +13,11 @@ import (
 )
 
 // BlockedError reports uncommitted changes that an update would overwrite.
-type BlockedError struct{ Paths []string }
+type BlockedError struct {
+	Paths []string
+	// DeletedPaths are those of Paths that are missing from disk, with nothing staged.
+	DeletedPaths []string
+}
 
 // Error lists the paths.
 func (e *BlockedError) Error() string {
@@ -46,12 +51,30 @@ func (c *Copy) checkOut(ctx context.Context, target oid.ID) error {
 	if current != c.Head.String()+"\nrefs/heads/"+c.Branch {
 		return fmt.Errorf("another program moved HEAD away from %s on branch %s; repeat the command", c.Head, c.Branch)
 	}
-	return c.withProgress().Run(ctx, "checkout", c.getProgressOption(), "--no-overwrite-ignore", "-B", c.Branch, target.String(), "--")
+	if err := os.WriteFile(c.getCheckoutMarkerPath(), []byte(c.Head.String()), 0o666); err != nil {
+		return err
+	}
+	err = c.withProgress().Run(ctx, "checkout", c.getProgressOption(), "--no-overwrite-ignore", "-B", c.Branch, target.String(), "--")
+	if err != nil {
+		return err
+	}
+	return os.Remove(c.getCheckoutMarkerPath())
+}
+
+// getCheckoutMarkerPath names a file that has the old HEAD from the start of a checkout until its success.
+func (c *Copy) getCheckoutMarkerPath() string {
+	return filepath.Join(c.gitDirectory, "causal-checkout")
+}
+
+func (c *Copy) isCheckoutInterrupted() bool {
+	oldHead, err := os.ReadFile(c.getCheckoutMarkerPath())
+	return err == nil && string(oldHead) == c.Head.String()
 }
 
 // PrepareUpdate returns a *BlockedError if uncommitted changes block an update
 // to target. Otherwise it stages the files that already have target's content,
-// which is what an interrupted update leaves, so that Git accepts them.
+// which is what an interrupted update leaves, so that Git accepts them. A missing
+// file is the user's delete, unless an update was interrupted: Git removes files first.
 func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
 	changes, err := c.ListChanges(ctx)
 	if err != nil {
@@ -66,9 +89,13 @@ func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
 		key := filekey.FromPath(difference.New.Path)
 		newContents[key] = cmp.Or(difference.New.ID, newContents[key])
 	}
-	var blockedPaths, updatedPaths []string
+	var blockedPaths, updatedPaths, deletedPaths []string
+	hasUpdatedFile := false
 	for _, change := range append(changes, c.listIgnoredObstacles(changes, differences)...) {
 		newContent, isUpdated := newContents[filekey.FromPath(change.Path)]
+		if change.IsMissing && !newContent.IsZero() {
+			deletedPaths = append(deletedPaths, change.Path)
+		}
 		if !isUpdated || change.IsMissing {
 			continue
 		}
@@ -81,11 +108,16 @@ func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
 		case !change.IsStaged:
 			updatedPaths = append(updatedPaths, change.Path)
 		}
+		hasUpdatedFile = hasUpdatedFile || (content == newContent && !content.IsZero())
 	}
-	if len(blockedPaths) > 0 {
-		return &BlockedError{Paths: blockedPaths}
+	// An interrupted "git pull" writes no marker, and shows only in the files that it has updated.
+	if hasUpdatedFile || c.isCheckoutInterrupted() {
+		deletedPaths = nil
 	}
-	return c.stageFiles(ctx, updatedPaths)
+	if len(blockedPaths)+len(deletedPaths) > 0 {
+		return &BlockedError{Paths: append(blockedPaths, deletedPaths...), DeletedPaths: deletedPaths}
+	}
+	return c.StageFiles(ctx, updatedPaths)
 }
 
 // listIgnoredObstacles returns the files on disk at the paths that differences

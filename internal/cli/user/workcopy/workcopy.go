@@ -41,6 +41,8 @@ type Copy struct {
 	Branch string
 	// Head is the current commit, or zero before the first one.
 	Head oid.ID
+	// SharedBase is the newest ancestor of Head on a shared branch, as of the last FindBaseRevision.
+	SharedBase oid.ID
 	// Remote is the name of the remote that the server is configured as.
 	Remote string
 	// Progress receives the progress meters of transfers and checkouts, if set.

@@ -1,0 +1,215 @@
+package artist
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/carry"
+)
+
+const (
+	// maxUnconfirmedFiles is the number of further files that a sync brings without asking.
+	maxUnconfirmedFiles = 100
+	// maxListedSources bounds the authors and branches that one message names.
+	maxListedSources = 5
+	// maxRetractedPaths is the number of files from which a printed retract names their directory.
+	maxRetractedPaths = 4
+)
+
+// source is an author's work on one branch.
+type source struct{ author, branch string }
+
+// sourcePaths lists files by the source of their edits.
+type sourcePaths map[source][]string
+
+func (p sourcePaths) add(author, branch, filePath string) {
+	key := source{author, branch}
+	p[key] = append(p[key], filePath)
+}
+
+// listSources returns the sources that a message names.
+func (p sourcePaths) listSources() []source {
+	sources := slices.SortedFunc(maps.Keys(p), func(left, right source) int {
+		return cmp.Or(cmp.Compare(left.branch, right.branch), cmp.Compare(left.author, right.author))
+	})
+	return sources[:min(len(sources), maxListedSources)]
+}
+
+// describe returns heading and one indented line per source, or nothing if there is no source.
+func (p sourcePaths) describe(heading string) []string {
+	if len(p) == 0 {
+		return nil
+	}
+	lines := []string{heading}
+	for _, source := range p.listSources() {
+		lines = append(lines, fmt.Sprintf("  %s, by %s on branch %s",
+			describePaths(p[source]), cmp.Or(source.author, "an earlier author"), source.branch))
+	}
+	if len(p) > maxListedSources {
+		lines = append(lines, fmt.Sprintf("  and work from %d more authors or branches", len(p)-maxListedSources))
+	}
+	return lines
+}
+
+// listRetractCommands returns, for each source, the advice that voids its edits.
+func (p sourcePaths) listRetractCommands() []string {
+	var lines []string
+	for _, source := range p.listSources() {
+		command := explain.RetractCommand{Branch: source.branch, Paths: p[source]}
+		if len(command.Paths) >= maxRetractedPaths {
+			command.Paths = listCommonDirectory(command.Paths)
+		}
+		lines = append(lines, fmt.Sprintf("  %s or an admin runs:  %s", source.author, explain.FormatRetractCommand(command)))
+	}
+	return lines
+}
+
+// listCommonDirectory returns the deepest directory that has all of paths, or nothing for the root.
+func listCommonDirectory(paths []string) []string {
+	directory := path.Dir(paths[0])
+	for _, filePath := range paths {
+		for directory != "." && !strings.HasPrefix(filePath, directory+"/") {
+			directory = path.Dir(directory)
+		}
+	}
+	if directory == "." {
+		return nil
+	}
+	return []string{directory}
+}
+
+// describePaths names the first of paths and counts the others.
+func describePaths(paths []string) string {
+	switch first := explain.FormatName(paths[0]); len(paths) {
+	case 1:
+		return first
+	case 2:
+		return first + " and " + explain.FormatName(paths[1])
+	default:
+		return fmt.Sprintf("%s and %d more files", first, len(paths)-1)
+	}
+}
+
+// groupCarriedFiles omits what the branch already has on the server.
+func groupCarriedFiles(files []carry.File) sourcePaths {
+	groups := sourcePaths{}
+	for _, file := range files {
+		if file.Revision != "" && !file.IsOnBranch {
+			groups.add(file.Author, file.Branch, file.Path)
+		}
+	}
+	return groups
+}
+
+func describeDropped(files []carry.File) []string {
+	return groupCarriedFiles(files).describe("Dropped from this branch, because you did not edit it:")
+}
+
+func describeSidecarConflicts(conflicts []carry.File) []string {
+	if len(conflicts) == 0 {
+		return nil
+	}
+	first := conflicts[0]
+	return append(groupCarriedFiles(conflicts).describe("These changes conflict with your branch's, so they were not taken:"),
+		"Compare the versions:  git diff HEAD "+first.Revision+" -- "+explain.QuotePathspecs(first.Path))
+}
+
+// listNewFiles returns the files of the plan that the working copy has not carried yet.
+func (p carryPlan) listNewFiles(carried map[filekey.Key]carry.File) []api.CarriedFile {
+	return slices.DeleteFunc(p.listAllFiles(), func(file api.CarriedFile) bool {
+		return carried[filekey.FromPath(file.Link.Path)].Revision == file.Link.Revision
+	})
+}
+
+// groupPlannedFiles returns all of files, and the requested ones that a retract can void.
+func groupPlannedFiles(files []api.CarriedFile) (all, retractable sourcePaths) {
+	all, retractable = sourcePaths{}, sourcePaths{}
+	for _, file := range files {
+		all.add(file.Link.Author, file.Link.Branch, file.Link.Path)
+		if file.IsUnlanded && file.Reason == api.CarryRequested {
+			retractable.add(file.Link.Author, file.Link.Branch, file.Link.Path)
+		}
+	}
+	return all, retractable
+}
+
+// describeTaken says whose work a sync has brought, and how to do without it.
+func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File) []string {
+	if len(p.Files) == 0 {
+		return nil
+	}
+	all, retractable := groupPlannedFiles(p.listNewFiles(carried))
+	lines := all.describe("Taken from other branches. It is published only when you submit your edit of it:")
+	if len(retractable) > 0 {
+		lines = append(lines, "To edit your branch's version instead, unlock the file and have that edit retracted. It stays recoverable.")
+	}
+	return append(lines, retractable.listRetractCommands()...)
+}
+
+// refuseUnconfirmed returns nil unless the sync needs the user's choice: it takes a delete
+// or a move, work whose branch is gone, or many files.
+func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry.File) *api.Refusal {
+	files := p.listNewFiles(carried)
+	cause, link := findConfirmationCause(files)
+	// A pull that removes a file which the user has named would leave a lock on nothing.
+	for _, file := range job.behind {
+		_, isCarried := carried[filekey.FromPath(file.Path)]
+		if head := file.MissingLink; link == nil && !job.request.SkipMergeable && !isCarried && head != nil && head.Content == "" {
+			cause, link = describeDelete(file.Path, head), head
+		}
+	}
+	if link == nil {
+		return nil
+	}
+	confirmed := job.options
+	confirmed.Take = true
+	return refuseBehind(job.behind, files, cause+" Nothing was taken or locked.", link, confirmed)
+}
+
+// findConfirmationCause returns a nil link if files can be taken without asking.
+func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Link) {
+	for _, file := range files {
+		if file.IsBranchDeleted {
+			return fmt.Sprintf("%s has an edit that never landed, and its branch %s is gone.",
+				explain.FormatName(file.Link.Path), file.Link.Branch), &file.Link
+		}
+	}
+	for _, file := range files {
+		if file.Link.Content == "" && file.Link.Index > 0 { // A mergeable file has no index.
+			return describeDelete(file.Link.Path, &file.Link), &file.Link
+		}
+	}
+	if len(files)-1 > maxUnconfirmedFiles {
+		return fmt.Sprintf("Taking the latest edits would change %d files.", len(files)), &files[0].Link
+	}
+	return "", nil
+}
+
+func describeDelete(filePath string, link *api.Link) string {
+	return fmt.Sprintf("%s %s on branch %s.", explain.FormatName(filePath), explain.DescribeDelete(link), link.Branch)
+}
+
+// refuseBehind returns one short refusal for any number of files. files are those that command would take.
+func refuseBehind(
+	behind []*api.Refusal, files []api.CarriedFile, firstLine string, link *api.Link, command LockOptions,
+) *api.Refusal {
+	lines := []string{firstLine, explain.DescribeLink(link)}
+	all, retractable := groupPlannedFiles(files)
+	if len(files) > 1 {
+		lines = append(lines, all.describe("Your branch lacks:")...)
+	}
+	lines = append(lines, "Take it, which publishes nothing until you submit:  "+command.formatCommand())
+	if len(retractable) > 0 {
+		lines = append(lines, "Or keep your branch's version, and have the other retracted. It stays recoverable.")
+	}
+	refusal := *behind[0]
+	refusal.Message, refusal.Files = strings.Join(append(lines, retractable.listRetractCommands()...), "\n"), behind
+	return &refusal
+}

@@ -1,0 +1,268 @@
+package artist
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// localCarries are the carries of a local branch that no shared branch has, and what the user does with their files.
+type localCarries struct {
+	*carry.History
+	branch api.Branch
+	// changes is empty for a branch that is not checked out.
+	changes localFiles
+	// isHeld has the files that this working copy has locked in the branch's scope.
+	isHeld map[filekey.Key]bool
+}
+
+// readLocalCarries returns those of the current branch, with all of its local changes.
+func (s *Session) readLocalCarries(ctx context.Context, branch api.Branch) (localCarries, error) {
+	local, err := s.readCarries(ctx, branch, s.workingCopy.Head)
+	if err != nil {
+		return local, err
+	}
+	local.changes, err = s.scanChanges(ctx)
+	return local, err
+}
+
+// readCarries returns the carries in the history of tip, without changes.
+func (s *Session) readCarries(ctx context.Context, branch api.Branch, tip oid.ID) (localCarries, error) {
+	local := localCarries{branch: branch, isHeld: map[filekey.Key]bool{}}
+	var err error
+	local.History, err = carry.NewStore(s.workingCopy).ReadHistory(ctx, tip, s.workingCopy.SharedBase)
+	if err != nil || len(local.Files) == 0 {
+		return local, err
+	}
+	ledger, err := s.store.ReadLedger()
+	for _, lock := range ledger.Held {
+		if lock.Scope == branch.Scope && s.isOwnLock(&lock) {
+			local.isHeld[filekey.FromPath(lock.Path)] = true
+		}
+	}
+	return local, err
+}
+
+func (l localCarries) isCommittedEdit(key filekey.Key) bool { return l.IsEdited[key] }
+
+func (l localCarries) isEdited(key filekey.Key) bool {
+	return l.IsEdited[key] || l.changes[key].change == ChangeUncommitted
+}
+
+func (l localCarries) isInUse(key filekey.Key) bool { return l.isHeld[key] || l.isEdited(key) }
+
+// isOnlyCarried reports a file whose only local change is its carry.
+func (l localCarries) isOnlyCarried(key filekey.Key) bool {
+	_, isCarried := l.Files[key]
+	return isCarried && !l.isEdited(key)
+}
+
+// findNeededFiles returns the carried files that isSelected accepts, and those that must go
+// with them. It asks the server only if some requested files are selected and others are not.
+func (s *Session) findNeededFiles(
+	ctx context.Context, local localCarries, isSelected func(filekey.Key) bool,
+) (map[filekey.Key]bool, error) {
+	isNeeded := map[filekey.Key]bool{}
+	for key := range local.Files {
+		if isSelected(key) {
+			isNeeded[key], isNeeded[trimSidecarSuffix(key)] = true, true
+		}
+	}
+	if len(isNeeded) == 0 {
+		return isNeeded, nil
+	}
+	isOmitted := func(file carry.File) bool { return file.IsRequested && !isNeeded[file.GetKey()] }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(local.Files)), isOmitted) {
+		return local.findAllKeys(), nil
+	}
+	var paths []string
+	for _, file := range local.ListFiles(func(key filekey.Key) bool { return isNeeded[key] }) {
+		paths = append(paths, file.Path)
+	}
+	plan, err := s.planCarry(ctx, local.branch, local.Parent, paths)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(isNeeded, plan.findKeys())
+	// An attributes file serves the carried files of its directory.
+	hasNeededFile := map[string]bool{}
+	for key := range isNeeded {
+		hasNeededFile[path.Dir(string(key))] = true
+	}
+	for key, file := range local.Files {
+		if file.Revision == "" && hasNeededFile[path.Dir(string(key))] {
+			isNeeded[key] = true
+		}
+	}
+	return isNeeded, nil
+}
+
+func (l localCarries) findAllKeys() map[filekey.Key]bool {
+	keys := make(map[filekey.Key]bool, len(l.Files))
+	for key := range l.Files {
+		keys[key] = true
+	}
+	return keys
+}
+
+// removeCarriedFiles deletes from edits the files of a local branch whose only change is a carry.
+func (s *Session) removeCarriedFiles(ctx context.Context, branch string, edits *unpushedEdits) error {
+	if len(edits.isCommitted) == 0 {
+		return nil
+	}
+	tip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+branch)
+	if err != nil {
+		return err
+	}
+	local, err := s.readCarries(ctx, api.Branch{}, tip)
+	if err != nil {
+		return err
+	}
+	for key := range local.Files {
+		if !local.IsEdited[key] {
+			delete(edits.isCommitted, key)
+		}
+		if !local.IsEdited[key] && edits.changes[key].change == ChangeUnpushed {
+			delete(edits.changes, key)
+		}
+	}
+	return nil
+}
+
+// dropUnusedCarries removes from the current branch, and from the local branches on which
+// released were taken, the carried files that the user neither holds nor has edited.
+func (s *Session) dropUnusedCarries(ctx context.Context, scope string, released []api.Lock) error {
+	if s.workingCopy.Branch == "" || s.workingCopy.GetOperationInProgress() != "" {
+		return nil // The next sync, submit or unlock drops them.
+	}
+	isSelected := map[string]bool{s.workingCopy.Branch: true}
+	for _, lock := range released {
+		isSelected[lock.Branch] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(isSelected)) {
+		err := s.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope})
+		if err != nil && !isOffline(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch) error {
+	tip, isCurrent := s.workingCopy.Head, branch.Name == s.workingCopy.Branch
+	if !isCurrent {
+		// The commands of another worktree manage its branch.
+		worktree, err := s.workingCopy.OpenWorktree(ctx, branch.Name)
+		if worktree != nil {
+			worktree.Close()
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		tip, err = s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+branch.Name)
+		if err != nil || tip.IsZero() {
+			return err
+		}
+	}
+	local, err := s.readCarries(ctx, branch, tip)
+	if err == nil && isCurrent && len(local.Files) > 0 {
+		local.changes, err = s.scanChanges(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	isKept, err := s.findNeededFiles(ctx, local, local.isInUse)
+	if err != nil {
+		return err
+	}
+	remaining, err := local.Remove(ctx, isKept)
+	if err != nil {
+		return err
+	}
+	switch {
+	case isCurrent:
+		err = s.moveToNewCommit(ctx, remaining)
+	case remaining != tip:
+		err = s.workingCopy.Git.Run(ctx, "update-ref", "-m", "drop a carry",
+			api.BranchRefPrefix+branch.Name, remaining.String(), tip.String())
+	}
+	if err != nil {
+		return err
+	}
+	s.notifyInfo(describeDropped(local.ListFiles(func(key filekey.Key) bool { return !isKept[key] }))...)
+	return s.updatePrivateBranch(ctx, local, remaining)
+}
+
+func (s *Session) moveToNewCommit(ctx context.Context, target oid.ID) error {
+	if target == s.workingCopy.Head {
+		return nil
+	}
+	return s.moveBranch(ctx, target)
+}
+
+// hasPrivateBranch reports whether the private branch may belong to the branch of local.
+func (s *Session) hasPrivateBranch(local localCarries) bool {
+	return len(local.Files) > 0 || s.workingCopy.ReadPrivateBranch().LocalBranch == local.branch.Name
+}
+
+// updatePrivateBranch makes the private branch match remaining, the new tip of the branch of local.
+func (s *Session) updatePrivateBranch(ctx context.Context, local localCarries, remaining oid.ID) error {
+	if !s.hasPrivateBranch(local) {
+		return nil
+	}
+	if len(local.ListFiles(func(key filekey.Key) bool { return local.isHeld[key] })) == 0 {
+		return s.dropPrivateBranch(ctx)
+	}
+	if remaining == local.Tip {
+		return nil
+	}
+	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, remaining, s.workingCopy.SharedBase)
+	if err != nil {
+		return err
+	}
+	commit, err := history.FindPushableCarry(ctx)
+	if err != nil {
+		return err
+	}
+	if commit.IsZero() || local.branch.Name != s.workingCopy.Branch {
+		return s.dropPrivateBranch(ctx)
+	}
+	return s.pushPrivateBranch(ctx, local.branch.Scope, commit, history.Parent)
+}
+
+// pushPrivateBranch makes commit, a carry that HEAD descends from, the private branch and the base revision.
+func (s *Session) pushPrivateBranch(ctx context.Context, scope string, commit, parent oid.ID) error {
+	name := api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID) + commit.String()
+	_, err := s.push(ctx, workcopy.PushRequest{
+		Commit: commit, Ref: api.BranchRefPrefix + name, Options: []string{api.PushOptionScope + "=" + scope}, IsCarry: true,
+	})
+	if err != nil {
+		return err
+	}
+	s.base = commit
+	private := workcopy.PrivateBranch{Tip: commit, Parent: parent, LocalBranch: s.workingCopy.Branch}
+	return s.workingCopy.WritePrivateBranch(private)
+}
+
+// dropPrivateBranch deletes the private branch, if there is one. Offline it leaves that to a later command.
+func (s *Session) dropPrivateBranch(ctx context.Context) error {
+	if s.workingCopy.ReadPrivateBranch().Tip.IsZero() {
+		return nil
+	}
+	err := s.server.DropPrivateBranch(ctx, api.DropPrivateBranchRequest{WorkingCopy: s.remote.WorkingCopy.ID})
+	if isOffline(err) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.workingCopy.ForgetPrivateBranch()
+}

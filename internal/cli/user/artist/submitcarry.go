@@ -1,0 +1,132 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/git/oid"
+)
+
+// submission is the part of the current branch that a submit publishes. A carried file is
+// published only with an edit that builds on it, or when the user asks for it.
+type submission struct {
+	local localCarries
+	// commit is HEAD without the carried files that are not published.
+	commit oid.ID
+	// isPublished and isWithheld are disjoint sets of carried files. Those in neither are dropped.
+	isPublished, isWithheld map[filekey.Key]bool
+}
+
+func (s *Session) planSubmission(ctx context.Context, local localCarries, options SubmitOptions) (submission, error) {
+	result := submission{local: local, commit: local.Tip}
+	if len(local.Files) == 0 {
+		return result, nil
+	}
+	selectors, err := s.parseSelectors(options.Paths)
+	if err != nil {
+		return result, err
+	}
+	isNamed := map[filekey.Key]bool{}
+	for _, selector := range selectors {
+		isNamed[filekey.FromPath(selector.Path)] = selector.IsSingleFile()
+	}
+	err = s.selectPublished(ctx, &result, func(key filekey.Key) bool { return local.isCommittedEdit(key) || isNamed[key] })
+	if err != nil {
+		return result, err
+	}
+	// With nothing of the user's own to push, a plain submit asks for the carries themselves.
+	if result.commit == s.workingCopy.SharedBase && options.Message == "" && !local.hasUncommittedLock() {
+		err = s.selectPublished(ctx, &result, func(key filekey.Key) bool { return local.isHeld[key] })
+		if err != nil {
+			return result, err
+		}
+	}
+	isPending := func(key filekey.Key) bool { return local.isInUse(key) && !result.isPublished[key] }
+	result.isWithheld, err = s.findNeededFiles(ctx, local, isPending)
+	for key := range result.isPublished {
+		delete(result.isWithheld, key)
+	}
+	return result, err
+}
+
+func (s *Session) selectPublished(ctx context.Context, result *submission, isSelected func(filekey.Key) bool) (err error) {
+	result.isPublished, err = s.findNeededFiles(ctx, result.local, isSelected)
+	if err != nil {
+		return err
+	}
+	result.commit, err = result.local.Remove(ctx, result.isPublished)
+	return err
+}
+
+// hasUncommittedLock reports an uncommitted change to a file that is held or carried.
+func (l localCarries) hasUncommittedLock() bool {
+	for key, file := range l.changes {
+		if _, isCarried := l.Files[key]; file.change == ChangeUncommitted && (isCarried || l.isHeld[key]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOmitted reports a carried file that the submit does not publish.
+func (u submission) isOmitted(key filekey.Key) bool {
+	_, isCarried := u.local.Files[key]
+	return isCarried && !u.isPublished[key]
+}
+
+// describeCarries says whose work the submit has published, and whose it has dropped.
+func (u submission) describeCarries() []string {
+	published := u.local.ListFiles(func(key filekey.Key) bool { return u.isPublished[key] })
+	dropped := u.local.ListFiles(func(key filekey.Key) bool { return u.isOmitted(key) && !u.isWithheld[key] })
+	return slices.Concat(groupCarriedFiles(published).describe("This submit also published work from other branches:"),
+		describeDropped(dropped))
+}
+
+func describeWithheld(files []carry.File) []string {
+	lines := groupCarriedFiles(files).describe("Not published, because you have not submitted an edit of it:")
+	if len(lines) == 0 {
+		return nil
+	}
+	return append(lines, "It stays in your working copy until you submit or unlock the file.")
+}
+
+// carryWithheldFiles returns revision, the result of the submit, with the withheld files carried on top.
+func (s *Session) carryWithheldFiles(ctx context.Context, plan submission, revision oid.ID) (oid.ID, []carry.File, error) {
+	var files []carry.File
+	for _, file := range plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] }) {
+		current, err := s.workingCopy.LookUpFile(revision, file.Path)
+		if err != nil {
+			return oid.Zero, nil, err
+		}
+		if current.ID == file.PreviousID {
+			files = append(files, file)
+			continue
+		}
+		// The branch has changed the file meanwhile. An unmergeable one can only have moved up its chain.
+		if file.IsMergeable {
+			file.File, _, err = s.workingCopy.MergeFile(ctx, file.PreviousID, current, file.File)
+			if err != nil {
+				return oid.Zero, nil, err
+			}
+		}
+		if file.PreviousID = current.ID; file.IsMergeable && file.ID != current.ID {
+			files = append(files, file)
+		}
+	}
+	if len(files) == 0 {
+		return revision, nil, nil
+	}
+	commit, err := carry.NewStore(s.workingCopy).Create(ctx, revision, files)
+	return commit, files, err
+}
+
+// finishEmptySubmit drops the carries that a submit with nothing to push has found unused.
+func (s *Session) finishEmptySubmit(ctx context.Context, plan submission) error {
+	if !s.hasPrivateBranch(plan.local) {
+		return nil
+	}
+	s.notifyInfo(describeWithheld(plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] }))...)
+	return s.dropUnusedCarries(ctx, plan.local.branch.Scope, nil)
+}

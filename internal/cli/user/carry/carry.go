@@ -1,0 +1,166 @@
+// Package carry creates, finds and removes the commits with which "git causal lock --sync"
+// takes edits from other branches. It reads and writes objects only, and moves no ref.
+//
+// A carry commit lies below the user's unpushed commits. Its Causal-Sync trailer names a
+// record, stored in the clone, of the versions that it took. The trailer survives a rebase,
+// so a carry is recognized wherever Git has moved it.
+//
+// Invariants:
+//   - A version counts as carried only if it equals the record's. Anything that the user
+//     amends or squashes into a carry commit is an edit, and is never removed.
+//   - Removing the same files from the same history gives the same commits, so the server
+//     recognizes a repeated submit.
+package carry
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+const (
+	// linkTrailer names the revision of a link that a commit takes over.
+	linkTrailer = "Causal-Carry: "
+	// recordTrailer names the record of a carry commit.
+	recordTrailer = "Causal-Sync: "
+	// recordIDSize is the number of bytes of a record's hash that name it.
+	recordIDSize = 10
+	// recordRetention is how long a record outlives its creation. A carry without
+	// its record is an ordinary unpushed commit.
+	recordRetention = 365 * 24 * time.Hour
+)
+
+// File is the version of a file that a carry takes.
+type File struct {
+	workcopy.File
+	// PreviousID is the content that it replaced.
+	PreviousID oid.ID
+	// Revision, Author and Branch identify the edit. They are empty for an attributes file.
+	Revision, Author, Branch string
+	// IsRequested reports a file that the user asked to lock, as opposed to one that came along.
+	IsRequested bool
+	// IsMergeable reports a file that has no chain.
+	IsMergeable bool
+	// IsOnBranch reports an edit that the user's branch already has on the server.
+	IsOnBranch bool
+}
+
+// GetKey returns the key of the file's path.
+func (f File) GetKey() filekey.Key { return filekey.FromPath(f.Path) }
+
+// Store reads and writes the carries of one clone.
+type Store struct{ workingCopy *workcopy.Copy }
+
+// NewStore returns the store of the clone that workingCopy belongs to.
+func NewStore(workingCopy *workcopy.Copy) Store { return Store{workingCopy} }
+
+// Create returns a child of parent that takes files and changes nothing else.
+func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID, error) {
+	entries := make([]workcopy.File, len(files))
+	for index, file := range files {
+		entries[index] = file.File
+	}
+	tree, err := s.workingCopy.GetTreeID(parent)
+	if err != nil {
+		return oid.Zero, err
+	}
+	tree, err = s.workingCopy.ReplaceFiles(ctx, tree, entries)
+	if err != nil {
+		return oid.Zero, err
+	}
+	recordID, err := s.writeRecord(files)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return s.workingCopy.CreateCommit(ctx, tree, formatMessage(files, recordID), parent)
+}
+
+func formatMessage(files []File, recordID string) string {
+	subject := "Take the latest " + explain.FormatName(files[0].Path)
+	if len(files) > 1 {
+		subject = fmt.Sprintf("Take the latest edits of %d files", len(files))
+	}
+	var trailers []string
+	for _, file := range files {
+		if !file.IsMergeable {
+			trailers = append(trailers, linkTrailer+file.Revision+"\n")
+		}
+	}
+	slices.Sort(trailers)
+	return subject + "\n\n" + strings.Join(slices.Compact(trailers), "") + recordTrailer + recordID + "\n"
+}
+
+// parseRecordID returns the record that a commit message names, or "".
+func parseRecordID(message string) string {
+	_, rest, _ := strings.Cut(message, "\n"+recordTrailer)
+	recordID, _, _ := strings.Cut(rest, "\n")
+	// The id becomes a file name, and anyone can write a message.
+	decoded, err := hex.DecodeString(recordID)
+	if err != nil || len(decoded) != recordIDSize {
+		return ""
+	}
+	return recordID
+}
+
+func (s Store) getDirectory() string {
+	return filepath.Join(s.workingCopy.CommonDirectory, "causal", "carries")
+}
+
+// writeRecord stores files under their hash, and deletes the expired records.
+func (s Store) writeRecord(files []File) (recordID string, err error) {
+	encoded, err := json.Marshal(files)
+	if err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(s.getDirectory(), 0o777); err != nil {
+		return "", err
+	}
+	s.deleteExpiredRecords()
+	hash := sha256.Sum256(encoded)
+	recordID = hex.EncodeToString(hash[:recordIDSize])
+	return recordID, maybe.WriteFile(filepath.Join(s.getDirectory(), recordID), encoded, 0o666)
+}
+
+// deleteExpiredRecords ignores errors, since the next call tries again.
+func (s Store) deleteExpiredRecords() {
+	entries, _ := os.ReadDir(s.getDirectory())
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err == nil && time.Since(info.ModTime()) > recordRetention {
+			_ = os.Remove(filepath.Join(s.getDirectory(), entry.Name()))
+		}
+	}
+}
+
+// readRecord returns nil for a record that another clone wrote.
+func (s Store) readRecord(recordID string) ([]File, error) {
+	path := filepath.Join(s.getDirectory(), recordID)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var files []File
+	if err := json.Unmarshal(encoded, &files); err != nil {
+		return nil, fmt.Errorf("%s is corrupt; delete it: %w", path, err)
+	}
+	return files, nil
+}

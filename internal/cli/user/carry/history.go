@@ -1,0 +1,157 @@
+package carry
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// maxWalkedCommits is the length from which listing a history with git is faster than reading each commit.
+const maxWalkedCommits = 64
+
+// History is the unpushed history of a local branch, with the carries in it.
+type History struct {
+	// Tip is the commit that the history ends in.
+	Tip oid.ID
+	// Files has the latest carried version of each file. It is empty if there is no carry.
+	Files map[filekey.Key]File
+	// IsEdited has the keys of Files that the user's own commits change.
+	IsEdited map[filekey.Key]bool
+	// Parent is the parent of the oldest commit that is a carry.
+	Parent oid.ID
+
+	store Store
+	// commits are the unpushed commits, parents first.
+	commits []oid.ID
+	// filesByCommit has an entry for each carry commit, even if a rebase has left it no file.
+	filesByCommit map[oid.ID][]File
+}
+
+// ReadHistory returns the history of tip. base is its newest ancestor on a shared branch.
+func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, error) {
+	history := &History{
+		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
+		store: s, filesByCommit: map[oid.ID][]File{},
+	}
+	mayHaveCarry, err := s.mayHaveCarry(tip, base)
+	if err != nil || !mayHaveCarry {
+		return history, err
+	}
+	history.commits, err = s.workingCopy.ListUnpushed(ctx, tip)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range history.commits {
+		if err := history.addCarry(id); err != nil {
+			return nil, err
+		}
+	}
+	for key, file := range history.Files {
+		isEdited, err := history.hasEdit(file)
+		if err != nil {
+			return nil, err
+		}
+		history.IsEdited[key] = isEdited
+	}
+	return history, nil
+}
+
+// mayHaveCarry returns false for the usual history, a short line of ordinary commits, without starting a process.
+func (s Store) mayHaveCarry(tip, base oid.ID) (bool, error) {
+	for range maxWalkedCommits {
+		if tip == base || base.IsZero() {
+			return false, nil
+		}
+		commit, err := s.workingCopy.ReadCommit(tip)
+		if err != nil || len(commit.Parents) != 1 || parseRecordID(commit.Message) != "" {
+			return true, err
+		}
+		tip = commit.Parents[0]
+	}
+	return true, nil
+}
+
+// addCarry notes the files that the commit id still carries, if it is a carry.
+func (h *History) addCarry(id oid.ID) error {
+	commit, err := h.store.workingCopy.ReadCommit(id)
+	if err != nil {
+		return err
+	}
+	recordID := parseRecordID(commit.Message)
+	if recordID == "" || len(commit.Parents) != 1 {
+		return nil
+	}
+	recorded, err := h.store.readRecord(recordID)
+	if err != nil || recorded == nil {
+		return err
+	}
+	if h.Parent.IsZero() {
+		h.Parent = commit.Parents[0]
+	}
+	h.filesByCommit[id] = nil
+	for _, file := range recorded {
+		versions, err := h.store.workingCopy.LookUpVersions(file.Path, id, commit.Parents[0])
+		if err != nil {
+			return err
+		}
+		// The carry of a revert changes no bytes. Any other that changes none was rebased onto its edit.
+		hasLanded := versions[1].ID == file.ID && file.PreviousID != file.ID
+		if versions[0] == file.File && !hasLanded {
+			h.filesByCommit[id] = append(h.filesByCommit[id], file)
+			h.Files[file.GetKey()] = file
+		}
+	}
+	return nil
+}
+
+// hasEdit reports whether a commit gives file a version that it neither carries nor has from a parent.
+func (h *History) hasEdit(file File) (bool, error) {
+	for _, id := range h.commits {
+		commit, err := h.store.workingCopy.ReadCommit(id)
+		if err != nil {
+			return false, err
+		}
+		versions, err := h.store.workingCopy.LookUpVersions(file.Path, append([]oid.ID{id}, commit.Parents...)...)
+		if err != nil {
+			return false, err
+		}
+		_, isCarry := h.filesByCommit[id]
+		if len(commit.Parents) > 0 && !slices.Contains(versions[1:], versions[0]) && (!isCarry || versions[0] != file.File) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// ListFiles returns the carried files that isSelected accepts, in key order.
+func (h *History) ListFiles(isSelected func(filekey.Key) bool) []File {
+	var files []File
+	for _, key := range slices.Sorted(maps.Keys(h.Files)) {
+		if isSelected(key) {
+			files = append(files, h.Files[key])
+		}
+	}
+	return files
+}
+
+// FindPushableCarry returns the oldest unpushed commit if it is a carry with nothing of the user's, or else zero.
+func (h *History) FindPushableCarry(ctx context.Context) (oid.ID, error) {
+	if len(h.commits) == 0 || len(h.filesByCommit[h.commits[0]]) == 0 {
+		return oid.Zero, nil
+	}
+	differences, err := h.store.workingCopy.Diff(ctx, h.Parent, h.commits[0])
+	if err != nil {
+		return oid.Zero, err
+	}
+	for _, difference := range differences {
+		key := filekey.FromPath(difference.New.Path)
+		file, isCarried := h.Files[key]
+		if !isCarried || (difference.New.Mode != 0 && difference.New != file.File) {
+			return oid.Zero, nil
+		}
+	}
+	return h.commits[0], nil
+}

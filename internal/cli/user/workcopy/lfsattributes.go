@@ -1,0 +1,125 @@
+package workcopy
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/gitattr"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// TrackWithLFS returns the attributes files with which commit would check out those of paths
+// through Git LFS that their source does. pathsBySource lists paths by the commit that they come from.
+//
+// Each file gets a line of its own, because the source's pattern would also match the
+// files that commit has outside LFS. The line is the first in the file's own directory,
+// where it outranks the parent directories and conflicts with no line that is appended later.
+func (c *Copy) TrackWithLFS(ctx context.Context, commit oid.ID, pathsBySource map[oid.ID][]string) ([]File, error) {
+	linesByDirectory := map[string][]string{}
+	for source, paths := range pathsBySource {
+		untracked, err := c.listLosingLFS(ctx, source, commit, paths)
+		if err != nil {
+			return nil, err
+		}
+		for _, filePath := range untracked {
+			directory, name := path.Split(filePath)
+			line := strings.TrimSuffix(quoteLine("/"+patternEscaper.Replace(name)), "\n")
+			linesByDirectory[directory] = append(linesByDirectory[directory], line+" filter=lfs diff=lfs merge=lfs -text\n")
+		}
+	}
+	var files []File
+	for _, directory := range slices.Sorted(maps.Keys(linesByDirectory)) {
+		slices.Sort(linesByDirectory[directory])
+		file, err := c.prependText(ctx, commit, directory+gitattr.FileName, strings.Join(linesByDirectory[directory], ""))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	return files, nil
+}
+
+var patternEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
+
+// listLosingLFS returns those of paths that have the LFS filter in source and not in target.
+// It starts no process if the two have the same attributes files.
+func (c *Copy) listLosingLFS(ctx context.Context, source, target oid.ID, paths []string) ([]string, error) {
+	var sourceFiles, targetFiles []File
+	isVisited := map[string]bool{}
+	for _, filePath := range paths {
+		for directory := getParent(filePath); !isVisited[directory]; directory = getParent(directory) {
+			isVisited[directory] = true
+			versions, err := c.LookUpVersions(joinPath(directory, gitattr.FileName), source, target)
+			if err != nil {
+				return nil, err
+			}
+			sourceFiles, targetFiles = append(sourceFiles, versions[0]), append(targetFiles, versions[1])
+		}
+	}
+	if slices.Equal(sourceFiles, targetFiles) {
+		return nil, nil
+	}
+	untracked, err := c.selectByFilter(ctx, targetFiles, paths, false)
+	if err != nil || len(untracked) == 0 {
+		return nil, err
+	}
+	return c.selectByFilter(ctx, sourceFiles, untracked, true)
+}
+
+// selectByFilter returns those of paths to which attributesFiles give, or do not give, the LFS filter.
+func (c *Copy) selectByFilter(ctx context.Context, attributesFiles []File, paths []string, hasLFS bool) ([]string, error) {
+	directory, err := os.MkdirTemp("", "git-causal-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	// Before Git 2.40, check-attr reads another tree's attributes only from an index.
+	git := c.Git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(directory, "index")).
+		WithSetting("core.sparseCheckout", "false")
+	var entries []string
+	for _, file := range attributesFiles {
+		if file.Mode.IsRegular() {
+			entries = append(entries, "100644 "+file.ID.String()+"\t"+file.Path)
+		}
+	}
+	if err := git.WithInput(gitcli.JoinFields(entries)).Run(ctx, "update-index", "-z", "--index-info"); err != nil {
+		return nil, err
+	}
+	output, err := git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "--cached", "-z", "--stdin", "filter")
+	var selected []string
+	// Each record has a path, an attribute and a value.
+	for record := range slices.Chunk(gitcli.SplitFields(output), 3) {
+		if len(record) == 3 && (record[2] == "lfs") == hasLFS {
+			selected = append(selected, record[0])
+		}
+	}
+	return selected, err
+}
+
+// prependText stores the file at filePath in commit, which may be absent, with text at its start.
+func (c *Copy) prependText(ctx context.Context, commit oid.ID, filePath, text string) (File, error) {
+	const byteOrderMark = "\ufeff"
+	file, err := c.LookUpFile(commit, filePath)
+	if err != nil {
+		return File{}, err
+	}
+	if file.Mode.IsRegular() {
+		content, err := c.objects.read(c.Git, file.ID, object.TypeBlob)
+		if err != nil {
+			return File{}, err
+		}
+		text += strings.TrimPrefix(string(content), byteOrderMark)
+	}
+	ids, err := c.writeObjects(ctx, object.TypeBlob, []byte(text))
+	if err != nil {
+		return File{}, err
+	}
+	return File{Path: file.Path, Mode: object.ModeFile, ID: ids[0]}, nil
+}

@@ -1,0 +1,70 @@
+package workcopy
+
+import (
+	"context"
+	"os"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// maxReflogEntries bounds the search for a submodule's earlier commits.
+const maxReflogEntries = "1000"
+
+// SubmoduleChange is a submodule that has another commit checked out than the index records.
+type SubmoduleChange struct {
+	Path string
+	// IsStale reports a commit that HEAD recorded earlier. A pull leaves that behind,
+	// and committing it would undo the update that was pulled.
+	IsStale bool
+}
+
+// ListSubmoduleChanges returns the unstaged changes of submodules, which ListChanges omits.
+func (c *Copy) ListSubmoduleChanges(ctx context.Context) ([]SubmoduleChange, error) {
+	if _, err := os.Stat(c.GetAbsolutePath(".gitmodules")); err != nil {
+		return nil, nil //nolint:nilerr // Without that file there are no submodules.
+	}
+	output, err := c.Git.Read(ctx, "diff-files", "--raw", "-z", "--no-abbrev", "--ignore-submodules=dirty", "--diff-filter=M")
+	if err != nil {
+		return nil, err
+	}
+	differences, err := parseRawDiff(output)
+	if err != nil {
+		return nil, err
+	}
+	var changes []SubmoduleChange
+	for _, difference := range differences {
+		if difference.New.Mode != object.ModeGitlink {
+			continue
+		}
+		isStale, err := c.isSubmoduleStale(ctx, difference.New.Path)
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, SubmoduleChange{Path: difference.New.Path, IsStale: isStale})
+	}
+	return changes, nil
+}
+
+func (c *Copy) isSubmoduleStale(ctx context.Context, path string) (bool, error) {
+	checkedOut, err := readID(ctx, gitcli.Runner{Directory: c.GetAbsolutePath(path)}, "rev-parse", "--verify", "--quiet", "HEAD")
+	if err != nil || c.Head.IsZero() {
+		return false, err
+	}
+	commits, err := readIDs(ctx, c.Git, "rev-list", "--walk-reflogs", "--max-count="+maxReflogEntries, "HEAD", "--")
+	if err != nil {
+		return false, err
+	}
+	return c.hasRecordedCommit(commits, path, checkedOut)
+}
+
+func (c *Copy) hasRecordedCommit(commits []oid.ID, path string, submoduleCommit oid.ID) (bool, error) {
+	for _, commit := range commits {
+		recorded, err := c.LookUpFile(commit, path)
+		if err != nil || recorded.ID == submoduleCommit {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
