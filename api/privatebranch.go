@@ -6,7 +6,7 @@ import "strings"
 // carries of one working copy until its user submits or drops them.
 //
 // A private branch is named FormatPrivateBranchPrefix(user, workingCopy) followed
-// by its tip. Only that user creates it, by a push with the option scope=NAME, which
+// by its tip. Only that user creates it, by a submit with the option scope=NAME, which
 // also deletes the working copy's previous one. It takes no edits, and no ref
 // advertisement lists it. A lock request whose base revision is its tip is checked
 // against it instead of the request's branch.

@@ -73,6 +73,7 @@ func TestSyncAndUnlockLeaveNoTrace(t *testing.T) {
 	require.Equal(t, s.mainTip, s.bob.GetRevision("HEAD"))
 	require.Equal(t, refs, s.alice.RunGit("ls-remote", "origin"))
 	s.expectNoBranch(private)
+	require.NotContains(t, s.bob.RunGit("for-each-ref"), api.PrivateBranchPrefix)
 	s.alice.runCausal("retract", harbor)
 }
 
@@ -347,7 +348,7 @@ func TestPrivateBranchesTakeOnlyTheirOwnersCarries(t *testing.T) {
 
 	edit := s.bob.CommitFile(harbor, "harbor v2")
 	s.bob.RunExpectingFailure("only carries", "git", "push", "origin", "HEAD:refs/heads/"+path.Dir(private)+"/"+edit)
-	s.bob.RunExpectingFailure("reserved", "git", "push", "origin", "HEAD:refs/for/"+private)
+	s.bob.RunExpectingFailure("has moved", "git", "push", "origin", "HEAD:refs/for/"+private)
 }
 
 func TestNewPrivateBranchDeletesTheUsersExpiredOnes(t *testing.T) {

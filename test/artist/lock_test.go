@@ -127,6 +127,7 @@ func TestSyncTakesOnlyTheMissingFileAndPublishesNoLocalWork(t *testing.T) {
 			bob.WriteFile(notes, "staged")
 			bob.RunGit("add", notes)
 			bob.WriteFile(notes, "uncommitted")
+			refs := bob.RunGit("ls-remote", "origin")
 
 			bob.runCausal("lock", "--sync", harbor)
 
@@ -134,10 +135,10 @@ func TestSyncTakesOnlyTheMissingFileAndPublishesNoLocalWork(t *testing.T) {
 			bob.expectFile(crate, "crate v0")
 			bob.expectFile("private.txt", "unpushed")
 			bob.expectChanges("MM " + notes)
-			require.Contains(t, bob.RunGit("log", "-1", "origin/"+branch), "Causal-Carry: "+revision)
-			if pushed := bob.RunGit("ls-tree", "--name-only", "origin/"+branch); strings.Contains(pushed, "private.txt") {
-				t.Fatal("the sync published an unpushed commit")
-			}
+			require.Contains(t, bob.RunGit("log", "-1", "HEAD~1"), "Causal-Carry: "+revision)
+			require.Equal(t, refs, bob.RunGit("ls-remote", "origin"))
+			_, err := alice.TryRun("git", "fetch", "origin", bob.GetRevision("HEAD"))
+			require.Error(t, err, "the sync published an unpushed commit")
 			bob.WriteFile(harbor, "harbor v2")
 			bob.runCausal("submit", "-m", "Edit the harbor", harbor)
 			bob.expectChanges("MM " + notes)

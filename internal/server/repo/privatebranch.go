@@ -23,6 +23,17 @@ const (
 
 func isPrivateRef(refName string) bool { return strings.HasPrefix(refName, privateRefPrefix) }
 
+// resolvePrivateSubmit turns a submit to a private branch into the creation of that branch.
+// After a push to the branch's own name, Git would keep a remote-tracking ref of it.
+func resolvePrivateSubmit(commands []gitproto.Command) []gitproto.Command {
+	if len(commands) != 1 || !isPrivateRef(getTargetRef(commands[0])) {
+		return commands
+	}
+	command := commands[0]
+	command.Ref = getTargetRef(command)
+	return []gitproto.Command{command}
+}
+
 // listPrivateRefs returns the private branch of one of the caller's working copies, or of all for "".
 func (s *session) listPrivateRefs(workingCopy string) []state.Ref {
 	prefix := api.BranchRefPrefix + api.FormatPrivateBranchPrefix(s.request.Caller.Name, workingCopy)

@@ -78,6 +78,7 @@ func (s *Service) Push(ctx context.Context, request Request, push Push) (message
 	if err != nil {
 		return nil, err
 	}
+	push.Commands = resolvePrivateSubmit(push.Commands)
 	isSubmit, err := validateCommands(push.Commands)
 	if err != nil {
 		return nil, err

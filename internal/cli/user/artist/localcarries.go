@@ -147,7 +147,7 @@ func (s *Session) dropUnusedCarries(ctx context.Context, scope string, released 
 		isSelected[lock.Branch] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(isSelected)) {
-		err := s.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope})
+		err := s.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope}, nil)
 		if err != nil && !isOffline(err) {
 			return err
 		}
@@ -155,7 +155,39 @@ func (s *Session) dropUnusedCarries(ctx context.Context, scope string, released 
 	return nil
 }
 
-func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch) error {
+// dropRetractedCarries follows the grant of locks. The base revision contains their heads,
+// so a carried version that it lacks has been retracted, and no edit may start from it.
+func (s *Session) dropRetractedCarries(ctx context.Context, locks []api.Lock) error {
+	if len(locks) == 0 || s.workingCopy.Head == s.base || s.workingCopy.GetOperationInProgress() != "" {
+		return nil
+	}
+	branch := api.Branch{Name: s.workingCopy.Branch, Scope: locks[0].Scope}
+	local, err := s.readCarries(ctx, branch, s.workingCopy.Head)
+	if err != nil {
+		return err
+	}
+	var retracted []filekey.Key
+	for _, lock := range locks {
+		file, isCarried := local.Files[filekey.FromPath(lock.Path)]
+		if !isCarried {
+			continue
+		}
+		head, err := s.workingCopy.LookUpFile(s.base, file.Path)
+		if err != nil {
+			return err
+		}
+		if head.ID != file.ID {
+			retracted = append(retracted, file.GetKey())
+		}
+	}
+	if len(retracted) == 0 {
+		return nil
+	}
+	return s.dropBranchCarries(ctx, branch, retracted)
+}
+
+// dropBranchCarries drops the unused carries of one branch. A lock does not keep those of retracted.
+func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retracted []filekey.Key) error {
 	tip, isCurrent := s.workingCopy.Head, branch.Name == s.workingCopy.Branch
 	if !isCurrent {
 		// The commands of another worktree manage its branch.
@@ -178,6 +210,9 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch) erro
 	}
 	if err != nil {
 		return err
+	}
+	for _, key := range retracted {
+		delete(local.isHeld, key)
 	}
 	isKept, err := s.findNeededFiles(ctx, local, local.isInUse)
 	if err != nil {
@@ -242,7 +277,7 @@ func (s *Session) updatePrivateBranch(ctx context.Context, local localCarries, r
 func (s *Session) pushPrivateBranch(ctx context.Context, scope string, commit, parent oid.ID) error {
 	name := api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID) + commit.String()
 	_, err := s.push(ctx, workcopy.PushRequest{
-		Commit: commit, Ref: api.BranchRefPrefix + name, Options: []string{api.PushOptionScope + "=" + scope}, IsCarry: true,
+		Commit: commit, Ref: api.SubmitRefPrefix + name, Options: []string{api.PushOptionScope + "=" + scope}, IsCarry: true,
 	})
 	if err != nil {
 		return err

@@ -91,6 +91,9 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 		return result, s.finishRefusedLock(ctx, job, err)
 	}
 	result.SkippedCount = len(job.request.Paths) - len(result.Locks)
+	if err := s.dropRetractedCarries(ctx, result.Locks); err != nil {
+		return result, err
+	}
 	return result, s.prepareEditing(result.Locks)
 }
 
@@ -189,8 +192,10 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 	request.BaseRevision = cmp.Or(request.BaseRevision, s.getBaseRevision())
 	locks, err := s.sendLockRequest(ctx, request)
 	// A restore from a backup can drop the carry that the clone takes for its base revision.
-	if api.GetCode(err) == api.CodeInvalid && s.base != s.workingCopy.SharedBase {
-		request.BaseRevision = formatID(s.workingCopy.SharedBase)
+	isOnCarry := s.base != s.workingCopy.SharedBase && request.BaseRevision == s.getBaseRevision()
+	if api.GetCode(err) == api.CodeInvalid && isOnCarry {
+		s.base = s.workingCopy.SharedBase
+		request.BaseRevision = s.getBaseRevision()
 		locks, err = s.sendLockRequest(ctx, request)
 	}
 	if api.GetCode(err) == api.CodeUnknownBranch && !s.base.IsZero() {

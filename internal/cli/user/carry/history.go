@@ -2,7 +2,10 @@ package carry
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
@@ -61,6 +64,9 @@ func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, err
 
 // mayHaveCarry returns false for the usual history, a short line of ordinary commits, without starting a process.
 func (s Store) mayHaveCarry(tip, base oid.ID) (bool, error) {
+	if _, err := os.Stat(s.getDirectory()); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
 	for range maxWalkedCommits {
 		if tip == base || base.IsZero() {
 			return false, nil
