@@ -19,11 +19,6 @@ const (
 	maxRefusalLines = 10
 )
 
-func (a artist) expectAbsent(path string) {
-	a.t.Helper()
-	require.NoFileExists(a.t, a.GetPath(path))
-}
-
 func TestCarryBringsSidecarsAndCreatedFiles(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
@@ -287,6 +282,28 @@ func TestStaleRenameIsNeitherSubmittedNorSynced(t *testing.T) {
 
 	require.Equal(t, mainTip, studio.getTip("main"))
 	bob.expectFile(pier, "bob's edit of v0")
+}
+
+func TestSyncDoesNotAbsorbHalfOfAnUncommittedMove(t *testing.T) {
+	const quay = "Maps/Quay.umap"
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.runCausal("lock", docks)
+	alice.RunGit("mv", docks, pier)
+	alice.runCausal("submit", "-m", "Move the docks")
+	alice.edit(harbor, "harbor v1")
+	require.NoError(t, os.Remove(bob.GetPath(docks)))
+	bob.WriteFile(quay, "bob's edit of the docks")
+
+	bob.runCausal("lock", "--sync", harbor)
+	bob.expectChanges(" D "+docks, "?? "+quay)
+	bob.runCure(bob.expectRefusal(exitLocalEdits, "lock", "--take", docks))
+
+	bob.WriteFile(harbor, "harbor v2")
+	bob.runCausal("submit", "-m", "Edit the harbor")
+	carol := studio.join("carol", "c")
+	carol.expectFile(pier, "docks v0")
+	carol.expectAbsent(quay)
 }
 
 func TestSubmitCommitsAnUpdatedSubmoduleButNotAStaleOne(t *testing.T) {

@@ -204,8 +204,8 @@ func explainBlockedSync(err error, options LockOptions) error {
 		return explainObstruction(err)
 	}
 	return refuse(CodeLocalEdits,
-		"You have deleted or moved "+describePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
-		"Take that edit first, and then delete or move it again:  git restore -- "+
+		"You have deleted "+describePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
+		"Take that edit first, and then delete it again:  git restore -- "+
 			explain.QuotePathspecs(blocked.Paths...)+" && "+options.formatCommand())
 }
 

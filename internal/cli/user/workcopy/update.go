@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
@@ -15,7 +16,7 @@ import (
 // BlockedError reports uncommitted changes that an update would overwrite.
 type BlockedError struct {
 	Paths []string
-	// DeletedPaths are those of Paths that are missing from disk, with nothing staged.
+	// DeletedPaths are those of Paths that the user has only removed from disk, with nothing in their place.
 	DeletedPaths []string
 }
 
@@ -73,8 +74,7 @@ func (c *Copy) isCheckoutInterrupted() bool {
 
 // PrepareUpdate returns a *BlockedError if uncommitted changes block an update
 // to target. Otherwise it stages the files that already have target's content,
-// which is what an interrupted update leaves, so that Git accepts them. A missing
-// file is the user's delete, unless an update was interrupted: Git removes files first.
+// which is what an interrupted update leaves, so that Git accepts them.
 func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
 	changes, err := c.ListChanges(ctx)
 	if err != nil {
@@ -84,40 +84,105 @@ func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
 	if err != nil {
 		return err
 	}
+	overlap, err := c.findOverlap(ctx, append(changes, c.listIgnoredObstacles(changes, differences)...), differences)
+	if err != nil {
+		return err
+	}
+	blocked, err := c.findBlockingDeletes(ctx, overlap)
+	if err != nil {
+		return err
+	}
+	blocked.Paths = append(overlap.editedPaths, blocked.Paths...)
+	if len(blocked.Paths) > 0 {
+		return &blocked
+	}
+	return c.StageFiles(ctx, overlap.unstagedPaths)
+}
+
+// overlap sorts uncommitted changes by what an update does to their files.
+type overlap struct {
+	// editedPaths have other content than the update gives them.
+	editedPaths []string
+	// unstagedPaths already have that content, but not in the index.
+	unstagedPaths  []string
+	hasUpdatedFile bool
+	// missingPaths are deleted without staging, and the update has a new version of them.
+	missingPaths []string
+	// deletedPaths are deleted both in the working tree and by the update.
+	deletedPaths []string
+	// otherPaths are not changed by the update.
+	otherPaths []string
+}
+
+func (c *Copy) findOverlap(ctx context.Context, changes []Change, differences []Difference) (overlap, error) {
 	newContents := make(map[filekey.Key]oid.ID, len(differences))
 	for _, difference := range differences {
 		key := filekey.FromPath(difference.New.Path)
 		newContents[key] = cmp.Or(difference.New.ID, newContents[key])
 	}
-	var blockedPaths, updatedPaths, deletedPaths []string
-	hasUpdatedFile := false
-	for _, change := range append(changes, c.listIgnoredObstacles(changes, differences)...) {
+	var result overlap
+	for _, change := range changes {
 		newContent, isUpdated := newContents[filekey.FromPath(change.Path)]
-		if change.IsMissing && !newContent.IsZero() {
-			deletedPaths = append(deletedPaths, change.Path)
-		}
-		if !isUpdated || change.IsMissing {
+		if !isUpdated {
+			result.otherPaths = append(result.otherPaths, change.Path)
 			continue
 		}
 		content, err := c.HashWorkingFile(ctx, change.Path)
 		switch {
 		case err != nil:
-			return err
+			return result, err
+		case content.IsZero() && newContent.IsZero():
+			result.deletedPaths = append(result.deletedPaths, change.Path)
+		case change.IsMissing:
+			result.missingPaths = append(result.missingPaths, change.Path)
 		case content != newContent:
-			blockedPaths = append(blockedPaths, change.Path)
-		case !change.IsStaged:
-			updatedPaths = append(updatedPaths, change.Path)
+			result.editedPaths = append(result.editedPaths, change.Path)
+		default:
+			result.hasUpdatedFile = true
 		}
-		hasUpdatedFile = hasUpdatedFile || (content == newContent && !content.IsZero())
+		if content == newContent && !change.IsStaged && !change.IsMissing {
+			result.unstagedPaths = append(result.unstagedPaths, change.Path)
+		}
 	}
-	// An interrupted "git pull" writes no marker, and shows only in the files that it has updated.
-	if hasUpdatedFile || c.isCheckoutInterrupted() {
-		deletedPaths = nil
+	return result, nil
+}
+
+// findBlockingDeletes returns the user's deletes that an update would undo. If the user
+// has also created an asset, a delete may be half of a move. The update must then not
+// absorb it either, or that asset would land as a second copy of the file.
+func (c *Copy) findBlockingDeletes(ctx context.Context, overlap overlap) (BlockedError, error) {
+	// Git removes files first, so an interrupted update leaves some missing. An
+	// interrupted "git pull" writes no marker, and shows only in the files that it has updated.
+	if len(overlap.missingPaths)+len(overlap.deletedPaths) == 0 || overlap.hasUpdatedFile || c.isCheckoutInterrupted() {
+		return BlockedError{}, nil
 	}
-	if len(blockedPaths)+len(deletedPaths) > 0 {
-		return &BlockedError{Paths: append(blockedPaths, deletedPaths...), DeletedPaths: deletedPaths}
+	var createdPaths []string
+	for _, path := range overlap.otherPaths {
+		committed, err := c.LookUpFile(c.Head, path)
+		if err != nil {
+			return BlockedError{}, err
+		}
+		if committed.Mode == 0 {
+			createdPaths = append(createdPaths, path)
+		}
 	}
-	return c.StageFiles(ctx, updatedPaths)
+	isUnmergeable, err := c.FindUnmergeable(ctx, createdPaths)
+	if err != nil {
+		return BlockedError{}, err
+	}
+	deletedPaths := slices.Concat(overlap.missingPaths, overlap.deletedPaths)
+	hasExtension := map[string]bool{}
+	for _, path := range deletedPaths {
+		hasExtension[strings.ToLower(filepath.Ext(path))] = true
+	}
+	// An asset that is binary without attributes shows by the extension of the deleted file.
+	mayBeDestination := func(path string) bool {
+		return isUnmergeable[path] || hasExtension[strings.ToLower(filepath.Ext(path))]
+	}
+	if slices.ContainsFunc(createdPaths, mayBeDestination) {
+		return BlockedError{Paths: deletedPaths}, nil
+	}
+	return BlockedError{Paths: overlap.missingPaths, DeletedPaths: overlap.missingPaths}, nil
 }
 
 // listIgnoredObstacles returns the files on disk at the paths that differences
