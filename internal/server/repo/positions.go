@@ -3,6 +3,7 @@ package repo
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -155,6 +156,9 @@ func parseDraft(body api.Draft) (chain.Draft, error) {
 	ids, err := parseIDs(append([]string{body.ID}, body.Parents...)...)
 	if err != nil {
 		return chain.Draft{}, err
+	}
+	if slices.ContainsFunc(ids, oid.ID.IsZero) {
+		return chain.Draft{}, api.Refusef(api.CodeInvalid, "Draft %q has an empty id or parent.", body.ID)
 	}
 	draft := chain.Draft{ID: ids[0]}
 	draft.Parents, draft.CarriedRevisions = ids[1:], parseCarryTrailers(body.Message)
