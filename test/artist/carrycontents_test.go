@@ -255,7 +255,7 @@ func TestSyncKeepsAnUnstagedDelete(t *testing.T) {
 	refusal := bob.expectRefusal(exitLocalEdits, "lock", "--sync", docks)
 
 	bob.expectFile(harbor, "harbor v1")
-	bob.expectAbsent(docks)
+	bob.expectChanges(" D " + docks)
 	require.Equal(t, mainTip, studio.getTip("main"))
 	bob.runCure(refusal)
 	bob.runCausal("lock", "--sync", docks)
