@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 
 	"causal.example/causal/api"
 )
@@ -53,9 +54,16 @@ func (c *Client) Retract(ctx context.Context, request api.RetractRequest) (api.C
 	return write[api.Chain](ctx, c, http.MethodPost, c.formatAPIPath("/retract"), request)
 }
 
+// maxRetractDuration is the time that a busy replica may take to retract api.MaxBatchSize files.
+const maxRetractDuration = 3 * time.Minute
+
 // RetractUnlanded voids the unlanded edits of a branch, an author or paths, and reports those that it kept.
 func (c *Client) RetractUnlanded(ctx context.Context, request api.RetractUnlandedRequest) (api.RetractReport, error) {
-	return write[api.RetractReport](ctx, c, http.MethodPost, c.formatAPIPath("/unlanded/retract"), request)
+	report, _, err := exchange[api.RetractReport](ctx, c, call{
+		method: http.MethodPost, path: c.formatAPIPath("/unlanded/retract"), input: request, isWrite: true,
+		extraTimeout: maxRetractDuration,
+	})
+	return report, err
 }
 
 // ListScopes returns the repository's scopes and name patterns.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/git/oid"
 )
 
 // UnlandedRetract is a request to void the edits of some files that the scope's trunk lacks.
@@ -101,78 +100,3 @@ func (g keyGroups) joinGroups(left, right filekey.Key) {
 	}
 }
 
-// ListStrandedPaths returns the files whose head an accepted deletion or forced update took off the branch
-// that it was pushed to, and that the trunk lacks. Those heads block every other branch of the scope. It reads
-// only the commits that the branch lost, so its cost does not grow with the number of edited files in the scope.
-func (r Rules) ListStrandedPaths(branch BranchPlan) ([]string, error) {
-	scope, err := r.getExistingScope(branch.Scope)
-	if err != nil {
-		return nil, err
-	}
-	keptTips := []oid.ID{scope.TrunkTip}
-	if !branch.NewTip.IsZero() {
-		keptTips = append(keptTips, branch.NewTip)
-	}
-	keys, err := newEvaluation(r, Push{}).listKeysChangedOnlyIn(branch.OldTip, keptTips)
-	if err != nil {
-		return nil, err
-	}
-	var paths []string
-	for _, key := range keys {
-		chain, err := r.openChain(scope, key)
-		if err != nil {
-			return nil, err
-		}
-		if head := chain.record.Head; head.IsBase() || head.Branch != branch.Branch {
-			continue
-		}
-		isKept, err := containsMatch(keptTips, func(tip oid.ID) (bool, error) {
-			at, err := r.readSnapshot(tip, key)
-			if err != nil {
-				return false, err
-			}
-			return chain.containsHead(at)
-		})
-		if err != nil {
-			return nil, err
-		}
-		if !isKept {
-			paths = append(paths, chain.record.Path)
-		}
-	}
-	slices.Sort(paths)
-	return paths, nil
-}
-
-// listKeysChangedOnlyIn returns the keys that the commits change which tip has and otherTips lack.
-// It skips merges: they bring in the trunk's changes, and edit only files that one side changed.
-func (e *evaluation) listKeysChangedOnlyIn(tip oid.ID, otherTips []oid.ID) ([]filekey.Key, error) {
-	commits, err := e.listCommits(tip, func(commit oid.ID) (bool, error) {
-		return containsMatch(otherTips, func(other oid.ID) (bool, error) { return e.History.IsAncestor(commit, other) })
-	})
-	if err != nil {
-		return nil, err
-	}
-	var keys orderedSet[filekey.Key]
-	for _, id := range commits {
-		commit, err := e.History.ReadCommit(id)
-		if err != nil {
-			return nil, err
-		}
-		if len(commit.Parents) > 1 {
-			continue
-		}
-		parent := oid.Zero
-		if len(commit.Parents) == 1 {
-			parent = commit.Parents[0]
-		}
-		err = e.History.Diff(parent, id, func(change Change) error {
-			keys.add(filekey.FromPath(change.Path))
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return keys.values, nil
-}

@@ -114,8 +114,8 @@ type Ledger interface {
 	// It returns false for an unknown or deleted branch.
 	GetBranch(name string) (Branch, bool, error)
 	// ListBranchTips returns the tips of the existing branches of scope. It is
-	// called only when a fork point is in several scopes and not on the default
-	// branch.
+	// called only for a fork point that is in several scopes and not on the default
+	// branch, and for the heads that a deletion or a forced update may have stranded.
 	ListBranchTips(scope string) ([]oid.ID, error)
 	// GetStanding returns the standing that a Plan last recorded for commit in
 	// scope, or false if there is none.

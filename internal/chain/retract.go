@@ -22,6 +22,8 @@ type retraction struct {
 	setMembers map[*linkSet]filekey.Key
 	// moveGroups joins the files whose selected links are halves of one move.
 	moveGroups keyGroups
+	// trunkPositions caches locateTrunk.
+	trunkPositions map[filekey.Key]int
 	// redirectors caches findRedirectors.
 	redirectors map[*revision]*linkSet
 }
@@ -52,7 +54,7 @@ func (r Rules) newRetraction(scopeName string) (*retraction, error) {
 	return &retraction{
 		evaluation: newEvaluation(r, Push{}), scope: scope, firstIndexes: map[filekey.Key]int{},
 		partnerPaths: map[filekey.Key]string{}, setMembers: map[*linkSet]filekey.Key{}, moveGroups: keyGroups{},
-		redirectors: map[*revision]*linkSet{},
+		trunkPositions: map[filekey.Key]int{}, redirectors: map[*revision]*linkSet{},
 	}, err
 }
 
@@ -207,6 +209,10 @@ func (r *retraction) isRedirector(edit fileLink) (bool, error) {
 
 // locateTrunk returns the chain of key, and the trunk's position in it.
 func (r *retraction) locateTrunk(key filekey.Key) (*fileChain, int, error) {
+	if position, isCached := r.trunkPositions[key]; isCached {
+		chain, err := r.getChain(r.scope, key)
+		return chain, position, err
+	}
 	trunk, err := r.readSnapshot(r.scope.TrunkTip, key)
 	if err != nil {
 		return nil, OffChain, err
@@ -215,8 +221,8 @@ func (r *retraction) locateTrunk(key filekey.Key) (*fileChain, int, error) {
 	if err != nil {
 		return nil, OffChain, err
 	}
-	position, err := chain.getPosition(trunk)
-	return chain, position, err
+	r.trunkPositions[key], err = chain.getPosition(trunk)
+	return chain, r.trunkPositions[key], err
 }
 
 // voidLinks returns the update of one file, and records its violation if it has one.

@@ -195,3 +195,21 @@ func TestForcedUpdateNamesOnlyTheEditsThatItDrops(t *testing.T) {
 	alice.RunGit("push", "origin", "HEAD~:main")
 	require.NotContains(t, alice.RunGit("push", "origin", ":props"), "unlanded")
 }
+
+func TestDeletingABranchDoesNotAdviseVoidingEditsThatAnotherBranchHas(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.startBranch("alice", "props", "main"), s.startBranch("bob", "art", "main")
+	alice.pushLockedEdits("squashed", docks, crate)
+	bob.RunGit("pull", "--squash", "origin", "props")
+	bob.pushWorkingCopy()
+	alice.pushLockedEdits("left", harbor)
+	alice.RunGit("push", "origin", "props:renamed")
+	require.NotContains(t, alice.RunGit("push", "origin", ":props"), "unlanded")
+
+	notice := alice.RunGit("push", "origin", ":renamed")
+
+	require.Contains(t, notice, "edits of 1 file,")
+	alice.runCure(notice)
+	s.expectLiveAuthors(harbor)
+	s.expectLiveAuthors(docks, "alice")
+}

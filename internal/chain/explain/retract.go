@@ -103,20 +103,23 @@ func DescribeKeptEdits(cause KeptCause, paths, selectedPaths []string, ask func(
 	return kept
 }
 
-// DescribeStrandedEdits tells the pusher which edits a deletion or a forced update left on no branch.
-func DescribeStrandedEdits(branch chain.BranchPlan, paths []string) string {
-	command := RetractCommand{Branch: branch.Branch}
-	voidLabel := "To void them, their author or an admin runs:  "
-	// The branch's remaining edits are not abandoned.
-	if !branch.NewTip.IsZero() {
-		command.Paths = paths[:min(len(paths), maxNamedItems)]
+// DescribeStrandedEdits tells the pusher which edits a deletion or a forced update of branch left on no branch.
+func DescribeStrandedEdits(branch chain.BranchPlan, edits chain.StrandedEdits) string {
+	command, selection := RetractCommand{Branch: edits.Branch}, "them"
+	if !edits.IsWholeBranch {
+		command.Paths = edits.Paths[:min(len(edits.Paths), maxNamedItems)]
+		if len(edits.Paths) > maxNamedItems {
+			selection = "the first of them"
+		}
 	}
-	if len(command.Paths) == maxNamedItems && len(paths) > maxNamedItems {
-		voidLabel = "To void the first of them, their author or an admin runs:  "
-	}
-	return fmt.Sprintf("Branch %s leaves unlanded edits of %s, which no branch without them can lock:\n  %s\n"+
-		"%s%s\nTo keep them on a branch:  git fetch origin %s && git push -o %s origin %s",
-		FormatName(branch.Branch), FormatFileCount(len(paths)), FormatList(paths), voidLabel, FormatRetractCommand(command),
-		branch.OldTip, shellescape.Quote("scope="+branch.Scope),
-		shellescape.Quote(fmt.Sprintf("%s:%srestored/%.8s", branch.OldTip, api.BranchRefPrefix, branch.OldTip)))
+	refspec := fmt.Sprintf("%s:%srestored/%.8s", branch.OldTip, api.BranchRefPrefix, branch.OldTip)
+	return strings.Join([]string{
+		fmt.Sprintf("Branch %s leaves unlanded edits of %s, which now block every other branch:",
+			FormatName(branch.Branch), FormatFileCount(len(edits.Paths))),
+		"  " + FormatList(edits.Paths),
+		fmt.Sprintf("If they are abandoned, their author or an admin voids %s:  %s",
+			selection, FormatRetractCommand(command)),
+		fmt.Sprintf("If they are not, put them on a branch:  git fetch origin %s && git push -o %s origin %s",
+			branch.OldTip, shellescape.Quote("scope="+branch.Scope), refspec),
+	}, "\n")
 }

@@ -26,16 +26,16 @@ func (s *Service) describeStrandedEdits(ctx context.Context, request Request, pl
 			if !isRewrite(branch) {
 				continue
 			}
-			paths, err := rules.ListStrandedPaths(branch)
+			groups, err := rules.ListStrandedEdits(branch)
 			if err != nil {
 				return err
 			}
-			if len(paths) > 0 && len(notices) == maxNotices {
-				notices = append(notices, "More branches leave unlanded edits. The web page of unlanded heads lists them.")
-				return nil
-			}
-			if len(paths) > 0 {
-				notices = append(notices, explain.DescribeStrandedEdits(branch, paths))
+			for _, edits := range groups {
+				if len(notices) == maxNotices {
+					notices = append(notices, "More edits are left. The web page of unlanded heads lists them.")
+					return nil
+				}
+				notices = append(notices, explain.DescribeStrandedEdits(branch, edits))
 			}
 		}
 		return nil

@@ -73,11 +73,11 @@ func (s *session) checkCandidates(candidates map[state.FileID]struct{}) (heads [
 			continue
 		}
 		file, _ := id.Record().Get(s.view)
-		position, err := rules.GetPosition(chain.FileID{Scope: id.Scope, Key: id.Key}, s.getTrunkTip(s.view, scope))
+		isLanded, err := rules.ContainsHead(chain.FileID{Scope: id.Scope, Key: id.Key}, s.getTrunkTip(s.view, scope))
 		if err = cmp.Or(err, s.ctx.Err()); err != nil {
 			return nil, err
 		}
-		if file.Head.IsBase() || position >= file.Head.Index {
+		if file.Head.IsBase() || isLanded {
 			delete(candidates, id)
 			continue
 		}
