@@ -30,7 +30,7 @@ type CarryReason string
 const (
 	CarryRequested   CarryReason = "requested"   // The request names the file.
 	CarryDestination CarryReason = "destination" // A carried file was moved there.
-	CarrySource      CarryReason = "source"      // The file was moved to a carried file, so it is deleted.
+	CarrySource      CarryReason = "source"      // The file was moved to a carried file.
 	CarryCreated     CarryReason = "created"     // The file was created with a carried or skipped edit.
 	CarrySidecar     CarryReason = "sidecar"     // The file's path is that of a carried file with ".meta" appended.
 )

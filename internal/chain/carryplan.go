@@ -14,7 +14,7 @@ const (
 	ReasonRequested CarryReason = "requested"
 	// ReasonDestination marks a destination of a carried delete.
 	ReasonDestination CarryReason = "destination"
-	// ReasonSource marks the delete that completes a move to a carried file.
+	// ReasonSource marks the delete or redirector that completes a move to a carried file.
 	ReasonSource CarryReason = "source"
 	// ReasonCreated marks a file that was created with a carried or skipped link.
 	ReasonCreated CarryReason = "created"
@@ -106,33 +106,62 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 	if err != nil {
 		return err
 	}
-	file, isPlanned := p.files[need.link.key]
-	if isPlanned {
-		position = file.Link.Index
-	} else {
-		file = CarriedFile{File: chain.file, Path: chain.record.Path, Reason: need.reason, RequestIndex: need.requestIndex}
+	if planned, isPlanned := p.files[need.link.key]; isPlanned {
+		position = planned.Link.Index
+	}
+	if need.reason == ReasonSource && at.getContent().IsZero() {
+		// The commit has nothing to delete here, but may have the file at an earlier path.
+		return visitEdits(chain, position, need.link.index, need, p.enqueueSources)
 	}
 	index, err := p.chooseLink(chain, at, position, need)
-	if err != nil || index <= position {
+	if err != nil {
 		return err
 	}
-	if file.Link, err = chain.getLink(index); err != nil {
+	if index > position {
+		if err := p.setLink(chain, index, need); err != nil {
+			return err
+		}
+		if err := visitEdits(chain, position, index, need, p.expandLink); err != nil {
+			return err
+		}
+	}
+	if need.reason != ReasonDestination && need.reason != ReasonCreated {
+		return nil
+	}
+	// The rule follows a needed file to its destinations even if the commit is past its delete.
+	nextDelete, err := chain.findDeleteAbove(need.link.index)
+	if err != nil || nextDelete > position {
 		return err
 	}
+	return visitEdits(chain, need.link.index, nextDelete, need, p.expandLink)
+}
+
+func (p *carryPlanner) setLink(chain *fileChain, index int, need carryNeed) (err error) {
+	file, isPlanned := p.files[need.link.key]
 	if !isPlanned {
+		file = CarriedFile{File: chain.file, Path: chain.record.Path, Reason: need.reason, RequestIndex: need.requestIndex}
 		p.keys = append(p.keys, need.link.key)
 	}
+	file.Link, err = chain.getLink(index)
+	if err != nil {
+		return err
+	}
 	p.files[need.link.key] = file
-	links, err := chain.listEdits(position, index)
+	return p.enqueueSidecar(file)
+}
+
+// visitEdits calls visit for each link of chain.listEdits(after, last).
+func visitEdits(chain *fileChain, after, last int, need carryNeed, visit func(*fileChain, Link, int) error) error {
+	links, err := chain.listEdits(after, last)
 	if err != nil {
 		return err
 	}
 	for _, link := range links {
-		if err := p.expandLink(chain, link, need.requestIndex); err != nil {
+		if err := visit(chain, link, need.requestIndex); err != nil {
 			return err
 		}
 	}
-	return p.enqueueSidecar(file)
+	return nil
 }
 
 // chooseLink returns the index of the link that satisfies need, or OffChain if
@@ -148,9 +177,6 @@ func (p *carryPlanner) chooseLink(chain *fileChain, at snapshot, position int, n
 		return OffChain, err
 	}
 	if need.reason == ReasonSource {
-		if at.getContent().IsZero() {
-			return OffChain, nil
-		}
 		return needed.Index, nil
 	}
 	trunk, err := p.readSnapshot(p.scope.TrunkTip, chain.file.Key, at)
@@ -183,16 +209,23 @@ func (p *carryPlanner) expandLink(chain *fileChain, link Link, requestIndex int)
 		p.enqueueSet(destinations, ReasonDestination, requestIndex)
 		return nil
 	}
-	sources, err := p.listSources(chain, link)
-	if err != nil {
+	if err := p.enqueueSources(chain, link, requestIndex); err != nil {
 		return err
-	}
-	for _, set := range sources {
-		p.enqueueSet(set, ReasonSource, requestIndex)
 	}
 	created, err := p.findCreatedFiles(chain, link)
 	if err == nil {
 		p.enqueueSet(created, ReasonCreated, requestIndex)
+	}
+	return err
+}
+
+func (p *carryPlanner) enqueueSources(chain *fileChain, link Link, requestIndex int) error {
+	if link.Content.IsZero() {
+		return nil
+	}
+	sources, err := p.listSources(chain, link)
+	for _, set := range sources {
+		p.enqueueSet(set, ReasonSource, requestIndex)
 	}
 	return err
 }

@@ -48,7 +48,7 @@ type followedDelete struct {
 // checkCarries accepts the pending carries that leave no move half done, and
 // checks the others as edits, which are behind.
 func (e *evaluation) checkCarries(step *step) error {
-	if len(step.carries) == 0 {
+	if len(step.carries)+len(step.landedDeletes) == 0 {
 		return nil
 	}
 	check := newMoveCheck(e, step)
@@ -65,6 +65,57 @@ func (e *evaluation) checkCarries(step *step) error {
 			return err
 		}
 	}
+	for _, landed := range step.landedDeletes {
+		if err := check.checkLandedDelete(landed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteLandedDelete queues a delete that a merge or fast-forward brings to a trunk. It
+// was whole when it was accepted, but a retract may since have revived a destination
+// that the branch lacks, and a carry of state format 1 was never checked.
+func (e *evaluation) noteLandedDelete(step *step, chain *fileChain, change fileChange) error {
+	oldTip, head := change.parents[0], chain.record.Head
+	isLanding := step.branch.IsTrunk && step.spansUpdate && step.isMerge && !e.isImport
+	canPassDelete := head.Content.IsZero() || head.Index > head.BaseIndex+1
+	if !isLanding || !canPassDelete || head.IsBase() || oldTip.getContent().IsZero() || oldTip.hasSameContent(change.result) {
+		return nil
+	}
+	if firstDelete, err := chain.findDeleteAbove(OffChain); err != nil || firstDelete == OffChain {
+		return err
+	}
+	floor, err := chain.getPosition(oldTip)
+	if err != nil {
+		return err
+	}
+	index, err := chain.getPosition(change.result)
+	if index > floor {
+		step.landedDeletes = append(step.landedDeletes, pendingCarry{change: change, floor: floor, index: index})
+	}
+	return err
+}
+
+func (m *moveCheck) checkLandedDelete(landed pendingCarry) error {
+	chain, link, err := m.readLink(m.step.scope.Name, fileLink{landed.change.key, landed.index})
+	if err != nil {
+		return err
+	}
+	needs, err := m.listNeeds(chain, landed.floor, landed.index)
+	if err != nil {
+		return err
+	}
+	missingPath, err := m.findMissingFile(needs)
+	if err != nil {
+		return err
+	}
+	if missingPath == "" {
+		return m.anchorFollowedDeletes(needs)
+	}
+	m.addViolation(m.step.branch, landed.change.key, Violation{
+		Cause: CauseLacksDestination, Commit: m.step.commit, Path: landed.change.getPath(), MissingPath: missingPath, Link: &link,
+	})
 	return nil
 }
 
@@ -162,7 +213,7 @@ func (m *moveCheck) findMissingFile(needs []*linkSet) (string, error) {
 	return "", nil
 }
 
-// checkNeededLink returns "" if the commit has the link, a later one, or all that
+// checkNeededLink returns "" if the commit has the link, a later edit, or all that
 // the file's next delete needs. Otherwise it returns the path of a missing file.
 func (m *moveCheck) checkNeededLink(set *linkSet, needed fileLink) (string, error) {
 	chain, link, err := m.readLink(m.step.scope.Name, needed)
@@ -173,12 +224,19 @@ func (m *moveCheck) checkNeededLink(set *linkSet, needed fileLink) (string, erro
 	if err != nil {
 		return "", err
 	}
-	if position, err := chain.getPosition(at); err != nil || position >= needed.index {
+	position, err := chain.getPosition(at)
+	if err != nil {
 		return "", err
 	}
 	nextDelete, err := chain.findDeleteAbove(needed.index)
-	if err != nil || nextDelete == OffChain || !at.getContent().IsZero() {
-		return chain.record.Path, err
+	if err != nil {
+		return "", err
+	}
+	if isGone := nextDelete != OffChain && (at.getContent().IsZero() || position > nextDelete); !isGone {
+		if position >= needed.index {
+			return "", nil
+		}
+		return chain.record.Path, nil
 	}
 	needs, err := m.listNeeds(chain, needed.index, nextDelete)
 	if err != nil {
@@ -214,11 +272,19 @@ func (m *moveCheck) findRecreation(chain *fileChain, carry pendingCarry) (string
 	return recreatedPath, nil
 }
 
-// anchorDelete places the commit at an accepted link, and at the deletes that
-// were followed for it. Without those anchors, a later merge could bring back an
-// intermediate path of the move beside its destination.
+// anchorDelete places the commit at an accepted link.
 func (m *moveCheck) anchorDelete(accepted followedDelete) error {
-	for _, set := range accepted.needs {
+	if err := m.anchorFollowedDeletes(accepted.needs); err != nil {
+		return err
+	}
+	return m.anchorLink(accepted.link)
+}
+
+// anchorFollowedDeletes places the commit at the deletes that excused it from needs.
+// Otherwise a later merge could bring back an intermediate path of a move beside its
+// destination, and a retract could revive a file whose delete the trunk relies on.
+func (m *moveCheck) anchorFollowedDeletes(needs []*linkSet) error {
+	for _, set := range needs {
 		followed := m.followedDeletes[set]
 		delete(m.followedDeletes, set)
 		for _, next := range followed {
@@ -227,7 +293,7 @@ func (m *moveCheck) anchorDelete(accepted followedDelete) error {
 			}
 		}
 	}
-	return m.anchorLink(accepted.link)
+	return nil
 }
 
 func (m *moveCheck) anchorLink(link fileLink) error {

@@ -18,6 +18,9 @@ const (
 	// If it takes half of a move, MissingPath is a file that the commit lacks. If
 	// it moves a file that a link has deleted, OtherPath is its new path.
 	CauseBehind Cause = "behind"
+	// CauseLacksDestination means that a trunk would get Link, which removes Path, without
+	// MissingPath. The commits are acceptable, so one more that carries MissingPath cures it.
+	CauseLacksDestination Cause = "lacks_destination"
 	// CauseNoLock means that the edit needs the lock, which is free. Link is the
 	// head if the edit is a merge that also discards it.
 	CauseNoLock Cause = "no_lock"

@@ -41,6 +41,8 @@ type step struct {
 
 	// carries wait for checkCarries, because they depend on the step's other files.
 	carries []pendingCarry
+	// landedDeletes wait there too.
+	landedDeletes []pendingCarry
 	// creations are the files whose new links create them.
 	creations []Entry
 }
@@ -182,6 +184,9 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 	}
 	if step.appliesRule {
 		if err := e.applyRule(step, chain, change); err != nil {
+			return err
+		}
+		if err := e.noteLandedDelete(step, chain, change); err != nil {
 			return err
 		}
 	}

@@ -239,6 +239,7 @@ var refusalForms = []struct {
 	{chain.CauseForcedTrunk, api.CodeConflict, "forced updates"},
 	{chain.CauseNoDefaultBranch, api.CodeConflict, "come first"},
 	{chain.CauseOnTrunk, api.CodeConflict, "on the trunk"},
+	{chain.CauseLacksDestination, api.CodeBehind, "would lose"},
 	{chain.CauseSplitsMove, api.CodeConflict, "halves of a move"},
 	{chain.CauseNoSuchLink, api.CodeNotFound, "retract"},
 }

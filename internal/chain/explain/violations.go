@@ -30,6 +30,12 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			DescribeLink(link),
 			"Save your version and make the branch pushable:  git causal rescue "+word,
 			"If you are replacing your own edit, void it first:  git causal retract "+word)
+	case chain.CauseLacksDestination:
+		return refuse(api.CodeBehind, link,
+			fmt.Sprintf("Branch %s would lose %s without getting %s, which replaces it.",
+				violation.Branch, name, FormatName(violation.MissingPath)),
+			DescribeLink(link),
+			"Take that file too, then push again:  git causal lock --sync "+quotePath(violation.MissingPath))
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
