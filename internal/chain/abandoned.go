@@ -99,4 +99,3 @@ func (g keyGroups) joinGroups(left, right filekey.Key) {
 		g[leftRoot] = rightRoot
 	}
 }
-

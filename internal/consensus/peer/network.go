@@ -204,6 +204,9 @@ func (n *Network) getPath(name string) *wan.Path {
 	return n.paths[name]
 }
 
+// IsLinkLong reports whether the replica called name is known to be in another office.
+func (n *Network) IsLinkLong(name string) bool { return n.getPath(name).IsLong() }
+
 // GetLinkStatistics describes what this replica sends to the replica called name.
 func (n *Network) GetLinkStatistics(name string) wan.Statistics {
 	return n.getPath(name).GetStatistics()

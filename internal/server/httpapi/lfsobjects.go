@@ -171,7 +171,7 @@ func (h *Handler) uploadObject(call *exchange) error {
 	if contentLength >= 0 && contentLength != object.Size {
 		return api.Refusef(api.CodeInvalid, "The body has %d bytes, and the object's size is %d.", contentLength, object.Size)
 	}
-	return h.config.Objects.UploadLFS(call.ctx, call.repository, object, call)
+	return h.config.Objects.UploadLFS(call.ctx, call.repository, call.caller.Name, object, call)
 }
 
 func (h *Handler) downloadObject(call *exchange) error {

@@ -213,7 +213,7 @@ func generateObject(size int) testObject {
 }
 
 func (r *testReplica) upload(object testObject) error {
-	return r.UploadLFS(r.cluster.t.Context(), testRepository, object.Object, bytes.NewReader(object.content))
+	return r.UploadLFS(r.cluster.t.Context(), testRepository, "", object.Object, bytes.NewReader(object.content))
 }
 
 // waitForLateForwards returns when the transfers that outlive this replica's uploads have ended.

@@ -70,7 +70,7 @@ func TestUploadIsPacedByTheMajorityUntilTheReplicaIsCutOff(t *testing.T) {
 	object := generateObject(4 * maxUploadLead)
 	body := &countingReader{bytes.NewReader(object.content), new(atomic.Int64)}
 	result := make(chan error, 1)
-	go func() { result <- cluster.a.UploadLFS(t.Context(), testRepository, object.Object, body) }()
+	go func() { result <- cluster.a.UploadLFS(t.Context(), testRepository, "", object.Object, body) }()
 	waitUntil(t, "the client is ahead", func() bool { return body.byteCount.Load() >= maxUploadLead })
 	time.Sleep(300 * time.Millisecond)
 	require.False(t, body.byteCount.Load() == object.Size, "the whole body was read")

@@ -206,11 +206,7 @@ func (s *Service) downloadLFS(ctx context.Context, repository string, object blo
 	}
 	failures := fmt.Errorf("no peer supplied LFS object %s", object.ID)
 	for _, source := range sources {
-		content, err := s.openPeerLFS(ctx, source, repository, object.ID, 0)
-		if err == nil {
-			err = blobstore.PutObject(ctx, s.config.LFS, repository, object, content)
-			_ = content.Close()
-		}
+		err := s.pullLFS(ctx, source, repository, object, s.isDeltaWorthwhile(source.Name, object.Size))
 		if err == nil {
 			s.counters.repairedBytes.Add(uint64(object.Size))
 			return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"causal.example/causal/internal/consensus/peer"
@@ -40,6 +41,10 @@ func (s *Service) sendLFS(ctx context.Context, address peer.Address, repository 
 		return found, err
 	}
 	request.ContentLength = object.Size
+	return s.sendPutRequest(address, request)
+}
+
+func (s *Service) sendPutRequest(address peer.Address, request *http.Request) (found findLFSReply, err error) {
 	body, err := s.transfer(address, request)
 	if err != nil {
 		return found, err
@@ -59,6 +64,10 @@ func (s *Service) handlePutLFS(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
+	size := request.ContentLength
+	if request.Header.Get(baseHeader) != "" {
+		size, _ = strconv.ParseInt(request.URL.Query().Get("size"), 10, 64) // A wrong size fails the verification.
+	}
 	ctx, repository := request.Context(), request.PathValue("repository")
 	endTransfer, _ := s.beginTransfer(objectKey{repository, id})
 	defer endTransfer()
@@ -66,7 +75,7 @@ func (s *Service) handlePutLFS(writer http.ResponseWriter, request *http.Request
 	body := &deadlineReader{source: request.Body, controller: http.NewResponseController(writer)}
 	storeID, err := s.config.LFS.GetID(ctx)
 	if err == nil {
-		err = blobstore.PutObject(ctx, s.config.LFS, repository, blobstore.Object{ID: id, Size: request.ContentLength}, body)
+		err = s.storeFromPeer(ctx, repository, blobstore.Object{ID: id, Size: size}, request.Header, body)
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -99,7 +108,11 @@ func (s *Service) openPeerLFS(ctx context.Context, address peer.Address, reposit
 	if offset > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	return s.transfer(address, request)
+	body, err := s.transfer(address, request)
+	if err != nil {
+		return nil, err
+	}
+	return body, nil
 }
 
 func (s *Service) handleGetLFS(writer http.ResponseWriter, request *http.Request) {
@@ -108,7 +121,8 @@ func (s *Service) handleGetLFS(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	content, _, err := s.openLocalLFS(request.Context(), request.PathValue("repository"), id)
+	repository := request.PathValue("repository")
+	content, _, err := s.openLocalLFS(request.Context(), repository, id)
 	switch {
 	case errors.Is(err, blobstore.ErrNotFound):
 		http.Error(writer, err.Error(), http.StatusNotFound)
@@ -117,6 +131,8 @@ func (s *Service) handleGetLFS(writer http.ResponseWriter, request *http.Request
 	default:
 		defer content.Close()
 		writer.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(writer, request, "", time.Time{}, content)
+		if !s.serveDelta(writer, request, objectKey{repository, id}, content) {
+			http.ServeContent(writer, request, "", time.Time{}, content)
+		}
 	}
 }

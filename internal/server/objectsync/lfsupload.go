@@ -62,8 +62,9 @@ func (s *Service) ListNeededUploads(ctx context.Context, repository string, obje
 // UploadLFS streams body to the local store and to the other voters at once. It
 // returns when a majority has the object, which need not include this replica,
 // or, while this replica is cut off, when the local store has it. Bytes that do
-// not match object give blobstore.ErrInvalidContent.
-func (s *Service) UploadLFS(ctx context.Context, repository string, object blobstore.Object, body io.Reader) (err error) {
+// not match object give blobstore.ErrInvalidContent. user is the uploader, whose
+// locks suggest the base of a delta, or empty.
+func (s *Service) UploadLFS(ctx context.Context, repository, user string, object blobstore.Object, body io.Reader) (err error) {
 	defer func() {
 		if err == nil {
 			s.counters.uploadedBytes.Add(uint64(object.Size))
@@ -84,7 +85,7 @@ func (s *Service) UploadLFS(ctx context.Context, repository string, object blobs
 		return err
 	}
 	defer spool.Close()
-	upload := s.startUpload(current, repository, object, spool)
+	upload := s.startUpload(current, repository, user, object, spool)
 	defer upload.release()
 	waitCtx, cancel := s.cancelOnQuorumLoss(ctx)
 	defer cancel()
@@ -127,7 +128,7 @@ type upload struct {
 	cancel          context.CancelFunc
 }
 
-func (s *Service) startUpload(current cluster, repository string, object blobstore.Object, spool *blobstore.Spool) *upload {
+func (s *Service) startUpload(current cluster, repository, user string, object blobstore.Object, spool *blobstore.Spool) *upload {
 	ctx, cancel := context.WithCancel(s.ctx)
 	peers := current.listVotingPeers()
 	u := &upload{
@@ -135,8 +136,12 @@ func (s *Service) startUpload(current cluster, repository string, object blobsto
 		neededPeerCount: current.getMajoritySize() - current.countVoters(s.config.Name), pendingCount: len(peers),
 	}
 	sharing, readers := s.storeIDs.listSharing(s.config.Name), map[string]io.ReadCloser{}
+	delta, deltaReaders := &deltaUpload{service: s, repository: repository, user: user, object: object}, map[string]io.ReadCloser{}
 	for _, address := range peers {
 		u.sentSizes[address.Name], readers[address.Name] = new(atomic.Int64), spool.NewReader(ctx)
+		if s.isDeltaWorthwhile(address.Name, object.Size) && !slices.Contains(sharing, address.Name) {
+			deltaReaders[address.Name] = spool.NewReader(ctx)
+		}
 	}
 	u.replies = broadcast(s, peers, func(address peer.Address) (findLFSReply, error) {
 		defer readers[address.Name].Close()
@@ -149,6 +154,13 @@ func (s *Service) startUpload(current cluster, repository string, object blobsto
 			if err != nil || found.Sizes[0] != unknownSize {
 				return found, err
 			}
+		}
+		if content := deltaReaders[address.Name]; content != nil {
+			defer content.Close()
+			if found, isSent := delta.sendTo(ctx, address, &countingReader{content, sentSize}); isSent {
+				return found, nil
+			}
+			sentSize.Store(0)
 		}
 		found, err := s.sendLFS(ctx, address, repository, object, &countingReader{readers[address.Name], sentSize})
 		if err != nil {

@@ -185,7 +185,7 @@ func (s *Service) cancelOnQuorumLoss(ctx context.Context) (context.Context, cont
 
 // transfer sends a bulk request and returns the body of a successful response.
 // Both fail if the peer stops answering pings.
-func (s *Service) transfer(address peer.Address, request *http.Request) (io.ReadCloser, error) {
+func (s *Service) transfer(address peer.Address, request *http.Request) (*transferBody, error) {
 	ctx, cancel := s.cancelOnFailure(request.Context(), pingInterval, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 		defer cancel()
@@ -194,7 +194,7 @@ func (s *Service) transfer(address peer.Address, request *http.Request) (io.Read
 	response, err := s.config.Network.DoRequest(address, request.WithContext(ctx))
 	if err == nil {
 		if err = peer.CheckResponse(response); err == nil {
-			return &transferBody{ReadCloser: response.Body, cancel: cancel}, nil
+			return &transferBody{ReadCloser: response.Body, header: response.Header, cancel: cancel}, nil
 		}
 		_ = response.Body.Close()
 	}
@@ -204,6 +204,7 @@ func (s *Service) transfer(address peer.Address, request *http.Request) (io.Read
 
 type transferBody struct {
 	io.ReadCloser
+	header http.Header
 	cancel context.CancelFunc
 }
 

@@ -94,9 +94,11 @@ type Service struct {
 	notes        *notesFile
 	collectMutex sync.Mutex // one garbage collection at a time
 
-	storeIDs         storeIDTable
-	confirmations    *otter.Cache[objectKey, confirmation]
-	leases           *otter.Cache[objectKey, time.Time]
+	storeIDs      storeIDTable
+	confirmations *otter.Cache[objectKey, confirmation]
+	leases        *otter.Cache[objectKey, time.Time]
+	// deltaBases has the base of each recent edit, for peers that fetch it later.
+	deltaBases       *otter.Cache[objectKey, blobstore.ID]
 	transfers        sync.Map // objectKey -> chan struct{}, closed when the transfer ends
 	fetchSlots       *semaphore.Weighted
 	lateForwardSlots *semaphore.Weighted
@@ -127,6 +129,7 @@ func New(config Config) (*Service, error) {
 		notes:            notes,
 		confirmations:    otter.Must(&otter.Options[objectKey, confirmation]{MaximumSize: maxCachedObjectCount}),
 		leases:           otter.Must(&otter.Options[objectKey, time.Time]{MaximumSize: maxCachedObjectCount}),
+		deltaBases:       otter.Must(&otter.Options[objectKey, blobstore.ID]{MaximumSize: maxCachedObjectCount}),
 		fetchSlots:       semaphore.NewWeighted(fetchSlotCount),
 		lateForwardSlots: semaphore.NewWeighted(maxLateForwardCount),
 		lfsRepairs:       repairQueue{arrivals: newSignal()},

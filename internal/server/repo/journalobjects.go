@@ -112,7 +112,7 @@ func (s *Service) restoreObjects(ctx context.Context, entry *pushjournal.Entry) 
 	for _, object := range absent {
 		content, err := s.journal.OpenAttachment(entry, object.ID.String())
 		if err == nil {
-			err = errors.Join(s.objects.UploadLFS(ctx, entry.Repository, object, content), content.Close())
+			err = errors.Join(s.objects.UploadLFS(ctx, entry.Repository, "", object, content), content.Close())
 		}
 		// Without the object the replay is refused, and the commits are still kept.
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrInvalidContent) {

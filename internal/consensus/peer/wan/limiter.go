@@ -40,6 +40,9 @@ type limiter struct {
 	rate float64
 	// capacity is what the link left for this traffic when it last was both limited and congested.
 	capacity float64
+	// unconfirmedCapacity replaces capacity if the next interval is congested too. A real queue lasts for a round
+	// trip after the reduction, and the pause of a process does not.
+	unconfirmedCapacity float64
 	// busyUntil is when the bytes charged so far have left at rate.
 	busyUntil time.Duration
 	// holdUntil is when the effect of the last reduction can be seen.
@@ -82,12 +85,15 @@ type congestion struct {
 
 // reduceRate reacts to congestion once per feedback delay.
 func (l *limiter) reduceRate(now time.Duration, c congestion) {
+	if l.unconfirmedCapacity > 0 {
+		l.capacity, l.unconfirmedCapacity = l.unconfirmedCapacity, 0
+	}
 	if now < l.holdUntil || l.sentBytes == 0 || !c.isLossy && l.reductionCount >= maxQueueReductionCount {
 		return
 	}
 	lowestRate := l.rate / l.maxGuessedReduction
 	if l.wasLimited {
-		lowestRate, l.capacity = l.rate/maxMeasuredReduction, max(c.availableRate, l.minRate)
+		lowestRate, l.unconfirmedCapacity = l.rate/maxMeasuredReduction, max(c.availableRate, l.minRate)
 		l.reductionCount++
 	}
 	l.rate = max(min(backoffFactor*min(c.availableRate, l.rate), c.availableRate-c.drainRate), lowestRate, l.minRate)
@@ -96,7 +102,7 @@ func (l *limiter) reduceRate(now time.Duration, c congestion) {
 
 // raiseRate reacts to roundTripCount round trips without congestion. A rate that is not used only recovers.
 func (l *limiter) raiseRate(roundTripCount float64) {
-	l.reductionCount = 0
+	l.reductionCount, l.unconfirmedCapacity = 0, 0
 	ratio := l.rate / l.capacity
 	if !l.wasLimited && ratio >= backoffFactor {
 		return

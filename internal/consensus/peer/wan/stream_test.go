@@ -187,3 +187,13 @@ func FuzzStreamSurvivesAnyPackets(f *testing.F) {
 		}
 	})
 }
+
+func TestBriefDelayDoesNotEndTheSearchForTheCapacity(t *testing.T) {
+	s := newSimulation(t, 1, officeLink)
+	transfer := s.addTransfer(Bulk, 24<<20)
+	s.runFor(200 * time.Millisecond)
+	s.links[0].foreignQueueDelay = 10 * time.Millisecond
+	s.runFor(40 * time.Millisecond)
+	s.links[0].foreignQueueDelay = 0
+	require.Less(t, s.runUntilRead(transfer), time.Second)
+}

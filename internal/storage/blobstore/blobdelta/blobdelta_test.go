@@ -49,7 +49,7 @@ func TestRandomEditsAreRebuiltExactly(t *testing.T) {
 }
 
 func TestEditOfATenthTakesUnderAFifth(t *testing.T) {
-	const size = 8 << 20
+	const size = 120 * 64 << 10
 	random := rand.New(rand.NewPCG(1, 0))
 	base := generateBytes(random, size)
 	for _, pieceBytes := range []int{size / 10, 64 << 10, 4 << 10} {
@@ -60,7 +60,7 @@ func TestEditOfATenthTakesUnderAFifth(t *testing.T) {
 		}
 		share := float64(len(requireRoundTrip(t, base, target))) / size
 		t.Logf("pieces of %d bytes: %.1f%%", pieceBytes, 100*share)
-		require.Less(t, share, 0.21)
+		require.Less(t, share, 0.15)
 	}
 }
 

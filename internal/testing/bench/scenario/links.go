@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -90,4 +92,16 @@ func addLinkFigures(output *report.Report, growth linkCounters, offices []load.O
 			output.AddFigure(prefix+"bandwidth", 8*sentBytes/bitsPerMegabit/result.Seconds, "Mbit/s")
 		}
 	}
+}
+
+// waitForIdleLinks returns once an office has sent no bulk bytes for a second.
+func (s *session) waitForIdleLinks(ctx context.Context, office int) error {
+	for isBusy := true; isBusy; {
+		growth, err := s.measureLinks(ctx, office, func() error { return load.Sleep(ctx, time.Second) })
+		if err != nil {
+			return err
+		}
+		isBusy = slices.ContainsFunc(s.Offices, func(peer load.Office) bool { return growth.getPayloadBytes(peer.Name, "bulk") > 0 })
+	}
+	return nil
 }

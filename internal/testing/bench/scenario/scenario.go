@@ -44,6 +44,7 @@ var Benchmarks = []Benchmark{
 	{Name: "saturate", Summary: "Find the highest rate of lock requests with p99 under 50 ms", HasNoLinks: true, measure: measureSaturation},
 	{Name: "batch-lock", Summary: "Lock 10,000 files in one request during crunch", measure: measureBatchLock},
 	{Name: "push", Summary: "Time one-file pushes, and count them per second on separate branches", measure: measurePushes},
+	{Name: "asset-edit", Summary: "Time uploads of 24 MiB, and count the bytes that a partial edit sends to peers", measure: measureAssetEdits},
 	{Name: "submit", Summary: "Count one-file submits per second to main from all offices", measure: measureSubmits},
 	{Name: "failover", Summary: "Kill the leader during crunch while 300 clones reconnect", NeedsLocalCluster: true, measure: measureFailover},
 	{Name: "state-size", Summary: "Measure the state per new branch and per new scope", NeedsLocalCluster: true, measure: measureStateSize},
