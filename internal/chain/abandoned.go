@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // UnlandedRetract is a request to void the edits of some files that the scope's trunk lacks.
@@ -77,6 +78,18 @@ func (r *retraction) selectUnlandedLinks(key filekey.Key, request UnlandedRetrac
 		return Violation{}, nil
 	}
 	return Violation{Cause: CauseBuiltUpon, Path: chain.record.Path, Link: &links[len(links)-1]}, nil
+}
+
+// CanLandUnchanged reports whether the trunk at trunkTip has the content of a repeated link of update, such
+// as a revert. A push can then land that link through ancestry or a trailer, without BranchPlan.LandsEdits.
+func (r Rules) CanLandUnchanged(update FileUpdate, trunkTip oid.ID) (bool, error) {
+	return containsMatch(update.Links, func(link Link) (bool, error) {
+		if !link.IsRepeated {
+			return false, nil
+		}
+		trunk, err := r.readSnapshot(trunkTip, update.File.Key)
+		return trunk.getContent() == link.Content, err
+	})
 }
 
 // keyGroups is a disjoint-set forest. A key without an entry is the root of its group.

@@ -70,6 +70,9 @@ type BranchPlan struct {
 	IsTrunk bool
 	// IsForced means that NewTip is a commit that does not descend from OldTip.
 	IsForced bool
+	// LandsEdits means that a trunk's content changes for a file whose record the plan does not
+	// write, as in a carry. A concurrent retract must conflict with such a push. An import does not set it.
+	LandsEdits bool
 }
 
 // LockQuery asks whether a user may edit a file on a branch.

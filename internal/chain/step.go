@@ -203,6 +203,9 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 	if step.branch.IsTrunk && step.appliesRule && chain.isDormant {
 		e.noteMergeableTrunkChange(chain)
 	}
+	if step.branch.IsTrunk && !chain.isDormant && len(chain.newLinks) == 0 {
+		step.branch.LandsEdits = true
+	}
 	if !e.plan.ChangesUnmergeable {
 		e.plan.ChangesUnmergeable, err = chain.isUnmergeable(change.listSnapshots()...)
 	}

@@ -45,6 +45,9 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 	if err != nil {
 		return nil, objects.explainViolations(err)
 	}
+	for index, branch := range plan.Branches {
+		plan.Branches[index].LandsEdits = branch.IsTrunk
+	}
 	for _, fork := range plan.Forks {
 		p.messages = append(p.messages, fmt.Sprintf("forked: %s in scope %s, on branches %s",
 			explain.FormatName(fork.Path), fork.Scope, strings.Join(fork.Branches, " ")))

@@ -181,6 +181,9 @@ func describePlan(plan *chain.Plan) []string {
 func (s *session) writePlan(plan *chain.Plan) {
 	for _, branch := range plan.Branches {
 		s.writeBranch(branch)
+		if branch.LandsEdits {
+			s.keys.TrunkLanding(branch.Scope).Put(s.txn, state.Marker{})
+		}
 	}
 	for _, scope := range plan.NewScopes {
 		s.keys.Scope(scope.Name).Put(s.txn, state.Scope{Name: scope.Name, Trunk: state.BranchPrefix + scope.Trunk, Base: scope.Base})

@@ -68,7 +68,7 @@ func (s *Service) RetractUnlanded(ctx context.Context, request Request, body api
 		if err != nil {
 			return api.RetractReport{}, err
 		}
-		// A push to the trunk repeats the evaluation, which must then be short enough to precede the next one.
+		// A landing on the trunk repeats the evaluation, which must then be short enough to precede the next one.
 		candidates = listAffectedFiles(updates, violations, candidates)
 		voided, err := run.commitUpdates(updates)
 		return api.RetractReport{Voided: voided, Kept: run.describeKeptEdits(violations, body.Paths)}, err
@@ -217,18 +217,42 @@ func (r retractor) commitUpdates(updates []chain.FileUpdate) ([]api.VoidedEdits,
 	if err := r.checkRetractReason(voided); err != nil {
 		return nil, err
 	}
-	for index, update := range updates {
-		if scope := update.File.Scope; index == 0 || scope != updates[index-1].File.Scope {
-			// A carry to the trunk does not change the file's version, so the tip guards against it.
-			r.keys.Ref(r.requireScope(scope).Trunk).Require(r.txn)
-			r.keys.RetractEpoch(scope).Put(r.txn, state.Marker{})
-		}
+	if err := r.guardAgainstLanding(updates); err != nil {
+		return nil, err
+	}
+	for _, update := range updates {
 		r.writeFileUpdate(update)
 	}
 	for _, edits := range voided {
 		r.auditEdits(edits)
 	}
 	return voided, nil
+}
+
+// guardAgainstLanding makes the retract conflict with any push that lands one of the voided links, in either
+// order. A carry does not change the file's version. The trunk's tip would guard against it, but a large
+// retract would then never commit between two pushes to a busy trunk, so only a revert needs the tip.
+func (r retractor) guardAgainstLanding(updates []chain.FileUpdate) error {
+	rules, _, err := r.openRules(nil)
+	if err != nil {
+		return err
+	}
+	var scope state.Scope
+	for _, update := range updates {
+		if update.File.Scope != scope.Name {
+			scope = r.requireScope(update.File.Scope)
+			r.keys.RetractEpoch(scope.Name).Put(r.txn, state.Marker{})
+			r.keys.TrunkLanding(scope.Name).Require(r.txn)
+		}
+		needsTip, err := rules.CanLandUnchanged(update, r.getTrunkTip(r.view, scope))
+		if err != nil {
+			return err
+		}
+		if needsTip {
+			r.keys.Ref(scope.Trunk).Require(r.txn)
+		}
+	}
+	return nil
 }
 
 // checkRetractReason refuses a blank reason, and a missing one unless all edits are the caller's own.

@@ -204,6 +204,10 @@ func (r RepositoryKeys) BranchDeletion(refName string) Key[Marker] {
 	return r.epoch("deletion", refName)
 }
 
+// TrunkLanding is rewritten when a scope's trunk takes content from a link whose record stays
+// unchanged. It guards a retract, without making it depend on the trunk's tip.
+func (r RepositoryKeys) TrunkLanding(scope string) Key[Marker] { return r.epoch("landing", scope) }
+
 // RefDirectory is rewritten when a ref is created below the directory with the case-folded name pathKey.
 func (r RepositoryKeys) RefDirectory(pathKey string) Key[Marker] { return r.epoch("refs", pathKey) }
 
