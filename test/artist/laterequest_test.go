@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,4 +203,26 @@ func TestRefusedRepetitionVoidsTheAttemptWhoseOutcomeWasUnknown(t *testing.T) {
 	_, err = s.NewClient("alice", "b").Lock(ctx, request)
 	testcluster.RequireCode(t, err, api.CodeConflict)
 	s.expectLocks()
+}
+
+func TestPausesRefuseNoLockThatFollowsAnUnlockAtTheSameReplica(t *testing.T) {
+	s, _, follower := startStudioWithFollower(t)
+	var pauses sync.WaitGroup
+	var isFinished atomic.Bool
+	defer pauses.Wait()
+	pauses.Go(func() {
+		defer isFinished.Store(true)
+		for range 10 {
+			time.Sleep(30 * time.Millisecond)
+			s.cluster.GetReplica(follower).Pause()
+			time.Sleep(120 * time.Millisecond)
+			s.cluster.GetReplica(follower).Resume()
+		}
+	})
+	for alice := s.NewClient("alice", follower); !isFinished.Load(); {
+		lock, err := alice.LockLFS(t.Context(), client.LFSLockRequest{Path: harbor})
+		require.NoError(t, err)
+		_, err = alice.UnlockLFS(t.Context(), lock.ID, false)
+		require.NoError(t, err)
+	}
 }

@@ -114,7 +114,11 @@ func TestPushReleasesTheLockOfACarriedFileThatItsReplicaHadNotSeen(t *testing.T)
 	// The hook runs after the advertisement, which is the push's last read barrier.
 	onMain.WriteFile(".git/hooks/pre-push", fmt.Sprintf("#!/bin/sh\ncd %q && git lfs lock %s\n", onProps.Directory, harbor))
 	onMain.Run("chmod", "+x", ".git/hooks/pre-push")
-	s.cluster.GetLink(leader, follower).Update(func(link *netem.Conditions) { link.Delay = 400 * time.Millisecond })
+	for _, peer := range s.cluster.Replicas {
+		if peer.Name != follower {
+			s.cluster.GetLink(peer.Name, follower).Update(func(link *netem.Conditions) { link.Delay = 400 * time.Millisecond })
+		}
+	}
 
 	require.Contains(t, onMain.RunGit("push", "--push-option=unlock"), "Locks released: 1")
 	s.expectLocks()

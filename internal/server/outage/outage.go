@@ -118,7 +118,7 @@ func (m *Monitor) BeginRequest(ctx context.Context) Arrival {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advance()
-	arrival := Arrival{time: m.last.Time, sequence: m.last.Sequence}
+	arrival := Arrival{time: m.last.Time, appliedSequence: m.last.Sequence, sequence: m.last.Sequence}
 	for _, past := range m.outages {
 		if drainedAt := past.getDrainedAt(); isTracked && client.activeAt.Before(drainedAt) {
 			arrival.sequence, arrival.outageEnd = min(arrival.sequence, past.before.Sequence), past.end
@@ -152,6 +152,8 @@ func TrackConnection(ctx context.Context, acceptedAt time.Time) context.Context 
 // Arrival bounds when a request was sent. The zero Arrival precedes nothing.
 type Arrival struct {
 	time time.Time
+	// appliedSequence had been applied here at time.
+	appliedSequence uint64
 	// sequence had been applied here before the request was sent.
 	sequence uint64
 	// outageEnd is that of the last outage for which the request may have waited, or zero.
@@ -170,6 +172,9 @@ func (a Arrival) MayPrecede(sequence uint64, commandTime time.Time) bool {
 func (a Arrival) MayPrecedeSequence(sequence uint64) bool {
 	return !a.time.IsZero() && sequence > a.sequence
 }
+
+// IsAfter reports whether the command that has sequence was applied here before the request was read.
+func (a Arrival) IsAfter(sequence uint64) bool { return sequence <= a.appliedSequence }
 
 // GetRetryTime returns the time from which a repetition of the request counts as new.
 func (a Arrival) GetRetryTime() time.Time { return a.time.Add(a.drainDelay) }

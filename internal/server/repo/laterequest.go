@@ -23,7 +23,8 @@ var errLateRequest = api.Refusef(api.CodeUnavailable,
 // endLock writes the release of a file that is held. Every release goes through it.
 func (s *session) endLock(id state.FileID, held state.File) {
 	id.Record().Put(s.txn, held.BuildReleaseMarker())
-	id.LastRelease(held.Lock.Holder).Put(s.txn, state.LastRelease{UnixMicroseconds: time.Now().UnixMicro()})
+	release := state.LastRelease{UnixMicroseconds: time.Now().UnixMicro(), Replica: s.getStatus().Name}
+	id.LastRelease(held.Lock.Holder).Put(s.txn, release)
 }
 
 // lateCheck compares one lock request with the caller's releases of the files that it would lock.
@@ -53,7 +54,9 @@ func (c *lateCheck) addFile(id state.FileID, path string, hasRecord bool) {
 	}
 	// A later write of the key was for another file with the same hash.
 	version, releaseTime := min(key.GetVersion(c.view), fileVersion), time.UnixMicro(release.UnixMicroseconds)
-	c.isLate = c.isLate || c.request.Arrival.MayPrecede(version, releaseTime)
+	// A request that waited here is read before this replica can complete a later unlock.
+	followsOwnRelease := release.Replica == c.getStatus().Name && c.request.Arrival.IsAfter(version)
+	c.isLate = c.isLate || (!followsOwnRelease && c.request.Arrival.MayPrecede(version, releaseTime))
 	if c.seenVersion != 0 && version > c.seenVersion && releaseTime.After(c.unseenTime) {
 		c.unseenPath, c.unseenTime = path, releaseTime
 	}

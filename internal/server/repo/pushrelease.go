@@ -40,7 +40,9 @@ func (s *Service) finishUnlock(ctx context.Context, request Request, attempt *pu
 	var missed []chain.FileID
 	err := s.database.Read(func(view *state.View) error {
 		current := s.newSession(ctx, request, view)
-		missed = slices.DeleteFunc(attempt.plan.PushedFiles, func(file chain.FileID) bool { return !current.isHeldByCaller(file) })
+		missed = slices.DeleteFunc(slices.Clone(attempt.plan.PushedFiles), func(file chain.FileID) bool {
+			return !current.isHeldByCaller(file)
+		})
 		return nil
 	})
 	if err == nil && len(missed) == 0 {

@@ -3,8 +3,9 @@ package state
 // LastRelease is rewritten whenever one of a user's locks ends. It outlives the
 // file's release marker, which the next holder's grant replaces.
 type LastRelease struct {
-	// UnixMicroseconds is the time at the replica that evaluated the release.
-	UnixMicroseconds int64 `cbor:"1,keyasint"`
+	// UnixMicroseconds is the time at Replica, which evaluated the release.
+	UnixMicroseconds int64  `cbor:"1,keyasint"`
+	Replica          string `cbor:"2,keyasint"`
 }
 
 // LastRelease names user's last release of this file, or of another with the

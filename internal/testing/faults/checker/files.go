@@ -78,7 +78,12 @@ func (s step) isModeled() bool {
 func listSteps(steps []step) []porcupine.Operation {
 	steps = slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return !s.isModeled() })
 	attemptCounts, isAccepted := map[string]int{}, map[string]bool{}
+	firstStarts, lastStarts := map[string]history.Time{}, map[string]history.Time{}
 	for _, step := range steps {
+		if attemptCounts[step.RequestID] == 0 || step.Start < firstStarts[step.RequestID] {
+			firstStarts[step.RequestID] = step.Start
+		}
+		lastStarts[step.RequestID] = max(lastStarts[step.RequestID], step.Start)
 		attemptCounts[step.RequestID]++
 		isAccepted[step.RequestID] = isAccepted[step.RequestID] || step.Code == history.Accepted
 	}
@@ -89,7 +94,10 @@ func listSteps(steps []step) []porcupine.Operation {
 	firstUnknown, isSeen := map[string]history.Time{}, map[outcome]bool{}
 	operations := []porcupine.Operation{{Input: step{}, Call: math.MaxInt64 - 2, Return: math.MaxInt64 - 1}}
 	for _, step := range steps {
-		// A lock or release that changes nothing is not remembered, so another attempt may still take effect.
+		if step.sentAt = firstStarts[step.RequestID]; step.Kind == history.KindLock {
+			step.sentAt = lastStarts[step.RequestID]
+		}
+		// A refusal, and a release that changes nothing, is not remembered, so another attempt may still take effect.
 		isRemembered := step.Kind == history.KindLock || step.Kind == history.KindRelease
 		step.isRepeated = isRemembered && attemptCounts[step.RequestID] > 1
 		operation := porcupine.Operation{Input: step, Call: int64(step.Start), Return: int64(step.End)}

@@ -36,6 +36,10 @@ func TestModelAcceptsCorrectHistories(t *testing.T) {
 			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "1"), newRelease("admin"),
 			newGrant("alice", "v0", "1", withRequestID("x")), newList("", ""),
 		},
+		"a request that was repeated after a release takes the lock": {
+			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newGrant("alice", "v0", "1"), newRelease("alice"),
+			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "2"),
+		},
 		"a late release spares a newer lock": {
 			newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "2"), newRelease("alice", withGoneLock), newList("bob", "2"),
 		},
@@ -56,18 +60,25 @@ func TestModelRefusesWrongHistories(t *testing.T) {
 		return history.File{Base: "v0", Code: api.CodeHeld, Owner: "alice", LockID: "1", MissingRevision: missingRevision}
 	}
 	for name, sequence := range map[string]operations{
-		"a file has two holders":                {newGrant("alice", "v0", "1"), newGrant("bob", "v0", "2")},
-		"the holder gets another lock":          {newGrant("alice", "v0", "1"), newGrant("alice", "v0", "2")},
-		"a grant is lost":                       {newGrant("alice", "v0", "1"), newRelease("alice", withGoneLock)},
-		"a list lacks a grant":                  {newGrant("alice", "v0", "1"), newList("", "")},
-		"a released lock returns":               {newGrant("alice", "v0", "1"), newRelease("alice"), newList("alice", "1")},
-		"a lock id is reused":                   {newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "1")},
-		"a refusal names a released lock":       {newGrant("alice", "v0", "1"), newRelease("alice"), newLockRefusal(held(""))},
-		"a refused request takes effect":        {newGrant("alice", "v0", "", withUnknownOutcome, withCode(api.CodeNoQuorum)), newList("alice", "1")},
-		"a late release takes a newer lock":     {newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "2"), newRelease("alice")},
-		"a held file is refused as queued":      {newGrant("alice", "v0", "1"), newLockRefusal(history.File{Base: "v0", Code: api.CodeQueued})},
-		"an unknown grant takes effect twice":   {newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newRelease("admin"), newList("alice", "2")},
-		"a request id takes effect twice":       {newGrant("alice", "v0", "1", withRequestID("x")), newRelease("alice"), newGrant("alice", "v0", "2", withRequestID("x"))},
+		"a file has two holders":              {newGrant("alice", "v0", "1"), newGrant("bob", "v0", "2")},
+		"the holder gets another lock":        {newGrant("alice", "v0", "1"), newGrant("alice", "v0", "2")},
+		"a grant is lost":                     {newGrant("alice", "v0", "1"), newRelease("alice", withGoneLock)},
+		"a list lacks a grant":                {newGrant("alice", "v0", "1"), newList("", "")},
+		"a released lock returns":             {newGrant("alice", "v0", "1"), newRelease("alice"), newList("alice", "1")},
+		"a lock id is reused":                 {newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "1")},
+		"a refusal names a released lock":     {newGrant("alice", "v0", "1"), newRelease("alice"), newLockRefusal(held(""))},
+		"a refused request takes effect":      {newGrant("alice", "v0", "", withUnknownOutcome, withCode(api.CodeNoQuorum)), newList("alice", "1")},
+		"a late release takes a newer lock":   {newGrant("alice", "v0", "1"), newRelease("alice"), newGrant("bob", "v0", "2"), newRelease("alice")},
+		"a held file is refused as queued":    {newGrant("alice", "v0", "1"), newLockRefusal(history.File{Base: "v0", Code: api.CodeQueued})},
+		"an unknown grant takes effect twice": {newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newRelease("admin"), newList("alice", "2")},
+		"a request id takes effect twice":     {newGrant("alice", "v0", "1", withRequestID("x")), newRelease("alice"), newGrant("alice", "v0", "2", withRequestID("x"))},
+		"a request from before a release takes the lock": {
+			newGrant("alice", "v0", "", withUnknownOutcome), newGrant("alice", "v0", "1"), newRelease("alice"), newList("alice", "2"),
+		},
+		"a copy of a holder's request takes the lock": {
+			newGrant("alice", "v0", "1"), newGrant("alice", "v0", "1", withRequestID("x")), newRelease("alice"),
+			newGrant("alice", "v0", "2", withRequestID("x")),
+		},
 		"a branch that is behind gets a lock":   afterEdit(newGrant("bob", "v0", "2")),
 		"a current branch is refused":           afterEdit(newLockRefusal(history.File{Base: "v1", Code: api.CodeBehind, MissingRevision: "r-v1"})),
 		"a refusal names no revision":           afterEdit(newLockRefusal(history.File{Base: "v0", Code: api.CodeBehind})),

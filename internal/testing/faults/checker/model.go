@@ -3,10 +3,14 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/testing/faults/history"
 )
+
+// lateRequestTolerance is how long a client may take to send a request whose start it has recorded.
+const lateRequestTolerance = time.Second
 
 // fileState is the lock and the chain of one file in one scope. Its pointers are
 // interned, so equal states compare equal.
@@ -17,6 +21,9 @@ type fileState struct {
 	chain  *chain
 	// spent holds the ids of released locks, and of repeated requests that have taken effect.
 	spent *idSet
+	// releasedUser held the last lock that ended, by a request that was sent at releaseSentAt.
+	releasedUser  string
+	releaseSentAt history.Time
 	// isFinished is set after the last answer. The unknown outcomes that remain had no effect.
 	isFinished bool
 }
@@ -44,6 +51,8 @@ type step struct {
 	file history.File
 	// isRepeated marks a request id that has several attempts.
 	isRepeated bool
+	// sentAt is the start of the last attempt of a lock request, and of the first of any other.
+	sentAt history.Time
 }
 
 // fileModel is the sequential specification of one file, from docs/locking.md.
@@ -116,7 +125,8 @@ func (m *fileModel) applyStep(state fileState, step step) (bool, fileState) {
 	if step.IsUnknown() && next == state {
 		return false, state
 	}
-	if step.isRepeated && next.holder != state.holder {
+	isGrant := step.Kind == history.KindLock && step.Code == history.Accepted
+	if step.isRepeated && (next.holder != state.holder || isGrant) {
 		next.spent = m.addID(next.spent, step.RequestID)
 	}
 	return isPossible, next
@@ -152,7 +162,8 @@ func (m *fileModel) applyLock(state fileState, step step) (bool, fileState) {
 	file, isHeldByOther := step.file, state.holder != "" && state.holder != step.User
 	isBehind := file.Base != m.getHeadContent(state)
 	if step.Code == history.Accepted || step.IsUnknown() {
-		if isBehind || isHeldByOther {
+		isLate := state.releasedUser == step.User && step.sentAt+lateRequestTolerance < state.releaseSentAt
+		if isBehind || isHeldByOther || (isLate && state.holder == "") {
 			return false, state
 		}
 		if state.holder = step.User; step.IsUnknown() {
@@ -188,10 +199,11 @@ func (m *fileModel) applyRelease(state fileState, step step) (bool, fileState) {
 	if step.file.Code == api.CodeNotFound {
 		return !isLive, state
 	}
-	return isLive, m.releaseLock(state)
+	return isLive, m.releaseLock(state, step)
 }
 
-func (m *fileModel) releaseLock(state fileState) fileState {
+func (m *fileModel) releaseLock(state fileState, step step) fileState {
+	state.releasedUser, state.releaseSentAt = state.holder, step.sentAt
 	if state.lockID != "" {
 		state.spent = m.addID(state.spent, state.lockID)
 	}
@@ -219,7 +231,7 @@ func (m *fileModel) applyPush(state fileState, step step) (bool, fileState) {
 	}
 	state.chain = m.internChain(append(slices.Clip(state.chain.links), history.Link{Content: file.Content, Author: step.User}))
 	if step.HasUnlock {
-		state = m.releaseLock(state)
+		state = m.releaseLock(state, step)
 	}
 	return true, state
 }
