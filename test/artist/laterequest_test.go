@@ -3,6 +3,7 @@ package artist_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -74,6 +75,12 @@ func TestLockRequestsThatWaitedAtAPausedReplicaTakeNoReleasedLock(t *testing.T) 
 	sendToAcceptQueue, sendToSocketBuffer := s.prepareStockLock(follower, harbor, false), s.prepareStockLock(follower, docks, true)
 
 	s.cluster.GetReplica(follower).Pause()
+	testcluster.WaitUntil(t, "the signal has stopped the replica", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		_, err := s.NewClient("admin", follower).GetStatus(ctx)
+		return err != nil
+	})
 	inAcceptQueue, inSocketBuffer, waitForGitLFS := sendToAcceptQueue(), sendToSocketBuffer(), atFollower.startGitLFSLock(crate)
 	alice.runCausal("lock", harbor, docks, crate)
 	alice.runCausal("unlock", docks, crate)

@@ -123,3 +123,16 @@ func TestPushReleasesTheLockOfACarriedFileThatItsReplicaHadNotSeen(t *testing.T)
 	require.Contains(t, onMain.RunGit("push", "--push-option=unlock"), "Locks released: 1")
 	s.expectLocks()
 }
+
+func TestCarryIsNoEditThatCancelsAQueuedRelease(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	bob.RunGit("switch", "--create", "props")
+	bob.edit(harbor, "v1")
+	alice.runCausal("lock", "--sync", harbor)
+	alice.goOffline()
+	alice.runCausal("unlock", harbor)
+	alice.goOnline()
+	require.Contains(t, alice.runCausal("status"), "Released "+harbor)
+	s.expectLocks()
+}

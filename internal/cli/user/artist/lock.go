@@ -84,7 +84,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if options.Sync {
 		err = s.syncAndLock(ctx, job, err)
 	}
-	if options.Wait && !s.isRefusedAsHeldElsewhere(err) {
+	if options.Wait {
 		err = s.waitAndLock(ctx, job, err)
 	}
 	if err != nil {

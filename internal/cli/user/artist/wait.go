@@ -25,6 +25,9 @@ const (
 // ends the wait, it returns the last refusal.
 func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) error {
 	isWaitable := func() bool {
+		if s.isRefusedAsHeldElsewhere(err) {
+			return false // The queue is of users, so it would give the turn at once.
+		}
 		return isRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) && !isRefusedOnlyAs(err, api.CodeBehind)
 	}
 	if !isWaitable() {
