@@ -40,9 +40,9 @@ type limiter struct {
 	rate float64
 	// capacity is what the link left for this traffic when it last was both limited and congested.
 	capacity float64
-	// unconfirmedCapacity replaces capacity if the next interval is congested too. A real queue lasts for a round
-	// trip after the reduction, and the pause of a process does not.
-	unconfirmedCapacity float64
+	// episodeCapacity is the highest capacity seen in the current run of congested intervals, or 0. It counts from
+	// the second of them: a real queue lasts for a round trip after the reduction, and the pause of a process does not.
+	episodeCapacity float64
 	// busyUntil is when the bytes charged so far have left at rate.
 	busyUntil time.Duration
 	// holdUntil is when the effect of the last reduction can be seen.
@@ -85,15 +85,17 @@ type congestion struct {
 
 // reduceRate reacts to congestion once per feedback delay.
 func (l *limiter) reduceRate(now time.Duration, c congestion) {
-	if l.unconfirmedCapacity > 0 {
-		l.capacity, l.unconfirmedCapacity = l.unconfirmedCapacity, 0
+	if l.episodeCapacity > 0 {
+		l.episodeCapacity = max(l.episodeCapacity, c.availableRate)
+		l.capacity = l.episodeCapacity
 	}
 	if now < l.holdUntil || l.sentBytes == 0 || !c.isLossy && l.reductionCount >= maxQueueReductionCount {
 		return
 	}
 	lowestRate := l.rate / l.maxGuessedReduction
 	if l.wasLimited {
-		lowestRate, l.unconfirmedCapacity = l.rate/maxMeasuredReduction, max(c.availableRate, l.minRate)
+		lowestRate = l.rate / maxMeasuredReduction
+		l.episodeCapacity = max(l.episodeCapacity, c.availableRate, l.minRate)
 		l.reductionCount++
 	}
 	l.rate = max(min(backoffFactor*min(c.availableRate, l.rate), c.availableRate-c.drainRate), lowestRate, l.minRate)
@@ -102,7 +104,7 @@ func (l *limiter) reduceRate(now time.Duration, c congestion) {
 
 // raiseRate reacts to roundTripCount round trips without congestion. A rate that is not used only recovers.
 func (l *limiter) raiseRate(roundTripCount float64) {
-	l.reductionCount, l.unconfirmedCapacity = 0, 0
+	l.reductionCount, l.episodeCapacity = 0, 0
 	ratio := l.rate / l.capacity
 	if !l.wasLimited && ratio >= backoffFactor {
 		return

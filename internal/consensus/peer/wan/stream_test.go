@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -169,7 +170,7 @@ func TestReaderThatStopsBoundsTheBufferAndResumes(t *testing.T) {
 
 func FuzzStreamSurvivesAnyPackets(f *testing.F) {
 	header := appendFields(make([]byte, prefixBytes), 1, 1)
-	f.Add(appendSegment(header, segment{5, []byte("later")}), appendSegment(header[:len(header):len(header)], segment{0, []byte("first")}))
+	f.Add(appendSegment(header, segment{5, []byte("later")}), appendSegment(slices.Clip(header), segment{0, []byte("first")}))
 	acked := appendFields(append(make([]byte, connectionIDBytes), flagHasAck), 2, 2)
 	f.Add(header, appendAck(acked, ack{echoNumber: 2, echoSentAt: time.Second, packetCount: 1, ranges: []byteRange{{1200, 2000}}}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
