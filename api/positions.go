@@ -37,6 +37,8 @@ type DraftChange struct {
 	// Content is a blob id, or empty for a delete.
 	Content   string `json:"content,omitempty"`
 	IsSymlink bool   `json:"is_symlink,omitempty"`
+	// IsOpaque reports that Content is an LFS pointer or binary. It counts only if the server lacks the blob.
+	IsOpaque bool `json:"is_opaque,omitempty"`
 }
 
 // PositionsReply is the reply to PositionsRequest. Files is in the order of Paths.

@@ -261,3 +261,21 @@ func TestAdviceResolvesAnEditOnTopOfARetractedLink(t *testing.T) {
 
 	studio.expectPushed("props", harbor, "harbor v2")
 }
+
+func TestRescueTakesANewAssetOnlyIfItIsTheDestinationOfARedirector(t *testing.T) {
+	for content, isMove := range map[string]bool{"\x00ObjectRedirector /Game/Maps/Port": true, "bob's edit": false} {
+		t.Run(fmt.Sprint("move=", isMove), func(t *testing.T) {
+			studio := newStudio(t)
+			bob := studio.joinWithClone("bob", "b")
+			studio.join("alice", "a").edit(harbor, "harbor v1")
+			bob.WriteFile(harbor, content)
+			bob.WriteFile(port, "bob's port")
+
+			bob.runCure(bob.expectRefusal(exitLocalEdits, "submit", "-m", "Add the port"))
+
+			bob.expectFile(harbor, "harbor v1")
+			require.Equal(t, isMove, bob.RunGit("ls-files", port) == "")
+			require.Equal(t, "bob's port", bob.readRescued(port))
+		})
+	}
+}

@@ -82,19 +82,29 @@ func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 	}
 }
 
-func TestTwoMovesOfOneFileDoNotBothLand(t *testing.T) {
-	studio := newStudio(t)
-	alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "b")
-	alice.submitMove(harbor, "Maps/Bay.umap")
-	bob.RunGit("mv", harbor, port)
-	bob.RunGit("commit", "--quiet", "-m", "Rename the harbor")
+func TestAMoveDoesNotLandAfterTheFileWasMovedOrDeleted(t *testing.T) {
+	for name, change := range map[string]func(alice artist){
+		"moved":   func(alice artist) { alice.submitMove(harbor, "Maps/Bay.umap") },
+		"deleted": func(alice artist) { alice.submitDelete(harbor) },
+	} {
+		for _, content := range []string{"harbor v0", "bob's port"} {
+			t.Run(name+" "+content, func(t *testing.T) {
+				studio := newStudio(t)
+				alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "b")
+				change(alice)
+				bob.RunGit("mv", harbor, port)
+				bob.CommitFile(port, content)
+				bob.expectState(harbor, "conflict")
 
-	bob.expectRefusal(exitLocalEdits, "submit")
-	bob.runCure(bob.expectRefusal(exitLocalEdits, "merge"))
+				bob.expectRefusal(exitLocalEdits, "submit")
+				bob.runCure(bob.expectRefusal(exitLocalEdits, "merge"))
 
-	bob.expectFile("Maps/Bay.umap", "harbor v0")
-	bob.expectAbsent(port)
-	require.Equal(t, alice.GetRevision("HEAD"), bob.GetRevision("HEAD"))
+				bob.expectAbsent(port)
+				require.Equal(t, alice.GetRevision("HEAD"), bob.GetRevision("HEAD"))
+				require.Equal(t, content, bob.readRescued(port))
+			})
+		}
+	}
 }
 
 func TestRenameDetectionDoesNotMoveAnUnpushedEdit(t *testing.T) {

@@ -23,11 +23,11 @@ func (s *Service) FindPositions(
 	}
 	preview.User = request.Caller.Name
 	return query(ctx, s, request, func(current *session) (api.PositionsReply, error) {
-		return current.previewFiles(preview)
+		return current.previewFiles(preview, findOpaqueBlobs(body.Drafts))
 	})
 }
 
-func (s *session) previewFiles(query chain.PreviewQuery) (api.PositionsReply, error) {
+func (s *session) previewFiles(query chain.PreviewQuery, isOpaque map[oid.ID]bool) (api.PositionsReply, error) {
 	var reply api.PositionsReply
 	if _, err := s.findScope(query.Scope); err != nil {
 		return reply, err
@@ -40,7 +40,7 @@ func (s *session) previewFiles(query chain.PreviewQuery) (api.PositionsReply, er
 		return reply, err
 	}
 	objects.skipsLFSContent = true
-	rules.History = previewHistory{objects}
+	rules.History = previewHistory{objects, isOpaque}
 	previews, err := rules.Preview(query)
 	if err != nil {
 		return reply, s.explainViolations(err)
@@ -103,12 +103,27 @@ func (h *history) resolvePushedCommits(query chain.PreviewQuery) error {
 	return resolve(query.Commits)
 }
 
-// previewHistory answers for the blobs that only drafts have, as if they were new text.
-type previewHistory struct{ *history }
+// previewHistory answers for the blobs that only drafts have.
+type previewHistory struct {
+	*history
+	isOpaque map[oid.ID]bool
+}
+
+func findOpaqueBlobs(drafts []api.Draft) map[oid.ID]bool {
+	isOpaque := map[oid.ID]bool{}
+	for _, draft := range drafts {
+		for _, change := range draft.Changes {
+			if blob, err := oid.Parse(change.Content); err == nil && change.IsOpaque {
+				isOpaque[blob] = true
+			}
+		}
+	}
+	return isOpaque
+}
 
 func (h previewHistory) IsOpaque(blob oid.ID) (bool, error) {
 	if !h.git.HasObject(blob) {
-		return false, nil
+		return h.isOpaque[blob], nil
 	}
 	return h.history.IsOpaque(blob)
 }

@@ -106,7 +106,7 @@ func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared merg
 	if err != nil {
 		return mergePlan{}, err
 	}
-	planner := mergePlanner{merge: merge, shared: shared}
+	planner := mergePlanner{merge: merge, shared: shared, hasOwnCreation: slices.ContainsFunc(files, isOwnCreation)}
 	if err := planner.findClashes(s.workingCopy, files); err != nil {
 		return mergePlan{}, err
 	}

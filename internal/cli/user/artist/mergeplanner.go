@@ -15,6 +15,13 @@ type mergePlanner struct {
 	plan   mergePlan
 	// isClash has the paths that would be both a file and a directory.
 	isClash map[string]bool
+	// hasOwnCreation reports an unpushed new file, which may be the destination of an unpushed delete.
+	hasOwnCreation bool
+}
+
+func isOwnCreation(file mergedFile) bool {
+	isNew := file.entries[baseIndex].IsAbsent() && file.entries[theirsIndex].IsAbsent()
+	return isNew && !file.entries[oursIndex].IsAbsent() && !file.chain.IsMergeable && file.chain.Positions[oursIndex].IsEdit
 }
 
 // findClashes finds the files that the merge would keep where its tree has a directory.
@@ -61,6 +68,10 @@ func (p *mergePlanner) resolveInScope(file mergedFile) threeway.Result {
 	base, ours, theirs := file.listVersions(file.chain)
 	// A retract in this scope says nothing about another scope's edit with the same content.
 	theirs.IsVoid = theirs.IsVoid && p.shared.source == nil
+	if p.hasOwnCreation {
+		// Merging a move with the other side's delete would leave only the new file, which nothing checks.
+		ours = ours.AssumeEdit()
+	}
 	return threeway.Resolve(base, ours, theirs)
 }
 

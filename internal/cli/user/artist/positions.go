@@ -61,7 +61,10 @@ func (s *Session) findPositions(ctx context.Context, query positionQuery) ([]api
 		if err != nil {
 			return nil, err
 		}
-		request.Paths, request.Drafts = mapSlice(paths, encodePath), mapSlice(described, encodeDraft)
+		request.Paths = mapSlice(paths, encodePath)
+		if request.Drafts, err = s.encodeDrafts(ctx, described); err != nil {
+			return nil, err
+		}
 		reply, _, err := s.server.FindPositions(ctx, request)
 		if err != nil {
 			return nil, err
@@ -74,14 +77,25 @@ func (s *Session) findPositions(ctx context.Context, query positionQuery) ([]api
 	return files, nil
 }
 
-func encodeDraft(draft workcopy.Draft) api.Draft {
-	return api.Draft{
-		ID: draft.ID.String(), Parents: formatIDs(draft.Parents), Message: draft.Message,
-		Changes: mapSlice(draft.Changes, func(file workcopy.File) api.DraftChange {
-			version := newVersion(file, api.Position{})
-			return api.DraftChange{Path: encodePath(file.Path), Content: formatID(version.Blob), IsSymlink: version.IsSymlink}
-		}),
+// encodeDrafts takes the clone's attributes as evidence of which contents are opaque.
+func (s *Session) encodeDrafts(ctx context.Context, drafts []workcopy.Draft) ([]api.Draft, error) {
+	var paths []string
+	for _, draft := range drafts {
+		paths = append(paths, mapSlice(draft.Changes, func(file workcopy.File) string { return file.Path })...)
 	}
+	isOpaque, err := s.workingCopy.FindLFSFiles(ctx, paths)
+	encodeChange := func(file workcopy.File) api.DraftChange {
+		version := newVersion(file, api.Position{})
+		return api.DraftChange{
+			Path: encodePath(file.Path), Content: formatID(version.Blob), IsSymlink: version.IsSymlink, IsOpaque: isOpaque[file.Path],
+		}
+	}
+	return mapSlice(drafts, func(draft workcopy.Draft) api.Draft {
+		return api.Draft{
+			ID: draft.ID.String(), Parents: formatIDs(draft.Parents), Message: draft.Message,
+			Changes: mapSlice(draft.Changes, encodeChange),
+		}
+	}), err
 }
 
 // encodePath quotes a path that is not UTF-8, which JSON cannot carry in any other way.

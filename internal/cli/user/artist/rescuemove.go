@@ -1,32 +1,72 @@
 package artist
 
 import (
+	"bytes"
 	"context"
+	"path"
 	"slices"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
+
+// maxRedirectorSize is the size in bytes of the largest file that can be a redirector.
+const maxRedirectorSize = 16 << 10
+
+// moveCandidates are the changes of one commit, or the uncommitted ones, that can form moves.
+type moveCandidates struct {
+	// deleted and rewritten have the contents before the change.
+	deleted, rewritten, created []chain.Entry
+}
+
+// add counts a file that became a redirector as deleted.
+func (m *moveCandidates) add(oldFile, newFile workcopy.File, isRedirector func() bool) {
+	oldEntry := chain.Entry{Path: oldFile.Path, Blob: oldFile.ID}
+	switch {
+	case oldFile.IsAbsent() && newFile.Mode.IsBlob():
+		m.created = append(m.created, chain.Entry{Path: newFile.Path, Blob: newFile.ID})
+	case !oldFile.Mode.IsBlob():
+	case newFile.IsAbsent() || isRedirector():
+		m.deleted = append(m.deleted, oldEntry)
+	default:
+		m.rewritten = append(m.rewritten, oldEntry)
+	}
+}
+
+// isRedirector recognizes what Unreal leaves at a moved asset's old path: a small package of class ObjectRedirector.
+func isRedirector(content []byte) bool {
+	return bytes.Contains(bytes.ToLower(content), []byte("redirector"))
+}
+
+func (s *Session) isWorkingRedirector(path string) bool {
+	return isRedirector(s.workingCopy.ReadSmallWorkingFile(path, maxRedirectorSize))
+}
 
 // addMoveHalves adds the other half of each local move that selected has one half of. A destination
 // that stayed would fork the asset, and a delete that stayed would remove it from the branch.
 func (s *Session) addMoveHalves(ctx context.Context, selected localFiles, isInPlace bool) error {
-	uncommitted, err := s.diffUncommitted(ctx)
-	if err != nil {
-		return err
-	}
-	steps := [][]workcopy.Difference{uncommitted}
+	var steps []moveCandidates
 	if !isInPlace {
-		committed, err := s.workingCopy.DiffUnpushed(ctx, s.workingCopy.Head)
+		commits, err := s.workingCopy.DiffUnpushed(ctx, s.workingCopy.Head)
 		if err != nil {
 			return err
 		}
-		steps = append(committed, uncommitted)
+		steps = make([]moveCandidates, len(commits))
+		for index, differences := range commits {
+			for _, difference := range differences {
+				steps[index].add(difference.Old, difference.New, func() bool { return s.isWorkingRedirector(difference.New.Path) })
+			}
+		}
+	}
+	uncommitted, err := s.listUncommittedCandidates(ctx)
+	if err != nil {
+		return err
 	}
 	var moves [][]string
-	for _, differences := range steps {
-		stepMoves, err := s.listMoves(ctx, differences)
+	for _, candidates := range append(steps, uncommitted) {
+		stepMoves, err := s.listMoves(ctx, candidates)
 		if err != nil {
 			return err
 		}
@@ -45,66 +85,69 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles, isInPl
 	return nil
 }
 
-// diffUncommitted returns the uncommitted deletes and creations, or nothing if there is no delete.
-func (s *Session) diffUncommitted(ctx context.Context) ([]workcopy.Difference, error) {
+func (s *Session) listUncommittedCandidates(ctx context.Context) (moveCandidates, error) {
+	var candidates moveCandidates
 	if !s.workingCopy.GetMergeHead().IsZero() {
-		return nil, nil // The changes are the other branch's.
+		return candidates, nil // The changes are the other branch's.
 	}
 	changes, err := s.workingCopy.ListChanges(ctx)
 	if err != nil {
-		return nil, err
+		return candidates, err
 	}
 	unmerged, err := s.workingCopy.ListUnmerged(ctx)
 	if err != nil {
-		return nil, err
+		return candidates, err
 	}
-	var differences []workcopy.Difference
 	var createdPaths []string
 	for _, change := range changes {
 		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
 		if err != nil {
-			return nil, err
+			return candidates, err
 		}
 		switch conflict, isUnmerged := unmerged[change.Path]; {
-		case isUnmerged && conflict.Theirs.IsAbsent() && !conflict.Base.IsAbsent():
-			differences = append(differences, workcopy.Difference{Old: conflict.Base})
+		case isUnmerged && !conflict.Base.IsAbsent():
+			candidates.add(conflict.Base, conflict.Theirs, func() bool {
+				content, _ := s.workingCopy.ReadSmallFile(ctx, conflict.Theirs, maxRedirectorSize) // A failure gives no content.
+				return isRedirector(content)
+			})
 		case committed.IsAbsent():
 			createdPaths = append(createdPaths, change.Path)
-		case !s.workingCopy.IsOnDisk(change.Path):
-			differences = append(differences, workcopy.Difference{Old: committed})
+		case s.workingCopy.IsOnDisk(change.Path):
+			candidates.add(committed, committed, func() bool { return s.isWorkingRedirector(change.Path) })
+		default:
+			candidates.add(committed, workcopy.File{}, nil)
 		}
-	}
-	if len(differences) == 0 {
-		return nil, nil
 	}
 	created, err := s.workingCopy.ReadWorkingFiles(ctx, createdPaths, false)
 	for _, file := range created {
-		differences = append(differences, workcopy.Difference{New: file})
+		candidates.add(workcopy.File{}, file, nil)
 	}
-	return differences, err
+	return candidates, err
 }
 
-// listMoves returns the paths of each move in one commit: its deletes and their destinations.
-func (s *Session) listMoves(ctx context.Context, differences []workcopy.Difference) ([][]string, error) {
-	var deleted, created []chain.Entry
-	for _, difference := range differences {
-		switch {
-		case difference.Old.Mode.IsBlob() && difference.New.IsAbsent():
-			deleted = append(deleted, chain.Entry{Path: difference.Old.Path, Blob: difference.Old.ID})
-		case difference.Old.IsAbsent() && difference.New.Mode.IsBlob():
-			created = append(created, chain.Entry{Path: difference.New.Path, Blob: difference.New.ID})
-		}
-	}
-	if len(deleted) == 0 || len(created) == 0 {
+// listMoves returns the paths of each move: its sources and their destinations. A rewritten
+// file is a source only if a new file has its former content or its name.
+func (s *Session) listMoves(ctx context.Context, candidates moveCandidates) ([][]string, error) {
+	if len(candidates.created) == 0 {
 		return nil, nil
 	}
 	getPath := func(entry chain.Entry) string { return entry.Path }
-	isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, mapSlice(slices.Concat(deleted, created), getPath))
+	entries := slices.Concat(candidates.deleted, candidates.rewritten, candidates.created)
+	isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, mapSlice(entries, getPath))
 	if err != nil {
 		return nil, err
 	}
 	isMergeable := func(entry chain.Entry) bool { return !isUnmergeable[entry.Path] }
-	deleted, created = slices.DeleteFunc(deleted, isMergeable), slices.DeleteFunc(created, isMergeable)
+	deleted, created := slices.DeleteFunc(candidates.deleted, isMergeable), slices.DeleteFunc(candidates.created, isMergeable)
+	hasContent, hasName := map[oid.ID]bool{}, map[string]bool{}
+	for _, entry := range created {
+		hasContent[entry.Blob], hasName[path.Base(entry.Path)] = true, true
+	}
+	for _, entry := range candidates.rewritten {
+		if !isMergeable(entry) && (hasContent[entry.Blob] || hasName[path.Base(entry.Path)]) {
+			deleted = append(deleted, entry)
+		}
+	}
 	var moves [][]string
 	// Deletes with the same destinations share one slice, and so one move.
 	indexByDestinations := map[*chain.Entry]int{}

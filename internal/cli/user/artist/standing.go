@@ -94,6 +94,7 @@ func findInterruptedUpdates(files []*assessedFile, working []workcopy.File) map[
 func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*assessedFile, changes localFiles) error {
 	const headIndex, workingIndex, tipIndex = 0, 1, 2
 	head := s.workingCopy.Head
+	hasCreation := slices.ContainsFunc(files, func(file *assessedFile) bool { return file.isNew })
 	files = slices.DeleteFunc(files, func(file *assessedFile) bool { return head == s.base && !file.status.IsBaseBehind })
 	if len(files) == 0 || s.base.IsZero() {
 		return nil
@@ -118,7 +119,8 @@ func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*a
 		position := chain.Positions[workingIndex]
 		if branch.Tip != "" && position.IsInferred {
 			// A submit first integrates the tip, where the resolver takes this for an edit.
-			if tip := chain.Positions[tipIndex].Index; position.Floor < tip && tip < position.Index {
+			tip := chain.Positions[tipIndex].Index
+			if position.Floor < tip && (tip < position.Index || (tip == position.Index && hasCreation)) {
 				position = api.Position{Index: position.Floor, IsEdit: true}
 			}
 		}

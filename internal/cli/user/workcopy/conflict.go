@@ -217,3 +217,12 @@ func (c *Copy) IsOnDisk(path string) bool {
 	info, err := os.Lstat(c.GetAbsolutePath(path))
 	return err == nil && !info.IsDir()
 }
+
+// ReadSmallWorkingFile returns nil unless path is a readable regular file of at most maxSize bytes.
+func (c *Copy) ReadSmallWorkingFile(path string, maxSize int64) []byte {
+	if info, err := os.Lstat(c.GetAbsolutePath(path)); err != nil || !info.Mode().IsRegular() || info.Size() > maxSize {
+		return nil
+	}
+	content, _ := os.ReadFile(c.GetAbsolutePath(path))
+	return content
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -92,4 +93,18 @@ func (c *Copy) listChangesTo(paths []string, parent, commit oid.ID) ([]File, err
 		}
 	}
 	return changes, nil
+}
+
+// FindLFSFiles returns the paths that the local attributes store in LFS.
+func (c *Copy) FindLFSFiles(ctx context.Context, paths []string) (map[string]bool, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	output, err := c.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "filter")
+	isLFS := map[string]bool{}
+	// Each path has a record of the form (path, attribute, value).
+	for fields := range slices.Chunk(gitcli.SplitFields(output), 3) {
+		isLFS[fields[0]] = fields[len(fields)-1] == "lfs"
+	}
+	return isLFS, err
 }

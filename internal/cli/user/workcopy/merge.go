@@ -78,14 +78,19 @@ func (c *Copy) removeDisplacedFiles(ctx context.Context, merge *Merge) (err erro
 // ListAffectedPaths returns, in order and in one spelling, the paths for which the merge had a
 // choice to make, and those to which a detected rename took a change.
 func (c *Copy) ListAffectedPaths(ctx context.Context, merge Merge) ([]string, error) {
-	// A cherry-pick leaves alone what only the other side changed, however much that is.
-	other := merge.Theirs
-	if merge.isCherryPick {
-		other = merge.Base
-	}
-	choices, err := c.Diff(ctx, merge.Ours, other)
+	choices, err := c.Diff(ctx, merge.Base, merge.Ours)
 	if err != nil {
 		return nil, err
+	}
+	// A cherry-pick leaves alone what only the other side changed, however much that is.
+	if !merge.isCherryPick {
+		differences, err := c.Diff(ctx, merge.Ours, merge.Theirs)
+		if err != nil {
+			return nil, err
+		}
+		// A file that both sides deleted does not differ, but may have been moved to two paths.
+		deletes := slices.DeleteFunc(choices, func(choice Difference) bool { return !choice.New.IsAbsent() })
+		choices = append(deletes, differences...)
 	}
 	results, err := c.Diff(ctx, merge.Theirs, merge.Tree)
 	if err != nil {
