@@ -32,6 +32,9 @@ type Sender struct {
 	WorkingCopy
 	// Branch is the checked-out branch, if it has been pushed. Git LFS names its upstream instead.
 	Branch string
+	// RenewsLocks gives the holder who repeats a lock request a new lock id, so that
+	// a release of the old id, which the working copy has queued, misses the lock.
+	RenewsLocks bool
 }
 
 // Encode returns the sender as a URL query.
@@ -39,6 +42,9 @@ func (s Sender) Encode() string {
 	values := url.Values{"id": {s.ID}, "description": {truncateDescription(s.Description)}}
 	if s.Branch != "" {
 		values.Set("branch", s.Branch)
+	}
+	if s.RenewsLocks {
+		values.Set("renew", "true")
 	}
 	return values.Encode()
 }
@@ -54,7 +60,7 @@ func ParseSender(text string) (Sender, error) {
 			"The working copy %.100q must be a URL query whose id has 1 to 64 letters, digits, - or _.", text)
 	}
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
-	return Sender{WorkingCopy: workingCopy, Branch: values.Get("branch")}, nil
+	return Sender{WorkingCopy: workingCopy, Branch: values.Get("branch"), RenewsLocks: values.Get("renew") == "true"}, nil
 }
 
 func truncateDescription(description string) string {

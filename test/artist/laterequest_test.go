@@ -233,3 +233,22 @@ func TestPausesRefuseNoLockThatFollowsAnUnlockAtTheSameReplica(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestLockAfterTheClonesOwnReleaseTakesOneRequest(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	var requestCount atomic.Int32
+	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if isLockRequest(request) {
+			requestCount.Add(1)
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	alice.edit(harbor, "v1")
+	alice.runCausal("lock", harbor)
+	alice.runCausal("unlock", harbor)
+	bob.runCausal("lock", "--sync", harbor)
+	bob.runCausal("unlock", harbor)
+	alice.runCausal("lock", harbor)
+	require.EqualValues(t, 3, requestCount.Load())
+}

@@ -136,3 +136,15 @@ func TestCarryIsNoEditThatCancelsAQueuedRelease(t *testing.T) {
 	require.Contains(t, alice.runCausal("status"), "Released "+harbor)
 	s.expectLocks()
 }
+
+func TestEditorThatLocksAgainSurvivesAQueuedRelease(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor, docks)
+	alice.goOffline()
+	alice.runCausal("unlock", "--all")
+	alice.goOnline()
+	alice.RunGit("lfs", "lock", harbor)
+	alice.runCausal("status")
+	s.expectLocks(harbor + ":alice")
+}

@@ -159,7 +159,7 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)
 	}
 	// A moved lock gets a new id, so that a release queued by its former working copy misses it.
-	if file.Lock == nil || (w.movesLocks && file.Lock.WorkingCopy.ID != w.request.Sender.ID) {
+	if file.Lock == nil || w.request.Sender.RenewsLocks || (w.movesLocks && file.Lock.WorkingCopy.ID != w.request.Sender.ID) {
 		w.late.addFile(id, check.Record.Path, exists)
 		if file.Lock != nil {
 			w.endLock(id, file)

@@ -8,13 +8,16 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // describeSender returns what the credential helper tells the server about workingCopy.
 func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote) (api.Sender, error) {
-	sender := api.Sender{WorkingCopy: origin.WorkingCopy}
+	// A ledger that cannot be read sends no release either, and must not stop a fetch.
+	ledger, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadLedger()
+	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0}
 	if workingCopy.Branch == "" || workingCopy.GetUpstream(workingCopy.Branch) == workingCopy.Branch {
 		return sender, nil // Git LFS names this branch itself.
 	}
