@@ -61,7 +61,7 @@ func (r Rules) newRetraction(scopeName string) (*retraction, error) {
 // voidSelectedLinks completes the moves among the selected links. It returns the
 // update of each file that has no violation, and records the violations.
 func (r *retraction) voidSelectedLinks(retract Retract) ([]FileUpdate, error) {
-	for next := 0; next < len(r.links.values); next++ {
+	for next := 0; next < len(r.links.values); next++ { //nolint:intrange // The loop appends to links.
 		if err := r.addOtherHalves(r.links.values[next]); err != nil {
 			return nil, err
 		}

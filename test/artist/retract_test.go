@@ -2,6 +2,7 @@ package artist_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,9 +121,11 @@ func TestRetractVoidsWhatItCanAndExplainsTheRest(t *testing.T) {
 			kept = append(kept, string(edits.Code)+" "+path)
 		}
 	}
-	require.ElementsMatch(t, []string{"held " + docks, "held " + crate, "conflict " + movedCrate, "conflict " + harbor}, kept)
+	expected := []string{"held " + docks, "held " + crate, "conflict " + movedCrate, "conflict " + harbor}
+	require.ElementsMatch(t, expected, kept)
 	output := alice.expectRefusal(exitHeld, "retract", "--branch", "props", "Maps")
-	testcluster.RequireContainsAll(t, output, "locked by bob", "edited again by bob on branch lighting", "moved together")
+	testcluster.RequireContainsAll(t, output,
+		"locked by bob", "edited again by bob on branch lighting", "moved together")
 	s.expectLiveAuthors(movedCrate, "alice")
 
 	bob.runCausal("unlock", "--all")
@@ -148,7 +151,8 @@ func TestRetractOfAUserCoversScopesAndDirectoriesThatTheCloneLacks(t *testing.T)
 
 	require.Contains(t, admin.runCausal("retract", "--reason", "cut", "New"), "1 file: New/Rock.uasset")
 	admin.expectRefusal(exitRefused, "retract", "Unknown")
-	require.Contains(t, admin.runCausal("retract", "--user", "Alice", "--reason", "left"), "2 files: "+harbor+", "+crate)
+	report := admin.runCausal("retract", "--user", "Alice", "--reason", "left")
+	require.Contains(t, report, "2 files: "+harbor+", "+crate)
 	s.expectLiveAuthors(docks, "bob")
 }
 
@@ -156,7 +160,8 @@ func TestRetractNeedsASelectionAndAReasonForAnotherUsersEdit(t *testing.T) {
 	s := newStudio(t)
 	alice, admin := s.startBranch("alice", "props", "main"), s.join("admin", "b")
 	alice.pushLockedEdits("v1", harbor)
-	for _, arguments := range [][]string{{}, {"--branch", "", "Maps"}, {"Maps/*.umap"}, {"Maps", "--revision", "abcd"}} {
+	misuses := [][]string{{}, {"--branch", "", "Maps"}, {"Maps/*.umap"}, {"Maps", "--revision", "abcd"}}
+	for _, arguments := range misuses {
 		alice.expectRefusal(exitUsage, append([]string{"retract"}, arguments...)...)
 	}
 	for _, selection := range []string{harbor, "Maps"} {
@@ -211,5 +216,27 @@ func TestDeletingABranchDoesNotAdviseVoidingEditsThatAnotherBranchHas(t *testing
 	require.Contains(t, notice, "edits of 1 file,")
 	alice.runCure(notice)
 	s.expectLiveAuthors(harbor)
+	s.expectLiveAuthors(docks, "alice")
+}
+
+func TestAnAssetOnTheTrunkCanBeFixedWhileAnotherBranchHasItsHead(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.startBranch("alice", "props", "main"), s.joinWithClone("bob", "b")
+	alice.pushLockedEdits("unfinished", harbor, docks)
+
+	lockRefusal := bob.expectRefusal(exitBehind, "lock", harbor)
+	t.Log(lockRefusal)
+	commands := listCures(lockRefusal)
+	index := slices.IndexFunc(commands, func(command string) bool { return strings.Contains(command, "retract") })
+	require.GreaterOrEqual(t, index, 0, lockRefusal)
+	request := bob.RunExpectingFailure("Ask alice or an admin (admin", "sh", "-c", commands[index])
+	t.Log(request)
+	report := alice.runCure(request)
+	t.Log(report)
+	bob.edit(harbor, "fixed")
+
+	s.expectPushed("main", harbor, "fixed")
+	s.expectPushed("main", docks, "docks v0")
+	s.expectPushed("props", harbor, "unfinished")
 	s.expectLiveAuthors(docks, "alice")
 }

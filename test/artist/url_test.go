@@ -12,7 +12,8 @@ import (
 
 func TestEverySpellingOfTheRemoteURLWorks(t *testing.T) {
 	t.Parallel()
-	for _, spelling := range []string{"/name", "/name/", "/name.git/", "/NAME.git", "/NAME.GIT", "//name.git//", "/name/.git"} {
+	spellings := []string{"/name", "/name/", "/name.git/", "/NAME.git", "/NAME.GIT", "//name.git//", "/name/.git"}
+	for _, spelling := range spellings {
 		t.Run(spelling, func(t *testing.T) {
 			t.Parallel()
 			testcluster.BuildProgram(t, "git-causal")

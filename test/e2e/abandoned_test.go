@@ -29,7 +29,8 @@ func TestOffboardingIsAuditedAndNamesTheEditsThatBlockOthers(t *testing.T) {
 	require.Equal(t, []string{"admin", "offboard", "uma"}, []string{entry.Actor, entry.Action, entry.Subject})
 	bob := fixture.Clone("bob", "b")
 	bob.RunExpectingFailure("Ask an admin (admin", "git", "causal", "retract", mapPath)
-	fixture.Clone("admin", "a").Run("sh", "-c", output[strings.Index(output, "git causal retract"):])
+	_, command, _ := strings.Cut(output, "in a clone:")
+	fixture.Clone("admin", "a").Run("sh", "-c", command)
 	bob.RunGit("lfs", "lock", mapPath)
 }
 
@@ -38,7 +39,8 @@ func TestRetractOfALargeCommitIsOneAuditEntry(t *testing.T) {
 	fixture := newHTTPFixture(t)
 	alice := fixture.Clone("alice", "a")
 	var stream strings.Builder
-	fmt.Fprintf(&stream, "commit refs/heads/props\ncommitter A <a@example.com> 1 +0000\ndata 0\nfrom %s\n", fixture.seed)
+	stream.WriteString("commit refs/heads/props\ncommitter A <a@example.com> 1 +0000\ndata 0\n")
+	fmt.Fprintf(&stream, "from %s\n", fixture.seed)
 	for index := range fileCount {
 		fmt.Fprintf(&stream, "M 100644 inline Props/%d/Rock%d.uasset\ndata 7\n%07d\n", index/500, index, index)
 	}

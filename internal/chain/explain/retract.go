@@ -81,7 +81,7 @@ func DescribeKeptEdits(cause KeptCause, paths, selectedPaths []string, ask func(
 	switch cause.Cause {
 	case chain.CauseHeld:
 		kept.Code, reason = api.CodeHeld, "locked by "+cause.User
-		advice = fmt.Sprintf("Ask %s to release the locks, or an admin to force that, and repeat this command.", cause.User)
+		advice = "Ask " + cause.User + " to release the locks, or an admin to force that, and repeat this command."
 	case chain.CauseNotAuthor:
 		if len(paths) > maxNamedItems && len(selectedPaths) <= maxNamedItems {
 			command.Paths = selectedPaths

@@ -2,7 +2,6 @@ package user
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -50,7 +49,7 @@ that the trunk lacks. The voided work stays on the server and can be restored.
 			return result, err
 		})
 	flags := command.Flags()
-	flags.StringVar(&options.Branch, "branch", "", "void the edits that were pushed to this `branch`, which may be deleted")
+	flags.StringVar(&options.Branch, "branch", "", "void the edits pushed to this `branch`, even a deleted one")
 	flags.StringVar(&options.User, "user", "", "void the edits of this `user`")
 	flags.StringVar(&options.Revision, "revision", "", "void this `revision` of one file, and all later edits")
 	flags.StringVar(&options.Reason, "reason", "", "`text` for the audit log, required for another user's edits")
@@ -104,7 +103,7 @@ func renderVoidedEdits(w *textWriter, result artist.RetractResult) {
 	}
 	last := newest[len(newest)-1]
 	w.printf("The work stays on the server, and git causal log lists each file's revisions.")
-	w.printf("To put a file back:  %s", fmt.Sprintf("git causal lock %s && git fetch %s %s && git restore --source %[3]s -- %s",
+	w.printf("If you need a file back:  git causal lock %s && git fetch %s %s && git restore --source %[3]s -- %s",
 		explain.QuotePaths(last.Paths[0]), explain.QuotePaths(result.RemoteName), last.Revision,
-		explain.QuotePathspecs(last.Paths[0])))
+		explain.QuotePathspecs(last.Paths[0]))
 }

@@ -85,7 +85,9 @@ func describeLFSEndpoints(objects *history, updates []chain.BranchUpdate) (findi
 				if err != nil {
 					return nil, err
 				}
-				keysByBlob[file.Blob] = slices.Compact(slices.Sorted(slices.Values(object.ListLFSEndpointKeys(content))))
+				keys := object.ListLFSEndpointKeys(content)
+				slices.Sort(keys)
+				keysByBlob[file.Blob] = slices.Compact(keys)
 			}
 			for _, key := range keysByBlob[file.Blob] {
 				branchesByKey[key] = append(branchesByKey[key], update.Branch)
@@ -96,7 +98,8 @@ func describeLFSEndpoints(objects *history, updates []chain.BranchUpdate) (findi
 		findings = append(findings, fmt.Sprintf("lfs endpoint: %[1]s sets %[2]s on branches %[3]s\n"+
 			"  Stock clones send their locks and uploads to that server, not this one.\n"+
 			"  Remove it and commit:  git config --file %[1]s --unset-all %[4]s",
-			object.LFSConfigName, explain.FormatName(key), explain.FormatList(branchesByKey[key]), explain.QuotePaths(key)))
+			object.LFSConfigName, explain.FormatName(key), explain.FormatList(branchesByKey[key]),
+			explain.QuotePaths(key)))
 	}
 	return findings, nil
 }

@@ -54,7 +54,9 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 }
 
 // RetractUnlanded voids the selected unlanded edits that the caller may void, in one command.
-func (s *Service) RetractUnlanded(ctx context.Context, request Request, body api.RetractUnlandedRequest) (api.RetractReport, error) {
+func (s *Service) RetractUnlanded(
+	ctx context.Context, request Request, body api.RetractUnlandedRequest,
+) (api.RetractReport, error) {
 	if body.Branch == "" && body.Author == "" && len(body.Paths) == 0 {
 		return api.RetractReport{}, api.Refusef(api.CodeInvalid, "The request selects no branch, author or paths.")
 	}
@@ -79,7 +81,9 @@ func (s *Service) RetractUnlanded(ctx context.Context, request Request, body api
 type keysByScope map[string][]filekey.Key
 
 // listRetractCandidates returns the files in the scope and paths of body that have an unlanded head.
-func (s *Service) listRetractCandidates(ctx context.Context, request Request, body api.RetractUnlandedRequest) (keysByScope, error) {
+func (s *Service) listRetractCandidates(
+	ctx context.Context, request Request, body api.RetractUnlandedRequest,
+) (keysByScope, error) {
 	selection, err := newPathSelection(body.Paths)
 	if err != nil {
 		return nil, err
@@ -171,8 +175,9 @@ func (r retractor) evaluateFile(id state.FileID, revision oid.ID) ([]chain.FileU
 	err = r.explainViolations(violations)
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok && violations.Violations[0].Cause == chain.CauseNotAuthor {
 		first := violations.Violations[0]
-		command := explain.RetractCommand{Branch: first.Link.Branch, User: first.Link.Author, Paths: []string{first.Path}}
-		refusal.Message += "\n" + r.askToRetract(command)
+		refusal.Message += "\n" + r.askToRetract(explain.RetractCommand{
+			Branch: first.Link.Branch, User: first.Link.Author, Paths: []string{first.Path},
+		})
 	}
 	return nil, err
 }
@@ -273,7 +278,8 @@ func (r retractor) auditEdits(edits api.VoidedEdits) {
 	reason := cmp.Or(strings.TrimSpace(r.reason), "withdrawn by its author")
 	entry := api.AuditEntry{Action: ActionRetract, Scope: edits.Scope, Subject: edits.Author}
 	if len(edits.Paths) > maxAuditedFiles {
-		entry.Detail = fmt.Sprintf("revision %s (%s) %s", edits.Revision, explain.FormatFileCount(len(edits.Paths)), reason)
+		fileCount := explain.FormatFileCount(len(edits.Paths))
+		entry.Detail = fmt.Sprintf("revision %s (%s) %s", edits.Revision, fileCount, reason)
 		r.appendAudit(entry)
 		return
 	}
@@ -293,7 +299,8 @@ func groupByRevision(updates []chain.FileUpdate) []api.VoidedEdits {
 			if _, isListed := indexes[key]; !isListed {
 				indexes[key] = len(groups)
 				groups = append(groups, api.VoidedEdits{
-					Scope: key.Scope, Revision: link.Revision.String(), Author: link.Author, Branch: link.Branch, Time: link.Time,
+					Scope: key.Scope, Revision: link.Revision.String(),
+					Author: link.Author, Branch: link.Branch, Time: link.Time,
 				})
 			}
 			group := &groups[indexes[key]]

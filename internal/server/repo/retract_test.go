@@ -43,7 +43,7 @@ func TestOfARetractAndAConcurrentLandingOnlyOneSucceeds(t *testing.T) {
 
 		require.NoError(t, err)
 		isVoided := len(report.Voided) == 2
-		require.NotEqual(t, isLanded, isVoided, "round %d: whether the first commit landed, and whether it is void", round)
+		require.NotEqual(t, isLanded, isVoided, "round %d: the first commit must be either landed or void", round)
 		t.Logf("round %d: landed=%t", round, isLanded)
 	}
 }

@@ -90,7 +90,8 @@ func (s *Session) parseRetractSelection(options RetractOptions) (paths []string,
 	}
 	for _, selector := range selectors {
 		if selector.Kind == workcopy.KindGlob {
-			return nil, false, refuse(CodeUsage, explain.FormatName(selector.Path)+" is a pattern. Name files or directories.")
+			return nil, false, refuse(CodeUsage,
+				explain.FormatName(selector.Path)+" is a pattern. Name files or directories.")
 		}
 		paths = append(paths, cmp.Or(selector.Path, "."))
 	}
@@ -107,7 +108,9 @@ func (s *Session) parseRetractSelection(options RetractOptions) (paths []string,
 
 // retractFile voids the trailing links of chain. The ledger records the attempt,
 // so that repeating it after an unknown outcome voids no further link.
-func (s *Session) retractFile(ctx context.Context, chain api.Chain, path string, options RetractOptions) (api.Chain, error) {
+func (s *Session) retractFile(
+	ctx context.Context, chain api.Chain, path string, options RetractOptions,
+) (api.Chain, error) {
 	ledger, err := s.store.ReadLedger()
 	if err != nil {
 		return chain, err
@@ -118,12 +121,15 @@ func (s *Session) retractFile(ctx context.Context, chain api.Chain, path string,
 	case err == nil && options.IsDryRun:
 		return s.server.Retract(ctx, request)
 	case isRetractedFrom(chain, ledger.Retracting[ledgerKey]) && request.Revision == "":
-		s.notifyInfo("Your previous retract of " + explain.FormatName(path) + " took effect, so nothing more was retracted.")
+		s.notifyInfo("Your previous retract of " + explain.FormatName(path) +
+			" took effect, so nothing more was retracted.")
 		err = nil
 	case err != nil:
 		return chain, err
 	default:
-		err = s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.Retracting[ledgerKey] = request.ExpectedHead })
+		err = s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+			ledger.Retracting[ledgerKey] = request.ExpectedHead
+		})
 		if err != nil {
 			return chain, err
 		}
