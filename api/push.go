@@ -29,6 +29,12 @@ const (
 	CreatedScopePrefix = "Created scope "
 )
 
+// FormatPublishedPrefix returns what precedes the number of files whose edits by
+// author on branch an accepted push has brought to a trunk.
+func FormatPublishedPrefix(author, branch string) string {
+	return "Files published that " + author + " edited on branch " + branch + ": "
+}
+
 // An admin's push with the option PushOptionImport accepts all history of its
 // branches. The option may be repeated with each argument, as in "import=dry-run".
 const (

@@ -53,6 +53,8 @@ type Plan struct {
 	// PushedFiles lists the edited and carried files that have a record. The
 	// push option "unlock" releases those that the pusher holds.
 	PushedFiles []FileID
+	// LandedEdits counts, by source, the heads that other users made on other branches and that reach a trunk.
+	LandedEdits map[EditSource]int
 	// ChangesAttributes is set if the push creates the default branch or changes
 	// an attributes file on it.
 	ChangesAttributes bool

@@ -200,6 +200,7 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 	if !step.spansUpdate {
 		return nil
 	}
+	e.noteLandedEdit(step, chain, change.result)
 	if step.branch.IsTrunk && step.appliesRule && chain.isDormant {
 		e.noteMergeableTrunkChange(chain)
 	}

@@ -203,6 +203,8 @@ func TestStockPushPublishesACarry(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
 	private := s.getPrivateBranch(s.bob, "bob")
+	s.bob.CommitFile(notes, "bob's notes")
+	require.Contains(t, s.bob.RunGit("push"), api.FormatPublishedPrefix("alice", "props")+"1")
 	s.bob.CommitFile(harbor, "harbor v2")
 	s.bob.RunGit("push")
 
@@ -211,6 +213,13 @@ func TestStockPushPublishesACarry(t *testing.T) {
 	s.bob.expectFile(harbor, "harbor v2")
 	s.expectPushed("main", harbor, "harbor v2")
 	s.expectNoBranch(private)
+}
+
+func TestSubmitOfASquashSaysWhoseWorkItPublishes(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.RunGit("pull", "--squash", "origin", "props")
+
+	require.Contains(t, s.bob.runCausal("submit", "-m", "Land the props"), api.FormatPublishedPrefix("alice", "props")+"2")
 }
 
 func TestCarryStaysWithItsBranch(t *testing.T) {

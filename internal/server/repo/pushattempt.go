@@ -174,7 +174,7 @@ func describePlan(plan *chain.Plan) []string {
 			messages = append(messages, fmt.Sprintf("Branch %s is in scope %s.", branch.Branch, branch.Scope))
 		}
 	}
-	return messages
+	return append(messages, describeLandedEdits(plan)...)
 }
 
 // writePlan writes everything in plan except the refs and the attributes, and adds its read set.

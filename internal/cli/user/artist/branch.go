@@ -97,10 +97,19 @@ func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, e
 
 // moveBranch updates the working copy to target, and with it the base revision.
 func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
+	err := s.moveBranchOnto(ctx, target, s.base)
+	if err == nil {
+		s.base, err = s.workingCopy.FindBaseRevision(ctx)
+	}
+	return err
+}
+
+// moveBranchOnto is moveBranch for a caller who knows base, the newest ancestor of target on a shared branch.
+func (s *Session) moveBranchOnto(ctx context.Context, target, base oid.ID) error {
 	// A checkout downloads file contents.
 	err := s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranch(ctx, target) })
 	if err == nil {
-		s.base, err = s.workingCopy.FindBaseRevision(ctx)
+		s.base, s.workingCopy.SharedBase = base, base
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package artist
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -43,7 +44,8 @@ func (s *Session) readCarries(ctx context.Context, branch api.Branch, tip oid.ID
 	}
 	ledger, err := s.store.ReadLedger()
 	for _, lock := range ledger.Held {
-		if lock.Scope == branch.Scope && s.isOwnLock(&lock) {
+		// A cut-off replica cannot tell the scope of an unpushed branch.
+		if (lock.Scope == branch.Scope || branch.Scope == "") && s.isOwnLock(&lock) {
 			local.isHeld[filekey.FromPath(lock.Path)] = true
 		}
 	}
@@ -87,7 +89,7 @@ func (s *Session) findNeededFiles(
 		paths = append(paths, file.Path)
 	}
 	plan, err := s.planCarry(ctx, local.branch, local.Parent, paths)
-	if err != nil {
+	if err != nil && !errors.Is(err, errStale) { // A cut-off replica knows the links that were carried.
 		return nil, err
 	}
 	maps.Copy(isNeeded, plan.findKeys())

@@ -35,14 +35,17 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	}
 	revision := request.Commit
 	// The command's own result names the released locks, and a scope that it asked for.
-	namesScope := slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, api.PushOptionScope+"=") })
+	reportedPrefixes := append(slices.Clone(request.ReportedPrefixes), api.ReleasedPrefix)
+	if slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, api.PushOptionScope+"=") }) {
+		reportedPrefixes = append(reportedPrefixes, api.CreatedScopePrefix)
+	}
 	var notices []string
 	for _, message := range result.Messages {
 		if submitted, isRevision := strings.CutPrefix(message, api.SubmittedPrefix); isRevision {
 			if revision, err = oid.Parse(submitted); err != nil {
 				return oid.Zero, err
 			}
-		} else if !strings.HasPrefix(message, api.ReleasedPrefix) && (!namesScope || !strings.HasPrefix(message, api.CreatedScopePrefix)) {
+		} else if !slices.ContainsFunc(reportedPrefixes, func(prefix string) bool { return strings.HasPrefix(message, prefix) }) {
 			notices = append(notices, message)
 		}
 	}

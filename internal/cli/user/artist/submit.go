@@ -78,13 +78,16 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	}
 	switch {
 	case !submitted.commit.IsZero() && (submitted.commit != s.base || branch.Tip == ""):
-		revision, err := s.landCommit(ctx, branch, submitted.commit, plan.listPushOptions(options.Overwrite))
+		revision, err := s.landCommit(ctx, branch, submitted.buildPushRequest(plan.listPushOptions(options.Overwrite)))
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, err)
 		}
 		result.Revision = revision.String()
 		s.notifyInfo(submitted.describeCarries()...)
-		if err := s.followSubmit(ctx, submitted, revision); err != nil {
+		// What the server has left to do overlaps the checkout and the release.
+		var background sync.WaitGroup
+		defer background.Wait()
+		if err := s.followSubmit(ctx, submitted, revision, &background); err != nil {
 			return result, err
 		}
 	case plan.hasUncommitted:
@@ -112,10 +115,10 @@ func explainOfflineSubmit(err error) error {
 		"  "+err.Error(), "Once you are connected:  git causal submit")
 }
 
-// landCommit pushes commit and returns the revision that it became. The server rebuilds
+// landCommit pushes request.Commit and returns the revision that it became. The server rebuilds
 // it over unrelated work. If the same text file changed there too, or an earlier
 // attempt has already landed, landCommit rebuilds it here.
-func (s *Session) landCommit(ctx context.Context, branch api.Branch, commit oid.ID, options []string) (_ oid.ID, err error) {
+func (s *Session) landCommit(ctx context.Context, branch api.Branch, request workcopy.PushRequest) (_ oid.ID, err error) {
 	// Only a decision of the server settles an earlier attempt's unknown outcome.
 	var unknownOutcome error
 	defer func() {
@@ -124,8 +127,9 @@ func (s *Session) landCommit(ctx context.Context, branch api.Branch, commit oid.
 		}
 	}()
 	for attempt := 1; ; attempt++ {
+		commit := request.Commit
 		replicaURL := s.server.GetReplicaURL()
-		revision, failure := s.pushToBranch(ctx, branch, workcopy.PushRequest{Commit: commit, Options: options})
+		revision, failure := s.pushToBranch(ctx, branch, request)
 		if api.GetCode(failure) == api.CodeOutcomeUnknown {
 			unknownOutcome = failure
 		}
@@ -149,7 +153,7 @@ func (s *Session) landCommit(ctx context.Context, branch api.Branch, commit oid.
 		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL:
 			return oid.Zero, failure
 		}
-		branch, commit = current, rebuilt
+		branch, request.Commit = current, rebuilt
 	}
 }
 
@@ -197,19 +201,16 @@ func (s *Session) explainConflict(ctx context.Context, err error) error {
 
 // followSubmit moves the branch to the revision that it became, with the withheld carries on
 // top. If that fails, the next submit or sync recognizes the commits as landed and drops them.
-func (s *Session) followSubmit(ctx context.Context, submitted submission, revision oid.ID) error {
+func (s *Session) followSubmit(ctx context.Context, submitted submission, revision oid.ID, background *sync.WaitGroup) error {
 	target, withheld, err := s.carryWithheldFiles(ctx, submitted, revision)
 	if err != nil {
 		return explainFailedUpdate(revision, err)
 	}
 	s.notifyInfo(describeWithheld(withheld)...)
 	if len(withheld) == 0 && s.hasPrivateBranch(submitted.local) {
-		// The deletion overlaps the checkout. After a failure, a later command repeats it.
-		var deletion sync.WaitGroup
-		deletion.Go(func() { _ = s.dropPrivateBranch(ctx) })
-		defer deletion.Wait()
+		background.Go(func() { _ = s.dropPrivateBranch(ctx) }) // After a failure, a later command repeats it.
 	}
-	err = s.moveBranch(ctx, target)
+	err = s.moveBranchOnto(ctx, target, revision)
 	if err == nil && len(withheld) > 0 {
 		// The locks are held already, and the next sync pushes the carry again if this fails.
 		_ = s.pushPrivateBranch(ctx, submitted.local.branch.Scope, target, revision)

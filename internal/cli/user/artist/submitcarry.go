@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -76,9 +78,22 @@ func (u submission) isOmitted(key filekey.Key) bool {
 	return isCarried && !u.isPublished[key]
 }
 
+func (u submission) listPublishedFiles() []carry.File {
+	return u.local.ListFiles(func(key filekey.Key) bool { return u.isPublished[key] })
+}
+
+// buildPushRequest leaves to the server only the report of work that came by a merge or a squash.
+func (u submission) buildPushRequest(options []string) workcopy.PushRequest {
+	request := workcopy.PushRequest{Commit: u.commit, Options: options}
+	for _, source := range groupCarriedFiles(u.listPublishedFiles()).listSources() {
+		request.ReportedPrefixes = append(request.ReportedPrefixes, api.FormatPublishedPrefix(source.author, source.branch))
+	}
+	return request
+}
+
 // describeCarries says whose work the submit has published, and whose it has dropped.
 func (u submission) describeCarries() []string {
-	published := u.local.ListFiles(func(key filekey.Key) bool { return u.isPublished[key] })
+	published := u.listPublishedFiles()
 	dropped := u.local.ListFiles(func(key filekey.Key) bool { return u.isOmitted(key) && !u.isWithheld[key] })
 	return slices.Concat(groupCarriedFiles(published).describe("This submit also published work from other branches:"),
 		describeDropped(dropped))

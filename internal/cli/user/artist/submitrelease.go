@@ -24,7 +24,7 @@ type releasePlan struct {
 
 func (s *Session) planRelease(ctx context.Context, locks []api.Lock, submitted submission, keepsLocks bool) (releasePlan, error) {
 	files := submitted.local.changes
-	isPushed, err := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
+	isPushed, err := s.findPushedFiles(ctx, locks, files)
 	if err != nil {
 		return releasePlan{}, err
 	}
@@ -55,6 +55,15 @@ func (s *Session) planRelease(ctx context.Context, locks []api.Lock, submitted s
 		}
 	}
 	return plan, nil
+}
+
+// findPushedFiles returns the files that unpushed commits change, unless changes has all of
+// locks already. Otherwise a merge may have an edit and its revert on its other side.
+func (s *Session) findPushedFiles(ctx context.Context, locks []api.Lock, changes localFiles) (map[filekey.Key]bool, error) {
+	if !slices.ContainsFunc(locks, func(lock api.Lock) bool { return changes.getChange(lock.Path) == ChangeNone }) {
+		return map[filekey.Key]bool{}, nil
+	}
+	return s.findUnpushedFiles(ctx, s.workingCopy.Branch)
 }
 
 func (p releasePlan) listPushOptions(overwrites bool) []string {

@@ -179,7 +179,7 @@ func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryP
 	if err != nil {
 		return err
 	}
-	if err := s.moveBranch(ctx, integrated); err != nil {
+	if err := s.moveBranchOnto(ctx, integrated, plan.parent); err != nil {
 		return err
 	}
 	s.notifyInfo(describeSidecarConflicts(conflicts)...)

@@ -39,11 +39,8 @@ func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, err
 		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
 		store: s, filesByCommit: map[oid.ID][]File{},
 	}
-	mayHaveCarry, err := s.mayHaveCarry(tip, base)
-	if err != nil || !mayHaveCarry {
-		return history, err
-	}
-	history.commits, err = s.workingCopy.ListUnpushed(ctx, tip)
+	var err error
+	history.commits, err = s.listCandidates(ctx, tip, base)
 	if err != nil {
 		return nil, err
 	}
@@ -62,22 +59,33 @@ func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, err
 	return history, nil
 }
 
-// mayHaveCarry returns false for the usual history, a short line of ordinary commits, without starting a process.
-func (s Store) mayHaveCarry(tip, base oid.ID) (bool, error) {
-	if _, err := os.Stat(s.getDirectory()); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+// listCandidates returns the unpushed commits of tip, parents first, or nothing if none is a carry.
+// It starts no process for the usual history: a short line on base, or on the private branch.
+func (s Store) listCandidates(ctx context.Context, tip, base oid.ID) ([]oid.ID, error) {
+	if _, err := os.Stat(s.getDirectory()); errors.Is(err, fs.ErrNotExist) || base.IsZero() {
+		return nil, nil
 	}
-	for range maxWalkedCommits {
-		if tip == base || base.IsZero() {
-			return false, nil
+	private := s.workingCopy.ReadPrivateBranch()
+	var line []oid.ID
+	for id := tip; len(line) < maxWalkedCommits; {
+		if id == base {
+			return nil, nil
 		}
-		commit, err := s.workingCopy.ReadCommit(tip)
-		if err != nil || len(commit.Parents) != 1 || parseRecordID(commit.Message) != "" {
-			return true, err
+		line = append(line, id)
+		if id == private.Tip && private.Parent == base && tip == s.workingCopy.Head {
+			slices.Reverse(line)
+			return line, nil
 		}
-		tip = commit.Parents[0]
+		commit, err := s.workingCopy.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		if len(commit.Parents) != 1 || parseRecordID(commit.Message) != "" {
+			break
+		}
+		id = commit.Parents[0]
 	}
-	return true, nil
+	return s.workingCopy.ListUnpushed(ctx, tip)
 }
 
 // addCarry notes the files that the commit id still carries, if it is a carry.

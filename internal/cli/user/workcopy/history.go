@@ -58,6 +58,9 @@ func (c *Copy) findCommonAncestor(ctx context.Context, branch string) (oid.ID, e
 	if err != nil || tip.IsZero() || tip == c.Head {
 		return tip, err
 	}
+	if private := c.ReadPrivateBranch(); private.Tip == c.Head && private.Parent == tip {
+		return tip, nil
+	}
 	return c.FindMergeBase(ctx, c.Head, tip)
 }
 

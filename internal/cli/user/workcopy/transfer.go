@@ -44,6 +44,8 @@ type PushRequest struct {
 	// IsCarry marks a commit with nothing of the user's: it has no LFS objects to
 	// upload, and skips the pre-push hook.
 	IsCarry bool
+	// ReportedPrefixes start the lines of the server whose facts the caller reports itself.
+	ReportedPrefixes []string
 }
 
 // PushResult is the server's or Git's decision about a push.

@@ -1,0 +1,18 @@
+package chain
+
+// EditSource is an author's work on one branch.
+type EditSource struct{ Author, Branch string }
+
+// noteLandedEdit counts a file that an update of a trunk changes, if its new
+// content is a head that another user pushed to another branch.
+func (e *evaluation) noteLandedEdit(step *step, chain *fileChain, result snapshot) {
+	head := chain.record.Head
+	isForeign := !head.IsBase() && head.Branch != step.branch.Branch && head.Author != e.push.Pusher
+	if !step.branch.IsTrunk || !isForeign || head.Content != result.getContent() {
+		return
+	}
+	if e.plan.LandedEdits == nil {
+		e.plan.LandedEdits = map[EditSource]int{}
+	}
+	e.plan.LandedEdits[EditSource{head.Author, head.Branch}]++
+}
