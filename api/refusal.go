@@ -14,7 +14,7 @@ const (
 	CodeHeld            Code = "held"             // Another user, or another working copy, holds the lock.
 	CodeBehind          Code = "behind"           // The branch or working copy lacks the file's head.
 	CodeQueued          Code = "queued"           // The lock is free, and it is another user's turn.
-	CodeReleased        Code = "released"         // The caller released the file after the version that the request saw.
+	CodeReleased        Code = "released"         // The caller released the file after the request's seen version.
 	CodeUnknownBranch   Code = "unknown_branch"   // The server has no such branch.
 	CodeMergeable       Code = "mergeable"        // The file takes no locks.
 	CodeNoLock          Code = "no_lock"          // A push edits a file without its lock.

@@ -60,7 +60,8 @@ func ParseSender(text string) (Sender, error) {
 			"The working copy %.100q must be a URL query whose id has 1 to 64 letters, digits, - or _.", text)
 	}
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
-	return Sender{WorkingCopy: workingCopy, Branch: values.Get("branch"), RenewsLocks: values.Get("renew") == "true"}, nil
+	renewsLocks := values.Get("renew") == "true"
+	return Sender{WorkingCopy: workingCopy, Branch: values.Get("branch"), RenewsLocks: renewsLocks}, nil
 }
 
 func truncateDescription(description string) string {

@@ -75,7 +75,8 @@ func (r *replica) listenToClients() error {
 func (r *replica) startOutageMonitor() *outage.Monitor {
 	monitor := outage.NewMonitor(func() outage.Sample {
 		// The time is read last, so that a sample from before a pause has no sequence from after it.
-		return outage.Sample{Sequence: r.database.GetSequence(), HasQuorum: r.node.GetStatus().HasQuorum, Time: time.Now()}
+		sequence, hasQuorum := r.database.GetSequence(), r.node.GetStatus().HasQuorum
+		return outage.Sample{Sequence: sequence, HasQuorum: hasQuorum, Time: time.Now()}
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	r.addStop(func() error { cancel(); return nil })

@@ -72,7 +72,8 @@ func (a artist) startGitLFSLock(path string) (wait func() error) {
 func TestLockRequestsThatWaitedAtAPausedReplicaTakeNoReleasedLock(t *testing.T) {
 	s, leader, follower := startStudioWithFollower(t)
 	atFollower, alice, bob := s.join("alice", follower), s.join("alice", leader), s.join("bob", leader)
-	sendToAcceptQueue, sendToSocketBuffer := s.prepareStockLock(follower, harbor, false), s.prepareStockLock(follower, docks, true)
+	sendToAcceptQueue := s.prepareStockLock(follower, harbor, false)
+	sendToSocketBuffer := s.prepareStockLock(follower, docks, true)
 
 	s.cluster.GetReplica(follower).Pause()
 	testcluster.WaitUntil(t, "the signal has stopped the replica", func() bool {
@@ -81,7 +82,8 @@ func TestLockRequestsThatWaitedAtAPausedReplicaTakeNoReleasedLock(t *testing.T) 
 		_, err := s.NewClient("admin", follower).GetStatus(ctx)
 		return err != nil
 	})
-	inAcceptQueue, inSocketBuffer, waitForGitLFS := sendToAcceptQueue(), sendToSocketBuffer(), atFollower.startGitLFSLock(crate)
+	inAcceptQueue, inSocketBuffer := sendToAcceptQueue(), sendToSocketBuffer()
+	waitForGitLFS := atFollower.startGitLFSLock(crate)
 	alice.runCausal("lock", harbor, docks, crate)
 	alice.runCausal("unlock", docks, crate)
 	alice.CommitFile(harbor, "v1")
@@ -196,7 +198,9 @@ func TestRefusedRepetitionVoidsTheAttemptWhoseOutcomeWasUnknown(t *testing.T) {
 	s := newStudio(t)
 	bob := s.join("bob", "a")
 	bob.runCausal("lock", harbor)
-	lost := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	lost := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		panic(http.ErrAbortHandler)
+	}))
 	t.Cleanup(lost.Close)
 	config := s.cluster.NewClientConfig("a", s.Name, "alice")
 	config.ReplicaURLs = append([]string{lost.URL}, config.ReplicaURLs...)

@@ -14,12 +14,14 @@ func TestLockInsideASubmoduleIsRefusedAndNamesIt(t *testing.T) {
 	s, plugin := newStudio(t), seedStudio(t, testcluster.GetShared(t))
 	const submodule, inner = "Plugins/Water", "Plugins/Water/" + harbor
 	alice := s.join("alice", "a")
+	// The submodule is recognized even before it is committed.
 	alice.RunGit("submodule", "add", plugin.GetURL("a"), submodule)
-	require.Contains(t, alice.expectRefusal(exitRefused, "lock", inner), "submodule "+submodule, "before it is committed")
+	require.Contains(t, alice.expectRefusal(exitRefused, "lock", inner), "submodule "+submodule)
 	alice.RunGit("commit", "--message", "Add a plugin")
 	alice.RunGit("push")
 
-	for _, path := range []string{inner, submodule, submodule + "/Maps", submodule + "/*/*.umap", "plugins/water/New.umap"} {
+	paths := []string{inner, submodule, submodule + "/Maps", submodule + "/*/*.umap", "plugins/water/New.umap"}
+	for _, path := range paths {
 		require.Contains(t, alice.expectRefusal(exitRefused, "lock", path), "submodule "+submodule)
 	}
 	alice.expectRefusal(exitRefused, "status", inner)

@@ -100,7 +100,7 @@ func TestForcedReleaseOfAnotherUsersLockAlwaysHasAReason(t *testing.T) {
 	entries, _, err := s.NewClient("admin", "b").ListAudit(t.Context(), 0, 2)
 	require.NoError(t, err)
 	require.Contains(t, entries[0].Detail, "git lfs unlock --force")
-	require.Equal(t, "Tell them why", entries[1].Detail)
+	require.Equal(t, "TEXT", entries[1].Detail)
 }
 
 func TestPushReleasesTheLockOfACarriedFileThatItsReplicaHadNotSeen(t *testing.T) {
@@ -112,11 +112,13 @@ func TestPushReleasesTheLockOfACarriedFileThatItsReplicaHadNotSeen(t *testing.T)
 	onMain.RunGit("fetch")
 	onMain.RunGit("cherry-pick", "-x", revision)
 	// The hook runs after the advertisement, which is the push's last read barrier.
-	onMain.WriteFile(".git/hooks/pre-push", fmt.Sprintf("#!/bin/sh\ncd %q && git lfs lock %s\n", onProps.Directory, harbor))
+	hook := fmt.Sprintf("#!/bin/sh\ncd %q && git lfs lock %s\n", onProps.Directory, harbor)
+	onMain.WriteFile(".git/hooks/pre-push", hook)
 	onMain.Run("chmod", "+x", ".git/hooks/pre-push")
 	for _, peer := range s.cluster.Replicas {
 		if peer.Name != follower {
-			s.cluster.GetLink(peer.Name, follower).Update(func(link *netem.Conditions) { link.Delay = 400 * time.Millisecond })
+			inbound := s.cluster.GetLink(peer.Name, follower)
+			inbound.Update(func(link *netem.Conditions) { link.Delay = 400 * time.Millisecond })
 		}
 	}
 

@@ -36,7 +36,8 @@ func TestSecondWorkingCopyOfTheHolderIsRefused(t *testing.T) {
 				"locked by you in another working copy", first.Directory, "NOT safe to edit", "lock --move")
 			for _, option := range []string{"--sync", "--wait"} {
 				refusal := second.expectRefusal(exitHeld, "lock", option, harbor)
-				testcluster.RequireContainsAll(t, refusal, heldElsewhere, first.Directory, "git causal lock --move "+harbor)
+				testcluster.RequireContainsAll(t, refusal,
+					heldElsewhere, first.Directory, "git causal lock --move "+harbor)
 			}
 			second.RunExpectingFailure(heldElsewhere, "git", "lfs", "lock", harbor)
 			second.RunExpectingFailure(heldElsewhere, "git", "lfs", "unlock", harbor)

@@ -22,7 +22,8 @@ func RefuseSubmoduleLock(filePath, submodule, directory string) *api.Refusal {
 // RefuseDirectoryLock refuses a lock whose path is a directory, which would lock none of its files.
 func RefuseDirectoryLock(directory, branch string) *api.Refusal {
 	return newFileRefusal(api.CodeInvalid, directory, branch, nil,
-		fmt.Sprintf("%s is a directory on branch %s, and a lock is for one file.", FormatName(directory), FormatName(branch)),
+		fmt.Sprintf("%s is a directory on branch %s, and a lock is for one file.",
+			FormatName(directory), FormatName(branch)),
 		"Update your working copy, and lock its files:  git pull && git causal lock "+quotePath(directory))
 }
 
@@ -33,6 +34,7 @@ func AddUpstreamAdvice(refusal *api.Refusal) {
 	if refusal.Code != api.CodeBehind || refusal.MissingLink == nil || refusal.MissingLink.Branch == refusal.Branch {
 		return
 	}
-	refusal.Message += fmt.Sprintf("\nIf you are not on %s, Git LFS has named your branch's upstream. Correct that:  %s",
+	refusal.Message += fmt.Sprintf(
+		"\nIf you are not on %s, Git LFS has named your branch's upstream. Correct that:  %s",
 		FormatName(refusal.Branch), `git branch --set-upstream-to "origin/$(git branch --show-current)"`)
 }

@@ -62,7 +62,8 @@ func (a *application) newUnlockCommand() *cobra.Command {
 	command.Flags().BoolVar(&isAll, "all", false, "release all your locks in this branch's scope")
 	command.Flags().BoolVarP(&options.Force, "force", "f", false,
 		"release despite unpushed edits, also in your other working copies; as an admin, release another user's lock")
-	command.Flags().StringVar(&options.Reason, "reason", "", "`text` for the holder and the audit log; required for another user's lock")
+	command.Flags().StringVar(&options.Reason, "reason", "",
+		"`text` for the holder and the audit log; required for another user's lock")
 	return command
 }
 

@@ -51,7 +51,8 @@ func (h *Handler) authenticate(call *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	call.sender, err = api.ParseSender(cmp.Or(call.request.Header.Get(api.WorkingCopyHeader), api.GetEncodedSender(password)))
+	encodedSender := cmp.Or(call.request.Header.Get(api.WorkingCopyHeader), api.GetEncodedSender(password))
+	call.sender, err = api.ParseSender(encodedSender)
 	return err
 }
 

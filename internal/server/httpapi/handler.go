@@ -90,8 +90,10 @@ func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleConnectionTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
-		ConnContext:       func(ctx context.Context, _ net.Conn) context.Context { return outage.TrackConnection(ctx, time.Now()) },
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return outage.TrackConnection(ctx, time.Now())
+		},
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 }
 

@@ -91,7 +91,8 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 		return err
 	}
 	filter := api.LockFilter{
-		Branch: call.selectBranch(call.getParameter("refspec")), Path: call.getParameter("path"), ID: call.getParameter("id"),
+		Branch: call.selectBranch(call.getParameter("refspec")),
+		Path:   call.getParameter("path"), ID: call.getParameter("id"),
 	}
 	var list lockList
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {

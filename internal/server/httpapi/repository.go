@@ -18,8 +18,9 @@ const (
 
 func (e *exchange) getRepoRequest() repo.Request {
 	return repo.Request{
-		Repository: e.repository, Caller: e.caller, RequestID: e.request.Header.Get(api.RequestIDHeader), Sender: e.sender,
-		IsRepeated: e.request.Header.Get(api.RepeatHeader) == "true", Arrival: e.arrival,
+		Repository: e.repository, Caller: e.caller, Sender: e.sender, Arrival: e.arrival,
+		RequestID:  e.request.Header.Get(api.RequestIDHeader),
+		IsRepeated: e.request.Header.Get(api.RepeatHeader) == "true",
 	}
 }
 

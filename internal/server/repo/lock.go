@@ -24,7 +24,8 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		return api.LockList{}, err
 	}
 	if body.Move && request.Sender.ID == "" {
-		return api.LockList{}, api.Refusef(api.CodeInvalid, "A request with move needs the header %s.", api.WorkingCopyHeader)
+		return api.LockList{}, api.Refusef(api.CodeInvalid,
+			"A request with move needs the header %s.", api.WorkingCopyHeader)
 	}
 	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
@@ -158,8 +159,7 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 	if check.CanBecomeMergeable && getBranchRef(w.branch) != w.requireScope(w.scope).Trunk {
 		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)
 	}
-	// A moved lock gets a new id, so that a release queued by its former working copy misses it.
-	if file.Lock == nil || w.request.Sender.RenewsLocks || (w.movesLocks && file.Lock.WorkingCopy.ID != w.request.Sender.ID) {
+	if file.Lock == nil || w.replacesLock(file.Lock) {
 		w.late.addFile(id, check.Record.Path, exists)
 		if file.Lock != nil {
 			w.endLock(id, file)
@@ -178,9 +178,17 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 	return file.RenderLock(w.scope)
 }
 
+// replacesLock reports whether the caller's existing lock gets a new id, so that a
+// release of the old id, which some working copy may have queued, misses it.
+func (w *workingCopy) replacesLock(lock *state.Lock) bool {
+	sender := w.request.Sender
+	return sender.RenewsLocks || (w.movesLocks && lock.WorkingCopy.ID != sender.ID)
+}
+
 // isHeldElsewhere reports a lock of the caller that belongs to a working copy other than the sender.
 func (s *session) isHeldElsewhere(lock *state.Lock) bool {
-	return lock != nil && lock.Holder == s.request.Caller.Name && lock.WorkingCopy.IsOtherThan(s.request.Sender.WorkingCopy)
+	return lock != nil && lock.Holder == s.request.Caller.Name &&
+		lock.WorkingCopy.IsOtherThan(s.request.Sender.WorkingCopy)
 }
 
 func newLockID(epoch uint64) string {

@@ -63,7 +63,8 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 	outcome, exists := s.txn.FindOutcome(key)
 	switch {
 	case exists && !bytes.Equal(outcome.Fingerprint, fingerprint):
-		return reply, api.Refusef(api.CodeInvalid, "Request id %q was already used for a different request.", s.request.RequestID)
+		return reply, api.Refusef(api.CodeInvalid,
+			"Request id %q was already used for a different request.", s.request.RequestID)
 	case exists && !outcome.IsRefused:
 		err = json.Unmarshal(outcome.Reply, &reply)
 		return reply, err
@@ -86,7 +87,9 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 // evaluateRepetition evaluates a request of which another attempt may still be in
 // flight. A refusal from a current view is final and leaves no writes. isRefused
 // reports that such a refusal is stored, so that evaluate only supplies the cause.
-func evaluateRepetition[Reply any](s *session, isRefused bool, evaluate func(*session) (Reply, error)) (reply Reply, err error) {
+func evaluateRepetition[Reply any](
+	s *session, isRefused bool, evaluate func(*session) (Reply, error),
+) (reply Reply, err error) {
 	err = s.txn.Try(func() (err error) {
 		reply, err = evaluate(s)
 		if err == nil && isRefused {

@@ -83,8 +83,10 @@ func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest
 			return refusal
 		}
 		if !strings.ContainsFunc(body.Reason, isVisible) {
-			return api.Refusef(api.CodeInvalid, "Releasing the lock of %s needs a reason, for them and for the audit log.\n"+
-				`Give one:  git causal unlock --force --reason "Tell them why" %s`, held.Lock.Holder, explain.QuotePaths(held.Path))
+			return api.Refusef(api.CodeInvalid,
+				"Releasing the lock of %s needs a reason, for them and for the audit log.\n"+
+					"Give one:  git causal unlock --force --reason TEXT %s",
+				held.Lock.Holder, explain.QuotePaths(held.Path))
 		}
 		s.keys.ForcedRelease(held.Lock.ID).Put(s.txn, state.ForcedRelease{Actor: s.request.Caller.Name, Reason: body.Reason})
 		s.appendAudit(api.AuditEntry{Action: ActionForceRelease, Scope: held.Scope, Path: held.Path, Subject: held.Lock.Holder, Detail: body.Reason})

@@ -45,7 +45,8 @@ func (s *Session) isOwnLock(lock *api.Lock) bool {
 
 // isRefusedAsHeldElsewhere reports whether err refuses a file that another of the user's working copies holds.
 func (s *Session) isRefusedAsHeldElsewhere(err error) bool {
-	return slices.ContainsFunc(listRefusedFiles(err), func(file *api.Refusal) bool { return s.isHeldElsewhere(file.Lock) })
+	files := listRefusedFiles(err)
+	return slices.ContainsFunc(files, func(file *api.Refusal) bool { return s.isHeldElsewhere(file.Lock) })
 }
 
 // refuseEditsHeldElsewhere refuses a submit of edits whose locks belong to another

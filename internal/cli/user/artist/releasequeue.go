@@ -13,11 +13,12 @@ import (
 // repeats one that a failure or an interrupt leaves in doubt.
 
 // releaseOwnLocks releases locks whose files have no unpushed edits.
-func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) ([]api.Lock, error) {
+func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) error {
 	if err := s.queueReleases(locks, nil); err != nil {
-		return nil, err
+		return err
 	}
-	return s.sendReleases(ctx, locks)
+	_, err := s.sendReleases(ctx, locks)
+	return err
 }
 
 // queueReleases queues locks. edits are those in spite of which the user releases them.
@@ -80,7 +81,8 @@ func (s *Session) cancelReleases(locks []api.Lock) error {
 	}
 	slices.SortFunc(locks, compareLocks)
 	for _, lock := range locks[:min(len(locks), maxListedLocks)] {
-		message := "The queued release of " + explain.FormatName(lock.Path) + " was canceled, because you have edited it since."
+		name := explain.FormatName(lock.Path)
+		message := "The queued release of " + name + " was canceled, because you have edited it since."
 		s.reporter.Notify(Notice{Kind: NoticeInfo, Path: lock.Path, Message: message})
 	}
 	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {

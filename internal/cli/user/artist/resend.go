@@ -174,7 +174,7 @@ func (s *Session) pushUnderLocks(ctx context.Context, branch api.Branch, commit 
 	if branch.Scope != "" {
 		locks, lockError := s.lockChangedFiles(ctx, branch, base, commit)
 		defer func() {
-			_, releaseError := s.releaseOwnLocks(context.WithoutCancel(ctx), locks)
+			releaseError := s.releaseOwnLocks(context.WithoutCancel(ctx), locks)
 			err = cmp.Or(err, releaseError)
 		}()
 		if lockError != nil {

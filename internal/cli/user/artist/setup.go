@@ -185,7 +185,7 @@ func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
 	}
 	// Even a replica's URL must be overridden, or git-lfs would not follow a failover.
 	if slices.ContainsFunc(lfsURLs, func(lfsURL string) bool { return !s.remote.IsOwnLFSURL(lfsURL) }) {
-		s.notifyInfo("A .lfsconfig file or Git's configuration names another Git LFS server. This clone now overrides it.")
+		s.notifyInfo("Git LFS was configured for another server, as in .lfsconfig. This clone now overrides that.")
 	}
 	return s.remote.OverrideLFSURL(ctx, s.remote.ReplicaURLs[0])
 }

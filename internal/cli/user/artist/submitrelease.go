@@ -80,7 +80,7 @@ func (p releasePlan) listPushOptions(overwrites bool) []string {
 // finishRelease releases the planned locks, and sorts locks into result. The
 // push may have released them already, which makes the request change nothing.
 func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
-	switch _, err := s.releaseOwnLocks(ctx, plan.locks); {
+	switch err := s.releaseOwnLocks(ctx, plan.locks); {
 	case err != nil && !isOffline(err):
 		return err
 	case err != nil && !plan.isInPush:

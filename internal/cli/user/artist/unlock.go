@@ -176,7 +176,7 @@ func (s *Session) findForeignLocks(ctx context.Context, scope string, selectors 
 			lockIDs = append(lockIDs, locks[0].ID)
 		default:
 			refusal := refuse(api.CodeHeld, name+" is locked by "+locks[0].Owner.Name+", not by you.",
-				"An admin can release it:  git causal unlock --force --reason \"Tell them why\" "+explain.QuotePaths(selector.Path))
+				"An admin can release it:  git causal unlock --force --reason TEXT "+explain.QuotePaths(selector.Path))
 			refusal.Path, refusal.Lock = selector.Path, &locks[0]
 			return nil, refusal
 		}

@@ -58,7 +58,8 @@ func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (locked
 		branches = append(branches, lock.Branch)
 	}
 	slices.Sort(branches)
-	branches = slices.DeleteFunc(slices.Compact(branches), func(branch string) bool { return branch == s.workingCopy.Branch })
+	branches = slices.Compact(branches)
+	branches = slices.DeleteFunc(branches, func(branch string) bool { return branch == s.workingCopy.Branch })
 	// The current branch is last, so that its advice replaces any other.
 	for _, branch := range append(branches, s.workingCopy.Branch) {
 		if err := s.addBranchEdits(ctx, branch, recentTips[branch], locks, edits); err != nil {
@@ -69,7 +70,9 @@ func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (locked
 }
 
 // addBranchEdits adds the unpushed edits of branch. recentTip is its tip, or zero if that is older than locks.
-func (s *Session) addBranchEdits(ctx context.Context, branch string, recentTip oid.ID, locks []api.Lock, edits lockedEdits) error {
+func (s *Session) addBranchEdits(
+	ctx context.Context, branch string, recentTip oid.ID, locks []api.Lock, edits lockedEdits,
+) error {
 	unpushed, err := s.findUnpushedEdits(ctx, branch)
 	if err != nil {
 		return err
@@ -77,7 +80,9 @@ func (s *Session) addBranchEdits(ctx context.Context, branch string, recentTip o
 	if err := s.removeCarriedFiles(ctx, branch, &unpushed); err != nil {
 		return err
 	}
-	findForkPoint := sync.OnceValues(func() (oid.ID, error) { return s.workingCopy.FindMergeBase(ctx, s.base, recentTip) })
+	findForkPoint := sync.OnceValues(func() (oid.ID, error) {
+		return s.workingCopy.FindMergeBase(ctx, s.base, recentTip)
+	})
 	for _, lock := range locks {
 		command := unpushed.getCure(lock.Path)
 		isEdited := command != "" && (branch == lock.Branch || branch == s.workingCopy.Branch)

@@ -45,7 +45,8 @@ func (c *Copy) listLFSConfigBlobs(ctx context.Context) ([]string, error) {
 	if strings.HasPrefix(c.Config.Get("remote."+c.Remote+".partialclonefilter"), "tree:") {
 		patterns = patterns[:1] // Each branch would take a fetch.
 	}
-	names, err := c.Git.Read(ctx, append([]string{"for-each-ref", "--format=%(objectname):" + lfsConfigName}, patterns...)...)
+	arguments := append([]string{"for-each-ref", "--format=%(objectname):" + lfsConfigName}, patterns...)
+	names, err := c.Git.Read(ctx, arguments...)
 	if err != nil {
 		return nil, err
 	}
