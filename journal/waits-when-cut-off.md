@@ -32,6 +32,43 @@ None of these was timed by itself. Tests cover them by order instead: a named pi
 
 What remains: an upload and a provisional push wait for the disk, and a new branch may wait for the backlog to find its scope.
 
+## A slow disk
+
+At a cut-off replica limited to 100 operations a second, 7 of 2,503 writes of a long fault run took over 2 s. On that disk a sync
+takes about 9 operations. `strace -c` on a replica without a majority counted:
+
+| Per request | Before | After |
+|---|---|---|
+| Syncs of a provisional push | 7.5, one after another under the journal's mutex | 4, in two rounds that concurrent pushes share |
+| `git` processes of a provisional push | 1 | 0 |
+| Syncs of the first upload to a shard | 4, one after another | 3 in two rounds, by construction |
+
+Three of the push's syncs flushed the Git store, which only `git pack-objects` needed: the journal has its own pack. That pack is now
+built in memory, and a replica that restarts while cut off reads the packs back. The push is ordered under the mutex and synced outside it.
+
+I then ran `causal-faults run --scale small --rate-factor 7` (4,250 lock requests a second) for 130 s on three virtual machines of 4 cores,
+with the disk of replica c limited from 5 s to 110 s. Each row is one run, and the later rows include other changes of that day.
+
+| Replica c | Code | Writes while it reports no majority | Over 2 s | Slowest |
+|---|---|---|---|---|
+| Is partitioned from 60 s on | 5ce105f | 2,444 | 31 | No answer in 2.5 s |
+| The same | Shared syncs | 1,362 | 0 | 0.98 s |
+| The same, at 10,500 requests a second | Shared syncs | 640 | 0 | 0.41 s |
+| Is partitioned until 60 s, and then lags | Shared syncs | 2,278 | 74 | No answer in 2.5 s |
+| The same | Also one copy at a time | 1,768 | 0 | 1.42 s |
+
+The fourth row refuted my guess that a request's own syncs were the whole cause. Its profiles had about 150 goroutines in `fsync`, nearly all
+storing LFS objects that peers forwarded or that repair fetched. While a replica serves clients without a majority, those copies now sync one at a time.
+
+| Option for those copies | Why not, or why |
+|---|---|
+| Refuse them | With another voter down, the lagging one completes every upload's majority |
+| Limit the transfers | One large object would hold the slot for minutes, and unread bodies would stall the peer connection |
+| Limit only their syncs (chosen) | The bytes still arrive at full speed |
+
+Not fixed: with a majority that disk is just as slow, and the rule does not apply. In the last run 22 of 126 pushes and submits
+at c took over 2 s outside the rule, after the partition, and one took 37 s. I did not trace them; a push there waits for the replay of its branch.
+
 ## Pushes that were refused instead of delayed
 
 A review of these changes found three older cases in which a cut-off replica refused a mergeable push. Each now has a test that failed before its fix.

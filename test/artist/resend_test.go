@@ -88,9 +88,15 @@ func TestKeptRefEndsWhenAMajorityHasTheProvisionalPush(t *testing.T) {
 
 // startRestorableStudio returns a studio with one replica, and a function that restores its seeded state.
 func startRestorableStudio(t *testing.T) (_ *studio, restore func()) {
+	return startRestorableStudioWith(t, func(artist) {})
+}
+
+// startRestorableStudioWith lets the admin change the studio before its backup.
+func startRestorableStudioWith(t *testing.T, prepare func(admin artist)) (_ *studio, restore func()) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
 	studio, replica := seedStudio(t, cluster), cluster.GetReplica("a")
+	prepare(studio.join("admin", "a"))
 	admin, directory := testcluster.NewShell(t), filepath.Join(t.TempDir(), "backup")
 	admin.Environment = append(admin.Environment, "CAUSAL_SERVER="+replica.URL, "CAUSAL_TOKEN="+cluster.Tokens["admin"])
 	admin.Run("causald", "backup", directory)
@@ -212,4 +218,55 @@ func TestRestoreIsReportedToTheHolderOfALockThatItLost(t *testing.T) {
 	alice.runCure(alice.RunGit("fetch"))
 	studio.expectLocks(harbor + ":alice")
 	require.NotContains(t, alice.runCausal("status"), "restored")
+}
+
+func TestResendMergesNoLockableTextByLine(t *testing.T) {
+	studio, restore := startRestorableStudioWith(t, func(admin artist) {
+		admin.WriteFile(".gitattributes", testcluster.Attributes+notes+" lockable\n")
+		admin.runCausal("submit", "-m", "Make the notes lockable")
+	})
+	alice := studio.joinWithClone("alice", "a")
+	alice.edit(notes, "alice\n"+seededNotes)
+	restore()
+	studio.join("bob", "a").edit(notes, seededNotes+"bob\n")
+
+	require.Contains(t, alice.expectRefusal(exitLocalEdits, "resend"), notes)
+	studio.expectPushed("main", notes, seededNotes+"bob\n")
+	alice.expectFile(notes, "alice\n"+seededNotes)
+}
+
+func TestResendKeepsUncommittedChangesAndTheirLock(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.edit(harbor, "harbor v1")
+	restore()
+	alice.runCausal("status")
+	alice.runCausal("lock", docks)
+	alice.WriteFile(docks, "uncommitted docks")
+	alice.WriteFile(harbor, "uncommitted harbor")
+
+	alice.runCausal("resend")
+	studio.expectPushed("main", harbor, "harbor v1")
+	studio.expectLocks(docks + ":alice")
+	alice.expectFile(docks, "uncommitted docks")
+	alice.expectFile(harbor, "uncommitted harbor")
+}
+
+func TestResentProvisionalSubmitAddsNothingWhenItsReplicaReturns(t *testing.T) {
+	studio, alice := startStudioWithCutOffClone(t)
+	alice.limitToReplica(studio, "c")
+	alice.WriteFile(notes, "new\n")
+	alice.runCausal("submit", "-m", "Add a note")
+	bob := studio.join("bob", "a")
+	bob.edit(docks, "docks v1")
+	alice.RunGit("config", "--add", "causal.replica", studio.cluster.GetReplica("a").URL)
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit"))
+	bob.RunGit("pull")
+	bob.RunGit("revert", "--no-edit", "HEAD")
+	bob.RunGit("push")
+
+	studio.cluster.Heal()
+	testcluster.WaitUntil(t, "the replay", func() bool { return bob.RunGit("ls-remote", "origin", "refs/replayed/*") != "" })
+	studio.expectPushed("main", notes, seededNotes)
+	require.NotContains(t, alice.runCausal("status"), "diverged")
 }

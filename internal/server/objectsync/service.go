@@ -102,6 +102,7 @@ type Service struct {
 	transfers        sync.Map // objectKey -> chan struct{}, closed when the transfer ends
 	fetchSlots       *semaphore.Weighted
 	lateForwardSlots *semaphore.Weighted
+	copySyncSlot     *semaphore.Weighted
 	lfsRepairs       repairQueue
 	lfsSweeps        signal
 	isSweepFailing   atomic.Bool // a failing sweep is retried without notifications
@@ -132,6 +133,7 @@ func New(config Config) (*Service, error) {
 		deltaBases:       otter.Must(&otter.Options[objectKey, blobstore.ID]{MaximumSize: maxCachedObjectCount}),
 		fetchSlots:       semaphore.NewWeighted(fetchSlotCount),
 		lateForwardSlots: semaphore.NewWeighted(maxLateForwardCount),
+		copySyncSlot:     semaphore.NewWeighted(1),
 		lfsRepairs:       repairQueue{arrivals: newSignal()},
 		lfsSweeps:        newSignal(),
 	}

@@ -99,13 +99,13 @@ func (d *Directory) Put(ctx context.Context, namespace string, spool *Spool, bod
 	var syncs errgroup.Group
 	syncs.SetLimit(1)
 	err := spool.fill(ctx, body, syncSegmentSize, func(*io.SectionReader) error {
-		syncs.Go(spool.file.Sync)
+		syncs.Go(func() error { return runGated(ctx, spool.file.Sync) })
 		return nil
 	})
 	if err := errors.Join(err, syncs.Wait()); err != nil {
 		return err
 	}
-	return d.renameDurably(spool.file.Name(), namespace, spool.object.ID)
+	return runGated(ctx, func() error { return d.renameDurably(spool.file.Name(), namespace, spool.object.ID) })
 }
 
 func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"context"
 	"crypto/sha256"
 	"path/filepath"
 	"syscall"
@@ -33,4 +34,32 @@ func TestObjectCountsAsStoredOnlyAfterItsDirectoriesAreSynced(t *testing.T) {
 	}
 	shardPath := filepath.Dir(restarted.GetPath("game", id))
 	require.Equal(t, []string{shardPath, filepath.Join(root, "objects/game"), filepath.Join(root, "objects")}, syncedPaths)
+}
+
+func TestPutSyncsOnlyInsideItsGateAndSyncsTheRootOncePerNamespace(t *testing.T) {
+	root := t.TempDir()
+	store, err := OpenDirectory(root)
+	require.NoError(t, err)
+	isInside, entryCount := false, 0
+	ctx := WithSyncGate(t.Context(), func(context.Context) (func(), error) {
+		isInside = true
+		entryCount++
+		return func() { isInside = false }, nil
+	})
+	var pathCounts []int
+	store.syncPaths = func(paths ...string) error {
+		require.True(t, isInside)
+		pathCounts = append(pathCounts, len(paths))
+		return nil
+	}
+	for _, size := range []int{100, 101} {
+		_, err = putZeros(ctx, store, size)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []int{3, 2}, pathCounts)
+	require.Equal(t, 4, entryCount, "one entry for each file and one for its name")
+
+	closedCtx := WithSyncGate(t.Context(), func(context.Context) (func(), error) { return nil, context.Canceled })
+	_, err = putZeros(closedCtx, store, 102)
+	require.ErrorIs(t, err, context.Canceled)
 }

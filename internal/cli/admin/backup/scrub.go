@@ -38,7 +38,7 @@ func (w scrubWindow) isDue(firstByte byte) bool {
 func (j copyJob) hasValidCopy(ctx context.Context, object blobstore.Object) (bool, error) {
 	info, err := j.destination.lfs.Stat(ctx, j.repository, object.ID)
 	if err != nil || info.Object != object {
-		return false, nil //nolint:nilerr // The copy that follows reports a store that fails.
+		return false, nil // The copy that follows reports a store that fails.
 	}
 	if !j.destination.scrub.isDue(object.ID[0]) {
 		return true, nil

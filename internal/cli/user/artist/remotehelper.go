@@ -57,7 +57,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 func checkBeforeTransfer(ctx context.Context, remoteName string, credentials remote.Credentials, reporter Reporter) error {
 	s, err := openAs(ctx, "", credentials, reporter)
 	if err != nil {
-		return nil //nolint:nilerr // A bare repository has no branch to rebase, and must still fetch.
+		return nil // A bare repository has no branch to rebase, and must still fetch.
 	}
 	defer s.Close()
 	if s.workingCopy.Remote != remoteName {

@@ -266,8 +266,12 @@ func (s *Session) rebuildFollowers(ctx context.Context, work missingWork, tip oi
 	for _, follower := range followers[work.Branch] {
 		err := s.rebuildFollower(ctx, follower, work, tip)
 		if isObstructed(err) {
-			return refuse(CodeLocalEdits, "Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".",
-				"Commit or set aside those changes, then repeat:  git causal resend")
+			remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
+			if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+				remedy = fmt.Sprintf("Move your unpushed commits yourself, then repeat the command:  git rebase --onto %s %s %s",
+					tip, work.Commit, explain.QuotePaths(follower))
+			}
+			return refuse(CodeLocalEdits, "Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".", remedy)
 		}
 		if err != nil {
 			return err
@@ -282,8 +286,15 @@ func (s *Session) rebuildFollower(ctx context.Context, follower string, work mis
 		return err
 	}
 	isOmitted, err := s.findLocalCopies(ctx, work, oldTip, tip)
-	if err != nil || (len(isOmitted) == 0 && follower != s.workingCopy.Branch) {
+	if err != nil {
 		return err
+	}
+	// Without missing commits, only a current branch that has no unpushed ones is moved.
+	if len(isOmitted) == 0 {
+		isBehind, err := s.workingCopy.IsAncestor(ctx, oldTip, tip)
+		if err != nil || !isBehind || follower != s.workingCopy.Branch {
+			return err
+		}
 	}
 	newTip, err := s.workingCopy.Transplant(ctx, oldTip, tip, isOmitted)
 	if err != nil {

@@ -252,12 +252,36 @@ func (t transplant) applyChanges(ctx context.Context, commit, base oid.ID, paren
 	return c.copyUnlessEmptied(ctx, original, tree, parents)
 }
 
+// mergeTrees is Git's merge, except that it merges no unmergeable file by line.
 func (t transplant) mergeTrees(ctx context.Context, ours, theirs oid.ID) (oid.ID, error) {
-	tree, conflicts, err := t.workingCopy.MergeTrees(ctx, ours, theirs)
+	c := t.workingCopy
+	merge, err := c.MergeCommits(ctx, ours, theirs)
+	if err != nil {
+		return oid.Zero, err
+	}
+	differences, err := c.Diff(ctx, theirs, merge.Tree)
+	if err != nil {
+		return oid.Zero, err
+	}
+	var mergedPaths []string
+	for _, difference := range differences {
+		ourFile, err := c.LookUpFile(ours, difference.New.Path)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if ourFile.ID != difference.New.ID && !slices.Contains(merge.Conflicts, difference.New.Path) {
+			mergedPaths = append(mergedPaths, difference.New.Path)
+		}
+	}
+	isUnmergeable, err := c.FindUnmergeable(ctx, mergedPaths)
+	if err != nil {
+		return oid.Zero, err
+	}
+	conflicts := slices.Concat(merge.Conflicts, slices.DeleteFunc(mergedPaths, func(path string) bool { return !isUnmergeable[path] }))
 	if len(conflicts) > 0 {
 		return oid.Zero, &ConflictError{Paths: conflicts}
 	}
-	return tree, err
+	return merge.Tree, nil
 }
 
 // HaveSameChanges reports whether two commits change the same files from and to the same contents.
