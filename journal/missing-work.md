@@ -39,7 +39,10 @@ was resent adds nothing when its replica returns after all.
 Copies are recognized by author, author time and subject. To drop a local commit as a copy, its changes must be equal too, so that an
 amended commit stays.
 
-## What it does not notice
+## What counts as saved
 
-A commit counts as saved if the server ever accepted it on any branch. If a restore undoes only a fast-forward to commits of another
-branch, those commits are safe, and nobody is told to land them again.
+I first counted a commit as saved if the server had accepted it on any branch. Then one user's resend of a feature branch, which starts from
+another user's lost commit on `main`, made that commit count, and its author was never told to land it again. A trunk must now contain the commit.
+
+Other branches take forced updates, so their history proves nothing. If a restore undoes only such a branch's fast-forward to
+commits of another branch, those commits are safe, and nobody is told.

@@ -270,3 +270,22 @@ func TestResentProvisionalSubmitAddsNothingWhenItsReplicaReturns(t *testing.T) {
 	studio.expectPushed("main", notes, seededNotes)
 	require.NotContains(t, alice.runCausal("status"), "diverged")
 }
+
+func TestCommitIsMissingFromTheTrunkAlthoughAnotherBranchHasItAgain(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.edit(harbor, "harbor v1")
+	bob := studio.joinWithClone("bob", "a")
+	bob.RunGit("switch", "-c", "props")
+	bob.RunGit("branch", "-D", "main")
+	bob.edit(crate, "crate v1")
+	restore()
+	bob.runCausal("resend", "--all")
+	studio.expectPushed("props", harbor, "harbor v1")
+	studio.expectPushed("main", harbor, "harbor v0")
+
+	alice.runCure(alice.RunGit("fetch"))
+	studio.expectPushed("main", harbor, "harbor v1")
+	require.NotContains(t, alice.runCausal("status"), resendAdvice)
+	studio.expectLocks()
+}

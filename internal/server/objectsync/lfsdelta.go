@@ -184,6 +184,7 @@ func (u *deltaUpload) sendTo(ctx context.Context, address peer.Address, content 
 
 // storeFromPeer stores object from body, which is a delta if header names a base.
 func (s *Service) storeFromPeer(ctx context.Context, repository string, object blobstore.Object, header http.Header, body io.Reader) error {
+	ctx = s.yieldToClients(ctx)
 	if header.Get(baseHeader) == "" {
 		return blobstore.PutObject(ctx, s.config.LFS, repository, object, body)
 	}

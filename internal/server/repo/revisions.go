@@ -57,6 +57,7 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision)
 	if err != nil {
 		return false, api.Refusef(api.CodeInvalid, "A revision is invalid: %v.", err)
 	}
+	trunkTip := oid.Zero
 	if pushed.Branch != "" {
 		refName := getBranchRef(pushed.Branch)
 		if err := validateRefName(refName); err != nil {
@@ -65,6 +66,7 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision)
 		if _, isRebuilt := h.keys.SubmittedCommit(refName, commit).Get(h.view); isRebuilt {
 			return true, nil
 		}
+		trunkTip = h.findTipIfTrunk(refName)
 	}
 	if !h.git.HasObject(commit) {
 		return false, nil
@@ -72,5 +74,19 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision)
 	if objectType, err := h.git.GetType(commit); err != nil || objectType != object.TypeCommit {
 		return false, err
 	}
+	// A trunk takes no forced update, so it has lost a commit that only another branch has.
+	if !trunkTip.IsZero() {
+		return h.IsAncestor(commit, trunkTip)
+	}
 	return rules.IsAccepted(commit)
+}
+
+// findTipIfTrunk returns the tip of a scope's trunk, and oid.Zero for any other ref.
+func (s *session) findTipIfTrunk(refName string) oid.ID {
+	branch, _ := s.keys.Branch(refName).Get(s.view)
+	if scope, _ := s.keys.Scope(branch.Scope).Get(s.view); scope.Trunk != refName {
+		return oid.Zero
+	}
+	ref, _ := s.keys.Ref(refName).Get(s.view)
+	return ref.Tip
 }

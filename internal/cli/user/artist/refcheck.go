@@ -131,14 +131,30 @@ func (c *refCheck) selectMissing(ctx context.Context, refs []workcopy.KeptRef) (
 	return selected, nil
 }
 
-// findMissingAncestors fills c.missingCommits. It asks about the ancestors of candidates,
-// newest first, until every path has ended at a commit that a majority has.
+// findMissingAncestors fills c.missingCommits. It asks about the ancestors on each followed branch
+// by that branch's name, because a trunk may lack a commit that another branch has, and about all others together.
 func (c *refCheck) findMissingAncestors(ctx context.Context, candidates []workcopy.KeptRef) error {
 	c.missingCommits = map[oid.ID]workcopy.CommitSummary{}
-	var tips, stored []oid.ID
+	tipsByBranch := map[string][]oid.ID{}
 	for _, candidate := range candidates {
-		tips = append(tips, candidate.Commit)
+		branch := candidate.Branch
+		if len(c.followers[branch]) == 0 {
+			branch = ""
+		}
+		tipsByBranch[branch] = append(tipsByBranch[branch], candidate.Commit)
 	}
+	for branch, tips := range tipsByBranch {
+		if err := c.walkMissingAncestors(ctx, branch, tips); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// walkMissingAncestors asks about the ancestors of tips, newest first, until every
+// path has ended at a commit that a majority has. branch may be empty.
+func (c *refCheck) walkMissingAncestors(ctx context.Context, branch string, tips []oid.ID) error {
+	var stored []oid.ID
 	for {
 		commits, err := c.workingCopy.SummarizeCommits(ctx, tips, stored, 2*len(c.missingCommits)+walkBatchSize)
 		if err != nil {
@@ -149,7 +165,7 @@ func (c *refCheck) findMissingAncestors(ctx context.Context, candidates []workco
 		for _, commit := range commits {
 			if !c.isMissing(commit.ID) {
 				unchecked[commit.ID] = commit
-				refs = append(refs, workcopy.KeptRef{Commit: commit.ID})
+				refs = append(refs, workcopy.KeptRef{Branch: branch, Commit: commit.ID})
 			}
 		}
 		if len(refs) == 0 {
