@@ -77,8 +77,8 @@ func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (C
 	for requestIndex, key := range keys {
 		planner.queue = append(planner.queue, carryNeed{fileLink{key: key}, ReasonRequested, requestIndex})
 	}
-	for next := 0; next < len(planner.queue); next++ {
-		if err := planner.addFile(planner.queue[next]); err != nil {
+	for ; len(planner.queue) > 0; planner.queue = planner.queue[1:] {
+		if err := planner.addFile(planner.queue[0]); err != nil {
 			return CarryPlan{}, err
 		}
 	}
@@ -139,7 +139,9 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 func (p *carryPlanner) setLink(chain *fileChain, index int, need carryNeed) (err error) {
 	file, isPlanned := p.files[need.link.key]
 	if !isPlanned {
-		file = CarriedFile{File: chain.file, Path: chain.record.Path, Reason: need.reason, RequestIndex: need.requestIndex}
+		file = CarriedFile{
+			File: chain.file, Path: chain.record.Path, Reason: need.reason, RequestIndex: need.requestIndex,
+		}
 		p.keys = append(p.keys, need.link.key)
 	}
 	file.Link, err = chain.getLink(index)

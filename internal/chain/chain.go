@@ -8,13 +8,16 @@
 // Invariants:
 //
 //  1. Links are only appended. A retract marks trailing links void and never
-//     removes or renumbers one. Link 0 is never void.
+//     removes or renumbers one. A base link is never void, and the links before
+//     the latest base link match no position.
 //  2. A link is appended only by a commit that has a parent at the head, or
 //     by an import of the trunk.
 //  3. A lock check and a push use the same position function.
 //  4. No accepted commit or fast-forward lowers a file's position.
 //  5. A lock or an edit on top of the head reads the file's Record and no other
 //     link, however long the chain is.
+//  6. No carry takes a delete without its destinations, and no retract voids one
+//     without the other.
 package chain
 
 import (
@@ -204,9 +207,9 @@ type Record struct {
 	LinkCount int
 }
 
-// Link is one accepted edit. Link 0 is the content at the trunk's tip when the
-// record was created: its Revision is that tip, its Branch is the trunk, and it
-// has no Author or Time.
+// Link is one accepted edit, or a base link. A base link is the content at the
+// trunk's tip when the record was created, as link 0, or began to count again: its
+// Revision is that tip, its Branch is the trunk, and it has no Author or Time.
 type Link struct {
 	Index    int
 	Revision oid.ID

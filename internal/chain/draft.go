@@ -138,7 +138,9 @@ func diffEntries(oldEntries, newEntries []Entry) []Change {
 	var changes []Change
 	for _, entry := range slices.Concat(oldEntries, newEntries) {
 		oldEntry, newEntry := findEntry(oldEntries, entry.Path), findEntry(newEntries, entry.Path)
-		change := Change{Path: entry.Path, OldBlob: oldEntry.Blob, NewBlob: newEntry.Blob, WasSymlink: oldEntry.IsSymlink}
+		change := Change{
+			Path: entry.Path, OldBlob: oldEntry.Blob, NewBlob: newEntry.Blob, WasSymlink: oldEntry.IsSymlink,
+		}
 		if oldEntry != newEntry && !slices.Contains(changes, change) {
 			changes = append(changes, change)
 		}

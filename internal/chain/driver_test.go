@@ -146,7 +146,8 @@ func (d *memoryDriver) describeRefusal(err error) scenario.Outcome {
 		outcome.Message += fmt.Sprintln(violation.Path, violation.OtherPath, violation.MissingPath, violation.Holder,
 			violation.Link, violation.ScopeChoices, violation.Detail)
 		if violation.Link != nil {
-			outcome.Message += d.describeMove(chain.FileID{Scope: violation.Scope, Key: filekey.FromPath(violation.Path)}, *violation.Link)
+			file := chain.FileID{Scope: violation.Scope, Key: filekey.FromPath(violation.Path)}
+			outcome.Message += d.describeMove(file, *violation.Link)
 		}
 		if violation.Cause == chain.CauseNoDefaultBranch {
 			outcome.Message += chain.DefaultBranch
@@ -199,7 +200,7 @@ func (d *memoryDriver) Push(user string, refs, options []string) scenario.Outcom
 	if slices.Contains(options, "unlock") {
 		for _, file := range plan.PushedFiles {
 			if record, _, _ := d.ledger.GetRecord(file); record.Holder == user {
-				d.ledger.setHolder(file, "")
+				d.ledger.releaseLock(file)
 			}
 		}
 	}
@@ -257,7 +258,7 @@ func (d *memoryDriver) Unlock(user, branch, path string) {
 	if holder := d.ledger.records[file].Holder; holder != user {
 		d.t.Fatalf("holder of %s is %q; expected %q", path, holder, user)
 	}
-	d.ledger.setHolder(file, "")
+	d.ledger.releaseLock(file)
 }
 
 func (d *memoryDriver) Retract(user, branch, path, revisionID string) scenario.Outcome {

@@ -28,22 +28,13 @@ func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, 
 	}
 	e.plan.ChangesUnmergeable = true
 	isOnHead := floor == chain.record.Head.Index
-	isLockWaived := chain.isLockWaived || e.isImport || step.mergesUnrelated && chain.record.Head.Content.IsZero()
-	parent := change.parents[0]
-	if step.isMerge && !isLockWaived && !parent.getContent().IsZero() {
-		// A file that the merge first makes unmergeable cannot be locked beforehand.
-		isLockable, err := chain.isUnmergeable(parent)
-		if err != nil {
-			return err
-		}
-		isLockWaived = !isLockable
+	isLockWaived, err := e.isLockWaived(step, chain, change.parents[0])
+	if err != nil {
+		return err
 	}
-	if !step.isMerge {
-		isLockWaived = isLockWaived || !wasUnmergeable || parent.getContent().IsZero()
-		if !isOnHead && !wasUnmergeable {
-			if isOnHead, err = e.includesTrunkContent(chain, parent); err != nil {
-				return err
-			}
+	if !step.isMerge && !isOnHead && !wasUnmergeable {
+		if isOnHead, err = e.includesTrunkContent(chain, change.parents[0]); err != nil {
+			return err
 		}
 	}
 	violation := findLockViolation(chain.record, e.push.Pusher, isOnHead, isLockWaived)
@@ -70,6 +61,19 @@ func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, 
 	}
 	chain.isLockWaived = isLockWaived
 	return e.appendEdit(step, chain, change)
+}
+
+// isLockWaived reports whether an edit on top of firstParent needs no lock if nobody holds one.
+func (e *evaluation) isLockWaived(step *step, chain *fileChain, firstParent snapshot) (bool, error) {
+	if chain.isLockWaived || e.isImport {
+		return true, nil
+	}
+	if firstParent.getContent().IsZero() {
+		return !step.isMerge || step.mergesUnrelated && chain.record.Head.Content.IsZero(), nil
+	}
+	// A file that the step first makes unmergeable could not be locked beforehand.
+	wasLockable, err := chain.isUnmergeable(firstParent)
+	return !wasLockable, err
 }
 
 // includesTrunkContent reports whether parent, where the file is still

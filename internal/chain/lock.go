@@ -16,7 +16,9 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 	if err != nil {
 		return LockCheck{}, err
 	}
-	check := LockCheck{File: chain.file, Record: chain.record, HasRecord: !chain.hasUnstoredHead(), BaseContainsHead: true}
+	check := LockCheck{
+		File: chain.file, Record: chain.record, HasRecord: !chain.hasUnstoredHead(), BaseContainsHead: true,
+	}
 	check.Record.Path = cmp.Or(tip.getPath(), chain.record.Path, query.Path)
 	if check.TipContainsHead, err = chain.containsHead(tip); err != nil {
 		return LockCheck{}, err

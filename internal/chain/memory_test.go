@@ -61,7 +61,8 @@ func (h *memoryHistory) addCommit(header chain.Commit, baseTree memoryTree, chan
 	}
 	for filePath, file := range commit.tree {
 		key := filekey.FromPath(filePath)
-		commit.entriesByKey[key] = append(commit.entriesByKey[key], chain.Entry{Path: filePath, Blob: hashBlob(file), IsSymlink: file.IsSymlink})
+		entry := chain.Entry{Path: filePath, Blob: hashBlob(file), IsSymlink: file.IsSymlink}
+		commit.entriesByKey[key] = append(commit.entriesByKey[key], entry)
 	}
 	id := oid.ID(sha1.Sum([]byte("commit " + strconv.Itoa(commit.sequence))))
 	h.commits[id] = commit
@@ -283,9 +284,8 @@ func (l *memoryLedger) applyPlan(plan *chain.Plan) {
 	l.anchors = append(l.anchors, plan.Anchors...)
 }
 
-// setHolder grants or releases the lock of a file that has a record.
-func (l *memoryLedger) setHolder(file chain.FileID, holder string) {
+func (l *memoryLedger) releaseLock(file chain.FileID) {
 	record := l.records[file]
-	record.Holder = holder
+	record.Holder = ""
 	l.records[file] = record
 }

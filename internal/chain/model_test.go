@@ -200,7 +200,7 @@ func (w *walk) pushCommit(branch string, tip oid.ID, isHolder, overwrites bool) 
 	scope, file := w.getModelScope(branch), w.getFileID(branch, modelPath)
 	if isHolder {
 		w.grantLock(w.checkLock(branch, modelPath, ""), "alice")
-		defer w.ledger.setHolder(file, "")
+		defer w.ledger.releaseLock(file)
 	}
 	var options []string
 	if overwrites {

@@ -80,7 +80,8 @@ func (e *evaluation) noteLandedDelete(step *step, chain *fileChain, change fileC
 	oldTip, head := change.parents[0], chain.record.Head
 	isLanding := step.branch.IsTrunk && step.spansUpdate && step.isMerge && !e.isImport
 	canPassDelete := head.Content.IsZero() || head.Index > head.BaseIndex+1
-	if !isLanding || !canPassDelete || head.IsBase() || oldTip.getContent().IsZero() || oldTip.hasSameContent(change.result) {
+	losesContent := !oldTip.getContent().IsZero() && !oldTip.hasSameContent(change.result)
+	if !isLanding || !canPassDelete || !losesContent || head.IsBase() {
 		return nil
 	}
 	if firstDelete, err := chain.findDeleteAbove(OffChain); err != nil || firstDelete == OffChain {
@@ -114,7 +115,8 @@ func (m *moveCheck) checkLandedDelete(landed pendingCarry) error {
 		return m.anchorFollowedDeletes(needs)
 	}
 	m.addViolation(m.step.branch, landed.change.key, Violation{
-		Cause: CauseLacksDestination, Commit: m.step.commit, Path: landed.change.getPath(), MissingPath: missingPath, Link: &link,
+		Cause: CauseLacksDestination, Commit: m.step.commit, Link: &link,
+		Path: landed.change.getPath(), MissingPath: missingPath,
 	})
 	return nil
 }
@@ -262,7 +264,8 @@ func (m *moveCheck) findRecreation(chain *fileChain, carry pendingCarry) (string
 	}
 	deletedContent := carry.change.parents[0].getContent()
 	recreatedPath := cmp.Or(
-		m.createdByContent[deletedContent], m.createdByContent[previous.Content], m.createdByName[getFileName(chain.file.Key)],
+		m.createdByContent[deletedContent], m.createdByContent[previous.Content],
+		m.createdByName[getFileName(chain.file.Key)],
 	)
 	// An editor rewrites an asset when it renames it. If the deleted content is stale, any
 	// new file may be that asset without the skipped edits, unless a trailer says otherwise.

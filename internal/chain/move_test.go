@@ -113,7 +113,8 @@ func TestCostOfAMoveIsLinearInItsSize(t *testing.T) {
 				fmt.Fprintf(&move, " old/%d=-"+fmt.Sprintf(test.newFormat, index), index)
 				fmt.Fprintf(&locks, "lock alice A old/%d\n", index)
 			}
-			driver := runScript(t, fmt.Sprintf("start%s\nfork A B\n%scommit A%s\npush alice --unlock A", &oldFiles, &locks, &move))
+			const script = "start%s\nfork A B\n%scommit A%s\npush alice --unlock A"
+			driver := runScript(t, fmt.Sprintf(script, &oldFiles, &locks, &move))
 			ledger := &countingLedger{memoryLedger: driver.ledger}
 			driver.rules.Ledger = ledger
 			requireLinear := func(operation string) {

@@ -160,12 +160,14 @@ func (w *moveWalk) checkHeads() {
 
 // pushCommit pushes a child of the branch's tip, holding the locks that the branch can get.
 // Unless allowsLinks is set, it drops a commit that would append a link.
-func (w *moveWalk) pushCommit(kind, branch string, header chain.Commit, allowsLinks bool, changes ...scenario.Change) bool {
+func (w *moveWalk) pushCommit(
+	kind, branch string, header chain.Commit, allowsLinks bool, changes ...scenario.Change,
+) bool {
 	oldTip := w.getTip(branch)
 	for _, change := range changes {
 		if check := w.checkLock(branch, change.Path, ""); allowsLinks && check.TipContainsHead {
 			w.grantLock(check, "alice")
-			defer w.ledger.setHolder(check.File, "")
+			defer w.ledger.releaseLock(check.File)
 		}
 	}
 	w.localTips[branch] = oldTip
@@ -217,7 +219,8 @@ func (w *moveWalk) pushEdit(kind, branch string, file scenario.Change, changes .
 
 func (w *moveWalk) createFile(branch string) {
 	filePath, content := fmt.Sprint("new", w.step), w.newContent(len(w.creations), false)
-	isAccepted := w.pushCommit("creation", branch, chain.Commit{}, true, scenario.Change{Path: filePath, Content: content})
+	isAccepted := w.pushCommit("creation", branch, chain.Commit{}, true,
+		scenario.Change{Path: filePath, Content: content})
 	w.require(isAccepted, "a creation was refused")
 	w.creations = append(w.creations, assetEvent{filePath, w.getTip(branch)})
 }
@@ -273,7 +276,8 @@ func (w *moveWalk) deleteFile(branch string) {
 	if file.Path == "" {
 		return
 	}
-	isAccepted := w.pushCommit("delete", branch, chain.Commit{}, true, scenario.Change{Path: file.Path, Content: scenario.Absent})
+	isAccepted := w.pushCommit("delete", branch, chain.Commit{}, true,
+		scenario.Change{Path: file.Path, Content: scenario.Absent})
 	if isAccepted && isAsset && len(w.lastPlan.Files) > 0 {
 		w.deletes[asset] = append(w.deletes[asset], assetEvent{file.Path, w.getTip(branch)})
 	}
@@ -316,7 +320,8 @@ func (w *moveWalk) takeSomeFiles(branch string) {
 			changes = append(changes, w.getFile(theirs, filePath))
 		}
 		if w.random.IntN(4) == 0 {
-			header.CarriedRevisions = append(header.CarriedRevisions, w.checkLock(branch, filePath, "").Record.Head.Revision)
+			head := w.checkLock(branch, filePath, "").Record.Head
+			header.CarriedRevisions = append(header.CarriedRevisions, head.Revision)
 		}
 	}
 	if len(changes) > 0 {
@@ -336,7 +341,8 @@ func (w *moveWalk) takePlannedCarry(branch string) {
 		header.CarriedRevisions = append(header.CarriedRevisions, file.Link.Revision)
 	}
 	if len(changes) > 0 {
-		w.require(w.pushCommit("planned carry", branch, header, false, changes...), "the carry of %s was refused", filePath)
+		isAccepted := w.pushCommit("planned carry", branch, header, false, changes...)
+		w.require(isAccepted, "the carry of %s was refused", filePath)
 		w.checkAssetsKept(branch, oldTip)
 	}
 	check := w.checkLock(branch, filePath, "")

@@ -113,9 +113,10 @@ func (e *evaluation) checkStep(step *step) error {
 		change := fileChange{key: key, result: result, parents: make([]snapshot, len(step.parents))}
 		change.differsFromFirstParent = changesByKey[key][0].parentIndex == 0
 		for parentIndex, parent := range step.parents {
-			change.parents[parentIndex] = snapshot{commit: parent, entries: revertChanges(result.entries, changesByKey[key], parentIndex)}
-			change.result.replacesSymlink = change.result.replacesSymlink || change.parents[parentIndex].isSymlink()
+			entries := revertChanges(result.entries, changesByKey[key], parentIndex)
+			change.parents[parentIndex] = snapshot{commit: parent, entries: entries}
 		}
+		change.result.replacesSymlink = slices.ContainsFunc(change.parents, snapshot.isSymlink)
 		retainedCount := e.countRetainedFiles()
 		if err := e.checkFile(step, change); err != nil {
 			return err

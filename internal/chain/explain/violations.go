@@ -35,7 +35,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			fmt.Sprintf("Branch %s would lose %s without getting %s, which replaces it.",
 				violation.Branch, name, FormatName(violation.MissingPath)),
 			DescribeLink(link),
-			"Take that file too, then push again:  git causal lock --sync "+quotePath(violation.MissingPath))
+			"Take that file too, then push again:  git causal lock --take "+quotePath(violation.MissingPath))
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
@@ -84,7 +84,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeForbidden, nil, name+" has an edit by another user, which only an admin may retract.", DescribeLink(link))
 	case chain.CauseSplitsMove:
 		return refuse(api.CodeConflict, nil,
-			fmt.Sprintf("%s and %s are the two halves of a move, and %[2]s has a later edit.", FormatName(violation.OtherPath), name),
+			fmt.Sprintf("%s and %s are the two halves of a move, and %[2]s has a later edit.",
+				FormatName(violation.OtherPath), name),
 			DescribeLink(link),
 			"Retract that edit first:  git causal retract "+word)
 	default:
@@ -104,7 +105,8 @@ func describeChangeOfMovedFile(violation chain.Violation, head *api.Link) []stri
 			FormatName(violation.Path), violation.Branch)
 	}
 	if violation.MissingPath != "" {
-		lines = append(lines, fmt.Sprintf("Commit %s would also need %s.", violation.Commit, FormatName(violation.MissingPath)))
+		lines = append(lines,
+			fmt.Sprintf("Commit %s would also need %s.", violation.Commit, FormatName(violation.MissingPath)))
 	}
 	paths := []string{violation.Path}
 	if violation.OtherPath != "" {
@@ -113,7 +115,7 @@ func describeChangeOfMovedFile(violation chain.Violation, head *api.Link) []stri
 	}
 	return append(lines,
 		"Save your version and make the branch pushable:  git causal rescue "+QuotePaths(paths...),
-		"Then take the newer change as a whole:  git causal lock --sync "+quotePath(violation.Path))
+		"Then take the newer change as a whole:  git causal lock --take "+quotePath(violation.Path))
 }
 
 // DescribeDelete returns a predicate such as "was moved to Maps/Dock.umap" for a link that is a delete.

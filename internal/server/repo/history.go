@@ -95,7 +95,8 @@ func convertFiles(files []gitstore.File, err error) ([]chain.Entry, error) {
 	var entries []chain.Entry
 	for _, file := range files {
 		if file.Mode.IsBlob() {
-			entries = append(entries, chain.Entry{Path: file.Path, Blob: file.ID, IsSymlink: file.Mode == object.ModeSymlink})
+			isSymlink := file.Mode == object.ModeSymlink
+			entries = append(entries, chain.Entry{Path: file.Path, Blob: file.ID, IsSymlink: isSymlink})
 		}
 	}
 	return entries, err
