@@ -49,6 +49,7 @@ var Benchmarks = []Benchmark{
 	{Name: "failover", Summary: "Kill the leader during crunch while 300 clones reconnect", NeedsLocalCluster: true, measure: measureFailover},
 	{Name: "state-size", Summary: "Measure the state per new branch and per new scope", NeedsLocalCluster: true, measure: measureStateSize},
 	{Name: "restart", Summary: "Time a replica's restart until it grants a lock", NeedsLocalCluster: true, measure: measureRestart},
+	{Name: "catch-up", Summary: "Time an empty replica's return on slow links", NeedsLocalCluster: true, measure: measureCatchUp},
 	{Name: "interference", Summary: "Measure grants during each slow path", NeedsLocalCluster: true, measure: measureInterference},
 	{Name: "clients", Summary: "Time what people wait for in git, git-lfs and git causal", measure: measureClients},
 }

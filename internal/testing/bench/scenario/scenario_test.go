@@ -99,7 +99,7 @@ func TestOtherBenchmarksGetRightAnswers(t *testing.T) {
 		scale.Workload = load.Workload{Duration: 300 * time.Millisecond, LockRate: 100, PushRate: 4, WatcherCount: 5}
 	})
 	options := Options{LargeAssetBytes: mebibyte, ClientExecutable: testcluster.BuildProgram(t, "git-causal")}
-	for _, name := range []string{"push", "asset-edit", "submit", "batch-lock", "failover", "state-size", "restart", "clients", "interference"} {
+	for _, name := range []string{"push", "asset-edit", "submit", "batch-lock", "failover", "state-size", "restart", "catch-up", "clients", "interference"} {
 		runBenchmark(t, bed, name, options)
 	}
 }
