@@ -92,9 +92,10 @@ type Config struct {
 	// CatchUp, if set, runs after a learner has received the state and before it is promoted. It may
 	// call ReadBarrier, must not wait for Status.HasQuorum, and is called again after an error.
 	CatchUp func(ctx context.Context) error
-	// RetainedLogBytes is how much of the log compaction keeps, 32 MiB by default. It keeps up to 16
-	// times as much for a follower that is behind. The log is also held in memory.
+	// RetainedLogBytes is how much of the log compaction keeps in memory, 32 MiB by default.
 	RetainedLogBytes int
+	// ArchiveBytes is how far behind a member may be for its entries to stay on disk, 2 GiB by default.
+	ArchiveBytes int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

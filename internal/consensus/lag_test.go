@@ -16,7 +16,7 @@ func startClusterWithoutC(t *testing.T) *cluster {
 	const retainedLogBytes = 64 << 10
 	c := newCluster(t, "a", "b", "c")
 	for _, r := range c.replicas {
-		r.config.RetainedLogBytes = retainedLogBytes
+		r.config.RetainedLogBytes, r.config.ArchiveBytes = retainedLogBytes, 16*retainedLogBytes
 	}
 	c.formCluster("a", "b", "c")
 	c.crashReplicas("c")

@@ -211,7 +211,7 @@ func TestReplicaBehindTheCompactedLogReceivesASnapshot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "a", "b", "c")
 	for _, r := range c.replicas {
-		r.config.RetainedLogBytes = 1024
+		r.config.RetainedLogBytes, r.config.ArchiveBytes = 1024, 16<<10
 	}
 	c.formCluster("a", "b", "c")
 	c.crashReplicas("c")

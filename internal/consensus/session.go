@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/storage"
 	"causal.example/causal/internal/consensus/wire"
@@ -72,6 +74,7 @@ func (n *Node) newSession(store *storage.Storage, recovered core.Recovered, know
 		Seeds:            n.getSeeds(),
 		KnownTable:       knownTable,
 		RetainedLogBytes: n.config.RetainedLogBytes,
+		ArchiveBytes:     n.config.ArchiveBytes,
 		Random:           newRandom(),
 		Logger:           n.config.Logger,
 	})
@@ -149,6 +152,9 @@ func (s *session) performOutput(output core.Output) {
 	for _, message := range output.Messages {
 		s.node.transport.Send(message)
 	}
+	if output.Read != nil {
+		s.startRead(output.Read)
+	}
 	if output.ShouldFlush {
 		s.startFlush()
 	}
@@ -157,6 +163,7 @@ func (s *session) performOutput(output core.Output) {
 	}
 	// A caller that reads the status after its reply sees the effect of its request.
 	s.publishStatus()
+	s.cancelObsoleteTransfers()
 	for _, reply := range output.Replies {
 		reply.Callback(reply.Result, reply.Err)
 	}
@@ -205,6 +212,14 @@ func (s *session) startApply(task *core.ApplyTask) {
 			s.startSnapshotTransfer(task.SnapshotRecipient, snapshot)
 		}
 	})
+}
+
+func (s *session) startRead(task *core.ReadTask) {
+	var entries []*raftpb.Entry
+	s.startTask(func() (err error) {
+		entries, err = s.storage.Read(task)
+		return err
+	}, func() { s.core.FinishRead(entries) })
 }
 
 func (s *session) startFlush() {

@@ -46,6 +46,15 @@ func (s *session) startSnapshotTransfer(recipientID uint64, snapshot Snapshot) {
 	})
 }
 
+// cancelObsoleteTransfers ends the outgoing transfers of a former leader, which would otherwise keep resuming.
+func (s *session) cancelObsoleteTransfers() {
+	if len(s.transfers) > 0 && s.node.GetStatus().Leader != s.node.config.Name {
+		for _, transfer := range s.transfers {
+			transfer.cancel()
+		}
+	}
+}
+
 // peerHandler passes peer traffic to the event loop.
 type peerHandler struct{ node *Node }
 
@@ -61,7 +70,7 @@ func (h peerHandler) ReportLargeEnvelope(senderName string, byteCount int) {
 	h.node.postEvent(func(s *session) { s.core.ReportLargeEnvelope(senderName, byteCount) })
 }
 
-// ReceiveSnapshot stages the snapshot on the connection's goroutine, so the event loop keeps running.
+// ReceiveSnapshot stages the snapshot on the transfer's goroutine, so the event loop keeps running.
 // It aborts an earlier transfer, because a leader starts one only if the last has failed at its end or
 // belongs to an earlier term.
 func (h peerHandler) ReceiveSnapshot(ctx context.Context, abort context.CancelFunc, senderName string, envelope *wire.Envelope, data io.Reader) error {

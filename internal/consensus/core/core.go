@@ -39,6 +39,9 @@ type Recovered struct {
 	Entries []*raftpb.Entry
 	// AppliedIndex is the state machine's index. It lies between Base and the last entry.
 	AppliedIndex uint64
+	// ArchivedCount entries up to Base, of about ArchivedBytes, are on disk too.
+	ArchivedCount uint64
+	ArchivedBytes int
 }
 
 // Config holds the parameters of New.
@@ -49,10 +52,12 @@ type Config struct {
 	Seeds []Destination
 	// KnownTable is the result of GetKnownTable of a Core that halted with ErrMustRejoin, or nil.
 	KnownTable *wire.MemberTable
-	// RetainedLogBytes is how much of the log compaction keeps for followers, 32 MiB by default.
+	// RetainedLogBytes is how much of the log compaction keeps in memory, 32 MiB by default.
 	RetainedLogBytes int
-	Random           *rand.Rand
-	Logger           *slog.Logger
+	// ArchiveBytes is how far behind a member may be for its entries to stay on disk, 2 GiB by default.
+	ArchiveBytes int
+	Random       *rand.Rand
+	Logger       *slog.Logger
 }
 
 // Core is one replica. It is not safe for concurrent use.
@@ -111,7 +116,7 @@ func New(config Config) (*Core, error) {
 	if err := c.restoreLog(config.Recovered, state); err != nil {
 		return nil, err
 	}
-	c.compaction = newCompactionState(config.RetainedLogBytes)
+	c.compaction = newCompactionState(config)
 	c.disk = newDiskState(state, c.isJoining())
 	if c.disk.isCopy {
 		c.logger.Warn("the log files are copies or were modified; waiting until every other voter, or a leader, has checked them")
@@ -178,6 +183,7 @@ func (c *Core) Drain() Output {
 	}
 	if c.haltReason == nil {
 		c.startApply()
+		c.startRead()
 		c.sendPings()
 	}
 	output := c.output
@@ -219,7 +225,7 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 		}
 	case *wire.Envelope_Forward:
 		// A sender that needs a snapshot could not learn the results. It repeats the batch later.
-		if sender.ping.LastIndex >= c.log.baseIndex {
+		if sender.ping.LastIndex >= c.log.archive.baseIndex {
 			c.acceptForward(sender.incarnation, body.Forward)
 		}
 	case *wire.Envelope_DurableIndex:

@@ -3,7 +3,7 @@
 // produce the same outputs, and a simulation can run it unchanged.
 //
 // The caller feeds inputs, calls Drain, performs the Output, and reports each finished task. At most
-// one write, one apply and one flush are outstanding at a time; work that arrives meanwhile is merged
+// one write, read, apply and flush are outstanding at a time; work that arrives meanwhile is merged
 // into the next task.
 //
 // Invariants:

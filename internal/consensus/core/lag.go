@@ -110,7 +110,7 @@ func (c *Core) getTaskDuration() (duration time.Duration) {
 func (c *Core) getContributingAt(memberID uint64) time.Duration {
 	isFarBehind := func(storedIndex uint64) bool {
 		commit := min(c.writer.commit, c.log.getDurableIndex())
-		return storedIndex < c.log.baseIndex || storedIndex < commit &&
+		return storedIndex < c.log.archive.baseIndex || storedIndex < commit &&
 			c.log.getByteCountAfter(storedIndex)-c.log.getByteCountAfter(commit) > compactionFactor*c.compaction.retainedBytes
 	}
 	// A ping can be older than an acknowledgement, and a new leader has only the pings.

@@ -34,10 +34,14 @@ func sumEntryBytes(entries []*raftpb.Entry) int {
 	return total
 }
 
-// memoryLog holds every durable entry that is not compacted, so that Raft never reads the disk.
+// memoryLog holds the durable entries after baseIndex, and knows which earlier ones are on disk. Raft never
+// waits for the disk.
 type memoryLog struct {
 	*raft.MemoryStorage
 	baseIndex uint64
+	archive   archive
+	// isReadPending is true if Entries has just failed for entries that are being read.
+	isReadPending bool
 	// last is the last entry, durable or not.
 	last    entryID
 	applied entryID
@@ -60,9 +64,38 @@ func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error)
 	return hardState, buildConfState(l.getTableAt(l.applied.index)), err
 }
 
+// FirstIndex returns the index of the first entry, in memory or archived.
+func (l *memoryLog) FirstIndex() (uint64, error) { return l.archive.baseIndex + 1, nil }
+
+// Term returns the term of an entry, in memory or archived.
+func (l *memoryLog) Term(index uint64) (uint64, error) {
+	if l.archive.baseIndex <= index && index < l.baseIndex {
+		return l.terms.getTerm(index), nil
+	}
+	return l.MemoryStorage.Term(index)
+}
+
+// Entries reports archived entries that are not cached as compacted, because Raft tolerates no other error. Raft
+// then calls Snapshot, which makes it try again later.
+func (l *memoryLog) Entries(firstIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if firstIndex > l.baseIndex || firstIndex <= l.archive.baseIndex {
+		return l.MemoryStorage.Entries(firstIndex, endIndex, maxBytes)
+	}
+	entries := l.archive.takeEntries(firstIndex, int(min(maxBytes, maxBatchBytes)))
+	if entries == nil {
+		l.isReadPending = true
+		return nil, raft.ErrCompacted
+	}
+	return entries[:min(uint64(len(entries)), endIndex-firstIndex)], nil
+}
+
 // Snapshot returns a lower bound of the snapshot that will be sent. StartSnapshot describes the
 // actual one.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
+	if l.isReadPending {
+		l.isReadPending = false
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return buildSnapshot(l.applied, nil), nil
 }
 
@@ -83,6 +116,7 @@ func (l *memoryLog) getTableAt(index uint64) (result *wire.MemberTable) {
 func (l *memoryLog) resetToBase(base *wire.LogBase) error {
 	l.applied = entryID{term: base.Term, index: base.Index}
 	l.terms = newTermHistory(base)
+	l.archive.discardUpTo(base.Index)
 	l.baseIndex, l.endOffsets, l.tables = base.Index, []int{0}, []*wire.MemberTable{base.Table}
 	return l.ApplySnapshot(buildSnapshot(l.applied, base.Table))
 }
@@ -96,6 +130,15 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) error {
 		}
 	}
 	return l.Append(entries)
+}
+
+// moveToArchive removes the applied entries up to index from memory.
+func (l *memoryLog) moveToArchive(index uint64) error {
+	span := archiveSpan{lastIndex: index, byteCount: l.getByteCount() - l.getByteCountAfter(index)}
+	l.archive.spans = append(l.archive.spans, span)
+	l.endOffsets = l.endOffsets[index-l.baseIndex:]
+	l.baseIndex, l.tables = index, l.tables[slices.Index(l.tables, l.getTableAt(index)):]
+	return l.Compact(index)
 }
 
 // getCommitted returns a recent entry that is committed and durable.
@@ -112,12 +155,14 @@ func (l *memoryLog) describeBase(index uint64) *wire.LogBase {
 	return &wire.LogBase{Index: index, Term: terms.getTerm(index), Table: l.getTableAt(index), TermStarts: terms}
 }
 
-// getByteCount returns the size of the entries.
+// getByteCount returns the size of the entries in memory.
 func (l *memoryLog) getByteCount() int { return l.getByteCountAfter(l.baseIndex) }
 
-// getByteCountAfter returns the size of the entries after index, which lies between baseIndex and the
-// durable index.
+// getByteCountAfter returns the size of the entries after index, which is at most the durable index.
 func (l *memoryLog) getByteCountAfter(index uint64) int {
+	if index < l.baseIndex {
+		return l.archive.getByteCountAfter(index) + l.getByteCount()
+	}
 	return l.endOffsets[len(l.endOffsets)-1] - l.endOffsets[index-l.baseIndex]
 }
 
@@ -161,6 +206,9 @@ func (c *Core) restoreLog(recovered Recovered, state *wire.ReplicaState) error {
 	if err := errors.Join(c.log.resetToBase(recovered.Base), c.log.appendEntries(recovered.Entries)); err != nil {
 		return err
 	}
+	// An entry whose term is forgotten cannot precede an append.
+	c.log.archive.spans = []archiveSpan{{lastIndex: recovered.Base.Index, byteCount: recovered.ArchivedBytes}}
+	c.log.archive.discardUpTo(max(recovered.Base.Index-recovered.ArchivedCount, c.log.terms[0].Index))
 	c.log.last = c.log.applied
 	c.log.trackEntries(recovered.Entries)
 	for _, entry := range recovered.Entries[:recovered.AppliedIndex-recovered.Base.Index] {

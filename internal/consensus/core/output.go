@@ -39,6 +39,9 @@ type ApplyTask struct {
 	SnapshotRecipient uint64
 }
 
+// ReadTask asks for consecutive entries from the disk, as many as are convenient. FinishRead reports them.
+type ReadTask struct{ FirstIndex, LastIndex uint64 }
+
 // AppliedBatch holds the results of one batch's commands.
 type AppliedBatch struct {
 	Incarnation uint64
@@ -54,6 +57,7 @@ type Output struct {
 	// be installed. FinishWrite reports it.
 	Write *wire.LogRecord
 	Apply *ApplyTask
+	Read  *ReadTask
 	// ShouldFlush asks for the state machine to be made durable. FinishFlush reports it.
 	ShouldFlush bool
 	// ShouldCatchUp asks for the data outside the state machine to be copied. FinishCatchUp reports it.

@@ -266,3 +266,42 @@ func TestRequestsEndWhenEveryApplyStalls(t *testing.T) {
 		w.waitUntilReady(w.replicas)
 	})
 }
+
+// The voters have never heard from c in their new processes, and must keep its entries all the same.
+func TestArchiveSurvivesARestartOfEveryVoter(t *testing.T) {
+	t.Parallel()
+	runWithShortLog(t, func(w *world, a, b, c *replica) {
+		c.cutPower()
+		a.commitCommands(120)
+		for _, r := range []*replica{a, b} {
+			r.cutPower()
+			r.startProcess()
+		}
+		w.runFor(time.Minute)
+		a.commitCommands(40)
+		c.startProcess()
+		c.requireRecovery()
+		w.requireSnapshotCount(0)
+		if w.counts["archive read"] == 0 {
+			failRun("the leader had all entries in memory")
+		}
+	})
+}
+
+// The log grows by ten times its size in memory during the transfer, and then the leader fails.
+func TestOneSnapshotIsEnoughWhileTheLogGrows(t *testing.T) {
+	t.Parallel()
+	runWithShortLog(t, func(w *world, a, _, c *replica) {
+		c.cutPower()
+		c.disk = newDisk()
+		c.startProcess()
+		w.runFor(time.Second)
+		a.commitCommands(160)
+		w.requireWithin(time.Minute, "c has the snapshot", func() bool { return w.counts["snapshot"] > 0 })
+		w.setIsolated(a, true)
+		w.runFor(time.Second)
+		w.setIsolated(a, false)
+		w.waitUntilReady(w.replicas)
+		w.requireSnapshotCount(1)
+	})
+}

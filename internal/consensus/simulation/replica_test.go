@@ -66,6 +66,7 @@ func (r *replica) startSession(machine observedMachine, previous *core.Core) {
 	p := &process{replica: r, machine: machine, logFS: &failingFS{FS: options.FS}, clock: w.now}
 	options.FS = p.logFS
 	config := core.Config{Name: r.name, RetainedLogBytes: w.retainedLogBytes, Random: w.random, Logger: w.logger.With("replica", r.name)}
+	config.ArchiveBytes = 16 * w.retainedLogBytes
 	for _, other := range w.replicas {
 		config.Seeds = append(config.Seeds, core.Destination{Name: other.name, Address: other.name + ":1"})
 	}
@@ -199,6 +200,18 @@ func (p *process) performOutput() {
 	}
 	if output.Apply != nil {
 		p.startApply(output.Apply)
+	}
+	if output.Read != nil {
+		p.scheduleStep(w.drawDuration(w.syncLatency), func() {
+			w.counts["archive read"]++
+			entries, err := p.storage.Read(output.Read)
+			requireNoError(err)
+			if w.lossRate > 0 && len(entries) > 0 {
+				// A simulated log is smaller than one read.
+				entries = entries[:1+w.random.IntN(len(entries))]
+			}
+			p.scheduleInput(w.drawDuration(w.syncLatency), func() { p.core.FinishRead(entries) })
+		})
 	}
 	if output.ShouldFlush {
 		p.scheduleStep(w.drawDuration(100*time.Millisecond), func() {

@@ -22,8 +22,8 @@ import (
 // replica can only continue through OpenEmpty.
 var ErrUnusable = errors.New("no usable log")
 
-// Storage is a replica's open log and its state machine. Write and Apply may run concurrently with
-// each other, but not with themselves.
+// Storage is a replica's open log and its state machine. Write, Read and Apply may run concurrently
+// with each other, but not with themselves.
 type Storage struct {
 	log     *wal.Log
 	machine StateMachine
@@ -67,7 +67,10 @@ func Open(options wal.Options, machine StateMachine) (*Storage, core.Recovered, 
 	if err := reconcileLog(log, contents, appliedIndex); err != nil {
 		return nil, core.Recovered{}, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), log.Close())
 	}
-	recovered := core.Recovered{State: contents.State, Base: contents.Base, Entries: contents.Entries, AppliedIndex: appliedIndex}
+	recovered := core.Recovered{
+		State: contents.State, Base: contents.Base, Entries: contents.Entries, AppliedIndex: appliedIndex,
+		ArchivedCount: contents.ArchivedCount, ArchivedBytes: contents.ArchivedBytes,
+	}
 	return &Storage{log: log, machine: machine}, recovered, nil
 }
 
@@ -117,6 +120,11 @@ func (s *Storage) Write(record *wire.LogRecord, staged StagedSnapshot) error {
 		}
 	}
 	return s.log.Append(record)
+}
+
+// Read performs core.Output.Read.
+func (s *Storage) Read(task *core.ReadTask) ([]*raftpb.Entry, error) {
+	return s.log.ReadEntries(task.FirstIndex, task.LastIndex)
 }
 
 // Apply performs core.Output.Apply. It returns a snapshot if the task asks for one.

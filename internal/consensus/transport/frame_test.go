@@ -21,9 +21,9 @@ func buildFrame(t testing.TB, payload []byte) []byte {
 }
 
 func TestPreambleOfAnotherVersionIsRefused(t *testing.T) {
-	preamble := buildPreamble(messageStream)
-	preamble[preambleBytes-2]++
-	if _, err := readPreamble(bytes.NewReader(preamble)); !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 3, expected 2") {
+	preamble := buildPreamble()
+	preamble[preambleBytes-1]++
+	if err := readPreamble(bytes.NewReader(preamble)); !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 4, expected 3") {
 		t.Fatalf("got error %v, expected one that names both versions", err)
 	}
 }
@@ -43,27 +43,14 @@ func TestFrameSizeLimit(t *testing.T) {
 	require.Greater(t, reportedSizes[0], largestCommandBytes)
 }
 
-func TestTruncatedSnapshotNeverEndsWithEOF(t *testing.T) {
-	snapshot := bytes.Repeat([]byte("state"), bufferBytes/2)
-	var stream bytes.Buffer
-	require.NoError(t, writeSnapshot(&stream, nil, bytes.NewReader(snapshot)))
-	for _, length := range []int{0, 2, lengthBytes, lengthBytes + bufferBytes, stream.Len() - lengthBytes, stream.Len()} {
-		data, err := io.ReadAll(&chunkReader{frames: &frameReader{source: bytes.NewReader(stream.Bytes()[:length])}})
-		if length == stream.Len() && (err != nil || !bytes.Equal(data, snapshot)) || length < stream.Len() && !errors.Is(err, io.ErrUnexpectedEOF) {
-			t.Errorf("%d of %d bytes gave %d bytes and error %v", length, stream.Len(), len(data), err)
-		}
-	}
-}
-
 // FuzzStream checks that any bytes give an error or envelopes that survive another encoding.
 func FuzzStream(f *testing.F) {
 	frame := buildFrame(f, []byte("command"))
-	f.Add(slices.Concat(buildPreamble(messageStream), frame, frame))
-	f.Add(slices.Concat(buildPreamble(snapshotStream), frame, frame, make([]byte, lengthBytes)))
-	f.Add(slices.Concat(buildPreamble(messageStream), frame[:7]))
+	f.Add(slices.Concat(buildPreamble(), frame, frame))
+	f.Add(slices.Concat(buildPreamble(), frame[:7]))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := bytes.NewReader(data)
-		kind, err := readPreamble(source)
+		err := readPreamble(source)
 		for frames := (&frameReader{source: source}); err == nil; {
 			var envelope *wire.Envelope
 			if envelope, err = frames.readEnvelope(); err != nil {
@@ -73,9 +60,6 @@ func FuzzStream(f *testing.F) {
 			decoded, decodeErr := (&frameReader{source: bytes.NewReader(encoded)}).readEnvelope()
 			if encodeErr != nil || decodeErr != nil || !proto.Equal(envelope, decoded) {
 				t.Fatalf("envelope %v became %v (errors %v, %v)", envelope, decoded, encodeErr, decodeErr)
-			}
-			if kind == snapshotStream {
-				_, err = io.Copy(io.Discard, &chunkReader{frames: frames})
 			}
 		}
 		if !errors.Is(err, errProtocol) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {

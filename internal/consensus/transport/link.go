@@ -106,7 +106,7 @@ func (t *Transport) closeIdleLinks() {
 // serveQueue keeps one connection open and writes q to it.
 func (t *Transport) serveQueue(ctx context.Context, destination core.Destination, q *queue) {
 	for {
-		stream, err := t.dialStream(ctx, destination, messageStream)
+		stream, err := t.dialStream(ctx, destination)
 		if err == nil {
 			err = writeQueue(stream, q)
 			stream.cancel(err)

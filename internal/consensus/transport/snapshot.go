@@ -2,82 +2,121 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
-	"net"
+	"net/http"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
 	"causal.example/causal/internal/consensus/core"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/timing"
 )
 
-// SendSnapshot streams message and then snapshot on a new connection. It returns nil once the peer's
-// handler has consumed both.
+// A snapshot travels as numbered chunks, each in a request of its own. Chunk 0 is the envelope, and an empty
+// chunk ends the data. A chunk is acknowledged once the handler has taken it, and the last one once the
+// handler has returned. Requests are idempotent, so a transfer resumes by repeating the unacknowledged ones.
+const (
+	snapshotPath = "/raft/snapshots/"
+	chunkBytes   = 1 << 20
+	// chunkWindow is the number of chunks in flight, each on its own connection. It fills 1 Gbit/s at 130 ms.
+	chunkWindow = 16
+	// firstChunkTimeout limits the first attempt to send a chunk. It doubles at each timeout, for slow links.
+	firstChunkTimeout = 15 * time.Second
+	chunkRetryDelay   = 250 * time.Millisecond
+	// resumeTimeout is how long both ends keep a transfer while they hear nothing of each other.
+	resumeTimeout = 10 * time.Minute
+)
+
+// SendSnapshot sends message and then snapshot, and outlasts failures of the link. It returns nil once the
+// peer's handler has consumed both.
 func (t *Transport) SendSnapshot(ctx context.Context, message core.Message, snapshot io.WriterTo) error {
-	header, err := appendEnvelope(nil, message.Envelope)
+	header, err := proto.Marshal(message.Envelope)
 	if err != nil {
 		return err
 	}
-	stream, err := t.dialStream(ctx, message.Destination, snapshotStream)
+	sender := &chunkSender{
+		network: t.network,
+		address: peer.Address{Name: message.Destination.Name, HostPort: message.Destination.Address},
+		id:      rand.Text(),
+	}
+	if err := sender.sendChunk(ctx, 0, header); err != nil {
+		return err
+	}
+	sender.requests, sender.ctx = errgroup.WithContext(ctx)
+	sender.requests.SetLimit(chunkWindow)
+	buffered := bufio.NewWriterSize(sender, chunkBytes)
+	if _, err = snapshot.WriteTo(buffered); err == nil {
+		err = buffered.Flush()
+	}
+	if requestErr := sender.requests.Wait(); requestErr != nil {
+		return requestErr
+	}
 	if err != nil {
 		return err
 	}
-	if err := writeSnapshot(timedConnection{stream}, header, snapshot); err != nil {
-		stream.cancel(err)
-	}
-	<-stream.ctx.Done()
-	if err := context.Cause(stream.ctx); !errors.Is(err, errSnapshotStaged) {
-		return err
-	}
-	return nil
+	return sender.sendChunk(ctx, sender.lastIndex+1, nil)
 }
 
-func writeSnapshot(destination io.Writer, header []byte, snapshot io.WriterTo) error {
-	if _, err := destination.Write(header); err != nil {
-		return err
-	}
-	chunks := chunkWriter{destination}
-	buffered := bufio.NewWriterSize(chunks, bufferBytes)
-	if _, err := snapshot.WriteTo(buffered); err != nil {
-		return err
-	}
-	if err := buffered.Flush(); err != nil {
-		return err
-	}
-	return chunks.writeFrame(nil)
+// chunkSender is the sending end of one transfer.
+type chunkSender struct {
+	network *peer.Network
+	address peer.Address
+	id      string
+	// requests runs the chunks in flight. ctx ends when one of them has failed for good.
+	requests  *errgroup.Group
+	ctx       context.Context
+	lastIndex int
 }
 
-func (t *Transport) readSnapshot(ctx context.Context, abort context.CancelFunc, senderName string, conn net.Conn) error {
-	frames := &frameReader{source: timedConnection{conn}}
-	envelope, err := frames.readEnvelope()
+// Write starts the requests for data, and blocks while chunkWindow are in flight.
+func (s *chunkSender) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		s.lastIndex++
+		index, body := s.lastIndex, bytes.Clone(chunk)
+		s.requests.Go(func() error { return s.sendChunk(s.ctx, index, body) })
+	}
+	return len(data), s.ctx.Err()
+}
+
+// sendChunk repeats one request until the peer acknowledges or refuses it, or is silent for resumeTimeout.
+func (s *chunkSender) sendChunk(ctx context.Context, index int, body []byte) error {
+	timeout, answeredAt := firstChunkTimeout, time.Now()
+	for {
+		isTaken, err := s.postChunk(ctx, timeout, index, body)
+		_, isRefused := errors.AsType[*peer.RemoteError](err)
+		switch {
+		case isTaken:
+			return nil
+		case err == nil:
+			answeredAt = time.Now()
+		case isRefused || time.Since(answeredAt) > resumeTimeout:
+			return fmt.Errorf("send chunk %d: %w", index, err)
+		case errors.Is(err, context.DeadlineExceeded):
+			timeout *= 2
+		}
+		if !timing.Sleep(ctx, chunkRetryDelay) {
+			return ctx.Err()
+		}
+	}
+}
+
+// postChunk makes one attempt. Without an error, isTaken is false if the peer's handler is still busy.
+func (s *chunkSender) postChunk(ctx context.Context, timeout time.Duration, index int, body []byte) (isTaken bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	path := fmt.Sprintf("%s%s/%d", snapshotPath, s.id, index)
+	response, err := s.network.Do(ctx, s.address, http.MethodPut, path, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return false, err
 	}
-	data := &chunkReader{frames: frames}
-	if err := t.handler.ReceiveSnapshot(ctx, abort, senderName, envelope, data); err != nil {
-		return err
-	}
-	// Closing a connection with unread data would reset it and lose the reply.
-	if _, err := io.Copy(io.Discard, data); err != nil {
-		return err
-	}
-	_, err = conn.Write([]byte{snapshotStagedByte})
-	return err
-}
-
-// timedConnection fails a read or a write that takes longer than snapshotTimeout.
-type timedConnection struct{ conn net.Conn }
-
-func (c timedConnection) Read(data []byte) (int, error) {
-	if err := c.conn.SetReadDeadline(time.Now().Add(snapshotTimeout)); err != nil {
-		return 0, err
-	}
-	return c.conn.Read(data)
-}
-
-func (c timedConnection) Write(data []byte) (int, error) {
-	if err := c.conn.SetWriteDeadline(time.Now().Add(snapshotTimeout)); err != nil {
-		return 0, err
-	}
-	return c.conn.Write(data)
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusNoContent, peer.CheckResponse(response)
 }

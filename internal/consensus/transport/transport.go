@@ -1,12 +1,12 @@
 // Package transport carries envelopes and snapshots between replicas.
 //
 // Data flows from the dialing end to the accepting end. A replica keeps two connections to each peer,
-// so that a large entry never delays a heartbeat or a vote, and opens a third for a snapshot. The
+// so that a large entry never delays a heartbeat or a vote. Snapshots travel as bulk requests. The
 // accepting end writes only keepalive bytes, by which the dialing end notices a dead path long before
 // TCP would. Envelopes are dropped when a connection fails or its queue is full.
 //
 // Package peer authenticates names, this package checks the protocol version, and package core checks
-// the cluster id and the member id in each envelope.
+// the cluster id and the member id in each ping.
 package transport
 
 import (
@@ -16,6 +16,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -29,13 +30,10 @@ const (
 	keepaliveInterval = 250 * time.Millisecond
 	// keepaliveTimeout also limits a dial.
 	keepaliveTimeout = 2 * time.Second
-	// snapshotTimeout limits the time without progress in a snapshot transfer.
-	snapshotTimeout = time.Minute
 	// protocolErrorDelay slows the reconnects, and so the log lines, of an incompatible peer.
 	protocolErrorDelay = 5 * time.Second
 
-	keepaliveByte      = 0
-	snapshotStagedByte = 1
+	keepaliveByte = 0
 )
 
 // Handler receives what peers send. Its methods are called concurrently.
@@ -45,7 +43,7 @@ type Handler interface {
 	ReportDisconnect(senderName string)
 	// ReportLargeEnvelope precedes the transfer of an envelope above core.LargeEnvelopeBytes.
 	ReportLargeEnvelope(senderName string, byteCount int)
-	// ReceiveSnapshot consumes the snapshot that envelope announces. abort ends ctx and closes the connection.
+	// ReceiveSnapshot consumes the snapshot that envelope announces. abort ends ctx and the transfer.
 	ReceiveSnapshot(ctx context.Context, abort context.CancelFunc, senderName string, envelope *wire.Envelope, data io.Reader) error
 }
 
@@ -60,12 +58,16 @@ type Transport struct {
 
 	mutex sync.Mutex
 	links map[core.Destination]*link
+	// incoming holds the last snapshot transfer of each sender.
+	incoming map[string]*incomingSnapshot
 }
 
 // Start accepts Raft streams from network until Close.
 func Start(network *peer.Network, handler Handler, logger *slog.Logger) *Transport {
 	t := &Transport{network: network, handler: handler, logger: logger, links: map[core.Destination]*link{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.incoming = map[string]*incomingSnapshot{}
+	network.Handle("PUT "+snapshotPath+"{id}/{index}", http.HandlerFunc(t.serveChunk))
 	t.workers.Go(t.acceptConnections)
 	t.workers.Go(t.closeIdleLinks)
 	return t
@@ -99,7 +101,7 @@ func (t *Transport) serveConnection(conn net.Conn) {
 		defer cancel()
 		writeKeepalives(ctx, conn)
 	})
-	if err := t.readStream(ctx, cancel, conn); errors.Is(err, errProtocol) {
+	if err := t.readStream(conn); errors.Is(err, errProtocol) {
 		t.logger.Error("refusing a peer connection", "peer", peer.GetRemoteName(conn), "error", err)
 		timing.Sleep(ctx, protocolErrorDelay)
 	}
@@ -113,14 +115,10 @@ func writeKeepalives(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (t *Transport) readStream(ctx context.Context, abort context.CancelFunc, conn net.Conn) error {
+func (t *Transport) readStream(conn net.Conn) error {
 	senderName := peer.GetRemoteName(conn)
-	kind, err := readPreamble(conn)
-	if err != nil {
+	if err := readPreamble(conn); err != nil {
 		return err
-	}
-	if kind == snapshotStream {
-		return t.readSnapshot(ctx, abort, senderName, conn)
 	}
 	defer t.handler.ReportDisconnect(senderName)
 	frames := &frameReader{source: bufio.NewReaderSize(conn, bufferBytes)}
@@ -142,10 +140,7 @@ type stream struct {
 	cancel context.CancelCauseFunc
 }
 
-// errSnapshotStaged ends a snapshot stream successfully.
-var errSnapshotStaged = errors.New("the peer has staged the snapshot")
-
-func (t *Transport) dialStream(ctx context.Context, destination core.Destination, kind streamKind) (*stream, error) {
+func (t *Transport) dialStream(ctx context.Context, destination core.Destination) (*stream, error) {
 	dialContext, cancelDial := context.WithTimeout(ctx, keepaliveTimeout)
 	defer cancelDial()
 	conn, err := t.network.DialRaft(dialContext, peer.Address{Name: destination.Name, HostPort: destination.Address})
@@ -156,7 +151,7 @@ func (t *Transport) dialStream(ctx context.Context, destination core.Destination
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(s.ctx, func() { conn.Close() })
 	go func() { s.cancel(readKeepalives(conn)) }()
-	if _, err := conn.Write(buildPreamble(kind)); err != nil {
+	if _, err := conn.Write(buildPreamble()); err != nil {
 		s.cancel(err)
 		return nil, err
 	}
@@ -166,13 +161,12 @@ func (t *Transport) dialStream(ctx context.Context, destination core.Destination
 // readKeepalives returns the reason why the stream on conn is over.
 func readKeepalives(conn net.Conn) error {
 	var reply [1]byte
-	for reply[0] != snapshotStagedByte {
+	for {
 		if err := conn.SetReadDeadline(time.Now().Add(keepaliveTimeout)); err != nil {
 			return err
 		}
-		if _, err := conn.Read(reply[:]); err != nil && reply[0] != snapshotStagedByte {
+		if _, err := conn.Read(reply[:]); err != nil {
 			return err
 		}
 	}
-	return errSnapshotStaged
 }

@@ -97,7 +97,9 @@ func getPayload(data []byte, salt [saltBytes]byte) []byte {
 type decodedSegment struct {
 	header  segmentHeader
 	records []*wire.LogRecord
-	length  int
+	// ends holds the offset after each record.
+	ends   []int
+	length int
 	// lastRecord is the encoding of the last of records, which ends at length.
 	lastRecord []byte
 }
@@ -123,6 +125,7 @@ func decodeSegment(data []byte) (decodedSegment, error) {
 		segment.records = append(segment.records, record)
 		segment.lastRecord = data[segment.length:][:recordHeaderBytes+len(payload)]
 		segment.length += len(segment.lastRecord)
+		segment.ends = append(segment.ends, segment.length)
 	}
 	// The first record is durable before the segment gets its name.
 	if len(segment.records) == 0 || bytes.Contains(data[min(segment.length+1, len(data)):], header.Salt[:]) {

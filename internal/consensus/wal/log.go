@@ -6,7 +6,8 @@
 //     the current state and base, so older segments are needed only for their entries.
 //  3. Segment numbers are consecutive, and segments are deleted oldest first.
 //
-// The log is read only by Open. A Log is not safe for concurrent use.
+// Open returns the entries after the base, and ReadEntries those before it. Apart from ReadEntries, a Log is
+// not safe for concurrent use.
 package wal
 
 import (
@@ -76,6 +77,7 @@ type segmentInfo struct {
 type Log struct {
 	options  Options
 	segments []segmentInfo
+	index    entryIndex
 	// file is the last segment, or nil if there is none. offset is the end of its valid data.
 	file    vfs.File
 	ownerID uint32
@@ -112,8 +114,7 @@ func (l *Log) Append(record *wire.LogRecord) error {
 	if err := writeDurably(l.file, data, l.offset); err != nil {
 		return fmt.Errorf("append to the log in %s: %w", l.options.Directory, err)
 	}
-	l.offset = end
-	l.trackRecord(record)
+	l.trackRecord(record, end)
 	return l.removeObsoleteSegments()
 }
 
@@ -134,8 +135,12 @@ func writeDurably(file vfs.File, data []byte, offset int64) error {
 	return file.SyncData()
 }
 
-// trackRecord accounts for a record of the last segment.
-func (l *Log) trackRecord(record *wire.LogRecord) {
+// trackRecord accounts for a record of the last segment, which lies between offset and end.
+func (l *Log) trackRecord(record *wire.LogRecord, end int64) {
+	segment := &l.segments[len(l.segments)-1]
+	location := extent{segmentNumber: segment.number, salt: l.salt, start: l.offset, end: end}
+	l.index.addRecord(record, location, l.options.SegmentBytes/extentsPerSegment)
+	l.offset = end
 	if record.State != nil {
 		l.state = record.State
 	}
@@ -143,13 +148,13 @@ func (l *Log) trackRecord(record *wire.LogRecord) {
 		l.base = record.Base
 	}
 	if count := len(record.Entries); count > 0 {
-		segment := &l.segments[len(l.segments)-1]
 		segment.highestIndex = max(segment.highestIndex, record.Entries[count-1].GetIndex())
 	}
 }
 
 func (l *Log) removeObsoleteSegments() error {
-	for len(l.segments) > 1 && l.segments[0].highestIndex <= l.base.GetIndex() {
+	for len(l.segments) > 1 && l.segments[0].highestIndex <= l.base.GetIndex()-l.base.GetArchivedCount() {
+		l.index.removeSegment(l.segments[0].number)
 		if err := l.options.removeSegment(l.segments[0].number); err != nil {
 			return err
 		}

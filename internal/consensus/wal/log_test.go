@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"causal.example/causal/internal/consensus/wire"
 )
@@ -96,6 +97,33 @@ func TestCompactionDeletesSegmentsAndKeepsTheState(t *testing.T) {
 	if numbers, err := listSegments(options); err != nil || len(numbers) > 3 {
 		t.Fatalf("segments %v remain (error %v), expected at most 3", numbers, err)
 	}
+}
+
+func TestArchivedEntriesAreReadAsLastWritten(t *testing.T) {
+	options := writeLog(t, 400, 20)
+	appendRecords(t, options,
+		&wire.LogRecord{Entries: buildEntries(2, 12, 30)},
+		&wire.LogRecord{Base: &wire.LogBase{Index: 28, Term: 2, ArchivedCount: 20}})
+	log, contents, err := Open(options)
+	require.NoError(t, err)
+	defer log.Close()
+	require.EqualValues(t, 20, contents.ArchivedCount)
+	require.Len(t, contents.Entries, 2)
+	entries, err := log.ReadEntries(9, 28)
+	require.NoError(t, err)
+	require.True(t, slices.EqualFunc(entries, slices.Concat(buildEntries(1, 9, 11), buildEntries(2, 12, 28)),
+		func(actual, expected *raftpb.Entry) bool { return proto.Equal(actual, expected) }))
+
+	entries, err = log.ReadEntries(2, 28)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	location, _ := log.index.findExtent(9)
+	damaged := readSegment(t, options, location.segmentNumber)
+	damaged[location.end-1] ^= 1
+	writeSegment(t, options, location.segmentNumber, damaged)
+	_, err = log.ReadEntries(9, 28)
+	require.ErrorIs(t, err, ErrCorrupt)
 }
 
 func TestSnapshotDiscardsEntriesAboveItsIndex(t *testing.T) {

@@ -20,6 +20,9 @@ type Contents struct {
 	Base *wire.LogBase
 	// Entries are consecutive and start right after Base.
 	Entries []*raftpb.Entry
+	// ArchivedCount is the number of entries up to Base that ReadEntries can return, and ArchivedBytes their size.
+	ArchivedCount uint64
+	ArchivedBytes int
 	// PendingSnapshot is the last snapshot whose installation was announced.
 	PendingSnapshot *wire.LogBase
 }
@@ -46,7 +49,8 @@ func Open(options Options) (*Log, *Contents, error) {
 		}
 	}
 	contents.State, contents.Base = log.state, log.base
-	if err := contents.trimToBase(); err != nil {
+	contents.ArchivedCount, contents.ArchivedBytes = log.index.measureArchive(log.base)
+	if err := contents.checkEntries(); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", options.Directory, err)
 	}
 	if len(numbers) > 0 {
@@ -91,7 +95,13 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(file)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
 }
 
 func (l *Log) replaySegment(number uint64, contents *Contents) (decodedSegment, error) {
@@ -108,15 +118,19 @@ func (l *Log) replaySegment(number uint64, contents *Contents) (decodedSegment, 
 		return decodedSegment{}, fmt.Errorf("%w: the preceding segment is missing or truncated", ErrCorrupt)
 	}
 	l.segments = append(l.segments, segmentInfo{number: number})
-	l.salt, l.offset = segment.header.Salt, int64(segment.length)
-	for _, record := range segment.records {
-		l.trackRecord(record)
+	l.salt, l.offset = segment.header.Salt, headerBytes
+	for i, record := range segment.records {
+		l.trackRecord(record, int64(segment.ends[i]))
 		if record.IsSnapshot {
 			contents.Entries = nil
 		}
 		contents.Entries = wire.MergeEntries(contents.Entries, record.Entries)
 		contents.PendingSnapshot = cmp.Or(record.PendingSnapshot, contents.PendingSnapshot)
 	}
+	// The archive can be far larger than memory.
+	contents.Entries = slices.DeleteFunc(contents.Entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= l.base.GetIndex()
+	})
 	return segment, nil
 }
 
@@ -148,9 +162,8 @@ func (l *Log) reopenSegment(number uint64, segment decodedSegment) error {
 	return l.Append(&wire.LogRecord{State: l.state})
 }
 
-// trimToBase drops the entries that Base covers and checks that the rest are consecutive.
-func (c *Contents) trimToBase() error {
-	c.Entries = slices.DeleteFunc(c.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= c.Base.GetIndex() })
+// checkEntries checks that the entries follow Base without a gap, and reach the commit index.
+func (c *Contents) checkEntries() error {
 	for i, entry := range c.Entries {
 		if expected := c.Base.GetIndex() + 1 + uint64(i); entry.GetIndex() != expected {
 			return fmt.Errorf("%w: entry %d is missing", ErrCorrupt, expected)

@@ -260,7 +260,9 @@ type LogBase struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Table *MemberTable           `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	// The latest terms up to index, in order.
-	TermStarts    []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	TermStarts []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// The number of entries up to index that stay on disk for followers.
+	ArchivedCount uint64 `protobuf:"varint,5,opt,name=archived_count,json=archivedCount,proto3" json:"archived_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *LogBase) GetTermStarts() []*TermStart {
 		return x.TermStarts
 	}
 	return nil
+}
+
+func (x *LogBase) GetArchivedCount() uint64 {
+	if x != nil {
+		return x.ArchivedCount
+	}
+	return 0
 }
 
 // DiskMark records that a member's disk once held write_count durable writes.
@@ -1525,13 +1534,14 @@ const file_consensus_proto_rawDesc = "" +
 	"\rremoved_names\x18\a \x03(\tR\fremovedNames\"5\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa6\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcd\x01\n" +
 	"\aLogBase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
 	"\x05table\x18\x03 \x01(\v2\x1d.causal.consensus.MemberTableR\x05table\x12<\n" +
 	"\vterm_starts\x18\x04 \x03(\v2\x1b.causal.consensus.TermStartR\n" +
-	"termStarts\"j\n" +
+	"termStarts\x12%\n" +
+	"\x0earchived_count\x18\x05 \x01(\x04R\rarchivedCount\"j\n" +
 	"\bDiskMark\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +

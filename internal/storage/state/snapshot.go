@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -26,7 +27,8 @@ import (
 const stagedFilePrefix = "staged-snapshot-"
 
 // SnapshotHook runs before a received snapshot may be installed. roots maps
-// each repository to the tips and retired tips that the snapshot names.
+// each repository to the tips and retired tips that the snapshot names. It
+// also runs earlier, during the transfer, with the tips alone.
 type SnapshotHook func(ctx context.Context, roots map[string][]oid.ID) error
 
 // SetSnapshotHook registers the function that fetches a snapshot's Git objects.
@@ -87,11 +89,23 @@ type stagedSnapshot struct {
 
 // StageSnapshot stores a snapshot beside the state, without affecting it.
 func (s *Store) StageSnapshot(ctx context.Context, source io.Reader) (consensus.StagedSnapshot, error) {
-	staged, err := s.stage(source)
+	hook := s.prepareInstall.Load()
+	// The refs come first and reach nearly every Git object, so their fetch overlaps the rest of the stream.
+	var prefetch sync.WaitGroup
+	defer prefetch.Wait()
+	prefetchContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	staged, err := s.stage(source, func(tips map[string][]oid.ID) {
+		if hook != nil {
+			// The call below repeats a failed fetch and reports its error.
+			prefetch.Go(func() { _ = (*hook)(prefetchContext, tips) })
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	if hook := s.prepareInstall.Load(); hook != nil {
+	prefetch.Wait()
+	if hook != nil {
 		if err := (*hook)(ctx, staged.roots); err != nil {
 			staged.Discard()
 			return nil, fmt.Errorf("fetch the Git objects of a snapshot: %w", err)
@@ -104,7 +118,7 @@ func (s *Store) StageSnapshot(ctx context.Context, source io.Reader) (consensus.
 // above the snapshot's and at least minimumEpoch, which tells two restores of
 // one backup apart.
 func (s *Store) Restore(source io.Reader, minimumEpoch uint64) error {
-	staged, err := s.stage(source)
+	staged, err := s.stage(source, nil)
 	if err != nil {
 		return err
 	}
@@ -117,7 +131,8 @@ func (s *Store) Restore(source io.Reader, minimumEpoch uint64) error {
 	return err
 }
 
-func (s *Store) stage(source io.Reader) (*stagedSnapshot, error) {
+// stage passes the tips of the refs to onTips as soon as it has read them all.
+func (s *Store) stage(source io.Reader, onTips func(map[string][]oid.ID)) (*stagedSnapshot, error) {
 	staged := &stagedSnapshot{
 		store: s, path: s.options.FS.PathJoin(s.directory, stagedFilePrefix+rand.Text()),
 		memory: newMemoryIndex(), roots: map[string][]oid.ID{},
@@ -127,7 +142,7 @@ func (s *Store) stage(source io.Reader) (*stagedSnapshot, error) {
 		return nil, fmt.Errorf("stage snapshot: %w", err)
 	}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	err = staged.copyFrames(bufio.NewReader(s2.NewReader(source)), table)
+	err = staged.copyFrames(bufio.NewReader(s2.NewReader(source)), table, onTips)
 	if err := errors.Join(err, table.Close()); err != nil {
 		staged.Discard()
 		return nil, fmt.Errorf("stage snapshot: %w", err)
@@ -135,7 +150,7 @@ func (s *Store) stage(source io.Reader) (*stagedSnapshot, error) {
 	return staged, nil
 }
 
-func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer) error {
+func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer, onTips func(map[string][]oid.ID)) error {
 	if err := table.DeleteRange([]byte{tableMeta}, []byte{tableLocalStart}); err != nil {
 		return err
 	}
@@ -145,6 +160,10 @@ func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer)
 		var err error
 		if key, err = readFrameField(source, key); err != nil || len(key) == 0 {
 			return err
+		}
+		if key[0] > tableRef && onTips != nil {
+			onTips(s.cloneRoots())
+			onTips = nil
 		}
 		if value, err = readFrameField(source, value); err != nil {
 			return err
@@ -156,6 +175,14 @@ func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer)
 			return err
 		}
 	}
+}
+
+func (s *stagedSnapshot) cloneRoots() map[string][]oid.ID {
+	cloned := map[string][]oid.ID{}
+	for repository, roots := range s.roots {
+		cloned[repository] = slices.Clone(roots)
+	}
+	return cloned
 }
 
 func readFrameField(source *bufio.Reader, buffer []byte) ([]byte, error) {
