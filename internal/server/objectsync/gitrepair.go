@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
+	"causal.example/causal/internal/timing"
 )
 
 // gitRepairInterval is the time between checks of the refs that have changed.
@@ -192,7 +193,17 @@ func (s *Service) fetchRoots(ctx context.Context, repository *gitRepository, roo
 	return pullErr
 }
 
-// fetchSnapshotObjects is the state's SnapshotHook.
+// awaitSnapshotObjects is the state's SnapshotHook. An error discards the snapshot, so it waits out a failed link.
+func (s *Service) awaitSnapshotObjects(ctx context.Context, rootsByRepository map[string][]oid.ID) error {
+	const retryDelay = 2 * time.Second
+	for {
+		err := s.fetchSnapshotObjects(ctx, rootsByRepository)
+		if !errors.Is(err, ErrUnavailable) || !timing.Sleep(ctx, retryDelay) {
+			return err
+		}
+	}
+}
+
 func (s *Service) fetchSnapshotObjects(ctx context.Context, rootsByRepository map[string][]oid.ID) error {
 	if _, err := s.waitForDatabase(ctx); err != nil {
 		return err

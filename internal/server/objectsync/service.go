@@ -140,7 +140,7 @@ func New(config Config) (*Service, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.registerHandlers()
 	s.unsubscribe = config.State.Subscribe(s.observeEvent)
-	config.State.SetSnapshotHook(s.fetchSnapshotObjects)
+	config.State.SetSnapshotHook(s.awaitSnapshotObjects)
 	return s, nil
 }
 
