@@ -78,7 +78,7 @@ func TestRescueSavesAStashedEditOfADeletedFile(t *testing.T) {
 	bob := studio.joinWithClone("bob", "b")
 	bob.WriteFile(harbor, "bob's edit")
 	bob.RunGit("stash")
-	studio.join("alice", "a").submitDelete(harbor)
+	studio.join("alice", "a").deleteHarbor()
 	bob.RunGit("pull")
 	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
 
@@ -278,4 +278,24 @@ func TestRescueTakesANewAssetOnlyIfItIsTheDestinationOfARedirector(t *testing.T)
 			require.Equal(t, "bob's port", bob.readRescued(port))
 		})
 	}
+}
+
+func TestAdviceKeepsAnUncommittedMoveOfABinaryFileWhole(t *testing.T) {
+	const source, destination = "Data/Table.bin", "Data/Moved.bin"
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.WriteFile(source, "\x00v0")
+	alice.runCausal("submit", "-m", "Add a table")
+	bob := studio.joinWithClone("bob", "b")
+	alice.edit(source, "\x00v1")
+	bob.RunGit("rm", "--quiet", source)
+	bob.WriteFile(destination, "\x00bob")
+
+	commitAndMerge := listCures(bob.expectRefusal(exitLocalEdits, "merge"))[0]
+	bob.runCure(bob.RunExpectingFailure("conflicts with a newer edit", "sh", "-c", commitAndMerge))
+
+	bob.expectChanges()
+	bob.expectFile(source, "\x00v1")
+	bob.expectAbsent(destination)
+	require.Equal(t, "\x00bob", bob.readRescued(destination))
 }

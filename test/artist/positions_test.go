@@ -17,7 +17,7 @@ func TestServerPlacesPushedAndUnpushedCommits(t *testing.T) {
 	base := alice.GetRevision("HEAD")
 	edit := alice.edit(harbor, "harbor v1")
 	editedContent := alice.GetRevision("HEAD:" + harbor)
-	alice.submitDelete(harbor)
+	alice.deleteHarbor()
 	newDraft := func(digit, content string, parents ...string) api.Draft {
 		return api.Draft{ID: strings.Repeat(digit, 40), Parents: parents, Changes: []api.DraftChange{{Path: harbor, Content: content}}}
 	}

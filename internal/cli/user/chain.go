@@ -120,9 +120,21 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 			w.printf("  latest version:\t%s", describeLink(*file.Head))
 		}
 	}
-	path := explain.QuotePaths(result.Files[0].Path)
 	w.printf("Your other changes are intact. Continue with them:  %s", result.NextCommand)
-	w.printf("Redo the edit on the latest version:  git causal lock --wait %s", path)
+	var paths []string
+	for _, file := range result.Files {
+		if file.IsRestorable {
+			paths = append(paths, file.Path)
+		}
+	}
+	if len(paths) == 0 {
+		return
+	}
+	words, pathspecs := explain.QuotePaths(paths...), explain.QuotePathspecs(paths...)
+	if len(paths) > maxDescribedCount {
+		words, pathspecs = "PATH", "PATH"
+	}
+	w.printf("Redo the edit on the latest version:  git causal lock --wait %s", words)
 	w.printf("Once you hold the lock, you may instead put your version back:  git restore --source %s -- %s",
-		explain.QuotePaths(result.Branch), explain.QuotePathspecs(result.Files[0].Path))
+		explain.QuotePaths(result.Branch), pathspecs)
 }

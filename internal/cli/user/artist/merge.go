@@ -66,10 +66,10 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		result.NextCommand += " --overwrite"
 	}
 	err = s.applyMerge(ctx, ours, merged, plan, &result)
-	if result.Revision == "" && s.workingCopy.Head == s.base {
+	if (result.Revision == "" || name == s.workingCopy.Branch) && s.workingCopy.Head == s.base {
 		result.NextCommand = ""
 	}
-	return result, explainBlockedMerge(err, command)
+	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))
 }
 
 // refuseConflicts returns nil if the plan leaves the user nothing to decide.
@@ -229,10 +229,27 @@ func (s *Session) lockForMerge(ctx context.Context, needed []neededLock, result 
 	return nil
 }
 
-func explainBlockedMerge(err error, command string) error {
-	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
-		return refuse(CodeLocalEdits, "The merge would overwrite your uncommitted changes to "+explain.QuotePaths(blocked.Paths...)+". Nothing was changed.",
-			"Commit them and merge again:  git add -- "+explain.QuotePathspecs(blocked.Paths...)+" && git commit -m \"Describe the change\" && "+command)
+// explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.
+func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command string) error {
+	blocked, isBlocked := errors.AsType[*workcopy.BlockedError](cause)
+	if !isBlocked {
+		return cause
 	}
-	return err
+	selected := localFiles{}
+	for _, path := range blocked.Paths {
+		selected.add(path)
+	}
+	if err := s.addMoveHalves(ctx, selected, true); err != nil {
+		return err
+	}
+	paths := selected.listPaths()
+	command = `git commit -m "Describe the change" -- ` + explain.QuotePathspecs(paths...) + " && " + command
+	// "git add" fails for a path whose delete is already staged.
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !s.workingCopy.IsOnDisk(path) })
+	if len(paths) > 0 {
+		command = "git add --force -- " + explain.QuotePathspecs(paths...) + " && " + command
+	}
+	return refuse(CodeLocalEdits,
+		"The merge would overwrite your uncommitted changes to "+summarizePaths(blocked.Paths)+". Nothing was changed.",
+		"Commit them and merge again:  "+command)
 }

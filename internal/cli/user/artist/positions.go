@@ -77,13 +77,13 @@ func (s *Session) findPositions(ctx context.Context, query positionQuery) ([]api
 	return files, nil
 }
 
-// encodeDrafts takes the clone's attributes as evidence of which contents are opaque.
+// encodeDrafts takes the working copy as evidence of which contents are opaque.
 func (s *Session) encodeDrafts(ctx context.Context, drafts []workcopy.Draft) ([]api.Draft, error) {
 	var paths []string
 	for _, draft := range drafts {
 		paths = append(paths, mapSlice(draft.Changes, func(file workcopy.File) string { return file.Path })...)
 	}
-	isOpaque, err := s.workingCopy.FindLFSFiles(ctx, paths)
+	isOpaque, err := s.workingCopy.FindOpaqueFiles(ctx, paths)
 	encodeChange := func(file workcopy.File) api.DraftChange {
 		version := newVersion(file, api.Position{})
 		return api.DraftChange{

@@ -34,6 +34,8 @@ type RescuedFile struct {
 	Path string `json:"path"`
 	// Head is the scope's version of the file.
 	Head *api.Link `json:"head,omitempty"`
+	// IsRestorable is false for a path that both the rescue branch and the working branch lack.
+	IsRestorable bool `json:"-"`
 }
 
 // Rescue moves local edits to a new branch in a scope of its own, and removes
@@ -83,7 +85,25 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	} else {
 		err = s.rescueByRewriting(ctx, branch, selection.paths, &result)
 	}
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	return result, s.markRestorable(result)
+}
+
+func (s *Session) markRestorable(result RescueResult) error {
+	saved, err := oid.Parse(result.Revision)
+	if err != nil {
+		return err
+	}
+	for index, file := range result.Files {
+		entries, err := s.workingCopy.LookUpVersions(file.Path, saved, s.workingCopy.Head)
+		if err != nil {
+			return err
+		}
+		result.Files[index].IsRestorable = !entries[0].IsAbsent() || !entries[1].IsAbsent()
+	}
+	return nil
 }
 
 func explainOfflineRescue(err error) error {

@@ -15,58 +15,32 @@ import (
 // maxRedirectorSize is the size in bytes of the largest file that can be a redirector.
 const maxRedirectorSize = 16 << 10
 
-// moveCandidates are the changes of one commit, or the uncommitted ones, that can form moves.
-type moveCandidates struct {
-	// deleted and rewritten have the contents before the change.
-	deleted, rewritten, created []chain.Entry
-}
-
-// add counts a file that became a redirector as deleted.
-func (m *moveCandidates) add(oldFile, newFile workcopy.File, isRedirector func() bool) {
-	oldEntry := chain.Entry{Path: oldFile.Path, Blob: oldFile.ID}
-	switch {
-	case oldFile.IsAbsent() && newFile.Mode.IsBlob():
-		m.created = append(m.created, chain.Entry{Path: newFile.Path, Blob: newFile.ID})
-	case !oldFile.Mode.IsBlob():
-	case newFile.IsAbsent() || isRedirector():
-		m.deleted = append(m.deleted, oldEntry)
-	default:
-		m.rewritten = append(m.rewritten, oldEntry)
-	}
-}
-
-// isRedirector recognizes what Unreal leaves at a moved asset's old path: a small package of class ObjectRedirector.
-func isRedirector(content []byte) bool {
-	return bytes.Contains(bytes.ToLower(content), []byte("redirector"))
-}
-
-func (s *Session) isWorkingRedirector(path string) bool {
-	return isRedirector(s.workingCopy.ReadSmallWorkingFile(path, maxRedirectorSize))
+// fileChange is a file before and after one commit, or one uncommitted change.
+type fileChange struct {
+	workcopy.Difference
+	// isOnDisk reports that the new content is in the working tree, and may be in no blob.
+	isOnDisk bool
 }
 
 // addMoveHalves adds the other half of each local move that selected has one half of. A destination
 // that stayed would fork the asset, and a delete that stayed would remove it from the branch.
-func (s *Session) addMoveHalves(ctx context.Context, selected localFiles, isInPlace bool) error {
-	var steps []moveCandidates
-	if !isInPlace {
-		commits, err := s.workingCopy.DiffUnpushed(ctx, s.workingCopy.Head)
-		if err != nil {
-			return err
-		}
-		steps = make([]moveCandidates, len(commits))
-		for index, differences := range commits {
-			for _, difference := range differences {
-				steps[index].add(difference.Old, difference.New, func() bool { return s.isWorkingRedirector(difference.New.Path) })
-			}
-		}
+func (s *Session) addMoveHalves(ctx context.Context, selected localFiles, isUncommittedOnly bool) error {
+	var commits [][]workcopy.Difference
+	uncommitted, err := s.listUncommittedChanges(ctx)
+	if err == nil && !isUncommittedOnly {
+		commits, err = s.workingCopy.DiffUnpushed(ctx, s.workingCopy.Head)
 	}
-	uncommitted, err := s.listUncommittedCandidates(ctx)
 	if err != nil {
 		return err
 	}
+	steps := mapSlice(commits, func(differences []workcopy.Difference) []fileChange {
+		return mapSlice(differences, func(difference workcopy.Difference) fileChange {
+			return fileChange{Difference: difference}
+		})
+	})
 	var moves [][]string
-	for _, candidates := range append(steps, uncommitted) {
-		stepMoves, err := s.listMoves(ctx, candidates)
+	for _, changes := range append(steps, uncommitted) {
+		stepMoves, err := s.listMoves(ctx, changes)
 		if err != nil {
 			return err
 		}
@@ -85,69 +59,115 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles, isInPl
 	return nil
 }
 
-func (s *Session) listUncommittedCandidates(ctx context.Context) (moveCandidates, error) {
-	var candidates moveCandidates
+// listUncommittedChanges takes the change of an unmerged file from the index. It hashes only new files.
+func (s *Session) listUncommittedChanges(ctx context.Context) ([]fileChange, error) {
 	if !s.workingCopy.GetMergeHead().IsZero() {
-		return candidates, nil // The changes are the other branch's.
+		return nil, nil // The changes are the other branch's.
 	}
-	changes, err := s.workingCopy.ListChanges(ctx)
-	if err != nil {
-		return candidates, err
-	}
-	unmerged, err := s.workingCopy.ListUnmerged(ctx)
-	if err != nil {
-		return candidates, err
-	}
-	var createdPaths []string
-	for _, change := range changes {
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
-		if err != nil {
-			return candidates, err
-		}
-		switch conflict, isUnmerged := unmerged[change.Path]; {
-		case isUnmerged && !conflict.Base.IsAbsent():
-			candidates.add(conflict.Base, conflict.Theirs, func() bool {
-				content, _ := s.workingCopy.ReadSmallFile(ctx, conflict.Theirs, maxRedirectorSize) // A failure gives no content.
-				return isRedirector(content)
-			})
-		case committed.IsAbsent():
-			createdPaths = append(createdPaths, change.Path)
-		case s.workingCopy.IsOnDisk(change.Path):
-			candidates.add(committed, committed, func() bool { return s.isWorkingRedirector(change.Path) })
-		default:
-			candidates.add(committed, workcopy.File{}, nil)
-		}
-	}
-	created, err := s.workingCopy.ReadWorkingFiles(ctx, createdPaths, false)
-	for _, file := range created {
-		candidates.add(workcopy.File{}, file, nil)
-	}
-	return candidates, err
-}
-
-// listMoves returns the paths of each move: its sources and their destinations. A rewritten
-// file is a source only if a new file has its former content or its name.
-func (s *Session) listMoves(ctx context.Context, candidates moveCandidates) ([][]string, error) {
-	if len(candidates.created) == 0 {
-		return nil, nil
-	}
-	getPath := func(entry chain.Entry) string { return entry.Path }
-	entries := slices.Concat(candidates.deleted, candidates.rewritten, candidates.created)
-	isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, mapSlice(entries, getPath))
+	statuses, err := s.workingCopy.ListChanges(ctx)
 	if err != nil {
 		return nil, err
 	}
-	isMergeable := func(entry chain.Entry) bool { return !isUnmergeable[entry.Path] }
-	deleted, created := slices.DeleteFunc(candidates.deleted, isMergeable), slices.DeleteFunc(candidates.created, isMergeable)
-	hasContent, hasName := map[oid.ID]bool{}, map[string]bool{}
-	for _, entry := range created {
-		hasContent[entry.Blob], hasName[path.Base(entry.Path)] = true, true
+	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for _, entry := range candidates.rewritten {
-		if !isMergeable(entry) && (hasContent[entry.Blob] || hasName[path.Base(entry.Path)]) {
-			deleted = append(deleted, entry)
+	var changes []fileChange
+	var createdPaths []string
+	for _, status := range statuses {
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, status.Path)
+		if err != nil {
+			return nil, err
+		}
+		change := fileChange{Difference: workcopy.Difference{Old: committed, New: workcopy.File{Path: status.Path}}}
+		switch conflict := unmerged[status.Path]; {
+		case !conflict.Base.IsAbsent():
+			change.Old, change.New = conflict.Base, conflict.Theirs
+		case committed.IsAbsent():
+			createdPaths = append(createdPaths, status.Path)
+			continue
+		case s.workingCopy.IsOnDisk(status.Path):
+			change.New.Mode, change.isOnDisk = committed.Mode, true
+		}
+		changes = append(changes, change)
+	}
+	created, err := s.workingCopy.ReadWorkingFiles(ctx, createdPaths, false)
+	for _, file := range created {
+		changes = append(changes, fileChange{Difference: workcopy.Difference{New: file}, isOnDisk: true})
+	}
+	return changes, err
+}
+
+// selectUnmergeable keeps the changes of files that the clone's attributes or their content make unmergeable.
+func (s *Session) selectUnmergeable(ctx context.Context, changes []fileChange) ([]fileChange, error) {
+	paths := mapSlice(changes, func(change fileChange) string { return change.New.Path })
+	hasAttribute, err := s.workingCopy.FindUnmergeable(ctx, paths)
+	return slices.DeleteFunc(changes, func(change fileChange) bool {
+		switch {
+		case hasAttribute[change.New.Path]:
+			return false
+		case change.isOnDisk:
+			return !s.workingCopy.IsBinaryOnDisk(change.New.Path)
+		case change.New.IsAbsent():
+			return !s.workingCopy.IsBinaryBlob(change.Old)
+		}
+		return !s.workingCopy.IsBinaryBlob(change.New)
+	}), err
+}
+
+// isRedirector recognizes what Unreal leaves at a moved asset's old path: a small package of class ObjectRedirector.
+func (s *Session) isRedirector(ctx context.Context, file workcopy.File, isOnDisk bool) bool {
+	var content []byte
+	if isOnDisk {
+		content = s.workingCopy.ReadSmallWorkingFile(file.Path, maxRedirectorSize)
+	} else {
+		content, _ = s.workingCopy.ReadSmallFile(ctx, file, maxRedirectorSize) // A failure gives no content.
+	}
+	return bytes.Contains(bytes.ToLower(content), []byte("redirector"))
+}
+
+// findMoveHalves returns the sources and the possible destinations among changes. A changed file is a
+// source if it became a redirector, or if a new file has its former content or its name. A former
+// redirector is a destination, because its move was undone.
+func (s *Session) findMoveHalves(ctx context.Context, changes []fileChange) (deleted, created []chain.Entry) {
+	var rewritten []fileChange
+	hasContent, hasName := map[oid.ID]bool{}, map[string]bool{}
+	for _, change := range changes {
+		switch {
+		case change.Old.Mode.IsBlob() && change.New.Mode.IsBlob():
+			rewritten = append(rewritten, change)
+		case change.Old.Mode.IsBlob():
+			deleted = append(deleted, chain.Entry{Path: change.Old.Path, Blob: change.Old.ID})
+		case change.New.Mode.IsBlob():
+			created = append(created, chain.Entry{Path: change.New.Path, Blob: change.New.ID})
+			hasContent[change.New.ID], hasName[path.Base(change.New.Path)] = true, true
 		}
 	}
+	hasDelete, hasCreation := len(deleted) > 0, len(created) > 0
+	for _, change := range rewritten {
+		isCopied := hasContent[change.Old.ID] || hasName[path.Base(change.Old.Path)]
+		switch {
+		case isCopied || (hasCreation && s.isRedirector(ctx, change.New, change.isOnDisk)):
+			deleted = append(deleted, chain.Entry{Path: change.Old.Path, Blob: change.Old.ID})
+		case hasDelete && s.isRedirector(ctx, change.Old, false):
+			created = append(created, chain.Entry{Path: change.New.Path, Blob: change.New.ID})
+		}
+	}
+	return deleted, created
+}
+
+// listMoves returns the paths of each move in one commit: its sources and their destinations.
+func (s *Session) listMoves(ctx context.Context, changes []fileChange) ([][]string, error) {
+	isCreatedOrDeleted := func(change fileChange) bool { return change.Old.IsAbsent() || change.New.IsAbsent() }
+	if !slices.ContainsFunc(changes, isCreatedOrDeleted) {
+		return nil, nil
+	}
+	changes, err := s.selectUnmergeable(ctx, changes)
+	if err != nil {
+		return nil, err
+	}
+	deleted, created := s.findMoveHalves(ctx, changes)
+	getPath := func(entry chain.Entry) string { return entry.Path }
 	var moves [][]string
 	// Deletes with the same destinations share one slice, and so one move.
 	indexByDestinations := map[*chain.Entry]int{}

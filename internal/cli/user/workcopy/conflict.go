@@ -139,7 +139,10 @@ func (c *Copy) ReadWorkingFiles(ctx context.Context, paths []string, isStored bo
 }
 
 // HasWorkingMarkers reports whether the file on disk is text with conflict markers.
-func (c *Copy) HasWorkingMarkers(path string) bool {
+func (c *Copy) HasWorkingMarkers(path string) bool { return c.testWorkingFile(path, hasConflictMarkers) }
+
+// testWorkingFile returns false unless path is a readable regular file.
+func (c *Copy) testWorkingFile(path string, isMatch func(content io.Reader) bool) bool {
 	if info, err := os.Lstat(c.GetAbsolutePath(path)); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
@@ -148,7 +151,7 @@ func (c *Copy) HasWorkingMarkers(path string) bool {
 		return false
 	}
 	defer file.Close()
-	return hasConflictMarkers(file)
+	return isMatch(file)
 }
 
 // HasCommittedMarkers is like HasWorkingMarkers for the content that a checkout of file would write.
@@ -163,7 +166,7 @@ func (c *Copy) HasCommittedMarkers(ctx context.Context, file File) (bool, error)
 // hasConflictMarkers looks for lines that start with each of Git's three markers, in order.
 func hasConflictMarkers(content io.Reader) bool {
 	reader := bufio.NewReaderSize(content, binaryProbeSize)
-	if prefix, _ := reader.Peek(binaryProbeSize); slices.Contains(prefix, 0) {
+	if isBinary(reader) {
 		return false
 	}
 	markers := []string{"<<<<<<< ", "=======", ">>>>>>> "}
@@ -225,4 +228,25 @@ func (c *Copy) ReadSmallWorkingFile(path string, maxSize int64) []byte {
 	}
 	content, _ := os.ReadFile(c.GetAbsolutePath(path))
 	return content
+}
+
+// IsBinaryOnDisk reports whether path is a readable regular file that Git takes for binary.
+func (c *Copy) IsBinaryOnDisk(path string) bool {
+	return c.testWorkingFile(path, func(content io.Reader) bool {
+		return isBinary(bufio.NewReaderSize(content, binaryProbeSize))
+	})
+}
+
+// IsBinaryBlob reports whether file is a readable blob that Git takes for binary.
+func (c *Copy) IsBinaryBlob(file File) bool {
+	if !file.Mode.IsRegular() {
+		return false
+	}
+	content, _ := c.objects.read(c.Git, file.ID, object.TypeBlob) // A failure gives no content.
+	return isBinary(bufio.NewReaderSize(bytes.NewReader(content), binaryProbeSize))
+}
+
+func isBinary(reader *bufio.Reader) bool {
+	prefix, _ := reader.Peek(binaryProbeSize) // A short file gives all of its content.
+	return slices.Contains(prefix, 0)
 }

@@ -47,7 +47,7 @@ func (c *Copy) ListDrafts(ctx context.Context, tips []oid.ID, virtual []Draft) (
 		}
 		drafts[index] = Draft{ID: id, Parents: commit.Parents, Message: commit.Message, isCommit: true}
 	}
-	return append(drafts, virtual...), nil
+	return slices.Concat(drafts, virtual), nil
 }
 
 // DescribeDrafts returns drafts with their changes to paths. If a draft deletes one of
@@ -95,16 +95,16 @@ func (c *Copy) listChangesTo(paths []string, parent, commit oid.ID) ([]File, err
 	return changes, nil
 }
 
-// FindLFSFiles returns the paths that the local attributes store in LFS.
-func (c *Copy) FindLFSFiles(ctx context.Context, paths []string) (map[string]bool, error) {
+// FindOpaqueFiles returns the paths that the local attributes store in LFS, or that are binary on disk.
+func (c *Copy) FindOpaqueFiles(ctx context.Context, paths []string) (map[string]bool, error) {
 	if len(paths) == 0 {
 		return nil, nil
 	}
 	output, err := c.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "filter")
-	isLFS := map[string]bool{}
+	isOpaque := map[string]bool{}
 	// Each path has a record of the form (path, attribute, value).
 	for fields := range slices.Chunk(gitcli.SplitFields(output), 3) {
-		isLFS[fields[0]] = fields[len(fields)-1] == "lfs"
+		isOpaque[fields[0]] = fields[len(fields)-1] == "lfs" || c.IsBinaryOnDisk(fields[0])
 	}
-	return isLFS, err
+	return isOpaque, err
 }

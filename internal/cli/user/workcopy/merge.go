@@ -90,7 +90,7 @@ func (c *Copy) ListAffectedPaths(ctx context.Context, merge Merge) ([]string, er
 		}
 		// A file that both sides deleted does not differ, but may have been moved to two paths.
 		deletes := slices.DeleteFunc(choices, func(choice Difference) bool { return !choice.New.IsAbsent() })
-		choices = append(deletes, differences...)
+		choices = slices.Concat(deletes, differences)
 	}
 	results, err := c.Diff(ctx, merge.Theirs, merge.Tree)
 	if err != nil {
