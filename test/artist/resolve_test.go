@@ -311,3 +311,19 @@ func TestMergeTakesADirectoryThatReplacedAnEditedFile(t *testing.T) {
 
 	require.Equal(t, harbor+"/readme.txt", alice.RunGit("ls-files", harbor+"*"))
 }
+
+func TestTextThatBecameMergeableIsMergedByLineDespiteOutdatedAttributes(t *testing.T) {
+	studio := newStudio(t)
+	admin := studio.join("admin", "a")
+	addScene(admin)
+	makeScenesLockable(admin)
+	bob := studio.joinWithClone("bob", "b")
+	admin.edit(town, formatScene("admin", "8"))
+	admin.WriteFile(".gitattributes", testcluster.Attributes+"*.unity -lockable\n")
+	admin.runCausal("submit", "-m", "Make scenes mergeable")
+	bob.WriteFile(town, formatScene("1", "bob"))
+
+	bob.runCausal("submit", "-m", "Edit the town")
+
+	studio.expectPushed("main", town, formatScene("admin", "bob"))
+}

@@ -17,10 +17,17 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// withPlainMerge makes every two-sided change of an LFS file a conflict, so that
-// the caller decides it once instead of a merge driver process per file.
-func (c *Copy) withPlainMerge() gitcli.Runner {
-	return c.Git.WithSetting("merge.lfs.driver", "false").WithSetting("merge.directoryRenames", "false")
+// Replacements for the merge driver of LFS and lockable files, which would ask the server once per file.
+const (
+	// conflictDriver makes every two-sided change a conflict.
+	conflictDriver = "false"
+	// lineDriver merges as Git does by default. The clone's attributes can be outdated, so the caller
+	// keeps this result for a mergeable file, and replaces it for any other.
+	lineDriver = "git merge-file --quiet -L ours -L base -L theirs %A %O %B || exit 1"
+)
+
+func (c *Copy) withMergeDriver(driver string) gitcli.Runner {
+	return c.Git.WithSetting("merge.lfs.driver", driver).WithSetting("merge.directoryRenames", "false")
 }
 
 // Merge is Git's automatic merge of two commits.
@@ -37,7 +44,11 @@ type Merge struct {
 
 // MergeTrees returns Git's merge of two commits and the paths with conflicts.
 func (c *Copy) MergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
-	output, err := c.withPlainMerge().Read(ctx,
+	return c.mergeTreesWith(ctx, conflictDriver, ours, theirs)
+}
+
+func (c *Copy) mergeTreesWith(ctx context.Context, driver string, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
+	output, err := c.withMergeDriver(driver).Read(ctx,
 		"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
 	fields := gitcli.SplitFields(output)
 	if len(fields) == 0 || (err != nil && !gitcli.HasExitCode(err, 1)) {
@@ -50,7 +61,7 @@ func (c *Copy) MergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID
 // MergeCommits merges theirs into ours without changing the working tree.
 func (c *Copy) MergeCommits(ctx context.Context, ours, theirs oid.ID) (merge Merge, err error) {
 	merge.Ours, merge.Theirs = ours, theirs
-	if merge.Tree, merge.Conflicts, err = c.MergeTrees(ctx, ours, theirs); err != nil {
+	if merge.Tree, merge.Conflicts, err = c.mergeTreesWith(ctx, lineDriver, ours, theirs); err != nil {
 		return merge, err
 	}
 	if merge.Base, err = c.FindMergeBase(ctx, ours, theirs); err != nil {
@@ -129,7 +140,7 @@ func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, text
 	if err != nil {
 		return err
 	}
-	err = c.withPlainMerge().Run(ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore",
+	err = c.withMergeDriver(lineDriver).Run(ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore",
 		"--message="+commit.Message, commit.Parents[1].String())
 	if c.GetOperationInProgress() != "merge" {
 		return err
