@@ -78,7 +78,7 @@ func TestRescueSavesAStashedEditOfADeletedFile(t *testing.T) {
 	bob := studio.joinWithClone("bob", "b")
 	bob.WriteFile(harbor, "bob's edit")
 	bob.RunGit("stash")
-	studio.join("alice", "a").deleteHarbor()
+	studio.join("alice", "a").submitDelete(harbor)
 	bob.RunGit("pull")
 	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
 

@@ -17,14 +17,23 @@ func TestServerPlacesPushedAndUnpushedCommits(t *testing.T) {
 	base := alice.GetRevision("HEAD")
 	edit := alice.edit(harbor, "harbor v1")
 	editedContent := alice.GetRevision("HEAD:" + harbor)
-	alice.deleteHarbor()
+	alice.submitDelete(harbor)
 	newDraft := func(digit, content string, parents ...string) api.Draft {
-		return api.Draft{ID: strings.Repeat(digit, 40), Parents: parents, Changes: []api.DraftChange{{Path: harbor, Content: content}}}
+		return api.Draft{
+			ID:      strings.Repeat(digit, 40),
+			Parents: parents,
+			Changes: []api.DraftChange{{Path: harbor, Content: content}},
+		}
 	}
 	carriedDelete := newDraft("4", "", base)
 	carriedDelete.Message = "Take the delete\n\nCausal-Carry: " + alice.GetRevision("HEAD") + "\n"
 	request := api.PositionsRequest{Paths: []string{harbor, notes}, Revisions: []string{edit}, Drafts: []api.Draft{
-		newDraft("1", editedContent, base), newDraft("2", strings.Repeat("e", 40), edit), newDraft("3", "", base), carriedDelete,
+		newDraft(
+			"1", editedContent, base,
+		),
+		newDraft("2", strings.Repeat("e", 40), edit),
+		newDraft("3", "", base),
+		carriedDelete,
 	}}
 	for _, draft := range request.Drafts {
 		request.Revisions = append(request.Revisions, draft.ID)
@@ -33,7 +42,13 @@ func TestServerPlacesPushedAndUnpushedCommits(t *testing.T) {
 	reply, _, err := studio.NewClient("bob", "b").FindPositions(t.Context(), request)
 
 	require.NoError(t, err)
-	expected := []api.Position{{Index: 1}, {Index: 1}, {Index: 1, IsEdit: true}, {Index: 2, IsInferred: true}, {Index: 2}}
+	expected := []api.Position{
+		{Index: 1},
+		{Index: 1},
+		{Index: 1, IsEdit: true},
+		{Index: 2, IsInferred: true},
+		{Index: 2},
+	}
 	require.Equal(t, expected, reply.Files[0].Positions)
 	require.Equal(t, api.CodeBehind, reply.Files[0].Refusal.Code)
 	require.Equal(t, api.FilePositions{IsMergeable: true}, reply.Files[1])

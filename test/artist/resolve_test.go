@@ -30,12 +30,12 @@ func makeScenesLockable(author artist) {
 	author.runCausal("submit", "-m", "Make scenes lockable")
 }
 
-// deleteHarbor locks, deletes and submits harbor on the current branch.
-func (a artist) deleteHarbor() {
+// submitDelete locks and deletes path on the current branch.
+func (a artist) submitDelete(path string) {
 	a.t.Helper()
-	a.runCausal("lock", "--sync", harbor)
-	a.RunGit("rm", "--quiet", harbor)
-	a.runCausal("submit", "-m", "Delete the harbor")
+	a.runCausal("lock", "--sync", path)
+	a.RunGit("rm", "--quiet", path)
+	a.runCausal("submit", "-m", "Delete "+path)
 }
 
 // submitMove locks and moves oldPath on the current branch.
@@ -67,7 +67,7 @@ func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 			alice.edit(harbor, "harbor v1")
 			carol := studio.join("carol", "c")
 			carol.RunGit("switch", "-c", "cleanup")
-			carol.deleteHarbor()
+			carol.submitDelete(harbor)
 			change(bob)
 			bob.expectState(harbor, "conflict")
 
@@ -85,7 +85,7 @@ func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 func TestAMoveDoesNotLandAfterTheFileWasMovedOrDeleted(t *testing.T) {
 	for name, change := range map[string]func(alice artist){
 		"moved":   func(alice artist) { alice.submitMove(harbor, "Maps/Bay.umap") },
-		"deleted": func(alice artist) { alice.deleteHarbor() },
+		"deleted": func(alice artist) { alice.submitDelete(harbor) },
 	} {
 		for _, content := range []string{"harbor v0", "bob's port"} {
 			t.Run(name+" "+content, func(t *testing.T) {
@@ -253,7 +253,7 @@ func TestMergeTakesADeleteThatWasSquashed(t *testing.T) {
 	alice.RunGit("switch", "-c", "props")
 	alice.edit(harbor, "harbor v1")
 	alice.RunGit("switch", "-c", "cleanup")
-	alice.deleteHarbor()
+	alice.submitDelete(harbor)
 	alice.RunGit("switch", "main")
 	alice.RunGit("merge", "--squash", "cleanup")
 	alice.expectState(harbor, "carried")
@@ -302,7 +302,7 @@ func TestMergeTakesADirectoryThatReplacedAnEditedFile(t *testing.T) {
 	alice.RunGit("switch", "main")
 	alice.RunGit("merge", "--squash", "props")
 	alice.runCausal("submit", "-m", "Squash props")
-	alice.deleteHarbor()
+	alice.submitDelete(harbor)
 	alice.WriteFile(harbor+"/readme.txt", "text")
 	alice.runCausal("submit", "-m", "Add a directory")
 	alice.RunGit("switch", "props")

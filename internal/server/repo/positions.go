@@ -96,7 +96,10 @@ func (h *history) resolvePushedCommits(query chain.PreviewQuery) error {
 			return err
 		}
 		if isResolved[draft.ID] {
-			return api.Refusef(api.CodeInvalid, "Draft %s is repeated, or follows a draft that has it as a parent.", draft.ID)
+			return api.Refusef(
+				api.CodeInvalid,
+				"Draft %s is repeated, or follows a draft that has it as a parent.", draft.ID,
+			)
 		}
 		isResolved[draft.ID] = true
 	}
@@ -151,9 +154,11 @@ func parsePreviewQuery(body api.PositionsRequest) (chain.PreviewQuery, error) {
 		commitCount += max(1, len(draft.Parents))
 	}
 	if len(body.Revisions) > api.MaxPositionRevisions || commitCount*len(paths) > api.MaxPositionCount {
-		return query, api.Refusef(api.CodeTooLarge,
+		return query, api.Refusef(
+			api.CodeTooLarge,
 			"The request has %d revisions, and %d commits for each of %d paths; the limits are %d revisions and %d pairs.",
-			len(body.Revisions), commitCount, len(paths), api.MaxPositionRevisions, api.MaxPositionCount)
+			len(body.Revisions), commitCount, len(paths), api.MaxPositionRevisions, api.MaxPositionCount,
+		)
 	}
 	if query.Commits, err = parseIDs(body.Revisions...); err != nil {
 		return query, err

@@ -83,10 +83,15 @@ func (f FileReport) refuseUnpushableEdit() *api.Refusal {
 	case f.Problem != "":
 		refusal = refuse(CodeLocalEdits, name+": "+f.Problem, cure)
 	case f.State == StateConflict:
-		refusal = refuse(CodeLocalEdits, "Your "+string(f.Change)+" edit of "+name+" conflicts with a newer edit.", explain.DescribeLink(f.MissingLink), cure)
+		refusal = refuse(
+			CodeLocalEdits,
+			"Your "+string(f.Change)+" edit of "+name+" conflicts with a newer edit.",
+			explain.DescribeLink(f.MissingLink), cure,
+		)
 		refusal.MissingLink, refusal.MissingRevision = f.MissingLink, f.MissingLink.Revision
 	default:
-		refusal = refuse(api.CodeHeld, "Your "+string(f.Change)+" edit of "+name+" cannot be pushed, because "+f.Lock.Owner.Name+" holds the lock.", cure)
+		cause := "because " + f.Lock.Owner.Name + " holds the lock."
+		refusal = refuse(api.CodeHeld, "Your "+string(f.Change)+" edit of "+name+" cannot be pushed, "+cause, cure)
 	}
 	refusal.Path, refusal.Lock = f.Path, f.Lock
 	return refusal
@@ -112,7 +117,12 @@ func (l localFiles) add(path string) {
 func (l localFiles) addUncommitted(ctx context.Context, workingCopy *workcopy.Copy) error {
 	changes, err := workingCopy.ListChanges(ctx)
 	for _, change := range changes {
-		l[filekey.FromPath(change.Path)] = localFile{change.Path, ChangeUncommitted, change.IsMissing, change.IsUnmerged()}
+		l[filekey.FromPath(change.Path)] = localFile{
+			change.Path,
+			ChangeUncommitted,
+			change.IsMissing,
+			change.IsUnmerged(),
+		}
 	}
 	return err
 }
@@ -152,10 +162,14 @@ func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 }
 
 // checkFiles asks the server about any number of paths. branch is from findBranch.
-func (s *Session) checkFiles(ctx context.Context, branch api.Branch, baseRevision string, paths []string) (statuses []api.FileStatus, isStale bool, err error) {
+func (s *Session) checkFiles(
+	ctx context.Context, branch api.Branch, baseRevision string, paths []string,
+) (statuses []api.FileStatus, isStale bool, err error) {
 	defer s.reporter.StartSpinner("Checking", len(paths))()
 	for batch := range slices.Chunk(paths, api.MaxBatchSize) {
-		reply, isBatchStale, err := s.server.CheckFiles(ctx, api.CheckRequest{Branch: branch.Name, BaseRevision: baseRevision, Paths: batch})
+		reply, isBatchStale, err := s.server.CheckFiles(
+			ctx, api.CheckRequest{Branch: branch.Name, BaseRevision: baseRevision, Paths: batch},
+		)
 		if err != nil {
 			return nil, false, err
 		}
@@ -194,7 +208,9 @@ func (s *Session) assessOnline(ctx context.Context, branch api.Branch, files loc
 }
 
 // assessStatuses returns one report per status. files are the local changes.
-func (s *Session) assessStatuses(ctx context.Context, scope string, files localFiles, statuses []api.FileStatus) ([]FileReport, error) {
+func (s *Session) assessStatuses(
+	ctx context.Context, scope string, files localFiles, statuses []api.FileStatus,
+) ([]FileReport, error) {
 	return s.assessWith(ctx, files, statuses, func(changed []*assessedFile) error {
 		return s.placeOnline(ctx, api.Branch{Scope: scope}, changed, files)
 	})
@@ -305,7 +321,8 @@ func (s *Session) reportUnresolved(ctx context.Context, file assessedFile, repor
 	report.State, report.IsSafeToEdit, report.IsSafeToPush, report.needsRescue = StateConflict, false, false, !isText
 	switch {
 	case !isText:
-		report.Problem, report.NextCommand = "It has an unresolved conflict.", "git causal rescue "+explain.QuotePaths(file.path)
+		report.Problem = "It has an unresolved conflict."
+		report.NextCommand = "git causal rescue " + explain.QuotePaths(file.path)
 	case hasMarkers:
 		report.Problem, report.NextCommand = "It has conflict markers. Resolve them in a text editor.", ""
 	default:

@@ -51,7 +51,10 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if err != nil {
 		return result, err
 	}
-	merged, newPlan, err := s.mergeCommits(ctx, ours, sourceTip, shared, "Merge branch "+name+" into "+s.workingCopy.Branch)
+	merged, newPlan, err := s.mergeCommits(
+		ctx, ours, sourceTip, shared,
+		"Merge branch "+name+" into "+s.workingCopy.Branch,
+	)
 	if err != nil {
 		return result, err
 	}
@@ -85,10 +88,13 @@ func refuseConflicts(plan mergePlan, options MergeOptions, command string) error
 		return nil
 	}
 	ours, theirs := slices.Concat(options.Ours, paths), slices.Concat(options.Theirs, paths)
-	return refuse(CodeMergeConflict,
-		"The branches have conflicting versions of "+summarizePaths(paths)+", which cannot be merged. Nothing was changed.",
+	summary := summarizePaths(paths)
+	return refuse(
+		CodeMergeConflict,
+		"The branches have conflicting versions of "+summary+", which cannot be merged. Nothing was changed.",
 		"Keep this branch's version:  "+command+formatChoices(ours, options.Theirs),
-		"Or take the other one:       "+command+formatChoices(options.Ours, theirs))
+		"Or take the other one:       "+command+formatChoices(options.Ours, theirs),
+	)
 }
 
 // summarizePaths names a few of paths in a sentence.
@@ -97,7 +103,9 @@ func summarizePaths(paths []string) string {
 	if len(paths) <= maxNamedCount {
 		return explain.QuotePaths(paths...)
 	}
-	return fmt.Sprintf("%s and %d more files", explain.QuotePaths(paths[:maxNamedCount-1]...), len(paths)-maxNamedCount+1)
+	return fmt.Sprintf(
+		"%s and %d more files", explain.QuotePaths(paths[:maxNamedCount-1]...), len(paths)-maxNamedCount+1,
+	)
 }
 
 func formatChoices(ours, theirs []string) string {
@@ -113,7 +121,9 @@ func formatChoices(ours, theirs []string) string {
 
 // prepareMerge fetches the source and returns its tip. The tip is zero for a
 // branch that no longer exists, whose earlier merges can still be corrected.
-func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOptions) (shared mergeContext, sourceTip oid.ID, err error) {
+func (s *Session) prepareMerge(
+	ctx context.Context, name string, options MergeOptions,
+) (shared mergeContext, sourceTip oid.ID, err error) {
 	ours, oursError := s.parseSelectors(options.Ours)
 	theirs, theirsError := s.parseSelectors(options.Theirs)
 	shared.keepsOurs, shared.takesTheirs = workcopy.NewMatcher(ours), workcopy.NewMatcher(theirs)
@@ -147,7 +157,9 @@ func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOp
 
 // mergeCommits returns the corrected merge of theirs into ours. It has conflict
 // markers if the plan has textConflicts.
-func (s *Session) mergeCommits(ctx context.Context, ours, theirs oid.ID, shared mergeContext, subject string) (oid.ID, mergePlan, error) {
+func (s *Session) mergeCommits(
+	ctx context.Context, ours, theirs oid.ID, shared mergeContext, subject string,
+) (oid.ID, mergePlan, error) {
 	if theirs.IsZero() {
 		return ours, mergePlan{}, nil
 	}
@@ -201,8 +213,10 @@ func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan merg
 	if err := s.workingCopy.StartMerge(ctx, merged, result.Corrected, plan.textConflicts); err != nil {
 		return err
 	}
-	return refuse(CodeMergeConflict, "The assets are merged, but these text files have conflicts: "+explain.QuotePaths(plan.textConflicts...),
-		"Resolve them in a text editor, then finish:  git commit --no-edit --include -- "+explain.QuotePathspecs(plan.textConflicts...)+" && "+result.NextCommand)
+	commit := "git commit --no-edit --include -- " + explain.QuotePathspecs(plan.textConflicts...)
+	return refuse(CodeMergeConflict,
+		"The assets are merged, but these text files have conflicts: "+explain.QuotePaths(plan.textConflicts...),
+		"Resolve them in a text editor, then finish:  "+commit+" && "+result.NextCommand)
 }
 
 // lockForMerge sends one request per side that the locks are based on.

@@ -61,7 +61,9 @@ func refuseDriverFiles(files DriverFiles) error {
 	return refuse(CodeMergeConflict, lines...)
 }
 
-func (s *Session) resolveDriverFiles(ctx context.Context, files DriverFiles) (_ threeway.Result, isMergeable bool, _ error) {
+func (s *Session) resolveDriverFiles(
+	ctx context.Context, files DriverFiles,
+) (_ threeway.Result, isMergeable bool, _ error) {
 	commits, err := s.guessDriverCommits(ctx)
 	if err != nil || (files.Base == "" && commits[baseIndex].IsZero()) {
 		return threeway.Conflict, false, err
@@ -115,8 +117,11 @@ func (s *Session) guessDriverCommits(ctx context.Context) (commits []oid.ID, err
 	return commits, err
 }
 
-// hashDriverFile returns guessed if there is no temporaryFile. Git passes an empty base for a file that both sides added.
-func (s *Session) hashDriverFile(ctx context.Context, temporaryFile string, guessed workcopy.File, isBase bool) (workcopy.File, error) {
+// hashDriverFile returns guessed if there is no temporaryFile. Git passes an empty base for a file that both sides
+// added.
+func (s *Session) hashDriverFile(
+	ctx context.Context, temporaryFile string, guessed workcopy.File, isBase bool,
+) (workcopy.File, error) {
 	if temporaryFile == "" {
 		return guessed, nil
 	}
@@ -139,9 +144,13 @@ func (s *Session) mergeByLine(ctx context.Context, files DriverFiles) error {
 	if _, isPointer := lfspointer.Parse(content); isPointer || files.Base == "" {
 		return refuseDriverFiles(files)
 	}
-	err = s.workingCopy.Git.Run(ctx, "merge-file", "-L", "ours", "-L", "base", "-L", "theirs", "--", files.Ours, files.Base, files.Theirs)
+	err = s.workingCopy.Git.Run(
+		ctx, "merge-file", "-L", "ours", "-L", "base", "-L", "theirs", "--", files.Ours, files.Base, files.Theirs,
+	)
 	if _, isConflict := errors.AsType[*gitcli.Error](err); isConflict {
-		return refuse(CodeMergeConflict, explain.FormatName(files.Path)+" has conflicts. Resolve them in a text editor.")
+		return refuse(
+			CodeMergeConflict, explain.FormatName(files.Path)+" has conflicts. Resolve them in a text editor.",
+		)
 	}
 	return err
 }

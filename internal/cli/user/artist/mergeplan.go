@@ -129,7 +129,11 @@ func (s *Session) listMergedFiles(ctx context.Context, merge pendingMerge, share
 	if err != nil {
 		return nil, err
 	}
-	query := positionQuery{scope: shared.branch.Scope, paths: paths, commits: []oid.ID{merge.Base, merge.Ours, merge.Theirs}}
+	query := positionQuery{
+		scope:   shared.branch.Scope,
+		paths:   paths,
+		commits: []oid.ID{merge.Base, merge.Ours, merge.Theirs},
+	}
 	chains, err := s.findPositions(ctx, query)
 	if err != nil {
 		return nil, err

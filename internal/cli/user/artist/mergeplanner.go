@@ -21,7 +21,8 @@ type mergePlanner struct {
 
 func isOwnCreation(file mergedFile) bool {
 	isNew := file.entries[baseIndex].IsAbsent() && file.entries[theirsIndex].IsAbsent()
-	return isNew && !file.entries[oursIndex].IsAbsent() && !file.chain.IsMergeable && file.chain.Positions[oursIndex].IsEdit
+	return isNew && !file.entries[oursIndex].IsAbsent() && !file.chain.IsMergeable &&
+		file.chain.Positions[oursIndex].IsEdit
 }
 
 // findClashes finds the files that the merge would keep where its tree has a directory.
@@ -112,7 +113,8 @@ func (p *mergePlanner) planForeignEdit(file mergedFile) {
 	base, ours, _ := file.listVersions(file.chain)
 	if !file.sourceChain.IsMergeable {
 		sourceBase, sourceOurs, sourceTheirs := file.listVersions(file.sourceChain)
-		if sourceOurs.Index != api.OffChain && threeway.Resolve(sourceBase, sourceOurs, sourceTheirs) == threeway.Theirs {
+		if sourceOurs.Index != api.OffChain &&
+			threeway.Resolve(sourceBase, sourceOurs, sourceTheirs) == threeway.Theirs {
 			p.takeForeignEdit(file, false)
 			return
 		}

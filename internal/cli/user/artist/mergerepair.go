@@ -110,7 +110,9 @@ func (s *Session) findForeignSource(ctx context.Context, shared mergeContext, co
 
 // replaceByMerge returns tip with its ancestor original replaced by a merge of
 // parents, whose tree is that of original after the plan's fixes.
-func (s *Session) replaceByMerge(ctx context.Context, tip, original oid.ID, plan mergePlan, message string, parents ...oid.ID) (oid.ID, error) {
+func (s *Session) replaceByMerge(
+	ctx context.Context, tip, original oid.ID, plan mergePlan, message string, parents ...oid.ID,
+) (oid.ID, error) {
 	tree, err := s.workingCopy.GetTreeID(original)
 	if err == nil {
 		tree, err = s.workingCopy.ReplaceFiles(ctx, tree, plan.fixes)

@@ -87,7 +87,12 @@ func (s *Session) encodeDrafts(ctx context.Context, drafts []workcopy.Draft) ([]
 	encodeChange := func(file workcopy.File) api.DraftChange {
 		version := newVersion(file, api.Position{})
 		return api.DraftChange{
-			Path: encodePath(file.Path), Content: formatID(version.Blob), IsSymlink: version.IsSymlink, IsOpaque: isOpaque[file.Path],
+			Path: encodePath(
+				file.Path,
+			),
+			Content:   formatID(version.Blob),
+			IsSymlink: version.IsSymlink,
+			IsOpaque:  isOpaque[file.Path],
 		}
 	}
 	return mapSlice(drafts, func(draft workcopy.Draft) api.Draft {

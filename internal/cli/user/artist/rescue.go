@@ -110,8 +110,11 @@ func explainOfflineRescue(err error) error {
 	if !isOffline(err) {
 		return err
 	}
-	return refuse(api.GetCode(err), "You are offline, and a rescue saves your version on the server. Nothing was changed.",
-		"  "+err.Error(), "Run the command again once you are connected.")
+	return refuse(
+		api.GetCode(err),
+		"You are offline, and a rescue saves your version on the server. Nothing was changed.", "  "+err.Error(),
+		"Run the command again once you are connected.",
+	)
 }
 
 func explainUnfinishedRescue(branch string, err error) error {
@@ -166,7 +169,9 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPla
 
 // rescueByRewriting commits the uncommitted changes to paths, saves a copy of HEAD, and then removes
 // the edits. The copy depends only on HEAD, so a repeated attempt reuses the rescue branch.
-func (s *Session) rescueByRewriting(ctx context.Context, branch api.Branch, paths []string, result *RescueResult) error {
+func (s *Session) rescueByRewriting(
+	ctx context.Context, branch api.Branch, paths []string, result *RescueResult,
+) error {
 	if err := s.workingCopy.CommitFiles(ctx, rescueSubject, workcopy.MatchFiles(paths), "--no-verify"); err != nil {
 		return explainObstruction(err)
 	}
@@ -187,7 +192,10 @@ func (s *Session) rescueByRewriting(ctx context.Context, branch api.Branch, path
 // annotateHead returns a copy of HEAD that shares no unpushed commit with it. The commits that stay on the
 // working branch must not become another scope's, or the server would take their push for a cross-scope merge.
 func (s *Session) annotateHead(ctx context.Context) (oid.ID, error) {
-	return s.workingCopy.AnnotateUnpushed(ctx, s.workingCopy.Head, "Rescued from branch "+s.workingCopy.GetOperationBranch()+".")
+	return s.workingCopy.AnnotateUnpushed(
+		ctx, s.workingCopy.Head,
+		"Rescued from branch "+s.workingCopy.GetOperationBranch()+".",
+	)
 }
 
 // pushRescueBranch pushes saved as the trunk of a new scope, which the server checks against no chain.
@@ -198,7 +206,11 @@ func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *Re
 	}
 	date := commit.Committer.Time.Format(time.DateOnly)
 	branch := fmt.Sprintf("%s%s/%s-%.8s", chain.RescuePrefix, s.credentials.GetAccountName(), date, saved)
-	request := workcopy.PushRequest{Commit: saved, Ref: api.BranchRefPrefix + branch, Options: []string{api.PushOptionScope + "=" + branch}}
+	request := workcopy.PushRequest{
+		Commit:  saved,
+		Ref:     api.BranchRefPrefix + branch,
+		Options: []string{api.PushOptionScope + "=" + branch},
+	}
 	if _, err := s.push(ctx, request); err != nil {
 		return err
 	}

@@ -64,7 +64,11 @@ func (s *Session) divideVersions(ctx context.Context, scope string, paths []stri
 	if err != nil {
 		return rescue, err
 	}
-	query := positionQuery{scope: scope, paths: paths, commits: []oid.ID{s.workingCopy.Head, s.workingCopy.GetIncomingCommit()}}
+	query := positionQuery{
+		scope:   scope,
+		paths:   paths,
+		commits: []oid.ID{s.workingCopy.Head, s.workingCopy.GetIncomingCommit()},
+	}
 	chains, err := s.findPositions(ctx, query)
 	if err != nil {
 		return rescue, err
@@ -79,7 +83,11 @@ func (s *Session) divideVersions(ctx context.Context, scope string, paths []stri
 			saved = conflict.Theirs
 		}
 		if chain := chains[index]; !chain.IsMergeable && !query.commits[1].IsZero() {
-			ours, theirs := newVersion(entries[0], chain.Positions[0]), newVersion(entries[1], chain.Positions[1]).AssumeEdit()
+			ours, theirs := newVersion(
+				entries[0], chain.Positions[0],
+			), newVersion(
+				entries[1], chain.Positions[1],
+			).AssumeEdit()
 			if !theirs.IsEdit && ours.IsBelow(theirs) {
 				kept, saved = entries[1], entries[0]
 			}

@@ -45,7 +45,9 @@ func (f *assessedFile) assumeEdit() {
 
 // readUncommitted returns the working files that the assessment of files depends on: those that
 // lack the head, and if one of them is deleted, all new ones, which may be its destinations.
-func (s *Session) readUncommitted(ctx context.Context, files []*assessedFile, changes localFiles) ([]workcopy.File, error) {
+func (s *Session) readUncommitted(
+	ctx context.Context, files []*assessedFile, changes localFiles,
+) ([]workcopy.File, error) {
 	selected := localFiles{}
 	for _, file := range files {
 		if file.change == ChangeUncommitted && file.status.IsBaseBehind && !file.isUnmerged {
@@ -95,7 +97,9 @@ func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*a
 	const headIndex, workingIndex, tipIndex = 0, 1, 2
 	head := s.workingCopy.Head
 	hasCreation := slices.ContainsFunc(files, func(file *assessedFile) bool { return file.isNew })
-	files = slices.DeleteFunc(files, func(file *assessedFile) bool { return head == s.base && !file.status.IsBaseBehind })
+	files = slices.DeleteFunc(
+		files, func(file *assessedFile) bool { return head == s.base && !file.status.IsBaseBehind },
+	)
 	if len(files) == 0 || s.base.IsZero() {
 		return nil
 	}

@@ -99,7 +99,9 @@ func TestResolve(t *testing.T) {
 
 func TestABaseOfUnknownOriginMayBeAnUnpushedEdit(t *testing.T) {
 	original := newAmbiguous('a', 0)
-	require.Equal(t, threeway.Conflict, threeway.ResolveCandidates(newAmbiguous('x', api.OffChain), newLink('b', 1), original))
+	require.Equal(
+		t, threeway.Conflict, threeway.ResolveCandidates(newAmbiguous('x', api.OffChain), newLink('b', 1), original),
+	)
 	require.Equal(t, threeway.Conflict, threeway.ResolveCandidates(original, newEdit('x', 1), newAmbiguous('b', 1)))
 }
 

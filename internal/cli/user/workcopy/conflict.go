@@ -139,7 +139,9 @@ func (c *Copy) ReadWorkingFiles(ctx context.Context, paths []string, isStored bo
 }
 
 // HasWorkingMarkers reports whether the file on disk is text with conflict markers.
-func (c *Copy) HasWorkingMarkers(path string) bool { return c.testWorkingFile(path, hasConflictMarkers) }
+func (c *Copy) HasWorkingMarkers(path string) bool {
+	return c.testWorkingFile(path, hasConflictMarkers)
+}
 
 // testWorkingFile returns false unless path is a readable regular file.
 func (c *Copy) testWorkingFile(path string, isMatch func(content io.Reader) bool) bool {
@@ -186,7 +188,9 @@ func hasConflictMarkers(content io.Reader) bool {
 // GetOperationBranch returns the current branch, which during a rebase is the branch being rebased.
 func (c *Copy) GetOperationBranch() string {
 	for _, directory := range []string{"rebase-merge", "rebase-apply"} {
-		content, _ := os.ReadFile(filepath.Join(c.gitDirectory, directory, "head-name")) // It is absent outside a rebase.
+		content, _ := os.ReadFile(
+			filepath.Join(c.gitDirectory, directory, "head-name"),
+		) // It is absent outside a rebase.
 		if branch, isBranch := strings.CutPrefix(strings.TrimSpace(string(content)), "refs/heads/"); isBranch {
 			return branch
 		}

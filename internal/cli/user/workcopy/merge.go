@@ -47,7 +47,9 @@ func (c *Copy) MergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID
 	return c.mergeTreesWith(ctx, conflictDriver, ours, theirs)
 }
 
-func (c *Copy) mergeTreesWith(ctx context.Context, driver string, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
+func (c *Copy) mergeTreesWith(
+	ctx context.Context, driver string, ours, theirs oid.ID,
+) (tree oid.ID, conflicts []string, err error) {
 	output, err := c.withMergeDriver(driver).Read(ctx,
 		"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
 	fields := gitcli.SplitFields(output)
@@ -140,8 +142,12 @@ func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, text
 	if err != nil {
 		return err
 	}
-	err = c.withMergeDriver(lineDriver).Run(ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore",
-		"--message="+commit.Message, commit.Parents[1].String())
+	err = c.withMergeDriver(
+		lineDriver,
+	).Run(
+		ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore", "--message="+commit.Message,
+		commit.Parents[1].String(),
+	)
 	if c.GetOperationInProgress() != "merge" {
 		return err
 	}
@@ -248,7 +254,10 @@ func (c *Copy) cherryPick(ctx context.Context, id, onto oid.ID, resolve Resolver
 // listSubmitted returns the local commits of which target has a rebuilt copy:
 // one with the same patch, author, date and subject.
 func (c *Copy) listSubmitted(ctx context.Context, local, target oid.ID) ([]string, error) {
-	output, err := c.Git.Read(ctx, "rev-list", "--no-commit-header", "--cherry-mark", "--format=%m %H %at %ae %s", local.String()+"..."+target.String())
+	output, err := c.Git.Read(
+		ctx, "rev-list", "--no-commit-header", "--cherry-mark", "--format=%m %H %at %ae %s",
+		local.String()+"..."+target.String(),
+	)
 	if err != nil {
 		return nil, err
 	}
