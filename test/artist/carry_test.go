@@ -41,12 +41,12 @@ func (s *studio) getTip(branch string) string {
 	return reply.Tip
 }
 
-// getPrivateBranch returns the name that the private branch of the working copy has while HEAD is its tip.
-func (s *studio) getPrivateBranch(a artist, user string) string {
+// getPrivateBranch returns the name that the private branch of a working copy of bob has while HEAD is its tip.
+func (s *studio) getPrivateBranch(a artist) string {
 	s.t.Helper()
 	var identity struct{ ID string }
 	require.NoError(s.t, json.Unmarshal([]byte(a.ReadFile(".git/causal-identity.json")), &identity))
-	name := api.FormatPrivateBranchPrefix(user, identity.ID) + a.GetRevision("HEAD")
+	name := api.FormatPrivateBranchPrefix("bob", identity.ID) + a.GetRevision("HEAD")
 	require.Equal(s.t, a.GetRevision("HEAD"), s.getTip(name))
 	return name
 }
@@ -64,7 +64,7 @@ func TestSyncAndUnlockLeaveNoTrace(t *testing.T) {
 	testcluster.RequireContainsAll(t, s.bob.runCausal("lock", "--sync", harbor), "by alice on branch props", "git causal retract")
 	s.bob.expectFile(harbor, "harbor v1")
 	s.bob.expectStatus(harbor + " locked edit push")
-	private := s.getPrivateBranch(s.bob, "bob")
+	private := s.getPrivateBranch(s.bob)
 	require.Equal(t, refs, s.alice.RunGit("ls-remote", "origin"))
 
 	require.Contains(t, s.bob.runCausal("unlock", harbor), "Dropped")
@@ -80,9 +80,9 @@ func TestSyncAndUnlockLeaveNoTrace(t *testing.T) {
 func TestUnlockDropsOnlyThatFilesCarry(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
-	first := s.getPrivateBranch(s.bob, "bob")
+	first := s.getPrivateBranch(s.bob)
 	s.bob.runCausal("lock", "--sync", docks)
-	second := s.getPrivateBranch(s.bob, "bob")
+	second := s.getPrivateBranch(s.bob)
 	s.expectNoBranch(first)
 	s.bob.expectFile(harbor, "harbor v1")
 	s.bob.WriteFile(docks, "docks v2")
@@ -91,7 +91,7 @@ func TestUnlockDropsOnlyThatFilesCarry(t *testing.T) {
 
 	s.bob.expectFile(harbor, "harbor v0")
 	s.expectNoBranch(second)
-	third := s.getPrivateBranch(s.bob, "bob")
+	third := s.getPrivateBranch(s.bob)
 	s.bob.runCausal("lock", docks)
 	output := s.bob.runCausal("submit", "-m", "Edit the docks")
 	require.Contains(t, output, "published work from other branches:\n  "+docks+", by alice on branch props")
@@ -180,7 +180,7 @@ func TestEditAmendedIntoACarryIsNeverDropped(t *testing.T) {
 func TestStockLFSCommandsWorkAroundACarry(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
-	private := s.getPrivateBranch(s.bob, "bob")
+	private := s.getPrivateBranch(s.bob)
 	s.bob.RunGit("lfs", "lock", harbor)
 	s.bob.RunExpectingFailure("newer edit", "git", "lfs", "lock", docks)
 	s.bob.RunGit("lfs", "unlock", harbor)
@@ -202,7 +202,7 @@ func TestStockLFSCommandsWorkAroundACarry(t *testing.T) {
 func TestStockPushPublishesACarry(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
-	private := s.getPrivateBranch(s.bob, "bob")
+	private := s.getPrivateBranch(s.bob)
 	s.bob.CommitFile(notes, "bob's notes")
 	require.Contains(t, s.bob.RunGit("push"), api.FormatPublishedPrefix("alice", "props")+"1")
 	s.bob.CommitFile(harbor, "harbor v2")
@@ -244,7 +244,7 @@ func TestCarryStaysWithItsBranch(t *testing.T) {
 func TestUnlockDropsACarryOffline(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
-	private := s.getPrivateBranch(s.bob, "bob")
+	private := s.getPrivateBranch(s.bob)
 	s.bob.goOffline()
 	s.bob.runCausal("unlock", harbor)
 	s.bob.expectFile(harbor, "harbor v0")
@@ -350,7 +350,7 @@ func TestKilledSubmitPublishesNoWithheldCarry(t *testing.T) {
 func TestPrivateBranchesTakeOnlyTheirOwnersCarries(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
-	private := s.getPrivateBranch(s.bob, "bob")
+	private := s.getPrivateBranch(s.bob)
 	s.alice.RunExpectingFailure("reserved", "git", "push", "origin", "HEAD:refs/heads/"+api.PrivateBranchPrefix+"mine")
 	s.alice.RunExpectingFailure("reserved", "git", "push", "origin",
 		"HEAD:refs/heads/"+api.FormatPrivateBranchPrefix("bob", "copy")+s.alice.GetRevision("HEAD"))
@@ -367,11 +367,11 @@ func TestNewPrivateBranchDeletesTheUsersExpiredOnes(t *testing.T) {
 	s.alice.edit(crate, "crate v1")
 	recent.runCausal("lock", "--sync", crate)
 	old.runCausal("lock", "--sync", docks)
-	oldBranch := s.getPrivateBranch(old, "bob")
+	oldBranch := s.getPrivateBranch(old)
 
 	s.bob.runCausal("lock", "--sync", harbor)
 
 	s.expectNoBranch(oldBranch)
-	s.getPrivateBranch(recent, "bob")
+	s.getPrivateBranch(recent)
 	old.edit(docks, "docks v2")
 }

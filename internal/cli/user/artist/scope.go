@@ -50,7 +50,7 @@ func (s *Session) CreateScope(ctx context.Context, name, trunk, startPoint strin
 	}
 	isLocalBranch := startPoint == "" && !commit.IsZero()
 	if startPoint == "" {
-		commit = cmp.Or(commit, s.base)
+		commit = cmp.Or(commit, s.workingCopy.SharedBase)
 	}
 	if commit.IsZero() {
 		return scope, refuse(CodeUsage, "There is no commit "+explain.FormatName(cmp.Or(startPoint, "HEAD"))+" to start the scope at.")

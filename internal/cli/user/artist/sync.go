@@ -33,7 +33,7 @@ func (s *Session) syncAndLock(ctx context.Context, job *lockJob, err error) erro
 		if err := s.syncFiles(ctx, job); err != nil {
 			return err
 		}
-		synced := append(job.result.Synced, listRefusedPaths(err)...)
+		synced := slices.Concat(job.result.Synced, listRefusedPaths(err))
 		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
 		job.addDestinations()
 		job.result.Locks, err = s.requestLocks(ctx, job.request)
