@@ -41,6 +41,9 @@ type CarriedFile struct {
 	Reason CarryReason `json:"reason"`
 	// RequestedPath is the first of the request's paths that needs the file.
 	RequestedPath string `json:"requested_path"`
+	// ReplacesUnknown reports that the revision has content which no link ever had. That is
+	// a version older than link 0, or an edit from before the file needed a lock.
+	ReplacesUnknown bool `json:"replaces_unknown,omitempty"`
 	// IsUnlanded reports that the scope's trunk lacks the link.
 	IsUnlanded bool `json:"is_unlanded"`
 	// IsBranchDeleted reports an unlanded link whose branch no longer exists.

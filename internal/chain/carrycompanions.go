@@ -99,3 +99,17 @@ func (p *carryPlanner) findMergeableChange(revision oid.ID, key filekey.Key, rea
 	}
 	return cmp.Or(theirs.getPath(), ours.getPath()), nil
 }
+
+// hasUnknownContent reports whether the commit has a version of key that no link ever had.
+func (p *carryPlanner) hasUnknownContent(key filekey.Key) (bool, error) {
+	at, err := p.readSnapshot(p.commit, key)
+	if err != nil || at.getContent().IsZero() {
+		return false, err
+	}
+	chain, err := p.getChain(p.scope, key, at)
+	if err != nil {
+		return false, err
+	}
+	indexes, err := chain.listIndexes(at.getContent())
+	return len(indexes) == 0, err
+}

@@ -30,6 +30,8 @@ type CarriedFile struct {
 	Reason CarryReason
 	// RequestIndex is the index of the first requested key that needs the file.
 	RequestIndex int
+	// ReplacesUnknown reports that the commit has content which no link ever had.
+	ReplacesUnknown bool
 }
 
 // CarryPlan is the result of PlanCarry.
@@ -85,6 +87,10 @@ func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (C
 	files := make([]CarriedFile, len(planner.keys))
 	for index, key := range planner.keys {
 		files[index] = planner.files[key]
+		files[index].ReplacesUnknown, err = planner.hasUnknownContent(key)
+		if err != nil {
+			return CarryPlan{}, err
+		}
 	}
 	mergeableFiles, err := planner.listMergeableFiles(files)
 	return CarryPlan{files, mergeableFiles}, err

@@ -136,6 +136,59 @@ func TestMoveIsTakenWholeAndOnlyByChoice(t *testing.T) {
 	}
 }
 
+func TestDestinationIsPublishedWithItsRedirector(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(harbor, "harbor v1")
+	alice.runCausal("lock", docks)
+	alice.WriteFile(pier, "docks v1")
+	alice.WriteFile(docks, "redirector")
+	alice.runCausal("submit", "-m", "Move the docks")
+	bob.runCausal("lock", "--take", docks, harbor)
+
+	bob.edit(pier, "docks v2")
+
+	studio.expectPushed("main", docks, "redirector")
+	studio.expectPushed("main", harbor, "harbor v0")
+}
+
+func TestSubmitRefusesHalfOfAnUncommittedMove(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.runCausal("lock", docks)
+	require.NoError(t, os.Rename(alice.GetPath(docks), alice.GetPath(pier)))
+	alice.WriteFile(notes, "uncommitted")
+
+	alice.expectRefusal(exitLocalEdits, "submit", "-m", "Move the docks", pier)
+	alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Move the docks", docks))
+
+	studio.expectPushed("main", pier, "docks v0")
+	alice.expectChanges(" M " + notes)
+}
+
+func TestSyncAsksBeforeReplacingAnEditFromBeforeLocksApplied(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob, carol := studio.join("alice", "a"), studio.join("bob", "b"), studio.join("carol", "c")
+	bob.RunGit("switch", "-c", "work")
+	bob.CommitFile(notes, "bob's notes")
+	bob.runCausal("submit")
+	carol.RunGit("switch", "-c", "older")
+	alice.CommitFile(notes, "alice's notes")
+	alice.CommitFile(".gitattributes", testcluster.Attributes+notes+" lockable\n")
+	alice.runCausal("submit")
+
+	carol.runCausal("lock", "--sync", notes)
+	carol.expectFile(notes, "alice's notes")
+	carol.runCausal("unlock", notes)
+	refusal := bob.expectRefusal(exitBehind, "lock", "--sync", notes)
+
+	bob.expectFile(notes, "bob's notes")
+	require.Equal(t, []string{"git causal merge main", "git causal lock --take " + notes}, listCures(refusal))
+	bob.runCausal("lock", "--take", notes)
+	bob.expectFile(notes, "alice's notes")
+}
+
 func TestSyncSaysWhereItsOwnBranchMovedAFile(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")

@@ -63,7 +63,8 @@ func (w *workingCopy) renderCarriedFile(file chain.CarriedFile, requestedPath st
 	isUnlanded := trunkPosition < link.Index
 	return api.CarriedFile{
 		Link: *rendered, Reason: api.CarryReason(file.Reason), RequestedPath: requestedPath,
-		IsUnlanded: isUnlanded, IsBranchDeleted: isUnlanded && branch.Scope != w.scope,
+		ReplacesUnknown: file.ReplacesUnknown,
+		IsUnlanded:      isUnlanded, IsBranchDeleted: isUnlanded && branch.Scope != w.scope,
 	}, err
 }
 

@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -36,6 +37,73 @@ func (p carryPlan) findKeys() map[filekey.Key]bool {
 		keys[filekey.FromPath(file.Link.Path)] = true
 	}
 	return keys
+}
+
+// requireConfirmation refuses a plan that needs the user's choice, unless job has it.
+func (s *Session) requireConfirmation(
+	ctx context.Context, job *lockJob, plan carryPlan, carried map[filekey.Key]carry.File,
+) error {
+	if job.options.Take {
+		return nil
+	}
+	// A plain lock has not fetched the tip, so the shared base stands for it.
+	replacing, err := s.listReplacingLinks(ctx, cmp.Or(plan.parent, s.workingCopy.SharedBase), plan.listNewFiles(carried))
+	if err != nil {
+		return err
+	}
+	if len(replacing) > 0 {
+		return refuseReplacedEdits(job, replacing)
+	}
+	if refusal := plan.refuseUnconfirmed(job, carried); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// listReplacingLinks returns the links of files that would replace an edit which parent
+// has from outside the chain: from before the file needed a lock, or before an import.
+func (s *Session) listReplacingLinks(ctx context.Context, parent oid.ID, files []api.CarriedFile) ([]api.Link, error) {
+	var links []api.Link
+	for _, file := range files {
+		if file.ReplacesUnknown {
+			links = append(links, file.Link)
+		}
+	}
+	if len(links) == 0 || parent.IsZero() {
+		return nil, nil
+	}
+	revisions, err := s.fetchRevisions(ctx, links)
+	if err != nil {
+		return nil, err
+	}
+	mergeBases := map[oid.ID]oid.ID{}
+	var replacing []api.Link
+	for _, link := range links {
+		mergeBase, err := s.findCachedMergeBase(ctx, parent, revisions[link.Revision], mergeBases)
+		if err != nil {
+			return nil, err
+		}
+		versions, err := s.workingCopy.LookUpVersions(link.Path, parent, mergeBase)
+		if err != nil {
+			return nil, err
+		}
+		if versions[0].ID != versions[1].ID {
+			replacing = append(replacing, link)
+		}
+	}
+	return replacing, nil
+}
+
+// findCachedMergeBase uses mergeBases, which has the merge base of parent with each revision so far.
+func (s *Session) findCachedMergeBase(
+	ctx context.Context, parent, revision oid.ID, mergeBases map[oid.ID]oid.ID,
+) (oid.ID, error) {
+	if mergeBase, isKnown := mergeBases[revision]; isKnown {
+		return mergeBase, nil
+	}
+	mergeBase, err := s.workingCopy.FindMergeBase(ctx, parent, revision)
+	mergeBases[revision] = mergeBase
+	return mergeBase, err
 }
 
 // loadCarriedFiles downloads the revisions of plan, and returns the version of each file
@@ -101,17 +169,13 @@ func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) (files, 
 }
 
 // mergeSidecar replaces the version of file, which is that of revision, by its merge with
-// the version at parent. mergeBases caches the merge base of parent with each revision.
+// the version at parent.
 func (s *Session) mergeSidecar(
 	ctx context.Context, file *carry.File, parent, revision oid.ID, mergeBases map[oid.ID]oid.ID,
 ) (isMerged bool, err error) {
-	mergeBase, isKnown := mergeBases[revision]
-	if !isKnown {
-		mergeBase, err = s.workingCopy.FindMergeBase(ctx, parent, revision)
-		if err != nil {
-			return false, err
-		}
-		mergeBases[revision] = mergeBase
+	mergeBase, err := s.findCachedMergeBase(ctx, parent, revision, mergeBases)
+	if err != nil {
+		return false, err
 	}
 	versions, err := s.workingCopy.LookUpVersions(file.Path, mergeBase, parent)
 	if err != nil {

@@ -192,6 +192,22 @@ func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Lin
 	return "", nil
 }
 
+// refuseReplacedEdits offers the choice between the branch's own edits and links, which lack them.
+func refuseReplacedEdits(job *lockJob, links []api.Link) *api.Refusal {
+	confirmed := job.options
+	confirmed.Take = true
+	paths := mapSlice(links, func(link api.Link) string { return link.Path })
+	refusal := *job.behind[0]
+	refusal.Files, refusal.Message = job.behind, strings.Join([]string{
+		"Your branch edited " + describePaths(paths) + " before locks applied, and the latest version lacks that edit.",
+		explain.DescribeLink(&links[0]),
+		"Nothing was taken or locked.",
+		"Merge that branch, and choose the version:  git causal merge " + explain.QuotePaths(links[0].Branch),
+		"Or discard your branch's edit, if it is obsolete:  " + confirmed.formatCommand(),
+	}, "\n")
+	return &refusal
+}
+
 func describeDelete(filePath string, link *api.Link) string {
 	return fmt.Sprintf("%s %s on branch %s.", explain.FormatName(filePath), explain.DescribeDelete(link), link.Branch)
 }

@@ -80,16 +80,26 @@ func (s *Session) findNeededFiles(
 	if len(isNeeded) == 0 {
 		return isNeeded, nil
 	}
-	isOmitted := func(file carry.File) bool { return file.IsRequested && !isNeeded[file.GetKey()] }
-	if !slices.ContainsFunc(slices.Collect(maps.Values(local.Files)), isOmitted) {
+	isOmitted := func(key filekey.Key) bool { return local.Files[key].IsRequested && !isNeeded[key] }
+	omitted := local.ListFiles(isOmitted)
+	if len(omitted) == 0 {
 		return local.findAllKeys(), nil
 	}
-	var paths []string
-	for _, file := range local.ListFiles(func(key filekey.Key) bool { return isNeeded[key] }) {
-		paths = append(paths, file.Path)
+	// A created file may be where an edit has moved its asset, leaving a redirector. It needs that edit.
+	isCreated := func(key filekey.Key) bool { return isNeeded[key] && local.Files[key].PreviousID.IsZero() }
+	if len(local.ListFiles(isCreated)) > 0 {
+		plan, err := s.replanCarry(ctx, local, omitted)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range plan.Files {
+			if isSelected(filekey.FromPath(file.Link.Path)) {
+				isNeeded[filekey.FromPath(file.RequestedPath)] = true
+			}
+		}
 	}
-	plan, err := s.planCarry(ctx, local.branch, local.Parent, paths)
-	if err != nil && !errors.Is(err, errStale) { // A cut-off replica knows the links that were carried.
+	plan, err := s.replanCarry(ctx, local, local.ListFiles(func(key filekey.Key) bool { return isNeeded[key] }))
+	if err != nil {
 		return nil, err
 	}
 	maps.Copy(isNeeded, plan.findKeys())
@@ -104,6 +114,16 @@ func (s *Session) findNeededFiles(
 		}
 	}
 	return isNeeded, nil
+}
+
+// replanCarry returns the part of the carries of local that files need.
+func (s *Session) replanCarry(ctx context.Context, local localCarries, files []carry.File) (carryPlan, error) {
+	paths := mapSlice(files, func(file carry.File) string { return file.Path })
+	plan, err := s.planCarry(ctx, local.branch, local.Parent, paths)
+	if errors.Is(err, errStale) {
+		return plan, nil // A cut-off replica knows the links that were carried.
+	}
+	return plan, err
 }
 
 func (l localCarries) findAllKeys() map[filekey.Key]bool {

@@ -97,7 +97,7 @@ func (s *Session) explainBehind(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}
-	if refusal := plan.refuseUnconfirmed(job, local.Files); refusal != nil {
+	if refusal := s.requireConfirmation(ctx, job, plan, local.Files); api.GetCode(refusal) == api.CodeBehind {
 		return refusal
 	}
 	first := job.behind[0]

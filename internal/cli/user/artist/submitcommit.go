@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"al.essio.dev/pkg/shellescape"
+
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
 )
@@ -28,10 +30,49 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 		return err
 	}
 	isSelected := newFilter(selectors).Match
+	changes, err := s.workingCopy.ListChanges(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.refuseHalfMove(ctx, options, changes, isSelected); err != nil {
+		return err
+	}
 	if err := s.stageSubmodules(ctx, isSelected); err != nil {
 		return err
 	}
-	return explainObstruction(s.workingCopy.CommitFiles(ctx, options.Message, isSelected))
+	return explainObstruction(s.workingCopy.CommitChanges(ctx, changes, options.Message, isSelected))
+}
+
+// refuseHalfMove refuses paths that select one half of an uncommitted move. Alone,
+// the old path would remove the asset from the branch, and the new one would fork it.
+func (s *Session) refuseHalfMove(
+	ctx context.Context, options SubmitOptions, changes []workcopy.Change, isSelected func(path string) bool,
+) error {
+	selected := localFiles{}
+	for _, change := range changes {
+		if isSelected(change.Path) {
+			selected.add(change.Path)
+		}
+	}
+	if len(selected) == 0 || !slices.ContainsFunc(changes, func(change workcopy.Change) bool { return !isSelected(change.Path) }) {
+		return nil
+	}
+	selectedPaths := selected.listPaths()
+	if err := s.addMoveHalves(ctx, selected, true); err != nil {
+		return err
+	}
+	omitted := slices.DeleteFunc(selected.listPaths(), isSelected)
+	if len(omitted) == 0 {
+		return nil
+	}
+	command := "git causal submit -m " + shellescape.Quote(options.Message)
+	if options.KeepLocks {
+		command += " --keep-locks"
+	}
+	return refuse(CodeLocalEdits,
+		"These paths have half of what looks like a move, without "+describePaths(omitted)+". Nothing was committed.",
+		"Submit both halves:  "+command+" "+explain.QuotePaths(slices.Concat(options.Paths, omitted)...),
+		"If it is no move, commit "+describePaths(selectedPaths)+" with Git, and submit without paths.")
 }
 
 // stageSubmodules stages the selected submodules that the user has updated.

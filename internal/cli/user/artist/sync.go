@@ -79,8 +79,8 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
-	if refusal := plan.refuseUnconfirmed(job, local.Files); refusal != nil && !job.options.Take {
-		return refusal
+	if err := s.requireConfirmation(ctx, job, plan, local.Files); err != nil {
+		return err
 	}
 	// The new carry takes the unedited files again, as far as they are still needed.
 	isKept, err := s.findNeededFiles(ctx, local, local.isEdited)

@@ -24,6 +24,13 @@ func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(
 	if err != nil {
 		return err
 	}
+	return c.CommitChanges(ctx, changes, message, isSelected, options...)
+}
+
+// CommitChanges is CommitFiles for a caller who has the result of ListChanges.
+func (c *Copy) CommitChanges(
+	ctx context.Context, changes []Change, message string, isSelected func(path string) bool, options ...string,
+) error {
 	if unmerged := listChangedPaths(changes, func(change Change) bool { return change.isUnmerged }); len(unmerged) > 0 {
 		return &UnmergedError{Paths: unmerged}
 	}
