@@ -1,5 +1,7 @@
 # How `lock --sync` catches up
 
+Where the carry goes has since changed: see [private-carries.md](private-carries.md).
+
 ## Problem
 
 The server grants a lock when the branch's pushed tip and the working copy's base revision both contain the file's head.

@@ -219,6 +219,9 @@ func TestAbandonedDirectoryGetsAShortRefusalWithBothChoices(t *testing.T) {
 	bob := studio.join("bob", "b")
 	alice.RunGit("switch", "-c", "props")
 	alice.runCausal("lock", "Art")
+	held := bob.expectRefusal(exitHeld, "lock", "Art")
+	require.LessOrEqual(t, strings.Count(held, "\n"), maxRefusalLines, held)
+	require.Equal(t, []string{"git causal lock --wait Art"}, listCures(held))
 	writeAll("v1")
 	requireShortRefusal := func(arguments ...string) string {
 		refusal := bob.expectRefusal(exitBehind, arguments...)

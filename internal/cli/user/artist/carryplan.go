@@ -133,7 +133,8 @@ func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) (files, 
 			return nil, nil, err
 		}
 		file := carry.File{
-			File: versions[0], PreviousID: versions[1].ID, Revision: link.Revision, Author: link.Author, Branch: link.Branch,
+			File: versions[0], PreviousID: versions[1].ID,
+			Revision: link.Revision, Author: link.Author, Branch: link.Branch,
 			IsRequested: planned.Reason == api.CarryRequested, IsMergeable: index >= len(plan.Files),
 			IsOnBranch: !isMissingFromTip[filekey.FromPath(link.Path)],
 		}

@@ -66,7 +66,7 @@ func (p sourcePaths) listRetractCommands() []string {
 		if len(command.Paths) >= maxRetractedPaths {
 			command.Paths = listCommonDirectory(command.Paths)
 		}
-		lines = append(lines, fmt.Sprintf("  %s or an admin runs:  %s", source.author, explain.FormatRetractCommand(command)))
+		lines = append(lines, "  "+source.author+" or an admin runs:  "+explain.FormatRetractCommand(command))
 	}
 	return lines
 }
@@ -117,7 +117,8 @@ func describeSidecarConflicts(conflicts []carry.File) []string {
 		return nil
 	}
 	first := conflicts[0]
-	return append(groupCarriedFiles(conflicts).describe("These changes conflict with your branch's, so they were not taken:"),
+	lines := groupCarriedFiles(conflicts).describe("Not taken, because it conflicts with your branch's changes:")
+	return append(lines,
 		"Compare the versions:  git diff HEAD "+first.Revision+" -- "+explain.QuotePathspecs(first.Path))
 }
 
@@ -148,7 +149,8 @@ func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File) []string {
 	all, retractable := groupPlannedFiles(p.listNewFiles(carried))
 	lines := all.describe("Taken from other branches. It is published only when you submit your edit of it:")
 	if len(retractable) > 0 {
-		lines = append(lines, "To edit your branch's version instead, unlock the file and have that edit retracted. It stays recoverable.")
+		lines = append(lines,
+			"To edit your branch's version instead, unlock the file and have that edit retracted. It stays recoverable.")
 	}
 	return append(lines, retractable.listRetractCommands()...)
 }
@@ -161,7 +163,8 @@ func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry
 	// A pull that removes a file which the user has named would leave a lock on nothing.
 	for _, file := range job.behind {
 		_, isCarried := carried[filekey.FromPath(file.Path)]
-		if head := file.MissingLink; link == nil && !job.request.SkipMergeable && !isCarried && head != nil && head.Content == "" {
+		head := file.MissingLink
+		if link == nil && !job.request.SkipMergeable && !isCarried && head != nil && head.Content == "" {
 			cause, link = describeDelete(file.Path, head), head
 		}
 	}

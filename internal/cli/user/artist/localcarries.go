@@ -52,8 +52,6 @@ func (s *Session) readCarries(ctx context.Context, branch api.Branch, tip oid.ID
 	return local, err
 }
 
-func (l localCarries) isCommittedEdit(key filekey.Key) bool { return l.IsEdited[key] }
-
 func (l localCarries) isEdited(key filekey.Key) bool {
 	return l.IsEdited[key] || l.changes[key].change == ChangeUncommitted
 }
@@ -299,7 +297,8 @@ func (s *Session) updatePrivateBranch(ctx context.Context, local localCarries, r
 func (s *Session) pushPrivateBranch(ctx context.Context, scope string, commit, parent oid.ID) error {
 	name := api.FormatPrivateBranchPrefix(s.credentials.GetAccountName(), s.remote.WorkingCopy.ID) + commit.String()
 	_, err := s.push(ctx, workcopy.PushRequest{
-		Commit: commit, Ref: api.SubmitRefPrefix + name, Options: []string{api.PushOptionScope + "=" + scope}, IsCarry: true,
+		Commit: commit, Ref: api.SubmitRefPrefix + name,
+		Options: []string{api.PushOptionScope + "=" + scope}, IsCarry: true,
 	})
 	if err != nil {
 		return err

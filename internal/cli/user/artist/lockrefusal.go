@@ -69,9 +69,25 @@ func (s *Session) explainRefusedLock(ctx context.Context, job *lockJob, err erro
 		return addCommonCure(err, formatMoveRemedy(arguments))
 	}
 	if isRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) {
+		shortenRefusal(err)
 		return addCommonCure(err, "Wait for them all:  git causal lock --wait "+explain.QuotePaths(arguments...))
 	}
 	return err
+}
+
+// shortenRefusal leaves the first line of the first few files in the message of a refusal of many.
+func shortenRefusal(err error) {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if !isRefusal || len(refusal.Files) <= maxListedSources {
+		return
+	}
+	lines := []string{fmt.Sprintf("%d files were refused. Nothing was locked.", len(refusal.Files))}
+	for _, file := range refusal.Files[:maxListedSources] {
+		firstLine, _, _ := strings.Cut(file.Message, "\n")
+		lines = append(lines, "  "+firstLine)
+	}
+	lines = append(lines, fmt.Sprintf("  %d more files are not listed.", len(refusal.Files)-maxListedSources))
+	refusal.Message = strings.Join(lines, "\n")
 }
 
 // explainBehind says what a sync of job.behind would run into or take. It returns

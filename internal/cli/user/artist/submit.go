@@ -118,7 +118,9 @@ func explainOfflineSubmit(err error) error {
 // landCommit pushes request.Commit and returns the revision that it became. The server rebuilds
 // it over unrelated work. If the same text file changed there too, or an earlier
 // attempt has already landed, landCommit rebuilds it here.
-func (s *Session) landCommit(ctx context.Context, branch api.Branch, request workcopy.PushRequest) (_ oid.ID, err error) {
+func (s *Session) landCommit(
+	ctx context.Context, branch api.Branch, request workcopy.PushRequest,
+) (_ oid.ID, err error) {
 	// Only a decision of the server settles an earlier attempt's unknown outcome.
 	var unknownOutcome error
 	defer func() {
@@ -201,7 +203,9 @@ func (s *Session) explainConflict(ctx context.Context, err error) error {
 
 // followSubmit moves the branch to the revision that it became, with the withheld carries on
 // top. If that fails, the next submit or sync recognizes the commits as landed and drops them.
-func (s *Session) followSubmit(ctx context.Context, submitted submission, revision oid.ID, background *sync.WaitGroup) error {
+func (s *Session) followSubmit(
+	ctx context.Context, submitted submission, revision oid.ID, background *sync.WaitGroup,
+) error {
 	target, withheld, err := s.carryWithheldFiles(ctx, submitted, revision)
 	if err != nil {
 		return explainFailedUpdate(revision, err)

@@ -34,7 +34,8 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	for _, selector := range selectors {
 		isNamed[filekey.FromPath(selector.Path)] = selector.IsSingleFile()
 	}
-	err = s.selectPublished(ctx, &result, func(key filekey.Key) bool { return local.isCommittedEdit(key) || isNamed[key] })
+	isSubmitted := func(key filekey.Key) bool { return local.IsEdited[key] || isNamed[key] }
+	err = s.selectPublished(ctx, &result, isSubmitted)
 	if err != nil {
 		return result, err
 	}
@@ -53,7 +54,9 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	return result, err
 }
 
-func (s *Session) selectPublished(ctx context.Context, result *submission, isSelected func(filekey.Key) bool) (err error) {
+func (s *Session) selectPublished(
+	ctx context.Context, result *submission, isSelected func(filekey.Key) bool,
+) (err error) {
 	result.isPublished, err = s.findNeededFiles(ctx, result.local, isSelected)
 	if err != nil {
 		return err
@@ -86,7 +89,8 @@ func (u submission) listPublishedFiles() []carry.File {
 func (u submission) buildPushRequest(options []string) workcopy.PushRequest {
 	request := workcopy.PushRequest{Commit: u.commit, Options: options}
 	for _, source := range groupCarriedFiles(u.listPublishedFiles()).listSources() {
-		request.ReportedPrefixes = append(request.ReportedPrefixes, api.FormatPublishedPrefix(source.author, source.branch))
+		prefix := api.FormatPublishedPrefix(source.author, source.branch)
+		request.ReportedPrefixes = append(request.ReportedPrefixes, prefix)
 	}
 	return request
 }
@@ -108,7 +112,9 @@ func describeWithheld(files []carry.File) []string {
 }
 
 // carryWithheldFiles returns revision, the result of the submit, with the withheld files carried on top.
-func (s *Session) carryWithheldFiles(ctx context.Context, plan submission, revision oid.ID) (oid.ID, []carry.File, error) {
+func (s *Session) carryWithheldFiles(
+	ctx context.Context, plan submission, revision oid.ID,
+) (oid.ID, []carry.File, error) {
 	var files []carry.File
 	for _, file := range plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] }) {
 		current, err := s.workingCopy.LookUpFile(revision, file.Path)

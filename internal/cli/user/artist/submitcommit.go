@@ -54,7 +54,8 @@ func (s *Session) refuseHalfMove(
 			selected.add(change.Path)
 		}
 	}
-	if len(selected) == 0 || !slices.ContainsFunc(changes, func(change workcopy.Change) bool { return !isSelected(change.Path) }) {
+	isOmitted := func(change workcopy.Change) bool { return !isSelected(change.Path) }
+	if len(selected) == 0 || !slices.ContainsFunc(changes, isOmitted) {
 		return nil
 	}
 	selectedPaths := selected.listPaths()
@@ -72,7 +73,7 @@ func (s *Session) refuseHalfMove(
 	return refuse(CodeLocalEdits,
 		"These paths have half of what looks like a move, without "+describePaths(omitted)+". Nothing was committed.",
 		"Submit both halves:  "+command+" "+explain.QuotePaths(slices.Concat(options.Paths, omitted)...),
-		"If it is no move, commit "+describePaths(selectedPaths)+" with Git, and submit without paths.")
+		"If it is no move, commit "+describePaths(selectedPaths)+" with Git, and submit without -m.")
 }
 
 // stageSubmodules stages the selected submodules that the user has updated.
@@ -92,7 +93,7 @@ func (s *Session) stageSubmodules(ctx context.Context, isSelected func(path stri
 		}
 	}
 	if len(stale) > 0 {
-		s.notifyInfo("Left out, because the branch has replaced the commit that it has checked out: submodule "+describePaths(stale),
+		s.notifyInfo("Left out, because its checkout is behind the branch: submodule "+describePaths(stale),
 			"Update it:  git submodule update -- "+explain.QuotePathspecs(stale...),
 			"To submit its older commit on purpose, stage it with git add first.")
 	}

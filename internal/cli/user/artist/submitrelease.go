@@ -22,7 +22,9 @@ type releasePlan struct {
 	uncommittedCount int
 }
 
-func (s *Session) planRelease(ctx context.Context, locks []api.Lock, submitted submission, keepsLocks bool) (releasePlan, error) {
+func (s *Session) planRelease(
+	ctx context.Context, locks []api.Lock, submitted submission, keepsLocks bool,
+) (releasePlan, error) {
 	files := submitted.local.changes
 	isPushed, err := s.findPushedFiles(ctx, locks, files)
 	if err != nil {
@@ -59,7 +61,9 @@ func (s *Session) planRelease(ctx context.Context, locks []api.Lock, submitted s
 
 // findPushedFiles returns the files that unpushed commits change, unless changes has all of
 // locks already. Otherwise a merge may have an edit and its revert on its other side.
-func (s *Session) findPushedFiles(ctx context.Context, locks []api.Lock, changes localFiles) (map[filekey.Key]bool, error) {
+func (s *Session) findPushedFiles(
+	ctx context.Context, locks []api.Lock, changes localFiles,
+) (map[filekey.Key]bool, error) {
 	if !slices.ContainsFunc(locks, func(lock api.Lock) bool { return changes.getChange(lock.Path) == ChangeNone }) {
 		return map[filekey.Key]bool{}, nil
 	}

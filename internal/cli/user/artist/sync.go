@@ -129,7 +129,8 @@ func (l localCarries) listRetakenPaths(job *lockJob) []string {
 func (s *Session) refuseStrandedEdits(ctx context.Context, local localCarries, behind []*api.Refusal) error {
 	var changedPaths []string
 	for _, file := range behind {
-		if key := filekey.FromPath(file.Path); local.changes.getChange(file.Path) != ChangeNone && !local.isOnlyCarried(key) {
+		key := filekey.FromPath(file.Path)
+		if local.changes.getChange(file.Path) != ChangeNone && !local.isOnlyCarried(key) {
 			changedPaths = append(changedPaths, file.Path)
 		}
 	}

@@ -133,7 +133,8 @@ func (h *History) hasEdit(file File) (bool, error) {
 			return false, err
 		}
 		_, isCarry := h.filesByCommit[id]
-		if len(commit.Parents) > 0 && !slices.Contains(versions[1:], versions[0]) && (!isCarry || versions[0] != file.File) {
+		isChanged := len(commit.Parents) > 0 && !slices.Contains(versions[1:], versions[0])
+		if isChanged && (!isCarry || versions[0] != file.File) {
 			return true, nil
 		}
 	}

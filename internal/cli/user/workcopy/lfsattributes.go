@@ -30,14 +30,16 @@ func (c *Copy) TrackWithLFS(ctx context.Context, commit oid.ID, pathsBySource ma
 		}
 		for _, filePath := range untracked {
 			directory, name := path.Split(filePath)
-			line := strings.TrimSuffix(quoteLine("/"+patternEscaper.Replace(name)), "\n")
-			linesByDirectory[directory] = append(linesByDirectory[directory], line+" filter=lfs diff=lfs merge=lfs -text\n")
+			pattern := strings.TrimSuffix(quoteLine("/"+patternEscaper.Replace(name)), "\n")
+			line := pattern + " filter=lfs diff=lfs merge=lfs -text\n"
+			linesByDirectory[directory] = append(linesByDirectory[directory], line)
 		}
 	}
 	var files []File
 	for _, directory := range slices.Sorted(maps.Keys(linesByDirectory)) {
 		slices.Sort(linesByDirectory[directory])
-		file, err := c.prependText(ctx, commit, directory+gitattr.FileName, strings.Join(linesByDirectory[directory], ""))
+		text := strings.Join(linesByDirectory[directory], "")
+		file, err := c.prependText(ctx, commit, directory+gitattr.FileName, text)
 		if err != nil {
 			return nil, err
 		}
@@ -74,7 +76,9 @@ func (c *Copy) listLosingLFS(ctx context.Context, source, target oid.ID, paths [
 }
 
 // selectByFilter returns those of paths to which attributesFiles give, or do not give, the LFS filter.
-func (c *Copy) selectByFilter(ctx context.Context, attributesFiles []File, paths []string, hasLFS bool) ([]string, error) {
+func (c *Copy) selectByFilter(
+	ctx context.Context, attributesFiles []File, paths []string, hasLFS bool,
+) ([]string, error) {
 	directory, err := os.MkdirTemp("", "git-causal-")
 	if err != nil {
 		return nil, err
@@ -92,7 +96,8 @@ func (c *Copy) selectByFilter(ctx context.Context, attributesFiles []File, paths
 	if err := git.WithInput(gitcli.JoinFields(entries)).Run(ctx, "update-index", "-z", "--index-info"); err != nil {
 		return nil, err
 	}
-	output, err := git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "--cached", "-z", "--stdin", "filter")
+	git = git.WithInput(gitcli.JoinFields(paths))
+	output, err := git.Read(ctx, "check-attr", "--cached", "-z", "--stdin", "filter")
 	var selected []string
 	// Each record has a path, an attribute and a value.
 	for record := range slices.Chunk(gitcli.SplitFields(output), 3) {

@@ -25,7 +25,8 @@ func (c *Copy) ListSubmoduleChanges(ctx context.Context) ([]SubmoduleChange, err
 	if _, err := os.Stat(c.GetAbsolutePath(".gitmodules")); err != nil {
 		return nil, nil //nolint:nilerr // Without that file there are no submodules.
 	}
-	output, err := c.Git.Read(ctx, "diff-files", "--raw", "-z", "--no-abbrev", "--ignore-submodules=dirty", "--diff-filter=M")
+	output, err := c.Git.Read(ctx,
+		"diff-files", "--raw", "-z", "--no-abbrev", "--ignore-submodules=dirty", "--diff-filter=M")
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +49,8 @@ func (c *Copy) ListSubmoduleChanges(ctx context.Context) ([]SubmoduleChange, err
 }
 
 func (c *Copy) isSubmoduleStale(ctx context.Context, path string) (bool, error) {
-	checkedOut, err := readID(ctx, gitcli.Runner{Directory: c.GetAbsolutePath(path)}, "rev-parse", "--verify", "--quiet", "HEAD")
+	submodule := gitcli.Runner{Directory: c.GetAbsolutePath(path)}
+	checkedOut, err := readID(ctx, submodule, "rev-parse", "--verify", "--quiet", "HEAD")
 	if err != nil || c.Head.IsZero() {
 		return false, err
 	}

@@ -55,7 +55,8 @@ func (c *Copy) checkOut(ctx context.Context, target oid.ID) error {
 	if err := os.WriteFile(c.getCheckoutMarkerPath(), []byte(c.Head.String()), 0o666); err != nil {
 		return err
 	}
-	err = c.withProgress().Run(ctx, "checkout", c.getProgressOption(), "--no-overwrite-ignore", "-B", c.Branch, target.String(), "--")
+	err = c.withProgress().Run(ctx,
+		"checkout", c.getProgressOption(), "--no-overwrite-ignore", "-B", c.Branch, target.String(), "--")
 	if err != nil {
 		return err
 	}

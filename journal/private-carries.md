@@ -1,0 +1,54 @@
+# Where a carry goes, and when it is published
+
+## Problem
+
+`lock --sync` pushed its carry to the user's branch. On `main` that published another user's unlanded edit by the mere taking
+of a lock, after which its author could no longer retract it. For a move it published the delete alone, and for a directory
+it published hundreds of abandoned edits. A grant still needs a pushed commit that contains the head.
+
+## Options
+
+These were compared by argument, except for the counts below.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which branch does the lock request name? | The private one | Stock git-lfs names the upstream, so its repeated request would be refused. The lock's branch also tells `unlock` where to look for edits. |
+| | The user's, with the carry as base revision | Chosen. The server looks for a private branch at that base only when the named branch is behind, so the usual grant reads nothing more. |
+| What is the private branch called? | One name per working copy | Needs forced updates of an unadvertised ref, an audit exemption, and a way to change scope. |
+| | That name plus the commit id | Chosen. Every push is a creation, and the server deletes the previous one in the same command. |
+| How does the clone recognize a carry? | By commit id | Lost at the first `git pull --rebase`. |
+| | By a trailer alone | `git commit --amend` keeps the trailer, and dropping the carry would drop the edit. |
+| | By a trailer that names a local record of blob ids | Chosen. Only a version that equals the record's is ever removed. |
+| What does a submit of other files do? | Publishes every local carry | Simple, but the surprise only comes later. |
+| | Leaves them out, and carries them again on the result | Chosen. It costs one more push in that case only. |
+| Which companions belong to which file? | Stored with the record | Quadratic for a directory, and a second copy of the rule. |
+| | Asked of the server again | Chosen. It is asked only when some requested files stay and others go. Offline, such a carry is dropped later. |
+| How does a branch older than the LFS pattern get content? | The source's `.gitattributes` | Other files that match it and are outside LFS would show as modified. |
+| | `.git/info/attributes` | Applies to every local branch, and other clones still get pointer text. |
+| | One line for that file, in the carry | Chosen. |
+
+## Cost
+
+Git processes that `git-causal` starts, and its HTTP requests, for one LFS file. The later figures include one process per
+command for kept refs, and one per submit for the stash.
+
+| Head is on | Command | Processes at 5ce105f | After | Requests at 5ce105f | After |
+|---|---|---|---|---|---|
+| The same branch | `lock --sync` | 17 | 17 | 9 | 9 |
+| | `submit -m` | 21 | 21 | 5 | 5 |
+| Another branch | `lock --sync` | 21 | 20 | 10 | 10 |
+| | `submit -m` | 21 | 22 | 5 | 6 |
+
+The sixth request deletes the private branch, beside the checkout and the release.
+
+## Wrong guesses
+
+- **An unadvertised branch leaves no trace in the clone.** Git writes a remote-tracking ref after any push to `refs/heads/`.
+  That made the carry count as pushed, so it was never dropped. The client now pushes it to `refs/for/`.
+- **A refused private push only needs another lock request.** After a retract that request is granted on the branch's own
+  version, while the working copy has the void one. Each grant now drops a carried version that its base lacks.
+- **A created file can be published alone.** It may be the destination of a move that left a redirector. The model test found the fork.
+- **Content that is on no link is merely old.** It can be the branch's own edit from before the file became lockable. The model
+  test found the loss; the sync now compares it with the merge base, and asks.
+- **A changed submodule is an update.** After a pull it is usually a stale checkout, and committing it undoes a colleague's
+  update. A commit that HEAD's reflog has recorded before is left out.
