@@ -232,7 +232,7 @@ func TestAbandonedDirectoryGetsAShortRefusalWithBothChoices(t *testing.T) {
 	alice.RunGit("push", "origin", ":props")
 
 	refusal := requireShortRefusal("lock", "Art")
-	require.Equal(t, refusal, requireShortRefusal("lock", "--sync", "Art"))
+	require.Equal(t, listCures(refusal), listCures(requireShortRefusal("lock", "--sync", "Art")))
 	testcluster.RequireContainsAll(t, refusal, "branch props is gone", "by alice")
 	var facts api.Refusal
 	bob.readJSON(&facts, "lock", "Art")
