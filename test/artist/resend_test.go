@@ -109,7 +109,16 @@ func startRestorableStudioWith(t *testing.T, prepare func(admin artist)) (_ *stu
 
 func TestEachUserResendsTheirOwnCommitsAfterARestore(t *testing.T) {
 	studio, restore := startRestorableStudio(t)
-	alice, bob, carol := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a"), studio.joinWithClone("carol", "a")
+	alice, bob, carol := studio.joinWithClone(
+		"alice",
+		"a",
+	), studio.joinWithClone(
+		"bob",
+		"a",
+	), studio.joinWithClone(
+		"carol",
+		"a",
+	)
 	// The later clones never download the first version.
 	alice.edit(harbor, "harbor v1")
 	alice.edit(harbor, "harbor v2")
@@ -266,7 +275,11 @@ func TestResentProvisionalSubmitAddsNothingWhenItsReplicaReturns(t *testing.T) {
 	bob.RunGit("push")
 
 	studio.cluster.Heal()
-	testcluster.WaitUntil(t, "the replay", func() bool { return bob.RunGit("ls-remote", "origin", "refs/replayed/*") != "" })
+	testcluster.WaitUntil(
+		t,
+		"the replay",
+		func() bool { return bob.RunGit("ls-remote", "origin", "refs/replayed/*") != "" },
+	)
 	studio.expectPushed("main", notes, seededNotes)
 	require.NotContains(t, alice.runCausal("status"), "diverged")
 }

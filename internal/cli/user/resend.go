@@ -18,12 +18,18 @@ restore from a backup or a provisional push. Then update your local branches.
 
 The original commits stay in this clone, under refs/causal/archived/.`,
 		Args: cobra.NoArgs,
-		RunE: withResult(a, renderResend, func(ctx context.Context, session *artist.Session, _ []string) (artist.ResendResult, error) {
-			return session.Resend(ctx, options)
-		}),
+		RunE: withResult(
+			a,
+			renderResend,
+			func(ctx context.Context, session *artist.Session, _ []string) (artist.ResendResult, error) {
+				return session.Resend(ctx, options)
+			},
+		),
 	}
-	command.Flags().BoolVar(&options.IncludesOthers, "all", false, "also send other users' missing commits that this clone has")
-	command.Flags().BoolVar(&options.Discards, "discard", false, "send nothing, and remove the missing commits from your branches")
+	command.Flags().
+		BoolVar(&options.IncludesOthers, "all", false, "also send other users' missing commits that this clone has")
+	command.Flags().
+		BoolVar(&options.Discards, "discard", false, "send nothing, and remove the missing commits from your branches")
 	command.MarkFlagsMutuallyExclusive("all", "discard")
 	return command
 }
@@ -39,7 +45,8 @@ func renderResend(w *textWriter, result artist.ResendResult) {
 			w.printf("Updated %s, and sent nothing.", branch.Branch)
 		}
 		if branch.OmittedCount > 0 {
-			w.printf("Commits of %s that are still missing: %d. The clones that made them can resend them, and this one keeps them at %s",
+			w.printf("Commits of %s that are still missing: %d. The clones that made them can resend them, "+
+				"and this one keeps them at %s",
 				branch.OmittedAuthors, branch.OmittedCount, branch.ArchivedRef)
 		}
 	}

@@ -139,7 +139,11 @@ func (s *Service) restorePack(ctx context.Context, entry *pushjournal.Entry) err
 // hasCommits reports whether the Git store has the new tips of entry.
 func (s *Service) hasCommits(entry *pushjournal.Entry) bool {
 	repository, err := s.objects.GetRepository(entry.Repository)
-	return err == nil && !slices.ContainsFunc(entry.Updates, func(update pushjournal.Update) bool { return !repository.HasObject(update.NewTip) })
+	return err == nil &&
+		!slices.ContainsFunc(
+			entry.Updates,
+			func(update pushjournal.Update) bool { return !repository.HasObject(update.NewTip) },
+		)
 }
 
 // listServableEntries returns a repository's durable entries whose commits the Git store has.

@@ -35,7 +35,11 @@ func (s *Service) replayEntry(ctx context.Context, entry *pushjournal.Entry) err
 }
 
 // commitOnce commits the writes of evaluate, unless entry was replayed before.
-func (s *Service) commitOnce(ctx context.Context, entry *pushjournal.Entry, evaluate func(*session, *gitstore.Incoming) error) error {
+func (s *Service) commitOnce(
+	ctx context.Context,
+	entry *pushjournal.Entry,
+	evaluate func(*session, *gitstore.Incoming) error,
+) error {
 	repository, err := s.objects.GetRepository(entry.Repository)
 	if err != nil {
 		return err
@@ -84,7 +88,10 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: string(update.Ref), Old: ref.Tip, New: newTip})
 		if isCopy {
 			s.keys.SubmittedCommit(string(update.Ref), update.NewTip).Put(s.txn, newTip)
-			attempt.commands = append(attempt.commands, gitproto.Command{Ref: s.formatKeptRef(ReplayedPrefix, entry, index), New: update.NewTip})
+			attempt.commands = append(
+				attempt.commands,
+				gitproto.Command{Ref: s.formatKeptRef(ReplayedPrefix, entry, index), New: update.NewTip},
+			)
 		}
 	}
 	return attempt.evaluate(s)

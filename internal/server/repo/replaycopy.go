@@ -58,7 +58,11 @@ func (h *history) copyUpdate(update pushjournal.Update, tip oid.ID, merger treem
 }
 
 // linearize returns commits, or if they include a merge, one commit that makes all changes of update.
-func (h *history) linearize(update pushjournal.Update, commits []oid.ID, workspace *gitstore.Incoming) ([]oid.ID, error) {
+func (h *history) linearize(
+	update pushjournal.Update,
+	commits []oid.ID,
+	workspace *gitstore.Incoming,
+) ([]oid.ID, error) {
 	if isLinear, err := isLinearHistory(h.git, commits); isLinear || err != nil {
 		return commits, err
 	}
@@ -102,7 +106,8 @@ func (h *history) checkIndependence(update pushjournal.Update, tip oid.ID) error
 			return err
 		case hasLanded:
 			continue
-		case len(parents) == 0, slices.ContainsFunc(ownDiverged, func(ref api.DivergedRef) bool { return ref.Revision == commit.String() }):
+		case len(parents) == 0,
+			slices.ContainsFunc(ownDiverged, func(ref api.DivergedRef) bool { return ref.Revision == commit.String() }):
 			return dependent
 		}
 		err := h.git.DiffCommits(h.ctx, parents[0], commit, func(change gitstore.Change) error {

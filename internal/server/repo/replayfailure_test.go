@@ -129,7 +129,14 @@ func TestUnrelatedPushesLandAfterAProvisionalPushThatConflicts(t *testing.T) {
 	require.Contains(t, alice.RunGit("ls-remote", "origin", "refs/replayed/c/*"), original)
 
 	// The diverged commits are not in the history of main, so merging them still brings in their changes.
-	alice.RunExpectingFailure("CONFLICT", "git", "pull", "--no-edit", "origin", listDiverged(t, repository, "carol")[0].Ref)
+	alice.RunExpectingFailure(
+		"CONFLICT",
+		"git",
+		"pull",
+		"--no-edit",
+		"origin",
+		listDiverged(t, repository, "carol")[0].Ref,
+	)
 	requireContent(t, alice, "admin.txt", "admin\n")
 }
 

@@ -125,7 +125,10 @@ func (s *Service) recordReplayFailure(entry *pushjournal.Entry, err error) {
 		return
 	}
 	previous, _ := s.replay.getFailure(entry)
-	failure := replayFailure{time: time.Now(), retryDelay: min(max(replayInterval, 2*previous.retryDelay), maxReplayRetryDelay)}
+	failure := replayFailure{
+		time:       time.Now(),
+		retryDelay: min(max(replayInterval, 2*previous.retryDelay), maxReplayRetryDelay),
+	}
 	message := "the replay of a provisional push failed and will be retried"
 	if isPermanentRefusal(err) {
 		failure.isDamaged, failure.retryDelay = true, damagedEntryDelay
@@ -172,8 +175,11 @@ func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, c
 	})
 	for _, entry := range s.listFailingEntries(repository) {
 		if sharesBranch(entry) {
-			return api.Refusef(api.CodeUnavailable, "%s\nNothing was changed. Push through another replica, or again once an admin has fixed the cause.",
-				s.describeFailingEntry(entry))
+			return api.Refusef(
+				api.CodeUnavailable,
+				"%s\nNothing was changed. Push through another replica, or again once an admin has fixed the cause.",
+				s.describeFailingEntry(entry),
+			)
 		}
 	}
 	return nil
@@ -189,6 +195,7 @@ func (s *Service) listFailingEntries(repository string) []*pushjournal.Entry {
 
 // describeFailingEntry leaves out the error, whose text may contain server paths.
 func (s *Service) describeFailingEntry(entry *pushjournal.Entry) string {
-	return fmt.Sprintf("Replica %s failed to replay the provisional push of %s to %s, and keeps trying. Its log has the cause, under push id %s.",
+	return fmt.Sprintf("Replica %s failed to replay the provisional push of %s to %s, and keeps trying. "+
+		"Its log has the cause, under push id %s.",
 		s.getStatus().Name, entry.User, explain.FormatName(state.GetBranchName(string(entry.Updates[0].Ref))), entry.ID)
 }

@@ -45,12 +45,19 @@ func (j *Journal) ListWithQueued() []*Entry {
 
 // Enqueue writes entry and its attachments after all other entries. The caller must then call
 // waitUntilDurable. After an error from either, the journal does not have the entry.
-func (j *Journal) Enqueue(entry Entry, generation uint64, attachments ...Attachment) (waitUntilDurable func() error, err error) {
+func (j *Journal) Enqueue(
+	entry Entry,
+	generation uint64,
+	attachments ...Attachment,
+) (waitUntilDurable func() error, err error) {
 	j.enqueueMutex.Lock()
 	defer j.enqueueMutex.Unlock()
 	j.lastIndex++
 	entry.Format, entry.Index = entryFormat, j.lastIndex
-	description := Attachment{Name: descriptionName, Write: func(file io.Writer) error { return json.NewEncoder(file).Encode(entry) }}
+	description := Attachment{
+		Name:  descriptionName,
+		Write: func(file io.Writer) error { return json.NewEncoder(file).Encode(entry) },
+	}
 	queued, temporaryPath := &queuedEntry{entry: &entry}, j.getPath(&entry)+temporarySuffix
 	queued.paths, err = writeDirectory(temporaryPath, append([]Attachment{description}, attachments...))
 	if err == nil {
@@ -105,7 +112,11 @@ func (j *Journal) waitUntilDurable(queued *queuedEntry) error {
 		finished.isFinished = true
 		if err != nil {
 			path := j.getPath(finished.entry)
-			finished.err = errors.Join(fmt.Errorf("store provisional push: %w", err), os.RemoveAll(path+temporarySuffix), removeDirectory(path))
+			finished.err = errors.Join(
+				fmt.Errorf("store provisional push: %w", err),
+				os.RemoveAll(path+temporarySuffix),
+				removeDirectory(path),
+			)
 		}
 	}
 	return queued.err

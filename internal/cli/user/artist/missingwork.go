@@ -42,7 +42,11 @@ func keepProvisionalPush(ctx context.Context, git gitcli.Runner, revision, refNa
 }
 
 // keepIfProvisional protects the commit of an accepted push that only one replica has stored.
-func (s *Session) keepIfProvisional(ctx context.Context, request workcopy.PushRequest, result workcopy.PushResult) error {
+func (s *Session) keepIfProvisional(
+	ctx context.Context,
+	request workcopy.PushRequest,
+	result workcopy.PushResult,
+) error {
 	isAnnouncement := func(message string) bool { return strings.HasPrefix(message, api.ProvisionalPrefix) }
 	if !slices.ContainsFunc(result.Messages, isAnnouncement) {
 		return nil
@@ -91,7 +95,9 @@ func (s *Session) reportLocksLostInRestore(lost map[string]api.Lock) {
 		paths = append(paths, s.workingCopy.GetRelativePath(lock.Path))
 	}
 	slices.Sort(paths)
-	lines := []string{fmt.Sprintf("The server was restored from a backup. Locks of yours that it does not have: %d", len(paths))}
+	lines := []string{
+		fmt.Sprintf("The server was restored from a backup. Locks of yours that it does not have: %d", len(paths)),
+	}
 	if len(paths) <= maxListedLocks {
 		lines = append(lines, "Take them again:  git causal lock "+explain.QuotePaths(paths...))
 	} else {
@@ -144,7 +150,8 @@ func describeMissingWork(missing []missingWork) string {
 		lines = append(lines, "The server was restored from a backup, and lost the commits that were pushed after it.")
 	}
 	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptProvisional }) {
-		lines = append(lines, "A provisional push has not reached the other offices. It arrives by itself only if its replica reconnects with its disk.")
+		lines = append(lines, "A provisional push has not reached the other offices.",
+			"It arrives by itself only if its replica reconnects with its disk.")
 	}
 	for _, work := range missing[:min(len(missing), maxListedBranches)] {
 		lines = append(lines, work.describe()...)
@@ -152,7 +159,10 @@ func describeMissingWork(missing []missingWork) string {
 	if len(missing) > maxListedBranches {
 		lines = append(lines, fmt.Sprintf("Other branches with missing commits: %d", len(missing)-maxListedBranches))
 	}
-	return strings.Join(append(lines, "This clone keeps them. Send yours again and update your branches:  git causal resend"), "\n")
+	return strings.Join(
+		append(lines, "This clone keeps them. Send yours again and update your branches:  git causal resend"),
+		"\n",
+	)
 }
 
 func (w missingWork) describe() []string {
@@ -165,7 +175,10 @@ func (w missingWork) describe() []string {
 		lines = append(lines, fmt.Sprintf("  %.12s %s", commit.ID, explain.FormatName(commit.Subject)))
 	}
 	if len(w.foreign) > 0 {
-		lines = append(lines, fmt.Sprintf("Commits of %s that are missing from %s: %d", formatAuthors(w.foreign), branch, len(w.foreign)))
+		lines = append(
+			lines,
+			fmt.Sprintf("Commits of %s that are missing from %s: %d", formatAuthors(w.foreign), branch, len(w.foreign)),
+		)
 	}
 	if len(lines) == 0 {
 		lines = append(lines, "Your copy of "+branch+" has commits that the server has replaced.")

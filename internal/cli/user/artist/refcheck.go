@@ -36,7 +36,11 @@ type refCheck struct {
 }
 
 // run checks the branches of kept, or all branches if isRestored.
-func (c *refCheck) run(ctx context.Context, kept []workcopy.KeptRef, isRestored bool) (missing []missingWork, err error) {
+func (c *refCheck) run(
+	ctx context.Context,
+	kept []workcopy.KeptRef,
+	isRestored bool,
+) (missing []missingWork, err error) {
 	if c.ownEmail, err = c.workingCopy.GetCommitterEmail(ctx); err != nil {
 		return nil, err
 	}
@@ -77,7 +81,11 @@ func (c *refCheck) run(ctx context.Context, kept []workcopy.KeptRef, isRestored 
 
 // listTrackedCommits returns the tips of the checked remote-tracking refs. It adds their
 // earlier tips where the user may have worked, since a fetch may already have replaced them.
-func (c *refCheck) listTrackedCommits(ctx context.Context, kept []workcopy.KeptRef, isRestored bool) ([]workcopy.KeptRef, error) {
+func (c *refCheck) listTrackedCommits(
+	ctx context.Context,
+	kept []workcopy.KeptRef,
+	isRestored bool,
+) ([]workcopy.KeptRef, error) {
 	keptKinds := map[string]workcopy.KeptKind{}
 	for _, ref := range kept {
 		keptKinds[ref.Branch] = ref.Kind
@@ -223,7 +231,10 @@ func (c *refCheck) selectWork(candidates []workcopy.KeptRef) []missingWork {
 			selected = append(selected, work)
 		}
 	}
-	return slices.DeleteFunc(selected, func(work missingWork) bool { return isContained[branchCommit{work.Branch, work.Commit}] })
+	return slices.DeleteFunc(
+		selected,
+		func(work missingWork) bool { return isContained[branchCommit{work.Branch, work.Commit}] },
+	)
 }
 
 // rewindTrackingRefs moves each ref with a missing tip to its nearest first-parent ancestor that a majority has.
@@ -286,7 +297,12 @@ func (c *refCheck) archiveReplacedWork(ctx context.Context, missing []missingWor
 }
 
 // classifyCommits sets w.own and w.foreign, given the branch's tip on the server, which may be zero.
-func (w *missingWork) classifyCommits(ctx context.Context, workingCopy *workcopy.Copy, tip oid.ID, ownEmail string) error {
+func (w *missingWork) classifyCommits(
+	ctx context.Context,
+	workingCopy *workcopy.Copy,
+	tip oid.ID,
+	ownEmail string,
+) error {
 	copyCounts := map[string]int{}
 	if !tip.IsZero() {
 		laterCommits, err := workingCopy.SummarizeCommits(ctx, []oid.ID{tip}, []oid.ID{w.Commit}, -1)

@@ -22,7 +22,11 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	}
 	origin, err := remote.New(ctx, git, config, url)
 	if errors.Is(err, remote.ErrInvalidURL) {
-		return refuse(CodeUsage, "Remote "+remoteName+" is no longer a lock server.", "Turn failover off:  git config --unset remote."+remoteName+".vcs")
+		return refuse(
+			CodeUsage,
+			"Remote "+remoteName+" is no longer a lock server.",
+			"Turn failover off:  git config --unset remote."+remoteName+".vcs",
+		)
 	}
 	if err != nil {
 		return err
@@ -54,7 +58,12 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 }
 
 // checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.
-func checkBeforeTransfer(ctx context.Context, remoteName string, credentials remote.Credentials, reporter Reporter) error {
+func checkBeforeTransfer(
+	ctx context.Context,
+	remoteName string,
+	credentials remote.Credentials,
+	reporter Reporter,
+) error {
 	s, err := openAs(ctx, "", credentials, reporter)
 	if err != nil {
 		return nil // A bare repository has no branch to rebase, and must still fetch.

@@ -125,7 +125,8 @@ func (s *Session) selectResentCommits(
 		}
 	}
 	// A merge may be all that is missing, and then it is what lands another branch.
-	if newest := work.commits[0]; len(newest.Parents) > 1 && newest.CommitterEmail == ownEmail && !options.Discards && len(sent) == 0 {
+	if newest := work.commits[0]; len(newest.Parents) > 1 && newest.CommitterEmail == ownEmail && !options.Discards &&
+		len(sent) == 0 {
 		sent = append(sent, newest)
 	}
 	return sent, omitted, err
@@ -186,7 +187,11 @@ func (s *Session) pushUnderLocks(ctx context.Context, branch api.Branch, commit 
 
 // restoreBranch registers a branch that the server has lost in the scope that the clone
 // remembers. If that scope is lost too, it returns the push option that creates it.
-func (s *Session) restoreBranch(ctx context.Context, name string, base oid.ID) (_ api.Branch, pushOptions []string, _ error) {
+func (s *Session) restoreBranch(
+	ctx context.Context,
+	name string,
+	base oid.ID,
+) (_ api.Branch, pushOptions []string, _ error) {
 	ledger, err := s.store.ReadLedger()
 	if err != nil || base.IsZero() {
 		return api.Branch{Name: name}, nil, err
@@ -244,8 +249,16 @@ func explainResendConflict(err error, work missingWork, omitted []workcopy.Commi
 	if !isConflict {
 		return err
 	}
-	lines := []string{fmt.Sprintf("Your missing commits do not apply to %s, which has another version of %s. They are kept at %s",
-		explain.FormatName(work.Branch), explain.QuotePaths(conflict.Paths[:min(len(conflict.Paths), maxListedCommits)]...), work.GetName())}
+	lines := []string{
+		fmt.Sprintf(
+			"Your missing commits do not apply to %s, which has another version of %s. They are kept at %s",
+			explain.FormatName(
+				work.Branch,
+			),
+			explain.QuotePaths(conflict.Paths[:min(len(conflict.Paths), maxListedCommits)]...),
+			work.GetName(),
+		),
+	}
 	if len(omitted) > 0 && !options.IncludesOthers {
 		lines = append(lines, "They may build on missing commits of "+formatAuthors(omitted)+
 			". Repeat the command once those are back, or send them too:  git causal resend --all")
@@ -271,7 +284,11 @@ func (s *Session) rebuildFollowers(ctx context.Context, work missingWork, tip oi
 				remedy = fmt.Sprintf("Move your unpushed commits yourself, then repeat the command:  git rebase --onto %s %s %s",
 					tip, work.Commit, explain.QuotePaths(follower))
 			}
-			return refuse(CodeLocalEdits, "Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".", remedy)
+			return refuse(
+				CodeLocalEdits,
+				"Local branch "+explain.FormatName(follower)+" was not updated: "+err.Error()+".",
+				remedy,
+			)
 		}
 		if err != nil {
 			return err
@@ -308,7 +325,15 @@ func (s *Session) rebuildFollower(ctx context.Context, follower string, work mis
 		return err
 	}
 	if worktree == nil {
-		return s.workingCopy.Git.Run(ctx, "update-ref", "-m", "resend", api.BranchRefPrefix+follower, newTip.String(), oldTip.String())
+		return s.workingCopy.Git.Run(
+			ctx,
+			"update-ref",
+			"-m",
+			"resend",
+			api.BranchRefPrefix+follower,
+			newTip.String(),
+			oldTip.String(),
+		)
 	}
 	defer worktree.Close()
 	worktree.Git = s.workingCopy.Git
@@ -318,7 +343,11 @@ func (s *Session) rebuildFollower(ctx context.Context, follower string, work mis
 
 // findLocalCopies returns the commits in tip..localTip that are in work, or are a rebase of one that is.
 // A copy must make the same changes, so an amended commit is kept.
-func (s *Session) findLocalCopies(ctx context.Context, work missingWork, localTip, tip oid.ID) (map[oid.ID]bool, error) {
+func (s *Session) findLocalCopies(
+	ctx context.Context,
+	work missingWork,
+	localTip, tip oid.ID,
+) (map[oid.ID]bool, error) {
 	localCommits, err := s.workingCopy.SummarizeCommits(ctx, []oid.ID{localTip}, []oid.ID{tip}, -1)
 	if err != nil {
 		return nil, err

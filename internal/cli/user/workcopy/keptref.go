@@ -41,7 +41,13 @@ func (k KeptRef) GetName() string {
 
 // ListKeptRefs returns the kept refs that are not archived.
 func ListKeptRefs(ctx context.Context, git gitcli.Runner) ([]KeptRef, error) {
-	output, err := git.Read(ctx, "for-each-ref", "--format=%(objectname) %(refname)", string(KeptProvisional), string(KeptLost))
+	output, err := git.Read(
+		ctx,
+		"for-each-ref",
+		"--format=%(objectname) %(refname)",
+		string(KeptProvisional),
+		string(KeptLost),
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +127,15 @@ func (c *Copy) ListFollowers(ctx context.Context) (map[string][]string, error) {
 
 // ListEarlierTips returns up to maxCount commits from the reflog of a remote-tracking ref, newest first.
 func (c *Copy) ListEarlierTips(ctx context.Context, branch string, maxCount int) ([]oid.ID, error) {
-	return readIDs(ctx, c.Git, "rev-list", "--walk-reflogs", "--max-count="+strconv.Itoa(maxCount), c.GetTrackingRef(branch), "--")
+	return readIDs(
+		ctx,
+		c.Git,
+		"rev-list",
+		"--walk-reflogs",
+		"--max-count="+strconv.Itoa(maxCount),
+		c.GetTrackingRef(branch),
+		"--",
+	)
 }
 
 // ClearTrackingReflogs empties the reflogs of remote-tracking refs. "git pull --rebase"

@@ -35,8 +35,9 @@ func (c *Copy) SummarizeCommits(ctx context.Context, tips, excluded []oid.ID, ma
 	for _, commit := range excluded {
 		input.WriteString("^" + commit.String() + "\n")
 	}
-	output, err := c.Git.WithInput(input.String()).Read(ctx, "log", "--stdin", "-z", "--no-show-signature", "--no-use-mailmap",
-		"--max-count="+strconv.Itoa(maxCount), "--format=%H%x00%P%x00%an%x00%ce%x00%s%x00%ae %at")
+	output, err := c.Git.WithInput(input.String()).
+		Read(ctx, "log", "--stdin", "-z", "--no-show-signature", "--no-use-mailmap",
+			"--max-count="+strconv.Itoa(maxCount), "--format=%H%x00%P%x00%an%x00%ce%x00%s%x00%ae %at")
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +66,16 @@ func (c *Copy) GetCommitterEmail(ctx context.Context) (string, error) {
 // ListCommitsWithAbsentBlobs returns the unpushed ancestors of tip, other than merges,
 // that add a blob which this partial clone has not downloaded. It downloads nothing.
 func (c *Copy) ListCommitsWithAbsentBlobs(ctx context.Context, tip oid.ID) (map[oid.ID]bool, error) {
-	output, err := c.Git.Read(ctx, "rev-list", "--objects", "--quiet", "--missing=print", tip.String(), "--not", "--remotes="+c.Remote)
+	output, err := c.Git.Read(
+		ctx,
+		"rev-list",
+		"--objects",
+		"--quiet",
+		"--missing=print",
+		tip.String(),
+		"--not",
+		"--remotes="+c.Remote,
+	)
 	if err != nil || output == "" {
 		return nil, err
 	}
@@ -277,7 +287,10 @@ func (t transplant) mergeTrees(ctx context.Context, ours, theirs oid.ID) (oid.ID
 	if err != nil {
 		return oid.Zero, err
 	}
-	conflicts := slices.Concat(merge.Conflicts, slices.DeleteFunc(mergedPaths, func(path string) bool { return !isUnmergeable[path] }))
+	conflicts := slices.Concat(
+		merge.Conflicts,
+		slices.DeleteFunc(mergedPaths, func(path string) bool { return !isUnmergeable[path] }),
+	)
 	if len(conflicts) > 0 {
 		return oid.Zero, &ConflictError{Paths: conflicts}
 	}
