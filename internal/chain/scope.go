@@ -150,6 +150,11 @@ func (e *evaluation) listForkScopes(forkPoint oid.ID) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A rescue branch keeps its parent's history alive, and is no sign that work on that history belongs to it.
+	isRescue := func(scope Scope) bool { return strings.HasPrefix(scope.Trunk, RescuePrefix) }
+	if others := slices.DeleteFunc(slices.Clone(scopes), isRescue); len(others) > 0 {
+		scopes = others
+	}
 	var all, current []string
 	for _, scope := range scopes {
 		all = append(all, scope.Name)
