@@ -16,6 +16,8 @@ type importer struct {
 	departures   []departure
 	clashes      []Violation
 	clashedFiles orderedSet[FileID]
+	// overriddenPaths becomes ImportPlan.OverriddenPaths.
+	overriddenPaths []string
 }
 
 // departure is a branch's edit that was not made on top of the file's head.
@@ -75,7 +77,7 @@ func (r Rules) PlanImport(push Push) (*ImportPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ImportPlan{Plan: *run.buildPlan(), Forks: forks, Clashes: run.clashes}, nil
+	return &ImportPlan{Plan: *run.buildPlan(), Forks: forks, Clashes: run.clashes, OverriddenPaths: run.overriddenPaths}, nil
 }
 
 func (i *importer) importBranch(branch BranchPlan) error {
@@ -145,6 +147,7 @@ func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 	isLanded, err := stored.containsHead(oldTip)
 	if holder := stored.record.Holder; !isLanded || holder != "" && holder != i.push.Pusher {
 		found.branches = append(found.branches, stored.record.Head.Branch)
+		i.overriddenPaths = append(i.overriddenPaths, found.path)
 		i.departures = append(i.departures, found)
 	}
 	return err

@@ -132,6 +132,8 @@ type ImportPlan struct {
 	Forks []Fork
 	// Clashes have the cause CauseKeyClash.
 	Clashes []Violation
+	// OverriddenPaths are the forks in which a trunk's new edit passes over another user's lock or an unlanded head.
+	OverriddenPaths []string
 }
 
 // Fork is a file that Branches edited independently of each other or of the

@@ -316,7 +316,8 @@ func (d *gitDriver) Retract(user, branch, path, revisionID string) scenario.Outc
 var forkReportPattern = regexp.MustCompile(`forked: .*`)
 
 func (d *gitDriver) Import() scenario.Outcome {
-	output := newAdminShell(d.t, d.cluster, d.chooseReplica()).Run("causald", "import", d.repository.Name, d.local.Directory)
+	output := newAdminShell(d.t, d.cluster, d.chooseReplica()).Run(
+		"causald", "import", "--overwrite", d.repository.Name, d.local.Directory)
 	if forks := forkReportPattern.FindAllString(output, -1); forks != nil {
 		return scenario.Outcome{Cause: "forked", Message: strings.Join(forks, "\n")}
 	}

@@ -45,6 +45,12 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 	if err != nil {
 		return nil, objects.explainViolations(err)
 	}
+	if paths := plan.OverriddenPaths; len(paths) > 0 && !p.options.overwrite && !p.options.isDryRun {
+		return nil, api.Refusef(api.CodeConflict,
+			"The source's trunk changes %s with a lock or an unlanded edit here: %s\n"+
+				"Nothing was imported. Have that work landed or retracted, or set it aside with --overwrite.",
+			explain.FormatFileCount(len(paths)), explain.FormatList(paths))
+	}
 	for index, branch := range plan.Branches {
 		plan.Branches[index].LandsEdits = branch.IsTrunk
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	DefaultBranch    string
 	IsDryRun         bool
 	AllowsMissingLFS bool
+	// Overwrites lets a trunk's new edits pass over locks and unlanded edits on the server.
+	Overwrites bool
 	// UploadCount is the number of concurrent LFS uploads.
 	UploadCount int
 	Server      client.Config
@@ -117,6 +119,9 @@ func pushRefs(ctx context.Context, url string, refspecs []string, options Option
 	}
 	if options.IsDryRun {
 		arguments = append(arguments, "-o", api.PushOptionImport+"="+api.ImportDryRun)
+	}
+	if options.Overwrites {
+		arguments = append(arguments, "-o", api.PushOptionOverwrite)
 	}
 	if options.AllowsMissingLFS {
 		arguments = append(arguments, "-o", api.PushOptionImport+"="+api.ImportAllowMissingLFS)

@@ -136,3 +136,25 @@ func TestImportReportsAnLFSConfigThatNamesAnotherServer(t *testing.T) {
 		require.NotContains(t, report, "secret")
 	}
 }
+
+func TestRepeatedImportPassesOverALockOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	repository, source := cluster.NewRepository(), cluster.NewUserShell("admin")
+	source.RunGit("init")
+	source.CommitFile(".gitattributes", testcluster.Attributes)
+	first := source.CommitFile("f.umap", "f0")
+	_, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory})
+	require.NoError(t, err)
+	request := api.LockRequest{Branch: "main", Paths: []string{"f.umap"}}
+	_, err = repository.NewClient("alice", "a").Lock(t.Context(), request)
+	require.NoError(t, err)
+	source.CommitFile("f.umap", "f1")
+
+	_, err = runImport(t, cluster, repository, importer.Options{Source: source.Directory})
+	require.ErrorContains(t, err, "f.umap")
+	require.Contains(t, source.RunGit("ls-remote", repository.GetURL("c"), "main"), first)
+
+	report, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory, Overwrites: true})
+	requireReport(t, report, err, "forked: f.umap")
+}
