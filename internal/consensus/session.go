@@ -111,12 +111,15 @@ func (n *Node) runSessions(s *session) {
 func (s *session) runUntilHalted() {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
+	drainTimer := time.NewTimer(core.TickInterval)
+	defer drainTimer.Stop()
 	events, previousTime := s.node.events, time.Now()
 	for s.ctx.Err() == nil || s.runningTaskCount > 0 {
 		var event func(*session)
 		select {
 		case event = <-events:
 		case <-ticker.C:
+		case <-drainTimer.C:
 		}
 		now := time.Now()
 		s.core.AdvanceClock(now.Sub(previousTime))
@@ -128,7 +131,11 @@ func (s *session) runUntilHalted() {
 		for range len(events) {
 			(<-events)(s)
 		}
-		s.performOutput(s.core.Drain())
+		output := s.core.Drain()
+		if output.DrainDelay > 0 {
+			drainTimer.Reset(output.DrainDelay)
+		}
+		s.performOutput(output)
 		if s.core.GetHaltReason() != nil {
 			s.cancel()
 		}

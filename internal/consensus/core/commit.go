@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -9,25 +11,40 @@ import (
 
 // This file holds the two cases in which a follower commits without the leader's commit index.
 
-// announceDurableIndex lets voters commit half a round trip after an append instead of one and a half.
+// raiseDurableIndex lets voters commit half a round trip after an append instead of one and a half.
 // Where two voters are a majority, an entry of the current term that the leader and one follower have
 // stored is committed, whether or not the leader knows it yet.
-func (c *Core) announceDurableIndex() {
-	voterIDs := getVoterIDs(c.table)
-	index := c.log.getDurableIndex()
-	if !c.isLeader() || index <= c.leaderDurableIndex || getMajority(len(voterIDs)) != 2 || c.hasUnappliedTable() {
-		return
-	}
-	c.leaderDurableIndex = index
-	body := &wire.Envelope_DurableIndex{DurableIndex: &wire.DurableIndex{Term: c.term, Index: index}}
-	for _, memberID := range voterIDs {
-		c.sendToMember(memberID, false, &wire.Envelope{Body: body})
+func (c *Core) raiseDurableIndex() {
+	if c.isLeader() && getMajority(len(getVoterIDs(c.table))) == 2 && !c.hasUnappliedTable() {
+		c.leaderDurableIndex = max(c.leaderDurableIndex, c.log.getDurableIndex())
 	}
 }
 
-func (c *Core) receiveDurableIndex(senderID uint64, announcement *wire.DurableIndex) {
-	if senderID == c.leaderID && announcement.GetTerm() == c.term {
-		c.leaderDurableIndex = max(c.leaderDurableIndex, announcement.GetIndex())
+// needsDurableIndex reports whether peer is a voter that this leader has not told its durable index.
+func (c *Core) needsDurableIndex(peer *peerState) bool {
+	if !c.isLeader() || peer.announcedIndex >= c.leaderDurableIndex {
+		return false
+	}
+	member := findMemberByID(c.table, peer.memberID)
+	return member != nil && isVoter(member)
+}
+
+func (c *Core) hasUnannouncedIndex() bool { return slices.ContainsFunc(c.peers, c.needsDurableIndex) }
+
+// announceDurableIndex sends the durable index to the voters to which no append has carried it.
+func (c *Core) announceDurableIndex() {
+	for _, peer := range c.peers {
+		if c.needsDurableIndex(peer) {
+			peer.announcedIndex = c.leaderDurableIndex
+			body := &wire.Envelope_DurableIndex{DurableIndex: &wire.DurableIndex{Term: c.term, Index: peer.announcedIndex}}
+			c.sendToMember(peer.memberID, false, &wire.Envelope{Body: body})
+		}
+	}
+}
+
+func (c *Core) receiveDurableIndex(senderID, term, index uint64) {
+	if senderID == c.leaderID && term == c.term {
+		c.leaderDurableIndex = max(c.leaderDurableIndex, index)
 		c.commitDurableEntries()
 	}
 }

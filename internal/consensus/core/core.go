@@ -74,13 +74,15 @@ type Core struct {
 	// now is the time since New.
 	now        time.Duration
 	nextTickAt time.Duration
+	// nextSendAt is the earliest time of the next message with commands.
+	nextSendAt time.Duration
 	output     Output
 	haltReason error
 
 	// term and leaderID mirror raft. leaderID is 0 if no leader is known.
 	term     uint64
 	leaderID uint64
-	// leaderDurableIndex is the highest index that the current leader has announced as durable.
+	// leaderDurableIndex is the highest index that the current leader has announced as durable, or is about to.
 	leaderDurableIndex uint64
 	// table is the member table as of the applied index, which Raft uses. knownTable is the newest
 	// committed table that any peer has reported, which decides addresses and valid ids. Both are
@@ -176,10 +178,8 @@ func (c *Core) Drain() Output {
 	if c.haltReason == nil {
 		// A ping may complete the handshake that the other messages need.
 		c.sendPings()
-		c.sendProposals()
-		c.appendInbox()
 		c.startBarrierRound()
-		c.processReady()
+		c.sendCommands()
 	}
 	if c.haltReason == nil {
 		c.startApply()
@@ -229,7 +229,11 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 			c.acceptForward(sender.incarnation, body.Forward)
 		}
 	case *wire.Envelope_DurableIndex:
-		c.receiveDurableIndex(sender.memberID, body.DurableIndex)
+		c.receiveDurableIndex(sender.memberID, body.DurableIndex.GetTerm(), body.DurableIndex.GetIndex())
+	case *wire.Envelope_Append:
+		c.receiveAppend(sender.memberID, body.Append)
+	case *wire.Envelope_Acknowledgement:
+		c.receiveAcknowledgement(sender.memberID, body.Acknowledgement)
 	case *wire.Envelope_BarrierRequest:
 		reply := &wire.Envelope_BarrierReply{BarrierReply: c.buildBarrierReply(body.BarrierRequest)}
 		c.sendToMember(sender.memberID, false, &wire.Envelope{Body: reply})

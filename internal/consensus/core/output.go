@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"causal.example/causal/internal/consensus/wire"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -62,6 +64,8 @@ type Output struct {
 	ShouldFlush bool
 	// ShouldCatchUp asks for the data outside the state machine to be copied. FinishCatchUp reports it.
 	ShouldCatchUp bool
+	// DrainDelay, if not 0, asks for the next AdvanceClock and Drain after at most that time.
+	DrainDelay time.Duration
 }
 
 func (c *Core) sendReply(callback Callback, result uint64, err error) {

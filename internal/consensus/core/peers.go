@@ -37,7 +37,9 @@ type peerState struct {
 	silence silenceTracker
 	// entriesSentAt is when this replica, as the leader, last sent the peer entries.
 	entriesSentAt time.Duration
-	nextPingAt    time.Duration
+	// sentIndex and announcedIndex are the highest entry and durable index that it has sent in this term.
+	sentIndex, announcedIndex uint64
+	nextPingAt                time.Duration
 	// isForeign is true if the peer's last ping named another cluster.
 	isForeign bool
 	// isForked is true if incarnation has committed other entries than this replica.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -116,9 +115,7 @@ func (c *Core) finishBatch(applied AppliedBatch) {
 		return
 	}
 	batches := c.proposer.batches
-	index, isFound := slices.BinarySearchFunc(batches, applied.Sequence, func(pending *pendingBatch, sequence uint64) int {
-		return cmp.Compare(pending.sequence, sequence)
-	})
+	index, isFound := c.findBatch(applied.Sequence)
 	if !isFound {
 		return
 	}

@@ -8,8 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-
-	"causal.example/causal/internal/consensus/wire"
 )
 
 // maxProbeBytes limits the entries in a probe. Raft repeats a probe after every heartbeat response,
@@ -68,6 +66,9 @@ func (c *Core) observeLeader() {
 	c.term, c.leaderID = status.GetTerm(), status.Lead
 	c.inbox = inboxState{}
 	c.leaderDurableIndex = 0
+	for _, peer := range c.peers {
+		peer.sentIndex, peer.announcedIndex = 0, 0
+	}
 	c.proposer.hasUnsentBatches = true
 	c.restartBarriers()
 	c.resetElectionTimers()
@@ -108,12 +109,20 @@ func (c *Core) dispatchReady(ready raft.Ready) {
 
 // deliverResponses delivers the messages that waited for a write or an apply.
 func (c *Core) deliverResponses(responses []*raftpb.Message) {
+	// One write covers many appends, and their last acknowledgement implies the others.
+	var held *raftpb.Message
 	for _, response := range responses {
 		if response.GetTo() == c.id {
 			c.stepRaft(response)
-		} else {
-			c.sendRaftMessage(response)
+			continue
 		}
+		if held != nil && !isSupersededAcknowledgement(held, response) {
+			c.sendRaftMessage(held)
+		}
+		held = response
+	}
+	if held != nil {
+		c.sendRaftMessage(held)
 	}
 }
 
@@ -128,7 +137,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	if isAppend && sumEntryBytes(message.Entries) > maxProbeBytes && c.getProgress(message.GetTo()).State == tracker.StateProbe {
 		message.Entries = nil
 	}
-	c.sendToMember(message.GetTo(), isAppend, &wire.Envelope{Body: &wire.Envelope_Raft{Raft: message}})
+	c.sendToMember(message.GetTo(), isAppend, c.encodeRaftMessage(message))
 }
 
 // getProgress returns the leader's view of a member's log.

@@ -120,6 +120,6 @@ func (c *Core) FinishWrite() {
 		c.Halt(err)
 	}
 	c.deliverResponses(task.responses)
-	c.announceDurableIndex()
+	c.raiseDurableIndex()
 	c.commitDurableEntries()
 }

@@ -139,6 +139,8 @@ type process struct {
 	pausedSteps []func()
 	// isDrainScheduled is true while inputs wait to be processed together.
 	isDrainScheduled bool
+	// drainAt is the time of the last Drain that the core has asked for.
+	drainAt time.Duration
 }
 
 // scheduleStep runs step after delay, unless the process has ended, and not while it is paused.
@@ -200,6 +202,10 @@ func (p *process) performOutput() {
 	}
 	if output.Apply != nil {
 		p.startApply(output.Apply)
+	}
+	if output.DrainDelay > 0 && p.drainAt <= w.now {
+		p.drainAt = w.now + output.DrainDelay
+		p.scheduleInput(output.DrainDelay, func() {})
 	}
 	if output.Read != nil {
 		p.scheduleStep(w.drawDuration(w.syncLatency), func() {

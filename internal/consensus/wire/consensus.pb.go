@@ -836,8 +836,148 @@ func (x *MemberChange) GetIsRemoval() bool {
 	return false
 }
 
-// DurableIndex tells a voter that the leader of term has stored its log up to index, and that the
-// two of them are a majority.
+// AppendedEntry is the data of a normal entry, without batches that the recipient has proposed.
+type AppendedEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The batch with each sequence belongs at the corresponding offset of data.
+	OmittedOffsets   []uint32 `protobuf:"varint,2,rep,packed,name=omitted_offsets,json=omittedOffsets,proto3" json:"omitted_offsets,omitempty"`
+	OmittedSequences []uint64 `protobuf:"varint,3,rep,packed,name=omitted_sequences,json=omittedSequences,proto3" json:"omitted_sequences,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AppendedEntry) Reset() {
+	*x = AppendedEntry{}
+	mi := &file_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendedEntry) ProtoMessage() {}
+
+func (x *AppendedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendedEntry.ProtoReflect.Descriptor instead.
+func (*AppendedEntry) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AppendedEntry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *AppendedEntry) GetOmittedOffsets() []uint32 {
+	if x != nil {
+		return x.OmittedOffsets
+	}
+	return nil
+}
+
+func (x *AppendedEntry) GetOmittedSequences() []uint64 {
+	if x != nil {
+		return x.OmittedSequences
+	}
+	return nil
+}
+
+// Append is a Raft append whose entries, and the one before them, are of term.
+type Append struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	PreviousIndex uint64                 `protobuf:"varint,2,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
+	// The leader's commit index and, if set, its durable index, relative to previous_index.
+	CommitOffset  int64            `protobuf:"zigzag64,3,opt,name=commit_offset,json=commitOffset,proto3" json:"commit_offset,omitempty"`
+	DurableOffset *int64           `protobuf:"zigzag64,4,opt,name=durable_offset,json=durableOffset,proto3,oneof" json:"durable_offset,omitempty"`
+	Entries       []*AppendedEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Append) Reset() {
+	*x = Append{}
+	mi := &file_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Append) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Append) ProtoMessage() {}
+
+func (x *Append) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Append.ProtoReflect.Descriptor instead.
+func (*Append) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Append) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Append) GetPreviousIndex() uint64 {
+	if x != nil {
+		return x.PreviousIndex
+	}
+	return 0
+}
+
+func (x *Append) GetCommitOffset() int64 {
+	if x != nil {
+		return x.CommitOffset
+	}
+	return 0
+}
+
+func (x *Append) GetDurableOffset() int64 {
+	if x != nil && x.DurableOffset != nil {
+		return *x.DurableOffset
+	}
+	return 0
+}
+
+func (x *Append) GetEntries() []*AppendedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// DurableIndex says that the sender has stored the log of the leader of term up to index. A leader sends
+// it only to voters that are a majority with it.
 type DurableIndex struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -848,7 +988,7 @@ type DurableIndex struct {
 
 func (x *DurableIndex) Reset() {
 	*x = DurableIndex{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1000,7 @@ func (x *DurableIndex) String() string {
 func (*DurableIndex) ProtoMessage() {}
 
 func (x *DurableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1013,7 @@ func (x *DurableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableIndex.ProtoReflect.Descriptor instead.
 func (*DurableIndex) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DurableIndex) GetTerm() uint64 {
@@ -900,7 +1040,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1052,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1065,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BarrierRequest) GetRound() uint64 {
@@ -950,7 +1090,7 @@ type BarrierReply struct {
 
 func (x *BarrierReply) Reset() {
 	*x = BarrierReply{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1102,7 @@ func (x *BarrierReply) String() string {
 func (*BarrierReply) ProtoMessage() {}
 
 func (x *BarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1115,7 @@ func (x *BarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
 func (*BarrierReply) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BarrierReply) GetRound() uint64 {
@@ -1019,7 +1159,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1171,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1184,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Contact) GetMemberId() uint64 {
@@ -1117,7 +1257,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1269,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1282,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -1336,6 +1476,8 @@ type Envelope struct {
 	//	*Envelope_BarrierRequest
 	//	*Envelope_BarrierReply
 	//	*Envelope_DurableIndex
+	//	*Envelope_Append
+	//	*Envelope_Acknowledgement
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With a snapshot: the recipient's highest batch that the leader has accepted in its term.
 	LastAcceptedBatch *BatchHeader `protobuf:"bytes,9,opt,name=last_accepted_batch,json=lastAcceptedBatch,proto3" json:"last_accepted_batch,omitempty"`
@@ -1345,7 +1487,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1499,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1512,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Envelope) GetSession() uint32 {
@@ -1457,6 +1599,24 @@ func (x *Envelope) GetDurableIndex() *DurableIndex {
 	return nil
 }
 
+func (x *Envelope) GetAppend() *Append {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Append); ok {
+			return x.Append
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetAcknowledgement() *DurableIndex {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Acknowledgement); ok {
+			return x.Acknowledgement
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetLastAcceptedBatch() *BatchHeader {
 	if x != nil {
 		return x.LastAcceptedBatch
@@ -1496,6 +1656,15 @@ type Envelope_DurableIndex struct {
 	DurableIndex *DurableIndex `protobuf:"bytes,12,opt,name=durable_index,json=durableIndex,proto3,oneof"`
 }
 
+type Envelope_Append struct {
+	Append *Append `protobuf:"bytes,13,opt,name=append,proto3,oneof"`
+}
+
+type Envelope_Acknowledgement struct {
+	// A follower's answer to appends.
+	Acknowledgement *DurableIndex `protobuf:"bytes,14,opt,name=acknowledgement,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Ping) isEnvelope_Body() {}
@@ -1509,6 +1678,10 @@ func (*Envelope_BarrierRequest) isEnvelope_Body() {}
 func (*Envelope_BarrierReply) isEnvelope_Body() {}
 
 func (*Envelope_DurableIndex) isEnvelope_Body() {}
+
+func (*Envelope_Append) isEnvelope_Body() {}
+
+func (*Envelope_Acknowledgement) isEnvelope_Body() {}
 
 var File_consensus_proto protoreflect.FileDescriptor
 
@@ -1584,7 +1757,18 @@ const file_consensus_proto_rawDesc = "" +
 	"tableIndex\x126\n" +
 	"\x06member\x18\x02 \x01(\v2\x1e.causal.consensus.MemberRecordR\x06member\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x03 \x01(\bR\tisRemoval\"8\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\"y\n" +
+	"\rAppendedEntry\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12'\n" +
+	"\x0fomitted_offsets\x18\x02 \x03(\rR\x0eomittedOffsets\x12+\n" +
+	"\x11omitted_sequences\x18\x03 \x03(\x04R\x10omittedSequences\"\xe2\x01\n" +
+	"\x06Append\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
+	"\x0eprevious_index\x18\x02 \x01(\x04R\rpreviousIndex\x12#\n" +
+	"\rcommit_offset\x18\x03 \x01(\x12R\fcommitOffset\x12*\n" +
+	"\x0edurable_offset\x18\x04 \x01(\x12H\x00R\rdurableOffset\x88\x01\x01\x129\n" +
+	"\aentries\x18\x05 \x03(\v2\x1f.causal.consensus.AppendedEntryR\aentriesB\x11\n" +
+	"\x0f_durable_offset\"8\n" +
 	"\fDurableIndex\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"&\n" +
@@ -1635,7 +1819,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x16 \x01(\x04R\x0ecommittedIndex\x12%\n" +
 	"\x0ecommitted_term\x18\x17 \x01(\x04R\rcommittedTerm\x12-\n" +
 	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\x125\n" +
-	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\xca\x04\n" +
+	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\xca\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1647,7 +1831,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fbarrier_request\x18\n" +
 	" \x01(\v2 .causal.consensus.BarrierRequestH\x00R\x0ebarrierRequest\x12E\n" +
 	"\rbarrier_reply\x18\v \x01(\v2\x1e.causal.consensus.BarrierReplyH\x00R\fbarrierReply\x12E\n" +
-	"\rdurable_index\x18\f \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\fdurableIndex\x12M\n" +
+	"\rdurable_index\x18\f \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\fdurableIndex\x122\n" +
+	"\x06append\x18\r \x01(\v2\x18.causal.consensus.AppendH\x00R\x06append\x12J\n" +
+	"\x0facknowledgement\x18\x0e \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\x0facknowledgement\x12M\n" +
 	"\x13last_accepted_batch\x18\t \x01(\v2\x1d.causal.consensus.BatchHeaderR\x11lastAcceptedBatchB\x06\n" +
 	"\x04bodyB/Z-causal.example/causal/internal/consensus/wireb\x06proto3"
 
@@ -1663,7 +1849,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_consensus_proto_goTypes = []any{
 	(*MemberRecord)(nil),   // 0: causal.consensus.MemberRecord
 	(*MemberTable)(nil),    // 1: causal.consensus.MemberTable
@@ -1676,14 +1862,16 @@ var file_consensus_proto_goTypes = []any{
 	(*EntryPayload)(nil),   // 8: causal.consensus.EntryPayload
 	(*Forward)(nil),        // 9: causal.consensus.Forward
 	(*MemberChange)(nil),   // 10: causal.consensus.MemberChange
-	(*DurableIndex)(nil),   // 11: causal.consensus.DurableIndex
-	(*BarrierRequest)(nil), // 12: causal.consensus.BarrierRequest
-	(*BarrierReply)(nil),   // 13: causal.consensus.BarrierReply
-	(*Contact)(nil),        // 14: causal.consensus.Contact
-	(*Ping)(nil),           // 15: causal.consensus.Ping
-	(*Envelope)(nil),       // 16: causal.consensus.Envelope
-	(*raftpb.Entry)(nil),   // 17: raftpb.Entry
-	(*raftpb.Message)(nil), // 18: raftpb.Message
+	(*AppendedEntry)(nil),  // 11: causal.consensus.AppendedEntry
+	(*Append)(nil),         // 12: causal.consensus.Append
+	(*DurableIndex)(nil),   // 13: causal.consensus.DurableIndex
+	(*BarrierRequest)(nil), // 14: causal.consensus.BarrierRequest
+	(*BarrierReply)(nil),   // 15: causal.consensus.BarrierReply
+	(*Contact)(nil),        // 16: causal.consensus.Contact
+	(*Ping)(nil),           // 17: causal.consensus.Ping
+	(*Envelope)(nil),       // 18: causal.consensus.Envelope
+	(*raftpb.Entry)(nil),   // 19: raftpb.Entry
+	(*raftpb.Message)(nil), // 20: raftpb.Message
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: causal.consensus.MemberTable.members:type_name -> causal.consensus.MemberRecord
@@ -1692,27 +1880,30 @@ var file_consensus_proto_depIdxs = []int32{
 	4,  // 3: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
 	5,  // 4: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
 	3,  // 5: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
-	17, // 6: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
+	19, // 6: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
 	3,  // 7: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
 	7,  // 8: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
 	0,  // 9: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
-	1,  // 10: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
-	4,  // 11: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
-	4,  // 12: causal.consensus.Ping.sender:type_name -> causal.consensus.DiskMark
-	14, // 13: causal.consensus.Ping.contacts:type_name -> causal.consensus.Contact
-	18, // 14: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	15, // 15: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
-	9,  // 16: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
-	10, // 17: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	12, // 18: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
-	13, // 19: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
-	11, // 20: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
-	7,  // 21: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 10: causal.consensus.Append.entries:type_name -> causal.consensus.AppendedEntry
+	1,  // 11: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
+	4,  // 12: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
+	4,  // 13: causal.consensus.Ping.sender:type_name -> causal.consensus.DiskMark
+	16, // 14: causal.consensus.Ping.contacts:type_name -> causal.consensus.Contact
+	20, // 15: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	17, // 16: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	9,  // 17: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
+	10, // 18: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
+	14, // 19: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
+	15, // 20: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
+	13, // 21: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
+	12, // 22: causal.consensus.Envelope.append:type_name -> causal.consensus.Append
+	13, // 23: causal.consensus.Envelope.acknowledgement:type_name -> causal.consensus.DurableIndex
+	7,  // 24: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1720,7 +1911,8 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
-	file_consensus_proto_msgTypes[16].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[12].OneofWrappers = []any{}
+	file_consensus_proto_msgTypes[18].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Forward)(nil),
@@ -1728,6 +1920,8 @@ func file_consensus_proto_init() {
 		(*Envelope_BarrierRequest)(nil),
 		(*Envelope_BarrierReply)(nil),
 		(*Envelope_DurableIndex)(nil),
+		(*Envelope_Append)(nil),
+		(*Envelope_Acknowledgement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1735,7 +1929,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"causal.example/causal/internal/consensus/core"
+)
+
+const (
+	// frameBytes is the length before each envelope, and recordBytes what TLS adds to each write.
+	frameBytes  = 4
+	recordBytes = 22
+)
+
+// linkTraffic counts what one replica sends to another.
+type linkTraffic struct {
+	byteCount, messageCount, writeCount int
+	// lastWrites holds when the control and the bulk connection were last written.
+	lastWrites map[bool]time.Duration
+}
+
+// countTraffic returns the counts from now on, by link. The messages of one Drain share a write.
+func (w *world) countTraffic() map[string]*linkTraffic {
+	links := map[string]*linkTraffic{}
+	w.observeMessage = func(senderName string, message core.Message) {
+		name := senderName + " to " + message.Destination.Name
+		if links[name] == nil {
+			links[name] = &linkTraffic{lastWrites: map[bool]time.Duration{}}
+		}
+		traffic := links[name]
+		traffic.byteCount += frameBytes + proto.Size(message.Envelope)
+		traffic.messageCount++
+		if traffic.lastWrites[message.IsBulk] != w.now {
+			traffic.lastWrites[message.IsBulk] = w.now
+			traffic.byteCount += recordBytes
+			traffic.writeCount++
+		}
+	}
+	return links
+}
+
+// The commands arrive as a Poisson process at random replicas.
+func TestPeerTrafficAtPeakLoad(t *testing.T) {
+	t.Parallel()
+	const commandRate = 7000
+	runThreeVoters(t, 1, true, func(w *world) {
+		var latencies []time.Duration
+		var proposeNext func()
+		proposeNext = func() {
+			w.scheduleEvent(time.Duration(w.random.ExpFloat64()*float64(time.Second)/commandRate), proposeNext)
+			r, start := drawElement(w, w.replicas...), w.now
+			r.process.proposeCommand("", func(err error) {
+				requireNoError(err)
+				if r.name == "c" {
+					latencies = append(latencies, w.now-start)
+				}
+			})
+		}
+		proposeNext()
+		w.runFor(200 * time.Millisecond)
+		links, commandCount := w.countTraffic(), -len(w.checker.operations)
+		w.runFor(time.Second)
+		commandCount += len(w.checker.operations)
+		commandBytes := len(slices.Max(slices.Collect(maps.Keys(w.checker.operations))))
+		for _, name := range []string{"a to c", "c to a"} {
+			traffic := links[name]
+			t.Logf("%s: %d bytes per command of %d, %d messages/s, %d writes/s",
+				name, traffic.byteCount/commandCount, commandBytes, traffic.messageCount, traffic.writeCount)
+		}
+		slices.Sort(latencies)
+		p99 := latencies[len(latencies)*99/100]
+		t.Logf("latency at c: p50 %v, p99 %v", latencies[len(latencies)/2], p99)
+		// A third of the commands come from c and need not return to it.
+		if links["a to c"].byteCount/commandCount > commandBytes*2/3+20 || p99 > (81+6)*time.Millisecond {
+			failRun("expected at most 20 bytes per command on top of those that c lacks, and one round trip + 6 ms")
+		}
+	})
+}
