@@ -2,11 +2,11 @@ package core
 
 import "time"
 
-// On a long link, the commands and announcements of a millisecond share one message, whose headers would
-// otherwise outweigh them. A command that follows a quiet millisecond does not wait.
+// On long links, the leader sends the commands and the announcement of a millisecond in one message, whose
+// headers would otherwise outweigh them. A command that follows a quiet millisecond does not wait.
 const (
 	maxSendInterval = time.Millisecond
-	// intervalsPerRoundTrip keeps the wait below a fiftieth of a round trip.
+	// intervalsPerRoundTrip keeps the wait small against the shortest round trip to a voter.
 	intervalsPerRoundTrip = 50
 	// minSendInterval is about the resolution of a timer. Links that allow less get no pacing.
 	minSendInterval = 200 * time.Microsecond
@@ -14,10 +14,12 @@ const (
 
 // getSendInterval returns the least time between two messages with commands.
 func (c *Core) getSendInterval() time.Duration {
+	if !c.isLeader() {
+		return 0
+	}
 	interval, hasPeer := maxSendInterval, false
-	for _, member := range c.knownTable.GetMembers() {
-		isOnCommitPath := isVoter(member) && (c.isLeader() || member.Id == c.leaderID)
-		if peer := c.getPeer(member.Name); peer != nil && isOnCommitPath {
+	for _, member := range c.knownTable.Members {
+		if peer := c.getPeer(member.Name); c.isReachable(peer, quorumTimeout) && isVoter(member) {
 			interval, hasPeer = min(interval, peer.roundTrip/intervalsPerRoundTrip), true
 		}
 	}
