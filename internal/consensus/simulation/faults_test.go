@@ -128,7 +128,11 @@ func (s *scenario) isolateReplica(r *replica) {
 
 func (s *scenario) cutOneLink(r *replica) {
 	s.recordOccurrence("single link cut", r)
-	s.cutLinkTemporarily(r, drawElement(s.world, s.members...), s.drawDuration(6*time.Second))
+	other, duration := drawElement(s.world, s.members...), s.drawDuration(6*time.Second)
+	s.cutLinkTemporarily(r, other, duration)
+	if s.drawChance(0.5) {
+		s.cutLinkTemporarily(other, r, duration)
+	}
 }
 
 // healFaults ends all cuts, pauses and planned disk failures, and restarts the replicas.

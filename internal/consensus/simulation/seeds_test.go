@@ -93,6 +93,7 @@ func (s *scenario) drawConditions() {
 		lossRate:      drawElement(s.world, 0, 0.01, 0.1),
 		duplicateRate: drawElement(s.world, 0, 0.05),
 		reorderRate:   drawElement(s.world, 0, 0.05),
+		lateRate:      drawElement(s.world, 0, 0.02),
 		syncLatency:   drawElement(s.world, time.Millisecond, time.Millisecond, 30*time.Millisecond),
 	}
 }

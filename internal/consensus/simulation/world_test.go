@@ -54,12 +54,17 @@ type conditions struct {
 	duplicateRate float64
 	// reorderRate delays a message by up to maxReorderDelay and lets later ones pass it.
 	reorderRate float64
+	// lateRate delays a message, or a duplicate of it, by up to maxLateDelay, which outlasts most processes.
+	lateRate float64
 	// retransmitRate delays a message and all later ones on its connection by a TCP retransmission.
 	retransmitRate float64
 	syncLatency    time.Duration
 }
 
-const maxReorderDelay = time.Second
+const (
+	maxReorderDelay = time.Second
+	maxLateDelay    = 30 * time.Second
+)
 
 // world is the virtual clock, the network and the replicas.
 type world struct {
@@ -185,11 +190,19 @@ func (w *world) sendMessage(senderName string, message core.Message) {
 		w.observeMessage(senderName, message)
 	}
 	recipient, path := w.getReplica(message.Destination.Name), w.getLink(senderName, message.Destination.Name)
+	sender := w.getReplica(senderName)
+	author, addressee := sender.process, recipient.process
 	for isDuplicate := false; !path.isCut && !w.drawChance(w.lossRate); isDuplicate = true {
 		w.scheduleEvent(w.drawDelay(path, message.IsBulk, isDuplicate), func() {
 			envelope := &wire.Envelope{}
 			requireNoError(proto.Unmarshal(data, envelope))
 			if p := recipient.process; p != nil {
+				if p != addressee {
+					w.counts["delivery to a later process"]++
+				}
+				if sender.process != author {
+					w.counts["delivery from a dead process"]++
+				}
 				p.handleInput(func() { p.core.Receive(senderName, envelope) })
 			}
 		})
@@ -201,6 +214,9 @@ func (w *world) sendMessage(senderName string, message core.Message) {
 
 func (w *world) drawDelay(path *link, isBulk, isDuplicate bool) time.Duration {
 	delay := path.delay + w.drawDuration(w.jitter)
+	if w.lateRate > 0 && w.drawChance(w.lateRate) {
+		return delay + w.drawDuration(maxLateDelay)
+	}
 	if isDuplicate || w.drawChance(w.reorderRate) {
 		return delay + w.drawDuration(maxReorderDelay)
 	}
