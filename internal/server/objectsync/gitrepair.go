@@ -211,7 +211,9 @@ func (s *Service) fetchSnapshotObjects(ctx context.Context, rootsByRepository ma
 	for name, roots := range rootsByRepository {
 		repository, err := s.openGitRepository(name)
 		if err == nil {
-			err = s.tolerateLoss(s.fetchRoots(ctx, repository, removeDuplicates(roots)))
+			roots = removeDuplicates(roots)
+			s.copyPacksIfEmpty(ctx, repository, roots)
+			err = s.tolerateLoss(s.fetchRoots(ctx, repository, roots))
 		}
 		if err != nil {
 			return fmt.Errorf("repository %s: %w", name, err)

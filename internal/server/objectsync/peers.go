@@ -63,6 +63,8 @@ func (s *Service) registerHandlers() {
 	peer.HandleCall(network, pathFindLFS, s.handleFindLFS)
 	peer.HandleCall(network, pathFindPinned, s.handleFindPinned)
 	peer.HandleCall(network, pathRejoin, s.handleRejoin)
+	peer.HandleCall(network, pathListPacks, s.handleListPacks)
+	network.Handle("GET "+pathPackFile+"{repository}/{file}", http.HandlerFunc(s.handlePackFile))
 	network.Handle("POST "+pathPack, http.HandlerFunc(s.handlePack))
 	network.Handle("GET "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handleGetLFS))
 	network.Handle("PUT "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handlePutLFS))
