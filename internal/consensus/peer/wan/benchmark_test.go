@@ -135,24 +135,27 @@ func BenchmarkBurstAfterQuietMinute(b *testing.B) {
 
 // BenchmarkBulk measures the first 24 MiB, and then the rate of an endless transfer and the echoes beside it.
 func BenchmarkBulk(b *testing.B) {
-	runDesigns(b, "loss=0.1%", lossyGigabit, func(b *testing.B, connect connectFunc) {
-		const duration = 12 * time.Second
-		echo, content := startEcho(connect), make([]byte, 24<<20)
-		measureEchoes(echo, time.Second)
-		start := time.Now()
-		source, destination := connect(wan.Bulk)
-		requireTransfer(b, source, destination, content)
-		b.ReportMetric(time.Since(start).Seconds(), "first-24MiB-s")
-		go func() {
-			for err := error(nil); err == nil; {
-				_, err = source.Write(content)
-			}
-		}()
-		echoP99 := make(chan float64)
-		go func() { echoP99 <- measureEchoes(echo, duration) }()
-		require.NoError(b, destination.SetReadDeadline(time.Now().Add(duration)))
-		byteCount, _ := io.Copy(io.Discard, destination) // The deadline ends it.
-		b.ReportMetric(float64(byteCount)/1e6/duration.Seconds(), "bulk-MB/s")
-		b.ReportMetric(<-echoP99, "p99-ms")
-	})
+	runDesigns(b, "200Mbit", netem.Conditions{BytesPerSecond: gigabit / 5, LossRate: 0.001}, reportBulk)
+	runDesigns(b, "1Gbit", lossyGigabit, reportBulk)
+}
+
+func reportBulk(b *testing.B, connect connectFunc) {
+	const duration = 12 * time.Second
+	echo, content := startEcho(connect), make([]byte, 24<<20)
+	measureEchoes(echo, time.Second)
+	start := time.Now()
+	source, destination := connect(wan.Bulk)
+	requireTransfer(b, source, destination, content)
+	b.ReportMetric(time.Since(start).Seconds(), "first-24MiB-s")
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = source.Write(content)
+		}
+	}()
+	echoP99 := make(chan float64)
+	go func() { echoP99 <- measureEchoes(echo, duration) }()
+	require.NoError(b, destination.SetReadDeadline(time.Now().Add(duration)))
+	byteCount, _ := io.Copy(io.Discard, destination) // The deadline ends it.
+	b.ReportMetric(float64(byteCount)/1e6/duration.Seconds(), "bulk-MB/s")
+	b.ReportMetric(<-echoP99, "p99-ms")
 }

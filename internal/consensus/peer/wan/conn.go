@@ -11,6 +11,7 @@ import (
 const (
 	// maxUnsentBytes is how far a writer may be ahead of the path.
 	maxUnsentBytes = 512 << 10
+	readBatchBytes = 64 << 10
 	// lingerTimeout is how long a closed connection tries to deliver what was written.
 	lingerTimeout = 10 * time.Second
 )
@@ -85,12 +86,11 @@ func (c *conn) Read(destination []byte) (int, error) {
 			return 0, net.ErrClosed
 		case c.readable.isExpired():
 			return 0, os.ErrDeadlineExceeded
-		case c.stream.receiver.ready.Len() > 0 || len(destination) == 0:
+		case c.stream.receiver.getReadyBytes() > 0 || len(destination) == 0:
 			return c.stream.receiver.read(destination), nil
 		case c.hasEnded:
 			return 0, io.EOF
 		}
-		c.stream.receiver.releaseBuffer()
 		c.readable.Wait()
 	}
 }
@@ -172,7 +172,9 @@ func (c *conn) receivePacket(data []byte) bool {
 		return false
 	}
 	c.udp.recordActivity(now)
-	if c.stream.receiver.ready.Len() > 0 {
+	// A full packet of a transfer is followed by others, so the reader sleeps until a batch is ready or an ack is sent.
+	isBatched := c.stream.class == Bulk && len(data) > maxSegmentBytes
+	if readyBytes := c.stream.receiver.getReadyBytes(); readyBytes >= readBatchBytes || readyBytes > 0 && !isBatched {
 		c.readable.Broadcast()
 	}
 	if c.isClosed && c.stream.sender.isEmpty() {
@@ -220,6 +222,9 @@ func (c *conn) sendPackets() {
 	}
 	if len(c.stream.sender.unsent) <= maxUnsentBytes/2 {
 		c.writable.Broadcast()
+	}
+	if c.stream.receiver.getReadyBytes() > 0 {
+		c.readable.Broadcast()
 	}
 	now := readClock()
 	if c.timerAt <= now {

@@ -1,10 +1,10 @@
 package wan
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 )
 
@@ -14,17 +14,25 @@ const (
 	minWindowBytes   = 2 << 20
 	maxWindowBytes   = 64 << 20
 	windowRoundTrips = 4
-	// maxBlockCount limits the gaps in the received bytes.
-	maxBlockCount = 4096
+	// maxRangeCount limits the gaps in the received bytes.
+	maxRangeCount = 4096
+	pageBytes     = 32 << 10
 )
 
-// receiver puts segments in order.
+// page holds the bytes of a stream from a multiple of pageBytes on.
+type page [pageBytes]byte
+
+var pagePool = sync.Pool{New: func() any { return new(page) }}
+
+// receiver puts segments in order. It copies each one to its final position, because one goroutine delivers the
+// datagrams of many connections and must never wait for a large copy.
 type receiver struct {
-	// ready holds the unread bytes before offset, which is the first missing byte.
-	ready  bytes.Buffer
-	offset uint64
-	// blocks lie beyond offset, in order, with a gap before each.
-	blocks []segment
+	// The bytes from readOffset to offset are ready, and offset is the first missing one.
+	readOffset, offset uint64
+	// pages begins with the page of readOffset. An element without received bytes is nil.
+	pages []*page
+	// ranges arrived beyond offset, in order, with a gap before each.
+	ranges []byteRange
 	// limit is the end of the window. It never decreases.
 	limit uint64
 	// recentBytes is the bytes read up to recentAt, each weighted down by its age in round trips.
@@ -32,36 +40,61 @@ type receiver struct {
 	recentAt    time.Duration
 }
 
+func (r *receiver) getReadyBytes() int { return int(r.offset - r.readOffset) }
+
 // addSegment copies s, unless it is outside the window or overlaps received bytes. A sender never changes a
 // segment's bounds, so an overlap is a duplicate.
 func (r *receiver) addSegment(s segment) {
-	index := sort.Search(len(r.blocks), func(index int) bool { return r.blocks[index].getEnd() > s.offset })
-	hasNext := index < len(r.blocks)
-	if s.offset < r.offset || s.getEnd() > r.limit || hasNext && r.blocks[index].offset < s.getEnd() {
+	added := byteRange{s.offset, s.getEnd()}
+	index := sort.Search(len(r.ranges), func(index int) bool { return r.ranges[index].end > added.start })
+	hasNext := index < len(r.ranges)
+	if added.start < r.offset || added.end > r.limit || hasNext && r.ranges[index].start < added.end {
 		return
 	}
-	var following []byte
-	if hasNext && r.blocks[index].offset == s.getEnd() {
-		following = r.blocks[index].data
-		r.blocks = slices.Delete(r.blocks, index, index+1)
+	if hasNext && r.ranges[index].start == added.end {
+		added.end = r.ranges[index].end
+		r.ranges = slices.Delete(r.ranges, index, index+1)
 	}
 	switch {
-	case s.offset == r.offset:
-		r.ready.Write(s.data)
-		r.ready.Write(following)
-		r.offset += uint64(len(s.data) + len(following))
-	case index > 0 && r.blocks[index-1].getEnd() == s.offset:
-		previous := &r.blocks[index-1]
-		previous.data = append(append(previous.data, s.data...), following...)
-	case len(r.blocks) < maxBlockCount:
-		r.blocks = slices.Insert(r.blocks, index, segment{s.offset, slices.Concat(s.data, following)})
+	case added.start == r.offset:
+		r.offset = added.end
+	case index > 0 && r.ranges[index-1].end == added.start:
+		r.ranges[index-1].end = added.end
+	case len(r.ranges) < maxRangeCount:
+		r.ranges = slices.Insert(r.ranges, index, added)
+	default:
+		return
+	}
+	r.storeSegment(s)
+}
+
+func (r *receiver) storeSegment(s segment) {
+	for len(s.data) > 0 {
+		index := int(s.offset/pageBytes - r.readOffset/pageBytes)
+		for len(r.pages) <= index {
+			r.pages = append(r.pages, nil)
+		}
+		if r.pages[index] == nil {
+			r.pages[index] = pagePool.Get().(*page)
+		}
+		byteCount := copy(r.pages[index][s.offset%pageBytes:], s.data)
+		s = segment{s.offset + uint64(byteCount), s.data[byteCount:]}
 	}
 }
 
-func (r *receiver) read(destination []byte) int {
-	byteCount, _ := r.ready.Read(destination) // Its only error means that nothing is ready.
-	r.recentBytes += float64(byteCount)
-	return byteCount
+func (r *receiver) read(destination []byte) (readBytes int) {
+	destination = destination[:min(len(destination), r.getReadyBytes())]
+	for readBytes < len(destination) {
+		byteCount := copy(destination[readBytes:], r.pages[0][r.readOffset%pageBytes:])
+		readBytes += byteCount
+		r.readOffset += uint64(byteCount)
+		if r.readOffset%pageBytes == 0 {
+			pagePool.Put(r.pages[0])
+			r.pages[0], r.pages = nil, r.pages[1:]
+		}
+	}
+	r.recentBytes += float64(readBytes)
+	return readBytes
 }
 
 // advanceWindow moves limit past what the reader has taken.
@@ -70,21 +103,5 @@ func (r *receiver) advanceWindow(now, roundTrip time.Duration) {
 	r.recentBytes *= math.Exp(-float64(now-r.recentAt) / float64(max(roundTrip, minHorizon)))
 	r.recentAt = now
 	window := min(minWindowBytes+uint64(windowRoundTrips*r.recentBytes), maxWindowBytes)
-	r.limit = max(r.limit, r.offset-uint64(r.ready.Len())+window)
-}
-
-// releaseBuffer frees the memory of a large transfer that has been read.
-func (r *receiver) releaseBuffer() {
-	const retainedBytes = 256 << 10
-	if r.ready.Len() == 0 && r.ready.Cap() > retainedBytes {
-		r.ready = bytes.Buffer{}
-	}
-}
-
-// listRanges appends the first maxAckRanges blocks to ranges.
-func (r *receiver) listRanges(ranges []byteRange) []byteRange {
-	for _, block := range r.blocks[:min(len(r.blocks), maxAckRanges)] {
-		ranges = append(ranges, byteRange{block.offset, block.getEnd()})
-	}
-	return ranges
+	r.limit = max(r.limit, r.readOffset+window)
 }

@@ -154,7 +154,7 @@ func (s *simulation) writeFlow(f *flow) {
 var readBuffer = make([]byte, len(pattern))
 
 func (s *simulation) readFlow(f *flow) {
-	for receiver := &f.ends[1].receiver; receiver.ready.Len() > 0 && !f.isReaderPaused; {
+	for receiver := &f.ends[1].receiver; receiver.getReadyBytes() > 0 && !f.isReaderPaused; {
 		expected := pattern[f.readBytes%len(pattern):]
 		byteCount := receiver.read(readBuffer[:len(expected)])
 		if string(readBuffer[:byteCount]) != string(expected[:byteCount]) {

@@ -177,7 +177,7 @@ func (s *stream) appendAck(now time.Duration, buffer []byte) []byte {
 	a := &s.nextAck
 	a.echoDelay = now - s.echoArrivedAt
 	a.offset, a.window = s.receiver.offset, s.receiver.limit-s.receiver.offset
-	a.ranges = s.receiver.listRanges(a.ranges[:0])
+	a.ranges = s.receiver.ranges[:min(len(s.receiver.ranges), maxAckRanges)]
 	s.ackAt = never
 	return appendAck(buffer, *a)
 }

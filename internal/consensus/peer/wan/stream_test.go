@@ -163,7 +163,7 @@ func TestReaderThatStopsBoundsTheBufferAndResumes(t *testing.T) {
 	transfer := s.addTransfer(Bulk, 8<<20)
 	transfer.isReaderPaused = true
 	s.runFor(3 * time.Second)
-	require.Equal(t, minWindowBytes, transfer.ends[1].receiver.ready.Len())
+	require.Equal(t, minWindowBytes, transfer.ends[1].receiver.getReadyBytes())
 	transfer.isReaderPaused = false
 	s.runUntilRead(transfer)
 }
@@ -184,7 +184,7 @@ func FuzzStreamSurvivesAnyPackets(f *testing.F) {
 				require.LessOrEqual(t, len(built), maxPacketBytes)
 				require.True(t, new(packet).parse(built))
 			}
-			require.LessOrEqual(t, s.receiver.ready.Len(), unboundWindowBytes)
+			require.LessOrEqual(t, s.receiver.getReadyBytes(), unboundWindowBytes)
 		}
 	})
 }
