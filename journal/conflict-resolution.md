@@ -51,6 +51,8 @@ Latency was not measured. By arithmetic, the old client's 16 concurrent requests
 - *Rescuing the conflicting path is enough.* The destination of a move stayed and landed as a fork. Taking every new file of
   the commit was considered, but `submit -m` commits unrelated work together. A changed file takes new files along only if one has
   its former content or its name, or if it became an Unreal redirector.
+- *A retracted version simply loses.* The merge then also dropped the live edits below it, and with them the destination
+  of a move. The seeded model test found this. A retracted side now counts as the live edit that it was based on.
 
 ## Lockable text in stock Git
 

@@ -35,6 +35,9 @@ type Position struct {
 	IsEdit bool
 	// IsVoid reports the content of a retracted link.
 	IsVoid bool
+	// LiveIndex and LiveRevision name the live edit that the retracted link was based on, if there is one.
+	LiveIndex    int
+	LiveRevision string
 	// IsInferred reports that a draft reached the repeated link at Index without naming its revision,
 	// so the user may have made the same change independently. Floor is then the draft's parent's position.
 	IsInferred bool
@@ -153,17 +156,30 @@ func (t *positionTracer) placeAccepted(at snapshot) (Position, error) {
 	if err != nil {
 		return Position{}, err
 	}
-	isVoid, err := containsMatch(links, func(link Link) (bool, error) {
+	position := Position{Index: index}
+	for _, link := range links {
 		if !link.IsVoid || link.Index < index || at.commit.IsZero() {
-			return false, nil
+			continue
 		}
-		if index == OffChain {
-			return true, nil
+		position.IsVoid = position.IsVoid || index == OffChain
+		// Only ancestry identifies a retracted revert or delete.
+		if index != OffChain || link.Content.IsZero() {
+			isDescendant, err := t.history.IsAncestor(link.Revision, at.commit)
+			if err != nil {
+				return Position{}, err
+			}
+			if !isDescendant {
+				continue
+			}
 		}
-		// A retracted revert has the content of a live link, so only ancestry identifies it.
-		return t.history.IsAncestor(link.Revision, at.commit)
-	})
-	return Position{Index: index, IsVoid: isVoid}, err
+		previous, err := t.stored.getPreviousLink(link)
+		position.IsVoid = true
+		if err == nil && !previous.IsBase() {
+			position.LiveIndex, position.LiveRevision = previous.Index, previous.Revision.String()
+		}
+		return position, err
+	}
+	return position, nil
 }
 
 // placeContent places content whose commit is unknown. Without ancestry, a repeated link is only a candidate.

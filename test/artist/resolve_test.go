@@ -327,3 +327,20 @@ func TestTextThatBecameMergeableIsMergedByLineDespiteOutdatedAttributes(t *testi
 
 	studio.expectPushed("main", town, formatScene("admin", "bob"))
 }
+
+func TestMergeKeepsTheLiveEditBelowARetractedOne(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.submitMove(harbor, port)
+	alice.edit(port, "port v1")
+	alice.edit(port, "port v2")
+	alice.runCausal("retract", port)
+	bob := studio.joinWithClone("bob", "b")
+
+	bob.runCure(bob.runCausal("merge", "props"))
+
+	bob.expectAbsent(harbor)
+	studio.expectPushed("main", port, "port v1")
+	bob.runCausal("lock", port)
+}

@@ -164,7 +164,38 @@ func (s *Session) listMergedFiles(ctx context.Context, merge pendingMerge, share
 		}
 		files[index] = file
 	}
-	return files, nil
+	if shared.source != nil {
+		return files, nil
+	}
+	return files, s.revertRetractedSides(ctx, files)
+}
+
+// revertRetractedSides replaces a retracted version with the live edit that it was based on,
+// if the other side lacks that edit. A retract discards only the links that it voids.
+func (s *Session) revertRetractedSides(ctx context.Context, files []mergedFile) error {
+	var links []api.Link
+	var entries []*workcopy.File
+	for _, file := range files {
+		if file.chain.IsMergeable {
+			continue
+		}
+		positions := file.chain.Positions
+		floor := max(positions[oursIndex].Index, positions[theirsIndex].Index)
+		for _, side := range []int{oursIndex, theirsIndex} {
+			if position := positions[side]; position.LiveRevision != "" && position.LiveIndex > floor {
+				links = append(links, api.Link{Path: file.path, Revision: position.LiveRevision})
+				entries, positions[side] = append(entries, &file.entries[side]), api.Position{Index: position.LiveIndex}
+			}
+		}
+	}
+	if len(links) == 0 {
+		return nil
+	}
+	revisions, err := s.fetchRevisions(ctx, links)
+	for index := 0; err == nil && index < len(links); index++ {
+		*entries[index], err = s.workingCopy.LookUpFile(revisions[links[index].Revision], links[index].Path)
+	}
+	return err
 }
 
 // isUserResolution reports content that the user gave a file in a committed merge. That is an
