@@ -14,6 +14,21 @@ processes on one machine.
 A cut stalls connections and delivers their bytes when it ends, as a real outage does. Closing them
 would tell the replicas about the cut at once, and hide every missing timeout.
 
+## The proxy hid the real limit
+
+The table's last verdict was a wrong guess. A proxy terminates TCP, so the kernel saw a link with no delay and no loss, and congestion
+control never ran. The headline of 92 to 97 ms came from that. Packet-level links now stand beside the proxy:
+
+| Option | Why not, or why |
+|---|---|
+| `tc netem` between namespaces | Kernels without `sch_netem` cannot run it, and a test could not cut a link from Go |
+| A namespace per replica, joined by a router in user space | Every client would have to cross into each of them |
+| One namespace and one TUN device (chosen) | A link is an alias address. The router swaps each packet's two addresses, which leaves its checksums valid, so the replicas still listen on loopback |
+
+It reproduced the known figure of `5ce105f`: a grant p99 of 361 ms with BBR and 0.1% loss, against 348. The router takes about one core at
+the studio's lock rate, and forwards 1 Gbit/s. A private namespace may select only the algorithms in `tcp_allowed_congestion_control`,
+so the loss-based one here is Reno, and CUBIC needs separate machines.
+
 ## Precision
 
 The target for a grant is one round trip plus 10 ms, so the proxy's own error matters. Mean excess
