@@ -34,6 +34,8 @@ func (r *replica) listenToClients() error {
 		GetClusterStatus: observer.getClusterStatus,
 		Metrics:          metrics.newHandler(),
 		ObserveRequest:   metrics.observeRequest,
+
+		NewReplyByteCounter: metrics.newReplyByteCounter,
 	})
 	metrics.registerReplica(r, handler.CountWatchers)
 	server := httpapi.NewServer(r.addHealthChecks(handler), r.logger)

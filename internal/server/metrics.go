@@ -24,6 +24,7 @@ var latencyBuckets = []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.075, 0
 type metrics struct {
 	registry         *prometheus.Registry
 	requestDurations *prometheus.HistogramVec
+	replyBytes       *prometheus.CounterVec
 	// observers caches the children of requestDurations by requestClass.
 	observers sync.Map
 }
@@ -39,7 +40,11 @@ func newMetrics() *metrics {
 		requestDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "causal_http_request_duration_seconds", Help: "Duration of client requests, by route and HTTP status.", Buckets: latencyBuckets,
 		}, []string{"route", "status"}),
+		replyBytes: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "causal_http_reply_bytes_total", Help: "Body bytes sent to clients, after compression, by route.",
+		}, []string{"route"}),
 	}
+	m.registry.MustRegister(m.replyBytes)
 	m.registry.MustRegister(m.requestDurations, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
@@ -56,6 +61,10 @@ func (m *metrics) observeRequest(pattern string, status int, duration time.Durat
 		m.observers.Store(class, observer)
 	}
 	observer.(prometheus.Observer).Observe(duration.Seconds())
+}
+
+func (m *metrics) newReplyByteCounter(pattern string) func(byteCount float64) {
+	return m.replyBytes.WithLabelValues(pattern).Add
 }
 
 // registerReplica adds the values that are read from r at each scrape.

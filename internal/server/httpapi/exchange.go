@@ -58,6 +58,8 @@ type exchange struct {
 	writeTimeout time.Duration
 	// status is 0 until the reply has begun.
 	status int
+	// countReplyBytes may be nil.
+	countReplyBytes func(byteCount float64)
 
 	// isReading and readByteCount may be loaded while another goroutine reads the body.
 	isReading     atomic.Bool
@@ -142,6 +144,9 @@ func (e *exchange) Write(data []byte) (total int, err error) {
 		total += byteCount
 	}
 	_ = e.controller.SetWriteDeadline(time.Time{})
+	if e.countReplyBytes != nil {
+		e.countReplyBytes(float64(total))
+	}
 	return total, err
 }
 

@@ -56,6 +56,8 @@ type Config struct {
 	Metrics http.Handler
 	// ObserveRequest, if set, is called after each request with its route's pattern.
 	ObserveRequest func(pattern string, status int, duration time.Duration)
+	// NewReplyByteCounter, if set, returns the function that counts the body bytes of the route with a pattern.
+	NewReplyByteCounter func(pattern string) func(byteCount float64)
 }
 
 // Handler is the http.Handler of a replica's client port.
@@ -126,10 +128,15 @@ func (h *Handler) addRoute(row route) {
 	if strings.Contains(row.pattern, lfsRoot) {
 		dialect = dialectLFS
 	}
+	var countReplyBytes func(float64)
+	if h.config.NewReplyByteCounter != nil {
+		countReplyBytes = h.config.NewReplyByteCounter(row.pattern)
+	}
 	// A ServeMux wildcard must be a whole segment, so it includes the suffix.
 	mux.HandleFunc(strings.Replace(row.pattern, gitRoot, "/{repository}", 1), func(writer http.ResponseWriter, request *http.Request) {
 		start := time.Now()
 		call := newExchange(writer, request, dialect)
+		call.countReplyBytes = countReplyBytes
 		call.arrival = h.config.Outages.BeginRequest(call.ctx)
 		defer func() {
 			h.config.Outages.EndRequest(call.ctx)
