@@ -71,8 +71,17 @@ func (c *Client) RequestBatch(ctx context.Context, operation Operation, objects 
 // request fails over; an upload is idempotent, so callers may repeat the call.
 func (c *Client) UploadObject(ctx context.Context, object Object, content io.Reader) error {
 	action, err := c.requestAction(ctx, OperationUpload, object)
-	if err != nil || action.Href == "" {
+	if err != nil {
 		return err
+	}
+	return c.SendObject(ctx, action, object, content)
+}
+
+// SendObject performs an upload action from RequestBatch. It does nothing for
+// the zero Action, which stands for an object that the server has.
+func (c *Client) SendObject(ctx context.Context, action Action, object Object, content io.Reader) error {
+	if action.Href == "" {
+		return nil
 	}
 	request, err := c.newTransferRequest(ctx, http.MethodPut, action, io.NopCloser(content))
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -33,6 +34,38 @@ func addOverride[T any](flags *repositoryFlags, define func(string, T, string) *
 			*selectValue(scale) = *value
 		}
 	})
+}
+
+// addWorkloadOverride is addOverride for a value that both workloads have.
+func addWorkloadOverride[T any](
+	flags *repositoryFlags, define func(string, T, string) *T, name, usage string, selectValue func(*load.Workload) *T,
+) {
+	addOverride(flags, define, name, usage, func(scale *load.Scale) *T { return selectValue(&scale.Workload) })
+	flags.overrides = append(flags.overrides, func(scale *load.Scale) {
+		if flags.set.Changed(name) {
+			*selectValue(&scale.MixedWorkload) = *selectValue(&scale.Workload)
+		}
+	})
+}
+
+// addMixFlags defines the flags that change, or switch off, the traffic that only the workload "mixed" has.
+func addMixFlags(flags *repositoryFlags) {
+	addFlag := func(name, usage string, selectValue func(*load.Mix) *float64) {
+		addOverride(flags, flags.set.Float64, name, "in mixed, "+usage,
+			func(scale *load.Scale) *float64 { return selectValue(&scale.MixedWorkload.Mix) })
+	}
+	addFlag("burst-factor", "lock rate in a burst over the quiet rate", func(m *load.Mix) *float64 { return &m.BurstFactor })
+	addFlag("multi-file-share", "share of cold lock requests that name several files",
+		func(m *load.Mix) *float64 { return &m.MultiFileShare })
+	addFlag("check-rate", "checks of named files/s", func(m *load.Mix) *float64 { return &m.CheckRate })
+	addFlag("merge-rate", "merges of the trunk into a stale branch/s", func(m *load.Mix) *float64 { return &m.MergeRate })
+	addFlag("catch-up-merge-share", "share of catch-ups that merge the trunk",
+		func(m *load.Mix) *float64 { return &m.CatchUpMergeShare })
+	addFlag("landing-rate", "landings of a branch/s", func(m *load.Mix) *float64 { return &m.LandingRate })
+	addFlag("submit-share", "share of pushes that are submits", func(m *load.Mix) *float64 { return &m.SubmitShare })
+	addFlag("large-edit-rate", "pushes/s that upload 24 MiB", func(m *load.Mix) *float64 { return &m.LargeEditRate })
+	addOverride(flags, flags.set.Int, "bulk-files", "in mixed, files of each bulk edit",
+		func(scale *load.Scale) *int { return &scale.MixedWorkload.Mix.BulkFileCount })
 }
 
 func addRepositoryFlags(command *cobra.Command) *repositoryFlags {
@@ -75,13 +108,14 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	flags := &benchmarkFlags{repositoryFlags: addRepositoryFlags(command)}
 	base, set := flags.repositoryFlags, flags.set
 	addOverride(base, set.Int, "standing-locks", "locks held throughout", func(s *load.Scale) *int { return &s.StandingLockCount })
-	addOverride(base, set.Int, "watchers", "connected watchers", func(s *load.Scale) *int { return &s.Workload.WatcherCount })
-	addOverride(base, set.Float64, "lock-rate", "lock requests/s", func(s *load.Scale) *float64 { return &s.Workload.LockRate })
-	addOverride(base, set.Float64, "push-rate", "pushes of locked files/s", func(s *load.Scale) *float64 { return &s.Workload.PushRate })
-	addOverride(base, set.Float64, "fetch-rate", "fetches/s", func(s *load.Scale) *float64 { return &s.Workload.FetchRate })
-	addOverride(base, set.Float64, "list-rate", "lists of all locks/s", func(s *load.Scale) *float64 { return &s.Workload.ListRate })
-	addOverride(base, set.Duration, "warmup", "load before each measured period", func(s *load.Scale) *time.Duration { return &s.Workload.Warmup })
-	addOverride(base, set.Duration, "duration", "measured period", func(s *load.Scale) *time.Duration { return &s.Workload.Duration })
+	addWorkloadOverride(base, set.Int, "watchers", "connected watchers", func(w *load.Workload) *int { return &w.WatcherCount })
+	addWorkloadOverride(base, set.Float64, "lock-rate", "lock requests/s", func(w *load.Workload) *float64 { return &w.LockRate })
+	addWorkloadOverride(base, set.Float64, "push-rate", "pushes of locked files/s", func(w *load.Workload) *float64 { return &w.PushRate })
+	addWorkloadOverride(base, set.Float64, "fetch-rate", "fetches/s", func(w *load.Workload) *float64 { return &w.FetchRate })
+	addWorkloadOverride(base, set.Float64, "list-rate", "lists of all locks/s", func(w *load.Workload) *float64 { return &w.ListRate })
+	addWorkloadOverride(base, set.Duration, "warmup", "load before each measured period", func(w *load.Workload) *time.Duration { return &w.Warmup })
+	addWorkloadOverride(base, set.Duration, "duration", "measured period", func(w *load.Workload) *time.Duration { return &w.Duration })
+	addMixFlags(base)
 
 	defaultLinks := load.OfficeLinks
 	if hasNoLinks {
@@ -100,7 +134,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	for _, name := range []string{"rtt", "packet-links", "jitter", "block-udp", "replicas", "read-replicas", "cores", "causald", "data-dir"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
-	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch, kill the leader halfway through")
+	set.BoolVar(&flags.scenario.KillsLeader, "kill-leader", false, "in crunch and mixed, kill the leader halfway through")
 	command.MarkFlagsMutuallyExclusive("cluster", "kill-leader")
 	set.StringVar(&flags.scenario.ClientExecutable, "git-causal", "", "path of git-causal (default: found like causald)")
 	set.Int64Var(&flags.scenario.LargeAssetBytes, "large-asset-bytes", 0, "size of the largest LFS objects (default: 2 GiB, or 48 MiB at scale small)")
@@ -123,5 +157,5 @@ func (f *benchmarkFlags) getTestbedOptions(benchmarks []scenario.Benchmark) (tes
 			return options, errors.New(benchmark.Name + " stops replicas or changes links, so it cannot use --cluster")
 		}
 	}
-	return options, errors.Join(err, scale.Workload.Validate())
+	return options, cmp.Or(err, scale.Workload.Validate(), scale.MixedWorkload.Validate())
 }

@@ -147,7 +147,11 @@ func (c *Cluster) prepareReplicas() (*savedCluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := provision.Bootstrap(settings, members); err != nil {
+	bootstrap := provision.Bootstrap
+	if c.options.Bootstrap != nil {
+		bootstrap = c.options.Bootstrap
+	}
+	if err := bootstrap(settings, members); err != nil {
 		return nil, err
 	}
 	saved = &savedCluster{VoterCount: voterCount, ReaderCount: readerCount}

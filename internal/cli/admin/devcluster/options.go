@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/netem"
 )
@@ -45,6 +46,8 @@ type Options struct {
 	GetEnvironment func(name string) []string
 	// EditConfig changes a replica's configuration before it is written.
 	EditConfig func(*config.Config)
+	// Bootstrap, if set, replaces provision.Bootstrap for a new cluster.
+	Bootstrap func(first *config.Config, members []consensus.Member) error
 	// HTTPClient reaches the replicas. Set it if EditConfig enables TLS.
 	HTTPClient *http.Client
 }

@@ -28,13 +28,22 @@ type Commit struct {
 
 // NewCommit adds to pack a commit by user that applies edits to the first of parents.
 func NewCommit(pack *repogen.Pack, user *protocol.User, edits []repogen.Edit, parents ...Commit) Commit {
-	tree := parents[0].Tree.Apply(edits, pack)
+	return addCommit(pack, describeCommit(user, len(edits)), parents[0].Tree.Apply(edits, pack), parents...)
+}
+
+// describeCommit returns a commit by user that still lacks its tree and parents.
+func describeCommit(user *protocol.User, editCount int) object.Commit {
 	signature := object.Signature{Name: user.Name, Email: user.Name + "@studio.example", Time: time.Now()}
-	commit := &object.Commit{Tree: tree.ID, Author: signature, Committer: signature, Message: fmt.Sprintf("Edit %d files\n", len(edits))}
+	return object.Commit{Author: signature, Committer: signature, Message: fmt.Sprintf("Edit %d files\n", editCount)}
+}
+
+// addCommit completes a result of describeCommit and adds it to pack.
+func addCommit(pack *repogen.Pack, commit object.Commit, tree *repogen.Tree, parents ...Commit) Commit {
+	commit.Tree = tree.ID
 	for _, parent := range parents {
 		commit.Parents = append(commit.Parents, parent.ID)
 	}
-	return Commit{pack.AddCommit(commit), tree}
+	return Commit{pack.AddCommit(&commit), tree}
 }
 
 // NewFileCommit returns a commit that gives one file new content, and its thin pack.
@@ -86,6 +95,13 @@ func (b *Branch) findRevision(revision oid.ID) (index int, previous oid.ID) {
 	return index, previous
 }
 
+// listRevisions returns every tip, oldest first. The caller must not change the slice.
+func (b *Branch) listRevisions() []oid.ID {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.revisions
+}
+
 // BorrowBranch returns a working branch for the caller's exclusive use, waiting for one if needed.
 func (d *Driver) BorrowBranch() *Branch { return <-d.idleBranches }
 
@@ -127,21 +143,29 @@ func (d *Driver) pushRef(office int, user *protocol.User, branch string, command
 	if slices.ContainsFunc(pack, func(part []byte) bool { return len(part) > bulkPackSize }) {
 		push.Timeout = BulkPushTimeout
 	}
+	_, isUncertain, err := d.sendPush(office, user, push, prepareRetry)
+	if err != nil && (!isUncertain || !d.hasTip(office, user, branch, command.New)) {
+		return fmt.Errorf("push %s to %s: %w", command.New, branch, err)
+	}
+	return nil
+}
+
+// sendPush repeats push until the server decides, and returns the server's messages.
+func (d *Driver) sendPush(
+	office int, user *protocol.User, push protocol.Push, prepareRetry func(office int) error,
+) (messages string, isUncertain bool, err error) {
 	isRetry := false
-	isUncertain, err := d.Retry(office, func(office int) error {
+	isUncertain, err = d.Retry(office, func(office int) (err error) {
 		if isRetry && prepareRetry != nil {
 			if err := prepareRetry(office); err != nil {
 				return err
 			}
 		}
 		isRetry = true
-		_, err := d.Offices[office].Endpoint.Push(user, push)
+		messages, err = d.Offices[office].Endpoint.Push(user, push)
 		return err
 	})
-	if err != nil && (!isUncertain || !d.hasTip(office, user, branch, command.New)) {
-		return fmt.Errorf("push %s to %s: %w", command.New, branch, err)
-	}
-	return nil
+	return messages, isUncertain, err
 }
 
 // hasTip reports whether the server has branch at expected, as it does if an earlier attempt of a push took effect.
@@ -162,7 +186,11 @@ var ErrStale = api.Refusef(api.CodeNoQuorum, "the replica answered from its loca
 
 // NewLFSObject returns content that no other object has.
 func (d *Driver) NewLFSObject() repogen.LFSObject {
-	return repogen.NewLFSObject(d.Repository.Seed, uint64(d.Repository.LFSObjectCount)+d.serialNumber.Add(1))
+	return repogen.NewLFSObject(d.Repository.Seed, d.newObjectNumber())
+}
+
+func (d *Driver) newObjectNumber() uint64 {
+	return uint64(d.Repository.LFSObjectCount) + d.serialNumber.Add(1)
 }
 
 // NewText returns text that no other file has.

@@ -1,5 +1,5 @@
-// Package load drives the workload "crunch" against a loaded repository and
-// checks every answer.
+// Package load drives the workloads "crunch" and "mixed" against a loaded
+// repository and checks every answer.
 //
 // The load is open loop: requests start at the times of a Poisson process,
 // however slowly the server answers, and latency counts from the scheduled

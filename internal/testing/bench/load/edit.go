@@ -73,21 +73,32 @@ func (d *Driver) runEditCycle(ctx context.Context, metrics *metrics, office, fil
 // Acquire requests the lock until it is granted, carrying the head into branch
 // whenever that is behind. It returns nil if others win every attempt.
 func (s *Session) Acquire(branch *Branch, scheduled record.Time) (*record.LockRequest, error) {
-	for range maxEditAttemptCount {
-		request, err := s.Lock(branch.Origin, scheduled)
+	lock := func(scheduled record.Time) (*record.LockRequest, error) { return s.Lock(branch.Origin, scheduled) }
+	catchUp := func(missingRevision string) error { return s.carryHead(branch, missingRevision) }
+	return s.repeatLock(maxEditAttemptCount, scheduled, lock, catchUp)
+}
+
+// repeatLock calls lock until it gives a grant, which is nil after attemptCount refusals.
+func (s *Session) repeatLock(
+	attemptCount int, scheduled record.Time,
+	lock func(scheduled record.Time) (*record.LockRequest, error), catchUp func(missingRevision string) error,
+) (*record.LockRequest, error) {
+	for attempt := 1; ; attempt++ {
+		request, err := lock(scheduled)
 		switch {
 		case err != nil || request.Outcome == record.Granted:
 			return request, err
+		case attempt == attemptCount:
+			return nil, nil
 		case request.Outcome == record.RefusedHeld:
 			time.Sleep(editRetryDelay + rand.N(editRetryDelay))
 		default:
-			if err := s.carryHead(branch, request.MissingRevision); err != nil {
+			if err := catchUp(request.MissingRevision); err != nil {
 				return nil, err
 			}
 		}
 		scheduled = s.driver.Record.GetTime()
 	}
-	return nil, nil
 }
 
 // carryHead pushes a commit that takes only this file from missingRevision.
@@ -96,16 +107,21 @@ func (s *Session) carryHead(branch *Branch, missingRevision string) error {
 	if !isKnown {
 		return fmt.Errorf("the refusal of %s on %s names revision %q, which did not edit it", s.File.Path, branch.Name, missingRevision)
 	}
+	pack := repogen.Pack{IsUnlimitedDepth: true}
+	commit := NewCommit(&pack, s.User, []repogen.Edit{{Path: s.File.Path, Blob: edit.Blob}}, branch.GetTip())
+	return s.pushTimed(kindCarry, branch, commit, pack.Encode())
+}
+
+// pushTimed reads the ref advertisement and pushes commit. The time of the POST counts toward kind.
+func (s *Session) pushTimed(kind kind, branch *Branch, commit Commit, pack [][]byte) error {
 	if err := s.advertiseRefs(); err != nil {
 		return err
 	}
-	pack := repogen.Pack{IsUnlimitedDepth: true}
-	commit := NewCommit(&pack, s.User, []repogen.Edit{{Path: s.File.Path, Blob: edit.Blob}}, branch.GetTip())
 	sent := s.driver.Record.GetTime()
-	if err := s.driver.PushCommit(s.Office, s.User, branch, commit, pack.Encode()); err != nil {
+	if err := s.driver.PushCommit(s.Office, s.User, branch, commit, pack); err != nil {
 		return err
 	}
-	s.metrics.addDuration(kindCarry, s.Office, s.driver.Record.GetTime()-sent)
+	s.metrics.addDuration(kind, s.Office, s.driver.Record.GetTime()-sent)
 	return nil
 }
 
@@ -126,7 +142,7 @@ func (s *Session) PushEdit(ctx context.Context, branch *Branch, object repogen.L
 		return err
 	}
 	received := s.driver.Record.GetTime()
-	s.File.AcknowledgeEdit(link, received)
+	s.File.AcknowledgeEdit(link, commit.ID, received)
 	s.metrics.addDuration(kindPush, s.Office, received-edit.Sent)
 	return nil
 }

@@ -52,23 +52,31 @@ func (s *Session) Close() { s.File.FreeUser(s.userIndex) }
 // nil for a grant and for a refusal as held or behind.
 func (s *Session) Lock(branch *repogen.Branch, scheduled record.Time) (*record.LockRequest, error) {
 	driver := s.driver
-	wire := protocol.LockRequest{Path: s.File.Path, Branch: branch.Name, Scope: s.File.Scope, RequestID: driver.NewRequestID()}
-	request := &record.LockRequest{User: s.User.Name}
+	position, baseRevision := 0, ""
 	base := Commit{ID: branch.Tip}
 	if working := driver.branchesByName[branch.Name]; working != nil {
 		base = working.GetTip()
 	}
 	_, isEditable := driver.Repository.FindEditableRank(s.File.File)
 	if isEditable && base.Tree != nil {
-		request.Position = s.File.FindPosition(base.Tree.FindBlob(s.File.Path))
+		position = s.File.FindPosition(base.Tree.FindBlob(s.File.Path))
 	} else if !driver.Repository.HasTrunkContent(branch, s.File.File) {
-		request.Position = record.OffChain
+		position = record.OffChain
 	}
 	// Without a base revision, the answer about an edited file would depend on the user's last fetch.
 	if isEditable || s.userIndex%2 == 0 {
-		wire.BaseRevision = base.ID.String()
+		baseRevision = base.ID.String()
 	}
+	return s.sendLock(branch.Name, baseRevision, position, scheduled)
+}
 
+// sendLock is Lock for a base revision whose position in the file's chain is known.
+func (s *Session) sendLock(branch, baseRevision string, position int, scheduled record.Time) (*record.LockRequest, error) {
+	driver := s.driver
+	wire := protocol.LockRequest{
+		Path: s.File.Path, Branch: branch, Scope: s.File.Scope, BaseRevision: baseRevision, RequestID: driver.NewRequestID(),
+	}
+	request := &record.LockRequest{User: s.User.Name, Position: position}
 	s.File.AddRequest(request)
 	request.Sent = driver.Record.GetTime()
 	var err error
@@ -77,20 +85,27 @@ func (s *Session) Lock(branch *repogen.Branch, scheduled record.Time) (*record.L
 		return err
 	})
 	request.Received = driver.Record.GetTime()
-	refusal, _ := errors.AsType[*api.Refusal](err)
-	switch {
-	case err == nil:
+	if refusal, _ := errors.AsType[*api.Refusal](err); err == nil {
 		request.Outcome = record.Granted
+	} else if !recordRefusal(request, refusal) {
+		return nil, fmt.Errorf("lock %s on %s: %w", s.File.Path, branch, err)
+	}
+	s.metrics.addLock(s.Office, request, scheduled)
+	return request, nil
+}
+
+// recordRefusal fills in the answer of request. It reports false unless refusal is one as held or behind.
+func recordRefusal(request *record.LockRequest, refusal *api.Refusal) bool {
+	switch {
 	case refusal != nil && refusal.Code == api.CodeHeld && refusal.Lock != nil:
 		request.Outcome, request.MissingRevision = record.RefusedHeld, refusal.MissingRevision
 		request.LockID, request.Holder = refusal.Lock.ID, refusal.Lock.Owner.Name
 	case refusal != nil && refusal.Code == api.CodeBehind:
 		request.Outcome, request.MissingRevision = record.RefusedBehind, refusal.MissingRevision
 	default:
-		return nil, fmt.Errorf("lock %s on %s: %w", s.File.Path, branch.Name, err)
+		return false
 	}
-	s.metrics.addLock(s.Office, request, scheduled)
-	return request, nil
+	return true
 }
 
 // Release releases a granted lock and records that.
@@ -108,14 +123,21 @@ func (s *Session) Release(grant *record.LockRequest) error {
 	return nil
 }
 
+// pickColdFile draws an asset that no benchmark has reserved.
+func (d *Driver) pickColdFile(random *rand.Rand) int {
+	for {
+		if file := d.Repository.PickAsset(random); d.fileUses[file] != useReserved {
+			return file
+		}
+	}
+}
+
 // planLock draws a client that takes a lock and releases it without an edit.
 func (d *Driver) planLock(random *rand.Rand) task {
 	repository := d.Repository
 	file := random.IntN(repogen.HotFileCount)
 	if random.Float64() >= hotProbability {
-		for file = repository.PickAsset(random); d.fileUses[file] == useReserved; {
-			file = repository.PickAsset(random)
-		}
+		file = d.pickColdFile(random)
 	}
 	branchCount := len(repository.Branches)
 	if random.Float64() < workingProbability {

@@ -1,8 +1,11 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +26,17 @@ const (
 	kindCycle
 	kindFetch
 	kindList
+	kindMultiGrant
+	kindCheck
+	kindMerge
+	kindCatchUpMerge
+	kindSubmit
+	kindLanding
+	kindLargeEdit
+	kindBulkLock
+	kindBulkUpload
+	kindBulkPush
+	kindBulkRelease
 	kindCount
 )
 
@@ -32,8 +46,14 @@ type metrics struct {
 	lateness                             latency.Histogram
 	heldCount, behindCount, droppedCount atomic.Int64
 
-	mutex      sync.Mutex
-	grantTimes []record.Time
+	mutex  sync.Mutex
+	grants []grantSample
+}
+
+// grantSample is one granted request. Its Sent is the scheduled time.
+type grantSample struct {
+	record.Interval
+	office int
 }
 
 func (m *metrics) addDuration(kind kind, office int, duration time.Duration) {
@@ -56,7 +76,7 @@ func (m *metrics) addLock(office int, request *record.LockRequest, scheduled rec
 		m.addDuration(kindGrant, office, request.Received-scheduled)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.grantTimes = append(m.grantTimes, request.Received)
+		m.grants = append(m.grants, grantSample{record.Interval{Sent: scheduled, Received: request.Received}, office})
 		return
 	}
 	m.addDuration(kindRefusal, office, request.Received-scheduled)
@@ -80,6 +100,22 @@ type Latencies struct {
 	Cycles  latency.Summary `json:"cycles"`
 	Fetches latency.Summary `json:"fetches"`
 	Lists   latency.Summary `json:"lists"`
+
+	// The rest belong to the workload "mixed". MultiGrants are the Grants of several files.
+	MultiGrants latency.Summary `json:"multi_file_grants,omitzero"`
+	Checks      latency.Summary `json:"checks,omitzero"`
+	// Merges times the POST of a scheduled merge of the trunk, and CatchUpMerges that of one after a refusal.
+	Merges        latency.Summary `json:"merges,omitzero"`
+	CatchUpMerges latency.Summary `json:"catch_up_merges,omitzero"`
+	// Submits and Landings last until the trunk has the work, repetitions after an overlap included.
+	Submits  latency.Summary `json:"submits,omitzero"`
+	Landings latency.Summary `json:"landings,omitzero"`
+	// LargeEdits times the upload and the push of a large asset.
+	LargeEdits   latency.Summary `json:"large_edits,omitzero"`
+	BulkLocks    latency.Summary `json:"bulk_locks,omitzero"`
+	BulkUploads  latency.Summary `json:"bulk_uploads,omitzero"`
+	BulkPushes   latency.Summary `json:"bulk_pushes,omitzero"`
+	BulkReleases latency.Summary `json:"bulk_releases,omitzero"`
 }
 
 func summarizeKinds(office string, histograms *[kindCount]latency.Histogram) Latencies {
@@ -89,6 +125,12 @@ func summarizeKinds(office string, histograms *[kindCount]latency.Histogram) Lat
 		Releases: histograms[kindRelease].Summarize(), Pushes: histograms[kindPush].Summarize(),
 		Carries: histograms[kindCarry].Summarize(), Cycles: histograms[kindCycle].Summarize(),
 		Fetches: histograms[kindFetch].Summarize(), Lists: histograms[kindList].Summarize(),
+		MultiGrants: histograms[kindMultiGrant].Summarize(), Checks: histograms[kindCheck].Summarize(),
+		Merges: histograms[kindMerge].Summarize(), CatchUpMerges: histograms[kindCatchUpMerge].Summarize(),
+		Submits: histograms[kindSubmit].Summarize(), Landings: histograms[kindLanding].Summarize(),
+		LargeEdits: histograms[kindLargeEdit].Summarize(),
+		BulkLocks:  histograms[kindBulkLock].Summarize(), BulkUploads: histograms[kindBulkUpload].Summarize(),
+		BulkPushes: histograms[kindBulkPush].Summarize(), BulkReleases: histograms[kindBulkRelease].Summarize(),
 	}
 }
 
@@ -107,6 +149,8 @@ type Result struct {
 	BehindCount           int64           `json:"refused_behind"`
 	ReleaseVisibility     latency.Summary `json:"release_visibility"`
 	LongestGrantGap       float64         `json:"longest_grant_gap_ms"`
+	// GrantP99BySecond has WorstGrantP99 for the requests that were scheduled in each second.
+	GrantP99BySecond []float64 `json:"worst_office_grant_p99_by_second_ms"`
 	// DriverLateness is how long after its scheduled time each client started. Latencies include it.
 	DriverLateness latency.Summary `json:"driver_lateness"`
 	// DroppedCount counts clients that never started because too many others were still waiting.
@@ -114,12 +158,31 @@ type Result struct {
 	Violations   record.Violations `json:"violations"`
 	// VoidReasons says why the figures do not describe the workload.
 	VoidReasons []string `json:"void_reasons,omitempty"`
+
+	// grants is in the order of the scheduled times.
+	grants []grantSample
 }
 
-// summarize returns the figures of a measured period that ended at end.
-func (m *metrics) summarize(offices []Office, duration time.Duration, end record.Time) *Result {
+// FindWorstGrantP99 returns WorstGrantP99 for the requests that were scheduled from start until end.
+func (r *Result) FindWorstGrantP99(start, end record.Time) (p99 float64) {
+	histograms := make([]latency.Histogram, len(r.Offices))
+	first := sort.Search(len(r.grants), func(index int) bool { return r.grants[index].Sent >= start })
+	for _, grant := range r.grants[first:] {
+		if grant.Sent >= end {
+			break
+		}
+		histograms[grant.office].Add(grant.Received - grant.Sent)
+	}
+	for index := range histograms {
+		p99 = max(p99, histograms[index].Summarize().P99)
+	}
+	return p99
+}
+
+// summarize returns the figures of a measured period from start until end.
+func (m *metrics) summarize(offices []Office, start, end record.Time) *Result {
 	result := &Result{
-		Seconds: duration.Seconds(), DriverLateness: m.lateness.Summarize(),
+		Seconds: (end - start).Seconds(), grants: m.grants, DriverLateness: m.lateness.Summarize(),
 		HeldCount: m.heldCount.Load(), BehindCount: m.behindCount.Load(), DroppedCount: m.droppedCount.Load(),
 	}
 	var total [kindCount]latency.Histogram
@@ -132,18 +195,23 @@ func (m *metrics) summarize(offices []Office, duration time.Duration, end record
 	}
 	result.Total = summarizeKinds("", &total)
 	result.LockRequestsPerSecond = float64(result.Total.Grants.Count+result.Total.Refusals.Count) / result.Seconds
-	slices.Sort(m.grantTimes)
-	for index := 1; index < len(m.grantTimes) && m.grantTimes[index-1] < end; index++ {
-		result.LongestGrantGap = max(result.LongestGrantGap, latency.ToMilliseconds(m.grantTimes[index]-m.grantTimes[index-1]))
+	slices.SortFunc(m.grants, func(left, right grantSample) int { return cmp.Compare(left.Received, right.Received) })
+	for index := 1; index < len(m.grants) && m.grants[index-1].Received < end; index++ {
+		gap := m.grants[index].Received - m.grants[index-1].Received
+		result.LongestGrantGap = max(result.LongestGrantGap, latency.ToMilliseconds(gap))
+	}
+	slices.SortFunc(m.grants, func(left, right grantSample) int { return cmp.Compare(left.Sent, right.Sent) })
+	for second := start; second+time.Second/2 < end; second += time.Second {
+		result.GrantP99BySecond = append(result.GrantP99BySecond, result.FindWorstGrantP99(second, second+time.Second))
 	}
 	return result
 }
 
-// A run is void if it has less than these shares of its scheduled lock requests and edits.
+// A run is void if it has less than these shares of its scheduled lock requests and of its other clients.
 const (
 	minGrantShare   = 0.25
 	minRefusalShare = 0.005
-	minPushShare    = 0.5
+	minShare        = 0.5
 )
 
 // findVoidReasons fills VoidReasons.
@@ -158,7 +226,21 @@ func (r *Result) findVoidReasons() {
 	requireCount("refusals as held", r.HeldCount, minRefusalShare*lockCount)
 	if r.Workload.PushRate > 0 {
 		requireCount("refusals as behind", r.BehindCount, minRefusalShare*lockCount)
-		requireCount("pushes", r.Total.Pushes.Count, minPushShare*r.Workload.PushRate*r.Seconds)
+		requireCount("pushes", r.Total.Pushes.Count+r.Total.Submits.Count, minShare*r.Workload.PushRate*r.Seconds)
+	}
+	if mix := r.Workload.Mix; mix != (Mix{}) {
+		// A Poisson process with a small mean often gives under half of it.
+		requireRate := func(name string, summary latency.Summary, rate float64) {
+			requireCount(name, summary.Count, minShare*rate*r.Seconds-math.Sqrt(rate*r.Seconds))
+		}
+		requireRate("grants of several files", r.Total.MultiGrants, minShare*mix.MultiFileShare*r.Workload.LockRate)
+		requireRate("checks", r.Total.Checks, mix.CheckRate)
+		requireRate("fetches", r.Total.Fetches, r.Workload.FetchRate)
+		requireRate("merges", r.Total.Merges, mix.MergeRate)
+		requireRate("landings", r.Total.Landings, mix.LandingRate)
+		requireRate("submits", r.Total.Submits, mix.SubmitShare*r.Workload.PushRate)
+		requireRate("large edits", r.Total.LargeEdits, mix.LargeEditRate)
+		requireCount("bulk pushes", r.Total.BulkPushes.Count, float64(min(mix.BulkFileCount, 1)))
 	}
 	if r.DroppedCount > 0 {
 		r.VoidReasons = append(r.VoidReasons, fmt.Sprintf("%d clients never started, because the server was too far behind", r.DroppedCount))

@@ -28,7 +28,8 @@ func (d *Driver) planFetch(random *rand.Rand) task {
 			if previous == oid.Zero {
 				return nil
 			}
-			return endpoint.FetchPack(user, tip, previous)
+			_, err = endpoint.FetchPack(user, tip, previous)
+			return err
 		})
 		if err != nil {
 			return fmt.Errorf("fetch %s: %w", branch.Name, err)

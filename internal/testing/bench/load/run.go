@@ -27,6 +27,8 @@ type Workload struct {
 	FetchRate    float64 `json:"fetch_rate"`
 	ListRate     float64 `json:"list_rate"`
 	WatcherCount int     `json:"watchers"`
+	// Mix, unless it is zero, makes the workload "mixed" instead of "crunch".
+	Mix Mix `json:"mix,omitzero"`
 	// During, if set, starts after the warm-up. The measured period lasts until
 	// it has returned and Duration has passed. Faults and slow paths go here.
 	During func(ctx context.Context) error `json:"-"`
@@ -37,11 +39,63 @@ func (w Workload) Validate() error {
 	if w.Duration <= 0 || w.Warmup < 0 || w.WatcherCount < 0 || w.PushRate > w.LockRate || min(w.PushRate, w.FetchRate, w.ListRate) < 0 {
 		return errors.New("a workload needs a positive duration, no negative value, and a lock rate of at least the push rate")
 	}
-	return nil
+	return w.Mix.validate()
 }
 
 // task is one client's work. An error is a wrong answer, or none within protocol.RetryTimeout.
 type task func(metrics *metrics, scheduled record.Time) error
+
+// stream is a Poisson process of clients.
+type stream struct {
+	rate float64
+	// plan draws the client that arrives at a time since the warm-up's end. It returns nil to omit the arrival.
+	plan func(random *rand.Rand, elapsed time.Duration) task
+}
+
+// newSteadyStream returns a stream whose clients do not depend on the time.
+func newSteadyStream(rate float64, plan func(*rand.Rand) task) stream {
+	return stream{rate, func(random *rand.Rand, _ time.Duration) task { return plan(random) }}
+}
+
+// traffic is the clients of one run.
+type traffic interface {
+	listStreams(ctx context.Context) []stream
+	// runBackground does the work that is no Poisson process, until the run ends.
+	runBackground(ctx context.Context, run *run)
+	// checkResults records the violations that show only after all clients have ended.
+	checkResults()
+}
+
+// crunchTraffic is the workload "crunch".
+type crunchTraffic struct {
+	driver   *Driver
+	workload Workload
+}
+
+func (c crunchTraffic) listStreams(ctx context.Context) []stream {
+	driver, workload := c.driver, c.workload
+	return []stream{
+		newSteadyStream(workload.LockRate-workload.PushRate, driver.planLock),
+		newSteadyStream(workload.PushRate, func(random *rand.Rand) task { return driver.planEdit(ctx, random) }),
+		newSteadyStream(workload.FetchRate, driver.planFetch),
+		newSteadyStream(workload.ListRate, driver.planList),
+	}
+}
+
+func (crunchTraffic) runBackground(context.Context, *run) {}
+func (crunchTraffic) checkResults()                       {}
+
+func (d *Driver) prepareTraffic(ctx context.Context, workload Workload) (traffic, error) {
+	if workload.Mix != (Mix{}) {
+		return d.prepareMixedTraffic(ctx, workload)
+	}
+	if workload.PushRate > 0 {
+		if err := d.editHotFiles(ctx); err != nil {
+			return nil, fmt.Errorf("edit the hot files: %w", err)
+		}
+	}
+	return crunchTraffic{d, workload}, nil
+}
 
 // run is the state of one call of Run.
 type run struct {
@@ -60,10 +114,9 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	if err := workload.Validate(); err != nil {
 		return nil, err
 	}
-	if workload.PushRate > 0 {
-		if err := d.editHotFiles(ctx); err != nil {
-			return nil, fmt.Errorf("edit the hot files: %w", err)
-		}
+	traffic, err := d.prepareTraffic(ctx, workload)
+	if err != nil {
+		return nil, err
 	}
 	d.Record.CheckLocks(d.getRules())
 	d.Record.Compact()
@@ -76,19 +129,12 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	defer postponeCollection()()
 	run := &run{driver: d, metrics: newMetrics(len(d.Offices)), measureFrom: d.Record.GetTime() + workload.Warmup}
 	run.end.Store(int64(record.Never))
-	for _, stream := range []struct {
-		rate float64
-		plan func(*rand.Rand) task
-	}{
-		{workload.LockRate - workload.PushRate, d.planLock},
-		{workload.PushRate, func(random *rand.Rand) task { return d.planEdit(ctx, random) }},
-		{workload.FetchRate, d.planFetch},
-		{workload.ListRate, d.planList},
-	} {
+	for _, stream := range traffic.listStreams(ctx) {
 		if random := d.newRandom(); stream.rate > 0 {
-			run.clients.Go(func() { run.scheduleArrivals(ctx, stream.rate, random, stream.plan) })
+			run.clients.Go(func() { run.scheduleArrivals(ctx, stream, random) })
 		}
 	}
+	run.clients.Go(func() { traffic.runBackground(ctx, run) })
 	if workload.During != nil {
 		if err = Sleep(ctx, workload.Warmup); err == nil {
 			err = workload.During(ctx)
@@ -104,7 +150,8 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 		return nil, err
 	}
 
-	result := run.metrics.summarize(d.Offices, end-run.measureFrom, end)
+	traffic.checkResults()
+	result := run.metrics.summarize(d.Offices, run.measureFrom, end)
 	result.Workload = workload
 	if result.ReleaseVisibility, err = feed.check(ctx); err != nil {
 		return nil, err
@@ -143,24 +190,31 @@ func (d *Driver) isBaseRevision(_ *record.File, revision string) bool {
 }
 
 // scheduleArrivals starts one client per arrival of a Poisson process until the run ends.
-func (r *run) scheduleArrivals(ctx context.Context, rate float64, random *rand.Rand, plan func(*rand.Rand) task) {
-	const maxSleep = 100 * time.Millisecond // Bounds the delay in noticing the end.
-	clock := r.driver.Record
-	for scheduled := clock.GetTime(); ; {
-		scheduled += time.Duration(math.Round(random.ExpFloat64() / rate * float64(time.Second)))
-		client := plan(random)
-		for {
-			if ctx.Err() != nil || scheduled >= record.Time(r.end.Load()) {
-				return
-			}
-			remaining := scheduled - clock.GetTime()
-			if remaining <= 0 {
-				break
-			}
-			sleepPrecisely(min(remaining, maxSleep))
+func (r *run) scheduleArrivals(ctx context.Context, stream stream, random *rand.Rand) {
+	for scheduled := r.driver.Record.GetTime(); ; {
+		scheduled += time.Duration(math.Round(random.ExpFloat64() / stream.rate * float64(time.Second)))
+		client := stream.plan(random, scheduled-r.measureFrom)
+		if client == nil {
+			continue
+		}
+		if !r.sleepUntil(ctx, scheduled) {
+			return
 		}
 		r.startClient(client, scheduled)
 	}
+}
+
+// sleepUntil waits for the time scheduled, and reports false if the run ends before it.
+func (r *run) sleepUntil(ctx context.Context, scheduled record.Time) bool {
+	const maxSleep = 100 * time.Millisecond // Bounds the delay in noticing the end.
+	for ctx.Err() == nil && scheduled < record.Time(r.end.Load()) {
+		remaining := scheduled - r.driver.Record.GetTime()
+		if remaining <= 0 {
+			return true
+		}
+		sleepPrecisely(min(remaining, maxSleep))
+	}
+	return false
 }
 
 func (r *run) startClient(client task, scheduled record.Time) {

@@ -26,19 +26,32 @@ type Scale struct {
 	Size              repogen.Size
 	UserCount         int
 	StandingLockCount int
-	Workload          Workload
+	// Workload is "crunch", and MixedWorkload is "mixed".
+	Workload, MixedWorkload Workload
+}
+
+// newScale derives the workload "mixed" from crunch. mixedFactor scales the rates that only "mixed" has.
+func newScale(name string, size repogen.Size, userCount, standingLockCount int, crunch Workload, mixedFactor float64) Scale {
+	mixed := crunch
+	mixed.Duration, mixed.FetchRate = 2*crunch.Duration, 100*mixedFactor
+	mixed.Mix = Mix{
+		BurstFactor: 3, MultiFileShare: 1.0 / 20, CatchUpMergeShare: 0.5, SubmitShare: 1.0 / 3,
+		CheckRate: 500 * mixedFactor, MergeRate: 15 * mixedFactor, LandingRate: max(mixedFactor, 0.5),
+		LargeEditRate: mixedFactor, LargeEditBytes: 24 << 20, BulkFileCount: min(20_000, size.FileCount/100),
+	}
+	return Scale{name, size, userCount, standingLockCount, crunch, mixed}
 }
 
 var scales = []Scale{
-	{"small", repogen.Small, 200, 1_000, Workload{
+	newScale("small", repogen.Small, 200, 1_000, Workload{
 		Warmup: time.Second, Duration: 10 * time.Second, LockRate: 500, PushRate: 10, FetchRate: 2, ListRate: 2, WatcherCount: 50,
-	}},
-	{"studio", repogen.Studio, 1_800, 50_000, Workload{
+	}, 0.1),
+	newScale("studio", repogen.Studio, 1_800, 50_000, Workload{
 		Warmup: 5 * time.Second, Duration: 30 * time.Second, LockRate: 4_000, PushRate: 100, FetchRate: 30, ListRate: 5, WatcherCount: 1_800,
-	}},
-	{"10x", repogen.TenTimes, 18_000, 500_000, Workload{
+	}, 1),
+	newScale("10x", repogen.TenTimes, 18_000, 500_000, Workload{
 		Warmup: 10 * time.Second, Duration: 30 * time.Second, LockRate: 40_000, PushRate: 500, FetchRate: 30, ListRate: 2, WatcherCount: 18_000,
-	}},
+	}, 5),
 }
 
 // GetScale returns the scale called small, studio or 10x.

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"causal.example/causal/api"
@@ -10,6 +11,9 @@ import (
 	"causal.example/causal/internal/testing/bench/protocol"
 	"causal.example/causal/internal/testing/bench/record"
 )
+
+// verifyConcurrency is the number of reads in flight at one replica. Each takes a round trip.
+const verifyConcurrency = 400
 
 // VerifyReplicas compares the live locks, chains and working branches of every
 // replica with the record, and releases orphaned locks. No run may be active,
@@ -64,7 +68,7 @@ func (d *Driver) verifyReplica(ctx context.Context, office int, editedFiles []*r
 	}
 	orphans = d.Record.CheckLiveLocks(name, slices.Concat(locksByScope...))
 
-	err = RunConcurrently(ctx, len(editedFiles), setupConcurrency, func(ctx context.Context, index int) error {
+	err = RunConcurrently(ctx, len(editedFiles), verifyConcurrency, func(ctx context.Context, index int) error {
 		file := editedFiles[index]
 		query := client.ChainQuery{Scope: file.Scope, Path: file.Path}
 		chain, err := readCurrent(ctx, func() (api.Chain, bool, error) { return apiClient.GetChain(ctx, query) })
@@ -76,8 +80,9 @@ func (d *Driver) verifyReplica(ctx context.Context, office int, editedFiles []*r
 	if err != nil {
 		return nil, err
 	}
-	return orphans, RunConcurrently(ctx, len(d.workingBranches), setupConcurrency, func(ctx context.Context, index int) error {
-		branch := d.workingBranches[index]
+	branches := slices.Collect(maps.Values(d.branchesByName))
+	return orphans, RunConcurrently(ctx, len(branches), verifyConcurrency, func(ctx context.Context, index int) error {
+		branch := branches[index]
 		actual, err := readCurrent(ctx, func() (api.Branch, bool, error) { return apiClient.GetBranch(ctx, branch.Name) })
 		if expected := branch.GetTip().ID.String(); err == nil && actual.Tip != expected {
 			d.Record.AddViolation("replica %s has branch %s at %s; the last acknowledged push was %s", name, branch.Name, actual.Tip, expected)

@@ -50,11 +50,28 @@ func newBuffer() any { return new(bytes.Buffer) }
 type User struct {
 	Name, Token   string
 	authorization string
+	// hasOwnConnections keeps the user's connections out of the pool that other users share.
+	hasOwnConnections bool
 }
 
 // NewUser returns a user who authenticates with HTTP Basic.
 func NewUser(name, token string) *User {
-	return &User{name, token, "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(name+":"+token)) + "\r\n"}
+	credentials := base64.StdEncoding.EncodeToString([]byte(name + ":" + token))
+	return &User{Name: name, Token: token, authorization: "Authorization: Basic " + credentials + "\r\n"}
+}
+
+// WithOwnConnections returns the same login as a client that shares no connection with others.
+func (u User) WithOwnConnections() *User {
+	u.hasOwnConnections = true
+	return &u
+}
+
+// getPoolKey returns the key of the user's connections in Endpoint.idleConnections.
+func (u *User) getPoolKey() *User {
+	if u.hasOwnConnections {
+		return u
+	}
+	return nil
 }
 
 // Endpoint is one repository at one server. It is safe for concurrent use.
@@ -63,7 +80,7 @@ type Endpoint struct {
 	slots  chan struct{}
 
 	mutex           sync.Mutex
-	idleConnections []*connection
+	idleConnections map[*User][]*connection
 }
 
 type connection struct {
@@ -80,7 +97,8 @@ func NewEndpoint(gitURL string, endpointCount int) (*Endpoint, error) {
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Port() == "" {
 		return nil, fmt.Errorf("repository URL %q is not of the form http[s]://HOST:PORT/PATH", gitURL)
 	}
-	return &Endpoint{gitURL: parsed, slots: make(chan struct{}, maxConnectionCount/endpointCount)}, nil
+	slots := make(chan struct{}, maxConnectionCount/endpointCount)
+	return &Endpoint{gitURL: parsed, slots: slots, idleConnections: map[*User][]*connection{}}, nil
 }
 
 // GetGitURL returns the repository's URL.
@@ -89,19 +107,22 @@ func (e *Endpoint) GetGitURL() string { return e.gitURL.String() }
 // Close closes the idle connections. The endpoint remains usable.
 func (e *Endpoint) Close() {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, idle := range e.idleConnections {
-		_ = idle.Close()
+	pools := e.idleConnections
+	e.idleConnections = map[*User][]*connection{}
+	e.mutex.Unlock()
+	for _, pool := range pools {
+		for _, idle := range pool {
+			_ = idle.Close()
+		}
 	}
-	e.idleConnections = nil
 }
 
-func (e *Endpoint) acquireConnection() (*connection, error) {
+func (e *Endpoint) acquireConnection(poolKey *User) (*connection, error) {
 	e.mutex.Lock()
-	for len(e.idleConnections) > 0 {
-		last := len(e.idleConnections) - 1
-		idle := e.idleConnections[last]
-		e.idleConnections = e.idleConnections[:last]
+	for pool := e.idleConnections[poolKey]; len(pool) > 0; {
+		idle := pool[len(pool)-1]
+		pool = pool[:len(pool)-1]
+		e.idleConnections[poolKey] = pool
 		if time.Since(idle.lastUsed) < idleTimeout {
 			e.mutex.Unlock()
 			return idle, nil
@@ -140,6 +161,8 @@ type request struct {
 	timeout  time.Duration
 	// isReplyLarge asks for gzip, as stock clients do.
 	isReplyLarge bool
+	// hasPackReply marks a large reply that is compressed already.
+	hasPackReply bool
 	// readStream, if set, consumes the start of a successful reply without buffering it.
 	readStream func(io.Reader) error
 }
@@ -178,12 +201,13 @@ func (e *Endpoint) appendHead(buffer []byte, request *request) []byte {
 func (e *Endpoint) exchange(request *request, parseReply func(header http.Header, body []byte) error) error {
 	e.slots <- struct{}{}
 	defer func() { <-e.slots }()
-	conn, err := e.acquireConnection()
+	poolKey := request.user.getPoolKey()
+	conn, err := e.acquireConnection(poolKey)
 	if err != nil {
 		return err
 	}
 	pool := &smallBuffers
-	if request.isReplyLarge {
+	if request.isReplyLarge || request.hasPackReply {
 		pool = &largeBuffers
 	}
 	body := pool.Get().(*bytes.Buffer)
@@ -200,7 +224,7 @@ func (e *Endpoint) exchange(request *request, parseReply func(header http.Header
 	} else {
 		conn.lastUsed = time.Now()
 		e.mutex.Lock()
-		e.idleConnections = append(e.idleConnections, conn)
+		e.idleConnections[poolKey] = append(e.idleConnections[poolKey], conn)
 		e.mutex.Unlock()
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {

@@ -10,8 +10,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"path"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -43,7 +41,7 @@ func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err 
 
 func (e *Endpoint) formatFeedPath(route, prefix, cursor string) string {
 	query := url.Values{"scope": {api.DefaultScope}, "prefix": {prefix}, "cursor": {cursor}}
-	return "/api/v1/repos/" + strings.TrimSuffix(path.Base(e.gitURL.Path), ".git") + "/" + route + "?" + query.Encode()
+	return e.formatAPIPath(route) + "?" + query.Encode()
 }
 
 // Stream is an open watch. Unlike client.Stream it does not copy events, which

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha1"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +20,8 @@ const (
 	version2Header = "Git-Protocol: version=2\r\n"
 	uploadHeaders  = version2Header + "Content-Type: application/x-git-upload-pack-request\r\n"
 	pushHeaders    = "Content-Type: application/x-git-receive-pack-request\r\n"
+	// packHeaderSize counts the signature, the version and the object count.
+	packHeaderSize = 12
 )
 
 // Push is the POST request of a push.
@@ -121,20 +124,26 @@ func (e *Endpoint) FindTip(user *User, refPrefix, branch string) (tip oid.ID, is
 	return tip, isStale, err
 }
 
-// FetchPack downloads what expected adds to known, and verifies the pack's checksum.
-func (e *Endpoint) FetchPack(user *User, expected, known oid.ID) error {
-	body := encodeUploadCommand("fetch", "thin-pack", "ofs-delta", "no-progress", "want "+expected.String(), "have "+known.String(), "done")
-	return e.exchange(&request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body}, func(_ http.Header, body []byte) error {
-		var pack bytes.Buffer
-		if err := copyPack(bytes.NewReader(body), &pack); err != nil {
+// FetchPack downloads what expected adds to known, verifies the pack's checksum, and returns its object count.
+func (e *Endpoint) FetchPack(user *User, expected, known oid.ID) (objectCount int, err error) {
+	body := encodeUploadCommand("fetch", "thin-pack", "ofs-delta", "no-progress",
+		"want "+expected.String(), "have "+known.String(), "done")
+	request := &request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body, hasPackReply: true}
+	err = e.exchange(request, func(_ http.Header, body []byte) error {
+		buffer := largeBuffers.Get().(*bytes.Buffer)
+		defer largeBuffers.Put(buffer)
+		buffer.Reset()
+		if err := copyPack(bytes.NewReader(body), buffer); err != nil {
 			return fmt.Errorf("fetch %s: %w", expected, err)
 		}
-		end := max(pack.Len()-sha1.Size, 0)
-		if checksum := sha1.Sum(pack.Bytes()[:end]); !bytes.Equal(checksum[:], pack.Bytes()[end:]) {
+		pack, end := buffer.Bytes(), buffer.Len()-sha1.Size
+		if end < packHeaderSize || sha1.Sum(pack[:end]) != [sha1.Size]byte(pack[end:]) {
 			return fmt.Errorf("the pack of %s has a wrong checksum", expected)
 		}
+		objectCount = int(binary.BigEndian.Uint32(pack[packHeaderSize-4:]))
 		return nil
 	})
+	return objectCount, err
 }
 
 // DownloadClone downloads and discards the whole history of tip.

@@ -63,9 +63,9 @@ func (f *File) checkHolder(request *LockRequest, grants []*LockRequest) string {
 	// grants[:earlierCount] were acknowledged before the request was sent.
 	earlierCount := sort.Search(len(grants), func(index int) bool { return grants[index].Received >= request.Sent })
 	switch request.Outcome {
-	case RefusedBehind:
+	case RefusedBehind, Available:
 		if earlierCount > 0 && grants[earlierCount-1].Release.Sent > request.Received {
-			return fmt.Sprintf("was refused without naming the holder %s", grants[earlierCount-1].User)
+			return fmt.Sprintf("was answered without naming the holder %s", grants[earlierCount-1].User)
 		}
 	case RefusedHeld:
 		candidates := grants[max(earlierCount-1, 0):]

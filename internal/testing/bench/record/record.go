@@ -33,6 +33,8 @@ const (
 	Granted
 	RefusedHeld
 	RefusedBehind
+	// Available is the answer of a check that finds the file free and the base revision current.
+	Available
 )
 
 // OffChain is the position of content that is older than link 0.
@@ -100,6 +102,17 @@ func (f *File) ReserveUser(preferred, userCount int) (user int, isReserved bool)
 	return user, true
 }
 
+// TryReserveUser is ReserveUser for one user index. It reports false if that is reserved.
+func (f *File) TryReserveUser(user int) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if slices.Contains(f.activeUsers, user) {
+		return false
+	}
+	f.activeUsers = append(f.activeUsers, user)
+	return true
+}
+
 // FreeUser undoes ReserveUser.
 func (f *File) FreeUser(user int) {
 	f.mutex.Lock()
@@ -125,10 +138,11 @@ func (f *File) BeginEdit(edit Edit) int {
 }
 
 // AcknowledgeEdit records that the server accepted the edit with a link index.
-func (f *File) AcknowledgeEdit(link int, received Time) {
+// The server chooses the revision of a submit.
+func (f *File) AcknowledgeEdit(link int, revision oid.ID, received Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.edits[link-1].Received = received
+	f.edits[link-1].Revision, f.edits[link-1].Received = revision, received
 }
 
 // GetEdits returns the links after link 0, oldest first.

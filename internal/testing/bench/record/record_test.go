@@ -25,7 +25,7 @@ func newHistory() (*Record, *File) {
 	history := New()
 	file := history.OpenFile(FileKey{Scope: api.DefaultScope}, getTestPath)
 	addGrant(file, "alice", "lock1", Interval{0, 10}, Interval{20, 22})
-	file.AcknowledgeEdit(file.BeginEdit(firstEdit), firstEdit.Received)
+	file.AcknowledgeEdit(file.BeginEdit(firstEdit), firstEdit.Revision, firstEdit.Received)
 	return history, file
 }
 

@@ -23,11 +23,24 @@ type LFSObject struct {
 
 // NewLFSObject returns 2 to 6 KiB of incompressible content that seed and number determine.
 func NewLFSObject(seed, number uint64) LFSObject {
+	source := newContentSource(seed, number)
+	return readLFSObject(source, 2048+int(source.Uint64()%4096))
+}
+
+// NewSizedLFSObject is NewLFSObject for content of byteCount bytes.
+func NewSizedLFSObject(seed, number uint64, byteCount int) LFSObject {
+	return readLFSObject(newContentSource(seed, number), byteCount)
+}
+
+func newContentSource(seed, number uint64) *rand.ChaCha8 {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
 	binary.LittleEndian.PutUint64(key[8:], number)
-	source := rand.NewChaCha8(key)
-	content := make([]byte, 2048+source.Uint64()%4096)
+	return rand.NewChaCha8(key)
+}
+
+func readLFSObject(source *rand.ChaCha8, byteCount int) LFSObject {
+	content := make([]byte, byteCount)
 	_, _ = source.Read(content) // ChaCha8 never fails.
 	sum := sha256.Sum256(content)
 	return LFSObject{content, lfspointer.Pointer{OID: hex.EncodeToString(sum[:]), Size: int64(len(content))}}

@@ -15,6 +15,9 @@ const (
 	// mergeCommitCount counts two commits on a side branch, one on main and the merge.
 	mergeCommitCount = 4
 	branchesPerBatch = 500
+	// One in forkPointStride of main's last maxForkLag commits keeps its tree in the model.
+	forkPointStride = 16
+	maxForkLag      = 20_000
 )
 
 // writeHistory writes main and forks each planned branch from it on the way.
@@ -74,6 +77,10 @@ func (g *generator) commitToMain(message string, tree *Tree, mergedTips ...oid.I
 	}
 	g.commitCount++
 	g.tip, g.tree = g.pack.AddCommit(g.newCommit(g.random, g.commitCount, message, tree, parents...)), tree
+	if len(g.TrunkRevisions)%forkPointStride == 0 && g.getMainCommitCount()-g.commitCount <= maxForkLag {
+		g.ForkPoints = append(g.ForkPoints, ForkPoint{g.tip, g.tree})
+	}
+	g.TrunkRevisions = append(g.TrunkRevisions, g.tip)
 }
 
 // writeMerge writes a side branch and a concurrent commit on main, and merges the two.

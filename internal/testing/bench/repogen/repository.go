@@ -26,6 +26,12 @@ type Branch struct {
 	forkTime int
 }
 
+// ForkPoint is a commit of main from which a driver can start branches.
+type ForkPoint struct {
+	ID   oid.ID
+	Tree *Tree
+}
+
 // Batch is one push that loads a part of the repository.
 type Batch struct {
 	Branches []*Branch
@@ -45,6 +51,10 @@ type Repository struct {
 	// LFSObjectCount is the number of LFS objects. They are NewLFSObject(Seed, n)
 	// for each n below it: shared objects, editable files, then branches' new assets.
 	LFSObjectCount int
+	// TrunkRevisions is the first-parent history of main, oldest first.
+	TrunkRevisions []oid.ID
+	// ForkPoints are evenly spaced commits among the last maxForkLag of main.
+	ForkPoints []ForkPoint
 
 	// editTimes has, for each asset, the number of commits in main's history after its last edit.
 	editTimes []int32

@@ -149,13 +149,27 @@ func (r Run) writeText(table io.Writer) {
 	for _, office := range r.Offices {
 		writeRow("push at "+office.Office, office.Pushes)
 	}
+	for _, office := range r.Offices {
+		writeRow("submit at "+office.Office, office.Submits)
+	}
+	writeRow("grant of several files", r.Total.MultiGrants)
+	writeRow("check", r.Total.Checks)
 	writeRow("catch-up push", r.Total.Carries)
+	writeRow("catch-up merge", r.Total.CatchUpMerges)
+	writeRow("stale merge", r.Total.Merges)
+	writeRow("landing", r.Total.Landings)
+	writeRow("large upload and push", r.Total.LargeEdits)
+	writeRow("bulk lock", r.Total.BulkLocks)
+	writeRow("bulk upload", r.Total.BulkUploads)
+	writeRow("bulk push", r.Total.BulkPushes)
+	writeRow("bulk release", r.Total.BulkReleases)
 	writeRow("release", r.Total.Releases)
 	writeRow("whole edit cycle", r.Total.Cycles)
 	writeRow("fetch", r.Total.Fetches)
 	writeRow("lock list", r.Total.Lists)
 	writeRow("release visible", r.ReleaseVisibility)
 	writeRow("driver lateness", r.DriverLateness)
+	fmt.Fprintf(table, "  worst office's grant p99 by second: %.0f\n", r.GrantP99BySecond)
 	for _, usage := range r.Processes {
 		if usage.PeakResidentMiB == 0 {
 			continue

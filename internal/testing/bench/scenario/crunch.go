@@ -8,7 +8,33 @@ import (
 )
 
 func measureCrunch(ctx context.Context, s *session) error {
-	workload := s.Scale.Workload
+	return s.measureWorkload(ctx, "crunch", s.Scale.Workload)
+}
+
+func measureMixed(ctx context.Context, s *session) error {
+	workload, err := s.getMixedWorkload(ctx)
+	if err != nil {
+		return err
+	}
+	return s.measureWorkload(ctx, "mixed", workload)
+}
+
+// getMixedWorkload returns the workload "mixed" for the current leader.
+func (s *session) getMixedWorkload(ctx context.Context) (load.Workload, error) {
+	workload := s.Scale.MixedWorkload
+	leader, err := s.FindLeader(ctx)
+	if err != nil {
+		return workload, err
+	}
+	// In load.OfficeRoundTrips, the last office that does not lead is the farthest from the leader.
+	workload.Mix.FarOffice = len(s.Offices) - 1
+	if leader == workload.Mix.FarOffice {
+		workload.Mix.FarOffice = max(leader-1, 0)
+	}
+	return workload, nil
+}
+
+func (s *session) measureWorkload(ctx context.Context, name string, workload load.Workload) error {
 	var linkGrowth linkCounters
 	workload.During = func(ctx context.Context) error {
 		end := time.Now().Add(workload.Duration)
@@ -26,7 +52,7 @@ func measureCrunch(ctx context.Context, s *session) error {
 			return s.killLeader(ctx)
 		}
 	}
-	result, err := s.runLoad(ctx, "crunch", workload)
+	result, err := s.runLoad(ctx, name, workload)
 	if err != nil {
 		return err
 	}

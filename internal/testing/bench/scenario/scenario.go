@@ -17,7 +17,7 @@ import (
 
 // Options adjust the benchmarks.
 type Options struct {
-	// KillsLeader makes crunch kill the leader halfway through.
+	// KillsLeader makes crunch and mixed kill the leader halfway through.
 	KillsLeader bool
 	// LargeAssetBytes is the size of the largest LFS objects. 0 selects the scale's.
 	LargeAssetBytes int64
@@ -41,6 +41,7 @@ type Benchmark struct {
 // Benchmarks lists all benchmarks.
 var Benchmarks = []Benchmark{
 	{Name: "crunch", Summary: "Lock, push and release under a studio's whole load", measure: measureCrunch},
+	{Name: "mixed", Summary: "Add bursts, merges, catch-up fetches, submits and bulk edits to crunch", measure: measureMixed},
 	{Name: "saturate", Summary: "Find the highest rate of lock requests with p99 under 50 ms", HasNoLinks: true, measure: measureSaturation},
 	{Name: "batch-lock", Summary: "Lock 10,000 files in one request during crunch", measure: measureBatchLock},
 	{Name: "push", Summary: "Time one-file pushes, and count them per second on separate branches", measure: measurePushes},

@@ -3,7 +3,6 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -18,8 +17,6 @@ import (
 
 // submitStride spreads the submitted files over many directories.
 const submitStride = 97
-
-var submittedPattern = regexp.MustCompile(`submitted as ([0-9a-f]{40})`)
 
 // submitter is an artist who has locked some files and submits them one by one.
 type submitter struct {
@@ -86,12 +83,12 @@ func (s *session) submitAll(artist *submitter, base load.Commit, histogram *late
 		if err != nil {
 			return fmt.Errorf("submit %s: %w", path, err)
 		}
-		match := submittedPattern.FindStringSubmatch(messages)
-		if match == nil {
-			return fmt.Errorf("the submit of %s printed no revision: %q", path, messages)
+		revision, err := load.ParseSubmittedRevision(messages)
+		if err != nil {
+			return fmt.Errorf("submit %s: %w", path, err)
 		}
 		histogram.Add(time.Since(start))
-		artist.revisions = append(artist.revisions, match[1])
+		artist.revisions = append(artist.revisions, revision.String())
 	}
 	return nil
 }
