@@ -139,6 +139,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.StringVar(&flags.scenario.ClientExecutable, "git-causal", "", "path of git-causal (default: found like causald)")
 	set.Int64Var(&flags.scenario.LargeAssetBytes, "large-asset-bytes", 0, "size of the largest LFS objects (default: 2 GiB, or 48 MiB at scale small)")
 	set.StringSliceVar(&flags.scenario.SlowPaths, "slow-paths", nil, "in interference, run only these of: "+strings.Join(scenario.ListSlowPaths(), ","))
+	set.StringVar(&flags.scenario.ProfileDirectory, "profile-dir", "", "write profiles of the replicas and the driver to this directory")
 	set.BoolVar(&flags.isJSON, "json", false, "print each report as one line of JSON")
 	return flags
 }

@@ -9,8 +9,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/server/config"
-	"causal.example/causal/internal/server/provision"
 	"causal.example/causal/internal/timing"
 )
 
@@ -71,15 +69,11 @@ func (c *Cluster) CreateRepository(ctx context.Context, name string) error {
 
 // createAccounts fills Tokens. It can be repeated after an interruption.
 func (c *Cluster) createAccounts(ctx context.Context) error {
-	settings, err := config.Load(c.Replicas[0].ConfigPath)
+	adminToken, err := c.requestAdminToken(ctx)
 	if err != nil {
 		return err
 	}
-	adminToken, err := provision.RequestAdminToken(ctx, settings, AdminName)
-	if err != nil {
-		return err
-	}
-	c.Tokens = map[string]string{AdminName: adminToken.Secret}
+	c.Tokens = map[string]string{AdminName: adminToken}
 	admin, err := c.newAdminClient(RepositoryName)
 	if err != nil {
 		return err

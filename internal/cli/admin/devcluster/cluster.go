@@ -67,7 +67,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.lockDirectory(); err != nil {
 		return err
 	}
-	saved, err := c.prepareReplicas()
+	saved, err := c.prepareReplicas(ctx)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (c *Cluster) lockDirectory() error {
 
 // prepareReplicas starts the proxies, writes each replica's configuration, and
 // bootstraps a new cluster.
-func (c *Cluster) prepareReplicas() (*savedCluster, error) {
+func (c *Cluster) prepareReplicas(ctx context.Context) (*savedCluster, error) {
 	saved, err := c.readSaved()
 	if err != nil {
 		return nil, err
@@ -143,15 +143,7 @@ func (c *Cluster) prepareReplicas() (*savedCluster, error) {
 		}
 		return saved, nil
 	}
-	settings, err := config.Load(c.Replicas[0].ConfigPath)
-	if err != nil {
-		return nil, err
-	}
-	bootstrap := provision.Bootstrap
-	if c.options.Bootstrap != nil {
-		bootstrap = c.options.Bootstrap
-	}
-	if err := bootstrap(settings, members); err != nil {
+	if err := c.bootstrap(ctx, members); err != nil {
 		return nil, err
 	}
 	saved = &savedCluster{VoterCount: voterCount, ReaderCount: readerCount}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/netem"
 )
@@ -46,8 +45,9 @@ type Options struct {
 	GetEnvironment func(name string) []string
 	// EditConfig changes a replica's configuration before it is written.
 	EditConfig func(*config.Config)
-	// Bootstrap, if set, replaces provision.Bootstrap for a new cluster.
-	Bootstrap func(first *config.Config, members []consensus.Member) error
+	// MayBeOtherRelease lets Executable create the cluster and its admin, with the
+	// data format and peer protocol of its own release. ReaderCount must be 0.
+	MayBeOtherRelease bool
 	// HTTPClient reaches the replicas. Set it if EditConfig enables TLS.
 	HTTPClient *http.Client
 }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// Lock requests come in a burst for burstShare of each period. The hot files are all replaced once per period.
+	// MaxBurstPeriod is the time from one burst of lock requests to the next, in which all hot files are replaced.
 	// A shorter run is one period.
-	maxBurstPeriod  = 20 * time.Second
+	MaxBurstPeriod  = 20 * time.Second
 	burstShare      = 3.0 / 20
 	burstStartShare = 8.0 / 20
 	// The bulk user starts a round every bulkPeriod, the first after bulkStartShare of a burst period.
@@ -57,7 +57,7 @@ func (m Mix) validate() error {
 	return errors.New("the workload mixed needs a burst factor of at least 1, shares from 0 to 1, and no negative value")
 }
 
-func (w Workload) getBurstPeriod() time.Duration { return min(w.Duration, maxBurstPeriod) }
+func (w Workload) getBurstPeriod() time.Duration { return min(w.Duration, MaxBurstPeriod) }
 
 // getPhase returns the number of burst periods in elapsed, plus a whole number that keeps the warm-up positive.
 func (w Workload) getPhase(elapsed time.Duration) float64 {

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/protocol"
+	"causal.example/causal/internal/testing/bench/record"
 	"causal.example/causal/internal/testing/bench/repogen"
 )
 
@@ -22,6 +23,8 @@ const (
 	conflictDivisor = 3
 	// viewTimeout stops a clone whose pages arrive more slowly than the load adds changes.
 	viewTimeout = time.Minute
+	// recoveryWindow is the time from the kill in which grants are judged.
+	recoveryWindow = 10 * time.Second
 )
 
 // offlineClone is a clone with an old cursor, a queued release of a lock that is long gone, and a queued push.
@@ -36,7 +39,7 @@ type offlineClone struct {
 	conflict *repogen.LFSObject
 }
 
-// measureFailover kills the leader at the instant at which all clones reconnect.
+// measureFailover kills the leader in the middle of a burst, at the instant at which all clones reconnect.
 // Their cursor is as old as the run, and they start at random offices, the dead one included.
 func measureFailover(ctx context.Context, s *session) error {
 	clones, err := s.prepareClones(ctx, pickByScale(s, 30, 300))
@@ -49,14 +52,20 @@ func measureFailover(ctx context.Context, s *session) error {
 	}
 	var viewTimes, verdictTimes latency.Histogram
 	var staleCount atomic.Int64
-	workload := s.getPhaseWorkload(nil)
+	workload, err := s.getMixedWorkload(ctx)
+	if err != nil {
+		return err
+	}
+	workload.Duration = min(workload.Duration, load.MaxBurstPeriod)
+	var killTime record.Time
 	workload.During = func(ctx context.Context) error {
-		if err := load.Sleep(ctx, workload.Duration/2); err != nil {
+		if err := load.Sleep(ctx, workload.GetFirstBurstPeak()); err != nil {
 			return err
 		}
 		if err := s.killLeader(ctx); err != nil {
 			return err
 		}
+		killTime = s.Record.GetTime()
 		var group errgroup.Group
 		for _, clone := range clones {
 			group.Go(func() error {
@@ -71,13 +80,15 @@ func measureFailover(ctx context.Context, s *session) error {
 		}
 		return group.Wait()
 	}
-	result, err := s.runLoad(ctx, "crunch with a leader kill", workload)
+	result, err := s.runLoad(ctx, "mixed with a leader kill", workload)
 	if err != nil {
 		return err
 	}
 	if count := staleCount.Load(); count > 0 {
 		s.VoidReasons = append(s.VoidReasons, fmt.Sprintf("%d clones had no current view after %v", count, viewTimeout))
 	}
+	s.AddFigure(fmt.Sprintf("grant p99 in the worst office over %v from the kill", recoveryWindow),
+		result.FindWorstGrantP99(killTime, killTime+recoveryWindow), "ms")
 	s.AddFigure("longest gap in grants", result.LongestGrantGap, "ms")
 	s.AddLatency(fmt.Sprintf("current view at %d clones", len(clones)), &viewTimes)
 	s.AddLatency("verdict on their queued pushes", &verdictTimes)

@@ -25,6 +25,8 @@ type Options struct {
 	SlowPaths []string
 	// ClientExecutable is the path of git-causal, or empty to search for it.
 	ClientExecutable string
+	// ProfileDirectory, if set, receives profiles of the last run.
+	ProfileDirectory string
 }
 
 // Benchmark is one benchmark.
@@ -47,7 +49,7 @@ var Benchmarks = []Benchmark{
 	{Name: "push", Summary: "Time one-file pushes, and count them per second on separate branches", measure: measurePushes},
 	{Name: "asset-edit", Summary: "Time uploads of 24 MiB, and count the bytes that a partial edit sends to peers", measure: measureAssetEdits},
 	{Name: "submit", Summary: "Count one-file submits per second to main from all offices", measure: measureSubmits},
-	{Name: "failover", Summary: "Kill the leader during crunch while 300 clones reconnect", NeedsLocalCluster: true, measure: measureFailover},
+	{Name: "failover", Summary: "Kill the leader in a burst of mixed while 300 clones reconnect", NeedsLocalCluster: true, measure: measureFailover},
 	{Name: "state-size", Summary: "Measure the state per new branch and per new scope", NeedsLocalCluster: true, measure: measureStateSize},
 	{Name: "restart", Summary: "Time a replica's restart until it grants a lock", NeedsLocalCluster: true, measure: measureRestart},
 	{Name: "catch-up", Summary: "Time an empty replica's return on slow links", NeedsLocalCluster: true, measure: measureCatchUp},
@@ -95,6 +97,9 @@ func (s *session) runLoad(ctx context.Context, name string, workload load.Worklo
 	leader, err := s.FindLeader(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if s.options.ProfileDirectory != "" {
+		workload = s.addProfiling(workload)
 	}
 	slog.Info("running", "load", name)
 	run, err := report.MeasureRun(ctx, s.Driver, name, workload, s.ListProcesses())

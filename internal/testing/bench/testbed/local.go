@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/cli/admin/devcluster"
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/bench/machine"
 	"causal.example/causal/internal/testing/bench/relay"
@@ -98,37 +97,18 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 	if cluster.Relay, err = relay.Start(options.LinkOptions); err != nil {
 		return nil, err
 	}
-	var bootstrap func(*config.Config, []consensus.Member) error
-	if options.ReaderCount == 0 { // "causald init" creates only voters.
-		bootstrap = func(first *config.Config, members []consensus.Member) error {
-			return bootstrapWithProgram(ctx, options, first, members)
-		}
-	}
 	var linkErr error
 	coreCount := machine.ResolveCoreCount(options.VoterCount+options.ReaderCount, options.CoreCount)
 	cluster.Cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: options.Directory, Executable: options.Executable, VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
-		Bootstrap:      bootstrap,
-		GetEnvironment: func(string) []string { return make(machine.Cores, coreCount).GetEnvironment() },
+		MayBeOtherRelease: options.ReaderCount == 0,
+		GetEnvironment:    func(string) []string { return make(machine.Cores, coreCount).GetEnvironment() },
 		EditConfig: func(settings *config.Config) {
 			settings.MemoryLimit = cmp.Or(options.MemoryLimit, config.DefaultMemoryLimit)
 			linkErr = errors.Join(linkErr, cluster.routeLinks(settings, roundTrips))
 		},
 	})
 	return cluster, errors.Join(err, linkErr)
-}
-
-// bootstrapWithProgram lets the measured program write the first replica's data, in the format of its own release.
-func bootstrapWithProgram(ctx context.Context, options LocalOptions, first *config.Config, members []consensus.Member) error {
-	root := filepath.Join(options.Directory, "init")
-	command := exec.CommandContext(ctx, options.Executable, "init", "--data-dir", "data", root)
-	for _, member := range members {
-		command.Args = append(command.Args, member.Name+"="+member.Address)
-	}
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", command, err, output)
-	}
-	return errors.Join(os.Rename(filepath.Join(root, first.Name, "data"), first.DataDirectory), os.RemoveAll(root))
 }
 
 func parseLinks(options LocalOptions) ([]devcluster.RoundTrip, error) {
