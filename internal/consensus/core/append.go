@@ -83,7 +83,8 @@ func (c *Core) receiveAppend(senderID uint64, encoded *wire.Append) {
 			// The leader finds the gap at its next append or heartbeat.
 			return
 		}
-		message.Entries[i] = &raftpb.Entry{Term: &encoded.Term, Index: new(encoded.PreviousIndex + 1 + uint64(i)), Data: data}
+		index := encoded.PreviousIndex + 1 + uint64(i)
+		message.Entries[i] = &raftpb.Entry{Term: &encoded.Term, Index: &index, Data: data}
 	}
 	c.receiveRaftMessage(senderID, message)
 	if encoded.DurableOffset != nil {
@@ -93,7 +94,8 @@ func (c *Core) receiveAppend(senderID uint64, encoded *wire.Append) {
 
 func (c *Core) receiveAcknowledgement(senderID uint64, acknowledgement *wire.DurableIndex) {
 	c.receiveRaftMessage(senderID, &raftpb.Message{
-		Type: raftpb.MsgAppResp.Enum(), From: &senderID, To: &c.id, Term: &acknowledgement.Term, Index: &acknowledgement.Index,
+		Type: raftpb.MsgAppResp.Enum(), From: &senderID, To: &c.id,
+		Term: &acknowledgement.Term, Index: &acknowledgement.Index,
 	})
 }
 

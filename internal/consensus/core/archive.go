@@ -79,7 +79,9 @@ func (a *archive) takeEntries(firstIndex uint64, maxBytes int) []*raftpb.Entry {
 // startRead asks for the archived entries that Raft has missed.
 func (c *Core) startRead() {
 	archive := &c.log.archive
-	archive.chunks = slices.DeleteFunc(archive.chunks, func(chunk *archiveChunk) bool { return c.now > chunk.expiresAt })
+	archive.chunks = slices.DeleteFunc(archive.chunks, func(chunk *archiveChunk) bool {
+		return c.now > chunk.expiresAt
+	})
 	if archive.runningRead == nil && archive.missedIndex > archive.baseIndex {
 		archive.runningRead = &ReadTask{FirstIndex: archive.missedIndex, LastIndex: c.log.baseIndex}
 		c.output.Read = archive.runningRead

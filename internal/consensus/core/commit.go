@@ -36,7 +36,8 @@ func (c *Core) announceDurableIndex() {
 	for _, peer := range c.peers {
 		if c.needsDurableIndex(peer) {
 			peer.announcedIndex = c.leaderDurableIndex
-			body := &wire.Envelope_DurableIndex{DurableIndex: &wire.DurableIndex{Term: c.term, Index: peer.announcedIndex}}
+			announcement := &wire.DurableIndex{Term: c.term, Index: peer.announcedIndex}
+			body := &wire.Envelope_DurableIndex{DurableIndex: announcement}
 			c.sendToMember(peer.memberID, false, &wire.Envelope{Body: body})
 		}
 	}

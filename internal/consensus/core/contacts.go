@@ -85,6 +85,7 @@ func (c *Core) reachesMore(voter *peerState) bool {
 func (c *Core) hasUnstableLink(voter *peerState) bool {
 	return c.compareContacts(voter, func(member *peerState, own, reported contact) bool {
 		expectedStart := max(own.start, voter.reachableSince, c.now-stableContactDuration) + placementDelay
-		return c.isReachable(member, quorumTimeout) && (own.end-reported.end > quorumTimeout || reported.start > expectedStart)
+		isUnstable := own.end-reported.end > quorumTimeout || reported.start > expectedStart
+		return isUnstable && c.isReachable(member, quorumTimeout)
 	})
 }

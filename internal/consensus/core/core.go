@@ -121,7 +121,7 @@ func New(config Config) (*Core, error) {
 	c.compaction = newCompactionState(config)
 	c.disk = newDiskState(state, c.isJoining())
 	if c.disk.isCopy {
-		c.logger.Warn("the log files are copies or were modified; waiting until every other voter, or a leader, has checked them")
+		c.logger.Warn("the log files are copies or were modified; waiting for the other voters to check them")
 	}
 	c.quorum = quorumState{confirmedAt: distantPast, electionSeenAt: distantPast, startupEndsAt: startupTimeout}
 	c.lag = lagState{isLagging: true}

@@ -35,7 +35,8 @@ func (c *Core) checkFork(peer *peerState, ping *wire.Ping) {
 	if isForked && !peer.isForked {
 		peer.isForked, peer.nextPingAt, peer.reachableAt = true, 0, distantPast
 		c.logger.Error("a peer has committed other commands than this replica, because a voter's disk was rolled back",
-			"peer", peer.name, "committed_index", c.log.getCommitted().index, "peer_committed_index", ping.CommittedIndex)
+			"peer", peer.name, "committed_index", c.log.getCommitted().index,
+			"peer_committed_index", ping.CommittedIndex)
 	}
 }
 

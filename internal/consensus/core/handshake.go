@@ -63,11 +63,16 @@ func (c *Core) isInSession(peer *peerState) bool {
 // admitEnvelope returns the sender of an envelope that is not a ping, or nil if it must be ignored.
 func (c *Core) admitEnvelope(senderName string, envelope *wire.Envelope) *peerState {
 	peer := c.getPeer(senderName)
-	if c.haltReason != nil || !c.isInSession(peer) || envelope.Session != getSessionTag(peer.incarnation, c.incarnation) {
+	if c.haltReason != nil || !c.isInSession(peer) {
+		return nil
+	}
+	if envelope.Session != getSessionTag(peer.incarnation, c.incarnation) {
 		return nil
 	}
 	if envelope.WriteCount > c.disk.marks[peer.memberID].GetWriteCount() {
-		c.recordMark(&wire.DiskMark{MemberId: peer.memberID, Incarnation: peer.incarnation, WriteCount: envelope.WriteCount})
+		c.recordMark(&wire.DiskMark{
+			MemberId: peer.memberID, Incarnation: peer.incarnation, WriteCount: envelope.WriteCount,
+		})
 	}
 	return peer
 }

@@ -130,7 +130,8 @@ func (c *Core) sendPings() {
 		if c.now >= peer.nextPingAt && peer.address != "" {
 			peer.nextPingAt = c.now + heartbeatInterval
 			envelope := &wire.Envelope{Body: &wire.Envelope_Ping{Ping: c.buildPing(peer)}}
-			c.output.Messages = append(c.output.Messages, Message{Destination: peer.getDestination(), Envelope: envelope})
+			message := Message{Destination: peer.getDestination(), Envelope: envelope}
+			c.output.Messages = append(c.output.Messages, message)
 		}
 	}
 }

@@ -37,7 +37,8 @@ func TestEveryOfficeKeepsCommittingWhileOneLinkIsCut(t *testing.T) {
 					for i, stream := range streams {
 						gaps = append(gaps, stream.getLongestGap())
 						if stream.failureCount > 0 || w.now-slices.Max(stream.successTimes) > time.Second {
-							failRun("%d commands failed at %s, or none succeeds", stream.failureCount, w.replicas[i].name)
+							failRun("%d commands failed at %s, or none succeeds",
+								stream.failureCount, w.replicas[i].name)
 						}
 					}
 					if electionCount := len(w.checker.leaders) - termCount; electionCount > 1 {
@@ -100,12 +101,7 @@ func TestReadReplicaKeepsCommittingWhileItsLinkToTheLeaderIsCut(t *testing.T) {
 	if err := runWorld(w, func() {
 		a, d := w.replicas[0], w.replicas[3]
 		w.formCluster(w.replicas[:3])
-		w.requireSuccess("the addition", func(onReply func(error)) {
-			a.process.handleInput(func() {
-				a.process.core.AddMember(d.getMember(core.RoleReader), func(_ uint64, err error) { onReply(err) })
-			})
-		})
-		d.startProcess()
+		a.addMember(d, core.RoleReader)
 		w.waitUntilReady(w.replicas)
 		stream, termCount := w.startCommitStreamAt(50*time.Millisecond, d), len(w.checker.leaders)
 		w.runFor(time.Second)
@@ -113,7 +109,8 @@ func TestReadReplicaKeepsCommittingWhileItsLinkToTheLeaderIsCut(t *testing.T) {
 		w.runFor(time.Minute)
 		electionCount := len(w.checker.leaders) - termCount
 		if gap := stream.getLongestGap(); gap > time.Second || stream.failureCount > 0 || electionCount != 1 {
-			failRun("%d commands failed, the longest gap is %v, and leadership moved %d times", stream.failureCount, gap, electionCount)
+			failRun("%d commands failed, the longest gap is %v, and leadership moved %d times",
+				stream.failureCount, gap, electionCount)
 		}
 	}); err != nil {
 		t.Fatal(err)

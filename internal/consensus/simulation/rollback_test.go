@@ -54,7 +54,9 @@ func (w *world) forkHistory(hasLostElection bool, lostCount, newCount int) {
 	b.disk, w.checker.isForkExpected = backup, true
 	b.startProcess()
 	c.startProcess()
-	w.requireWithin(10*time.Second, "b and c serve", func() bool { return b.getStatus().HasQuorum && c.getStatus().HasQuorum })
+	w.requireWithin(10*time.Second, "b and c serve", func() bool {
+		return b.getStatus().HasQuorum && c.getStatus().HasQuorum
+	})
 	b.commitCommands(newCount)
 }
 
@@ -79,7 +81,8 @@ func TestReplicaStopsAnsweringAfterARollbackHasForkedTheLog(t *testing.T) {
 				for range 2 {
 					a.startProcess()
 					processes = append(processes[:2], a.process)
-					if w.runUntil(30*time.Second, func() bool { return a.getStatus().IsCaughtUp || a.getStatus().HasQuorum }) {
+					isAnswering := func() bool { return a.getStatus().IsCaughtUp || a.getStatus().HasQuorum }
+					if w.runUntil(30*time.Second, isAnswering) {
 						failRun("a answers with the status %+v", a.getStatus())
 					}
 					if !errors.Is(a.getStatus().Err, core.ErrDiverged) {
@@ -181,7 +184,8 @@ func TestMessagesOfADeadProcessDisturbNoRequest(t *testing.T) {
 			}
 			w.runFor(100 * time.Millisecond)
 			if c.process.pendingCount > 3 || stream.failureCount > 0 || len(w.checker.leaders) != termCount {
-				failRun("%d requests wait, %d failed, and the status is %+v", c.process.pendingCount, stream.failureCount, c.getStatus())
+				failRun("%d requests wait, %d failed, and the status is %+v",
+					c.process.pendingCount, stream.failureCount, c.getStatus())
 			}
 		}
 	})
@@ -210,15 +214,7 @@ func TestFormerSoleVoterWithoutSeedsWaitsForPings(t *testing.T) {
 		a.hasNoSeeds = true
 		w.formCluster(w.replicas[:1])
 		backup := a.disk.cloneDurable()
-		for i, r := range w.replicas[1:] {
-			w.requireSuccess("the addition", func(onReply func(error)) {
-				a.process.handleInput(func() {
-					a.process.core.AddMember(r.getMember(core.RoleVoter), func(_ uint64, err error) { onReply(err) })
-				})
-			})
-			r.startProcess()
-			w.waitUntilReady(w.replicas[:i+2])
-		}
+		w.growCluster()
 		w.startCommitStream(10 * time.Millisecond)
 		w.runFor(time.Second)
 		a.cutPower()

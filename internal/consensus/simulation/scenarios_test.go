@@ -19,6 +19,24 @@ func (w *world) setIsolated(r *replica, isIsolated bool) {
 	}
 }
 
+// addMember has r add the stopped replica added, and starts that.
+func (r *replica) addMember(added *replica, role core.Role) {
+	r.world.requireSuccess("the addition of "+added.name, func(onReply func(error)) {
+		r.process.handleInput(func() {
+			r.process.core.AddMember(added.getMember(role), func(_ uint64, err error) { onReply(err) })
+		})
+	})
+	added.startProcess()
+}
+
+// growCluster adds all other replicas to the first one, which is the only voter.
+func (w *world) growCluster() {
+	for i, r := range w.replicas[1:] {
+		w.replicas[0].addMember(r, core.RoleVoter)
+		w.waitUntilReady(w.replicas[:i+2])
+	}
+}
+
 // Only a and b store a command. The power fails before a has stored b's mark, and b is restored from a
 // copy without the command. No replica can tell that the copy is old, and a becomes unreachable at some
 // point of the restart. Replicas b and c must not elect a leader.
@@ -187,13 +205,7 @@ func TestCopyOfAFormerSoleVoterDoesNotLeadAlone(t *testing.T) {
 		a := w.replicas[0]
 		w.formCluster(w.replicas[:1])
 		backup := a.disk.cloneDurable()
-		for i, r := range w.replicas[1:] {
-			a.process.handleInput(func() {
-				a.process.core.AddMember(r.getMember(core.RoleVoter), func(_ uint64, err error) { requireNoError(err) })
-			})
-			r.startProcess()
-			w.waitUntilReady(w.replicas[:i+2])
-		}
+		w.growCluster()
 		w.startCommitStream(100 * time.Millisecond)
 		w.runFor(time.Second)
 		a.cutPower()

@@ -108,8 +108,8 @@ func (s *chunkSender) sendChunk(ctx context.Context, index int, body []byte) err
 	}
 }
 
-// postChunk makes one attempt. Without an error, isTaken is false if the peer's handler is still busy.
-func (s *chunkSender) postChunk(ctx context.Context, timeout time.Duration, index int, body []byte) (isTaken bool, err error) {
+// postChunk makes one attempt. It returns false without an error if the peer's handler is still busy.
+func (s *chunkSender) postChunk(ctx context.Context, timeout time.Duration, index int, body []byte) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	path := fmt.Sprintf("%s%s/%d", snapshotPath, s.id, index)

@@ -26,7 +26,9 @@ func (snapshotHandler) ReceiveEnvelope(string, *wire.Envelope) {}
 func (snapshotHandler) ReportDisconnect(string)                {}
 func (snapshotHandler) ReportLargeEnvelope(string, int)        {}
 
-func (h snapshotHandler) ReceiveSnapshot(_ context.Context, _ context.CancelFunc, _ string, _ *wire.Envelope, data io.Reader) error {
+func (h snapshotHandler) ReceiveSnapshot(
+	_ context.Context, _ context.CancelFunc, _ string, _ *wire.Envelope, data io.Reader,
+) error {
 	return h(data)
 }
 
@@ -47,7 +49,7 @@ func startPair(t *testing.T, handler snapshotHandler) (sender *Transport, addres
 }
 
 func buildAnnouncement(address string) core.Message {
-	return core.Message{Destination: core.Destination{Name: "b", Address: address}, Envelope: &wire.Envelope{Session: 1}}
+	return core.Message{Destination: core.Destination{Name: "b", Address: address}, Envelope: &wire.Envelope{}}
 }
 
 // startBreakingProxy relays connections to target, and closes each after it has passed limit bytes.
@@ -116,7 +118,8 @@ func TestAbandonedSnapshotNeverEndsWithEOF(t *testing.T) {
 		results <- err
 		return err
 	})
-	require.ErrorIs(t, sender.SendSnapshot(t.Context(), buildAnnouncement(address), failingSnapshot{}), io.ErrNoProgress)
+	err := sender.SendSnapshot(t.Context(), buildAnnouncement(address), failingSnapshot{})
+	require.ErrorIs(t, err, io.ErrNoProgress)
 	require.NoError(t, sender.SendSnapshot(t.Context(), buildAnnouncement(address), bytes.NewReader([]byte("state"))))
 	require.ElementsMatch(t, []error{errUnknownTransfer, nil}, []error{<-results, <-results})
 }

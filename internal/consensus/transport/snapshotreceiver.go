@@ -129,7 +129,7 @@ func (t *Transport) serveChunk(writer http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithTimeout(transfer.ctx, chunkWaitTimeout)
 	defer cancel()
 	isTaken := transfer.deliverChunk(ctx, index, chunk)
-	if len(chunk) == 0 {
+	if index > 0 && len(chunk) == 0 {
 		<-ctx.Done()
 		isTaken = false
 	}

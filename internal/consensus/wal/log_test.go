@@ -269,7 +269,7 @@ func TestCopiedFilesAreMarkedButRenamedOnesAreNot(t *testing.T) {
 
 func TestCopyIntoTheExistingFileIsMarked(t *testing.T) {
 	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentBytes: 1024}
-	appendRecords(t, options, &wire.LogRecord{State: &wire.ReplicaState{MemberId: 7}, Base: &wire.LogBase{Index: 1, Term: 1}})
+	appendRecords(t, options, &wire.LogRecord{Base: &wire.LogBase{Index: 1, Term: 1}})
 	backup := readSegment(t, options, 1)
 	time.Sleep(maxStampDelay + 100*time.Millisecond)
 	// Open writes to the file too, which the second one must not take for a copy.

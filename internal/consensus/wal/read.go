@@ -136,7 +136,8 @@ func (l *Log) readExtent(location extent) ([]*raftpb.Entry, error) {
 	for len(data) > 0 {
 		payload, record := getPayload(data, location.salt), &wire.LogRecord{}
 		if payload == nil || proto.Unmarshal(payload, record) != nil {
-			return nil, fmt.Errorf("%s: %w: damaged record at offset %d", path, ErrCorrupt, location.end-int64(len(data)))
+			offset := location.end - int64(len(data))
+			return nil, fmt.Errorf("%s: %w: damaged record at offset %d", path, ErrCorrupt, offset)
 		}
 		entries, data = append(entries, record.Entries...), data[recordHeaderBytes+len(payload):]
 	}

@@ -68,13 +68,16 @@ func (s *Service) downloadFile(ctx context.Context, source peer.Address, path st
 			offset, progressAt = offset+count, time.Now()
 		}
 		_, isRefused := errors.AsType[*peer.RemoteError](err)
-		if err == nil || isRefused || time.Since(progressAt) > packResumeTimeout || !timing.Sleep(ctx, packResumeDelay) {
+		isFinal := err == nil || isRefused || time.Since(progressAt) > packResumeTimeout
+		if isFinal || !timing.Sleep(ctx, packResumeDelay) {
 			return err
 		}
 	}
 }
 
-func (s *Service) downloadRange(ctx context.Context, source peer.Address, path string, offset int64, output io.Writer) (int64, error) {
+func (s *Service) downloadRange(
+	ctx context.Context, source peer.Address, path string, offset int64, output io.Writer,
+) (int64, error) {
 	request, err := peer.NewRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return 0, err
@@ -93,7 +96,7 @@ func (s *Service) handleListPacks(_ context.Context, _ string, name string) ([]s
 	if err != nil {
 		return nil, err
 	}
-	return repository.ListPackNames()
+	return repository.ExportPacks()
 }
 
 func (s *Service) handlePackFile(writer http.ResponseWriter, request *http.Request) {
@@ -107,6 +110,5 @@ func (s *Service) handlePackFile(writer http.ResponseWriter, request *http.Reque
 		http.Error(writer, err.Error(), http.StatusNotFound)
 		return
 	}
-	defer file.Close()
 	http.ServeContent(writer, request, "", time.Time{}, file)
 }

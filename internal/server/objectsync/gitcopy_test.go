@@ -19,7 +19,8 @@ func TestEmptyReplicaCopiesThePacksOfAFollowerAndPullsTheRest(t *testing.T) {
 	copied, _ := cluster.b.createCommit(oid.Zero)
 	unreachable, _ := cluster.b.createCommit(copied)
 	pulled, _ := cluster.a.createCommit(oid.Zero)
-	require.NoError(t, cluster.c.fetchSnapshotObjects(t.Context(), map[string][]oid.ID{testRepository: {copied, pulled}}))
+	roots := map[string][]oid.ID{testRepository: {copied, pulled}}
+	require.NoError(t, cluster.c.fetchSnapshotObjects(t.Context(), roots))
 	for _, id := range []oid.ID{copied, unreachable, pulled} {
 		require.True(t, cluster.c.getGit().HasObject(id), id)
 	}
@@ -29,7 +30,8 @@ func TestFileDownloadResumesWhereItBroke(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	const content = "0123456789"
 	ranges := make(chan string, 2)
-	cluster.b.config.Network.Handle("GET /file", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	network := cluster.b.config.Network
+	network.Handle("GET /file", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ranges <- request.Header.Get("Range")
 		if len(ranges) > 1 {
 			http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(content))

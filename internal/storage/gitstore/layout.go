@@ -11,7 +11,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"causal.example/causal/internal/git/pack"
 	"causal.example/causal/internal/storage/durable"
 )
 
@@ -108,7 +107,7 @@ func (r *Repository) newTemporaryStem() string { return r.getPath(temporaryDirec
 // removePackFiles deletes a pack and its index, if they exist. A failure only
 // wastes space until the next start, so it is logged.
 func (r *Repository) removePackFiles(pathStem string) {
-	for _, extension := range [...]string{pack.DataExtension, pack.IndexExtension} {
+	for _, extension := range packExtensions {
 		if err := os.Remove(pathStem + extension); err != nil && !errors.Is(err, os.ErrNotExist) {
 			r.logger.Warn("cannot remove an obsolete pack file", "error", err)
 		}

@@ -17,13 +17,13 @@ func TestCopiedPacksAreKeptUpToTheFirstDamagedOne(t *testing.T) {
 	first := commitFiles(source, oid.Zero, "a.txt", "first")
 	require.NoError(t, source.Flush())
 	second := commitFiles(source, first, "a.txt", "second")
-	names := must(source.ListPackNames())
+	names := must(source.ExportPacks())
 	require.Len(t, names, 2)
+	// A merge removes packs while they are copied.
+	source.removePackFiles(source.getPacks()[0].pathStem)
 
 	err := target.CopyPacks(t.Context(), names, func(fileName string, output io.Writer) error {
-		file := must(source.OpenPackFile(fileName))
-		defer file.Close()
-		content := must(io.ReadAll(file))
+		content := must(io.ReadAll(must(source.OpenPackFile(fileName))))
 		if strings.HasPrefix(fileName, names[1]) && strings.HasSuffix(fileName, pack.DataExtension) {
 			content[len(content)/2] ^= 1
 		}

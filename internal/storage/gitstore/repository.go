@@ -43,6 +43,7 @@ type Repository struct {
 
 	refsMutex sync.Mutex
 	clones    cloneCache
+	exports   packExports
 
 	flushWorker, maintenanceWorker *backgroundWorker
 }

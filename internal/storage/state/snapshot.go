@@ -131,8 +131,10 @@ func (s *Store) Restore(source io.Reader, minimumEpoch uint64) error {
 	return err
 }
 
-// stage passes the tips of the refs to onTips as soon as it has read them all.
-func (s *Store) stage(source io.Reader, onTips func(map[string][]oid.ID)) (*stagedSnapshot, error) {
+// tipsHandler receives the tips of a snapshot's refs, by repository, as soon as all are read. It may be nil.
+type tipsHandler func(tips map[string][]oid.ID)
+
+func (s *Store) stage(source io.Reader, onTips tipsHandler) (*stagedSnapshot, error) {
 	staged := &stagedSnapshot{
 		store: s, path: s.options.FS.PathJoin(s.directory, stagedFilePrefix+rand.Text()),
 		memory: newMemoryIndex(), roots: map[string][]oid.ID{},
@@ -150,7 +152,7 @@ func (s *Store) stage(source io.Reader, onTips func(map[string][]oid.ID)) (*stag
 	return staged, nil
 }
 
-func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer, onTips func(map[string][]oid.ID)) error {
+func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer, onTips tipsHandler) error {
 	if err := table.DeleteRange([]byte{tableMeta}, []byte{tableLocalStart}); err != nil {
 		return err
 	}
