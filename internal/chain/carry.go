@@ -107,6 +107,7 @@ func (e *evaluation) carryLink(chain *fileChain, at snapshot, index int) error {
 	chain.addAnchor(index, at.commit)
 	e.chains[chain.file] = chain
 	e.plan.Anchors = append(e.plan.Anchors, Anchor{chain.file, index, at.commit})
+	e.addReuse(chain.file, at.commit)
 	e.notePushedFile(chain)
 	return nil
 }
@@ -119,11 +120,11 @@ func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 		if revision.IsZero() || !applied.add(revision) {
 			continue
 		}
-		storedKeys, err := e.Ledger.ListRepeatedKeys(step.scope.Name, revision)
+		keys, err := e.listReusedKeys(step.scope.Name, revision)
 		if err != nil {
 			return err
 		}
-		for _, key := range slices.Concat(storedKeys, e.repeatedKeys[scopedCommit{revision, step.scope.Name}]) {
+		for _, key := range keys {
 			chain, err := e.getChain(step.scope, key)
 			if err != nil {
 				return err

@@ -58,6 +58,9 @@ type History interface {
 	// IsAncestor reports whether descendant is ancestor or descends from it.
 	// Neither argument is oid.Zero.
 	IsAncestor(ancestor, descendant oid.ID) (bool, error)
+	// FindMergeBases returns the common ancestors that no other common ancestor
+	// descends from. Neither argument is oid.Zero.
+	FindMergeBases(left, right oid.ID) ([]oid.ID, error)
 	// FindFiles returns the files in the tree of commit whose path has key.
 	// There are several only if paths clash. commit is not oid.Zero.
 	FindFiles(commit oid.ID, key filekey.Key) ([]Entry, error)
@@ -133,9 +136,12 @@ type Ledger interface {
 	ListLinkIndexes(file FileID, content oid.ID) ([]int, error)
 	// ListAnchors returns the commits that plans added as anchors of a link.
 	ListAnchors(file FileID, index int) ([]oid.ID, error)
-	// ListRepeatedKeys returns the keys in scope that have a link with
-	// IsRepeated set whose Revision is revision.
-	ListRepeatedKeys(scope string, revision oid.ID) ([]filekey.Key, error)
+	// ListReusedKeys returns the keys in scope that Plan.Reuses has listed for commit.
+	// They include each key that has a link with IsRepeated set whose Revision is commit.
+	ListReusedKeys(scope string, commit oid.ID) ([]filekey.Key, error)
+	// AllowsShortCheck reports whether commit has no Membership in scope, or has only ever had one
+	// with StandingChecked. It is false for one of state format 1, which stored only some Reuses.
+	AllowsShortCheck(scope string, commit oid.ID) (bool, error)
 }
 
 // Scope is a set of branches that share one chain and one lock per file.
@@ -239,6 +245,13 @@ type Anchor struct {
 	File      FileID
 	LinkIndex int
 	Commit    oid.ID
+}
+
+// Reuse says that Commit gave File a link or an anchor whose content older commits
+// can have too. The file's position at Commit then does not follow from a diff.
+type Reuse struct {
+	File   FileID
+	Commit oid.ID
 }
 
 // FileUpdate is the new state of one file.

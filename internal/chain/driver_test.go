@@ -31,6 +31,8 @@ type memoryDriver struct {
 	localTips map[string]oid.ID
 	// lastPlan is the plan of the last accepted push or import.
 	lastPlan *chain.Plan
+	// shortenedCount counts the pushes for which SkipsTrunkChanges saved reads.
+	shortenedCount int
 }
 
 func runScript(t testing.TB, text string) *memoryDriver {
@@ -192,7 +194,7 @@ func (d *memoryDriver) applyPlan(plan *chain.Plan) {
 }
 
 func (d *memoryDriver) Push(user string, refs, options []string) scenario.Outcome {
-	plan, err := d.rules.EvaluatePush(d.buildPush(user, refs, options))
+	plan, err := d.evaluateBothWays(d.buildPush(user, refs, options))
 	if err != nil {
 		return d.describeRefusal(err)
 	}

@@ -150,11 +150,14 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 	e.editedFiles.add(chain.file)
 	// A merge that overwrites the other side's link leaves the first parent's bytes unchanged.
 	e.notePushedFile(chain)
-	if isRepeated {
-		revision := scopedCommit{step.commit, step.scope.Name}
-		e.repeatedKeys[revision] = append(e.repeatedKeys[revision], change.key)
+	isNew := false
+	if !isRepeated {
+		isNew, err = e.History.IsNew(content)
 	}
-	return nil
+	if !isNew {
+		e.addReuse(chain.file, step.commit)
+	}
+	return err
 }
 
 // isRepeated reports whether the file may have had content before. Marking a

@@ -29,9 +29,9 @@ type evaluation struct {
 	origins map[oid.ID]origin
 
 	// chains holds only the files with new links or anchors.
-	chains       map[FileID]*fileChain
-	editedFiles  orderedSet[FileID]
-	repeatedKeys map[scopedCommit][]filekey.Key
+	chains      map[FileID]*fileChain
+	editedFiles orderedSet[FileID]
+	reusedKeys  map[scopedCommit][]filekey.Key
 	// revisions caches loadRevision.
 	revisions   map[revisionID]*revision
 	readSet     orderedSet[FileID]
@@ -52,14 +52,14 @@ type evaluation struct {
 
 func newEvaluation(rules Rules, push Push) *evaluation {
 	return &evaluation{
-		Rules:        rules,
-		push:         push,
-		scopes:       map[string]Scope{},
-		standings:    map[scopedCommit]Standing{},
-		origins:      map[oid.ID]origin{},
-		chains:       map[FileID]*fileChain{},
-		revisions:    map[revisionID]*revision{},
-		repeatedKeys: map[scopedCommit][]filekey.Key{},
+		Rules:      rules,
+		push:       push,
+		scopes:     map[string]Scope{},
+		standings:  map[scopedCommit]Standing{},
+		origins:    map[oid.ID]origin{},
+		chains:     map[FileID]*fileChain{},
+		revisions:  map[revisionID]*revision{},
+		reusedKeys: map[scopedCommit][]filekey.Key{},
 	}
 }
 

@@ -92,6 +92,18 @@ func (h *memoryHistory) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 	return h.listAncestors(descendant)[ancestor], nil
 }
 
+func (h *memoryHistory) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
+	common, rightAncestors := h.listAncestors(left), h.listAncestors(right)
+	maps.DeleteFunc(common, func(commit oid.ID, _ bool) bool { return !rightAncestors[commit] })
+	bases := maps.Clone(common)
+	for commit := range common {
+		for _, parent := range h.commits[commit].Parents {
+			delete(bases, parent)
+		}
+	}
+	return slices.Collect(maps.Keys(bases)), nil
+}
+
 func (h *memoryHistory) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry, error) {
 	return h.commits[commit].entriesByKey[key], nil
 }
@@ -157,24 +169,29 @@ type memoryMembership struct {
 
 // memoryLedger implements chain.Ledger.
 type memoryLedger struct {
-	scopes      map[string]chain.Scope
-	patterns    []chain.ScopePattern
-	branches    map[string]chain.Branch
-	memberships map[memoryMembership]chain.Standing
-	records     map[chain.FileID]chain.Record
-	links       map[chain.FileID][]chain.Link
-	anchors     []chain.Anchor
+	scopes       map[string]chain.Scope
+	patterns     []chain.ScopePattern
+	branches     map[string]chain.Branch
+	memberships  map[memoryMembership]chain.Standing
+	records      map[chain.FileID]chain.Record
+	links        map[chain.FileID][]chain.Link
+	anchors      []chain.Anchor
+	reuses       []chain.Reuse
+	wasUnchecked map[memoryMembership]bool
+	// lacksReuses stands for data of state format 1.
+	lacksReuses bool
 	// chainReadCount counts the reads of links and anchors.
 	chainReadCount int
 }
 
 func newMemoryLedger() *memoryLedger {
 	return &memoryLedger{
-		scopes:      map[string]chain.Scope{},
-		branches:    map[string]chain.Branch{},
-		memberships: map[memoryMembership]chain.Standing{},
-		records:     map[chain.FileID]chain.Record{},
-		links:       map[chain.FileID][]chain.Link{},
+		scopes:       map[string]chain.Scope{},
+		branches:     map[string]chain.Branch{},
+		memberships:  map[memoryMembership]chain.Standing{},
+		wasUnchecked: map[memoryMembership]bool{},
+		records:      map[chain.FileID]chain.Record{},
+		links:        map[chain.FileID][]chain.Link{},
 	}
 }
 
@@ -239,15 +256,18 @@ func (l *memoryLedger) ListAnchors(file chain.FileID, index int) (commits []oid.
 	return commits, nil
 }
 
-func (l *memoryLedger) ListRepeatedKeys(scope string, revision oid.ID) (keys []filekey.Key, err error) {
-	isMatch := func(link chain.Link) bool { return link.IsRepeated && link.Revision == revision }
-	for file, links := range l.links {
-		if file.Scope == scope && slices.ContainsFunc(links, isMatch) {
-			keys = append(keys, file.Key)
+func (l *memoryLedger) ListReusedKeys(scope string, commit oid.ID) (keys []filekey.Key, err error) {
+	for _, reuse := range l.reuses {
+		if reuse.File.Scope == scope && reuse.Commit == commit {
+			keys = append(keys, reuse.File.Key)
 		}
 	}
 	slices.Sort(keys)
-	return keys, nil
+	return slices.Compact(keys), nil
+}
+
+func (l *memoryLedger) AllowsShortCheck(scope string, commit oid.ID) (bool, error) {
+	return !l.lacksReuses && !l.wasUnchecked[memoryMembership{commit, scope}], nil
 }
 
 func (l *memoryLedger) applyFileUpdate(update chain.FileUpdate) {
@@ -276,12 +296,15 @@ func (l *memoryLedger) applyPlan(plan *chain.Plan) {
 		}
 	}
 	for _, membership := range plan.Memberships {
-		l.memberships[memoryMembership{membership.Commit, membership.Scope}] = membership.Standing
+		id := memoryMembership{membership.Commit, membership.Scope}
+		l.memberships[id] = membership.Standing
+		l.wasUnchecked[id] = l.wasUnchecked[id] || membership.Standing != chain.StandingChecked
 	}
 	for _, update := range plan.Files {
 		l.applyFileUpdate(update)
 	}
 	l.anchors = append(l.anchors, plan.Anchors...)
+	l.reuses = append(l.reuses, plan.Reuses...)
 }
 
 func (l *memoryLedger) releaseLock(file chain.FileID) {

@@ -19,6 +19,9 @@ type Push struct {
 	Scope string
 	// Overwrite is the push option "overwrite".
 	Overwrite bool
+	// SkipsTrunkChanges makes a merge cost what its author changed: files that it only takes from
+	// the trunk are not read. Plan.ChangesUnmergeable then ignores them.
+	SkipsTrunkChanges bool
 }
 
 // BranchUpdate moves Branch from its tip in the Ledger to NewTip, a commit.
@@ -43,6 +46,8 @@ type Plan struct {
 	Files []FileUpdate
 	// Anchors are written without a change of the file's record or version.
 	Anchors []Anchor
+	// Reuses index Anchors, and the new links whose content is not new, by commit.
+	Reuses []Reuse
 	// ReadSet lists the files whose record, or lack of one, must be unchanged
 	// when the plan commits: all changed files except those that are carried.
 	ReadSet []FileID
@@ -50,8 +55,8 @@ type Plan struct {
 	// the trunk's tip changes. A concurrent request that stores link 0 of one
 	// of them must conflict with this push.
 	MergeableTrunkChanges []FileID
-	// PushedFiles lists the edited and carried files that have a record. The
-	// push option "unlock" releases those that the pusher holds.
+	// PushedFiles lists the edited and carried files that have a record, without those
+	// that a merge only takes from the trunk. The push option "unlock" releases those that the pusher holds.
 	PushedFiles []FileID
 	// LandedEdits counts, by source, the heads that other users made on other branches and that reach a trunk.
 	LandedEdits map[EditSource]int

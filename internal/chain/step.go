@@ -76,31 +76,57 @@ type parentChange struct {
 	parentIndex int
 }
 
-// checkStep checks each file that differs from any parent.
-func (e *evaluation) checkStep(step *step) error {
-	var keys []filekey.Key
-	changesByKey := map[filekey.Key][]parentChange{}
-	changeBytes, isMeasured := 0, false
+// stepChanges are the changes of one step, by file.
+type stepChanges struct {
+	keys  []filekey.Key
+	byKey map[filekey.Key][]parentChange
+	// byteCount estimates their memory.
+	byteCount int
+}
+
+func newStepChanges() *stepChanges { return &stepChanges{byKey: map[filekey.Key][]parentChange{}} }
+
+func (c *stepChanges) addChange(change parentChange) {
+	key := filekey.FromPath(change.Path)
+	if c.byKey[key] == nil {
+		c.keys = append(c.keys, key)
+	}
+	c.byKey[key] = append(c.byKey[key], change)
+	c.byteCount += estimateChangeBytes(change.Change)
+}
+
+// listChanges returns the differences from each parent, without those that need no check.
+func (e *evaluation) listChanges(step *step) (*stepChanges, error) {
+	if changes, err := e.listTrunkMergeChanges(step); err != nil || changes != nil {
+		return changes, err
+	}
+	changes, isMeasured := newStepChanges(), false
 	for parentIndex, parent := range step.parents {
 		if parent == step.commit {
 			continue
 		}
 		err := e.History.Diff(parent, step.commit, func(change Change) error {
-			key := filekey.FromPath(change.Path)
-			if changesByKey[key] == nil {
-				keys = append(keys, key)
-			}
-			changesByKey[key] = append(changesByKey[key], parentChange{change, parentIndex})
-			if changeBytes += estimateChangeBytes(change); changeBytes <= maxUnmeasuredBytes || isMeasured {
+			changes.addChange(parentChange{change, parentIndex})
+			if changes.byteCount <= maxUnmeasuredBytes || isMeasured {
 				return nil
 			}
 			isMeasured = true
 			return e.measureStep(step)
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
+	return changes, nil
+}
+
+// checkStep checks each file that differs from any parent.
+func (e *evaluation) checkStep(step *step) error {
+	changes, err := e.listChanges(step)
+	if err != nil {
+		return err
+	}
+	keys, changesByKey := changes.keys, changes.byKey
 	if err := e.checkNewNames(step, keys, changesByKey); err != nil {
 		return err
 	}
@@ -124,7 +150,7 @@ func (e *evaluation) checkStep(step *step) error {
 		if e.countRetainedFiles() > retainedCount {
 			e.retainedBytes += retainedFileOverhead + 2*len(key)
 		}
-		if err := e.checkMemory(step, changeBytes); err != nil {
+		if err := e.checkMemory(step, changes.byteCount); err != nil {
 			return err
 		}
 	}
@@ -197,7 +223,9 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 	if change.result.hasSameContent(change.parents[0]) {
 		return nil
 	}
-	e.notePushedFile(chain)
+	if err := e.noteChangedFile(step, chain, change); err != nil {
+		return err
+	}
 	if !step.spansUpdate {
 		return nil
 	}
@@ -212,6 +240,18 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 		e.plan.ChangesUnmergeable, err = chain.isUnmergeable(change.listSnapshots()...)
 	}
 	return err
+}
+
+// noteChangedFile counts a file as pushed, unless a merge or a whole update only takes it from the trunk.
+func (e *evaluation) noteChangedFile(step *step, chain *fileChain, change fileChange) error {
+	if step.isMerge && chain.storedLinkCount > 0 {
+		trunk, err := e.readSnapshot(step.scope.TrunkTip, change.key, change.parents...)
+		if err != nil || trunk.hasSameContent(change.result) {
+			return err
+		}
+	}
+	e.notePushedFile(chain)
+	return nil
 }
 
 func (e *evaluation) notePushedFile(chain *fileChain) {

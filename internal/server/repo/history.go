@@ -77,6 +77,13 @@ func (h *history) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 	return h.git.IsAncestor(ancestor, descendant)
 }
 
+func (h *history) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
+	if err := h.ensureObjects(left, right); err != nil {
+		return nil, err
+	}
+	return h.git.FindMergeBases(left, right)
+}
+
 func (h *history) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry, error) {
 	if err := h.ensureObjects(commit); err != nil {
 		return nil, err

@@ -183,8 +183,15 @@ func (l ledger) ListAnchors(file chain.FileID, index int) ([]oid.ID, error) {
 	return slices.Collect(l.getFileID(file).Anchors(index).Scan(l.view)), nil
 }
 
-func (l ledger) ListRepeatedKeys(scope string, revision oid.ID) ([]filekey.Key, error) {
-	return slices.Collect(l.keys.RepeatedLinks(scope, revision).Scan(l.view)), nil
+func (l ledger) ListReusedKeys(scope string, commit oid.ID) ([]filekey.Key, error) {
+	return slices.Collect(l.keys.Reuses(scope, commit).Scan(l.view)), nil
+}
+
+// AllowsShortCheck is false for a commit of the same batch, whose reuses ListReusedKeys does not see.
+func (l ledger) AllowsShortCheck(scope string, commit oid.ID) (bool, error) {
+	key := l.keys.Membership(scope, commit)
+	membership, exists := key.Get(l.reader)
+	return !exists || membership.AllowsShortCheck && key.GetVersion(l.reader) != 0, nil
 }
 
 // requireFile adds a file to the read set, and returns its record if it has one.
@@ -233,6 +240,6 @@ func (s *session) writeLink(id state.FileID, link state.Link) {
 		byContent.Put(s.txn, append(slices.Clip(indexes), link.Index))
 	}
 	if link.IsRepeated {
-		s.keys.RepeatedLink(id.Scope, link.Revision, id.Key).Put(s.txn, id.Key)
+		s.keys.Reuse(id.Scope, link.Revision, id.Key).Put(s.txn, id.Key)
 	}
 }

@@ -133,6 +133,8 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	push := chain.Push{
 		Pusher: objects.request.Caller.Name, IsAdmin: objects.role == state.RoleAdmin, Time: time.Now(),
 		Scope: p.options.scope, Overwrite: p.options.overwrite,
+		// The check of a provisional push, which has no txn, must see every unmergeable file that changes.
+		SkipsTrunkChanges: objects.txn != nil && !p.options.isImport,
 	}
 	for _, command := range commands {
 		if !isBranchRef(command.Ref) {
@@ -189,7 +191,13 @@ func (s *session) writePlan(plan *chain.Plan) {
 		s.keys.Scope(scope.Name).Put(s.txn, state.Scope{Name: scope.Name, Trunk: state.BranchPrefix + scope.Trunk, Base: scope.Base})
 	}
 	for _, membership := range plan.Memberships {
-		s.keys.Membership(membership.Scope, membership.Commit).Put(s.txn, state.Membership{Standing: membership.Standing})
+		key := s.keys.Membership(membership.Scope, membership.Commit)
+		_, exists := key.Get(s.reader)
+		isRegular := !exists && membership.Standing == chain.StandingChecked
+		key.Put(s.txn, state.Membership{Standing: membership.Standing, AllowsShortCheck: isRegular})
+	}
+	for _, reuse := range plan.Reuses {
+		s.keys.Reuse(reuse.File.Scope, reuse.Commit, reuse.File.Key).Put(s.txn, reuse.File.Key)
 	}
 	for _, file := range plan.ReadSet {
 		s.getFileID(file).Record().Require(s.txn)

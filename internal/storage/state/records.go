@@ -47,6 +47,8 @@ type Scope struct {
 // Membership records that a scope has a commit.
 type Membership struct {
 	Standing chain.Standing `cbor:"1,keyasint,omitempty"`
+	// AllowsShortCheck is described at chain.Ledger.
+	AllowsShortCheck bool `cbor:"2,keyasint,omitempty"`
 }
 
 // ScopePatterns assigns new branches to scopes by name.

@@ -39,7 +39,7 @@ const (
 	tableRequest       byte = 0x2a
 	tableDiverged      byte = 0x2b
 	tableReplayedPush  byte = 0x2c
-	tableRepeatedLink  byte = 0x2d
+	tableReuse         byte = 0x2d
 	tableAwaitedLFS    byte = 0x2e
 	tableSubmitted     byte = 0x2f
 	tableLastRelease   byte = 0x3e
@@ -130,14 +130,14 @@ func (r RepositoryKeys) Membership(scope string, commit oid.ID) Key[Membership] 
 	return Key[Membership]{joinKey(tableMembership, string(r), scope) + string(commit[:])}
 }
 
-// RepeatedLink names the entry that revision made a repeated link of a file.
-func (r RepositoryKeys) RepeatedLink(scope string, revision oid.ID, key filekey.Key) Key[filekey.Key] {
-	return Key[filekey.Key]{r.RepeatedLinks(scope, revision).start + string(key)}
+// Reuse names the entry of one chain.Reuse.
+func (r RepositoryKeys) Reuse(scope string, revision oid.ID, key filekey.Key) Key[filekey.Key] {
+	return Key[filekey.Key]{r.Reuses(scope, revision).start + string(key)}
 }
 
-// RepeatedLinks is the range of the files of which revision made a repeated link.
-func (r RepositoryKeys) RepeatedLinks(scope string, revision oid.ID) Range[filekey.Key] {
-	return newRange[filekey.Key](joinKey(tableRepeatedLink, string(r), scope) + string(revision[:]))
+// Reuses is the range of the files that have a chain.Reuse at revision.
+func (r RepositoryKeys) Reuses(scope string, revision oid.ID) Range[filekey.Key] {
+	return newRange[filekey.Key](joinKey(tableReuse, string(r), scope) + string(revision[:]))
 }
 
 // LFSObject names the record of a referenced LFS object.

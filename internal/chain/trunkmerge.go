@@ -1,0 +1,235 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// A merge of the trunk differs from its other parent in every file that the trunk
+// changed, and nearly none of those can discard anything. Let fork be the newest trunk
+// commit that the merge has. A file needs no check if
+//
+//  1. the merge, fork and the trunk's tip have the same entries, and
+//  2. each parent has the entries of its merge base with fork, and
+//  3. no commit that only the merge or only the trunk's tip has is a link or an anchor of the file.
+//
+// By 2 and 3 a parent is at the position of its merge base, and by invariant 4 fork is no
+// lower. By 1 and 3 fork is at the trunk's position, so its content is neither void nor
+// formerly mergeable. Invariant 4 does not cover commits that came from another scope
+// unchecked, so a merge that depends on one gets the full check.
+
+const (
+	// firstSearchBudget is the number of commits and changes that each way to
+	// list a merge's files gets at first. Each further round has searchBudgetFactor times more.
+	firstSearchBudget  = 1024
+	searchBudgetFactor = 4
+	// maxSearchBudget bounds the memory of a search. A larger merge gets the full check.
+	maxSearchBudget = 1 << 20
+)
+
+var (
+	errSearchBudgetSpent = errors.New("the search has spent its budget")
+	errNeedsFullCheck    = errors.New("the merge needs the full check")
+)
+
+// trunkMergeSearch lists the files of one merge that fail a condition above.
+type trunkMergeSearch struct {
+	*evaluation
+	step *step
+	fork oid.ID
+	// remainingBudget counts the commits and changes that the search may still read.
+	remainingBudget int
+	keys            orderedSet[filekey.Key]
+}
+
+// listTrunkMergeChanges returns the changes of step that need a check, or nil if all do.
+// An old fork can make the search longer than the full diff, so the two alternate
+// with a growing budget, and the cost is a constant multiple of the lower one.
+func (e *evaluation) listTrunkMergeChanges(step *step) (*stepChanges, error) {
+	fork, err := e.findTrunkFork(step)
+	if err != nil || fork.IsZero() {
+		return nil, err
+	}
+	for budget := firstSearchBudget; budget <= maxSearchBudget; budget *= searchBudgetFactor {
+		search := &trunkMergeSearch{evaluation: e, step: step, fork: fork, remainingBudget: budget}
+		switch err := search.collectKeys(); {
+		case err == nil:
+			return search.readChanges()
+		case errors.Is(err, errNeedsFullCheck):
+			return nil, nil
+		case !errors.Is(err, errSearchBudgetSpent):
+			return nil, err
+		}
+		search.remainingBudget = budget
+		if err := search.measureFullDiff(); !errors.Is(err, errSearchBudgetSpent) {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// findTrunkFork returns the newest trunk commit in the history of step, or oid.Zero if
+// step is no merge with one such commit, or brings in none that its parents lack.
+func (e *evaluation) findTrunkFork(step *step) (oid.ID, error) {
+	if !e.push.SkipsTrunkChanges || !step.isMerge || slices.Contains(step.parents, oid.Zero) {
+		return oid.Zero, nil
+	}
+	if !step.isNewCommit && (step.parents[0] == step.commit || step.parents[0] == step.scope.TrunkTip) {
+		return oid.Zero, nil
+	}
+	forks, err := e.History.FindMergeBases(step.commit, step.scope.TrunkTip)
+	if err != nil || len(forks) != 1 {
+		return oid.Zero, err
+	}
+	isBehind, err := containsMatch(step.parents, func(parent oid.ID) (bool, error) {
+		hasFork, err := e.History.IsAncestor(forks[0], parent)
+		return !hasFork, err
+	})
+	if err != nil || !isBehind {
+		return oid.Zero, err
+	}
+	return forks[0], nil
+}
+
+func (s *trunkMergeSearch) spendBudget(count int) error {
+	if s.remainingBudget -= count; s.remainingBudget < 0 {
+		return errSearchBudgetSpent
+	}
+	return nil
+}
+
+func (s *trunkMergeSearch) measureFullDiff() error {
+	for _, parent := range s.step.parents {
+		if err := s.History.Diff(parent, s.step.commit, func(Change) error { return s.spendBudget(1) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *trunkMergeSearch) collectKeys() error {
+	if err := s.requireShortCheck(s.fork); err != nil {
+		return err
+	}
+	for _, commit := range []oid.ID{s.step.commit, s.step.scope.TrunkTip} {
+		if err := s.addReusedKeys(commit); err != nil {
+			return err
+		}
+		if err := s.addChangedKeys(s.fork, commit); err != nil {
+			return err
+		}
+	}
+	for _, parent := range s.step.parents {
+		if parent == s.fork {
+			continue
+		}
+		bases, err := s.History.FindMergeBases(parent, s.fork)
+		if err != nil || len(bases) != 1 {
+			return cmp.Or(err, errNeedsFullCheck)
+		}
+		if err := s.requireShortCheck(bases[0]); err != nil {
+			return err
+		}
+		if err := s.addChangedKeys(bases[0], parent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *trunkMergeSearch) addChangedKeys(oldCommit, newCommit oid.ID) error {
+	return s.History.Diff(oldCommit, newCommit, func(change Change) error {
+		s.keys.add(filekey.FromPath(change.Path))
+		return s.spendBudget(1)
+	})
+}
+
+// addReusedKeys covers condition 3 for the commits that tip has and fork lacks.
+// Any other link of theirs has content that no older commit has.
+func (s *trunkMergeSearch) addReusedKeys(tip oid.ID) error {
+	commits, err := s.listCommits(tip, func(commit oid.ID) (bool, error) {
+		if err := s.spendBudget(1); err != nil {
+			return false, err
+		}
+		return s.History.IsAncestor(commit, s.fork)
+	})
+	if err != nil {
+		return err
+	}
+	for _, commit := range commits {
+		if err := s.requireShortCheck(commit); err != nil {
+			return err
+		}
+		keys, err := s.listReusedKeys(s.step.scope.Name, commit)
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			s.keys.add(key)
+		}
+		if err := s.spendBudget(len(keys)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireShortCheck returns errNeedsFullCheck unless commit entered the scope checked, with all its Reuses.
+func (s *trunkMergeSearch) requireShortCheck(commit oid.ID) error {
+	standing, isIncoming := s.incomingStandings[commit]
+	if !isIncoming {
+		if isAllowed, err := s.Ledger.AllowsShortCheck(s.step.scope.Name, commit); err != nil || !isAllowed {
+			return cmp.Or(err, errNeedsFullCheck)
+		}
+		standing = s.standings[scopedCommit{commit, s.step.scope.Name}]
+	}
+	if standing != StandingChecked {
+		return errNeedsFullCheck
+	}
+	return nil
+}
+
+// readChanges returns the changes of the collected keys, in the order of the full diff.
+func (s *trunkMergeSearch) readChanges() (*stepChanges, error) {
+	var changes []parentChange
+	for _, key := range s.keys.values {
+		result, err := s.readSnapshot(s.step.commit, key)
+		if err != nil {
+			return nil, err
+		}
+		for parentIndex, commit := range s.step.parents {
+			parent, err := s.readSnapshot(commit, key)
+			if err != nil {
+				return nil, err
+			}
+			for _, change := range diffEntries(parent.entries, result.entries) {
+				changes = append(changes, parentChange{change, parentIndex})
+			}
+		}
+	}
+	slices.SortFunc(changes, func(left, right parentChange) int {
+		return cmp.Or(left.parentIndex-right.parentIndex, strings.Compare(left.Path, right.Path))
+	})
+	listed := newStepChanges()
+	for _, change := range changes {
+		listed.addChange(change)
+	}
+	return listed, nil
+}
+
+// listReusedKeys is Ledger.ListReusedKeys with the keys that this push adds.
+func (e *evaluation) listReusedKeys(scope string, commit oid.ID) ([]filekey.Key, error) {
+	storedKeys, err := e.Ledger.ListReusedKeys(scope, commit)
+	return slices.Concat(storedKeys, e.reusedKeys[scopedCommit{commit, scope}]), err
+}
+
+func (e *evaluation) addReuse(file FileID, commit oid.ID) {
+	id := scopedCommit{commit, file.Scope}
+	e.reusedKeys[id] = append(e.reusedKeys[id], file.Key)
+	e.plan.Reuses = append(e.plan.Reuses, Reuse{file, commit})
+}
