@@ -139,8 +139,8 @@ type Ledger interface {
 	// ListReusedKeys returns the keys in scope that Plan.Reuses has listed for commit.
 	// They include each key that has a link with IsRepeated set whose Revision is commit.
 	ListReusedKeys(scope string, commit oid.ID) ([]filekey.Key, error)
-	// AllowsShortCheck reports whether commit has no Membership in scope, or has only ever had one
-	// with StandingChecked. It is false for one of state format 1, which stored only some Reuses.
+	// AllowsShortCheck reports whether commit has no Membership in scope, or if plans have recorded
+	// just one, with StandingChecked. It is false for one of state format 1, which stored only some Reuses.
 	AllowsShortCheck(scope string, commit oid.ID) (bool, error)
 }
 

@@ -297,8 +297,9 @@ func (l *memoryLedger) applyPlan(plan *chain.Plan) {
 	}
 	for _, membership := range plan.Memberships {
 		id := memoryMembership{membership.Commit, membership.Scope}
+		_, exists := l.memberships[id]
 		l.memberships[id] = membership.Standing
-		l.wasUnchecked[id] = l.wasUnchecked[id] || membership.Standing != chain.StandingChecked
+		l.wasUnchecked[id] = exists || membership.Standing != chain.StandingChecked
 	}
 	for _, update := range plan.Files {
 		l.applyFileUpdate(update)

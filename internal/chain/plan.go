@@ -40,7 +40,7 @@ type Plan struct {
 	NewScopes []Scope
 	// NewCommits were not accepted before. Parents precede their children.
 	NewCommits []oid.ID
-	// Memberships lists the commits that enter an existing scope.
+	// Memberships lists the commits that enter an existing scope, and those whose Ledger.AllowsShortCheck ends.
 	Memberships []Membership
 	// Files have new links. All of them are in ReadSet.
 	Files []FileUpdate

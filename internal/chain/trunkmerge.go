@@ -22,6 +22,9 @@ import (
 // lower. By 1 and 3 fork is at the trunk's position, so its content is neither void nor
 // formerly mergeable. Invariant 4 does not cover commits that came from another scope
 // unchecked, so a merge that depends on one gets the full check.
+//
+// A retract can also leave the trunk below a commit in its history. A merge with that
+// commit as its base then gets the trunk's content, as Git chose. The edit stays the head.
 
 const (
 	// firstSearchBudget is the number of commits and changes that each way to
@@ -192,6 +195,49 @@ func (s *trunkMergeSearch) requireShortCheck(commit oid.ID) error {
 		return errNeedsFullCheck
 	}
 	return nil
+}
+
+// markBypassedCommits records a second Membership for each unlanded commit of the scope that an unchecked
+// commit of incoming descends from. The trunk can get such a commit without its edits, so it is no safe merge base.
+func (u update) markBypassedCommits(incoming []oid.ID) error {
+	var marked orderedSet[oid.ID]
+	for _, id := range incoming {
+		if u.incomingStandings[id] == StandingChecked {
+			continue
+		}
+		commit, err := u.History.ReadCommit(id)
+		if err != nil {
+			return err
+		}
+		for _, parent := range commit.Parents {
+			if _, isIncoming := u.incomingStandings[parent]; isIncoming {
+				continue
+			}
+			if err := u.markUnlandedAncestors(parent, &marked); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (u update) markUnlandedAncestors(tip oid.ID, marked *orderedSet[oid.ID]) error {
+	commits, err := u.listCommits(tip, func(commit oid.ID) (bool, error) {
+		if !marked.add(commit) {
+			return true, nil
+		}
+		return u.History.IsAncestor(commit, u.scope.TrunkTip)
+	})
+	if err != nil {
+		return err
+	}
+	standings, err := u.listStandings(commits)
+	for index, standing := range standings {
+		if standing == StandingChecked {
+			u.addMembership(Membership{commits[index], u.scope.Name, standing})
+		}
+	}
+	return err
 }
 
 // readChanges returns the changes of the collected keys, in the order of the full diff.

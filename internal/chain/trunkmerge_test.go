@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,12 +64,33 @@ func (d *memoryDriver) evaluateBothWays(push chain.Push) (*chain.Plan, error) {
 	if shortCount < fullCount {
 		d.shortenedCount++
 	}
-	require.Equal(d.t, err, shortErr)
-	if err == nil {
+	if err == nil && shortErr == nil {
 		shortPlan.ChangesUnmergeable = plan.ChangesUnmergeable
+	}
+	isEqual := reflect.DeepEqual(err, shortErr) && reflect.DeepEqual(plan, shortPlan)
+	if !isEqual && !d.hasTrunkBelowItsAncestor() {
+		require.Equal(d.t, err, shortErr)
 		require.Equal(d.t, plan, shortPlan)
 	}
 	return plan, err
+}
+
+// hasTrunkBelowItsAncestor reports the one state in which the checks may differ: a retract
+// has let a commit into a trunk's history without a live edit that the commit has.
+func (d *memoryDriver) hasTrunkBelowItsAncestor() bool {
+	for file, links := range d.ledger.links {
+		if !slices.ContainsFunc(links, func(link chain.Link) bool { return link.IsVoid }) {
+			continue
+		}
+		tip := d.ledger.scopes[file.Scope].TrunkTip
+		tipPosition, _ := d.rules.GetPosition(file, tip)
+		for ancestor := range d.history.listAncestors(tip) {
+			if position, _ := d.rules.GetPosition(file, ancestor); position > tipPosition {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // mergeWalk is one random history of several files in two scopes, most of whose merges Git would make.

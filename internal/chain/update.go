@@ -159,6 +159,9 @@ func (u update) checkCommits(commits []oid.ID, tipStep *step) error {
 
 // addMemberships records incoming in the scope, and the new tip as checked.
 func (u update) addMemberships(incoming []oid.ID) error {
+	if err := u.markBypassedCommits(incoming); err != nil {
+		return err
+	}
 	tip := u.branch.NewTip
 	for _, commit := range incoming {
 		if commit != tip {

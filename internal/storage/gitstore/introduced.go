@@ -23,7 +23,7 @@ type introducedObject struct {
 	objectType object.Type
 	mode       object.Mode // of a blob
 	path       []byte      // of a blob; valid during the visit only
-	previous   oid.ID      // what the first parent has at the path, if it has the same type
+	previous   oid.ID      // what the nearest parent has at the path, if it has the same type
 	// content and previousContent are set for a tree.
 	content, previousContent []byte
 }
@@ -38,6 +38,7 @@ type introductionWalk struct {
 	ctx    context.Context
 	visit  func(introducedObject) error
 	seen   idSet // objects that the receiver has, or gets from this walk
+	known  ObjectSet
 	// omitsBlobs skips the blobs of trees.
 	omitsBlobs bool
 	// precedingPack, if not nil, has objects that the receiver gets anyway, each with all that it reaches.
@@ -75,7 +76,7 @@ func (w *introductionWalk) walkObjects(commits, others []oid.ID) error {
 
 // claimObject reports whether the receiver still lacks id, and records that it gets it.
 func (w *introductionWalk) claimObject(id, previous oid.ID) bool {
-	if !w.seen.add(id) || w.isInPrecedingPack(id) {
+	if w.known.ids.has(id) || !w.seen.add(id) || w.isInPrecedingPack(id) {
 		return false
 	}
 	// The receiver has previous. Marking it also keeps a revert from sending a delta's own base.
@@ -142,15 +143,17 @@ func (w *introductionWalk) walkTree(tree oid.ID, parentTrees []oid.ID, directory
 		return nil
 	}
 	content, newErr := w.reader.readTree(tree)
+	parentTrees, orderErr := w.moveNearestFirst(content, parentTrees)
 	firstParent, oldErr := w.reader.readTree(parentTrees[0])
-	if err := errors.Join(newErr, oldErr, w.ctx.Err()); err != nil {
+	if err := errors.Join(newErr, orderErr, oldErr, w.ctx.Err()); err != nil {
 		return err
 	}
+	w.seen.add(parentTrees[0])
 	introduced := introducedObject{id: tree, objectType: object.TypeTree, previous: parentTrees[0], content: content, previousContent: firstParent}
 	if err := w.visit(introduced); err != nil {
 		return err
 	}
-	otherParents, err := w.diffOtherParents(content, parentTrees[1:])
+	otherParents, err := w.diffOtherParents(content, firstParent, parentTrees[1:])
 	if err != nil {
 		return err
 	}
@@ -178,8 +181,22 @@ func getPreviousID(change object.TreeChange) oid.ID {
 	return change.Old.ID
 }
 
-// diffOtherParents returns, for each parent, what it has under each name where content differs from it.
-func (w *introductionWalk) diffOtherParents(content []byte, parentTrees []oid.ID) ([]map[string]oid.ID, error) {
+// diffOtherParents returns, for each parent, what it has under each name where
+// content differs both from it and from firstParent.
+func (w *introductionWalk) diffOtherParents(
+	content, firstParent []byte, parentTrees []oid.ID,
+) ([]map[string]oid.ID, error) {
+	if len(parentTrees) == 0 {
+		return nil, nil
+	}
+	isChanged := map[string]bool{}
+	err := object.DiffTreeEntries(firstParent, content, func(change object.TreeChange) error {
+		isChanged[string(change.New.Name)] = true
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	var differences []map[string]oid.ID
 	for _, parentTree := range parentTrees {
 		parent, err := w.reader.readTree(parentTree)
@@ -188,7 +205,7 @@ func (w *introductionWalk) diffOtherParents(content []byte, parentTrees []oid.ID
 		}
 		replaced := make(map[string]oid.ID)
 		err = object.DiffTreeEntries(parent, content, func(change object.TreeChange) error {
-			if change.New.Mode != 0 {
+			if change.New.Mode != 0 && isChanged[string(change.New.Name)] {
 				replaced[string(change.New.Name)] = getPreviousID(change)
 			}
 			return nil

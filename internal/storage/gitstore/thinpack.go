@@ -2,6 +2,7 @@ package gitstore
 
 import (
 	"context"
+	"slices"
 
 	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
@@ -22,7 +23,14 @@ const (
 // nil if objects is empty. A repository that has the parents outside objects can
 // receive it. It returns ErrPackTooLarge as soon as the pack would exceed byteLimit.
 func (r *Reader) BuildThinPack(ctx context.Context, objects []oid.ID, byteLimit int) ([]byte, error) {
-	if len(objects) == 0 {
+	return r.BuildThinPackWithout(ctx, objects, ObjectSet{}, byteLimit)
+}
+
+// BuildThinPackWithout is BuildThinPack for a receiver that also has known.
+func (r *Reader) BuildThinPackWithout(
+	ctx context.Context, objects []oid.ID, known ObjectSet, byteLimit int,
+) ([]byte, error) {
+	if objects = slices.DeleteFunc(slices.Clone(objects), known.ids.has); len(objects) == 0 {
 		return nil, nil
 	}
 	if len(objects) > byteLimit/oid.Size {
@@ -33,6 +41,7 @@ func (r *Reader) BuildThinPack(ctx context.Context, objects []oid.ID, byteLimit 
 		return nil, err
 	}
 	builder := r.newThinPackBuilder(ctx, byteLimit)
+	builder.walk.known = known
 	if err := builder.walk.walkObjects(commits, others); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ const (
 	tableReuse         byte = 0x2d
 	tableAwaitedLFS    byte = 0x2e
 	tableSubmitted     byte = 0x2f
+	tableGuard         byte = 0x30
 	tableLastRelease   byte = 0x3e
 	tableAttributes    byte = 0x3f
 	tableOutcome       byte = 0x40
@@ -211,10 +212,9 @@ func (r RepositoryKeys) TrunkLanding(scope string) Key[Marker] { return r.epoch(
 // RefDirectory is rewritten when a ref is created below the directory with the case-folded name pathKey.
 func (r RepositoryKeys) RefDirectory(pathKey string) Key[Marker] { return r.epoch("refs", pathKey) }
 
-// RefPathCreation is rewritten when a ref or a directory of refs is created with
-// the case-folded name pathKey, or another with the same hash.
+// RefPathCreation is rewritten when a ref or a directory of refs is created with the case-folded name pathKey.
 func (r RepositoryKeys) RefPathCreation(pathKey string) Key[Marker] {
-	return r.epoch("ref path", getBucket(pathKey))
+	return Key[Marker]{joinKey(tableGuard, string(r), "", pathKey)}
 }
 
 // LastEdit is rewritten by each push that appends a link.
@@ -223,18 +223,18 @@ func (r RepositoryKeys) LastEdit() Key[Marker] { return r.epoch("edit") }
 // LastContact is rewritten when a user fetches or pushes.
 func (r RepositoryKeys) LastContact(user string) Key[Marker] { return r.epoch("contact", user) }
 
-// bucketCount bounds the state behind TrunkChange and RefPathCreation.
+// bucketCount bounds the state behind LastRelease.
 const bucketCount = 4096
 
 func getBucket(key string) string {
 	return encodeNumber(uint64(crc32.ChecksumIEEE([]byte(key)) % bucketCount))
 }
 
-// TrunkChange is rewritten when a scope's trunk changes a mergeable file with
-// this key, or another with the same hash. It guards a new link 0, which is
-// read from the trunk's tip, without making locks depend on that tip.
+// TrunkChange is rewritten when a scope's trunk changes the mergeable file with this key. It guards
+// a new link 0, which is read from the trunk's tip, without making locks depend on that tip.
+// Files do not share markers, or a request for many files would conflict with every commit.
 func (r RepositoryKeys) TrunkChange(scope string, key filekey.Key) Key[Marker] {
-	return r.epoch("trunk", scope, getBucket(string(key)))
+	return Key[Marker]{joinKey(tableGuard, string(r), scope, string(key))}
 }
 
 func (r RepositoryKeys) epoch(components ...string) Key[Marker] {
