@@ -59,6 +59,10 @@ func (c Code) GetHTTPStatus() int {
 	}
 }
 
+// RetryAfterFormat ends the first line of a message with Refusal.RetryAfterSeconds. Git has no fields, so
+// this is also how a program learns the retry time of a push or a fetch.
+const RetryAfterFormat = "Retry after %d s."
+
 // Refusal is the body of every error reply, and an error that is safe to show
 // to the caller.
 type Refusal struct { //nolint:errname // "Refusal" is the product's term in code, API and docs.
@@ -79,6 +83,9 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 	// LockRequest.SeenVersion for a new request, and the time since the release.
 	Version                uint64 `json:"version,omitempty"`
 	ReleaseAgeMilliseconds int64  `json:"release_age_ms,omitempty"`
+	// RetryAfterSeconds is set with CodeUnavailable if the replica is overloaded. The request
+	// may be repeated at another replica at once, and at this one after that time.
+	RetryAfterSeconds int `json:"retry_after_s,omitempty"`
 	// IsFinal reports that no other attempt with the request's id can take effect. See RepeatHeader.
 	IsFinal bool `json:"is_final,omitempty"`
 	// Files has one refusal per refused file when a request names several. The

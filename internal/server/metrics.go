@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer/wan"
 	"causal.example/causal/internal/server/objectsync"
@@ -90,6 +91,23 @@ func (m *metrics) registerReplica(r *replica, countWatchers func() int) {
 			samples.writeCounter("causal_commands_total", "Commands that the cluster has accepted.", view.GetSequence())
 			return nil
 		})
+	}))
+}
+
+// registerLimits adds the load on each class of request and on the budget.
+func (m *metrics) registerLimits(listStatistics func() []budget.Statistics) {
+	m.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		for _, limit := range listStatistics() {
+			write := func(name, help string, valueType prometheus.ValueType, value float64) {
+				description := prometheus.NewDesc(name, help, []string{"limit"}, nil)
+				output <- prometheus.MustNewConstMetric(description, valueType, value, limit.Name)
+			}
+			write("causal_limit_held_slots", "Requests inside the limit.", prometheus.GaugeValue, float64(limit.HeldCount))
+			write("causal_limit_waiting_requests", "Requests that wait for the limit.",
+				prometheus.GaugeValue, float64(limit.WaitingCount))
+			write("causal_limit_refusals_total", "Requests whose wait for the limit timed out or found its queue full.",
+				prometheus.CounterValue, float64(limit.RefusalCount))
+		}
 	}))
 }
 

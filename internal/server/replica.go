@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/server/accounts"
@@ -31,6 +33,7 @@ type replica struct {
 	directory *datadir.Directory
 	logger    *slog.Logger
 
+	budget   *budget.Budget
 	store    *state.Store
 	git      *gitstore.Store
 	lfs      blobstore.Store
@@ -82,9 +85,9 @@ func (r *replica) fail(err error) {
 func (r *replica) addStop(stop func() error) { r.stops = append(r.stops, stop) }
 
 func (r *replica) openState() (err error) {
-	budget := divideMemory(r.settings.MemoryLimit)
+	memory := divideMemory(r.settings.MemoryLimit)
 	r.store, err = state.Open(r.directory.GetPath(datadir.PartState), state.Options{
-		CacheSize: budget.stateCache, MemTableSize: uint64(budget.stateMemTable), Logger: r.logger, OnCorruption: r.fail,
+		CacheSize: memory.stateCache, MemTableSize: uint64(memory.stateMemTable), Logger: r.logger, OnCorruption: r.fail,
 	})
 	if err != nil {
 		return err
@@ -164,10 +167,12 @@ func (r *replica) joinCluster() (err error) {
 
 func (r *replica) startServices() (err error) {
 	r.database = state.NewDatabase(r.store, r.node)
+	// The other half of the cores is for locks, consensus, the feed and the garbage collector.
+	r.budget = budget.New(max(2, runtime.GOMAXPROCS(0)/2), divideMemory(r.settings.MemoryLimit).requests)
 	r.accounts = accounts.New(r.database, r.logger)
 	provision.ServeAdminTokens(r.network, r.accounts)
 	r.repo, err = repo.New(repo.Config{
-		Database: r.database, Objects: r.objects, GetStatus: r.node.GetStatus, Network: r.network,
+		Database: r.database, Objects: r.objects, GetStatus: r.node.GetStatus, Network: r.network, Budget: r.budget,
 		JournalDirectory: r.directory.GetPath(datadir.PartProvisional), Logger: r.logger,
 	})
 	if err != nil {

@@ -3,23 +3,30 @@ package httpapi
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 
-	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 )
 
-// gate bounds the running and the waiting requests of one class. Classes share
-// no capacity, so a flood of one never makes another wait.
-type gate struct {
-	className    string
-	slots        chan struct{}
-	waitingCount atomic.Int64
-	waitTimeout  time.Duration
-}
+const (
+	// lfsTimeout is below the 30 s after which git-lfs abandons a request.
+	lfsTimeout = 20 * time.Second
+	// Git itself waits indefinitely.
+	gitTimeout = 30 * time.Minute
+	// minBudgetedBodySize is the size from which a body puts a request of any class under the budget.
+	// It is about 100 paths.
+	minBudgetedBodySize = 8 << 10
+)
 
-// maxWaitingRequests is the length of each gate's queue.
-const maxWaitingRequests = 10_000
+// gate bounds the open requests of one class, and each user's share of them. Classes share
+// no slots, so a flood of one never makes another wait. A slot stands for a connection and its
+// buffers, so it is held while the client is slow. Cores and large allocations come from the budget.
+type gate struct {
+	slots       *budget.Limiter
+	waitTimeout time.Duration
+	// hasPriority keeps the requests of the class, unless they are large, out of the budget.
+	hasPriority bool
+}
 
 // gates has one gate per class of request.
 type gates struct {
@@ -40,72 +47,81 @@ type gates struct {
 	largeJSONBody, largeFetchBody *gate
 	lockEncoding, refEncoding     *gate
 	clone, rendering              *gate
+
+	all []*gate
 }
 
 func newGates() gates {
-	const (
-		// lfsTimeout is below the 30 s after which git-lfs abandons a request.
-		lfsTimeout = 20 * time.Second
-		// Git itself waits indefinitely.
-		gitTimeout = 30 * time.Minute
-	)
-	quarterOfCores := max(1, runtime.GOMAXPROCS(0)/4)
-	return gates{
-		small:          newGate("lock", 32_768, lfsTimeout),
-		batch:          newGate("batch", 4096, lfsTimeout),
-		idle:           newGate("waiting", 65_536, time.Second),
-		list:           newGate("lock list", 1024, lfsTimeout),
-		changes:        newGate("change list", 128, lfsTimeout),
-		page:           newGate("page", 1024, lfsTimeout),
-		push:           newGate("push", 1024, gitTimeout),
-		fetch:          newGate("fetch", 1024, gitTimeout),
-		upload:         newGate("upload", 512, lfsTimeout),
-		download:       newGate("download", 2048, lfsTimeout),
-		cloneTransfer:  newGate("clone", 16, gitTimeout),
-		largeJSONBody:  newGate("large JSON", 8, lfsTimeout),
-		largeFetchBody: newGate("large fetch", 16, gitTimeout),
-		lockEncoding:   newGate("lock list", quarterOfCores, lfsTimeout),
-		refEncoding:    newGate("ref list", max(2, quarterOfCores), gitTimeout),
-		rendering:      newGate("page", max(4, quarterOfCores), lfsTimeout),
-		clone:          newGate("clone", max(2, quarterOfCores), gitTimeout),
+	var g gates
+	// One user gets a quarter of a class.
+	newGate := func(name string, slotCount int, waitTimeout time.Duration) *gate {
+		limits := budget.Limits{Name: name, SlotCount: slotCount, UserSlotCount: max(1, slotCount/4)}
+		created := &gate{slots: budget.NewLimiter(limits), waitTimeout: waitTimeout}
+		g.all = append(g.all, created)
+		return created
 	}
+	quarterOfCores := runtime.GOMAXPROCS(0) / 4
+	g.small = newGate("lock requests", 32_768, lfsTimeout)
+	g.idle = newGate("streams and long polls", 65_536, time.Second)
+	g.changes = newGate("change lists", 128, lfsTimeout)
+	g.small.hasPriority, g.idle.hasPriority, g.changes.hasPriority = true, true, true
+
+	g.batch = newGate("queries and batches", 4096, lfsTimeout)
+	g.list = newGate("lock lists", 1024, lfsTimeout)
+	g.page = newGate("pages", 1024, lfsTimeout)
+	g.push = newGate("pushes", 1024, gitTimeout)
+	g.fetch = newGate("fetches", 1024, gitTimeout)
+	g.upload = newGate("uploads", 512, lfsTimeout)
+	g.download = newGate("downloads", 2048, lfsTimeout)
+	g.cloneTransfer = newGate("clones", 32, gitTimeout)
+	g.largeJSONBody = newGate("large JSON bodies", 8, lfsTimeout)
+	g.largeFetchBody = newGate("large fetch requests", 16, gitTimeout)
+	g.lockEncoding = newGate("lock lists being encoded", max(1, quarterOfCores), lfsTimeout)
+	g.refEncoding = newGate("ref lists being encoded", max(2, quarterOfCores), gitTimeout)
+	g.rendering = newGate("pages being rendered", max(4, quarterOfCores), lfsTimeout)
+	g.clone = newGate("clones being packed", max(4, quarterOfCores), gitTimeout)
+	return g
 }
 
-func newGate(className string, slotCount int, waitTimeout time.Duration) *gate {
-	return &gate{className: className, slots: make(chan struct{}, slotCount), waitTimeout: waitTimeout}
-}
-
-// enter takes a slot, in order of arrival. After success, call leave.
-func (g *gate) enter(ctx context.Context) error {
-	select {
-	case g.slots <- struct{}{}:
-		return nil
-	default:
-	}
-	defer g.waitingCount.Add(-1)
-	if g.waitingCount.Add(1) <= maxWaitingRequests {
-		select {
-		case g.slots <- struct{}{}:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(g.waitTimeout):
-		}
-	}
-	return api.Refusef(api.CodeUnavailable,
-		"This replica is at its limit of %d concurrent %s requests. Nothing was changed; try again shortly.", cap(g.slots), g.className)
-}
-
-func (g *gate) leave() { <-g.slots }
-
-// run calls work inside the gate. A nil gate has no limit.
+// run calls work inside the gate, as the user of the account in ctx. A nil gate has no limit.
 func (g *gate) run(ctx context.Context, work func() error) error {
 	if g == nil {
 		return work()
 	}
-	if err := g.enter(ctx); err != nil {
+	user := budget.GetUser(ctx)
+	if err := g.slots.Acquire(ctx, user, g.waitTimeout); err != nil {
 		return err
 	}
-	defer g.leave()
+	defer g.slots.Release(user)
 	return work()
+}
+
+// admit takes a slot of class for call, and gives it an account unless it has priority.
+// After success, call dismiss.
+func (h *Handler) admit(call *exchange, class *gate) error {
+	if err := class.slots.Acquire(call.ctx, call.caller.Name, class.waitTimeout); err != nil {
+		return err
+	}
+	// A body of unknown length has a ContentLength of -1.
+	if bodySize := call.request.ContentLength; !class.hasPriority || bodySize < 0 || bodySize >= minBudgetedBodySize {
+		call.ctx = h.config.Budget.OpenAccount(call.ctx, call.caller.Name, max(class.waitTimeout, lfsTimeout))
+		call.hasAccount = true
+	}
+	return nil
+}
+
+func (h *Handler) dismiss(call *exchange, class *gate) {
+	if call.hasAccount {
+		budget.ReleaseMemory(call.ctx)
+	}
+	class.slots.Release(call.caller.Name)
+}
+
+// ListLimitStatistics returns the load on each class of request and on the budget.
+func (h *Handler) ListLimitStatistics() []budget.Statistics {
+	statistics := h.config.Budget.ListStatistics()
+	for _, class := range h.gates.all {
+		statistics = append(statistics, class.slots.GetStatistics())
+	}
+	return statistics
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"causal.example/causal/api"
@@ -71,6 +73,13 @@ func (h *Handler) writeError(call *exchange, err error) {
 	}
 	header := call.Header()
 	header.Del("Content-Encoding")
+	if refusal.RetryAfterSeconds > 0 {
+		header.Set("Retry-After", strconv.Itoa(refusal.RetryAfterSeconds))
+		// git-lfs waits for that time only after a 429, and only in transfers. Its lock commands would hide the message.
+		if call.dialect == dialectLFS && strings.Contains(call.request.Pattern, "/objects/") {
+			status = http.StatusTooManyRequests
+		}
+	}
 	if status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", `Basic realm="causal", charset="UTF-8"`)
 		if call.dialect == dialectLFS {

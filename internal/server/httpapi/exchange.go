@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/server/outage"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
@@ -51,6 +52,8 @@ type exchange struct {
 	baseRevision string
 	sender       api.Sender
 	arrival      outage.Arrival
+	// hasAccount reports that ctx has an account of the budget.
+	hasAccount bool
 
 	writer       http.ResponseWriter
 	controller   *http.ResponseController
@@ -111,6 +114,9 @@ func (e *exchange) Read(buffer []byte) (byteCount int, err error) {
 	if e.readErr != nil {
 		return 0, e.readErr
 	}
+	if e.hasAccount {
+		defer budget.Pause(e.ctx)()
+	}
 	_ = e.controller.SetReadDeadline(time.Now().Add(e.readTimeout))
 	e.isReading.Store(true)
 	defer e.isReading.Store(false)
@@ -137,6 +143,9 @@ func (e *exchange) Write(data []byte) (total int, err error) {
 	if e.status == 0 {
 		e.WriteHeader(http.StatusOK)
 	}
+	if e.hasAccount {
+		defer budget.Pause(e.ctx)()
+	}
 	for total < len(data) && err == nil {
 		_ = e.controller.SetWriteDeadline(time.Now().Add(e.writeTimeout))
 		var byteCount int
@@ -157,6 +166,9 @@ func (e *exchange) ReadFrom(source io.Reader) (int64, error) {
 
 // flush sends what has been written.
 func (e *exchange) flush() error {
+	if e.hasAccount {
+		defer budget.Pause(e.ctx)()
+	}
 	_ = e.controller.SetWriteDeadline(time.Now().Add(e.writeTimeout))
 	err := e.controller.Flush()
 	_ = e.controller.SetWriteDeadline(time.Time{})

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -17,25 +15,6 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
 )
-
-func TestAFullGateQueuesThenRefuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := newGate("clone", 1, time.Minute)
-		require.NoError(t, gate.enter(t.Context()))
-		if err := gate.enter(t.Context()); api.GetCode(err) != api.CodeUnavailable {
-			t.Errorf("enter() at a full gate = %v, expected unavailable", err)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if err := gate.enter(ctx); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("enter() with an expiring context = %v", err)
-		}
-		time.AfterFunc(time.Second, gate.leave)
-		if err := gate.enter(t.Context()); err != nil || gate.waitingCount.Load() != 0 {
-			t.Errorf("enter() after leave = %v with %d waiting", err, gate.waitingCount.Load())
-		}
-	})
-}
 
 func TestKeepalivesStartOnlyAfterTheBodyStopsArriving(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

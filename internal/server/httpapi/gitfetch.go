@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/storage/gitstore"
@@ -136,11 +137,15 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		if isPlain && fetch.IsDone {
 			return h.serveClone(call, repository, fetch, selection, output)
 		}
-		if err := h.gates.clone.enter(call.ctx); err != nil {
-			return err
-		}
-		defer h.gates.clone.leave()
+		return h.gates.clone.run(call.ctx, func() error { return h.runUploadPack(call, repository, fetch, body, output) })
 	}
+	return h.runUploadPack(call, repository, fetch, body, output)
+}
+
+// runUploadPack lets the git program answer. The program blocks while its output does, so it then holds no core.
+func (h *Handler) runUploadPack(
+	call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, body []byte, output io.Writer,
+) error {
 	if fetch.IncludesTags {
 		if err := h.config.Objects.SyncMirroredTags(call.ctx, call.repository); err != nil {
 			return err
@@ -150,7 +155,9 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 	if call.isGitVersion2() {
 		protocolVersion = 2
 	}
-	return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), output)
+	return budget.Compute(call.ctx, func() error {
+		return repository.ServeUploadPack(call.ctx, protocolVersion, bytes.NewReader(body), output)
+	})
 }
 
 // selectObjects describes the objects that fetch asks for.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/server/accounts"
@@ -44,6 +45,8 @@ type Config struct {
 	Objects  *objectsync.Service
 	Node     *consensus.Node
 	Logger   *slog.Logger
+	// Budget limits all requests but locks, releases and the feed.
+	Budget *budget.Budget
 	// Outages bounds how long each request may have waited.
 	Outages *outage.Monitor
 	// Maintenance serves verification and garbage collection.
@@ -160,10 +163,10 @@ func (h *Handler) serveRoute(call *exchange, row route) error {
 	if err := h.checkAccess(call, row.access); err != nil {
 		return err
 	}
-	if err := row.gate.enter(call.ctx); err != nil {
+	if err := h.admit(call, row.gate); err != nil {
 		return err
 	}
-	defer row.gate.leave()
+	defer h.dismiss(call, row.gate)
 	h.announceEpoch(call)
 	return row.handle(call)
 }

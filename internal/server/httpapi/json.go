@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	// maxJSONValueCount is the limit on the values of a body. It bounds the decoded
 	// size, which is up to 40 times the length of a list of empty values.
 	maxJSONValueCount = 1_000_000
+	// bytesPerJSONValue is the peak heap that a request takes for each path that it names.
+	bytesPerJSONValue = 4 << 10
 	// minCompressedSize is the size from which a JSON reply is compressed.
 	minCompressedSize = 4 << 10
 
@@ -91,21 +94,41 @@ func withJSONBody[Request any](h *Handler, sizeLimit int64, handle func(*exchang
 	return func(call *exchange) error {
 		return call.readBody(call, sizeLimit, h.gates.largeJSONBody, func(body []byte) error {
 			var request Request
-			// The decoder would replace invalid bytes, and so name another file.
-			if !utf8.Valid(body) {
-				return api.Refusef(api.CodeInvalid, "The request's body is not valid UTF-8.")
-			}
-			if len(body) > maxJSONValueCount && countJSONValues(body) > maxJSONValueCount {
-				return api.Refusef(api.CodeTooLarge, "The request's body exceeds the limit of %d JSON values.", maxJSONValueCount)
-			}
-			if len(body) > 0 {
-				if err := json.Unmarshal(body, &request); err != nil {
-					return api.Refusef(api.CodeInvalid, "The request's body is not the expected JSON: %.300s.", err.Error())
-				}
+			if err := call.decodeJSON(body, &request); err != nil {
+				return err
 			}
 			return handle(call, request)
 		})
 	}
+}
+
+// decodeJSON first reserves the memory that the request takes for the values of body.
+func (e *exchange) decodeJSON(body []byte, request any) error {
+	// The decoder would replace invalid bytes, and so name another file.
+	if !utf8.Valid(body) {
+		return api.Refusef(api.CodeInvalid, "The request's body is not valid UTF-8.")
+	}
+	if len(body) < minBudgetedBodySize {
+		return unmarshalBody(body, request)
+	}
+	valueCount := countJSONValues(body)
+	if valueCount > maxJSONValueCount {
+		return api.Refusef(api.CodeTooLarge, "The request's body exceeds the limit of %d JSON values.", maxJSONValueCount)
+	}
+	if err := budget.Reserve(e.ctx, int64(len(body))+int64(valueCount)*bytesPerJSONValue); err != nil {
+		return err
+	}
+	return budget.Compute(e.ctx, func() error { return unmarshalBody(body, request) })
+}
+
+func unmarshalBody(body []byte, request any) error {
+	if len(body) == 0 {
+		return nil
+	}
+	if err := json.Unmarshal(body, request); err != nil {
+		return api.Refusef(api.CodeInvalid, "The request's body is not the expected JSON: %.300s.", err.Error())
+	}
+	return nil
 }
 
 // countJSONValues counts the values of text that contain no other value.
@@ -149,6 +172,9 @@ func (e *exchange) writeJSON(status int, reply any) error {
 	defer releaseBuffer(buffer)
 	if err := newJSONEncoder(buffer).Encode(reply); err != nil {
 		return err
+	}
+	if e.hasAccount {
+		budget.ReleaseMemory(e.ctx)
 	}
 	e.setJSONContentType()
 	if buffer.Len() >= minCompressedSize && e.negotiateGzip() {

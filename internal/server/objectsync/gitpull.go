@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
@@ -32,6 +33,7 @@ type gitRequest struct {
 //
 // As with ConfirmLFS, the result holds for the GC epoch read before the call.
 func (s *Service) ReplicateGit(ctx context.Context, name string, wants, haves []oid.ID) error {
+	defer budget.Pause(ctx)()
 	repository, err := s.openGitRepository(name)
 	if err != nil {
 		return err

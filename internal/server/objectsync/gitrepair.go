@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -72,6 +73,7 @@ func (s *Service) GetRepository(name string) (*gitstore.Repository, error) {
 // error matches gitstore.ErrMissingObject if the peers lack an object too, and
 // ErrUnavailable if they could not be asked.
 func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID) error {
+	defer budget.Pause(ctx)()
 	repository, err := s.openGitRepository(name)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
@@ -69,6 +70,7 @@ func (s *Service) handleRejoin(context.Context, string, struct{}) (struct{}, err
 // gcEpoch is the version of the repository's GCEpoch key. The caller reads it
 // before the call, and commits the objects' records only if it is unchanged.
 func (s *Service) ConfirmLFS(ctx context.Context, repository string, gcEpoch uint64, objects []blobstore.Object) (missing []blobstore.Object, err error) {
+	defer budget.Pause(ctx)()
 	current := s.getCluster()
 	objects = selectByIndex(objects, func(index int) bool { return !s.isConfirmed(current, repository, gcEpoch, objects[index]) })
 	if objects, err = s.listUnrecordedLFS(repository, objects); err != nil || len(objects) == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
@@ -182,6 +183,7 @@ func hasAnyCopy(copies []lfsCopy) bool { return len(copies) > 0 }
 
 // receiveBefore returns the next value, or false if values is closed, ctx ends or timeout fires.
 func receiveBefore[T any](ctx context.Context, values <-chan T, timeout <-chan time.Time) (value T, ok bool) {
+	defer budget.Pause(ctx)()
 	select {
 	case value, ok = <-values:
 	case <-timeout:

@@ -26,6 +26,8 @@ type history struct {
 	git *gitstore.Reader
 	// skipsLFSContent keeps a check from waiting for an LFS store or a peer.
 	skipsLFSContent bool
+	// changedFileCount is the length of all diffs so far, for which memory is reserved.
+	changedFileCount int64
 }
 
 func (h *history) ensureObjects(ids ...oid.ID) error {
@@ -113,7 +115,7 @@ func (h *history) Diff(oldCommit, newCommit oid.ID, visit func(chain.Change) err
 	if err := h.ensureObjects(oldCommit, newCommit); err != nil {
 		return err
 	}
-	return h.git.DiffCommits(h.ctx, oldCommit, newCommit, func(change gitstore.Change) error {
+	return h.diffWithinBudget(oldCommit, newCommit, func(change gitstore.Change) error {
 		oldBlob, newBlob := getBlob(change.Old), getBlob(change.New)
 		if oldBlob.IsZero() && newBlob.IsZero() {
 			return nil

@@ -23,6 +23,7 @@ import (
 	"sync"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
@@ -41,6 +42,8 @@ type Config struct {
 	GetStatus func() consensus.Status
 	// Network carries submits to the leader.
 	Network *peer.Network
+	// Budget limits the submits that peers forward.
+	Budget *budget.Budget
 	// JournalDirectory holds provisional pushes. It must outlive the state and the log.
 	JournalDirectory string
 	Logger           *slog.Logger
@@ -52,6 +55,7 @@ type Service struct {
 	objects   *objectsync.Service
 	getStatus func() consensus.Status
 	network   *peer.Network
+	budget    *budget.Budget
 	logger    *slog.Logger
 
 	attributes sync.Map // repository name -> cachedAttributes
@@ -95,7 +99,7 @@ func New(config Config) (*Service, error) {
 	}
 	service := &Service{
 		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
-		network: config.Network, logger: config.Logger, journal: journal,
+		network: config.Network, budget: config.Budget, logger: config.Logger, journal: journal,
 	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
@@ -164,7 +168,7 @@ func (s *Service) update(ctx context.Context, request Request, required state.Ro
 		if err != nil {
 			return err
 		}
-		return evaluate(current)
+		return budget.Compute(ctx, func() error { return evaluate(current) })
 	})
 	return convertError(err)
 }
@@ -177,8 +181,10 @@ func query[Reply any](ctx context.Context, s *Service, request Request, read fun
 		if current.role, err = checkRole(view, request, state.RoleRead); err != nil {
 			return err
 		}
-		reply, err = read(current)
-		return err
+		return budget.Compute(ctx, func() (err error) {
+			reply, err = read(current)
+			return err
+		})
 	})
 	return reply, isStale, convertError(err)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/gitproto"
@@ -22,6 +23,9 @@ import (
 
 // submitPath is the peer route whose body is a forwardedSubmit and then the pack.
 const submitPath = "/v1/submit"
+
+// forwardedSubmitTimeout bounds each wait of a forwarded submit for the budget.
+const forwardedSubmitTimeout = 30 * time.Minute
 
 type forwardedSubmit struct {
 	Repository string           `json:"repository"`
@@ -120,9 +124,11 @@ func (s *Service) newSubmitHandler() http.Handler {
 		}
 		request := Request{Repository: forwarded.Repository, Caller: forwarded.Caller}
 		push := Push{Commands: []gitproto.Command{forwarded.Command}, Pack: io.MultiReader(decoder.Buffered(), httpRequest.Body)}
+		ctx := s.budget.OpenAccount(httpRequest.Context(), request.Caller.Name, forwardedSubmitTimeout)
+		defer budget.ReleaseMemory(ctx)
 		var reply submitReply
 		err = panics.Catch(func() (err error) {
-			reply.Messages, err = s.runSubmit(httpRequest.Context(), request, push, options, false)
+			reply.Messages, err = s.runSubmit(ctx, request, push, options, false)
 			return err
 		})
 		if err = convertError(err); err != nil && !errors.As(err, &reply.Refusal) {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"sync"
 
+	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
@@ -17,6 +19,8 @@ const (
 	// A pack within both limits is kept in memory. A larger one becomes a pack file of its own.
 	maxSmallPackObjectCount   = 4096
 	maxSmallPackInflatedBytes = 4 << 20
+	// bytesPerReceivedObject is the heap that resolving and indexing a pack takes for each object.
+	bytesPerReceivedObject = 256
 )
 
 // Receive reads one pack into a quarantine, and checks that its objects are valid
@@ -56,7 +60,7 @@ func classifyReceiveError(ctx context.Context, err error) error {
 	var missingBase *pack.MissingBaseError
 	var formatError *pack.FormatError
 	switch {
-	case errors.Is(err, ErrInvalid), errors.Is(err, ErrMissingObject), errors.Is(err, ErrStorage):
+	case errors.Is(err, ErrInvalid), errors.Is(err, ErrMissingObject), errors.Is(err, ErrStorage), api.GetCode(err) != "":
 		return err
 	case errors.As(err, &streamError), ctx.Err() != nil && errors.Is(err, ctx.Err()):
 		return err
@@ -73,6 +77,14 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 	if err != nil {
 		return err
 	}
+	// The scan ran at the speed of the sender. The rest waits for nobody.
+	if err := budget.Reserve(ctx, int64(received.GetObjectCount())*bytesPerReceivedObject); err != nil {
+		return err
+	}
+	return budget.Compute(ctx, func() error { return in.resolvePack(ctx, received, pathStem, checksSpecialBlobs) })
+}
+
+func (in *Incoming) resolvePack(ctx context.Context, received *pack.Received, pathStem string, checksSpecialBlobs bool) error {
 	checker := newObjectChecker(in, received)
 	options := pack.ResolveOptions{FindBaseSize: in.repository.findBaseSize, ReadBase: in.repository.ReadObject, Visit: checker.checkObject}
 	isSmall := received.GetObjectCount() <= maxSmallPackObjectCount && received.GetInflatedByteCount() <= maxSmallPackInflatedBytes
@@ -97,10 +109,11 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 		if err := received.WriteFiles(options.ReadBase); err != nil {
 			return err
 		}
-		if in.file, err = pack.Open(pathStem, in.caches.deltaBases); err != nil {
+		file, err := pack.Open(pathStem, in.caches.deltaBases)
+		if err != nil {
 			return wrapStorageError(err)
 		}
-		in.pathStem = pathStem
+		in.file, in.pathStem = file, pathStem
 	}
 	if !checksSpecialBlobs {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
 )
 
@@ -74,6 +75,7 @@ func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
+	defer budget.Pause(ctx)()
 	result, err := d.log.Propose(ctx, compressed)
 	switch {
 	case err == nil:
@@ -103,6 +105,7 @@ func RefuseWithoutQuorum(cause error) *api.Refusal {
 func (d *Database) ReadBarrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
+	defer budget.Pause(ctx)()
 	if err := d.log.ReadBarrier(ctx); err != nil {
 		return RefuseWithoutQuorum(err)
 	}
