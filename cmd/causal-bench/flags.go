@@ -115,6 +115,8 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	addWorkloadOverride(base, set.Float64, "list-rate", "lists of all locks/s", func(w *load.Workload) *float64 { return &w.ListRate })
 	addWorkloadOverride(base, set.Duration, "warmup", "load before each measured period", func(w *load.Workload) *time.Duration { return &w.Warmup })
 	addWorkloadOverride(base, set.Duration, "duration", "measured period", func(w *load.Workload) *time.Duration { return &w.Duration })
+	addWorkloadOverride(base, set.Duration, "drain-timeout", "longest wait for clients after the measured period; 0 is unlimited",
+		func(w *load.Workload) *time.Duration { return &w.DrainTimeout })
 	addMixFlags(base)
 
 	defaultLinks := load.OfficeLinks

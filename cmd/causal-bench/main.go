@@ -120,6 +120,9 @@ func runBenchmarks(command *cobra.Command, flags *benchmarkFlags, benchmarks []s
 			err = report.WriteText(command.OutOrStdout())
 		}
 		failures = append(failures, err, report.Validate())
+		if report.IsAbandoned() {
+			return errors.Join(failures...)
+		}
 	}
 	return errors.Join(append(failures, bed.ReleaseStandingLocks(ctx))...)
 }

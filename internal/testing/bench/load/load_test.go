@@ -1,6 +1,7 @@
 package load
 
 import (
+	"io"
 	"strconv"
 	"strings"
 	"sync"
@@ -67,16 +68,21 @@ func (m *memoryLocks) Release(_ *protocol.User, lockID, requestID string) error 
 
 func runAgainst(t *testing.T, server *memoryLocks) *Result {
 	t.Helper()
+	server.locks, server.isAttempted = map[string]api.Lock{}, map[string]bool{}
+	return runWorkload(t, server, Workload{Duration: 500 * time.Millisecond, LockRate: 2_000})
+}
+
+func runWorkload(t *testing.T, server LockService, workload Workload) *Result {
+	t.Helper()
 	repository, err := repogen.Generate(repogen.Size{
 		FileCount: 1_000, BranchCount: 10, CommitCount: 20, DirectoryWidth: 1, EditableFileCount: 1, SharedObjectCount: 2, WorkingBranchCount: 2,
 	}, 1)
 	require.NoError(t, err)
-	server.locks, server.isAttempted = map[string]api.Lock{}, map[string]bool{}
 	target := Target{IsLockOnly: true, Offices: []Office{{Name: "a", Locks: server}, {Name: "b", Locks: server}}}
 	for index := range 1_000 {
 		target.Users = append(target.Users, protocol.NewUser("artist"+strconv.Itoa(index), ""))
 	}
-	result, err := NewDriver(target, repository).Run(t.Context(), Workload{Duration: 500 * time.Millisecond, LockRate: 2_000})
+	result, err := NewDriver(target, repository).Run(t.Context(), workload)
 	require.NoError(t, err)
 	return result
 }
@@ -100,4 +106,24 @@ func TestServerThatIgnoresHoldersIsCaughtAndVoid(t *testing.T) {
 	if text := strings.Join(result.VoidReasons, "\n"); !strings.Contains(text, "0 refusals as held") {
 		t.Errorf("the void reasons are %q; expected the lack of refusals", text)
 	}
+}
+
+// silentLocks is a lock server that answers only once isClosed is closed.
+type silentLocks struct {
+	LockService
+	isClosed chan struct{}
+}
+
+func (s silentLocks) Lock(*protocol.User, protocol.LockRequest) (string, error) {
+	<-s.isClosed
+	return "", io.EOF
+}
+
+func TestServerThatNeverAnswersEndsTheRunAsVoid(t *testing.T) {
+	server := silentLocks{isClosed: make(chan struct{})}
+	defer close(server.isClosed)
+	workload := Workload{Duration: 100 * time.Millisecond, DrainTimeout: 10 * time.Millisecond, LockRate: 2_000}
+	result := runWorkload(t, server, workload)
+	require.True(t, result.IsAbandoned)
+	require.Contains(t, result.VoidReasons[0], "clients still waited")
 }

@@ -158,6 +158,8 @@ type Result struct {
 	Violations   record.Violations `json:"violations"`
 	// VoidReasons says why the figures do not describe the workload.
 	VoidReasons []string `json:"void_reasons,omitempty"`
+	// IsAbandoned reports that clients outlasted Workload.DrainTimeout. They go on, so the Driver is of no further use.
+	IsAbandoned bool `json:"is_abandoned,omitempty"`
 
 	// grants is in the order of the scheduled times.
 	grants []grantSample
@@ -181,8 +183,11 @@ func (r *Result) FindWorstGrantP99(start, end record.Time) (p99 float64) {
 
 // summarize returns the figures of a measured period from start until end.
 func (m *metrics) summarize(offices []Office, start, end record.Time) *Result {
+	m.mutex.Lock()
+	grants := slices.Clone(m.grants)
+	m.mutex.Unlock()
 	result := &Result{
-		Seconds: (end - start).Seconds(), grants: m.grants, DriverLateness: m.lateness.Summarize(),
+		Seconds: (end - start).Seconds(), grants: grants, DriverLateness: m.lateness.Summarize(),
 		HeldCount: m.heldCount.Load(), BehindCount: m.behindCount.Load(), DroppedCount: m.droppedCount.Load(),
 	}
 	var total [kindCount]latency.Histogram
@@ -195,12 +200,12 @@ func (m *metrics) summarize(offices []Office, start, end record.Time) *Result {
 	}
 	result.Total = summarizeKinds("", &total)
 	result.LockRequestsPerSecond = float64(result.Total.Grants.Count+result.Total.Refusals.Count) / result.Seconds
-	slices.SortFunc(m.grants, func(left, right grantSample) int { return cmp.Compare(left.Received, right.Received) })
-	for index := 1; index < len(m.grants) && m.grants[index-1].Received < end; index++ {
-		gap := m.grants[index].Received - m.grants[index-1].Received
+	slices.SortFunc(grants, func(left, right grantSample) int { return cmp.Compare(left.Received, right.Received) })
+	for index := 1; index < len(grants) && grants[index-1].Received < end; index++ {
+		gap := grants[index].Received - grants[index-1].Received
 		result.LongestGrantGap = max(result.LongestGrantGap, latency.ToMilliseconds(gap))
 	}
-	slices.SortFunc(m.grants, func(left, right grantSample) int { return cmp.Compare(left.Sent, right.Sent) })
+	slices.SortFunc(grants, func(left, right grantSample) int { return cmp.Compare(left.Sent, right.Sent) })
 	for second := start; second+time.Second/2 < end; second += time.Second {
 		result.GrantP99BySecond = append(result.GrantP99BySecond, result.FindWorstGrantP99(second, second+time.Second))
 	}

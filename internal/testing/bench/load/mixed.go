@@ -73,7 +73,7 @@ func (m *mixedTraffic) newArtist(userIndex int, branch *taskBranch) *artist {
 	if userIndex%2 == 1 && officeCount > 1 {
 		office = (office + 1 + userIndex/2%(officeCount-1)) % officeCount
 	}
-	return &artist{userIndex, m.driver.Users[userIndex].WithOwnConnections(), office, branch}
+	return &artist{userIndex, m.driver.Users[userIndex].WithOwnConnection(), office, branch}
 }
 
 // createStaleBranches pushes count branches, each with one text commit on a random fork point.

@@ -21,6 +21,8 @@ const maxActiveClientCount = 100_000
 type Workload struct {
 	Warmup   time.Duration `json:"-"`
 	Duration time.Duration `json:"-"`
+	// DrainTimeout, if set, bounds the wait for clients after the measured period. See Result.IsAbandoned.
+	DrainTimeout time.Duration `json:"-"`
 	// LockRate counts first lock requests, those of the PushRate editors included.
 	LockRate     float64 `json:"lock_rate"`
 	PushRate     float64 `json:"push_rate"`
@@ -36,7 +38,7 @@ type Workload struct {
 
 // Validate reports values that no run can have.
 func (w Workload) Validate() error {
-	if w.Duration <= 0 || w.Warmup < 0 || w.WatcherCount < 0 || w.PushRate > w.LockRate || min(w.PushRate, w.FetchRate, w.ListRate) < 0 {
+	if w.Duration <= 0 || min(w.Warmup, w.DrainTimeout) < 0 || w.WatcherCount < 0 || w.PushRate > w.LockRate || min(w.PushRate, w.FetchRate, w.ListRate) < 0 {
 		return errors.New("a workload needs a positive duration, no negative value, and a lock rate of at least the push rate")
 	}
 	return w.Mix.validate()
@@ -145,14 +147,21 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 		end = 0
 	}
 	run.end.Store(int64(end))
-	run.clients.Wait()
+	isDrained := run.waitForClients(ctx, end, workload.DrainTimeout)
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 
-	traffic.checkResults()
 	result := run.metrics.summarize(d.Offices, run.measureFrom, end)
 	result.Workload = workload
+	if !isDrained {
+		result.IsAbandoned, result.Violations = true, d.Record.TakeViolations()
+		result.VoidReasons = []string{fmt.Sprintf(
+			"%d clients still waited %v after the end, so the latencies are lower bounds and the record is not checked",
+			run.activeCount.Load(), workload.DrainTimeout)}
+		return result, nil
+	}
+	traffic.checkResults()
 	if result.ReleaseVisibility, err = feed.check(ctx); err != nil {
 		return nil, err
 	}
@@ -160,6 +169,27 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	d.Record.Compact()
 	result.findVoidReasons()
 	return result, nil
+}
+
+// waitForClients reports false if ctx ends first, or if timeout is set and a client still runs that long after end.
+func (r *run) waitForClients(ctx context.Context, end record.Time, timeout time.Duration) bool {
+	var deadline <-chan time.Time
+	if timeout > 0 {
+		deadline = time.After(max(end-r.driver.Record.GetTime(), 0) + timeout)
+	}
+	done := make(chan struct{})
+	go func() {
+		r.clients.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return true
+	case <-deadline:
+		return false
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // CheckAnswers checks the lock answers in the record and returns all violations since its last call.

@@ -33,7 +33,7 @@ type Scale struct {
 // newScale derives the workload "mixed" from crunch. mixedFactor scales the rates that only "mixed" has.
 func newScale(name string, size repogen.Size, userCount, standingLockCount int, crunch Workload, mixedFactor float64) Scale {
 	mixed := crunch
-	mixed.Duration, mixed.FetchRate = 2*crunch.Duration, 100*mixedFactor
+	mixed.Duration, mixed.DrainTimeout, mixed.FetchRate = 2*crunch.Duration, time.Minute, 100*mixedFactor
 	mixed.Mix = Mix{
 		BurstFactor: 3, MultiFileShare: 1.0 / 20, CatchUpMergeShare: 0.5, SubmitShare: 1.0 / 3,
 		CheckRate: 500 * mixedFactor, MergeRate: 15 * mixedFactor, LandingRate: max(mixedFactor, 0.5),

@@ -16,6 +16,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -32,7 +33,7 @@ import (
 const (
 	// maxConnectionCount bounds the requests in flight over all endpoints of a
 	// cluster, below common limits on open files. Further requests wait.
-	maxConnectionCount = 12_000
+	maxConnectionCount = 10_000
 	dialTimeout        = 3 * time.Second
 	// DefaultTimeout is the time after which git-lfs abandons a lock request.
 	DefaultTimeout = 30 * time.Second
@@ -41,17 +42,15 @@ const (
 	maxRefusalSize = 1 << 20
 )
 
-// Replies of megabytes have a pool of their own, or thousands of small requests in flight would each hold such a buffer.
-var smallBuffers, largeBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
-
-func newBuffer() any { return new(bytes.Buffer) }
+// replyBuffers hold small replies. Those of megabytes go through request.readStream, so that a backlog needs no memory.
+var replyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // User is a login with its token.
 type User struct {
 	Name, Token   string
 	authorization string
-	// hasOwnConnections keeps the user's connections out of the pool that other users share.
-	hasOwnConnections bool
+	// hasOwnConnection reserves a connection to each endpoint. Only concurrent requests borrow shared ones.
+	hasOwnConnection bool
 }
 
 // NewUser returns a user who authenticates with HTTP Basic.
@@ -60,18 +59,10 @@ func NewUser(name, token string) *User {
 	return &User{Name: name, Token: token, authorization: "Authorization: Basic " + credentials + "\r\n"}
 }
 
-// WithOwnConnections returns the same login as a client that shares no connection with others.
-func (u User) WithOwnConnections() *User {
-	u.hasOwnConnections = true
+// WithOwnConnection returns the same login as a client with a connection of its own.
+func (u User) WithOwnConnection() *User {
+	u.hasOwnConnection = true
 	return &u
-}
-
-// getPoolKey returns the key of the user's connections in Endpoint.idleConnections.
-func (u *User) getPoolKey() *User {
-	if u.hasOwnConnections {
-		return u
-	}
-	return nil
 }
 
 // Endpoint is one repository at one server. It is safe for concurrent use.
@@ -80,7 +71,9 @@ type Endpoint struct {
 	slots  chan struct{}
 
 	mutex           sync.Mutex
-	idleConnections map[*User][]*connection
+	idleConnections []*connection
+	// ownConnections has the idle connection of each user with hasOwnConnection, or nil while it is in use.
+	ownConnections map[*User]*connection
 }
 
 type connection struct {
@@ -98,7 +91,7 @@ func NewEndpoint(gitURL string, endpointCount int) (*Endpoint, error) {
 		return nil, fmt.Errorf("repository URL %q is not of the form http[s]://HOST:PORT/PATH", gitURL)
 	}
 	slots := make(chan struct{}, maxConnectionCount/endpointCount)
-	return &Endpoint{gitURL: parsed, slots: slots, idleConnections: map[*User][]*connection{}}, nil
+	return &Endpoint{gitURL: parsed, slots: slots, ownConnections: map[*User]*connection{}}, nil
 }
 
 // GetGitURL returns the repository's URL.
@@ -107,30 +100,56 @@ func (e *Endpoint) GetGitURL() string { return e.gitURL.String() }
 // Close closes the idle connections. The endpoint remains usable.
 func (e *Endpoint) Close() {
 	e.mutex.Lock()
-	pools := e.idleConnections
-	e.idleConnections = map[*User][]*connection{}
+	closed := slices.AppendSeq(e.idleConnections, maps.Values(e.ownConnections))
+	e.idleConnections = nil
+	clear(e.ownConnections)
 	e.mutex.Unlock()
-	for _, pool := range pools {
-		for _, idle := range pool {
+	for _, idle := range closed {
+		if idle != nil {
 			_ = idle.Close()
 		}
 	}
 }
 
-func (e *Endpoint) acquireConnection(poolKey *User) (*connection, error) {
+// takeIdleConnection returns nil if there is none that user may use.
+func (e *Endpoint) takeIdleConnection(user *User) *connection {
 	e.mutex.Lock()
-	for pool := e.idleConnections[poolKey]; len(pool) > 0; {
-		idle := pool[len(pool)-1]
-		pool = pool[:len(pool)-1]
-		e.idleConnections[poolKey] = pool
+	defer e.mutex.Unlock()
+	idle, isKnownUser := e.ownConnections[user]
+	if user.hasOwnConnection {
+		e.ownConnections[user] = nil
+		if idle != nil || !isKnownUser {
+			return idle
+		}
+	}
+	if last := len(e.idleConnections) - 1; last >= 0 {
+		idle, e.idleConnections = e.idleConnections[last], e.idleConnections[:last]
+	}
+	return idle
+}
+
+func (e *Endpoint) acquireConnection(user *User) (*connection, error) {
+	for {
+		idle := e.takeIdleConnection(user)
+		if idle == nil {
+			return e.connect()
+		}
 		if time.Since(idle.lastUsed) < idleTimeout {
-			e.mutex.Unlock()
 			return idle, nil
 		}
 		_ = idle.Close()
 	}
-	e.mutex.Unlock()
-	return e.connect()
+}
+
+func (e *Endpoint) returnConnection(user *User, conn *connection) {
+	conn.lastUsed = time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if user.hasOwnConnection && e.ownConnections[user] == nil {
+		e.ownConnections[user] = conn
+	} else {
+		e.idleConnections = append(e.idleConnections, conn)
+	}
 }
 
 func (e *Endpoint) connect() (*connection, error) {
@@ -161,9 +180,7 @@ type request struct {
 	timeout  time.Duration
 	// isReplyLarge asks for gzip, as stock clients do.
 	isReplyLarge bool
-	// hasPackReply marks a large reply that is compressed already.
-	hasPackReply bool
-	// readStream, if set, consumes the start of a successful reply without buffering it.
+	// readStream, if set, consumes the start of a successful reply, decompressed. The rest is discarded.
 	readStream func(io.Reader) error
 }
 
@@ -201,17 +218,12 @@ func (e *Endpoint) appendHead(buffer []byte, request *request) []byte {
 func (e *Endpoint) exchange(request *request, parseReply func(header http.Header, body []byte) error) error {
 	e.slots <- struct{}{}
 	defer func() { <-e.slots }()
-	poolKey := request.user.getPoolKey()
-	conn, err := e.acquireConnection(poolKey)
+	conn, err := e.acquireConnection(request.user)
 	if err != nil {
 		return err
 	}
-	pool := &smallBuffers
-	if request.isReplyLarge || request.hasPackReply {
-		pool = &largeBuffers
-	}
-	body := pool.Get().(*bytes.Buffer)
-	defer pool.Put(body)
+	body := replyBuffers.Get().(*bytes.Buffer)
+	defer replyBuffers.Put(body)
 	body.Reset()
 	response, err := e.roundTrip(conn, request, body) //nolint:bodyclose // roundTrip has read the body.
 	if err != nil {
@@ -222,10 +234,7 @@ func (e *Endpoint) exchange(request *request, parseReply func(header http.Header
 	if response.Close {
 		_ = conn.Close()
 	} else {
-		conn.lastUsed = time.Now()
-		e.mutex.Lock()
-		e.idleConnections[poolKey] = append(e.idleConnections[poolKey], conn)
-		e.mutex.Unlock()
+		e.returnConnection(request.user, conn)
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return parseRefusal(response.StatusCode, body.Bytes())
@@ -255,18 +264,20 @@ func (e *Endpoint) roundTrip(conn *connection, request *request, body io.ReaderF
 	if err != nil {
 		return nil, err
 	}
-	if request.readStream != nil && response.StatusCode == http.StatusOK {
-		if err := request.readStream(response.Body); err != nil {
-			return nil, err
-		}
-	}
 	content := io.Reader(response.Body)
 	if request.isReplyLarge {
 		if content, err = decompressBody(response); err != nil {
 			return nil, err
 		}
 	}
-	_, err = body.ReadFrom(content)
+	if request.readStream == nil || response.StatusCode != http.StatusOK {
+		_, err = body.ReadFrom(content)
+		return response, err
+	}
+	if err := request.readStream(content); err != nil {
+		return nil, err
+	}
+	_, err = io.Copy(io.Discard, response.Body)
 	return response, err
 }
 

@@ -16,6 +16,9 @@ import (
 	"causal.example/causal/client"
 )
 
+// maxPageTailSize bounds the fields of api.Changes from the cursor on, which follow the records.
+const maxPageTailSize = 2048
+
 // ChangePage is a page of lock changes without its records.
 type ChangePage struct {
 	Cursor  string `json:"cursor"`
@@ -27,11 +30,18 @@ type ChangePage struct {
 // It leaves the records undecoded, since each real clone has a processor of its own for that.
 func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err error) {
 	route := e.formatFeedPath("changes", "", cursor)
-	err = e.exchange(&request{user: user, path: route, isPathAbsolute: true, isReplyLarge: true}, func(header http.Header, body []byte) error {
-		// The fields of api.Changes from the cursor on follow the records.
-		start := bytes.LastIndex(body, []byte(`"cursor":`))
-		if start < 0 || json.Unmarshal(append([]byte("{"), body[start:]...), &page) != nil {
-			return fmt.Errorf("a page of changes does not end with its cursor: %.200q", body[max(start, 0):])
+	request := &request{user: user, path: route, isPathAbsolute: true, isReplyLarge: true}
+	var tail []byte
+	request.readStream = func(stream io.Reader) error {
+		return scanWindows(stream, maxPageTailSize, func(window []byte) (isDone bool) {
+			tail = append(tail[:0], window[max(len(window)-maxPageTailSize, 0):]...)
+			return false
+		})
+	}
+	err = e.exchange(request, func(header http.Header, _ []byte) error {
+		start := bytes.LastIndex(tail, []byte(`"cursor":`))
+		if start < 0 || json.Unmarshal(append([]byte("{"), tail[start:]...), &page) != nil {
+			return fmt.Errorf("a page of changes does not end with its cursor: %q", tail)
 		}
 		page.IsStale = isStaleReply(header)
 		return nil

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha1"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,8 +19,6 @@ const (
 	version2Header = "Git-Protocol: version=2\r\n"
 	uploadHeaders  = version2Header + "Content-Type: application/x-git-upload-pack-request\r\n"
 	pushHeaders    = "Content-Type: application/x-git-receive-pack-request\r\n"
-	// packHeaderSize counts the signature, the version and the object count.
-	packHeaderSize = 12
 )
 
 // Push is the POST request of a push.
@@ -38,10 +35,7 @@ type Push struct {
 // AdvertiseForPush downloads the ref advertisement that Git reads before each push.
 func (e *Endpoint) AdvertiseForPush(user *User) error {
 	request := &request{user: user, path: "/info/refs?service=git-receive-pack", headers: acceptGzipHeader}
-	request.readStream = func(stream io.Reader) error {
-		_, err := io.Copy(io.Discard, stream)
-		return err
-	}
+	request.readStream = func(io.Reader) error { return nil }
 	return e.exchange(request, ignoreReply)
 }
 
@@ -114,11 +108,15 @@ func (e *Endpoint) FindTip(user *User, refPrefix, branch string) (tip oid.ID, is
 	}
 	body := encodeUploadCommand("ls-refs", "peel", "ref-prefix "+refPrefix)
 	request := &request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body, isReplyLarge: true}
-	err = e.exchange(request, func(header http.Header, body []byte) error {
+	suffix := []byte(" refs/heads/" + branch + "\n")
+	request.readStream = func(stream io.Reader) error {
+		return scanWindows(stream, 2*oid.Size+len(suffix), func(window []byte) (isDone bool) {
+			end := bytes.Index(window, suffix)
+			return end >= 2*oid.Size && tip.UnmarshalText(window[end-2*oid.Size:end]) == nil
+		})
+	}
+	err = e.exchange(request, func(header http.Header, _ []byte) error {
 		isStale = isStaleReply(header)
-		if end := bytes.Index(body, []byte(" refs/heads/"+branch+"\n")); end >= 2*oid.Size {
-			return tip.UnmarshalText(body[end-2*oid.Size : end])
-		}
 		return nil
 	})
 	return tip, isStale, err
@@ -128,22 +126,13 @@ func (e *Endpoint) FindTip(user *User, refPrefix, branch string) (tip oid.ID, is
 func (e *Endpoint) FetchPack(user *User, expected, known oid.ID) (objectCount int, err error) {
 	body := encodeUploadCommand("fetch", "thin-pack", "ofs-delta", "no-progress",
 		"want "+expected.String(), "have "+known.String(), "done")
-	request := &request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body, hasPackReply: true}
-	err = e.exchange(request, func(_ http.Header, body []byte) error {
-		buffer := largeBuffers.Get().(*bytes.Buffer)
-		defer largeBuffers.Put(buffer)
-		buffer.Reset()
-		if err := copyPack(bytes.NewReader(body), buffer); err != nil {
-			return fmt.Errorf("fetch %s: %w", expected, err)
-		}
-		pack, end := buffer.Bytes(), buffer.Len()-sha1.Size
-		if end < packHeaderSize || sha1.Sum(pack[:end]) != [sha1.Size]byte(pack[end:]) {
-			return fmt.Errorf("the pack of %s has a wrong checksum", expected)
-		}
-		objectCount = int(binary.BigEndian.Uint32(pack[packHeaderSize-4:]))
-		return nil
-	})
-	return objectCount, err
+	request := &request{user: user, path: "/git-upload-pack", headers: uploadHeaders, body: body}
+	pack := packVerifier{hash: sha1.New()}
+	request.readStream = func(stream io.Reader) error { return copyPack(stream, &pack) }
+	if err := e.exchange(request, ignoreReply); err != nil {
+		return 0, err
+	}
+	return pack.verify()
 }
 
 // DownloadClone downloads and discards the whole history of tip.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 
@@ -60,8 +61,15 @@ func ignoreReply(http.Header, []byte) error { return nil }
 // and counts those whose owner's name starts with ownerPrefix.
 func (e *Endpoint) CountLocks(user *User, ownerPrefix string) (count int, isStale bool, err error) {
 	request := &request{user: user, path: "/info/lfs/locks?refspec=refs%2Fheads%2F" + api.DefaultBranch, headers: lfsHeaders, isReplyLarge: true}
-	err = e.exchange(request, func(header http.Header, body []byte) error {
-		count, isStale = bytes.Count(body, []byte(`{"name":"`+ownerPrefix)), isStaleReply(header)
+	pattern := []byte(`{"name":"` + ownerPrefix)
+	request.readStream = func(stream io.Reader) error {
+		return scanWindows(stream, len(pattern), func(window []byte) (isDone bool) {
+			count += bytes.Count(window, pattern)
+			return false
+		})
+	}
+	err = e.exchange(request, func(header http.Header, _ []byte) error {
+		isStale = isStaleReply(header)
 		return nil
 	})
 	return count, isStale, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -87,6 +88,11 @@ func (r *Report) AddRun(run Run) {
 	for _, reason := range run.VoidReasons {
 		r.VoidReasons = append(r.VoidReasons, run.Name+": "+reason)
 	}
+}
+
+// IsAbandoned reports whether a run ended without waiting for its clients.
+func (r *Report) IsAbandoned() bool {
+	return slices.ContainsFunc(r.Runs, func(run Run) bool { return run.IsAbandoned })
 }
 
 // Validate returns an error if an answer was wrong or a run is void.

@@ -80,6 +80,9 @@ type session struct {
 func (b Benchmark) Run(ctx context.Context, bed *testbed.Testbed, options Options) (*report.Report, error) {
 	session := &session{Testbed: bed, Report: &report.Report{Benchmark: b.Name, Setup: bed.Setup}, options: options}
 	err := b.measure(ctx, session)
+	if err == nil && session.IsAbandoned() {
+		return session.Report, nil
+	}
 	if err == nil && bed.Local != nil {
 		err = bed.Local.StartStoppedReplicas(ctx)
 	}

@@ -88,16 +88,23 @@ func TestKillingTheLeaderDuringCrunchLosesNothing(t *testing.T) {
 	}
 }
 
+// shrinkScale gives a repository and workloads that take about a second.
+func shrinkScale(scale *load.Scale) {
+	scale.Size = repogen.Size{
+		FileCount: 2_000, BranchCount: 30, CommitCount: 100, WideDirectoryCount: 1, DirectoryWidth: 200,
+		EditableFileCount: 20, SharedObjectCount: 10, WorkingBranchCount: 15,
+	}
+	scale.UserCount, scale.StandingLockCount = 30, 50
+	scale.Workload = load.Workload{Duration: 300 * time.Millisecond, LockRate: 100, PushRate: 4, WatcherCount: 5}
+	mix := scale.MixedWorkload.Mix
+	mix.MultiFileShare, mix.MergeRate, mix.LargeEditBytes, mix.BulkFileCount = 0.3, 10, mebibyte, 20
+	scale.MixedWorkload = scale.Workload
+	scale.MixedWorkload.Duration, scale.MixedWorkload.FetchRate, scale.MixedWorkload.Mix = 500*time.Millisecond, 10, mix
+}
+
 func TestOtherBenchmarksGetRightAnswers(t *testing.T) {
 	t.Parallel()
-	bed := startTestbed(t, "", func(scale *load.Scale) {
-		scale.Size = repogen.Size{
-			FileCount: 2_000, BranchCount: 30, CommitCount: 100, WideDirectoryCount: 1, DirectoryWidth: 200,
-			EditableFileCount: 20, SharedObjectCount: 10, WorkingBranchCount: 15,
-		}
-		scale.UserCount, scale.StandingLockCount = 30, 50
-		scale.Workload = load.Workload{Duration: 300 * time.Millisecond, LockRate: 100, PushRate: 4, WatcherCount: 5}
-	})
+	bed := startTestbed(t, "", shrinkScale)
 	options := Options{LargeAssetBytes: mebibyte, ClientExecutable: testcluster.BuildProgram(t, "git-causal")}
 	for _, name := range []string{"push", "asset-edit", "submit", "batch-lock", "failover", "state-size", "restart", "catch-up", "clients", "interference"} {
 		runBenchmark(t, bed, name, options)

@@ -1,0 +1,77 @@
+package load
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/testing/bench/protocol"
+	"causal.example/causal/internal/testing/bench/repogen"
+)
+
+// newTestSubmissions returns a trunk, and for each path a submission that edits it on the trunk's tip.
+func newTestSubmissions(paths ...string) (*trunk, []*submission) {
+	user := protocol.NewUser("alice", "")
+	base := NewCommit(&repogen.Pack{}, user, []repogen.Edit{{Path: "a", Blob: oid.ID{1}}}, Commit{Tree: &repogen.Tree{}})
+	var submissions []*submission
+	for index, path := range paths {
+		next := newSubmission(user, base)
+		next.addCommit(repogen.Edit{Path: path, Blob: oid.ID{2, byte(index)}})
+		submissions = append(submissions, next)
+	}
+	return &trunk{branch: NewBranch("main", base)}, submissions
+}
+
+func TestTrunkOrdersSubmitsWhoseRepliesArriveOutOfOrder(t *testing.T) {
+	model, submissions := newTestSubmissions("a", "b", "c")
+	tip := model.branch.GetTip()
+	for _, next := range submissions {
+		tip = next.rebuild(tip)[0]
+		next.revision = tip.ID
+	}
+	model.acknowledge(submissions[2])
+	model.acknowledge(submissions[1])
+	require.Len(t, model.unplaced, 2)
+	model.acknowledge(submissions[0])
+	require.Empty(t, model.unplaced)
+	require.Equal(t, tip.ID, model.branch.GetTip().ID)
+}
+
+func TestTrunkRejectsASubmitThatLosesTheOneBeforeIt(t *testing.T) {
+	for name, secondPath := range map[string]string{"reverts another file": "b", "overwrites the same file": "a"} {
+		model, submissions := newTestSubmissions("a", secondPath)
+		first, second := submissions[0], submissions[1].commits[0]
+		first.revision = first.getTip().ID
+		// The server gives the second commit a new parent, and keeps its tree.
+		submissions[1].revision = addCommit(&repogen.Pack{}, second.description, second.Tree, first.getTip()).ID
+		model.acknowledge(first)
+		model.acknowledge(submissions[1])
+		require.Equal(t, submissions[1:], model.unplaced, name)
+	}
+}
+
+func TestBurstsTripleTheQuietRateAndKeepTheAverage(t *testing.T) {
+	scale, err := GetScale("studio")
+	require.NoError(t, err)
+	workload := scale.MixedWorkload
+	const step = 100 * time.Millisecond
+	var requestCount float64
+	for elapsed := step / 2; elapsed < workload.Duration; elapsed += step {
+		requestCount += (workload.getLockRate(elapsed) + workload.PushRate) * step.Seconds()
+	}
+	require.InDelta(t, 4_000, requestCount/workload.Duration.Seconds(), 1)
+	peakRate := workload.getLockRate(workload.GetFirstBurstPeak()) + workload.PushRate
+	require.InDelta(t, 3*(workload.getLockRate(0)+workload.PushRate), peakRate, 1)
+}
+
+func TestFileCountsCoverTheirRange(t *testing.T) {
+	random, lowest, highest := rand.New(rand.NewPCG(1, 1)), maxLockedFileCount, 0
+	for range 100_000 {
+		count := drawFileCount(random, 2, maxLockedFileCount)
+		lowest, highest = min(lowest, count), max(highest, count)
+	}
+	require.Equal(t, []int{2, maxLockedFileCount}, []int{lowest, highest})
+}

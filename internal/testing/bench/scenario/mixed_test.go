@@ -1,0 +1,81 @@
+package scenario
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/protocol"
+	"causal.example/causal/internal/testing/bench/testbed"
+)
+
+func TestMixedChecksEveryKindOfTraffic(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t, "", func(scale *load.Scale) {
+		shrinkScale(scale)
+		workload := &scale.MixedWorkload
+		workload.Duration, workload.PushRate = 4*workload.Duration, 30
+		workload.Mix.LandingRate, workload.Mix.LargeEditRate = 10, 10
+	})
+	total := runBenchmark(t, bed, "mixed", Options{}).Runs[0].Total
+	for name, count := range map[string]int64{
+		"grants of several files": total.MultiGrants.Count, "checks": total.Checks.Count, "fetches": total.Fetches.Count,
+		"carries": total.Carries.Count, "catch-up merges": total.CatchUpMerges.Count, "merges": total.Merges.Count,
+		"pushes": total.Pushes.Count, "submits": total.Submits.Count, "landings": total.Landings.Count,
+		"large edits": total.LargeEdits.Count, "bulk pushes": total.BulkPushes.Count,
+	} {
+		if count == 0 {
+			t.Errorf("the run checked no %s", name)
+		}
+	}
+	runBenchmark(t, bed, "crunch", Options{}) // It must find the branches that mixed left.
+}
+
+// replaceInReplies routes the driver through proxies that apply replacer to the replies of one route.
+func replaceInReplies(t *testing.T, bed *testbed.Testbed, route string, replacer *strings.Replacer) {
+	t.Helper()
+	for index := range bed.Offices {
+		office := &bed.Offices[index]
+		target, err := url.Parse(office.URL)
+		require.NoError(t, err)
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		proxy.ModifyResponse = func(response *http.Response) error {
+			if !strings.HasSuffix(response.Request.URL.Path, route) {
+				return nil
+			}
+			body, err := io.ReadAll(response.Body)
+			response.Body = io.NopCloser(strings.NewReader(replacer.Replace(string(body))))
+			response.Header.Del("Content-Length")
+			return err
+		}
+		server := httptest.NewServer(proxy)
+		t.Cleanup(server.Close)
+		office.Endpoint, err = protocol.NewEndpoint(server.URL+"/"+bed.Target.Repository+".git", len(bed.Offices))
+		require.NoError(t, err)
+	}
+}
+
+func TestMixedCatchesChecksThatHideHoldersOrMissingEdits(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t, "", func(scale *load.Scale) {
+		shrinkScale(scale)
+		scale.MixedWorkload.WatcherCount, scale.MixedWorkload.Mix.CheckRate = 0, 500
+		scale.StandingLockCount = 500
+	})
+	for expectedText, replacer := range map[string]*strings.Replacer{
+		"without naming the holder": strings.NewReplacer(`"lock":`, `"unknown":`),
+		"named no missing revision": strings.NewReplacer(`_behind":true`, `_behind":false`),
+	} {
+		replaceInReplies(t, bed, "files/check", replacer)
+		result, err := bed.Run(t.Context(), bed.Scale.MixedWorkload)
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(result.Violations.Examples, "\n"), expectedText)
+	}
+}
