@@ -31,6 +31,7 @@ const (
 	CarryRequested   CarryReason = "requested"   // The request names the file.
 	CarryDestination CarryReason = "destination" // A carried file was moved there.
 	CarrySource      CarryReason = "source"      // The file was moved to a carried file.
+	CarryRetracted   CarryReason = "retracted"   // The file is the other half of a retracted move.
 	CarryCreated     CarryReason = "created"     // The file was created with a carried or skipped edit.
 	CarrySidecar     CarryReason = "sidecar"     // The file's path is that of a carried file with ".meta" appended.
 )

@@ -69,7 +69,9 @@ type Position struct {
 	IsEdit bool `json:"is_edit,omitempty"`
 	// IsVoid reports the content of a retracted link.
 	IsVoid bool `json:"is_void,omitempty"`
-	// LiveIndex and LiveRevision name the live edit that the retracted link was based on, if there is one.
+	// VoidRevision is the revision of that link, if it is known.
+	VoidRevision string `json:"void_revision,omitempty"`
+	// LiveIndex and LiveRevision then name the live link that it was based on.
 	LiveIndex    int    `json:"live_index,omitempty"`
 	LiveRevision string `json:"live_revision,omitempty"`
 	// IsInferred reports an unpushed delete or revert that counts as a carry only because the link at

@@ -18,6 +18,8 @@ const (
 	ReasonSource CarryReason = "source"
 	// ReasonCreated marks a file that was created with a carried or skipped link.
 	ReasonCreated CarryReason = "created"
+	// ReasonRetracted marks the other half of a retracted move that the commit has.
+	ReasonRetracted CarryReason = "retracted"
 	// ReasonSidecar marks the sidecar of a carried file.
 	ReasonSidecar CarryReason = "sidecar"
 )
@@ -112,6 +114,10 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 	if err != nil {
 		return err
 	}
+	isRetracted, err := p.enqueueRetractedHalves(chain, at, position, need.requestIndex)
+	if err != nil || (need.reason == ReasonRetracted && !isRetracted) {
+		return err
+	}
 	if planned, isPlanned := p.files[need.link.key]; isPlanned {
 		position = planned.Link.Index
 	}
@@ -177,6 +183,10 @@ func visitEdits(chain *fileChain, after, last int, need carryNeed, visit func(*f
 // the carry neither revives a replaced version nor publishes a third branch's work.
 func (p *carryPlanner) chooseLink(chain *fileChain, at snapshot, position int, need carryNeed) (int, error) {
 	head := chain.record.Head
+	if need.reason == ReasonRetracted {
+		live, err := chain.getPreviousLink(Link{Index: need.link.index})
+		return live.Index, err
+	}
 	if need.reason == ReasonRequested || (need.reason == ReasonSidecar && need.link.index == head.Index) {
 		return head.Index, nil
 	}

@@ -76,6 +76,9 @@ type History interface {
 	// HasPointerConflict reports whether blob, or the LFS object that it points
 	// to, consists of conflict markers around LFS pointers.
 	HasPointerConflict(blob oid.ID) (bool, error)
+	// ReadSmallContent returns the content of blob, or of the LFS object that it points
+	// to. It returns nil for content that is larger than maxSize or unavailable.
+	ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, error)
 	// ReadBlob returns the first maxSize bytes of blob, or more.
 	ReadBlob(blob oid.ID, maxSize int) ([]byte, error)
 	// IsNew reports whether only the push under evaluation has this commit or

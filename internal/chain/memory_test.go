@@ -146,6 +146,10 @@ func (h *memoryHistory) HasPointerConflict(blob oid.ID) (bool, error) {
 	return h.blobs[blob].Content == scenario.Conflict, nil
 }
 
+func (h *memoryHistory) ReadSmallContent(blob oid.ID, _ int64) ([]byte, error) {
+	return h.ReadBlob(blob, 0)
+}
+
 func (h *memoryHistory) ReadBlob(blob oid.ID, _ int) ([]byte, error) {
 	return []byte(h.blobs[blob].Content), nil
 }

@@ -48,6 +48,7 @@ type followedDelete struct {
 // checkCarries accepts the pending carries that leave no move half done, and
 // checks the others as edits, which are behind.
 func (e *evaluation) checkCarries(step *step) error {
+	e.checkVoidMoves(step)
 	if len(step.carries)+len(step.landedDeletes) == 0 {
 		return nil
 	}
@@ -267,9 +268,9 @@ func (m *moveCheck) findRecreation(chain *fileChain, carry pendingCarry) (string
 		m.createdByContent[deletedContent], m.createdByContent[previous.Content],
 		m.createdByName[getFileName(chain.file.Key)],
 	)
-	// An editor rewrites an asset when it renames it. If the deleted content is stale, any
-	// new file may be that asset without the skipped edits, unless a trailer says otherwise.
-	if recreatedPath == "" && !carry.isByTrailer && deletedContent != previous.Content {
+	// An editor rewrites an asset when it renames it. So any new file may be that
+	// asset, without the skipped links, unless a trailer says otherwise.
+	if recreatedPath == "" && !carry.isByTrailer && (deletedContent != previous.Content || !m.step.isMerge) {
 		return m.step.creations[0].Path, nil
 	}
 	return recreatedPath, nil

@@ -35,7 +35,9 @@ type Position struct {
 	IsEdit bool
 	// IsVoid reports the content of a retracted link.
 	IsVoid bool
-	// LiveIndex and LiveRevision name the live edit that the retracted link was based on, if there is one.
+	// VoidRevision is the revision of that link, if it is known.
+	VoidRevision string
+	// LiveIndex and LiveRevision then name the live link that it was based on.
 	LiveIndex    int
 	LiveRevision string
 	// IsInferred reports that a draft reached the repeated link at Index without naming its revision,
@@ -173,10 +175,8 @@ func (t *positionTracer) placeAccepted(at snapshot) (Position, error) {
 			}
 		}
 		previous, err := t.stored.getPreviousLink(link)
-		position.IsVoid = true
-		if err == nil && !previous.IsBase() {
-			position.LiveIndex, position.LiveRevision = previous.Index, previous.Revision.String()
-		}
+		position.IsVoid, position.VoidRevision = true, link.Revision.String()
+		position.LiveIndex, position.LiveRevision = previous.Index, previous.Revision.String()
 		return position, err
 	}
 	return position, nil

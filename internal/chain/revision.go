@@ -38,6 +38,8 @@ type revisionID struct {
 // step's diff, once per request, so moves need no state of their own.
 type revision struct {
 	created, edited, deleted linkSet
+	// restored is nil until findRestoredFiles has run.
+	restored *linkSet
 	// byContent has the created and the edited files, and byName the created ones.
 	byContent map[oid.ID]*linkSet
 	byName    map[string]*linkSet
@@ -149,13 +151,45 @@ func (e *evaluation) resolveLinks(set *linkSet) ([]fileLink, error) {
 
 // findDestinations returns the files to which the revision of link gave the content
 // that link replaced, else those that it created with the same name. An edit with such
-// destinations leaves a redirector. If a delete has none, they are all created files.
+// destinations leaves a redirector. Otherwise those of a delete or of a recognizable
+// redirector are all created files, or else for a delete all restored ones.
 func (e *evaluation) findDestinations(chain *fileChain, link Link) (*linkSet, error) {
 	matches, err := e.findMatchingFiles(chain, link)
-	if err != nil || len(matches.links) > 0 || !link.Content.IsZero() {
+	if err != nil || len(matches.links) > 0 {
 		return matches, err
 	}
-	return e.findCreatedFiles(chain, link)
+	if !link.Content.IsZero() {
+		return e.findRedirectedFiles(chain, link)
+	}
+	created, err := e.findCreatedFiles(chain, link)
+	if err != nil || len(created.links) > 0 {
+		return created, err
+	}
+	return e.findRestoredFiles(chain, link)
+}
+
+// findRestoredFiles returns the files to which the revision of link gave an earlier content. The
+// revert of a move that left a redirector creates nothing: it puts the asset back over the redirector.
+func (e *evaluation) findRestoredFiles(chain *fileChain, link Link) (*linkSet, error) {
+	indexed, err := e.loadRevision(chain, link)
+	if err != nil {
+		return nil, err
+	}
+	if indexed.restored == nil {
+		edits, err := e.resolveLinks(&indexed.edited)
+		if err != nil {
+			return nil, err
+		}
+		edits, err = selectMatches(edits, func(edit fileLink) (bool, error) {
+			_, edited, err := e.readLink(chain.file.Scope, edit)
+			return edited.IsRepeated, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		indexed.restored = &linkSet{source: indexed.edited.source, links: edits}
+	}
+	return indexed.restored, nil
 }
 
 // findMatchingFiles is findDestinations without the last resort.

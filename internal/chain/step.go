@@ -43,6 +43,8 @@ type step struct {
 	carries []pendingCarry
 	// landedDeletes wait there too.
 	landedDeletes []pendingCarry
+	// voidDeletes wait there too, as the violations that they are if the step creates a file.
+	voidDeletes []keyedViolation
 	// creations are the files whose new links create them.
 	creations []Entry
 }
@@ -211,6 +213,9 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 	}
 	if step.appliesRule {
 		if err := e.applyRule(step, chain, change); err != nil {
+			return err
+		}
+		if err := noteVoidDelete(step, chain, change); err != nil {
 			return err
 		}
 		if err := e.noteLandedDelete(step, chain, change); err != nil {

@@ -33,7 +33,7 @@ type advice struct {
 }
 
 var (
-	advicePattern      = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next): +(git .*?) *$`)
+	advicePattern      = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next|.* runs): +(git .*?) *$`)
 	productVerbPattern = regexp.MustCompile(`git (?:-C \S+ )?causal (\w+)[^&]*$`)
 	goalPattern        = regexp.MustCompile(`git (?:-C \S+ )?(?:causal |lfs )?(lock|unlock|submit|push|merge)\b[^&]*$`)
 	// conditionalPattern matches the label of advice that need not apply.
@@ -121,14 +121,15 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 			p.abandon("%q succeeded and changed nothing", idleAdvice.command)
 		}
 		state := p.describeState(actor)
+		// A command such as a retract of a landed edit cannot succeed. Its advice is an alternative.
+		if !isEssential(goal.command) && !goalPattern.MatchString(goal.command) {
+			p.followAlternative(actor, options, state)
+			return false
+		}
 		chosen := p.chooseAdvice(actor, options, state)
 		isSuccess := p.followAdvice(actor, chosen)
 		if isSuccess && p.isGoalReplaced(actor, goal, chosen) {
 			return true
-		}
-		// A command such as a retract of a landed edit cannot succeed. Its advice is an alternative.
-		if !isEssential(goal.command) && !goalPattern.MatchString(goal.command) {
-			return false
 		}
 		idleAdvice = advice{}
 		if isSuccess && !isQuery(chosen.command) && p.describeState(actor) == state {
@@ -138,6 +139,12 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 		goal.label = ""
 	}
 	return false
+}
+
+func (p *pursuit) followAlternative(actor *workingCopy, options []advice, state string) {
+	if len(p.listUntried(actor, options, state)) > 0 {
+		p.followAdvice(actor, p.chooseAdvice(actor, options, state))
+	}
 }
 
 func (p *pursuit) followAdvice(actor *workingCopy, chosen advice) bool {
@@ -166,11 +173,14 @@ func (p *pursuit) runAttempt(actor *workingCopy, goal advice) result {
 	if finished.exitCode < 0 || (isProduct && finished.exitCode == 1) {
 		p.report(ruleCrash, "exit code %d", finished.exitCode)
 	}
-	if finished.exitCode != 0 {
-		actor.resolveTextConflicts()
-		if updatePattern.MatchString(goal.command) && !p.continueOperation(actor) {
-			p.abortOperation(actor)
-		}
+	if finished.exitCode == 0 {
+		return finished
+	}
+	actor.resolveTextConflicts()
+	// Stock Git may conflict. The user cancels at a binary conflict, and turns to the other advice.
+	if updatePattern.MatchString(goal.command) && !p.continueOperation(actor) && actor.getOperation() != "" {
+		p.abortOperation(actor)
+		finished.output = ""
 	}
 	return finished
 }
@@ -180,14 +190,18 @@ func (p *pursuit) abandon(format string, arguments ...any) {
 	p.isAbandoned = true
 }
 
-// chooseAdvice returns an option that was not tried in this state, or abandons the pursuit.
-func (p *pursuit) chooseAdvice(actor *workingCopy, options []advice, state string) advice {
-	const giveUpProbability = 0.15
-	hasBinaryConflict := slices.ContainsFunc(actor.listConflicts(), isBinaryPath)
-	options = slices.DeleteFunc(options, func(option advice) bool {
+func (p *pursuit) listUntried(actor *workingCopy, options []advice, state string) []advice {
+	hasBinaryConflict := actor.hasBinaryConflict()
+	return slices.DeleteFunc(slices.Clone(options), func(option advice) bool {
 		return p.attempts[state+option.refusal+option.command] ||
 			(hasBinaryConflict && strings.Contains(option.label, "only text"))
 	})
+}
+
+// chooseAdvice returns an option that was not tried in this state, or abandons the pursuit.
+func (p *pursuit) chooseAdvice(actor *workingCopy, options []advice, state string) advice {
+	const giveUpProbability = 0.15
+	options = p.listUntried(actor, options, state)
 	switch {
 	case len(options) == 0:
 		p.abandon("every advised command leads back to the same refusal")
@@ -243,11 +257,17 @@ func (p *pursuit) checkFinalRefusal(goal advice, finished result) {
 }
 
 // followSuggestions may run what a successful command suggests. The user always acts
-// on a query that a refusal advised. Other suggestions replace the original goal.
+// on a query that a refusal advised, and publishes a choice in the way that the merge
+// prints. Other suggestions replace the original goal.
 func (p *pursuit) followSuggestions(actor *workingCopy, goal advice, suggestions []advice) {
-	const maxDepth, followProbability = 2, 0.6
+	const maxDepth = 2
 	if goal.refusal != "" && isQuery(goal.command) && len(suggestions) > 0 {
 		p.reachGoal(actor, suggestions[p.random.IntN(len(suggestions))])
+		return
+	}
+	isOverwrite := func(suggestion advice) bool { return overwritePattern.MatchString(suggestion.command) }
+	if index := slices.IndexFunc(suggestions, isOverwrite); index >= 0 && (p.isPersistent || goal.refusal != "") {
+		p.reachGoal(actor, suggestions[index])
 		return
 	}
 	if p.isPersistent || p.depth >= maxDepth || actor.isOffline {
@@ -255,7 +275,11 @@ func (p *pursuit) followSuggestions(actor *workingCopy, goal advice, suggestions
 	}
 	isPreviousDone := false
 	for _, suggestion := range suggestions {
-		if (strings.HasPrefix(suggestion.label, "Once") && !isPreviousDone) || !p.decide(followProbability) {
+		probability := 0.6
+		if strings.Contains(suggestion.label, "admin") || strings.HasPrefix(suggestion.label, "If") {
+			probability = 0.15
+		}
+		if (strings.HasPrefix(suggestion.label, "Once") && !isPreviousDone) || !p.decide(probability) {
 			isPreviousDone = false
 			continue
 		}

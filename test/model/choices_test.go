@@ -49,7 +49,7 @@ func (o *oracle) recordChoices(change transition) {
 	if overwritePattern.MatchString(command) {
 		o.chosenAssets = o.listNamedAssets(change.advice.refusal)
 	}
-	if versionChoicePattern.MatchString(command) {
+	if versionChoicePattern.MatchString(command) || strings.Contains(change.advice.label, "discard your") {
 		o.chosenAssets.add(o.listNamedAssets(command))
 		o.recordChosenVersions(change)
 	}
@@ -81,6 +81,7 @@ func (o *oracle) recordChosenVersions(change transition) {
 			o.discarded.add(files.groupEdits()[asset].subtract(kept[asset]))
 		}
 		o.restorable.add(kept[asset])
+		o.recreated[asset] = true
 		if len(state.files.listPaths(asset)) > 1 {
 			o.duplicated[asset] = true
 		}
@@ -122,6 +123,7 @@ func (o *oracle) recordStockCopies(change transition) {
 		_, isCommitted := committed[path]
 		if o.unpushedMoves[path] != "" && (isReplay || !isCommitted) {
 			o.restorable.add(files[path].edits)
+			o.recreated[files[path].asset] = true
 			o.recordCopies(files[path].asset, files)
 		}
 	}
@@ -134,10 +136,27 @@ func (o *oracle) recordCopies(asset string, files snapshot) {
 	}
 }
 
-// recordChange declares that a user applies the change from before to after, with a
-// cherry-pick or a revert. The result cancels that, for a command that failed.
-func (o *oracle) recordChange(before, after snapshot) (cancel func()) {
-	previous := maps.Clone(o.discarded)
+// recordChange records a finished revert or cherry-pick of the change from before to after,
+// whose result is files. Creating a file again is what the user asked for, even beside the
+// one that it was moved to.
+func (o *oracle) recordChange(before, after, files snapshot) {
 	o.discarded.add(before.listEdits().subtract(after.listEdits()))
-	return func() { o.discarded = previous }
+	for path, file := range after {
+		if before[path].asset != file.asset {
+			o.recreated[file.asset] = true
+			o.recordCopies(file.asset, files)
+		}
+	}
+}
+
+// recordForeignMerge records a stock merge from another scope. Scopes are independent, so each may
+// have moved an asset, and the user's resolution of a conflict is the only rule.
+func (o *oracle) recordForeignMerge(source, files snapshot, conflicts []string) {
+	kept, offered := files.groupEdits(), source.groupEdits()
+	for asset := range kept {
+		o.recordCopies(asset, files)
+	}
+	for _, path := range conflicts {
+		o.discarded.add(offered[source[path].asset].subtract(kept[source[path].asset]))
+	}
 }

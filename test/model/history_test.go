@@ -1,6 +1,8 @@
 package model_test
 
 import (
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -61,10 +63,11 @@ func (w *world) deleteBranch(actor *workingCopy, arguments map[string]string) bo
 func (w *world) continueOperation(actor *workingCopy) bool {
 	for {
 		operation, conflicts := actor.getOperation(), actor.listConflicts()
-		if len(conflicts) == 0 || slices.ContainsFunc(conflicts, isBinaryPath) {
+		if len(conflicts) == 0 || actor.hasBinaryConflict() {
 			return false
 		}
 		actor.resolveTextConflicts()
+		clear(actor.resolvedPaths)
 		command := "git add -- " + strings.Join(conflicts, " ")
 		if operation != "" {
 			command += " && git " + operation + " --continue"
@@ -96,12 +99,21 @@ func (w *world) integrate(actor *workingCopy, command string) bool {
 		for _, path := range conflicts {
 			w.oracle.recordCopies(actor.state.files[path].asset, actor.state.files)
 		}
+		w.noteMerge(actor, strings.TrimSpace(readOptionalFile(filepath.Join(actor.gitDirectory, "MERGE_HEAD"))), conflicts)
 		return w.tryRun(actor, "git add -- "+strings.Join(conflicts, " ")+" && git commit --quiet --no-edit")
 	case actor.getOperation() != "" && w.decide(0.3):
 		w.pursue(actor, "git causal status")
 	}
 	w.abortOperation(actor)
 	return false
+}
+
+// noteMerge tells the oracle of a stock merge of source, if that is on a branch of another scope only.
+func (w *world) noteMerge(actor *workingCopy, source string, conflicts []string) {
+	isInRelease := w.observer.listAncestors(w.tips[releaseBranch])[source]
+	if isInRelease != (actor.state.branch == releaseBranch) {
+		w.oracle.recordForeignMerge(w.observer.readCommit(source).files, actor.state.files, conflicts)
+	}
 }
 
 func (w *world) pullBranch(actor *workingCopy, arguments map[string]string) bool {
@@ -152,19 +164,18 @@ func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[strin
 	if verb == "revert" {
 		before, after = after, before
 	}
-	oldHead := actor.state.head
-	cancel := w.oracle.recordChange(before, after)
-	if !w.integrate(actor, "git "+verb+" --no-edit '"+arguments["commit"]+"'") || actor.state.head == oldHead {
-		cancel()
+	oldHead, oldFiles := actor.state.head, actor.state.files
+	w.oracle.reverting = before.listEdits().subtract(after.listEdits())
+	isApplied := w.integrate(actor, "git "+verb+" --no-edit '"+arguments["commit"]+"'") && actor.state.head != oldHead
+	w.oracle.reverting = nil
+	// Advice may have finished the command, or put its files back from a rescue branch.
+	if isApplied || !reflect.DeepEqual(oldFiles, actor.state.files) {
+		w.oracle.recordChange(before, after, actor.state.files)
+	}
+	if !isApplied {
 		return false
 	}
 	w.oracle.checkApplied(before, after, actor.state.files)
-	// Creating a file again, beside the one that it was moved to, is what the user asked for.
-	for path, file := range after {
-		if before[path].asset != file.asset {
-			w.oracle.recordCopies(file.asset, actor.state.files)
-		}
-	}
 	return w.finishWork(actor, arguments)
 }
 
@@ -191,6 +202,7 @@ func (w *world) squashBranch(actor *workingCopy, arguments map[string]string) bo
 		w.run(actor, "git reset --hard")
 		return false
 	}
+	w.noteMerge(actor, actor.resolveRevision("origin/"+arguments["branch"]), nil)
 	return actor.hasChanges() && w.commitChanges(actor) && w.finishWork(actor, arguments)
 }
 
@@ -203,6 +215,10 @@ func (w *world) mergeBranch(actor *workingCopy, arguments map[string]string) boo
 	if arguments["kind"] == "causal" {
 		return w.pursue(actor, "git causal merge "+branch) && actor.getOperation() == "" && w.finishWork(actor, arguments)
 	}
-	return w.commitChanges(actor) && w.fetchBranch(actor, branch) != "" &&
-		w.integrate(actor, "git merge --no-edit origin/"+branch) && w.finishWork(actor, arguments)
+	source := w.fetchBranch(actor, branch)
+	if source == "" || !w.commitChanges(actor) || !w.integrate(actor, "git merge --no-edit origin/"+branch) {
+		return false
+	}
+	w.noteMerge(actor, source, nil)
+	return w.finishWork(actor, arguments)
 }

@@ -45,6 +45,12 @@ type oracle struct {
 	assetsByPath map[string]set
 	// discarded are the edits that a user reverted, retracted or chose against.
 	discarded set
+	// reverting are the edits that the unfinished revert or cherry-pick removes.
+	reverting set
+	// abandoned are the edits of deleted branches. The server's chains still have them.
+	abandoned set
+	// recreated are the assets that a user put back on purpose, whatever was deleted before.
+	recreated set
 	// deletions has, for each time that a user deleted an asset, the edits that it had.
 	deletions map[string][]set
 	// restorable are the edits that a user brought back after a revert or a delete.
@@ -63,6 +69,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, assetsByPath: map[string]set{}, discarded: set{}, deletions: map[string][]set{}, restorable: set{},
 		duplicated: set{}, unpushedMoves: map[string]string{}, removed: map[string]set{},
+		abandoned: set{}, recreated: set{},
 	}
 }
 
@@ -81,6 +88,7 @@ func (o *oracle) checkTransition(change transition) {
 		}
 		if newTip == "" {
 			delete(o.removed, branch)
+			o.abandoned.add(o.world.observer.readCommit(oldTip).files.listEdits())
 		} else {
 			o.checkTip(branch, oldTip, newTip)
 			o.checkScope(branch)
@@ -126,10 +134,10 @@ func (o *oracle) checkContains(name string, files, source snapshot, sourceName s
 	kept := files.groupEdits()
 	for _, path := range slices.Sorted(maps.Keys(source)) {
 		asset := source[path].asset
-		lost := source[path].edits.subtract(kept[asset], o.discarded)
+		lost := source[path].edits.subtract(kept[asset], o.discarded, o.reverting)
 		isAbsent := kept[asset] == nil
 		switch {
-		case len(lost) == 0 || ((isAbsent || o.duplicated[asset]) && o.isDeleted(asset, lost)):
+		case len(lost) == 0 || ((isAbsent || o.duplicated[asset] || o.recreated[asset]) && o.isDeleted(asset, lost)):
 		case o.chosenAssets[asset]:
 			o.discarded.add(lost)
 		case isAbsent:
@@ -190,7 +198,7 @@ func (o *oracle) checkScope(branch string) {
 
 // checkConservation covers the edits that no shared tip has yet.
 func (o *oracle) checkConservation(change transition) {
-	destroyed := change.oldEdits.subtract(o.world.listKeptEdits(), o.discarded)
+	destroyed := change.oldEdits.subtract(o.world.listKeptEdits(), o.discarded, o.reverting, o.abandoned)
 	for _, deletions := range o.deletions {
 		destroyed = destroyed.subtract(deletions...)
 	}

@@ -45,7 +45,7 @@ func findBrokenRule(recordChoice func(*oracle), tips ...string) (rule string) {
 func TestOracleExcusesOnlyWhatAUserChose(t *testing.T) {
 	chooseNothing := func(*oracle) {}
 	deleteV1 := func(o *oracle) { o.recordDeletion(parseSnapshot("f=0,1")["f"]) }
-	revertV1 := func(o *oracle) { o.recordChange(parseSnapshot("f=0,1"), parseSnapshot("f=0")) }
+	revertV1 := func(o *oracle) { o.recordChange(parseSnapshot("f=0,1"), parseSnapshot("f=0"), nil) }
 	for _, test := range []struct {
 		name         string
 		recordChoice func(*oracle)

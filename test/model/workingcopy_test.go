@@ -63,7 +63,9 @@ type workingCopy struct {
 	isOffline bool
 	// deferredAdvice was printed while the working copy was offline.
 	deferredAdvice []advice
-	state          localState
+	// resolvedPaths are the text files whose conflict markers the user has removed.
+	resolvedPaths set
+	state         localState
 }
 
 // localState is everything in a working copy that can hold an edit.
@@ -165,6 +167,14 @@ func (c *workingCopy) resolveTextConflicts() {
 	for _, path := range []string{scenePath, codePath, attributesPath} {
 		if content := readOptionalFile(c.getPath(path)); conflictPattern.MatchString(content) {
 			writeFile(c.getPath(path), resolveConflicts(content))
+			c.resolvedPaths[path] = true
 		}
 	}
+}
+
+// hasBinaryConflict reports a conflict that a text editor cannot resolve, because it has no markers.
+func (c *workingCopy) hasBinaryConflict() bool {
+	return slices.ContainsFunc(c.listConflicts(), func(path string) bool {
+		return isBinaryPath(path) || !(c.resolvedPaths[path] || conflictPattern.MatchString(readOptionalFile(c.getPath(path))))
+	})
 }

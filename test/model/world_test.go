@@ -88,6 +88,7 @@ func (w *world) runStep(next step) {
 	w.statistics.record(strings.TrimSpace("action: "+next.action+" "+next.arguments["kind"]), isSuccess)
 	if actor != nil {
 		w.abortOperation(actor)
+		clear(actor.resolvedPaths)
 	}
 }
 

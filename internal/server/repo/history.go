@@ -149,23 +149,44 @@ func (h *history) HasPointerConflict(blob oid.ID) (bool, error) {
 	if err != nil || class.Kind != gitstore.BlobLFSPointer {
 		return class.Kind == gitstore.BlobLFSConflict, err
 	}
-	if h.skipsLFSContent || class.Pointer.Size > lfspointer.MaxConflictSize {
-		return false, nil
-	}
-	id, err := blobstore.ParseID(class.Pointer.OID)
+	text, err := h.readSmallLFSObject(class.Pointer, lfspointer.MaxConflictSize)
+	return lfspointer.HasConflictMarkers(text), err
+}
+
+func (h *history) ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, error) {
+	class, err := h.classifyBlob(blob)
 	if err != nil {
-		return false, err
+		return nil, err
+	}
+	if class.Kind == gitstore.BlobLFSPointer {
+		return h.readSmallLFSObject(class.Pointer, maxSize)
+	}
+	size, err := h.git.GetSize(blob)
+	if err != nil || size > maxSize {
+		return nil, err
+	}
+	return h.git.ReadBlob(blob)
+}
+
+// readSmallLFSObject returns nil for an object that is larger than maxSize or missing.
+// The check of LFS objects refuses a push of a missing one.
+func (h *history) readSmallLFSObject(pointer lfspointer.Pointer, maxSize int64) ([]byte, error) {
+	if h.skipsLFSContent || pointer.Size > maxSize {
+		return nil, nil
+	}
+	id, err := blobstore.ParseID(pointer.OID)
+	if err != nil {
+		return nil, err
 	}
 	content, _, err := h.objects.OpenLFS(h.ctx, h.request.Repository, id)
 	if errors.Is(err, blobstore.ErrNotFound) {
-		return false, nil // The check of LFS objects refuses the push.
+		return nil, nil
 	}
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer content.Close()
-	text, err := io.ReadAll(io.LimitReader(content, lfspointer.MaxConflictSize+1))
-	return lfspointer.HasConflictMarkers(text), err
+	return io.ReadAll(io.LimitReader(content, maxSize+1))
 }
 
 func (h *history) ReadBlob(blob oid.ID, _ int) ([]byte, error) {

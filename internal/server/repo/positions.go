@@ -131,6 +131,13 @@ func (h previewHistory) IsOpaque(blob oid.ID) (bool, error) {
 	return h.history.IsOpaque(blob)
 }
 
+func (h previewHistory) ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, error) {
+	if !h.git.HasObject(blob) {
+		return nil, nil
+	}
+	return h.history.ReadSmallContent(blob, maxSize)
+}
+
 func (h previewHistory) HasPointerConflict(blob oid.ID) (bool, error) {
 	if !h.git.HasObject(blob) {
 		return false, nil

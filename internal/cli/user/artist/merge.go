@@ -221,6 +221,7 @@ func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan merg
 
 // lockForMerge sends one request per side that the locks are based on.
 func (s *Session) lockForMerge(ctx context.Context, needed []neededLock, result *MergeResult) error {
+	isOwnBranch := result.Source == s.workingCopy.Branch
 	var requests []api.LockRequest
 	for _, lock := range needed {
 		branch := cmp.Or(lock.branch, s.workingCopy.Branch)
@@ -235,6 +236,13 @@ func (s *Session) lockForMerge(ctx context.Context, needed []neededLock, result 
 	}
 	for _, request := range requests {
 		locks, err := s.requestLocks(ctx, request)
+		if isRefusedOnlyAs(err, api.CodeBehind) && isOwnBranch {
+			// A sync would stop at this same conflict.
+			paths := listRefusedPaths(err)
+			return refuse(CodeMergeConflict,
+				"The version of "+summarizePaths(paths)+" that you chose lacks a newer edit. Nothing was changed.",
+				"Save your version and make the branch pushable:  git causal rescue "+explain.QuotePaths(paths...))
+		}
 		if err != nil {
 			return err
 		}
@@ -247,7 +255,7 @@ func (s *Session) lockForMerge(ctx context.Context, needed []neededLock, result 
 func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command string) error {
 	blocked, isBlocked := errors.AsType[*workcopy.BlockedError](cause)
 	if !isBlocked {
-		return cause
+		return explainObstruction(cause)
 	}
 	selected := localFiles{}
 	for _, path := range blocked.Paths {

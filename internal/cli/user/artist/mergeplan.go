@@ -134,10 +134,11 @@ func (s *Session) listMergedFiles(ctx context.Context, merge pendingMerge, share
 		paths:   paths,
 		commits: []oid.ID{merge.Base, merge.Ours, merge.Theirs},
 	}
-	chains, err := s.findPositions(ctx, query)
+	chains, err := s.findPositionsWithRetractedMoves(ctx, &query)
 	if err != nil {
 		return nil, err
 	}
+	paths = query.paths
 	sourceChains := make([]api.FilePositions, len(paths))
 	if shared.source != nil {
 		query.scope = shared.source.Scope
@@ -168,34 +169,6 @@ func (s *Session) listMergedFiles(ctx context.Context, merge pendingMerge, share
 		return files, nil
 	}
 	return files, s.revertRetractedSides(ctx, files)
-}
-
-// revertRetractedSides replaces a retracted version with the live edit that it was based on,
-// if the other side lacks that edit. A retract discards only the links that it voids.
-func (s *Session) revertRetractedSides(ctx context.Context, files []mergedFile) error {
-	var links []api.Link
-	var entries []*workcopy.File
-	for _, file := range files {
-		if file.chain.IsMergeable {
-			continue
-		}
-		positions := file.chain.Positions
-		floor := max(positions[oursIndex].Index, positions[theirsIndex].Index)
-		for _, side := range []int{oursIndex, theirsIndex} {
-			if position := positions[side]; position.LiveRevision != "" && position.LiveIndex > floor {
-				links = append(links, api.Link{Path: file.path, Revision: position.LiveRevision})
-				entries, positions[side] = append(entries, &file.entries[side]), api.Position{Index: position.LiveIndex}
-			}
-		}
-	}
-	if len(links) == 0 {
-		return nil
-	}
-	revisions, err := s.fetchRevisions(ctx, links)
-	for index := 0; err == nil && index < len(links); index++ {
-		*entries[index], err = s.workingCopy.LookUpFile(revisions[links[index].Revision], links[index].Path)
-	}
-	return err
 }
 
 // isUserResolution reports content that the user gave a file in a committed merge. That is an

@@ -26,8 +26,14 @@ func explainObstruction(err error) error {
 			"Merge them, which shows how to resolve each conflict:  git causal merge")
 	}
 	if unmerged, ok := errors.AsType[*workcopy.UnmergedError](err); ok {
-		return refuse(CodeLocalEdits, "Nothing was committed, because of unresolved conflicts in "+explain.QuotePaths(unmerged.Paths...)+".",
-			"Resolve them, mark them as resolved, and try again:  git add -- "+explain.QuotePathspecs(unmerged.Paths...))
+		remedy := "Resolve them, mark them as resolved, and try again:  git add -- " +
+			explain.QuotePathspecs(unmerged.Paths...)
+		// Marking such a file as resolved would silently keep whichever version Git left.
+		if paths := unmerged.UnmergeablePaths; len(paths) > 0 {
+			remedy = "Save the version that cannot stay, and try again:  git causal rescue " + explain.QuotePaths(paths...)
+		}
+		return refuse(CodeLocalEdits,
+			"Nothing was changed, because of unresolved conflicts in "+summarizePaths(unmerged.Paths)+".", remedy)
 	}
 	return err
 }

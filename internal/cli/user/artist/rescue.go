@@ -83,7 +83,7 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	if isInPlace {
 		err = s.rescueInPlace(ctx, branch, selection.paths, &result)
 	} else {
-		err = s.rescueByRewriting(ctx, branch, selection.paths, &result)
+		err = s.rescueByRewriting(ctx, branch, selection, &result)
 	}
 	if err != nil {
 		return result, err
@@ -126,6 +126,8 @@ type rescueSelection struct {
 	paths []string
 	// needsRewrite reports a selected edit in an unpushed commit, which a rescue in place leaves there.
 	needsRewrite bool
+	// needsSquash reports a named file that only a merge or another branch's commit changes.
+	needsSquash bool
 }
 
 func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPlace bool) (rescueSelection, error) {
@@ -160,7 +162,10 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPla
 			selected.add(report.Path)
 		}
 	}
-	if len(selected) > 0 {
+	if !isInPlace {
+		selection.needsSquash, err = s.addMergedFiles(ctx, selected, selectors)
+	}
+	if err == nil && len(selected) > 0 {
 		err = s.addMoveHalves(ctx, selected, isInPlace)
 	}
 	selection.paths = selected.listPaths()
@@ -170,9 +175,10 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPla
 // rescueByRewriting commits the uncommitted changes to paths, saves a copy of HEAD, and then removes
 // the edits. The copy depends only on HEAD, so a repeated attempt reuses the rescue branch.
 func (s *Session) rescueByRewriting(
-	ctx context.Context, branch api.Branch, paths []string, result *RescueResult,
+	ctx context.Context, branch api.Branch, selection rescueSelection, result *RescueResult,
 ) error {
-	if err := s.workingCopy.CommitFiles(ctx, rescueSubject, workcopy.MatchFiles(paths), "--no-verify"); err != nil {
+	err := s.workingCopy.CommitFiles(ctx, rescueSubject, workcopy.MatchFiles(selection.paths), "--no-verify")
+	if err != nil {
 		return explainObstruction(err)
 	}
 	saved, err := s.annotateHead(ctx)
@@ -182,7 +188,7 @@ func (s *Session) rescueByRewriting(
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {
 		return err
 	}
-	if err := s.removeEdits(ctx, branch, paths); err != nil {
+	if err := s.removeEdits(ctx, branch, selection); err != nil {
 		return explainUnfinishedRescue(result.Branch, err)
 	}
 	result.NextCommand = "git causal submit"
@@ -220,8 +226,8 @@ func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *Re
 
 // removeEdits rewrites the unpushed commits without paths, and brings the result
 // up to date with the branch if it can, so that a plain push works.
-func (s *Session) removeEdits(ctx context.Context, branch api.Branch, paths []string) error {
-	cleaned, err := s.workingCopy.RemoveEdits(ctx, s.workingCopy.Head, paths)
+func (s *Session) removeEdits(ctx context.Context, branch api.Branch, selection rescueSelection) error {
+	cleaned, err := s.workingCopy.RemoveEdits(ctx, s.workingCopy.Head, selection.paths)
 	if err != nil {
 		return err
 	}
@@ -236,6 +242,9 @@ func (s *Session) removeEdits(ctx context.Context, branch api.Branch, paths []st
 		}
 	}
 	if err := s.moveBranch(ctx, cleaned); err != nil {
+		return err
+	}
+	if err := s.squashIfNeeded(ctx, selection, branch.Scope, tip); err != nil {
 		return err
 	}
 	if err = s.updateWorkingCopy(ctx, branch.Scope, tip); isObstructed(err) {

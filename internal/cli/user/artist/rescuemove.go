@@ -1,7 +1,6 @@
 package artist
 
 import (
-	"bytes"
 	"context"
 	"path"
 	"slices"
@@ -11,9 +10,6 @@ import (
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
-
-// maxRedirectorSize is the size in bytes of the largest file that can be a redirector.
-const maxRedirectorSize = 16 << 10
 
 // fileChange is a file before and after one commit, or one uncommitted change.
 type fileChange struct {
@@ -33,13 +29,19 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles, isUnco
 	if err != nil {
 		return err
 	}
-	steps := mapSlice(commits, func(differences []workcopy.Difference) []fileChange {
-		return mapSlice(differences, func(difference workcopy.Difference) fileChange {
-			return fileChange{Difference: difference}
-		})
+	return s.addHalvesOfSteps(ctx, selected, append(mapSlice(commits, listCommittedChanges), uncommitted)...)
+}
+
+func listCommittedChanges(differences []workcopy.Difference) []fileChange {
+	return mapSlice(differences, func(difference workcopy.Difference) fileChange {
+		return fileChange{Difference: difference}
 	})
+}
+
+// addHalvesOfSteps is addMoveHalves for the given steps, oldest first.
+func (s *Session) addHalvesOfSteps(ctx context.Context, selected localFiles, steps ...[]fileChange) error {
 	var moves [][]string
-	for _, changes := range append(steps, uncommitted) {
+	for _, changes := range steps {
 		stepMoves, err := s.listMoves(ctx, changes)
 		if err != nil {
 			return err
@@ -115,15 +117,14 @@ func (s *Session) selectUnmergeable(ctx context.Context, changes []fileChange) (
 	}), err
 }
 
-// isRedirector recognizes what Unreal leaves at a moved asset's old path: a small package of class ObjectRedirector.
 func (s *Session) isRedirector(ctx context.Context, file workcopy.File, isOnDisk bool) bool {
 	var content []byte
 	if isOnDisk {
-		content = s.workingCopy.ReadSmallWorkingFile(file.Path, maxRedirectorSize)
+		content = s.workingCopy.ReadSmallWorkingFile(file.Path, chain.MaxRedirectorSize)
 	} else {
-		content, _ = s.workingCopy.ReadSmallFile(ctx, file, maxRedirectorSize) // A failure gives no content.
+		content, _ = s.workingCopy.ReadSmallFile(ctx, file, chain.MaxRedirectorSize) // A failure gives no content.
 	}
-	return bytes.Contains(bytes.ToLower(content), []byte("redirector"))
+	return chain.IsRedirector(content)
 }
 
 // findMoveHalves returns the sources and the possible destinations among changes. A changed file is a

@@ -117,7 +117,8 @@ func isCompetingDelete(side, other Version) bool {
 func supersedes(winner, loser, base Version) bool {
 	switch {
 	case loser.IsVoid && !winner.IsVoid && winner.Index != api.OffChain:
-		return true
+		// A retract discards only the void links, and not the edits that they were based on.
+		return winner.Index >= loser.LiveIndex
 	case winner.IsVoid && !loser.IsVoid && loser.Index != api.OffChain:
 		return false
 	case loser.HasContentOf(base) && !base.IsBelow(loser):

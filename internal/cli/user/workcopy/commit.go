@@ -10,7 +10,25 @@ import (
 
 // UnmergedError reports conflicts that are not marked as resolved, such as those
 // that "git stash pop" leaves.
-type UnmergedError struct{ Paths []string }
+type UnmergedError struct {
+	Paths []string
+	// UnmergeablePaths are those of Paths that no text editor can resolve.
+	UnmergeablePaths []string
+}
+
+// refuseUnmerged returns an *UnmergedError if one of changes is unmerged.
+func (c *Copy) refuseUnmerged(ctx context.Context, changes []Change) error {
+	paths := listChangedPaths(changes, Change.IsUnmerged)
+	if len(paths) == 0 {
+		return nil
+	}
+	hasAttribute, err := c.FindUnmergeable(ctx, paths)
+	if err != nil {
+		return err
+	}
+	isText := func(path string) bool { return !hasAttribute[path] && !c.IsBinaryOnDisk(path) }
+	return &UnmergedError{Paths: paths, UnmergeablePaths: slices.DeleteFunc(slices.Clone(paths), isText)}
+}
 
 // Error lists the paths.
 func (e *UnmergedError) Error() string {
@@ -31,8 +49,8 @@ func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(
 func (c *Copy) CommitChanges(
 	ctx context.Context, changes []Change, message string, isSelected func(path string) bool, options ...string,
 ) error {
-	if unmerged := listChangedPaths(changes, func(change Change) bool { return change.isUnmerged }); len(unmerged) > 0 {
-		return &UnmergedError{Paths: unmerged}
+	if err := c.refuseUnmerged(ctx, changes); err != nil {
+		return err
 	}
 	// Git lists a nested repository as a directory, and it is never added.
 	paths := listChangedPaths(changes, func(change Change) bool {

@@ -89,7 +89,7 @@ func (c *Copy) ListCommitsWithAbsentBlobs(ctx context.Context, tip oid.ID) (map[
 	}
 	isIncomplete := map[oid.ID]bool{}
 	for _, commit := range commits {
-		differences, err := c.diffWithParent(ctx, commit)
+		differences, err := c.DiffWithParent(ctx, commit)
 		if err != nil {
 			return nil, err
 		}
@@ -100,8 +100,8 @@ func (c *Copy) ListCommitsWithAbsentBlobs(ctx context.Context, tip oid.ID) (map[
 	return isIncomplete, nil
 }
 
-// diffWithParent returns the differences between commit and its first parent.
-func (c *Copy) diffWithParent(ctx context.Context, commit oid.ID) ([]Difference, error) {
+// DiffWithParent returns the differences between commit and its first parent.
+func (c *Copy) DiffWithParent(ctx context.Context, commit oid.ID) ([]Difference, error) {
 	parsed, err := c.ReadCommit(commit)
 	if err != nil {
 		return nil, err
@@ -207,7 +207,7 @@ func (t transplant) copyAmendments(ctx context.Context, merge, result oid.ID) (o
 	if err != nil {
 		return oid.Zero, err
 	}
-	differences, err := c.diffWithParent(ctx, merge)
+	differences, err := c.DiffWithParent(ctx, merge)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -302,11 +302,11 @@ func (c *Copy) HaveSameChanges(ctx context.Context, left, right oid.ID) (bool, e
 	if left == right {
 		return true, nil
 	}
-	leftChanges, err := c.diffWithParent(ctx, left)
+	leftChanges, err := c.DiffWithParent(ctx, left)
 	if err != nil {
 		return false, err
 	}
-	rightChanges, err := c.diffWithParent(ctx, right)
+	rightChanges, err := c.DiffWithParent(ctx, right)
 	return slices.Equal(leftChanges, rightChanges), err
 }
 

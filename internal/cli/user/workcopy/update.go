@@ -81,6 +81,9 @@ func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
 	if err != nil {
 		return err
 	}
+	if err := c.refuseUnmerged(ctx, changes); err != nil && target != c.Head {
+		return err
+	}
 	differences, err := c.Diff(ctx, c.Head, target)
 	if err != nil {
 		return err

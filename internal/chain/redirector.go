@@ -1,0 +1,38 @@
+package chain
+
+import "bytes"
+
+// MaxRedirectorSize is the size in bytes of the largest file that can be a redirector.
+const MaxRedirectorSize = 16 << 10
+
+// IsRedirector recognizes what Unreal leaves at a moved asset's old path: a small package of class ObjectRedirector.
+func IsRedirector(content []byte) bool {
+	return len(content) <= MaxRedirectorSize && bytes.Contains(bytes.ToLower(content), []byte("redirector"))
+}
+
+// findRedirectedFiles returns the files that the revision of link created, if link is a redirector. A
+// rename changes both the name and the bytes, so only the redirector's content tells it from an edit.
+func (e *evaluation) findRedirectedFiles(chain *fileChain, link Link) (*linkSet, error) {
+	created, err := e.findCreatedFiles(chain, link)
+	if err != nil || len(created.links) == 0 {
+		return created, err
+	}
+	isCreated, err := chain.isCreation(link)
+	if err != nil || isCreated {
+		return &linkSet{}, err
+	}
+	content, err := e.History.ReadSmallContent(link.Content, MaxRedirectorSize)
+	if err != nil || !IsRedirector(content) {
+		return &linkSet{}, err
+	}
+	return created, nil
+}
+
+// isCreation reports whether link was appended to a delete or to an absent link 0.
+func (c *fileChain) isCreation(link Link) (bool, error) {
+	previous, err := c.getLink(link.Index - 1)
+	if err == nil && previous.IsVoid && !link.IsVoid {
+		previous, err = c.getPreviousLink(link)
+	}
+	return previous.Content.IsZero(), err
+}
