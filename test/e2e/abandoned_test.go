@@ -34,6 +34,27 @@ func TestOffboardingIsAuditedAndNamesTheEditsThatBlockOthers(t *testing.T) {
 	bob.RunGit("lfs", "lock", mapPath)
 }
 
+func TestOffboardingDeletesOnlyThatUsersPrivateBranches(t *testing.T) {
+	t.Parallel()
+	cluster := addUser(t, addUser(t, testcluster.GetShared(t), "vic"), "vicky")
+	fixture, admin := seedHTTPFixture(t, cluster), newAdminShell(t, cluster, "c")
+	branches := map[string]string{}
+	for _, user := range []string{"vic", "vicky"} {
+		admin.Run("causald", "repo", "grant", fixture.Name, user, "write")
+		clone := fixture.Clone(user, "a")
+		branches[user] = api.FormatPrivateBranchPrefix(user, "0123456789ab") + clone.GetRevision("HEAD")
+		clone.RunGit("push", "origin", "HEAD:refs/heads/"+branches[user])
+	}
+
+	admin.Run("causald", "user", "offboard", "vic")
+
+	server := fixture.NewClient("admin", "c")
+	_, _, err := server.GetBranch(t.Context(), branches["vic"])
+	require.Equal(t, api.CodeUnknownBranch, api.GetCode(err))
+	_, _, err = server.GetBranch(t.Context(), branches["vicky"])
+	require.NoError(t, err)
+}
+
 func TestRetractOfALargeCommitIsOneAuditEntry(t *testing.T) {
 	const fileCount = 3000
 	fixture := newHTTPFixture(t)

@@ -33,3 +33,33 @@ func TestBackupReplacesObjectsThatHaveBecomeCorruptInItsDirectory(t *testing.T) 
 	restoreCluster(t, cluster, directory)
 	w.requireIntact("a")
 }
+
+func TestRestoreSkipsAndNamesTheLFSObjectsThatTheBackupHasLost(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w := startWorkload(t, cluster, "a")
+	clone := w.Clone("bob", "b")
+	clone.RunGit("lfs", "fetch", "--all")
+	admin, directory := newAdminShell(t, cluster, "a"), filepath.Join(t.TempDir(), "backup")
+	admin.Run("causald", "backup", directory)
+	paths, _ := filepath.Glob(filepath.Join(directory, "lfs/objects/*/*/*"))
+	require.Len(t, paths, 2)
+	content := []byte(admin.ReadFile(paths[0]))
+	content[len(content)/2] ^= 1
+	admin.WriteFile(paths[0], string(content))
+	require.NoError(t, os.Remove(paths[1]))
+	for _, replica := range cluster.Replicas {
+		require.NoError(t, replica.Wipe())
+	}
+
+	output := admin.RunExpectingFailure("without 2 LFS objects",
+		"causald", "restore", "--config", cluster.GetReplica("b").ConfigPath, directory)
+
+	cluster.Restart("a", "b", "c")
+	for _, path := range paths {
+		require.Contains(t, output, filepath.Base(path))
+		clone.RunGit("lfs", "push", "--object-id", "origin", filepath.Base(path))
+	}
+	runVerify(t, cluster)
+	w.requireIntact("a")
+}

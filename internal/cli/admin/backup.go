@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -73,12 +74,24 @@ func newRestoreCommand() *cobra.Command {
 				command.PrintErrf("Voter %s must listen at %s.\n", member.Name, member.Address)
 			}
 			command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
-			return err
+			return errors.Join(err, reportLostObjects(command, summary.LostLFSObjects))
 		},
 	}
 	addConfigFlag(command, &configPath)
 	command.Flags().StringVar(&snapshot, "snapshot", "", "`NAME` of a file in DIR/snapshots (default: the newest)")
 	return command
+}
+
+// reportLostObjects lists objects and returns an error if there are any, so that a script notices.
+func reportLostObjects(command *cobra.Command, objects []backup.LostObject) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	for _, object := range objects {
+		command.PrintErrf("Not restored: LFS object %s of repository %s\n", object.ID, object.Repository)
+	}
+	return fmt.Errorf("the cluster is restored without %d LFS objects that are absent or corrupt in the backup; "+
+		"once it runs, upload them from a clone that has them:  git lfs push --object-id origin ID", len(objects))
 }
 
 func listRestoredVoters(settings *config.Config, memberTexts []string) (members []consensus.Member, err error) {

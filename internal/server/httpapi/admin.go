@@ -103,6 +103,9 @@ func (h *Handler) offboardUser(call *exchange, _ struct{}) (reply api.OffboardRe
 			return reply, err
 		}
 		reply.ReleasedLockCount += count
+		if err := h.config.Repo.DropPrivateBranchesOfUser(call.ctx, request, user.Name); err != nil {
+			return reply, err
+		}
 		blocking, err := h.config.Repo.ListBlockingEdits(call.ctx, request, user.Name)
 		if err != nil {
 			return reply, err

@@ -36,7 +36,11 @@ func resolvePrivateSubmit(commands []gitproto.Command) []gitproto.Command {
 
 // listPrivateRefs returns the private branch of one of the caller's working copies, or of all for "".
 func (s *session) listPrivateRefs(workingCopy string) []state.Ref {
-	prefix := api.BranchRefPrefix + api.FormatPrivateBranchPrefix(s.request.Caller.Name, workingCopy)
+	return s.listPrivateRefsOfUser(s.request.Caller.Name, workingCopy)
+}
+
+func (s *session) listPrivateRefsOfUser(user, workingCopy string) []state.Ref {
+	prefix := api.BranchRefPrefix + api.FormatPrivateBranchPrefix(user, workingCopy)
 	return slices.Collect(s.keys.Refs(prefix).Scan(s.view))
 }
 
@@ -108,6 +112,19 @@ func (s *Service) DropPrivateBranch(
 			return errNeedsCurrentView // Another replica may have accepted the branch.
 		}
 		for _, ref := range refs {
+			current.deletePrivateRef(ref)
+		}
+		return nil
+	}))
+}
+
+// DropPrivateBranchesOfUser deletes the private branches of a disabled user, which nobody else can see or delete.
+func (s *Service) DropPrivateBranchesOfUser(ctx context.Context, request Request, user string) error {
+	return convertError(s.update(ctx, request, state.RoleAdmin, func(current *session) error {
+		if !current.isCurrent() {
+			return errNeedsCurrentView // No read set covers the scan of the refs.
+		}
+		for _, ref := range current.listPrivateRefsOfUser(user, "") {
 			current.deletePrivateRef(ref)
 		}
 		return nil

@@ -25,6 +25,8 @@ type source interface {
 	// writePack writes a thin pack of what wants reach and haves do not.
 	writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error
 	writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error
+	// isPermanentLoss reports whether err, from the copy of an LFS object, means that the source will never supply it.
+	isPermanentLoss(err error) bool
 }
 
 // copyObjects makes every object that the state refers to durable in destination.
@@ -145,13 +147,17 @@ func (j copyJob) copyLFS(ctx context.Context) error {
 				func(content io.Reader) error {
 					return blobstore.PutObject(copyCtx, j.destination.lfs, j.repository, object, content)
 				})
-			if err != nil {
-				return fmt.Errorf("copy LFS object %s: %w", object.ID, err)
-			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			j.summary.CopiedLFSObjectCount++
-			j.summary.CopiedLFSByteCount += object.Size
+			switch {
+			case err == nil:
+				j.summary.CopiedLFSObjectCount++
+				j.summary.CopiedLFSByteCount += object.Size
+			case j.source.isPermanentLoss(err):
+				j.summary.LostLFSObjects = append(j.summary.LostLFSObjects, LostObject{j.repository, object.ID})
+			default:
+				return fmt.Errorf("copy LFS object %s: %w", object.ID, err)
+			}
 			return nil
 		})
 	}

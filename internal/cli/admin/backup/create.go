@@ -115,3 +115,6 @@ func (s clusterSource) writePack(ctx context.Context, wants, haves []oid.ID, out
 func (s clusterSource) writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error {
 	return s.server.DownloadObject(ctx, client.Object{OID: object.ID.String(), Size: object.Size}, output)
 }
+
+// isPermanentLoss is false because another replica may have the object. A snapshot must not lack it.
+func (clusterSource) isPermanentLoss(error) bool { return false }

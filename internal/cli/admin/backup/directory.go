@@ -39,10 +39,18 @@ type Summary struct {
 	Sequence        uint64
 	RepositoryCount int
 	LFSObjectCount  int
-	// The remaining fields count only what the destination did not have.
+	// The next three fields count only what the destination did not have.
 	CopiedGitByteCount   int64
 	CopiedLFSObjectCount int
 	CopiedLFSByteCount   int64
+	// LostLFSObjects are those that a restore skipped, because the backup has no valid copy.
+	LostLFSObjects []LostObject
+}
+
+// LostObject names an LFS object of a repository.
+type LostObject struct {
+	Repository string
+	ID         blobstore.ID
 }
 
 // stores are the objects of a backup directory or of a replica.

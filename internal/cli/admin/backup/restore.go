@@ -23,6 +23,7 @@ import (
 // Restore creates a new cluster of members from a snapshot in the backup directory
 // root; an empty snapshot name selects the newest. It fills the data directory of
 // the voter that settings describe, and the other members join with empty ones.
+// An LFS object that is absent or corrupt in the backup is skipped, and listed in the Summary.
 //
 // The epoch becomes at least the current Unix time, so it is above that of every
 // earlier restore, and no cursor or lock id issued after the snapshot is believed.
@@ -107,4 +108,8 @@ func (s directorySource) writeLFSObject(ctx context.Context, object blobstore.Ob
 	defer content.Close()
 	_, err = io.Copy(output, content)
 	return err
+}
+
+func (directorySource) isPermanentLoss(err error) bool {
+	return errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, blobstore.ErrInvalidContent)
 }
