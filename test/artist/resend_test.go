@@ -302,3 +302,26 @@ func TestCommitIsMissingFromTheTrunkAlthoughAnotherBranchHasItAgain(t *testing.T
 	require.NotContains(t, alice.runCausal("status"), resendAdvice)
 	studio.expectLocks()
 }
+
+func TestResendDoesNotForkAFileThatWasMovedAgainAfterTheRestore(t *testing.T) {
+	studio, restore := startRestorableStudio(t)
+	moveHarbor := func(user artist, destination string) {
+		user.runCausal("lock", harbor)
+		user.RunGit("rm", "--quiet", harbor)
+		user.WriteFile(destination, "the harbor, saved as "+destination)
+		user.runCausal("submit", "-m", "Move the harbor to "+destination)
+	}
+	alice := studio.joinWithClone("alice", "a")
+	moveHarbor(alice, "Maps/Port.umap")
+	restore()
+	moveHarbor(studio.joinWithClone("bob", "a"), "Maps/Bay.umap")
+	tip := studio.getTip("main")
+
+	refusal := alice.expectRefusal(exitLocalEdits, "resend")
+
+	require.Contains(t, refusal, harbor)
+	// The advised merge has the same two moves.
+	_, _ = alice.TryRun("sh", "-c", listCures(refusal)[0])
+	require.Equal(t, tip, studio.getTip("main"))
+	alice.expectFile("Maps/Port.umap", "the harbor, saved as Maps/Port.umap")
+}

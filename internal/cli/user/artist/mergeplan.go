@@ -191,7 +191,12 @@ func (s *Session) isUserResolution(ctx context.Context, merge pendingMerge, file
 // integrate returns the local commits on top of target, a commit of scope. It returns a
 // *workcopy.ConflictError for the files that the user must decide.
 func (s *Session) integrate(ctx context.Context, scope string, local, target oid.ID) (oid.ID, error) {
-	return s.workingCopy.Integrate(ctx, local, target, func(merge workcopy.Merge) (oid.ID, error) {
+	return s.workingCopy.Integrate(ctx, local, target, s.newResolver(ctx, scope))
+}
+
+// newResolver decides merges by the chains of scope, for commands that cannot ask the user.
+func (s *Session) newResolver(ctx context.Context, scope string) workcopy.Resolver {
+	return func(merge workcopy.Merge) (oid.ID, error) {
 		plan, err := s.planMerge(ctx, pendingMerge{Merge: merge}, mergeContext{branch: api.Branch{Scope: scope}})
 		if err != nil {
 			return oid.Zero, err
@@ -200,5 +205,5 @@ func (s *Session) integrate(ctx context.Context, scope string, local, target oid
 			return oid.Zero, &workcopy.ConflictError{Paths: conflicts}
 		}
 		return s.workingCopy.ReplaceFiles(ctx, merge.Tree, plan.fixes)
-	})
+	}
 }

@@ -97,7 +97,7 @@ func (s *Session) resendWork(ctx context.Context, work missingWork, options Rese
 		}
 		result.Revision = tip.String()
 	}
-	if err := s.rebuildFollowers(ctx, work, tip); err != nil {
+	if err := s.rebuildFollowers(ctx, branch, work, tip); err != nil {
 		return result, err
 	}
 	result.ArchivedRef, err = archiveKeptRef(ctx, s.workingCopy.Git, work.KeptRef)
@@ -153,11 +153,20 @@ func (s *Session) pushMissingCommits(
 			return revision, err
 		}
 	}
-	rebuilt, err := s.workingCopy.Transplant(ctx, work.Commit, tip, isOmitted)
+	rebuilt, err := s.transplantCommits(ctx, branch, work.Commit, tip, isOmitted)
 	if err != nil || rebuilt == tip {
 		return tip, err
 	}
 	return s.pushUnderLocks(ctx, branch, rebuilt)
+}
+
+// transplantCommits copies the unpushed ancestors of commit onto tip, by the chains of branch. A branch
+// that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
+func (s *Session) transplantCommits(
+	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool,
+) (oid.ID, error) {
+	resolve := s.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
+	return s.workingCopy.Transplant(ctx, commit, tip, isOmitted, resolve)
 }
 
 // pushUnderLocks takes the free locks that commit needs, pushes it, and releases those locks only.
@@ -271,13 +280,13 @@ func explainResendConflict(err error, work missingWork, omitted []workcopy.Commi
 
 // rebuildFollowers replaces the missing commits in the local branches that follow work.Branch
 // with tip, and keeps their other commits.
-func (s *Session) rebuildFollowers(ctx context.Context, work missingWork, tip oid.ID) error {
+func (s *Session) rebuildFollowers(ctx context.Context, branch api.Branch, work missingWork, tip oid.ID) error {
 	followers, err := s.workingCopy.ListFollowers(ctx)
 	if err != nil || tip.IsZero() {
 		return err
 	}
 	for _, follower := range followers[work.Branch] {
-		err := s.rebuildFollower(ctx, follower, work, tip)
+		err := s.rebuildFollower(ctx, branch, follower, work, tip)
 		if isObstructed(err) {
 			remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
 			if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
@@ -297,7 +306,9 @@ func (s *Session) rebuildFollowers(ctx context.Context, work missingWork, tip oi
 	return nil
 }
 
-func (s *Session) rebuildFollower(ctx context.Context, follower string, work missingWork, tip oid.ID) error {
+func (s *Session) rebuildFollower(
+	ctx context.Context, branch api.Branch, follower string, work missingWork, tip oid.ID,
+) error {
 	oldTip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
 	if err != nil {
 		return err
@@ -313,7 +324,7 @@ func (s *Session) rebuildFollower(ctx context.Context, follower string, work mis
 			return err
 		}
 	}
-	newTip, err := s.workingCopy.Transplant(ctx, oldTip, tip, isOmitted)
+	newTip, err := s.transplantCommits(ctx, branch, oldTip, tip, isOmitted)
 	if err != nil {
 		return err
 	}

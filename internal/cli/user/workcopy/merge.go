@@ -17,17 +17,13 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// Replacements for the merge driver of LFS and lockable files, which would ask the server once per file.
-const (
-	// conflictDriver makes every two-sided change a conflict.
-	conflictDriver = "false"
-	// lineDriver merges as Git does by default. The clone's attributes can be outdated, so the caller
-	// keeps this result for a mergeable file, and replaces it for any other.
-	lineDriver = "git merge-file --quiet -L ours -L base -L theirs %A %O %B || exit 1"
-)
+// lineDriver replaces the merge driver of LFS and lockable files, which would ask the server once per file.
+// It merges as Git does by default. The clone's attributes can be outdated, so the caller
+// keeps this result for a mergeable file, and replaces it for any other.
+const lineDriver = "git merge-file --quiet -L ours -L base -L theirs %A %O %B || exit 1"
 
-func (c *Copy) withMergeDriver(driver string) gitcli.Runner {
-	return c.Git.WithSetting("merge.lfs.driver", driver).WithSetting("merge.directoryRenames", "false")
+func (c *Copy) withLineDriver() gitcli.Runner {
+	return c.Git.WithSetting("merge.lfs.driver", lineDriver).WithSetting("merge.directoryRenames", "false")
 }
 
 // Merge is Git's automatic merge of two commits.
@@ -42,15 +38,9 @@ type Merge struct {
 	isCherryPick bool
 }
 
-// MergeTrees returns Git's merge of two commits and the paths with conflicts.
-func (c *Copy) MergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
-	return c.mergeTreesWith(ctx, conflictDriver, ours, theirs)
-}
-
-func (c *Copy) mergeTreesWith(
-	ctx context.Context, driver string, ours, theirs oid.ID,
-) (tree oid.ID, conflicts []string, err error) {
-	output, err := c.withMergeDriver(driver).Read(ctx,
+// mergeTrees returns Git's merge of two commits and the paths with conflicts.
+func (c *Copy) mergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
+	output, err := c.withLineDriver().Read(ctx,
 		"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
 	fields := gitcli.SplitFields(output)
 	if len(fields) == 0 || (err != nil && !gitcli.HasExitCode(err, 1)) {
@@ -63,7 +53,7 @@ func (c *Copy) mergeTreesWith(
 // MergeCommits merges theirs into ours without changing the working tree.
 func (c *Copy) MergeCommits(ctx context.Context, ours, theirs oid.ID) (merge Merge, err error) {
 	merge.Ours, merge.Theirs = ours, theirs
-	if merge.Tree, merge.Conflicts, err = c.mergeTreesWith(ctx, lineDriver, ours, theirs); err != nil {
+	if merge.Tree, merge.Conflicts, err = c.mergeTrees(ctx, ours, theirs); err != nil {
 		return merge, err
 	}
 	if merge.Base, err = c.FindMergeBase(ctx, ours, theirs); err != nil {
@@ -142,9 +132,7 @@ func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, text
 	if err != nil {
 		return err
 	}
-	err = c.withMergeDriver(
-		lineDriver,
-	).Run(
+	err = c.withLineDriver().Run(
 		ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore", "--message="+commit.Message,
 		commit.Parents[1].String(),
 	)
@@ -196,15 +184,20 @@ func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Reso
 	if len(unpushed) == len(commits) {
 		return c.rebase(ctx, local, target, commits, resolve)
 	}
-	merge, err := c.MergeCommits(ctx, local, target)
-	if err != nil {
-		return oid.Zero, err
-	}
-	tree, err := resolve(merge)
+	tree, err := c.resolveMerge(ctx, local, target, resolve)
 	if err != nil {
 		return oid.Zero, err
 	}
 	return c.CreateCommit(ctx, tree, "Merge the pushed commits of "+c.Branch+"\n", local, target)
+}
+
+// resolveMerge returns the tree that resolve gives the merge of theirs into ours.
+func (c *Copy) resolveMerge(ctx context.Context, ours, theirs oid.ID, resolve Resolver) (oid.ID, error) {
+	merge, err := c.MergeCommits(ctx, ours, theirs)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return resolve(merge)
 }
 
 func (c *Copy) rebase(ctx context.Context, local, target oid.ID, commits []oid.ID, resolve Resolver) (oid.ID, error) {
@@ -215,7 +208,7 @@ func (c *Copy) rebase(ctx context.Context, local, target oid.ID, commits []oid.I
 	tip := target
 	for _, id := range commits {
 		if !slices.Contains(submitted, id.String()) {
-			if tip, err = c.cherryPick(ctx, id, tip, resolve); err != nil {
+			if tip, err = c.cherryPick(ctx, id, resolve, tip); err != nil {
 				return oid.Zero, err
 			}
 		}
@@ -223,7 +216,9 @@ func (c *Copy) rebase(ctx context.Context, local, target oid.ID, commits []oid.I
 	return tip, nil
 }
 
-func (c *Copy) cherryPick(ctx context.Context, id, onto oid.ID, resolve Resolver) (oid.ID, error) {
+// cherryPick returns a commit with parents that changes parents[0] as id changes its own first parent.
+func (c *Copy) cherryPick(ctx context.Context, id oid.ID, resolve Resolver, parents ...oid.ID) (oid.ID, error) {
+	onto := parents[0]
 	original, err := c.ReadCommit(id)
 	if err != nil {
 		return oid.Zero, err
@@ -234,7 +229,7 @@ func (c *Copy) cherryPick(ctx context.Context, id, onto oid.ID, resolve Resolver
 	}
 	// A sibling of the commit makes its parent the merge base, which "git
 	// merge-tree" has no option for before Git 2.40.
-	sibling, err := c.CopyCommit(ctx, original, ontoTree, original.Parents...)
+	sibling, err := c.CopyCommit(ctx, original, ontoTree, original.Parents[0])
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -248,7 +243,7 @@ func (c *Copy) cherryPick(ctx context.Context, id, onto oid.ID, resolve Resolver
 	if err != nil {
 		return oid.Zero, err
 	}
-	return c.copyUnlessEmptied(ctx, original, tree, []oid.ID{onto})
+	return c.copyUnlessEmptied(ctx, original, tree, parents)
 }
 
 // listSubmitted returns the local commits of which target has a rebuilt copy:

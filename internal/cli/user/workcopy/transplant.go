@@ -111,14 +111,15 @@ func (c *Copy) DiffWithParent(ctx context.Context, commit oid.ID) ([]Difference,
 
 // Transplant copies the unpushed ancestors of tip onto target, a pushed commit, and
 // returns the copy of tip. It leaves out the commits in isOmitted, except merges, and
-// keeps the merges that still join two histories. It moves no ref, and returns a
-// *ConflictError if a commit does not apply.
-func (c *Copy) Transplant(ctx context.Context, tip, target oid.ID, isOmitted map[oid.ID]bool) (oid.ID, error) {
+// keeps the merges that still join two histories. It moves no ref. resolve decides each step.
+func (c *Copy) Transplant(
+	ctx context.Context, tip, target oid.ID, isOmitted map[oid.ID]bool, resolve Resolver,
+) (oid.ID, error) {
 	commits, err := c.ListUnpushed(ctx, tip)
 	if err != nil {
 		return oid.Zero, err
 	}
-	plan := transplant{workingCopy: c, target: target, copies: map[oid.ID]oid.ID{}}
+	plan := transplant{workingCopy: c, target: target, copies: map[oid.ID]oid.ID{}, resolve: resolve}
 	for _, commit := range commits {
 		if plan.copies[commit], err = plan.copyCommit(ctx, commit, isOmitted[commit]); err != nil {
 			return oid.Zero, err
@@ -131,6 +132,7 @@ type transplant struct {
 	workingCopy *Copy
 	target      oid.ID
 	copies      map[oid.ID]oid.ID
+	resolve     Resolver
 }
 
 // findCopy returns the copy of an unpushed commit. A pushed one becomes the target if that contains it.
@@ -162,7 +164,7 @@ func (t transplant) copyCommit(ctx context.Context, commit oid.ID, isOmitted boo
 	case slices.Equal(parents, original.Parents):
 		return commit, nil
 	case len(parents) == 1:
-		return t.applyChanges(ctx, commit, original.Parents[0], parents)
+		return t.workingCopy.cherryPick(ctx, commit, t.resolve, parents...)
 	}
 	return t.copyMerge(ctx, commit, original.Parents, parents)
 }
@@ -173,7 +175,7 @@ func (t transplant) copyCommit(ctx context.Context, commit oid.ID, isOmitted boo
 func (t transplant) copyMerge(ctx context.Context, merge oid.ID, oldParents, parents []oid.ID) (oid.ID, error) {
 	c := t.workingCopy
 	if slices.Equal(parents[1:], oldParents[1:]) {
-		return t.applyChanges(ctx, merge, oldParents[0], parents)
+		return c.cherryPick(ctx, merge, t.resolve, parents...)
 	}
 	original, err := c.ReadCommit(merge)
 	if err != nil {
@@ -188,7 +190,7 @@ func (t transplant) copyMerge(ctx context.Context, merge oid.ID, oldParents, par
 		case base == result:
 			result = parent
 		case base != parent:
-			tree, err := t.mergeTrees(ctx, result, parent)
+			tree, err := c.resolveMerge(ctx, result, parent, t.resolve)
 			if err != nil {
 				return oid.Zero, err
 			}
@@ -228,7 +230,7 @@ func (t transplant) copyAmendments(ctx context.Context, merge, result oid.ID) (o
 	if err != nil {
 		return oid.Zero, err
 	}
-	unamended, err := c.CopyCommit(ctx, original, unamendedTree)
+	unamended, err := c.CopyCommit(ctx, original, unamendedTree, original.Parents...)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -236,65 +238,7 @@ func (t transplant) copyAmendments(ctx context.Context, merge, result oid.ID) (o
 	if err != nil {
 		return oid.Zero, err
 	}
-	return t.applyChanges(ctx, amended, unamended, []oid.ID{result})
-}
-
-// applyChanges returns a commit with parents that makes the changes from base to commit in parents[0].
-func (t transplant) applyChanges(ctx context.Context, commit, base oid.ID, parents []oid.ID) (oid.ID, error) {
-	c := t.workingCopy
-	original, err := c.ReadCommit(commit)
-	if err != nil {
-		return oid.Zero, err
-	}
-	ontoTree, err := c.GetTreeID(parents[0])
-	if err != nil {
-		return oid.Zero, err
-	}
-	// A child of base makes base the merge base, which "git merge-tree" has no option for before Git 2.40.
-	sibling, err := c.CopyCommit(ctx, original, ontoTree, base)
-	if err != nil {
-		return oid.Zero, err
-	}
-	tree, err := t.mergeTrees(ctx, commit, sibling)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return c.copyUnlessEmptied(ctx, original, tree, parents)
-}
-
-// mergeTrees is Git's merge, except that it merges no unmergeable file by line.
-func (t transplant) mergeTrees(ctx context.Context, ours, theirs oid.ID) (oid.ID, error) {
-	c := t.workingCopy
-	merge, err := c.MergeCommits(ctx, ours, theirs)
-	if err != nil {
-		return oid.Zero, err
-	}
-	differences, err := c.Diff(ctx, theirs, merge.Tree)
-	if err != nil {
-		return oid.Zero, err
-	}
-	var mergedPaths []string
-	for _, difference := range differences {
-		ourFile, err := c.LookUpFile(ours, difference.New.Path)
-		if err != nil {
-			return oid.Zero, err
-		}
-		if ourFile.ID != difference.New.ID && !slices.Contains(merge.Conflicts, difference.New.Path) {
-			mergedPaths = append(mergedPaths, difference.New.Path)
-		}
-	}
-	isUnmergeable, err := c.FindUnmergeable(ctx, mergedPaths)
-	if err != nil {
-		return oid.Zero, err
-	}
-	conflicts := slices.Concat(
-		merge.Conflicts,
-		slices.DeleteFunc(mergedPaths, func(path string) bool { return !isUnmergeable[path] }),
-	)
-	if len(conflicts) > 0 {
-		return oid.Zero, &ConflictError{Paths: conflicts}
-	}
-	return merge.Tree, nil
+	return c.cherryPick(ctx, amended, t.resolve, result)
 }
 
 // HaveSameChanges reports whether two commits change the same files from and to the same contents.
