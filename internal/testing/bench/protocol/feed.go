@@ -12,12 +12,14 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/klauspost/compress/flate"
+
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 )
 
-// maxPageTailSize bounds the fields of api.Changes from the cursor on, which follow the records.
-const maxPageTailSize = 2048
+// maxPageTailSize bounds the fields of api.Changes that follow the records, compressed or not.
+const maxPageTailSize = 512
 
 // ChangePage is a page of lock changes without its records.
 type ChangePage struct {
@@ -27,10 +29,10 @@ type ChangePage struct {
 }
 
 // SkipChanges downloads one page of the default scope's changes since cursor.
-// It leaves the records undecoded, since each real clone has a processor of its own for that.
+// It leaves the records compressed, since each real clone has a processor of its own for them.
 func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err error) {
 	route := e.formatFeedPath("changes", "", cursor)
-	request := &request{user: user, path: route, isPathAbsolute: true, isReplyLarge: true}
+	request := &request{user: user, path: route, isPathAbsolute: true, headers: acceptGzipHeader}
 	var tail []byte
 	request.readStream = func(stream io.Reader) error {
 		return scanWindows(stream, maxPageTailSize, func(window []byte) (isDone bool) {
@@ -39,7 +41,10 @@ func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err 
 		})
 	}
 	err = e.exchange(request, func(header http.Header, _ []byte) error {
-		start := bytes.LastIndex(tail, []byte(`"cursor":`))
+		if header.Get("Content-Encoding") == "gzip" {
+			tail = inflateLastSegment(tail)
+		}
+		start := bytes.LastIndex(tail, cursorField)
 		if start < 0 || json.Unmarshal(append([]byte("{"), tail[start:]...), &page) != nil {
 			return fmt.Errorf("a page of changes does not end with its cursor: %q", tail)
 		}
@@ -47,6 +52,21 @@ func (e *Endpoint) SkipChanges(user *User, cursor string) (page ChangePage, err 
 		return nil
 	})
 	return page, err
+}
+
+var cursorField = []byte(`"cursor":`)
+
+// inflateLastSegment returns the text with cursorField at the end of a gzip stream, or nil. The server
+// compresses it as a segment that refers to no earlier data (package gzipsegment), so only its offset is unknown.
+func inflateLastSegment(tail []byte) []byte {
+	inflater := flate.NewReader(nil)
+	for offset := len(tail) - 1; offset >= 0; offset-- {
+		_ = inflater.(flate.Resetter).Reset(bytes.NewReader(tail[offset:]), nil) // Reset never fails.
+		if text, err := io.ReadAll(inflater); err == nil && bytes.Contains(text, cursorField) {
+			return text
+		}
+	}
+	return nil
 }
 
 func (e *Endpoint) formatFeedPath(route, prefix, cursor string) string {
