@@ -34,7 +34,7 @@ func TestAFullLimiterQueuesThenRefusesWithARetryTime(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { limiter.Release("bob") })
 		require.NoError(t, limiter.Acquire(t.Context(), "carol", time.Minute))
-		require.Equal(t, Statistics{Limits: limiter.limits, HeldCount: 2, RefusalCount: 2}, limiter.GetStatistics())
+		require.Equal(t, Statistics{Limits: limiter.limits, HeldCount: 2, AdmissionCount: 3, RefusalCount: 2}, limiter.GetStatistics())
 	})
 }
 

@@ -45,8 +45,8 @@ type Limiter struct {
 // Statistics describes the load on a Limiter.
 type Statistics struct {
 	Limits
-	HeldCount, WaitingCount int
-	RefusalCount            uint64
+	HeldCount, WaitingCount      int
+	AdmissionCount, RefusalCount uint64
 }
 
 // userQueue holds one user's waiters in order of arrival.
@@ -132,6 +132,7 @@ func (l *Limiter) isAtUserLimit(user string) bool {
 }
 
 func (l *Limiter) takeSlot(user string) {
+	l.statistics.AdmissionCount++
 	l.statistics.HeldCount++
 	l.heldCounts[user]++
 }

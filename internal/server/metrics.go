@@ -105,6 +105,8 @@ func (m *metrics) registerLimits(listStatistics func() []budget.Statistics) {
 			write("causal_limit_held_slots", "Requests inside the limit.", prometheus.GaugeValue, float64(limit.HeldCount))
 			write("causal_limit_waiting_requests", "Requests that wait for the limit.",
 				prometheus.GaugeValue, float64(limit.WaitingCount))
+			write("causal_limit_admissions_total", "Slots that the limit has granted.",
+				prometheus.CounterValue, float64(limit.AdmissionCount))
 			write("causal_limit_refusals_total", "Requests whose wait for the limit timed out or found its queue full.",
 				prometheus.CounterValue, float64(limit.RefusalCount))
 		}

@@ -144,6 +144,7 @@ func (r *replica) joinCluster() (err error) {
 	r.objects, err = objectsync.New(objectsync.Config{
 		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartObjectSync),
 		State: r.store, Git: r.git, LFS: r.lfs, Network: r.network, Logger: r.logger,
+		UploadQuota: int64(r.settings.UploadQuota),
 	})
 	if err != nil {
 		return err

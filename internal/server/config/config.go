@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"net/url"
 	"os"
@@ -26,6 +27,8 @@ const (
 	DefaultHTTPPort    = 7400
 	DefaultPeerPort    = 7410
 	DefaultMemoryLimit = 1536 << 20
+	// DefaultUploadQuota admits the largest LFS object.
+	DefaultUploadQuota = blobstore.MaxObjectSize
 	// MinMemoryLimit is the smallest memory_limit that leaves room for the caches.
 	MinMemoryLimit = 256 << 20
 )
@@ -35,6 +38,7 @@ type Config struct {
 	Name          string   `toml:"name" comment:"The replica's name, as in its peer certificate."`
 	DataDirectory string   `toml:"data_dir" comment:"Relative paths start at this file's directory."`
 	MemoryLimit   ByteSize `toml:"memory_limit" comment:"Soft limit of the process. It also sizes the caches."`
+	UploadQuota   ByteSize `toml:"upload_quota" comment:"LFS uploads per user that no pushed commit refers to. Admins have no quota."`
 
 	Log  Log  `toml:"log"`
 	HTTP HTTP `toml:"http"`
@@ -89,6 +93,7 @@ func NewDefault() *Config {
 	return &Config{
 		DataDirectory: "data",
 		MemoryLimit:   DefaultMemoryLimit,
+		UploadQuota:   DefaultUploadQuota,
 		Log:           Log{Level: slog.LevelInfo, Format: "text"},
 		HTTP:          HTTP{Listen: fmt.Sprintf("127.0.0.1:%d", DefaultHTTPPort)},
 		Peer: Peer{
@@ -114,6 +119,9 @@ func (c *Config) Validate() error {
 	}
 	if c.MemoryLimit < MinMemoryLimit {
 		problems = append(problems, fmt.Errorf("memory_limit of %d bytes is below the minimum of %dMiB", c.MemoryLimit, MinMemoryLimit>>20))
+	}
+	if c.UploadQuota < 1<<20 || c.UploadQuota > math.MaxInt64 {
+		problems = append(problems, fmt.Errorf("upload_quota of %d bytes is not between 1MiB and 8EiB", c.UploadQuota))
 	}
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		problems = append(problems, fmt.Errorf("log.format %q is neither text nor json", c.Log.Format))

@@ -10,11 +10,15 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/state"
 )
 
 const (
 	// maxBatchObjects is the limit on objects in one batch request. Clients send 100.
 	maxBatchObjects = 50_000
+	// minBulkUploadCount is the size of a batch from which its uploads do not each wait for a majority.
+	// git-lfs sends 8 at once, so a smaller batch takes two trips at most, and its push then needs none.
+	minBulkUploadCount = 17
 
 	operationUpload   = "upload"
 	operationDownload = "download"
@@ -116,16 +120,39 @@ func (h *Handler) planTransfers(call *exchange, request batchRequest) (batchRepl
 }
 
 func (h *Handler) planUploads(call *exchange, objects []blobstore.Object, results []*batchResult) error {
-	if err := h.authorize(call, accessWrite); err != nil {
+	hasQuota, err := h.authorizeUpload(call)
+	if err != nil {
 		return err
 	}
 	needsUpload, err := h.config.Objects.ListNeededUploads(call.ctx, call.repository, objects)
-	for index, isNeeded := range needsUpload {
-		if object := objects[index]; isNeeded {
-			results[index].setAction(call, operationUpload, object.ID.String()+"?size="+strconv.FormatInt(object.Size, 10))
+	if err != nil {
+		return err
+	}
+	var needed []blobstore.Object
+	for index, object := range objects {
+		if needsUpload[index] {
+			needed = append(needed, object)
 		}
 	}
-	return err
+	query := "?size="
+	if len(needed) >= minBulkUploadCount {
+		query = "?bulk=true&size="
+	}
+	for index, object := range objects {
+		if needsUpload[index] {
+			results[index].setAction(call, operationUpload, object.ID.String()+query+strconv.FormatInt(object.Size, 10))
+		}
+	}
+	if !hasQuota {
+		return nil
+	}
+	return h.config.Objects.CheckUploadQuota(call.repository, call.caller.Name, needed)
+}
+
+// authorizeUpload exempts admins from the quota, because an import uploads a whole history before its first push.
+func (h *Handler) authorizeUpload(call *exchange) (hasQuota bool, err error) {
+	role, err := h.config.Accounts.Authorize(call.ctx, call.caller, call.repository, state.RoleWrite)
+	return role != state.RoleAdmin, err
 }
 
 func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, results []*batchResult) error {
@@ -171,7 +198,21 @@ func (h *Handler) uploadObject(call *exchange) error {
 	if contentLength >= 0 && contentLength != object.Size {
 		return api.Refusef(api.CodeInvalid, "The body has %d bytes, and the object's size is %d.", contentLength, object.Size)
 	}
-	return h.config.Objects.UploadLFS(call.ctx, call.repository, call.caller.Name, object, call)
+	hasQuota, err := h.authorizeUpload(call)
+	if err != nil {
+		return err
+	}
+	objects, user := h.config.Objects, call.caller.Name
+	upload := func() error {
+		if call.getParameter("bulk") == "true" {
+			return objects.UploadBulkLFS(call.ctx, call.repository, user, object, call)
+		}
+		return objects.UploadLFS(call.ctx, call.repository, user, object, call)
+	}
+	if !hasQuota {
+		return upload()
+	}
+	return objects.ChargeUpload(call.repository, user, object, upload)
 }
 
 func (h *Handler) downloadObject(call *exchange) error {

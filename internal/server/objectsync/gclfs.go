@@ -69,7 +69,7 @@ func (c collection) collectLFS(ctx context.Context) error {
 	if err := c.raiseEpoch(ctx); err != nil {
 		return errors.Join(moveErr, err)
 	}
-	return errors.Join(moveErr, c.visitListing(ctx, store.List(ctx, trash), time.Time{}, func(object blobstore.Object, isReferenced bool) error {
+	deleteErr := c.visitListing(ctx, store.List(ctx, trash), time.Time{}, func(object blobstore.Object, isReferenced bool) error {
 		if isReferenced {
 			return store.Move(ctx, trash, c.repository, object.ID)
 		}
@@ -79,7 +79,8 @@ func (c collection) collectLFS(ctx context.Context) error {
 		c.report.LFSObjectCount++
 		c.report.LFSByteCount += object.Size
 		return nil
-	}))
+	})
+	return errors.Join(moveErr, deleteErr, c.service.releaseStaleCharges(ctx, c.repository))
 }
 
 // visitListing calls visit for each listed object that is not newer than cutoff,

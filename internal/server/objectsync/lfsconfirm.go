@@ -19,7 +19,7 @@ const (
 	// confirmationLifetime is how long a majority's statement that it has an
 	// object is used without asking again.
 	confirmationLifetime = 15 * time.Minute
-	parallelBatchCount   = 4
+	parallelBatchCount   = 10
 )
 
 // confirmation records that an object was durable during a GC epoch.
@@ -81,6 +81,7 @@ func (s *Service) ConfirmLFS(ctx context.Context, repository string, gcEpoch uin
 	}
 	ctx, cancel := s.cancelOnQuorumLoss(ctx)
 	defer cancel()
+	s.bulk.waitUntilForwarded(ctx, repository, objects)
 	batches := slices.Collect(slices.Chunk(objects, lfsBatchSize))
 	missingByBatch := make([][]blobstore.Object, len(batches))
 	group, ctx := errgroup.WithContext(ctx)
@@ -107,7 +108,8 @@ func (s *Service) confirmBatch(ctx context.Context, repository string, gcEpoch u
 	current := s.getCluster()
 	isDurable := func(copies []lfsCopy) bool { return s.isDurable(current, copies) }
 	for _, shouldFetch := range []bool{false, true} {
-		copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: objects, ShouldFetch: shouldFetch}, isDurable)
+		request := findLFSRequest{Repository: repository, Objects: objects, ShouldFetch: shouldFetch, awaitsStragglers: true}
+		copies, err := s.locateLFS(ctx, request, isDurable)
 		if err != nil {
 			return nil, err
 		}

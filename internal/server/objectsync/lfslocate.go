@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
@@ -37,6 +38,8 @@ type findLFSRequest struct {
 	Objects    []blobstore.Object `json:"objects"`
 	// ShouldFetch makes the replica first copy the objects that it lacks.
 	ShouldFetch bool `json:"should_fetch"`
+	// awaitsStragglers gives a reachable peer the whole queryTimeout. It may have the only copy of a bulk upload.
+	awaitsStragglers bool
 }
 
 type findLFSReply struct {
@@ -66,6 +69,7 @@ func (s *Service) statLocalLFS(ctx context.Context, repository string, objects [
 	for first := range min(parallelStatCount, len(objects)) {
 		group.Go(panics.Wrap(func() error {
 			for index := first; index < len(objects); index += parallelStatCount {
+				s.bulk.waitUntilStored(ctx, repository, objects[index].ID)
 				info, err := s.config.LFS.Stat(ctx, repository, objects[index].ID)
 				if err != nil && !errors.Is(err, blobstore.ErrNotFound) {
 					return err
@@ -156,7 +160,12 @@ func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnoug
 	replies := s.broadcastFindLFS(ctx, peers, request)
 	var failures error
 	voterCount := 0
+	hasReplied := map[string]bool{}
+	isAwaited := func(member consensus.MemberStatus) bool {
+		return request.awaitsStragglers && member.IsReachable && !hasReplied[member.Name]
+	}
 	for found, ok := receiveBefore(ctx, replies, timeout); ok; found, ok = receiveBefore(ctx, replies, timeout) {
+		hasReplied[found.address.Name] = true
 		if found.err != nil {
 			failures = errors.Join(failures, found.err)
 			continue
@@ -169,7 +178,8 @@ func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnoug
 		if !slices.ContainsFunc(copies, func(known []lfsCopy) bool { return !isEnough(known) }) {
 			return copies, nil
 		}
-		if voterCount += current.countVoters(found.address.Name); voterCount >= current.getMajoritySize() && timeout != nil {
+		voterCount += current.countVoters(found.address.Name)
+		if voterCount >= current.getMajoritySize() && timeout != nil && !slices.ContainsFunc(current.Members, isAwaited) {
 			timeout = time.After(stragglerTimeout)
 		}
 	}

@@ -100,6 +100,7 @@ func (c peerContent) Read(buffer []byte) (int, error) {
 // openLocalLFS opens the local copy so that reading it also checks it. A corrupt
 // copy fails that read and is replaced, so the client's retry succeeds.
 func (s *Service) openLocalLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	s.bulk.waitUntilStored(ctx, repository, id)
 	content, size, err := s.config.LFS.Open(ctx, repository, id)
 	if err != nil {
 		return nil, 0, err

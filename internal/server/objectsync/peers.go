@@ -67,6 +67,7 @@ func (s *Service) registerHandlers() {
 	network.Handle("GET "+pathPackFile+"{repository}/{file}", http.HandlerFunc(s.handlePackFile))
 	network.Handle("POST "+pathPack, http.HandlerFunc(s.handlePack))
 	network.Handle("GET "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handleGetLFS))
+	network.Handle("PUT "+pathLFSGroup+"{repository}", http.HandlerFunc(s.handlePutGroup))
 	network.Handle("PUT "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handlePutLFS))
 }
 

@@ -59,6 +59,8 @@ type Config struct {
 	Git       *gitstore.Store
 	LFS       blobstore.Store
 	Network   *peer.Network
+	// UploadQuota is the number of bytes of unreferenced LFS objects that ChargeUpload allows each user.
+	UploadQuota int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -103,6 +105,9 @@ type Service struct {
 	fetchSlots       *semaphore.Weighted
 	lateForwardSlots *semaphore.Weighted
 	copySyncSlot     *semaphore.Weighted
+	groupPutSlots    *semaphore.Weighted
+	bulk             *bulkUploads
+	quota            *uploadQuota
 	lfsRepairs       repairQueue
 	lfsSweeps        signal
 	isSweepFailing   atomic.Bool // a failing sweep is retried without notifications
@@ -134,6 +139,9 @@ func New(config Config) (*Service, error) {
 		fetchSlots:       semaphore.NewWeighted(fetchSlotCount),
 		lateForwardSlots: semaphore.NewWeighted(maxLateForwardCount),
 		copySyncSlot:     semaphore.NewWeighted(1),
+		groupPutSlots:    semaphore.NewWeighted(parallelGroupPutCount),
+		bulk:             newBulkUploads(),
+		quota:            newUploadQuota(config.UploadQuota),
 		lfsRepairs:       repairQueue{arrivals: newSignal()},
 		lfsSweeps:        newSignal(),
 	}
@@ -224,6 +232,7 @@ func (s *Service) observeEvent(event *state.Event) {
 		s.outbox.arrivals.notify()
 	}
 	for _, change := range event.LFSObjects {
+		s.quota.release(objectKey{change.Repository, change.OID})
 		s.enqueueLFSRepair(change.Repository, blobstore.Object{ID: change.OID, Size: change.Size})
 	}
 }

@@ -91,7 +91,11 @@ type Store interface {
 	// finish; otherwise it leaves the rest of body unread.
 	Put(ctx context.Context, namespace string, spool *Spool, body io.Reader) error
 
-	// Stat describes an object or returns ErrNotFound.
+	// PutBytes stores a small object under the hash of content. It may leave the sync of
+	// the object's name to the next Stat, so that many objects share it.
+	PutBytes(ctx context.Context, namespace string, content []byte) error
+
+	// Stat describes an object, which is then durable, or returns ErrNotFound.
 	Stat(ctx context.Context, namespace string, id ID) (Info, error)
 
 	// Open returns an object's content and size, or ErrNotFound. Reads use ctx.

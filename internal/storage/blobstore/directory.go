@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -108,11 +109,47 @@ func (d *Directory) Put(ctx context.Context, namespace string, spool *Spool, bod
 	return runGated(ctx, func() error { return d.renameDurably(spool.file.Name(), namespace, spool.object.ID) })
 }
 
+// PutBytes implements Store.
+func (d *Directory) PutBytes(ctx context.Context, namespace string, content []byte) error {
+	if err := checkNamespaces(namespace); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Join(d.root, spoolsName), "upload-")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err == nil {
+		err = runGated(ctx, file.Sync)
+	}
+	err = errors.Join(err, file.Close())
+	if err == nil {
+		id := ID(sha256.Sum256(content))
+		shard := &d.shards[id[0]]
+		shard.mu.Lock()
+		shard.isSynced[namespace] = false
+		err = d.renameIntoShard(file.Name(), namespace, id)
+		shard.mu.Unlock()
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return nil
+}
+
 func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {
 	shard := &d.shards[id[0]]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	path := d.GetPath(namespace, id)
+	if err := d.renameIntoShard(sourcePath, namespace, id); err != nil {
+		return err
+	}
+	return d.syncShard(namespace, id)
+}
+
+// renameIntoShard requires the shard's write lock.
+func (d *Directory) renameIntoShard(sourcePath, namespace string, id ID) error {
+	shard, path := &d.shards[id[0]], d.GetPath(namespace, id)
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		delete(shard.isSynced, namespace)
 		if _, err := os.Stat(filepath.Join(d.root, objectsName, namespace)); err != nil {
@@ -122,10 +159,7 @@ func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {
 			return err
 		}
 	}
-	if err := os.Rename(sourcePath, path); err != nil {
-		return err
-	}
-	return d.syncShard(namespace, id)
+	return os.Rename(sourcePath, path)
 }
 
 // syncShard makes the path of an object durable. It requires the shard's write lock.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -172,6 +173,12 @@ func (s *S3) annotateError(err error, id ID) error {
 		return nil
 	}
 	return fmt.Errorf("object %s in bucket %q: %w", id, s.bucket, err)
+}
+
+// PutBytes implements Store.
+func (s *S3) PutBytes(ctx context.Context, namespace string, content []byte) error {
+	object := Object{ID: sha256.Sum256(content), Size: int64(len(content))}
+	return PutObject(ctx, s, namespace, object, bytes.NewReader(content))
 }
 
 // Stat implements Store.

@@ -1,0 +1,134 @@
+package objectsync
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/blobstore"
+)
+
+func (s *faultyStore) PutBytes(ctx context.Context, namespace string, content []byte) error {
+	if s.isDown.Load() {
+		return errStoreDown
+	}
+	return s.Directory.PutBytes(ctx, namespace, content)
+}
+
+func (r *testReplica) uploadInBulk(user string, object testObject) error {
+	return r.UploadBulkLFS(r.cluster.t.Context(), testRepository, user, object.Object, bytes.NewReader(object.content))
+}
+
+func TestBulkUploadsWaitForNoPeerAndTheirPushWaitsForAMajority(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	cluster.b.inbound.SetCut(true)
+	cluster.c.inbound.SetCut(true)
+	var uploaded []testObject
+	var objects []blobstore.Object
+	for index := range 300 {
+		object := generateObject(100 * index)
+		require.NoError(t, cluster.a.uploadInBulk("alice", object))
+		uploaded, objects = append(uploaded, object), append(objects, object.Object)
+	}
+	last := uploaded[len(uploaded)-1]
+	content, err := cluster.a.download(last.ID, 0)
+	require.NoError(t, err)
+	require.Equal(t, last.content, content)
+
+	cluster.b.inbound.SetCut(false)
+	missing, err := cluster.a.confirm(objects...)
+	require.NoError(t, err)
+	require.Empty(t, missing)
+	for _, object := range uploaded {
+		require.Equal(t, 2, cluster.countValidCopies(object), "copy count")
+	}
+}
+
+func TestAPushAtAnotherReplicaCopiesABulkUploadThatWasNotForwarded(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	cluster.b.store.isDown.Store(true)
+	cluster.c.store.isDown.Store(true)
+	object := generateObject(1000)
+	require.NoError(t, cluster.a.uploadInBulk("alice", object))
+	_, err := cluster.a.confirm(object.Object)
+	require.ErrorIs(t, err, ErrUnavailable)
+	// Later uploads report the failure themselves.
+	require.ErrorIs(t, cluster.a.uploadInBulk("alice", generateObject(1000)), ErrUnavailable)
+
+	cluster.b.store.isDown.Store(false)
+	missing, err := cluster.b.confirm(object.Object)
+	require.NoError(t, err)
+	require.Empty(t, missing)
+	require.Equal(t, 2, cluster.countValidCopies(object), "copy count")
+	require.NoError(t, cluster.a.uploadInBulk("alice", generateObject(1000)))
+	require.False(t, cluster.a.bulk.isFailing.Load())
+}
+
+func TestABulkUploadThatNoStoreKeptIsMissingFromItsPush(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object := generateObject(1000)
+	require.NoError(t, cluster.a.uploadInBulk("alice", object))
+	waitUntil(t, "all replicas have the object", func() bool { return cluster.countValidCopies(object) == 3 })
+	for _, replica := range cluster.replicas {
+		require.NoError(t, os.Remove(replica.store.GetPath(testRepository, object.ID)))
+	}
+	missing, err := cluster.a.confirm(object.Object)
+	require.NoError(t, err)
+	require.Equal(t, []blobstore.Object{object.Object}, missing)
+}
+
+func TestBulkUploadsAreVerifiedAndThoseOfLostObjectsWaitForAMajority(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object := generateObject(1000)
+	for _, content := range [][]byte{object.content[1:], make([]byte, 1000), append(bytes.Clone(object.content), 0)} {
+		require.ErrorIs(t, cluster.a.uploadInBulk("alice", testObject{object.Object, content}), blobstore.ErrInvalidContent)
+	}
+	cluster.a.recordObjects(object)
+	require.NoError(t, cluster.a.uploadInBulk("alice", object))
+	require.GreaterOrEqual(t, cluster.countValidCopies(object), 2)
+}
+
+func TestTheBacklogOfBulkUploadsIsBoundedPerUserAndInAll(t *testing.T) {
+	uploads := newBulkUploads()
+	groups := map[*uploadGroup]bool{}
+	fill := func(user string) (objectCount int) {
+		for ; ; objectCount++ {
+			group, _ := uploads.add(uploader{testRepository, user}, generateObject(8).ID, nil)
+			if group == nil {
+				return objectCount
+			}
+			groups[group] = true
+		}
+	}
+	for _, user := range []string{"alice", "bob", "carol", "dave"} {
+		require.Equal(t, maxUserBacklogBytes/minBulkObjectCost, fill(user))
+	}
+	require.Zero(t, fill("erin"))
+	for group := range groups {
+		uploads.removeGroup(group)
+	}
+	require.Equal(t, newBulkUploads(), uploads)
+}
+
+func TestAnUploadCountsTowardItsUsersQuotaUntilItFailsOrIsRecorded(t *testing.T) {
+	replica := startTestCluster(t, "xyz").a
+	replica.quota.maxBytes = 2500
+	upload := func(user string, object testObject) error {
+		return replica.ChargeUpload(testRepository, user, object.Object, func() error { return replica.upload(object) })
+	}
+	first, second, third := generateObject(1000), generateObject(1000), generateObject(1000)
+	require.ErrorIs(t, upload("alice", testObject{third.Object, first.content}), blobstore.ErrInvalidContent)
+	for _, object := range []testObject{first, second, second} {
+		require.NoError(t, upload("alice", object))
+	}
+	require.Equal(t, api.CodeTooLarge, api.GetCode(upload("alice", third)))
+	require.NoError(t, upload("bob", generateObject(1000)))
+
+	replica.recordObjects(first)
+	require.NoError(t, upload("alice", third))
+	require.NoError(t, upload("alice", first), "a referenced object is free")
+}
