@@ -18,9 +18,10 @@ package budget
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"time"
+
+	"github.com/dustin/go-humanize"
 )
 
 // Budget is the cores and memory of one replica that requests with an account share.
@@ -49,7 +50,7 @@ func New(coreCount int, memoryBytes int64) *Budget {
 		maxBytes  int64
 		slotCount int
 	}{{memoryBytes / 512, 64}, {memoryBytes / 128, 16}, {memoryBytes / 32, 8}, {memoryBytes / 4, 2}, {math.MaxInt64, 1}} {
-		name := fmt.Sprintf("requests that need up to %d MiB", (class.maxBytes-1)>>20+1)
+		name := "requests that need up to " + humanize.IBytes(uint64(class.maxBytes))
 		if class.slotCount == 1 {
 			name = "the largest requests"
 		}
