@@ -1,7 +1,9 @@
 package gitproto
 
 import (
+	"fmt"
 	"io"
+	"slices"
 
 	"causal.example/causal/internal/git/oid"
 )
@@ -25,18 +27,19 @@ func (f *FetchRequest) AppendReplyHeader(buffer []byte, common []oid.ID, hasPack
 	return AppendPacket(buffer, "packfile\n")
 }
 
-// NewPackWriter returns a writer that multiplexes a pack onto destination.
-func NewPackWriter(destination io.Writer) io.Writer { return &packWriter{destination: destination} }
+// NewPackWriter returns a writer that multiplexes a pack onto destination, which should be buffered.
+func NewPackWriter(destination io.Writer) io.Writer { return packWriter{destination} }
 
-type packWriter struct {
-	destination io.Writer
-	buffer      []byte
-}
+type packWriter struct{ destination io.Writer }
 
-func (p *packWriter) Write(data []byte) (int, error) {
-	p.buffer = AppendSideband(p.buffer[:0], BandData, data)
-	if _, err := p.destination.Write(p.buffer); err != nil {
-		return 0, err
+func (p packWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, MaxPayloadSize-1) {
+		if _, err := fmt.Fprintf(p.destination, "%04x%c", headerSize+1+len(chunk), BandData); err != nil {
+			return 0, err
+		}
+		if _, err := p.destination.Write(chunk); err != nil {
+			return 0, err
+		}
 	}
 	return len(data), nil
 }

@@ -21,6 +21,8 @@ type UploadRequest struct {
 // the repository before git upload-pack reads the same bytes.
 type FetchRequest struct {
 	Wants, Haves []oid.ID
+	// Shallows are the commits whose parents the client lacks.
+	Shallows []oid.ID
 	// IsDone reports that the client offers no further haves.
 	IsDone bool
 	// AcceptsThinPack and AcceptsOffsetDeltas are set in version 2 only.
@@ -126,6 +128,10 @@ func (f *FetchRequest) addArgument(line []byte) error {
 	case "have":
 		id, err := parseID(value)
 		f.Haves = append(f.Haves, id)
+		return err
+	case "shallow":
+		id, err := parseID(value)
+		f.Shallows = append(f.Shallows, id)
 		return err
 	case "deepen-not", "deepen-relative":
 		f.NeedsRefs = true

@@ -2,7 +2,7 @@
 //
 // File reads a stored pack through a memory mapping and is safe for concurrent
 // use. Scan and Received.Resolve take in an untrusted pack in bounded memory.
-// Writer and Builder produce packs on disk and in memory.
+// Writer and Builder produce packs on disk and in memory, and Assembly from entries that are already compressed.
 package pack
 
 import (
@@ -190,17 +190,20 @@ func appendZlibStream(data, content []byte) []byte {
 	return data
 }
 
-// appendEntry appends the encoding of entry. A delta refers to its base by
-// baseDistance if that is positive, else by ID.
+// appendEntry appends the encoding of entry; see appendEntryHeader for baseDistance.
 func appendEntry(data []byte, entry Entry, baseDistance int64) []byte {
-	entryType := entry.Type
+	data = appendEntryHeader(data, entry.Type, uint64(len(entry.Data)), entry.BaseID, baseDistance)
+	return appendZlibStream(data, entry.Data)
+}
+
+// appendEntryHeader refers to a delta's base by baseDistance if that is positive, else by baseID.
+func appendEntryHeader(data []byte, entryType object.Type, size uint64, baseID oid.ID, baseDistance int64) []byte {
 	switch {
 	case baseDistance > 0:
 		entryType = typeOffsetDelta
-	case !entry.BaseID.IsZero():
+	case !baseID.IsZero():
 		entryType = typeRefDelta
 	}
-	size := uint64(len(entry.Data))
 	if firstByte := byte(entryType)<<4 | byte(size&15); size < 16 {
 		data = append(data, firstByte)
 	} else {
@@ -210,9 +213,9 @@ func appendEntry(data []byte, entry Entry, baseDistance int64) []byte {
 	case typeOffsetDelta:
 		data = appendDistance(data, baseDistance)
 	case typeRefDelta:
-		data = append(data, entry.BaseID[:]...)
+		data = append(data, baseID[:]...)
 	}
-	return appendZlibStream(data, entry.Data)
+	return data
 }
 
 // inflater is a reusable zlib decoder.

@@ -2,8 +2,6 @@ package pack
 
 import (
 	"bufio"
-	"bytes"
-	"cmp"
 	"crypto/sha1"
 	"errors"
 	"hash/crc32"
@@ -53,32 +51,6 @@ func (b *Builder) Finish() []byte {
 	}
 	checksum := sha1.Sum(b.data)
 	return append(b.data, checksum[:]...)
-}
-
-// WriteAfter writes one pack that has the entries of the pack in base, which is
-// baseLength bytes long, and then those of b. It fails before the last bytes if base is corrupt.
-func (b *Builder) WriteAfter(base io.ReaderAt, baseLength int64, output io.Writer) error {
-	header, baseChecksum := make([]byte, packHeaderLength), make([]byte, checksumLength)
-	_, headerErr := base.ReadAt(header, 0)
-	_, checksumErr := base.ReadAt(baseChecksum, baseLength-checksumLength)
-	baseCount, err := parsePackHeader(header)
-	if err = cmp.Or(headerErr, checksumErr, err); err != nil {
-		return err
-	}
-	hasher, baseHasher := sha1.New(), sha1.New()
-	baseHasher.Write(header)
-	content := io.MultiReader(
-		bytes.NewReader(appendPackHeader(nil, baseCount+b.objectCount)),
-		io.TeeReader(io.NewSectionReader(base, packHeaderLength, baseLength-packHeaderLength-checksumLength), baseHasher),
-		bytes.NewReader(b.data[min(len(b.data), packHeaderLength):]))
-	if _, err := io.Copy(io.MultiWriter(output, hasher), content); err != nil {
-		return err
-	}
-	if !bytes.Equal(baseHasher.Sum(nil), baseChecksum) {
-		return newFormatError(baseLength-checksumLength, "checksum does not match the content")
-	}
-	_, err = output.Write(hasher.Sum(nil))
-	return err
 }
 
 // Writer writes a self-contained pack and its index. It does not sync them.

@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -16,6 +18,8 @@ import (
 )
 
 const staleFetchMessage = "This office's replica cannot reach a majority of the replicas, so this fetch may lack other offices' pushes."
+
+var packBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeChunkSize) }}
 
 func (e *exchange) isGitVersion2() bool {
 	return gitproto.IsVersion2(e.request.Header.Get("Git-Protocol"))
@@ -134,7 +138,7 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		}
 	}
 	if isClone(repository, fetch) {
-		if isPlain && fetch.IsDone {
+		if isPlain && fetch.IsDone && len(fetch.Shallows) == 0 {
 			return h.serveClone(call, repository, fetch, selection, output)
 		}
 		return h.gates.clone.run(call.ctx, func() error { return h.runUploadPack(call, repository, fetch, body, output) })
@@ -162,7 +166,10 @@ func (h *Handler) runUploadPack(
 
 // selectObjects describes the objects that fetch asks for.
 func (h *Handler) selectObjects(call *exchange, fetch *gitproto.FetchRequest) (gitstore.Fetch, error) {
-	selection := gitstore.Fetch{Wants: fetch.Wants, Haves: fetch.Haves, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs}
+	selection := gitstore.Fetch{
+		Wants: fetch.Wants, Haves: fetch.Haves, Shallows: fetch.Shallows,
+		IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs,
+	}
 	if fetch.IncludesTags {
 		refs, err := h.config.Objects.ListLocalRefs(call.ctx, call.repository)
 		if err != nil {
@@ -179,12 +186,28 @@ func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *git
 	if err != nil {
 		return err
 	}
-	encoded := fetch.AppendReplyHeader(nil, reply.Common, reply.Pack != nil)
-	if reply.Pack != nil {
-		encoded = append(gitproto.AppendSideband(encoded, gitproto.BandData, reply.Pack), gitproto.FlushPacket...)
+	header := fetch.AppendReplyHeader(nil, reply.Common, reply.Pack != nil)
+	if reply.Pack == nil {
+		_, err = output.Write(header)
+		return err
 	}
-	_, err = output.Write(encoded)
-	return err
+	return sendPack(header, reply.Pack, output)
+}
+
+// sendPack writes header and then the rest of a reply, in few system calls. It closes pack.
+func sendPack(header []byte, pack *gitstore.FetchPack, output io.Writer) error {
+	defer pack.Close()
+	buffer := packBuffers.Get().(*bufio.Writer)
+	buffer.Reset(output)
+	defer packBuffers.Put(buffer)
+	defer buffer.Reset(nil)
+	// A bufio.Writer keeps its first error, which Flush returns.
+	_, _ = buffer.Write(header)
+	err := pack.Write(gitproto.NewPackWriter(buffer))
+	if err == nil {
+		_, _ = buffer.WriteString(gitproto.FlushPacket)
+	}
+	return errors.Join(err, buffer.Flush())
 }
 
 // serveClone sends a cached pack and what has changed since it was generated.
@@ -194,7 +217,7 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 	}
 	stopKeepalives := startKeepalives(call, keepaliveInterval)
 	err := h.gates.cloneTransfer.run(call.ctx, func() error {
-		var clone *gitstore.Clone
+		var clone *gitstore.FetchPack
 		err := h.gates.clone.run(call.ctx, func() (err error) {
 			clone, err = repository.PrepareClone(call.ctx, selection)
 			return err
@@ -202,14 +225,13 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 		if stopKeepalives(); err != nil {
 			return err
 		}
-		return clone.WritePack(gitproto.NewPackWriter(output))
+		return sendPack(nil, clone, output)
 	})
 	stopKeepalives()
-	ending := []byte(gitproto.FlushPacket)
 	if err != nil {
-		ending = gitproto.AppendSideband(nil, gitproto.BandError, []byte(gitproto.SanitizeMessage(h.convertError(call, err).Message)+"\n"))
+		message := gitproto.SanitizeMessage(h.convertError(call, err).Message) + "\n"
+		_, err = output.Write(gitproto.AppendSideband(nil, gitproto.BandError, []byte(message)))
 	}
-	_, err = output.Write(ending)
 	return err
 }
 

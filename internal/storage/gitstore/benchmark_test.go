@@ -2,7 +2,9 @@ package gitstore
 
 import (
 	"bytes"
+	"crypto/sha1"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"strings"
@@ -168,10 +170,22 @@ func BenchmarkFetch(b *testing.B) {
 	for _, count := range []int{1, 10, 100, 1000, 3999} {
 		want, have := commits[len(commits)-1], commits[len(commits)-1-count]
 		b.Run(fmt.Sprint("go/", count), func(b *testing.B) {
+			fetchPack(b, repository, Fetch{Wants: []oid.ID{want}, Haves: []oid.ID{have}}) // It fills the cache.
 			for b.Loop() {
 				reply := must(repository.AnswerSmallFetch(b.Context(), Fetch{Wants: []oid.ID{want}, Haves: []oid.ID{have}}))
-				b.ReportMetric(float64(len(reply.Pack)), "reply-bytes")
+				mustSucceed(reply.Pack.Write(io.Discard))
+				reply.Pack.Close()
 			}
+		})
+		// The roofline copies the finished pack and computes its checksum.
+		b.Run(fmt.Sprint("roofline/", count), func(b *testing.B) {
+			data := fetchPack(b, repository, Fetch{Wants: []oid.ID{want}, Haves: []oid.ID{have}})
+			copied := make([]byte, len(data))
+			for b.Loop() {
+				copy(copied, data)
+				sha1.Sum(copied)
+			}
+			b.ReportMetric(float64(len(data)), "reply-bytes")
 		})
 		b.Run(fmt.Sprint("git/", count), func(b *testing.B) {
 			request := fmt.Sprintf("0012command=fetch\n0001000ethin-pack\n000eofs-delta\n0010no-progress\n0032want %s\n0032have %s\n0000", want, have)

@@ -20,6 +20,7 @@ type caches struct {
 	treeContents   *otter.Cache[oid.ID, []byte]      // trees recently received or compared
 	attributeFiles *otter.Cache[oid.ID, []File]      // by tree, with paths relative to it
 	commits        *otter.Cache[commitKey, commitLinks]
+	batches        *otter.Cache[batchKey, *sharedBatch] // what fetches copy
 	deltaBases     *pack.BaseCache
 }
 
@@ -57,16 +58,17 @@ type commitLinks struct {
 func newCaches(byteLimit int64) *caches {
 	percent := byteLimit / 100
 	return &caches{
-		treeIndexes:  newCache[oid.ID](55*percent, indexedTree.getByteCount),
-		treeContents: newCache[oid.ID](18*percent, func(content []byte) int { return cap(content) }),
-		attributeFiles: newCache[oid.ID](8*percent, func(files []File) (byteCount int) {
+		treeIndexes:  newCache[oid.ID](48*percent, indexedTree.getByteCount),
+		treeContents: newCache[oid.ID](15*percent, func(content []byte) int { return cap(content) }),
+		attributeFiles: newCache[oid.ID](6*percent, func(files []File) (byteCount int) {
 			for _, file := range files {
 				byteCount += len(file.Path) + 2*oid.Size
 			}
 			return byteCount
 		}),
 		commits:    newCache[commitKey](4*percent, func(links commitLinks) int { return (3 + len(links.parents)) * oid.Size }),
-		deltaBases: pack.NewBaseCache(15 * percent),
+		batches:    newCache[batchKey](14*percent, getBatchByteCount),
+		deltaBases: pack.NewBaseCache(13 * percent),
 	}
 }
 

@@ -62,24 +62,13 @@ func (c *cloneCache) dropExpiredPacks() {
 	c.packs = slices.DeleteFunc(slices.Clone(c.packs), func(cached *clonePack) bool { return !time.Now().Before(cached.expiry) })
 }
 
-// Clone is a self-contained pack that is ready to be sent.
-type Clone struct {
-	base      *clonePack
-	increment *pack.Builder
-}
-
-// WritePack writes the pack.
-func (c *Clone) WritePack(output io.Writer) error {
-	return c.increment.WriteAfter(c.base.data, c.base.index.GetByteCount(), output)
-}
-
 // PrepareClone returns exactly the objects that fetch.Wants reach and their
 // fetch.Tags, as a pack with offset deltas. It ignores fetch.Haves.
 //
 // Refs move too often for two clones to be equal. So a clone is a cached pack of an
 // earlier one, provided that wants reach all of it, plus the commits since then.
 // Without such a pack git generates one, which takes as long as any clone.
-func (r *Repository) PrepareClone(ctx context.Context, fetch Fetch) (*Clone, error) {
+func (r *Repository) PrepareClone(ctx context.Context, fetch Fetch) (*FetchPack, error) {
 	wanted, err := r.splitWants(fetch.Wants)
 	if err != nil {
 		return nil, err
@@ -107,7 +96,7 @@ func (r *Repository) PrepareClone(ctx context.Context, fetch Fetch) (*Clone, err
 }
 
 // extendClonePacks returns nil if none of candidates fits.
-func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePack, wanted wantedObjects, fetch Fetch) (*Clone, error) {
+func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePack, wanted wantedObjects, fetch Fetch) (*FetchPack, error) {
 	for _, base := range candidates {
 		if base.omitsBlobs != fetch.OmitsBlobs {
 			continue
@@ -122,7 +111,7 @@ func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePa
 }
 
 // extendClonePack returns ErrPackTooLarge if base has too much or too little.
-func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wanted wantedObjects, tags iter.Seq2[oid.ID, oid.ID]) (*Clone, error) {
+func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wanted wantedObjects, tags iter.Seq2[oid.ID, oid.ID]) (*FetchPack, error) {
 	isWanted := newIDSet(wanted.others)
 	if slices.ContainsFunc(base.wants.others, func(id oid.ID) bool { return !isWanted.has(id) }) {
 		return nil, ErrPackTooLarge
@@ -137,14 +126,11 @@ func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wante
 	return r.buildClone(ctx, base, commits, wanted.others, tags)
 }
 
-func (r *Repository) buildClone(ctx context.Context, base *clonePack, commits, others []oid.ID, tags iter.Seq2[oid.ID, oid.ID]) (*Clone, error) {
-	builder := r.newThinPackBuilder(ctx, cloneIncrementLimits.byteCount)
-	// git refuses a cloned pack that has an object twice.
-	builder.walk.omitsBlobs, builder.walk.precedingPack = base.omitsBlobs, base.index
-	if err := builder.addFetchedObjects(commits, others, tags); err != nil {
-		return nil, err
-	}
-	return &Clone{base: base, increment: &builder.Builder}, nil
+func (r *Repository) buildClone(ctx context.Context, base *clonePack, commits, others []oid.ID, tags iter.Seq2[oid.ID, oid.ID]) (*FetchPack, error) {
+	return r.planPack(ctx, packContent{
+		commits: commits, others: others, tags: tags, omitsBlobs: base.omitsBlobs,
+		base: base, byteLimit: cloneIncrementLimits.byteCount,
+	})
 }
 
 func (r *Repository) generateClonePack(ctx context.Context, base *clonePack, wants []oid.ID) error {

@@ -1,6 +1,7 @@
 package gitstore
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -9,15 +10,21 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// fetchLimits bound a pack that is built in memory.
+// fetchLimits bound a pack that is assembled from batches.
 type fetchLimits struct{ commitCount, byteCount int }
 
-// smallFetchLimits select the fetches that are answered in Go; see journal/git-fetch.md.
-var smallFetchLimits = fetchLimits{commitCount: 4000, byteCount: 8 << 20}
+// These select the fetches that are answered in Go; see journal/git-fetch.md. A larger clone
+// gets a cached pack instead, which is smaller and does not displace the batches of recent commits.
+var (
+	catchUpLimits    = fetchLimits{commitCount: 30_000, byteCount: 48 << 20}
+	smallCloneLimits = fetchLimits{commitCount: 4000, byteCount: 8 << 20}
+)
 
-// Fetch is one round of a fetch of complete history.
+// Fetch is one round of a fetch that does not change the depth of the client's history.
 type Fetch struct {
 	Wants, Haves []oid.ID
+	// Shallows are the commits whose parents the client lacks.
+	Shallows []oid.ID
 	// IsDone reports that the client offers no further haves.
 	IsDone bool
 	// OmitsBlobs leaves out the blobs that are not wanted by ID, like the filter "blob:none".
@@ -32,16 +39,12 @@ type FetchReply struct {
 	// Common lists the haves that are commits of this repository.
 	Common []oid.ID
 	// Pack is a thin pack, or nil if the client should offer more haves.
-	Pack []byte
+	Pack *FetchPack
 }
 
 // AnswerSmallFetch answers a fetch without the git program and without a flush.
-// It returns ErrPackTooLarge if the fetch is too large for that.
+// It returns ErrPackTooLarge if the fetch is too large for that, or crosses a shallow boundary.
 func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchReply, error) {
-	if err := r.store.packBuildSlots.Acquire(ctx, 1); err != nil {
-		return FetchReply{}, err
-	}
-	defer r.store.packBuildSlots.Release(1)
 	var reply FetchReply
 	for _, have := range fetch.Haves {
 		if objectType, err := r.GetType(have); err == nil && objectType == object.TypeCommit {
@@ -55,7 +58,14 @@ func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchRe
 	if err != nil {
 		return reply, err
 	}
-	commits, err := r.listExclusiveCommits(wants.commits, reply.Common, smallFetchLimits.commitCount)
+	limits := catchUpLimits
+	if len(reply.Common) == 0 && len(wants.commits) > 0 {
+		limits = smallCloneLimits
+	}
+	commits, err := r.listExclusiveCommits(wants.commits, reply.Common, limits.commitCount)
+	if err == nil {
+		err = r.checkShallowBoundary(fetch.Shallows, wants.commits, commits)
+	}
 	if err != nil {
 		return reply, err
 	}
@@ -64,24 +74,46 @@ func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchRe
 			return reply, err
 		}
 	}
-	builder := r.newThinPackBuilder(ctx, smallFetchLimits.byteCount)
-	builder.walk.omitsBlobs = fetch.OmitsBlobs
-	if err := builder.addFetchedObjects(commits, wants.others, fetch.Tags); err != nil {
-		return reply, err
-	}
-	reply.Pack = builder.Finish()
-	return reply, nil
+	reply.Pack, err = r.planPack(ctx, packContent{
+		commits: commits, others: wants.others, tags: fetch.Tags,
+		omitsBlobs: fetch.OmitsBlobs, byteLimit: limits.byteCount,
+	})
+	return reply, err
 }
 
-// addFetchedObjects adds what commits and others introduce, and then tags (see Fetch).
-func (b *thinPackBuilder) addFetchedObjects(commits, others []oid.ID, tags iter.Seq2[oid.ID, oid.ID]) error {
-	if err := b.walk.walkObjects(commits, others); err != nil || tags == nil {
-		return err
+// checkShallowBoundary returns ErrPackTooLarge unless a shallow client needs exactly the commits that a
+// complete one with the same haves does. That holds if none of commits is shallow, and if no want or
+// parent outside commits is a proper ancestor of a shallow one: no path to it from a have is then cut.
+func (r *Reader) checkShallowBoundary(shallows, wants, commits []oid.ID) error {
+	const maxAncestryQueryCount = 20_000
+	if len(shallows) == 0 {
+		return nil
 	}
-	for tag, target := range tags {
-		if _, isAdded := b.offsets[target]; isAdded || b.walk.isInPrecedingPack(target) {
-			if err := b.walk.walkRefTarget(tag); err != nil {
-				return err
+	isSent, boundary := newIDSet(commits), make(idSet)
+	required := slices.Clone(wants)
+	for _, commit := range commits {
+		parents, err := r.GetParents(commit)
+		if err != nil {
+			return err
+		}
+		required = append(required, parents...)
+	}
+	required = slices.DeleteFunc(required, func(id oid.ID) bool { return isSent.has(id) || !boundary.add(id) })
+	if len(shallows)*len(required) > maxAncestryQueryCount {
+		return ErrPackTooLarge
+	}
+	for _, shallow := range shallows {
+		// No have that this repository knows descends from a commit that it does not.
+		if !r.HasObject(shallow) {
+			continue
+		}
+		if isSent.has(shallow) {
+			return ErrPackTooLarge
+		}
+		for _, commit := range required {
+			isAncestor, err := r.IsAncestor(commit, shallow)
+			if err != nil || isAncestor && commit != shallow {
+				return cmp.Or(err, ErrPackTooLarge)
 			}
 		}
 	}

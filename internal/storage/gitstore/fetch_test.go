@@ -18,6 +18,21 @@ func formatIDs(ids []oid.ID) (texts []string) {
 	return texts
 }
 
+// readPack closes planned, and returns nil if that is nil.
+func readPack(planned *FetchPack) []byte {
+	if planned == nil {
+		return nil
+	}
+	defer planned.Close()
+	var data bytes.Buffer
+	mustSucceed(planned.Write(&data))
+	return data.Bytes()
+}
+
+func fetchPack(t testing.TB, repository *Repository, fetch Fetch) []byte {
+	return readPack(must(repository.AnswerSmallFetch(t.Context(), fetch)).Pack)
+}
+
 // expectReachableObjects fails unless clone has exactly the objects that git lists for tips in source.
 func expectReachableObjects(t *testing.T, source, clone gitDirectory, tips []oid.ID, omitsBlobs bool) {
 	t.Helper()
@@ -38,7 +53,7 @@ func TestSmallFetchesGiveGitExactlyTheReachableObjects(t *testing.T) {
 				wants := []oid.ID{f.pickCommit(), f.pickCommit()}
 				reply := must(f.repository.AnswerSmallFetch(t.Context(), Fetch{Wants: wants, Haves: haves, IsDone: true, OmitsBlobs: omitsBlobs}))
 				expectEqual(t, "common", reply.Common, haves[1:])
-				clone.run(t, string(reply.Pack), "index-pack", "--stdin", "--fix-thin")
+				clone.run(t, string(readPack(reply.Pack)), "index-pack", "--stdin", "--fix-thin")
 				haves = append(haves, wants...)
 				expectReachableObjects(t, f.source, clone, haves[1:], omitsBlobs)
 			}
@@ -62,9 +77,9 @@ func TestNegotiationEndsWhenEveryWantReachesACommonCommit(t *testing.T) {
 		"only the root":    {[]oid.ID{root}, 12},
 		"one want is held": {[]oid.ID{wants[0], right}, 3},
 	} {
-		reply := must(repository.AnswerSmallFetch(t.Context(), Fetch{Wants: wants, Haves: test.haves}))
-		if (reply.Pack == nil) != (test.expectedObjectCount == 0) || reply.Pack != nil && reply.Pack[11] != test.expectedObjectCount {
-			t.Errorf("%s: the pack starts with %.12q; expected %d objects", name, reply.Pack, test.expectedObjectCount)
+		data := fetchPack(t, repository, Fetch{Wants: wants, Haves: test.haves})
+		if (data == nil) != (test.expectedObjectCount == 0) || data != nil && data[11] != test.expectedObjectCount {
+			t.Errorf("%s: the pack starts with %.12q; expected %d objects", name, data, test.expectedObjectCount)
 		}
 	}
 	if len(repository.getPacks()) > 0 {
@@ -77,11 +92,11 @@ func TestSmallFetchSendsWantedBlobsAndRefusesLargeOnes(t *testing.T) {
 	repository, replica := newTestRepository(t), newTestRepository(t)
 	small := newBlob("small")
 	tip := commitFiles(repository, oid.Zero, "a", string(small.Data))
-	receivePack(t, replica, must(repository.AnswerSmallFetch(t.Context(), Fetch{Wants: []oid.ID{computeID(small)}, IsDone: true, OmitsBlobs: true})).Pack)
+	receivePack(t, replica, fetchPack(t, repository, Fetch{Wants: []oid.ID{computeID(small)}, IsDone: true, OmitsBlobs: true}))
 	expectEqual(t, "blob", must(replica.ReadBlob(computeID(small))), small.Data)
 
 	incoming, tree := repository.NewIncoming(), must(repository.GetTree(tip))
-	for range smallFetchLimits.commitCount {
+	for range smallCloneLimits.commitCount {
 		tip = must(incoming.WriteCommit(newTestCommit(tree, tip)))
 	}
 	mustSucceed(incoming.Commit())
@@ -94,13 +109,27 @@ func TestThinPackLimitsDeltaDepth(t *testing.T) {
 	t.Parallel()
 	repository, clone := newTestRepository(t), newGitDirectory(t)
 	tip := commitFiles(repository, oid.Zero, "a", "0", "b", "0", "c", "0", "d", "0", "e", "0")
-	for index := range maxThinDeltaDepth + 20 {
+	commits := []oid.ID{tip}
+	for index := range 2 * maxFetchDeltaDepth {
 		tip = commitFiles(repository, tip, "a", fmt.Sprint("edit ", index))
+		commits = append(commits, tip)
 	}
-	clone.run(t, string(must(repository.AnswerSmallFetch(t.Context(), Fetch{Wants: []oid.ID{tip}, IsDone: true})).Pack), "index-pack", "--stdin", "fetched.pack")
-	statistics := clone.run(t, "", "verify-pack", "--stat-only", "fetched.pack")
-	if !strings.HasSuffix(statistics, fmt.Sprintf("chain length = %d: 1 object\n", maxThinDeltaDepth)) {
-		t.Errorf("the longest chain is not %d:\n%s", maxThinDeltaDepth, statistics[len(statistics)-60:])
+	for name, test := range map[string]struct {
+		data               []byte
+		minDepth, maxDepth int
+	}{
+		"pushed.pack": {must(repository.BuildThinPack(t.Context(), commits, 1<<20)), maxThinDeltaDepth, maxThinDeltaDepth},
+		"fetched.pack": {
+			fetchPack(t, repository, Fetch{Wants: []oid.ID{tip}, IsDone: true}), maxThinDeltaDepth, maxFetchDeltaDepth,
+		},
+	} {
+		clone.run(t, string(test.data), "index-pack", "--stdin", "--strict", name)
+		statistics := clone.run(t, "", "verify-pack", "--stat-only", name)
+		var depth int
+		must(fmt.Sscanf(statistics[strings.LastIndex(statistics, "chain length"):], "chain length = %d", &depth))
+		if depth < test.minDepth || depth > test.maxDepth {
+			t.Errorf("%s: the longest chain is %d; expected %d to %d", name, depth, test.minDepth, test.maxDepth)
+		}
 	}
 }
 
@@ -108,13 +137,11 @@ func TestCachedClonesHaveExactlyTheReachableObjects(t *testing.T) {
 	runWithHistories(t, func(t *testing.T, f *fixture) {
 		cloneInto := func(wants []oid.ID, omitsBlobs bool) *clonePack {
 			prepared, clone := must(f.repository.PrepareClone(t.Context(), Fetch{Wants: wants, OmitsBlobs: omitsBlobs})), newGitDirectory(t)
-			var data bytes.Buffer
-			mustSucceed(prepared.WritePack(&data))
 			arguments := []string{"index-pack", "--stdin", "--strict"} // It refuses duplicates and thin packs.
 			if omitsBlobs {
 				arguments = arguments[:2]
 			}
-			clone.run(t, data.String(), arguments...)
+			clone.run(t, string(readPack(prepared)), arguments...)
 			expectReachableObjects(t, f.source, clone, wants, omitsBlobs)
 			return prepared.base
 		}

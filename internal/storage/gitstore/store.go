@@ -27,6 +27,7 @@ import (
 	"regexp"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -62,6 +63,8 @@ type Store struct {
 	caches    *caches
 	// gitSlots and packBuildSlots bound the packs that git and this process generate at one time.
 	gitSlots, packBuildSlots *semaphore.Weighted
+	// fetchMemoryBytes is the total of all memoryLeases.
+	fetchMemoryBytes atomic.Int64
 
 	mutex        sync.Mutex
 	repositories map[string]func() (*Repository, error) // each opens once; nil after Close

@@ -67,21 +67,15 @@ func (r *Reader) newThinPackBuilder(ctx context.Context, byteLimit int) *thinPac
 }
 
 func (b *thinPackBuilder) addObject(introduced introducedObject) error {
-	maxDataLength := maxExpectedCompression * (b.byteLimit - b.GetByteCount())
 	if b.depths[introduced.previous] == maxThinDeltaDepth {
 		introduced.previous = oid.Zero
 	}
-	content, encoded, err := b.encodeObject(introduced, int64(maxDataLength))
+	entry, err := b.reader.encodeEntry(introduced, b.byteLimit-b.GetByteCount())
 	if err != nil {
 		return err
 	}
-	entry := pack.Entry{Type: introduced.objectType, Data: content}
-	if encoded != nil {
-		entry.Data, entry.BaseID = encoded, introduced.previous
-		b.depths[introduced.id] = b.depths[introduced.previous] + 1
-	}
-	if len(entry.Data) > maxDataLength {
-		return ErrPackTooLarge
+	if !entry.BaseID.IsZero() {
+		b.depths[introduced.id] = b.depths[entry.BaseID] + 1
 	}
 	if b.offsets[introduced.id] = b.AddOnBase(entry, b.offsets[entry.BaseID]); b.GetByteCount() > b.byteLimit {
 		return ErrPackTooLarge
@@ -89,27 +83,41 @@ func (b *thinPackBuilder) addObject(introduced introducedObject) error {
 	return nil
 }
 
+// encodeEntry returns ErrPackTooLarge for an object that is not expected to compress to byteLimit.
+func (r *Reader) encodeEntry(introduced introducedObject, byteLimit int) (pack.Entry, error) {
+	maxDataLength := maxExpectedCompression * byteLimit
+	content, encoded, err := r.encodeObject(introduced, int64(maxDataLength))
+	entry := pack.Entry{Type: introduced.objectType, Data: content}
+	if encoded != nil {
+		entry.Data, entry.BaseID = encoded, introduced.previous
+	}
+	if err == nil && len(entry.Data) > maxDataLength {
+		err = ErrPackTooLarge
+	}
+	return entry, err
+}
+
 // encodeObject returns the content of an object, and a delta if one is at most half
 // as long. It reads no object that is longer than sizeLimit.
-func (b *thinPackBuilder) encodeObject(introduced introducedObject, sizeLimit int64) (content, encoded []byte, err error) {
+func (r *Reader) encodeObject(introduced introducedObject, sizeLimit int64) (content, encoded []byte, err error) {
 	if introduced.objectType == object.TypeTree {
 		if content = introduced.content; !introduced.previous.IsZero() {
 			encoded = object.EncodeTreeDelta(introduced.previousContent, content, len(content)/2)
 		}
 		return content, encoded, nil
 	}
-	if size, err := b.reader.GetSize(introduced.id); err != nil {
+	if size, err := r.GetSize(introduced.id); err != nil {
 		return nil, nil, err
 	} else if size > sizeLimit {
 		return nil, nil, ErrPackTooLarge
 	}
-	content, err = b.reader.readTyped(introduced.id, introduced.objectType, wholeContent)
+	content, err = r.readTyped(introduced.id, introduced.objectType, wholeContent)
 	if err != nil || introduced.previous.IsZero() || len(content) < minSplicedBlobSize {
 		return content, nil, err
 	}
-	if size, err := b.reader.GetSize(introduced.previous); err != nil || size > sizeLimit {
+	if size, err := r.GetSize(introduced.previous); err != nil || size > sizeLimit {
 		return content, nil, err
 	}
-	base, err := b.reader.ReadBlob(introduced.previous)
+	base, err := r.ReadBlob(introduced.previous)
 	return content, delta.EncodeSplice(base, content, len(content)/2), err
 }
