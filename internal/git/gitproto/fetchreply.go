@@ -11,7 +11,7 @@ import (
 // AppendReplyHeader appends the version 2 reply to f up to its pack. common lists
 // the haves that the server has. If hasPack is false, the reply is complete.
 // Otherwise multiplexed packets and a flush packet must follow.
-func (f *FetchRequest) AppendReplyHeader(buffer []byte, common []oid.ID, hasPack bool) []byte {
+func (f *FetchRequest) AppendReplyHeader(buffer []byte, common, newShallows []oid.ID, hasPack bool) []byte {
 	if !f.IsDone {
 		if buffer = AppendPacket(buffer, "acknowledgments\n"); len(common) == 0 {
 			buffer = AppendPacket(buffer, "NAK\n")
@@ -23,6 +23,13 @@ func (f *FetchRequest) AppendReplyHeader(buffer []byte, common []oid.ID, hasPack
 			return append(buffer, FlushPacket...)
 		}
 		buffer = append(AppendPacket(buffer, "ready\n"), DelimiterPacket...)
+	}
+	if f.HasDepthOne {
+		buffer = AppendPacket(buffer, "shallow-info\n")
+		for _, id := range newShallows {
+			buffer = AppendPacket(buffer, "shallow ", id.String())
+		}
+		buffer = append(buffer, DelimiterPacket...)
 	}
 	return AppendPacket(buffer, "packfile\n")
 }

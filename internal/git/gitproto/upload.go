@@ -29,6 +29,8 @@ type FetchRequest struct {
 	AcceptsThinPack, AcceptsOffsetDeltas bool
 	// OmitsBlobs reports the filter blob:none.
 	OmitsBlobs bool
+	// HasDepthOne reports the argument "deepen 1".
+	HasDepthOne bool
 	// HasOtherArguments reports an argument that changes the reply and that the fields above do not describe.
 	HasOtherArguments bool
 	// IncludesTags asks for the annotated tags of the objects that are sent. A
@@ -148,6 +150,8 @@ func (f *FetchRequest) addArgument(line []byte) error {
 		f.AcceptsOffsetDeltas = true
 	case "filter blob:none":
 		f.OmitsBlobs = true
+	case "deepen 1":
+		f.HasDepthOne = true
 	case "include-tag":
 		f.IncludesTags = true
 	case "no-progress":

@@ -95,7 +95,7 @@ func TestFetchSummary(t *testing.T) {
 		"v2 other filter": {encodeCommand("fetch", wantLine, "filter tree:0"), true, FetchRequest{HasOtherArguments: true}},
 		"v2 deepen-not":   {encodeCommand("fetch", wantLine, "deepen-not v1"), true, FetchRequest{NeedsRefs: true, HasOtherArguments: true}},
 		"v0 fetch":        {encodePackets(wantLine+" ofs-delta\n", FlushPacket, haveLine, haveLine, "done\n"), false, FetchRequest{Haves: []oid.ID{secondID, secondID}, IsDone: true}},
-		"v0 relative":     {encodePackets(wantLine+" deepen-relative", "deepen 1", FlushPacket), false, FetchRequest{NeedsRefs: true, HasOtherArguments: true}},
+		"v0 relative":     {encodePackets(wantLine+" deepen-relative", "deepen 1", FlushPacket), false, FetchRequest{NeedsRefs: true, HasDepthOne: true}},
 	} {
 		test.expected.Wants = []oid.ID{firstID}
 		request, err := ParseUploadRequest(test.body, test.isVersion2)

@@ -138,7 +138,7 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		}
 	}
 	if isClone(repository, fetch) {
-		if isPlain && fetch.IsDone && len(fetch.Shallows) == 0 {
+		if isPlain && fetch.IsDone && len(fetch.Shallows) == 0 && !fetch.HasDepthOne {
 			return h.serveClone(call, repository, fetch, selection, output)
 		}
 		return h.gates.clone.run(call.ctx, func() error { return h.runUploadPack(call, repository, fetch, body, output) })
@@ -168,7 +168,7 @@ func (h *Handler) runUploadPack(
 func (h *Handler) selectObjects(call *exchange, fetch *gitproto.FetchRequest) (gitstore.Fetch, error) {
 	selection := gitstore.Fetch{
 		Wants: fetch.Wants, Haves: fetch.Haves, Shallows: fetch.Shallows,
-		IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs,
+		HasDepthOne: fetch.HasDepthOne, IsDone: fetch.IsDone, OmitsBlobs: fetch.OmitsBlobs,
 	}
 	if fetch.IncludesTags {
 		refs, err := h.config.Objects.ListLocalRefs(call.ctx, call.repository)
@@ -182,11 +182,15 @@ func (h *Handler) selectObjects(call *exchange, fetch *gitproto.FetchRequest) (g
 
 // serveSmallFetch has written nothing if it returns gitstore.ErrPackTooLarge.
 func serveSmallFetch(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, selection gitstore.Fetch, output io.Writer) error {
-	reply, err := repository.AnswerSmallFetch(call.ctx, selection)
+	var reply gitstore.FetchReply
+	err := budget.Compute(call.ctx, func() (err error) {
+		reply, err = repository.AnswerSmallFetch(call.ctx, selection)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	header := fetch.AppendReplyHeader(nil, reply.Common, reply.Pack != nil)
+	header := fetch.AppendReplyHeader(nil, reply.Common, reply.NewShallows, reply.Pack != nil)
 	if reply.Pack == nil {
 		_, err = output.Write(header)
 		return err
@@ -212,16 +216,17 @@ func sendPack(header []byte, pack *gitstore.FetchPack, output io.Writer) error {
 
 // serveClone sends a cached pack and what has changed since it was generated.
 func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fetch *gitproto.FetchRequest, selection gitstore.Fetch, output io.Writer) error {
-	if _, err := output.Write(fetch.AppendReplyHeader(nil, nil, true)); err != nil {
+	if _, err := output.Write(fetch.AppendReplyHeader(nil, nil, nil, true)); err != nil {
 		return err
 	}
 	stopKeepalives := startKeepalives(call, keepaliveInterval)
 	err := h.gates.cloneTransfer.run(call.ctx, func() error {
 		var clone *gitstore.FetchPack
-		err := h.gates.clone.run(call.ctx, func() (err error) {
+		prepareClone := func() (err error) {
 			clone, err = repository.PrepareClone(call.ctx, selection)
 			return err
-		})
+		}
+		err := h.gates.clone.run(call.ctx, func() error { return budget.Compute(call.ctx, prepareClone) })
 		if stopKeepalives(); err != nil {
 			return err
 		}

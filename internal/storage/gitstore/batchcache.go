@@ -30,8 +30,10 @@ const (
 )
 
 type batchKey struct {
-	id   oid.ID
-	kind batchKind
+	id oid.ID
+	// snapshotBase, unless zero, takes the place of the parents of the commit id.
+	snapshotBase oid.ID
+	kind         batchKind
 }
 
 // getBatchByteCount weighs a cached batch. nil records that the batch exceeds maxBatchBytes.
@@ -66,6 +68,9 @@ func (r *Repository) loadBatch(ctx context.Context, key batchKey) (*sharedBatch,
 			return r.visitWholeObject(key.id, walk.visit)
 		}
 		walk.omitsBlobs = key.kind == batchOfCommitWithoutBlobs
+		if !key.snapshotBase.IsZero() {
+			return walk.walkSnapshot(key.id, key.snapshotBase)
+		}
 		return walk.walkCommit(key.id)
 	})
 	if errors.Is(err, ErrPackTooLarge) {

@@ -1,7 +1,6 @@
 package gitstore
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -20,11 +19,13 @@ var (
 	smallCloneLimits = fetchLimits{commitCount: 4000, byteCount: 8 << 20}
 )
 
-// Fetch is one round of a fetch that does not change the depth of the client's history.
+// Fetch is one round of a fetch.
 type Fetch struct {
 	Wants, Haves []oid.ID
 	// Shallows are the commits whose parents the client lacks.
 	Shallows []oid.ID
+	// HasDepthOne asks for the wanted commits without their ancestors.
+	HasDepthOne bool
 	// IsDone reports that the client offers no further haves.
 	IsDone bool
 	// OmitsBlobs leaves out the blobs that are not wanted by ID, like the filter "blob:none".
@@ -38,6 +39,8 @@ type Fetch struct {
 type FetchReply struct {
 	// Common lists the haves that are commits of this repository.
 	Common []oid.ID
+	// NewShallows are the commits whose parents the client must from now on treat as absent.
+	NewShallows []oid.ID
 	// Pack is a thin pack, or nil if the client should offer more haves.
 	Pack *FetchPack
 }
@@ -57,6 +60,9 @@ func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchRe
 	wants, err := r.splitWants(fetch.Wants)
 	if err != nil {
 		return reply, err
+	}
+	if fetch.HasDepthOne {
+		return r.answerSnapshotFetch(ctx, fetch, wants, reply)
 	}
 	limits := catchUpLimits
 	if len(reply.Common) == 0 && len(wants.commits) > 0 {
@@ -79,45 +85,6 @@ func (r *Repository) AnswerSmallFetch(ctx context.Context, fetch Fetch) (FetchRe
 		omitsBlobs: fetch.OmitsBlobs, byteLimit: limits.byteCount,
 	})
 	return reply, err
-}
-
-// checkShallowBoundary returns ErrPackTooLarge unless a shallow client needs exactly the commits that a
-// complete one with the same haves does. That holds if none of commits is shallow, and if no want or
-// parent outside commits is a proper ancestor of a shallow one: no path to it from a have is then cut.
-func (r *Reader) checkShallowBoundary(shallows, wants, commits []oid.ID) error {
-	const maxAncestryQueryCount = 20_000
-	if len(shallows) == 0 {
-		return nil
-	}
-	isSent, boundary := newIDSet(commits), make(idSet)
-	required := slices.Clone(wants)
-	for _, commit := range commits {
-		parents, err := r.GetParents(commit)
-		if err != nil {
-			return err
-		}
-		required = append(required, parents...)
-	}
-	required = slices.DeleteFunc(required, func(id oid.ID) bool { return isSent.has(id) || !boundary.add(id) })
-	if len(shallows)*len(required) > maxAncestryQueryCount {
-		return ErrPackTooLarge
-	}
-	for _, shallow := range shallows {
-		// No have that this repository knows descends from a commit that it does not.
-		if !r.HasObject(shallow) {
-			continue
-		}
-		if isSent.has(shallow) {
-			return ErrPackTooLarge
-		}
-		for _, commit := range required {
-			isAncestor, err := r.IsAncestor(commit, shallow)
-			if err != nil || isAncestor && commit != shallow {
-				return cmp.Or(err, ErrPackTooLarge)
-			}
-		}
-	}
-	return nil
 }
 
 // wantedObjects are the commits that wants peel to, and the wants that are not commits.

@@ -48,6 +48,8 @@ func (p *FetchPack) Close() {
 type packContent struct {
 	// commits are in parents-first order. The receiver has their other parents, or gets them in base.
 	commits []oid.ID
+	// snapshotBase, unless zero, is a commit that the receiver has instead of those parents.
+	snapshotBase oid.ID
 	// others are the wants that are not commits.
 	others     []oid.ID
 	tags       iter.Seq2[oid.ID, oid.ID] // see Fetch
@@ -105,7 +107,7 @@ func (p *packPlanner) addContent(ctx context.Context) error {
 		kind = batchOfCommitWithoutBlobs
 	}
 	for _, commit := range p.commits {
-		batch, err := p.repository.getBatch(ctx, batchKey{commit, kind})
+		batch, err := p.repository.getBatch(ctx, batchKey{id: commit, snapshotBase: p.snapshotBase, kind: kind})
 		if err == nil {
 			err = p.addBatch(ctx, batch)
 		}
@@ -182,7 +184,7 @@ func (p *packPlanner) addEntry(ctx context.Context, batch *sharedBatch, index in
 		deltaDepth = base.deltaDepth + 1
 	}
 	if deltaDepth > maxFetchDeltaDepth || deltaDepth > maxThinDeltaDepth && entry.ID[0]%anchorInterval == 0 {
-		whole, err := p.repository.getBatch(ctx, batchKey{entry.ID, batchOfWholeObject})
+		whole, err := p.repository.getBatch(ctx, batchKey{id: entry.ID, kind: batchOfWholeObject})
 		if err != nil {
 			return err
 		}

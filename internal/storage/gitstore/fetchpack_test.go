@@ -137,7 +137,7 @@ func TestACommitThatIsTooLargeIsEncodedOnce(t *testing.T) {
 	fetch := Fetch{Wants: []oid.ID{commitRandomFile(repository, root, maxBatchBytes)}, Haves: []oid.ID{root}}
 	_, err := repository.AnswerSmallFetch(t.Context(), fetch)
 	require.ErrorIs(t, err, ErrPackTooLarge)
-	batch, isCached := repository.caches.batches.GetIfPresent(batchKey{fetch.Wants[0], batchOfCommit})
+	batch, isCached := repository.caches.batches.GetIfPresent(batchKey{id: fetch.Wants[0], kind: batchOfCommit})
 	require.True(t, isCached && batch == nil, "the cache has the refusal")
 	require.Zero(t, repository.store.fetchMemoryBytes.Load())
 }
