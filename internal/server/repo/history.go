@@ -1,8 +1,6 @@
 package repo
 
 import (
-	"errors"
-	"io"
 	"strings"
 
 	"causal.example/causal/internal/chain"
@@ -28,6 +26,8 @@ type history struct {
 	skipsLFSContent bool
 	// changedFileCount is the length of all diffs so far, for which memory is reserved.
 	changedFileCount int64
+	// prepared is nil unless a push was prepared.
+	prepared *preparedObjects
 }
 
 func (h *history) ensureObjects(ids ...oid.ID) error {
@@ -149,6 +149,11 @@ func (h *history) HasPointerConflict(blob oid.ID) (bool, error) {
 	if err != nil || class.Kind != gitstore.BlobLFSPointer {
 		return class.Kind == gitstore.BlobLFSConflict, err
 	}
+	if h.prepared != nil {
+		if hasMarkers, isRead := h.prepared.hasConflictMarkers[class.Pointer.OID]; isRead {
+			return hasMarkers, nil
+		}
+	}
 	text, err := h.readSmallLFSObject(class.Pointer, lfspointer.MaxConflictSize)
 	return lfspointer.HasConflictMarkers(text), err
 }
@@ -178,15 +183,7 @@ func (h *history) readSmallLFSObject(pointer lfspointer.Pointer, maxSize int64) 
 	if err != nil {
 		return nil, err
 	}
-	content, _, err := h.objects.OpenLFS(h.ctx, h.request.Repository, id)
-	if errors.Is(err, blobstore.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer content.Close()
-	return io.ReadAll(io.LimitReader(content, maxSize+1))
+	return h.readLFSObject(id, maxSize)
 }
 
 func (h *history) ReadBlob(blob oid.ID, _ int) ([]byte, error) {
@@ -200,6 +197,9 @@ func (h *history) ReadBlob(blob oid.ID, _ int) ([]byte, error) {
 // still in the outbox, whereas the blobs that matter, those in the history of a
 // link 0, arrive with the trunk's tip that ledger.GetScope waits for.
 func (h *history) IsNew(id oid.ID) (bool, error) {
+	if h.prepared != nil && h.prepared.newBlobs[id] {
+		return true, nil
+	}
 	if h.repository.HasObject(id) || !h.git.HasObject(id) {
 		return false, nil
 	}

@@ -31,6 +31,6 @@ func TestPanicInTheSequencerEndsItsBatchAndLeavesTheBranchUsable(t *testing.T) {
 		database: state.NewDatabase(nil, panickingLog{}), ctx: context.Background(), logger: slog.New(slog.DiscardHandler),
 	}
 	for range 2 {
-		require.ErrorIs(t, service.sequenceSubmit(&submit{refName: defaultBranchRef}, true), errNotInBatch)
+		require.ErrorIs(t, service.sequenceSubmit(&submit{refName: defaultBranchRef}, turnShared), errNotInBatch)
 	}
 }

@@ -128,6 +128,7 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 	}
 	defer incoming.Discard()
 	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming, startSequence: s.database.GetSequence()}
+	attempt.prepared = s.preparePush(ctx, request, attempt, nil)
 	err = s.update(ctx, request, state.RoleWrite, attempt.evaluate)
 	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
 		return s.pushProvisionally(ctx, request, attempt, err)

@@ -31,8 +31,10 @@ type pushAttempt struct {
 	// startSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
 	startSequence uint64
 
-	// secured is the object work of the latest evaluation, which the next can reuse.
-	secured *securedObjects
+	// prepared is nil if the push was not prepared. Its evaluation then does that work.
+	prepared *preparedObjects
+	// packed is from the latest evaluation, and the next can reuse it.
+	packed *packedObjects
 	// plan and messages are the result of the latest evaluation.
 	plan     *chain.Plan
 	messages []string
@@ -56,6 +58,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 	if err != nil {
 		return err
 	}
+	objects.prepared = p.prepared
 	if p.plan, err = p.planBranches(objects, rules, commands); err != nil {
 		return err
 	}
@@ -66,7 +69,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return api.Refusef(api.CodeDryRun, "This was a dry run, and nothing was changed.")
 	}
 	// This reads which commits are accepted, so it precedes the writes.
-	if err := p.secureObjects(objects, rules); err != nil {
+	if err := p.attachObjects(objects, rules); err != nil {
 		return err
 	}
 	p.messages = append(p.messages, describePlan(p.plan)...)

@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/blobstore"
@@ -20,19 +21,19 @@ const (
 	// inlinePackSize is the size in bytes up to which a pack rides in the log entry.
 	inlinePackSize = 256 << 10
 	// lfsRecordBatchSize bounds the LFS records in one command.
-	lfsRecordBatchSize = 10_000
+	lfsRecordBatchSize = 100_000
 )
 
-// securedObjects is what a command needs so that its objects are durable.
-type securedObjects struct {
-	// gcEpoch is the epoch in which the peers confirmed their copies.
+// packedObjects is how the Git objects of one pushAttempt become durable.
+type packedObjects struct {
+	// gcEpoch is the epoch in which the pack was built.
 	gcEpoch uint64
-	// inlinePack is nil if a majority already stores the Git objects.
+	// inlinePack rides in the command.
 	inlinePack []byte
-	// lfsObjects are durable on a majority and have no record yet.
-	lfsObjects []blobstore.Object
-	// missingLFSObjects are those that the push may lack, and does.
-	missingLFSObjects []blobstore.Object
+	// needsReplication is set while the objects are too large for that, and no majority stores them.
+	needsReplication bool
+	// boundary is that of newObjects.
+	boundary []oid.ID
 }
 
 // newObjects are the roots of what a push adds to the accepted history.
@@ -43,53 +44,61 @@ type newObjects struct {
 	boundary []oid.ID
 }
 
-// secureObjects makes the push's Git and LFS objects durable on a majority, or
-// attaches them to the command. The set of accepted commits only grows, so the
-// work of an earlier evaluation stays valid until a garbage collection begins.
-func (p *pushAttempt) secureObjects(objects *history, rules chain.Rules) error {
-	gcEpoch := objects.keys.GCEpoch().GetVersion(objects.txn)
-	if p.secured == nil || p.secured.gcEpoch != gcEpoch {
-		secured, err := p.replicateObjects(objects, rules, gcEpoch)
-		if err != nil {
+// attachObjects adds the push's Git objects and LFS records to the command. What is too
+// large for it is replicated after the evaluation, so a refused push sends nothing. The set of
+// accepted commits only grows, so earlier work stays valid until a garbage collection begins.
+func (p *pushAttempt) attachObjects(objects *history, rules chain.Rules) error {
+	gcEpoch, tips := objects.keys.GCEpoch().GetVersion(objects.txn), listNewTips(p.commands)
+	if p.prepared == nil || p.prepared.gcEpoch != gcEpoch {
+		p.prepared = objects.listPushedObjects(rules, tips, gcEpoch)
+		p.prepared.confirmLFSObjects(objects.session, p.options)
+	}
+	if p.prepared.err != nil {
+		return p.prepared.err
+	}
+	if p.packed == nil || p.packed.gcEpoch != gcEpoch {
+		if err := p.packObjects(objects, rules, gcEpoch); err != nil {
 			return err
 		}
-		p.secured = secured
 	}
-	if p.secured.inlinePack != nil {
-		objects.txn.AttachPack(objects.request.Repository, p.secured.inlinePack)
+	if p.packed.inlinePack != nil {
+		objects.txn.AttachPack(objects.request.Repository, p.packed.inlinePack)
 	}
-	writeLFSRecords(objects.txn, objects.keys, p.secured.lfsObjects)
-	for _, missing := range p.secured.missingLFSObjects {
+	records := p.prepared.lfsObjects
+	writeLFSRecords(objects.txn, objects.keys, records[:min(len(records), lfsRecordBatchSize)])
+	for _, missing := range p.prepared.missingLFSObjects {
 		objects.keys.AwaitedLFSObject(missing.ID).Put(objects.txn, state.LFSObject{OID: missing.ID, Size: missing.Size})
 	}
+	prepared, packed := p.prepared, p.packed
+	objects.txn.PrecedeCommit(func() error {
+		if packed.needsReplication {
+			if err := objects.objects.ReplicateGit(objects.ctx, objects.request.Repository, tips, packed.boundary); err != nil {
+				return err
+			}
+			packed.needsReplication = false
+		}
+		return prepared.commitExcessLFSRecords(objects.session)
+	})
 	return nil
 }
 
-func (p *pushAttempt) replicateObjects(objects *history, rules chain.Rules, gcEpoch uint64) (*securedObjects, error) {
-	tips := listNewTips(p.commands)
-	added, err := objects.listNewObjects(rules, tips)
+// packObjects sets p.packed.
+func (p *pushAttempt) packObjects(objects *history, rules chain.Rules, gcEpoch uint64) error {
+	added, err := objects.listNewObjects(rules, listNewTips(p.commands))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	secured := &securedObjects{gcEpoch: gcEpoch}
-	lfsObjects, err := objects.confirmLFSObjects(added.ids, p.options, func(needed []blobstore.Object) (_ []blobstore.Object, err error) {
-		secured.missingLFSObjects, err = objects.newLFSConfirmer(gcEpoch)(needed)
-		return secured.missingLFSObjects, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	secured.inlinePack, err = objects.git.BuildThinPack(objects.ctx, added.ids, inlinePackSize)
+	packed := &packedObjects{gcEpoch: gcEpoch, boundary: added.boundary}
+	packed.inlinePack, err = objects.git.BuildThinPackWithout(objects.ctx, added.ids, p.prepared.replicated, inlinePackSize)
 	if errors.Is(err, gitstore.ErrPackTooLarge) {
-		if err = p.storeObjects(); err == nil {
-			err = objects.objects.ReplicateGit(objects.ctx, objects.request.Repository, tips, added.boundary)
-		}
+		packed.needsReplication = true
+		packed.boundary = append(packed.boundary, p.prepared.replicatedTips...)
+		err = p.storeObjects()
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		p.packed = packed
 	}
-	secured.lfsObjects, err = objects.commitExcessLFSRecords(lfsObjects, gcEpoch)
-	return secured, err
+	return err
 }
 
 // storeObjects moves the quarantine into the repository. A tip that was already
@@ -132,16 +141,26 @@ func (h *history) listNewObjects(rules chain.Rules, tips []oid.ID) (newObjects, 
 // lfsConfirmer makes objects durable, and returns those that were never uploaded.
 type lfsConfirmer func(objects []blobstore.Object) (missing []blobstore.Object, err error)
 
-func (s *session) newLFSConfirmer(gcEpoch uint64) lfsConfirmer {
-	return func(objects []blobstore.Object) ([]blobstore.Object, error) {
-		return s.objects.ConfirmLFS(s.ctx, s.request.Repository, gcEpoch, objects)
-	}
-}
-
 // confirmLFSObjects returns the LFS objects without a record that roots
 // introduce. It refuses the push if confirm reports any of them missing.
 func (h *history) confirmLFSObjects(roots []oid.ID, options pushOptions, confirm lfsConfirmer) ([]blobstore.Object, error) {
-	paths := map[blobstore.Object]string{}
+	pointers, err := h.listLFSPointers(roots)
+	if err != nil {
+		return nil, err
+	}
+	return pointers.confirm(options, confirm)
+}
+
+// lfsPointers are the LFS pointers that a push introduces.
+type lfsPointers struct {
+	// unrecordedPaths has a path of each object without a record.
+	unrecordedPaths map[blobstore.Object]string
+	// smallObjects are those that could consist of conflict markers.
+	smallObjects []blobstore.ID
+}
+
+func (h *history) listLFSPointers(roots []oid.ID) (lfsPointers, error) {
+	pointers := lfsPointers{unrecordedPaths: map[blobstore.Object]string{}}
 	err := h.git.ListIntroduced(h.ctx, roots, func(file gitstore.File) error {
 		class, err := h.git.ClassifyBlob(file.ID)
 		if err != nil || class.Kind != gitstore.BlobLFSPointer || class.Pointer.Size == 0 {
@@ -149,15 +168,24 @@ func (h *history) confirmLFSObjects(roots []oid.ID, options pushOptions, confirm
 		}
 		id, err := blobstore.ParseID(class.Pointer.OID)
 		needed := blobstore.Object{ID: id, Size: class.Pointer.Size}
-		if _, isListed := paths[needed]; !isListed {
+		if needed.Size <= lfspointer.MaxConflictSize {
+			pointers.smallObjects = append(pointers.smallObjects, id)
+		}
+		if _, isListed := pointers.unrecordedPaths[needed]; !isListed {
 			if record, _ := h.keys.LFSObject(id).Get(h.view); record.Size != needed.Size {
-				paths[needed] = file.Path
+				pointers.unrecordedPaths[needed] = file.Path
 			}
 		}
 		return err
 	})
-	if err != nil || len(paths) == 0 {
-		return nil, err
+	return pointers, err
+}
+
+// confirm is the part of history.confirmLFSObjects that needs no view.
+func (l lfsPointers) confirm(options pushOptions, confirm lfsConfirmer) ([]blobstore.Object, error) {
+	paths := l.unrecordedPaths
+	if len(paths) == 0 {
+		return nil, nil
 	}
 	needed := slices.Collect(maps.Keys(paths))
 	missing, err := confirm(needed)
@@ -176,25 +204,6 @@ func (h *history) confirmLFSObjects(roots []oid.ID, options pushOptions, confirm
 	}
 	slices.SortFunc(refusals, func(left, right *api.Refusal) int { return strings.Compare(left.Path, right.Path) })
 	return nil, explain.CombineFiles(refusals, "Nothing was changed.")
-}
-
-// commitExcessLFSRecords commits records ahead of the push until one batch
-// remains, which it returns. If the push then fails, those objects are only kept
-// needlessly.
-func (s *session) commitExcessLFSRecords(objects []blobstore.Object, gcEpoch uint64) ([]blobstore.Object, error) {
-	for ; len(objects) > lfsRecordBatchSize; objects = objects[lfsRecordBatchSize:] {
-		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error {
-			// After a garbage collection the push fails its own comparison and starts again.
-			if s.keys.GCEpoch().GetVersion(txn) == gcEpoch {
-				writeLFSRecords(txn, s.keys, objects[:lfsRecordBatchSize])
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return objects, nil
 }
 
 func writeLFSRecords(txn *state.Txn, keys state.RepositoryKeys, objects []blobstore.Object) {

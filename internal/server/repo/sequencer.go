@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -12,9 +13,23 @@ import (
 // maxSubmitBatch bounds the submits in one command.
 const maxSubmitBatch = 256
 
-// errNotInBatch means that a submit changed nothing and must be evaluated
-// alone, which also gives its refusal a current view.
+// errNotInBatch means that a submit changed nothing. It is evaluated again outside the
+// sequencer, where its refusal can wait for a current view without delaying others.
 var errNotInBatch = errors.New("the submit was left out of its batch")
+
+// errNotEvaluated means that a batch ended before a submit, which joins the next one.
+var errNotEvaluated = errors.New("the submit was not evaluated in its batch")
+
+// turnKind is how a submit takes its turn in the sequencer.
+type turnKind int
+
+const (
+	// turnShared is for a small submit without merges, which can be rebuilt in another's quarantine.
+	turnShared turnKind = iota
+	turnAlone
+	// turnFinal is turnAlone that ends with the submit's own error, never with errNotInBatch.
+	turnFinal
+)
 
 // sequencers orders the submits to each branch. One batch is in flight per
 // branch, and the submits that arrive meanwhile form the next, so a branch
@@ -30,23 +45,34 @@ type branchID struct{ repository, refName string }
 
 type queuedSubmit struct {
 	*submit
-	canShareBatch bool
-	result        chan error
+	turn   turnKind
+	result chan error
 }
 
 // sequenceSubmit returns when the submit's batch is over. It takes no context,
 // because the batch uses the submit's quarantine until then.
-func (s *Service) sequenceSubmit(next *submit, canShareBatch bool) error {
-	queued := &queuedSubmit{submit: next, canShareBatch: canShareBatch, result: make(chan error, 1)}
+func (s *Service) sequenceSubmit(next *submit, turn turnKind) error {
+	queued := &queuedSubmit{submit: next, turn: turn, result: make(chan error, 1)}
 	branch := branchID{next.request.Repository, next.refName}
-	if isFirst := s.sequencers.enqueue(branch, queued); isFirst {
-		go func() {
-			for batch := s.sequencers.takeBatch(branch); len(batch) > 0; batch = s.sequencers.takeBatch(branch) {
-				s.commitBatch(batch)
-			}
-		}()
+	for {
+		if isFirst := s.sequencers.enqueue(branch, queued); isFirst {
+			go s.runSequencer(branch)
+		}
+		if err := <-queued.result; !errors.Is(err, errNotEvaluated) {
+			return err
+		}
 	}
-	return <-queued.result
+}
+
+func (s *Service) runSequencer(branch branchID) {
+	for prefersShared := false; ; {
+		batch := s.sequencers.takeBatch(branch, prefersShared)
+		if len(batch) == 0 {
+			return
+		}
+		prefersShared = batch[0].turn != turnShared
+		s.commitBatch(batch)
+	}
 }
 
 func (q *sequencers) enqueue(branch branchID, queued *queuedSubmit) (isFirst bool) {
@@ -60,8 +86,9 @@ func (q *sequencers) enqueue(branch branchID, queued *queuedSubmit) (isFirst boo
 	return !isRunning
 }
 
-// takeBatch returns the oldest submit and those after it that can share its quarantine.
-func (q *sequencers) takeBatch(branch branchID) []*queuedSubmit {
+// takeBatch returns the oldest submit if it goes alone, and otherwise those that share a batch. With
+// prefersShared those come first, so that they wait for at most one submit that goes alone.
+func (q *sequencers) takeBatch(branch branchID, prefersShared bool) (batch []*queuedSubmit) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queue := q.queues[branch]
@@ -69,38 +96,51 @@ func (q *sequencers) takeBatch(branch branchID) []*queuedSubmit {
 		delete(q.queues, branch)
 		return nil
 	}
-	count := 1
-	for count < min(len(queue), maxSubmitBatch) && queue[0].canShareBatch && queue[count].canShareBatch {
-		count++
+	if prefersShared || queue[0].turn == turnShared {
+		queue = slices.DeleteFunc(queue, func(queued *queuedSubmit) bool {
+			isTaken := queued.turn == turnShared && len(batch) < maxSubmitBatch
+			if isTaken {
+				batch = append(batch, queued)
+			}
+			return isTaken
+		})
 	}
-	q.queues[branch] = queue[count:]
-	return queue[:count:count]
+	if len(batch) == 0 {
+		batch, queue = []*queuedSubmit{queue[0]}, queue[1:]
+	}
+	q.queues[branch] = queue
+	return batch
 }
 
 // commitBatch evaluates each submit on the tip that the previous one left, and
 // commits them in one command.
 func (s *Service) commitBatch(batch []*queuedSubmit) {
-	isIncluded := make([]bool, len(batch))
+	// A nil result is that of the command.
+	results := slices.Repeat([]error{errNotInBatch}, len(batch))
 	// This goroutine serves many requests, and no handler recovers its panics.
 	err := panics.Catch(func() error {
-		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, isIncluded) })
+		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, results) })
 		return err
 	})
 	// The first submit owns the workspace, so it is answered last.
 	for index, queued := range slices.Backward(batch) {
-		if isIncluded[index] {
+		if queued.turn == turnFinal {
 			queued.result <- err
 		} else {
-			queued.result <- errNotInBatch
+			queued.result <- cmp.Or(results[index], err)
 		}
 	}
 }
 
-// evaluateBatch writes the submits that it can to txn, and marks them in isIncluded. After a panic it
+// evaluateBatch writes the submits that it can to txn, and sets results for the others. After a panic it
 // includes none, so the panic recurs in the request that causes it and fails only that one.
-func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, isIncluded []bool) error {
-	clear(isIncluded)
+func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, results []error) error {
+	isClosed := false
 	for index, queued := range batch {
+		if isClosed {
+			results[index] = errNotEvaluated
+			continue
+		}
 		err := txn.Try(panics.Wrap(func() error {
 			current, err := s.beginWrite(s.ctx, queued.request, txn, state.RoleWrite)
 			if err != nil {
@@ -111,14 +151,23 @@ func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, isInclude
 		if _, isPanic := errors.AsType[*panics.Error](err); isPanic {
 			s.logger.Error("a submit failed in its batch", "repository", queued.request.Repository, "error", err)
 			// The shared quarantine may be inconsistent, so every submit is evaluated alone.
-			clear(isIncluded)
+			copy(results, slices.Repeat([]error{errNotInBatch}, len(batch)))
 			return err
 		}
-		isIncluded[index] = err == nil
-		// Later submits would be checked against the attributes and anchors from before this one.
-		if isIncluded[index] && (queued.attempt.plan.ChangesAttributes || len(queued.attempt.plan.Anchors) > 0) {
-			break
+		switch {
+		case queued.turn == turnFinal:
+			return err
+		case err != nil:
+			results[index] = errNotInBatch
+		default:
+			results[index] = nil
+			// Later submits would be checked against the attributes and anchors from before this one.
+			isClosed = queued.attempt.plan.ChangesAttributes || len(queued.attempt.plan.Anchors) > 0
 		}
+	}
+	// Without this, a batch of refused submits would hold the branch for a barrier.
+	if !slices.Contains(results, nil) {
+		return state.ErrAbandoned
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ type submit struct {
 	tip      oid.ID
 	options  pushOptions
 	incoming *gitstore.Incoming
+	prepared *preparedObjects
 
 	// attempt is the push that the latest evaluation made of the submit.
 	attempt *pushAttempt
@@ -54,13 +55,11 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 		request: request, refName: getTargetRef(command),
 		tip: command.New, options: options, incoming: incoming,
 	}
-	isShared, err := s.prepareSubmit(ctx, next)
+	canShareBatch, err := s.prepareSubmit(ctx, next)
 	if err == nil {
-		err = s.sequenceSubmit(next, isSmall && isShared)
+		err = s.landSubmit(ctx, next, isSmall && canShareBatch)
 	}
-	if errors.Is(err, errNotInBatch) {
-		err = s.update(ctx, request, state.RoleWrite, func(current *session) error { return next.evaluate(current, incoming) })
-	}
+	err = convertError(err)
 	if isFromOffice && api.GetCode(err) == api.CodeNoQuorum {
 		return s.submitProvisionally(ctx, next, err)
 	}
@@ -71,37 +70,21 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	return append(next.attempt.messages, api.SubmittedPrefix+next.revision.String()), nil
 }
 
-// prepareSubmit does the slow work before the submit can delay others: it
-// confirms the LFS objects. It reports whether the submit can share a batch,
-// which needs a history without merges.
-func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatch bool, err error) {
-	err = s.database.Read(func(view *state.View) error {
-		current := s.newSession(ctx, next.request, view)
-		rules, objects, err := current.openRules(next.incoming)
-		if err != nil {
-			return err
-		}
-		if err := objects.ensureObjects(next.tip); err != nil {
-			return refuseMissingObject(err)
-		}
-		if err := objects.checkBranchTip(gitproto.Command{Ref: next.refName, New: next.tip}); err != nil {
-			return err
-		}
-		added, err := objects.listNewObjects(rules, []oid.ID{next.tip})
-		if err != nil {
-			return err
-		}
-		if canShareBatch, err = isLinearHistory(objects.git, added.ids); err != nil {
-			return err
-		}
-		gcEpoch := current.keys.GCEpoch().GetVersion(view)
-		_, err = objects.confirmLFSObjects(added.ids, next.options, current.newLFSConfirmer(gcEpoch))
-		return err
-	})
-	if err != nil {
-		return false, errNotInBatch // The evaluation on a current view finds the cause again.
+// landSubmit commits a prepared submit. It always does so through the sequencer, because
+// beside a busy one it would lose every comparison of the tip.
+func (s *Service) landSubmit(ctx context.Context, next *submit, canShareBatch bool) error {
+	turn := turnAlone
+	if canShareBatch {
+		turn = turnShared
 	}
-	return canShareBatch, nil
+	err := s.sequenceSubmit(next, turn)
+	if !errors.Is(err, errNotInBatch) {
+		return err
+	}
+	if err := s.checkSubmit(ctx, next); err != nil {
+		return err
+	}
+	return s.sequenceSubmit(next, turnFinal)
 }
 
 // evaluate rebuilds the submit on the branch's tip in s, in workspace, and
@@ -127,6 +110,7 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: newTip}
 	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
 		u.attempt = &pushAttempt{commands: []gitproto.Command{command}, options: u.options, incoming: workspace}
+		u.attempt.prepared = u.prepared
 	}
 	if command.New != command.Old && command.New != u.tip {
 		for _, commit := range u.rebasedCommits {

@@ -14,6 +14,9 @@ import (
 // after which git-lfs abandons a request.
 const logTimeout = 20 * time.Second
 
+// ErrAbandoned is an evaluation's error that Database.Update returns at once, from any view.
+var ErrAbandoned = errors.New("the evaluation was abandoned")
+
 // Log is the replicated log that applies commands to a Store.
 type Log interface {
 	Propose(ctx context.Context, command []byte) (result uint64, err error)
@@ -46,14 +49,24 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 		}
 	}
 	for isCurrent := needsBarrier; ; isCurrent = true {
-		encoded, err := d.evaluate(isCurrent, evaluate)
+		var commitSteps []func() error
+		encoded, err := d.evaluate(isCurrent, func(txn *Txn) error {
+			err := evaluate(txn)
+			commitSteps = txn.commitSteps
+			return err
+		})
 		switch {
 		case encoded != nil:
+			for _, step := range commitSteps {
+				if err := step(); err != nil {
+					return 0, err
+				}
+			}
 			// A conflict is ordered after the request began, so it serves as a barrier.
 			if result, err := d.propose(ctx, encoded); err != nil || result != ResultConflict {
 				return result, err
 			}
-		case isCurrent:
+		case isCurrent || errors.Is(err, ErrAbandoned):
 			return 0, err
 		default:
 			if err := d.ReadBarrier(ctx); err != nil {
@@ -64,6 +77,21 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 			return 0, api.Refusef(api.CodeUnavailable, "The request ended before it could be committed. Nothing was changed.")
 		}
 	}
+}
+
+// Check returns the error that Update would, but commits nothing. A nil result is
+// tentative, because it may come from a view that is not current.
+func (d *Database) Check(ctx context.Context, evaluate func(*Txn) error) error {
+	check := func(isCurrent bool) error {
+		return d.Read(func(view *View) error { return evaluate(newTxn(view, isCurrent)) })
+	}
+	if d.log.GetStatus().HasQuorum && check(false) == nil {
+		return nil
+	}
+	if err := d.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	return check(true)
 }
 
 func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) {

@@ -15,6 +15,9 @@ type Txn struct {
 	appends []operation
 	undoLog []undoEntry // non-nil during Try
 
+	// commitSteps run between the evaluation and the proposal.
+	commitSteps []func() error
+
 	isCheckpoint bool
 	isCurrent    bool
 }
@@ -79,6 +82,10 @@ func (t *Txn) Try(step func() error) error {
 	t.undoLog = nil
 	return err
 }
+
+// PrecedeCommit makes Database.Update call step after the view is released and before the command
+// is proposed. If step fails, Update returns its error and commits nothing.
+func (t *Txn) PrecedeCommit(step func() error) { t.commitSteps = append(t.commitSteps, step) }
 
 // PredictRelease makes t read a held file as its release marker, and commit only
 // if the file has exactly that marker by then. The marker names the released

@@ -1,0 +1,170 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// A push has three steps. Preparation waits for the LFS stores and the peers, and holds no view
+// meanwhile. Evaluation (pushattempt.go) reads one view and local objects, and is repeated after
+// a conflict. The commit replicates a pack that is too large for the log, and proposes the command.
+
+// parallelLFSReadCount is the number of small LFS objects that one push reads at a time.
+const parallelLFSReadCount = 32
+
+// preparedObjects is the result of a push's preparation. It also serves the commits
+// that a submit is rebuilt into, which introduce no other blob.
+type preparedObjects struct {
+	// gcEpoch is the epoch in which the peers confirmed their copies.
+	gcEpoch  uint64
+	pointers lfsPointers
+	// err is reported only once the chain rule has accepted the push, whose refusals come first.
+	err error
+
+	// lfsObjects are durable on a majority and have no record yet.
+	lfsObjects []blobstore.Object
+	// missingLFSObjects are those that the push may lack, and does.
+	missingLFSObjects []blobstore.Object
+	// hasConflictMarkers has the small LFS objects that were read, by lfspointer.Pointer.OID.
+	hasConflictMarkers map[string]bool
+
+	// replicated holds Git objects that a majority stores. They are reachable from replicatedTips.
+	replicated     gitstore.ObjectSet
+	replicatedTips []oid.ID
+	// newBlobs are those that the repository lacked until their replication.
+	newBlobs map[oid.ID]bool
+}
+
+// preparePush prepares attempt. inspect, which may be nil, is called with the view that lists its
+// objects. It returns nil if that view cannot tell what the push needs; the evaluation then finds the cause.
+func (s *Service) preparePush(
+	ctx context.Context, request Request, attempt *pushAttempt, inspect func(*history, chain.Rules) error,
+) *preparedObjects {
+	if !s.getStatus().HasQuorum {
+		return nil
+	}
+	tips := listNewTips(attempt.commands)
+	// A client sends no commit that another replica has advertised.
+	absentTips := slices.DeleteFunc(slices.Clone(tips), attempt.incoming.HasObject)
+	if err := s.objects.EnsureObjects(ctx, request.Repository, absentTips...); err != nil {
+		return nil
+	}
+	var prepared *preparedObjects
+	var isFirstPush bool
+	err := s.database.Read(func(view *state.View) error {
+		current := s.newSession(ctx, request, view)
+		rules, objects, err := current.openRules(attempt.incoming)
+		if err != nil {
+			return err
+		}
+		isFirstPush = current.keys.Scope(chain.DefaultScope).GetVersion(view) == 0
+		return budget.Compute(ctx, func() error {
+			prepared = objects.listPushedObjects(rules, tips, current.keys.GCEpoch().GetVersion(view))
+			if prepared.err != nil || inspect == nil {
+				return prepared.err
+			}
+			return inspect(objects, rules)
+		})
+	})
+	if err != nil {
+		return nil
+	}
+	current := s.newSession(ctx, request, nil)
+	prepared.confirmLFSObjects(current, attempt.options)
+	// The first push is checked against no chain, and can have millions of objects.
+	if prepared.err == nil && !isFirstPush {
+		prepared.readSmallLFSObjects(current)
+	}
+	return prepared
+}
+
+// listPushedObjects is the part of a preparation that reads the view.
+func (h *history) listPushedObjects(rules chain.Rules, tips []oid.ID, gcEpoch uint64) *preparedObjects {
+	prepared := &preparedObjects{gcEpoch: gcEpoch}
+	added, err := h.listNewObjects(rules, tips)
+	if err == nil {
+		prepared.pointers, err = h.listLFSPointers(added.ids)
+	}
+	prepared.err = err
+	return prepared
+}
+
+// confirmLFSObjects makes the LFS objects durable on a majority. It does not use the view of s.
+func (p *preparedObjects) confirmLFSObjects(s *session, options pushOptions) {
+	if p.err != nil {
+		return
+	}
+	p.lfsObjects, p.err = p.pointers.confirm(options, func(needed []blobstore.Object) (_ []blobstore.Object, err error) {
+		p.missingLFSObjects, err = s.objects.ConfirmLFS(s.ctx, s.request.Repository, p.gcEpoch, needed)
+		return p.missingLFSObjects, err
+	})
+}
+
+// readSmallLFSObjects fills hasConflictMarkers. After an error it stays empty, and the
+// evaluation reads those objects that it needs.
+func (p *preparedObjects) readSmallLFSObjects(s *session) {
+	ids := p.pointers.smallObjects
+	results := make([]bool, len(ids))
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.SetLimit(parallelLFSReadCount)
+	for index := 0; index < len(ids) && ctx.Err() == nil; index++ {
+		group.Go(panics.Wrap(func() error {
+			text, err := s.readLFSObject(ids[index], lfspointer.MaxConflictSize)
+			results[index] = lfspointer.HasConflictMarkers(text)
+			return err
+		}))
+	}
+	if group.Wait() != nil || s.ctx.Err() != nil {
+		return
+	}
+	p.hasConflictMarkers = make(map[string]bool, len(ids))
+	for index, id := range ids {
+		p.hasConflictMarkers[id.String()] = results[index]
+	}
+}
+
+// readLFSObject returns up to maxSize+1 bytes of an LFS object, or nil if it is missing.
+func (s *session) readLFSObject(id blobstore.ID, maxSize int64) ([]byte, error) {
+	content, _, err := s.objects.OpenLFS(s.ctx, s.request.Repository, id)
+	if errors.Is(err, blobstore.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	return io.ReadAll(io.LimitReader(content, maxSize+1))
+}
+
+// commitExcessLFSRecords commits records ahead of the push until only the first batch of
+// lfsObjects remains. If the push then fails, those objects are only kept needlessly.
+func (p *preparedObjects) commitExcessLFSRecords(s *session) error {
+	for len(p.lfsObjects) > lfsRecordBatchSize {
+		start := max(lfsRecordBatchSize, len(p.lfsObjects)-lfsRecordBatchSize)
+		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error {
+			// After a garbage collection the push fails its own comparison and starts again.
+			if s.keys.GCEpoch().GetVersion(txn) == p.gcEpoch {
+				writeLFSRecords(txn, s.keys, p.lfsObjects[start:])
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		p.lfsObjects = p.lfsObjects[:start]
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package repo_test
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func limitLinksFrom(cluster *testcluster.Cluster, sender string, bytesPerSecond int64) {
+	for _, other := range cluster.Replicas {
+		if other.Name != sender {
+			link := cluster.GetLink(sender, other.Name)
+			link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = bytesPerSecond })
+		}
+	}
+}
+
+// hasPackOfSize reports whether a Git pack under directory has at least minSize bytes.
+func hasPackOfSize(directory string, minSize int64) (isFound bool) {
+	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, ".pack") {
+			info, err := entry.Info()
+			isFound = isFound || err == nil && info.Size() >= minSize
+		}
+		return nil // A temporary file may vanish during the walk.
+	})
+	return isFound
+}
+
+func TestSmallSubmitLandsWhileALargeOneIsReplicated(t *testing.T) {
+	t.Parallel()
+	const randomByteCount, slowBytesPerSecond = 12 << 20, 256 << 10
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	leader := cluster.WaitForLeader("a")
+	alice, bob := repository.Clone("alice", leader), repository.Clone("bob", leader)
+	random := make([]byte, randomByteCount)
+	_, _ = rand.Read(random)
+	text := base64.StdEncoding.EncodeToString(random)
+	alice.CommitFile("Data/table.txt", text)
+	bob.CommitFile("bob.txt", "bob\n")
+
+	limitLinksFrom(cluster, leader, slowBytesPerSecond)
+	largeResult := make(chan error, 1)
+	go func() {
+		_, err := alice.TryRun("git", "push", "origin", "HEAD:refs/for/main")
+		largeResult <- err
+	}()
+	testcluster.WaitUntil(t, "the leader has the large pack", func() bool {
+		return hasPackOfSize(cluster.GetReplica(leader).DataDirectory, randomByteCount)
+	})
+	require.Equal(t, bob.GetRevision("HEAD"), submitHead(t, bob), "the small submit lands first, as a fast-forward")
+	limitLinksFrom(cluster, leader, 0)
+	require.NoError(t, <-largeResult)
+
+	// Each replica needs the replicated blob under the rebuilt commit that the log brings.
+	for _, replica := range cluster.Replicas {
+		clone := repository.Clone("carol", replica.Name)
+		requireContent(t, clone, "bob.txt", "bob\n")
+		require.True(t, clone.ReadFile("Data/table.txt") == text, "the large file at replica %s", replica.Name)
+	}
+}
+
+// A link whose blob the server already had is searched for in the history, and is repeated if that takes too long.
+func TestLargeSubmitOfNewFilesIsRebuiltWithItsLinks(t *testing.T) {
+	t.Parallel()
+	const fileCount = 6000
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	var stream strings.Builder
+	stream.WriteString("commit refs/heads/props\ncommitter a <a@example.com> 0 +0000\ndata 0\nfrom refs/heads/main\n")
+	for index := range fileCount {
+		fmt.Fprintf(&stream, "M 644 inline Props/%d.bin\ndata 27\n\x00%s\n", index, rand.Text())
+	}
+	command := alice.NewCommand(t.Context(), "git", "fast-import", "--quiet")
+	command.Stdin = strings.NewReader(stream.String())
+	require.NoError(t, command.Run())
+	bob.CommitFile("bob.txt", "bob\n")
+	submitHead(t, bob)
+
+	alice.RunGit("push", "--no-verify", "origin", "props:refs/for/main")
+	bob.RunGit("fetch")
+	lastPath := fmt.Sprintf("Props/%d.bin", fileCount-1)
+	carol := repository.NewClient("carol", "c")
+	requireChain(t, carol, lastPath, bob.GetRevision("origin/main"))
+	// A squash has the content without the ancestry, which is enough only for a link that is not repeated.
+	squash := bob.RunGit("commit-tree", "-p", "HEAD", "-m", "Squash", "origin/main^{tree}")
+	bob.RunGit("push", "--no-verify", "origin", squash+":refs/heads/squash")
+	_, err := carol.Lock(t.Context(), api.LockRequest{Branch: "squash", BaseRevision: squash, Paths: []string{lastPath}})
+	require.NoError(t, err)
+}
