@@ -108,6 +108,7 @@ func New(config Config) (*Service, error) {
 	peer.HandleCall(service.network, contentionPath, service.handleContentionCall)
 	service.background.Go(service.runReplayLoop)
 	service.background.Go(service.runOutcomeExpiry)
+	service.background.Go(service.runStageExpiry)
 	return service, nil
 }
 

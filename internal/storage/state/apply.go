@@ -48,6 +48,7 @@ func (s *Store) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 	if s.getOpenOverlay().isFull() {
 		s.sealOverlay()
 	}
+	s.startPreparations()
 	if s.meta.Sequence != start.meta.Sequence {
 		s.notifyListeners(run.event)
 	}
@@ -70,6 +71,14 @@ func (r *applyRun) applyCommand(encoded []byte) (uint64, error) {
 	if isAccepted := r.compareVersions(next); !isAccepted || r.view.getError(nil) != nil {
 		return ResultConflict, r.view.getError(nil)
 	}
+	var staged *preparedCommand
+	if last := len(next.operations) - 1; last >= 0 && next.operations[last].kind == operationStage {
+		var err error
+		if staged, err = r.compareStage(stageID(next.operations[last].key)); staged == nil {
+			return ResultConflict, err
+		}
+		next.operations = next.operations[:last]
+	}
 	r.store.meta.Sequence++
 	writes, err := buildWrites(next.operations, r.store.meta.Sequence)
 	if err != nil {
@@ -80,6 +89,11 @@ func (r *applyRun) applyCommand(encoded []byte) (uint64, error) {
 			r.addWrite(added)
 		}
 	}
+	if staged != nil {
+		if err := r.addPreparedWrites(staged); err != nil {
+			return 0, err
+		}
+	}
 	r.view.revision.meta = r.store.meta
 	if next.isCheckpoint {
 		r.store.checkpoints.retain(new(*r.view.revision))
@@ -88,33 +102,48 @@ func (r *applyRun) applyCommand(encoded []byte) (uint64, error) {
 }
 
 func (r *applyRun) compareVersions(next *command) bool {
-	for index, expected := range next.operations {
-		if expected.predicted != nil {
-			actual := r.view.load(expected.key)
-			if !bytes.Equal(actual.encoded, expected.predicted) {
-				return false
-			}
-			next.operations[index].version = actual.version
-		} else if expected.isRequired && r.getCurrentVersion(expected, next.readSequence) != expected.version {
+	versions := r.getVersionReader()
+	for index := range next.operations {
+		if !versions.matches(&next.operations[index], next.readSequence) {
 			return false
 		}
 	}
 	return true
 }
 
+// versionReader compares operations with a view. recent is Store.recent as of that view.
+type versionReader struct {
+	view   *View
+	recent []*overlay
+}
+
+func (r *applyRun) getVersionReader() versionReader {
+	return versionReader{view: &r.view, recent: r.store.recent}
+}
+
+// matches reports whether the view has what expected requires. It sets the version of a predicted value.
+func (v versionReader) matches(expected *operation, readSequence uint64) bool {
+	if expected.predicted == nil {
+		return !expected.isRequired || v.getCurrentVersion(expected, readSequence) == expected.version
+	}
+	actual := v.view.load(expected.key)
+	expected.version = actual.version
+	return bytes.Equal(actual.encoded, expected.predicted)
+}
+
 // getCurrentVersion reads the base only for a command that was evaluated before
 // the recent overlays began. Every path gives the same answer.
-func (r *applyRun) getCurrentVersion(expected operation, readSequence uint64) uint64 {
+func (v versionReader) getCurrentVersion(expected *operation, readSequence uint64) uint64 {
 	hash := hashKey(expected.key)
-	for _, layer := range slices.Backward(r.store.recent) {
-		if found := layer.findWrite(expected.key, hash, r.store.meta.Sequence); found != nil {
+	for _, layer := range slices.Backward(v.recent) {
+		if found := layer.findWrite(expected.key, hash, v.view.GetSequence()); found != nil {
 			return found.version
 		}
 		if layer.start <= readSequence {
 			return expected.version
 		}
 	}
-	return r.view.load(expected.key).version
+	return v.view.load(expected.key).version
 }
 
 // buildWrites returns the write of each operation, or nil. Every other command
@@ -153,12 +182,21 @@ func buildWrite(next operation, index int, sequence uint64) (built *write, err e
 }
 
 func (r *applyRun) addWrite(added *write) {
-	open := r.store.getOpenOverlay()
-	open.addWrite(added)
+	r.addBareWrite(added)
 	if file := added.file; file != nil && file.Lock != nil {
-		indexed := newWrite(getLockIDKey(file.Lock.ID), added.sequence)
-		indexed.file = file
-		open.addWrite(indexed)
+		r.addBareWrite(newLockIndexWrite(added))
 	}
+}
+
+func newLockIndexWrite(held *write) *write {
+	indexed := newWrite(getLockIDKey(held.file.Lock.ID), held.sequence)
+	indexed.file = held.file
+	return indexed
+}
+
+// addBareWrite is addWrite without the index of locks.
+func (r *applyRun) addBareWrite(added *write) {
+	r.store.getOpenOverlay().addWrite(added)
 	r.event.addWrite(added)
+	r.store.stages.noteWrite(added)
 }

@@ -39,6 +39,7 @@ const (
 	operationPut
 	operationDelete
 	operationAppend // puts at key + sequence number + index of the operation
+	operationStage  // comes last, and stands for the command whose stageID is the key
 
 	kindMask      = 0x0f
 	predictedFlag = 0x40
@@ -129,7 +130,7 @@ func (c *command) decode(encoded []byte) error {
 		if header&predictedFlag != 0 {
 			next.predicted = readField(&fields, protowire.ConsumeBytes)
 		}
-		if next.key == "" || next.kind > operationAppend {
+		if next.key == "" || next.kind > operationStage {
 			return errMalformedCommand
 		}
 		c.operations = append(c.operations, next)

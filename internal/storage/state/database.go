@@ -17,6 +17,9 @@ const logTimeout = 20 * time.Second
 // ErrAbandoned is an evaluation's error that Database.Update returns at once, from any view.
 var ErrAbandoned = errors.New("the evaluation was abandoned")
 
+var errEndedBeforeCommit error = api.Refusef(api.CodeUnavailable,
+	"The request ended before it could be committed. Nothing was changed.")
+
 // Log is the replicated log that applies commands to a Store.
 type Log interface {
 	Propose(ctx context.Context, command []byte) (result uint64, err error)
@@ -28,11 +31,14 @@ type Log interface {
 // returned as an *api.Refusal with CodeNoQuorum or CodeOutcomeUnknown.
 type Database struct {
 	*Store
-	log Log
+	log   Log
+	pacer piecePacer
 }
 
 // NewDatabase returns the Database of a store to which log applies.
-func NewDatabase(store *Store, log Log) *Database { return &Database{Store: store, log: log} }
+func NewDatabase(store *Store, log Log) *Database {
+	return &Database{Store: store, log: log, pacer: piecePacer{slots: make(chan struct{}, maxPiecesInFlight)}}
+}
 
 // Update runs evaluate and commits its writes atomically. It returns the
 // command's sequence number, or 0 if there were no writes.
@@ -74,7 +80,7 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 			}
 		}
 		if ctx.Err() != nil {
-			return 0, api.Refusef(api.CodeUnavailable, "The request ended before it could be committed. Nothing was changed.")
+			return 0, errEndedBeforeCommit
 		}
 	}
 }
@@ -101,10 +107,17 @@ func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) 
 			"The request changes %d MiB of lock state (%d MiB compressed); the limit is %d MiB (%d MiB). Split it into smaller ones.",
 			len(encoded)>>20, len(compressed)>>20, MaxCommandSize>>20, consensus.MaxCommandBytes>>20)
 	}
+	defer budget.Pause(ctx)()
+	if len(encoded) >= minStagedSize || len(compressed) >= minStagedCompressedSize {
+		return d.proposeStaged(ctx, compressed)
+	}
+	return d.proposeEntry(ctx, compressed)
+}
+
+func (d *Database) proposeEntry(ctx context.Context, command []byte) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	defer budget.Pause(ctx)()
-	result, err := d.log.Propose(ctx, compressed)
+	result, err := d.log.Propose(ctx, command)
 	switch {
 	case err == nil:
 		return result, nil

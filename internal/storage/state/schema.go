@@ -43,6 +43,7 @@ const (
 	tableAwaitedLFS    byte = 0x2e
 	tableSubmitted     byte = 0x2f
 	tableGuard         byte = 0x30
+	tableStage         byte = 0x31
 	tableLastRelease   byte = 0x3e
 	tableAttributes    byte = 0x3f
 	tableOutcome       byte = 0x40

@@ -88,6 +88,7 @@ type Store struct {
 	lastMerge   chan struct{}
 	overlaySize int
 	decoded     command
+	stages      stageCache
 
 	publishMutex sync.Mutex
 	current      atomic.Pointer[revision]
@@ -190,6 +191,7 @@ func (s *Store) loadMemory(view *View) (err error) {
 
 // resetOverlays makes whole, which is the state as of s.meta, current.
 func (s *Store) resetOverlays(whole *base) {
+	s.stages = stageCache{}
 	s.recent = []*overlay{newOverlay(s.meta.Sequence, s.overlaySize)}
 	s.publish(func(next *revision) { *next = revision{base: whole, overlays: slices.Clone(s.recent), meta: s.meta} })
 }

@@ -1,0 +1,79 @@
+package repo_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// The state has tests of the single steps. This one sends the stages through real replicas and a restart.
+func TestLargeLockAndReleaseFinishBesideTextCommitsAndSurviveARestart(t *testing.T) {
+	t.Parallel()
+	const fileCount = 20_000
+	cluster := testcluster.Start(t, testcluster.Options{})
+	repository, _ := seedRepository(cluster)
+	bob, alice := repository.Clone("bob", "b"), repository.NewClient("alice", "c")
+	paths := make([]string, fileCount)
+	for index := range paths {
+		paths[index] = fmt.Sprintf("Props/%d/%d.bin", index/200, index)
+	}
+	var isDone atomic.Bool
+	trafficResult := make(chan error, 1)
+	go func() {
+		var err error
+		for count := 0; err == nil && !isDone.Load(); count++ {
+			command := fmt.Sprintf("echo %d >> notes.txt && git add . && git commit -m Notes && git push --no-verify", count)
+			_, err = bob.TryRun("sh", "-c", command)
+		}
+		trafficResult <- err
+	}()
+	locks, err := alice.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: paths})
+	isDone.Store(true)
+	require.NoError(t, err)
+	require.NoError(t, <-trafficResult)
+
+	cluster.GetReplica("a").Kill()
+	cluster.Restart("a")
+	listed, _, err := repository.NewClient("carol", "a").ListLocks(t.Context(), client.LockFilter{})
+	require.NoError(t, err)
+	require.Len(t, listed, fileCount)
+	require.Len(t, releaseLocks(t, alice, locks...).Released, fileCount)
+	requireHolders(t, repository.NewClient("carol", "a"))
+}
+
+// BenchmarkCreateScopes times one push that creates many scopes, and an ordinary push afterwards.
+func BenchmarkCreateScopes(b *testing.B) {
+	for _, scopeCount := range []int{500, 5000} {
+		b.Run(fmt.Sprint(scopeCount), func(b *testing.B) {
+			repository, _ := seedRepository(testcluster.Start(b, testcluster.Options{}))
+			patterns := api.SetPatternsRequest{Patterns: []api.ScopePattern{{Pattern: "release/*"}}}
+			_, err := repository.NewClient("admin", "a").SetPatterns(b.Context(), patterns)
+			require.NoError(b, err)
+			clone := repository.Clone("alice", "a")
+			var stream strings.Builder
+			for index := range scopeCount {
+				fmt.Fprintf(&stream, "commit refs/heads/release/%d\ncommitter a <a@example.com> %[1]d +0000\n", index)
+				stream.WriteString("data 0\nfrom refs/heads/main\n")
+			}
+			command := clone.NewCommand(b.Context(), "git", "fast-import", "--quiet")
+			command.Stdin = strings.NewReader(stream.String())
+			require.NoError(b, command.Run())
+			start := time.Now()
+			clone.RunGit("push", "--no-verify", "origin", "refs/heads/release/*")
+			creationTime := time.Since(start)
+			for b.Loop() {
+				clone.RunGit("commit", "--allow-empty", "-m", "Empty")
+				clone.RunGit("push", "--no-verify", "origin", "HEAD:refs/for/main")
+			}
+			b.ReportMetric(creationTime.Seconds(), "s/creation")
+		})
+	}
+}
