@@ -10,10 +10,14 @@ import (
 
 // requireBranch refuses a detached HEAD, and an unfinished clone or Git operation.
 // retryCommand is the command that the user is running.
-func (s *Session) requireBranch(retryCommand string) error {
+func (s *Session) requireBranch(ctx context.Context, retryCommand string) error {
 	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
+		abortCommand, err := s.formatAbortCommand(ctx, operation)
+		if err != nil {
+			return err
+		}
 		return refuse(CodeUsage, describeUnfinished(operation),
-			"Cancel it, which discards what you have resolved, and try again:  git "+operation+" --abort && "+retryCommand,
+			"Cancel it, which discards what you have resolved, and try again:  "+abortCommand+" && "+retryCommand,
 			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")
 	}
 	if s.workingCopy.IsCheckoutUnfinished() {

@@ -76,9 +76,17 @@ func (s *Session) listReplacingLinks(ctx context.Context, parent oid.ID, files [
 	if err != nil {
 		return nil, err
 	}
-	mergeBases := map[oid.ID]oid.ID{}
+	mergeBases, headBases := map[oid.ID]oid.ID{}, map[oid.ID]oid.ID{}
 	var replacing []api.Link
 	for _, link := range links {
+		// An unpushed merge of the link has already decided between the versions.
+		headBase, err := s.findCachedMergeBase(ctx, s.workingCopy.Head, revisions[link.Revision], headBases)
+		if err != nil {
+			return nil, err
+		}
+		if headBase == revisions[link.Revision] {
+			continue
+		}
 		mergeBase, err := s.findCachedMergeBase(ctx, parent, revisions[link.Revision], mergeBases)
 		if err != nil {
 			return nil, err

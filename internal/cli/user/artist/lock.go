@@ -70,7 +70,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	options.Sync = options.Sync || options.Wait || options.Take
 	// A plain lock is what resolving a conflict by hand needs, so it works during a merge.
 	if options.Sync || s.workingCopy.Branch == "" {
-		if err := s.requireBranch(options.formatCommand()); err != nil {
+		if err := s.requireBranch(ctx, options.formatCommand()); err != nil {
 			return result, err
 		}
 	}

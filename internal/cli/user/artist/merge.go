@@ -40,7 +40,7 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	name := s.workingCopy.TrimBranchPrefix(cmp.Or(options.Source, s.workingCopy.Branch))
 	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}, NextCommand: "git causal submit"}
 	command := "git causal merge " + explain.QuotePaths(name)
-	if err := s.requireBranch(command); err != nil {
+	if err := s.requireBranch(ctx, command); err != nil {
 		return result, err
 	}
 	shared, sourceTip, err := s.prepareMerge(ctx, name, options)

@@ -21,6 +21,8 @@ type mergeContext struct {
 	source *api.Branch
 	// keepsOurs and takesTheirs are the user's choices for true conflicts.
 	keepsOurs, takesTheirs workcopy.Matcher
+	// isRescued, if set, accepts the files whose version in a committed merge is a rescue's, and not the user's choice.
+	isRescued func(path string) bool
 }
 
 // pendingMerge is a merge that the server has not seen.

@@ -141,6 +141,7 @@ func (p *mergePlanner) askUser(file mergedFile) {
 		later = oursIndex
 	}
 	isChosen := file.isConflict || !hasSameContent(file.result, file.automatic)
+	isChosen = isChosen && (p.shared.isRescued == nil || !p.shared.isRescued(file.path))
 	if p.merge.committedTree.IsZero() || !isChosen || !hasSameContent(file.result, file.entries[later]) {
 		p.applyChoice(file, file.path)
 	}

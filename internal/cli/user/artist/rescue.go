@@ -51,7 +51,7 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	}
 	// Git cannot commit or check out in these states.
 	isInPlace := len(unmerged) > 0 || s.workingCopy.GetOperationInProgress() != ""
-	notOnBranch := s.requireBranch(strings.TrimSpace("git causal rescue " + explain.QuotePaths(arguments...)))
+	notOnBranch := s.requireBranch(ctx, strings.TrimSpace("git causal rescue " + explain.QuotePaths(arguments...)))
 	if notOnBranch != nil && !isInPlace {
 		return result, notOnBranch
 	}
@@ -169,6 +169,14 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPla
 		err = s.addMoveHalves(ctx, selected, isInPlace)
 	}
 	selection.paths = selected.listPaths()
+	if err != nil || !isInPlace {
+		return selection, err
+	}
+	// A rewrite needs an abort first, and these edits must be saved before that.
+	editedPaths, err := s.listEditsInConflicts(ctx)
+	if slices.ContainsFunc(editedPaths, func(path string) bool { return isNamed[filekey.FromPath(path)] }) {
+		selection.needsRewrite = false
+	}
 	return selection, err
 }
 
@@ -232,9 +240,13 @@ func (s *Session) removeEdits(ctx context.Context, branch api.Branch, selection 
 		return err
 	}
 	// A merge that lost its edit may now keep the older of its parents' versions.
-	if cleaned, _, err = s.repairMerges(ctx, cleaned, mergeContext{branch: branch}); err != nil {
+	shared := mergeContext{branch: branch, isRescued: workcopy.MatchFiles(selection.paths)}
+	cleaned, plan, err := s.repairMerges(ctx, cleaned, shared)
+	if err != nil {
 		return err
 	}
+	// If the chain cannot order those versions, the merge would record an edit as merged and lack it.
+	selection.needsSquash = selection.needsSquash || slices.ContainsFunc(plan.undecidedPaths, shared.isRescued)
 	tip := oid.Zero
 	if branch.Name == s.workingCopy.Branch {
 		if tip, err = s.fetchBranch(ctx, branch); err != nil {

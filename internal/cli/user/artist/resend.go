@@ -45,7 +45,7 @@ type ResentBranch struct {
 func (s *Session) Resend(ctx context.Context, options ResendOptions) (ResendResult, error) {
 	result := ResendResult{Branches: []ResentBranch{}}
 	s.hasCheckedMissingWork = true
-	if err := s.requireBranch("git causal resend"); err != nil {
+	if err := s.requireBranch(ctx, "git causal resend"); err != nil {
 		return result, err
 	}
 	_, isStale, err := s.server.ListScopes(ctx)

@@ -73,7 +73,10 @@ func (s *Session) adviseDuringOperation(ctx context.Context, result StatusResult
 		return err
 	}
 	isResolved := !slices.ContainsFunc(changes, workcopy.Change.IsUnmerged)
-	abortCommand := "git " + operation + " --abort"
+	abortCommand, err := s.formatAbortCommand(ctx, operation)
+	if err != nil {
+		return err
+	}
 	for index := range result.Files {
 		file := &result.Files[index]
 		isPlainLock := file.State == StateUnlocked && file.Change != ChangeNone && s.workingCopy.Branch != ""

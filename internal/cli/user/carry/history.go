@@ -122,6 +122,7 @@ func (h *History) addCarry(id oid.ID) error {
 }
 
 // hasEdit reports whether a commit gives file a version that it neither carries nor has from a parent.
+// A requested file was carried at its head, so a merge that replaces it with the other side's version edits it too.
 func (h *History) hasEdit(file File) (bool, error) {
 	for _, id := range h.commits {
 		commit, err := h.store.workingCopy.ReadCommit(id)
@@ -134,7 +135,9 @@ func (h *History) hasEdit(file File) (bool, error) {
 		}
 		_, isCarry := h.filesByCommit[id]
 		isChanged := len(commit.Parents) > 0 && !slices.Contains(versions[1:], versions[0])
-		if isChanged && (!isCarry || versions[0] != file.File) {
+		isOverwritten := file.IsRequested && len(commit.Parents) > 1 &&
+			versions[1].ID == file.ID && versions[0].ID != file.ID
+		if isOverwritten || (isChanged && (!isCarry || versions[0] != file.File)) {
 			return true, nil
 		}
 	}

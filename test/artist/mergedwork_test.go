@@ -1,0 +1,91 @@
+package artist_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// divergeBeforeLocks pushes an edit of town to props while it is mergeable, and then makes it lockable on main.
+func divergeBeforeLocks(s *studio) (admin, bob artist) {
+	admin = s.joinWithClone("admin", "a")
+	addScene(admin)
+	bob = s.joinWithClone("bob", "b")
+	bob.RunGit("switch", "-c", "props")
+	bob.WriteFile(town, formatScene("bob", "8"))
+	bob.runCausal("submit", "-m", "Edit the town")
+	makeScenesLockable(admin)
+	return admin, bob
+}
+
+// editTownOnLighting makes an unlanded edit the head of town.
+func editTownOnLighting(s *studio) {
+	carol := s.joinWithClone("carol", "a")
+	carol.RunGit("switch", "-c", "lighting")
+	carol.edit(town, formatScene("1", "carol"))
+}
+
+func TestAChoiceInAMergeLandsOnTopOfACarriedEdit(t *testing.T) {
+	s := newStudio(t)
+	admin, _ := divergeBeforeLocks(s)
+	editTownOnLighting(s)
+	admin.runCausal("lock", "--sync", town)
+
+	admin.runCure(admin.runCausal("merge", "props", "--theirs", town))
+
+	s.expectPushed("main", town, formatScene("bob", "8"))
+	s.expectLiveAuthors(town, "carol", "admin")
+}
+
+func TestRescueOfAMergedEditDoesNotRecordItAsMerged(t *testing.T) {
+	s := newStudio(t)
+	admin, bob := divergeBeforeLocks(s)
+	bob.WriteFile(notes, "bob's notes\n")
+	bob.runCausal("submit", "-m", "Edit the notes")
+	editTownOnLighting(s)
+	admin.RunGit("pull", "--no-edit", "--no-rebase", "origin", "props")
+
+	admin.runCure(admin.expectRefusal(exitBehind, "submit"))
+	admin.runCausal("submit")
+
+	s.expectPushed("main", notes, "bob's notes\n")
+	s.expectPushed("main", town, formatScene("1", "8"))
+	require.Contains(t, admin.expectRefusal(exitLocalEdits, "merge", "props"), "conflicting versions of "+town)
+}
+
+func TestAMergeThatCombinesAnEditFromBeforeLocksCanBeLocked(t *testing.T) {
+	s := newStudio(t)
+	admin, bob := divergeBeforeLocks(s)
+	admin.edit(town, formatScene("1", "admin"))
+	bob.RunGit("fetch")
+	_, _ = bob.TryRun("git", "merge", "--no-commit", "origin/main")
+	bob.CommitFile(town, formatScene("bob", "admin"))
+
+	bob.runCausal("lock", "--sync", town)
+	bob.runCausal("submit")
+
+	s.expectPushed("props", town, formatScene("bob", "admin"))
+}
+
+func TestTheAdvisedAbortOfAMergeSavesAnEditThatGitWouldOverwrite(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	alice.submitDelete(harbor)
+	bob.CommitFile(harbor, "bob's commit")
+	bob.WriteFile(harbor, "bob's uncommitted edit")
+	bob.RunExpectingFailure("modify/delete", "git", "pull", "--no-rebase")
+	bob.expectFile(harbor, "bob's uncommitted edit")
+
+	for _, output := range []string{bob.runCausal("status"), bob.expectRefusal(exitUsage, "submit")} {
+		require.Contains(t, listCures(output)[0], "git causal rescue "+harbor+" && git merge --abort && ")
+	}
+	bob.runCure(bob.runCausal("status"))
+
+	var saved []string
+	for _, branch := range strings.Fields(bob.RunGit("for-each-ref", "--format=%(refname)", "refs/heads/rescue")) {
+		saved = append(saved, bob.RunGit("cat-file", "--filters", branch+":"+harbor))
+	}
+	require.ElementsMatch(t, []string{"bob's commit", "bob's uncommitted edit"}, saved)
+	bob.expectAbsent(harbor)
+}
