@@ -59,6 +59,7 @@ func (c *Core) FinishApply(batches []AppliedBatch) {
 		return
 	}
 	for _, batch := range batches {
+		c.pacing.commandCount += len(batch.Results)
 		c.finishBatch(batch)
 	}
 	previousTerm := c.log.applied.term

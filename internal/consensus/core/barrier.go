@@ -56,6 +56,11 @@ func (c *Core) startBarrierRound() {
 	if !barrier.needsRound || len(barrier.waiters) == 0 || c.leaderID == 0 || c.isJoining() {
 		return
 	}
+	if c.now < c.pacing.nextRoundAt {
+		c.requestDrain(c.pacing.nextRoundAt)
+		return
+	}
+	c.pacing.nextRoundAt = c.now + c.pacing.loadInterval
 	barrier.lastRound++
 	barrier.needsRound, barrier.resendAt = false, c.now+resendDelay
 	request := &wire.BarrierRequest{Round: barrier.lastRound}

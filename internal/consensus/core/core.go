@@ -74,8 +74,6 @@ type Core struct {
 	// now is the time since New.
 	now        time.Duration
 	nextTickAt time.Duration
-	// nextSendAt is the earliest time of the next message with commands.
-	nextSendAt time.Duration
 	output     Output
 	haltReason error
 
@@ -101,6 +99,7 @@ type Core struct {
 	quorum     quorumState
 	lag        lagState
 	proposer   proposerState
+	pacing     pacingState
 	inbox      inboxState
 	barrier    barrierState
 	membership membershipState
@@ -196,6 +195,7 @@ func (c *Core) runTimers() {
 	if c.haltReason != nil {
 		return
 	}
+	c.pacing.updateLoadInterval(c.now)
 	c.runElectionTimers()
 	c.placeLeader()
 	c.updateQuorum()

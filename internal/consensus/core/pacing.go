@@ -12,8 +12,41 @@ const (
 	minSendInterval = 200 * time.Microsecond
 )
 
-// getSendInterval returns the least time between two messages with commands.
-func (c *Core) getSendInterval() time.Duration {
+// Under load every replica paces its commands and barrier rounds, on any link. Each message, log write and apply
+// has a fixed cost, which at a high rate exceeds that of the commands in it.
+const (
+	// The interval grows from 0 at minPacedRate to maxSendInterval at fullyPacedRate, in commands per second.
+	minPacedRate, fullyPacedRate = 8_000, 16_000
+	rateWindow                   = 20 * time.Millisecond
+)
+
+// pacingState limits how often commands and barrier rounds are sent.
+type pacingState struct {
+	nextSendAt, nextRoundAt time.Duration
+	// commandCount is the cluster's commands that were applied here since windowStartedAt.
+	commandCount    int
+	windowStartedAt time.Duration
+	// loadInterval follows from the rate of the previous window.
+	loadInterval time.Duration
+}
+
+func (p *pacingState) updateLoadInterval(now time.Duration) {
+	if elapsed := now - p.windowStartedAt; elapsed >= rateWindow {
+		load := (float64(p.commandCount)/elapsed.Seconds() - minPacedRate) / (fullyPacedRate - minPacedRate)
+		p.loadInterval = time.Duration(min(max(load, 0), 1) * float64(maxSendInterval))
+		p.commandCount, p.windowStartedAt = 0, now
+	}
+}
+
+// requestDrain asks for a Drain no later than at.
+func (c *Core) requestDrain(at time.Duration) {
+	if delay := at - c.now; c.output.DrainDelay == 0 || delay < c.output.DrainDelay {
+		c.output.DrainDelay = delay
+	}
+}
+
+// getLinkInterval returns the least time between two messages with commands that the links call for.
+func (c *Core) getLinkInterval() time.Duration {
 	if !c.isLeader() {
 		return 0
 	}
@@ -33,15 +66,16 @@ func (c *Core) getSendInterval() time.Duration {
 // voters. If that is not due yet, it asks for a Drain when it is.
 func (c *Core) sendCommands() {
 	hasCommands := c.proposer.open != nil || len(c.inbox.entries) > 0
-	if c.now < c.nextSendAt {
+	pacing := &c.pacing
+	if c.now < pacing.nextSendAt {
 		c.processReady()
 		if hasCommands || c.hasUnannouncedIndex() {
-			c.output.DrainDelay = c.nextSendAt - c.now
+			c.requestDrain(pacing.nextSendAt)
 		}
 		return
 	}
 	if hasCommands {
-		c.nextSendAt = c.now + c.getSendInterval()
+		pacing.nextSendAt = c.now + max(c.getLinkInterval(), pacing.loadInterval)
 	}
 	c.sendProposals()
 	c.appendInbox()

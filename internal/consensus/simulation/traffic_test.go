@@ -44,24 +44,46 @@ func (w *world) countTraffic() map[string]*linkTraffic {
 	return links
 }
 
-// The commands arrive as a Poisson process at random replicas.
+// startPoissonCommands proposes commands at random replicas, and returns the latencies of those at c so far.
+func (w *world) startPoissonCommands(commandsPerSecond float64) *[]time.Duration {
+	var latencies []time.Duration
+	var proposeNext func()
+	proposeNext = func() {
+		w.scheduleEvent(time.Duration(w.random.ExpFloat64()*float64(time.Second)/commandsPerSecond), proposeNext)
+		r, start := drawElement(w, w.replicas...), w.now
+		r.process.proposeCommand("", func(err error) {
+			requireNoError(err)
+			if r.name == "c" {
+				latencies = append(latencies, w.now-start)
+			}
+		})
+	}
+	proposeNext()
+	return &latencies
+}
+
+func TestBatchesGrowWithTheLoadOnShortLinks(t *testing.T) {
+	t.Parallel()
+	writeRates := map[float64]int{}
+	for _, commandRate := range []float64{6000, 24_000} {
+		runThreeVoters(t, 1, false, func(w *world) {
+			w.startPoissonCommands(commandRate)
+			w.runFor(100 * time.Millisecond)
+			links := w.countTraffic()
+			w.runFor(200 * time.Millisecond)
+			writeRates[commandRate] = 5 * links["a to c"].writeCount
+		})
+	}
+	t.Logf("writes/s from a to c, by commands/s: %v", writeRates)
+	if writeRates[24_000] > 3000 || writeRates[6000] < writeRates[24_000] {
+		t.Errorf("writes/s by commands/s are %v; expected at most 3,000 at the high rate, and no waiting at the low one", writeRates)
+	}
+}
+
 func TestPeerTrafficAtPeakLoad(t *testing.T) {
 	t.Parallel()
-	const commandRate = 7000
 	runThreeVoters(t, 1, true, func(w *world) {
-		var latencies []time.Duration
-		var proposeNext func()
-		proposeNext = func() {
-			w.scheduleEvent(time.Duration(w.random.ExpFloat64()*float64(time.Second)/commandRate), proposeNext)
-			r, start := drawElement(w, w.replicas...), w.now
-			r.process.proposeCommand("", func(err error) {
-				requireNoError(err)
-				if r.name == "c" {
-					latencies = append(latencies, w.now-start)
-				}
-			})
-		}
-		proposeNext()
+		recorded := w.startPoissonCommands(7000)
 		w.runFor(200 * time.Millisecond)
 		links, commandCount := w.countTraffic(), -len(w.checker.operations)
 		w.runFor(time.Second)
@@ -72,7 +94,7 @@ func TestPeerTrafficAtPeakLoad(t *testing.T) {
 			t.Logf("%s: %d bytes per command of %d, %d messages/s, %d writes/s",
 				name, traffic.byteCount/commandCount, commandBytes, traffic.messageCount, traffic.writeCount)
 		}
-		slices.Sort(latencies)
+		latencies := slices.Sorted(slices.Values(*recorded))
 		p99 := latencies[len(latencies)*99/100]
 		t.Logf("latency at c: p50 %v, p99 %v", latencies[len(latencies)/2], p99)
 		// A third of the commands come from c and need not return to it.
