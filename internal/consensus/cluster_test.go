@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/consensus/peer/peertest"
 	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 const testTimeout = 2 * time.Minute
@@ -48,9 +48,10 @@ func newCluster(t testing.TB, names ...string) *cluster {
 	c := &cluster{t: t, replicas: map[string]*replica{}, links: map[[2]string]*netem.Link{}}
 	authority := peertest.NewCluster(t)
 	var seeds []peer.Address
-	for _, name := range names {
+	ports := testcluster.ReservePorts(t)
+	for index, name := range names {
 		r := &replica{peerConfig: authority.NewConfig(name), ledger: &ledger{}}
-		r.peerConfig.ListenAddress = reserveAddress(t)
+		r.peerConfig.ListenAddress = ports.GetPeerAddress(index)
 		r.peerConfig.AddressOverrides = map[string]string{}
 		seeds = append(seeds, peer.Address{Name: name, HostPort: r.peerConfig.ListenAddress})
 		c.replicas[name] = r
@@ -268,17 +269,4 @@ func (c *cluster) requireEqualLedgers() {
 			c.t.Fatalf("replicas %s and %s hold different commands", names[0], name)
 		}
 	}
-}
-
-// reserveAddress returns a loopback address that stays reserved while its replica is down. A socket
-// that is bound with SO_REUSEADDR and never listens keeps the kernel from assigning the port again.
-func reserveAddress(t testing.TB) string {
-	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-	require.NoError(t, err)
-	t.Cleanup(func() { syscall.Close(socket) })
-	require.NoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
-	require.NoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{}))
-	address, err := syscall.Getsockname(socket)
-	require.NoError(t, err)
-	return fmt.Sprintf("127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port)
 }

@@ -23,9 +23,7 @@ var officeNames = []string{"london", "montreal", "seattle"}
 // startDeployment creates a cluster with the repository "game". The shell acts as its admin.
 func startDeployment(t *testing.T) *deployment {
 	t.Helper()
-	ports, guard, err := devcluster.ReservePorts(0)
-	require.NoError(t, err)
-	t.Cleanup(func() { guard.Close() })
+	ports := testcluster.ReservePorts(t)
 	testcluster.BuildProgram(t, "causald")
 	d := &deployment{Shell: testcluster.NewShell(t), t: t, ports: ports, replicas: map[string]*devcluster.Replica{}}
 	d.Run("causald", d.formatInitArguments("cluster")...)

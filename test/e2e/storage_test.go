@@ -135,7 +135,7 @@ func TestGCDeletesARefusedUploadAndKeepsAnAbandonedEdit(t *testing.T) {
 func TestClusterOnS3SurvivesTheOutageOfOneBucket(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
-	proxy, err := netem.Listen("127.0.0.1:0", server.Address, new(netem.Link), new(netem.Link))
+	proxy, err := netem.Listen(testcluster.ReservePorts(t).GetHTTPAddress(0), server.Address, new(netem.Link), new(netem.Link))
 	require.NoError(t, err)
 	cluster := testcluster.Start(t, testcluster.Options{EditConfig: func(settings *config.Config) {
 		settings.S3 = new(server.NewConfig("office-" + settings.Name))

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/blobstore/s3test"
 	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func openS3(t *testing.T, config blobstore.S3Config) *blobstore.S3 {
@@ -76,7 +77,7 @@ func checkAbandonedUploads(t *testing.T, server *s3test.Server) {
 }
 
 func checkOutage(t *testing.T, server *s3test.Server) {
-	proxy, err := netem.Listen("127.0.0.1:0", server.Address, new(netem.Link), new(netem.Link))
+	proxy, err := netem.Listen(testcluster.ReservePorts(t).GetHTTPAddress(0), server.Address, new(netem.Link), new(netem.Link))
 	require.NoError(t, err)
 	config := server.NewConfig("outage")
 	config.Endpoint = "http://" + proxy.GetAddress()

@@ -65,6 +65,17 @@ func Start(t testing.TB, options Options) *Cluster {
 	return newHandle(t, started)
 }
 
+// ReservePorts returns ports that the kernel gives to no other socket, also while the test does not listen on them.
+func ReservePorts(t testing.TB) devcluster.PortRange {
+	t.Helper()
+	ports, guard, err := devcluster.ReservePorts(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { guard.Close() })
+	return ports
+}
+
 var shared struct {
 	once    sync.Once
 	cluster *devcluster.Cluster
