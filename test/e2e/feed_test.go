@@ -139,8 +139,8 @@ func TestAWatcherThatStopsReadingIsDropped(t *testing.T) {
 	}
 	require.True(t, hasWatcher(), "has a watcher")
 
-	// 16 MB of events exceed the socket buffers.
-	paths := make([]string, 4000)
+	// 1 MB exceeds the client's receive buffer, but would fit into a send buffer of the default size.
+	paths := make([]string, 250)
 	for index := range paths {
 		paths[index] = fmt.Sprint(strings.Repeat("x", 4000), index)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // runSize is the least number of refs in each part of a run that is split. It is split at twice that.
-const runSize = 64
+const runSize = 256
 
 // Ref is a ref by its full name.
 type Ref struct {

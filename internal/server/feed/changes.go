@@ -77,12 +77,10 @@ func (f *Feed) GetChanges(ctx context.Context, query Query) (changes Changes, is
 func (f *Feed) collectPages(ctx context.Context, selection filter, position, current cursor) (changes Changes, err error) {
 	changes.Envelope = api.Changes{Records: []api.Record{}, HasMore: true}
 	for recordCount := 0; changes.Envelope.HasMore && recordCount < replyRecordCount; {
-		var found *page
 		if position.epoch != current.epoch || recordCount == 0 && position.isAfter(current) {
-			found, err = f.readLiveLocks(ctx, selection, current, formElements)
-		} else if found, err = f.readPage(ctx, selection, position); err == nil {
-			err = f.encodeLargePage(ctx, found, formElements)
+			position = cursor{}
 		}
+		found, err := f.readPage(ctx, pageKey{selection, position}, current, formElements)
 		if err != nil {
 			return Changes{}, err
 		}
@@ -106,28 +104,6 @@ func (f *Feed) checkFilter(selection filter) (current cursor, err error) {
 		return selection.checkScope(view)
 	})
 	return current, err
-}
-
-// readPage returns the page that follows start, from the state.
-func (f *Feed) readPage(ctx context.Context, selection filter, start cursor) (found *page, err error) {
-	key := pageKey{selection, start}
-	if found, _ = f.pages.GetIfPresent(key); found != nil {
-		return found, nil
-	}
-	err = f.runInScanSlot(ctx, func() error {
-		if found, _ = f.pages.GetIfPresent(key); found != nil {
-			return nil
-		}
-		err := f.database.Read(func(view *state.View) error {
-			found = buildPage(view, selection, start)
-			return nil
-		})
-		if err == nil && found.hasMore {
-			f.pages.Set(key, found)
-		}
-		return err
-	})
-	return found, err
 }
 
 func (f *Feed) runInScanSlot(ctx context.Context, scan func() error) error {

@@ -13,8 +13,9 @@
 //     The cursor is valid at every replica.
 //  2. Versions of one file never decrease within a stream. Intermediate versions
 //     may be skipped, and a large backlog may repeat a version.
-//  3. A stream ends within 3 s after its replica stops being current.
-//  4. No watcher can delay the state machine or another watcher.
+//  3. A stream ends within 3 s after its replica stops being current. Once it has been current, it
+//     also ends when it has not sent a change 4 s after the commit.
+//  4. No watcher can delay the state machine or another watcher, and no large change a later one.
 package feed
 
 import (
@@ -29,14 +30,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/storage/state"
-	"causal.example/causal/internal/timing"
-)
-
-const (
-	// barrierInterval and barrierTimeout add up to the longest time for which
-	// a stream can outlive its replica's majority.
-	barrierInterval = 500 * time.Millisecond
-	barrierTimeout  = 2 * time.Second
 )
 
 var errClosed = api.Refusef(api.CodeUnavailable, "This replica is shutting down. Resume at another one.")
@@ -51,33 +44,35 @@ type Feed struct {
 	queue   changeQueue
 	history atomic.Pointer[history]
 
-	mutex       sync.Mutex
-	topics      map[filter]*topic
-	watchers    map[*watcher]struct{}
-	resetGroups map[filter]*resetGroup
-	isClosed    bool
+	mutex      sync.Mutex
+	topics     map[filter]*topic
+	watchers   map[*watcher]struct{}
+	pageGroups map[pageKey]*pageGroup
+	isClosed   bool
 
-	stop  func()
-	loops sync.WaitGroup
+	stop, unsubscribe func()
+	loops             sync.WaitGroup
 }
 
 // New starts the feed of database.
-func New(database *state.Database) *Feed {
+func New(database *state.Database) *Feed { return newFeed(database, deliveryTimeout) }
+
+func newFeed(database *state.Database, deliveryTimeout time.Duration) *Feed {
 	feed := &Feed{
-		database:    database,
-		scanSlots:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
-		pages:       newPageCache(),
-		queue:       changeQueue{ready: make(chan struct{}, 1)},
-		topics:      map[filter]*topic{},
-		resetGroups: map[filter]*resetGroup{},
-		watchers:    map[*watcher]struct{}{},
+		database:   database,
+		scanSlots:  semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		pages:      newPageCache(),
+		queue:      changeQueue{ready: make(chan struct{}, 1)},
+		topics:     map[filter]*topic{},
+		pageGroups: map[pageKey]*pageGroup{},
+		watchers:   map[*watcher]struct{}{},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	unsubscribe := database.Subscribe(feed.queue.addEvent)
+	feed.unsubscribe = database.Subscribe(feed.queue.addEvent)
 	feed.restartHistory()
-	feed.stop = func() { cancel(); unsubscribe() }
+	feed.stop = cancel
 	feed.loops.Go(func() { feed.runPublisher(ctx) })
-	feed.loops.Go(func() { feed.runBarrierCheck(ctx) })
+	feed.loops.Go(func() { feed.runDeadlineChecks(ctx, deliveryTimeout) })
 	return feed
 }
 
@@ -88,6 +83,7 @@ func (f *Feed) Close() {
 	f.mutex.Unlock()
 	f.endStreams(errClosed)
 	f.stop()
+	f.unsubscribe()
 	f.loops.Wait()
 }
 
@@ -103,20 +99,5 @@ func (f *Feed) endStreams(cause error) {
 	defer f.mutex.Unlock()
 	for watcher := range f.watchers {
 		watcher.cancel(cause)
-	}
-}
-
-// runBarrierCheck ends all streams whenever a read barrier fails. Unlike a
-// quorum flag, a barrier also detects a connected replica that stopped applying.
-func (f *Feed) runBarrierCheck(ctx context.Context) {
-	for timing.Sleep(ctx, barrierInterval) {
-		if f.CountWatchers() == 0 {
-			continue
-		}
-		barrierContext, cancel := context.WithTimeout(ctx, barrierTimeout)
-		if err := f.database.ReadBarrier(barrierContext); err != nil {
-			f.endStreams(err)
-		}
-		cancel()
 	}
 }

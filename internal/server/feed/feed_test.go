@@ -39,11 +39,14 @@ type replica struct {
 	lockCount atomic.Int64
 }
 
-func newReplica(t testing.TB) *replica {
+// newReplica ends no stream for being slow, so that a test's speed does not matter.
+func newReplica(t testing.TB) *replica { return newReplicaWithTimeout(t, time.Hour) }
+
+func newReplicaWithTimeout(t testing.TB, deliveryTimeout time.Duration) *replica {
 	store, err := state.Open("state", state.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	r := &replica{t: t, store: store}
-	r.Feed = New(state.NewDatabase(store, r))
+	r.Feed = newFeed(state.NewDatabase(store, r), deliveryTimeout)
 	t.Cleanup(func() { r.Close(); _ = store.Close() })
 	return r
 }
@@ -134,12 +137,14 @@ func newSubscriber(t testing.TB) *subscriber {
 func (r *replica) startWatch(query Query) *subscriber {
 	s := newSubscriber(r.t)
 	query.Repository = testRepository
-	go func() { s.ended <- r.Watch(r.t.Context(), query, s.receiveMessage) }()
+	go func() { s.ended <- r.Watch(r.t.Context(), query, s) }()
 	s.waitUntil("the first event", func() bool { return len(s.messages) > 0 })
 	return s
 }
 
-func (s *subscriber) receiveMessage(message *Message) error {
+func (s *subscriber) AbortWrite() {}
+
+func (s *subscriber) SendMessage(message *Message) error {
 	if message == heartbeatMessage {
 		return nil
 	}
@@ -191,6 +196,11 @@ func (s *subscriber) waitForHolders(expected map[string]string) {
 	s.t.Helper()
 	s.waitUntil(fmt.Sprintf("holders %.300s", fmt.Sprint(expected)), func() bool { return maps.Equal(s.holders, expected) })
 }
+
+type sinkFunc func(*Message) error
+
+func (s sinkFunc) SendMessage(message *Message) error { return s(message) }
+func (s sinkFunc) AbortWrite()                        {}
 
 func makePaths(prefix string, count int) []string {
 	paths := make([]string, count)
@@ -261,9 +271,9 @@ func TestAStreamThatBreaksInsideTheLiveLocksCanResume(t *testing.T) {
 	r.setHolder(api.DefaultScope, "alice", makePaths("A", eventSize-10)...)
 	r.setHolder(api.DefaultScope, "bob", makePaths("B", 20)...)
 	reader, errBroken := newSubscriber(t), errors.New("connection lost")
-	err := r.Watch(t.Context(), Query{Repository: testRepository}, func(message *Message) error {
-		return errors.Join(reader.receiveMessage(message), errBroken)
-	})
+	err := r.Watch(t.Context(), Query{Repository: testRepository}, sinkFunc(func(message *Message) error {
+		return errors.Join(reader.SendMessage(message), errBroken)
+	}))
 	if !errors.Is(err, errBroken) || len(reader.holders) != eventSize {
 		t.Fatalf("Watch() = %v after %d records", err, len(reader.holders))
 	}
@@ -339,7 +349,7 @@ func TestACutOffReplicaEndsStreamsAndDeclinesNewerCursors(t *testing.T) {
 	if err := <-watch.ended; api.GetCode(err) != api.CodeNoQuorum {
 		t.Errorf("the stream ended with %v, expected no_quorum", err)
 	}
-	if err := r.Watch(t.Context(), Query{Repository: testRepository}, watch.receiveMessage); api.GetCode(err) != api.CodeNoQuorum {
+	if err := r.Watch(t.Context(), Query{Repository: testRepository}, watch); api.GetCode(err) != api.CodeNoQuorum {
 		t.Errorf("Watch() = %v, expected no_quorum", err)
 	}
 	if _, _, err := r.GetChanges(t.Context(), Query{Repository: testRepository, Cursor: "1-99"}); api.GetCode(err) != api.CodeNoQuorum {
@@ -429,7 +439,7 @@ func TestEverySourceOfABacklogGivesTheSameView(t *testing.T) {
 		for _, source := range []*replica{leader, follower} {
 			view := newSubscriber(t)
 			view.holders = maps.Clone(views[index].holders)
-			go func() { view.ended <- source.Watch(t.Context(), query, view.receiveMessage) }()
+			go func() { view.ended <- source.Watch(t.Context(), query, view) }()
 			view.waitForHolders(expected.holders)
 		}
 	}

@@ -19,25 +19,27 @@ const (
 	encodingLifetime = 2 * time.Second
 )
 
-// history is an immutable list of the batches from start to end.
+// history is an immutable list of batches, with every change after start up to end. Like a batch,
+// it may have some of those up to newest.
 type history struct {
-	start, end cursor
-	batches    []*batch
-	fileCount  int
+	start, end, newest cursor
+	batches            []*batch
+	fileCount          int
 	// replaced is closed when the publisher has stored a newer history.
 	replaced chan struct{}
 }
 
 func newHistory(position cursor) *history {
-	return &history{start: position, end: position, replaced: make(chan struct{})}
+	return &history{start: position, end: position, newest: position, replaced: make(chan struct{})}
 }
 
-// extend returns the history with newest appended and expired batches removed.
-func (h *history) extend(newest *batch) *history {
+// extend returns the history with added appended and expired batches removed.
+func (h *history) extend(added *batch) *history {
 	next := newHistory(h.start)
-	next.end, next.batches, next.fileCount = newest.end, append(slices.Clip(h.batches), newest), h.fileCount+newest.fileCount
+	next.end, next.newest = added.end, added.newest
+	next.batches, next.fileCount = append(slices.Clip(h.batches), added), h.fileCount+added.fileCount
 	for len(next.batches) > 1 && (next.fileCount > maxHistoryFileCount || time.Since(next.batches[0].createdAt) > maxHistoryAge) {
-		next.start, next.fileCount = next.batches[0].end, next.fileCount-next.batches[0].fileCount
+		next.start, next.fileCount = next.batches[0].newest, next.fileCount-next.batches[0].fileCount
 		next.batches = next.batches[1:]
 	}
 	for _, kept := range next.batches {
@@ -46,15 +48,24 @@ func (h *history) extend(newest *batch) *history {
 	return next
 }
 
-// listBatchesAfter returns the batches that end after position, which is not before start.
-func (h *history) listBatchesAfter(position cursor) []*batch {
-	return h.batches[sort.Search(len(h.batches), func(index int) bool { return h.batches[index].end.isAfter(position) }):]
+// listUnseenBatches returns the batches for a client that has every change up to position, and all of
+// lastSeen, which may be nil. It returns false if the history lacks some of them.
+func (h *history) listUnseenBatches(position cursor, lastSeen *batch) ([]*batch, bool) {
+	unseen, isContiguous := h.batches, false
+	for index := len(unseen) - 1; index >= 0 && !isContiguous; index-- {
+		if isContiguous = unseen[index] == lastSeen; isContiguous {
+			unseen = unseen[index+1:]
+		}
+	}
+	firstIndex := sort.Search(len(unseen), func(index int) bool { return unseen[index].newest.isAfter(position) })
+	return unseen[firstIndex:], isContiguous || !h.start.isAfter(position)
 }
 
-// batch has the newest version of each file that changed after start, up to end.
+// batch takes a client that has the earlier batches from start to end. It has files in their version as
+// of newest, which is after end while a large change is incomplete.
 type batch struct {
-	start, end cursor
-	createdAt  time.Time
+	start, end, newest cursor
+	createdAt          time.Time
 	// filesByScope has each scope's files in key order.
 	filesByScope map[scopeID][]*state.VersionedFile
 	fileCount    int
@@ -69,8 +80,11 @@ type batchPageKey struct {
 	hasMore bool
 }
 
-func newBatch(start, end cursor, files []*state.VersionedFile) *batch {
-	created := &batch{start: start, end: end, createdAt: time.Now(), filesByScope: map[scopeID][]*state.VersionedFile{}, fileCount: len(files)}
+func newBatch(start, end, newest cursor, files []*state.VersionedFile) *batch {
+	created := &batch{
+		start: start, end: end, newest: newest, createdAt: time.Now(),
+		filesByScope: map[scopeID][]*state.VersionedFile{}, fileCount: len(files),
+	}
 	for _, file := range files {
 		id := scopeID{file.Repository, file.Scope}
 		created.filesByScope[id] = append(created.filesByScope[id], file)
@@ -105,8 +119,10 @@ func (b *batch) getPage(selection filter, hasMore bool) *page {
 		b.pages = map[batchPageKey]*page{}
 	}
 	if b.pages[key] == nil {
-		files := slices.Clone(b.selectFiles(selection))
-		slices.SortFunc(files, compareVersions)
+		files := b.selectFiles(selection)
+		if len(files) > eventSize {
+			files = slices.SortedFunc(slices.Values(files), compareVersions)
+		}
 		b.pages[key] = &page{files: files, end: b.end, hasMore: hasMore}
 	}
 	b.pagesUsedAt = time.Now()

@@ -14,8 +14,12 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// eventSize is the largest number of records in one event.
-const eventSize = 5000
+const (
+	// eventSize is the largest number of records in one event.
+	eventSize = 5000
+	// minTightTextSize is the size from which a longer search for matches saves a tenth of the bytes.
+	minTightTextSize = 16 << 10
+)
 
 // Message is an immutable part of a reply, which many clients may share.
 type Message struct {
@@ -30,12 +34,17 @@ type Message struct {
 var heartbeatMessage = newMessage([]byte(": heartbeat\n\n"), false)
 
 func newMessage(text []byte, hasMore bool) *Message {
-	return &Message{Text: text, HasMore: hasMore, GetSegment: sync.OnceValue(func() *gzipsegment.Segment { return gzipsegment.Compress(text) })}
+	compress := gzipsegment.Compress
+	if len(text) >= minTightTextSize {
+		compress = gzipsegment.CompressTightly
+	}
+	getSegment := sync.OnceValue(func() *gzipsegment.Segment { return compress(text) })
+	return &Message{Text: text, HasMore: hasMore, GetSegment: getSegment}
 }
 
 // page is the set of records that takes a client to end. It is immutable once it is shared.
 type page struct {
-	// files is in order of version.
+	// files is in order of version if it needs several events. Key order compresses better.
 	files   []*state.VersionedFile
 	end     cursor
 	isReset bool
@@ -86,7 +95,7 @@ func (p *page) getPart(start int) *page {
 	part := &page{files: p.files[start:], end: p.end, isReset: p.isReset && start == 0, hasMore: p.hasMore}
 	if len(part.files) > eventSize {
 		// A client that resumes here gets the whole interrupted command.
-		part.end.sequence = part.files[eventSize].Version - 1
+		part.end.sequence = min(p.end.sequence, part.files[eventSize].Version-1)
 		part.files, part.hasMore = part.files[:eventSize], true
 	}
 	return part

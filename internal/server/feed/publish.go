@@ -54,18 +54,22 @@ func (q *changeQueue) addEvent(event *state.Event) {
 	}
 }
 
-// takeChanges waits for changes, and returns false if ctx ends first.
-func (q *changeQueue) takeChanges(ctx context.Context) (changeSet, bool) {
+// waitForChanges returns false if ctx ends first.
+func (q *changeQueue) waitForChanges(ctx context.Context) bool {
 	select {
 	case <-q.ready:
+		return true
 	case <-ctx.Done():
-		return changeSet{}, false
+		return false
 	}
+}
+
+func (q *changeQueue) takeChanges() changeSet {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	taken := q.changes
 	q.changes = changeSet{}
-	return taken, true
+	return taken
 }
 
 // topic is what the watchers with one filter share.
@@ -84,20 +88,14 @@ func (t *topic) wakeWatchers() {
 }
 
 func (f *Feed) runPublisher(ctx context.Context) {
-	for {
-		changes, ok := f.queue.takeChanges(ctx)
-		if !ok {
-			return
-		}
+	var delayed largeChanges
+	for len(delayed.commands) > 0 || f.queue.waitForChanges(ctx) {
 		deadline := time.Now().Add(coalescingInterval)
-		previous := f.history.Load()
-		switch end := (cursor{previous.end.epoch, changes.sequence}); {
-		case changes.hasGap:
+		if changes := f.queue.takeChanges(); changes.hasGap {
+			delayed = largeChanges{}
 			f.restartHistory()
 			f.wakeTopics(deadline, func(filter) bool { return true })
-		case end.isAfter(previous.end):
-			newest := newBatch(previous.end, end, changes.files)
-			f.replaceHistory(previous.extend(newest))
+		} else if newest := f.publishBatch(changes, &delayed); newest != nil {
 			f.wakeTopics(deadline, func(selection filter) bool { return len(newest.selectFiles(selection)) > 0 })
 		}
 		if !timing.Sleep(ctx, time.Until(deadline)) {
@@ -106,16 +104,32 @@ func (f *Feed) runPublisher(ctx context.Context) {
 	}
 }
 
+// publishBatch returns nil if there is nothing to publish.
+func (f *Feed) publishBatch(changes changeSet, delayed *largeChanges) *batch {
+	previous := f.history.Load()
+	newest := cursor{previous.newest.epoch, max(previous.newest.sequence, changes.sequence)}
+	if newest == previous.end {
+		return nil
+	}
+	// The queue can have changes that precede a restart of the history.
+	isCovered := func(file *state.VersionedFile) bool { return file.Version <= previous.newest.sequence }
+	files := delayed.selectBatchFiles(slices.DeleteFunc(changes.files, isCovered), time.Now())
+	created := newBatch(previous.end, delayed.limitCursor(newest), newest, files)
+	f.replaceHistory(previous.extend(created))
+	return created
+}
+
 // restartHistory begins an empty history at the current state. Every later
 // change is in the queue or still to come.
-func (f *Feed) restartHistory() {
-	var current cursor
+func (f *Feed) restartHistory() { f.replaceHistory(newHistory(f.getStateCursor())) }
+
+func (f *Feed) getStateCursor() (current cursor) {
 	// Only a closed store fails, and then every watcher's read fails too.
 	_ = f.database.Read(func(view *state.View) error {
 		current = getCursor(view)
 		return nil
 	})
-	f.replaceHistory(newHistory(current))
+	return current
 }
 
 func (f *Feed) replaceHistory(next *history) {

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"causal.example/causal/api"
@@ -23,15 +24,29 @@ const (
 	maxMergedFileCount = 1000
 )
 
+// Sink is the connection of a stream.
+type Sink interface {
+	// SendMessage must fail after a timeout when the client stops reading.
+	SendMessage(*Message) error
+	// AbortWrite makes a SendMessage that is blocked fail. Another goroutine calls it while Watch runs.
+	AbortWrite()
+}
+
 // watcher is the state of one stream, and belongs to the goroutine in Watch.
 type watcher struct {
 	feed   *Feed
 	topic  *topic
 	cancel context.CancelCauseFunc
-	send   func(*Message) error
+	sink   Sink
 
 	// position is a cursor up to which the client has every selected change.
 	position cursor
+	// lastSeen is the newest batch that the client has, or nil. It can have changes after position.
+	lastSeen *batch
+	// unsentStart is the cursor after which changes are being sent. It is nil while the stream is idle, and
+	// until hasBeenCurrent: a client that is catching up knows that its view is incomplete.
+	unsentStart    atomic.Pointer[cursor]
+	hasBeenCurrent bool
 	// owesEvent reports that the client waits for an event without has_more.
 	owesEvent bool
 
@@ -41,17 +56,15 @@ type watcher struct {
 
 // Watch sends the records that changed after the query's cursor, in at least
 // one event, and then every later change. It returns the reason why the stream
-// ended. A refusal of the query is returned before the first call of send.
-//
-// send must fail after a timeout when the client stops reading.
-func (f *Feed) Watch(ctx context.Context, query Query, send func(*Message) error) error {
+// ended. A refusal of the query is returned before the first message.
+func (f *Feed) Watch(ctx context.Context, query Query, sink Sink) error {
 	selection, start, err := query.parse()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stream := &watcher{feed: f, cancel: cancel, send: send, position: start, owesEvent: true}
+	stream := &watcher{feed: f, cancel: cancel, sink: sink, position: start, owesEvent: true}
 	if err := f.addWatcher(stream, selection); err != nil {
 		return err
 	}
@@ -103,7 +116,7 @@ func (w *watcher) startStream(ctx context.Context) error {
 		return err
 	}
 	if !w.position.leadsTo(current) {
-		found, err := w.feed.readLiveLocks(ctx, w.topic.filter, current, formEvents)
+		found, err := w.feed.readPage(ctx, pageKey{filter: w.topic.filter}, current, formEvents)
 		if err != nil {
 			return err
 		}
@@ -145,59 +158,85 @@ func (w *watcher) followHistory(ctx context.Context) error {
 
 // sendBacklog sends what the state has before the history's start, and then the history.
 func (w *watcher) sendBacklog(ctx context.Context) error {
+	defer w.unsentStart.Store(nil)
 	recent := w.feed.history.Load()
-	for ; recent.start.isAfter(w.position); recent = w.feed.history.Load() {
-		found, err := w.feed.readPage(ctx, w.topic.filter, w.position)
-		if err == nil {
-			err = w.feed.encodeLargePage(ctx, found, formEvents)
-		}
+	unseen, isComplete := recent.listUnseenBatches(w.position, w.lastSeen)
+	for !isComplete {
+		position := w.position
+		w.markUnsent(&position)
+		found, err := w.feed.readPage(ctx, pageKey{w.topic.filter, position}, recent.end, formEvents)
 		if err == nil {
 			err = w.sendPage(ctx, found)
 		}
 		if err != nil {
 			return err
 		}
+		recent = w.feed.history.Load()
+		unseen, isComplete = recent.listUnseenBatches(w.position, nil)
 	}
-	for _, next := range w.planPages(recent) {
-		if err := w.sendPage(ctx, next); err != nil {
-			return err
-		}
+	if err := w.sendBatches(ctx, unseen, recent.end); err != nil {
+		return err
 	}
-	if recent.end.isAfter(w.position) {
-		w.position = recent.end
+	if len(recent.batches) > 0 {
+		w.lastSeen = recent.batches[len(recent.batches)-1]
 	}
+	w.advancePosition(recent.end)
 	if w.owesEvent {
 		return w.sendPage(ctx, &page{end: w.position})
 	}
 	return nil
 }
 
-// planPages returns the pages that take the watcher to the end of recent.
-func (w *watcher) planPages(recent *history) (pages []*page) {
+func (w *watcher) markUnsent(start *cursor) {
+	if w.hasBeenCurrent {
+		w.unsentStart.Store(start)
+	}
+}
+
+func (w *watcher) advancePosition(reached cursor) {
+	if reached.isAfter(w.position) {
+		w.position = reached
+	}
+}
+
+// sendBatches takes the client to end, with the shared events of the batches or with one of its own.
+func (w *watcher) sendBatches(ctx context.Context, unseen []*batch, end cursor) error {
 	var affected []*batch
 	var fileCount int
-	for _, candidate := range recent.listBatchesAfter(w.position) {
+	for _, candidate := range unseen {
 		if count := len(candidate.selectFiles(w.topic.filter)); count > 0 {
 			affected, fileCount = append(affected, candidate), fileCount+count
 		}
 	}
-	isInStep := len(affected) == 1 && !w.position.isAfter(affected[0].start)
-	if isInStep || fileCount > maxMergedFileCount {
-		for index, shared := range affected {
-			pages = append(pages, shared.getPage(w.topic.filter, index < len(affected)-1))
-		}
-		return pages
+	if len(affected) == 0 {
+		return nil
 	}
+	isInStep := len(affected) == 1 && !w.position.isAfter(affected[0].start)
+	if !isInStep && fileCount <= maxMergedFileCount {
+		w.markUnsent(&affected[0].start)
+		return w.sendMergedBatches(ctx, affected, end)
+	}
+	for index, shared := range affected {
+		w.markUnsent(&shared.start)
+		if err := w.sendPage(ctx, shared.getPage(w.topic.filter, index < len(affected)-1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *watcher) sendMergedBatches(ctx context.Context, affected []*batch, end cursor) error {
 	var files []*state.VersionedFile
 	for _, merged := range affected {
 		files = append(files, merged.selectFiles(w.topic.filter)...)
 	}
-	files = slices.DeleteFunc(coalesceFiles(files), func(file *state.VersionedFile) bool { return file.Version <= w.position.sequence })
+	isKnown := func(file *state.VersionedFile) bool { return file.Version <= w.position.sequence }
+	files = slices.DeleteFunc(coalesceFiles(files), isKnown)
 	if len(files) == 0 {
 		return nil
 	}
 	slices.SortFunc(files, compareVersions)
-	return []*page{{files: files, end: recent.end}}
+	return w.sendPage(ctx, &page{files: files, end: end})
 }
 
 func (w *watcher) sendHeartbeat(ctx context.Context) error {
@@ -205,7 +244,7 @@ func (w *watcher) sendHeartbeat(ctx context.Context) error {
 		return w.sendPage(ctx, &page{end: w.position})
 	}
 	w.lastActiveAt = time.Now()
-	return w.send(heartbeatMessage)
+	return w.sink.SendMessage(heartbeatMessage)
 }
 
 func (w *watcher) sendPage(ctx context.Context, next *page) error {
@@ -217,11 +256,16 @@ func (w *watcher) sendPage(ctx context.Context, next *page) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := w.send(message); err != nil {
+		if err := w.sink.SendMessage(message); err != nil {
 			return err
 		}
 	}
-	w.position, w.sentCursor, w.owesEvent = next.end, next.end, next.hasMore
+	if next.isReset {
+		w.position, w.lastSeen = next.end, nil
+	}
+	w.advancePosition(next.end)
+	w.sentCursor, w.owesEvent = next.end, next.hasMore
+	w.hasBeenCurrent = w.hasBeenCurrent || !next.hasMore
 	w.cursorSentAt = time.Now()
 	w.lastActiveAt = w.cursorSentAt
 	return nil

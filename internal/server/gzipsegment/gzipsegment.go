@@ -25,10 +25,14 @@ const (
 	finalBlock = "\x03\x00"
 )
 
-var compressors = sync.Pool{New: func() any {
-	compressor, _ := flate.NewWriter(nil, flate.BestSpeed) // Only an invalid level fails.
-	return compressor
-}}
+var fastCompressors, tightCompressors = newCompressorPool(2), newCompressorPool(6)
+
+func newCompressorPool(level int) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		compressor, _ := flate.NewWriter(nil, level) // Only an invalid level fails.
+		return compressor
+	}}
+}
 
 // Segment is immutable compressed text.
 type Segment struct {
@@ -41,7 +45,12 @@ type Segment struct {
 }
 
 // Compress returns the segment of text.
-func Compress(text []byte) *Segment {
+func Compress(text []byte) *Segment { return compressWith(fastCompressors, text) }
+
+// CompressTightly takes twice as long as Compress, and finds more of the repetitions in a long text.
+func CompressTightly(text []byte) *Segment { return compressWith(tightCompressors, text) }
+
+func compressWith(compressors *sync.Pool, text []byte) *Segment {
 	var blocks bytes.Buffer
 	compressor := compressors.Get().(*flate.Writer)
 	defer compressors.Put(compressor)

@@ -95,7 +95,8 @@ func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleConnectionTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			ctx = context.WithValue(ctx, connectionKey{}, connection)
 			return outage.TrackConnection(ctx, time.Now())
 		},
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

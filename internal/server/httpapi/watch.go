@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"cmp"
+	"crypto/tls"
 	"encoding/json"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"causal.example/causal/api"
@@ -16,6 +18,8 @@ import (
 const (
 	// watchStallTimeout drops a watcher that stops reading. It resumes from its cursor.
 	watchStallTimeout = 5 * time.Second
+	// maxUnsentWatchBytes is about two events of a whole scope at 4,000 lock requests a second.
+	maxUnsentWatchBytes = 32 << 10
 	// watchExpiryInterval is how often an open stream checks whether its token has expired.
 	watchExpiryInterval = time.Second
 )
@@ -77,7 +81,7 @@ func (h *Handler) watchChanges(call *exchange) error {
 		return err
 	}
 	stream := &eventStream{handler: h, call: call}
-	err = h.feed.Watch(call.ctx, query, stream.sendMessage)
+	err = h.feed.Watch(call.ctx, query, stream)
 	if call.status == 0 {
 		return err
 	}
@@ -91,13 +95,15 @@ func (h *Handler) watchChanges(call *exchange) error {
 
 // eventStream is the reply to a watch.
 type eventStream struct {
-	handler         *Handler
-	call            *exchange
-	compressor      *gzipsegment.Writer
-	authenticatedAt time.Time
+	handler          *Handler
+	call             *exchange
+	compressor       *gzipsegment.Writer
+	authenticatedAt  time.Time
+	hasLimitedBuffer bool
 }
 
-func (s *eventStream) sendMessage(message *feed.Message) (err error) {
+// SendMessage implements feed.Sink.
+func (s *eventStream) SendMessage(message *feed.Message) (err error) {
 	if s.call.status == 0 {
 		s.writeHeader()
 	} else if err := s.checkAccess(); err != nil {
@@ -111,13 +117,43 @@ func (s *eventStream) sendMessage(message *feed.Message) (err error) {
 	if err != nil || message.HasMore {
 		return err
 	}
-	return s.call.flush()
+	if err := s.call.flush(); err != nil {
+		return err
+	}
+	s.limitSendBuffer()
+	return nil
 }
+
+// AbortWrite implements feed.Sink.
+func (s *eventStream) AbortWrite() { _ = s.call.controller.SetWriteDeadline(time.Now()) }
+
+// limitSendBuffer lets the feed notice a slow client. The kernel would otherwise accept megabytes,
+// which are half a minute of changes. It follows the backlog, which a slow client may take its time for.
+func (s *eventStream) limitSendBuffer() {
+	if s.hasLimitedBuffer {
+		return
+	}
+	s.hasLimitedBuffer = true
+	connection := s.call.ctx.Value(connectionKey{})
+	if secure, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secure.NetConn()
+	}
+	if plain, isSocket := connection.(syscall.Conn); isSocket {
+		if socket, err := plain.SyscallConn(); err == nil {
+			limitUnsentBytes(socket, maxUnsentWatchBytes)
+		}
+	}
+}
+
+// connectionKey finds a request's net.Conn in its context.
+type connectionKey struct{}
 
 func (s *eventStream) writeHeader() {
 	s.call.writeTimeout = watchStallTimeout
 	s.call.setContentType("text/event-stream")
 	s.call.Header().Set("X-Accel-Buffering", "no") // Disables buffering in nginx.
+	// The connection ends with the stream. Chunks would make three system calls of a long event's one.
+	s.call.Header().Set("Transfer-Encoding", "identity")
 	if s.call.negotiateGzip() {
 		s.compressor = gzipsegment.NewWriter(s.call)
 	}
