@@ -53,7 +53,7 @@ func (b memoryBudget) configureHeap(ctx context.Context) {
 }
 
 // keepHeadroom raises the limit while the live heap is close to it, as it is when
-// the log grows for a follower that catches up, or during a very large push.
+// a replica has a backlog of entries to apply, or during a very large push.
 func (b memoryBudget) keepHeadroom(ctx context.Context) {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for limit := b.goLimit; timing.Sleep(ctx, limitUpdateInterval); {
