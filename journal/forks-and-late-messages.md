@@ -40,3 +40,5 @@ keeps a dead process's ping from displacing the live one, and it moved the ident
 On the previous code, the scripted scenarios in `simulation/rollback_test.go` fail for the six forks, the forgotten mark and the late mark, and those in
 `lag_test.go` for both stalls. Seed 307,757 passes with the scenario unchanged, but any change of the messages changes what a seed draws, so the scripted
 scenario is the evidence.
+
+The seeds now also delay messages by up to 30 s. Seeds 1,000 to 6,999 passed on `a9be6f8`: 39 hours of virtual time, with 372,296 deliveries from a dead process and 309,268 to a later one.
