@@ -1,6 +1,8 @@
 package repo
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +30,8 @@ type pushAttempt struct {
 	isServerMade bool
 	// submittedCommits is set for a provisional submit. See pushjournal.Update.
 	submittedCommits []oid.ID
+	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
+	originals map[oid.ID]oid.ID
 	// startSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
 	startSequence uint64
 
@@ -155,6 +159,11 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 		return p.planImport(objects, rules, push)
 	}
 	plan, err := rules.EvaluatePush(push)
+	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal {
+		for index, violation := range refusal.Violations {
+			refusal.Violations[index].Commit = cmp.Or(p.originals[violation.Commit], violation.Commit)
+		}
+	}
 	return plan, objects.explainViolations(err)
 }
 

@@ -30,6 +30,8 @@ type submit struct {
 	revision oid.ID
 	// rebasedCommits are those that it rebased, under their original ids.
 	rebasedCommits []oid.ID
+	// originals maps the copies of rebasedCommits to them.
+	originals map[oid.ID]oid.ID
 	// isJournaled has, for a provisional submit, the commits of earlier ones to the branch.
 	isJournaled map[oid.ID]bool
 }
@@ -110,7 +112,7 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: newTip}
 	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
 		u.attempt = &pushAttempt{commands: []gitproto.Command{command}, options: u.options, incoming: workspace}
-		u.attempt.prepared = u.prepared
+		u.attempt.prepared, u.attempt.originals = u.prepared, u.originals
 	}
 	if command.New != command.Old && command.New != u.tip {
 		for _, commit := range u.rebasedCommits {
@@ -181,7 +183,8 @@ func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incom
 	case err != nil:
 		return oid.Zero, err
 	case isLinear:
-		u.rebasedCommits = commits
+		u.rebasedCommits, u.originals = commits, make(map[oid.ID]oid.ID, len(commits))
+		merger.Originals = u.originals
 		return merger.Rebase(objects.ctx, tip, commits)
 	case workspace != u.incoming:
 		return oid.Zero, errNotInBatch

@@ -32,6 +32,8 @@ type Merger struct {
 	Source *gitstore.Reader
 	// MergesText allows a line merge of text files that both sides changed.
 	MergesText bool
+	// Originals, if not nil, receives from Rebase the original of each commit that it writes.
+	Originals map[oid.ID]oid.ID
 }
 
 // Rebase applies commits, which have one parent each and are oldest first, on
@@ -57,6 +59,9 @@ func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.I
 		rebuilt.Parents = []oid.ID{tip}
 		if tip, err = m.writeCommit(&rebuilt, changes.files); err != nil {
 			return oid.Zero, err
+		}
+		if m.Originals != nil {
+			m.Originals[tip] = id
 		}
 	}
 	return tip, nil
