@@ -122,7 +122,7 @@ func TestSubmitOfOtherFilesWithholdsACarry(t *testing.T) {
 	s.expectPushed("main", docks, "docks v0")
 	s.expectLocks(docks + ":bob")
 
-	require.Contains(t, s.bob.runCausal("submit"), docks+", by alice on branch props")
+	require.Contains(t, s.bob.runCausal("submit", "--land"), docks+", by alice on branch props")
 	s.expectPushed("main", docks, "docks v1")
 	s.expectLocks()
 }

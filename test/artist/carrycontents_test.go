@@ -74,7 +74,7 @@ func TestSidecarIsTakenAgainButNeverOverwritten(t *testing.T) {
 		editBoth(version)
 		bob.runCausal("lock", "--sync", harbor)
 		bob.expectFile(harborMeta, fmt.Sprintf("scale %d\n", version))
-		bob.runCausal("submit")
+		bob.runCausal("submit", "--land")
 	}
 	bob.CommitFile(harborMeta, "bob's scale\n")
 	bob.RunGit("push")

@@ -29,7 +29,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			fmt.Sprintf("%s has a newer edit that your change on branch %s is not based on.", name, violation.Branch),
 			DescribeLink(link),
 			"Save your version and make the branch pushable:  git causal rescue "+word,
-			"If you are replacing your own edit, void it first:  git causal retract "+word)
+			"Only if that newer edit is your own, you can void it instead:  git causal retract "+word)
 	case chain.CauseLacksDestination:
 		return refuse(api.CodeBehind, link,
 			fmt.Sprintf("Branch %s would lose %s without getting %s, which replaces it.",
@@ -60,7 +60,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseKeyClash:
 		return refuse(api.CodeKeyClash, nil,
 			fmt.Sprintf("%s and %s clash: they are one file on Windows and macOS.", name, FormatName(violation.OtherPath)),
-			"Rename or remove one of them in commit "+violation.Commit.String()+", then push again.")
+			"Undo the commits from the clash on, which changes none of your files:  git reset "+violation.Commit.String()+"~",
+			"Then rename or remove one of the two, commit, and push again.")
 	case chain.CauseWindowsName:
 		return refuseWindowsName(violation)
 	case chain.CausePointerConflict:

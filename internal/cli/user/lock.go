@@ -82,11 +82,14 @@ func renderUnlock(w *textWriter, result artist.UnlockResult) {
 func (a *application) newSubmitCommand() *cobra.Command {
 	var options artist.SubmitOptions
 	command := &cobra.Command{
-		Use:   "submit [-m MESSAGE [PATH...]]",
+		Use:   "submit [-m MESSAGE] [--land] [PATH...]",
 		Short: "Commit, push and release your locks in one step",
 		Long: `Push the current branch and release the locks of the pushed files.
 
-With -m, first commit the changes to PATH, or all changes including new files.`,
+With -m, first commit the changes to PATH, or all changes including new files.
+
+An edit that "lock --sync" took from another branch is published only with your own
+edit of it. --land publishes it unedited: that of PATH, or of every file that you hold.`,
 		RunE: withResult(a, renderSubmit, func(ctx context.Context, session *artist.Session, paths []string) (artist.SubmitResult, error) {
 			options.Paths = paths
 			result, err := session.Submit(ctx, options)
@@ -98,6 +101,7 @@ With -m, first commit the changes to PATH, or all changes including new files.`,
 	}
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "commit first, with this `message`")
 	command.Flags().BoolVar(&options.KeepLocks, "keep-locks", false, "push without releasing")
+	command.Flags().BoolVar(&options.Land, "land", false, "also publish edits of other branches that you took and left unedited")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "let a merge discard an edit on purpose")
 	return command
 }

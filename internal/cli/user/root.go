@@ -148,6 +148,9 @@ func (a *application) inSession(action func(ctx context.Context, session *artist
 func withResult[Result any](a *application, render func(*textWriter, Result), action func(context.Context, *artist.Session, []string) (Result, error)) runFunc {
 	return a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
 		result, err := action(ctx, session, arguments)
+		if session.RecoverFromRestore(ctx, err) {
+			result, err = action(ctx, session, arguments)
+		}
 		session.ReportMissingWork(ctx)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -58,7 +59,7 @@ type FileReport struct {
 	Lock         *api.Lock `json:"lock,omitempty"`
 	// MissingLink is the head, if the working copy lacks it.
 	MissingLink *api.Link `json:"missing_link,omitempty"`
-	// Problem describes a conflict other than an edit that lacks the head.
+	// Problem says why the file is not safe, if State alone does not.
 	Problem string `json:"problem,omitempty"`
 	// NextCommand makes the file safe. It is empty if only a text editor can.
 	NextCommand string `json:"next_command,omitempty"`
@@ -244,6 +245,7 @@ func (s *Session) assessWith(
 	reports := make([]FileReport, len(assessed))
 	for index, file := range assessed {
 		reports[index] = s.assessFile(file)
+		reportWindowsName(file, &reports[index])
 		if err := s.reportUnresolved(ctx, file, &reports[index]); err != nil {
 			return nil, err
 		}
@@ -296,6 +298,19 @@ func (s *Session) assessFile(file assessedFile) FileReport {
 		report.NextCommand = command + explain.QuotePaths(file.path)
 	}
 	return report
+}
+
+// reportWindowsName marks a new file whose name the server refuses.
+func reportWindowsName(file assessedFile, report *FileReport) {
+	// An uncommitted change of a committed file may be the delete that renames it.
+	isCreated := file.base.IsAbsent() && (file.change == ChangeUncommitted) == file.committed.IsAbsent()
+	if file.change == ChangeNone || !isCreated || !report.IsSafeToEdit {
+		return
+	}
+	if name, problem := filekey.FindWindowsProblem(file.path); problem != "" {
+		report.IsSafeToPush = false
+		report.Problem = fmt.Sprintf("Rename it, because Windows cannot check it out: %q %s.", name, problem)
+	}
 }
 
 // reportUnresolved overrides the report of a file that is unmerged in the index or has new conflict markers.

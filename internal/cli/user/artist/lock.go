@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -79,7 +80,11 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 		return result, err
 	}
 	request.Move = options.Move
-	result.Locks, err = s.lockAndReconcile(ctx, request)
+	ledger, err := s.store.ReadLedger()
+	if err != nil {
+		return result, err
+	}
+	result.Locks, err = s.lockAndReconcile(ctx, request, ledger)
 	job := &lockJob{options: options, request: request, result: &result}
 	if options.Sync {
 		err = s.syncAndLock(ctx, job, err)
@@ -94,7 +99,10 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if err := s.dropRetractedCarries(ctx, result.Locks); err != nil {
 		return result, err
 	}
-	return result, s.prepareEditing(result.Locks)
+	if err := s.reportEditsOnOtherBranches(ctx, result.Locks, ledger.Held); err != nil {
+		return result, err
+	}
+	return result, s.prepareEditing(result)
 }
 
 // buildLockRequest expands directories and globs to the files of the base
@@ -137,11 +145,9 @@ func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) 
 
 // lockAndReconcile makes the first lock request. The ledger and the view are
 // updated beside it, so that they add no round trip.
-func (s *Session) lockAndReconcile(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
-	ledger, err := s.store.ReadLedger()
-	if err != nil {
-		return nil, err
-	}
+func (s *Session) lockAndReconcile(
+	ctx context.Context, request api.LockRequest, ledger lockview.Ledger,
+) ([]api.Lock, error) {
 	// A queued release must not arrive after the new grant, which may have the same id.
 	// Nor may a list from before a move restore the lock that the move replaced.
 	if ledger.WasOffline || len(ledger.Releasing) > 0 || request.Move {
@@ -216,9 +222,9 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 }
 
 // prepareEditing makes locked files writable, and reports those that are not on disk.
-func (s *Session) prepareEditing(locks []api.Lock) error {
+func (s *Session) prepareEditing(result LockResult) error {
 	var absentPaths []string
-	for _, lock := range locks {
+	for _, lock := range result.Locks {
 		isOnDisk, err := s.workingCopy.MakeWritable(lock.Path)
 		if err != nil {
 			return err
@@ -227,11 +233,11 @@ func (s *Session) prepareEditing(locks []api.Lock) error {
 			absentPaths = append(absentPaths, lock.Path)
 		}
 	}
-	return s.reportAbsentFiles(absentPaths[:min(len(absentPaths), maxListedLocks)])
+	return s.reportAbsentFiles(absentPaths[:min(len(absentPaths), maxListedLocks)], result.Synced)
 }
 
-// reportAbsentFiles tells a mistyped or new path from one outside a sparse checkout.
-func (s *Session) reportAbsentFiles(paths []string) error {
+// reportAbsentFiles tells a mistyped or new path from one that the sync removed, or one outside a sparse checkout.
+func (s *Session) reportAbsentFiles(paths, synced []string) error {
 	var omitted []string
 	for _, absentPath := range paths {
 		versions, err := s.workingCopy.LookUpVersions(absentPath, s.base, s.workingCopy.Head)
@@ -239,6 +245,8 @@ func (s *Session) reportAbsentFiles(paths []string) error {
 			return err
 		}
 		switch pushed, committed := versions[0], versions[1]; {
+		case committed.Mode == 0 && slices.Contains(synced, absentPath):
+			s.notifyInfo("The latest edit moved or deleted " + explain.FormatName(absentPath) + ", so it is gone from your files.")
 		case pushed.Mode == 0 && committed.Mode == 0:
 			s.notifyInfo(explain.FormatName(absentPath)+" does not exist, so the lock only reserves its name.",
 				"If you meant another file:  git causal unlock "+explain.QuotePaths(absentPath))

@@ -82,11 +82,15 @@ func shortenRefusal(err error) {
 		return
 	}
 	lines := []string{fmt.Sprintf("%d files were refused. Nothing was locked.", len(refusal.Files))}
-	for _, file := range refusal.Files[:maxListedSources] {
+	// A sync cures the files that are behind, so the ones that need another user come first.
+	isBehind := func(file *api.Refusal) bool { return file.Code == api.CodeBehind }
+	held := slices.DeleteFunc(slices.Clone(refusal.Files), isBehind)
+	behind := slices.DeleteFunc(slices.Clone(refusal.Files), func(file *api.Refusal) bool { return !isBehind(file) })
+	for _, file := range slices.Concat(held, behind)[:maxListedSources] {
 		firstLine, _, _ := strings.Cut(file.Message, "\n")
 		lines = append(lines, "  "+firstLine)
 	}
-	lines = append(lines, fmt.Sprintf("  %d more files are not listed.", len(refusal.Files)-maxListedSources))
+	lines = append(lines, fmt.Sprintf("  and %d more", len(refusal.Files)-maxListedSources))
 	refusal.Message = strings.Join(lines, "\n")
 }
 

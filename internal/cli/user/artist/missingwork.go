@@ -70,6 +70,16 @@ func (s *Session) ReportMissingWork(ctx context.Context) {
 	}
 }
 
+// RecoverFromRestore reports whether a command that failed with err should be repeated: the server refused
+// a base revision that a restore has dropped, and the remote-tracking refs have now been corrected.
+func (s *Session) RecoverFromRestore(ctx context.Context, err error) bool {
+	if api.GetCode(err) != api.CodeInvalid {
+		return false
+	}
+	_, isRewound, _ := s.findMissingWork(ctx) // ReportMissingWork reports a failure.
+	return isRewound
+}
+
 // RefuseMissingWork returns a refusal if a majority lacks commits that the user pushed to the current branch.
 func (s *Session) RefuseMissingWork(ctx context.Context) error {
 	missing, _, _ := s.findMissingWork(ctx) // ReportMissingWork reports a failure.

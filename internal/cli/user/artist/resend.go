@@ -148,7 +148,7 @@ func (s *Session) pushMissingCommits(
 	// The original commits are preferred. The server records which ones it
 	// rebuilds, so the later replay of a provisional push adds nothing.
 	if len(isOmitted) == 0 {
-		revision, err := s.pushUnderLocks(ctx, branch, work.Commit)
+		revision, err := s.pushInSteps(ctx, branch, work.Commit)
 		if api.GetCode(err) != api.CodeRefMoved {
 			return revision, err
 		}
@@ -157,7 +157,7 @@ func (s *Session) pushMissingCommits(
 	if err != nil || rebuilt == tip {
 		return tip, err
 	}
-	return s.pushUnderLocks(ctx, branch, rebuilt)
+	return s.pushInSteps(ctx, branch, rebuilt)
 }
 
 // transplantCommits copies the unpushed ancestors of commit onto tip, by the chains of branch. A branch
@@ -169,13 +169,47 @@ func (s *Session) transplantCommits(
 	return s.workingCopy.Transplant(ctx, commit, tip, isOmitted, resolve)
 }
 
-// pushUnderLocks takes the free locks that commit needs, pushes it, and releases those locks only.
-func (s *Session) pushUnderLocks(ctx context.Context, branch api.Branch, commit oid.ID) (revision oid.ID, err error) {
-	request := workcopy.PushRequest{Commit: commit}
+// pushInSteps lands the unpushed ancestors of commit on branch, in as few pushes as their locks allow.
+func (s *Session) pushInSteps(ctx context.Context, branch api.Branch, commit oid.ID) (oid.ID, error) {
 	base, err := s.workingCopy.FindForkPoint(ctx, commit)
 	if err != nil {
 		return oid.Zero, err
 	}
+	line, err := s.workingCopy.ListUnpushed(ctx, commit, "--first-parent")
+	if err != nil {
+		return oid.Zero, err
+	}
+	if len(line) == 0 {
+		line = []oid.ID{commit}
+	}
+	return s.pushLine(ctx, branch, base, line)
+}
+
+// pushLine pushes line, a first-parent history that follows base. A file can be locked only once the branch
+// has its head, which an earlier commit of line may bring. So a line that lacks a lock is pushed in halves.
+func (s *Session) pushLine(ctx context.Context, branch api.Branch, base oid.ID, line []oid.ID) (oid.ID, error) {
+	revision, err := s.pushUnderLocks(ctx, branch, base, line[len(line)-1])
+	if api.GetCode(err) != api.CodeNoLock || len(line) == 1 {
+		return revision, err
+	}
+	middle := len(line) / 2
+	base, err = s.pushLine(ctx, branch, base, line[:middle])
+	if err != nil {
+		return oid.Zero, err
+	}
+	branch, _, err = s.server.GetBranch(ctx, branch.Name)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return s.pushLine(ctx, branch, base, line[middle:])
+}
+
+// pushUnderLocks takes the free locks that commit needs, pushes it, and releases those locks only.
+// base is the pushed revision that the locks are requested for.
+func (s *Session) pushUnderLocks(
+	ctx context.Context, branch api.Branch, base, commit oid.ID,
+) (revision oid.ID, err error) {
+	request := workcopy.PushRequest{Commit: commit}
 	if branch.Scope == "" {
 		if branch, request.Options, err = s.restoreBranch(ctx, branch.Name, base); err != nil {
 			return oid.Zero, err

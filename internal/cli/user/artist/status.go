@@ -59,6 +59,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err != nil {
 		return result, err
 	}
+	if err := s.markEditsOnOtherBranches(ctx, result.Files); err != nil {
+		return result, err
+	}
 	return result, s.adviseDuringOperation(ctx, result)
 }
 

@@ -26,6 +26,8 @@ type SubmitOptions struct {
 	KeepLocks bool
 	// Overwrite lets a merge discard an edit on purpose.
 	Overwrite bool
+	// Land also publishes the unedited carries that Paths select, or without Paths those of all held files.
+	Land bool
 }
 
 // SubmitResult is the result of Submit.

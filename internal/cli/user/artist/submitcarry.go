@@ -12,7 +12,7 @@ import (
 )
 
 // submission is the part of the current branch that a submit publishes. A carried file is
-// published only with an edit that builds on it, or when the user asks for it.
+// published only with an edit that builds on it, or with SubmitOptions.Land.
 type submission struct {
 	local localCarries
 	// commit is HEAD without the carried files that are not published.
@@ -30,21 +30,18 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	if err != nil {
 		return result, err
 	}
-	isNamed := map[filekey.Key]bool{}
-	for _, selector := range selectors {
-		isNamed[filekey.FromPath(selector.Path)] = selector.IsSingleFile()
+	isNamed := workcopy.NewMatcher(selectors).Match
+	isSubmitted := func(key filekey.Key) bool {
+		isSelected := isNamed(local.Files[key].Path) || (len(selectors) == 0 && local.isHeld[key])
+		return local.IsEdited[key] || (options.Land && isSelected)
 	}
-	isSubmitted := func(key filekey.Key) bool { return local.IsEdited[key] || isNamed[key] }
-	err = s.selectPublished(ctx, &result, isSubmitted)
+	result.isPublished, err = s.findNeededFiles(ctx, local, isSubmitted)
 	if err != nil {
 		return result, err
 	}
-	// With nothing of the user's own to push, a plain submit asks for the carries themselves.
-	if result.commit == s.workingCopy.SharedBase && options.Message == "" && !local.hasUncommittedLock() {
-		err = s.selectPublished(ctx, &result, func(key filekey.Key) bool { return local.isHeld[key] })
-		if err != nil {
-			return result, err
-		}
+	result.commit, err = local.Remove(ctx, result.isPublished)
+	if err != nil {
+		return result, err
 	}
 	isPending := func(key filekey.Key) bool { return local.isInUse(key) && !result.isPublished[key] }
 	result.isWithheld, err = s.findNeededFiles(ctx, local, isPending)
@@ -52,27 +49,6 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 		delete(result.isWithheld, key)
 	}
 	return result, err
-}
-
-func (s *Session) selectPublished(
-	ctx context.Context, result *submission, isSelected func(filekey.Key) bool,
-) (err error) {
-	result.isPublished, err = s.findNeededFiles(ctx, result.local, isSelected)
-	if err != nil {
-		return err
-	}
-	result.commit, err = result.local.Remove(ctx, result.isPublished)
-	return err
-}
-
-// hasUncommittedLock reports an uncommitted change to a file that is held or carried.
-func (l localCarries) hasUncommittedLock() bool {
-	for key, file := range l.changes {
-		if _, isCarried := l.Files[key]; file.change == ChangeUncommitted && (isCarried || l.isHeld[key]) {
-			return true
-		}
-	}
-	return false
 }
 
 // isOmitted reports a carried file that the submit does not publish.
@@ -148,6 +124,9 @@ func (s *Session) finishEmptySubmit(ctx context.Context, plan submission) error 
 	if !s.hasPrivateBranch(plan.local) {
 		return nil
 	}
-	s.notifyInfo(describeWithheld(plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] }))...)
+	lines := describeWithheld(plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] }))
+	if len(lines) > 0 {
+		s.notifyInfo(append(lines, "Only if that work is ready for this branch as it is:  git causal submit --land")...)
+	}
 	return s.dropUnusedCarries(ctx, plan.local.branch.Scope, nil)
 }

@@ -16,7 +16,7 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 		return err
 	}
 	if options.Message == "" {
-		if len(options.Paths) > 0 {
+		if len(options.Paths) > 0 && !options.Land {
 			return refuse(CodeUsage, "Paths choose what to commit, which needs a message.",
 				"Add one:  git causal submit -m \"Describe the change\" "+explain.QuotePaths(options.Paths...))
 		}
@@ -69,6 +69,9 @@ func (s *Session) refuseHalfMove(
 	command := "git causal submit -m " + shellescape.Quote(options.Message)
 	if options.KeepLocks {
 		command += " --keep-locks"
+	}
+	if options.Land {
+		command += " --land"
 	}
 	return refuse(CodeLocalEdits,
 		"These paths have half of what looks like a move, without "+describePaths(omitted)+". Nothing was committed.",

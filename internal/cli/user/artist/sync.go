@@ -6,8 +6,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
@@ -104,7 +106,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 		err = s.applyCarry(ctx, branch, partial, ownCommits)
 	}
 	if err != nil {
-		return explainBlockedSync(err, job.options)
+		return s.explainBlockedSync(ctx, err, job.options)
 	}
 	s.notifyInfo(plan.describeTaken(local.Files)...)
 	return nil
@@ -169,14 +171,23 @@ func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryP
 	if err != nil {
 		return err
 	}
-	target := plan.parent
-	if len(files) > 0 {
-		target, err = carry.NewStore(s.workingCopy).Create(ctx, plan.parent, files)
-		if err != nil {
-			return err
+	target, integrated, err := s.integrateCarry(ctx, branch.Scope, plan.parent, files, ownCommits)
+	// A sidecar that conflicts with the user's unpushed commits keeps their version, as it does for pushed ones.
+	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+		isConflicted := workcopy.MatchFiles(conflict.Paths)
+		var remaining []carry.File
+		for _, file := range files {
+			if file.IsMergeable && strings.HasSuffix(file.Path, chain.SidecarSuffix) && isConflicted(file.Path) {
+				conflicts = append(conflicts, file)
+			} else {
+				remaining = append(remaining, file)
+			}
+		}
+		if len(remaining) < len(files) {
+			files = remaining
+			target, integrated, err = s.integrateCarry(ctx, branch.Scope, plan.parent, files, ownCommits)
 		}
 	}
-	integrated, err := s.integrate(ctx, branch.Scope, ownCommits, target)
 	if err != nil {
 		return err
 	}
@@ -198,11 +209,37 @@ func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryP
 	return err
 }
 
-// explainBlockedSync adds to explainObstruction the case of a file that the user has deleted or moved.
-func explainBlockedSync(err error, options LockOptions) error {
+// integrateCarry returns the carry of files on parent, or parent if there are none, and ownCommits on top of that.
+func (s *Session) integrateCarry(
+	ctx context.Context, scope string, parent oid.ID, files []carry.File, ownCommits oid.ID,
+) (target, integrated oid.ID, err error) {
+	target = parent
+	if len(files) > 0 {
+		target, err = carry.NewStore(s.workingCopy).Create(ctx, parent, files)
+		if err != nil {
+			return oid.Zero, oid.Zero, err
+		}
+	}
+	integrated, err = s.integrate(ctx, scope, ownCommits, target)
+	return target, integrated, err
+}
+
+// explainBlockedSync adds to explainObstruction the cases of mergeable files, and of files that the user has deleted or moved.
+func (s *Session) explainBlockedSync(ctx context.Context, err error, options LockOptions) error {
 	blocked, isBlocked := errors.AsType[*workcopy.BlockedError](err)
-	if !isBlocked || len(blocked.DeletedPaths) < len(blocked.Paths) {
+	if !isBlocked {
 		return explainObstruction(err)
+	}
+	if len(blocked.DeletedPaths) < len(blocked.Paths) {
+		isUnmergeable, findError := s.workingCopy.FindUnmergeable(ctx, blocked.Paths)
+		if findError != nil || slices.ContainsFunc(blocked.Paths, func(path string) bool { return isUnmergeable[path] }) {
+			return explainObstruction(err)
+		}
+		pathspecs := explain.QuotePathspecs(blocked.Paths...)
+		return refuse(CodeLocalEdits,
+			"The latest edit also changes "+describePaths(blocked.Paths)+", where you have uncommitted changes. Nothing was changed.",
+			"Commit them, so that they can be merged:  git add --force -- "+pathspecs+
+				` && git commit -m "Describe the change" -- `+pathspecs+" && "+options.formatCommand())
 	}
 	return refuse(CodeLocalEdits,
 		"You have deleted "+describePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",

@@ -48,8 +48,7 @@ func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (locked
 	if err != nil {
 		return nil, err
 	}
-	oldest := slices.MinFunc(locks, func(left, right api.Lock) int { return left.LockedAt.Compare(right.LockedAt) })
-	recentTips, err := s.workingCopy.ListBranchesChangedSince(ctx, oldest.LockedAt.Add(-clockTolerance))
+	recentTips, err := s.listBranchesChangedUnder(ctx, locks)
 	if err != nil {
 		return nil, err
 	}
@@ -67,6 +66,12 @@ func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (locked
 		}
 	}
 	return edits, nil
+}
+
+// listBranchesChangedUnder returns the tips of the local branches committed to since the oldest of locks was taken.
+func (s *Session) listBranchesChangedUnder(ctx context.Context, locks []api.Lock) (map[string]oid.ID, error) {
+	oldest := slices.MinFunc(locks, func(left, right api.Lock) int { return left.LockedAt.Compare(right.LockedAt) })
+	return s.workingCopy.ListBranchesChangedSince(ctx, oldest.LockedAt.Add(-clockTolerance))
 }
 
 // addBranchEdits adds the unpushed edits of branch. recentTip is its tip, or zero if that is older than locks.

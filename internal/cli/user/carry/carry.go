@@ -59,6 +59,8 @@ type File struct {
 	IsMergeable bool
 	// IsOnBranch reports an edit that the user's branch already has on the server.
 	IsOnBranch bool
+	// LocalBranch is the branch for which the carry was made. Create sets it.
+	LocalBranch string
 }
 
 // GetKey returns the key of the file's path.
@@ -72,9 +74,10 @@ func NewStore(workingCopy *workcopy.Copy) Store { return Store{workingCopy} }
 
 // Create returns a child of parent that takes files and changes nothing else.
 func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID, error) {
+	files = slices.Clone(files)
 	entries := make([]workcopy.File, len(files))
 	for index, file := range files {
-		entries[index] = file.File
+		entries[index], files[index].LocalBranch = file.File, s.workingCopy.Branch
 	}
 	tree, err := s.workingCopy.GetTreeID(parent)
 	if err != nil {

@@ -85,7 +85,37 @@ func (s Store) listCandidates(ctx context.Context, tip, base oid.ID) ([]oid.ID, 
 		}
 		id = commit.Parents[0]
 	}
-	return s.workingCopy.ListUnpushed(ctx, tip)
+	unpushed, err := s.workingCopy.ListUnpushed(ctx, tip)
+	if err != nil || tip != s.workingCopy.Head {
+		return unpushed, err
+	}
+	return s.addCarryPushedElsewhere(ctx, unpushed, base)
+}
+
+// addCarryPushedElsewhere prepends the commit that unpushed builds on, if that is a carry made for the
+// current branch which base lacks. A child branch has pushed it, which is no consent to publish it here.
+func (s Store) addCarryPushedElsewhere(ctx context.Context, unpushed []oid.ID, base oid.ID) ([]oid.ID, error) {
+	forkPoint, err := s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head)
+	if err != nil || forkPoint.IsZero() || forkPoint == base {
+		return unpushed, err
+	}
+	commit, err := s.workingCopy.ReadCommit(forkPoint)
+	if err != nil {
+		return nil, err
+	}
+	recordID := parseRecordID(commit.Message)
+	if recordID == "" {
+		return unpushed, nil
+	}
+	files, err := s.readRecord(recordID)
+	if err != nil || len(files) == 0 || files[0].LocalBranch != s.workingCopy.Branch {
+		return unpushed, err
+	}
+	isOnBranch, err := s.workingCopy.IsAncestor(ctx, forkPoint, base)
+	if err != nil || isOnBranch {
+		return unpushed, err
+	}
+	return append([]oid.ID{forkPoint}, unpushed...), nil
 }
 
 // addCarry notes the files that the commit id still carries, if it is a carry.

@@ -1,0 +1,124 @@
+package artist
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// One lock covers all local branches of a working copy, and the server sees only pushed edits.
+// So only the client can tell that its holder is about to start a second edit from one version.
+
+// findBranchesWithEdits maps each file of locks to another local branch whose unpushed edit of it HEAD lacks.
+func (s *Session) findBranchesWithEdits(ctx context.Context, locks []api.Lock) (map[filekey.Key]string, error) {
+	if len(locks) == 0 || s.workingCopy.Head.IsZero() || s.workingCopy.GetOperationInProgress() != "" {
+		return map[filekey.Key]string{}, nil
+	}
+	tips, err := s.listBranchesChangedUnder(ctx, locks)
+	if err != nil {
+		return nil, err
+	}
+	branches := map[filekey.Key]string{}
+	for _, branch := range slices.Sorted(maps.Keys(tips)) {
+		if tips[branch] == s.workingCopy.Head || strings.HasPrefix(branch, chain.RescuePrefix) {
+			continue
+		}
+		paths, err := s.listEditsOfBranch(ctx, branch, tips[branch], locks)
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range paths {
+			branches[filekey.FromPath(path)] = branch
+		}
+	}
+	return branches, nil
+}
+
+// listEditsOfBranch returns the files of locks that the unpushed commits of branch edit from the version of HEAD.
+func (s *Session) listEditsOfBranch(
+	ctx context.Context, branch string, tip oid.ID, locks []api.Lock,
+) ([]string, error) {
+	isCommitted, err := s.findUnpushedFiles(ctx, branch)
+	if err != nil || !slices.ContainsFunc(locks, func(lock api.Lock) bool { return isCommitted[filekey.FromPath(lock.Path)] }) {
+		return nil, err
+	}
+	if err := s.removeCarriedFiles(ctx, branch, &unpushedEdits{isCommitted: isCommitted}); err != nil {
+		return nil, err
+	}
+	forkPoint, err := s.workingCopy.FindForkPoint(ctx, tip)
+	if err != nil {
+		return nil, err
+	}
+	mergeBase, err := s.workingCopy.FindMergeBase(ctx, s.workingCopy.Head, tip)
+	if err != nil || mergeBase.IsZero() || forkPoint.IsZero() {
+		return nil, err
+	}
+	var paths []string
+	for _, lock := range locks {
+		if !isCommitted[filekey.FromPath(lock.Path)] {
+			continue
+		}
+		versions, err := s.workingCopy.LookUpVersions(lock.Path, s.workingCopy.Head, tip, forkPoint, mergeBase)
+		if err != nil {
+			return nil, err
+		}
+		current, edited := versions[0].ID, versions[1].ID
+		if current != edited && (current == versions[2].ID || current == versions[3].ID) {
+			paths = append(paths, lock.Path)
+		}
+	}
+	return paths, nil
+}
+
+func describeBranchWithEdit(branch string) (problem, command string) {
+	return "Your branch " + explain.FormatName(branch) + " has an unpushed edit of it, and only one of two edits can land.",
+		"git switch " + explain.QuotePaths(branch)
+}
+
+// markEditsOnOtherBranches makes the held, unchanged files of reports unsafe to edit if another branch has edited them.
+func (s *Session) markEditsOnOtherBranches(ctx context.Context, reports []FileReport) error {
+	var locks []api.Lock
+	for _, report := range reports {
+		if report.State == StateLocked && report.Change == ChangeNone {
+			locks = append(locks, *report.Lock)
+		}
+	}
+	branches, err := s.findBranchesWithEdits(ctx, locks)
+	for index := range reports {
+		report := &reports[index]
+		if branch := branches[filekey.FromPath(report.Path)]; branch != "" {
+			report.IsSafeToEdit = false
+			report.Problem, report.NextCommand = describeBranchWithEdit(branch)
+		}
+	}
+	return err
+}
+
+// reportEditsOnOtherBranches tells of the granted locks that were in heldBefore, and whose files another branch has edited.
+func (s *Session) reportEditsOnOtherBranches(ctx context.Context, granted []api.Lock, heldBefore map[string]api.Lock) error {
+	var locks []api.Lock
+	for _, lock := range granted {
+		if _, wasHeld := heldBefore[lock.ID]; wasHeld {
+			locks = append(locks, lock)
+		}
+	}
+	branches, err := s.findBranchesWithEdits(ctx, locks)
+	pathsByBranch := map[string][]string{}
+	for _, lock := range locks {
+		if branch := branches[filekey.FromPath(lock.Path)]; branch != "" {
+			pathsByBranch[branch] = append(pathsByBranch[branch], lock.Path)
+		}
+	}
+	for _, branch := range slices.Sorted(maps.Keys(pathsByBranch)) {
+		problem, command := describeBranchWithEdit(branch)
+		s.notifyInfo("Do not edit "+describePaths(pathsByBranch[branch])+" here. "+problem, "Continue there:  "+command)
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package artist_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHolderIsToldOfAnUnpushedEditOnAnotherLocalBranch(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor, docks)
+	alice.RunGit("switch", "-c", "lighting")
+	alice.CommitFile(harbor, "harbor v1")
+	alice.RunGit("switch", "-c", "shadows")
+	alice.CommitFile(notes, "alice's notes")
+	alice.expectStatus(docks+" locked edit push", harbor+" locked edit push", notes+" mergeable edit push")
+	alice.RunGit("switch", "main")
+
+	alice.expectStatus(docks+" locked edit push", harbor+" locked push")
+	require.NotContains(t, alice.runCausal("lock", docks), "Do not edit")
+	alice.runCure(alice.runCausal("lock", "--sync", harbor))
+
+	alice.expectFile(harbor, "harbor v1")
+}
+
+func TestAdviceForAClashOfSpellingsMakesTheBranchPushable(t *testing.T) {
+	const clash = "maps/harbor.umap"
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	studio.join("bob", "b").edit(docks, "docks v1")
+	alice.CommitFile(clash, "another harbor")
+	alice.CommitFile(notes, "alice's notes")
+
+	alice.runCure(alice.expectRefusal(exitRefused, "submit"))
+	alice.Run("mv", clash, "Maps/Bay.umap")
+	alice.runCausal("submit", "-m", "Add the bay")
+
+	studio.expectPushed("main", "Maps/Bay.umap", "another harbor")
+	studio.expectPushed("main", notes, "alice's notes")
+	studio.expectPushed("main", docks, "docks v1")
+}
+
+func TestSyncAdvisesACommitOfAnUncommittedSidecar(t *testing.T) {
+	for name, versions := range map[string]struct{ changedWord, expected string }{
+		"merge":    {"seven", strings.NewReplacer("one", "alice", "seven", "bob").Replace(seededNotes)},
+		"conflict": {"one", strings.Replace(seededNotes, "one", "bob", 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			studio := newStudio(t)
+			alice := studio.join("alice", "a")
+			alice.CommitFile(harborMeta, seededNotes)
+			alice.RunGit("push")
+			bob := studio.join("bob", "b")
+			alice.RunGit("switch", "-c", "props")
+			alice.CommitFile(harborMeta, strings.Replace(seededNotes, "one", "alice", 1))
+			alice.edit(harbor, "harbor v1")
+			bob.WriteFile(harborMeta, strings.Replace(seededNotes, versions.changedWord, "bob", 1))
+
+			bob.runCure(bob.expectRefusal(exitLocalEdits, "lock", "--sync", harbor))
+
+			bob.expectFile(harbor, "harbor v1")
+			bob.expectFile(harborMeta, versions.expected)
+			studio.expectLocks(harbor + ":bob")
+		})
+	}
+}
+
+func TestStatusFindsANameThatWindowsRejects(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.WriteFile("Maps/aux.umap", "aux v0")
+	alice.expectStatus("Maps/aux.umap new edit")
+	alice.CommitFile("Maps/aux.umap", "aux v0")
+	require.Contains(t, alice.runCausal("status"), "Rename it")
+
+	alice.RunGit("mv", "Maps/aux.umap", "Maps/Annex.umap")
+
+	require.NotContains(t, alice.runCausal("status"), "Rename it")
+}
+
+func TestTakenMoveIsNotReportedAsAMistypedPath(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("mv", harbor, "Maps/Bay.umap")
+	alice.runCausal("submit", "-m", "Move the harbor")
+
+	output := bob.runCausal("lock", "--take", harbor)
+
+	require.Contains(t, output, "moved or deleted "+harbor)
+	require.NotContains(t, output, "If you meant another file")
+}
+
+func TestShortRefusalOfADirectoryNamesTheHeldFile(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	writeProps := func(version string) {
+		for index := range 6 {
+			alice.WriteFile(fmt.Sprintf("Props/Barrel%d.uasset", index), fmt.Sprint("barrel ", index, version))
+		}
+	}
+	writeProps("v0")
+	alice.runCausal("submit", "-m", "Add barrels")
+	bob := studio.join("bob", "b")
+	alice.runCausal("lock", "Props")
+	writeProps("v1")
+	alice.runCausal("submit", "-m", "Edit the barrels")
+
+	require.Contains(t, bob.expectRefusal(exitBehind, "lock", "--sync", "Props"), crate+" is locked by alice")
+}
