@@ -41,4 +41,4 @@ On the previous code, the scripted scenarios in `simulation/rollback_test.go` fa
 `lag_test.go` for both stalls. Seed 307,757 passes with the scenario unchanged, but any change of the messages changes what a seed draws, so the scripted
 scenario is the evidence.
 
-The seeds now also delay messages by up to 30 s. Seeds 1,000 to 6,999 passed on `a9be6f8`: 39 hours of virtual time, with 372,296 deliveries from a dead process and 309,268 to a later one.
+The seeds now also delay messages by up to 30 s. Seeds 1,000 to 6,999 and 305,000 to 313,999 passed: 98 hours of virtual time, with 941,817 deliveries from a dead process and 783,211 to a later one.
