@@ -51,6 +51,9 @@ type carryPlanner struct {
 	// queue has the links that are still to be expanded.
 	queue        []carryNeed
 	expandedSets map[*linkSet]bool
+	// passedIndexes has, for a path that the commit lacks, the link that moved a carried file
+	// away from it. An earlier move to that path must not create it beside that file.
+	passedIndexes map[filekey.Key]int
 	// files has the highest link so far of each key in keys.
 	files             map[filekey.Key]CarriedFile
 	keys              []filekey.Key
@@ -77,6 +80,7 @@ func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (C
 	planner := &carryPlanner{
 		evaluation: newEvaluation(r, Push{}), scope: scope, commit: commit,
 		expandedSets: map[*linkSet]bool{}, files: map[filekey.Key]CarriedFile{},
+		passedIndexes: map[filekey.Key]int{},
 	}
 	for requestIndex, key := range keys {
 		planner.queue = append(planner.queue, carryNeed{fileLink{key: key}, ReasonRequested, requestIndex})
@@ -118,11 +122,13 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 	if err != nil || (need.reason == ReasonRetracted && !isRetracted) {
 		return err
 	}
-	if planned, isPlanned := p.files[need.link.key]; isPlanned {
+	planned, isPlanned := p.files[need.link.key]
+	if isPlanned {
 		position = planned.Link.Index
 	}
-	if need.reason == ReasonSource && at.getContent().IsZero() {
+	if need.reason == ReasonSource && at.getContent().IsZero() && !isPlanned {
 		// The commit has nothing to delete here, but may have the file at an earlier path.
+		p.passedIndexes[need.link.key] = max(p.passedIndexes[need.link.key], need.link.index)
 		return visitEdits(chain, position, need.link.index, need, p.enqueueSources)
 	}
 	index, err := p.chooseLink(chain, at, position, need)
@@ -130,6 +136,7 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 		return err
 	}
 	if index > position {
+		index = max(index, p.passedIndexes[need.link.key])
 		if err := p.setLink(chain, index, need); err != nil {
 			return err
 		}

@@ -59,6 +59,9 @@ func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, 
 			return nil
 		}
 	}
+	if err := e.noteRevival(step, chain, change); err != nil {
+		return err
+	}
 	chain.isLockWaived = isLockWaived
 	return e.appendEdit(step, chain, change)
 }

@@ -49,6 +49,12 @@ type followedDelete struct {
 // checks the others as edits, which are behind.
 func (e *evaluation) checkCarries(step *step) error {
 	e.checkVoidMoves(step)
+	if err := e.checkRevivals(step); err != nil {
+		return err
+	}
+	if err := e.checkTakenFiles(step); err != nil {
+		return err
+	}
 	if len(step.carries)+len(step.landedDeletes) == 0 {
 		return nil
 	}

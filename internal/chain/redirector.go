@@ -30,9 +30,14 @@ func (e *evaluation) findRedirectedFiles(chain *fileChain, link Link) (*linkSet,
 
 // isCreation reports whether link was appended to a delete or to an absent link 0.
 func (c *fileChain) isCreation(link Link) (bool, error) {
-	previous, err := c.getLink(link.Index - 1)
-	if err == nil && previous.IsVoid && !link.IsVoid {
-		previous, err = c.getPreviousLink(link)
-	}
+	previous, err := c.getLinkBefore(link)
 	return previous.Content.IsZero(), err
+}
+
+// getLinkBefore is getPreviousLink, except that a void link may follow another void one.
+func (c *fileChain) getLinkBefore(link Link) (Link, error) {
+	if link.IsVoid {
+		return c.getLink(link.Index - 1)
+	}
+	return c.getPreviousLink(link)
 }

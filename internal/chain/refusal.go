@@ -21,6 +21,12 @@ const (
 	// CauseLacksDestination means that a trunk would get Link, which removes Path, without
 	// MissingPath. The commits are acceptable, so one more that carries MissingPath cures it.
 	CauseLacksDestination Cause = "lacks_destination"
+	// CauseRevivesMoved means that a commit without the lock puts earlier content back at
+	// Path, which Link moved, and also has the destination OtherPath.
+	CauseRevivesMoved Cause = "revives_moved"
+	// CauseKeepsSource means that a commit takes Link, a version of Path, and keeps
+	// OtherPath, from which the file was moved there.
+	CauseKeepsSource Cause = "keeps_source"
 	// CauseNoLock means that the edit needs the lock, which is free. Link is the
 	// head if the edit is a merge that also discards it.
 	CauseNoLock Cause = "no_lock"
@@ -47,7 +53,7 @@ const (
 	CauseForcedTrunk Cause = "forced_trunk"
 	// CauseDeletedTrunk means that the pusher may not delete the trunk.
 	CauseDeletedTrunk Cause = "deleted_trunk"
-	// CauseAmbiguousScope means that the fork point is in each of ScopeChoices.
+	// CauseAmbiguousScope means that the fork point, Commit, is in each of ScopeChoices.
 	CauseAmbiguousScope Cause = "ambiguous_scope"
 	// CauseInvalidScope means that Scope is not a valid name, as Detail explains.
 	CauseInvalidScope Cause = "invalid_scope"

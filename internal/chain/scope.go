@@ -107,7 +107,9 @@ func (e *evaluation) inheritScope(branch string, tip oid.ID) (string, error) {
 		choices = append([]string{DefaultScope}, rivals...)
 	}
 	if len(choices) > 1 && !e.isImport {
-		return "", newRefusal(Violation{Cause: CauseAmbiguousScope, Branch: branch, ScopeChoices: choices})
+		return "", newRefusal(Violation{
+			Cause: CauseAmbiguousScope, Branch: branch, Commit: forkPoint, ScopeChoices: choices,
+		})
 	}
 	return choices[0], nil
 }

@@ -45,6 +45,9 @@ type step struct {
 	landedDeletes []pendingCarry
 	// voidDeletes wait there too, as the violations that they are if the step creates a file.
 	voidDeletes []keyedViolation
+	// revivals and takenFiles wait there too.
+	revivals   []revival
+	takenFiles []takenFile
 	// creations are the files whose new links create them.
 	creations []Entry
 }
@@ -212,6 +215,9 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 		return err
 	}
 	if step.appliesRule {
+		if err := e.noteTakenFile(step, chain, change); err != nil {
+			return err
+		}
 		if err := e.applyRule(step, chain, change); err != nil {
 			return err
 		}

@@ -240,6 +240,8 @@ var refusalForms = []struct {
 	{chain.CauseNoDefaultBranch, api.CodeConflict, "come first"},
 	{chain.CauseOnTrunk, api.CodeConflict, "on the trunk"},
 	{chain.CauseLacksDestination, api.CodeBehind, "would lose"},
+	{chain.CauseRevivesMoved, api.CodeBehind, "an old copy"},
+	{chain.CauseKeepsSource, api.CodeBehind, "has both"},
 	{chain.CauseSplitsMove, api.CodeConflict, "halves of a move"},
 	{chain.CauseNoSuchLink, api.CodeNotFound, "retract"},
 }

@@ -59,10 +59,10 @@ func (w *world) createAsset(path string) string {
 	return w.contents.createContent(path, w.newEditID(path))
 }
 
-// isEditable reports whether the working tree has an intact file at path.
+// isEditable reports whether the working tree has an intact file at path, and no unfinished merge.
 func (c *workingCopy) isEditable(path string) bool {
 	file, isPresent := c.state.files[path]
-	return isPresent && !file.isCorrupt
+	return isPresent && !file.isCorrupt && c.getOperation() == ""
 }
 
 func (w *world) writeEdit(actor *workingCopy, path string) {

@@ -102,12 +102,16 @@ func (w *world) insist(actor *workingCopy, command string) bool {
 func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 	// idleAdvice is the last advice, if it succeeded and changed nothing.
 	var idleAdvice advice
-	for !p.isAbandoned {
+	for isRepeated := false; !p.isAbandoned; isRepeated = true {
 		finished := p.runAttempt(actor, goal)
 		options := parseAdvice(finished)
 		if finished.exitCode == 0 {
 			p.followSuggestions(actor, goal, options)
 			return true
+		}
+		// Earlier advice, such as a rescue, has removed the changes that the command names.
+		if isRepeated && strings.Contains(finished.output, "matches no file") {
+			return false
 		}
 		if actor.isOffline {
 			actor.deferredAdvice = options

@@ -53,6 +53,15 @@ func (o *oracle) recordChoices(change transition) {
 		o.chosenAssets.add(o.listNamedAssets(command))
 		o.recordChosenVersions(change)
 	}
+	if strings.Contains(change.advice.label, "keep both") {
+		o.duplicated.add(o.listNamedAssets(command))
+	}
+	for branch, tip := range o.world.tips {
+		if strings.HasPrefix(branch, "rescue/") && change.oldTips[branch] == "" {
+			saved := o.world.observer.readCommit(tip).files.listEdits()
+			o.rescued.add(saved.subtract(change.actor.state.files.listEdits()))
+		}
+	}
 	if strings.Contains(command, "git causal retract") {
 		o.recordRetractions()
 	}
@@ -82,7 +91,11 @@ func (o *oracle) recordChosenVersions(change transition) {
 		}
 		o.restorable.add(kept[asset])
 		o.recreated[asset] = true
-		if len(state.files.listPaths(asset)) > 1 {
+		// Putting a rescued move's destination back creates it again, wherever else the asset is.
+		paths := state.files.listPaths(asset)
+		isRestoredMove := strings.Contains(change.advice.command, "git restore --source rescue/") &&
+			slices.ContainsFunc(paths, func(path string) bool { return o.unpushedMoves[path] != "" })
+		if len(paths) > 1 || isRestoredMove {
 			o.duplicated[asset] = true
 		}
 	}
@@ -157,6 +170,8 @@ func (o *oracle) recordForeignMerge(source, files snapshot, conflicts []string) 
 		o.recordCopies(asset, files)
 	}
 	for _, path := range conflicts {
-		o.discarded.add(offered[source[path].asset].subtract(kept[source[path].asset]))
+		for _, asset := range []string{source[path].asset, files[path].asset} {
+			o.discarded.add(offered[asset].subtract(kept[asset]))
+		}
 	}
 }

@@ -49,6 +49,8 @@ type oracle struct {
 	reverting set
 	// abandoned are the edits of deleted branches. The server's chains still have them.
 	abandoned set
+	// rescued are the edits that a rescue took out of a working copy and saved on a branch.
+	rescued set
 	// recreated are the assets that a user put back on purpose, whatever was deleted before.
 	recreated set
 	// deletions has, for each time that a user deleted an asset, the edits that it had.
@@ -69,7 +71,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, assetsByPath: map[string]set{}, discarded: set{}, deletions: map[string][]set{}, restorable: set{},
 		duplicated: set{}, unpushedMoves: map[string]string{}, removed: map[string]set{},
-		abandoned: set{}, recreated: set{},
+		abandoned: set{}, recreated: set{}, rescued: set{},
 	}
 }
 
@@ -114,7 +116,12 @@ func (o *oracle) checkTip(branch, oldTip, newTip string) {
 	}
 	for _, id := range sources {
 		source := observer.readCommit(id)
-		o.checkContains(branch, files, source.files, source.subject)
+		// A rescue may take an edit out of an unpushed merge, but never off a pushed tip.
+		rescued := o.rescued
+		if id == oldTip {
+			rescued = nil
+		}
+		o.checkContains(branch, files, source, rescued)
 	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		delete(o.unpushedMoves, path)
@@ -128,13 +135,13 @@ func (o *oracle) checkTip(branch, oldTip, newTip string) {
 	}
 }
 
-// checkContains checks that files, which is called name, has every edit of source.
-// A loss in one of chosenAssets is recorded as discarded instead.
-func (o *oracle) checkContains(name string, files, source snapshot, sourceName string) {
-	kept := files.groupEdits()
+// checkContains checks that files, which is called name, has every edit of a commit, except
+// excused. A loss in one of chosenAssets is recorded as discarded instead.
+func (o *oracle) checkContains(name string, files snapshot, sourceCommit *commit, excused set) {
+	kept, source, sourceName := files.groupEdits(), sourceCommit.files, sourceCommit.subject
 	for _, path := range slices.Sorted(maps.Keys(source)) {
 		asset := source[path].asset
-		lost := source[path].edits.subtract(kept[asset], o.discarded, o.reverting)
+		lost := source[path].edits.subtract(kept[asset], o.discarded, o.reverting, excused)
 		isAbsent := kept[asset] == nil
 		switch {
 		case len(lost) == 0 || ((isAbsent || o.duplicated[asset] || o.recreated[asset]) && o.isDeleted(asset, lost)):
@@ -184,6 +191,10 @@ func (o *oracle) checkScope(branch string) {
 			onlyOurs := ours[asset].subtract(theirs[asset], o.discarded)
 			onlyTheirs := theirs[asset].subtract(ours[asset], o.discarded)
 			isDiverged := len(onlyOurs) > 0 && len(onlyTheirs) > 0 && isBinaryAsset(asset) && !o.duplicated[asset]
+			// A branch can still have a version that was deleted before a user put another one back.
+			if o.recreated[asset] && (o.isDeleted(asset, onlyOurs) || o.isDeleted(asset, onlyTheirs)) {
+				isDiverged = false
+			}
 			switch {
 			case !isDiverged || observer.readScope(branch) != observer.readScope(other):
 			case o.chosenAssets[asset]:

@@ -32,7 +32,9 @@ func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {
 		fmt.Sprintf("%s has a newer edit that branch %s does not contain.", FormatName(filePath), branch),
 		DescribeLink(head),
 		formatSyncAdvice(filePath, head),
-		fmt.Sprintf("Or merge the edit:    git fetch origin %[1]s && git merge %[1]s && git push", head.Revision),
+		// After a retract, the branch can descend from the head's revision and still lack its content.
+		fmt.Sprintf("Or merge the edit, if you lack that revision:  git fetch origin %[1]s && git merge %[1]s && git push",
+			head.Revision),
 		fmt.Sprintf("The first publishes nothing. The merge puts the edit and all earlier work of %s on branch %s.",
 			head.Branch, branch))
 }

@@ -44,8 +44,11 @@ func refuseAmbiguousScope(violation chain.Violation) *api.Refusal {
 	lines := []string{fmt.Sprintf("The scope of branch %s is ambiguous: it could join %s.",
 		violation.Branch, strings.Join(violation.ScopeChoices, " or "))}
 	for _, scope := range violation.ScopeChoices[:min(len(violation.ScopeChoices), maxNamedItems)] {
-		lines = append(lines, fmt.Sprintf("If it will land in %s:  git push -u -o %s origin %s",
-			scope, shellescape.Quote("scope="+scope), shellescape.Quote(violation.Branch)))
+		// The branch is first created without the user's commits, whose edits cannot be locked before it has a scope.
+		lines = append(lines, fmt.Sprintf("If it will land in %s:  git push -o %s origin %s && git push -u origin %s",
+			scope, shellescape.Quote("scope="+scope),
+			shellescape.Quote(violation.Commit.String()+":"+api.BranchRefPrefix+violation.Branch),
+			shellescape.Quote(violation.Branch)))
 	}
 	return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines...)
 }

@@ -22,7 +22,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseHeld:
 		return refuseHeldEdit(violation, link, lock)
 	case chain.CauseBehind:
-		if violation.MissingPath != "" || link.Content == "" && link.Author != "" {
+		if violation.MissingPath != "" || violation.OtherPath != "" || link.Content == "" && link.Author != "" {
 			return refuse(api.CodeBehind, link, describeChangeOfMovedFile(violation, link)...)
 		}
 		return refuse(api.CodeBehind, link,
@@ -36,6 +36,24 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 				violation.Branch, name, FormatName(violation.MissingPath)),
 			DescribeLink(link),
 			"Take that file too, then push again:  git causal lock --take "+quotePath(violation.MissingPath))
+	case chain.CauseRevivesMoved:
+		return refuse(api.CodeBehind, link,
+			fmt.Sprintf("%s was moved to %s, and commit %s puts an old copy back beside it.",
+				name, FormatName(violation.OtherPath), violation.Commit),
+			DescribeLink(link),
+			"Take the old copy off the branch:  git causal rescue "+word,
+			"Or, if you mean to keep both, lock it and push again:  git causal lock "+word)
+	case chain.CauseKeepsSource:
+		lines := []string{
+			fmt.Sprintf("%s was moved to %s, and commit %s has both.",
+				FormatName(violation.OtherPath), name, violation.Commit),
+			DescribeLink(link),
+			"Take the second copy off the branch:  git causal rescue " + word,
+		}
+		if !link.Void {
+			lines = append(lines, "Then take the move as a whole:  git causal lock --take "+quotePath(violation.OtherPath))
+		}
+		return refuse(api.CodeBehind, link, lines...)
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
@@ -72,7 +90,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseMakesMergeable:
 		return refuse(api.CodeForbidden, nil,
 			"This change to .gitattributes would make "+name+" mergeable, which only an admin may do.",
-			"Restore the attribute, or ask an admin to push the change.")
+			"Ask an admin to push the change.",
+			"Or undo your changes to the attributes:  "+restoreAttributesCommand)
 	case chain.CauseInvalidAttributes:
 		return refuse(api.CodeInvalid, nil, name+" cannot be read: "+violation.Detail)
 	case chain.CauseNoSuchLink:
@@ -104,6 +123,9 @@ func describeChangeOfMovedFile(violation chain.Violation, head *api.Link) []stri
 	if head.Content != "" {
 		lines[0] = fmt.Sprintf("%s was moved and then created again, and branch %s takes only the new file.",
 			FormatName(violation.Path), violation.Branch)
+	}
+	if head.Content == "" && head.Author == "" {
+		lines = []string{FormatName(violation.Path) + " has a retracted edit, which your change moves to a new file."}
 	}
 	if violation.MissingPath != "" {
 		lines = append(lines,
@@ -196,3 +218,9 @@ func RefuseOverlap(path, branch string) *api.Refusal {
 		fmt.Sprintf("%s also changed on branch %s since your work began.", FormatName(path), branch),
 		"Bring in that change, then submit again:  git pull --rebase origin "+shellescape.Quote(branch))
 }
+
+// restoreAttributesCommand commits the default branch's version of every attributes file.
+const restoreAttributesCommand = "git fetch origin && git restore --source origin/" + api.DefaultBranch +
+	" --staged --worktree -- " + attributesPathspec + " && git commit -m 'Restore the attributes' -- " + attributesPathspec
+
+const attributesPathspec = "':(top,glob)**/.gitattributes'"

@@ -2,6 +2,7 @@ package artist
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -12,6 +13,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 const (
@@ -231,4 +233,23 @@ func refuseBehind(
 	refusal := *behind[0]
 	refusal.Message, refusal.Files = strings.Join(append(lines, retractable.listRetractCommands()...), "\n"), behind
 	return &refusal
+}
+
+// explainConflict returns any error unchanged, except a conflict with files of the plan. Those are
+// on other branches, so merging the user's own branch would not resolve it.
+func (p carryPlan) explainConflict(err error) error {
+	conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
+	if !isConflict {
+		return err
+	}
+	isCarried := p.findKeys()
+	paths := slices.DeleteFunc(slices.Clone(conflict.Paths), func(path string) bool {
+		return !isCarried[filekey.FromPath(path)]
+	})
+	if len(paths) == 0 {
+		return err
+	}
+	return refuse(CodeLocalEdits,
+		"Your unpushed change to "+summarizePaths(paths)+" conflicts with a newer edit. Nothing was changed.",
+		"Save your version, then try again:  git causal rescue "+explain.QuotePaths(paths...))
 }

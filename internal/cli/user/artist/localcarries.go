@@ -290,7 +290,11 @@ func (s *Session) updatePrivateBranch(ctx context.Context, local localCarries, r
 	if commit.IsZero() || local.branch.Name != s.workingCopy.Branch {
 		return s.dropPrivateBranch(ctx)
 	}
-	return s.pushPrivateBranch(ctx, local.branch.Scope, commit, history.Parent)
+	err = s.pushPrivateBranch(ctx, local.branch.Scope, commit, history.Parent)
+	if api.GetCode(err) == api.CodeBehind { // A carried edit was retracted. The next sync replaces it.
+		return s.dropPrivateBranch(ctx)
+	}
+	return err
 }
 
 // pushPrivateBranch makes commit, a carry that HEAD descends from, the private branch and the base revision.

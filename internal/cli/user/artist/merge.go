@@ -72,6 +72,9 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if (result.Revision == "" || name == s.workingCopy.Branch) && s.workingCopy.Head == s.base {
 		result.NextCommand = ""
 	}
+	if err == nil && result.Revision == "" && options.Source == "" && !plan.isOverwrite {
+		err = s.refuseUncorrectedDiscards(ctx)
+	}
 	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))
 }
 
@@ -237,11 +240,7 @@ func (s *Session) lockForMerge(ctx context.Context, needed []neededLock, result 
 	for _, request := range requests {
 		locks, err := s.requestLocks(ctx, request)
 		if isRefusedOnlyAs(err, api.CodeBehind) && isOwnBranch {
-			// A sync would stop at this same conflict.
-			paths := listRefusedPaths(err)
-			return refuse(CodeMergeConflict,
-				"The version of "+summarizePaths(paths)+" that you chose lacks a newer edit. Nothing was changed.",
-				"Save your version and make the branch pushable:  git causal rescue "+explain.QuotePaths(paths...))
+			return s.explainStaleChoice(ctx, err)
 		}
 		if err != nil {
 			return err

@@ -109,6 +109,10 @@ func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared merg
 		return mergePlan{}, err
 	}
 	planner := mergePlanner{merge: merge, shared: shared, hasOwnCreation: slices.ContainsFunc(files, isOwnCreation)}
+	planner.choicePaths, err = s.findForeignMoves(ctx, merge, shared, files)
+	if err != nil {
+		return mergePlan{}, err
+	}
 	if err := planner.findClashes(s.workingCopy, files); err != nil {
 		return mergePlan{}, err
 	}
@@ -121,7 +125,7 @@ func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared merg
 			planner.planFile(file)
 		}
 	}
-	planner.plan.undecidedPaths = slices.Compact(planner.plan.undecidedPaths)
+	planner.plan.undecidedPaths = slices.Compact(slices.Sorted(slices.Values(planner.plan.undecidedPaths)))
 	return planner.plan, nil
 }
 

@@ -1,9 +1,11 @@
 package artist
 
 import (
+	"cmp"
 	"path"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/threeway"
 	"causal.example/causal/internal/cli/user/workcopy"
 )
@@ -15,6 +17,8 @@ type mergePlanner struct {
 	plan   mergePlan
 	// isClash has the paths that would be both a file and a directory.
 	isClash map[string]bool
+	// choicePaths is the result of findForeignMoves.
+	choicePaths map[filekey.Key]string
 	// hasOwnCreation reports an unpushed new file, which may be the destination of an unpushed delete.
 	hasOwnCreation bool
 }
@@ -77,7 +81,7 @@ func (p *mergePlanner) resolveInScope(file mergedFile) threeway.Result {
 }
 
 func (p *mergePlanner) planFile(file mergedFile) {
-	if clash := p.findClash(file.path); clash != "" {
+	if clash := cmp.Or(p.findClash(file.path), p.choicePaths[filekey.FromPath(file.path)]); clash != "" {
 		p.applyChoice(file, clash)
 		return
 	}

@@ -34,7 +34,8 @@ type RescuedFile struct {
 	Path string `json:"path"`
 	// Head is the scope's version of the file.
 	Head *api.Link `json:"head,omitempty"`
-	// IsRestorable is false for a path that both the rescue branch and the working branch lack.
+	// IsRestorable is false for a path that both the rescue branch and the working branch lack. It is
+	// false for all files if another user has moved one, because putting that back would fork it.
 	IsRestorable bool `json:"-"`
 }
 
@@ -95,6 +96,10 @@ func (s *Session) markRestorable(result RescueResult) error {
 	saved, err := oid.Parse(result.Revision)
 	if err != nil {
 		return err
+	}
+	isMoved := func(file RescuedFile) bool { return file.Head != nil && file.Head.MovedToCount > 0 }
+	if slices.ContainsFunc(result.Files, isMoved) {
+		return nil
 	}
 	for index, file := range result.Files {
 		entries, err := s.workingCopy.LookUpVersions(file.Path, saved, s.workingCopy.Head)

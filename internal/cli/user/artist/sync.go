@@ -106,7 +106,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 		err = s.applyCarry(ctx, branch, partial, ownCommits)
 	}
 	if err != nil {
-		return s.explainBlockedSync(ctx, err, job.options)
+		return s.explainBlockedSync(ctx, plan.explainConflict(err), job.options)
 	}
 	s.notifyInfo(plan.describeTaken(local.Files)...)
 	return nil

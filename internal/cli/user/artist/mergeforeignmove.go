@@ -1,0 +1,51 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
+)
+
+// findForeignMoves finds the files that one scope moved and the other also changed. No chain orders
+// the two, and Git would keep both results. It maps the key of each such file, and of its destinations
+// on both sides, to the file's path, so that one choice by the user decides them together.
+func (s *Session) findForeignMoves(
+	ctx context.Context, merge pendingMerge, shared mergeContext, files []mergedFile,
+) (map[filekey.Key]string, error) {
+	if shared.source == nil || !merge.committedTree.IsZero() || merge.Base.IsZero() {
+		return nil, nil
+	}
+	var paths []string
+	isDifferent := map[filekey.Key]bool{}
+	for _, file := range files {
+		base, ours, theirs := file.entries[baseIndex], file.entries[oursIndex], file.entries[theirsIndex]
+		isDifferent[filekey.FromPath(file.path)] = !hasSameContent(ours, theirs)
+		isChangedTwice := !hasSameContent(base, ours) && !hasSameContent(base, theirs)
+		if isChangedTwice && (ours.IsAbsent() || theirs.IsAbsent()) && !file.chain.IsMergeable {
+			paths = append(paths, file.path)
+		}
+	}
+	choicePaths := map[filekey.Key]string{}
+	for _, branch := range []api.Branch{shared.branch, *shared.source} {
+		statuses, _, err := s.checkFiles(ctx, branch, merge.Base.String(), paths)
+		if err != nil {
+			return nil, err
+		}
+		for _, status := range statuses {
+			if status.Head == nil {
+				continue
+			}
+			// Both sides have a destination once one has merged the other's move.
+			destinations := slices.DeleteFunc(status.Head.MovedTo, func(path string) bool {
+				return !isDifferent[filekey.FromPath(path)]
+			})
+			for _, destination := range destinations {
+				choicePaths[filekey.FromPath(destination)] = status.Path
+				choicePaths[filekey.FromPath(status.Path)] = status.Path
+			}
+		}
+	}
+	return choicePaths, nil
+}
