@@ -51,7 +51,7 @@ repeat costs no second encryption, and a forged packet can do what a forged TCP 
 | Datagrams with repeats | The table above |
 | A second repeat only after two losses close together | Bytes sent per byte written, in the simulation: 2.1 without loss, 2.4 at 0.1% and 3.1 at 1%, where always three copies cost 3.1 |
 | Zstandard over the whole Raft stream | From 2,276 to 337 bytes per grant from the leader to a peer, counting the commands of refused requests. Packets fell from 7,100 to 2,900 a second. A command alone is too short to compress; the gain is from the grant that a release repeats, and from the reply that repeats its grant |
-| Fewer and smaller Raft messages | See [replication's bytes](peer-bytes.md) |
+| Fewer and smaller Raft messages | From 337 to about 225 bytes per grant; see [bytes per command](bytes-per-command.md) |
 | Pages in the receiver, and one wake-up per 64 KiB | Beside a 1 Gbit/s transfer on 8 cores, echo p99 went from 147 and 238 to 94 and 100 ms, and the transfer from 100 and 81 to 109 and 110 MB/s. At 200 Mbit/s, from 99 to 88 ms. Joining blocks after a gap had copied megabytes on the goroutine that delivers every datagram |
 
 ## Congestion control
@@ -74,6 +74,8 @@ The link is 96 to 98% full in the last row. Wrong guesses on the way:
   then swallowed the transfer's *own* queue on a slow link, which is the 50 ms above, until reductions drained it.
 - **"One late interval means congestion."** On a busy machine a pause of the process ended the search for the capacity at 10 MB/s, and
   24 MiB took 2 s. The capacity is now believed only from the second congested interval.
+- **"A floor of 0.1 MB/s is only ever reached on a bad link."** On a starved machine a pack download sat there for 35 s. Delay alone now
+  cannot push bulk below an eighth of the link's recent peak; loss still can.
 
 ## Left open
 

@@ -28,6 +28,8 @@ type limiterSettings struct {
 	minGain, maxGain float64
 	// maxGuessedReduction replaces maxMeasuredReduction for traffic below its rate, which has not measured the capacity.
 	maxGuessedReduction float64
+	// minPeakShare of the link's recent peak rate is kept whatever the delay, which may be that of a busy machine.
+	minPeakShare float64
 	// maxQueueDelay is the queueing delay above which this traffic yields.
 	maxQueueDelay time.Duration
 	// minBurstBytes may be sent at once after a pause.
@@ -80,7 +82,9 @@ type congestion struct {
 	availableRate float64
 	// drainRate is the unused capacity that empties the queue in two feedback delays.
 	drainRate float64
-	isLossy   bool
+	// peakRate is the highest recent delivery rate.
+	peakRate float64
+	isLossy  bool
 }
 
 // reduceRate reacts to congestion once per feedback delay.
@@ -97,6 +101,9 @@ func (l *limiter) reduceRate(now time.Duration, c congestion) {
 		lowestRate = l.rate / maxMeasuredReduction
 		l.episodeCapacity = max(l.episodeCapacity, c.availableRate, l.minRate)
 		l.reductionCount++
+	}
+	if !c.isLossy && l.minPeakShare > 0 {
+		lowestRate = max(lowestRate, min(l.rate, l.minPeakShare*c.peakRate))
 	}
 	l.rate = max(min(backoffFactor*min(c.availableRate, l.rate), c.availableRate-c.drainRate), lowestRate, l.minRate)
 	l.holdUntil = now + c.feedbackDelay

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,8 @@ const (
 	minIntervalSampleCount = 3
 	// baseWindow is the time in which a new route or another sender's standing queue comes to count as
 	// propagation delay. Traffic of this package drains its own queue sooner.
-	baseWindow = 2 * time.Second
+	baseWindow   = 2 * time.Second
+	peakHalfLife = time.Minute
 	// Loss above congestionLossRate means congestion, and so does loss above overflowLossRate beside a queue.
 	congestionLossRate, overflowLossRate = 0.05, 0.015
 	// turnDuration is how long one connection sends before the others of its class have a turn.
@@ -47,7 +49,7 @@ var settingsByLimiter = [...]limiterSettings{
 	},
 	bulkLimiter: {
 		initialRate: 10 * megabyte, minRate: 0.1 * megabyte, maxRate: 1250 * megabyte, minGain: 0.004, maxGain: 0.25,
-		maxQueueDelay: 2 * time.Millisecond, minBurstBytes: 4 * kibibyte, maxGuessedReduction: 2,
+		maxQueueDelay: 2 * time.Millisecond, minBurstBytes: 4 * kibibyte, maxGuessedReduction: 2, minPeakShare: 0.125,
 	},
 }
 
@@ -83,6 +85,8 @@ type Path struct {
 	windowMinRoundTrip, windowEndsAt time.Duration
 	// deliveryRate is the bytes per second that the peer has received in the last intervals.
 	deliveryRate float64
+	// peakRate is the highest deliveryRate, and halves in peakHalfLife.
+	peakRate float64
 	// jitter is the usual excess of a sample over its interval's lowest.
 	jitter time.Duration
 	// recentSentCount and recentLostCount fade with each interval.
@@ -180,7 +184,9 @@ func (p *Path) finishInterval(now time.Duration) {
 	duration := now - finished.startedAt
 	queueDelay := max(finished.minRoundTrip-base, 0)
 	p.deliveryRate += (float64(finished.deliveredBytes)/duration.Seconds() - p.deliveryRate) / deliverySmoothing
+	p.peakRate = max(p.deliveryRate, p.peakRate*math.Exp2(-float64(duration)/float64(peakHalfLife)))
 	state := congestion{
+		peakRate:      p.peakRate,
 		feedbackDelay: finished.minRoundTrip + 2*minIntervalDuration,
 		availableRate: p.deliveryRate,
 		isLossy:       p.isLossAbove(congestionLossRate),

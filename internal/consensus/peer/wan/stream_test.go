@@ -198,3 +198,16 @@ func TestBriefDelayDoesNotEndTheSearchForTheCapacity(t *testing.T) {
 	s.links[0].foreignQueueDelay = 0
 	require.Less(t, s.runUntilRead(transfer), time.Second)
 }
+
+func TestBulkKeepsAShareOfItsRateOnAMachineThatKeepsStalling(t *testing.T) {
+	s := newSimulation(t, 1, officeLink)
+	transfer := s.addTransfer(Bulk, 1e12)
+	s.runFor(300 * time.Millisecond)
+	for range 100 {
+		s.links[0].foreignQueueDelay = 30 * time.Millisecond
+		s.runFor(100 * time.Millisecond)
+		s.links[0].foreignQueueDelay = 0
+		s.runFor(100 * time.Millisecond)
+	}
+	require.Greater(t, s.measureRate(transfer, time.Second), 1e6)
+}
