@@ -196,7 +196,10 @@ func (c *Cluster) configureReplica(index, seedCount int) (*Replica, error) {
 	if c.options.GetEnvironment != nil {
 		replica.Environment = c.options.GetEnvironment(name)
 	}
-	return replica, c.provision.WriteReplica(settings)
+	if err := c.provision.WriteReplica(settings); err != nil || !c.options.MayBeOtherRelease {
+		return replica, err
+	}
+	return replica, removeDefaultKeys(configPath)
 }
 
 // ConfigureReplica appends the next replica to Replicas, without starting it or

@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
@@ -46,6 +50,23 @@ func (c *Cluster) requestAdminToken(ctx context.Context) (string, error) {
 	}
 	token, err := provision.RequestAdminToken(ctx, settings, AdminName)
 	return token.Secret, err
+}
+
+// removeDefaultKeys rewrites a configuration file without its top-level keys at
+// their default value, which another release would refuse if it lacks them.
+func removeDefaultKeys(configPath string) error {
+	text, readErr := os.ReadFile(configPath)
+	defaultText, marshalErr := toml.Marshal(config.NewDefault())
+	var values, defaults map[string]any
+	err := errors.Join(readErr, marshalErr, toml.Unmarshal(text, &values), toml.Unmarshal(defaultText, &defaults))
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(values, func(key string, value any) bool { return reflect.DeepEqual(value, defaults[key]) })
+	if text, err = toml.Marshal(values); err != nil {
+		return err
+	}
+	return os.WriteFile(configPath, text, 0o600)
 }
 
 // runExecutable runs causald and returns its standard output.
