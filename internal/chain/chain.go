@@ -117,6 +117,9 @@ type Ledger interface {
 	GetScope(name string) (Scope, bool, error)
 	// ListScopes returns all scopes in name order.
 	ListScopes() ([]Scope, error)
+	// FindAcceptance reports whether an index has commit as accepted. Otherwise it returns the
+	// scopes that may have accepted commit first. All scopes is always a correct answer.
+	FindAcceptance(commit oid.ID) (isAccepted bool, candidates []Scope, err error)
 	// ListScopePatterns returns the name patterns. The first match applies.
 	ListScopePatterns() ([]ScopePattern, error)
 	// GetBranch returns a branch that has a tip or is registered in a scope.

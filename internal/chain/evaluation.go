@@ -20,6 +20,8 @@ type evaluation struct {
 	scopes map[string]Scope
 	// sortedScopes is nil until listScopes has read all scopes.
 	sortedScopes []Scope
+	// scopesByTrunk is nil until findScopeOfTrunk has run.
+	scopesByTrunk map[string]string
 	// standings has the Memberships of the branches that were checked so far.
 	standings  map[scopedCommit]Standing
 	newCommits orderedSet[oid.ID]

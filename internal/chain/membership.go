@@ -48,6 +48,22 @@ func (e *evaluation) listScopes() ([]Scope, error) {
 	return e.sortedScopes, nil
 }
 
+// findScopeOfTrunk returns the name of the scope whose trunk is branch, or "".
+// A push resolves all its branches before it creates a scope.
+func (e *evaluation) findScopeOfTrunk(branch string) (string, error) {
+	if e.scopesByTrunk == nil {
+		scopes, err := e.listScopes()
+		if err != nil {
+			return "", err
+		}
+		e.scopesByTrunk = make(map[string]string, len(scopes))
+		for _, scope := range slices.Backward(scopes) {
+			e.scopesByTrunk[scope.Trunk] = scope.Name
+		}
+	}
+	return e.scopesByTrunk[branch], nil
+}
+
 // putScope records a new scope or the new tip of a trunk.
 func (e *evaluation) putScope(scope Scope) {
 	e.scopes[scope.Name], e.sortedScopes = scope, nil
@@ -100,9 +116,9 @@ func (e *evaluation) isAccepted(commit oid.ID) (bool, error) {
 	if isNew, err := e.History.IsNew(commit); err != nil || isNew {
 		return false, err
 	}
-	scopes, err := e.listScopes()
-	if err != nil {
-		return false, err
+	isAccepted, scopes, err := e.Ledger.FindAcceptance(commit)
+	if err != nil || isAccepted {
+		return isAccepted, err
 	}
 	return containsMatch(scopes, func(scope Scope) (bool, error) { return e.isInScope(commit, scope) })
 }

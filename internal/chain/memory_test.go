@@ -210,6 +210,11 @@ func (l *memoryLedger) ListScopes() ([]chain.Scope, error) {
 	}), nil
 }
 
+func (l *memoryLedger) FindAcceptance(oid.ID) (bool, []chain.Scope, error) {
+	scopes, err := l.ListScopes()
+	return false, scopes, err
+}
+
 func (l *memoryLedger) ListScopePatterns() ([]chain.ScopePattern, error) { return l.patterns, nil }
 
 func (l *memoryLedger) GetBranch(name string) (chain.Branch, bool, error) {

@@ -52,16 +52,15 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		plan.Scope = branch.Scope
 		return plan, nil
 	}
-	scopes, err := e.listScopes()
+	trunkScope, err := e.findScopeOfTrunk(update.Branch)
 	if err != nil {
 		return plan, err
 	}
-	trunkIndex := slices.IndexFunc(scopes, func(scope Scope) bool { return scope.Trunk == update.Branch })
 	switch {
 	case update.Branch == DefaultBranch:
 		plan.Scope = DefaultScope
-	case trunkIndex >= 0:
-		plan.Scope = scopes[trunkIndex].Name
+	case trunkScope != "":
+		plan.Scope = trunkScope
 	case e.push.Scope != "":
 		plan.Scope = e.push.Scope
 	case exists:
@@ -144,6 +143,16 @@ func (e *evaluation) listScopesCutAt(forkPoint oid.ID) ([]string, error) {
 // listForkScopes returns the scopes that have forkPoint. Of several, it prefers
 // those that are not archived and still have it on a branch.
 func (e *evaluation) listForkScopes(forkPoint oid.ID) ([]string, error) {
+	// Most branches fork from DefaultBranch, which settles it without reading any other scope.
+	defaultScope, exists, err := e.getScope(DefaultScope)
+	if err != nil {
+		return nil, err
+	}
+	if exists {
+		if isOnTrunk, err := e.History.IsAncestor(forkPoint, defaultScope.TrunkTip); err != nil || isOnTrunk {
+			return []string{DefaultScope}, err
+		}
+	}
 	scopes, err := e.listScopes()
 	if err != nil {
 		return nil, err

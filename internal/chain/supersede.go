@@ -117,12 +117,16 @@ func (e *evaluation) findOrigin(parent oid.ID, scope Scope) (origin, error) {
 	if hasRoot {
 		source.forkPoints = append(source.forkPoints, oid.Zero)
 	}
+	if !source.isExternal {
+		e.origins[parent] = source
+		return source, nil
+	}
 	scopes, err := e.listScopes()
 	if err != nil {
 		return origin{}, err
 	}
 	source.scopes, err = selectMatches(scopes, func(other Scope) (bool, error) {
-		if !source.isExternal || other.Name == scope.Name {
+		if other.Name == scope.Name {
 			return false, nil
 		}
 		return containsMatch(commits, func(commit oid.ID) (bool, error) { return e.isInScope(commit, other) })

@@ -66,8 +66,9 @@ func BenchmarkCreateScopes(b *testing.B) {
 			command := clone.NewCommand(b.Context(), "git", "fast-import", "--quiet")
 			command.Stdin = strings.NewReader(stream.String())
 			require.NoError(b, command.Run())
+			// With the remote's name, Git would spend most of the time on remote-tracking refs.
 			start := time.Now()
-			clone.RunGit("push", "--no-verify", "origin", "refs/heads/release/*")
+			clone.RunGit("push", "--no-verify", repository.GetURL("a"), "refs/heads/release/*")
 			creationTime := time.Since(start)
 			for b.Loop() {
 				clone.RunGit("commit", "--allow-empty", "-m", "Empty")

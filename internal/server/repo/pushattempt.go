@@ -199,9 +199,8 @@ func (s *session) writePlan(plan *chain.Plan) {
 			s.keys.TrunkLanding(branch.Scope).Put(s.txn, state.Marker{})
 		}
 	}
-	for _, scope := range plan.NewScopes {
-		s.keys.Scope(scope.Name).Put(s.txn, state.Scope{Name: scope.Name, Trunk: state.BranchPrefix + scope.Trunk, Base: scope.Base})
-	}
+	s.writeNewScopes(plan)
+	s.writeAcceptances(plan)
 	for _, membership := range plan.Memberships {
 		key := s.keys.Membership(membership.Scope, membership.Commit)
 		_, exists := key.Get(s.reader)

@@ -2,12 +2,14 @@ package repo
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -37,4 +39,29 @@ func TestLargeRequestConflictsOnlyWithTrunkChangesOfItsOwnFiles(t *testing.T) {
 		})))
 		require.Equal(t, isAccepted, store.applyCommand(large), "after a change of file %d", changedIndex)
 	}
+}
+
+func TestAcceptanceOfACommitAsksOnlyTheScopesWithoutAnIndex(t *testing.T) {
+	const releaseCount = 1000
+	store := openRefStore(t, "main")
+	createScope := func(name string, commits ...oid.ID) {
+		plan := &chain.Plan{
+			Branches:  []chain.BranchPlan{{Branch: name, Scope: name, NewTip: commits[0]}},
+			NewScopes: []chain.Scope{{Name: name, Trunk: name, Base: commits[0]}}, NewCommits: commits,
+		}
+		require.True(t, store.applyCommand(store.evaluateWrites(func(current *session) { current.writePlan(plan) })))
+	}
+	createScope(chain.DefaultScope, oid.ID{1})
+	createScope("imported", slices.Repeat([]oid.ID{{2}}, maxIndexedCommitCount+1)...)
+	for index := range releaseCount {
+		createScope(fmt.Sprint("release/", index), oid.ID{3, byte(index >> 8), byte(index)})
+	}
+	store.evaluateWrites(func(current *session) {
+		isAccepted, candidates, _ := ledger{session: current}.FindAcceptance(oid.ID{3, 1, 1})
+		require.True(t, isAccepted)
+		require.Empty(t, candidates)
+		isAccepted, candidates, _ = ledger{session: current}.FindAcceptance(oid.ID{4})
+		require.False(t, isAccepted)
+		require.Len(t, candidates, 2)
+	})
 }

@@ -134,6 +134,9 @@ type session struct {
 	// recordsOutcome stores the reply of a request with an id even if it writes nothing.
 	// Its read set must then cover the reply.
 	recordsOutcome bool
+	// These two are zero until ledger.FindAcceptance has listed the scopes.
+	unindexedScopes  []state.Scope
+	hasIndexedScopes bool
 	// moves is nil until renderLink has met a delete.
 	moves *chain.MoveFinder
 }

@@ -42,6 +42,8 @@ type Scope struct {
 	// DeletedTip is the trunk's tip when the trunk was last deleted.
 	DeletedTip oid.ID `cbor:"4,keyasint,omitzero"`
 	IsArchived bool   `cbor:"5,keyasint,omitempty"`
+	// IsIndexed means that each commit that the scope accepted first has an Acceptance.
+	IsIndexed bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Membership records that a scope has a commit.

@@ -44,6 +44,7 @@ const (
 	tableSubmitted     byte = 0x2f
 	tableGuard         byte = 0x30
 	tableStage         byte = 0x31
+	tableAcceptance    byte = 0x32
 	tableLastRelease   byte = 0x3e
 	tableAttributes    byte = 0x3f
 	tableOutcome       byte = 0x40
@@ -130,6 +131,11 @@ func (r RepositoryKeys) Patterns() Key[ScopePatterns] {
 // is also in each scope whose Base descends from it.
 func (r RepositoryKeys) Membership(scope string, commit oid.ID) Key[Membership] {
 	return Key[Membership]{joinKey(tableMembership, string(r), scope) + string(commit[:])}
+}
+
+// Acceptance names the marker that some scope has commit. See Scope.IsIndexed.
+func (r RepositoryKeys) Acceptance(commit oid.ID) Key[Marker] {
+	return Key[Marker]{joinKey(tableAcceptance, string(r)) + string(commit[:])}
 }
 
 // Reuse names the entry of one chain.Reuse.
