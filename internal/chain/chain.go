@@ -45,6 +45,8 @@ type Rules struct {
 	// share one value between requests until a Plan has ChangesAttributes set.
 	// If it is nil, each call reads the attribute files that it needs.
 	Attributes *Attributes
+	// Revisions may be nil.
+	Revisions *RevisionCache
 }
 
 // History reads Git objects, including those of the push under evaluation.

@@ -35,6 +35,9 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 	if !chain.isDormant {
 		return check, nil
 	}
+	if check.IsUnmergeableOnTrunk, err = chain.isUnmergeable(); err != nil || check.IsUnmergeableOnTrunk {
+		return check, err
+	}
 	isUnmergeable, err := chain.isUnmergeable(tip)
 	isAbsent := tip.getContent().IsZero() && chain.record.Head.Content.IsZero()
 	check.IsMergeable, check.CanBecomeMergeable = !isUnmergeable && !isAbsent, !isUnmergeable && isAbsent

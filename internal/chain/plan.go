@@ -108,7 +108,10 @@ type LockCheck struct {
 	IsMergeable bool
 	// CanBecomeMergeable is set for an absent path that a commit could create as a mergeable file.
 	CanBecomeMergeable bool
-	TipContainsHead    bool
+	// IsUnmergeableOnTrunk is set if no record makes the file unmergeable, but the attributes or the
+	// trunk's content do. The trunk then cannot change the file without writing its record.
+	IsUnmergeableOnTrunk bool
+	TipContainsHead      bool
 	// BaseContainsHead is also set if the query has no Base.
 	BaseContainsHead bool
 }

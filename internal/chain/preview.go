@@ -56,7 +56,8 @@ func (r Rules) Preview(query PreviewQuery) ([]FilePreview, error) {
 		return nil, err
 	}
 	history := newDraftHistory(r.History, query.Drafts, query.Keys)
-	r.History = history
+	// A client chooses the ids of its drafts, so their diffs must not reach other requests.
+	r.History, r.Revisions = history, nil
 	e := newEvaluation(r, Push{Pusher: query.User})
 	branch := &BranchPlan{Branch: query.Branch, Scope: scope.Name}
 	for _, draft := range query.Drafts {

@@ -35,12 +35,13 @@ type revisionID struct {
 }
 
 // revision indexes the links that one step appended. It is derived from the
-// step's diff, once per request, so moves need no state of their own.
+// step's diff, for one request, so moves need no state of their own.
 type revision struct {
 	created, edited, deleted linkSet
 	// restored is nil until findRestoredFiles has run.
 	restored *linkSet
-	// byContent has the created and the edited files, and byName the created ones.
+	diff     *revisionDiff
+	// byContent and byName have those sets of diff that the request has used.
 	byContent map[oid.ID]*linkSet
 	byName    map[string]*linkSet
 	// sources maps each destination to its deletes. It is nil until indexSources has run.
@@ -59,43 +60,25 @@ func (e *evaluation) loadRevision(chain *fileChain, link Link) (*revision, error
 	if err != nil {
 		return nil, err
 	}
-	indexed := &revision{byContent: map[oid.ID]*linkSet{}, byName: map[string]*linkSet{}}
-	indexed.created.source, indexed.edited.source, indexed.deleted.source = id, id, id
-	for _, parent := range parents {
-		err := e.History.Diff(parent, link.Revision, func(change Change) error {
-			indexed.addChange(id, change)
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
+	diff, err := e.readRevisionDiff(parents, link.Revision)
+	if err != nil {
+		return nil, err
 	}
-	e.revisions[id] = indexed
-	return indexed, nil
+	e.revisions[id] = &revision{
+		created: linkSet{source: id, changes: diff.created},
+		edited:  linkSet{source: id, changes: diff.edited},
+		deleted: linkSet{source: id, changes: diff.deleted},
+		diff:    diff, byContent: map[oid.ID]*linkSet{}, byName: map[string]*linkSet{},
+	}
+	return e.revisions[id], nil
 }
 
-func (r *revision) addChange(id revisionID, change Change) {
-	file := keyedContent{filekey.FromPath(change.Path), change.NewBlob}
-	switch {
-	case change.NewBlob.IsZero():
-		r.deleted.changes = append(r.deleted.changes, file)
-		return
-	case change.OldBlob.IsZero():
-		r.created.changes = append(r.created.changes, file)
-		addToSet(r.byName, getFileName(file.key), id, file)
-	default:
-		r.edited.changes = append(r.edited.changes, file)
+// getSet returns the request's one linkSet of changes[key], or nil if that is empty.
+func getSet[K comparable](sets map[K]*linkSet, changes map[K][]keyedContent, key K, id revisionID) *linkSet {
+	if sets[key] == nil && changes[key] != nil {
+		sets[key] = &linkSet{source: id, changes: changes[key]}
 	}
-	addToSet(r.byContent, file.content, id, file)
-}
-
-func addToSet[K comparable](sets map[K]*linkSet, key K, id revisionID, file keyedContent) {
-	set := sets[key]
-	if set == nil {
-		set = &linkSet{source: id}
-		sets[key] = set
-	}
-	set.changes = append(set.changes, file)
+	return sets[key]
 }
 
 // listStepParents returns the commits against which link was checked.
@@ -202,7 +185,10 @@ func (e *evaluation) findMatchingFiles(chain *fileChain, link Link) (*linkSet, e
 	if err != nil {
 		return nil, err
 	}
-	for _, set := range []*linkSet{indexed.byContent[previous.Content], indexed.byName[getFileName(chain.file.Key)]} {
+	id := indexed.created.source
+	sameContent := getSet(indexed.byContent, indexed.diff.byContent, previous.Content, id)
+	sameName := getSet(indexed.byName, indexed.diff.byName, getFileName(chain.file.Key), id)
+	for _, set := range []*linkSet{sameContent, sameName} {
 		if links, err := e.resolveLinks(set); err != nil || len(links) > 0 {
 			return set, err
 		}

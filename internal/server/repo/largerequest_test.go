@@ -66,7 +66,7 @@ func BenchmarkCreateScopes(b *testing.B) {
 			command := clone.NewCommand(b.Context(), "git", "fast-import", "--quiet")
 			command.Stdin = strings.NewReader(stream.String())
 			require.NoError(b, command.Run())
-			// With the remote's name, Git would spend most of the time on remote-tracking refs.
+			// Git's own matching of 5,000 refs is quadratic, and takes most of this time.
 			start := time.Now()
 			clone.RunGit("push", "--no-verify", repository.GetURL("a"), "refs/heads/release/*")
 			creationTime := time.Since(start)

@@ -44,7 +44,8 @@ func (s *session) openRules(incoming *gitstore.Incoming) (chain.Rules, *history,
 	if s.txn != nil {
 		s.keys.AttributesEpoch().Require(s.txn)
 	}
-	return chain.Rules{History: objects, Ledger: ledger{session: s}, Attributes: s.getAttributes()}, objects, nil
+	rules := chain.Rules{History: objects, Ledger: ledger{session: s}, Attributes: s.getAttributes(), Revisions: s.revisions}
+	return rules, objects, nil
 }
 
 func (s *session) getAttributes() *chain.Attributes {

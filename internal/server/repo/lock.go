@@ -154,7 +154,10 @@ func (w *workingCopy) explainRefusedLock(check chain.LockCheck, head *api.Link, 
 
 func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock {
 	id := w.getFileID(check.File)
-	file, exists := w.requireFile(id)
+	file, exists := id.Record().Get(w.txn)
+	if !check.IsUnmergeableOnTrunk {
+		w.requireFile(id)
+	}
 	// Creating a mergeable file writes no record. On the trunk, the marker in requireFile reveals it.
 	if check.CanBecomeMergeable && getBranchRef(w.branch) != w.requireScope(w.scope).Trunk {
 		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)

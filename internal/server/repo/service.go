@@ -59,6 +59,7 @@ type Service struct {
 	logger    *slog.Logger
 
 	attributes sync.Map // repository name -> cachedAttributes
+	revisions  *chain.RevisionCache
 	watchers   fileWatchers
 	sequencers sequencers
 	refusals   refusalCounter
@@ -101,6 +102,7 @@ func New(config Config) (*Service, error) {
 		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
 		network: config.Network, budget: config.Budget, logger: config.Logger, journal: journal,
 	}
+	service.revisions = chain.NewRevisionCache()
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
 	service.objects.SetExtraRoots(service.listProvisionalRoots)
