@@ -50,7 +50,7 @@ func TestAdviceOfAMergeThatLacksADestinationLandsTheAsset(t *testing.T) {
 	alice.RunGit("merge", "--no-ff", "--no-edit", "props")
 
 	refusal := alice.RunExpectingFailure("would lose "+harbor, "git", "push")
-	alice.runRemoteAdvice(refusal, "then push again:")
+	alice.runRemoteAdvice(refusal, "takes that file too:")
 	alice.RunGit("push")
 
 	studio.expectPushed("main", port, "harbor v0")

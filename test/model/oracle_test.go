@@ -99,7 +99,9 @@ func (o *oracle) checkTransition(change transition) {
 			o.world.report(ruleLockChangedBranch, "%s moved from %.8s to %.8s", branch, oldTip, newTip)
 		}
 	}
-	if !discardPattern.MatchString(change.advice.command) {
+	// Git documents that an abort can lose uncommitted changes. An abort that a message advises must not.
+	isOwnAbort := change.advice.label == "" && change.advice.command == "git merge --abort"
+	if !isOwnAbort && !discardPattern.MatchString(change.advice.command) {
 		o.checkConservation(change)
 	}
 	o.checkWorkingTree(change)

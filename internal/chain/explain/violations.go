@@ -35,7 +35,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			fmt.Sprintf("Branch %s would lose %s without getting %s, which replaces it.",
 				violation.Branch, name, FormatName(violation.MissingPath)),
 			DescribeLink(link),
-			"Take that file too, then push again:  git causal lock --take "+quotePath(violation.MissingPath))
+			"Correct the merge, which then takes that file too:  git causal merge")
 	case chain.CauseRevivesMoved:
 		return refuse(api.CodeBehind, link,
 			fmt.Sprintf("%s was moved to %s, and commit %s puts an old copy back beside it.",

@@ -135,6 +135,10 @@ func (s *Session) listMergedFiles(ctx context.Context, merge pendingMerge, share
 	if err != nil {
 		return nil, err
 	}
+	paths, err = s.addLiveDestinations(ctx, merge, shared, paths)
+	if err != nil {
+		return nil, err
+	}
 	query := positionQuery{
 		scope:   shared.branch.Scope,
 		paths:   paths,

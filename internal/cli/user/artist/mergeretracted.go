@@ -98,3 +98,37 @@ func (s *Session) revertRetractedSides(ctx context.Context, files []mergedFile) 
 	}
 	return err
 }
+
+// addLiveDestinations adds to paths the destinations of the files that the other side moved. That side
+// lacks a destination if it deleted that or moved it on, and a retract of that brings the destination back.
+func (s *Session) addLiveDestinations(
+	ctx context.Context, merge pendingMerge, shared mergeContext, paths []string,
+) ([]string, error) {
+	if shared.branch.Name == "" || shared.source != nil {
+		return paths, nil
+	}
+	var deletedPaths []string
+	isListed := map[filekey.Key]bool{}
+	for _, path := range paths {
+		isListed[filekey.FromPath(path)] = true
+		entries, err := s.workingCopy.LookUpVersions(path, merge.Ours, merge.Theirs)
+		if err != nil {
+			return nil, err
+		}
+		if !entries[0].IsAbsent() && entries[1].IsAbsent() {
+			deletedPaths = append(deletedPaths, path)
+		}
+	}
+	statuses, _, err := s.checkFiles(ctx, shared.branch, s.getBaseRevision(), deletedPaths)
+	for _, status := range statuses {
+		if status.Head == nil {
+			continue
+		}
+		for _, destination := range status.Head.MovedTo {
+			if key := filekey.FromPath(destination); !isListed[key] {
+				isListed[key], paths = true, append(paths, destination)
+			}
+		}
+	}
+	return paths, err
+}
