@@ -65,14 +65,14 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	for _, fix := range plan.fixes {
 		result.Corrected = append(result.Corrected, fix.Path)
 	}
-	if plan.isOverwrite {
+	if plan.isOverwrite() {
 		result.NextCommand += " --overwrite"
 	}
 	err = s.applyMerge(ctx, ours, merged, plan, &result)
 	if (result.Revision == "" || name == s.workingCopy.Branch) && s.workingCopy.Head == s.base {
 		result.NextCommand = ""
 	}
-	if err == nil && result.Revision == "" && options.Source == "" && !plan.isOverwrite {
+	if err == nil && result.Revision == "" && options.Source == "" && !plan.isOverwrite() {
 		err = s.refuseUncorrectedDiscards(ctx)
 	}
 	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))

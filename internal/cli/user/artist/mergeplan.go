@@ -52,8 +52,11 @@ type mergePlan struct {
 	stalePaths []string
 	// textConflicts are mergeable files with conflicts.
 	textConflicts []string
-	// isOverwrite reports that the user chose to discard an edit.
-	isOverwrite bool
+}
+
+// isOverwrite reports whether the push of the merge needs the option overwrite.
+func (p *mergePlan) isOverwrite() bool {
+	return slices.ContainsFunc(p.locks, func(lock neededLock) bool { return lock.isOverwrite })
 }
 
 // neededLock is a lock to take. The server grants it only to a branch that contains the head.
@@ -61,6 +64,8 @@ type neededLock struct {
 	path string
 	// branch and base are empty if the current branch is the side with the later link.
 	branch, base string
+	// isOverwrite reports that the file's result replaces a later link on purpose.
+	isOverwrite bool
 }
 
 func (p *mergePlan) extend(other mergePlan) {
@@ -69,7 +74,6 @@ func (p *mergePlan) extend(other mergePlan) {
 	p.undecidedPaths = append(p.undecidedPaths, other.undecidedPaths...)
 	p.stalePaths = append(p.stalePaths, other.stalePaths...)
 	p.textConflicts = append(p.textConflicts, other.textConflicts...)
-	p.isOverwrite = p.isOverwrite || other.isOverwrite
 }
 
 // Indexes of a merge's commits in a query for positions.
@@ -125,6 +129,11 @@ func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared merg
 			planner.planFile(file)
 		}
 	}
+	discarding, err := s.findDiscardingFiles(ctx, &planner, files)
+	if err != nil {
+		return mergePlan{}, err
+	}
+	planner.requireChoices(discarding)
 	planner.plan.undecidedPaths = slices.Compact(slices.Sorted(slices.Values(planner.plan.undecidedPaths)))
 	return planner.plan, nil
 }

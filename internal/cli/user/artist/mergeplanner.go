@@ -133,8 +133,7 @@ func (p *mergePlanner) planForeignEdit(file mergedFile) {
 
 func (p *mergePlanner) takeForeignEdit(file mergedFile, isOverwrite bool) {
 	p.keepSide(file, theirsIndex)
-	p.plan.locks = append(p.plan.locks, neededLock{path: file.entries[theirsIndex].Path})
-	p.plan.isOverwrite = p.plan.isOverwrite || isOverwrite
+	p.plan.locks = append(p.plan.locks, neededLock{path: file.entries[theirsIndex].Path, isOverwrite: isOverwrite})
 }
 
 // askUser leaves a committed merge alone if the user resolved its conflict to the later link.
@@ -151,15 +150,17 @@ func (p *mergePlanner) askUser(file mergedFile) {
 	}
 }
 
+func (p *mergePlanner) getChosenSide(choicePath string) (side int, isChosen bool) {
+	if p.shared.keepsOurs.Match(choicePath) {
+		return oursIndex, true
+	}
+	return theirsIndex, p.shared.takesTheirs.Match(choicePath)
+}
+
 // applyChoice keeps the side that the user chose for choicePath, which is the file or a directory above it.
 func (p *mergePlanner) applyChoice(file mergedFile, choicePath string) {
-	var side int
-	switch {
-	case p.shared.keepsOurs.Match(choicePath):
-		side = oursIndex
-	case p.shared.takesTheirs.Match(choicePath):
-		side = theirsIndex
-	default:
+	side, isChosen := p.getChosenSide(choicePath)
+	if !isChosen {
 		p.plan.undecidedPaths = append(p.plan.undecidedPaths, choicePath)
 		return
 	}
@@ -168,7 +169,7 @@ func (p *mergePlanner) applyChoice(file mergedFile, choicePath string) {
 		return
 	}
 	_, ours, theirs := file.listVersions(file.chain)
-	lock := neededLock{path: file.path}
+	lock := neededLock{path: file.path, isOverwrite: true}
 	switch {
 	case ours.HasContentOf(theirs):
 		return
@@ -181,7 +182,7 @@ func (p *mergePlanner) applyChoice(file mergedFile, choicePath string) {
 		return
 	}
 	// The earlier side's content becomes a new edit on top of the later link.
-	p.plan.locks, p.plan.isOverwrite = append(p.plan.locks, lock), true
+	p.plan.locks = append(p.plan.locks, lock)
 }
 
 // keepSide leaves the result alone if it has the side's content, since Git has merged its mode and spelling.

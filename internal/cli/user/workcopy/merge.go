@@ -34,8 +34,8 @@ type Merge struct {
 	Tree      oid.ID
 	Conflicts []string
 
-	// isCherryPick reports that Base is the parent of Ours, and need not be an ancestor of Theirs.
-	isCherryPick bool
+	// IsCherryPick reports that Base is the parent of Ours, and need not be an ancestor of Theirs.
+	IsCherryPick bool
 }
 
 // mergeTrees returns Git's merge of two commits and the paths with conflicts.
@@ -86,7 +86,7 @@ func (c *Copy) ListAffectedPaths(ctx context.Context, merge Merge) ([]string, er
 		return nil, err
 	}
 	// A cherry-pick leaves alone what only the other side changed, however much that is.
-	if !merge.isCherryPick {
+	if !merge.IsCherryPick {
 		differences, err := c.Diff(ctx, merge.Ours, merge.Theirs)
 		if err != nil {
 			return nil, err
@@ -132,10 +132,12 @@ func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, text
 	if err != nil {
 		return err
 	}
-	err = c.withLineDriver().Run(
-		ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore", "--message="+commit.Message,
-		commit.Parents[1].String(),
-	)
+	// In a partial clone, Git's cached list of objects can lack a merged blob that it has just written.
+	// It then asks the server for that blob, and fails without a change. The next attempt finds it.
+	for attempt := 0; attempt < 2 && c.GetOperationInProgress() != "merge"; attempt++ {
+		err = c.withLineDriver().Run(ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore",
+			"--message="+commit.Message, commit.Parents[1].String())
+	}
 	if c.GetOperationInProgress() != "merge" {
 		return err
 	}
@@ -238,7 +240,7 @@ func (c *Copy) cherryPick(ctx context.Context, id oid.ID, resolve Resolver, pare
 		return oid.Zero, err
 	}
 	// The sibling has the tree of onto, but only onto has its positions.
-	merge.Base, merge.Theirs, merge.isCherryPick = original.Parents[0], onto, true
+	merge.Base, merge.Theirs, merge.IsCherryPick = original.Parents[0], onto, true
 	tree, err := resolve(merge)
 	if err != nil {
 		return oid.Zero, err
