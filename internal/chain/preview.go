@@ -225,7 +225,9 @@ func (t *positionTracer) placeDraft(at snapshot, draft Commit) (Position, error)
 		return Position{}, err
 	case index > floor && index <= t.stored.record.Head.Index:
 		link, err := t.stored.getLink(index)
-		if link.IsRepeated && len(draft.Parents) == 1 && !slices.Contains(draft.CarriedRevisions, link.Revision) {
+		// A draft that leaves the file unchanged made no edit of its own. It is there by following a move.
+		isChange := len(draft.Parents) == 1 && unchanged == nil
+		if link.IsRepeated && isChange && !slices.Contains(draft.CarriedRevisions, link.Revision) {
 			return Position{Index: index, IsInferred: true, Floor: floor}, err
 		}
 		return Position{Index: index}, err

@@ -89,3 +89,37 @@ func TestTheAdvisedAbortOfAMergeSavesAnEditThatGitWouldOverwrite(t *testing.T) {
 	require.ElementsMatch(t, []string{"bob's commit", "bob's uncommitted edit"}, saved)
 	bob.expectAbsent(harbor)
 }
+
+func TestRebaseOfASquashRemovesTheIntermediatePathOfTwoMoves(t *testing.T) {
+	const bay = "Maps/Bay.umap"
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	alice.submitMove(harbor, port)
+	alice.RunGit("switch", "-c", "props")
+	alice.submitMove(port, bay)
+	bob.RunGit("fetch")
+	bob.RunGit("merge", "--squash", "origin/props")
+
+	bob.runCausal("submit", "-m", "Land props")
+
+	require.Equal(t, s.getTip("main"), bob.GetRevision("HEAD"))
+	bob.expectFile(bay, "harbor v0")
+	bob.expectAbsent(port)
+}
+
+func TestAMergeAsksBeforeAnotherScopesDeleteDiscardsARestoredFile(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	bob.runCausal("scope", "create", "release")
+	bob.RunGit("switch", "release")
+	alice.submitDelete(harbor)
+	bob.submitDelete(harbor)
+	bob.RunGit("revert", "--no-edit", "HEAD")
+	bob.runCausal("submit")
+
+	cures := listCures(bob.expectRefusal(exitLocalEdits, "merge", "main"))
+	bob.runCure(bob.Run("sh", "-c", cures[1]))
+
+	require.Equal(t, s.getTip("release"), bob.GetRevision("HEAD"))
+	bob.expectAbsent(harbor)
+}

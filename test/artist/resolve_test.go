@@ -39,7 +39,7 @@ func (a artist) submitDelete(path string) {
 }
 
 // submitMove locks and moves oldPath on the current branch.
-func (a artist) submitMove(oldPath, newPath string) { //nolint:unparam // Naming both paths keeps the scenarios readable.
+func (a artist) submitMove(oldPath, newPath string) {
 	a.t.Helper()
 	a.runCausal("lock", "--sync", oldPath)
 	a.RunGit("mv", oldPath, newPath)

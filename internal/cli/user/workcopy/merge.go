@@ -86,7 +86,13 @@ func (c *Copy) ListAffectedPaths(ctx context.Context, merge Merge) ([]string, er
 		return nil, err
 	}
 	// A cherry-pick leaves alone what only the other side changed, however much that is.
-	if !merge.IsCherryPick {
+	if merge.IsCherryPick {
+		creations, err := c.listCompetingCreations(ctx, merge, choices)
+		if err != nil {
+			return nil, err
+		}
+		choices = append(choices, creations...)
+	} else {
 		differences, err := c.Diff(ctx, merge.Ours, merge.Theirs)
 		if err != nil {
 			return nil, err
@@ -107,6 +113,25 @@ func (c *Copy) ListAffectedPaths(ctx context.Context, merge Merge) ([]string, er
 		pathsByKey[filekey.FromPath(path)] = path
 	}
 	return slices.Sorted(maps.Values(pathsByKey)), nil
+}
+
+// listCompetingCreations returns the files that Theirs has created, if it also lacks one that ourChanges
+// delete. A squash of the moves f to g to h does not change g, yet must remove it from a side that has it.
+func (c *Copy) listCompetingCreations(ctx context.Context, merge Merge, ourChanges []Difference) ([]Difference, error) {
+	for _, change := range ourChanges {
+		if !change.New.IsAbsent() {
+			continue
+		}
+		theirs, err := c.LookUpFile(merge.Theirs, change.New.Path)
+		if err != nil {
+			return nil, err
+		}
+		if theirs.IsAbsent() {
+			theirChanges, err := c.Diff(ctx, merge.Base, merge.Theirs)
+			return slices.DeleteFunc(theirChanges, func(change Difference) bool { return !change.Old.IsAbsent() }), err
+		}
+	}
+	return nil, nil
 }
 
 // CheckStartMerge returns a *BlockedError for the uncommitted changes that are in
