@@ -123,3 +123,38 @@ func TestAMergeAsksBeforeAnotherScopesDeleteDiscardsARestoredFile(t *testing.T) 
 	require.Equal(t, s.getTip("release"), bob.GetRevision("HEAD"))
 	bob.expectAbsent(harbor)
 }
+
+func TestCorrectingAMergeDoesNotRebaseAnEditOfTheWrongVersion(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	bob.CommitFile(notes, "bob's notes\n")
+	alice.edit(harbor, "harbor v1")
+	bob.RunGit("pull", "--no-edit", "--no-rebase", "--strategy", "ours")
+	bob.CommitFile(harbor, "bob's edit of v0")
+
+	refusal := bob.expectRefusal(exitLocalEdits, "merge")
+
+	require.Contains(t, refusal, "git causal rescue "+harbor)
+	bob.runCure(refusal)
+	bob.runCausal("submit")
+	s.expectPushed("main", harbor, "harbor v1")
+	s.expectPushed("main", notes, "bob's notes\n")
+	require.Equal(t, "bob's edit of v0", bob.readRescued(harbor))
+}
+
+func TestASubmitOfAMergeKeepsTheCarryOfALaterEdit(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	bob.RunGit("switch", "-c", "lighting")
+	bob.edit(docks, "docks v1")
+	alice.edit(harbor, "harbor v1")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(harbor, "harbor v2")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.runCausal("merge", "main")
+
+	bob.runCausal("submit")
+
+	s.expectPushed("lighting", harbor, "harbor v1")
+	bob.expectFile(harbor, "harbor v2")
+}

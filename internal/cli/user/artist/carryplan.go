@@ -76,15 +76,19 @@ func (s *Session) listReplacingLinks(ctx context.Context, parent oid.ID, files [
 	if err != nil {
 		return nil, err
 	}
+	hasParent, err := s.workingCopy.IsAncestor(ctx, parent, s.workingCopy.Head)
+	if err != nil {
+		return nil, err
+	}
 	mergeBases, headBases := map[oid.ID]oid.ID{}, map[oid.ID]oid.ID{}
 	var replacing []api.Link
 	for _, link := range links {
-		// An unpushed merge of the link has already decided between the versions.
+		// An unpushed merge of the link and parent has already decided between the versions.
 		headBase, err := s.findCachedMergeBase(ctx, s.workingCopy.Head, revisions[link.Revision], headBases)
 		if err != nil {
 			return nil, err
 		}
-		if headBase == revisions[link.Revision] {
+		if hasParent && headBase == revisions[link.Revision] {
 			continue
 		}
 		mergeBase, err := s.findCachedMergeBase(ctx, parent, revisions[link.Revision], mergeBases)

@@ -14,7 +14,7 @@ import (
 func (s *Session) findForeignMoves(
 	ctx context.Context, merge pendingMerge, shared mergeContext, files []mergedFile,
 ) (map[filekey.Key]string, error) {
-	if shared.source == nil || !merge.committedTree.IsZero() || merge.Base.IsZero() {
+	if shared.source == nil || merge.Base.IsZero() {
 		return nil, nil
 	}
 	var paths []string

@@ -82,7 +82,10 @@ func (p *mergePlanner) resolveInScope(file mergedFile) threeway.Result {
 
 func (p *mergePlanner) planFile(file mergedFile) {
 	if clash := cmp.Or(p.findClash(file.path), p.choicePaths[filekey.FromPath(file.path)]); clash != "" {
-		p.applyChoice(file, clash)
+		// A committed merge already has the user's choice, which no rule for single files may undo.
+		if _, isChosen := p.getChosenSide(clash); isChosen || !p.hasCommittedChoice(clash) {
+			p.applyChoice(file, clash)
+		}
 		return
 	}
 	if file.chain.IsMergeable {
@@ -136,6 +139,11 @@ func (p *mergePlanner) takeForeignEdit(file mergedFile, isOverwrite bool) {
 	p.plan.locks = append(p.plan.locks, neededLock{path: file.entries[theirsIndex].Path, isOverwrite: isOverwrite})
 }
 
+// hasCommittedChoice reports whether the merge's version of filePath can be one that the user chose.
+func (p *mergePlanner) hasCommittedChoice(filePath string) bool {
+	return !p.merge.committedTree.IsZero() && (p.shared.isRescued == nil || !p.shared.isRescued(filePath))
+}
+
 // askUser leaves a committed merge alone if the user resolved its conflict to the later link.
 func (p *mergePlanner) askUser(file mergedFile) {
 	_, ours, theirs := file.listVersions(file.chain)
@@ -144,8 +152,7 @@ func (p *mergePlanner) askUser(file mergedFile) {
 		later = oursIndex
 	}
 	isChosen := file.isConflict || !hasSameContent(file.result, file.automatic)
-	isChosen = isChosen && (p.shared.isRescued == nil || !p.shared.isRescued(file.path))
-	if p.merge.committedTree.IsZero() || !isChosen || !hasSameContent(file.result, file.entries[later]) {
+	if !p.hasCommittedChoice(file.path) || !isChosen || !hasSameContent(file.result, file.entries[later]) {
 		p.applyChoice(file, file.path)
 	}
 }

@@ -43,7 +43,7 @@ func (s *Session) repairMerge(ctx context.Context, tip, merge oid.ID, shared mer
 	if err != nil || len(plan.fixes) == 0 {
 		return tip, plan, err
 	}
-	tip, err = s.replaceByMerge(ctx, tip, merge, plan, commit.Message, commit.Parents...)
+	tip, err = s.replaceByMerge(ctx, tip, merge, &plan, commit.Message, commit.Parents...)
 	return tip, plan, err
 }
 
@@ -69,7 +69,7 @@ func (s *Session) repairFastForward(ctx context.Context, tip oid.ID, shared merg
 	if err != nil || len(plan.fixes) == 0 {
 		return tip, plan, err
 	}
-	tip, err = s.replaceByMerge(ctx, tip, forkPoint, plan, "Merge "+forkPoint.String()+"\n", s.base, forkPoint)
+	tip, err = s.replaceByMerge(ctx, tip, forkPoint, &plan, "Merge "+forkPoint.String()+"\n", s.base, forkPoint)
 	return tip, plan, err
 }
 
@@ -110,9 +110,17 @@ func (s *Session) findForeignSource(ctx context.Context, shared mergeContext, co
 
 // replaceByMerge returns tip with its ancestor original replaced by a merge of
 // parents, whose tree is that of original after the plan's fixes.
+//
+// A later edit of a fixed file started from the wrong version, and would pass for an edit of the
+// right one, or for a new file. It becomes a stale path of plan instead, and tip is returned.
 func (s *Session) replaceByMerge(
-	ctx context.Context, tip, original oid.ID, plan mergePlan, message string, parents ...oid.ID,
+	ctx context.Context, tip, original oid.ID, plan *mergePlan, message string, parents ...oid.ID,
 ) (oid.ID, error) {
+	stalePaths, err := s.listEditsOfFixedFiles(ctx, original, tip, plan.fixes)
+	if err != nil || len(stalePaths) > 0 {
+		plan.stalePaths = append(plan.stalePaths, stalePaths...)
+		return tip, err
+	}
 	tree, err := s.workingCopy.GetTreeID(original)
 	if err == nil {
 		tree, err = s.workingCopy.ReplaceFiles(ctx, tree, plan.fixes)
@@ -125,4 +133,32 @@ func (s *Session) replaceByMerge(
 		return oid.Zero, err
 	}
 	return s.workingCopy.ReplaceCommit(ctx, tip, original, replacement)
+}
+
+// listEditsOfFixedFiles returns the paths whose content fixes change in merge, and
+// that a commit between merge and tip changes to something else.
+func (s *Session) listEditsOfFixedFiles(
+	ctx context.Context, merge, tip oid.ID, fixes []workcopy.File,
+) ([]string, error) {
+	editedPaths, err := s.workingCopy.ListPathsOfLine(ctx, merge, tip)
+	if err != nil {
+		return nil, err
+	}
+	isEdited := workcopy.MatchFiles(editedPaths)
+	var paths []string
+	for _, fix := range fixes {
+		if !isEdited(fix.Path) {
+			continue
+		}
+		versions, err := s.workingCopy.LookUpVersions(fix.Path, merge, tip)
+		if err != nil {
+			return nil, err
+		}
+		// A delete that equals the fix may be half of a move.
+		isCorrected := hasSameContent(versions[1], fix) && !fix.IsAbsent()
+		if !hasSameContent(versions[0], fix) && !isCorrected {
+			paths = append(paths, fix.Path)
+		}
+	}
+	return paths, nil
 }

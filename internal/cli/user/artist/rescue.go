@@ -252,6 +252,12 @@ func (s *Session) removeEdits(ctx context.Context, branch api.Branch, selection 
 	}
 	// If the chain cannot order those versions, the merge would record an edit as merged and lack it.
 	selection.needsSquash = selection.needsSquash || slices.ContainsFunc(plan.undecidedPaths, shared.isRescued)
+	differences, err := s.workingCopy.Diff(ctx, s.workingCopy.Head, cleaned)
+	if err != nil {
+		return err
+	}
+	// If the repair has restored every version, a merge is what brings them in.
+	selection.needsSquash = selection.needsSquash || len(differences) == 0
 	tip := oid.Zero
 	if branch.Name == s.workingCopy.Branch {
 		if tip, err = s.fetchBranch(ctx, branch); err != nil {

@@ -3,6 +3,7 @@ package artist
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
@@ -92,7 +93,11 @@ func (s *Session) carryWithheldFiles(
 	ctx context.Context, plan submission, revision oid.ID,
 ) (oid.ID, []carry.File, error) {
 	var files []carry.File
-	for _, file := range plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] }) {
+	withheld := plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] })
+	getMissingKeys := sync.OnceValues(func() (map[filekey.Key]bool, error) {
+		return s.findMissingCarries(ctx, plan.local.branch, revision, withheld)
+	})
+	for _, file := range withheld {
 		current, err := s.workingCopy.LookUpFile(revision, file.Path)
 		if err != nil {
 			return oid.Zero, nil, err
@@ -101,14 +106,18 @@ func (s *Session) carryWithheldFiles(
 			files = append(files, file)
 			continue
 		}
-		// The branch has changed the file meanwhile. An unmergeable one can only have moved up its chain.
+		// The branch has changed the file meanwhile. An unmergeable one may still be below the carried link.
+		var isMissing map[filekey.Key]bool
 		if file.IsMergeable {
 			file.File, _, err = s.workingCopy.MergeFile(ctx, file.PreviousID, current, file.File)
-			if err != nil {
-				return oid.Zero, nil, err
-			}
+		} else {
+			isMissing, err = getMissingKeys()
 		}
-		if file.PreviousID = current.ID; file.IsMergeable && file.ID != current.ID {
+		if err != nil {
+			return oid.Zero, nil, err
+		}
+		file.PreviousID = current.ID
+		if isMissing[file.GetKey()] || (file.IsMergeable && file.ID != current.ID) {
 			files = append(files, file)
 		}
 	}
@@ -117,6 +126,23 @@ func (s *Session) carryWithheldFiles(
 	}
 	commit, err := carry.NewStore(s.workingCopy).Create(ctx, revision, files)
 	return commit, files, err
+}
+
+// findMissingCarries returns the keys that revision still needs for the requested ones among files.
+func (s *Session) findMissingCarries(
+	ctx context.Context, branch api.Branch, revision oid.ID, files []carry.File,
+) (map[filekey.Key]bool, error) {
+	var paths []string
+	for _, file := range files {
+		if file.IsRequested {
+			paths = append(paths, file.Path)
+		}
+	}
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	plan, err := s.planCarry(ctx, branch, revision, paths)
+	return plan.findKeys(), err
 }
 
 // finishEmptySubmit drops the carries that a submit with nothing to push has found unused.

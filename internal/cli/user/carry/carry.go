@@ -36,7 +36,7 @@ import (
 
 const (
 	// linkTrailer names the revision of a link that a commit takes over.
-	linkTrailer = "Causal-Carry: "
+	linkTrailer = workcopy.CarryTrailer
 	// recordTrailer names the record of a carry commit.
 	recordTrailer = "Causal-Sync: "
 	// recordIDSize is the number of bytes of a record's hash that name it.

@@ -3,10 +3,14 @@ package workcopy
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
+
+// CarryTrailer precedes the revision whose links a commit carries, in its message.
+const CarryTrailer = "Causal-Carry: "
 
 // Draft describes an unpushed commit, or content that is in no commit.
 type Draft struct {
@@ -50,8 +54,9 @@ func (c *Copy) ListDrafts(ctx context.Context, tips []oid.ID, virtual []Draft) (
 	return slices.Concat(drafts, virtual), nil
 }
 
-// DescribeDrafts returns drafts with their changes to paths. If a draft deletes one of
-// paths, the result has all changes, because any created file may be the destination of a move.
+// DescribeDrafts returns drafts with their changes to paths. If a draft deletes one of paths, the result
+// has all changes, because any created file may be the destination of a move. A trailer can carry the
+// delete of a file that is already absent, so it counts as one.
 func (c *Copy) DescribeDrafts(ctx context.Context, drafts []Draft, paths []string) ([]Draft, error) {
 	described, hasDelete := slices.Clone(drafts), false
 	for index, draft := range described {
@@ -62,7 +67,8 @@ func (c *Copy) DescribeDrafts(ctx context.Context, drafts []Draft, paths []strin
 			}
 			described[index].Changes = changes
 		}
-		hasDelete = hasDelete || slices.ContainsFunc(described[index].Changes, File.IsAbsent)
+		hasDelete = hasDelete || slices.ContainsFunc(described[index].Changes, File.IsAbsent) ||
+			strings.Contains(draft.Message, CarryTrailer)
 	}
 	for index, draft := range described {
 		if !hasDelete || !draft.isCommit || len(draft.Parents) == 0 {

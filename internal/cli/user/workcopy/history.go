@@ -245,6 +245,11 @@ func (c *Copy) ListEditedPaths(ctx context.Context, base, tip oid.ID) ([]string,
 	if commit, err := c.ReadCommit(tip); err != nil || getFirst(commit.Parents) == base {
 		return nil, err
 	}
+	return c.ListPathsOfLine(ctx, base, tip)
+}
+
+// ListPathsOfLine is ListEditedPaths for any number of commits.
+func (c *Copy) ListPathsOfLine(ctx context.Context, base, tip oid.ID) ([]string, error) {
 	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
 		"--first-parent", "--no-merges", base.String()+".."+tip.String(), "--")
 	return gitcli.SplitFields(output), err
