@@ -34,6 +34,10 @@ type revisionID struct {
 	revision, oldTip oid.ID
 }
 
+func (id revisionID) hasAppended(link Link) bool {
+	return !link.IsBase() && link.Revision == id.revision && link.OldTip == id.oldTip
+}
+
 // revision indexes the links that one step appended. It is derived from the
 // step's diff, for one request, so moves need no state of their own.
 type revision struct {
@@ -113,6 +117,11 @@ func (e *evaluation) resolveLinks(set *linkSet) ([]fileLink, error) {
 		if err != nil {
 			return nil, err
 		}
+		// Nearly always the link is the head, which needs no further read.
+		if head := chain.record.Head; head.Content == file.content && set.source.hasAppended(head) {
+			set.links = append(set.links, fileLink{file.key, head.Index})
+			continue
+		}
 		indexes, err := chain.listIndexes(file.content)
 		if err != nil {
 			return nil, err
@@ -122,7 +131,7 @@ func (e *evaluation) resolveLinks(set *linkSet) ([]fileLink, error) {
 			if err != nil {
 				return nil, err
 			}
-			if !link.IsBase() && link.Revision == set.source.revision && link.OldTip == set.source.oldTip {
+			if set.source.hasAppended(link) {
 				set.links = append(set.links, fileLink{file.key, index})
 				break
 			}

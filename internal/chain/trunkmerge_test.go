@@ -191,8 +191,8 @@ func (w *mergeWalk) moveFile(branch string) {
 	if tree[source].Path == "" || tree[destination].Path != "" {
 		return
 	}
-	changes := []scenario.Change{{Path: source, Content: scenario.Absent}, {Path: destination, Content: tree[source].Content}}
-	w.Commit(branch, changes, "")
+	created := scenario.Change{Path: destination, Content: tree[source].Content}
+	w.Commit(branch, []scenario.Change{{Path: source, Content: scenario.Absent}, created}, "")
 	w.pushBranch(branch, source)
 }
 

@@ -30,7 +30,7 @@ func TestLargeLockAndReleaseFinishBesideTextCommitsAndSurviveARestart(t *testing
 	go func() {
 		var err error
 		for count := 0; err == nil && !isDone.Load(); count++ {
-			command := fmt.Sprintf("echo %d >> notes.txt && git add . && git commit -m Notes && git push --no-verify", count)
+			command := fmt.Sprintf("echo %d > n.txt && git add . && git commit -m Text && git push --no-verify", count)
 			_, err = bob.TryRun("sh", "-c", command)
 		}
 		trafficResult <- err

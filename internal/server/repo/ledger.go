@@ -44,7 +44,8 @@ func (s *session) openRules(incoming *gitstore.Incoming) (chain.Rules, *history,
 	if s.txn != nil {
 		s.keys.AttributesEpoch().Require(s.txn)
 	}
-	rules := chain.Rules{History: objects, Ledger: ledger{session: s}, Attributes: s.getAttributes(), Revisions: s.revisions}
+	rules := chain.Rules{History: objects, Ledger: ledger{session: s}, Attributes: s.getAttributes()}
+	rules.Revisions = s.revisions
 	return rules, objects, nil
 }
 
@@ -195,20 +196,20 @@ func (l ledger) AllowsShortCheck(scope string, commit oid.ID) (bool, error) {
 	return !exists || membership.AllowsShortCheck && key.GetVersion(l.reader) != 0, nil
 }
 
-// requireFile adds a file to the read set, and returns its record if it has one.
-func (s *session) requireFile(id state.FileID) (state.File, bool) {
+// requireFile adds a file to the read set, and returns its record, which is zero if it has none.
+func (s *session) requireFile(id state.FileID) state.File {
 	file, exists := id.Record().Get(s.txn)
 	// The trunk can change such a file as a mergeable one, which writes no record.
 	if !exists || file.Lock == nil && file.Head.IsBase() {
 		s.keys.TrunkChange(id.Scope, id.Key).Require(s.txn)
 	}
-	return file, exists
+	return file
 }
 
 // writeFileUpdate stores new or voided links, and keeps the file's lock.
 func (s *session) writeFileUpdate(update chain.FileUpdate) {
 	id := s.getFileID(update.File)
-	file, _ := s.requireFile(id)
+	file := s.requireFile(id)
 	if file.LinkCount == 1 {
 		s.writeLink(id, file.Head)
 	}

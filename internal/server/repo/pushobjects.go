@@ -72,7 +72,8 @@ func (p *pushAttempt) attachObjects(objects *history, rules chain.Rules) error {
 	prepared, packed := p.prepared, p.packed
 	objects.txn.PrecedeCommit(func() error {
 		if packed.needsReplication {
-			if err := objects.objects.ReplicateGit(objects.ctx, objects.request.Repository, tips, packed.boundary); err != nil {
+			err := objects.objects.ReplicateGit(objects.ctx, objects.request.Repository, tips, packed.boundary)
+			if err != nil {
 				return err
 			}
 			packed.needsReplication = false
@@ -89,7 +90,8 @@ func (p *pushAttempt) packObjects(objects *history, rules chain.Rules, gcEpoch u
 		return err
 	}
 	packed := &packedObjects{gcEpoch: gcEpoch, boundary: added.boundary}
-	packed.inlinePack, err = objects.git.BuildThinPackWithout(objects.ctx, added.ids, p.prepared.replicated, inlinePackSize)
+	known := p.prepared.replicated
+	packed.inlinePack, err = objects.git.BuildThinPackWithout(objects.ctx, added.ids, known, inlinePackSize)
 	if errors.Is(err, gitstore.ErrPackTooLarge) {
 		packed.needsReplication = true
 		packed.boundary = append(packed.boundary, p.prepared.replicatedTips...)

@@ -36,7 +36,7 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 		if err != nil {
 			return api.Chain{}, err
 		}
-		file, _ := current.requireFile(id)
+		file := current.requireFile(id)
 		if body.ExpectedHead != "" && !strings.EqualFold(body.ExpectedHead, file.Head.Revision.String()) {
 			return api.Chain{}, api.Refusef(api.CodeConflict,
 				"The head of %s has changed. Look at its chain again.", explain.FormatName(body.Path))

@@ -3,7 +3,7 @@
 //
 // A request is evaluated on the replica that received it, against a view of
 // the replicated state and the local Git objects, and commits as one
-// compare-and-swap.
+// compare-and-swap. pushprepare.go describes the steps of a push.
 //
 // Invariants:
 //

@@ -44,7 +44,8 @@ func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatc
 		return shape.isLinear, nil
 	}
 	prepared := next.prepared
-	prepared.replicated, prepared.replicatedTips, prepared.newBlobs = shape.introduced, []oid.ID{next.tip}, shape.newBlobs
+	prepared.replicated, prepared.replicatedTips = shape.introduced, []oid.ID{next.tip}
+	prepared.newBlobs = shape.newBlobs
 	// A refusal must come before the transfer, which can take minutes.
 	if err := s.checkSubmit(ctx, next); err != nil {
 		return false, err

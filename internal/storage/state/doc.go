@@ -10,6 +10,8 @@
 // is merged into Pebble in the background, which stores just the last write of
 // each key. A View reads the overlays and then the base that they cover.
 //
+// A large command is staged in small log entries, and applied by the last. See stage.go.
+//
 // Invariants:
 //
 //  1. Apply is deterministic. It reads no clock, Git object or map order.

@@ -250,7 +250,8 @@ func BenchmarkLargeLock(b *testing.B) {
 				for b.Loop() {
 					store := must(Open(b.TempDir(), Options{}))
 					log := &localLog{store: store}
-					database, command := NewDatabase(store, log), compressCommand(must(store.Evaluate(lockManyFiles(fileCount))))
+					database := NewDatabase(store, log)
+					command := compressCommand(must(store.Evaluate(lockManyFiles(fileCount))))
 					if isStaged {
 						must(database.proposeStaged(b.Context(), command))
 					} else {
