@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,12 +53,13 @@ func TestRestoreSkipsAndNamesTheLFSObjectsThatTheBackupHasLost(t *testing.T) {
 		require.NoError(t, replica.Wipe())
 	}
 
-	output := admin.RunExpectingFailure("without 2 LFS objects",
-		"causald", "restore", "--config", cluster.GetReplica("b").ConfigPath, directory)
+	restore := []string{"restore", "--config", cluster.GetReplica("b").ConfigPath, directory}
+	output := admin.RunExpectingFailure("--skip-lost", "causald", restore...)
+	output += admin.Run("causald", append(restore, "--skip-lost")...)
 
 	cluster.Restart("a", "b", "c")
 	for _, path := range paths {
-		require.Contains(t, output, filepath.Base(path))
+		require.Equal(t, 2, strings.Count(output, filepath.Base(path)), "both attempts name the object")
 		clone.RunGit("lfs", "push", "--object-id", "origin", filepath.Base(path))
 	}
 	runVerify(t, cluster)

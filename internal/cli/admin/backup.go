@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -45,6 +44,7 @@ func printSummary(command *cobra.Command, action string, summary backup.Summary)
 
 func newRestoreCommand() *cobra.Command {
 	var configPath, snapshot string
+	var skipsLost bool
 	command := &cobra.Command{
 		Use:   "restore DIR [NAME=HOST:PORT...]",
 		Short: "Create a cluster from a backup",
@@ -65,7 +65,10 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			summary, err := backup.Restore(command.Context(), arguments[0], snapshot, settings, members)
+			summary, err := backup.Restore(command.Context(), arguments[0], snapshot, settings, members, skipsLost)
+			for _, object := range summary.LostLFSObjects {
+				command.PrintErrf("Absent or corrupt: LFS object %s of repository %s\n", object.ID, object.Repository)
+			}
 			if err != nil {
 				return err
 			}
@@ -74,24 +77,16 @@ func newRestoreCommand() *cobra.Command {
 				command.PrintErrf("Voter %s must listen at %s.\n", member.Name, member.Address)
 			}
 			command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
-			return errors.Join(err, reportLostObjects(command, summary.LostLFSObjects))
+			if len(summary.LostLFSObjects) > 0 {
+				command.PrintErrln("Upload each lost object from a clone that has it:  git lfs push --object-id origin ID")
+			}
+			return err
 		},
 	}
 	addConfigFlag(command, &configPath)
 	command.Flags().StringVar(&snapshot, "snapshot", "", "`NAME` of a file in DIR/snapshots (default: the newest)")
+	command.Flags().BoolVar(&skipsLost, "skip-lost", false, "restore without the LFS objects that DIR lacks or has corrupt")
 	return command
-}
-
-// reportLostObjects lists objects and returns an error if there are any, so that a script notices.
-func reportLostObjects(command *cobra.Command, objects []backup.LostObject) error {
-	if len(objects) == 0 {
-		return nil
-	}
-	for _, object := range objects {
-		command.PrintErrf("Not restored: LFS object %s of repository %s\n", object.ID, object.Repository)
-	}
-	return fmt.Errorf("the cluster is restored without %d LFS objects that are absent or corrupt in the backup; "+
-		"once it runs, upload them from a clone that has them:  git lfs push --object-id origin ID", len(objects))
 }
 
 func listRestoredVoters(settings *config.Config, memberTexts []string) (members []consensus.Member, err error) {

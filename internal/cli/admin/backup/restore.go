@@ -20,14 +20,21 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
+// ErrLostObjects reports a restore that has stopped because of Summary.LostLFSObjects.
+var ErrLostObjects = errors.New("the backup lacks these LFS objects, and everything else is copied; " +
+	"repeat the command once it is repaired, or with --skip-lost to restore without them")
+
 // Restore creates a new cluster of members from a snapshot in the backup directory
 // root; an empty snapshot name selects the newest. It fills the data directory of
 // the voter that settings describe, and the other members join with empty ones.
-// An LFS object that is absent or corrupt in the backup is skipped, and listed in the Summary.
+// The Summary lists the LFS objects that are absent or corrupt in the backup. Unless skipsLost is set,
+// they cause ErrLostObjects once all else is copied, and the restore can be repeated.
 //
 // The epoch becomes at least the current Unix time, so it is above that of every
 // earlier restore, and no cursor or lock id issued after the snapshot is believed.
-func Restore(ctx context.Context, root, snapshot string, settings *config.Config, members []consensus.Member) (Summary, error) {
+func Restore(
+	ctx context.Context, root, snapshot string, settings *config.Config, members []consensus.Member, skipsLost bool,
+) (Summary, error) {
 	names, err := listSnapshots(root)
 	switch {
 	case len(names) == 0:
@@ -46,6 +53,9 @@ func Restore(ctx context.Context, root, snapshot string, settings *config.Config
 	})
 	if err != nil {
 		return summary, err
+	}
+	if len(summary.LostLFSObjects) > 0 && !skipsLost {
+		return summary, ErrLostObjects
 	}
 	// The log comes last: without one, a partly restored replica cannot start a cluster.
 	return summary, provision.Bootstrap(settings, members)
