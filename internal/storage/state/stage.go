@@ -102,8 +102,13 @@ func (d *Database) proposeStaged(ctx context.Context, command []byte) (uint64, e
 	if err := d.proposePieces(ctx, id, command); err != nil {
 		return 0, err
 	}
-	// The other replicas began to prepare the stage at about the same time, so few of them will wait.
+	// A replica that is still preparing the stage at the final command pauses its Apply. The others began
+	// at about the same time as this one, and get half as long again.
+	startTime := time.Now()
 	d.waitForStage(id)
+	if !timing.Sleep(ctx, time.Since(startTime)/2) {
+		return 0, errEndedBeforeCommit
+	}
 	final, err := d.buildFinalCommand(id)
 	if err != nil {
 		return 0, err
