@@ -22,6 +22,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,10 +32,12 @@ import (
 )
 
 const (
-	// maxConnectionCount bounds the requests in flight over all endpoints of a
-	// cluster, below common limits on open files. Further requests wait.
-	maxConnectionCount = 10_000
-	dialTimeout        = 3 * time.Second
+	// These bound the requests in flight over all endpoints of a cluster, below common limits on open
+	// files. Further requests wait. Locks and releases have their own, so slow fetches cannot delay them.
+	maxLockConnectionCount  = 8_000
+	maxOtherConnectionCount = 3_000
+
+	dialTimeout = 3 * time.Second
 	// DefaultTimeout is the time after which git-lfs abandons a lock request.
 	DefaultTimeout = 30 * time.Second
 	// idleTimeout is below the time after which servers close an idle connection.
@@ -67,8 +70,8 @@ func (u User) WithOwnConnection() *User {
 
 // Endpoint is one repository at one server. It is safe for concurrent use.
 type Endpoint struct {
-	gitURL *url.URL
-	slots  chan struct{}
+	gitURL                *url.URL
+	lockSlots, otherSlots chan struct{}
 
 	mutex           sync.Mutex
 	idleConnections []*connection
@@ -90,8 +93,11 @@ func NewEndpoint(gitURL string, endpointCount int) (*Endpoint, error) {
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Port() == "" {
 		return nil, fmt.Errorf("repository URL %q is not of the form http[s]://HOST:PORT/PATH", gitURL)
 	}
-	slots := make(chan struct{}, maxConnectionCount/endpointCount)
-	return &Endpoint{gitURL: parsed, slots: slots, ownConnections: map[*User]*connection{}}, nil
+	return &Endpoint{
+		gitURL: parsed, ownConnections: map[*User]*connection{},
+		lockSlots:  make(chan struct{}, maxLockConnectionCount/endpointCount),
+		otherSlots: make(chan struct{}, maxOtherConnectionCount/endpointCount),
+	}, nil
 }
 
 // GetGitURL returns the repository's URL.
@@ -216,8 +222,12 @@ func (e *Endpoint) appendHead(buffer []byte, request *request) []byte {
 // exchange sends request and passes the whole body of a successful reply to
 // parseReply, which must not keep it.
 func (e *Endpoint) exchange(request *request, parseReply func(header http.Header, body []byte) error) error {
-	e.slots <- struct{}{}
-	defer func() { <-e.slots }()
+	slots := e.otherSlots
+	if request.body != nil && strings.Contains(request.path, "/locks") {
+		slots = e.lockSlots
+	}
+	slots <- struct{}{}
+	defer func() { <-slots }()
 	conn, err := e.acquireConnection(request.user)
 	if err != nil {
 		return err

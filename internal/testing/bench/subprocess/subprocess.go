@@ -24,6 +24,8 @@ type Service struct {
 	Name string
 	// New returns the receiver. It is closed when the caller disconnects.
 	New func() io.Closer
+	// HasLowPriority makes the service yield the cores that it shares with its parent.
+	HasLowPriority bool
 }
 
 // canStartChildren reports that this program calls ServeIfChild.
@@ -76,6 +78,9 @@ func (s Service) Start(environment ...string) (*Process, error) {
 		return nil, err
 	}
 	command := exec.Command(self)
+	if s.HasLowPriority {
+		command = exec.Command("nice", self)
+	}
 	command.Env, command.Stderr = append(append(os.Environ(), environment...), serviceVariable+"="+s.Name), os.Stderr
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()

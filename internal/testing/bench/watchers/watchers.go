@@ -67,7 +67,7 @@ type Log struct {
 }
 
 // Service is the watchers' side. Pass it to subprocess.ServeIfChild.
-var Service = subprocess.Service{Name: "watchers", New: func() io.Closer {
+var Service = subprocess.Service{Name: "watchers", HasLowPriority: true, New: func() io.Closer {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &service{ctx: ctx, cancel: cancel, hashSeed: maphash.MakeSeed()}
 }}
