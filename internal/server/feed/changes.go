@@ -4,9 +4,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"time"
-
-	"github.com/maypok86/otter/v2"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/storage/state"
@@ -22,9 +19,6 @@ const (
 	// replyRecordCount is the number of records after which a reply takes no further page.
 	replyRecordCount = 50_000
 
-	pageCacheRecordCount = 100_000
-	pageCacheLifetime    = 20 * time.Second
-
 	// maxPrefixScanLength is the number of records under a prefix above which
 	// the change index is read instead.
 	maxPrefixScanLength = 50_000
@@ -33,16 +27,6 @@ const (
 type pageKey struct {
 	filter
 	start cursor
-}
-
-// newPageCache returns a cache for pages that have hasMore. Such a page stays
-// valid: a file that changes later also appears in a later page.
-func newPageCache() *otter.Cache[pageKey, *page] {
-	return otter.Must(&otter.Options[pageKey, *page]{
-		MaximumWeight:    pageCacheRecordCount,
-		Weigher:          func(_ pageKey, cached *page) uint32 { return uint32(len(cached.files)) },
-		ExpiryCalculator: otter.ExpiryWriting[pageKey, *page](pageCacheLifetime),
-	})
 }
 
 // Changes is a reply whose records are already encoded.

@@ -25,7 +25,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
@@ -39,7 +38,7 @@ type Feed struct {
 	database *state.Database
 	// scanSlots bounds the cores that catching up takes in a reconnect storm.
 	scanSlots *semaphore.Weighted
-	pages     *otter.Cache[pageKey, *page]
+	pages     pageCache
 
 	queue   changeQueue
 	history atomic.Pointer[history]
@@ -61,7 +60,6 @@ func newFeed(database *state.Database, deliveryTimeout time.Duration) *Feed {
 	feed := &Feed{
 		database:   database,
 		scanSlots:  semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
-		pages:      newPageCache(),
 		queue:      changeQueue{ready: make(chan struct{}, 1)},
 		topics:     map[filter]*topic{},
 		pageGroups: map[pageKey]*pageGroup{},

@@ -21,11 +21,14 @@ type pageGroup struct {
 //
 // One reader at a time builds the page of a key, and those that waited take its result if it is recent enough.
 func (f *Feed) readPage(ctx context.Context, key pageKey, minimum cursor, form pageForm) (*page, error) {
+	if cached := f.pages.findPage(key); cached != nil && cached.encodings[form].isCompressed.Load() {
+		return cached, nil
+	}
 	group := f.joinPageGroup(key)
 	defer f.leavePageGroup(key, group)
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
-	if cached, isCached := f.pages.GetIfPresent(key); isCached {
+	if cached := f.pages.findPage(key); cached != nil {
 		group.newest = cached
 	}
 	if group.newest == nil || !group.newest.hasMore && minimum.isAfter(group.newest.end) {
@@ -40,7 +43,7 @@ func (f *Feed) readPage(ctx context.Context, key pageKey, minimum cursor, form p
 			return nil, err
 		}
 		if group.newest.hasMore {
-			f.pages.Set(key, group.newest)
+			f.pages.addPage(key, group.newest)
 		}
 	}
 	return group.newest, f.encodeLargePage(ctx, group.newest, form)

@@ -205,7 +205,7 @@ func (u *Usage) addSample(pid int, cpuSecondsByPID map[int]float64) {
 			seconds += float64(stat.CUTime+stat.CSTime) / ticksPerSecond
 		}
 		if previous, isKnown := cpuSecondsByPID[pid]; isKnown {
-			u.Cores += seconds - previous
+			u.Cores += max(seconds-previous, 0) // A process that is exiting can report less.
 		}
 		cpuSecondsByPID[pid] = seconds
 	}
