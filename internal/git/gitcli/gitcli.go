@@ -43,6 +43,18 @@ func (r Runner) WithSetting(key, value string) Runner {
 	return r
 }
 
+// WithHeader sends a header with the requests that the last WithBasicAuthorization covers. Git ignores
+// a general http.extraHeader once it has one for the URL.
+func (r Runner) WithHeader(name, value string) Runner {
+	key := "http.extraHeader"
+	for _, setting := range r.settings {
+		if strings.HasSuffix(setting.Key, ".extraHeader") {
+			key = setting.Key
+		}
+	}
+	return r.WithSetting(key, name+": "+value)
+}
+
 // WithBasicAuthorization sends credentials with every HTTP request below url.
 func (r Runner) WithBasicAuthorization(url, user, password string) Runner {
 	encoded := base64.StdEncoding.EncodeToString([]byte(user + ":" + password))

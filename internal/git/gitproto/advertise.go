@@ -3,6 +3,7 @@ package gitproto
 import (
 	"encoding/hex"
 	"iter"
+	"slices"
 
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/reflist"
@@ -76,7 +77,6 @@ func NewAdvertisement(service Service, listing Listing) RefReply {
 			first = Ref{Name: "HEAD", ID: listing.Head.ID}
 		}
 	}
-	preamble := append(AppendPacket(nil, "# service=", string(service), "\n"), FlushPacket...)
 	runs := func(yield func([]Ref) bool) {
 		for run := range listing.Refs.ListRuns("") {
 			if run[0].Name == first.Name {
@@ -87,7 +87,22 @@ func NewAdvertisement(service Service, listing Listing) RefReply {
 			}
 		}
 	}
-	return RefReply{Preamble: format.appendRef(preamble, first, "\x00"+capabilities), Runs: runs, Format: format}
+	return RefReply{Preamble: format.appendRef(encodeServiceHeader(service), first, "\x00"+capabilities), Runs: runs, Format: format}
+}
+
+func encodeServiceHeader(service Service) []byte {
+	return append(AppendPacket(nil, "# service=", string(service), "\n"), FlushPacket...)
+}
+
+// NewPushAdvertisement returns an advertisement of ReceivePack with a few refs, and with commits that
+// the client need not send. haves must not be empty.
+func NewPushAdvertisement(refs []Ref, haves []oid.ID) RefReply {
+	lines := slices.Clip(refs)
+	for _, have := range haves {
+		lines = append(lines, Ref{Name: ".have", ID: have})
+	}
+	preamble := formatUnpeeled.appendRef(encodeServiceHeader(ReceivePack), lines[0], "\x00"+receiveCapabilities)
+	return RefReply{Preamble: formatUnpeeled.AppendRefs(preamble, lines[1:]), Runs: func(func([]Ref) bool) {}}
 }
 
 // AppendRefs appends the lines of refs.

@@ -71,6 +71,9 @@ func (h *Handler) advertiseRefs(call *exchange) error {
 		_, err := call.Write(gitproto.AppendCapabilities(nil))
 		return err
 	}
+	if hint := call.request.Header.Get(api.PushHintHeader); hint != "" && service == gitproto.ReceivePack {
+		return h.advertiseHintedPush(call, hint)
+	}
 	return h.writeRefListing(call, service, func(listing gitproto.Listing) gitproto.RefReply {
 		return gitproto.NewAdvertisement(service, listing)
 	})

@@ -11,8 +11,8 @@ import (
 const (
 	// maxCachedRefs allows 120,000 refs in all three formats.
 	maxCachedRefs = 400_000
-	// maxShortRunCount is the number of runs up to which a reply is not compressed and waits for no other.
-	maxShortRunCount = 2
+	// maxShortRefCount is the number of refs up to which a reply is not compressed and waits for no other.
+	maxShortRefCount = 128
 	// usualRefLineSize only sizes a buffer.
 	usualRefLineSize = 96
 )
@@ -60,7 +60,11 @@ var flushFragment = newTextFragment(gitproto.FlushPacket)
 
 func (h *Handler) writeRefReply(call *exchange, reply gitproto.RefReply) error {
 	runs := slices.Collect(reply.Runs)
-	writer := newFragmentWriter(call, len(runs) > maxShortRunCount, h.gates.refEncoding)
+	var refCount int
+	for _, run := range runs {
+		refCount += len(run)
+	}
+	writer := newFragmentWriter(call, refCount > maxShortRefCount, h.gates.refEncoding)
 	writer.writeText(string(reply.Preamble))
 	for _, run := range runs {
 		writer.writeFragment(&h.refChunks.getChunk(call.repository, reply.Format, run).fragment)

@@ -67,7 +67,8 @@ func (c *Copy) Push(ctx context.Context, request PushRequest) (PushResult, error
 		arguments = append(arguments, "--no-verify")
 	}
 	refspec := request.Commit.String() + ":" + request.Ref
-	stdout, stderr, err := c.withProgress().WithEnvironment("GIT_LFS_SKIP_PUSH=1").Capture(ctx, append(arguments, "--", c.Remote, refspec)...)
+	git := c.addPushHint(ctx, c.withProgress().WithEnvironment("GIT_LFS_SKIP_PUSH=1"), request)
+	stdout, stderr, err := git.Capture(ctx, append(arguments, "--", c.Remote, refspec)...)
 	var result PushResult
 	for line := range strings.Lines(stderr) {
 		if message, ok := strings.CutPrefix(line, "remote: "); ok {
