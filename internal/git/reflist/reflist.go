@@ -15,7 +15,8 @@ import (
 )
 
 // runSize is the least number of refs in each part of a run that is split. It is split at twice that.
-const runSize = 256
+// Longer runs compress better, and cost more to encode again after a change; see journal/client-traffic.md.
+const runSize = 128
 
 // Ref is a ref by its full name.
 type Ref struct {

@@ -19,7 +19,7 @@ func TestListsMatchAMapAndNeverChange(t *testing.T) {
 			model, id := maps.Clone(models[len(models)-1]), oid.ID{rapid.ByteRange(0, 3).Draw(t, "id")}
 			var changes []Ref
 			stride := rapid.IntRange(1, 200).Draw(t, "stride")
-			for number, end := rapid.IntRange(0, 3999).Draw(t, "start"), rapid.IntRange(0, 3999).Draw(t, "end"); number <= end; number += stride {
+			for number, end := rapid.IntRange(0, 1999).Draw(t, "start"), rapid.IntRange(0, 1999).Draw(t, "end"); number <= end; number += stride {
 				ref := Ref{Name: fmt.Sprint(number), ID: id}
 				if changes, model[ref.Name] = append(changes, ref), ref; id.IsZero() {
 					delete(model, ref.Name)
