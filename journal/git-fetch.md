@@ -54,3 +54,35 @@ until it ends. Git 2.39 refuses `--filter` unless the pack goes to standard outp
 
 A cached pack is used only if the new wants reach all of it, so a clone never contains a deleted branch. The price: deleting
 or rewriting an unmerged branch makes the next full clone a miss. Shallow clones are not cached.
+
+## Commits are encoded once
+
+200 fetches a second that each caught up hundreds of commits took most of the cores, because each compared and compressed
+the same commits. The limits in the first section are now those of a clone only.
+
+| Option | Verdict |
+|---|---|
+| Copy the stored entries | Finding the objects still compares the trees, which is most of the cost, and a stored delta may have a base that the client lacks. Not built. |
+| Cache whole packs by want and have | Both differ between clients. Not built. |
+| Cache what each commit introduces over its parents, compressed | Built. It depends on the commit alone, so it serves any shape of history. |
+
+A fetch lists its commits, drops the objects that it has already seen, and copies the rest behind new headers. The roofline
+is one copy of the pack and its SHA-1. `-bench Fetch -benchtime 10x`, three alternating runs at a load average near 100; one
+of the ten old iterations is cold.
+
+| Commits | Before, ms | After | Roofline |
+|---|---|---|---|
+| 100 | 10.9, 17.4, 11.1 | 0.21, 0.18, 0.18 | 0.03, 0.05, 0.03 |
+| 1,000 | 556, 725, 731 | 4.1, 5.1, 3.0 | 1.6, 0.7, 0.8 |
+
+The packs have the same size. The factor of about four over the roofline is two lookups and a header for objects of 70 bytes.
+In `causal-bench mixed` a fetch of 830 KB cost 4.5 ms with its system calls and first encodings, so 200 a second would take 0.9
+cores over all replicas. The first fetch of a commit costs what every fetch did. The cache takes 14% of the Git caches'
+memory, mostly from the tree indexes and contents.
+
+- **Chains.** A whole tree every 200 deltas would be another tree for each starting commit, and could not be cached. A chain
+  now restarts at the first object after 200 whose id is a multiple of 32 in its first byte.
+- **Memory.** The first version charged each unsent pack its full size, so a few slow clients of the same commits would have
+  sent all other fetches to `git`. A batch is now counted once, however many packs hold it.
+- **Shallow clones** get the same packs unless the fetch reaches below their boundary. A fetch of depth 1 is one batch, the
+  difference from the client's newest commit, and is shared only by clients at that commit.

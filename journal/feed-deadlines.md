@@ -1,0 +1,42 @@
+# Releases reach a watcher in time, or its stream ends
+
+## Problem
+
+Under mixed traffic, releases reached watchers after more than 5 s while their streams stayed open. The feed checked only
+that the replica applied the log. Three delays were invisible: the publisher's, that of one stream's writes, and the kernel's
+send buffer, which accepts megabytes. A large change also stood in front of every later release.
+
+## Deadline
+
+After each read barrier, the state's cursor covers everything committed before it. That cursor is due 4 s after the previous
+barrier began. If the history has not reached it, all streams end. Otherwise those end that are still sending an older change.
+
+| Option | Verdict |
+|---|---|
+| A shorter write timeout | It misses a client that reads steadily but too slowly, and a late publisher. |
+| Compare each watcher's position with the due cursor | A watcher without changes is not woken, so its position is old. It marks what it is sending instead. |
+| Apply the deadline from the first byte | A client on a slow link would never finish its first view. The deadline and `TCP_NOTSENT_LOWAT` begin once the stream has been current. |
+
+## Large changes
+
+| Option | Verdict |
+|---|---|
+| Send small changes early, and again in order | Versions would fall within a stream. |
+| A second queue per watcher | Removing superseded records needs an encoding per watcher. |
+| The publisher spreads the files over batches, and holds the cursor before them | Built. Encodings stay shared. |
+
+One whole-scope watcher whose connection takes 700 KB/s; a one-file change follows the large one by 50 ms. Three alternating runs:
+
+| Files | Before: the small change; the large one, ms | After |
+|---|---|---|
+| 20,000 | 504, 511, 520; 554, 562, 570 | 131, 126, 124; 987, 986, 977 |
+| 100,000 | 2,664, 2,699, 2,711; 2,714, 2,750, 2,762 | 248, 294, 266; 2,659, 2,895, 2,649 |
+
+The price: the large change itself takes up to 2 s also on a fast link, a watcher sees it in parts, and a stream that
+resumes during it waits for its end before the first event. On a link slower than the spreading, later changes still queue.
+
+## A test that failed at times
+
+Two watchers with old cursors sometimes shared no page: 1 run in 100 here, and 1 in 4 on an overloaded machine. The test was
+right. Both missed the page cache at the same moment, and each built the page in a scan slot of its own, so a reconnect storm
+did the work up to once per slot. Readers of one page now wait for one build, as those of the live locks already did.
