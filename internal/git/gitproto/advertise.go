@@ -87,7 +87,8 @@ func NewAdvertisement(service Service, listing Listing) RefReply {
 			}
 		}
 	}
-	return RefReply{Preamble: format.appendRef(encodeServiceHeader(service), first, "\x00"+capabilities), Runs: runs, Format: format}
+	preamble := format.appendRef(encodeServiceHeader(service), first, "\x00"+capabilities)
+	return RefReply{Preamble: preamble, Runs: runs, Format: format}
 }
 
 func encodeServiceHeader(service Service) []byte {

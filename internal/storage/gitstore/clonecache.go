@@ -96,7 +96,9 @@ func (r *Repository) PrepareClone(ctx context.Context, fetch Fetch) (*FetchPack,
 }
 
 // extendClonePacks returns nil if none of candidates fits.
-func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePack, wanted wantedObjects, fetch Fetch) (*FetchPack, error) {
+func (r *Repository) extendClonePacks(
+	ctx context.Context, candidates []*clonePack, wanted wantedObjects, fetch Fetch,
+) (*FetchPack, error) {
 	for _, base := range candidates {
 		if base.omitsBlobs != fetch.OmitsBlobs {
 			continue
@@ -111,7 +113,9 @@ func (r *Repository) extendClonePacks(ctx context.Context, candidates []*clonePa
 }
 
 // extendClonePack returns ErrPackTooLarge if base has too much or too little.
-func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wanted wantedObjects, tags iter.Seq2[oid.ID, oid.ID]) (*FetchPack, error) {
+func (r *Repository) extendClonePack(
+	ctx context.Context, base *clonePack, wanted wantedObjects, tags iter.Seq2[oid.ID, oid.ID],
+) (*FetchPack, error) {
 	isWanted := newIDSet(wanted.others)
 	if slices.ContainsFunc(base.wants.others, func(id oid.ID) bool { return !isWanted.has(id) }) {
 		return nil, ErrPackTooLarge
@@ -126,7 +130,9 @@ func (r *Repository) extendClonePack(ctx context.Context, base *clonePack, wante
 	return r.buildClone(ctx, base, commits, wanted.others, tags)
 }
 
-func (r *Repository) buildClone(ctx context.Context, base *clonePack, commits, others []oid.ID, tags iter.Seq2[oid.ID, oid.ID]) (*FetchPack, error) {
+func (r *Repository) buildClone(
+	ctx context.Context, base *clonePack, commits, others []oid.ID, tags iter.Seq2[oid.ID, oid.ID],
+) (*FetchPack, error) {
 	return r.planPack(ctx, packContent{
 		commits: commits, others: others, tags: tags, omitsBlobs: base.omitsBlobs,
 		base: base, byteLimit: cloneIncrementLimits.byteCount,

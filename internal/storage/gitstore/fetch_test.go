@@ -92,7 +92,8 @@ func TestSmallFetchSendsWantedBlobsAndRefusesLargeOnes(t *testing.T) {
 	repository, replica := newTestRepository(t), newTestRepository(t)
 	small := newBlob("small")
 	tip := commitFiles(repository, oid.Zero, "a", string(small.Data))
-	receivePack(t, replica, fetchPack(t, repository, Fetch{Wants: []oid.ID{computeID(small)}, IsDone: true, OmitsBlobs: true}))
+	blobFetch := Fetch{Wants: []oid.ID{computeID(small)}, IsDone: true, OmitsBlobs: true}
+	receivePack(t, replica, fetchPack(t, repository, blobFetch))
 	expectEqual(t, "blob", must(replica.ReadBlob(computeID(small))), small.Data)
 
 	incoming, tree := repository.NewIncoming(), must(repository.GetTree(tip))

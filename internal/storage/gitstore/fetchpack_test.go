@@ -124,7 +124,8 @@ func TestUnsentPacksShareBoundedMemory(t *testing.T) {
 	total.Add(maxFetchMemoryBytes)
 	_, err := answerFetch(large)
 	require.ErrorIs(t, err, ErrPackTooLarge)
-	for _, reply := range append(replies, must(answerFetch(small))) {
+	must(answerFetch(small)).Pack.Close()
+	for _, reply := range replies {
 		reply.Pack.Close()
 	}
 	require.EqualValues(t, maxFetchMemoryBytes, total.Load())
