@@ -50,12 +50,8 @@ func (e *evaluation) checkTakenFiles(step *step) error {
 // version, if the step's commit has it, or "". keptPaths memoizes the result for each set of sources.
 func (e *evaluation) findKeptSource(step *step, version fileLink, keptPaths map[*linkSet]string) (string, error) {
 	chain, link, err := e.readLink(step.scope.Name, version)
-	for isCreation := false; err == nil && !link.IsBase(); {
-		isCreation, err = chain.isCreation(link)
-		if err != nil || isCreation {
-			break
-		}
-		link, err = chain.getLinkBefore(link)
+	if err == nil {
+		link, err = chain.findCreation(link)
 	}
 	if err != nil || link.IsBase() {
 		return "", err
@@ -100,4 +96,16 @@ func (e *evaluation) findKeptMember(step *step, sources *linkSet, keptPaths map[
 		}
 	}
 	return "", nil
+}
+
+// findCreation returns the link that created the file which link is a version of, or a base link.
+func (c *fileChain) findCreation(link Link) (Link, error) {
+	for !link.IsBase() {
+		previous, err := c.getLinkBefore(link)
+		if err != nil || previous.Content.IsZero() {
+			return link, err
+		}
+		link = previous
+	}
+	return link, nil
 }

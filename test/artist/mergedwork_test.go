@@ -83,7 +83,7 @@ func TestTheAdvisedAbortOfAMergeSavesAnEditThatGitWouldOverwrite(t *testing.T) {
 	bob.runCure(bob.runCausal("status"))
 
 	var saved []string
-	for _, branch := range strings.Fields(bob.RunGit("for-each-ref", "--format=%(refname)", "refs/heads/rescue")) {
+	for branch := range strings.FieldsSeq(bob.RunGit("for-each-ref", "--format=%(refname)", "refs/heads/rescue")) {
 		saved = append(saved, bob.RunGit("cat-file", "--filters", branch+":"+harbor))
 	}
 	require.ElementsMatch(t, []string{"bob's commit", "bob's uncommitted edit"}, saved)

@@ -175,6 +175,7 @@ func (c *workingCopy) resolveTextConflicts() {
 // hasBinaryConflict reports a conflict that a text editor cannot resolve, because it has no markers.
 func (c *workingCopy) hasBinaryConflict() bool {
 	return slices.ContainsFunc(c.listConflicts(), func(path string) bool {
-		return isBinaryPath(path) || !(c.resolvedPaths[path] || conflictPattern.MatchString(readOptionalFile(c.getPath(path))))
+		hadMarkers := c.resolvedPaths[path] || conflictPattern.MatchString(readOptionalFile(c.getPath(path)))
+		return isBinaryPath(path) || !hadMarkers
 	})
 }

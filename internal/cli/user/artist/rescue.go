@@ -52,7 +52,7 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	}
 	// Git cannot commit or check out in these states.
 	isInPlace := len(unmerged) > 0 || s.workingCopy.GetOperationInProgress() != ""
-	notOnBranch := s.requireBranch(ctx, strings.TrimSpace("git causal rescue " + explain.QuotePaths(arguments...)))
+	notOnBranch := s.requireBranch(ctx, strings.TrimSpace("git causal rescue "+explain.QuotePaths(arguments...)))
 	if notOnBranch != nil && !isInPlace {
 		return result, notOnBranch
 	}
