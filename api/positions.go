@@ -53,6 +53,8 @@ type FilePositions struct {
 	// HeadIndex and HeadBranch are the index and the branch of the file's head.
 	HeadIndex  int    `json:"head_index,omitempty"`
 	HeadBranch string `json:"head_branch,omitempty"`
+	// HeadRevision is the commit of that link.
+	HeadRevision string `json:"head_revision,omitempty"`
 	// HasEdits is false if the head is a trunk's content from before the chain began.
 	HasEdits bool `json:"has_edits,omitempty"`
 	// Positions is in the order of Revisions.

@@ -158,3 +158,18 @@ func TestASubmitOfAMergeKeepsTheCarryOfALaterEdit(t *testing.T) {
 	s.expectPushed("lighting", harbor, "harbor v1")
 	bob.expectFile(harbor, "harbor v2")
 }
+
+func TestAMergeOfTheOwnBranchCanTakeItsEditFromBeforeLocks(t *testing.T) {
+	s := newStudio(t)
+	admin, _ := divergeBeforeLocks(s)
+	admin.edit(town, formatScene("1", "admin"))
+	carol := s.joinWithClone("carol", "a")
+	carol.RunGit("switch", "props")
+	carol.RunGit("reset", "--hard", "origin/main")
+
+	cures := listCures(carol.expectRefusal(exitLocalEdits, "merge"))
+	carol.runCure(carol.Run("sh", "-c", cures[1]))
+
+	s.expectPushed("props", town, formatScene("bob", "8"))
+	s.expectLiveAuthors(town, "admin", "carol")
+}

@@ -56,12 +56,6 @@ func (o *oracle) recordChoices(change transition) {
 	if strings.Contains(change.advice.label, "keep both") {
 		o.duplicated.add(o.listNamedAssets(command))
 	}
-	for branch, tip := range o.world.tips {
-		if strings.HasPrefix(branch, "rescue/") && change.oldTips[branch] == "" {
-			saved := o.world.observer.readCommit(tip).files.listEdits()
-			o.rescued.add(saved.subtract(change.actor.state.files.listEdits()))
-		}
-	}
 	if strings.Contains(command, "git causal retract") {
 		o.recordRetractions()
 	}

@@ -108,10 +108,21 @@ func (w *world) integrate(actor *workingCopy, command string) bool {
 	return false
 }
 
+// getScope assumes the trunk's scope for a branch that is not pushed yet.
+func (w *world) getScope(branch string) string {
+	if w.tips[branch] == "" {
+		branch = trunkBranch
+	}
+	return w.observer.readScope(branch)
+}
+
 // noteMerge tells the oracle of a stock merge of source, if that is on a branch of another scope only.
 func (w *world) noteMerge(actor *workingCopy, source string, conflicts []string) {
-	isInRelease := w.observer.listAncestors(w.tips[releaseBranch])[source]
-	if isInRelease != (actor.state.branch == releaseBranch) {
+	isInOwnScope := slices.ContainsFunc(sharedBranches, func(branch string) bool {
+		return w.tips[branch] != "" && w.observer.listAncestors(w.tips[branch])[source] &&
+			w.observer.readScope(branch) == w.getScope(actor.state.branch)
+	})
+	if !isInOwnScope {
 		w.oracle.recordForeignMerge(w.observer.readCommit(source).files, actor.state.files, conflicts)
 	}
 }

@@ -49,8 +49,6 @@ type oracle struct {
 	reverting set
 	// abandoned are the edits of deleted branches. The server's chains still have them.
 	abandoned set
-	// rescued are the edits that a rescue took out of a working copy and saved on a branch.
-	rescued set
 	// recreated are the assets that a user put back on purpose, whatever was deleted before.
 	recreated set
 	// deletions has, for each time that a user deleted an asset, the edits that it had.
@@ -71,7 +69,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, assetsByPath: map[string]set{}, discarded: set{}, deletions: map[string][]set{}, restorable: set{},
 		duplicated: set{}, unpushedMoves: map[string]string{}, removed: map[string]set{},
-		abandoned: set{}, recreated: set{}, rescued: set{},
+		abandoned: set{}, recreated: set{},
 	}
 }
 
@@ -118,12 +116,7 @@ func (o *oracle) checkTip(branch, oldTip, newTip string) {
 	}
 	for _, id := range sources {
 		source := observer.readCommit(id)
-		// A rescue may take an edit out of an unpushed merge, but never off a pushed tip.
-		rescued := o.rescued
-		if id == oldTip {
-			rescued = nil
-		}
-		o.checkContains(branch, files, source, rescued)
+		o.checkContains(branch, files, source)
 	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		delete(o.unpushedMoves, path)
@@ -137,13 +130,13 @@ func (o *oracle) checkTip(branch, oldTip, newTip string) {
 	}
 }
 
-// checkContains checks that files, which is called name, has every edit of a commit, except
-// excused. A loss in one of chosenAssets is recorded as discarded instead.
-func (o *oracle) checkContains(name string, files snapshot, sourceCommit *commit, excused set) {
+// checkContains checks that files, which is called name, has every edit of a commit.
+// A loss in one of chosenAssets is recorded as discarded instead.
+func (o *oracle) checkContains(name string, files snapshot, sourceCommit *commit) {
 	kept, source, sourceName := files.groupEdits(), sourceCommit.files, sourceCommit.subject
 	for _, path := range slices.Sorted(maps.Keys(source)) {
 		asset := source[path].asset
-		lost := source[path].edits.subtract(kept[asset], o.discarded, o.reverting, excused)
+		lost := source[path].edits.subtract(kept[asset], o.discarded, o.reverting)
 		isAbsent := kept[asset] == nil
 		switch {
 		case len(lost) == 0 || ((isAbsent || o.duplicated[asset] || o.recreated[asset]) && o.isDeleted(asset, lost)):

@@ -60,6 +60,9 @@ func (s *session) renderPreview(id chain.FileID, preview chain.FilePreview) (_ a
 		IsMergeable: preview.IsMergeable, HeadIndex: preview.Head.Index, HeadBranch: preview.Head.Branch,
 		HasEdits: !preview.Head.IsBase(),
 	}
+	if !preview.IsMergeable {
+		file.HeadRevision = preview.Head.Revision.String()
+	}
 	for _, position := range preview.Positions {
 		file.Positions = append(file.Positions, api.Position(position))
 	}

@@ -187,6 +187,9 @@ func (p *mergePlanner) applyChoice(file mergedFile, choicePath string) {
 		}
 	case side == oursIndex || (ours.IsBelow(theirs) && p.shared.source == nil):
 		return
+	case p.shared.named.Name == p.shared.branch.Name && ours.Index == file.chain.HeadIndex && !ours.IsEdit:
+		// The pushed branch is the side without the head, so the server would not grant it the lock.
+		lock.branch, lock.base = file.chain.HeadBranch, file.chain.HeadRevision
 	}
 	// The earlier side's content becomes a new edit on top of the later link.
 	p.plan.locks = append(p.plan.locks, lock)
