@@ -25,11 +25,11 @@ apply_mutant() {
     replace_text .raft/quorum/majority.go 'pos := n - (n/2 + 1)' 'pos := n - 1'
     ;;
   deleted_marker) # A release deletes the record of a file that has no edits.
-    replace_text internal/storage/state/apply.go 'open.addWrite(added)' '
+    replace_text internal/storage/state/apply.go 'r.store.getOpenOverlay().addWrite(added)' '
       if file := added.file; file != nil && file.Lock == nil && file.LinkCount == 1 {
         added.item = item{file: file}
       }
-      open.addWrite(added)'
+      r.store.getOpenOverlay().addWrite(added)'
     ;;
   skipped_head_check) # The holder may push an edit that does not start from the head.
     replace_text internal/chain/edit.go 'case !isOnHead:' 'case !isOnHead && record.Holder != pusher:'
