@@ -76,6 +76,9 @@ The link is 96 to 98% full in the last row. Wrong guesses on the way:
   24 MiB took 2 s. The capacity is now believed only from the second congested interval.
 - **"A floor of 0.1 MB/s is only ever reached on a bad link."** On a starved machine a pack download sat there for 35 s. Delay alone now
   cannot push bulk below an eighth of the link's recent peak; loss still can.
+- **"One echo tells a long link from a short one."** Bulk connections are dialed in bursts, exactly when a machine is slow. On loopback
+  under load, 126 of the leader's connections used packets, each with its own UDP socket. The lowest of three echoes changed nothing.
+  Remembering that an address has once been near brought them to 0; the three echoes remain for the first dial.
 
 ## Left open
 

@@ -13,7 +13,7 @@ import (
 
 // A TCP connection begins with greetings, which tell it from TLS and from each other by their first byte.
 //
-//	greetingEcho                            returned unchanged, which measures the round trip
+//	greetingEcho                            returned unchanged, which measures the round trip; up to maxEchoCount
 //	greetingDirect class[1]                 the stream follows as it is
 //	greetingPackets class[1] connectionID   the primary lane of a new conn
 //	greetingLane class[1] connectionID      another lane of that conn
@@ -27,7 +27,9 @@ const (
 	// minLongRoundTrip is where packets of this package begin to pay. Below it, TCP repairs a loss about as
 	// fast as a repeat would, and costs less CPU.
 	minLongRoundTrip = 5 * time.Millisecond
-	laneDialTimeout  = 5 * time.Second
+	// maxEchoCount slow echoes in a row make a link long. A busy machine delays single ones on a short link too.
+	maxEchoCount    = 3
+	laneDialTimeout = 5 * time.Second
 )
 
 // ErrOtherProtocol reports a peer that does not begin its connections with this package's greetings.
@@ -103,6 +105,7 @@ func (e *Endpoint) startConn(c *conn) error {
 	}
 	e.mutex.Unlock()
 	if isRefused {
+		c.timer.Stop() // It would keep c in memory.
 		return net.ErrClosed
 	}
 	c.addLane(c.primary)
@@ -122,7 +125,7 @@ func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class 
 		}
 	}()
 	if !path.IsLong() {
-		if err := measureRoundTrip(tcp, path); err != nil {
+		if err := measureRoundTrip(tcp, hostPort, path); err != nil {
 			return nil, errors.Join(ctx.Err(), err)
 		}
 	}
@@ -133,19 +136,29 @@ func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class 
 	return &directConn{Conn: tcp, class: class, path: path}, err
 }
 
-// measureRoundTrip sets the round trip of path.
-func measureRoundTrip(tcp net.Conn, path *Path) error {
-	sentAt := readClock()
-	if _, err := io.WriteString(tcp, greetingEcho); err != nil {
-		return err
-	}
-	var reply [len(greetingEcho)]byte
-	if _, err := io.ReadFull(tcp, reply[:]); err != nil || string(reply[:]) != greetingEcho {
-		return errors.Join(errors.New("no answer to the greeting; the peer may be stopping or run another release"), err)
+// measureRoundTrip sets the round trip of path to that of the fastest echo. An address that was once measured
+// as near stays so: most connections are dialed under load, which is when a machine delays its echoes.
+func measureRoundTrip(tcp net.Conn, hostPort string, path *Path) error {
+	roundTrip := never
+	for echoCount := 0; echoCount < maxEchoCount && roundTrip >= minLongRoundTrip; echoCount++ {
+		sentAt := readClock()
+		if _, err := io.WriteString(tcp, greetingEcho); err != nil {
+			return err
+		}
+		var reply [len(greetingEcho)]byte
+		if _, err := io.ReadFull(tcp, reply[:]); err != nil || string(reply[:]) != greetingEcho {
+			return errors.Join(errors.New("no answer to the greeting; the peer may be stopping or run another release"), err)
+		}
+		roundTrip = min(roundTrip, readClock()-sentAt)
 	}
 	path.mutex.Lock()
 	defer path.mutex.Unlock()
-	path.baseRoundTrip.Store(int64(readClock() - sentAt))
+	if roundTrip < minLongRoundTrip {
+		path.nearAddress = hostPort
+	} else if path.nearAddress == hostPort {
+		return nil
+	}
+	path.baseRoundTrip.Store(int64(roundTrip))
 	return nil
 }
 
@@ -229,24 +242,26 @@ func (e *Endpoint) Negotiate(ctx context.Context, tcp net.Conn) (_ net.Conn, err
 	return nil, nil
 }
 
-// readGreeting answers an echo, and returns the first two bytes of the greeting after it.
+// readGreeting answers up to maxEchoCount echoes, and returns the first two bytes of the greeting after them.
 func readGreeting(tcp net.Conn) (kind byte, class Class, err error) {
 	var greeting [len(greetingEcho)]byte
 	start := greeting[:2]
-	if _, err := io.ReadFull(tcp, start); err != nil {
-		return 0, 0, err
+	for echoCount := 0; ; echoCount++ {
+		if _, err := io.ReadFull(tcp, start); err != nil {
+			return 0, 0, err
+		}
+		kind, class = start[0], Class(start[1])
+		if (kind == greetingDirect || kind == greetingPackets || kind == greetingLane) && class <= Bulk {
+			return kind, class, nil
+		}
+		_, err := io.ReadFull(tcp, greeting[len(start):])
+		if err != nil || string(greeting[:]) != greetingEcho || echoCount == maxEchoCount {
+			return 0, 0, ErrOtherProtocol
+		}
+		if _, err := tcp.Write(greeting[:]); err != nil {
+			return 0, 0, err
+		}
 	}
-	kind, class = start[0], Class(start[1])
-	if (kind == greetingDirect || kind == greetingPackets || kind == greetingLane) && class <= Bulk {
-		return kind, class, nil
-	}
-	if _, err := io.ReadFull(tcp, greeting[len(start):]); err != nil || string(greeting[:]) != greetingEcho {
-		return 0, 0, ErrOtherProtocol
-	}
-	if _, err := tcp.Write(greeting[:]); err != nil {
-		return 0, 0, err
-	}
-	return readGreeting(tcp)
 }
 
 // BindPath tells an accepted connection the path of its authenticated peer. It must precede concurrent use.

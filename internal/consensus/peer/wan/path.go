@@ -93,6 +93,8 @@ type Path struct {
 	recentSentCount, recentLostCount float64
 	secondRepeatUntil                time.Duration
 	statistics                       Statistics
+	// nearAddress is the last HOST:PORT that answered an echo within minLongRoundTrip.
+	nearAddress string
 }
 
 // NewPath returns the state of a link about which nothing is known.
