@@ -21,6 +21,10 @@ These were compared by argument, except for the counts below.
 | | By a trailer that names a local record of blob ids | Chosen. Only a version that equals the record's is ever removed. |
 | What does a submit of other files do? | Publishes every local carry | Simple, but the surprise only comes later. |
 | | Leaves them out, and carries them again on the result | Chosen. It costs one more push in that case only. |
+| When is an unedited carry published? | By a submit with nothing else to push, or one that names the file | The first rule. In a trial, a repeated submit and a submit of a file that the editor had not saved each put unfinished work on the trunk. |
+| | Only by `submit --land` | Chosen. Repeating a submit is then always safe. |
+| Is a carry still one after a child branch has pushed it? | No, since it is pushed | The parent's next submit published it without a lock or a word. |
+| | Yes, on the branch that its record names | Chosen. A fast-forward of another branch to it is a deliberate merge, and publishes it. |
 | Which companions belong to which file? | Stored with the record | Quadratic for a directory, and a second copy of the rule. |
 | | Asked of the server again | Chosen. It is asked only when some requested files stay and others go. Offline, such a carry is dropped later. |
 | How does a branch older than the LFS pattern get content? | The source's `.gitattributes` | Other files that match it and are outside LFS would show as modified. |

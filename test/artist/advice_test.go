@@ -109,3 +109,36 @@ func TestShortRefusalOfADirectoryNamesTheHeldFile(t *testing.T) {
 
 	require.Contains(t, bob.expectRefusal(exitBehind, "lock", "--sync", "Props"), crate+" is locked by alice")
 }
+
+func TestSubmitAdvisesFinishingAMergeWhoseConflictsAreResolved(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.CommitFile(notes, "alice's notes\n")
+	alice.RunGit("push")
+	bob.CommitFile(notes, "bob's notes\n")
+	bob.expectRefusal(exitLocalEdits, "merge")
+	require.NotContains(t, bob.expectRefusal(exitUsage, "submit"), "Finish it")
+	bob.WriteFile(notes, "both notes\n")
+
+	bob.runCure(bob.expectRefusal(exitUsage, "submit", "-m", "Resolve the notes"))
+
+	studio.expectPushed("main", notes, "both notes\n")
+}
+
+func TestForcedPruneOfASparseCloneKeepsUnpushedEdits(t *testing.T) {
+	studio := newStudio(t)
+	alice := artist{studio.cluster.NewUserShell("alice"), t}
+	alice.runCausal("clone", studio.GetURL("a"), "game", "--dir", "Maps")
+	alice = alice.enter("game")
+	alice.edit(docks, "docks v1")
+	alice.runCausal("lock", harbor)
+	alice.CommitFile(harbor, "harbor v1")
+	alice.CommitFile(harbor, "harbor v2")
+
+	alice.RunGit("lfs", "prune", "--force")
+
+	require.Len(t, strings.Fields(alice.Run("find", ".git/lfs/objects", "-type", "f")), 2)
+	alice.expectFile(docks, "docks v1")
+	alice.runCausal("submit")
+	studio.expectPushed("main", harbor, "harbor v2")
+}

@@ -97,7 +97,7 @@ func TestStatusReportsADivergedPushUntilItIsDeleted(t *testing.T) {
 	cures := listCures(notice)
 	alice.RunExpectingFailure(notes, "sh", "-c", cures[0])
 	alice.WriteFile(notes, "alice\nbob\n")
-	alice.Run("sh", "-c", listCures(alice.expectRefusal(exitUsage, "submit"))[1])
+	alice.runCure(alice.expectRefusal(exitUsage, "submit"))
 	alice.Run("sh", "-c", cures[1])
 	studio.expectPushed("main", notes, "alice\nbob\n")
 	if output := alice.runCausal("status"); strings.Contains(output, divergedText) {

@@ -77,7 +77,8 @@ func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest
 	}
 	if held.Lock.Holder != s.request.Caller.Name {
 		if !body.Force || s.role < state.RoleAdmin {
-			refusal := api.Refusef(api.CodeForbidden, "%s is locked by %s. Only they can release it, or an admin can force that.",
+			refusal := api.Refusef(api.CodeForbidden,
+				"%s is locked by %s. Only they can release it, or an admin can force that.",
 				explain.FormatName(held.Path), held.Lock.Holder)
 			refusal.Path, refusal.Lock = held.Path, held.RenderLock(held.Scope)
 			return refusal

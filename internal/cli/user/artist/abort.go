@@ -18,6 +18,29 @@ func (s *Session) formatAbortCommand(ctx context.Context, operation string) (str
 	return command, err
 }
 
+// formatFinishCommand returns the command that finishes an operation whose only unmerged files are
+// mergeable ones from which the user has removed the conflict markers. Otherwise it returns "".
+func (s *Session) formatFinishCommand(ctx context.Context, operation string) (string, error) {
+	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	if err != nil || len(unmerged) == 0 {
+		return "", err
+	}
+	paths := slices.Sorted(maps.Keys(unmerged))
+	isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, paths)
+	if err != nil {
+		return "", err
+	}
+	for _, path := range paths {
+		// Git writes no markers where one side has no file.
+		hadMarkers := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
+		isText := !isUnmergeable[path] && !s.workingCopy.IsBinaryOnDisk(path)
+		if !hadMarkers || !isText || s.workingCopy.HasWorkingMarkers(path) {
+			return "", nil
+		}
+	}
+	return "git add -- " + explain.QuotePathspecs(paths...) + " && git -c core.editor=true " + operation + " --continue", nil
+}
+
 // listEditsInConflicts returns the uncommitted edits that an abort would overwrite. Git starts a merge
 // over such an edit if only one side has the conflicting file, because it need not write that file.
 func (s *Session) listEditsInConflicts(ctx context.Context) ([]string, error) {

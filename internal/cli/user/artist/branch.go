@@ -16,6 +16,15 @@ func (s *Session) requireBranch(ctx context.Context, retryCommand string) error 
 		if err != nil {
 			return err
 		}
+		finishCommand, err := s.formatFinishCommand(ctx, operation)
+		if err != nil {
+			return err
+		}
+		if finishCommand != "" {
+			return refuse(CodeUsage, describeUnfinished(operation)+" Its conflicts are resolved.",
+				"Finish it, and try again:  "+finishCommand+" && "+retryCommand,
+				"Or cancel it, which discards what you have resolved:  "+abortCommand+" && "+retryCommand)
+		}
 		return refuse(CodeUsage, describeUnfinished(operation),
 			"Cancel it, which discards what you have resolved, and try again:  "+abortCommand+" && "+retryCommand,
 			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")

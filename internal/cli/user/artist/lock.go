@@ -246,7 +246,7 @@ func (s *Session) reportAbsentFiles(paths, synced []string) error {
 		}
 		switch pushed, committed := versions[0], versions[1]; {
 		case committed.Mode == 0 && slices.Contains(synced, absentPath):
-			s.notifyInfo("The latest edit moved or deleted " + explain.FormatName(absentPath) + ", so it is gone from your files.")
+			s.notifyInfo("The latest edit moved or deleted " + explain.FormatName(absentPath) + ".")
 		case pushed.Mode == 0 && committed.Mode == 0:
 			s.notifyInfo(explain.FormatName(absentPath)+" does not exist, so the lock only reserves its name.",
 				"If you meant another file:  git causal unlock "+explain.QuotePaths(absentPath))

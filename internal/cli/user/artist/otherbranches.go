@@ -46,7 +46,8 @@ func (s *Session) listEditsOfBranch(
 	ctx context.Context, branch string, tip oid.ID, locks []api.Lock,
 ) ([]string, error) {
 	isCommitted, err := s.findUnpushedFiles(ctx, branch)
-	if err != nil || !slices.ContainsFunc(locks, func(lock api.Lock) bool { return isCommitted[filekey.FromPath(lock.Path)] }) {
+	hasCommit := func(lock api.Lock) bool { return isCommitted[filekey.FromPath(lock.Path)] }
+	if err != nil || !slices.ContainsFunc(locks, hasCommit) {
 		return nil, err
 	}
 	if err := s.removeCarriedFiles(ctx, branch, &unpushedEdits{isCommitted: isCommitted}); err != nil {
@@ -62,7 +63,7 @@ func (s *Session) listEditsOfBranch(
 	}
 	var paths []string
 	for _, lock := range locks {
-		if !isCommitted[filekey.FromPath(lock.Path)] {
+		if !hasCommit(lock) {
 			continue
 		}
 		versions, err := s.workingCopy.LookUpVersions(lock.Path, s.workingCopy.Head, tip, forkPoint, mergeBase)
@@ -78,8 +79,9 @@ func (s *Session) listEditsOfBranch(
 }
 
 func describeBranchWithEdit(branch string) (problem, command string) {
-	return "Your branch " + explain.FormatName(branch) + " has an unpushed edit of it, and only one of two edits can land.",
-		"git switch " + explain.QuotePaths(branch)
+	name := explain.FormatName(branch)
+	problem = "Your branch " + name + " has an unpushed edit of it, and only one of two edits can land."
+	return problem, "git switch " + explain.QuotePaths(branch)
 }
 
 // markEditsOnOtherBranches makes the held, unchanged files of reports unsafe to edit if another branch has edited them.
@@ -101,8 +103,11 @@ func (s *Session) markEditsOnOtherBranches(ctx context.Context, reports []FileRe
 	return err
 }
 
-// reportEditsOnOtherBranches tells of the granted locks that were in heldBefore, and whose files another branch has edited.
-func (s *Session) reportEditsOnOtherBranches(ctx context.Context, granted []api.Lock, heldBefore map[string]api.Lock) error {
+// reportEditsOnOtherBranches tells of the files that another branch has edited. It checks only
+// the granted locks that were in heldBefore, so a first lock starts no further process.
+func (s *Session) reportEditsOnOtherBranches(
+	ctx context.Context, granted []api.Lock, heldBefore map[string]api.Lock,
+) error {
 	var locks []api.Lock
 	for _, lock := range granted {
 		if _, wasHeld := heldBefore[lock.ID]; wasHeld {

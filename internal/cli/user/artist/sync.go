@@ -224,7 +224,7 @@ func (s *Session) integrateCarry(
 	return target, integrated, err
 }
 
-// explainBlockedSync adds to explainObstruction the cases of mergeable files, and of files that the user has deleted or moved.
+// explainBlockedSync adds to explainObstruction the cases of mergeable files, and of deleted or moved ones.
 func (s *Session) explainBlockedSync(ctx context.Context, err error, options LockOptions) error {
 	blocked, isBlocked := errors.AsType[*workcopy.BlockedError](err)
 	if !isBlocked {
@@ -237,7 +237,7 @@ func (s *Session) explainBlockedSync(ctx context.Context, err error, options Loc
 		}
 		pathspecs := explain.QuotePathspecs(blocked.Paths...)
 		return refuse(CodeLocalEdits,
-			"The latest edit also changes "+describePaths(blocked.Paths)+", where you have uncommitted changes. Nothing was changed.",
+			"The latest edit also changes "+describePaths(blocked.Paths)+", which you are editing. Nothing was changed.",
 			"Commit them, so that they can be merged:  git add --force -- "+pathspecs+
 				` && git commit -m "Describe the change" -- `+pathspecs+" && "+options.formatCommand())
 	}
