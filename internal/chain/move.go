@@ -72,6 +72,10 @@ func (e *evaluation) checkCarries(step *step) error {
 			return err
 		}
 	}
+	// A refused commit appends no link, so its destinations would only seem to be missing.
+	if len(e.violations) > 0 {
+		return nil
+	}
 	for _, landed := range step.landedDeletes {
 		if err := check.checkLandedDelete(landed); err != nil {
 			return err

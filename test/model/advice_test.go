@@ -22,6 +22,8 @@ const (
 // maxCommandCount bounds the commands that one goal may need.
 const maxCommandCount = 40
 
+const lacksRevisionCondition = "if you lack that revision"
+
 // advice is a command to run. label and refusal are empty if no message advised it.
 type advice struct {
 	label   string
@@ -37,7 +39,8 @@ var (
 	productVerbPattern = regexp.MustCompile(`git (?:-C \S+ )?causal (\w+)[^&]*$`)
 	goalPattern        = regexp.MustCompile(`git (?:-C \S+ )?(?:causal |lfs )?(lock|unlock|submit|push|merge)\b[^&]*$`)
 	// conditionalPattern matches the label of advice that need not apply.
-	conditionalPattern = regexp.MustCompile(`(?i)\b(if|once|admin|author)\b`)
+	conditionalPattern     = regexp.MustCompile(`(?i)\b(if|once|admin|author)\b`)
+	advisedRevisionPattern = regexp.MustCompile(`git merge ([0-9a-f]{40})`)
 	// volatilePattern matches the parts of a message that change with time.
 	volatilePattern = regexp.MustCompile(`\d+ \w+ ago|\bnow\b|[0-9a-f]{40}`)
 	// placeholders fills in what a message leaves to the user.
@@ -121,7 +124,7 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 			p.checkFinalRefusal(goal, finished)
 			return false
 		}
-		if idleAdvice.refusal == options[0].refusal && !conditionalPattern.MatchString(idleAdvice.label) {
+		if idleAdvice.refusal == options[0].refusal && !isConditional(idleAdvice) {
 			p.abandon("%q succeeded and changed nothing", idleAdvice.command)
 		}
 		state := p.describeState(actor)
@@ -197,9 +200,21 @@ func (p *pursuit) abandon(format string, arguments ...any) {
 func (p *pursuit) listUntried(actor *workingCopy, options []advice, state string) []advice {
 	hasBinaryConflict := actor.hasBinaryConflict()
 	return slices.DeleteFunc(slices.Clone(options), func(option advice) bool {
-		return p.attempts[state+option.refusal+option.command] ||
+		return p.attempts[state+option.refusal+option.command] || p.hasAdvisedRevision(actor, option) ||
 			(hasBinaryConflict && strings.Contains(option.label, "only text"))
 	})
+}
+
+// hasAdvisedRevision reports advice to merge a revision only if the user lacks it, which the user has.
+func (p *pursuit) hasAdvisedRevision(actor *workingCopy, option advice) bool {
+	match := advisedRevisionPattern.FindStringSubmatch(option.command)
+	return strings.Contains(option.label, lacksRevisionCondition) && match != nil &&
+		p.observer.listAncestors(actor.state.head)[match[1]]
+}
+
+// isConditional reports advice whose condition the test cannot evaluate, so that it need not apply.
+func isConditional(option advice) bool {
+	return conditionalPattern.MatchString(strings.Replace(option.label, lacksRevisionCondition, "", 1))
 }
 
 // chooseAdvice returns an option that was not tried in this state, or abandons the pursuit.
