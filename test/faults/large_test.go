@@ -1,0 +1,208 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/admin/backup"
+	"causal.example/causal/internal/cli/admin/devcluster"
+	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/testcluster"
+	"causal.example/causal/internal/timing"
+)
+
+const (
+	// stagedFileCount makes a lock request a staged command of about ten pieces.
+	stagedFileCount = 12_000
+	// stageBytesPerSecond makes those pieces take seconds, so that a fault falls between them.
+	stageBytesPerSecond = 100_000
+)
+
+// stagedRound is one large lock request of alice, which a fault interrupts.
+type stagedRound struct {
+	t          *testing.T
+	cluster    *testcluster.Cluster
+	repository *testcluster.Repository
+	paths      []string
+	// leader and proposer are different voters. The request goes to proposer.
+	leader, proposer string
+}
+
+func TestLargeLockIsAtomicAcrossFaultsBetweenItsPieces(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ReaderCount: 1, ProxyAllLinks: true, Router: router})
+	round := &stagedRound{t: t, cluster: cluster, repository: cluster.NewRepository()}
+	round.repository.Seed(nil)
+	backupDirectory, snapshot := t.TempDir(), ""
+
+	// Each round locks new files, so that an earlier request of unknown outcome is counted apart.
+	round.run("leader", func() { cluster.Restart(round.leader) })
+	round.run("all", func() { cluster.Restart(replicaNames...) })
+	require.Zero(t, round.run("conflict", func() {
+		request := api.LockRequest{Branch: "main", Paths: round.paths[:1]}
+		_, err := round.repository.NewClient("bob", round.leader).Lock(t.Context(), request)
+		require.NoError(t, err)
+	}))
+	require.Zero(t, round.run("proposer", func() {
+		require.NoError(t, cluster.GetReplica(round.proposer).Wipe())
+		cluster.Restart(round.proposer)
+	}))
+	readerRoundCount := round.run("reader", func() { cluster.Restart(readerName) })
+	round.run("backup", func() {
+		config := cluster.NewClientConfig(round.leader, "", devcluster.AdminName)
+		summary, err := backup.Create(t.Context(), config, backupDirectory)
+		require.NoError(t, err)
+		snapshot = summary.Snapshot
+	})
+	requireNoProblems(t, cluster)
+
+	require.NoError(t, restoreCluster(t.Context(), cluster, testcluster.NewShell(t), backupDirectory, snapshot))
+	cluster.WaitForReplicas(replicaNames...)
+	round.countSettledLocks("backup")
+	require.Equal(t, readerRoundCount, round.countSettledLocks("reader"))
+	requireNoProblems(t, cluster)
+}
+
+// run locks the files of directory, calls inject after the first pieces, and returns alice's count of those locks.
+func (r *stagedRound) run(directory string, inject func()) int {
+	t := r.t
+	r.leader, r.proposer, r.paths = r.cluster.WaitForLeader("a"), "b", nil
+	if r.leader == r.proposer {
+		r.proposer = "c"
+	}
+	for index := range stagedFileCount {
+		r.paths = append(r.paths, fmt.Sprintf("%s/%d/%d.uasset", directory, index/200, index))
+	}
+	readCtx, stopReaders := context.WithCancel(t.Context())
+	defer stopReaders()
+	var readers errgroup.Group
+	for _, name := range replicaNames {
+		readers.Go(func() error { return r.findPartialList(readCtx, name, directory) })
+	}
+
+	link, leader := r.cluster.GetLink(r.proposer, r.leader), r.repository.NewClient("carol", r.leader)
+	link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = stageBytesPerSecond })
+	before, err := leader.GetStatus(t.Context())
+	require.NoError(t, err)
+	lockResult := make(chan error, 1)
+	go func() {
+		request := api.LockRequest{Branch: "main", Paths: r.paths}
+		_, err := r.repository.NewClient("alice", r.proposer).Lock(t.Context(), request)
+		lockResult <- err
+	}()
+	testcluster.WaitUntil(t, "the leader has applied a piece", func() bool {
+		status, err := leader.GetStatus(t.Context())
+		return err == nil && status.AppliedIndex > before.AppliedIndex
+	})
+	// The rest of the stage takes about ten seconds, unless the fault ends sooner.
+	link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = stageBytesPerSecond / 4 })
+	inject()
+	link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = 0 })
+	lockErr := <-lockResult
+
+	r.cluster.WaitForReplicas(replicaNames...)
+	lockCount := r.countSettledLocks(directory)
+	t.Logf("%s: %d locks after the error %v", directory, lockCount, lockErr)
+	stopReaders()
+	require.NoError(t, readers.Wait())
+	switch api.GetCode(lockErr) {
+	case "":
+		require.Equal(t, stagedFileCount, lockCount)
+	case api.CodeOutcomeUnknown:
+	default:
+		require.Zero(t, lockCount)
+	}
+	return lockCount
+}
+
+func (r *stagedRound) countLocks(ctx context.Context, replicaName, directory string) (int, error) {
+	filter := client.LockFilter{Owner: "alice", Prefix: directory + "/"}
+	locks, _, err := r.repository.NewClient("carol", replicaName).ListLocks(ctx, filter)
+	return len(locks), err
+}
+
+// findPartialList lists the locks until ctx ends, and returns an error if a list has only some of them.
+func (r *stagedRound) findPartialList(ctx context.Context, replicaName, directory string) error {
+	for timing.Sleep(ctx, 50*time.Millisecond) {
+		if count, err := r.countLocks(ctx, replicaName, directory); err == nil && count%stagedFileCount != 0 {
+			return fmt.Errorf("replica %s lists %d of %d locks in %s", replicaName, count, stagedFileCount, directory)
+		}
+	}
+	return nil
+}
+
+// countSettledLocks requires that the lists and feeds of all replicas have all of alice's locks, or none.
+func (r *stagedRound) countSettledLocks(directory string) int {
+	expectedCount, err := r.countLocks(r.t.Context(), "a", directory)
+	require.NoError(r.t, err)
+	require.Contains(r.t, []int{0, stagedFileCount}, expectedCount)
+	for _, name := range replicaNames {
+		count, err := r.countLocks(r.t.Context(), name, directory)
+		require.NoError(r.t, err)
+		require.Equal(r.t, expectedCount, count, "the list of replica %s", name)
+		require.Equal(r.t, expectedCount, r.countFeedLocks(name, directory), "the feed of replica %s", name)
+	}
+	return expectedCount
+}
+
+func (r *stagedRound) countFeedLocks(replicaName, directory string) (count int) {
+	query := client.FeedQuery{Scope: "default", Prefix: directory + "/"}
+	for hasMore := true; hasMore; {
+		changes, _, err := r.repository.NewClient("carol", replicaName).GetChanges(r.t.Context(), query)
+		require.NoError(r.t, err)
+		for _, record := range changes.Records {
+			if record.Owner == "alice" {
+				count++
+			}
+		}
+		query.Cursor, hasMore = changes.Cursor, changes.HasMore
+	}
+	return count
+}
+
+func requireNoProblems(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	report, err := cluster.NewClient(devcluster.AdminName, "b", "").Verify(t.Context(), api.VerifyRequest{})
+	require.NoError(t, err)
+	require.Empty(t, report.Problems)
+}
+
+// Replica a acknowledges the uploads from memory, and dies with its disk before any peer has them.
+func TestPushOfBulkUploadsThatWereLostIsRefusedUntilTheyAreSentAgain(t *testing.T) {
+	t.Parallel()
+	const fileCount = 60
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true, Router: router})
+	repository := cluster.NewRepository()
+	repository.Seed(nil)
+	alice := repository.Clone("alice", "a")
+	for index := range fileCount {
+		alice.WriteFile(fmt.Sprintf("Bulk/%d.uasset", index), strings.Repeat(fmt.Sprintf("asset %d\n", index), 10_000))
+	}
+	alice.RunGit("add", "--all")
+	alice.RunGit("commit", "--quiet", "--message", "Add many files")
+	for _, name := range []string{"b", "c"} {
+		cluster.GetLink("a", name).Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = 20_000 })
+	}
+	alice.RunGit("lfs", "push", "origin", "main")
+	require.NoError(t, cluster.GetReplica("a").Wipe())
+	cluster.UpdateLinks(func(conditions *netem.Conditions) { conditions.BytesPerSecond = 0 })
+	cluster.Restart("a")
+
+	alice.RunExpectingFailure("git lfs push", "git", "push", "--no-verify")
+	alice.RunGit("push")
+	require.NoError(t, cluster.GetReplica("a").Wipe())
+	cluster.WaitForLeader("b")
+	bob := repository.Clone("bob", "b")
+	for index := range fileCount {
+		path := fmt.Sprintf("Bulk/%d.uasset", index)
+		require.Equal(t, alice.ReadFile(path), bob.ReadFile(path))
+	}
+}
