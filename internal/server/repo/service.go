@@ -59,6 +59,7 @@ type Service struct {
 	logger    *slog.Logger
 
 	attributes sync.Map // repository name -> cachedAttributes
+	storedTips sync.Map // scopeID -> storedTip
 	revisions  *chain.RevisionCache
 	watchers   fileWatchers
 	sequencers sequencers

@@ -29,6 +29,8 @@ type workingCopy struct {
 	// movesLocks is api.LockRequest.Move.
 	movesLocks bool
 	late       lateCheck
+	// lockLedger is nil until checkFile has found the scope.
+	lockLedger *lockLedger
 }
 
 // getBranchRef accepts a branch name or its full ref name. A client that sends
@@ -106,7 +108,15 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 }
 
 func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
-	check, err := w.rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
+	if w.lockLedger == nil {
+		w.lockLedger = w.openLockLedger(w.scope, w.git.HasObject)
+	}
+	rules := w.rules
+	if w.lockLedger != nil {
+		w.lockLedger.selectFile(cleanPath)
+		rules.Ledger = w.lockLedger
+	}
+	check, err := rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
 	// A working copy at the tip of its private branch asks from that branch.
 	if !check.TipContainsHead && check.BaseContainsHead && !w.base.IsZero() {
 		check.TipContainsHead = w.isPrivateTip(w.base, w.scope)
