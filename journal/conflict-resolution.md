@@ -54,6 +54,23 @@ Latency was not measured. By arithmetic, the old client's 16 concurrent requests
 - *A retracted version simply loses.* The merge then also dropped the live edits below it, and with them the destination
   of a move. The seeded model test found this. A retracted side now counts as the live edit that it was based on.
 
+## What the model test found later
+
+Each of these lost an edit, forked a file or looped, and has a regression test.
+
+| Steps | Wrong assumption | Rule now |
+|---|---|---|
+| Resend a move of a file that was moved again after the restore | A transplant needs only Git's merge | It uses the resolver, as a rebase does |
+| Edit or move a file above a merge that kept the wrong version, then `merge` | A descendant's own change survives a correction unharmed | The edit is stale, and goes to a rescue |
+| Merge another scope's delete over a restored file | Positions tell every discard | The server checks each result that is not the later side, in one more request |
+| Rescue a version that a merge brought in | The first parent's version is a valid result | The branch is squashed, so the edit is not recorded as merged |
+| Rescue an edit that Git had followed to a renamed path | Merges can be repaired after the edit is removed | They are repaired before that too |
+| Choose a side for a file that another scope deleted in a commit with new files | One choice can cover a move | Each path is a choice, since a destination may be unrelated |
+| Abort a merge with a modify/delete conflict | An abort keeps uncommitted edits | The advice rescues them first |
+
+Adding `--autostash` to the advised `git merge` was rejected. It would protect a user's own abort, but the common case, an
+uncommitted edit of the incoming file, would become a conflicted stash instead of a refusal.
+
 ## Lockable text in stock Git
 
 `merge.default` would send every source file through our driver, which loses `-X ours` and the conflict labels. Instead `setup` defines

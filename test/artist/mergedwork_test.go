@@ -173,3 +173,35 @@ func TestAMergeOfTheOwnBranchCanTakeItsEditFromBeforeLocks(t *testing.T) {
 	s.expectPushed("props", town, formatScene("bob", "8"))
 	s.expectLiveAuthors(town, "admin", "carol")
 }
+
+func TestAChoiceBetweenScopesDoesNotDropANewFileThatItDoesNotName(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	bob.runCausal("scope", "create", "release")
+	bob.RunGit("switch", "release")
+	bob.edit(harbor, "harbor v1")
+	alice.WriteFile(port, "an unrelated map")
+	alice.submitDelete(harbor)
+
+	require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge", "main", "--ours", harbor), port)
+	bob.runCure(bob.runCausal("merge", "main", "--ours", harbor, "--theirs", port))
+
+	s.expectPushed("release", harbor, "harbor v1")
+	s.expectPushed("release", port, "an unrelated map")
+}
+
+func TestRescueAlsoRemovesAnEditThatGitMergedIntoARenamedFile(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	bob.CommitFile(notes, "bob's notes\n")
+	bob.CommitFile(harbor, "bob's harbor")
+	alice.submitMove(harbor, port)
+	bob.RunGit("pull", "--no-edit", "--no-rebase")
+	bob.expectFile(port, "bob's harbor")
+
+	bob.runCausal("rescue", harbor)
+	bob.runCausal("submit")
+
+	s.expectPushed("main", port, "harbor v0")
+	s.expectPushed("main", notes, "bob's notes\n")
+}

@@ -10,7 +10,7 @@ import (
 
 // findForeignMoves finds the files that one scope moved and the other also changed. No chain orders
 // the two, and Git would keep both results. It maps the key of each such file, and of its destinations
-// on both sides, to the file's path, so that one choice by the user decides them together.
+// on both sides, to its path. The user chooses for each, since a destination may be an unrelated new file.
 func (s *Session) findForeignMoves(
 	ctx context.Context, merge pendingMerge, shared mergeContext, files []mergedFile,
 ) (map[filekey.Key]string, error) {
@@ -42,7 +42,7 @@ func (s *Session) findForeignMoves(
 				return !isDifferent[filekey.FromPath(path)]
 			})
 			for _, destination := range destinations {
-				choicePaths[filekey.FromPath(destination)] = status.Path
+				choicePaths[filekey.FromPath(destination)] = destination
 				choicePaths[filekey.FromPath(status.Path)] = status.Path
 			}
 		}

@@ -240,7 +240,12 @@ func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *Re
 // removeEdits rewrites the unpushed commits without paths, and brings the result
 // up to date with the branch if it can, so that a plain push works.
 func (s *Session) removeEdits(ctx context.Context, branch api.Branch, selection rescueSelection) error {
-	cleaned, err := s.workingCopy.RemoveEdits(ctx, s.workingCopy.Head, selection.paths)
+	// Git may have merged a rescued edit into another path. Only the original parents show that.
+	cleaned, _, err := s.repairMerges(ctx, s.workingCopy.Head, mergeContext{branch: branch})
+	if err != nil {
+		return err
+	}
+	cleaned, err = s.workingCopy.RemoveEdits(ctx, cleaned, selection.paths)
 	if err != nil {
 		return err
 	}
