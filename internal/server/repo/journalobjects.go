@@ -30,6 +30,9 @@ type provisionalPush struct {
 	smallPack []byte
 	// generation is that of the journal when the push was ordered.
 	generation uint64
+	// plan is the result of its check, which relied on plans.
+	plan  *chain.Plan
+	plans *provisionalPlans
 }
 
 // buildJournalPack returns a thin pack of what tips add to the accepted commits and to

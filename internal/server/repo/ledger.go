@@ -144,6 +144,11 @@ func (l ledger) ListBranchTips(scope string) ([]oid.ID, error) {
 			tips = append(tips, ref.Tip)
 		}
 	}
+	for name, tip := range l.pendingTips {
+		if branch, _ := l.keys.Branch(name).Get(l.reader); branch.Scope == scope {
+			tips = append(tips, tip)
+		}
+	}
 	return tips, nil
 }
 

@@ -44,7 +44,11 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 	if err != nil {
 		return "", err
 	}
-	return push.ID, waitUntilDurable()
+	if err := waitUntilDurable(); err != nil {
+		return "", err
+	}
+	push.plans.addPlan(push.plan)
+	return push.ID, nil
 }
 
 // reportProvisionalPush turns the results of journalPush into the reply to the pusher.
@@ -110,8 +114,8 @@ func (s *Service) appendProvisionalPush(
 	return s.storeProvisionalPush(ctx, attempt, push)
 }
 
-// checkProvisionalPush fills in the objects of push. It checks the new tips against
-// committed history, which covers the earlier provisional pushes again.
+// checkProvisionalPush fills in the objects of push. It checks the commits that
+// neither the committed history nor the plan of an earlier provisional push has.
 func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPush) error {
 	rules, objects, err := s.openRules(attempt.incoming)
 	if err != nil {
@@ -121,16 +125,17 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 	if _, err := objects.checkProvisionalUpdates(attempt); err != nil {
 		return err
 	}
-	baseTips, err := objects.findBaseTips(attempt.commands)
+	push.plans = s.getProvisionalPlans()
+	baseTips, err := objects.findBaseTips(attempt.commands, push.plans)
 	if err != nil {
 		return err
 	}
-	rules.Ledger = ledger{session: s, baseTips: baseTips}
-	plan, err := attempt.planBranches(objects, rules, attempt.commands)
+	rules.Ledger = provisionalLedger{ledger{session: s, baseTips: baseTips}, push.plans}
+	push.plan, err = attempt.planBranches(objects, rules, attempt.commands)
 	if err != nil {
 		return err
 	}
-	if plan.ChangesUnmergeable || len(plan.NewScopes) > 0 {
+	if push.plan.ChangesUnmergeable || len(push.plan.NewScopes) > 0 {
 		return api.Refusef(api.CodeNoQuorum, "This push changes an unmergeable file or creates a scope.")
 	}
 	added, err := objects.listNewObjects(rules, listNewTips(attempt.commands))

@@ -6,6 +6,7 @@ import (
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/pushjournal"
+	"causal.example/causal/internal/storage/state"
 )
 
 // collectTips returns the newest tip of each branch in entries.
@@ -46,10 +47,10 @@ func (h *history) findOfficeTips(refName string, provisionalTip oid.ID) (committ
 	return committedTip, provisionalTip, nil
 }
 
-// findBaseTips returns, by ref name, the committed commits that the chain rule takes for the tips of the
+// findBaseTips returns, by ref name, the checked commits that the chain rule takes for the tips of the
 // trunks and of the branches in commands. A branch's is where its new tip leaves it: an interrupted replay
 // may have brought in the commits of other offices, which the next replay will merge.
-func (h *history) findBaseTips(commands []gitproto.Command) (tips map[string]oid.ID, err error) {
+func (h *history) findBaseTips(commands []gitproto.Command, plans *provisionalPlans) (tips map[string]oid.ID, err error) {
 	tips = map[string]oid.ID{}
 	for scope := range h.keys.Scopes().Scan(h.view) {
 		if tips[scope.Trunk], err = h.findServableTip(scope.Trunk); err != nil {
@@ -60,6 +61,9 @@ func (h *history) findBaseTips(commands []gitproto.Command) (tips map[string]oid
 		tip, err := h.findServableTip(command.Ref)
 		if err != nil {
 			return nil, err
+		}
+		if planned, isPlanned := plans.getBranch(state.GetBranchName(command.Ref)); isPlanned {
+			tip = planned.Tip
 		}
 		if tip.IsZero() {
 			continue

@@ -3,6 +3,7 @@ package repo
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -53,6 +54,17 @@ func (c refClash) refuse() error {
 			"\nUse the existing spelling, or another name.", c.created.name, c.other.name)
 	}
 	return api.Refusef(api.CodeConflict, "%s", message)
+}
+
+// areRefsClashing reports whether a repository cannot have both refs.
+func areRefsClashing(first, second string) bool {
+	paths := collectRefPaths([]string{first}, slices.Values([]string{first, second}))
+	for _, spellings := range paths {
+		if len(spellings) > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // refPaths holds, by key, each spelling of the paths that one push's new refs need.
@@ -157,7 +169,7 @@ func (s *session) listRemainingRefs(commands []gitproto.Command, provisionalTips
 // concurrent pushes that would clash, one creates a path that the other creates
 // or uses. Pushes that only use an existing directory do not conflict.
 func (p *pushAttempt) checkRefCreations(s *session, commands []gitproto.Command) error {
-	creations := s.planRefCreations(commands, nil)
+	creations := s.planRefCreations(commands, s.pendingTips)
 	for _, clash := range creations.clashes {
 		if !p.options.isImport || !clash.isSpellingOnly() {
 			return clash.refuse()

@@ -22,14 +22,14 @@ func (s *Service) replayEntry(ctx context.Context, entry *pushjournal.Entry) err
 	if err := s.restoreObjects(ctx, entry); err != nil {
 		return err
 	}
-	err := s.commitOnce(ctx, entry, func(current *session, workspace *gitstore.Incoming) error {
+	err := s.commitOnce(ctx, entry, func(current *session, workspace *gitstore.Incoming) (*pushAttempt, error) {
 		return current.replayPush(entry, workspace)
 	})
 	cause := convertError(err)
 	if !isPermanentRefusal(cause) {
 		return err
 	}
-	return s.commitOnce(ctx, entry, func(current *session, workspace *gitstore.Incoming) error {
+	return s.commitOnce(ctx, entry, func(current *session, workspace *gitstore.Incoming) (*pushAttempt, error) {
 		return current.keepDiverged(entry, workspace, cause)
 	})
 }
@@ -38,13 +38,13 @@ func (s *Service) replayEntry(ctx context.Context, entry *pushjournal.Entry) err
 func (s *Service) commitOnce(
 	ctx context.Context,
 	entry *pushjournal.Entry,
-	evaluate func(*session, *gitstore.Incoming) error,
+	evaluate func(*session, *gitstore.Incoming) (*pushAttempt, error),
 ) error {
 	repository, err := s.objects.GetRepository(entry.Repository)
 	if err != nil {
 		return err
 	}
-	request := Request{Repository: entry.Repository, Caller: state.Caller{Name: entry.User, IsDeferred: true}}
+	request := newReplayRequest(entry)
 	_, err = s.database.Update(ctx, func(txn *state.Txn) error {
 		marker := request.getKeys().ReplayedPush(entry.ID)
 		if _, isReplayed := marker.Get(txn); isReplayed {
@@ -56,9 +56,14 @@ func (s *Service) commitOnce(
 		marker.Put(txn, state.Marker{})
 		workspace := repository.NewIncoming()
 		defer workspace.Discard()
-		return evaluate(s.newWriteSession(ctx, request, txn), workspace)
+		_, err := evaluate(s.newWriteSession(ctx, request, txn), workspace)
+		return err
 	})
 	return err
+}
+
+func newReplayRequest(entry *pushjournal.Entry) Request {
+	return Request{Repository: entry.Repository, Caller: state.Caller{Name: entry.User, IsDeferred: true}}
 }
 
 // isPermanentRefusal reports whether err would recur if the request were repeated.
@@ -67,13 +72,13 @@ func isPermanentRefusal(err error) bool {
 	return code != "" && code.GetHTTPStatus() < http.StatusInternalServerError
 }
 
-func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incoming) (err error) {
+func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incoming) (_ *pushAttempt, err error) {
 	if s.role, err = checkRole(s.txn, s.request, state.RoleWrite); err != nil {
-		return err
+		return nil, err
 	}
 	_, objects, err := s.openRules(workspace)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	attempt := &pushAttempt{options: pushOptions{scope: entry.Scope}, incoming: workspace, isServerMade: true}
 	for index, update := range entry.Updates {
@@ -83,7 +88,7 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 			err = objects.recordReplayedSubmit(update, ref.Tip, newTip)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: string(update.Ref), Old: ref.Tip, New: newTip})
 		if isCopy {
@@ -94,7 +99,7 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 			)
 		}
 	}
-	return attempt.evaluate(s)
+	return attempt, attempt.evaluate(s)
 }
 
 // formatKeptRef names the ref that keeps the commits of one update of entry.
@@ -159,7 +164,7 @@ func (h *history) buildReplayedTip(
 }
 
 // keepDiverged stores the commits of entry, unchecked, under DivergedPrefix.
-func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Incoming, cause error) error {
+func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Incoming, cause error) (*pushAttempt, error) {
 	attempt := &pushAttempt{options: pushOptions{allowsMissingLFS: true}, incoming: workspace, isServerMade: true}
 	firstLine, _, _ := strings.Cut(cause.Error(), "\n")
 	for index, update := range entry.Updates {
@@ -170,5 +175,5 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 			Author: entry.User, Cause: firstLine, Time: entry.Time,
 		})
 	}
-	return attempt.evaluate(s)
+	return attempt, attempt.evaluate(s)
 }

@@ -96,7 +96,7 @@ func (h *history) checkIndependence(update pushjournal.Update, tip oid.ID) error
 	if err != nil {
 		return err
 	}
-	ownDiverged := slices.Collect(h.keys.DivergedRefs(h.request.Caller.Name).Scan(h.view))
+	ownDiverged := h.listDivergedRevisions()
 	dependent := api.Refusef(api.CodeRefMoved, "The push that it builds on could not be replayed.")
 	for _, commit := range earlierCommits {
 		hasLanded, landedError := h.hasLanded(refName, commit, tip)
@@ -106,8 +106,7 @@ func (h *history) checkIndependence(update pushjournal.Update, tip oid.ID) error
 			return err
 		case hasLanded:
 			continue
-		case len(parents) == 0,
-			slices.ContainsFunc(ownDiverged, func(ref api.DivergedRef) bool { return ref.Revision == commit.String() }):
+		case len(parents) == 0, slices.Contains(ownDiverged, commit.String()):
 			return dependent
 		}
 		err := h.git.DiffCommits(h.ctx, parents[0], commit, func(change gitstore.Change) error {

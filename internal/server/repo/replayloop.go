@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/timing"
@@ -22,7 +23,6 @@ const (
 	// replayPollInterval is how often a waiting request looks at the journal.
 	replayPollInterval = 10 * time.Millisecond
 	// maxReplayWait is for how long after the start of a replay fetches wait for its end.
-	// A replay takes two trips per push, so that of a long partition takes minutes.
 	maxReplayWait = 10 * time.Second
 	// maxReplayRetryDelay bounds the delay before the next attempt on an entry, which doubles with each failure.
 	maxReplayRetryDelay = 10 * time.Second
@@ -100,23 +100,37 @@ func (s *Service) replayJournal() error {
 		if len(due) == 0 {
 			return nil
 		}
-		if err := panics.Catch(func() error { return s.replayAndRemove(due[0]) }); err != nil {
+		if err := s.replayAndRemove(due); err != nil {
 			s.recordReplayFailure(due[0], convertError(err))
-		} else {
-			s.replay.failures.Delete(due[0].ID)
 		}
 	}
 	s.replay.failures.Clear() // The loss of the majority may have caused them.
 	return nil
 }
 
-func (s *Service) replayAndRemove(entry *pushjournal.Entry) error {
+// replayAndRemove replays due[0], and as many of the other entries as fit in its command.
+func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
-	if err := s.replayEntry(s.ctx, entry); err != nil {
+	var replayed []*pushjournal.Entry
+	// After a panic the entries go one at a time, so it recurs in the one that causes it.
+	_ = panics.Catch(func() error {
+		replayed = s.replayTogether(s.ctx, due)
+		return nil
+	})
+	if len(replayed) == 0 {
+		replayed = due[:1]
+		if err := panics.Catch(func() error { return s.replayEntry(s.ctx, due[0]) }); err != nil {
+			return err
+		}
+	}
+	if err := s.journal.Remove(replayed...); err != nil {
 		return err
 	}
-	return s.journal.Remove(entry)
+	for _, entry := range replayed {
+		s.replay.failures.Delete(entry.ID)
+	}
+	return nil
 }
 
 // recordReplayFailure postpones entry, so that the entries which do not depend on it proceed.
@@ -158,7 +172,7 @@ func (s *Service) waitForShortReplay(ctx context.Context, repository string) {
 }
 
 // waitForEarlierPushes orders a push after this office's provisional pushes to its branches.
-// A new branch waits for all, because it may inherit its scope from any of them.
+// A new branch also waits for those that name a scope, which it may inherit, or whose name it clashes with.
 //
 // It refuses the push if one to the same branch cannot be replayed. This replica advertises
 // that push's tip, so the client could never name the committed one.
@@ -171,7 +185,9 @@ func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, c
 		})
 	}
 	s.waitForReplay(ctx, repository, func(entry *pushjournal.Entry) bool {
-		return slices.ContainsFunc(commands, isBranchCreation) || sharesBranch(entry)
+		return sharesBranch(entry) || slices.ContainsFunc(commands, func(command gitproto.Command) bool {
+			return isBranchCreation(command) && affectsNewBranch(entry, command.Ref)
+		})
 	})
 	for _, entry := range s.listFailingEntries(repository) {
 		if sharesBranch(entry) {
@@ -183,6 +199,33 @@ func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, c
 		}
 	}
 	return nil
+}
+
+func affectsNewBranch(entry *pushjournal.Entry, refName string) bool {
+	return entry.Scope != "" || slices.ContainsFunc(entry.Updates, func(update pushjournal.Update) bool {
+		return update.OldTip.IsZero() && areRefsClashing(refName, string(update.Ref))
+	})
+}
+
+// waitForForkPoints orders a push after the whole replay if it creates a branch from a commit that is stored
+// and not accepted. That may be a provisional one, whose branch then decides the new branch's scope.
+func (s *Service) waitForForkPoints(ctx context.Context, request Request, commands []gitproto.Command, incoming *gitstore.Incoming) {
+	if !slices.ContainsFunc(commands, isBranchCreation) || s.CountProvisionalPushes() == 0 {
+		return
+	}
+	isIndependent := true
+	err := s.database.Read(func(view *state.View) error {
+		rules, objects, err := s.newSession(ctx, request, view).openRules(incoming)
+		if err != nil {
+			return err
+		}
+		added, err := objects.listNewObjects(rules, listNewTips(commands))
+		isIndependent = !slices.ContainsFunc(added.ids, objects.repository.HasObject)
+		return err
+	})
+	if err != nil || !isIndependent {
+		s.waitForReplay(ctx, request.Repository, func(*pushjournal.Entry) bool { return true })
+	}
 }
 
 // listFailingEntries returns the entries of repository whose last replay failed for a cause that an admin can fix.

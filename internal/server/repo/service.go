@@ -27,6 +27,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/server/outage"
 	"causal.example/causal/internal/storage/gitstore"
@@ -68,8 +69,9 @@ type Service struct {
 
 	journal *pushjournal.Journal
 	// journalMutex orders provisional pushes and their replay.
-	journalMutex sync.Mutex
-	replay       replayProgress
+	journalMutex     sync.Mutex
+	replay           replayProgress
+	provisionalPlans sync.Map // repository name -> *provisionalPlans
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
@@ -140,6 +142,8 @@ type session struct {
 	// These two are zero until ledger.FindAcceptance has listed the scopes.
 	unindexedScopes  []state.Scope
 	hasIndexedScopes bool
+	// pendingTips has the refs that earlier entries of a replayBatch have written to txn. No scan of view finds them.
+	pendingTips map[string]oid.ID
 	// moves is nil until renderLink has met a delete.
 	moves *chain.MoveFinder
 }

@@ -127,15 +127,22 @@ func (j *Journal) loadEntry(path string) error {
 	return nil
 }
 
-// removeDirectory deletes the directory at path, if it exists, atomically and durably.
-func removeDirectory(path string) error {
-	if err := os.Rename(path, path+temporarySuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+// removeDirectories deletes those of paths that exist, each atomically, with one sync for all.
+func (j *Journal) removeDirectories(paths ...string) error {
+	for _, path := range paths {
+		if err := os.Rename(path, path+temporarySuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	if err := durable.SyncPaths(j.directory); err != nil {
 		return err
 	}
-	if err := durable.SyncPaths(filepath.Dir(path)); err != nil {
-		return err
+	for _, path := range paths {
+		if err := os.RemoveAll(path + temporarySuffix); err != nil {
+			return err
+		}
 	}
-	return os.RemoveAll(path + temporarySuffix)
+	return nil
 }
 
 // List returns the durable entries, oldest first. They must not be changed.
@@ -150,16 +157,20 @@ func (j *Journal) OpenAttachment(entry *Entry, name string) (io.ReadCloser, erro
 	return os.Open(filepath.Join(j.getPath(entry), name))
 }
 
-// Remove deletes an entry that List returned.
-func (j *Journal) Remove(entry *Entry) error {
+// Remove deletes entries that List returned. A crash may leave any of them.
+func (j *Journal) Remove(entries ...*Entry) error {
 	j.syncMutex.Lock()
 	defer j.syncMutex.Unlock()
-	if err := removeDirectory(j.getPath(entry)); err != nil {
+	paths, isRemoved := make([]string, len(entries)), map[*Entry]bool{}
+	for index, entry := range entries {
+		paths[index], isRemoved[entry] = j.getPath(entry), true
+	}
+	if err := j.removeDirectories(paths...); err != nil {
 		return fmt.Errorf("remove provisional push: %w", err)
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.entries = slices.DeleteFunc(j.entries, func(other *Entry) bool { return other == entry })
+	j.entries = slices.DeleteFunc(j.entries, func(entry *Entry) bool { return isRemoved[entry] })
 	return nil
 }
 

@@ -115,7 +115,7 @@ func (j *Journal) waitUntilDurable(queued *queuedEntry) error {
 			finished.err = errors.Join(
 				fmt.Errorf("store provisional push: %w", err),
 				os.RemoveAll(path+temporarySuffix),
-				removeDirectory(path),
+				j.removeDirectories(path),
 			)
 		}
 	}
