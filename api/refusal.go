@@ -59,10 +59,6 @@ func (c Code) GetHTTPStatus() int {
 	}
 }
 
-// RetryAfterFormat ends the first line of a message with Refusal.RetryAfterSeconds. Git has no fields, so
-// this is also how a program learns the retry time of a push or a fetch.
-const RetryAfterFormat = "Retry after %d s."
-
 // Refusal is the body of every error reply, and an error that is safe to show
 // to the caller.
 type Refusal struct { //nolint:errname // "Refusal" is the product's term in code, API and docs.

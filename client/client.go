@@ -8,7 +8,7 @@
 // A call tries each replica once, starting with the last one that answered, and
 // repeats that until Config.RetryTimeout. All attempts of a write carry one
 // request id, so it takes effect at most once. With one replica URL and no
-// RetryTimeout, a call is exactly one attempt.
+// RetryTimeout or OverloadTimeout, a call is exactly one attempt.
 //
 // Reads also return isStale, which reports that a replica without a majority
 // answered from its local state.
@@ -42,6 +42,9 @@ type Config struct {
 	HTTPClient *http.Client
 	// RetryTimeout is how long a call keeps retrying after every replica failed.
 	RetryTimeout time.Duration
+	// OverloadTimeout is how long a call keeps retrying while a replica is overloaded, if that is longer.
+	// Under either timeout, the call first waits for the retry time of the replica's refusal.
+	OverloadTimeout time.Duration
 	// AttemptTimeout limits the wait for one replica's response headers, except
 	// in uploads. Zero means no limit.
 	AttemptTimeout time.Duration

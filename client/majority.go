@@ -45,6 +45,7 @@ func (c *Client) findMajority(ctx context.Context) int {
 	for index, replicaURL := range c.config.ReplicaURLs {
 		replica := &Client{config: c.config}
 		replica.config.ReplicaURLs, replica.config.RetryTimeout = []string{replicaURL}, 0
+		replica.config.OverloadTimeout = 0
 		go func() {
 			status, _ := replica.GetStatus(ctx) // A failure reports no majority.
 			if !status.HasQuorum {

@@ -136,7 +136,7 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 		}
 	}
 	requestID, _ := ctx.Value(requestIDKey{}).(string)
-	if requestID == "" && (len(c.config.ReplicaURLs) > 1 || c.config.RetryTimeout > 0) {
+	if requestID == "" && (len(c.config.ReplicaURLs) > 1 || c.config.RetryTimeout > 0 || c.config.OverloadTimeout > 0) {
 		requestID = rand.Text()
 	}
 	var timeout time.Duration
@@ -179,11 +179,12 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 // failOver calls attempt for one replica after another until it succeeds or
 // gets a final refusal. Otherwise it returns the most significant failure.
 func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string) error) error {
-	deadline := time.Now().Add(c.config.RetryTimeout)
+	start := time.Now()
 	replicaCount := int64(len(c.config.ReplicaURLs))
 	var failure error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		firstIndex := c.preferredIndex.Load()
+		timeout, roundDelay := c.config.RetryTimeout, delay
 		for offset := range replicaCount {
 			index := (firstIndex + offset) % replicaCount
 			err := attempt(c.config.ReplicaURLs[index])
@@ -197,11 +198,14 @@ func (c *Client) failOver(ctx context.Context, attempt func(replicaURL string) e
 			if failure == nil || rankFailure(err) > rankFailure(failure) {
 				failure = err
 			}
+			if retryDelay := api.GetRetryDelay(err); retryDelay > 0 {
+				timeout, roundDelay = max(timeout, c.config.OverloadTimeout), max(roundDelay, retryDelay)
+			}
 			if ctx.Err() != nil {
 				return failure
 			}
 		}
-		if time.Until(deadline) < delay || !timing.Sleep(ctx, delay) {
+		if time.Since(start)+roundDelay > timeout || !timing.Sleep(ctx, roundDelay) {
 			return failure
 		}
 	}

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -38,23 +39,33 @@ func (f *httpFixture) readLimitMetric(metric, limit string) int {
 }
 
 // stallRequests opens requestCount requests of alice that send body and then neither write nor
-// read. It returns when the replica has counted all of them toward limit.
-func (f *httpFixture) stallRequests(limit string, requestCount int, method, url, body string, declaredSize int) {
+// read, until cancel is called. It returns when the replica has counted all of them toward limit.
+func (f *httpFixture) stallRequests(limit string, requestCount int, method, url, body string, declaredSize int) (cancel func()) {
 	f.t.Helper()
+	ctx, cancel := context.WithCancel(f.t.Context())
+	f.t.Cleanup(cancel)
+	countRequests := func() (count int) {
+		// A request moves from the last metric to one of the others, so this order never counts it twice.
+		for _, metric := range []string{"admissions_total", "refusals_total", "waiting_requests"} {
+			count += f.readLimitMetric(metric, limit)
+		}
+		return count
+	}
+	earlierCount := countRequests()
 	for range requestCount {
 		request, err := http.NewRequestWithContext(f.t.Context(), method, url, nil)
 		require.NoError(f.t, err)
 		request.SetBasicAuth("alice", f.cluster.Tokens["alice"])
 		connection, err := new(net.Dialer).DialContext(f.t.Context(), "tcp", request.URL.Host)
 		require.NoError(f.t, err)
-		f.t.Cleanup(func() { _ = connection.Close() })
+		context.AfterFunc(ctx, func() { _ = connection.Close() })
 		go fmt.Fprintf(connection, "%s %s HTTP/1.1\r\nHost: %s\r\nAuthorization: %s\r\nGit-Protocol: version=2\r\nContent-Length: %d\r\n\r\n%s",
 			method, request.URL.RequestURI(), request.URL.Host, request.Header.Get("Authorization"), declaredSize, body)
 	}
 	testcluster.WaitUntil(f.t, "the replica has all requests for "+limit, func() bool {
-		timedOutCount := f.readLimitMetric("refusals_total", limit)
-		return f.readLimitMetric("admissions_total", limit)+f.readLimitMetric("waiting_requests", limit)+timedOutCount >= requestCount
+		return countRequests() >= earlierCount+requestCount
 	})
+	return cancel
 }
 
 func TestOneUsersStalledWritesLeaveEveryClassOpenToOthers(t *testing.T) {
@@ -72,6 +83,37 @@ func TestOneUsersStalledWritesLeaveEveryClassOpenToOthers(t *testing.T) {
 		expect(t, http.StatusOK)
 	require.Equal(t, 256, fixture.readLimitMetric("held_slots", "pushes"))
 	require.Zero(t, fixture.readLimitMetric("held_slots", "cores per user"), "a stalled request holds no core")
+}
+
+func TestRefusedClientsLearnTheRetryTimeAndWaitForIt(t *testing.T) {
+	fixture := startSmallReplica(t)
+	alice := fixture.Clone("alice", "a")
+	testcluster.BuildProgram(t, "git-causal")
+	alice.RunGit("causal", "setup")
+	// pushAfterRefusal frees the limit once it has refused one of the command's requests.
+	pushAfterRefusal := func(limit string, earlierCount int, cancelRequests func(), arguments ...string) string {
+		var output string
+		var command errgroup.Group
+		command.Go(func() (err error) {
+			output, err = alice.TryRun("git", arguments...)
+			return err
+		})
+		testcluster.WaitUntil(t, "a refusal", func() bool { return fixture.readLimitMetric("refusals_total", limit) > earlierCount })
+		cancelRequests()
+		require.NoError(t, command.Wait())
+		return output
+	}
+
+	alice.CommitFile("Props/Barrel.uasset", "barrel")
+	uploadURL := fixture.getLFSURL("a") + "/objects/" + client.HashObject([]byte("0123456789")).OID
+	pushAfterRefusal("uploads", 0, fixture.stallRequests("uploads", 128, http.MethodPut, uploadURL, "01", 10), "push")
+
+	tip := alice.CommitFile("README.md", "readme 1\n")
+	cancelPushes := fixture.stallRequests("pushes", 256+4096, http.MethodPost, fixture.GetURL("a")+"/git-receive-pack", "00", 1000)
+	alice.RunExpectingFailure("limit for pushes. Nothing was changed. Retry after 17 s.", "git", "push")
+	earlierCount := fixture.readLimitMetric("refusals_total", "pushes")
+	require.Contains(t, pushAfterRefusal("pushes", earlierCount, cancelPushes, "causal", "submit"), "Pushing again in 17s")
+	require.Equal(t, tip, fixture.Clone("bob", "a").GetRevision("HEAD"))
 }
 
 func TestOneUsersStalledClonesLeaveClonesOpenToOthers(t *testing.T) {

@@ -2,15 +2,19 @@ package httpapi
 
 import (
 	"context"
+	"io"
+	"path"
 	"runtime"
 	"time"
 
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/git/gitproto"
 )
 
 const (
-	// lfsTimeout is below the 30 s after which git-lfs abandons a request.
-	lfsTimeout = 20 * time.Second
+	// lfsTimeout lets a request wait twice and still get its refusal: git-lfs abandons
+	// it after 30 s, and git causal after 20 s.
+	lfsTimeout = 8 * time.Second
 	// Git itself waits indefinitely.
 	gitTimeout = 30 * time.Minute
 	// minBudgetedBodySize is the size from which a body puts a request of any class under the budget.
@@ -108,6 +112,20 @@ func (h *Handler) admit(call *exchange, class *gate) error {
 		call.hasAccount = true
 	}
 	return nil
+}
+
+// refuseAdmission answers Git's POST requests within its protocol, because Git hides the body of their error status.
+func (h *Handler) refuseAdmission(call *exchange, cause error) error {
+	switch gitproto.Service(path.Base(call.request.Pattern)) {
+	case gitproto.ReceivePack:
+		return h.answerPush(call, func(*exchange, *gitproto.PushRequest, io.Reader) ([]string, error) { return nil, cause })
+	case gitproto.UploadPack:
+		call.setContentType("application/x-git-upload-pack-result")
+		_, err := call.Write(gitproto.AppendError(nil, h.convertError(call, cause).Message))
+		return err
+	default:
+		return cause
+	}
 }
 
 func (h *Handler) dismiss(call *exchange, class *gate) {

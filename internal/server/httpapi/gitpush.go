@@ -23,9 +23,14 @@ const (
 	maxExplainedRefs = 1000
 )
 
-// receivePack answers 200 once it has the command list: Git shows a refusal
+func (h *Handler) receivePack(call *exchange) error { return h.answerPush(call, h.runPush) }
+
+// pushFunc decides a push, and returns the lines to show to the pusher.
+type pushFunc func(call *exchange, request *gitproto.PushRequest, pack io.Reader) ([]string, error)
+
+// answerPush answers 200 once it has the command list: Git shows a refusal
 // only if it arrives as a status report.
-func (h *Handler) receivePack(call *exchange) error {
+func (h *Handler) answerPush(call *exchange, run pushFunc) error {
 	source, err := call.openGitBody()
 	if err != nil {
 		return err
@@ -40,7 +45,7 @@ func (h *Handler) receivePack(call *exchange) error {
 	if len(request.Commands) == 0 {
 		return nil
 	}
-	messages, err := h.runPush(call, request, body)
+	messages, err := run(call, request, body)
 	var refusal *api.Refusal
 	if err != nil {
 		refusal = h.convertError(call, err)

@@ -165,7 +165,7 @@ func (h *Handler) serveRoute(call *exchange, row route) error {
 		return err
 	}
 	if err := h.admit(call, row.gate); err != nil {
-		return err
+		return h.refuseAdmission(call, err)
 	}
 	defer h.dismiss(call, row.gate)
 	h.announceEpoch(call)

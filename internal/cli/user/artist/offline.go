@@ -49,7 +49,7 @@ func (f Freshness) Describe() string {
 
 // isOffline reports whether err calls for an answer from the view.
 func isOffline(err error) bool {
-	return client.IsRetryable(err) && !errors.Is(err, context.Canceled)
+	return client.IsRetryable(err) && api.GetRetryDelay(err) == 0 && !errors.Is(err, context.Canceled)
 }
 
 // localView is the clone's knowledge of one scope: the view, corrected by the ledger.

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/timing"
 )
 
 // push sends request to the replica that answered last, and returns the revision
@@ -22,7 +23,7 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 				refuse(api.CodeUnavailable, "The upload did not finish, so nothing was pushed.", err.Error(), "Run the command again to resume."))
 		}
 	}
-	result, err := s.workingCopy.Push(ctx, request)
+	result, err := s.pushUntilAdmitted(ctx, request)
 	if err != nil {
 		return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",
 			err.Error(), "Your work is unchanged, and it is safe to run the command again."))
@@ -53,6 +54,24 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	return revision, nil
 }
 
+// pushUntilAdmitted repeats a push that an overloaded replica refuses, after the retry time of each refusal.
+func (s *Session) pushUntilAdmitted(ctx context.Context, request workcopy.PushRequest) (workcopy.PushResult, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := s.workingCopy.Push(ctx, request)
+		if err != nil || result.Reason == "" || attempt == maxAttempts {
+			return result, err
+		}
+		delay := api.GetRetryDelay(parseRefusedPush(result))
+		if delay == 0 {
+			return result, nil
+		}
+		s.notifyInfo(fmt.Sprintf("The server is busy. Pushing again in %v.", delay))
+		if !timing.Sleep(ctx, delay) {
+			return result, nil
+		}
+	}
+}
+
 // refuseReadOnlyUser returns nil unless the user is known to lack the write role.
 // Git and git-lfs report that refusal like a failure of the network.
 func (s *Session) refuseReadOnlyUser(ctx context.Context) *api.Refusal {
@@ -71,7 +90,9 @@ func parseRefusedPush(result workcopy.PushResult) *api.Refusal {
 	if !hasCode {
 		return refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", "Try again:  git causal submit")
 	}
-	return refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
+	refusal := refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
+	refusal.RetryAfterSeconds = api.ParseRetryAfterSeconds(text)
+	return refusal
 }
 
 // pushToBranch submits request.Commit to branch, or creates the branch. After

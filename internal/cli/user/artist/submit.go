@@ -137,7 +137,7 @@ func (s *Session) landCommit(
 		if api.GetCode(failure) == api.CodeOutcomeUnknown {
 			unknownOutcome = failure
 		}
-		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !client.IsRetryable(failure)) {
+		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !isOffline(failure)) {
 			return revision, failure
 		}
 		current, _, err := s.server.GetBranch(ctx, branch.Name)

@@ -28,6 +28,8 @@ const (
 
 	// attemptTimeout is the wait for the reply of a replica that answers probes.
 	attemptTimeout = 20 * time.Second
+	// overloadTimeout is how long a request is repeated while the replicas answer with a retry time.
+	overloadTimeout = 2 * time.Minute
 	// probeTimeout is the wait for a replica's status or health.
 	probeTimeout = 2 * time.Second
 )
@@ -130,6 +132,7 @@ func (r *Remote) NewClient(ctx context.Context, credentials Credentials) (*clien
 	return client.New(client.Config{
 		ReplicaURLs: r.ReplicaURLs, Repository: r.Repository, User: credentials.User, Token: credentials.Token,
 		HTTPClient: httpClient, AttemptTimeout: attemptTimeout, ProbeTimeout: probeTimeout, WorkingCopy: r.WorkingCopy,
+		OverloadTimeout: overloadTimeout,
 	})
 }
 
