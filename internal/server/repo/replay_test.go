@@ -149,10 +149,13 @@ func TestCrashesDuringReplayLandEachPushOnce(t *testing.T) {
 	repository, _ := seedRepository(cluster)
 	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
 	cutOffReplicaC(cluster)
-	const pushCount = 8
+	// Such a push is too large for the log and ends its batch, so each takes a command.
+	const pushCount, randomByteCount = 8, 300 << 10
 	var last string
 	for index := range pushCount {
-		last = carol.CommitFile(fmt.Sprintf("carol/%d.txt", index), "text\n")
+		content := make([]byte, randomByteCount)
+		_, _ = rand.Read(content)
+		last = carol.CommitFile(fmt.Sprintf("carol/%d.txt", index), fmt.Sprintf("%x\n", content))
 		pushProvisionally(t, carol, "main")
 	}
 	alice.CommitFile("alice.txt", "text\n")

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A batch ends at maxReplayBatchLength entries or maxReplayBatchBytes of packs.
+	// A batch ends at maxReplayBatchLength entries or maxReplayBatchBytes of packs, or with a pack that is too large for the log.
 	maxReplayBatchLength = 512
 	maxReplayBatchBytes  = 1 << 20
 	// It also ends after maxReplayBatchTime of evaluation. The longer that takes, the likelier another
@@ -78,7 +78,8 @@ func (b *replayBatch) evaluate(ctx context.Context, txn *state.Txn) error {
 		for _, command := range attempt.commands {
 			pendingTips[command.Ref] = command.New
 		}
-		if changesRules(attempt.plan) || txn.CountAppendedBytes() > maxReplayBatchBytes || time.Now().After(deadline) {
+		isFull := txn.CountAppendedBytes() > maxReplayBatchBytes || attempt.packed != nil && attempt.packed.needsReplication
+		if isFull || changesRules(attempt.plan) || time.Now().After(deadline) {
 			break
 		}
 	}
