@@ -17,6 +17,8 @@ type provisionalPlans struct {
 	mutex     sync.Mutex
 	branches  map[string]chain.Branch
 	standings map[scopedCommit]chain.Standing
+	// isAccepted has the commits of standings.
+	isAccepted map[oid.ID]bool
 }
 
 type scopedCommit struct {
@@ -32,6 +34,7 @@ func (s *session) getProvisionalPlans() *provisionalPlans {
 	}
 	plans := &provisionalPlans{
 		sequence: sequence, branches: map[string]chain.Branch{}, standings: map[scopedCommit]chain.Standing{},
+		isAccepted: map[oid.ID]bool{},
 	}
 	s.provisionalPlans.Store(s.request.Repository, plans)
 	return plans
@@ -49,6 +52,7 @@ func (p *provisionalPlans) addPlan(plan *chain.Plan) {
 	}
 	for _, membership := range plan.Memberships {
 		p.standings[scopedCommit{membership.Scope, membership.Commit}] = membership.Standing
+		p.isAccepted[membership.Commit] = true
 	}
 }
 
@@ -70,6 +74,16 @@ func (p *provisionalPlans) getStanding(commit oid.ID, scope string) (standing ch
 type provisionalLedger struct {
 	ledger
 	plans *provisionalPlans
+}
+
+func (l provisionalLedger) FindAcceptance(commit oid.ID) (isAccepted bool, candidates []chain.Scope, err error) {
+	l.plans.mutex.Lock()
+	isAccepted = l.plans.isAccepted[commit]
+	l.plans.mutex.Unlock()
+	if isAccepted {
+		return true, nil, nil
+	}
+	return l.ledger.FindAcceptance(commit)
 }
 
 func (l provisionalLedger) GetBranch(name string) (chain.Branch, bool, error) {

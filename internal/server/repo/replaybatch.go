@@ -115,7 +115,8 @@ func (b *replayBatch) evaluateEntry(
 // changesRules reports whether a later push would be checked against more of plan than its
 // branches and memberships. The check reads the rest from the view, where it is not yet.
 func changesRules(plan *chain.Plan) bool {
-	return plan.ChangesAttributes || len(plan.NewScopes) > 0 || len(plan.Files) > 0 || len(plan.Anchors) > 0
+	return plan.ChangesAttributes || len(plan.NewScopes) > 0 || len(plan.Files) > 0 ||
+		len(plan.Anchors) > 0 || len(plan.Reuses) > 0
 }
 
 // listDivergedRevisions returns the tips of the caller's diverged refs, including those in pendingTips.

@@ -1,0 +1,69 @@
+# Overload
+
+## Problem
+
+Each class of request had one concurrency limit, and nothing else. One user's stalled requests filled a class: 2 shallow clones,
+8 large batches, 600 uploads or 1,024 pushes. Nothing bounded memory: a 20 KB push that adds 200,000 files took 1.25 GB, and
+sixteen took over 7 GB. Go has no priorities, so that work also delayed locks and Raft.
+
+## Options
+
+These were weighed by reasoning, and only the last of each table was built.
+
+| Cores | Why not |
+|---|---|
+| A core for the whole request | A slow client or a round trip holds it. |
+| A semaphore around computation | Nothing preempts a holder, so a few 3 s pushes delay every one-file push by 3 s. A holder that waits for a mutex of a request that waits for a core is a deadlock. |
+| Yield at every `ctx.Err()` | Some of those calls hold shared mutexes. |
+| A core counts against other users for 25 ms, and against its own user until it is freed | Chosen. Long work of many users can exceed the budget's cores; the memory classes bound how much of it there is. |
+
+| Memory | Why not |
+|---|---|
+| Estimate from the pack's size | Trees that repeat a subtree make it wrong by a factor of 60,000. |
+| One weighted semaphore | A request learns its size in steps, so two that each hold some wait for each other. In order of arrival a large waiter blocks small ones, and otherwise it starves. |
+| Size classes with their own slots; a request only moves up | Chosen. It wastes up to 8 times the memory within a class. A long diff is counted before it is visited, which costs a second walk. |
+
+The 6 KiB per changed file come from the 1.25 GB above. The 4 KiB per JSON value are an estimate. The peak memory of sixteen
+such pushes was not measured again; the test checks that they pass through the class with one slot.
+
+## Small uploads
+
+git-lfs keeps 8 uploads in flight, and each waited for a majority: 8 objects per round trip, whatever the bandwidth.
+
+| Option | Result |
+|---|---|
+| Acknowledge every upload after the local sync | Still two syncs per object in each of 8 connections, and the push of one file gains a trip. Not built. |
+| Acknowledge the small objects of large batches from memory, and store and forward them in groups | Chosen. |
+
+A group records no confirmation. The push asks every store as it does for an upload through another replica, and that `Stat` syncs
+each directory once. So the argument for durability did not change, and the forwarding is only a prefetch. One thing had to change:
+a search gave the last replica 1 s after a majority had answered, and that replica may now have the only copy.
+
+The quota is in memory and per replica. Replicating it would put a command on each upload. An import brings tens of terabytes before its
+first push, so no quota that protects a disk admits one; admins are exempt instead.
+
+## Replay
+
+Each provisional push was replayed with a barrier, a command and a directory sync, and every new branch waited for all of them. Each
+provisional push also checked all earlier ones again. Now a batch shares the three, and the plans of earlier pushes are kept while the state does not change.
+
+The first batches also took packs that are too large for the log, and replicated them one after another before one commit. The crash test showed
+it by finishing in one step. Such a pack now ends its batch.
+
+A batch is one compare-and-swap from the office's own replica. If other offices move its branch more often than once per round trip, it keeps
+conflicting, as a single push did. Each conflict halves the batch; sending it through the leader's sequencer would end that, and is not built.
+
+## Figures
+
+`BenchmarkPushSmallFiles` and `BenchmarkReplay`, with links of 66, 81 and 140 ms. "Before" is one run on a machine with a load average near 80, so only
+its times that are made of round trips compare well. "After" is on an idle 32-core machine, three runs of the first and two of the second.
+
+| | Before | After |
+|---|---|---|
+| `git push` of 10,000 LFS files of 2 KiB | 107 s | 6.2 to 6.4 s |
+| Replay of 1,000 pushes onto a moved `main` | 171 s | 1.3 s |
+| Push of an unrelated new branch meanwhile | 171 s | 0.36 s |
+| `git push` while cut off: first 50; last 50 of 1,000 | 65; 129 ms | 38 to 41; 42 to 45 ms |
+
+The replay's floor is two trips per batch, 0.3 s for two batches, plus 1,000 merges. The target for the small files was 5 s. Their floor is git-lfs's own
+time plus three trips. The time was not divided between the client, 30,000 file syncs on one disk, and the push.
