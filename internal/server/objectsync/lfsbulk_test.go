@@ -19,8 +19,8 @@ func (s *faultyStore) PutBytes(ctx context.Context, namespace string, content []
 	return s.Directory.PutBytes(ctx, namespace, content)
 }
 
-func (r *testReplica) uploadInBulk(user string, object testObject) error {
-	return r.UploadBulkLFS(r.cluster.t.Context(), testRepository, user, object.Object, bytes.NewReader(object.content))
+func (r *testReplica) uploadInBulk(object testObject) error {
+	return r.UploadBulkLFS(r.cluster.t.Context(), testRepository, "alice", object.Object, bytes.NewReader(object.content))
 }
 
 func TestBulkUploadsWaitForNoPeerAndTheirPushWaitsForAMajority(t *testing.T) {
@@ -31,7 +31,7 @@ func TestBulkUploadsWaitForNoPeerAndTheirPushWaitsForAMajority(t *testing.T) {
 	var objects []blobstore.Object
 	for index := range 300 {
 		object := generateObject(100 * index)
-		require.NoError(t, cluster.a.uploadInBulk("alice", object))
+		require.NoError(t, cluster.a.uploadInBulk(object))
 		uploaded, objects = append(uploaded, object), append(objects, object.Object)
 	}
 	last := uploaded[len(uploaded)-1]
@@ -53,25 +53,25 @@ func TestAPushAtAnotherReplicaCopiesABulkUploadThatWasNotForwarded(t *testing.T)
 	cluster.b.store.isDown.Store(true)
 	cluster.c.store.isDown.Store(true)
 	object := generateObject(1000)
-	require.NoError(t, cluster.a.uploadInBulk("alice", object))
+	require.NoError(t, cluster.a.uploadInBulk(object))
 	_, err := cluster.a.confirm(object.Object)
 	require.ErrorIs(t, err, ErrUnavailable)
 	// Later uploads report the failure themselves.
-	require.ErrorIs(t, cluster.a.uploadInBulk("alice", generateObject(1000)), ErrUnavailable)
+	require.ErrorIs(t, cluster.a.uploadInBulk(generateObject(1000)), ErrUnavailable)
 
 	cluster.b.store.isDown.Store(false)
 	missing, err := cluster.b.confirm(object.Object)
 	require.NoError(t, err)
 	require.Empty(t, missing)
 	require.Equal(t, 2, cluster.countValidCopies(object), "copy count")
-	require.NoError(t, cluster.a.uploadInBulk("alice", generateObject(1000)))
+	require.NoError(t, cluster.a.uploadInBulk(generateObject(1000)))
 	require.False(t, cluster.a.bulk.isFailing.Load())
 }
 
 func TestABulkUploadThatNoStoreKeptIsMissingFromItsPush(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object := generateObject(1000)
-	require.NoError(t, cluster.a.uploadInBulk("alice", object))
+	require.NoError(t, cluster.a.uploadInBulk(object))
 	waitUntil(t, "all replicas have the object", func() bool { return cluster.countValidCopies(object) == 3 })
 	for _, replica := range cluster.replicas {
 		require.NoError(t, os.Remove(replica.store.GetPath(testRepository, object.ID)))
@@ -85,10 +85,10 @@ func TestBulkUploadsAreVerifiedAndThoseOfLostObjectsWaitForAMajority(t *testing.
 	cluster := startTestCluster(t, "xyz")
 	object := generateObject(1000)
 	for _, content := range [][]byte{object.content[1:], make([]byte, 1000), append(bytes.Clone(object.content), 0)} {
-		require.ErrorIs(t, cluster.a.uploadInBulk("alice", testObject{object.Object, content}), blobstore.ErrInvalidContent)
+		require.ErrorIs(t, cluster.a.uploadInBulk(testObject{object.Object, content}), blobstore.ErrInvalidContent)
 	}
 	cluster.a.recordObjects(object)
-	require.NoError(t, cluster.a.uploadInBulk("alice", object))
+	require.NoError(t, cluster.a.uploadInBulk(object))
 	require.GreaterOrEqual(t, cluster.countValidCopies(object), 2)
 }
 
