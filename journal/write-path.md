@@ -54,3 +54,11 @@ would remove that, but needs versions that are read through a pointer, and a sea
 Each new commit was looked up in every scope, and each created scope listed and sorted all the others. A push that created
 5,000 scopes did not finish in 100 s. It now takes the server 0.6 s, and Git itself 24 s to match the refs before it sends
 them. I first took those 24 s for the server's, until a trace showed them before the request.
+
+## Large moves
+
+A refused lock of a moved file diffed the whole move. The diffs of large revisions are now cached: for 200,000 moved files
+the first refusal takes 790 ms and the next 6 ms. The push and the plan of that move took 45 s and 80 s at a load average
+of 150. Profiles of their first 14 s showed nothing quadratic: the push is spread over maps, the garbage collector and
+Pebble, and 42% of the plan was point reads of Pebble. Resolving a link from its file's head removes most of those reads,
+and I did not time the result.
