@@ -23,8 +23,15 @@ These were weighed by reasoning, and only the last of each table was built.
 | One weighted semaphore | A request learns its size in steps, so two that each hold some wait for each other. In order of arrival a large waiter blocks small ones, and otherwise it starves. |
 | Size classes with their own slots; a request only moves up | Chosen. It wastes up to 8 times the memory within a class. A long diff is counted before it is visited, which costs a second walk. |
 
-The 6 KiB per changed file come from the 1.25 GB above. The 4 KiB per JSON value are an estimate. The peak memory of sixteen
-such pushes was not measured again; the test checks that they pass through the class with one slot.
+The 6 KiB per changed file come from the 1.25 GB above. The 4 KiB per JSON value are an estimate.
+
+Four such pushes at once, with another user locking every 20 ms; one run each, on 6 cores per replica at a load average near 80. The
+later code also has staged commands, which share the credit for the locks.
+
+| | Peak resident memory | Slowest lock | Failed locks | Failed pushes | All four |
+|---|---|---|---|---|---|
+| Before | 4.1 GB | 18 s | 156 | 2 | 66 s |
+| After | 1.5 GB | 0.18 s | 0 | 0 | 72 s |
 
 ## Small uploads
 
