@@ -35,7 +35,7 @@ type bulkRound struct {
 // prepareBulkRounds gives each round files that nobody else uses, and a new branch at the trunk's tip.
 func (m *mixedTraffic) prepareBulkRounds() error {
 	driver := m.driver
-	for elapsed := m.getBulkStart(0); elapsed < m.workload.Duration && m.workload.Mix.BulkFileCount > 0; elapsed += bulkPeriod {
+	for m.workload.Mix.BulkFileCount > 0 && m.getBulkStart(len(m.bulkRounds)) < m.workload.Duration {
 		files, err := driver.ReserveFiles(m.workload.Mix.BulkFileCount, 1)
 		if err != nil {
 			return err
@@ -48,12 +48,21 @@ func (m *mixedTraffic) prepareBulkRounds() error {
 		for index, file := range files {
 			object := driver.NewLFSObject()
 			round.objects = append(round.objects, object)
-			edits[index] = repogen.Edit{Path: driver.Repository.GetPath(file), Blob: pack.AddBlob(object.Pointer.Encode())}
+			edits[index] = repogen.Edit{
+				Path: driver.Repository.GetPath(file),
+				Blob: pack.AddBlob(object.Pointer.Encode()),
+			}
 		}
 		user := round.artist.user
 		round.commit = NewCommit(&pack, user, edits, base)
 		round.pack = pack.Encode()
-		if err := driver.CreateBranch(0, user, round.artist.branch.Name, base.ID, new(repogen.Pack).Encode()); err != nil {
+		if err := driver.CreateBranch(
+			0,
+			user,
+			round.artist.branch.Name,
+			base.ID,
+			new(repogen.Pack).Encode(),
+		); err != nil {
 			return err
 		}
 		m.bulkRounds = append(m.bulkRounds, round)
@@ -69,7 +78,10 @@ func (m *mixedTraffic) getBulkStart(roundIndex int) time.Duration {
 func (m *mixedTraffic) runBackground(ctx context.Context, run *run) {
 	for index, round := range m.bulkRounds {
 		if scheduled := run.measureFrom + m.getBulkStart(index); run.sleepUntil(ctx, scheduled) {
-			run.startClient(func(metrics *metrics, _ record.Time) error { return m.runBulkRound(ctx, metrics, round) }, scheduled)
+			run.startClient(
+				func(metrics *metrics, _ record.Time) error { return m.runBulkRound(ctx, metrics, round) },
+				scheduled,
+			)
 		}
 	}
 }

@@ -54,12 +54,14 @@ func (m Mix) validate() error {
 	if m.BurstFactor >= 1 && lowestRate >= 0 && lowestShare >= 0 && highestShare <= 1 {
 		return nil
 	}
-	return errors.New("the workload mixed needs a burst factor of at least 1, shares from 0 to 1, and no negative value")
+	return errors.New(
+		"the workload mixed needs a burst factor of at least 1, shares from 0 to 1, and no negative value",
+	)
 }
 
 func (w Workload) getBurstPeriod() time.Duration { return min(w.Duration, MaxBurstPeriod) }
 
-// getPhase returns the number of burst periods in elapsed, plus a whole number that keeps the warm-up positive.
+// getPhase returns the burst periods in elapsed, plus a whole number that keeps the warm-up positive.
 func (w Workload) getPhase(elapsed time.Duration) float64 {
 	period := w.getBurstPeriod().Seconds()
 	return elapsed.Seconds()/period + math.Ceil(w.Warmup.Seconds()/period)

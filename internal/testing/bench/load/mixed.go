@@ -93,7 +93,10 @@ func (m *mixedTraffic) createStaleBranches(ctx context.Context, count int) ([]*t
 			branch := m.addBranch(NewCommit(&pack, driver.StandingUser, []repogen.Edit{edit}, Commit(fork)))
 			branch.ownFiles = []int{file}
 			branches = append(branches, branch)
-			push.Commands = append(push.Commands, gitproto.Command{Ref: "refs/heads/" + branch.Name, New: branch.GetTip().ID})
+			push.Commands = append(
+				push.Commands,
+				gitproto.Command{Ref: "refs/heads/" + branch.Name, New: branch.GetTip().ID},
+			)
 		}
 		push.Pack = pack.Encode()
 		pushes = append(pushes, push)
@@ -125,7 +128,10 @@ func (m *mixedTraffic) listStreams(ctx context.Context) []stream {
 	workload := m.workload
 	return []stream{
 		{workload.getPeakLockRate(), m.planLock},
-		{workload.PushRate, func(random *rand.Rand, elapsed time.Duration) task { return m.planEdit(ctx, random, elapsed) }},
+		{
+			workload.PushRate,
+			func(random *rand.Rand, elapsed time.Duration) task { return m.planEdit(ctx, random, elapsed) },
+		},
 		{workload.Mix.CheckRate, m.planCheck},
 		newSteadyStream(workload.FetchRate, m.planFetch),
 		newSteadyStream(workload.ListRate, m.driver.planList),
@@ -136,8 +142,11 @@ func (m *mixedTraffic) listStreams(ctx context.Context) []stream {
 
 func (m *mixedTraffic) checkResults() {
 	for _, submission := range m.trunk.unplaced {
-		m.driver.Record.AddViolation("the submit of %s was answered with revision %s, which is not its rebuild on the trunk",
-			submission.getTip().ID, submission.revision)
+		m.driver.Record.AddViolation(
+			"the submit of %s was answered with revision %s, which is not its rebuild on the trunk",
+			submission.getTip().ID,
+			submission.revision,
+		)
 	}
 	m.checkFetchedTips()
 	for _, round := range m.bulkRounds {

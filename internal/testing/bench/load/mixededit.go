@@ -85,7 +85,11 @@ func (s *artistSession) runEditCycle(ctx context.Context, plan editPlan, schedul
 }
 
 // acquire requests the lock up to attemptCount times. It returns nil if none was granted.
-func (s *artistSession) acquire(attemptCount int, mergesTrunk bool, scheduled record.Time) (*record.LockRequest, error) {
+func (s *artistSession) acquire(
+	attemptCount int,
+	mergesTrunk bool,
+	scheduled record.Time,
+) (*record.LockRequest, error) {
 	// A branch never moves back along a chain, so the base revision decides even if a push is in flight.
 	lock := func(scheduled record.Time) (*record.LockRequest, error) {
 		base := s.branch.GetTip()
@@ -153,7 +157,11 @@ func (s *artistSession) pushOwnEdit(ctx context.Context, object repogen.LFSObjec
 func (s *artistSession) submitEdit(ctx context.Context, grant *record.LockRequest, object repogen.LFSObject) error {
 	path, pointer, clock := s.File.Path, object.Pointer.Encode(), s.driver.Record
 	headBlob := s.branch.GetTip().Tree.FindBlob(path)
-	edit := record.Edit{Blob: new(repogen.Pack).AddBlob(pointer), Author: s.User.Name, Branch: s.traffic.trunk.branch.Name}
+	edit := record.Edit{
+		Blob:   new(repogen.Pack).AddBlob(pointer),
+		Author: s.User.Name,
+		Branch: s.traffic.trunk.branch.Name,
+	}
 	edit.Sent = clock.GetTime()
 	link := s.File.BeginEdit(edit)
 	grant.Release.Sent = edit.Sent

@@ -37,7 +37,11 @@ func (m *mixedTraffic) planFetch(random *rand.Rand) task {
 		}
 		_, err := driver.Retry(artist.office, func(office int) (err error) {
 			endpoint := driver.Offices[office].Endpoint
-			if fetch.tip, fetch.isStale, err = endpoint.FindTip(artist.user, "refs/heads/", api.DefaultBranch); err != nil {
+			if fetch.tip, fetch.isStale, err = endpoint.FindTip(
+				artist.user,
+				"refs/heads/",
+				api.DefaultBranch,
+			); err != nil {
 				return err
 			}
 			fetch.objectCount, err = endpoint.FetchPack(artist.user, fetch.tip, known)

@@ -124,7 +124,10 @@ func (m *mixedTraffic) lockFiles(artist *artist, files []*record.File) ([]*recor
 			request.Outcome, request.LockID = record.Granted, lock.ID
 		}
 	}
-	isIncomplete := slices.ContainsFunc(requests, func(request *record.LockRequest) bool { return request.LockID == "" })
+	isIncomplete := slices.ContainsFunc(
+		requests,
+		func(request *record.LockRequest) bool { return request.LockID == "" },
+	)
 	if err == nil && (isIncomplete || len(reply.Locks) != len(requests)) {
 		err = fmt.Errorf("the grant of %d files from %s on lists other locks", len(paths), paths[0])
 	}

@@ -95,7 +95,10 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 			// A new text edit keeps the landing from being empty when others have carried all of the branch's work.
 			note := repogen.Edit{Path: notePath, Blob: next.pack.AddBlob(m.driver.NewText())}
 			edits := m.listUnlandedEdits(tip, base, ownFiles)
-			edits = append(slices.DeleteFunc(edits, func(edit repogen.Edit) bool { return edit.Path == notePath }), note)
+			edits = append(
+				slices.DeleteFunc(edits, func(edit repogen.Edit) bool { return edit.Path == notePath }),
+				note,
+			)
 			switch landingIndex % landingMethodCount {
 			case landByMerge:
 				next.addMerge(tip, edits)

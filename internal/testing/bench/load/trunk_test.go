@@ -15,7 +15,12 @@ import (
 // newTestSubmissions returns a trunk, and for each path a submission that edits it on the trunk's tip.
 func newTestSubmissions(paths ...string) (*trunk, []*submission) {
 	user := protocol.NewUser("alice", "")
-	base := NewCommit(&repogen.Pack{}, user, []repogen.Edit{{Path: "a", Blob: oid.ID{1}}}, Commit{Tree: &repogen.Tree{}})
+	base := NewCommit(
+		&repogen.Pack{},
+		user,
+		[]repogen.Edit{{Path: "a", Blob: oid.ID{1}}},
+		Commit{Tree: &repogen.Tree{}},
+	)
 	var submissions []*submission
 	for index, path := range paths {
 		next := newSubmission(user, base)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/flate"
@@ -60,7 +61,7 @@ var cursorField = []byte(`"cursor":`)
 // compresses it as a segment that refers to no earlier data (package gzipsegment), so only its offset is unknown.
 func inflateLastSegment(tail []byte) []byte {
 	inflater := flate.NewReader(nil)
-	for offset := len(tail) - 1; offset >= 0; offset-- {
+	for offset := range slices.Backward(tail) {
 		_ = inflater.(flate.Resetter).Reset(bytes.NewReader(tail[offset:]), nil) // Reset never fails.
 		if text, err := io.ReadAll(inflater); err == nil && bytes.Contains(text, cursorField) {
 			return text

@@ -31,7 +31,10 @@ func (s *session) addProfiling(workload load.Workload) load.Workload {
 				}
 			})
 		}
-		startProfile("driver.cpu", func(output io.Writer) error { return profileDriver(ctx, output, workload.Duration) })
+		startProfile(
+			"driver.cpu",
+			func(output io.Writer) error { return profileDriver(ctx, output, workload.Duration) },
+		)
 		for _, office := range s.Offices {
 			startProfile(office.Name+".cpu", func(output io.Writer) error {
 				route := fmt.Sprintf("profile?seconds=%.0f", math.Ceil(workload.Duration.Seconds()))
