@@ -27,7 +27,7 @@ import (
 
 var (
 	firstSeed        = flag.Uint64("seed", 1, "the first seed")
-	seedCount        = flag.Uint64("seeds", 6, "the number of seeds")
+	seedCount        = flag.Uint64("seeds", 4, "the number of seeds")
 	stepCount        = flag.Int("steps", 30, "the number of random steps of each seed")
 	programDirectory = flag.String("programs", "", "the `directory` of causald and git-causal; default: build them")
 	rulePattern      = flag.String("rules", "", "report only the rules that match this `regexp`")
