@@ -1,0 +1,144 @@
+# The model test of whole clones
+
+## The problem
+
+The property test of the chain rule passed, and ordinary work still lost edits. The losses were above the rule: in the
+client, in stock Git, and in the commands that refusals advised. Only a test of real clones can see those.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How to know an edit's origin | Each edit appends a unique line, so bytes list their own history | A table of parent versions: a line merge of text has no entry in it |
+| What to compare | Sets of edits per asset, between a tip and every commit that it gained | A second implementation of positions: it would share the rule's mistakes |
+| How to reach the server | `causald dev`, `cluster.json` and plain HTTP, so any version runs | The test cluster package, which writes the current configuration |
+| Where to read commits | One `git cat-file` over all clones' objects, fetching on a miss | A fetch after each change: 8% of the CPU time |
+| How to pick steps | Weights that each seed scales again, and arguments drawn from the current state | |
+
+A seed of 30 steps costs 12 to 16 CPU seconds, half of it in the kernel, and nearly all in `git`, `git-lfs` and `git-causal`.
+The aim was a few seconds. 2,000 seeds take 4 to 12 minutes on 16 virtual machines of 8 cores, whose speeds differ.
+
+## What it finds in 5ce105f
+
+Seeds 1 to 512, with `-keep-going`. The examples were confirmed with `-shrink`, except seed 35.
+
+| Fault | Seeds that break its rule | Example |
+|---|---|---|
+| A stale move passes for a carry of another user's delete | Among the 35 with `edit-lost`; 2 of 8 shrunk candidates | 485, 229 |
+| `lock --sync` publishes half of a move | 186 (36%), `vanished` after a lock | 35 |
+| A merge drops a text edit from before the file was lockable | About 13 of the 35, most of them through `lock --sync` | 300 |
+| `git revert` reverts only the code | 5 (1%), `change-ignored` | 399, 390 |
+
+## The current programs
+
+| Run | Seeds | Failed |
+|---|---|---|
+| After the fixes of the known faults | 1 to 432 | 51 |
+| The same seeds, after fixes of their failures | 1 to 432 | 15 |
+| The same programs, new seeds | 433 to 1,392 | 89 |
+| After two more rounds, new seeds | 1,401 to 1,880 | 19 |
+| The last run | 1 to 2,000 | 30 |
+
+It does not pass 2,000 seeds. The rate on seeds that had been fixed was a third of that on new ones, so the last row,
+whose seeds were mostly seen before, is too low an estimate. Its failures:
+
+| Rule | Seeds |
+|---|---|
+| `forked` | 35, 47, 58, 280, 465, 792, 853, 1030, 1107, 1322, 1689, 1730, 1911, 1932 |
+| `no-progress` | 43, 52, 113, 235, 441, 728, 1136, 1777, 1892 |
+| `vanished` | 194, 382, 521, 767, 1161 |
+| `edit-lost`, `undo-lost` | 1228, 1379 |
+
+Of those that were read, most combine a move with a retract of part of it, or with a version that a user put back. In 382,
+`merge --ours` of a file that the other scope deleted also drops a new file of the same commit, which counts as its destination.
+
+The fixes are in the changelog under "Moves, retracts and advice". Two of them are stricter than the first design of moves: a
+repeated delete beside any new file is refused, and so is a destination beside its source. Each refuses a rare valid commit, with
+advice that loses nothing. The alternative was a silent fork.
+
+## Wrong guesses about the oracle
+
+Each of these reported something that a user had chosen, and was corrected for only the edits or the asset concerned.
+
+- A conflicting revert that advice finished still counted as cancelled.
+- `lock --take` is a choice where its message says that it discards the branch's edit.
+- An edit that a user deleted is not lost again when someone puts an older version back.
+- The edits of a deleted branch stay in the chain, so dropping a carry of them destroys nothing.
+- A user's own `git merge --abort` can overwrite uncommitted changes, as Git documents. An advised one must not.
+
+Three things are excused because no server can see them, and are counted as "stock Git made a copy": a rebase or an update
+that turns an unpushed move into a copy, a revert or cherry-pick that creates a file again, and a stock merge of two scopes' moves.
+
+## What the seeds exercised
+
+From 1,864 seeds of the last run. An action succeeds if it does what the user intended, and advice if it exits with 0;
+advice that is refused is followed further. Advised commands with fewer than 50 runs are left out.
+
+| Action or advice | Ran | Succeeded |
+|---|---|---|
+| action `attributes lockable` | 1057 | 1056 |
+| action `attributes mergeable` | 549 | 548 |
+| action `cherry-pick` | 1027 | 457 |
+| action `create` | 1235 | 1063 |
+| action `delete-branch` | 374 | 323 |
+| action `delete` | 3515 | 2481 |
+| action `edit` | 14775 | 10932 |
+| action `finish` | 1877 | 1255 |
+| action `lock` | 1799 | 1498 |
+| action `merge causal` | 1355 | 1154 |
+| action `merge git` | 1395 | 1016 |
+| action `move plain` | 1792 | 1223 |
+| action `move redirector` | 1739 | 1226 |
+| action `move rewritten` | 3630 | 2502 |
+| action `offline` | 1050 | 1050 |
+| action `online` | 516 | 451 |
+| action `pop` | 149 | 96 |
+| action `pull merge` | 603 | 443 |
+| action `pull rebase` | 615 | 442 |
+| action `rebase` | 344 | 219 |
+| action `rescue` | 1277 | 1234 |
+| action `retract` | 1280 | 785 |
+| action `revert` | 2990 | 1697 |
+| action `settle` | 1837 | 1837 |
+| action `setup` | 1864 | 1864 |
+| action `squash` | 679 | 351 |
+| action `stash` | 373 | 369 |
+| action `status` | 1859 | 1859 |
+| action `switch` | 6973 | 6362 |
+| action `unlock all` | 241 | 217 |
+| action `unlock causal` | 473 | 420 |
+| action `unlock lfs` | 244 | 199 |
+| advice `git -c --continue` | 55 | 52 |
+| advice `git add --force && git commit -m && git causal merge` | 54 | 6 |
+| advice `git branch --set-upstream-to --show-current` | 111 | 108 |
+| advice `git causal lock && git fetch && git restore --source` | 162 | 101 |
+| advice `git causal lock --move --sync` | 253 | 122 |
+| advice `git causal lock --move` | 478 | 446 |
+| advice `git causal lock --sync` | 857 | 742 |
+| advice `git causal lock --take --move` | 125 | 121 |
+| advice `git causal lock --take` | 2674 | 2294 |
+| advice `git causal lock --wait --sync` | 887 | 379 |
+| advice `git causal lock --wait` | 3173 | 2613 |
+| advice `git causal lock` | 4667 | 4311 |
+| advice `git causal merge --ours` | 87 | 62 |
+| advice `git causal merge --theirs` | 85 | 58 |
+| advice `git causal merge` | 573 | 92 |
+| advice `git causal rescue && git causal merge` | 131 | 110 |
+| advice `git causal rescue` | 4146 | 4145 |
+| advice `git causal retract --branch --reason` | 850 | 425 |
+| advice `git causal retract --branch --user --reason` | 196 | 165 |
+| advice `git causal retract --branch --user --scope --reason` | 167 | 111 |
+| advice `git causal retract` | 478 | 52 |
+| advice `git causal status` | 63 | 63 |
+| advice `git causal submit --land` | 72 | 72 |
+| advice `git causal submit --overwrite` | 63 | 61 |
+| advice `git causal submit -m` | 198 | 142 |
+| advice `git causal submit` | 2490 | 2006 |
+| advice `git causal unlock --force` | 809 | 808 |
+| advice `git causal unlock` | 75 | 73 |
+| advice `git commit --no-edit --include && git causal submit` | 963 | 903 |
+| advice `git fetch && git merge && git push` | 295 | 131 |
+| advice `git pull` | 154 | 134 |
+| advice `git push -u` | 217 | 201 |
+| advice `git restore --source` | 819 | 790 |
+| advice `git switch` | 170 | 170 |
