@@ -49,8 +49,9 @@ whose seeds were mostly seen before, is too low an estimate. Its failures:
 | `vanished` | 194, 382, 521, 767, 1161 |
 | `edit-lost`, `undo-lost` | 1228, 1379 |
 
-Of those that were read, most combine a move with a retract of part of it, or with a version that a user put back. In 382,
-`merge --ours` of a file that the other scope deleted also drops a new file of the same commit, which counts as its destination.
+Of those that were read, most combine a move with a retract of part of it, or with a version that a user put back.
+Seeds 382, 767 and 1228 were fixed after that run; `conflict-resolution.md` has the causes of the first two. Of 80 new seeds (9,001 to 9,080)
+with those fixes, one failed: 9003 forks an asset that two users moved after a retract.
 
 The fixes are in the changelog under "Moves, retracts and advice". Two of them are stricter than the first design of moves: a
 repeated delete beside any new file is refused, and so is a destination beside its source. Each refuses a rare valid commit, with
