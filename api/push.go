@@ -19,6 +19,9 @@ const (
 	PushOptionScope = "scope"
 )
 
+// QuotaPrefix begins the refusal of an upload past the user's quota. Git LFS prints only a refusal's message.
+const QuotaPrefix = "This upload exceeds your quota"
+
 // Prefixes of the lines with which the server answers an accepted push.
 const (
 	// SubmittedPrefix precedes the revision that a submit became.

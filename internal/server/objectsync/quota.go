@@ -52,9 +52,9 @@ func (q *uploadQuota) check(repository, user string, objects ...blobstore.Object
 		return nil
 	}
 	return api.Refusef(api.CodeTooLarge,
-		"This upload exceeds your quota of %s or %d LFS files that no pushed commit refers to. You have %s in %d files.\n"+
+		api.QuotaPrefix+" of %s or %d LFS files that no pushed commit refers to. You have %s in %d files.\n"+
 			"Pushed files stop counting, so push your commits in parts:  git push origin COMMIT:refs/heads/BRANCH\n"+
-			"Or ask an admin to delete abandoned uploads (causald gc) or to raise upload_quota.",
+			"Or ask an admin to delete abandoned uploads (causald gc --grace 1h) or to raise upload_quota.",
 		humanize.IBytes(uint64(q.maxBytes)), maxUnreferencedCount, humanize.IBytes(uint64(used.byteCount)), used.objectCount)
 }
 

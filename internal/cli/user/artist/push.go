@@ -13,14 +13,25 @@ import (
 	"causal.example/causal/internal/timing"
 )
 
+// refuseFailedUpload advises a repetition, unless the server's refusal in cause would only recur.
+func refuseFailedUpload(cause error) *api.Refusal {
+	const summary = "The upload did not finish, so nothing was pushed."
+	if _, detail, isOverQuota := strings.Cut(cause.Error(), api.QuotaPrefix); isOverQuota {
+		// Git LFS prints the refusal once for each batch.
+		const refusalLineCount = 3
+		lines := strings.Split(api.QuotaPrefix+detail, "\n")
+		return refuse(api.CodeTooLarge, summary, strings.Join(lines[:min(len(lines), refusalLineCount)], "\n"))
+	}
+	return refuse(api.CodeUnavailable, summary, cause.Error(), "Run the command again to resume.")
+}
+
 // push sends request to the replica that answered last, and returns the revision
 // that the commit became.
 func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
 	s.followReplica()
 	if !request.IsCarry {
 		if err := s.workingCopy.UploadLFSObjects(ctx, request.Commit); err != nil {
-			return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx),
-				refuse(api.CodeUnavailable, "The upload did not finish, so nothing was pushed.", err.Error(), "Run the command again to resume."))
+			return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuseFailedUpload(err))
 		}
 	}
 	result, err := s.pushUntilAdmitted(ctx, request)

@@ -3,7 +3,6 @@ package workcopy
 import (
 	"cmp"
 	"context"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,7 +29,8 @@ func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
 	if !filepath.IsAbs(storage) {
 		storage = filepath.Join(c.CommonDirectory, storage)
 	}
-	objectIDs := map[string]bool{}
+	// The oldest commit's objects go first. If the upload quota ends the transfer, that commit can be pushed alone.
+	var objectIDs []string
 	for _, blob := range blobs {
 		content, err := c.objects.read(c.Git, blob, object.TypeBlob)
 		if err != nil {
@@ -39,11 +39,11 @@ func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
 		// An object that is not here came from the server, which refuses the push otherwise.
 		if pointer, isPointer := lfspointer.Parse(content); isPointer {
 			if _, err := os.Stat(filepath.Join(storage, "objects", pointer.OID[:2], pointer.OID[2:4], pointer.OID)); err == nil {
-				objectIDs[pointer.OID] = true
+				objectIDs = append(objectIDs, pointer.OID)
 			}
 		}
 	}
-	for batch := range slices.Chunk(slices.Sorted(maps.Keys(objectIDs)), uploadBatchSize) {
+	for batch := range slices.Chunk(objectIDs, uploadBatchSize) {
 		if err := c.withProgress().Run(ctx, append([]string{"lfs", "push", "--object-id", c.Remote}, batch...)...); err != nil {
 			return err
 		}
@@ -52,10 +52,11 @@ func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
 }
 
 // listNewSmallBlobs returns the blobs that unpushed commits add, that are in the
-// clone, and that are small enough to be pointers.
+// clone, and that are small enough to be pointers. Each is listed once, with the oldest commit's first.
 func (c *Copy) listNewSmallBlobs(ctx context.Context, tip oid.ID) ([]oid.ID, error) {
 	output, err := c.Git.WithSetting("log.showRoot", "true").Read(ctx, "log", "--format=", "--no-abbrev", "--no-renames",
-		"--no-show-signature", "--diff-merges=first-parent", "--raw", "-z", tip.String(), "--not", "--remotes="+c.Remote, "--")
+		"--topo-order", "--reverse", "--no-show-signature", "--diff-merges=first-parent", "--raw", "-z",
+		tip.String(), "--not", "--remotes="+c.Remote, "--")
 	if err != nil {
 		return nil, err
 	}
