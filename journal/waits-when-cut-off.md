@@ -69,6 +69,21 @@ storing LFS objects that peers forwarded or that repair fetched. While a replica
 Not fixed: with a majority that disk is just as slow, and the rule does not apply. In the last run 22 of 126 pushes and submits
 at c took over 2 s outside the rule, after the partition, and one took 37 s. I did not trace them; a push there waits for the replay of its branch.
 
+## Grants at the leader beside a silent follower
+
+In those runs, grant p50 at the leader rose from 12 to 18 ms on 5ce105f to over 50 ms. That did not recur on one machine: `crunch` at 3,000
+lock requests a second went to a and b for 10 s, with c running and then stopped by SIGSTOP. Each cell has three alternating runs.
+
+| Code | Replica c | Grant p50 at the leader, ms | The leader's CPU seconds, with the load of the repository |
+|---|---|---|---|
+| 5ce105f | Running | 2.4, 2.0, 2.2 | 38, 37, 36 |
+| 5ce105f | Stopped | 2.2, 2.2, 2.4 | 34, 35, 32 |
+| d64ee60 | Running | 1.8, 1.9, 3.0 | 34, 38, 36 |
+| d64ee60 | Stopped | 1.8, 1.9, 3.9 | 31, 33, 30 |
+
+In both, uploads are still forwarded to the silent voter, which leaves about 300 dials waiting and takes under 4% of the CPU. The cause on the
+virtual machines is unknown. An untested guess is saturation: c's clients retry at a, which had 4 cores.
+
 ## Pushes that were refused instead of delayed
 
 A review of these changes found three older cases in which a cut-off replica refused a mergeable push. Each now has a test that failed before its fix.
