@@ -21,11 +21,27 @@ func (e *evaluation) findRedirectedFiles(chain *fileChain, link Link) (*linkSet,
 	if err != nil || isCreated {
 		return &linkSet{}, err
 	}
-	content, err := e.History.ReadSmallContent(link.Content, MaxRedirectorSize)
-	if err != nil || !IsRedirector(content) {
+	if isRedirector, err := e.hasRedirectorContent(link); err != nil || !isRedirector {
 		return &linkSet{}, err
 	}
 	return created, nil
+}
+
+func (e *evaluation) hasRedirectorContent(link Link) (bool, error) {
+	if link.Content.IsZero() {
+		return false, nil
+	}
+	content, err := e.History.ReadSmallContent(link.Content, MaxRedirectorSize)
+	return IsRedirector(content), err
+}
+
+// isRedirectorAndAsset reports whether the content of redirector is a redirector, and that of asset is not.
+func (e *evaluation) isRedirectorAndAsset(redirector, asset Link) (bool, error) {
+	if isRedirector, err := e.hasRedirectorContent(redirector); err != nil || !isRedirector {
+		return false, err
+	}
+	isRedirector, err := e.hasRedirectorContent(asset)
+	return !isRedirector, err
 }
 
 // isCreation reports whether link was appended to a delete or to an absent link 0.

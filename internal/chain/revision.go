@@ -160,8 +160,9 @@ func (e *evaluation) findDestinations(chain *fileChain, link Link) (*linkSet, er
 	return e.findRestoredFiles(chain, link)
 }
 
-// findRestoredFiles returns the files to which the revision of link gave an earlier content. The
-// revert of a move that left a redirector creates nothing: it puts the asset back over the redirector.
+// findRestoredFiles returns the files to which the revision of link gave an earlier content, or in
+// which it replaced a redirector. The revert of a move that left a redirector creates nothing: it
+// puts the asset back over the redirector, and Git follows a rename of that to another path.
 func (e *evaluation) findRestoredFiles(chain *fileChain, link Link) (*linkSet, error) {
 	indexed, err := e.loadRevision(chain, link)
 	if err != nil {
@@ -173,8 +174,15 @@ func (e *evaluation) findRestoredFiles(chain *fileChain, link Link) (*linkSet, e
 			return nil, err
 		}
 		edits, err = selectMatches(edits, func(edit fileLink) (bool, error) {
-			_, edited, err := e.readLink(chain.file.Scope, edit)
-			return edited.IsRepeated, err
+			editedChain, edited, err := e.readLink(chain.file.Scope, edit)
+			if err != nil || edited.IsRepeated {
+				return edited.IsRepeated, err
+			}
+			previous, err := editedChain.getLinkBefore(edited)
+			if err != nil {
+				return false, err
+			}
+			return e.isRedirectorAndAsset(previous, edited)
 		})
 		if err != nil {
 			return nil, err
@@ -197,12 +205,22 @@ func (e *evaluation) findMatchingFiles(chain *fileChain, link Link) (*linkSet, e
 	id := indexed.created.source
 	sameContent := getSet(indexed.byContent, indexed.diff.byContent, previous.Content, id)
 	sameName := getSet(indexed.byName, indexed.diff.byName, getFileName(chain.file.Key), id)
-	for _, set := range []*linkSet{sameContent, sameName} {
-		if links, err := e.resolveLinks(set); err != nil || len(links) > 0 {
-			return set, err
-		}
+	if links, err := e.resolveLinks(sameContent); err != nil || len(links) > 0 {
+		return sameContent, err
 	}
-	return &linkSet{}, nil
+	links, err := e.resolveLinks(sameName)
+	if err != nil || len(links) == 0 {
+		return &linkSet{}, err
+	}
+	// One commit can hold two moves of an asset. The file with its name is then only a redirector.
+	_, match, err := e.readLink(chain.file.Scope, links[0])
+	if err != nil {
+		return nil, err
+	}
+	if isRedirector, err := e.isRedirectorAndAsset(match, previous); err != nil || isRedirector && len(links) == 1 {
+		return &linkSet{}, err
+	}
+	return sameName, nil
 }
 
 // findCreatedFiles returns the files that the revision of link created.
