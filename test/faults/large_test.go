@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -20,8 +21,8 @@ import (
 )
 
 const (
-	// stagedFileCount makes a lock request a staged command of about ten pieces.
-	stagedFileCount = 12_000
+	// stagedFileCount long, random names make a lock request a staged command of over ten pieces.
+	stagedFileCount, namePartCount = 2400, 8
 	// stageBytesPerSecond makes those pieces take seconds, so that a fault falls between them.
 	stageBytesPerSecond = 100_000
 )
@@ -79,7 +80,11 @@ func (r *stagedRound) run(directory string, inject func()) int {
 		r.proposer = "c"
 	}
 	for index := range stagedFileCount {
-		r.paths = append(r.paths, fmt.Sprintf("%s/%d/%d.uasset", directory, index/200, index))
+		name := ""
+		for range namePartCount {
+			name += strings.ToLower(rand.Text())
+		}
+		r.paths = append(r.paths, fmt.Sprintf("%s/%d/%s.uasset", directory, index/200, name))
 	}
 	readCtx, stopReaders := context.WithCancel(t.Context())
 	defer stopReaders()
@@ -131,7 +136,7 @@ func (r *stagedRound) countLocks(ctx context.Context, replicaName, directory str
 
 // findPartialList lists the locks until ctx ends, and returns an error if a list has only some of them.
 func (r *stagedRound) findPartialList(ctx context.Context, replicaName, directory string) error {
-	for timing.Sleep(ctx, 50*time.Millisecond) {
+	for timing.Sleep(ctx, 100*time.Millisecond) {
 		if count, err := r.countLocks(ctx, replicaName, directory); err == nil && count%stagedFileCount != 0 {
 			return fmt.Errorf("replica %s lists %d of %d locks in %s", replicaName, count, stagedFileCount, directory)
 		}
