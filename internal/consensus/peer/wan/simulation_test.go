@@ -57,12 +57,13 @@ type delivery struct {
 
 // simulation runs flows over one link in virtual time.
 type simulation struct {
-	t      *testing.T
-	random *rand.Rand
-	now    time.Duration
-	links  [2]simulatedLink
-	paths  [2]*Path
-	flows  []*flow
+	t          *testing.T
+	random     *rand.Rand
+	now        time.Duration
+	links      [2]simulatedLink
+	paths      [2]*Path
+	flows      []*flow
+	readBuffer []byte
 	// deliveries is keyed by step.
 	deliveries map[time.Duration][]delivery
 }
@@ -78,6 +79,7 @@ func newSimulation(t *testing.T, seed uint64, model linkModel) *simulation {
 	return &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, deliveries: map[time.Duration][]delivery{},
 		links: [2]simulatedLink{{linkModel: model}, {linkModel: model}}, paths: [2]*Path{NewPath(), NewPath()},
+		readBuffer: make([]byte, len(pattern)),
 	}
 }
 
@@ -151,13 +153,11 @@ func (s *simulation) writeFlow(f *flow) {
 	}
 }
 
-var readBuffer = make([]byte, len(pattern))
-
 func (s *simulation) readFlow(f *flow) {
 	for receiver := &f.ends[1].receiver; receiver.getReadyBytes() > 0 && !f.isReaderPaused; {
 		expected := pattern[f.readBytes%len(pattern):]
-		byteCount := receiver.read(readBuffer[:len(expected)])
-		if string(readBuffer[:byteCount]) != string(expected[:byteCount]) {
+		byteCount := receiver.read(s.readBuffer[:len(expected)])
+		if string(s.readBuffer[:byteCount]) != string(expected[:byteCount]) {
 			s.t.Fatalf("wrong bytes after offset %d", f.readBytes)
 		}
 		f.readBytes += byteCount

@@ -14,6 +14,7 @@ import (
 // All times in these tests are virtual, and their results depend only on the seeds.
 
 func TestBytesArriveOnceAndInOrderWhateverHappensToPackets(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		s := newSimulation(t, seed, linkModel{
@@ -40,6 +41,7 @@ func TestBytesArriveOnceAndInOrderWhateverHappensToPackets(t *testing.T) {
 }
 
 func TestLossCostsUrgentMessagesARepeatInsteadOfARoundTrip(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		lossRate    float64
 		burstLength int
@@ -49,6 +51,7 @@ func TestLossCostsUrgentMessagesARepeatInsteadOfARoundTrip(t *testing.T) {
 		{0.001, 5, 4 * time.Millisecond}, {0.01, 5, 9 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(test.lossRate, " in bursts of ", test.burstLength), func(t *testing.T) {
+			t.Parallel()
 			model := officeLink
 			model.lossRate, model.burstLength = test.lossRate, test.burstLength
 			s := newSimulation(t, 1, model)
@@ -65,6 +68,7 @@ func TestLossCostsUrgentMessagesARepeatInsteadOfARoundTrip(t *testing.T) {
 }
 
 func TestBurstAfterAQuietMinuteNeedsNoSlowStart(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1, officeLink)
 	burst := s.addTransfer(Urgent, 100)
 	s.runFor(time.Minute)
@@ -73,11 +77,13 @@ func TestBurstAfterAQuietMinuteNeedsNoSlowStart(t *testing.T) {
 }
 
 func TestBulkFillsALossyLinkWithoutDelayingMessages(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		rate, lossRate float64
 		jitter         time.Duration
 	}{{125e6, 0.001, 0}, {25e6, 0.01, 0}, {25e6, 0.001, 5 * time.Millisecond}, {5e6, 0.001, 0}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
 			model := officeLink
 			model.rate, model.lossRate, model.jitter = test.rate, test.lossRate, test.jitter
 			s := newSimulation(t, 1, model)
@@ -98,6 +104,7 @@ func TestBulkFillsALossyLinkWithoutDelayingMessages(t *testing.T) {
 }
 
 func TestRepeatsYieldOnACongestedLink(t *testing.T) {
+	t.Parallel()
 	for _, maxQueueDelay := range []time.Duration{10 * time.Millisecond, 500 * time.Millisecond} {
 		model := officeLink
 		// The messages fit, and their repeats do not.
@@ -117,6 +124,7 @@ func TestRepeatsYieldOnACongestedLink(t *testing.T) {
 }
 
 func TestUrgentBytesSlowDownToALinkThatCannotCarryThem(t *testing.T) {
+	t.Parallel()
 	model := officeLink
 	model.rate = 0.5e6
 	s := newSimulation(t, 1, model)
@@ -131,6 +139,7 @@ func TestUrgentBytesSlowDownToALinkThatCannotCarryThem(t *testing.T) {
 }
 
 func TestBulkDoesNotStarveBehindAQueueOfOtherTraffic(t *testing.T) {
+	t.Parallel()
 	model := officeLink
 	model.rate = 10e6
 	s := newSimulation(t, 1, model)
@@ -143,6 +152,7 @@ func TestBulkDoesNotStarveBehindAQueueOfOtherTraffic(t *testing.T) {
 }
 
 func TestCutLinkGetsOnlyProbesAndKeepsItsRate(t *testing.T) {
+	t.Parallel()
 	model := officeLink
 	model.rate = 25e6
 	s := newSimulation(t, 1, model)
@@ -159,6 +169,7 @@ func TestCutLinkGetsOnlyProbesAndKeepsItsRate(t *testing.T) {
 }
 
 func TestReaderThatStopsBoundsTheBufferAndResumes(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1, officeLink)
 	transfer := s.addTransfer(Bulk, 8<<20)
 	transfer.isReaderPaused = true
@@ -190,6 +201,7 @@ func FuzzStreamSurvivesAnyPackets(f *testing.F) {
 }
 
 func TestBriefDelayDoesNotEndTheSearchForTheCapacity(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1, officeLink)
 	transfer := s.addTransfer(Bulk, 24<<20)
 	s.runFor(200 * time.Millisecond)
@@ -200,6 +212,7 @@ func TestBriefDelayDoesNotEndTheSearchForTheCapacity(t *testing.T) {
 }
 
 func TestBulkKeepsAShareOfItsRateOnAMachineThatKeepsStalling(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1, officeLink)
 	transfer := s.addTransfer(Bulk, 1e12)
 	s.runFor(300 * time.Millisecond)
