@@ -28,17 +28,24 @@ func (e *evaluation) noteTakenFile(step *step, chain *fileChain, change fileChan
 	return err
 }
 
-// checkTakenFiles refuses each queued file whose commit still has the source that it was moved from.
+// checkTakenFiles refuses each queued file whose commit still has the source that it was moved
+// from, or a copy that a retract left.
 func (e *evaluation) checkTakenFiles(step *step) error {
 	keptPaths := map[*linkSet]string{}
+	copies := copySearch{evaluation: e, step: step, keptPaths: map[*linkSet]string{}}
 	for _, taken := range step.takenFiles {
-		keptPath, err := e.findKeptSource(step, fileLink{taken.change.key, taken.link.Index}, keptPaths)
+		version, cause := fileLink{taken.change.key, taken.link.Index}, CauseKeepsSource
+		keptPath, err := e.findKeptSource(step, version, keptPaths)
+		if err == nil && keptPath == "" {
+			cause = CauseKeepsCopy
+			keptPath, err = copies.findCopyOfFile(version)
+		}
 		if err != nil {
 			return err
 		}
 		if keptPath != "" {
 			e.addViolation(step.branch, taken.change.key, Violation{
-				Cause: CauseKeepsSource, Commit: step.commit, Link: &taken.link,
+				Cause: cause, Commit: step.commit, Link: &taken.link,
 				Path: taken.change.getPath(), OtherPath: keptPath,
 			})
 		}

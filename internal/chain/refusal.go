@@ -27,6 +27,9 @@ const (
 	// CauseKeepsSource means that a commit takes Link, a version of Path, and keeps
 	// OtherPath, from which the file was moved there.
 	CauseKeepsSource Cause = "keeps_source"
+	// CauseKeepsCopy means that a commit takes Link, a version of Path, and keeps the same
+	// asset at OtherPath. A retracted move separates the two.
+	CauseKeepsCopy Cause = "keeps_copy"
 	// CauseNoLock means that the edit needs the lock, which is free. Link is the
 	// head if the edit is a merge that also discards it.
 	CauseNoLock Cause = "no_lock"

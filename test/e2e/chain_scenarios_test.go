@@ -242,6 +242,7 @@ var refusalForms = []struct {
 	{chain.CauseLacksDestination, api.CodeBehind, "would lose"},
 	{chain.CauseRevivesMoved, api.CodeBehind, "an old copy"},
 	{chain.CauseKeepsSource, api.CodeBehind, "has both"},
+	{chain.CauseKeepsCopy, api.CodeBehind, "has two copies"},
 	{chain.CauseSplitsMove, api.CodeConflict, "halves of a move"},
 	{chain.CauseNoSuchLink, api.CodeNotFound, "retract"},
 }

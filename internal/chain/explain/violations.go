@@ -43,17 +43,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			DescribeLink(link),
 			"Take the old copy off the branch:  git causal rescue "+word,
 			"Or, if you mean to keep both, lock it and push again:  git causal lock "+word)
-	case chain.CauseKeepsSource:
-		lines := []string{
-			fmt.Sprintf("%s was moved to %s, and commit %s has both.",
-				FormatName(violation.OtherPath), name, violation.Commit),
-			DescribeLink(link),
-			"Take the second copy off the branch:  git causal rescue " + word,
-		}
-		if !link.Void {
-			lines = append(lines, "Then take the move as a whole:  git causal lock --take "+quotePath(violation.OtherPath))
-		}
-		return refuse(api.CodeBehind, link, lines...)
+	case chain.CauseKeepsSource, chain.CauseKeepsCopy:
+		return refuse(api.CodeBehind, link, describeSecondCopy(violation, link)...)
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
@@ -224,3 +215,23 @@ const restoreAttributesCommand = "git fetch origin && git restore --source origi
 	" --staged --worktree -- " + attributesPathspec + " && git commit -m 'Restore the attributes' -- " + attributesPathspec
 
 const attributesPathspec = "':(top,glob)**/.gitattributes'"
+
+// describeSecondCopy explains a commit that takes link and keeps the same asset at violation.OtherPath.
+func describeSecondCopy(violation chain.Violation, link *api.Link) []string {
+	name, otherName := FormatName(violation.Path), FormatName(violation.OtherPath)
+	summary := fmt.Sprintf("%s was moved to %s, and commit %s has both.", otherName, name, violation.Commit)
+	nextStep := "Then take the move as a whole:  git causal lock --take " + quotePath(violation.OtherPath)
+	if violation.Cause == chain.CauseKeepsCopy {
+		summary = fmt.Sprintf("%s and %s are one file whose move was retracted, and commit %s has two copies.",
+			name, otherName, violation.Commit)
+		nextStep = "Then replace the retracted move:  git causal lock --take " + QuotePaths(violation.Path, violation.OtherPath)
+	}
+	lines := []string{
+		summary, DescribeLink(link),
+		"Take the second copy off the branch:  git causal rescue " + quotePath(violation.Path),
+	}
+	if !link.Void {
+		lines = append(lines, nextStep)
+	}
+	return lines
+}
