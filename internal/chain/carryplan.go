@@ -60,6 +60,8 @@ type carryPlanner struct {
 	expandedRevisions orderedSet[oid.ID]
 	// edits has one entry for each of expandedRevisions.
 	edits []carriedEdit
+	// copies is nil until enqueueRetractedCopies has run.
+	copies *copySearch
 }
 
 type carryNeed struct {
@@ -142,6 +144,11 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 		}
 		if err := visitEdits(chain, position, index, need, p.expandLink); err != nil {
 			return err
+		}
+		if at.getContent().IsZero() && !p.files[need.link.key].Link.Content.IsZero() {
+			if err := p.enqueueRetractedCopies(fileLink{need.link.key, index}, need.requestIndex); err != nil {
+				return err
+			}
 		}
 	}
 	if need.reason != ReasonDestination && need.reason != ReasonCreated {

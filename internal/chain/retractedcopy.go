@@ -1,5 +1,7 @@
 package chain
 
+import "causal.example/causal/internal/git/oid"
+
 // A retract lets an asset continue from its old path, while branches still have the retracted
 // destination. The two paths are unrelated for Git, so a squash or a rebase can put them in one tree.
 
@@ -9,6 +11,21 @@ type copySearch struct {
 	step *step
 	// keptPaths memoizes the result for each set of destinations, and ends cycles of moves.
 	keptPaths map[*linkSet]string
+	// visitCopy, unless it is nil, receives every copy, and the search then returns none.
+	visitCopy func(fileLink)
+}
+
+// enqueueRetractedCopies adds the retracted copies that the carry's parent has of a file that it lacks.
+func (p *carryPlanner) enqueueRetractedCopies(version fileLink, requestIndex int) error {
+	if p.copies == nil {
+		parent := &step{scope: p.scope, commit: p.commit, parents: []oid.ID{p.commit}}
+		p.copies = &copySearch{evaluation: p.evaluation, step: parent, keptPaths: map[*linkSet]string{}}
+	}
+	p.copies.visitCopy = func(destination fileLink) {
+		p.queue = append(p.queue, carryNeed{destination, ReasonRetracted, requestIndex})
+	}
+	_, err := p.copies.findCopyOfFile(version)
+	return err
 }
 
 // findCopyOfFile returns the path of a second copy of the file that has the link version, or "". It
@@ -101,12 +118,16 @@ func (s *copySearch) findKeptFile(destination fileLink) (string, error) {
 		return "", err
 	}
 	if before.getPath() == "" || at.getPath() == "" {
-		return s.searchLinks(chain, destination.index, func(Link) bool { return true })
+		return s.searchLinks(chain, destination.index, func(later Link) bool { return later.IsVoid || !link.IsVoid })
 	}
 	position, err := chain.getPosition(at)
 	// A live version at a void destination is another file, or one that a lock holder put back.
 	if err != nil || position != OffChain && (link.IsVoid || position < destination.index) {
 		return "", err
+	}
+	if s.visitCopy != nil {
+		s.visitCopy(destination)
+		return "", nil
 	}
 	return at.getPath(), nil
 }
