@@ -54,6 +54,8 @@ type carryPlanner struct {
 	// passedIndexes has, for a path that the commit lacks, the link that moved a carried file
 	// away from it. An earlier move to that path must not create it beside that file.
 	passedIndexes map[filekey.Key]int
+	// requestedRevisions has the revision of each requested file's head, by request index.
+	requestedRevisions []oid.ID
 	// files has the highest link so far of each key in keys.
 	files             map[filekey.Key]CarriedFile
 	keys              []filekey.Key
@@ -82,7 +84,7 @@ func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (C
 	planner := &carryPlanner{
 		evaluation: newEvaluation(r, Push{}), scope: scope, commit: commit,
 		expandedSets: map[*linkSet]bool{}, files: map[filekey.Key]CarriedFile{},
-		passedIndexes: map[filekey.Key]int{},
+		passedIndexes: map[filekey.Key]int{}, requestedRevisions: make([]oid.ID, len(keys)),
 	}
 	for requestIndex, key := range keys {
 		planner.queue = append(planner.queue, carryNeed{fileLink{key: key}, ReasonRequested, requestIndex})
@@ -119,6 +121,9 @@ func (p *carryPlanner) addFile(need carryNeed) error {
 	position, err := chain.getPosition(at)
 	if err != nil {
 		return err
+	}
+	if need.reason == ReasonRequested {
+		p.requestedRevisions[need.requestIndex] = chain.record.Head.Revision
 	}
 	isRetracted, err := p.enqueueRetractedHalves(chain, at, position, need.requestIndex)
 	if err != nil || (need.reason == ReasonRetracted && !isRetracted) {
@@ -198,8 +203,7 @@ func visitEdits(chain *fileChain, after, last int, need carryNeed, visit func(*f
 func (p *carryPlanner) chooseLink(chain *fileChain, at snapshot, position int, need carryNeed) (int, error) {
 	head := chain.record.Head
 	if need.reason == ReasonRetracted {
-		live, err := chain.getPreviousLink(Link{Index: need.link.index})
-		return live.Index, err
+		return p.chooseRetractedHalf(chain, at, need)
 	}
 	if need.reason == ReasonRequested || (need.reason == ReasonSidecar && need.link.index == head.Index) {
 		return head.Index, nil

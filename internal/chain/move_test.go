@@ -27,6 +27,9 @@ func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 			"h", "h=v0 requested, f= source, g= destination"},
 		{"destination as its branch last had it", move + "edit alice A g v1; branch B A; push bob B; edit bob B g v2",
 			"f", "f= requested, g=v1 destination"},
+		{"retracted destination that was put back after its source was deleted",
+			"fork B; lock alice main f; commit main f=- g=v1; branch A main; push alice --unlock A; retract alice A f;" +
+				"edit bob B f -; edit bob B g v2", "g", "g=v2 requested, f= retracted"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			driver := runScript(t, strings.ReplaceAll("start e=e0; fork A;"+test.script, ";", "\n"))

@@ -81,3 +81,19 @@ func (p *carryPlanner) enqueueOtherHalves(chain *fileChain, link Link, requestIn
 	}
 	return err
 }
+
+// chooseRetractedHalf returns the index of the live link below the void one, or of a later link if the
+// requested head's revision has that. The requested file may be the destination, put back after the
+// source was deleted, and restoring the source beside it would fork the asset.
+func (p *carryPlanner) chooseRetractedHalf(chain *fileChain, at snapshot, need carryNeed) (int, error) {
+	live, err := chain.getPreviousLink(Link{Index: need.link.index})
+	if err != nil {
+		return OffChain, err
+	}
+	requested, err := p.readSnapshot(p.requestedRevisions[need.requestIndex], need.link.key, at)
+	if err != nil {
+		return OffChain, err
+	}
+	position, err := chain.getPosition(requested)
+	return max(live.Index, position), err
+}
