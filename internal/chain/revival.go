@@ -31,6 +31,9 @@ func (e *evaluation) checkRevivals(step *step) error {
 			return err
 		}
 		keptPath, err := e.findKeptDestination(step, chain, queued.head, keptPaths)
+		if err == nil && keptPath == "" {
+			keptPath, err = e.findKeptRedirectorTarget(step, chain, queued, keptPaths)
+		}
 		if err != nil {
 			return err
 		}
@@ -42,6 +45,18 @@ func (e *evaluation) checkRevivals(step *step) error {
 		}
 	}
 	return nil
+}
+
+// findKeptRedirectorTarget is findKeptDestination for the edit before the delete, since Unreal moves an asset
+// in one commit and deletes the redirector later. Restoring the redirector itself copies no asset.
+func (e *evaluation) findKeptRedirectorTarget(
+	step *step, chain *fileChain, queued revival, keptPaths map[*linkSet]string,
+) (string, error) {
+	redirector, err := chain.getPreviousLink(queued.head)
+	if err != nil || redirector.IsBase() || redirector.Content == queued.change.result.getContent() {
+		return "", err
+	}
+	return e.findKeptDestination(step, chain, redirector, keptPaths)
 }
 
 // findKeptDestination returns the path of a destination of link that the step's commit has,
@@ -79,9 +94,11 @@ func (e *evaluation) locateDestination(
 	if err != nil {
 		return "", err
 	}
+	// Even above the delete, the path may have the asset, restored by a user. If this
+	// step wrote the path, it may be the revived file itself.
 	position, err := chain.getPosition(at)
-	// Above the delete, the path has another file, or the revived one itself.
-	if err != nil || nextDelete == OffChain || position < nextDelete && at.getPath() != "" {
+	isKept := position < nextDelete || chain.record.Head.Revision != step.commit
+	if err != nil || nextDelete == OffChain || isKept && at.getPath() != "" {
 		return at.getPath(), err
 	}
 	link, err := chain.getLink(nextDelete)
