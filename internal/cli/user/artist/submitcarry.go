@@ -46,10 +46,13 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	}
 	isPending := func(key filekey.Key) bool { return local.isInUse(key) && !result.isPublished[key] }
 	result.isWithheld, err = s.findNeededFiles(ctx, local, isPending)
+	if err != nil {
+		return result, err
+	}
 	for key := range result.isPublished {
 		delete(result.isWithheld, key)
 	}
-	return result, err
+	return result, s.refuseHiddenMove(ctx, result)
 }
 
 // isOmitted reports a carried file that the submit does not publish.
