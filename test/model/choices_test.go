@@ -156,6 +156,33 @@ func (o *oracle) recordChange(before, after, files snapshot) {
 	}
 }
 
+// recordRevertedPaths records the paths at which a revert from before to after creates an asset again.
+// A path that it moves the asset away from is no longer a user's choice.
+func (o *oracle) recordRevertedPaths(before, after snapshot) {
+	for path, file := range before {
+		if after[path].asset != file.asset {
+			delete(o.revertedPaths[file.asset], path)
+		}
+	}
+	for path, file := range after {
+		if before[path].asset == file.asset {
+			continue
+		}
+		if o.revertedPaths[file.asset] == nil {
+			o.revertedPaths[file.asset] = set{}
+		}
+		o.revertedPaths[file.asset][path] = true
+	}
+}
+
+// recordRevertedCopies accepts the copies of asset in files if a user's revert created each of them.
+func (o *oracle) recordRevertedCopies(asset string, files snapshot) {
+	isUnchosen := func(path string) bool { return !o.revertedPaths[asset][path] }
+	if !slices.ContainsFunc(files.listPaths(asset), isUnchosen) {
+		o.recordCopies(asset, files)
+	}
+}
+
 // recordForeignMerge records a stock merge from another scope. Scopes are independent, so each may
 // have moved an asset, and the user's resolution of a conflict is the only rule.
 func (o *oracle) recordForeignMerge(source, files snapshot, conflicts []string) {

@@ -182,6 +182,9 @@ func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[strin
 	// Advice may have finished the command, or put its files back from a rescue branch.
 	if isApplied || !reflect.DeepEqual(oldFiles, actor.state.files) {
 		w.oracle.recordChange(before, after, actor.state.files)
+		if verb == "revert" {
+			w.oracle.recordRevertedPaths(before, after)
+		}
 	}
 	if !isApplied {
 		return false

@@ -57,6 +57,8 @@ type oracle struct {
 	restorable set
 	// duplicated are the assets that a user made a second copy of.
 	duplicated set
+	// revertedPaths has, for each asset, the paths at which a user's revert created it again.
+	revertedPaths map[string]set
 	// chosenAssets are those whose version the current command chooses explicitly.
 	chosenAssets set
 	// unpushedMoves maps the destination of each move that no shared tip has had to its source.
@@ -69,7 +71,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, assetsByPath: map[string]set{}, discarded: set{}, deletions: map[string][]set{}, restorable: set{},
 		duplicated: set{}, unpushedMoves: map[string]string{}, removed: map[string]set{},
-		abandoned: set{}, recreated: set{},
+		abandoned: set{}, recreated: set{}, revertedPaths: map[string]set{},
 	}
 }
 
@@ -124,6 +126,7 @@ func (o *oracle) checkTip(branch, oldTip, newTip string) {
 		if files[path].isCorrupt {
 			o.world.report(ruleCorrupt, "%s has content in %s that nobody wrote", branch, path)
 		}
+		o.recordRevertedCopies(asset, files)
 		if paths := files.listPaths(asset); len(paths) > 1 && !o.duplicated[asset] {
 			o.world.report(ruleForked, "%s has asset %s at %v", branch, asset, paths)
 		}
