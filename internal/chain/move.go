@@ -52,6 +52,14 @@ func (e *evaluation) checkCarries(step *step) error {
 	if err := e.checkRevivals(step); err != nil {
 		return err
 	}
+	// Content positions a file with or without a move, and the remaining checks rely on those positions.
+	for _, carry := range step.carries {
+		if !carry.change.result.getContent().IsZero() {
+			if err := e.anchorLink(step, fileLink{carry.change.key, carry.index}); err != nil {
+				return err
+			}
+		}
+	}
 	if err := e.checkTakenFiles(step); err != nil {
 		return err
 	}
@@ -59,14 +67,6 @@ func (e *evaluation) checkCarries(step *step) error {
 		return nil
 	}
 	check := newMoveCheck(e, step)
-	// Content positions a file with or without a move, and the deletes rely on those positions.
-	for _, carry := range step.carries {
-		if !carry.change.result.getContent().IsZero() {
-			if err := check.anchorLink(fileLink{carry.change.key, carry.index}); err != nil {
-				return err
-			}
-		}
-	}
 	for _, carry := range step.carries {
 		if err := check.checkCarry(carry); err != nil {
 			return err
@@ -291,7 +291,7 @@ func (m *moveCheck) anchorDelete(accepted followedDelete) error {
 	if err := m.anchorFollowedDeletes(accepted.needs); err != nil {
 		return err
 	}
-	return m.anchorLink(accepted.link)
+	return m.anchorLink(m.step, accepted.link)
 }
 
 // anchorFollowedDeletes places the commit at the deletes that excused it from needs.
@@ -310,14 +310,14 @@ func (m *moveCheck) anchorFollowedDeletes(needs []*linkSet) error {
 	return nil
 }
 
-func (m *moveCheck) anchorLink(link fileLink) error {
-	chain, err := m.getChain(m.step.scope, link.key)
+func (e *evaluation) anchorLink(step *step, link fileLink) error {
+	chain, err := e.getChain(step.scope, link.key)
 	if err != nil {
 		return err
 	}
-	at, err := m.readSnapshot(m.step.commit, link.key)
+	at, err := e.readSnapshot(step.commit, link.key)
 	if err != nil {
 		return err
 	}
-	return m.carryLink(chain, at, link.index)
+	return e.carryLink(chain, at, link.index)
 }
