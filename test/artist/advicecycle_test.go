@@ -76,3 +76,37 @@ func TestRescueDoesNotOfferToPutAMovedFileBack(t *testing.T) {
 	require.Contains(t, output, "your version:")
 	require.NotContains(t, output, "git restore")
 }
+
+func TestMergeDropsARetractedCarryWhoseLockWasForced(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.runCausal("lock", "--sync", harbor)
+	admin := s.join("admin", "a")
+	admin.runCausal("unlock", "--force", "--reason", "needed", harbor)
+	s.alice.runCausal("retract", harbor)
+	admin.edit(harbor, "harbor v2")
+
+	s.bob.runCausal("merge")
+
+	s.bob.expectFile(harbor, "harbor v2")
+}
+
+func TestMergeTakesTheRevivedTargetOfADeletedRedirector(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
+	bob.RunGit("switch", "-c", "props")
+	bob.runCausal("lock", harbor)
+	bob.WriteFile(harbor, "\x00ObjectRedirector /Game/Maps/Port")
+	bob.WriteFile(port, "port v1")
+	bob.runCausal("submit", "-m", "Move the harbor")
+	for _, path := range []string{harbor, port} {
+		bob.runCausal("lock", path)
+		bob.RunGit("rm", "--quiet", path)
+		bob.runCausal("submit", "-m", "Delete "+path)
+	}
+	bob.runCausal("retract", port)
+
+	alice.runCausal("merge", "props")
+	alice.runCausal("submit")
+
+	studio.expectPushed("main", port, "port v1")
+}

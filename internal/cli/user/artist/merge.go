@@ -47,6 +47,10 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if err != nil {
 		return result, err
 	}
+	// A carry whose lock was forced is still on the branch, and counts as a stale edit once it is retracted.
+	if err := s.dropUnusedCarries(ctx, shared.branch.Scope, nil); err != nil {
+		return result, err
+	}
 	ours, plan, err := s.repairMerges(ctx, s.workingCopy.Head, shared)
 	if err != nil {
 		return result, err

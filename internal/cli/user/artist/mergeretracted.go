@@ -2,6 +2,8 @@ package artist
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
@@ -99,8 +101,9 @@ func (s *Session) revertRetractedSides(ctx context.Context, files []mergedFile) 
 	return err
 }
 
-// addLiveDestinations adds to paths the destinations of the files that the other side moved. That side
-// lacks a destination if it deleted that or moved it on, and a retract of that brings the destination back.
+// addLiveDestinations adds to paths the files that the other side's moves need. That side lacks a destination
+// if it deleted that or moved it on, and a retract of that brings the destination back. The server's carry plan
+// has each such file, also the target of a redirector that was deleted later.
 func (s *Session) addLiveDestinations(
 	ctx context.Context, merge pendingMerge, shared mergeContext, paths []string,
 ) ([]string, error) {
@@ -119,16 +122,17 @@ func (s *Session) addLiveDestinations(
 			deletedPaths = append(deletedPaths, path)
 		}
 	}
-	statuses, _, err := s.checkFiles(ctx, shared.branch, s.getBaseRevision(), deletedPaths)
-	for _, status := range statuses {
-		if status.Head == nil {
-			continue
+	for batch := range slices.Chunk(deletedPaths, api.MaxBatchSize) {
+		plan, err := s.planCarry(ctx, shared.branch, s.base, batch)
+		// A cut-off replica's plan is enough, because the push checks the merge again.
+		if err != nil && !errors.Is(err, errStale) {
+			return nil, err
 		}
-		for _, destination := range status.Head.MovedTo {
-			if key := filekey.FromPath(destination); !isListed[key] {
-				isListed[key], paths = true, append(paths, destination)
+		for _, file := range plan.Files {
+			if key := filekey.FromPath(file.Link.Path); !isListed[key] {
+				isListed[key], paths = true, append(paths, file.Link.Path)
 			}
 		}
 	}
-	return paths, err
+	return paths, nil
 }
