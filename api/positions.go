@@ -71,7 +71,7 @@ type Position struct {
 	IsEdit bool `json:"is_edit,omitempty"`
 	// IsVoid reports the content of a retracted link.
 	IsVoid bool `json:"is_void,omitempty"`
-	// VoidRevision is the revision of that link, if it is known.
+	// VoidRevision is the revision of that link, if it is known, or of the file's creation if that is void too.
 	VoidRevision string `json:"void_revision,omitempty"`
 	// LiveIndex and LiveRevision then name the live link that it was based on.
 	LiveIndex    int    `json:"live_index,omitempty"`

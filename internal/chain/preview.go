@@ -35,7 +35,7 @@ type Position struct {
 	IsEdit bool
 	// IsVoid reports the content of a retracted link.
 	IsVoid bool
-	// VoidRevision is the revision of that link, if it is known.
+	// VoidRevision is the revision of that link, if it is known, or of the file's creation if that is void too.
 	VoidRevision string
 	// LiveIndex and LiveRevision then name the live link that it was based on.
 	LiveIndex    int
@@ -176,6 +176,14 @@ func (t *positionTracer) placeAccepted(at snapshot) (Position, error) {
 			}
 		}
 		previous, err := t.stored.getPreviousLink(link)
+		if err != nil {
+			return Position{}, err
+		}
+		// The creation leads to the source of a retracted move, however often the file changed since.
+		creation, err := t.stored.findCreation(link)
+		if creation.IsVoid {
+			link = creation
+		}
 		position.IsVoid, position.VoidRevision = true, link.Revision.String()
 		position.LiveIndex, position.LiveRevision = previous.Index, previous.Revision.String()
 		return position, err
