@@ -28,6 +28,15 @@ func (s *Session) findForeignMoves(
 		}
 	}
 	choicePaths := map[filekey.Key]string{}
+	unpushedDestinations, err := s.listUnpushedDestinations(ctx, merge, paths)
+	if err != nil {
+		return nil, err
+	}
+	for _, destination := range unpushedDestinations {
+		if key := filekey.FromPath(destination); isDifferent[key] {
+			choicePaths[key] = destination
+		}
+	}
 	for _, branch := range []api.Branch{shared.branch, *shared.source} {
 		statuses, _, err := s.checkFiles(ctx, branch, merge.Base.String(), paths)
 		if err != nil {
@@ -48,4 +57,33 @@ func (s *Session) findForeignMoves(
 		}
 	}
 	return choicePaths, nil
+}
+
+// listUnpushedDestinations returns the other halves of the moves of sourcePaths in the unpushed
+// commits of merge.Ours. No chain has those moves yet.
+func (s *Session) listUnpushedDestinations(
+	ctx context.Context, merge pendingMerge, sourcePaths []string,
+) ([]string, error) {
+	if len(sourcePaths) == 0 {
+		return nil, nil
+	}
+	commits, err := s.workingCopy.DiffUnpushed(ctx, merge.Ours)
+	if err != nil {
+		return nil, err
+	}
+	halves := localFiles{}
+	for _, path := range sourcePaths {
+		halves.add(path)
+	}
+	if err := s.addHalvesOfSteps(ctx, halves, mapSlice(commits, listCommittedChanges)...); err != nil {
+		return nil, err
+	}
+	for _, path := range sourcePaths {
+		delete(halves, filekey.FromPath(path))
+	}
+	var destinations []string
+	for _, half := range halves {
+		destinations = append(destinations, half.path)
+	}
+	return destinations, nil
 }

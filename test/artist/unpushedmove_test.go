@@ -1,0 +1,25 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMergeAsksAboutAnUnpushedMoveOfAFileThatAnotherScopeDeleted(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.runCausal("scope", "create", "release", "--from", "origin/main")
+	alice.RunGit("switch", "release")
+	alice.submitDelete(harbor)
+	bob := studio.joinWithClone("bob", "b")
+	bob.runCausal("lock", harbor)
+	bob.RunGit("mv", harbor, port)
+	bob.WriteFile(port, "port v1")
+	bob.RunGit("commit", "--all", "-m", "Move the harbor")
+
+	require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge", "release"), "--ours "+port)
+	bob.runCure(bob.runCausal("merge", "release", "--ours", port))
+
+	studio.expectPushed("main", port, "port v1")
+}
