@@ -100,6 +100,7 @@ func (s *Session) findNeededFiles(
 	if err != nil {
 		return nil, err
 	}
+	local.addRetractedSources(isNeeded, plan.findKeys())
 	maps.Copy(isNeeded, plan.findKeys())
 	// An attributes file serves the carried files of its directory.
 	hasNeededFile := map[string]bool{}
@@ -112,6 +113,23 @@ func (s *Session) findNeededFiles(
 		}
 	}
 	return isNeeded, nil
+}
+
+// addRetractedSources adds to isNeeded the other carried files of each revision that created a needed file
+// which isPlanned lacks. That link was retracted, so no plan names its source, and dropping the source's
+// delete would leave the asset at both paths. With it, the server refuses the retracted move.
+func (l localCarries) addRetractedSources(isNeeded, isPlanned map[filekey.Key]bool) {
+	isRetracted := map[string]bool{}
+	for key, file := range l.Files {
+		if isNeeded[key] && !isPlanned[key] && file.PreviousID.IsZero() && !file.IsAbsent() && !file.IsMergeable {
+			isRetracted[file.Revision] = true
+		}
+	}
+	for key, file := range l.Files {
+		if file.Revision != "" && isRetracted[file.Revision] && !file.PreviousID.IsZero() {
+			isNeeded[key] = true
+		}
+	}
 }
 
 // replanCarry returns the part of the carries of local that files need.
