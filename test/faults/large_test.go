@@ -35,6 +35,8 @@ type stagedRound struct {
 	paths      []string
 	// leader and proposer are different voters. The request goes to proposer.
 	leader, proposer string
+	// isConflictGranted is true once bob holds one of paths.
+	isConflictGranted bool
 }
 
 func TestLargeLockIsAtomicAcrossFaultsBetweenItsPieces(t *testing.T) {
@@ -47,15 +49,19 @@ func TestLargeLockIsAtomicAcrossFaultsBetweenItsPieces(t *testing.T) {
 	// Each round locks new files, so that an earlier request of unknown outcome is counted apart.
 	round.run("leader", func() { cluster.Restart(round.leader) })
 	round.run("all", func() { cluster.Restart(replicaNames...) })
-	require.Zero(t, round.run("conflict", func() {
+	round.runUntilInterrupted("conflict", func() {
 		request := api.LockRequest{Branch: "main", Paths: round.paths[:1]}
 		_, err := round.repository.NewClient("bob", round.leader).Lock(t.Context(), request)
-		require.NoError(t, err)
-	}))
-	require.Zero(t, round.run("proposer", func() {
+		if api.GetCode(err) != api.CodeHeld {
+			require.NoError(t, err)
+		}
+		round.isConflictGranted = err == nil
+	})
+	round.isConflictGranted = false
+	round.runUntilInterrupted("proposer", func() {
 		require.NoError(t, cluster.GetReplica(round.proposer).Wipe())
 		cluster.Restart(round.proposer)
-	}))
+	})
 	readerRoundCount := round.run("reader", func() { cluster.Restart(readerName) })
 	round.run("backup", func() {
 		config := cluster.NewClientConfig(round.leader, "", devcluster.AdminName)
@@ -70,6 +76,19 @@ func TestLargeLockIsAtomicAcrossFaultsBetweenItsPieces(t *testing.T) {
 	round.countSettledLocks("backup")
 	require.Equal(t, readerRoundCount, round.countSettledLocks("reader"))
 	requireNoProblems(t, cluster)
+}
+
+// runUntilInterrupted repeats a round until inject has come before the last piece, so that nothing is locked. It
+// can come later if the proposer becomes the leader, whose pieces cross no slow link.
+func (r *stagedRound) runUntilInterrupted(directory string, inject func()) {
+	const maxAttemptCount = 5
+	for attempt := range maxAttemptCount {
+		if r.run(fmt.Sprint(directory, attempt), inject) == 0 {
+			return
+		}
+		require.False(r.t, r.isConflictGranted, "alice and bob both got %s", r.paths[0])
+	}
+	r.t.Fatalf("the request locked its files in all %d rounds of %s", maxAttemptCount, directory)
 }
 
 // run locks the files of directory, calls inject after the first pieces, and returns alice's count of those locks.

@@ -131,6 +131,7 @@ func (s *Spool) fill(ctx context.Context, body io.Reader, segmentSize int64, onS
 }
 
 func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*io.SectionReader) error) error {
+	body = &exactReader{source: body, size: s.object.Size}
 	for offset := int64(0); offset == 0 || offset < s.object.Size; offset += segmentSize {
 		length := min(segmentSize, s.object.Size-offset)
 		copied, err := CopyBuffered(spoolWriter{s}, coalescingReader{io.LimitReader(body, length)})
@@ -145,9 +146,31 @@ func (s *Spool) copySegments(body io.Reader, segmentSize int64, onSegment func(*
 		}
 	}
 	if extraCount, _ := io.ReadFull(body, make([]byte, 1)); extraCount > 0 {
-		return fmt.Errorf("%w: body is longer than %d bytes", ErrInvalidContent, s.object.Size)
+		return newLongBodyError(s.object.Size) // An empty object has no last byte for exactReader to withhold.
 	}
 	return nil
+}
+
+func newLongBodyError(size int64) error {
+	return fmt.Errorf("%w: body is longer than %d bytes", ErrInvalidContent, size)
+}
+
+// exactReader withholds the last of size bytes if more follow. Otherwise a reader of the spool could complete
+// the object, and a peer could store it, before the upload is refused.
+type exactReader struct {
+	source       io.Reader
+	offset, size int64
+}
+
+func (r *exactReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	r.offset += int64(byteCount)
+	if byteCount > 0 && r.offset == r.size && err == nil {
+		if extraCount, _ := io.ReadFull(r.source, make([]byte, 1)); extraCount > 0 {
+			return 0, newLongBodyError(r.size)
+		}
+	}
+	return byteCount, err
 }
 
 // coalescingReader joins small reads, such as TLS records of 16 KiB. Each write
