@@ -55,12 +55,16 @@ func (r Rules) Preview(query PreviewQuery) ([]FilePreview, error) {
 	if err != nil {
 		return nil, err
 	}
-	history := newDraftHistory(r.History, query.Drafts, query.Keys)
+	drafts, err := r.omitAcceptedDrafts(scope.Name, query.Drafts)
+	if err != nil {
+		return nil, err
+	}
+	history := newDraftHistory(r.History, drafts, query.Keys)
 	// A client chooses the ids of its drafts, so their diffs must not reach other requests.
 	r.History, r.Revisions = history, nil
 	e := newEvaluation(r, Push{Pusher: query.User})
 	branch := &BranchPlan{Branch: query.Branch, Scope: scope.Name}
-	for _, draft := range query.Drafts {
+	for _, draft := range drafts {
 		if err := e.checkDraft(branch, scope, draft); err != nil {
 			return nil, err
 		}
@@ -82,6 +86,22 @@ func (r Rules) Preview(query PreviewQuery) ([]FilePreview, error) {
 		previews[index].Violation = violations[key]
 	}
 	return previews, nil
+}
+
+// omitAcceptedDrafts returns the drafts that a push to scope would check. A clone takes an accepted commit
+// for unpushed once no branch has it, and its retracted content would then pass for a new edit.
+func (r Rules) omitAcceptedDrafts(scope string, drafts []Draft) ([]Draft, error) {
+	var unaccepted []Draft
+	for _, draft := range drafts {
+		_, isAccepted, err := r.Ledger.GetStanding(draft.ID, scope)
+		if err != nil {
+			return nil, err
+		}
+		if !isAccepted {
+			unaccepted = append(unaccepted, draft)
+		}
+	}
+	return unaccepted, nil
 }
 
 func (e *evaluation) checkDraft(branch *BranchPlan, scope Scope, draft Draft) error {
@@ -186,6 +206,41 @@ func (t *positionTracer) placeAccepted(at snapshot) (Position, error) {
 		}
 		position.IsVoid, position.VoidRevision = true, link.Revision.String()
 		position.LiveIndex, position.LiveRevision = previous.Index, previous.Revision.String()
+		return position, err
+	}
+	if at.getContent().IsZero() && !at.commit.IsZero() {
+		return t.placeAbsent(at.commit, position)
+	}
+	return position, nil
+}
+
+// placeAbsent marks position as void if commit has deleted a retracted version. Such a delete is
+// no link, and leaves the file at an earlier absence, below the live link that the version was based on.
+func (t *positionTracer) placeAbsent(commit oid.ID, position Position) (Position, error) {
+	record := t.stored.record
+	if position.Index == OffChain || position.Index == record.Head.Index {
+		return position, nil
+	}
+	for index := record.LinkCount - 1; index > position.Index; index-- {
+		link, err := t.stored.getLink(index)
+		if err != nil {
+			return Position{}, err
+		}
+		if !link.IsVoid {
+			continue
+		}
+		isDescendant, err := t.history.IsAncestor(link.Revision, commit)
+		if err != nil {
+			return Position{}, err
+		}
+		if !isDescendant {
+			continue
+		}
+		previous, err := t.stored.getPreviousLink(link)
+		if previous.Index > position.Index {
+			position.IsVoid, position.VoidRevision = true, link.Revision.String()
+			position.LiveIndex, position.LiveRevision = previous.Index, previous.Revision.String()
+		}
 		return position, err
 	}
 	return position, nil

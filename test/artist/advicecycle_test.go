@@ -110,3 +110,38 @@ func TestMergeTakesTheRevivedTargetOfADeletedRedirector(t *testing.T) {
 
 	studio.expectPushed("main", port, "port v1")
 }
+
+func TestMergeTakesTheLiveDestinationBelowADeletedRetractedEdit(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
+	bob.RunGit("switch", "-c", "props")
+	bob.submitMove(harbor, port)
+	bob.edit(port, "port v1")
+	bob.runCausal("retract", port)
+	bob.RunGit("rm", "--quiet", port)
+	bob.RunGit("commit", "-m", "Delete the port")
+	bob.RunGit("push", "origin", "props")
+
+	alice.runCausal("merge", "props")
+	alice.runCausal("submit")
+
+	studio.expectPushed("main", port, "harbor v0")
+}
+
+func TestMergeRemovesARetractedEditOfADeletedBranch(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
+	bob.RunGit("switch", "-c", "props")
+	bob.edit(harbor, "harbor v1")
+	bob.RunGit("push", "origin", "--delete", "props")
+	alice.edit(docks, "docks v1")
+	bob.RunGit("switch", "main")
+	bob.RunGit("pull")
+	bob.RunGit("merge", "--no-edit", "props")
+	bob.runCausal("retract", harbor)
+
+	bob.runCausal("merge")
+	bob.runCausal("submit")
+
+	studio.expectPushed("main", harbor, "harbor v0")
+}
