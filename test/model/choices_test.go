@@ -132,7 +132,18 @@ func (o *oracle) recordStockCopies(change transition) {
 			o.restorable.add(files[path].edits)
 			o.recreated[files[path].asset] = true
 			o.recordCopies(files[path].asset, files)
+			o.recordSplitMove(change, path)
 		}
+	}
+}
+
+// recordSplitMove covers a user who stashes a move, commits a delete of its source, and pops the stash.
+// No commit has both halves, so path is a new file, and a rescue of the delete restores the source beside it.
+func (o *oracle) recordSplitMove(change transition, path string) {
+	asset := change.actor.state.files[path].asset
+	isDeleted := len(o.deletions[asset]) > 0 && len(change.oldState.files.listPaths(asset)) == 0
+	if isDeleted && strings.Contains(change.advice.command, "git stash pop") {
+		o.duplicated[asset] = true
 	}
 }
 
