@@ -7,10 +7,13 @@ package chain
 type takenFile struct {
 	change fileChange
 	link   Link
+	// isHeld is set if the pusher holds the file's lock.
+	isHeld bool
 }
 
 // noteTakenFile queues a creation whose content an earlier commit's link has. With
-// the lock, keeping both files is the user's choice.
+// the lock, keeping the source is the user's choice. A rebase can bring a retracted copy to a path
+// that the user locked for another reason, so keeping that needs Push.Overwrite too.
 func (e *evaluation) noteTakenFile(step *step, chain *fileChain, change fileChange) error {
 	content := change.result.getContent()
 	isCreation := !content.IsZero() && change.parents[0].getContent().IsZero()
@@ -22,8 +25,9 @@ func (e *evaluation) noteTakenFile(step *step, chain *fileChain, change fileChan
 		return err
 	}
 	link, err := chain.getLink(indexes[len(indexes)-1])
-	if err == nil && !link.IsBase() && chain.record.Holder != e.push.Pusher {
-		step.takenFiles = append(step.takenFiles, takenFile{change, link})
+	isHeld := chain.record.Holder == e.push.Pusher
+	if err == nil && !link.IsBase() && (!isHeld || !e.push.Overwrite) {
+		step.takenFiles = append(step.takenFiles, takenFile{change, link, isHeld})
 	}
 	return err
 }
@@ -36,7 +40,7 @@ func (e *evaluation) checkTakenFiles(step *step) error {
 	for _, taken := range step.takenFiles {
 		version, cause := fileLink{taken.change.key, taken.link.Index}, CauseKeepsSource
 		keptPath, err := e.findKeptSource(step, version, keptPaths)
-		if err == nil && keptPath == "" {
+		if err == nil && (keptPath == "" || taken.isHeld) {
 			cause = CauseKeepsCopy
 			keptPath, err = copies.findCopyOfFile(version)
 		}

@@ -15,20 +15,32 @@ type keyedViolation struct {
 	violation Violation
 }
 
-// noteVoidDelete queues a new commit's delete of retracted content, if the head is absent.
+// noteVoidDelete queues a new commit's delete of retracted content, if the head is absent or if
+// the delete only returns the file to an absent base link, which counts as a carry.
 func noteVoidDelete(step *step, chain *fileChain, change fileChange) error {
 	head, deleted := chain.record.Head, change.parents[0].getContent()
 	isDelete := change.result.getContent().IsZero() && !deleted.IsZero()
-	hasVoidLinks := chain.record.LinkCount > head.Index+1
-	if !step.isNewCommit || step.isMerge || !isDelete || !hasVoidLinks || !head.Content.IsZero() {
+	if !step.isNewCommit || step.isMerge || !isDelete || head.Revision == step.commit || chain.storedLinkCount < 2 {
 		return nil
 	}
 	indexes, err := chain.listIndexes(deleted)
-	if err == nil && len(indexes) > 0 && indexes[len(indexes)-1] > head.Index {
-		violation := Violation{Cause: CauseBehind, Commit: step.commit, Path: change.getPath(), Link: &head}
-		step.voidDeletes = append(step.voidDeletes, keyedViolation{change.key, violation})
+	if err != nil || len(indexes) == 0 {
+		return err
 	}
-	return err
+	link, err := chain.getLink(indexes[len(indexes)-1])
+	if err != nil || !link.IsVoid {
+		return err
+	}
+	violation := Violation{Cause: CauseBehind, Commit: step.commit, Path: change.getPath(), Link: &head}
+	if !head.Content.IsZero() || link.Index < head.Index {
+		position, err := chain.getPosition(change.result)
+		if err != nil || position != head.BaseIndex {
+			return err
+		}
+		violation.Link = &link
+	}
+	step.voidDeletes = append(step.voidDeletes, keyedViolation{change.key, violation})
+	return nil
 }
 
 // checkVoidMoves refuses the queued deletes if the step creates a file.

@@ -115,7 +115,7 @@ func describeChangeOfMovedFile(violation chain.Violation, head *api.Link) []stri
 		lines[0] = fmt.Sprintf("%s was moved and then created again, and branch %s takes only the new file.",
 			FormatName(violation.Path), violation.Branch)
 	}
-	if head.Content == "" && head.Author == "" {
+	if head.Void || head.Content == "" && head.Author == "" {
 		lines = []string{FormatName(violation.Path) + " has a retracted edit, which your change moves to a new file."}
 	}
 	if violation.MissingPath != "" {
@@ -232,6 +232,10 @@ func describeSecondCopy(violation chain.Violation, link *api.Link) []string {
 	}
 	if !link.Void {
 		lines = append(lines, nextStep)
+	}
+	if violation.Cause == chain.CauseKeepsCopy {
+		lines = append(lines, "Or, if you mean to keep both:  git causal lock "+quotePath(violation.Path)+
+			" && git causal submit --overwrite")
 	}
 	return lines
 }
