@@ -89,3 +89,11 @@ Without link delay, from `f2d6d66` to `1e732c2`: p99 at 4,000 requests/s went fr
 p99 under 50 ms from 7,790, 7,792, 6,765 to 16,592, 18,674, 16,588 a second.
 
 The first load of `10x` failed after 35 minutes: at the lowest priority on crowded cores, the replicas held 34 elections. On idle cores it takes 12.
+
+## Batching that grows with the load
+
+Above 8,000 commands a second, every replica now spaces its commands and barrier rounds, by up to 1 ms at 16,000. In the simulation at 24,000
+commands a second the leader writes to a follower 1,165 times a second, against 5,405 at a quarter of that load. The guess was half as much
+throughput again, since peer I/O, the event loop and the log were 47% of the leader's CPU. It was wrong. Three alternating runs of `saturate` gave
+29,200, 29,200 and 24,900 requests a second against 26,800, 13,700 and 29,100 for `5ce105f`, with the leader at 5.5 cores where it had used 6.2 at the
+same rate. That comparison includes all other changes since then, some of which added work. The profile that remains is flat.

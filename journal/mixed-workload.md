@@ -45,7 +45,8 @@ and 23,000 in a burst, each with a grant and a release.
 **The feed's page cache.** After a leader kill, 300 clones needed 53 s for a view, and 75 had none after a minute. The cache (W-TinyLFU,
 100,000 records) kept the pages that every clone had already read, and rejected each new one as rarely used. Past its capacity, every
 clone built every page again: 95 rebuilds in one reply to 19 clones in `TestClonesShareEveryPageOfABacklogBeyondTheCache`, and
-none with eviction in order of insertion. Answering a long backlog with the live locks was rejected, because release markers carry
+none with eviction in order of insertion. That test depended on the wall clock, because pages expire, and ran for nine minutes with the race
+detector on a busy machine; it now drives the cache alone, in virtual time. Answering a long backlog with the live locks was rejected, because release markers carry
 the heads that an offline clone warns about.
 
 **Locks waited for the trunk's newest objects.** Every check asked for the trunk's tip, whose pack is stored by one goroutine after all
