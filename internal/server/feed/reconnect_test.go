@@ -29,9 +29,9 @@ func TestClonesShareEveryPageOfABacklogBeyondTheCache(t *testing.T) {
 					}
 				}
 			}
-			require.LessOrEqual(t, cache.recordCount, pageCacheRecordCount)
 		}
 		require.Equal(t, pageCount, builtCount)
+		require.Nil(t, cache.findPage(getKey(pageCount-pageCacheRecordCount/len(files)-1)), "a page beyond the capacity")
 
 		time.Sleep(pageCacheLifetime)
 		synctest.Wait()

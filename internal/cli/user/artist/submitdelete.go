@@ -27,11 +27,24 @@ func (u submission) listWithheldDeletes() []string {
 	return paths
 }
 
-// refuseHiddenMove refuses a submit that creates an unmergeable file and withholds a carried delete.
+// refuseHiddenMove refuses a submit that creates an unmergeable file and withholds a locked, carried delete.
 // A user who restores the deleted file and then moves it leaves no edit at its old path. The branch
 // would get both paths, and only the user knows whether the new file is that asset.
 func (s *Session) refuseHiddenMove(ctx context.Context, plan submission) error {
 	deletedPaths := plan.listWithheldDeletes()
+	if len(deletedPaths) == 0 {
+		return nil
+	}
+	// A delete can outlast its lock, when another carried file needs it. Unlocking it again would change nothing.
+	ledger, err := s.store.ReadLedger()
+	if err != nil {
+		return err
+	}
+	isHeld := map[filekey.Key]bool{}
+	for _, lock := range ledger.Held {
+		isHeld[filekey.FromPath(lock.Path)] = true
+	}
+	deletedPaths = slices.DeleteFunc(deletedPaths, func(path string) bool { return !isHeld[filekey.FromPath(path)] })
 	if len(deletedPaths) == 0 {
 		return nil
 	}
