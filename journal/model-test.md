@@ -37,21 +37,23 @@ Seeds 1 to 512, with `-keep-going`. The examples were confirmed with `-shrink`, 
 | The same seeds, after fixes of their failures | 1 to 432 | 15 |
 | The same programs, new seeds | 433 to 1,392 | 89 |
 | After two more rounds, new seeds | 1,401 to 1,880 | 19 |
-| The last run | 1 to 2,000 | 30 |
+| After fixes for those | 1 to 2,000 | 30 |
+| After fixes for those 30, two of them corrections of the oracle | 1 to 2,000; 20,001 to 20,400 | 15; 5 |
+| The last run | 1 to 2,000; 30,001 to 30,400 | 5; 5 |
 
-It does not pass 2,000 seeds. The rate on seeds that had been fixed was a third of that on new ones, so the last row,
-whose seeds were mostly seen before, is too low an estimate. Its failures:
+It does not pass 2,000 seeds, and new seeds fail five times as often as those that guided the fixes. A fix changes the path of other
+seeds: all 15 failures of the second last row were new, and 10 of them came from one new question of `submit`, whose advised `unlock`
+could not drop a delete that another carried file needed. The failures that remain:
 
 | Rule | Seeds |
 |---|---|
-| `forked` | 35, 47, 58, 280, 465, 792, 853, 1030, 1107, 1322, 1689, 1730, 1911, 1932 |
-| `no-progress` | 43, 52, 113, 235, 441, 728, 1136, 1777, 1892 |
-| `vanished` | 194, 382, 521, 767, 1161 |
-| `edit-lost`, `undo-lost` | 1228, 1379 |
+| `forked` | 325, 1258, 20042, 20143, 20191 |
+| `no-progress` | 1659 |
+| `vanished` | 463 |
+| `edit-lost` | 1848, where a rescue during a merge from another scope keeps this scope's version; 20220 |
+| From the last run's new seeds: two `edit-destroyed`, and one each of `forked`, `vanished` and `no-progress` | 30130, 30170, 30242, 30284, 30360 |
 
-Of those that were read, most combine a move with a retract of part of it, or with a version that a user put back.
-Seeds 382, 767 and 1228 were fixed after that run; `conflict-resolution.md` has the causes of the first two. Of 80 new seeds (9,001 to 9,080)
-with those fixes, one failed: 9003 forks an asset that two users moved after a retract.
+None but 1848 has been diagnosed. Most earlier failures combined a move with a retract of part of it, or with a version that a user put back.
 
 The fixes are in the changelog under "Moves, retracts and advice". Two of them are stricter than the first design of moves: a
 repeated delete beside any new file is refused, and so is a destination beside its source. Each refuses a rare valid commit, with
@@ -72,7 +74,7 @@ that turns an unpushed move into a copy, a revert or cherry-pick that creates a 
 
 ## What the seeds exercised
 
-From 1,864 seeds of the last run. An action succeeds if it does what the user intended, and advice if it exits with 0;
+From 1,864 seeds of the run with 30 failures. An action succeeds if it does what the user intended, and advice if it exits with 0;
 advice that is refused is followed further. Advised commands with fewer than 50 runs are left out.
 
 | Action or advice | Ran | Succeeded |
