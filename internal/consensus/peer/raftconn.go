@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
@@ -28,14 +29,7 @@ type raftConn struct {
 	writeMutex sync.Mutex
 	// encoder is nil if writes are not compressed. It writes to compressed.
 	encoder    *zstd.Encoder
-	compressed appendWriter
-}
-
-type appendWriter []byte
-
-func (w *appendWriter) Write(data []byte) (int, error) {
-	*w = append(*w, data...)
-	return len(data), nil
+	compressed bytes.Buffer
 }
 
 // newRaftConn wraps conn, whose handshake is complete.
@@ -73,14 +67,14 @@ func (c *raftConn) Write(data []byte) (writtenBytes int, err error) {
 }
 
 func (c *raftConn) writeCompressed(chunk []byte) error {
-	c.compressed = c.compressed[:0]
+	c.compressed.Reset()
 	if _, err := c.encoder.Write(chunk); err != nil {
 		return err
 	}
 	if err := c.encoder.Flush(); err != nil {
 		return err
 	}
-	_, err := c.Conn.Write(c.compressed)
+	_, err := c.Conn.Write(c.compressed.Bytes())
 	return err
 }
 
