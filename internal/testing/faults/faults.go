@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -54,7 +54,7 @@ func Run(ctx context.Context, options Options, during func(context.Context, *wor
 			return during(ctx, clients)
 		}
 		// The audit follows whatever crunch finds, so that the history is complete.
-		crunchErr = runCrunch(ctx, bed, options.Output, func(ctx context.Context) error { err = during(ctx, clients); return err })
+		crunchErr = runCrunch(ctx, bed, options, func(ctx context.Context) error { err = during(ctx, clients); return err })
 		return err
 	})
 	if err := clients.Close(); err != nil {
@@ -67,7 +67,7 @@ func Run(ctx context.Context, options Options, during func(context.Context, *wor
 	return report, errors.Join(runErr, crunchErr, err)
 }
 
-func runCrunch(ctx context.Context, bed *testbed.Testbed, output io.Writer, during func(context.Context) error) error {
+func runCrunch(ctx context.Context, bed *testbed.Testbed, options Options, during func(context.Context) error) error {
 	crunch := bed.Scale.Workload
 	crunch.During, crunch.Duration = during, time.Millisecond // The measured period lasts as long as during.
 	result, err := bed.Run(ctx, crunch)
@@ -75,12 +75,13 @@ func runCrunch(ctx context.Context, bed *testbed.Testbed, output io.Writer, duri
 		return fmt.Errorf("crunch: %w", err)
 	}
 	final, err := bed.VerifyReplicas(ctx)
-	wrongCount := result.Violations.Count + final.Count
-	fmt.Fprintf(output, "crunch: %.0f lock requests/s for %.0f s, longest gap in grants %.0f ms, %d dropped clients, %d wrong answers\n\n",
-		result.LockRequestsPerSecond, result.Seconds, result.LongestGrantGap, result.DroppedCount, wrongCount)
-	if wrongCount > 0 {
-		examples := slices.Concat(result.Violations.Examples, final.Examples)
-		err = errors.Join(err, fmt.Errorf("crunch got %d wrong answers:\n  %s", wrongCount, strings.Join(examples, "\n  ")))
+	wrong := result.Violations
+	wrong.Add(final)
+	fmt.Fprintf(options.Output, "crunch: %.0f lock requests/s for %.0f s, longest gap in grants %.0f ms, %d dropped clients, %d wrong answers\n\n",
+		result.LockRequestsPerSecond, result.Seconds, result.LongestGrantGap, result.DroppedCount, wrong.Count)
+	if wrong.Count > 0 {
+		err = errors.Join(err, fmt.Errorf("crunch got %d wrong answers:\n  %s%s",
+			wrong.Count, strings.Join(wrong.Examples, "\n  "), wrong.SaveHistories(filepath.Dir(options.HistoryPath))))
 	}
 	return err
 }

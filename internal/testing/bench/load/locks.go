@@ -81,7 +81,12 @@ func (s *Session) sendLock(branch, baseRevision string, position int, scheduled 
 	request.Sent = driver.Record.GetTime()
 	var err error
 	request.IsUncertain, err = driver.Retry(s.Office, func(office int) (err error) {
+		sent := driver.Record.GetTime()
 		request.LockID, err = driver.Offices[office].Locks.Lock(s.User, wire)
+		if code := api.GetCode(err); len(request.Attempts) > 0 || protocol.IsUndecided(code) {
+			interval := record.Interval{Sent: sent, Received: driver.Record.GetTime()}
+			request.Attempts = append(request.Attempts, record.Attempt{Interval: interval, Office: office, Code: code})
+		}
 		return err
 	})
 	request.Received = driver.Record.GetTime()

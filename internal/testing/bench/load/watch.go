@@ -129,7 +129,8 @@ func (a *feedAudit) check(ctx context.Context) (latency.Summary, error) {
 		a.driver.Record.AddViolation("watchers missed %d releases for %v", report.UnseenCount, feedTimeout)
 	}
 	for _, change := range report.UnknownLocks {
-		a.driver.Record.AddViolation("the feed shows lock %s of %s on %s, which was never granted", change.LockID, change.Owner, change.File.Path)
+		a.driver.Record.AddFileViolation(change.File, "the feed shows lock %s of %s on %s, which was never granted",
+			change.LockID, change.Owner, change.File.Path)
 	}
 	return report.Visibility, nil
 }

@@ -26,8 +26,7 @@ func Retry(office, officeCount int, attempt func(office int) error) (isUncertain
 		}
 		code := api.GetCode(err)
 		isUncertain = isUncertain || code == api.CodeOutcomeUnknown
-		isUndecided := code == api.CodeOutcomeUnknown || code == api.CodeNoQuorum || code == api.CodeUnavailable
-		if !isUndecided || time.Since(start) > RetryTimeout {
+		if !IsUndecided(code) || time.Since(start) > RetryTimeout {
 			return isUncertain, err
 		}
 		if office = (office + 1) % officeCount; attemptCount%officeCount == 0 {
@@ -35,4 +34,9 @@ func Retry(office, officeCount int, attempt func(office int) error) (isUncertain
 			delay = min(2*delay, maxRetryDelay)
 		}
 	}
+}
+
+// IsUndecided reports whether Retry repeats an attempt that ended with code.
+func IsUndecided(code api.Code) bool {
+	return code == api.CodeOutcomeUnknown || code == api.CodeNoQuorum || code == api.CodeUnavailable
 }

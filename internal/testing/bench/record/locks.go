@@ -23,7 +23,7 @@ func (r *Record) CheckLocks(rules Rules) {
 		grants := file.listGrants()
 		for index := 1; index < len(grants); index++ {
 			if previous, next := grants[index-1], grants[index]; previous.Release.Sent > next.Received || previous.LockID == next.LockID {
-				r.AddViolation("%s has two holders: %s was granted lock %s at %v, before %s released lock %s",
+				r.AddFileViolation(file, "%s has two holders: %s was granted lock %s at %v, before %s released lock %s",
 					file.Path, next.User, next.LockID, next.Received, previous.User, previous.LockID)
 			}
 		}
@@ -33,7 +33,7 @@ func (r *Record) CheckLocks(rules Rules) {
 				fault = file.checkPosition(request, rules)
 			}
 			if fault != "" {
-				r.AddViolation("the lock request of %s for %s in scope %s from %v to %v %s",
+				r.AddFileViolation(file, "the lock request of %s for %s in scope %s from %v to %v %s",
 					request.User, file.Path, file.Scope, request.Sent, request.Received, fault)
 			}
 		}
@@ -110,6 +110,7 @@ func (f *File) checkPosition(request *LockRequest, rules Rules) string {
 // request was in flight, with the record. It returns the orphans: locks from
 // attempts whose outcome the driver never learned.
 func (r *Record) CheckLiveLocks(replica string, locks []api.Lock) (orphans []api.Lock) {
+	const unexplainedFormat = "replica %s lists lock %s of %s on %s, which was released or never granted"
 	type scopedPath struct{ scope, path string }
 	unexplained := make(map[scopedPath]api.Lock, len(locks))
 	for _, lock := range locks {
@@ -123,18 +124,20 @@ func (r *Record) CheckLiveLocks(replica string, locks []api.Lock) (orphans []api
 		lock, isListed := unexplained[key]
 		if index := slices.IndexFunc(file.requests, (*LockRequest).isLive); index >= 0 {
 			if grant := file.requests[index]; lock.ID != grant.LockID || lock.Owner.Name != grant.User {
-				r.AddViolation("replica %s lost lock %s of %s on %s", replica, grant.LockID, grant.User, file.Path)
+				r.AddFileViolation(file, "replica %s lost lock %s of %s on %s", replica, grant.LockID, grant.User, file.Path)
 			}
 			delete(unexplained, key)
 			continue
 		}
 		if isListed && file.mayHaveOrphan(lock.Owner.Name) {
 			orphans = append(orphans, lock)
-			delete(unexplained, key)
+		} else if isListed {
+			r.AddFileViolation(file, unexplainedFormat, replica, lock.ID, lock.Owner.Name, lock.Path)
 		}
+		delete(unexplained, key)
 	}
 	for _, lock := range unexplained {
-		r.AddViolation("replica %s lists lock %s of %s on %s, which was released or never granted", replica, lock.ID, lock.Owner.Name, lock.Path)
+		r.AddViolation(unexplainedFormat, replica, lock.ID, lock.Owner.Name, lock.Path)
 	}
 	return orphans
 }
@@ -146,6 +149,7 @@ func (r *Record) CheckChain(replica string, file *File, links []api.Link) {
 		return link.Revision == edit.Revision.String() && link.Author == edit.Author && link.Branch == edit.Branch && !link.Void
 	})
 	if !isEqual {
-		r.AddViolation("replica %s has a chain of %d links for %s that differs from its %d recorded edits", replica, len(links), file.Path, len(edits))
+		r.AddFileViolation(file, "replica %s has a chain of %d links for %s that differs from its %d recorded edits",
+			replica, len(links), file.Path, len(edits))
 	}
 }

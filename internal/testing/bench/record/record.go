@@ -6,12 +6,12 @@
 package record
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -48,6 +48,8 @@ type LockRequest struct {
 	Position int
 	// IsUncertain reports an attempt with an unknown outcome, which may have left a lock behind.
 	IsUncertain bool
+	// Attempts has every attempt if the first was not answered with a grant or a refusal.
+	Attempts []Attempt
 
 	Outcome Outcome
 	// LockID is the granted lock, or the conflicting one, whose owner is Holder.
@@ -56,6 +58,14 @@ type LockRequest struct {
 	MissingRevision string
 	// Release is the release of a granted lock.
 	Release Interval
+}
+
+// Attempt is one transmission of a lock request.
+type Attempt struct {
+	Interval
+	Office int
+	// Code is empty for a grant.
+	Code api.Code
 }
 
 // Edit is a push that appends a link to a file's chain.
@@ -175,11 +185,7 @@ func (f *File) findLink(revision string) int {
 	return 1 + slices.IndexFunc(f.edits, func(edit Edit) bool { return edit.Revision == id })
 }
 
-const (
-	shardCount = 256
-	// maxViolationCount bounds the violations whose text is kept.
-	maxViolationCount = 20
-)
+const shardCount = 256
 
 // Record is the history of all files. Its methods are safe for concurrent use,
 // but the checks need all requests to have ended.
@@ -192,12 +198,6 @@ type Record struct {
 
 	mutex      sync.Mutex
 	violations Violations
-}
-
-// Violations describes wrong answers.
-type Violations struct {
-	Count    int      `json:"count"`
-	Examples []string `json:"examples,omitempty"`
 }
 
 // New returns an empty record.
@@ -264,21 +264,3 @@ func (q *LockRequest) isLive() bool { return q.Outcome == Granted && q.Release.S
 
 // mayBeOrphan reports that an attempt may have been granted without the driver learning of it.
 func (q *LockRequest) mayBeOrphan() bool { return q.IsUncertain && q.Outcome != Granted }
-
-// AddViolation records a wrong answer.
-func (r *Record) AddViolation(format string, arguments ...any) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.violations.Count++; r.violations.Count <= maxViolationCount {
-		r.violations.Examples = append(r.violations.Examples, fmt.Sprintf(format, arguments...))
-	}
-}
-
-// TakeViolations returns the violations since the previous call.
-func (r *Record) TakeViolations() Violations {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	violations := r.violations
-	r.violations = Violations{}
-	return violations
-}

@@ -1,9 +1,13 @@
 package record
 
 import (
+	"encoding/json"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
@@ -95,6 +99,27 @@ func TestFinalLocksAreCheckedAfterCompaction(t *testing.T) {
 	expectViolation(t, history, "")
 	history.CheckLiveLocks("a", nil)
 	expectViolation(t, history, "lost lock lock3")
+}
+
+func TestViolationSavesTheHistoryOfItsFile(t *testing.T) {
+	history, file := newHistory()
+	addGrant(history.OpenFile(FileKey{Scope: api.DefaultScope, File: 1}, getTestPath), "bob", "lock2", Interval{0, 1}, Interval{2, 3})
+	for range 2 {
+		file.AddRequest(&LockRequest{Interval: Interval{30, 31}, Outcome: RefusedHeld, LockID: "lock1", Holder: "alice"})
+	}
+	history.CheckLocks(testRules)
+	history.Compact()
+	violations, directory := history.TakeViolations(), t.TempDir()
+	_, name, _ := strings.Cut(violations.SaveHistories(directory), directory)
+
+	encoded, err := os.ReadFile(directory + name)
+	require.NoError(t, err)
+	var saved []FileHistory
+	require.NoError(t, json.Unmarshal(encoded, &saved))
+	require.Len(t, saved, 1)
+	require.Equal(t, editedPath, saved[0].Path)
+	require.Len(t, saved[0].Requests, 3)
+	require.Equal(t, []Edit{firstEdit}, saved[0].Edits)
 }
 
 func TestChainMustEqualTheRecordedEdits(t *testing.T) {

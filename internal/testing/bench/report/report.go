@@ -77,8 +77,7 @@ func (r *Report) AddLatency(name string, histogram *latency.Histogram) {
 
 // AddViolations appends wrong answers.
 func (r *Report) AddViolations(violations record.Violations) {
-	r.Violations.Count += violations.Count
-	r.Violations.Examples = append(r.Violations.Examples, violations.Examples...)
+	r.Violations.Add(violations)
 }
 
 // AddRun appends a run with its violations and void reasons.
@@ -99,7 +98,8 @@ func (r *Report) IsAbandoned() bool {
 func (r *Report) Validate() error {
 	switch {
 	case r.Violations.Count > 0:
-		return fmt.Errorf("%s got %d wrong answers, such as: %s", r.Benchmark, r.Violations.Count, r.Violations.Examples[0])
+		return fmt.Errorf("%s got %d wrong answers, such as: %s%s",
+			r.Benchmark, r.Violations.Count, r.Violations.Examples[0], r.Violations.SaveHistories(""))
 	case len(r.VoidReasons) > 0:
 		return errors.New(r.Benchmark + " is void: " + strings.Join(r.VoidReasons, "; "))
 	}
