@@ -43,12 +43,19 @@ func MatchFiles(paths []string) func(filePath string) bool {
 	for index, filePath := range paths {
 		selectors[index] = Selector{Path: filePath, Kind: KindFile}
 	}
-	return NewMatcher(selectors).Match
+	matcher := NewMatcher(selectors)
+	return func(filePath string) bool { return matcher.matchKey(filekey.FromPath(filePath)) }
 }
 
-// Match reports whether a selector matches filePath or one of its directories.
+// Match reports whether a selector matches filePath, one of its directories, or the file that it is a sidecar of.
 func (m Matcher) Match(filePath string) bool {
-	for key := string(filekey.FromPath(filePath)); ; key = getParent(key) {
+	key := filekey.FromPath(filePath)
+	owner, isSidecar := filekey.GetSidecarOwner(key)
+	return m.matchKey(key) || (isSidecar && m.matchKey(owner))
+}
+
+func (m Matcher) matchKey(fileKey filekey.Key) bool {
+	for key := string(fileKey); ; key = getParent(key) {
 		if m.keys[filekey.Key(key)] {
 			return true
 		}

@@ -33,6 +33,8 @@ type tree struct {
 	entries []object.TreeEntry
 	// getIndexesByKey maps a name's key to the indexes of its entries.
 	getIndexesByKey func() map[filekey.Key][]int
+	// getSidecarIndexes maps a name's key to the indexes of its sidecars.
+	getSidecarIndexes func() map[filekey.Key][]int
 }
 
 // readTree returns an empty tree for the zero id.
@@ -62,6 +64,7 @@ func (c *Copy) readTree(id oid.ID) (*tree, error) {
 		}
 		return indexes
 	})
+	decoded.getSidecarIndexes = sync.OnceValue(func() map[filekey.Key][]int { return indexSidecars(decoded.entries) })
 	c.objects.trees.Store(id, decoded)
 	return decoded, nil
 }

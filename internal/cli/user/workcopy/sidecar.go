@@ -1,0 +1,38 @@
+package workcopy
+
+import (
+	"path"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// ListSidecars returns the files of commit that are sidecars of ownerPath, which commit need not have.
+func (c *Copy) ListSidecars(commit oid.ID, ownerPath string) ([]File, error) {
+	directory, err := c.findEntry(commit, getParent(ownerPath))
+	if err != nil || directory.Mode != object.ModeTree {
+		return nil, err
+	}
+	decoded, err := c.readTree(directory.ID)
+	if err != nil {
+		return nil, err
+	}
+	var sidecars []File
+	for _, index := range decoded.getSidecarIndexes()[filekey.FromPath(path.Base(ownerPath))] {
+		sidecars = append(sidecars, newChild(directory, decoded.entries[index]))
+	}
+	return sidecars, nil
+}
+
+// indexSidecars maps the key of a name to the indexes of its sidecars in entries.
+func indexSidecars(entries []object.TreeEntry) map[filekey.Key][]int {
+	indexes := map[filekey.Key][]int{}
+	for index, entry := range entries {
+		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(string(entry.Name)))
+		if isSidecar && entry.Mode.IsBlob() {
+			indexes[owner] = append(indexes[owner], index)
+		}
+	}
+	return indexes
+}
