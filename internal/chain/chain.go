@@ -55,6 +55,7 @@ type Rules struct {
 // Directories and submodules are not files, so replacing a file with one of
 // them is a delete.
 type History interface {
+	Evidence
 	// ReadCommit returns the parents and trailers of a commit.
 	ReadCommit(commit oid.ID) (Commit, error)
 	// IsAncestor reports whether descendant is ancestor or descends from it.
@@ -219,6 +220,8 @@ type Record struct {
 	Head Link
 	// LinkCount counts all links, including link 0 and void links.
 	LinkCount int
+	// HasMoves is set if any link, void or not, is part of a move.
+	HasMoves bool
 }
 
 // Link is one accepted edit, or a base link. A base link is the content at the
@@ -243,6 +246,7 @@ type Link struct {
 	OldTip oid.ID
 	// BaseIndex is the index of the latest base link at or before this link.
 	BaseIndex int
+	Move      MoveMembership
 }
 
 // IsBase reports whether the link is a trunk's content and not an edit.

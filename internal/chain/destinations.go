@@ -7,11 +7,11 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// MaxListedDestinations bounds Move.Paths.
+// MaxListedDestinations bounds Destinations.Paths.
 const MaxListedDestinations = 10
 
-// Move says where a deleted file is now.
-type Move struct {
+// Destinations says where a deleted file is now.
+type Destinations struct {
 	// Paths are the first destinations that still exist, after further moves.
 	Paths []string
 	// Count includes the destinations that Paths omits. It is 0 for an outright delete.
@@ -21,39 +21,39 @@ type Move struct {
 // MoveFinder describes deletes for one request. It reads each revision once.
 type MoveFinder struct {
 	evaluation *evaluation
-	moves      map[*linkSet]Move
+	moves      map[*linkSet]Destinations
 }
 
 // NewMoveFinder returns a MoveFinder for the view of r.
 func (r Rules) NewMoveFinder() *MoveFinder {
-	return &MoveFinder{evaluation: newEvaluation(r, Push{}), moves: map[*linkSet]Move{}}
+	return &MoveFinder{evaluation: newEvaluation(r, Push{}), moves: map[*linkSet]Destinations{}}
 }
 
-// FindMove returns the zero Move unless link is a stored, live delete of file with destinations.
-func (f *MoveFinder) FindMove(file FileID, link Link) (Move, error) {
+// FindMove returns the zero Destinations unless link is a stored, live delete of file with destinations.
+func (f *MoveFinder) FindMove(file FileID, link Link) (Destinations, error) {
 	if !link.Content.IsZero() || link.IsBase() || link.IsVoid {
-		return Move{}, nil
+		return Destinations{}, nil
 	}
 	chain, err := f.evaluation.getScopedChain(file.Scope, file.Key)
 	// A refusal can name a link of the refused push.
 	if err != nil || link.Index >= chain.storedLinkCount {
-		return Move{}, err
+		return Destinations{}, err
 	}
 	destinations, err := f.evaluation.findDestinations(chain, link)
 	if err == nil && len(destinations.links) == 0 {
 		destinations, err = f.findRedirectorTargets(chain, link)
 	}
 	if err != nil {
-		return Move{}, err
+		return Destinations{}, err
 	}
 	if move, isKnown := f.moves[destinations]; isKnown {
 		return move, nil
 	}
-	var move Move
+	var move Destinations
 	for _, destination := range destinations.links {
 		next, err := f.locateFile(file.Scope, destination)
 		if err != nil {
-			return Move{}, err
+			return Destinations{}, err
 		}
 		move.addMove(next)
 	}
@@ -61,7 +61,7 @@ func (f *MoveFinder) FindMove(file FileID, link Link) (Move, error) {
 	return move, nil
 }
 
-func (m *Move) addMove(other Move) {
+func (m *Destinations) addMove(other Destinations) {
 	m.Count += other.Count
 	for _, path := range other.Paths {
 		if slices.Contains(m.Paths, path) {
@@ -82,17 +82,17 @@ func (f *MoveFinder) findRedirectorTargets(chain *fileChain, link Link) (*linkSe
 }
 
 // locateFile returns the path of the file that has the link destination, or where it went.
-func (f *MoveFinder) locateFile(scope string, destination fileLink) (Move, error) {
+func (f *MoveFinder) locateFile(scope string, destination fileLink) (Destinations, error) {
 	chain, link, err := f.evaluation.readLink(scope, destination)
 	if err != nil || link.IsVoid {
-		return Move{}, err
+		return Destinations{}, err
 	}
 	nextDelete, err := chain.findDeleteAbove(destination.index)
 	if err != nil || nextDelete == OffChain {
-		return Move{Paths: []string{chain.record.Path}, Count: 1}, err
+		return Destinations{Paths: []string{chain.record.Path}, Count: 1}, err
 	}
 	if link, err = chain.getLink(nextDelete); err != nil {
-		return Move{}, err
+		return Destinations{}, err
 	}
 	return f.FindMove(chain.file, link)
 }

@@ -35,7 +35,9 @@ type evaluation struct {
 	editedFiles orderedSet[FileID]
 	reusedKeys  map[scopedCommit][]filekey.Key
 	// revisions caches loadRevision.
-	revisions   map[revisionID]*revision
+	revisions map[revisionID]*revision
+	// moves caches readMove.
+	moves       map[scopedLink]*Move
 	readSet     orderedSet[FileID]
 	pushedFiles orderedSet[FileID]
 	// searchedCommitCount counts against maxSearchedCommitsPerPush.
@@ -61,6 +63,7 @@ func newEvaluation(rules Rules, push Push) *evaluation {
 		origins:    map[oid.ID]origin{},
 		chains:     map[FileID]*fileChain{},
 		revisions:  map[revisionID]*revision{},
+		moves:      map[scopedLink]*Move{},
 		reusedKeys: map[scopedCommit][]filekey.Key{},
 	}
 }

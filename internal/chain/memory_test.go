@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/git/oid"
@@ -148,6 +149,15 @@ func (h *memoryHistory) HasPointerConflict(blob oid.ID) (bool, error) {
 
 func (h *memoryHistory) ReadSmallContent(blob oid.ID, _ int64) ([]byte, error) {
 	return h.ReadBlob(blob, 0)
+}
+
+func (h *memoryHistory) ReadRedirectorTarget(blob oid.ID) (string, error) {
+	return h.blobs[blob].GetRedirectorTarget(), nil
+}
+
+func (h *memoryHistory) ReadGUID(blob oid.ID) (string, error) {
+	guid, _ := evidence.ParseGUID([]byte(h.blobs[blob].Content))
+	return guid, nil
 }
 
 func (h *memoryHistory) ReadBlob(blob oid.ID, _ int) ([]byte, error) {

@@ -87,6 +87,17 @@ func (r *Rules) readSnapshot(commit oid.ID, key filekey.Key, known ...snapshot) 
 	return snapshot{commit: commit, entries: entries}, err
 }
 
+// readSnapshots looks key up at each of commits.
+func (r *Rules) readSnapshots(commits []oid.ID, key filekey.Key) (snapshots []snapshot, err error) {
+	snapshots = make([]snapshot, len(commits))
+	for index, commit := range commits {
+		if snapshots[index], err = r.readSnapshot(commit, key); err != nil {
+			return nil, err
+		}
+	}
+	return snapshots, nil
+}
+
 // hasUnstoredHead reports whether the head is a base link that only this request knows.
 func (c *fileChain) hasUnstoredHead() bool {
 	return c.record.LinkCount > c.storedLinkCount+len(c.newLinks)
@@ -212,6 +223,15 @@ func (c *fileChain) getPosition(at snapshot) (int, error) {
 		}
 	}
 	return OffChain, nil
+}
+
+// getCommitPosition is getPosition for the file at commit.
+func (c *fileChain) getCommitPosition(commit oid.ID) (int, error) {
+	at, err := c.rules.readSnapshot(commit, c.file.Key)
+	if err != nil {
+		return OffChain, err
+	}
+	return c.getPosition(at)
 }
 
 // findLinkAbove returns the index of the lowest live link above floor that has the

@@ -100,6 +100,16 @@ func (c Change) IsInLFS() bool {
 	return !c.IsSymlink && c.Content != "" && !strings.HasSuffix(c.Path, ".txt") && !strings.HasSuffix(c.Path, ".gitattributes")
 }
 
+// GetRedirectorTarget returns the package that the content "redirector:NAME" names, or "" for other content.
+// It is the package of the file NAME.umap.
+func (c Change) GetRedirectorTarget() string {
+	name, isRedirector := strings.CutPrefix(c.Content, "redirector:")
+	if !isRedirector {
+		return ""
+	}
+	return "/Game/" + name
+}
+
 // IsBinary reports whether the content is to be stored with a NUL byte.
 func (c Change) IsBinary() bool { return strings.HasPrefix(c.Content, "binary") }
 

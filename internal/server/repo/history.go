@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
@@ -171,6 +172,18 @@ func (h *history) ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, error) {
 		return nil, err
 	}
 	return h.git.ReadBlob(blob)
+}
+
+func (h *history) ReadRedirectorTarget(blob oid.ID) (string, error) {
+	content, err := h.ReadSmallContent(blob, evidence.MaxRedirectorSize)
+	targetPackage, _ := evidence.ParseRedirector(content)
+	return targetPackage, err
+}
+
+func (h *history) ReadGUID(blob oid.ID) (string, error) {
+	content, err := h.ReadSmallContent(blob, chain.MaxSidecarSize)
+	guid, _ := evidence.ParseGUID(content)
+	return guid, err
 }
 
 // readSmallLFSObject returns nil for an object that is larger than maxSize or missing.

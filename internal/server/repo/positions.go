@@ -141,6 +141,20 @@ func (h previewHistory) ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, er
 	return h.history.ReadSmallContent(blob, maxSize)
 }
 
+func (h previewHistory) ReadRedirectorTarget(blob oid.ID) (string, error) {
+	if !h.git.HasObject(blob) {
+		return "", nil
+	}
+	return h.history.ReadRedirectorTarget(blob)
+}
+
+func (h previewHistory) ReadGUID(blob oid.ID) (string, error) {
+	if !h.git.HasObject(blob) {
+		return "", nil
+	}
+	return h.history.ReadGUID(blob)
+}
+
 func (h previewHistory) HasPointerConflict(blob oid.ID) (bool, error) {
 	if !h.git.HasObject(blob) {
 		return false, nil

@@ -1,0 +1,398 @@
+package chain
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// MaxSidecarSize is the size in bytes of the largest sidecar whose GUID is evidence.
+const MaxSidecarSize = 16 << 20
+
+// guidSuffixes follow the path of an asset in the paths of the sidecars that can have its GUID.
+var guidSuffixes = []string{".meta", ".uid", ".import"}
+
+// emptyBlob is the id of every empty file, and so no evidence.
+var emptyBlob, _ = oid.Parse("e69de29bb2d1d6434b8b29ae775ad8c2e48c5391")
+
+// Evidence parses the content of a blob, or of the LFS object that it points to. Content that exists but cannot be
+// read now must be an error, because the result is stored.
+type Evidence interface {
+	// ReadRedirectorTarget returns the result of evidence.ParseRedirector, or "".
+	ReadRedirectorTarget(blob oid.ID) (string, error)
+	// ReadGUID returns the result of evidence.ParseGUID, or "".
+	ReadGUID(blob oid.ID) (string, error)
+}
+
+// MoveRole numbers the assets that one path has before and after a move. Numbers are local to the move, and 0 is an
+// asset that does not move, a redirector or none. So a path's asset went to the paths whose NewAsset is its OldAsset.
+type MoveRole struct{ OldAsset, NewAsset int }
+
+// IsSource reports whether an asset left the path.
+func (r MoveRole) IsSource() bool { return r.OldAsset != 0 }
+
+// IsDestination reports whether an asset arrived at the path.
+func (r MoveRole) IsDestination() bool { return r.NewAsset != 0 }
+
+// MovedChange is one path of a move that DetectMoves found.
+type MovedChange struct {
+	// Index is the index in the argument changes.
+	Index int
+	MoveRole
+}
+
+// DetectMoves groups the changes of one commit into moves. No other code pairs files.
+//
+// changes are those of unmergeable files, at most one per key. Of otherChanges only sidecars are read. The kinds of
+// evidence are, in order of precedence: a redirector that names the other path, the same GUID, the same blob, and for
+// a delete and a create the same file name unless their GUIDs differ. A move has at least two paths, in the order of
+// changes, and includes the unmergeable sidecars that move with them. Time and memory are linear in the changes.
+func DetectMoves(changes, otherChanges []Change, reader Evidence) ([][]MovedChange, error) {
+	if len(changes) < 2 || !slices.ContainsFunc(changes, func(change Change) bool { return !change.OldBlob.IsZero() }) {
+		return nil, nil
+	}
+	d := newDetector(changes, reader)
+	if err := d.matchRedirectors(); err != nil {
+		return nil, err
+	}
+	if err := d.matchGUIDs(otherChanges); err != nil {
+		return nil, err
+	}
+	d.matchByKey(func(at *fileVersion) string {
+		if at.blob == emptyBlob {
+			return ""
+		}
+		return string(at.blob.Bytes())
+	})
+	if err := d.matchNames(); err != nil {
+		return nil, err
+	}
+	return d.listMoves(), nil
+}
+
+// fileVersion is the content of one changed path before or after the commit.
+type fileVersion struct {
+	changeIndex int
+	isNew       bool
+	key         filekey.Key
+	blob        oid.ID
+	guid        string
+	// isMatched is set once evidence has connected the version to another.
+	isMatched bool
+	// isRedirector is set for a redirector that was read, unless it is new and names no changed path.
+	isRedirector bool
+}
+
+// detector holds the state of DetectMoves.
+type detector struct {
+	changes []Change
+	reader  Evidence
+	// olds and news are in the order of changes.
+	olds, news []fileVersion
+	// assets joins the versions of one asset, and moves the indexes of the changes of one move.
+	assets disjointSets[*fileVersion]
+	moves  disjointSets[int]
+	// packages has the indexes of the changed Unreal packages by evidence.GetPathKey.
+	packages map[string][]int
+}
+
+func newDetector(changes []Change, reader Evidence) *detector {
+	d := &detector{
+		changes: changes, reader: reader, assets: disjointSets[*fileVersion]{}, moves: disjointSets[int]{},
+		olds: make([]fileVersion, len(changes)), news: make([]fileVersion, len(changes)),
+	}
+	for index, change := range changes {
+		key := filekey.FromPath(change.Path)
+		isUnchanged := change.OldBlob == change.NewBlob
+		d.olds[index] = fileVersion{changeIndex: index, key: key, blob: change.OldBlob, isMatched: isUnchanged}
+		d.news[index] = fileVersion{
+			changeIndex: index, isNew: true, key: key, blob: change.NewBlob, isMatched: isUnchanged,
+		}
+	}
+	return d
+}
+
+func (d *detector) joinVersions(left, right *fileVersion) {
+	left.isMatched, right.isMatched = true, true
+	d.assets.joinSets(left, right)
+	d.moves.joinSets(left.changeIndex, right.changeIndex)
+}
+
+// matchRedirectors handles a package that a redirector replaces, and one that replaces a redirector.
+func (d *detector) matchRedirectors() error {
+	var editedIndexes []int
+	hasDelete, packageCount := false, 0
+	for index, change := range d.changes {
+		if !evidence.CanBeRedirector(change.Path) || change.OldBlob == change.NewBlob {
+			continue
+		}
+		packageCount++
+		hasDelete = hasDelete || change.NewBlob.IsZero()
+		if !change.OldBlob.IsZero() && !change.NewBlob.IsZero() {
+			editedIndexes = append(editedIndexes, index)
+		}
+	}
+	if packageCount < 2 {
+		return nil
+	}
+	for _, index := range editedIndexes {
+		oldVersion, newVersion := &d.olds[index], &d.news[index]
+		if err := d.followRedirector(newVersion); err != nil {
+			return err
+		}
+		// An asset that returns over its redirector leaves either a redirector, found above, or a delete.
+		if hasDelete && !newVersion.isRedirector {
+			if err := d.followRedirector(oldVersion); err != nil {
+				return err
+			}
+		}
+		if newVersion.isRedirector || oldVersion.isRedirector && oldVersion.isMatched {
+			d.joinVersions(oldVersion, newVersion)
+		}
+	}
+	return nil
+}
+
+// followRedirector joins at to the version that it redirects to, if any, and so on.
+func (d *detector) followRedirector(at *fileVersion) error {
+	for !at.isRedirector && evidence.CanBeRedirector(d.changes[at.changeIndex].Path) {
+		targetPackage, err := d.reader.ReadRedirectorTarget(at.blob)
+		if err != nil || targetPackage == "" {
+			return err
+		}
+		target := d.findTarget(at, targetPackage)
+		at.isRedirector = target != nil || !at.isNew
+		if target == nil {
+			return nil
+		}
+		d.joinVersions(at, target)
+		at = target
+	}
+	return nil
+}
+
+// findTarget returns the new version that a new redirector names, or the deleted one that an old one names, or nil.
+func (d *detector) findTarget(redirector *fileVersion, targetPackage string) *fileVersion {
+	if d.packages == nil {
+		d.packages = map[string][]int{}
+		for index, change := range d.changes {
+			for _, key := range listPackageKeys(evidence.GetPathKey(change.Path), path.Dir(change.Path)) {
+				d.packages[key] = append(d.packages[key], index)
+			}
+		}
+	}
+	// The first directory of a package is its mount point, which the path need not have.
+	_, relativePath, _ := strings.Cut(strings.TrimPrefix(targetPackage, "/"), "/")
+	keys := listPackageKeys(evidence.GetPackageKey(targetPackage), path.Dir(relativePath))
+	for _, index := range d.packages[keys[len(keys)-1]] {
+		change := d.changes[index]
+		if change.OldBlob == change.NewBlob || change.NewBlob.IsZero() == redirector.isNew ||
+			!evidence.NamesPath(targetPackage, d.changes[redirector.changeIndex].Path, change.Path) {
+			continue
+		}
+		if redirector.isNew {
+			return &d.news[index]
+		}
+		return &d.olds[index]
+	}
+	return nil
+}
+
+// listPackageKeys returns name, followed by name with each further component of directory, innermost first.
+// An index by name alone would make many packages of one name quadratic.
+func listPackageKeys(name, directory string) []string {
+	keys := []string{name}
+	if directory == "." {
+		return keys
+	}
+	for _, component := range slices.Backward(strings.Split(string(filekey.FromPath(directory)), "/")) {
+		keys = append(keys, component+"/"+keys[len(keys)-1])
+	}
+	return keys
+}
+
+// cutGUIDSuffix returns the key of the asset that key is a sidecar of, and the suffix. For an asset, it is key and "".
+func cutGUIDSuffix(key filekey.Key) (asset filekey.Key, suffix string) {
+	if suffix = path.Ext(string(key)); slices.Contains(guidSuffixes, suffix) {
+		return key[:len(key)-len(suffix)], suffix
+	}
+	return key, ""
+}
+
+// matchGUIDs reads the changed sidecars, unless the commit only edits files. A sidecar has the GUID of its asset.
+func (d *detector) matchGUIDs(otherChanges []Change) error {
+	isDeleteOrCreate := func(change Change) bool { return change.OldBlob.IsZero() || change.NewBlob.IsZero() }
+	if !slices.ContainsFunc(d.changes, isDeleteOrCreate) {
+		return nil
+	}
+	sidecars := map[filekey.Key][]Change{}
+	for _, change := range slices.Concat(d.changes, otherChanges) {
+		if asset, suffix := cutGUIDSuffix(filekey.FromPath(change.Path)); suffix != "" {
+			sidecars[asset] = append(sidecars[asset], change)
+		}
+	}
+	guids := map[oid.ID]string{oid.Zero: ""}
+	sources, destinations := d.listUnmatched()
+	for _, at := range slices.Concat(sources, destinations) {
+		asset, suffix := cutGUIDSuffix(at.key)
+		for _, sidecar := range sidecars[asset] {
+			blob := sidecar.OldBlob
+			if at.isNew {
+				blob = sidecar.NewBlob
+			}
+			if _, isRead := guids[blob]; !isRead {
+				guid, err := d.reader.ReadGUID(blob)
+				if err != nil {
+					return err
+				}
+				guids[blob] = guid
+			}
+			if at.guid == "" && guids[blob] != "" {
+				at.guid = guids[blob] + suffix
+			}
+		}
+	}
+	d.matchByKey(func(at *fileVersion) string { return at.guid })
+	return nil
+}
+
+// matchNames pairs deletes and creates. An asset that replaces a redirector counts as a create.
+func (d *detector) matchNames() error {
+	_, destinations := d.listUnmatched()
+	// Equal GUIDs are matched by now, so at most one side of a pair may have one.
+	for _, isNewWithoutGUID := range []bool{true, false} {
+		d.matchByKey(func(at *fileVersion) string {
+			other := d.news[at.changeIndex]
+			if at.isNew {
+				other = d.olds[at.changeIndex]
+			}
+			isEdit := !other.blob.IsZero() && !other.isRedirector
+			if isEdit || at.isNew == isNewWithoutGUID && at.guid != "" {
+				return ""
+			}
+			return path.Base(string(at.key))
+		})
+	}
+	// One commit can hold two moves of an asset. The file with its name is then only a redirector.
+	for _, at := range destinations {
+		if !at.isMatched {
+			continue
+		}
+		if err := d.followRedirector(at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUnmatched returns the old and the new versions that exist and are not matched, or none if either list is empty.
+func (d *detector) listUnmatched() (sources, destinations []*fileVersion) {
+	for index := range d.changes {
+		if at := &d.olds[index]; !at.isMatched && !at.isRedirector && !at.blob.IsZero() {
+			sources = append(sources, at)
+		}
+		if at := &d.news[index]; !at.isMatched && !at.blob.IsZero() {
+			destinations = append(destinations, at)
+		}
+	}
+	if len(sources) == 0 || len(destinations) == 0 {
+		return nil, nil
+	}
+	return sources, destinations
+}
+
+// matchByKey joins the unmatched old and new versions for which getKey has one result other than "".
+func (d *detector) matchByKey(getKey func(*fileVersion) string) {
+	sources, destinations := d.listUnmatched()
+	buckets := map[string][]*fileVersion{}
+	for _, at := range slices.Concat(sources, destinations) {
+		if key := getKey(at); key != "" {
+			buckets[key] = append(buckets[key], at)
+		}
+	}
+	for _, bucket := range buckets {
+		d.matchBucket(bucket, 0)
+	}
+}
+
+// matchBucket joins versions, whose paths have the same last suffixLength bytes, if they have an old and a new one.
+// Those with a longer common suffix are joined first, so that the move of a directory with many equal files is one
+// move per file. The result does not depend on the order of versions.
+func (d *detector) matchBucket(versions []*fileVersion, suffixLength int) {
+	if len(versions) > 2 && hasBothSides(versions) {
+		bySuffix := map[filekey.Key][]*fileVersion{}
+		for _, at := range versions {
+			if end := len(at.key) - suffixLength; end > 0 {
+				suffix := at.key[max(0, strings.LastIndexByte(string(at.key[:end]), '/')):]
+				bySuffix[suffix] = append(bySuffix[suffix], at)
+			}
+		}
+		for suffix, bucket := range bySuffix {
+			d.matchBucket(bucket, len(suffix))
+		}
+		versions = slices.DeleteFunc(versions, func(at *fileVersion) bool { return at.isMatched })
+	}
+	if hasBothSides(versions) {
+		for _, at := range versions {
+			d.joinVersions(at, versions[0])
+		}
+	}
+}
+
+func hasBothSides(versions []*fileVersion) bool {
+	return slices.ContainsFunc(versions, func(at *fileVersion) bool { return at.isNew != versions[0].isNew })
+}
+
+// listMoves returns the groups of changes that the matches connect.
+func (d *detector) listMoves() [][]MovedChange {
+	isMoved := make([]bool, len(d.changes))
+	for index, parent := range d.moves {
+		isMoved[index], isMoved[parent] = true, true
+	}
+	d.joinSidecars(isMoved)
+	var moves [][]MovedChange
+	moveIndexes, assetCounts, assetNumbers := map[int]int{}, map[int]int{}, map[*fileVersion]int{}
+	for index := range d.changes {
+		if !isMoved[index] {
+			continue
+		}
+		root := d.moves.findRoot(index)
+		if _, isListed := moveIndexes[root]; !isListed {
+			moveIndexes[root], moves = len(moves), append(moves, nil)
+		}
+		numberAsset := func(at *fileVersion) int {
+			if !at.isMatched || at.isRedirector {
+				return 0
+			}
+			asset := d.assets.findRoot(at)
+			if assetNumbers[asset] == 0 {
+				assetCounts[root]++
+				assetNumbers[asset] = assetCounts[root]
+			}
+			return assetNumbers[asset]
+		}
+		role := MoveRole{OldAsset: numberAsset(&d.olds[index]), NewAsset: numberAsset(&d.news[index])}
+		moves[moveIndexes[root]] = append(moves[moveIndexes[root]], MovedChange{index, role})
+	}
+	return moves
+}
+
+// joinSidecars puts each moved sidecar into the move of its asset.
+func (d *detector) joinSidecars(isMoved []bool) {
+	movedIndexes := map[filekey.Key]int{}
+	for index, at := range d.olds {
+		if isMoved[index] {
+			movedIndexes[at.key] = index
+		}
+	}
+	for key, index := range movedIndexes {
+		asset, _ := cutGUIDSuffix(key)
+		if assetIndex, isAssetMoved := movedIndexes[asset]; isAssetMoved {
+			d.moves.joinSets(index, assetIndex)
+		}
+	}
+}
