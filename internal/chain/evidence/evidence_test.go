@@ -1,6 +1,9 @@
 package evidence_test
 
 import (
+	"encoding/binary"
+	"math"
+	"runtime"
 	"testing"
 
 	"causal.example/causal/internal/chain/evidence"
@@ -76,6 +79,36 @@ func TestSidecarHasItsOwnGUID(t *testing.T) {
 	} {
 		if guid, ok := evidence.ParseGUID([]byte(sidecar)); guid != expected || ok != (expected != "") {
 			t.Errorf("ParseGUID(%q) = %q, %v; expected %q", sidecar, guid, ok, expected)
+		}
+	}
+}
+
+func FuzzParseRedirector(f *testing.F) {
+	f.Add(evidencetest.BuildRedirector("/Game/Props/Crate", nil))
+	f.Add(evidencetest.BuildAsset([]string{"ObjectRedirector", "雲"}, nil))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		target, ok := evidence.ParseRedirector(content)
+		if ok != (target != "") || len(target) > 2*len(content) {
+			t.Errorf("ParseRedirector = %q, %v for %d bytes", target, ok, len(content))
+		}
+	})
+}
+
+func TestCountsAndLengthsCannotCauseLargeAllocations(t *testing.T) {
+	const maxAllocatedBytes = 64 * evidence.MaxRedirectorSize
+	redirector := evidencetest.BuildRedirector("/Game/Crate", nil)
+	for offset := range redirector {
+		for _, value := range []uint32{math.MaxInt32, math.MaxInt32 + 1} {
+			content := make([]byte, evidence.MaxRedirectorSize)
+			copy(content, redirector)
+			binary.LittleEndian.PutUint32(content[offset:], value)
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			evidence.ParseRedirector(content)
+			runtime.ReadMemStats(&after)
+			if allocated := after.TotalAlloc - before.TotalAlloc; allocated > maxAllocatedBytes {
+				t.Errorf("the value %#x at offset %d caused %d bytes of allocations", value, offset, allocated)
+			}
 		}
 	}
 }

@@ -109,12 +109,6 @@ func (p *unrealPackage) getImport(index objectIndex) (objectImport, bool) {
 	return p.imports[-index-1], true
 }
 
-// getImportName returns "" if index is not an import.
-func (p *unrealPackage) getImportName(index objectIndex) string {
-	imported, _ := p.getImport(index)
-	return imported.name.String()
-}
-
 // findImportPackage returns the package of the top-level object at index, or "" if index is no such import.
 func (p *unrealPackage) findImportPackage(index objectIndex) string {
 	object, _ := p.getImport(index)

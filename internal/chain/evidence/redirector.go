@@ -1,8 +1,8 @@
 // Package evidence parses the file contents that prove a move: Unreal's redirectors and the GUIDs of Unity's and
 // Godot's sidecars.
 //
-// Every function is pure and accepts arbitrary bytes. Content that does not parse is no evidence. Time and memory are
-// linear in the length of the content.
+// Every function is pure and accepts arbitrary bytes. Content that does not parse is no evidence. No count or length
+// in the content causes an allocation before the bytes that it describes have been read.
 package evidence
 
 import (
@@ -36,11 +36,11 @@ func ParseRedirector(content []byte) (targetPackage string, isRedirector bool) {
 		return "", false
 	}
 	for _, export := range parsed.exports {
-		className := parsed.getImportName(export.class)
-		if export.outer != 0 || className == metadataClass {
+		class, _ := parsed.getImport(export.class)
+		if export.outer != 0 || class.name == (name{text: metadataClass}) {
 			continue
 		}
-		if className != redirectorClass {
+		if class.name != (name{text: redirectorClass}) {
 			return "", false
 		}
 		if targetPackage == "" {
