@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(command)
 	}
-	root.AddCommand(newSuiteCommand(), newGenerateCommand())
+	root.AddCommand(newSuiteCommand(), newGenerateCommand(), newReplayCommand())
 	return root
 }
 

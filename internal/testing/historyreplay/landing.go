@@ -1,0 +1,67 @@
+package historyreplay
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// landingMethods maps a method's name to the git commands that land a pushed branch from a clone on main.
+var landingMethods = map[string]func(branch string) [][]string{
+	"merge": func(branch string) [][]string {
+		return [][]string{{"merge", "--no-ff", "origin/" + branch}, {"push", "origin", "main"}}
+	},
+	"squash": func(branch string) [][]string {
+		return [][]string{
+			{"merge", "--squash", "origin/" + branch},
+			{"commit", "--allow-empty", "--message", "Squash " + branch},
+			{"push", "origin", "main"},
+		}
+	},
+	"rebase": func(branch string) [][]string {
+		return [][]string{
+			{"rebase", "main", "origin/" + branch},
+			{"switch", "--force-create", "main"},
+			{"push", "origin", "main"},
+		}
+	},
+	"causal-merge": func(branch string) [][]string {
+		return [][]string{{"causal", "merge", branch}, {"causal", "submit"}}
+	},
+	"causal-squash": func(branch string) [][]string {
+		return [][]string{{"causal", "merge", "--squash", branch}, {"causal", "submit"}}
+	},
+}
+
+// ListLandingMethods returns the valid values of Options.LandingMethods.
+func ListLandingMethods() []string {
+	return slices.Sorted(maps.Keys(landingMethods))
+}
+
+// landBranch has the integrator add an unrelated asset to main, so that no landing is a fast-forward, and land branch.
+func (r *replayer) landBranch(ctx context.Context, branch, method string) error {
+	unrelated := tree{}
+	if err := r.source.addFile(unrelated, "Replay/"+branch+unrelatedExtension, []byte(branch)); err != nil {
+		return err
+	}
+	if err := r.integrator.writeChanges(unrelated); err != nil {
+		return err
+	}
+	err := r.integrator.runCommands(ctx, [][]string{{"causal", "submit", "--message", "Add an asset"}, {"fetch"}})
+	if err != nil {
+		return err
+	}
+	r.expected.applyChanges(unrelated)
+
+	r.report.LandingCount++
+	for _, arguments := range landingMethods[method](branch) {
+		if err := r.runChecked(ctx, r.integrator, RefusedLanding, arguments...); err != nil {
+			return err
+		}
+	}
+	if err := r.integrator.git.Run(ctx, "push", "origin", "--delete", branch); err != nil {
+		return fmt.Errorf("delete the landed branch: %w", err)
+	}
+	return r.checkTree(ctx, r.integrator, "main")
+}
