@@ -9,6 +9,13 @@ import (
 const (
 	// WorkingCopyHeader names the working copy that sends a request. Its value is Sender.Encode.
 	WorkingCopyHeader = "Causal-Working-Copy"
+	// SenderPolicyHeader marks a clone whose credential helper names the sender. Its value says how
+	// to answer a Git LFS lock or unlock request that has no sender, and so has other credentials.
+	SenderPolicyHeader = "Causal-Sender-Policy"
+	// SenderPolicyChallenge asks for a 401, after which Git LFS tries its next source of credentials.
+	SenderPolicyChallenge = "challenge"
+	// SenderPolicyRefuse asks for a 403.
+	SenderPolicyRefuse = "refuse"
 	// MaxDescriptionLength is the length in bytes at which a working copy's description is cut.
 	MaxDescriptionLength = 256
 )
@@ -35,6 +42,9 @@ type Sender struct {
 	// RenewsLocks gives the holder who repeats a lock request a new lock id, so that
 	// a release of the old id, which the working copy has queued, misses the lock.
 	RenewsLocks bool
+	// NeedsPolicy voids the sender and the password's base revision in a request without
+	// SenderPolicyHeader, which is from another clone that replays a stored password.
+	NeedsPolicy bool
 }
 
 // Encode returns the sender as a URL query.
@@ -45,6 +55,9 @@ func (s Sender) Encode() string {
 	}
 	if s.RenewsLocks {
 		values.Set("renew", "true")
+	}
+	if s.NeedsPolicy {
+		values.Set("policy", "true")
 	}
 	return values.Encode()
 }
@@ -60,8 +73,10 @@ func ParseSender(text string) (Sender, error) {
 			"The working copy %.100q must be a URL query whose id has 1 to 64 letters, digits, - or _.", text)
 	}
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
-	renewsLocks := values.Get("renew") == "true"
-	return Sender{WorkingCopy: workingCopy, Branch: values.Get("branch"), RenewsLocks: renewsLocks}, nil
+	return Sender{
+		WorkingCopy: workingCopy, Branch: values.Get("branch"),
+		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
+	}, nil
 }
 
 func truncateDescription(description string) string {

@@ -48,11 +48,15 @@ func (h *Handler) authenticate(call *exchange) (err error) {
 		return api.Refusef(api.CodeUnauthenticated, "Sign in with your user name, and your token as the password.")
 	}
 	call.caller, call.baseRevision, err = h.config.Accounts.Authenticate(call.ctx, userName, password)
+	err = h.challenges.limitChallenges(call, userName, err)
 	if err != nil {
 		return err
 	}
 	encodedSender := cmp.Or(call.request.Header.Get(api.WorkingCopyHeader), api.GetEncodedSender(password))
 	call.sender, err = api.ParseSender(encodedSender)
+	if call.sender.NeedsPolicy && call.request.Header.Get(api.SenderPolicyHeader) == "" {
+		call.sender, call.baseRevision = api.Sender{}, ""
+	}
 	return err
 }
 

@@ -71,6 +71,7 @@ type Handler struct {
 	readiness  *readiness
 	lockCaches *lockCaches
 	refChunks  *refChunkCache
+	challenges challengeLimiter
 	// gitMux has the paths below /{repository}.git/, and apiMux all others.
 	gitMux, apiMux *http.ServeMux
 }
@@ -79,7 +80,7 @@ type Handler struct {
 func New(config Config) *Handler {
 	handler := &Handler{
 		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
-		readiness: &readiness{getStatus: config.Node.GetStatus},
+		readiness: &readiness{getStatus: config.Node.GetStatus}, challenges: newChallengeLimiter(),
 		refChunks: newRefChunkCache(), gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
 	}
 	for _, row := range append(handler.listAPIRoutes(), handler.listPageRoutes()...) {

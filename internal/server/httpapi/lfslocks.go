@@ -53,6 +53,9 @@ func (e *exchange) selectBranch(refName string) string {
 }
 
 func (h *Handler) createLFSLock(call *exchange, request lfsLockRequest) error {
+	if err := call.requireSender(); err != nil {
+		return err
+	}
 	granted, err := h.lockFiles(call, api.LockRequest{
 		Branch: call.selectBranch(request.Ref.Name), BaseRevision: request.BaseRevision, Paths: []string{request.Path},
 	})
@@ -66,6 +69,9 @@ func (h *Handler) createLFSLock(call *exchange, request lfsLockRequest) error {
 }
 
 func (h *Handler) releaseLFSLock(call *exchange, request lfsUnlockRequest) (lfsLockReply, error) {
+	if err := call.requireSender(); err != nil && !request.Force {
+		return lfsLockReply{}, err
+	}
 	lockID := call.request.PathValue("id")
 	release := api.ReleaseRequest{LockIDs: []string{lockID}, Force: request.Force, Reason: lfsForceReason}
 	reply, err := h.config.Repo.Release(call.ctx, call.getRepoRequest(), release)

@@ -3,10 +3,9 @@ package artist
 import (
 	"context"
 	"errors"
-	"strings"
 
-	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // AnswerCredentialRequest serves Git's credential helper protocol. The password
@@ -19,25 +18,42 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	}
 	defer workingCopy.Close()
 	given := remote.ParseCredentials(message)
-	stored, base, err := findCredentialsAndBase(ctx, workingCopy, origin, remote.Credentials{User: given.User}, false)
-	if err != nil && !errors.Is(err, remote.ErrNoCredentials) {
-		return "", err
-	}
-	switch {
-	case action == "store" && given != stored:
-		return "", origin.StoreCredentials(ctx, given)
-	case action == "erase":
+	switch action {
+	case "get":
+		return getCredentialReply(ctx, workingCopy, origin, given.User)
+	case "erase":
 		return "", origin.EraseCredentials(ctx, given)
-	case action != "get" || stored.Token == "":
+	case "store":
+		if stored, _ := origin.FindCredentials(ctx, remote.Credentials{User: given.User}, false); stored == given {
+			return "", nil
+		}
+		if err := origin.StoreCredentials(ctx, given); !errors.Is(err, remote.ErrNotStored) {
+			return "", err
+		}
+	}
+	return "", nil
+}
+
+// getCredentialReply prompts if it finds no token, because the answer to Git's own prompt would lack the sender.
+func getCredentialReply(
+	ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote, user string,
+) (string, error) {
+	credentials, base, err := findCredentialsAndBase(ctx, workingCopy, origin, remote.Credentials{User: user}, true)
+	if errors.Is(err, remote.ErrNoCredentials) {
 		return "", nil
 	}
+	if err != nil {
+		return "", err
+	}
+	if remote.IsCalledByTransport() {
+		return remote.FormatCredentials(credentials.User, credentials.Token), nil
+	}
 	// git-lfs has already chosen its URL, so a failover helps its next attempt.
-	if _, err := selectReplica(ctx, origin, workingCopy.Remote, stored); err != nil {
+	if _, err := selectReplica(ctx, origin, workingCopy.Remote, credentials); err != nil {
 		return "", err
 	}
 	sender, err := describeSender(ctx, workingCopy, origin)
-	password := api.JoinPasswordWithSender(stored.Token, formatID(base), sender)
-	return strings.Join([]string{"username=" + stored.User, "password=" + password, ""}, "\n"), err
+	return origin.FormatCredentialsWithSender(credentials, formatID(base), sender), err
 }
 
 func selectReplica(ctx context.Context, origin *remote.Remote, remoteName string, credentials remote.Credentials) (string, error) {

@@ -41,6 +41,12 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	}
 	// Another process may be writing the same choice, and holds the configuration's lock.
 	_ = origin.RedirectLFS(ctx, remoteName, replicaURL)
+	if origin.HasOwnHelper() {
+		_ = origin.WriteSenderPolicy(ctx)
+	} else if program, err := findProgram(); err == nil && hasMajority {
+		// The remote has a new URL since setup, and the reply shows that it is a lock server.
+		_ = origin.InstallOwnHelper(ctx, program)
+	}
 	if hasMajority {
 		kept, _ := workcopy.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
 		if len(kept) > 0 || isEpochNew(config, origin.GetEpoch()) {

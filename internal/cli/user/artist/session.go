@@ -102,6 +102,10 @@ func openClone(ctx context.Context, directory string) (*workcopy.Copy, *remote.R
 	if err != nil {
 		return nil, nil, err
 	}
+	if origin.HasOwnHelper() {
+		// Another process may be writing the same policy, and holds the configuration's lock.
+		_ = origin.WriteSenderPolicy(ctx)
+	}
 	identity, err := workingCopy.GetIdentity()
 	origin.WorkingCopy = api.WorkingCopy(identity)
 	return workingCopy, origin, err

@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"os/exec"
@@ -64,7 +65,11 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err != nil {
 		return SetupResult{}, err
 	}
-	if err := origin.StoreCredentials(ctx, credentials); err != nil {
+	err = origin.StoreCredentials(ctx, credentials)
+	if errors.Is(err, remote.ErrNotStored) {
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: "Your credential helper did not keep the token. " +
+			"Add it there, or set " + remote.TokenVariable + "; otherwise Git asks for it each time."})
+	} else if err != nil {
 		return SetupResult{}, err
 	}
 	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
@@ -146,17 +151,14 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
 		remoteKey + ".vcs":                  {remote.HelperName},
 	}
-	if origin.HasURLCredentials() {
-		// git-lfs would use them, and never ask the helper for the base revision.
-		values[remoteKey+".url"] = []string{origin.GetGitURL(origin.ReplicaURLs[0])}
-	}
 	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
 		values[setting.Key] = []string{setting.Value}
 	}
-	for _, replicaURL := range origin.ReplicaURLs {
-		// The empty value drops the user's helpers, which would replay an old base revision.
-		values["credential."+replicaURL+".helper"] = []string{"", "!" + program + " " + remote.CredentialSubcommand}
-		values["lfs."+origin.GetLFSURL(replicaURL)+".access"] = []string{"basic"}
+	if err := origin.InstallOwnHelper(ctx, program); err != nil {
+		return err
+	}
+	if err := origin.RemoveURLCredentials(ctx, workingCopy.Remote); err != nil {
+		return err
 	}
 	if err := origin.RedirectLFS(ctx, workingCopy.Remote, origin.ReplicaURLs[0]); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"causal.example/causal/client"
@@ -19,7 +20,7 @@ import (
 // newHTTPClient applies Git's proxy and certificate settings for the remote.
 func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
 	var settings gitcli.Config
-	if r.config.HasSection("http") {
+	if slices.ContainsFunc(r.config, isTransportSetting) {
 		output, err := r.git.Read(ctx, "config", "-z", "--get-urlmatch", "http", r.GetGitURL(r.ReplicaURLs[0]))
 		if err != nil && !gitcli.HasExitCode(err, 1) {
 			return nil, err
@@ -40,6 +41,11 @@ func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
 	var err error
 	transport.TLSClientConfig, err = r.newTLSConfig(ctx, settings)
 	return &http.Client{Transport: epochRecorder{RoundTripper: transport, remote: r}}, err
+}
+
+// isTransportSetting excludes headers, which every clone has after setup, to save a process.
+func isTransportSetting(setting gitcli.Setting) bool {
+	return strings.HasPrefix(setting.Key, "http.") && !strings.HasSuffix(setting.Key, ".extraheader")
 }
 
 func (r *Remote) newTLSConfig(ctx context.Context, settings gitcli.Config) (*tls.Config, error) {

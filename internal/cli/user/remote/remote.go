@@ -49,6 +49,8 @@ type Remote struct {
 	config gitcli.Config
 	// configuredURL is the remote's URL as the configuration spells it.
 	configuredURL string
+	// spelledURL is configuredURL after any url.BASE.insteadOf rule, and without credentials.
+	spelledURL string
 	// urlCredentials are the parts of the credentials that the URL has.
 	urlCredentials Credentials
 	// epoch is the result of GetEpoch.
@@ -70,6 +72,7 @@ func New(ctx context.Context, git gitcli.Runner, config gitcli.Config, configure
 		return nil, ErrInvalidURL
 	}
 	r := &Remote{git: git, config: config, configuredURL: configuredURL}
+	r.spelledURL = (&url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path}).String()
 	if parsed.Path, r.Repository = splitRepositoryPath(parsed.Path); r.Repository == "" {
 		return nil, ErrInvalidURL
 	}
@@ -120,6 +123,8 @@ func (r *Remote) GetGitURL(replicaURL string) string {
 	return replicaURL + "/" + url.PathEscape(r.Repository) + ".git"
 }
 
+func (r *Remote) getOwnGitURL() string { return r.GetGitURL(r.ReplicaURLs[0]) }
+
 // GetLFSURL returns the repository's Git LFS endpoint at a replica.
 func (r *Remote) GetLFSURL(replicaURL string) string { return r.GetGitURL(replicaURL) + "/info/lfs" }
 
@@ -154,5 +159,18 @@ func (r *Remote) ConfigureGit(git gitcli.Runner, remoteName, replicaURL string, 
 	return git
 }
 
-// HasURLCredentials reports whether the remote's URL has a user name or a token.
-func (r *Remote) HasURLCredentials() bool { return r.urlCredentials != Credentials{} }
+// RemoveURLCredentials takes any user name and token out of the URL of the remote named remoteName.
+// git-lfs would use them, and never ask the credential helper for the base revision.
+func (r *Remote) RemoveURLCredentials(ctx context.Context, remoteName string) error {
+	if r.urlCredentials == (Credentials{}) {
+		return nil
+	}
+	if r.config.HasSection("url") {
+		// A url.BASE.insteadOf rule can add credentials. The longest match wins, and ConfigureGit's is longer still.
+		prefix := strings.TrimSuffix(r.getOwnGitURL(), "git")
+		if err := r.git.WriteConfig(ctx, "url."+prefix+".insteadOf", prefix); err != nil {
+			return err
+		}
+	}
+	return r.git.WriteConfig(ctx, "remote."+remoteName+".url", r.getOwnGitURL())
+}

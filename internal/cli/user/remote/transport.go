@@ -20,7 +20,7 @@ func (r *Remote) RunTransport(remoteName, replicaURL string) (provisionalRefspec
 		gitURL = r.GetGitURL(replicaURL)
 	}
 	var observer pushObserver
-	command := r.git.NewCommand("remote-http", remoteName, gitURL)
+	command := r.git.WithEnvironment(transportVariable+"=1").NewCommand("remote-http", remoteName, gitURL)
 	command.Stdout, command.Stderr = os.Stdout, io.MultiWriter(os.Stderr, &observer)
 	// With Cmd.Stdin, Wait would wait for Git to close its end, while Git waits for the helper to exit.
 	input, err := command.StdinPipe()

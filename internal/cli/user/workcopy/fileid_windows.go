@@ -17,3 +17,6 @@ func getFileID(path string) (uint64, error) {
 	err = windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &information)
 	return uint64(information.FileIndexHigh)<<32 | uint64(information.FileIndexLow), err
 }
+
+// getChangeTime returns 0 for unknown, because a copy on Windows can keep all of a file's times.
+func getChangeTime(string) int64 { return 0 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 )
@@ -16,9 +17,13 @@ import (
 const (
 	// identityFileName is in the Git directory, of which each worktree has its own.
 	identityFileName = "causal-identity.json"
+	// identityLockName is never written, so its change time is that of its creation or of a later chown.
+	identityLockName = identityFileName + ".lock"
 	// identitySize is the number of random bytes in an id. Ids are compared only
 	// among one user's working copies.
 	identitySize = 6
+	// maxIdentityRecords limits the records in an identity file.
+	maxIdentityRecords = 16
 )
 
 // Identity distinguishes a working copy from the user's others.
@@ -29,17 +34,27 @@ type Identity struct {
 	Description string
 }
 
-// identityRecord is the stored id, and where its Git directory was at last use.
+// identityRecord is an id, and the Git directory as one mount showed it at last use.
 type identityRecord struct {
 	ID           string `json:"id"`
 	Host         string `json:"host"`
 	GitDirectory string `json:"git_directory"`
 	FileID       uint64 `json:"file_id"`
+	// ChangeTime is that of identityLockName in microseconds, or 0 if it is unknown.
+	ChangeTime int64 `json:"change_time,omitempty"`
+}
+
+// identityFile has one record for each file id that the Git directory had, so that
+// a mount which is taken for a copy cannot replace the id of the others.
+type identityFile struct {
+	identityRecord
+	// Earlier has the other records, newest first.
+	Earlier []identityRecord `json:"earlier,omitempty"`
 }
 
 // GetIdentity returns the working copy's identity, and creates it on first use.
-// Each worktree has its own, and so has a copy of the directory. Renaming the
-// directory or the host keeps it.
+// Each worktree has its own, and so has a copy of the directory. It is the same
+// after a rename, and under another host name or mount path, as in a container.
 func (c *Copy) GetIdentity() (Identity, error) {
 	host, err := os.Hostname()
 	if err != nil {
@@ -58,76 +73,96 @@ func (c *Copy) GetIdentity() (Identity, error) {
 
 // resolveIdentity returns the id of the Git directory that current describes.
 func resolveIdentity(current identityRecord) (string, error) {
-	path := filepath.Join(current.GitDirectory, identityFileName)
-	stored, err := readIdentity(current.GitDirectory)
-	current.ID = stored.ID
-	if err != nil || current == stored {
-		return stored.ID, err
+	current, records, err := matchIdentity(current)
+	if err != nil || slices.Contains(records, current) {
+		return current.ID, err
 	}
+	id, err := recordIdentity(current)
+	if err != nil && current.ID != "" {
+		return current.ID, nil // A read-only mount has the id without a record of its own.
+	}
+	return id, err
+}
+
+// matchIdentity returns the stored records, and current with its ChangeTime and the id of the first that matches.
+func matchIdentity(current identityRecord) (identityRecord, []identityRecord, error) {
+	records, err := readIdentityRecords(current.GitDirectory)
+	current.ID, current.ChangeTime = "", getChangeTime(filepath.Join(current.GitDirectory, identityLockName))
+	index := slices.IndexFunc(records, current.isSameDirectory)
+	if index < 0 {
+		index = slices.IndexFunc(records, current.isSameLocation)
+	}
+	if index >= 0 {
+		current.ID = records[index].ID
+	}
+	return current, records, err
+}
+
+// recordIdentity stores current with the id that it matches, or with a new one, and returns that id.
+func recordIdentity(current identityRecord) (string, error) {
 	// Concurrent first uses must agree on one id.
-	fileLock := flock.New(path + ".lock")
+	fileLock := flock.New(filepath.Join(current.GitDirectory, identityLockName), flock.SetPermissions(0o666))
 	if err := fileLock.Lock(); err != nil {
 		return "", err
 	}
 	defer fileLock.Close()
-	stored, err = readIdentity(current.GitDirectory)
+	current, records, err := matchIdentity(current)
 	if err != nil {
 		return "", err
 	}
-	current.ID = stored.ID
-	if !stored.isSameDirectory(current) {
+	if current.ID == "" {
 		random := make([]byte, identitySize)
 		_, _ = rand.Read(random) // It never fails.
 		current.ID = hex.EncodeToString(random)
 	}
-	return current.ID, writeIdentity(path, current)
+	records = slices.DeleteFunc(records, func(record identityRecord) bool { return record.FileID == current.FileID })
+	content := identityFile{identityRecord: current, Earlier: records[:min(len(records), maxIdentityRecords-1)]}
+	return current.ID, writeIdentity(filepath.Join(current.GitDirectory, identityFileName), content)
 }
 
-// isSameDirectory tells a directory that changed from a copy of it. Any one of
-// host, path and file id changes in ordinary use: a laptop joins a network, the
-// user renames a directory, a file system renumbers its files. A copy changes two.
-func (r identityRecord) isSameDirectory(current identityRecord) bool {
-	switch {
-	case r.ID == "":
-		return false
-	case r.GitDirectory == current.GitDirectory:
-		return r.Host == current.Host || r.FileID == current.FileID
-	case r.Host != current.Host || r.FileID != current.FileID:
-		return false
+// isSameDirectory tells another mount or name of the stored directory from a copy of it. A copy
+// changes both the file id and the change time. A mount can change the first, and chown the second.
+func (r identityRecord) isSameDirectory(stored identityRecord) bool {
+	if r.FileID != stored.FileID {
+		return r.ChangeTime != 0 && r.ChangeTime == stored.ChangeTime
 	}
-	// A file system snapshot keeps file ids, but unlike a rename it leaves the original.
-	originalInfo, originalError := os.Stat(r.GitDirectory)
-	currentInfo, currentError := os.Stat(current.GitDirectory)
+	// A file system snapshot keeps both, but unlike a rename it leaves the original.
+	originalInfo, originalError := os.Stat(stored.GitDirectory)
+	currentInfo, currentError := os.Stat(r.GitDirectory)
 	if originalError != nil || currentError != nil || os.SameFile(originalInfo, currentInfo) {
 		return true
 	}
-	originalID, _ := getFileID(r.GitDirectory) // On failure the zero id differs.
-	return originalID != r.FileID
+	originalID, _ := getFileID(stored.GitDirectory) // On failure the zero id differs.
+	return originalID != stored.FileID
 }
 
-// readIdentity returns the zero record if the file is absent or corrupt.
-func readIdentity(gitDirectory string) (identityRecord, error) {
+// isSameLocation reports a directory that has replaced the stored one, as after a restore from a backup.
+func (r identityRecord) isSameLocation(stored identityRecord) bool {
+	return r.Host == stored.Host && r.GitDirectory == stored.GitDirectory
+}
+
+// readIdentityRecords returns the records, newest first, or none if the file is absent or corrupt.
+func readIdentityRecords(gitDirectory string) ([]identityRecord, error) {
 	encoded, err := os.ReadFile(filepath.Join(gitDirectory, identityFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return identityRecord{}, err
+		return nil, err
 	}
-	var record identityRecord
-	decodeError := json.Unmarshal(encoded, &record)
-	random, idError := hex.DecodeString(record.ID)
-	isValid := decodeError == nil && idError == nil && len(random) == identitySize
-	if !isValid {
-		return identityRecord{}, nil
-	}
-	return record, nil
+	var content identityFile
+	_ = json.Unmarshal(encoded, &content) // A corrupt file leaves no valid id.
+	records := append([]identityRecord{content.identityRecord}, content.Earlier...)
+	return slices.DeleteFunc(records, func(record identityRecord) bool {
+		random, idError := hex.DecodeString(record.ID)
+		return idError != nil || len(random) != identitySize
+	}), nil
 }
 
 // writeIdentity replaces path atomically. The caller holds its file lock.
-func writeIdentity(path string, record identityRecord) error {
+func writeIdentity(path string, content identityFile) error {
 	file, err := os.Create(path + ".new")
 	if err != nil {
 		return err
 	}
-	encodeError := json.NewEncoder(file).Encode(record)
+	encodeError := json.NewEncoder(file).Encode(content)
 	if err := errors.Join(encodeError, file.Sync(), file.Close()); err != nil {
 		return err
 	}

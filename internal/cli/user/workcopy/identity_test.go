@@ -44,7 +44,7 @@ func TestIdentitySurvivesRenameAndDiffersForCopyAndWorktree(t *testing.T) {
 	require.Equal(t, identity.ID, getIdentityAt(t, renamed).ID)
 }
 
-func TestIdentityChangesOnlyWithBothHostAndFileID(t *testing.T) {
+func TestIdentityChangesOnlyWithHostFileIDAndChangeTime(t *testing.T) {
 	record := identityRecord{Host: "desk", GitDirectory: t.TempDir(), FileID: 1}
 	resolveID := func() string {
 		id, err := resolveIdentity(record)
@@ -54,10 +54,23 @@ func TestIdentityChangesOnlyWithBothHostAndFileID(t *testing.T) {
 	first := resolveID()
 	record.Host = "desk.local"
 	require.Equal(t, first, resolveID())
+	replaceLockFile := func() {
+		path := filepath.Join(record.GitDirectory, identityLockName)
+		for changeTime := getChangeTime(path); getChangeTime(path) == changeTime && changeTime != 0; {
+			require.NoError(t, os.Remove(path))
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+		}
+	}
+	replaceLockFile()
 	record.FileID = 2
-	require.Equal(t, first, resolveID())
-	record.Host, record.FileID = "laptop", 3
-	require.NotEqual(t, first, resolveID())
+	require.Equal(t, first, resolveID(), "a directory that was restored in place")
+	record.Host, record.FileID = "container", 3
+	require.Equal(t, first, resolveID(), "a mount that renumbers files")
+	replaceLockFile()
+	record.Host, record.FileID = "laptop", 4
+	require.NotEqual(t, first, resolveID(), "a copy")
+	record.Host, record.FileID = "desk", 2
+	require.Equal(t, first, resolveID(), "the original, after another mount was taken for a copy")
 }
 
 func TestConcurrentFirstUsesAgreeOnIdentity(t *testing.T) {

@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"net"
+	"strings"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"causal.example/causal/api"
+)
+
+const (
+	// maxChallengeCount is the number of consecutive refused tokens at which git-lfs gets a final refusal.
+	maxChallengeCount = 10
+	// challengeTimeout is the interval after which a refused token starts a new count.
+	challengeTimeout = 10 * time.Second
+	// maxChallengedClients limits the memory of a challengeLimiter.
+	maxChallengedClients = 10_000
+	// maxChallengedNameLength is above the length of any user name.
+	maxChallengedNameLength = 100
+)
+
+// challengeLimiter ends the loop in which git-lfs repeats a request after every 401, as it does without
+// limit while its source of credentials gives the same wrong token. The first 401 must stay: it makes
+// git-lfs erase a stored token, skip .netrc or prompt again.
+type challengeLimiter struct {
+	counts *otter.Cache[challengedClient, int]
+}
+
+type challengedClient struct{ host, userName string }
+
+func newChallengeLimiter() challengeLimiter {
+	return challengeLimiter{otter.Must(&otter.Options[challengedClient, int]{
+		MaximumSize: maxChallengedClients, ExpiryCalculator: otter.ExpiryWriting[challengedClient, int](challengeTimeout),
+	})}
+}
+
+// limitChallenges returns err, the result of authenticating userName, or a refusal that git-lfs does not retry.
+func (l challengeLimiter) limitChallenges(call *exchange, userName string, err error) error {
+	if !strings.HasPrefix(call.request.UserAgent(), "git-lfs/") {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(call.request.RemoteAddr)
+	client := challengedClient{host, strings.Clone(userName[:min(len(userName), maxChallengedNameLength)])}
+	if api.GetCode(err) != api.CodeUnauthenticated {
+		l.counts.Invalidate(client)
+		return err
+	}
+	count, _ := l.counts.Compute(client, func(count int, _ bool) (int, otter.ComputeOp) {
+		return count + 1, otter.WriteOp
+	})
+	if count%maxChallengeCount != 0 {
+		return err
+	}
+	return api.Refusef(api.CodeForbidden,
+		"%v\nGit keeps sending it. Check GIT_CAUSAL_TOKEN, GIT_ASKPASS and your credential helper.", err)
+}
+
+// requireSender applies api.SenderPolicyHeader to a Git LFS request that takes or releases a lock.
+func (e *exchange) requireSender() error {
+	policy := strings.Join(e.request.Header.Values(api.SenderPolicyHeader), ",")
+	if policy == "" || e.sender.ID != "" {
+		return nil
+	}
+	// git-lfs adds its configured headers again at each repetition, so only the first attempt is challenged.
+	code := api.CodeForbidden
+	if policy == api.SenderPolicyChallenge {
+		code = api.CodeUnauthenticated
+	}
+	return api.Refusef(code, "Git LFS did not take its credentials from git causal, so this working copy cannot be checked.\n"+
+		"The cause is a token in the remote's URL, an empty credential.helper setting, or a moved git-causal program.\n"+
+		"Repair this clone:  git causal setup\nThe lock and unlock commands of git causal work meanwhile.")
+}
