@@ -88,12 +88,12 @@ func resolveIdentity(current identityRecord) (string, error) {
 func matchIdentity(current identityRecord) (identityRecord, []identityRecord, error) {
 	records, err := readIdentityRecords(current.GitDirectory)
 	current.ID, current.ChangeTime = "", getChangeTime(filepath.Join(current.GitDirectory, identityLockName))
-	index := slices.IndexFunc(records, current.isSameDirectory)
-	if index < 0 {
-		index = slices.IndexFunc(records, current.isSameLocation)
-	}
-	if index >= 0 {
-		current.ID = records[index].ID
+	// A copy changes both the file id and the change time. A mount can change the first, and chown the second.
+	for _, isMatch := range []func(identityRecord) bool{current.isSameInode, current.isRenumbered, current.isSameLocation} {
+		if index := slices.IndexFunc(records, isMatch); index >= 0 {
+			current.ID = records[index].ID
+			break
+		}
 	}
 	return current, records, err
 }
@@ -120,13 +120,12 @@ func recordIdentity(current identityRecord) (string, error) {
 	return current.ID, writeIdentity(filepath.Join(current.GitDirectory, identityFileName), content)
 }
 
-// isSameDirectory tells another mount or name of the stored directory from a copy of it. A copy
-// changes both the file id and the change time. A mount can change the first, and chown the second.
-func (r identityRecord) isSameDirectory(stored identityRecord) bool {
+// isSameInode reports the stored directory, under any path and host name.
+func (r identityRecord) isSameInode(stored identityRecord) bool {
 	if r.FileID != stored.FileID {
-		return r.ChangeTime != 0 && r.ChangeTime == stored.ChangeTime
+		return false
 	}
-	// A file system snapshot keeps both, but unlike a rename it leaves the original.
+	// A file system snapshot keeps file ids, but unlike a rename it leaves the original.
 	originalInfo, originalError := os.Stat(stored.GitDirectory)
 	currentInfo, currentError := os.Stat(r.GitDirectory)
 	if originalError != nil || currentError != nil || os.SameFile(originalInfo, currentInfo) {
@@ -134,6 +133,11 @@ func (r identityRecord) isSameDirectory(stored identityRecord) bool {
 	}
 	originalID, _ := getFileID(stored.GitDirectory) // On failure the zero id differs.
 	return originalID != stored.FileID
+}
+
+// isRenumbered reports the stored directory on a mount that assigns its own file ids.
+func (r identityRecord) isRenumbered(stored identityRecord) bool {
+	return r.FileID != stored.FileID && r.ChangeTime != 0 && r.ChangeTime == stored.ChangeTime
 }
 
 // isSameLocation reports a directory that has replaced the stored one, as after a restore from a backup.
