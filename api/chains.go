@@ -19,6 +19,9 @@ type Link struct {
 	IsBase bool `json:"is_base,omitempty"`
 	// IsSymlink reports that Content is the target of a symbolic link.
 	IsSymlink bool `json:"is_symlink,omitempty"`
+	// IsUnlanded reports that the scope's trunk lacks the link. It is set in the refusal of a push, in a
+	// CarryReply, and in the FileStatus of a working copy that is behind.
+	IsUnlanded bool `json:"is_unlanded,omitempty"`
 	// MovedTo has, for a delete that is a move, the first 10 paths where the file is
 	// now, and MovedToCount counts all of them. They are set in a refusal, in a
 	// CarryReply, and in the FileStatus of a branch or working copy that is behind.

@@ -3,7 +3,7 @@ package chain
 // EditSource is an author's work on one branch.
 type EditSource struct{ Author, Branch string }
 
-// noteLandedEdit counts a file that an update of a trunk changes, if its new
+// noteLandedEdit lists a file that an update of a trunk changes, if its new
 // content is a head that another user pushed to another branch.
 func (e *evaluation) noteLandedEdit(step *step, chain *fileChain, result snapshot) {
 	head := chain.record.Head
@@ -12,7 +12,8 @@ func (e *evaluation) noteLandedEdit(step *step, chain *fileChain, result snapsho
 		return
 	}
 	if e.plan.LandedEdits == nil {
-		e.plan.LandedEdits = map[EditSource]int{}
+		e.plan.LandedEdits = map[EditSource][]string{}
 	}
-	e.plan.LandedEdits[EditSource{head.Author, head.Branch}]++
+	source := EditSource{head.Author, head.Branch}
+	e.plan.LandedEdits[source] = append(e.plan.LandedEdits[source], chain.record.Path)
 }

@@ -34,6 +34,15 @@ func FormatRetractCommand(command RetractCommand) string {
 	return strings.Join(words, " ")
 }
 
+// AdviseRetract returns the line that voids link, an edit that is in the way, or nothing if it has landed.
+func AdviseRetract(link *api.Link) []string {
+	if !link.IsUnlanded {
+		return nil
+	}
+	command := FormatRetractCommand(RetractCommand{Branch: link.Branch, Paths: []string{link.Path}})
+	return []string{"Or, if that edit must give way, its author or an admin voids it:  " + command}
+}
+
 // RefuseBlankReason refuses a retract whose reason has only white space.
 func RefuseBlankReason() *api.Refusal {
 	return api.Refusef(api.CodeInvalid, "The reason is blank. Say why the edits are retracted. Nothing was changed.")

@@ -25,11 +25,11 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		if violation.MissingPath != "" || violation.OtherPath != "" || link.Content == "" && link.Author != "" {
 			return refuse(api.CodeBehind, link, describeChangeOfMovedFile(violation, link)...)
 		}
-		return refuse(api.CodeBehind, link,
+		return refuse(api.CodeBehind, link, append([]string{
 			fmt.Sprintf("%s has a newer edit that your change on branch %s is not based on.", name, violation.Branch),
 			DescribeLink(link),
-			"Save your version and make the branch pushable:  git causal rescue "+word,
-			"Only if that newer edit is your own, you can void it instead:  git causal retract "+word)
+			"Save your version and make the branch pushable:  git causal rescue " + word,
+		}, AdviseRetract(link)...)...)
 	case chain.CauseLacksDestination:
 		return refuse(api.CodeBehind, link,
 			fmt.Sprintf("Branch %s would lose %s without getting %s, which replaces it.",

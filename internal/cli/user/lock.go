@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/artist"
 )
 
@@ -111,6 +112,9 @@ func renderSubmit(w *textWriter, result artist.SubmitResult) {
 		w.printf("Nothing to submit on %s.", result.Branch)
 	} else {
 		w.printf("Submitted to %s as %s", result.Branch, result.Revision)
+	}
+	if len(result.Deleted) > 0 {
+		w.printf("Deleted %s: %s", explain.FormatFileCount(len(result.Deleted)), explain.FormatList(result.Deleted))
 	}
 	w.printLocks("Unlocked", result.Released)
 	w.printLocks("Queued the release of", result.Queued)

@@ -33,7 +33,7 @@ func renderStatus(w *textWriter, result artist.StatusResult) {
 		w.printf("You have no changed or locked files.")
 	}
 	for _, file := range result.Files {
-		w.printf("%s: %s%s; %s", file.Path, describeChange(file.Change), describeState(file), describeSafety(file))
+		w.printf("%s: %s%s; %s", file.Path, describeChange(file), describeState(file), describeSafety(file))
 		if link := file.MissingLink; link != nil {
 			w.printf("  newer edit: %s", describeLink(*link))
 		}
@@ -48,13 +48,19 @@ func renderStatus(w *textWriter, result artist.StatusResult) {
 			w.printf("  next:  %s", file.NextCommand)
 		}
 	}
+	for _, line := range result.DescribeTaken() {
+		w.printf("%s", line)
+	}
 }
 
-func describeChange(change artist.Change) string {
-	if change == artist.ChangeNone {
+func describeChange(file artist.FileReport) string {
+	switch {
+	case file.Change == artist.ChangeNone:
 		return ""
+	case file.IsDeleted:
+		return string(file.Change) + " delete, "
 	}
-	return string(change) + " change, "
+	return string(file.Change) + " change, "
 }
 
 func describeState(file artist.FileReport) string {
@@ -88,7 +94,7 @@ func describeState(file artist.FileReport) string {
 
 func describeSafety(file artist.FileReport) string {
 	switch {
-	case file.IsSafeToEdit:
+	case file.IsSafeToEdit && file.IsSafeToPush:
 		return "safe to edit and to push"
 	case file.Change == artist.ChangeNone:
 		return "NOT safe to edit"

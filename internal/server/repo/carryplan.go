@@ -57,10 +57,9 @@ func (w *workingCopy) renderCarriedFile(file chain.CarriedFile, requestedPath st
 	if err != nil {
 		return api.CarriedFile{}, err
 	}
-	scope, _ := w.keys.Scope(w.scope).Get(w.reader)
-	trunkPosition, err := w.rules.GetPosition(file.File, w.getTrunkTip(w.reader, scope))
+	err = w.markUnlanded(w.rules, file.File, rendered)
 	branch, _ := w.keys.Branch(state.BranchPrefix + link.Branch).Get(w.reader)
-	isUnlanded := trunkPosition < link.Index
+	isUnlanded := rendered.IsUnlanded
 	return api.CarriedFile{
 		Link: *rendered, Reason: api.CarryReason(file.Reason), RequestedPath: requestedPath,
 		ReplacesUnknown: file.ReplacesUnknown,

@@ -79,6 +79,15 @@ func (s *session) explainViolations(err error) error {
 				return err
 			}
 		}
+		if link != nil && violation.Cause == chain.CauseBehind {
+			rules, _, err := s.openRules(nil)
+			if err != nil {
+				return err
+			}
+			if err := s.markUnlanded(rules, refusedFile, link); err != nil {
+				return err
+			}
+		}
 		id := s.getFileID(refusedFile)
 		file, _ := id.Record().Get(s.reader)
 		files[index] = explain.RefuseViolation(violation, link, file.RenderLock(id.Scope))

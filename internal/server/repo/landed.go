@@ -6,6 +6,8 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/storage/state"
 )
 
 // maxLandedMessages bounds the lines of one push that name whose edits it lands.
@@ -14,13 +16,24 @@ const maxLandedMessages = 20
 // describeLandedEdits tells the pusher whose work from other branches has reached a trunk.
 func describeLandedEdits(plan *chain.Plan) []string {
 	var messages []string
-	for source, fileCount := range plan.LandedEdits {
+	for source, paths := range plan.LandedEdits {
 		prefix := api.FormatPublishedPrefix(source.Author, source.Branch)
-		messages = append(messages, prefix+strconv.Itoa(fileCount))
+		messages = append(messages, prefix+strconv.Itoa(len(paths))+" ("+explain.FormatList(paths)+")")
 	}
 	slices.Sort(messages)
 	if omittedCount := len(messages) - maxLandedMessages; omittedCount > 0 {
 		return append(messages[:maxLandedMessages], "Further authors and branches: "+strconv.Itoa(omittedCount))
 	}
 	return messages
+}
+
+// markUnlanded sets link.IsUnlanded for a link of file.
+func (s *session) markUnlanded(rules chain.Rules, file chain.FileID, link *api.Link) error {
+	scope, _ := s.keys.Scope(file.Scope).Get(s.reader)
+	if link.IsBase || link.Void || link.Branch == state.GetBranchName(scope.Trunk) {
+		return nil
+	}
+	trunkPosition, err := rules.GetPosition(file, s.getTrunkTip(s.reader, scope))
+	link.IsUnlanded = trunkPosition < link.Index
+	return err
 }

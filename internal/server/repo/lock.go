@@ -231,5 +231,8 @@ func (w *workingCopy) getFileStatus(path string) (api.FileStatus, error) {
 		status.Lock = file.RenderLock(w.scope)
 	}
 	status.Head, err = w.renderHead(check)
-	return status, err
+	if err != nil || !status.IsBaseBehind {
+		return status, err
+	}
+	return status, w.markUnlanded(w.rules, check.File, status.Head)
 }

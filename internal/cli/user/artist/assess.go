@@ -57,6 +57,8 @@ type FileReport struct {
 	IsSafeToEdit bool      `json:"safe_to_edit"`
 	IsSafeToPush bool      `json:"safe_to_push"`
 	Lock         *api.Lock `json:"lock,omitempty"`
+	// IsDeleted reports that the change removes the file.
+	IsDeleted bool `json:"is_deleted,omitempty"`
 	// MissingLink is the head, if the working copy lacks it.
 	MissingLink *api.Link `json:"missing_link,omitempty"`
 	// Problem says why the file is not safe, if State alone does not.
@@ -64,6 +66,8 @@ type FileReport struct {
 	// NextCommand makes the file safe. It is empty if only a text editor can.
 	NextCommand string `json:"next_command,omitempty"`
 
+	// takenLink is the head, if the trunk lacks it and the change brings it to the branch.
+	takenLink *api.Link
 	// needsRescue reports a conflict that only a rescue resolves.
 	needsRescue bool
 	// hasStaleCommit reports that HEAD has the conflicting edit, so a rescue must rewrite the branch.
@@ -84,11 +88,11 @@ func (f FileReport) refuseUnpushableEdit() *api.Refusal {
 	case f.Problem != "":
 		refusal = refuse(CodeLocalEdits, name+": "+f.Problem, cure)
 	case f.State == StateConflict:
-		refusal = refuse(
-			CodeLocalEdits,
-			"Your "+string(f.Change)+" edit of "+name+" conflicts with a newer edit.",
+		lines := []string{
+			"Your " + string(f.Change) + " edit of " + name + " conflicts with a newer edit.",
 			explain.DescribeLink(f.MissingLink), cure,
-		)
+		}
+		refusal = refuse(CodeLocalEdits, append(lines, explain.AdviseRetract(f.MissingLink)...)...)
 		refusal.MissingLink, refusal.MissingRevision = f.MissingLink, f.MissingLink.Revision
 	default:
 		cause := "because " + f.Lock.Owner.Name + " holds the lock."
@@ -245,6 +249,7 @@ func (s *Session) assessWith(
 	reports := make([]FileReport, len(assessed))
 	for index, file := range assessed {
 		reports[index] = s.assessFile(file)
+		reports[index].IsDeleted = s.isDeleted(file)
 		reportWindowsName(file, &reports[index])
 		if err := s.reportUnresolved(ctx, file, &reports[index]); err != nil {
 			return nil, err
@@ -262,6 +267,8 @@ func (s *Session) assessFile(file assessedFile) FileReport {
 	}
 	if file.lacksHead {
 		report.MissingLink = status.Head
+	} else if status.IsBaseBehind && status.Head.IsUnlanded {
+		report.takenLink = status.Head
 	}
 	report.IsSafeToPush = !file.isEdited && (!file.lacksHead || file.change != ChangeUncommitted)
 	lockOption := ""
@@ -298,6 +305,14 @@ func (s *Session) assessFile(file assessedFile) FileReport {
 		report.NextCommand = command + explain.QuotePaths(file.path)
 	}
 	return report
+}
+
+// isDeleted reports a file that the base revision has and that its local change removes.
+func (s *Session) isDeleted(file assessedFile) bool {
+	if file.change == ChangeUncommitted {
+		return !file.base.IsAbsent() && !s.workingCopy.IsOnDisk(file.path)
+	}
+	return !file.base.IsAbsent() && file.committed.IsAbsent()
 }
 
 // reportWindowsName marks a new file whose name the server refuses.

@@ -16,8 +16,36 @@ import (
 // One lock covers all local branches of a working copy, and the server sees only pushed edits.
 // So only the client can tell that its holder is about to start a second edit from one version.
 
-// findBranchesWithEdits maps each file of locks to another local branch whose unpushed edit of it HEAD lacks.
-func (s *Session) findBranchesWithEdits(ctx context.Context, locks []api.Lock) (map[filekey.Key]string, error) {
+// branchEdit is a file that the unpushed commits of another local branch change, and whose content HEAD does not have.
+type branchEdit struct {
+	path string
+	// mergeBase is that of the branch and HEAD.
+	mergeBase oid.ID
+	// The contents are those of HEAD, the branch, its fork point and mergeBase.
+	current, edited, forked, common oid.ID
+}
+
+// branchEditFilter selects the edits that matter to one command.
+type branchEditFilter func(context.Context, branchEdit) (bool, error)
+
+// isEditOfCurrentVersion accepts an edit that can still land.
+func isEditOfCurrentVersion(_ context.Context, edit branchEdit) (bool, error) {
+	return edit.current == edit.forked || edit.current == edit.common, nil
+}
+
+// isDivergentEdit accepts an edit that the version of HEAD does not build on.
+func (s *Session) isDivergentEdit(ctx context.Context, edit branchEdit) (bool, error) {
+	if edit.edited == edit.common {
+		return false, nil
+	}
+	isIncluded, err := s.workingCopy.HadContent(ctx, edit.mergeBase, s.workingCopy.Head, edit.path, edit.edited)
+	return !isIncluded, err
+}
+
+// findBranchesWithEdits maps each file of locks to another local branch with an edit of it that isSelected accepts.
+func (s *Session) findBranchesWithEdits(
+	ctx context.Context, locks []api.Lock, isSelected branchEditFilter,
+) (map[filekey.Key]string, error) {
 	if len(locks) == 0 || s.workingCopy.Head.IsZero() || s.workingCopy.GetOperationInProgress() != "" {
 		return map[filekey.Key]string{}, nil
 	}
@@ -30,21 +58,27 @@ func (s *Session) findBranchesWithEdits(ctx context.Context, locks []api.Lock) (
 		if tips[branch] == s.workingCopy.Head || strings.HasPrefix(branch, chain.RescuePrefix) {
 			continue
 		}
-		paths, err := s.listEditsOfBranch(ctx, branch, tips[branch], locks)
+		edits, err := s.listEditsOfBranch(ctx, branch, tips[branch], locks)
 		if err != nil {
 			return nil, err
 		}
-		for _, path := range paths {
-			branches[filekey.FromPath(path)] = branch
+		for _, edit := range edits {
+			isMatch, err := isSelected(ctx, edit)
+			if err != nil {
+				return nil, err
+			}
+			if isMatch {
+				branches[filekey.FromPath(edit.path)] = branch
+			}
 		}
 	}
 	return branches, nil
 }
 
-// listEditsOfBranch returns the files of locks that the unpushed commits of branch edit from the version of HEAD.
+// listEditsOfBranch returns the edits that branch has of the files of locks.
 func (s *Session) listEditsOfBranch(
 	ctx context.Context, branch string, tip oid.ID, locks []api.Lock,
-) ([]string, error) {
+) ([]branchEdit, error) {
 	isCommitted, err := s.findUnpushedFiles(ctx, branch)
 	hasCommit := func(lock api.Lock) bool { return isCommitted[filekey.FromPath(lock.Path)] }
 	if err != nil || !slices.ContainsFunc(locks, hasCommit) {
@@ -61,7 +95,7 @@ func (s *Session) listEditsOfBranch(
 	if err != nil || mergeBase.IsZero() || forkPoint.IsZero() {
 		return nil, err
 	}
-	var paths []string
+	var edits []branchEdit
 	for _, lock := range locks {
 		if !hasCommit(lock) {
 			continue
@@ -70,12 +104,12 @@ func (s *Session) listEditsOfBranch(
 		if err != nil {
 			return nil, err
 		}
-		current, edited := versions[0].ID, versions[1].ID
-		if current != edited && (current == versions[2].ID || current == versions[3].ID) {
-			paths = append(paths, lock.Path)
+		edit := branchEdit{lock.Path, mergeBase, versions[0].ID, versions[1].ID, versions[2].ID, versions[3].ID}
+		if edit.current != edit.edited {
+			edits = append(edits, edit)
 		}
 	}
-	return paths, nil
+	return edits, nil
 }
 
 func describeBranchWithEdit(branch string) (problem, command string) {
@@ -92,7 +126,7 @@ func (s *Session) markEditsOnOtherBranches(ctx context.Context, reports []FileRe
 			locks = append(locks, *report.Lock)
 		}
 	}
-	branches, err := s.findBranchesWithEdits(ctx, locks)
+	branches, err := s.findBranchesWithEdits(ctx, locks, isEditOfCurrentVersion)
 	for index := range reports {
 		report := &reports[index]
 		if branch := branches[filekey.FromPath(report.Path)]; branch != "" {
@@ -114,7 +148,7 @@ func (s *Session) reportEditsOnOtherBranches(
 			locks = append(locks, lock)
 		}
 	}
-	branches, err := s.findBranchesWithEdits(ctx, locks)
+	branches, err := s.findBranchesWithEdits(ctx, locks, isEditOfCurrentVersion)
 	pathsByBranch := map[string][]string{}
 	for _, lock := range locks {
 		if branch := branches[filekey.FromPath(lock.Path)]; branch != "" {

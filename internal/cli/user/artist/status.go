@@ -21,6 +21,8 @@ type StatusResult struct {
 	Scope  string `json:"scope"`
 	Freshness
 	Files []FileReport `json:"files"`
+	// Taken are the files with work from other branches that this branch does not have on the server.
+	Taken []TakenFile `json:"taken"`
 }
 
 // Status reports on the changed files and the user's locks that arguments
@@ -60,6 +62,13 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		return result, err
 	}
 	if err := s.markEditsOnOtherBranches(ctx, result.Files); err != nil {
+		return result, err
+	}
+	if err := s.reportMissingFiles(ctx, result.Files); err != nil {
+		return result, err
+	}
+	result.Taken, err = s.listTakenFiles(ctx, result, arguments)
+	if err != nil {
 		return result, err
 	}
 	return result, s.adviseDuringOperation(ctx, result)

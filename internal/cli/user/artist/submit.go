@@ -34,7 +34,9 @@ type SubmitOptions struct {
 type SubmitResult struct {
 	Branch string `json:"branch"`
 	// Revision is what HEAD became on the server. It is empty if there was nothing to push.
-	Revision string     `json:"revision,omitempty"`
+	Revision string `json:"revision,omitempty"`
+	// Deleted are the paths that the submit removed from the branch.
+	Deleted  []string   `json:"deleted"`
 	Released []api.Lock `json:"released"`
 	// Queued are the locks that will be released at the next contact.
 	Queued []api.Lock `json:"queued"`
@@ -45,7 +47,10 @@ type SubmitResult struct {
 // Submit pushes the current branch and releases the locks of the pushed files,
 // except those that still have uncommitted changes.
 func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResult, error) {
-	result := SubmitResult{Branch: s.workingCopy.Branch, Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{}}
+	result := SubmitResult{
+		Branch: s.workingCopy.Branch, Deleted: []string{},
+		Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{},
+	}
 	if err := s.commitForSubmit(ctx, options); err != nil {
 		return result, err
 	}
@@ -80,11 +85,15 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	}
 	switch {
 	case !submitted.commit.IsZero() && (submitted.commit != s.base || branch.Tip == ""):
+		deleted, err := s.listDeletedPaths(ctx, submitted.commit)
+		if err != nil {
+			return result, err
+		}
 		revision, err := s.landCommit(ctx, branch, submitted.buildPushRequest(plan.listPushOptions(options.Overwrite)))
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, err)
 		}
-		result.Revision = revision.String()
+		result.Revision, result.Deleted = revision.String(), deleted
 		s.notifyInfo(submitted.describeCarries()...)
 		// What the server has left to do overlaps the checkout and the release.
 		var background sync.WaitGroup
@@ -107,6 +116,31 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		return result, nil
 	}
 	return result, s.finishRelease(ctx, locks, plan, &result)
+}
+
+// listDeletedPaths returns the files that the base revision has and commit lacks in every letter case.
+func (s *Session) listDeletedPaths(ctx context.Context, commit oid.ID) ([]string, error) {
+	paths := []string{}
+	if s.base.IsZero() {
+		return paths, nil
+	}
+	differences, err := s.workingCopy.Diff(ctx, s.base, commit)
+	if err != nil {
+		return nil, err
+	}
+	for _, difference := range differences {
+		if !difference.New.IsAbsent() {
+			continue
+		}
+		remaining, err := s.workingCopy.LookUpFile(commit, difference.Old.Path)
+		if err != nil {
+			return nil, err
+		}
+		if remaining.IsAbsent() {
+			paths = append(paths, difference.Old.Path)
+		}
+	}
+	return paths, nil
 }
 
 func explainOfflineSubmit(err error) error {

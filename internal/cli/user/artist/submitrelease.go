@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 )
 
@@ -20,6 +21,8 @@ type releasePlan struct {
 	hasUncommitted bool
 	// uncommittedCount counts the files with uncommitted changes, locked or not.
 	uncommittedCount int
+	// notices say why the submit keeps the lock of a pushed file.
+	notices []string
 }
 
 func (s *Session) planRelease(
@@ -56,7 +59,27 @@ func (s *Session) planRelease(
 			plan.locks = append(plan.locks, lock)
 		}
 	}
-	return plan, nil
+	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
+}
+
+// keepLocksOfOtherBranches removes from plan the locks of the files that another local branch has edited too.
+func (s *Session) keepLocksOfOtherBranches(ctx context.Context, plan *releasePlan) error {
+	branches, err := s.findBranchesWithEdits(ctx, plan.locks, s.isDivergentEdit)
+	for _, lock := range plan.locks {
+		if branch := branches[filekey.FromPath(lock.Path)]; branch != "" {
+			plan.isInPush = false
+			plan.notices = []string{
+				"Your branch " + explain.FormatName(branch) + " has another unpushed edit of " +
+					explain.FormatName(lock.Path) + ", so you keep its lock.",
+				"If you still need that edit, continue there:  git switch " + explain.QuotePaths(branch) +
+					" && git causal status",
+			}
+		}
+	}
+	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
+		return branches[filekey.FromPath(lock.Path)] != ""
+	})
+	return err
 }
 
 // findPushedFiles returns the files that unpushed commits change, unless changes has all of
@@ -92,6 +115,7 @@ func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan rele
 	default:
 		result.Released = append(result.Released, plan.locks...)
 	}
+	s.notifyInfo(plan.notices...)
 	isReleased := map[string]bool{}
 	for _, lock := range plan.locks {
 		isReleased[lock.ID] = true

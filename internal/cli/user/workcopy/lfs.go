@@ -1,7 +1,6 @@
 package workcopy
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -25,10 +24,7 @@ func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
 	if err != nil {
 		return err
 	}
-	storage := cmp.Or(c.Config.Get("lfs.storage"), "lfs")
-	if !filepath.IsAbs(storage) {
-		storage = filepath.Join(c.CommonDirectory, storage)
-	}
+	storage := c.getLFSDirectory()
 	// The oldest commit's objects go first. If the upload quota ends the transfer, that commit can be pushed alone.
 	var objectIDs []string
 	for _, blob := range blobs {
