@@ -15,6 +15,7 @@ trap '[[ -z $dev_pid ]] || kill "$dev_pid"; wait; rm -rf "$scratch"' EXIT
 mkdir -p "$scratch/source" "$scratch/home" "$fixture"
 git archive "$commit" | tar -x -C "$scratch/source"
 go build -C "$scratch/source" -buildvcs=false -o "$scratch/bin/" ./cmd/causald ./cmd/git-causal
+go run ./test/upgrade/testdata/redirector /Game/Crate >"$scratch/redirector"
 export PATH=$scratch/bin:$PATH HOME=$scratch/home XDG_CONFIG_HOME='' GIT_CONFIG_NOSYSTEM=1
 git lfs install --skip-repo
 
@@ -49,7 +50,8 @@ has_no_quorum() { [[ $(send_request "$1" /api/v1/status | jq .has_quorum) == fal
 # record_answers FILE writes an object that maps each request's path to its answer.
 record_answers() {
   local routes=(/locks /scopes /audit "/branch?name="{main,props,release}) name route
-  for name in Harbor Docks Pier Gate Portal Sign Fence Lamp Lantern Crane Tower; do
+  for name in Harbor Docks Pier Gate Portal Sign Fence Lamp Lantern Crane Tower Mast \
+    {props,lighting}/Content/{Box,Crate,Door,Hatch,Wall,Old/Wall,Rock,Bush,Laser,Beam,Well,Fountain}; do
     routes+=("/chain?scope=default&path=$name.umap")
   done
   for route in "${routes[@]}" '/chain?scope=release&path=Harbor.umap'; do
@@ -83,6 +85,38 @@ change_files() {
   git switch main
 }
 
+# move_files PROJECT changes the files in PROJECT/Content. Branch PROJECT-moves gets a move by redirector, by GUID and
+# by file name, and two commits that only resemble moves. Branch PROJECT-retracted gets a move that is retracted.
+move_files() (
+  git switch --no-track --create "$1-moves" origin/main
+  cd "$1/Content"
+  git causal lock {Box,Door,Wall,Rock,Laser}.umap
+  cp "$scratch/redirector" Box.umap
+  echo "$1 crate" >Crate.umap
+  git causal submit -m 'Move, leaving a redirector'
+  rm Door.umap
+  mv Door.umap.meta Hatch.umap.meta
+  echo "$1 hatch" >Hatch.umap
+  git causal submit -m 'Move, keeping the GUID'
+  rm Wall.umap
+  mkdir Old
+  echo "$1 wall" >Old/Wall.umap
+  git causal submit -m 'Move, keeping the file name'
+  rm Rock.umap
+  echo "$1 bush" >Bush.umap
+  git causal submit -m 'Delete a file beside an unrelated new one'
+  echo "$1 ObjectRedirector /Game/Beam" >Laser.umap
+  echo "$1 beam" >Beam.umap
+  git causal submit -m 'Mention the redirector class beside a new file'
+
+  git switch --no-track --create "$1-retracted" origin/main
+  git causal lock Well.umap
+  git mv Well.umap Fountain.umap
+  git causal submit -m 'Move the well'
+  git causal retract Well.umap --reason 'not approved'
+  git switch main
+)
+
 # The first part is flushed to the replicas' state, and is in the backup.
 start_cluster 0
 git init --initial-branch main "$scratch/admin"
@@ -91,9 +125,13 @@ git remote add origin "$(read_manifest '.replicas[0].url' | sed "s|//|//admin:$(
 git causal setup
 echo '*.umap filter=lfs diff=lfs merge=lfs -text lockable' >.gitattributes
 echo 'first line' >notes.txt
-for name in Harbor Docks Pier Gate Sign Fence Lamp Crane Tower; do
+for name in Harbor Docks Pier Gate Sign Fence Lamp Crane Tower Mast \
+  {props,lighting}/Content/{Box,Door,Wall,Rock,Laser,Well}; do
+  mkdir -p "$(dirname "$name")"
   echo "$name.umap v0" >"$name.umap"
 done
+printf 'fileFormatVersion: 2\nguid: %032d\n' 1 >props/Content/Door.umap.meta
+printf 'fileFormatVersion: 2\nguid: %032d\n' 2 >lighting/Content/Door.umap.meta
 git causal submit -m 'Add the first files'
 git causal scope patterns add 'hotfix/*'
 git causal scope create release
@@ -105,6 +143,10 @@ create_clone bob 1 "$scratch/bob"
 cd "$scratch/bob"
 edit_file Harbor.umap v1
 change_files props Gate.umap Portal.umap Sign.umap Fence.umap
+move_files props
+git switch --no-track --create rigging origin/main
+edit_file Mast.umap v1
+git switch main
 git causal lock Docks.umap
 causald backup "$fixture/backup" --dev "$fixture/cluster"
 record_answers "$fixture/backup-answers.json"
@@ -115,10 +157,13 @@ stop_cluster
 start_cluster "${first_url##*:}"
 state_digest=$(cat "$fixture"/cluster/?/state/* | sha256sum)
 change_files lighting Lamp.umap Lantern.umap Crane.umap Tower.umap
+move_files lighting
 export HOME=$scratch/home/alice
 mkdir "$HOME"
 create_clone alice 0 "$fixture/clone"
 cd "$fixture/clone"
+# The first release has no private carries: its sync pushes to the shared branch.
+[[ $commit == 5ce105f ]] || git causal lock --sync Mast.umap
 git causal lock Harbor.umap Pier.umap
 echo 'Harbor.umap v2' >Harbor.umap
 git causal locks
@@ -146,5 +191,5 @@ fi
 
 cp "$fixture/cluster/config/a/causald.toml" "$fixture"
 rm -r "$fixture"/cluster/{logs,cluster.json,urls.sh,config/{a,b,c,authority.*}} "$fixture"/clone/.git/hooks/*.sample
-tar -czf "$archive" --owner 0 --group 0 -C "$fixture" .
+tar --sort=name -czf "$archive" --owner 0 --group 0 -C "$fixture" .
 echo "wrote $archive"

@@ -1,11 +1,12 @@
 // Package upgrade_test runs the current programs on a cluster, a backup and a clone that
-// an earlier release wrote. scripts/upgrade-fixture.sh makes the archive and says what is in it.
+// each earlier release wrote. scripts/upgrade-fixture.sh makes the archives and says what is in them.
 package upgrade_test
 
 import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,7 +16,19 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
-const archivePath = "testdata/5ce105f.tar.gz"
+// release is a released version with an archive in testdata.
+type release struct {
+	commit string
+	// hasIdentities reports that the release's locks belong to working copies.
+	hasIdentities bool
+	// carriedPaths are the files of the pending private carry in the archived clone.
+	carriedPaths []string
+}
+
+var releases = []release{
+	{commit: "5ce105f"},
+	{commit: "33e25ab", hasIdentities: true, carriedPaths: []string{"Mast.umap"}},
+}
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
@@ -23,20 +36,31 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 type fixture struct {
 	*testcluster.Repository
 	t       *testing.T
+	release release
 	cluster *testcluster.Cluster
 	// shell works in the archive's directory.
 	shell *testcluster.Shell
 }
 
-func startFixture(t *testing.T) *fixture {
+// runForEachRelease runs test on a fixture of each release, in parallel.
+func runForEachRelease(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
+	for _, release := range releases {
+		t.Run(release.commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, startFixture(t, release))
+		})
+	}
+}
+
+func startFixture(t *testing.T, release release) *fixture {
 	testcluster.BuildProgram(t, "git-causal")
-	archive, err := filepath.Abs(archivePath)
+	archive, err := filepath.Abs("testdata/" + release.commit + ".tar.gz")
 	require.NoError(t, err)
 	shell := testcluster.NewShell(t)
 	shell.Run("tar", "-xzf", archive)
 	cluster := testcluster.Start(t, testcluster.Options{Directory: shell.GetPath("cluster")})
-	return &fixture{Repository: cluster.GetRepository("game"), t: t, cluster: cluster, shell: shell}
+	return &fixture{Repository: cluster.GetRepository("game"), t: t, release: release, cluster: cluster, shell: shell}
 }
 
 // join returns a new clone in which setup has run.
@@ -46,8 +70,8 @@ func (f *fixture) join(user, replicaName string) *testcluster.Shell {
 	return shell
 }
 
-// openClone returns alice's archived clone. Only the replicas' ports and the program's
-// path are updated, as an upgrade in place keeps both. Setup does not run again.
+// openClone returns alice's archived clone. Only the replicas' ports, the program's path and the clone's
+// location are updated, as an upgrade in place keeps them. Setup does not run again.
 func (f *fixture) openClone() *testcluster.Shell {
 	var locations struct {
 		URLs    []string
@@ -60,7 +84,23 @@ func (f *fixture) openClone() *testcluster.Shell {
 	}
 	clone := f.cluster.NewUserShell("alice").ChangeDirectory(f.shell.GetPath("clone"))
 	clone.WriteFile(".git/config", strings.NewReplacer(replacements...).Replace(clone.ReadFile(".git/config")))
+	if f.release.hasIdentities {
+		f.updateLocation(clone)
+	}
 	return clone
+}
+
+// updateLocation records the clone's current host and path, so that it does not count as a copy of the archived one.
+func (f *fixture) updateLocation(clone *testcluster.Shell) {
+	const identityPath = ".git/causal-identity.json"
+	var identity map[string]any
+	require.NoError(f.t, json.Unmarshal([]byte(clone.ReadFile(identityPath)), &identity))
+	host, err := os.Hostname()
+	require.NoError(f.t, err)
+	identity["host"], identity["git_directory"] = host, clone.RunGit("rev-parse", "--absolute-git-dir")
+	content, err := json.Marshal(identity)
+	require.NoError(f.t, err)
+	clone.WriteFile(identityPath, string(content))
 }
 
 // requireAnswers requires every replica to give the answers that the file recorded.

@@ -55,6 +55,10 @@ func (f *fixture) continueInScopes() {
 	require.Contains(f.t, carol.RunGit("push", "origin", "HEAD:refs/heads/hotfix/1"), "scope hotfix/1")
 
 	bob := f.join("bob", "b")
+	if f.release.hasIdentities {
+		bob.RunExpectingFailure("in another working copy", "git", "causal", "lock", "Docks.umap")
+		bob.RunGit("causal", "lock", "--move", "Docks.umap")
+	}
 	bob.WriteFile("Docks.umap", "an edit under the old lock")
 	require.Contains(f.t, bob.RunGit("causal", "submit", "-m", "Edit the docks"), "Unlocked Docks.umap")
 }
@@ -67,8 +71,11 @@ func (f *fixture) waitForProvisionalPush() {
 	})
 }
 
-func TestReplicasOpenTheStateTheLogAndTheJournalOfTheLastRelease(t *testing.T) {
-	f := startFixture(t)
+func TestReplicasOpenTheStateTheLogAndTheJournalOfEachRelease(t *testing.T) {
+	runForEachRelease(t, testReplicas)
+}
+
+func testReplicas(t *testing.T, f *fixture) {
 	_, err := config.Load(f.shell.GetPath("causald.toml"))
 	require.NoError(t, err, "the release's configuration file")
 	f.waitForProvisionalPush()
@@ -85,8 +92,11 @@ func TestReplicasOpenTheStateTheLogAndTheJournalOfTheLastRelease(t *testing.T) {
 	f.requireConsistency()
 }
 
-func TestBackupOfTheLastReleaseRestoresAndTakesNewSnapshots(t *testing.T) {
-	f := startFixture(t)
+func TestBackupOfEachReleaseRestoresAndTakesNewSnapshots(t *testing.T) {
+	runForEachRelease(t, testBackup)
+}
+
+func testBackup(t *testing.T, f *fixture) {
 	for _, replica := range f.cluster.Replicas {
 		require.NoError(t, replica.Wipe())
 	}
@@ -100,17 +110,21 @@ func TestBackupOfTheLastReleaseRestoresAndTakesNewSnapshots(t *testing.T) {
 	f.shell.Run("causald", "backup", "backup", "--dev", "cluster")
 }
 
-func TestCloneOfTheLastReleaseKeepsItsViewItsLockAndItsQueuedRelease(t *testing.T) {
-	f := startFixture(t)
+func TestCloneOfEachReleaseKeepsItsViewLocksCarryAndQueuedRelease(t *testing.T) {
+	runForEachRelease(t, testClone)
+}
+
+func testClone(t *testing.T, f *fixture) {
 	f.waitForProvisionalPush()
 	alice := f.openClone()
-	listLockedPaths := func() (paths []string) {
+	requireLockedPaths := func(expected ...string) {
+		var paths []string
 		locks, _, err := f.NewClient("admin", "a").ListLocks(t.Context(), client.LockFilter{})
 		require.NoError(t, err)
 		for _, lock := range locks {
 			paths = append(paths, lock.Path)
 		}
-		return paths
+		require.ElementsMatch(t, append(expected, f.release.carriedPaths...), paths)
 	}
 
 	for _, replica := range f.cluster.Replicas {
@@ -119,12 +133,21 @@ func TestCloneOfTheLastReleaseKeepsItsViewItsLockAndItsQueuedRelease(t *testing.
 	testcluster.RequireContainsAll(t, alice.RunGit("causal", "locks"), "offline", "Docks.umap", "bob", "Harbor.umap")
 	f.cluster.Restart("a", "b", "c")
 
-	require.ElementsMatch(t, []string{"Docks.umap", "Harbor.umap", "Pier.umap"}, listLockedPaths())
+	requireLockedPaths("Docks.umap", "Harbor.umap", "Pier.umap")
 	require.Contains(t, alice.RunGit("causal", "status"), "locked by you; safe to edit and to push")
-	require.ElementsMatch(t, []string{"Docks.umap", "Harbor.umap"}, listLockedPaths())
+	requireLockedPaths("Docks.umap", "Harbor.umap")
 	alice.RunGit("causal", "submit", "-m", "Finish the edit that began before the upgrade")
-	require.ElementsMatch(t, []string{"Docks.umap"}, listLockedPaths())
-	require.Equal(t, "Harbor.umap v2\n", f.Clone("carol", "b").ReadFile("Harbor.umap"))
+	requireLockedPaths("Docks.umap")
+	carol := f.Clone("carol", "b")
+	require.Equal(t, "Harbor.umap v2\n", carol.ReadFile("Harbor.umap"))
+
+	// The carry is still private, and is dropped with its lock.
+	for _, path := range f.release.carriedPaths {
+		require.Equal(t, path+" v0\n", carol.ReadFile(path))
+		require.Equal(t, path+" v1\n", alice.ReadFile(path))
+		alice.RunGit("causal", "unlock", path)
+		require.Equal(t, path+" v0\n", alice.ReadFile(path))
+	}
 
 	// The credential helper and the merge driver run with the release's command lines.
 	alice.RunGit("lfs", "lock", "Harbor.umap")
