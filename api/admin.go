@@ -54,6 +54,8 @@ type Token struct {
 	Label     string    `json:"label,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// IsSuspended marks a token from a backup. It is refused until POST /api/v1/users/{user}/resume.
+	IsSuspended bool `json:"is_suspended,omitempty"`
 	// Secret is the Basic password. Only the reply to CreateTokenRequest has it.
 	Secret string `json:"secret,omitempty"`
 }

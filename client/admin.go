@@ -49,6 +49,11 @@ func (c *Client) RevokeToken(ctx context.Context, user, tokenID string) (api.Use
 	return write[api.User](ctx, c, http.MethodDelete, formatUserPath(user, "/tokens/"+url.PathEscape(tokenID)), nil)
 }
 
+// ResumeTokens ends the suspension that a restore has put on user's tokens.
+func (c *Client) ResumeTokens(ctx context.Context, user string) (api.User, error) {
+	return write[api.User](ctx, c, http.MethodPost, formatUserPath(user, "/resume"), nil)
+}
+
 // OffboardUser removes user's tokens and roles, and releases their locks in
 // every repository.
 func (c *Client) OffboardUser(ctx context.Context, user string) (api.OffboardReply, error) {

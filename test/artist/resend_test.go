@@ -102,7 +102,7 @@ func startRestorableStudioWith(t *testing.T, prepare func(admin artist)) (_ *stu
 	admin.Run("causald", "backup", directory)
 	return studio, func() {
 		require.NoError(t, replica.Wipe())
-		admin.Run("causald", "restore", "--config", replica.ConfigPath, directory)
+		admin.Run("causald", "restore", "--keep-tokens", "--config", replica.ConfigPath, directory)
 		cluster.Restart("a")
 	}
 }

@@ -31,7 +31,7 @@ func TestBackupReplacesObjectsThatHaveBecomeCorruptInItsDirectory(t *testing.T) 
 	require.NoError(t, os.Rename(snapshots[0], filepath.Join(directory, "snapshots", oldName)))
 
 	require.Contains(t, admin.Run("causald", "backup", directory), "and 1 LFS objects")
-	restoreCluster(t, cluster, directory)
+	restoreCluster(t, cluster, directory, "--keep-tokens")
 	w.requireIntact("a")
 }
 
@@ -53,7 +53,7 @@ func TestRestoreSkipsAndNamesTheLFSObjectsThatTheBackupHasLost(t *testing.T) {
 		require.NoError(t, replica.Wipe())
 	}
 
-	restore := []string{"restore", "--config", cluster.GetReplica("b").ConfigPath, directory}
+	restore := []string{"restore", "--keep-tokens", "--config", cluster.GetReplica("b").ConfigPath, directory}
 	output := admin.RunExpectingFailure("--skip-lost", "causald", restore...)
 	output += admin.Run("causald", append(restore, "--skip-lost")...)
 

@@ -77,7 +77,7 @@ func TestRestoreFromABackupTakenUnderLoadPassesVerify(t *testing.T) {
 	require.NoError(t, err)
 	lateChanges, _, err := w.NewClient("bob", "b").GetChanges(t.Context(), client.FeedQuery{})
 	require.NoError(t, err)
-	restoreCluster(t, cluster, directory)
+	restoreCluster(t, cluster, directory, "--keep-tokens")
 
 	// The last voter to join may leave to the background what the other two have.
 	lacking := slices.DeleteFunc(runVerify(t, cluster).Replicas, func(replica api.ReplicaVerification) bool { return replica.FetchedCount == 0 })
@@ -99,7 +99,7 @@ func TestRestoreFromABackupTakenUnderLoadPassesVerify(t *testing.T) {
 	}
 
 	lines := strings.Fields(first)
-	restoreCluster(t, cluster, directory, "--snapshot", lines[len(lines)-1])
+	restoreCluster(t, cluster, directory, "--keep-tokens", "--snapshot", lines[len(lines)-1])
 	require.Equal(t, "", w.requireReadable("a").RunGit("branch", "--remotes", "--list", "*/bob"), "branches of the first backup")
 }
 
@@ -116,7 +116,7 @@ func TestBackupAndRestoreRefuseToDamageData(t *testing.T) {
 
 	admin.Run("causald", "backup", "backup")
 	admin.RunGit("--git-dir", filepath.Join("backup", "git", w.Name+".git"), "fsck", "--strict")
-	restore := []string{"restore", "backup", "--config", replica.ConfigPath}
+	restore := []string{"restore", "backup", "--keep-tokens", "--config", replica.ConfigPath}
 	admin.RunExpectingFailure("in use by another process", "causald", restore...)
 	replica.Kill()
 	admin.RunExpectingFailure("never overwrites", "causald", restore...)

@@ -17,7 +17,7 @@ func restoreCluster(ctx context.Context, cluster *testcluster.Cluster, shell *te
 			return err
 		}
 	}
-	arguments := []string{"restore", directory, "--snapshot", snapshot, "--config", cluster.GetReplica("b").ConfigPath}
+	arguments := []string{"restore", directory, "--keep-tokens", "--snapshot", snapshot, "--config", cluster.GetReplica("b").ConfigPath}
 	for _, name := range voterNames {
 		arguments = append(arguments, name+"="+cluster.GetReplica(name).PeerAddress)
 	}

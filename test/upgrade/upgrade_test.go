@@ -100,7 +100,7 @@ func testBackup(t *testing.T, f *fixture) {
 	for _, replica := range f.cluster.Replicas {
 		require.NoError(t, replica.Wipe())
 	}
-	f.shell.Run("causald", "restore", "backup", "--config", f.cluster.GetReplica("a").ConfigPath)
+	f.shell.Run("causald", "restore", "backup", "--keep-tokens", "--config", f.cluster.GetReplica("a").ConfigPath)
 	f.cluster.Restart("a", "b", "c")
 	f.requireAnswers("backup-answers.json")
 	f.requireConsistency()

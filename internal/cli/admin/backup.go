@@ -10,6 +10,11 @@ import (
 	"causal.example/causal/internal/server/config"
 )
 
+const suspendedTokensAdvice = `All tokens are suspended, because the backup lacks later revocations. Once the replicas run:
+  1. Get an admin token on a replica's machine:  causald user bootstrap NAME
+  2. Repeat the revocations, offboardings and role changes since the backup.
+  3. Make the current users' tokens work again:  causald user resume NAME...`
+
 func newBackupCommand() *cobra.Command {
 	var remote connection
 	command := &cobra.Command{
@@ -43,8 +48,8 @@ func printSummary(command *cobra.Command, action string, summary backup.Summary)
 }
 
 func newRestoreCommand() *cobra.Command {
-	var configPath, snapshot string
-	var skipsLost bool
+	var configPath string
+	var options backup.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore DIR [NAME=HOST:PORT...]",
 		Short: "Create a cluster from a backup",
@@ -65,7 +70,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			summary, err := backup.Restore(command.Context(), arguments[0], snapshot, settings, members, skipsLost)
+			summary, err := backup.Restore(command.Context(), arguments[0], settings, members, options)
 			for _, object := range summary.LostLFSObjects {
 				command.PrintErrf("Absent or corrupt: LFS object %s of repository %s\n", object.ID, object.Repository)
 			}
@@ -77,6 +82,9 @@ func newRestoreCommand() *cobra.Command {
 				command.PrintErrf("Voter %s must listen at %s.\n", member.Name, member.Address)
 			}
 			command.PrintErrln("Now start this replica, start the others with empty data directories, and run \"causald verify\".")
+			if !options.KeepsTokens {
+				command.PrintErrln(suspendedTokensAdvice)
+			}
 			if len(summary.LostLFSObjects) > 0 {
 				command.PrintErrln("Upload each lost object from a clone that has it:  git lfs push --object-id origin ID")
 			}
@@ -84,8 +92,10 @@ func newRestoreCommand() *cobra.Command {
 		},
 	}
 	addConfigFlag(command, &configPath)
-	command.Flags().StringVar(&snapshot, "snapshot", "", "`NAME` of a file in DIR/snapshots (default: the newest)")
-	command.Flags().BoolVar(&skipsLost, "skip-lost", false, "restore without the LFS objects that DIR lacks or has corrupt")
+	command.Flags().StringVar(&options.Snapshot, "snapshot", "", "`NAME` of a file in DIR/snapshots (default: the newest)")
+	command.Flags().BoolVar(&options.SkipsLost, "skip-lost", false, "restore without the LFS objects that DIR lacks or has corrupt")
+	command.Flags().BoolVar(&options.KeepsTokens, "keep-tokens", false,
+		"leave tokens valid; use it only if none was revoked, and nobody lost a right, since the backup")
 	return command
 }
 

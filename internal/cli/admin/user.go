@@ -29,6 +29,7 @@ func newUserCommand() *cobra.Command {
 		remote.newCommand("promote NAME", "Make a user a cluster admin", newSetAdminAction(true)),
 		remote.newCommand("demote NAME", "End a user's cluster admin rights", newSetAdminAction(false)),
 		remote.newCommand("offboard NAME", "Remove a user's tokens and roles, and release all their locks", offboardUser),
+		newUserResumeCommand(&remote),
 		newUserBootstrapCommand(),
 		newGroupCommand("token", "Manage a user's tokens",
 			newTokenCreateCommand(&remote),
@@ -94,6 +95,27 @@ func newTokenCreateCommand(remote *connection) *cobra.Command {
 	command := remote.newCommand("create NAME", "Create a token for a user and print it", options.createToken)
 	options.addFlags(command)
 	return command
+}
+
+func newUserResumeCommand(remote *connection) *cobra.Command {
+	command := remote.newCommand("resume NAME...", "Make users' tokens work again after a restore", resumeUsers)
+	command.Args = cobra.MinimumNArgs(1)
+	return command
+}
+
+// resumeUsers continues after a name that the backup lacks, such as that of a new employee.
+func resumeUsers(command *cobra.Command, server *client.Client, names []string) error {
+	var unknownErrors []error
+	for _, name := range names {
+		_, err := server.ResumeTokens(command.Context(), strings.TrimSpace(name))
+		if api.GetCode(err) == api.CodeNotFound {
+			unknownErrors = append(unknownErrors, err)
+		} else if err != nil {
+			return fmt.Errorf("resume %s: %w", name, err)
+		}
+	}
+	command.PrintErrf("Users resumed: %d\n", len(names)-len(unknownErrors))
+	return errors.Join(unknownErrors...)
 }
 
 func newUserBootstrapCommand() *cobra.Command {
@@ -174,6 +196,9 @@ func listTokens(command *cobra.Command, server *client.Client, arguments []strin
 		expiry := "never"
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt.Format(time.RFC3339)
+		}
+		if token.IsSuspended {
+			expiry = "suspended"
 		}
 		rows = append(rows, []string{token.ID, token.CreatedAt.Format(time.RFC3339), expiry, token.Label})
 	}

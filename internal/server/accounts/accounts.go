@@ -61,6 +61,7 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 	var isKnown bool
 	findToken := func(view *state.View) error {
 		user, _ := state.UserKey(userName).Get(view)
+		isKnown = false
 		for index := range user.Tokens {
 			if subtle.ConstantTimeCompare(user.Tokens[index].Hash[:], hash[:]) == 1 {
 				token, isKnown = user.Tokens[index], true
@@ -68,7 +69,7 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 		}
 		return nil
 	}
-	if err = s.database.Read(findToken); err == nil && !isKnown && secret != "" {
+	if err = s.database.Read(findToken); err == nil && (!isKnown || token.IsSuspended) && secret != "" {
 		err = s.database.ReadCurrent(ctx, findToken)
 	}
 	switch {
@@ -79,6 +80,11 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 	case isExpired(token):
 		return state.Caller{}, "", api.Refusef(api.CodeUnauthenticated,
 			"The token of %s expired at %s. Ask an admin for a new one.", userName, token.ExpiresAt.UTC().Format(time.RFC3339))
+	case token.IsSuspended:
+		// A 401 would make Git erase the token.
+		return state.Caller{}, "", api.Refusef(api.CodeForbidden,
+			"The server was restored from a backup, which suspended all tokens. Keep yours.\n"+
+				"An admin makes it work again with:  causald user resume %s", userName)
 	}
 	return state.Caller{Name: userName, TokenID: token.ID}, baseRevision, nil
 }

@@ -184,7 +184,12 @@ func (s *Service) editUser(ctx context.Context, caller state.Caller, userName, e
 	}); err != nil {
 		return api.User{}, err
 	}
-	s.logger.Info(event, "actor", caller.Name, "user", user.Name, "is_admin", user.IsAdmin, "token_count", len(user.Tokens))
+	// After a restore, the log may be the only record of which tokens were still valid.
+	var tokenIDs []string
+	for _, token := range user.Tokens {
+		tokenIDs = append(tokenIDs, token.ID)
+	}
+	s.logger.Info(event, "actor", caller.Name, "user", user.Name, "is_admin", user.IsAdmin, "token_ids", tokenIDs)
 	return describeUser(user), nil
 }
 
@@ -257,5 +262,8 @@ func describeUser(user state.User) api.User {
 }
 
 func describeToken(token state.Token) api.Token {
-	return api.Token{ID: token.ID, Label: token.Label, CreatedAt: token.CreatedAt.UTC(), ExpiresAt: token.ExpiresAt.UTC()}
+	return api.Token{
+		ID: token.ID, Label: token.Label, CreatedAt: token.CreatedAt.UTC(), ExpiresAt: token.ExpiresAt.UTC(),
+		IsSuspended: token.IsSuspended,
+	}
 }

@@ -22,6 +22,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{"PUT " + userRoot + "/admin", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.setAdmin)},
 		{"POST " + userRoot + "/tokens", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.createToken)},
 		{"DELETE " + userRoot + "/tokens/{id}", accessUser, small, serveJSON(h, maxSmallBodySize, h.revokeToken)},
+		{"POST " + userRoot + "/resume", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.resumeTokens)},
 		{"POST " + userRoot + "/offboard", accessClusterAdmin, h.gates.batch, serveJSON(h, maxSmallBodySize, h.offboardUser)},
 
 		{"GET " + apiRoot + "/repos", accessUser, list, serveQuery(h.listRepositories)},
@@ -77,6 +78,10 @@ func (h *Handler) createToken(call *exchange, request api.CreateTokenRequest) (a
 
 func (h *Handler) revokeToken(call *exchange, _ struct{}) (api.User, error) {
 	return h.config.Accounts.RevokeToken(call.ctx, call.caller, call.request.PathValue("user"), call.request.PathValue("id"))
+}
+
+func (h *Handler) resumeTokens(call *exchange, _ struct{}) (api.User, error) {
+	return h.config.Accounts.ResumeTokens(call.ctx, call.caller, call.request.PathValue("user"))
 }
 
 // offboardUser disables the user first, so that they can take no lock between

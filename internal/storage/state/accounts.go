@@ -41,6 +41,8 @@ type Token struct {
 	CreatedAt time.Time `cbor:"4,keyasint,omitzero"`
 	// ExpiresAt is zero for a token that never expires.
 	ExpiresAt time.Time `cbor:"5,keyasint,omitzero"`
+	// IsSuspended marks a token from a backup, which may have been revoked since.
+	IsSuspended bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Caller is an authenticated user and the token that they presented.

@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/provision"
 	"causal.example/causal/internal/storage/blobstore"
@@ -24,17 +25,28 @@ import (
 var ErrLostObjects = errors.New("the backup lacks these LFS objects, and everything else is copied; " +
 	"repeat the command once it is repaired, or with --skip-lost to restore without them")
 
+// RestoreOptions are the choices of Restore.
+type RestoreOptions struct {
+	// Snapshot is the name of a snapshot, or empty for the newest.
+	Snapshot string
+	// SkipsLost completes the restore despite Summary.LostLFSObjects.
+	SkipsLost bool
+	// KeepsTokens leaves the snapshot's tokens valid, even those that were revoked since.
+	KeepsTokens bool
+}
+
 // Restore creates a new cluster of members from a snapshot in the backup directory
-// root; an empty snapshot name selects the newest. It fills the data directory of
+// root, with every token suspended. It fills the data directory of
 // the voter that settings describe, and the other members join with empty ones.
-// The Summary lists the LFS objects that are absent or corrupt in the backup. Unless skipsLost is set,
+// The Summary lists the LFS objects that are absent or corrupt in the backup. Unless SkipsLost is set,
 // they cause ErrLostObjects once all else is copied, and the restore can be repeated.
 //
 // The epoch becomes at least the current Unix time, so it is above that of every
 // earlier restore, and no cursor or lock id issued after the snapshot is believed.
 func Restore(
-	ctx context.Context, root, snapshot string, settings *config.Config, members []consensus.Member, skipsLost bool,
+	ctx context.Context, root string, settings *config.Config, members []consensus.Member, options RestoreOptions,
 ) (Summary, error) {
+	snapshot := options.Snapshot
 	names, err := listSnapshots(root)
 	switch {
 	case len(names) == 0:
@@ -49,19 +61,22 @@ func Restore(
 	}
 	summary := Summary{Snapshot: snapshot}
 	err = useDirectory(root, func(backup stores) error {
-		return fillDataDirectory(ctx, filepath.Join(root, snapshotsName, snapshot), backup, settings, &summary)
+		snapshotPath := filepath.Join(root, snapshotsName, snapshot)
+		return fillDataDirectory(ctx, snapshotPath, backup, settings, options.KeepsTokens, &summary)
 	})
 	if err != nil {
 		return summary, err
 	}
-	if len(summary.LostLFSObjects) > 0 && !skipsLost {
+	if len(summary.LostLFSObjects) > 0 && !options.SkipsLost {
 		return summary, ErrLostObjects
 	}
 	// The log comes last: without one, a partly restored replica cannot start a cluster.
 	return summary, provision.Bootstrap(settings, members)
 }
 
-func fillDataDirectory(ctx context.Context, snapshotPath string, backup stores, settings *config.Config, summary *Summary) (err error) {
+func fillDataDirectory(
+	ctx context.Context, snapshotPath string, backup stores, settings *config.Config, keepsTokens bool, summary *Summary,
+) (err error) {
 	directory, err := datadir.Open(settings.DataDirectory)
 	if err != nil {
 		return err
@@ -96,7 +111,11 @@ func fillDataDirectory(ctx context.Context, snapshotPath string, backup stores, 
 		repository, err := backup.git.OpenRepository(name)
 		return directorySource{name, repository, backup.lfs}, err
 	}
-	return errors.Join(copyObjects(ctx, store, openSource, replica, summary), replica.git.Close())
+	err = errors.Join(copyObjects(ctx, store, openSource, replica, summary), replica.git.Close())
+	if err != nil || keepsTokens {
+		return err
+	}
+	return accounts.SuspendTokens(store)
 }
 
 // directorySource reads objects from a backup directory.

@@ -1,0 +1,45 @@
+package accounts
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/storage/state"
+)
+
+// SuspendTokens durably suspends every token in store, which a restore has filled and no replica has open.
+// A backup cannot tell which of its tokens were revoked after it.
+func SuspendTokens(store *state.Store) error {
+	command, err := store.Evaluate(func(txn *state.Txn) error {
+		for user := range state.Users.Scan(txn.GetView()) {
+			setSuspended(&user, true)
+			state.UserKey(user.Name).Put(txn, user)
+		}
+		return nil
+	})
+	if err != nil || command == nil {
+		return err
+	}
+	if _, err := store.Apply(store.GetAppliedIndex()+1, [][]byte{command}); err != nil {
+		return err
+	}
+	_, err = store.Flush()
+	return err
+}
+
+// ResumeTokens makes a user's suspended tokens valid again.
+func (s *Service) ResumeTokens(ctx context.Context, caller state.Caller, userName string) (api.User, error) {
+	resume := func(_ *state.Txn, user *state.User) error {
+		setSuspended(user, false)
+		return nil
+	}
+	return s.editUser(ctx, caller, userName, "tokens resumed", caller.AuthorizeClusterAdmin, resume)
+}
+
+func setSuspended(user *state.User, isSuspended bool) {
+	user.Tokens = slices.Clone(user.Tokens) // Views share the stored slice.
+	for index := range user.Tokens {
+		user.Tokens[index].IsSuspended = isSuspended
+	}
+}

@@ -1,0 +1,44 @@
+package e2e_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestRestoreSuspendsTokensUntilAnAdminResumesTheirUsers(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	repository := cluster.NewRepository()
+	repository.Seed(map[string]string{mapPath: "v0"})
+	alice, bob, carol := repository.Clone("alice", "c"), repository.Clone("bob", "a"), repository.Clone("carol", "b")
+	admin, directory := newAdminShell(t, cluster, "a"), filepath.Join(t.TempDir(), "backup")
+	account, _, err := repository.NewClient("bob", "a").GetUserAccount(t.Context(), "bob")
+	require.NoError(t, err)
+	revoke := []string{"user", "token", "revoke", "bob", account.Tokens[0].ID}
+	admin.Run("causald", "backup", directory)
+	admin.Run("causald", revoke...)
+	admin.Run("causald", "user", "offboard", "carol")
+
+	restoreCluster(t, cluster, directory)
+
+	for _, clone := range []*testcluster.Shell{alice, bob, carol} {
+		clone.RunExpectingFailure("suspended all tokens", "git", "fetch")
+		clone.RunExpectingFailure("suspended all tokens", "git", "lfs", "lock", mapPath)
+	}
+	admin.RunExpectingFailure("suspended all tokens", "causald", "user", "resume", "admin")
+
+	token := admin.Run("causald", "user", "bootstrap", "admin", "--config", cluster.GetReplica("a").ConfigPath)
+	admin.Environment = append(admin.Environment, "CAUSAL_TOKEN="+strings.TrimSpace(token))
+	require.Contains(t, admin.Run("causald", "user", "token", "list", "bob"), "suspended")
+	admin.Run("causald", revoke...)
+	admin.RunExpectingFailure(`"newcomer" does not exist`, "causald", "user", "resume", "newcomer", "bob", "alice")
+
+	alice.RunGit("lfs", "lock", mapPath)
+	bob.RunExpectingFailure("Authentication failed", "git", "fetch")
+	carol.RunExpectingFailure("suspended all tokens", "git", "fetch")
+}
