@@ -7,18 +7,6 @@ import (
 	"strings"
 )
 
-// The rules of invariant 4.
-const (
-	// ruleNoAdvice: a refusal that the user must overcome prints no command.
-	ruleNoAdvice = "no-advice"
-	// ruleNoProgress: an advised command changed nothing, or all advice leads back to a refusal.
-	ruleNoProgress = "no-progress"
-	// ruleCrash: git-causal timed out or failed with an internal error.
-	ruleCrash = "crash"
-	// ruleStuck: at the end, a working copy cannot submit or nobody can lock a file.
-	ruleStuck = "stuck"
-)
-
 // maxCommandCount bounds the commands that one goal may need.
 const maxCommandCount = 40
 
@@ -35,7 +23,10 @@ type advice struct {
 }
 
 var (
-	advicePattern      = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next|.* runs): +(git .*?) *$`)
+	advicePattern  = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next|.* runs): +(git .*?) *$`)
+	productPattern = regexp.MustCompile(`git (?:-C \S+ )?causal `)
+	// updatePattern matches the stock commands that can stop at a conflict.
+	updatePattern      = regexp.MustCompile(`git (pull|merge|switch)`)
 	productVerbPattern = regexp.MustCompile(`git (?:-C \S+ )?causal (\w+)[^&]*$`)
 	goalPattern        = regexp.MustCompile(`git (?:-C \S+ )?(?:causal |lfs )?(lock|unlock|submit|push|merge)\b[^&]*$`)
 	// conditionalPattern matches the label of advice that need not apply.
@@ -185,7 +176,7 @@ func (p *pursuit) runAttempt(actor *workingCopy, goal advice) result {
 	}
 	actor.resolveTextConflicts()
 	// Stock Git may conflict. The user cancels at a binary conflict, and turns to the other advice.
-	if updatePattern.MatchString(goal.command) && !p.continueOperation(actor) && actor.getOperation() != "" {
+	if updatePattern.MatchString(goal.command) && !p.continueOperation(actor) && actor.state.operation != "" {
 		p.abortOperation(actor)
 		finished.output = ""
 	}
@@ -257,7 +248,7 @@ func (p *pursuit) isGoalReplaced(actor *workingCopy, goal, chosen advice) bool {
 	}
 	kind := getGoalKind(goal.command)
 	if kind == "unlock" {
-		isHeld := slices.ContainsFunc(p.observer.listLocks(), func(lock serverLock) bool {
+		isHeld := slices.ContainsFunc(p.locks, func(lock serverLock) bool {
 			return lock.Owner.Name == actor.user && isPathSelected(goal.command, lock.Path)
 		})
 		return !isHeld || getGoalKind(chosen.command) == kind
@@ -311,8 +302,7 @@ func (p *pursuit) followSuggestions(actor *workingCopy, goal advice, suggestions
 // describeState is equal for two moments only if no branch, lock, chain or file changed.
 func (p *pursuit) describeState(actor *workingCopy) string {
 	audit := p.cluster.sendRequest("GET", "/api/v1/repos/"+p.observer.repository+"/audit?limit=1", "")
-	locks := p.cluster.sendRequest("GET", "/api/v1/repos/"+p.observer.repository+"/locks", "")
-	return fmt.Sprint(p.tips, string(locks), string(audit), actor.state, actor.getOperation(), actor.listConflicts())
+	return fmt.Sprint(p.tips, p.locks, string(audit), actor.state, actor.listConflicts())
 }
 
 // isPathSelected reports whether a command names path, its directory or all files.
@@ -328,13 +318,13 @@ func (w *world) freeLocks(waiter *workingCopy, command string, mayAskHolder bool
 	isBlocking := func(lock serverLock) bool {
 		return lock.Owner.Name != waiter.user && isPathSelected(command, lock.Path)
 	}
-	for _, lock := range w.observer.listLocks() {
+	for _, lock := range w.locks {
 		if isBlocking(lock) && mayAskHolder && w.decide(0.5) {
 			holder := &pursuit{world: w, attempts: set{}, isPersistent: true, depth: 1}
 			holder.reachGoal(w.copies[lock.Owner.Name], advice{command: "git causal unlock " + lock.Path})
 		}
 	}
-	for _, lock := range w.observer.listLocks() {
+	for _, lock := range w.locks {
 		if isBlocking(lock) {
 			w.forceRelease(lock)
 		}
@@ -345,5 +335,6 @@ func (w *world) freeLocks(waiter *workingCopy, command string, mayAskHolder bool
 func (w *world) forceRelease(lock serverLock) {
 	body := fmt.Sprintf(`{"lock_ids": [%q], "force": true, "reason": "needed"}`, lock.ID)
 	w.cluster.sendRequest("POST", "/api/v1/repos/"+w.observer.repository+"/locks/release", body)
+	w.locks = w.observer.listLocks()
 	w.recordNote(w.copies[adminName], "release %s's lock of %s", lock.Owner.Name, lock.Path)
 }

@@ -1,42 +1,76 @@
 package model_test
 
 import (
-	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// This file defines "a user chose that". Each choice excuses only the edits or
-// the assets that the user named or saw.
+// This file defines "a user chose that". Each choice becomes a consent for the edits that it changed, or a copy.
 
 var (
-	// versionChoicePattern matches a command that picks a version of the paths that it names.
-	versionChoicePattern = regexp.MustCompile(` --(ours|theirs) |git (restore|checkout) `)
-	overwritePattern     = regexp.MustCompile(`(-o |--)overwrite`)
+	overwritePattern = regexp.MustCompile(`(-o |--)overwrite`)
+	// sidePattern matches a command that picks one side's version of the paths that it names.
+	sidePattern = regexp.MustCompile(` --(ours|theirs)\b`)
+	// discardLabelPattern matches the label of advice that says that it drops a version.
+	discardLabelPattern = regexp.MustCompile(`(?i)\bdiscard(s|ing)? (your|the|that|their|its)\b`)
+	// restorePattern matches a command that puts a version back. Without --overwrite it may replace no edit.
+	restorePattern = regexp.MustCompile(`git (causal restore|restore|checkout) `)
 	// replayPattern matches the stock commands that apply a change again as a new one.
 	replayPattern = regexp.MustCompile(`git (rebase|pull --rebase|cherry-pick|revert|merge --squash|stash pop)`)
-	// updatePattern matches the stock commands that update files beneath uncommitted changes.
-	updatePattern = regexp.MustCompile(`git (pull|merge|switch)`)
 )
 
-func (o *oracle) recordWrite(path, asset string) {
-	if o.assetsByPath[path] == nil {
-		o.assetsByPath[path] = set{}
+// isProduct reports whether git-causal, or a command that it composed, decides what the working tree gets.
+func (t transition) isProduct() bool {
+	return productPattern.MatchString(t.advice.command) || restorePattern.MatchString(t.advice.command)
+}
+
+func (t transition) isReplay() bool {
+	isContinued := t.oldState.operation != "" && t.oldState.operation != "merge" &&
+		strings.Contains(t.advice.command, "--continue")
+	return isContinued || replayPattern.MatchString(t.advice.command) && !strings.Contains(t.advice.command, "--abort")
+}
+
+// recordUserChange records what a user has changed in the working tree, which was oldFiles, without a command.
+func (o *oracle) recordUserChange(actor *workingCopy, oldFiles snapshot) {
+	o.consents.clone = actor.commonDirectory
+	files := actor.state.files
+	changed := oldFiles.listChangedPaths(files)
+	changedAssets := set{}
+	for path := range changed {
+		changedAssets.add(set{oldFiles[path].asset: true, files[path].asset: true})
+		if target := oldFiles[path].redirectTarget; target != "" {
+			changedAssets[files[target].asset] = true
+		}
+		if old := oldFiles[path]; len(files.listPaths(old.asset)) < len(oldFiles.listPaths(old.asset)) {
+			o.consents.add(consentDelete, old.asset, old.edits)
+		}
 	}
-	o.assetsByPath[path][asset] = true
+	o.recordWorkingTree(actor, changedAssets)
+	o.publications.recordEdits(actor, changed)
 }
 
-func (o *oracle) recordDeletion(deleted version) {
-	o.deletions[deleted.asset] = append(o.deletions[deleted.asset], deleted.edits)
+// recordWorkingTree calls recordFile for the uncommitted changes of assets.
+func (o *oracle) recordWorkingTree(actor *workingCopy, assets set) {
+	head := o.world.observer.readCommit(actor.state.head)
+	for _, path := range head.files.listChangedPaths(actor.state.files).listSorted() {
+		if assets[actor.state.files[path].asset] {
+			o.recordFile(actor, head, actor.state.files, path)
+		}
+	}
 }
 
-// listNamedAssets returns the assets that were ever at a path that text names.
+// listNamedAssets returns the assets that were ever at a path that text names, and those that shared a path with them.
 func (o *oracle) listNamedAssets(text string) set {
-	assets := set{}
+	named, assets := set{}, set{}
 	for path, candidates := range o.assetsByPath {
 		if strings.Contains(text, path) {
+			named.add(candidates)
+		}
+	}
+	for _, candidates := range o.assetsByPath {
+		if len(candidates.intersect(named)) > 0 {
 			assets.add(candidates)
 		}
 	}
@@ -44,166 +78,161 @@ func (o *oracle) listNamedAssets(text string) set {
 }
 
 func (o *oracle) recordChoices(change transition) {
-	command := change.advice.command
-	o.chosenAssets = set{}
-	if overwritePattern.MatchString(command) {
-		o.chosenAssets = o.listNamedAssets(change.advice.refusal)
+	command, label, state := change.advice.command, change.advice.label, change.actor.state
+	o.consents.clone, o.chosenAssets = change.actor.commonDirectory, set{}
+	switch {
+	case overwritePattern.MatchString(command) && restorePattern.MatchString(command):
+		o.recordChosenVersions(change, o.world.listTipSnapshots(o.world.tips))
+	case overwritePattern.MatchString(command):
+		o.chosenAssets = o.listNamedAssets(change.advice.refusal + command)
+	case sidePattern.MatchString(command) || discardLabelPattern.MatchString(label):
+		o.recordChosenVersions(change, nil)
+	case restorePattern.MatchString(command):
+		o.recordRestoredVersions(change)
+	case strings.Contains(command, "causal rescue"):
+		o.consents.withdraw(state.files.listEdits().subtract(change.oldState.files.listEdits()))
 	}
-	if versionChoicePattern.MatchString(command) || strings.Contains(change.advice.label, "discard your") {
-		o.chosenAssets.add(o.listNamedAssets(command))
-		o.recordChosenVersions(change)
+	if strings.Contains(label, "keep both") {
+		for asset := range o.listNamedAssets(change.advice.refusal + command) {
+			o.copies.addDuplicates(state.files, change.oldState.files, asset, o.world.getStepID())
+		}
 	}
-	if strings.Contains(change.advice.label, "keep both") {
-		o.duplicated.add(o.listNamedAssets(command))
-	}
-	if strings.Contains(command, "git causal retract") {
+	if strings.Contains(command, "causal retract") {
 		o.recordRetractions()
 	}
-	if replayPattern.MatchString(command) || updatePattern.MatchString(command) {
-		o.recordStockCopies(change)
+	if state.operation == "" {
+		o.recordStockChanges(change)
 	}
 }
 
-// recordChosenVersions discards what the working tree now lacks of chosenAssets,
-// compared with its earlier files and with the parents of its unpushed merges.
-func (o *oracle) recordChosenVersions(change transition) {
+// recordChosenVersions discards what the working tree now lacks of the named assets, compared with
+// rejected, its earlier files, and the commits that the command made or merged.
+func (o *oracle) recordChosenVersions(change transition, rejected []snapshot) {
 	observer, state := o.world.observer, change.actor.state
-	rejected := []snapshot{change.oldState.files}
+	rejected = append(rejected, change.oldState.files)
 	parents := strings.Fields(readOptionalFile(filepath.Join(change.actor.gitDirectory, "MERGE_HEAD")))
-	for id := range observer.listAncestors(state.head).subtract(observer.listAncestors(change.oldState.head)) {
-		if candidate := observer.readCommit(id); len(candidate.parents) > 1 || id == state.head {
-			parents = append(parents, candidate.parents...)
-		}
+	for id := range observer.listAncestors(state.head).subtract(o.knownCommits) {
+		parents = append(parents, observer.readCommit(id).parents...)
 	}
 	for _, parent := range parents {
 		rejected = append(rejected, observer.readCommit(parent).files)
 	}
+	if change.result.exitCode != 0 && len(change.oldState.files.listChangedPaths(state.files)) == 0 &&
+		state.head == change.oldState.head && state.operation == change.oldState.operation {
+		return
+	}
 	kept := state.files.groupEdits()
-	for asset := range o.chosenAssets {
+	for _, asset := range o.listNamedAssets(change.advice.command).listSorted() {
+		offered := set{}
 		for _, files := range rejected {
-			o.discarded.add(files.groupEdits()[asset].subtract(kept[asset]))
+			offered.add(files.groupEdits()[asset])
 		}
-		o.restorable.add(kept[asset])
-		o.recreated[asset] = true
-		// Putting a rescued move's destination back creates it again, wherever else the asset is.
-		paths := state.files.listPaths(asset)
-		isRestoredMove := strings.Contains(change.advice.command, "git restore --source rescue/") &&
-			slices.ContainsFunc(paths, func(path string) bool { return o.unpushedMoves[path] != "" })
-		if len(paths) > 1 || isRestoredMove {
-			o.duplicated[asset] = true
+		o.consents.add(consentDiscard, asset, offered.subtract(kept[asset]))
+		o.consents.add(consentRecreate, asset, kept[asset])
+		if o.copies.copiedAssets[asset] {
+			o.consents.add(consentDelete, asset, offered)
 		}
 	}
 }
 
-// recordRetractions discards the edits that only void links have. A retract can also
-// void a revert or a delete, so the live links' edits may come back.
+// recordRestoredVersions lets the named assets regain edits. A restored version may be a user's revert or delete.
+func (o *oracle) recordRestoredVersions(change transition) {
+	oldEdits, newEdits := change.oldState.files.groupEdits(), change.actor.state.files.groupEdits()
+	changed := change.oldState.files.listChangedPaths(change.actor.state.files)
+	if len(changed) == 0 {
+		return
+	}
+	for _, asset := range o.listNamedAssets(change.advice.command).listSorted() {
+		o.consents.add(consentRecreate, asset, newEdits[asset])
+		o.consents.renew(asset, oldEdits[asset].subtract(newEdits[asset]))
+	}
+}
+
+// recordRetractions publishes consents for the links that have become void. Their edits may be lost,
+// unless a head has them. A void link can be a revert or a delete, so the live links' edits may come back.
 func (o *oracle) recordRetractions() {
 	for _, scope := range o.world.observer.listScopes() {
-		voidEdits, liveEdits := set{}, set{}
-		for path := range o.assetsByPath {
-			void, live := o.world.observer.readChain(scope, path)
-			for _, linked := range void {
-				voidEdits.add(linked.edits)
-			}
-			for _, linked := range live {
-				liveEdits.add(linked.edits)
-				if len(void) > 0 {
-					o.restorable.add(linked.edits)
+		voided, revived, heads := []version{}, snapshot{}, snapshot{}
+		for _, path := range o.listKnownPaths() {
+			links := o.world.observer.readChain(scope, path)
+			heads[path] = getHead(links).version
+			for index, candidate := range links {
+				key := linkKey{scope, path, index}
+				if candidate.isVoid && !o.voidLinks[key] {
+					o.voidLinks[key] = true
+					voided, revived[path] = append(voided, candidate.version), heads[path]
 				}
 			}
 		}
-		o.discarded.add(voidEdits.subtract(liveEdits))
-	}
-}
-
-// recordStockCopies covers what stock Git does by itself, where no server sees it. It can
-// replay a change that was undone. It also turns an unpushed move into a copy when the
-// new base has already replaced the source: the server then receives only a new file.
-func (o *oracle) recordStockCopies(change transition) {
-	files := change.actor.state.files
-	isReplay := replayPattern.MatchString(change.advice.command)
-	if isReplay {
-		o.restorable.add(files.listEdits())
-	}
-	committed := o.world.observer.readCommit(change.oldState.head).files
-	for _, path := range slices.Sorted(maps.Keys(files)) {
-		_, isCommitted := committed[path]
-		if o.unpushedMoves[path] != "" && (isReplay || !isCommitted) {
-			o.restorable.add(files[path].edits)
-			o.recreated[files[path].asset] = true
-			o.recordCopies(files[path].asset, files)
-			o.recordSplitMove(change, path)
+		for _, file := range voided {
+			o.consents.addPublished(consentDiscard, file.asset, file.edits.subtract(heads.listEdits()))
+			if o.copies.copiedAssets[file.asset] {
+				o.consents.addPublished(consentDelete, file.asset, file.edits)
+			}
+		}
+		for asset, edits := range revived.groupEdits() {
+			o.consents.addPublished(consentRestore, asset, edits)
 		}
 	}
 }
 
-// recordSplitMove covers a user who stashes a move, commits a delete of its source, and pops the stash.
-// No commit has both halves, so path is a new file, and a rescue of the delete restores the source beside it.
-func (o *oracle) recordSplitMove(change transition, path string) {
-	asset := change.actor.state.files[path].asset
-	isDeleted := len(o.deletions[asset]) > 0 && len(change.oldState.files.listPaths(asset)) == 0
-	if isDeleted && strings.Contains(change.advice.command, "git stash pop") {
-		o.duplicated[asset] = true
-	}
-}
-
-func (o *oracle) recordCopies(asset string, files snapshot) {
-	if len(files.listPaths(asset)) > 1 && !o.duplicated[asset] {
-		o.duplicated[asset] = true
-		o.world.statistics.record("oracle: stock Git made a copy of an asset", true)
-	}
-}
-
-// recordChange records a finished revert or cherry-pick of the change from before to after,
-// whose result is files. Creating a file again is what the user asked for, even beside the
-// one that it was moved to.
-func (o *oracle) recordChange(before, after, files snapshot) {
-	o.discarded.add(before.listEdits().subtract(after.listEdits()))
-	for path, file := range after {
-		if before[path].asset != file.asset {
-			o.recreated[file.asset] = true
-			o.recordCopies(file.asset, files)
+// recordStockChanges covers what stock Git does by itself, where no server sees it. It can replay a change
+// that was undone. It also turns an unpushed move into a create when the new base lacks the source.
+func (o *oracle) recordStockChanges(change transition) {
+	observer, actor := o.world.observer, change.actor
+	if change.isReplay() {
+		for _, id := range observer.sortCommits(observer.listAncestors(actor.state.head).subtract(o.knownCommits)) {
+			if made := observer.readCommit(id); len(made.parents) == 1 {
+				o.recordReplay(actor, observer.readCommit(made.parents[0]), made.files)
+			}
 		}
+		o.recordReplay(actor, observer.readCommit(actor.state.head), actor.state.files)
+		return
+	}
+	isChanged := actor.state.head != change.oldState.head ||
+		len(change.oldState.files.listChangedPaths(actor.state.files)) > 0
+	if isChanged && !change.isProduct() {
+		assets := set{}
+		for _, asset := range actor.state.files.listAssets() {
+			assets[asset] = true
+		}
+		o.recordWorkingTree(actor, assets)
 	}
 }
 
-// recordRevertedPaths records the paths at which a revert from before to after creates an asset again.
-// A path that it moves the asset away from is no longer a user's choice.
-func (o *oracle) recordRevertedPaths(before, after snapshot) {
-	for path, file := range before {
-		if after[path].asset != file.asset {
-			delete(o.revertedPaths[file.asset], path)
-		}
+func (o *oracle) recordReplay(actor *workingCopy, parent *commit, child snapshot) {
+	oldEdits, newEdits := parent.files.groupEdits(), child.groupEdits()
+	for _, path := range parent.files.listChangedPaths(child).listSorted() {
+		o.recordFile(actor, parent, child, path)
 	}
-	for path, file := range after {
-		if before[path].asset == file.asset {
-			continue
-		}
-		if o.revertedPaths[file.asset] == nil {
-			o.revertedPaths[file.asset] = set{}
-		}
-		o.revertedPaths[file.asset][path] = true
+	for _, asset := range parent.files.listAssets() {
+		o.consents.renew(asset, oldEdits[asset].subtract(newEdits[asset]))
+	}
+	for _, asset := range child.listAssets() {
+		gained := newEdits[asset].subtract(oldEdits[asset])
+		o.consents.add(consentRestore, asset, gained.subtract(o.consents.listUncovered(asset, gained, "", lossKinds...)))
 	}
 }
 
-// recordRevertedCopies accepts the copies of asset in files if a user's revert created each of them.
-func (o *oracle) recordRevertedCopies(asset string, files snapshot) {
-	isUnchosen := func(path string) bool { return !o.revertedPaths[asset][path] }
-	if !slices.ContainsFunc(files.listPaths(asset), isUnchosen) {
-		o.recordCopies(asset, files)
-	}
-}
-
-// recordForeignMerge records a stock merge from another scope. Scopes are independent, so each may
-// have moved an asset, and the user's resolution of a conflict is the only rule.
-func (o *oracle) recordForeignMerge(source, files snapshot, conflicts []string) {
+// recordStockMerge records a stock merge of source that the user is about to commit with conflicts
+// unresolved, which keeps both sides' files. Scopes are independent, so in a merge from another one each
+// side may have moved an asset, and the user's resolution of a conflict is the only rule.
+func (o *oracle) recordStockMerge(actor *workingCopy, base, source snapshot, conflicts []string, isForeign bool) {
+	files := actor.state.files
 	kept, offered := files.groupEdits(), source.groupEdits()
-	for asset := range kept {
-		o.recordCopies(asset, files)
+	for _, asset := range files.listAssets() {
+		isConflicted := slices.ContainsFunc(conflicts, func(path string) bool { return files[path].asset == asset })
+		if isForeign || isConflicted {
+			o.copies.addDuplicates(files, base, asset, o.world.getStepID())
+		}
+	}
+	if !isForeign {
+		return
 	}
 	for _, path := range conflicts {
-		for _, asset := range []string{source[path].asset, files[path].asset} {
-			o.discarded.add(offered[asset].subtract(kept[asset]))
+		for asset := range (set{source[path].asset: true, files[path].asset: true}) {
+			o.consents.add(consentDiscard, asset, offered[asset].subtract(kept[asset]))
+			o.consents.add(consentRecreate, asset, kept[asset])
 		}
 	}
 }

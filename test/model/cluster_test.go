@@ -32,12 +32,13 @@ type cluster struct {
 	directory        string
 	// offlineProxyURL refuses connections. An offline working copy uses it as its proxy.
 	offlineProxyURL string
-	repositoryCount atomic.Int64
+	repositoryCount *atomic.Int64
 }
 
 func startCluster(t *testing.T) *cluster {
 	testcluster.RequireProgram(t, "git-lfs", "apt-get install git-lfs")
 	started := &cluster{directory: t.TempDir(), programDirectory: findPrograms(t), offlineProxyURL: bindClosedPort(t)}
+	started.repositoryCount = &atomic.Int64{}
 	dataDirectory := filepath.Join(started.directory, "cluster")
 	command := exec.Command(filepath.Join(started.programDirectory, "causald"),
 		"dev", "--base-port", "0", "--data-dir", dataDirectory)

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"causal.example/causal/internal/chain/evidence/evidencetest"
 )
 
 const (
@@ -17,32 +19,46 @@ const (
 	// codePath is text that is always mergeable.
 	codePath = "game.cpp"
 
+	packageExtension = ".uasset"
+	// textureExtension is that of the files that have a sidecar with a GUID.
+	textureExtension = ".png"
+	sidecarSuffix    = ".meta"
+
 	binaryPrefix = "\x00\n"
 	// sectionCount is the number of regions of a text file that merge without a conflict.
 	sectionCount = 3
 )
 
-// set holds edit ids, asset names or paths.
+// set holds edit ids, asset names, commit ids or paths.
 type set map[string]bool
 
 func (s set) add(other set) { maps.Copy(s, other) }
 
 func (s set) subtract(others ...set) set {
-	difference := maps.Clone(s)
-	for _, other := range others {
-		maps.DeleteFunc(difference, func(key string, _ bool) bool { return other[key] })
+	difference := set{}
+	for key := range s {
+		if !slices.ContainsFunc(others, func(other set) bool { return other[key] }) {
+			difference[key] = true
+		}
 	}
 	return difference
 }
 
+func (s set) intersect(other set) set { return s.subtract(s.subtract(other)) }
+
 func (s set) listSorted() []string { return slices.Sorted(maps.Keys(s)) }
 
-// version is what a file's bytes say about themselves.
+// version is what a file's bytes say about themselves. The zero value is an absent file.
 type version struct {
-	// asset identifies the file across moves.
+	digest string
+	// asset identifies the file across moves, and ends with its extension. It is empty for a sidecar.
 	asset string
 	// edits are the ids of all the edits that the bytes descend from.
 	edits set
+	// redirectTarget is the path that a redirector names.
+	redirectTarget string
+	// guid is set for a sidecar.
+	guid string
 	// isCorrupt reports binary content that no user wrote.
 	isCorrupt bool
 }
@@ -71,15 +87,46 @@ func (s snapshot) listEdits() set {
 	return edits
 }
 
+func (s snapshot) listAssets() []string { return slices.Sorted(maps.Keys(s.groupEdits())) }
+
 func (s snapshot) listPaths(asset string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(path string) bool { return s[path].asset != asset })
 }
 
-func isBinaryPath(filePath string) bool {
-	return slices.Contains([]string{".uasset", ".bin"}, path.Ext(filePath))
+// listChangedPaths returns the paths whose bytes differ in other, or that only one snapshot has.
+func (s snapshot) listChangedPaths(other snapshot) set {
+	changed := set{}
+	for _, files := range []snapshot{s, other} {
+		for path := range files {
+			if s[path].digest != other[path].digest {
+				changed[path] = true
+			}
+		}
+	}
+	return changed
 }
 
-func isBinaryAsset(asset string) bool { return asset != scenePath && asset != codePath }
+// isSidecarSeparated reports a texture whose sidecars are not exactly those beside its files.
+func (s snapshot) isSidecarSeparated(asset string) bool {
+	for filePath, file := range s {
+		if file.asset == asset && s[filePath+sidecarSuffix].guid != computeGUID(asset) {
+			return path.Ext(asset) == textureExtension
+		}
+		if file.guid == computeGUID(asset) && s[strings.TrimSuffix(filePath, sidecarSuffix)].asset != asset {
+			return true
+		}
+	}
+	return false
+}
+
+// isBinaryPath also accepts the name of an asset.
+func isBinaryPath(filePath string) bool {
+	return slices.Contains([]string{packageExtension, textureExtension, ".bin"}, path.Ext(filePath))
+}
+
+func getStem(filePath string) string {
+	return strings.TrimSuffix(path.Base(filePath), path.Ext(filePath))
+}
 
 // contentStore creates file contents and recognizes them.
 type contentStore struct {
@@ -89,22 +136,42 @@ type contentStore struct {
 
 func computeDigest(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
 
-// createContent returns the first version of a new asset, which is named after its path.
-func (c contentStore) createContent(path, edit string) string {
-	if isBinaryPath(path) {
-		return c.addEdit(binaryPrefix+"asset "+path+"\n", edit, 0)
+func computeGUID(asset string) string { return computeDigest(asset)[:32] }
+
+func formatSidecar(asset string) string {
+	return "fileFormatVersion: 2\nguid: " + computeGUID(asset) + "\n"
+}
+
+// createContent returns the first version of a new asset. The name table of every Unreal package
+// mentions the redirector class, which must not pass for evidence of a move.
+func (c contentStore) createContent(asset, edit string) string {
+	header := "asset " + asset + "\n"
+	switch {
+	case path.Ext(asset) == packageExtension:
+		header = string(evidencetest.BuildAsset([]string{"ObjectRedirector"}, []byte("\n"+header)))
+	case isBinaryPath(asset):
+		header = binaryPrefix + header
+	default:
+		// The asset's name in each line keeps Git from taking two text files for a rename.
+		for index := range sectionCount {
+			header += fmt.Sprintf("section %[1]d of %[2]s\nbody %[1]d of %[2]s\nend %[1]d\n", index, asset)
+		}
 	}
-	content := "asset " + path + "\n"
-	for index := range sectionCount {
-		content += fmt.Sprintf("section %[1]d\nbody %[1]d\nend %[1]d\n", index)
-	}
-	return c.addEdit(content, edit, 0)
+	return c.addEdit(header, edit, 0)
+}
+
+// createRedirector returns an Unreal package that redirects to targetPath.
+func (c contentStore) createRedirector(asset, edit, targetPath string) string {
+	payload := fmt.Sprintf("\nasset %s\nredirect %s\n", asset, targetPath)
+	targetPackage := "/Game/" + strings.TrimSuffix(targetPath, packageExtension)
+	return c.addEdit(string(evidencetest.BuildRedirector(targetPackage, []byte(payload))), edit, 0)
 }
 
 // addEdit returns content with one more line: at the end if it is binary, else in section.
+// Any words of edit after its id are references to other files.
 func (c contentStore) addEdit(content, edit string, section int) string {
 	line := "edit " + edit + "\n"
-	if strings.HasPrefix(content, binaryPrefix) {
+	if strings.Contains(content, "\x00") {
 		content += line
 	} else {
 		end := fmt.Sprintf("end %d\n", section)
@@ -128,13 +195,22 @@ func (c contentStore) parseBlob(path, blob string) version {
 }
 
 func (c contentStore) parseContent(path, content string) version {
-	parsed := version{edits: set{}, isCorrupt: isBinaryPath(path) && c.byDigest[computeDigest(content)] == ""}
+	parsed := version{digest: computeDigest(content), edits: set{}}
+	parsed.isCorrupt = isBinaryPath(path) && c.byDigest[parsed.digest] == ""
 	for line := range strings.Lines(content) {
-		switch kind, name, _ := strings.Cut(strings.TrimSpace(line), " "); kind {
+		fields := strings.Fields(line)
+		if len(fields) < 2 {
+			continue
+		}
+		switch fields[0] {
 		case "asset":
-			parsed.asset = name
+			parsed.asset = fields[1]
 		case "edit":
-			parsed.edits[name] = true
+			parsed.edits[fields[1]] = true
+		case "redirect":
+			parsed.redirectTarget = fields[1]
+		case "guid:":
+			parsed.guid = fields[1]
 		}
 	}
 	return parsed

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,9 +15,10 @@ type weights map[string]int
 
 var (
 	actionWeights = weights{
-		"edit": 28, "create": 2, "move": 12, "delete": 6, "attributes": 4, "lock": 5, "unlock": 5, "finish": 6,
+		"edit": 28, "create": 3, "move": 14, "move-directory": 2, "delete": 6, "attributes": 3,
+		"lock": 5, "unlock": 5, "finish": 6,
 		"status": 3, "rescue": 2, "retract": 3, "offline": 2, "online": 20, "switch": 8, "delete-branch": 2, "pull": 6,
-		"stash": 8, "pop": 14, "revert": 7, "cherry-pick": 5, "rebase": 5, "squash": 4, "merge": 12,
+		"stash": 8, "pop": 14, "revert": 7, "cherry-pick": 5, "rebase": 5, "squash": 8, "merge": 12,
 	}
 	lockWeights   = weights{"sync": 8, "plain": 3, "wait": 1, "lfs": 2, "none": 4}
 	finishWeights = weights{"submit": 10, "keep": 1, "push": 4, "commit": 3, "none": 3}
@@ -33,6 +35,8 @@ type generator struct {
 	actionWeights weights
 	assetWeights  weights
 	branchWeights weights
+	// mixedTenths is the share of the steps on files that also create or delete unrelated ones.
+	mixedTenths int
 }
 
 func newGenerator(seed uint64, stepCount int) *generator {
@@ -40,9 +44,10 @@ func newGenerator(seed uint64, stepCount int) *generator {
 	g.actionWeights = g.scaleWeights(actionWeights, 0, 1, 1, 1, 3)
 	g.actionWeights["edit"], g.actionWeights["online"] = actionWeights["edit"], actionWeights["online"]
 	g.assetWeights = g.scaleWeights(weights{
-		initialAssets[0]: 10, initialAssets[1]: 3, initialAssets[2]: 2, scenePath: 4, codePath: 1,
+		initialAssets[0]: 10, initialAssets[1]: 3, initialAssets[2]: 2, initialAssets[3]: 4, scenePath: 4, codePath: 1,
 	}, 1, 1, 4)
 	g.branchWeights = weights{trunkBranch: 4, featureBranches[0]: 4, featureBranches[1]: 2}
+	g.mixedTenths = 2 * g.random.IntN(4)
 	if g.random.IntN(4) == 0 {
 		g.branchWeights[releaseBranch] = 3
 	}
@@ -109,7 +114,9 @@ func (g *generator) drawStep(w *world, next *step) bool {
 	actor, arguments := w.copies[next.copyName], next.arguments
 	switch next.action {
 	case "edit", "create", "move", "delete", "lock":
-		return g.drawFileArguments(actor, next)
+		return g.drawFileArguments(w, actor, next)
+	case "move-directory":
+		return g.drawDirectoryArguments(actor, next)
 	case "switch", "delete-branch", "revert", "cherry-pick", "rebase", "squash", "merge":
 		return g.drawBranchArguments(w, actor, next)
 	case "attributes":
@@ -123,7 +130,7 @@ func (g *generator) drawStep(w *world, next *step) bool {
 		return arguments["path"] != ""
 	case "finish":
 		arguments["finish"] = g.drawOne("submit", "submit", "push")
-		return actor.state.head != w.tips[actor.state.branch] || actor.hasChanges()
+		return actor.state.head != w.tips[actor.state.branch] || w.hasChanges(actor)
 	case "status":
 		arguments["path"] = g.drawOne("", g.drawPath(actor, false))
 	case "retract":
@@ -138,7 +145,7 @@ func (g *generator) drawStep(w *world, next *step) bool {
 		arguments["kind"] = g.drawOne("merge", "rebase")
 		return !actor.isOffline && !w.observer.listAncestors(actor.state.head)[w.tips[actor.state.branch]]
 	case "stash":
-		return actor.hasChanges()
+		return w.hasChanges(actor)
 	case "pop":
 		return len(actor.state.stashes) > 0
 	}
@@ -148,7 +155,11 @@ func (g *generator) drawStep(w *world, next *step) bool {
 func (g *generator) drawPath(actor *workingCopy, isBinaryRequired bool) string {
 	choices := weights{}
 	for path, file := range actor.state.files {
-		if isBinaryPath(path) || !isBinaryRequired {
+		switch {
+		case file.asset == "" || (isBinaryRequired && !isBinaryPath(path)):
+		case file.redirectTarget != "":
+			choices[path] = 1
+		default:
 			choices[path] = max(g.assetWeights[file.asset], 3)
 		}
 	}
@@ -157,7 +168,7 @@ func (g *generator) drawPath(actor *workingCopy, isBinaryRequired bool) string {
 
 func (g *generator) drawHeldPath(w *world, actor *workingCopy) string {
 	paths := set{}
-	for _, lock := range w.observer.listLocks() {
+	for _, lock := range w.locks {
 		if lock.Owner.Name == actor.user {
 			paths[lock.Path] = true
 		}
@@ -172,29 +183,32 @@ func (g *generator) drawFinish(actor *workingCopy) string {
 	return g.drawWeighted(finishWeights)
 }
 
-func (g *generator) drawFileArguments(actor *workingCopy, next *step) bool {
+func (g *generator) drawLock(actor *workingCopy) string {
+	if actor.isStock {
+		return g.drawWeighted(stockLockWeights)
+	}
+	return g.drawWeighted(lockWeights)
+}
+
+func (g *generator) drawFileArguments(w *world, actor *workingCopy, next *step) bool {
 	arguments := next.arguments
 	source := g.drawPath(actor, next.action == "move" || next.action == "delete")
-	arguments["path"], arguments["lock"] = source, g.drawWeighted(lockWeights)
-	if actor.isStock {
-		arguments["lock"] = g.drawWeighted(stockLockWeights)
-	}
-	if source == codePath || (source == scenePath && g.random.IntN(2) == 0) {
+	arguments["path"], arguments["lock"], arguments["finish"] = source, g.drawLock(actor), g.drawFinish(actor)
+	if !isBinaryPath(source) && (source != scenePath || g.random.IntN(2) == 0) {
 		arguments["lock"] = "none"
 	}
-	arguments["finish"] = g.drawFinish(actor)
 	switch next.action {
 	case "edit":
-		if g.random.IntN(2) == 0 {
+		if g.random.IntN(3) == 0 {
 			arguments["also"] = g.drawOne(codePath, codePath, g.drawPath(actor, false))
 		}
 	case "create":
-		arguments["path"] = fmt.Sprintf("Art/new%d.uasset", next.id)
+		arguments["path"] = g.drawNewPath(w, actor, next.id)
 		delete(arguments, "lock")
+		return true
 	case "move":
-		arguments["kind"] = g.drawOne("plain", "rewritten", "rewritten", "redirector")
-		arguments["to"] = g.drawOne(
-			fmt.Sprintf("Art/moved%d%s", next.id, path.Ext(source)), fmt.Sprintf("Set%d/%s", next.id, path.Base(source)))
+		arguments["kind"] = g.drawMoveKind(source)
+		arguments["to"] = g.drawDestination(w, actor, source, next.id)
 	case "lock":
 		delete(arguments, "finish")
 		if arguments["lock"] != "lfs" && g.random.IntN(4) == 0 {
@@ -202,7 +216,86 @@ func (g *generator) drawFileArguments(actor *workingCopy, next *step) bool {
 		}
 		return source != "" && arguments["lock"] != "none" && arguments["path"] != "."
 	}
-	return source != ""
+	if g.random.IntN(10) < g.mixedTenths {
+		g.drawUnrelatedChanges(w, actor, next)
+	}
+	if arguments["finish"] == "submit" && path.Dir(source) != "." && g.random.IntN(12) == 0 {
+		arguments["finish"] = "directory"
+	}
+	return source != "" && (next.action == "delete" || actor.isEditable(source))
+}
+
+// drawUnrelatedChanges adds a created file, a deleted one or both to a step.
+func (g *generator) drawUnrelatedChanges(w *world, actor *workingCopy, next *step) {
+	arguments := next.arguments
+	if next.action != "delete" && g.random.IntN(2) == 0 {
+		arguments["delete"] = g.drawPath(actor, false)
+		if arguments["delete"] == scenePath || arguments["delete"] == codePath {
+			delete(arguments, "delete")
+		}
+	}
+	if arguments["delete"] == "" || g.random.IntN(4) > 0 {
+		arguments["create"] = g.drawNewPath(w, actor, next.id)
+		if next.action == "edit" && g.random.IntN(2) == 0 {
+			arguments["refer"] = "yes"
+		}
+	}
+}
+
+// listVacantPaths returns the binary paths that some asset has had, and that the working tree lacks.
+func listVacantPaths(w *world, actor *workingCopy) []string {
+	return slices.DeleteFunc(w.oracle.listKnownPaths(), func(known string) bool {
+		return !isBinaryPath(known) || actor.state.files[known].digest != ""
+	})
+}
+
+// drawNewPath returns a path for a new asset: an unused name, a vacant path, or another file's name in a new directory.
+func (g *generator) drawNewPath(w *world, actor *workingCopy, stepID int) string {
+	drawn := ""
+	switch g.random.IntN(8) {
+	case 0:
+		drawn = g.drawOne(listVacantPaths(w, actor)...)
+	case 1:
+		if other := g.drawPath(actor, true); other != "" {
+			drawn = fmt.Sprintf("New%d/%s", stepID, path.Base(other))
+		}
+	}
+	format := g.drawOne("Art/new%03d.uasset", "Art/new%03d.uasset", "Tex/new%03d.png", "Code/new%03d.cs")
+	return cmp.Or(drawn, fmt.Sprintf(format, stepID))
+}
+
+func (g *generator) drawMoveKind(source string) string {
+	if path.Ext(source) == packageExtension {
+		return g.drawOne("plain", "rewritten", "redirector", "redirector")
+	}
+	return g.drawOne("plain", "rewritten")
+}
+
+// drawDestination returns a new name, a new directory, a former path of the asset, or another existing or vacant path.
+func (g *generator) drawDestination(w *world, actor *workingCopy, source string, stepID int) string {
+	var formerPaths, otherPaths []string
+	for _, known := range w.oracle.listKnownPaths() {
+		switch {
+		case known == source || path.Ext(known) != path.Ext(source):
+		case w.oracle.assetsByPath[known][actor.state.files[source].asset]:
+			formerPaths = append(formerPaths, known)
+		default:
+			otherPaths = append(otherPaths, known)
+		}
+	}
+	newName := fmt.Sprintf("%s/moved%03d%s", path.Dir(source), stepID, path.Ext(source))
+	newDirectory := fmt.Sprintf("Set%d/%s", stepID, path.Base(source))
+	formerPath := cmp.Or(g.drawOne(formerPaths...), newDirectory)
+	return g.drawOne(newName, newName, newDirectory, newDirectory, formerPath, formerPath,
+		cmp.Or(g.drawOne(otherPaths...), newName))
+}
+
+func (g *generator) drawDirectoryArguments(actor *workingCopy, next *step) bool {
+	arguments, source := next.arguments, g.drawPath(actor, true)
+	arguments["path"], arguments["kind"] = path.Dir(source), g.drawMoveKind(source)
+	arguments["to"] = g.drawOne(fmt.Sprintf("Set%d", next.id), fmt.Sprintf("Set%d", next.id), "Art", "Tex")
+	arguments["lock"], arguments["finish"] = g.drawOne("sync", "sync", "plain", "none"), g.drawFinish(actor)
+	return source != "" && arguments["to"] != arguments["path"]
 }
 
 func (g *generator) drawBranchArguments(w *world, actor *workingCopy, next *step) bool {
@@ -230,6 +323,10 @@ func (g *generator) drawBranchArguments(w *world, actor *workingCopy, next *step
 		arguments["kind"] = g.drawOne("git", "causal")
 		return isAhead
 	default:
+		arguments["kind"] = g.drawOne("git", "causal")
+		if !*hasSquash {
+			arguments["kind"] = "git"
+		}
 		return isAhead && branch != actor.state.branch
 	}
 }

@@ -2,7 +2,6 @@ package model_test
 
 import (
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 )
@@ -55,6 +54,7 @@ func (w *world) deleteBranch(actor *workingCopy, arguments map[string]string) bo
 	if actor.state.tips[branch] != "" {
 		w.run(actor, "git branch -D "+branch)
 	}
+	w.deletedBranches[branch] = true
 	return w.pursue(actor, "git push origin --delete "+branch)
 }
 
@@ -62,7 +62,7 @@ func (w *world) deleteBranch(actor *workingCopy, arguments map[string]string) bo
 // It is false if a binary file conflicts.
 func (w *world) continueOperation(actor *workingCopy) bool {
 	for {
-		operation, conflicts := actor.getOperation(), actor.listConflicts()
+		operation, conflicts := actor.state.operation, actor.listConflicts()
 		if len(conflicts) == 0 || actor.hasBinaryConflict() {
 			return false
 		}
@@ -79,7 +79,7 @@ func (w *world) continueOperation(actor *workingCopy) bool {
 }
 
 func (w *world) abortOperation(actor *workingCopy) {
-	if operation := actor.getOperation(); operation != "" {
+	if operation := actor.state.operation; operation != "" {
 		w.run(actor, "git "+operation+" --abort")
 	}
 }
@@ -93,15 +93,12 @@ func (w *world) integrate(actor *workingCopy, command string) bool {
 	conflicts := actor.listConflicts()
 	switch {
 	case len(conflicts) == 0:
-	case actor.getOperation() == "merge" && w.decide(0.3):
+	case actor.state.operation == "merge" && w.decide(0.3):
 		actor.resolveTextConflicts()
-		// This keeps both sides' files, which is the user's choice where they are copies of one asset.
-		for _, path := range conflicts {
-			w.oracle.recordCopies(actor.state.files[path].asset, actor.state.files)
-		}
-		w.noteMerge(actor, strings.TrimSpace(readOptionalFile(filepath.Join(actor.gitDirectory, "MERGE_HEAD"))), conflicts)
+		source := strings.TrimSpace(readOptionalFile(filepath.Join(actor.gitDirectory, "MERGE_HEAD")))
+		w.noteMerge(actor, actor.state.head, source, conflicts)
 		return w.tryRun(actor, "git add -- "+strings.Join(conflicts, " ")+" && git commit --quiet --no-edit")
-	case actor.getOperation() != "" && w.decide(0.3):
+	case actor.state.operation != "" && w.decide(0.3):
 		w.pursue(actor, "git causal status")
 	}
 	w.abortOperation(actor)
@@ -116,15 +113,14 @@ func (w *world) getScope(branch string) string {
 	return w.observer.readScope(branch)
 }
 
-// noteMerge tells the oracle of a stock merge of source, if that is on a branch of another scope only.
-func (w *world) noteMerge(actor *workingCopy, source string, conflicts []string) {
+// noteMerge tells the oracle of a stock merge of source into oldHead.
+func (w *world) noteMerge(actor *workingCopy, oldHead, source string, conflicts []string) {
 	isInOwnScope := slices.ContainsFunc(sharedBranches, func(branch string) bool {
 		return w.tips[branch] != "" && w.observer.listAncestors(w.tips[branch])[source] &&
 			w.observer.readScope(branch) == w.getScope(actor.state.branch)
 	})
-	if !isInOwnScope {
-		w.oracle.recordForeignMerge(w.observer.readCommit(source).files, actor.state.files, conflicts)
-	}
+	base, merged := w.observer.readCommit(oldHead).files, w.observer.readCommit(source).files
+	w.oracle.recordStockMerge(actor, base, merged, conflicts, !isInOwnScope)
 }
 
 func (w *world) pullBranch(actor *workingCopy, arguments map[string]string) bool {
@@ -138,7 +134,7 @@ func (w *world) pullBranch(actor *workingCopy, arguments map[string]string) bool
 }
 
 func (w *world) stashChanges(actor *workingCopy, _ map[string]string) bool {
-	return actor.hasChanges() && w.tryRun(actor, "git stash --include-untracked")
+	return w.hasChanges(actor) && w.tryRun(actor, "git stash --include-untracked")
 }
 
 // popStash leaves a binary conflict to git-causal. Git keeps the stash in that case.
@@ -176,14 +172,13 @@ func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[strin
 		before, after = after, before
 	}
 	oldHead, oldFiles := actor.state.head, actor.state.files
-	w.oracle.reverting = before.listEdits().subtract(after.listEdits())
+	w.oracle.consents.clone = actor.commonDirectory
+	consents := w.oracle.consents.addChange(before, after)
 	isApplied := w.integrate(actor, "git "+verb+" --no-edit '"+arguments["commit"]+"'") && actor.state.head != oldHead
-	w.oracle.reverting = nil
 	// Advice may have finished the command, or put its files back from a rescue branch.
-	if isApplied || !reflect.DeepEqual(oldFiles, actor.state.files) {
-		w.oracle.recordChange(before, after, actor.state.files)
-		if verb == "revert" {
-			w.oracle.recordRevertedPaths(before, after)
+	if !isApplied && len(oldFiles.listChangedPaths(actor.state.files)) == 0 {
+		for _, cancelled := range consents {
+			cancelled.isWithdrawn = true
 		}
 	}
 	if !isApplied {
@@ -208,7 +203,11 @@ func (w *world) rebaseBranch(actor *workingCopy, arguments map[string]string) bo
 		w.pursue(actor, "git push -u --force-with-lease="+branch+":"+pushedTip+" origin "+branch)
 }
 
+// squashBranch takes the argument kind: causal, or by default git.
 func (w *world) squashBranch(actor *workingCopy, arguments map[string]string) bool {
+	if arguments["kind"] == "causal" {
+		return w.mergeWithProduct(actor, "git causal merge --squash ", arguments)
+	}
 	if !w.commitChanges(actor) || w.fetchBranch(actor, arguments["branch"]) == "" {
 		return false
 	}
@@ -216,23 +215,32 @@ func (w *world) squashBranch(actor *workingCopy, arguments map[string]string) bo
 		w.run(actor, "git reset --hard")
 		return false
 	}
-	w.noteMerge(actor, actor.resolveRevision("origin/"+arguments["branch"]), nil)
-	return actor.hasChanges() && w.commitChanges(actor) && w.finishWork(actor, arguments)
+	w.noteMerge(actor, actor.state.head, actor.resolveRevision("origin/"+arguments["branch"]), nil)
+	return w.hasChanges(actor) && w.commitChanges(actor) && w.finishWork(actor, arguments)
 }
 
 // mergeBranch takes the argument kind: git or causal.
 func (w *world) mergeBranch(actor *workingCopy, arguments map[string]string) bool {
 	branch := arguments["branch"]
+	if arguments["kind"] == "causal" {
+		return w.mergeWithProduct(actor, "git causal merge ", arguments)
+	}
 	if w.tips[branch] == "" {
 		return false
 	}
-	if arguments["kind"] == "causal" {
-		return w.pursue(actor, "git causal merge "+branch) && actor.getOperation() == "" && w.finishWork(actor, arguments)
-	}
 	source := w.fetchBranch(actor, branch)
-	if source == "" || !w.commitChanges(actor) || !w.integrate(actor, "git merge --no-edit origin/"+branch) {
+	if source == "" || !w.commitChanges(actor) {
 		return false
 	}
-	w.noteMerge(actor, source, nil)
+	oldHead := actor.state.head
+	if !w.integrate(actor, "git merge --no-edit origin/"+branch) {
+		return false
+	}
+	w.noteMerge(actor, oldHead, source, nil)
 	return w.finishWork(actor, arguments)
+}
+
+func (w *world) mergeWithProduct(actor *workingCopy, command string, arguments map[string]string) bool {
+	return w.tips[arguments["branch"]] != "" && w.pursue(actor, command+arguments["branch"]) &&
+		actor.state.operation == "" && w.finishWork(actor, arguments)
 }

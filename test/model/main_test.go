@@ -1,11 +1,14 @@
 // Package model_test is a seeded model test of whole clones. Simulated users run
 // git, git-lfs and git-causal against real replicas, and follow the advice that the
-// messages print. After every command an oracle checks four invariants:
+// messages print. After every command an oracle checks five invariants:
 //
 //  1. No tip loses an edit, unless the new bytes descend from it or a user chose that.
-//  2. No asset forks, and none vanishes unless a user deleted it.
+//  2. No asset forks or vanishes through a move that has evidence, and no git-causal
+//     command or advice makes a second copy unasked.
 //  3. Taking or releasing a lock changes no shared branch.
 //  4. Advice makes progress, and every file can be locked again.
+//  5. Harmless work is neither refused nor questioned, and nothing is published
+//     that the user did not edit, need or choose.
 //
 // The oracle imports nothing from the product. Every edit adds a unique line to the
 // bytes that it started from, so a file's content lists the edits that it contains.
@@ -19,6 +22,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +37,9 @@ var (
 	rulePattern      = flag.String("rules", "", "report only the rules that match this `regexp`")
 	isKeepingGoing   = flag.Bool("keep-going", false, "continue after a violation, and list the first of each rule")
 	isShrinking      = flag.Bool("shrink", false, "remove the steps that a violation does not need")
+	shrinkTimeout    = flag.Duration("shrink-timeout", 2*time.Minute, "the time after which -shrink starts no replay")
+	failureDirectory = flag.String("failures", "", "the `directory` that gets a script and a log of each failure")
+	hasSquash        = flag.Bool("squash", true, "generate \"git causal merge --squash\", which older programs lack")
 	scriptPattern    = flag.String("scripts", "testdata/*.steps", "the `glob` of the scripts that TestScripts replays")
 	isTracing        = flag.Bool("trace", false, "print every command with its output")
 )
@@ -47,7 +54,7 @@ func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			reportRun(t, cluster, runSteps(cluster, totals, newGenerator(seed, *stepCount).generateStep))
+			reportRun(t, runSteps(cluster, totals, newGenerator(seed, *stepCount).generateStep))
 		})
 	}
 }
@@ -65,29 +72,11 @@ func TestScripts(t *testing.T) {
 			require.NoError(t, err)
 			steps, err := parseScript(string(text))
 			require.NoError(t, err)
-			reportRun(t, cluster, replaySteps(cluster, steps))
+			reportRun(t, replaySteps(cluster, steps))
 		})
 	}
 }
 
-func isRuleSelected(rule string) bool {
-	return rule == ruleHarness || regexp.MustCompile(*rulePattern).MatchString(rule)
-}
-
-// reportRun fails the test with a run's violations, its script and its last commands.
-func reportRun(t *testing.T, cluster *cluster, run *world) {
-	if *isShrinking && len(run.violations) > 0 {
-		run = shrinkRun(cluster, run)
-	}
-	if *isTracing {
-		t.Log("\n" + run.formatTranscript(len(run.transcript)))
-	}
-	for _, found := range run.violations {
-		t.Errorf("%s: VIOLATION %s at step %d: %s", t.Name(), found.rule, found.stepID, found.detail)
-	}
-	if len(run.violations) > 0 && !*isKeepingGoing {
-		const detailedCommandCount = 8
-		t.Logf("To replay, save these steps and pass -run TestScripts -args -scripts FILE:\n%s\nCommands:\n%s",
-			formatScript(run.steps), run.formatTranscript(detailedCommandCount))
-	}
+func isRuleSelected(broken rule) bool {
+	return regexp.MustCompile(*rulePattern).MatchString(broken.name)
 }

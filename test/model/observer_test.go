@@ -36,8 +36,12 @@ type commit struct {
 	id      string
 	parents []string
 	subject string
+	// isCarry reports a Causal-Carry trailer.
+	isCarry bool
 	files   snapshot
 }
+
+func (c *commit) String() string { return fmt.Sprintf("commit %.8s %q", c.id, c.subject) }
 
 // serverLock is a live lock, as the server lists it.
 type serverLock struct {
@@ -49,10 +53,21 @@ type serverLock struct {
 	} `json:"owner"`
 }
 
-// serverLink is a link of a chain, as the server lists it.
-type serverLink struct {
-	Content string `json:"content"`
-	IsVoid  bool   `json:"void"`
+// link is a link of a chain.
+type link struct {
+	version
+	revision string
+	isVoid   bool
+}
+
+// getHead returns the last link that is not void, or an absent file.
+func getHead(links []link) link {
+	for _, candidate := range slices.Backward(links) {
+		if !candidate.isVoid {
+			return candidate
+		}
+	}
+	return link{}
 }
 
 func (o *observer) startReader(objectDirectories []string) {
@@ -108,7 +123,7 @@ func (o *observer) readCommit(id string) *commit {
 		return o.commits[id]
 	}
 	header, message, _ := strings.Cut(string(o.readObject(id)), "\n\n")
-	read := &commit{id: id, files: snapshot{}}
+	read := &commit{id: id, files: snapshot{}, isCarry: strings.Contains(message, "\nCausal-Carry")}
 	read.subject, _, _ = strings.Cut(message, "\n")
 	for line := range strings.Lines(header) {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(line), " "); name {
@@ -147,6 +162,39 @@ func (o *observer) listAncestors(tips ...string) set {
 		}
 	}
 	return ancestors
+}
+
+// sortCommits returns ids with parents before their children.
+func (o *observer) sortCommits(ids set) []string {
+	ancestorCounts := map[string]int{}
+	for id := range ids {
+		ancestorCounts[id] = len(o.listAncestors(id))
+	}
+	sorted := ids.listSorted()
+	slices.SortStableFunc(sorted, func(a, b string) int { return ancestorCounts[a] - ancestorCounts[b] })
+	return sorted
+}
+
+func (o *observer) listMergeBases(first, second string) []string {
+	common := o.listAncestors(first).intersect(o.listAncestors(second))
+	parents := set{}
+	for id := range common {
+		for _, parent := range o.readCommit(id).parents {
+			parents[parent] = true
+		}
+	}
+	return common.subtract(parents).listSorted()
+}
+
+// listHistoryEdits returns the edits that tips or any of their ancestors have.
+func (o *observer) listHistoryEdits(tips ...string) set {
+	edits := set{}
+	for id := range o.listAncestors(tips...) {
+		for _, file := range o.readCommit(id).files {
+			edits.add(file.edits)
+		}
+	}
+	return edits
 }
 
 var advertisedPattern = regexp.MustCompile(`([0-9a-f]{40}) refs/heads/([^\x00\n]+)`)
@@ -192,23 +240,27 @@ func (o *observer) listScopes() []string {
 	return names
 }
 
-// readChain returns the versions in a file's void links, and in its other links.
-func (o *observer) readChain(scope, path string) (void, live []version) {
+// readChain returns a file's links from link 0 on, or nothing if the file has no record.
+func (o *observer) readChain(scope, path string) []link {
+	type serverLink struct {
+		Content, Revision string
+		Void              bool
+	}
 	var reply struct {
 		Links []serverLink
-		Base  serverLink
+		Base  *serverLink
 	}
 	o.readJSON("/chain", url.Values{"scope": {scope}, "path": {path}}, &reply)
-	for _, link := range append(reply.Links, reply.Base) {
-		var linked version
-		if link.Content != "" {
-			linked = o.contents.parseBlob(path, string(o.readObject(link.Content)))
-		}
-		if link.IsVoid {
-			void = append(void, linked)
-		} else {
-			live = append(live, linked)
-		}
+	if reply.Base == nil {
+		return nil
 	}
-	return void, live
+	var links []link
+	for _, listed := range slices.Insert(reply.Links, 0, *reply.Base) {
+		parsed := link{revision: listed.Revision, isVoid: listed.Void}
+		if listed.Content != "" {
+			parsed.version = o.contents.parseBlob(path, string(o.readObject(listed.Content)))
+		}
+		links = append(links, parsed)
+	}
+	return links
 }

@@ -7,26 +7,6 @@ import (
 	"strings"
 )
 
-// The rules of invariants 1 to 3. advice_test.go has those of invariant 4.
-const (
-	// ruleEditLost: a shared tip lacks an edit that its history or its previous tip has.
-	ruleEditLost = "edit-lost"
-	// ruleEditDestroyed: an edit is no longer on any branch, stash or working tree.
-	ruleEditDestroyed = "edit-destroyed"
-	// ruleUndoLost: a shared tip regained what a revert or a delete had removed from it.
-	ruleUndoLost = "undo-lost"
-	// ruleChangeIgnored: a revert or cherry-pick succeeded without changing an asset.
-	ruleChangeIgnored = "change-ignored"
-	// ruleCorrupt: a shared tip or a working tree has binary content that nobody wrote.
-	ruleCorrupt = "corrupt"
-	// ruleForked: a shared tip has two copies of an asset, or two tips of a scope have diverged ones.
-	ruleForked = "forked"
-	// ruleVanished: a shared tip lacks an asset, and nobody deleted that version.
-	ruleVanished = "vanished"
-	// ruleLockChangedBranch: a lock or unlock command changed a shared branch.
-	ruleLockChangedBranch = "lock-changed-branch"
-)
-
 // transition is one command, with the state before it. The world has the state after it.
 type transition struct {
 	actor    *workingCopy
@@ -34,52 +14,72 @@ type transition struct {
 	result   result
 	oldState localState
 	oldTips  map[string]string
+	// oldEdits are the edits that any history, stash or working tree had.
 	oldEdits set
 }
 
-// oracle checks invariants 1 to 3. Its fields record what users did on purpose;
-// choices_test.go fills them.
+type linkKey struct {
+	scope, path string
+	index       int
+}
+
+// oracle checks invariants 1 to 3 after each command, and has publications check the second half of invariant 5.
 type oracle struct {
 	world *world
 	// assetsByPath has every asset that a user ever wrote to a path.
 	assetsByPath map[string]set
-	// discarded are the edits that a user reverted, retracted or chose against.
-	discarded set
-	// reverting are the edits that the unfinished revert or cherry-pick removes.
-	reverting set
-	// abandoned are the edits of deleted branches. The server's chains still have them.
-	abandoned set
-	// recreated are the assets that a user put back on purpose, whatever was deleted before.
-	recreated set
-	// deletions has, for each time that a user deleted an asset, the edits that it had.
-	deletions map[string][]set
-	// restorable are the edits that a user brought back after a revert or a delete.
-	restorable set
-	// duplicated are the assets that a user made a second copy of.
-	duplicated set
-	// revertedPaths has, for each asset, the paths at which a user's revert created it again.
-	revertedPaths map[string]set
-	// chosenAssets are those whose version the current command chooses explicitly.
+	consents     consentLog
+	copies       copyLog
+	publications *publicationChecker
+	// chosenAssets are those whose latest version the current command overwrites explicitly.
 	chosenAssets set
-	// unpushedMoves maps the destination of each move that no shared tip has had to its source.
-	unpushedMoves map[string]string
-	// removed has, for each shared branch, the edits that its tip had and then lacked.
-	removed map[string]set
+	// knownCommits are those that existed before the current command, or before the unfinished Git operation.
+	knownCommits set
+	// publishedCommits are those that a shared branch had before the current command.
+	publishedCommits set
+	// abandonedEdits are those of deleted branches. The server's chains still have them.
+	abandonedEdits set
+	voidLinks      map[linkKey]bool
+	// removedEdits has, for each shared branch, the edits that its history had and that its tip lacks.
+	removedEdits map[string]set
 }
 
 func newOracle(w *world) *oracle {
-	return &oracle{
-		world: w, assetsByPath: map[string]set{}, discarded: set{}, deletions: map[string][]set{}, restorable: set{},
-		duplicated: set{}, unpushedMoves: map[string]string{}, removed: map[string]set{},
-		abandoned: set{}, recreated: set{}, revertedPaths: map[string]set{},
+	created := &oracle{
+		world: w, assetsByPath: map[string]set{}, copies: copyLog{map[occurrence]string{}, set{}},
+		knownCommits: set{}, publishedCommits: set{}, abandonedEdits: set{}, voidLinks: map[linkKey]bool{},
+		removedEdits: map[string]set{},
 	}
+	created.publications = newPublicationChecker(created)
+	return created
 }
 
 var (
 	lockCommandPattern = regexp.MustCompile(`^git (causal|lfs) (un)?lock [^&]*$`)
 	// discardPattern matches the commands that discard work by definition.
-	discardPattern = regexp.MustCompile(`git (push origin --delete|reset --hard|branch -D|clean|stash drop)`)
+	discardPattern = regexp.MustCompile(`^git (push origin --delete|reset --hard|branch -D)`)
 )
+
+func (o *oracle) recordWrite(path, asset string) {
+	if o.assetsByPath[path] == nil {
+		o.assetsByPath[path] = set{}
+	}
+	o.assetsByPath[path][asset] = true
+}
+
+func (o *oracle) listKnownPaths() []string { return slices.Sorted(maps.Keys(o.assetsByPath)) }
+
+// recordCommits updates publishedCommits and knownCommits.
+func (o *oracle) recordCommits(actor *workingCopy) {
+	observer := o.world.observer
+	for _, branch := range sharedBranches {
+		o.publishedCommits.add(observer.listAncestors(o.world.tips[branch]))
+	}
+	o.knownCommits.add(o.publishedCommits)
+	if actor.state.operation == "" {
+		o.knownCommits.add(observer.listAncestors(actor.state.head))
+	}
+}
 
 func (o *oracle) checkTransition(change transition) {
 	o.recordChoices(change)
@@ -88,143 +88,279 @@ func (o *oracle) checkTransition(change transition) {
 		if oldTip == newTip {
 			continue
 		}
+		if lockCommandPattern.MatchString(change.advice.command) {
+			o.world.report(ruleLockChangedBranch, "%s moved from %.8s to %.8s", branch, oldTip, newTip)
+		}
+		if !o.world.observer.listAncestors(newTip)[oldTip] {
+			o.consents.resetBranch(branch)
+			delete(o.removedEdits, branch)
+		}
 		if newTip == "" {
-			delete(o.removed, branch)
-			o.abandoned.add(o.world.observer.readCommit(oldTip).files.listEdits())
+			o.abandonedEdits.add(o.world.observer.listHistoryEdits(oldTip))
 		} else {
 			o.checkTip(branch, oldTip, newTip)
 			o.checkScope(branch)
 		}
-		if lockCommandPattern.MatchString(change.advice.command) {
-			o.world.report(ruleLockChangedBranch, "%s moved from %.8s to %.8s", branch, oldTip, newTip)
-		}
 	}
 	// Git documents that an abort can lose uncommitted changes. An abort that a message advises must not.
-	isOwnAbort := change.advice.label == "" && change.advice.command == "git merge --abort"
-	if !isOwnAbort && !discardPattern.MatchString(change.advice.command) {
+	isOwnDiscard := change.advice.command == "git merge --abort" || discardPattern.MatchString(change.advice.command)
+	if change.advice.label != "" || !isOwnDiscard {
 		o.checkConservation(change)
 	}
-	o.checkWorkingTree(change)
+	if change.isProduct() {
+		o.checkWorkingTree(change)
+		o.checkSidecars(change)
+		o.checkMoveNotice(change)
+	}
+	o.publications.checkTransition(change)
+	o.recordCommits(change.actor)
 }
 
 // checkTip compares a branch's new tip with its old tip and with each commit that it gained.
 func (o *oracle) checkTip(branch, oldTip, newTip string) {
 	observer := o.world.observer
 	files := observer.readCommit(newTip).files
-	sources := observer.listAncestors(newTip).subtract(observer.listAncestors(oldTip)).listSorted()
-	if oldTip != "" {
-		sources = slices.Insert(sources, 0, oldTip)
-		o.checkUndos(branch, observer.readCommit(oldTip).files, files)
-	}
-	for _, id := range sources {
-		source := observer.readCommit(id)
-		o.checkContains(branch, files, source)
-	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		delete(o.unpushedMoves, path)
-		asset := files[path].asset
 		if files[path].isCorrupt {
 			o.world.report(ruleCorrupt, "%s has content in %s that nobody wrote", branch, path)
 		}
-		o.recordRevertedCopies(asset, files)
-		if paths := files.listPaths(asset); len(paths) > 1 && !o.duplicated[asset] {
+	}
+	for _, asset := range files.listAssets() {
+		if o.chosenAssets[asset] {
+			o.copies.addDuplicates(files, nil, asset, o.world.getStepID())
+		}
+		if paths := o.copies.findDuplicates(files, asset); paths != nil {
 			o.world.report(ruleForked, "%s has asset %s at %v", branch, asset, paths)
 		}
 	}
+	gained := observer.sortCommits(observer.listAncestors(newTip).subtract(observer.listAncestors(oldTip)))
+	if oldTip != "" {
+		o.checkContains(branch, files, observer.readCommit(oldTip), branch)
+	}
+	for _, id := range gained {
+		o.checkContains(branch, files, observer.readCommit(id), "")
+	}
+	o.checkUndos(branch, oldTip, files, gained)
 }
 
-// checkContains checks that files, which is called name, has every edit of a commit.
-// A loss in one of chosenAssets is recorded as discarded instead.
-func (o *oracle) checkContains(name string, files snapshot, sourceCommit *commit) {
-	kept, source, sourceName := files.groupEdits(), sourceCommit.files, sourceCommit.subject
-	for _, path := range slices.Sorted(maps.Keys(source)) {
-		asset := source[path].asset
-		lost := source[path].edits.subtract(kept[asset], o.discarded, o.reverting)
-		isAbsent := kept[asset] == nil
-		switch {
-		case len(lost) == 0 || ((isAbsent || o.duplicated[asset] || o.recreated[asset]) && o.isDeleted(asset, lost)):
-		case o.chosenAssets[asset]:
-			o.discarded.add(lost)
-		case isAbsent:
-			o.world.report(ruleVanished, "%s lacks asset %s, which %q has at %s with the edits %v",
-				name, asset, sourceName, path, lost.listSorted())
-		default:
-			o.world.report(ruleEditLost, "%s has asset %s at %v without the edits %v, which %q has at %s",
-				name, asset, files.listPaths(asset), lost.listSorted(), sourceName, path)
+// checkContains checks that the tip of branch, which is files, has every file and edit of source.
+// usingBranch is branch if a loss uses up its consent, and otherwise empty.
+func (o *oracle) checkContains(branch string, files snapshot, source *commit, usingBranch string) {
+	for _, asset := range source.files.listAssets() {
+		paths := files.listPaths(asset)
+		kinds := o.listLossKinds(asset, len(paths) == 0)
+		for _, sourcePath := range source.files.listPaths(asset) {
+			lost := o.findSmallestLoss(source.files[sourcePath], files, kinds)
+			switch uncovered := o.consents.listUncovered(asset, lost, usingBranch, kinds...); {
+			case len(uncovered) == 0:
+			case o.chosenAssets[asset]:
+				o.consents.add(consentDiscard, asset, uncovered)
+			case len(paths) == 0:
+				o.world.report(ruleVanished, "%s lacks asset %s, which %s has at %s with the edits %v",
+					branch, asset, source, sourcePath, uncovered.listSorted())
+			default:
+				o.world.report(ruleEditLost, "%s has asset %s at %v without the edits %v, which %s has at %s",
+					branch, asset, paths, uncovered.listSorted(), source, sourcePath)
+			}
+			o.consents.use(asset, lost, "", kinds...)
+		}
+		o.consents.use(asset, source.files.groupEdits()[asset].subtract(files.listEdits()), usingBranch, kinds...)
+		o.checkCopyCount(branch, files, source, asset)
+	}
+}
+
+// listLossKinds returns the kinds of consent that let asset lose edits. A delete does not let
+// a remaining file lose them, unless a user has put that file back or it may be a copy.
+func (o *oracle) listLossKinds(asset string, isAbsent bool) []consentKind {
+	if isAbsent || o.copies.copiedAssets[asset] || len(o.consents.listValid(asset, consentRecreate)) > 0 {
+		return lossKinds
+	}
+	return []consentKind{consentDiscard}
+}
+
+// findSmallestLoss returns the edits of file that its best successor in files lacks.
+func (o *oracle) findSmallestLoss(file version, files snapshot, kinds []consentKind) set {
+	smallest := file.edits
+	countUncovered := func(lost set) int { return len(o.consents.listUncovered(file.asset, lost, "", kinds...)) }
+	for _, path := range files.listPaths(file.asset) {
+		lost := file.edits.subtract(files[path].edits)
+		difference := countUncovered(lost) - countUncovered(smallest)
+		if difference < 0 || (difference == 0 && len(lost) < len(smallest)) {
+			smallest = lost
 		}
 	}
+	return smallest
 }
 
-// isDeleted reports whether a user deleted a version of asset that had all of edits.
-func (o *oracle) isDeleted(asset string, edits set) bool {
-	return slices.ContainsFunc(o.deletions[asset], func(seen set) bool { return len(edits.subtract(seen)) == 0 })
-}
-
-// checkUndos treats a revert or a delete of a binary file as an edit that a tip must keep.
-func (o *oracle) checkUndos(branch string, oldFiles, newFiles snapshot) {
-	if o.removed[branch] == nil {
-		o.removed[branch] = set{}
+// checkCopyCount finds the loss of a copy whose edits another file of asset also has.
+func (o *oracle) checkCopyCount(branch string, files snapshot, source *commit, asset string) {
+	paths := files.listPaths(asset)
+	missingCount := len(o.copies.groupPaths(source.files, asset)) - max(len(paths), 1)
+	if missingCount <= 0 {
+		return
 	}
-	for _, path := range slices.Sorted(maps.Keys(newFiles)) {
-		file := newFiles[path]
-		regained := file.edits.subtract(file.edits.subtract(o.removed[branch]), o.restorable)
-		if len(regained) > 0 && isBinaryAsset(file.asset) && !o.chosenAssets[file.asset] {
-			o.world.report(ruleUndoLost, "%s has the edits %v again, at %s", branch, regained.listSorted(), path)
+	edits := source.files.groupEdits()[asset]
+	if o.chosenAssets[asset] {
+		o.consents.add(consentDelete, asset, edits)
+	}
+	if missingCount > len(o.consents.listValid(asset, consentDelete)) {
+		o.world.report(ruleVanished, "%s has asset %s only at %v, and %s has it and its copies at %v",
+			branch, asset, paths, source, source.files.listPaths(asset))
+	}
+	o.consents.use(asset, edits, "", consentDelete)
+}
+
+// checkUndos treats a revert or a delete of a binary file as an edit that a tip, which is files, must keep.
+func (o *oracle) checkUndos(branch, oldTip string, files snapshot, gained []string) {
+	observer := o.world.observer
+	oldEdits, undone := set{}, set{}
+	if oldTip != "" {
+		oldEdits = observer.readCommit(oldTip).files.listEdits()
+	}
+	for _, id := range gained {
+		// Another scope may add and revert an edit that this one keeps.
+		if child := observer.readCommit(id); len(child.parents) == 1 && o.world.tips[releaseBranch] == "" {
+			undone.add(observer.readCommit(child.parents[0]).files.listEdits().subtract(child.files.listEdits()))
 		}
 	}
-	o.removed[branch].add(oldFiles.listEdits())
-	o.removed[branch] = o.removed[branch].subtract(newFiles.listEdits())
+	kept := files.groupEdits()
+	for _, asset := range files.listAssets() {
+		regained, notUndone := kept[asset].intersect(o.removedEdits[branch]), kept[asset].intersect(undone)
+		uncovered := o.consents.listUncovered(asset, regained, branch, gainKinds...)
+		uncovered.add(o.consents.listUncovered(asset, notUndone, "", gainKinds...))
+		if o.chosenAssets[asset] {
+			o.consents.addPublished(consentRestore, asset, uncovered)
+		} else if len(uncovered) > 0 && isBinaryPath(asset) {
+			o.world.report(ruleUndoLost, "%s has asset %s at %v with the edits %v, which its history reverts or deletes",
+				branch, asset, files.listPaths(asset), uncovered.listSorted())
+		}
+		o.consents.use(asset, regained, branch, gainKinds...)
+		// The branch may be the first to publish a version that was put back.
+		o.consents.use(asset, kept[asset].subtract(oldEdits.subtract(undone)), "", gainKinds...)
+		if len(kept[asset].subtract(oldEdits)) > 0 {
+			o.consents.use(asset, kept[asset], "", consentRecreate)
+		}
+	}
+	oldEdits.add(o.removedEdits[branch])
+	oldEdits.add(undone)
+	o.removedEdits[branch] = oldEdits.subtract(files.listEdits())
 }
 
 // checkScope checks that of two tips in a scope, one has all the other's edits of a binary asset.
 func (o *oracle) checkScope(branch string) {
 	observer := o.world.observer
-	ours := observer.readCommit(o.world.tips[branch]).files.groupEdits()
+	ours := observer.readCommit(o.world.tips[branch]).files
 	for _, other := range sharedBranches {
 		if other == branch || o.world.tips[other] == "" {
 			continue
 		}
-		theirs := observer.readCommit(o.world.tips[other]).files.groupEdits()
-		for _, asset := range slices.Sorted(maps.Keys(ours)) {
-			onlyOurs := ours[asset].subtract(theirs[asset], o.discarded)
-			onlyTheirs := theirs[asset].subtract(ours[asset], o.discarded)
-			isDiverged := len(onlyOurs) > 0 && len(onlyTheirs) > 0 && isBinaryAsset(asset) && !o.duplicated[asset]
-			// A branch can still have a version that was deleted before a user put another one back.
-			if o.recreated[asset] && (o.isDeleted(asset, onlyOurs) || o.isDeleted(asset, onlyTheirs)) {
-				isDiverged = false
-			}
-			switch {
-			case !isDiverged || observer.readScope(branch) != observer.readScope(other):
-			case o.chosenAssets[asset]:
-				o.discarded.add(onlyTheirs)
-			default:
-				o.world.report(ruleForked, "asset %s has the edits %v only on %s, and %v only on %s",
-					asset, onlyOurs.listSorted(), branch, onlyTheirs.listSorted(), other)
+		theirs := observer.readCommit(o.world.tips[other]).files
+		for _, asset := range ours.listAssets() {
+			theirPaths := o.copies.groupPaths(theirs, asset)
+			for name, paths := range o.copies.groupPaths(ours, asset) {
+				if isBinaryPath(asset) && theirPaths[name] != nil {
+					o.checkDivergence(branch, other, ours[paths[0]], theirs[theirPaths[name][0]])
+				}
 			}
 		}
 	}
+}
+
+func (o *oracle) checkDivergence(branch, other string, ours, theirs version) {
+	asset, kinds := ours.asset, o.listLossKinds(ours.asset, false)
+	onlyOurs, onlyTheirs := ours.edits.subtract(theirs.edits), theirs.edits.subtract(ours.edits)
+	if len(onlyOurs) == 0 || len(onlyTheirs) == 0 || o.world.getScope(branch) != o.world.getScope(other) {
+		return
+	}
+	if o.chosenAssets[asset] {
+		o.consents.add(consentDiscard, asset, onlyTheirs)
+	}
+	for _, edits := range []set{onlyTheirs, onlyOurs} {
+		if len(o.consents.listUncovered(asset, edits, "", kinds...)) == 0 {
+			o.consents.use(asset, edits, "", kinds...)
+			return
+		}
+	}
+	o.world.report(ruleForked, "asset %s has the edits %v only on %s, and %v only on %s",
+		asset, onlyOurs.listSorted(), branch, onlyTheirs.listSorted(), other)
 }
 
 // checkConservation covers the edits that no shared tip has yet.
 func (o *oracle) checkConservation(change transition) {
-	destroyed := change.oldEdits.subtract(o.world.listKeptEdits(), o.discarded, o.reverting, o.abandoned)
-	for _, deletions := range o.deletions {
-		destroyed = destroyed.subtract(deletions...)
+	destroyed := change.oldEdits.subtract(o.world.listKeptEdits(), o.abandonedEdits)
+	for _, entry := range o.consents.entries {
+		if slices.Contains(o.consents.listValid(entry.asset, lossKinds...), entry) {
+			destroyed = destroyed.subtract(entry.edits)
+		}
 	}
 	if len(destroyed) > 0 {
-		o.world.report(ruleEditDestroyed, "no branch, stash or working tree has the edits %v", destroyed.listSorted())
+		o.world.report(ruleEditDestroyed, "no branch's history, stash or working tree has the edits %v",
+			destroyed.listSorted())
 	}
 }
 
-// checkWorkingTree checks that git-causal leaves no pointer or conflict marker in an asset.
+// checkWorkingTree checks that git-causal and its advice leave no pointer, conflict marker or second copy.
 func (o *oracle) checkWorkingTree(change transition) {
-	if getProductVerb(change.advice.command) == "" || strings.Contains(change.advice.command, "&&") {
-		return
-	}
-	for _, path := range slices.Sorted(maps.Keys(change.actor.state.files)) {
-		if change.actor.state.files[path].isCorrupt && !change.oldState.files[path].isCorrupt {
+	files, oldFiles := change.actor.state.files, change.oldState.files
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		if files[path].isCorrupt && !oldFiles[path].isCorrupt && !strings.Contains(change.advice.command, "&&") {
 			o.world.report(ruleCorrupt, "the working tree has content in %s that nobody wrote", path)
 		}
+	}
+	if change.actor.state.operation != "" {
+		return
+	}
+	for _, asset := range files.listAssets() {
+		paths := o.copies.findDuplicates(files, asset)
+		if paths != nil && len(files.listPaths(asset)) > len(oldFiles.listPaths(asset)) {
+			o.world.report(ruleCopiedUnasked, "the working tree has asset %s at %v, and had it at %v",
+				asset, paths, oldFiles.listPaths(asset))
+		}
+	}
+}
+
+// checkSidecars checks that git-causal keeps each texture with its sidecar, if all that it started from did.
+func (o *oracle) checkSidecars(change transition) {
+	observer := o.world.observer
+	inputs := append(o.world.listTipSnapshots(change.oldTips), change.oldState.files)
+	for id := range observer.listAncestors(change.oldState.head).subtract(o.publishedCommits) {
+		inputs = append(inputs, observer.readCommit(id).files)
+	}
+	inputs = append(inputs, observer.readCommit(change.oldState.head).files)
+	outputs := map[string]snapshot{}
+	if change.actor.state.operation == "" {
+		outputs["the working tree"] = change.actor.state.files
+	}
+	for _, branch := range sharedBranches {
+		if tip := o.world.tips[branch]; tip != "" {
+			outputs[branch] = observer.readCommit(tip).files
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(outputs)) {
+		for _, asset := range o.world.textures {
+			isSeparated := func(files snapshot) bool { return files.isSidecarSeparated(asset) }
+			if isSeparated(outputs[name]) && !slices.ContainsFunc(inputs, isSeparated) {
+				o.world.report(ruleSidecarSeparated, "%s has asset %s at %v, and sidecars at %v",
+					name, asset, outputs[name].listPaths(asset), outputs[name].listPaths(""))
+			}
+		}
+	}
+}
+
+// checkMoveNotice checks that a lock which moves the named file says where to.
+// Otherwise its user saves the open file at the old path, and has it twice.
+func (o *oracle) checkMoveNotice(change transition) {
+	match := singleLockPattern.FindStringSubmatch(change.advice.command)
+	if match == nil || change.result.exitCode != 0 {
+		return
+	}
+	files, opened := change.actor.state.files, change.oldState.files[match[2]]
+	paths := files.listPaths(opened.asset)
+	isNamed := func(path string) bool { return strings.Contains(change.result.output+change.advice.refusal, path) }
+	isMoved := opened.asset != "" && len(paths) > 0 && files[match[2]].asset != opened.asset
+	if isMoved && !o.copies.copiedAssets[opened.asset] && !slices.ContainsFunc(paths, isNamed) {
+		o.world.report(ruleMoveUntold, "asset %s went from %s to %v, and the output does not say so",
+			opened.asset, match[2], paths)
 	}
 }
 
@@ -236,9 +372,9 @@ func (o *oracle) checkApplied(before, after, result snapshot) {
 		if !isBinaryPath(path) || file.asset != before[path].asset || file.asset != after[path].asset {
 			continue
 		}
-		undone := before[path].edits.subtract(after[path].edits)
-		kept := undone.subtract(undone.subtract(file.edits))
-		missing := after[path].edits.subtract(before[path].edits, file.edits, o.discarded)
+		kept := before[path].edits.subtract(after[path].edits).intersect(file.edits)
+		missing := after[path].edits.subtract(before[path].edits, file.edits)
+		missing = o.consents.listUncovered(file.asset, missing, "", consentDiscard)
 		if len(kept)+len(missing) > 0 {
 			o.world.report(ruleChangeIgnored, "%s still has the edits %v and lacks %v",
 				path, kept.listSorted(), missing.listSorted())

@@ -33,7 +33,7 @@ func formatScript(steps []step) string {
 	return script.String()
 }
 
-// parseScript ignores blank lines and those that start with #.
+// parseScript ignores blank lines and those that start with #. The first step must be setup, and another must follow.
 func parseScript(script string) ([]step, error) {
 	var steps []step
 	for line := range strings.Lines(script) {
@@ -52,6 +52,9 @@ func parseScript(script string) ([]step, error) {
 		}
 		steps = append(steps, parsed)
 	}
+	if len(steps) < 2 || steps[0].action != "setup" {
+		return nil, fmt.Errorf("the script has %d steps; it needs a setup step and at least one more", len(steps))
+	}
 	return steps, nil
 }
 
@@ -62,19 +65,4 @@ func replaySteps(cluster *cluster, steps []step) *world {
 		}
 		return steps[len(w.steps)], true
 	})
-}
-
-// shrinkRun returns a run that breaks the same rule with fewer steps. It removes
-// ever shorter ranges of steps, but never the first step, which creates the clones.
-func shrinkRun(cluster *cluster, failed *world) *world {
-	rule := failed.violations[0].rule
-	for length := (len(failed.steps) + 2) / 4; length > 0; length /= 2 {
-		for end := len(failed.steps) - 1; end > 1; end = min(end-length, len(failed.steps)-1) {
-			attempt := replaySteps(cluster, slices.Delete(slices.Clone(failed.steps), max(1, end-length), end))
-			if len(attempt.violations) > 0 && attempt.violations[0].rule == rule {
-				failed = attempt
-			}
-		}
-	}
-	return failed
 }

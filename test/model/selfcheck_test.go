@@ -1,7 +1,11 @@
 package model_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +16,7 @@ func parseSnapshot(text string) snapshot {
 	files := snapshot{}
 	for field := range strings.FieldsSeq(text) {
 		path, edits, _ := strings.Cut(field, "=")
-		files[path] = version{asset: "a.bin", edits: set{}}
+		files[path] = version{digest: edits, asset: "a.bin", edits: set{}}
 		for edit := range strings.SplitSeq(edits, ",") {
 			files[path].edits[edit] = true
 		}
@@ -20,17 +24,18 @@ func parseSnapshot(text string) snapshot {
 	return files
 }
 
-// findBrokenRule returns the rule that a branch breaks by moving through tips, or "".
-func findBrokenRule(recordChoice func(*oracle), tips ...string) (rule string) {
+// findBrokenRule returns the rule that a branch breaks by moving through tips.
+func findBrokenRule(recordChoice func(*oracle), tips ...string) (broken rule) {
 	w := &world{
 		steps: []step{{}}, transcript: []transcriptEntry{{}}, observer: &observer{commits: map[string]*commit{}},
 	}
 	defer func() {
 		if recover() != nil {
-			rule = w.violations[0].rule
+			broken = w.violations[0].rule
 		}
 	}()
 	checker := newOracle(w)
+	checker.consents.clone = "alice"
 	recordChoice(checker)
 	previous := ""
 	for index, tip := range tips {
@@ -39,31 +44,125 @@ func findBrokenRule(recordChoice func(*oracle), tips ...string) (rule string) {
 		checker.checkTip(trunkBranch, previous, id)
 		previous = id
 	}
-	return ""
+	return rule{}
 }
 
-func TestOracleExcusesOnlyWhatAUserChose(t *testing.T) {
-	chooseNothing := func(*oracle) {}
-	deleteV1 := func(o *oracle) { o.recordDeletion(parseSnapshot("f=0,1")["f"]) }
-	revertV1 := func(o *oracle) { o.recordChange(parseSnapshot("f=0,1"), parseSnapshot("f=0"), nil) }
+func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
+	change := func(states ...string) func(*oracle) {
+		return func(o *oracle) {
+			for index, after := range states[1:] {
+				o.consents.addChange(parseSnapshot(states[index]), parseSnapshot(after))
+			}
+		}
+	}
+	nothing, deleteV1, revertV1 := change(""), change("f=0,1", ""), change("f=0,1", "f=0")
+	revertAndRestore := change("f=0,1", "f=0", "f=0,1")
+	deleteElsewhere := func(o *oracle) {
+		deleteV1(o)
+		o.consents.clone = "bob"
+	}
+	rescueDelete := func(o *oracle) {
+		deleteV1(o)
+		o.consents.withdraw(set{"0": true, "1": true})
+	}
+	copyToG := func(o *oracle) { o.copies.addCopy(parseSnapshot("g=0"), "g", 1) }
 	for _, test := range []struct {
 		name         string
 		recordChoice func(*oracle)
 		tips         []string
-		expectedRule string
+		expectedRule rule
 	}{
-		{"edits and a move", chooseNothing, []string{"f=0", "f=0,1", "g=0,1,2"}, ""},
-		{"a stale edit", chooseNothing, []string{"f=0,1", "f=0,2"}, ruleEditLost},
-		{"half of a move", chooseNothing, []string{"f=0", ""}, ruleVanished},
-		{"two moves", chooseNothing, []string{"f=0", "g=0", "g=0 h=0"}, ruleForked},
-		{"a delete", deleteV1, []string{"f=0,1", ""}, ""},
+		{"edits and a move", nothing, []string{"f=0", "f=0,1", "g=0,1,2"}, rule{}},
+		{"a stale edit", nothing, []string{"f=0,1", "f=0,2"}, ruleEditLost},
+		{"half of a move", nothing, []string{"f=0", ""}, ruleVanished},
+		{"two moves", nothing, []string{"f=0", "g=0", "g=0 h=0"}, ruleForked},
+		{"a delete", deleteV1, []string{"f=0,1", ""}, rule{}},
 		{"a delete of an older version", deleteV1, []string{"f=0,1,2", ""}, ruleVanished},
+		{"another clone's unpushed delete", deleteElsewhere, []string{"f=0,1", ""}, ruleVanished},
+		{"a rescued delete", rescueDelete, []string{"f=0,1", ""}, ruleVanished},
 		{"a stale move beside a delete", deleteV1, []string{"f=0,1", "g=0,2"}, ruleEditLost},
 		{"a stale move after a delete", deleteV1, []string{"f=0,1", "", "g=0,2"}, ruleUndoLost},
-		{"a revert", revertV1, []string{"f=0,1", "f=0"}, ""},
+		{"a revert", revertV1, []string{"f=0,1", "f=0"}, rule{}},
 		{"a revert that drops a later edit", revertV1, []string{"f=0,1,2", "f=0"}, ruleEditLost},
 		{"a merge that drops a revert", revertV1, []string{"f=0,1", "f=0", "f=0,1"}, ruleUndoLost},
+		{"a restored edit", revertAndRestore, []string{"f=0,1", "f=0", "f=0,1"}, rule{}},
+		{"a second loss", revertAndRestore, []string{"f=0,1", "f=0", "f=0,1", "f=0"}, ruleEditLost},
+		{"a copy", copyToG, []string{"f=0", "f=0 g=0", "f=0,1 g=0"}, rule{}},
+		{"a fork beside a copy", copyToG, []string{"f=0 g=0", "f=0 g=0 h=0"}, ruleForked},
+		{"a stale edit beside a copy", copyToG, []string{"f=0,1 g=0", "f=0,2 g=0"}, ruleEditLost},
+		{"a copy that vanishes", copyToG, []string{"f=0 g=0", "f=0"}, ruleVanished},
 	} {
 		require.Equal(t, test.expectedRule, findBrokenRule(test.recordChoice, test.tips...), test.name)
 	}
+}
+
+func TestScriptWithoutActionsIsAnError(t *testing.T) {
+	for _, script := range []string{"", "# A comment\n", "0 admin setup\n", "1 alice status\n2 bob status\n"} {
+		_, err := parseScript(script)
+		require.ErrorContains(t, err, "it needs a setup step and at least one more", script)
+	}
+}
+
+// faultyProgramFormat is a git-causal that runs the shell commands %[3]s in place of the subcommand %[2]s.
+const faultyProgramFormat = `#!/bin/sh
+real() { '%[1]s' "$@"; }
+if [ "$1" = %[2]s ]; then %[3]s; else real "$@"; fi
+`
+
+func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
+	const (
+		editA       = "1 alice edit finish=submit lock=plain path=Art/a.uasset\n"
+		lockA       = "3 alice lock lock=sync path=Art/a.uasset\n"
+		editOnProps = "1 bob switch branch=props\n2 bob edit finish=submit lock=plain path=Art/a.uasset also=game.cpp\n"
+		commitAll   = " && git add --all && git commit -m fault"
+	)
+	healthy := startCluster(t)
+	for _, test := range []struct {
+		expectedRule               rule
+		subcommand, fault, actions string
+	}{
+		{ruleEditLost, "submit", `real "$@" && real lock Art/a.uasset && git checkout HEAD~ Art && real "$@"`, editA},
+		{ruleEditDestroyed, "submit", "git reset --hard", editA},
+		{ruleForked, "submit", `cp Art/b.uasset Art/z.uasset && real "$@"`, editA},
+		{ruleVanished, "submit", `real lock Art/c.bin && rm Art/c.bin && real "$@"`, editA},
+		{ruleCopiedUnasked, "lock", `real "$@" && cp Art/b.uasset Art/z.uasset`, lockA},
+		{ruleSidecarSeparated, "lock", `real "$@" && mv Tex/tree.png.meta Art`, lockA},
+		{ruleMoveUntold, "lock", `real "$@" && mv Art/a.uasset Art/z.uasset`, lockA},
+		{ruleLockChangedBranch, "lock", `git commit --allow-empty -m fault && git push && real "$@"`, lockA},
+		{ruleNoAdvice, "rescue", "exit 5", "1 alice rescue\n"},
+		{ruleNoProgress, "rescue", "echo 'Try this:  git fetch'; exit 5", "1 alice rescue\n"},
+		{ruleHarmlessRefused, "lock", "exit 4", lockA},
+		{ruleHarmlessRefused, "submit", "true", editA},
+		{
+			ruleCarriedUnneeded, "lock",
+			`real "$@" && if [ "$2" = --sync ]; then git fetch && git checkout origin/props game.cpp` + commitAll + "; fi",
+			editOnProps + lockA,
+		},
+		{
+			rulePublishedUnasked, "submit", `real "$@" --land`,
+			editOnProps + lockA + "4 alice edit finish=submit lock=plain path=Art/b.uasset\n",
+		},
+	} {
+		t.Run(test.expectedRule.name+"-by-"+test.subcommand, func(t *testing.T) {
+			t.Parallel()
+			faulty := *healthy
+			faulty.programDirectory = t.TempDir()
+			realPath := filepath.Join(healthy.programDirectory, "git-causal")
+			writeProgram(t, filepath.Join(faulty.programDirectory, "git-causal"),
+				fmt.Sprintf(faultyProgramFormat, realPath, test.subcommand, test.fault))
+			steps, err := parseScript("0 admin setup\n" + test.actions)
+			require.NoError(t, err)
+			run := replaySteps(&faulty, steps)
+			account := run.formatAccount(len(run.transcript))
+			require.NotEmpty(t, run.violations, account)
+			require.Equal(t, test.expectedRule, run.violations[0].rule, account)
+		})
+	}
+}
+
+// writeProgram holds ForkLock, because a child that inherits the open file makes its execution fail with ETXTBSY.
+func writeProgram(t *testing.T, path, content string) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o700))
 }

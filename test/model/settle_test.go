@@ -12,7 +12,7 @@ func (w *world) settleAll(admin *workingCopy, _ map[string]string) bool {
 	for _, name := range copyNames {
 		w.settleCopy(w.copies[name])
 	}
-	for _, lock := range w.observer.listLocks() {
+	for _, lock := range w.locks {
 		w.forceRelease(lock)
 	}
 	w.requireSuccess(admin, "git causal merge")
@@ -23,12 +23,12 @@ func (w *world) settleAll(admin *workingCopy, _ map[string]string) bool {
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(admin.state.files)) {
-		if !isBinaryPath(path) || !admin.isEditable(path) {
+		if !isBinaryPath(path) || !admin.hasFile(path) {
 			continue
 		}
 		w.requireSuccess(admin, "git causal lock --sync "+path)
 		if admin.isEditable(path) {
-			w.writeEdit(admin, path)
+			w.writeEdit(admin, path, "")
 		}
 	}
 	w.requireSuccess(admin, "git causal submit -m "+w.getMessage())
@@ -37,11 +37,11 @@ func (w *world) settleAll(admin *workingCopy, _ map[string]string) bool {
 
 func (w *world) settleCopy(actor *workingCopy) {
 	actor.isOffline = false
-	if actor.hasChanges() || !w.observer.listAncestors(w.tips[actor.state.branch])[actor.state.head] {
+	if w.hasChanges(actor) || !w.observer.listAncestors(w.tips[actor.state.branch])[actor.state.head] {
 		w.requireSuccess(actor, "git causal submit -m "+w.getMessage())
 	}
 	isOwnLock := func(lock serverLock) bool { return lock.Owner.Name == actor.user }
-	if slices.ContainsFunc(w.observer.listLocks(), isOwnLock) {
+	if slices.ContainsFunc(w.locks, isOwnLock) {
 		w.insist(actor, "git causal unlock --all")
 	}
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	lfsAttributes      = "*.uasset filter=lfs diff=lfs merge=lfs -text lockable\n"
+	lfsAttributes = "*.uasset filter=lfs diff=lfs merge=lfs -text lockable\n" +
+		"*.png filter=lfs diff=lfs merge=lfs -text lockable\n"
 	lockableAttribute  = "*.unity lockable\n"
 	mergeableAttribute = "*.unity -lockable\n"
 
@@ -24,8 +25,8 @@ const (
 var (
 	// copyNames are the artists' working copies. laptop is alice's second one.
 	copyNames = []string{"alice", "bob", "carol", "laptop"}
-	// initialAssets has two LFS files and a binary file that is stored in Git.
-	initialAssets = []string{"Art/a.uasset", "Art/b.uasset", "Art/c.bin"}
+	// initialAssets has two Unreal packages and a texture in LFS, and a binary file that is stored in Git.
+	initialAssets = []string{"Art/a.uasset", "Art/b.uasset", "Art/c.bin", "Tex/tree.png"}
 )
 
 // newShell returns a shell in the new directory name, with a HOME of its own for user.
@@ -77,12 +78,13 @@ func (w *world) setUp(_ *workingCopy, arguments map[string]string) bool {
 
 	admin := w.addCopy(adminName, adminName, "git init --quiet -b main && git remote add origin "+getURL(0))
 	attributes := lfsAttributes
-	if arguments["scene"] == "lockable" {
+	w.isSceneLockable = arguments["scene"] == "lockable"
+	if w.isSceneLockable {
 		attributes += lockableAttribute
 	}
 	writeFile(admin.getPath(attributesPath), attributes)
 	for _, path := range append([]string{scenePath, codePath}, initialAssets...) {
-		writeFile(admin.getPath(path), w.createAsset(path))
+		w.writeAsset(admin, path)
 	}
 	admin.mustRun("git add --all && git commit -m step0 && git push -u origin main && git causal setup",
 		"GIT_AUTHOR_DATE=1750000000 +0000", "GIT_COMMITTER_DATE=1750000000 +0000")
@@ -110,5 +112,6 @@ func (w *world) setUp(_ *workingCopy, arguments map[string]string) bool {
 	}
 	w.observer.startReader(objectDirectories)
 	w.tips = w.observer.readTips()
+	w.oracle.recordCommits(admin)
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,6 +67,9 @@ type workingCopy struct {
 	// resolvedPaths are the text files whose conflict markers the user has removed.
 	resolvedPaths set
 	state         localState
+	// conflicts caches listConflicts for the index file whose content is conflictsIndex.
+	conflicts      []string
+	conflictsIndex string
 }
 
 // localState is everything in a working copy that can hold an edit.
@@ -77,6 +81,8 @@ type localState struct {
 	tips    map[string]string
 	stashes []string
 	files   snapshot
+	// operation is the unfinished Git command, or "".
+	operation string
 }
 
 func (c *workingCopy) getPath(path string) string { return filepath.Join(c.directory, path) }
@@ -114,11 +120,7 @@ func (c *workingCopy) readFiles(contents contentStore) snapshot {
 }
 
 func (c *workingCopy) readState(contents contentStore) localState {
-	state := localState{tips: map[string]string{}, files: c.readFiles(contents)}
-	for line := range strings.Lines(c.mustRun("git show-ref --heads")) {
-		id, branch, _ := strings.Cut(strings.TrimSpace(line), " refs/heads/")
-		state.tips[branch] = id
-	}
+	state := localState{tips: c.readBranches(), files: c.readFiles(contents), operation: c.readOperation()}
 	state.head = strings.TrimSpace(readOptionalFile(filepath.Join(c.gitDirectory, "HEAD")))
 	if branch, isAttached := strings.CutPrefix(state.head, "ref: refs/heads/"); isAttached {
 		state.branch, state.head = branch, state.tips[branch]
@@ -129,8 +131,25 @@ func (c *workingCopy) readState(contents contentStore) localState {
 	return state
 }
 
-// getOperation returns the unfinished Git command, or "".
-func (c *workingCopy) getOperation() string {
+// readBranches reads the files of the local branches, which saves a process for each command.
+func (c *workingCopy) readBranches() map[string]string {
+	tips := map[string]string{}
+	for line := range strings.Lines(readOptionalFile(filepath.Join(c.commonDirectory, "packed-refs"))) {
+		if id, branch, isBranch := strings.Cut(strings.TrimSpace(line), " refs/heads/"); isBranch {
+			tips[branch] = id
+		}
+	}
+	directory := filepath.Join(c.commonDirectory, "refs", "heads")
+	abortOnError(fs.WalkDir(os.DirFS(directory), ".", func(branch string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			tips[branch] = strings.TrimSpace(readOptionalFile(filepath.Join(directory, branch)))
+		}
+		return err
+	}))
+	return tips
+}
+
+func (c *workingCopy) readOperation() string {
 	for _, marker := range [][2]string{
 		{"rebase-merge", "rebase"}, {"MERGE_HEAD", "merge"},
 		{"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
@@ -143,15 +162,18 @@ func (c *workingCopy) getOperation() string {
 }
 
 func (c *workingCopy) listConflicts() []string {
+	index := readOptionalFile(filepath.Join(c.gitDirectory, "index"))
+	if index == c.conflictsIndex {
+		return c.conflicts
+	}
 	paths := set{}
 	for line := range strings.Lines(c.mustRun("git ls-files --unmerged")) {
 		_, path, _ := strings.Cut(strings.TrimSpace(line), "\t")
 		paths[path] = true
 	}
-	return paths.listSorted()
+	c.conflicts, c.conflictsIndex = paths.listSorted(), index
+	return c.conflicts
 }
-
-func (c *workingCopy) hasChanges() bool { return c.mustRun("git status --porcelain") != "" }
 
 // resolveRevision returns "" for a revision that the working copy does not have.
 func (c *workingCopy) resolveRevision(revision string) string {
@@ -164,8 +186,8 @@ func (c *workingCopy) resolveRevision(revision string) string {
 
 // resolveTextConflicts edits the text files as a user would, without staging them.
 func (c *workingCopy) resolveTextConflicts() {
-	for _, path := range []string{scenePath, codePath, attributesPath} {
-		if content := readOptionalFile(c.getPath(path)); conflictPattern.MatchString(content) {
+	for _, path := range append(slices.Collect(maps.Keys(c.state.files)), attributesPath) {
+		if content := readOptionalFile(c.getPath(path)); !isBinaryPath(path) && conflictPattern.MatchString(content) {
 			writeFile(c.getPath(path), resolveConflicts(content))
 			c.resolvedPaths[path] = true
 		}

@@ -2,20 +2,21 @@ package model_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
-// ruleHarness is a failure of a command or request that the test itself needs.
-const ruleHarness = "harness"
-
 type violation struct {
-	rule   string
+	rule   rule
 	stepID int
 	detail string
+	// commandCount is the length of the transcript up to the offending command.
+	commandCount int
 }
 
 // stopRun is the panic value that ends a run. err is nil if a violation ended it.
@@ -38,8 +39,25 @@ type world struct {
 	copies     map[string]*workingCopy
 	// tips are the server's branches after the last command.
 	tips map[string]string
+	// deletedBranches are the shared branches that were ever deleted.
+	deletedBranches set
+	// locks are the server's locks after the last command. lockHolders maps their ids to working copies' names.
+	locks       []serverLock
+	lockHolders map[string]string
 
-	steps []step
+	editIDs set
+	// textures are the assets that have a sidecar.
+	textures []string
+	// references has, for each asset, the stems of the file names that its edits refer to.
+	references map[string]set
+	// isSceneLockable is the scene's attribute at setup. isSceneToggled reports that it has changed since.
+	isSceneLockable, isSceneToggled bool
+	// harmlessMerges are the commits that git-causal made for harmless merges.
+	harmlessMerges set
+
+	startTime time.Time
+	steps     []step
+	outcomes  map[int]stepOutcome
 	// random is seeded by the current step.
 	random *rand.Rand
 	// commandCount counts the commands of the current step.
@@ -48,9 +66,13 @@ type world struct {
 	violations   []violation
 }
 
+// stepOutcome helps to guess which steps a failure needs.
+type stepOutcome struct{ isSuccess, isIdle, isPublished bool }
+
 type transcriptEntry struct {
 	stepID   int
 	copyName string
+	branch   string
 	command  string
 	result
 }
@@ -60,6 +82,8 @@ func runSteps(cluster *cluster, totals *statistics, getStep func(*world) (step, 
 	w = &world{
 		cluster: cluster, statistics: totals, copies: map[string]*workingCopy{},
 		contents: contentStore{byDigest: map[string]string{}}, observer: &observer{},
+		deletedBranches: set{}, lockHolders: map[string]string{}, editIDs: set{}, references: map[string]set{},
+		harmlessMerges: set{}, startTime: time.Now(), outcomes: map[int]stepOutcome{},
 	}
 	defer func() {
 		w.observer.stopReader()
@@ -68,7 +92,7 @@ func runSteps(cluster *cluster, totals *statistics, getStep func(*world) (step, 
 		case nil:
 		case stopRun:
 			if stop.err != nil {
-				w.violations = append(w.violations, violation{ruleHarness, w.getStepID(), stop.err.Error()})
+				w.violations = append(w.violations, violation{ruleHarness, w.getStepID(), stop.err.Error(), len(w.transcript)})
 			}
 		default:
 			panic(stop)
@@ -84,7 +108,9 @@ func (w *world) runStep(next step) {
 	seed, _ := strconv.ParseUint(next.arguments["seed"], 10, 64) // The default is 0.
 	w.steps, w.random, w.commandCount = append(w.steps, next), rand.New(rand.NewPCG(seed, 0)), 0
 	actor := w.copies[next.copyName]
+	oldTips, oldLength := w.tips, len(w.transcript)
 	isSuccess := actions[next.action](w, actor, next.arguments)
+	w.outcomes[next.id] = stepOutcome{isSuccess, len(w.transcript) == oldLength, !maps.Equal(oldTips, w.tips)}
 	w.statistics.record(strings.TrimSpace("action: "+next.action+" "+next.arguments["kind"]), isSuccess)
 	if actor != nil {
 		w.abortOperation(actor)
@@ -97,14 +123,14 @@ func (w *world) getStepID() int { return w.steps[len(w.steps)-1].id }
 func (w *world) decide(probability float64) bool { return w.random.Float64() < probability }
 
 // report records the first violation of a selected rule, and usually ends the run.
-func (w *world) report(rule, format string, arguments ...any) {
-	isKnown := slices.ContainsFunc(w.violations, func(known violation) bool { return known.rule == rule })
-	if isKnown || !isRuleSelected(rule) {
+func (w *world) report(broken rule, format string, arguments ...any) {
+	isKnown := slices.ContainsFunc(w.violations, func(known violation) bool { return known.rule == broken })
+	if isKnown || !isRuleSelected(broken) {
 		return
 	}
 	last := w.transcript[len(w.transcript)-1]
 	detail := fmt.Sprintf(format, arguments...) + fmt.Sprintf(", after %s ran %q", last.copyName, last.command)
-	w.violations = append(w.violations, violation{rule, w.getStepID(), detail})
+	w.violations = append(w.violations, violation{broken, w.getStepID(), detail, len(w.transcript)})
 	if !*isKeepingGoing {
 		panic(stopRun{})
 	}
@@ -133,9 +159,16 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 	change := transition{
 		actor: actor, advice: advised, oldState: actor.state, oldTips: w.tips, oldEdits: w.listKeptEdits(),
 	}
+	expected := w.findExpectation(actor, advised.command)
 	change.result = actor.run(advised.command, environment...)
-	w.transcript = append(w.transcript, transcriptEntry{w.getStepID(), actor.name, advised.command, change.result})
-	w.tips = w.observer.readTips()
+	w.transcript = append(w.transcript,
+		transcriptEntry{w.getStepID(), actor.name, actor.state.branch, advised.command, change.result})
+	w.tips, w.locks = w.observer.readTips(), w.observer.listLocks()
+	for _, lock := range w.locks {
+		if w.lockHolders[lock.ID] == "" {
+			w.lockHolders[lock.ID] = actor.name
+		}
+	}
 	for _, other := range w.copies {
 		if other.commonDirectory == actor.commonDirectory {
 			other.state = other.readState(w.contents)
@@ -145,51 +178,70 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 		w.statistics.record("advice: "+summarizeCommand(advised.command), change.result.exitCode == 0)
 	}
 	w.oracle.checkTransition(change)
+	w.checkExpectation(expected, change)
 	return change.result
 }
 
 // recordNote adds to the transcript what a user did without a command.
 func (w *world) recordNote(actor *workingCopy, format string, arguments ...any) {
 	note := "# " + fmt.Sprintf(format, arguments...)
-	w.transcript = append(w.transcript, transcriptEntry{stepID: w.getStepID(), copyName: actor.name, command: note})
-	actor.state.files = actor.readFiles(w.contents)
+	w.transcript = append(w.transcript, transcriptEntry{w.getStepID(), actor.name, actor.state.branch, note, result{}})
 }
 
-// listKeptEdits returns the edits on any branch, in any stash and in any working tree.
-func (w *world) listKeptEdits() set {
-	edits := set{}
-	addCommit := func(id string) { edits.add(w.observer.readCommit(id).files.listEdits()) }
-	for _, tip := range w.tips {
-		addCommit(tip)
+// recordUserChange is recordNote for a change of the working tree, which it shows to the oracle.
+func (w *world) recordUserChange(actor *workingCopy, format string, arguments ...any) {
+	w.recordNote(actor, format, arguments...)
+	oldFiles := actor.state.files
+	actor.state.files = actor.readFiles(w.contents)
+	w.oracle.recordUserChange(actor, oldFiles)
+}
+
+// hasChanges reports whether the working tree differs from HEAD.
+func (w *world) hasChanges(actor *workingCopy) bool {
+	return len(w.observer.readCommit(actor.state.head).files.listChangedPaths(actor.state.files)) > 0
+}
+
+// listRoots returns the commits of all branches, HEADs and stashes.
+func (w *world) listRoots() []string {
+	roots := slices.Collect(maps.Values(w.tips))
+	for _, current := range w.copies {
+		roots = slices.AppendSeq(append(roots, current.state.head), maps.Values(current.state.tips))
+		for _, stash := range current.state.stashes {
+			// The other parents are the index and the untracked files.
+			roots = append(append(roots, stash), w.observer.readCommit(stash).parents[1:]...)
+		}
+	}
+	return roots
+}
+
+// listTipSnapshots returns the files of the shared branches among tips.
+func (w *world) listTipSnapshots(tips map[string]string) []snapshot {
+	var snapshots []snapshot
+	for _, branch := range sharedBranches {
+		if tips[branch] != "" {
+			snapshots = append(snapshots, w.observer.readCommit(tips[branch]).files)
+		}
+	}
+	return snapshots
+}
+
+// listSnapshots returns the files of every branch, stash and working tree.
+func (w *world) listSnapshots() []snapshot {
+	var snapshots []snapshot
+	for _, id := range w.listRoots() {
+		snapshots = append(snapshots, w.observer.readCommit(id).files)
 	}
 	for _, current := range w.copies {
-		edits.add(current.state.files.listEdits())
-		for _, tip := range current.state.tips {
-			addCommit(tip)
-		}
-		for _, stash := range current.state.stashes {
-			addCommit(stash)
-			// The other parents are the index and the untracked files.
-			for _, parent := range w.observer.readCommit(stash).parents[1:] {
-				addCommit(parent)
-			}
-		}
+		snapshots = append(snapshots, current.state.files)
 	}
-	return edits
+	return snapshots
 }
 
-// formatTranscript lists all commands, with the output of the last detailedCount.
-func (w *world) formatTranscript(detailedCount int) string {
-	var text strings.Builder
-	for index, entry := range w.transcript {
-		fmt.Fprintf(&text, "%d %s$ %s", entry.stepID, entry.copyName, entry.command)
-		if entry.exitCode != 0 {
-			fmt.Fprintf(&text, "  # exit code %d", entry.exitCode)
-		}
-		text.WriteString("\n")
-		if index >= len(w.transcript)-detailedCount && entry.output != "" {
-			text.WriteString("    | " + strings.ReplaceAll(entry.output, "\n", "\n    | ") + "\n")
-		}
+// listKeptEdits returns the edits in any branch's history, in any stash and in any working tree.
+func (w *world) listKeptEdits() set {
+	edits := w.observer.listHistoryEdits(w.listRoots()...)
+	for _, current := range w.copies {
+		edits.add(current.state.files.listEdits())
 	}
-	return text.String()
+	return edits
 }
