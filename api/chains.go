@@ -22,11 +22,27 @@ type Link struct {
 	// IsUnlanded reports that the scope's trunk lacks the link. It is set in the refusal of a push, in a
 	// CarryReply, and in the FileStatus of a working copy that is behind.
 	IsUnlanded bool `json:"is_unlanded,omitempty"`
-	// MovedTo has, for a delete that is a move, the first 10 paths where the file is
-	// now, and MovedToCount counts all of them. They are set in a refusal, in a
-	// CarryReply, and in the FileStatus of a branch or working copy that is behind.
+	// MovedTo has, for a link at which the file moved away, the first 10 paths where it is now, and
+	// MovedToCount counts all of them. Such a link is a delete, a redirector or another asset.
+	// These two and Added are set in a refusal, in a CarryReply, and in the FileStatus of a
+	// branch or working copy that is behind.
 	MovedTo      []string `json:"moved_to,omitempty"`
 	MovedToCount int      `json:"moved_to_count,omitempty"`
+	// Added has, for a delete that is no move, up to 10 unmergeable files that its commit created.
+	Added []string `json:"added,omitempty"`
+	// Move is set in a Chain for a link that is part of a move.
+	Move *Move `json:"move,omitempty"`
+}
+
+// Move is a set of links of one revision that evidence connects. A commit takes all of them or none, and a
+// retract voids all of them or none. Each list has at most its first 10 paths.
+type Move struct {
+	// From has the paths whose asset arrived at the link's path, and To those that got the asset which left it.
+	From []string `json:"from,omitempty"`
+	To   []string `json:"to,omitempty"`
+	// Paths has the files of the move, and PathCount counts all of them.
+	Paths     []string `json:"paths"`
+	PathCount int      `json:"path_count"`
 }
 
 // Chain is the reply to GET {R}/chain?scope=&branch=&path=. Without scope, the

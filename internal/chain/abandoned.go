@@ -72,7 +72,7 @@ func (r *retraction) selectUnlandedLinks(key filekey.Key, request UnlandedRetrac
 		return Violation{}, err
 	}
 	for ; len(links) > 0 && request.matchesLink(links[len(links)-1]); links = links[:len(links)-1] {
-		r.addLink(fileLink{key, links[len(links)-1].Index})
+		r.addLink(LinkID{key, links[len(links)-1].Index})
 	}
 	if !slices.ContainsFunc(links, request.matchesLink) {
 		return Violation{}, nil
@@ -90,25 +90,4 @@ func (r Rules) CanLandUnchanged(update FileUpdate, trunkTip oid.ID) (bool, error
 		trunk, err := r.readSnapshot(trunkTip, update.File.Key)
 		return trunk.getContent() == link.Content, err
 	})
-}
-
-// keyGroups is a disjoint-set forest. A key without an entry is the root of its group.
-type keyGroups map[filekey.Key]filekey.Key
-
-func (g keyGroups) findRoot(key filekey.Key) filekey.Key {
-	root := key
-	for g[root] != "" {
-		root = g[root]
-	}
-	for key != root {
-		parent := g[key]
-		g[key], key = root, parent
-	}
-	return root
-}
-
-func (g keyGroups) joinGroups(left, right filekey.Key) {
-	if leftRoot, rightRoot := g.findRoot(left), g.findRoot(right); leftRoot != rightRoot {
-		g[leftRoot] = rightRoot
-	}
 }

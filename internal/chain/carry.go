@@ -3,98 +3,91 @@ package chain
 import (
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
-// applyRule accepts a change that is unchanged or a carry, and checks any other
-// as an edit. It does not classify the file first, so a merge reads no blob of
-// a file that it takes from the trunk.
-func (e *evaluation) applyRule(step *step, chain *fileChain, change fileChange) error {
+// pendingFile is a change whose outcome can depend on the other files of its step.
+type pendingFile struct {
+	chain   *fileChain
+	change  fileChange
+	parents parentLocations
+	// carriedIndex is the link that the change takes, or OffChain for an edit.
+	carriedIndex int
+	// isOnHead is set for an edit that lacks no link.
+	isOnHead bool
+	// isMoved is set if evidence connects an edit to another.
+	isMoved bool
+	// newPath is set for a would-be carry that is a second move. It is the file that continues this one.
+	newPath string
+}
+
+func (f *pendingFile) isEdit() bool { return f.carriedIndex == OffChain }
+
+// classifyChange accepts a change that is unchanged, mergeable or a carry, if no move can affect that. It returns any
+// other for checkPendingFiles. It classifies the file last, so a merge reads no blob of a file that it only takes.
+func (e *evaluation) classifyChange(step *step, chain *fileChain, change fileChange) (*pendingFile, error) {
+	// A delete can be the source of a second move, and the create of a deleted file its destination.
+	isDeleteOrCreate := change.result.isAbsent() || change.parents[0].isAbsent() && chain.record.Head.Content.IsZero()
+	canBeMoved := chain.record.HasMoves || !step.isMerge && isDeleteOrCreate
+	// No parent is above the head, so a result there is unchanged or a carry without a new anchor.
 	isAtHead, err := chain.containsHead(change.result)
-	if err != nil {
-		return err
+	if err != nil || isAtHead && !canBeMoved {
+		return nil, err
 	}
-	// No parent is above the head, so this is unchanged or a carry without a new anchor.
-	if isAtHead {
-		if canSkipDelete, err := chain.canSkipDelete(step, change); err != nil || !canSkipDelete {
-			return err
-		}
-	}
-	parents := change.parents
 	if !step.isNewCommit {
-		parents = change.listSnapshots()
+		change.parents = change.listSnapshots()
 	}
-	floor, isUnchanged, err := chain.findFloor(parents, change.result)
-	if err != nil {
-		return err
+	file := &pendingFile{chain: chain, change: change}
+	if file.parents, err = chain.locateParents(change.parents); err != nil {
+		return nil, err
 	}
-	change.parents = parents
-	if isUnchanged && floor == OffChain && step.isMerge {
-		isExternal, err := e.takesExternalContent(step, chain, change)
-		if err != nil {
-			return err
-		}
-		isUnchanged = !isExternal
+	if isKept, err := e.keepsUnlinkedContent(step, file); err != nil || isKept {
+		return nil, err
 	}
-	if isUnchanged {
-		return nil
+	if file.carriedIndex, err = findCarriedIndex(step, file); err != nil {
+		return nil, err
 	}
-	var carriedIndex int
-	if step.isMerge {
-		carriedIndex, err = chain.getPosition(change.result)
-	} else {
-		carriedIndex, err = chain.findLinkAbove(floor, change.result, oid.Zero)
+	switch {
+	case file.isEdit():
+		return e.classifyEdit(file)
+	case canBeMoved:
+		return file, nil
+	default:
+		return nil, e.carryLink(chain, change.result, file.carriedIndex)
 	}
-	if err != nil {
-		return err
-	}
-	if carriedIndex > floor {
-		return e.addCarry(step, chain, pendingCarry{change: change, floor: floor, index: carriedIndex})
-	}
-	return e.checkEdit(step, chain, change, floor)
 }
 
-// canSkipDelete reports whether a change that ends at the head may pass over a
-// delete on its way there. It reads no link, and is false for nearly every file.
-func (c *fileChain) canSkipDelete(step *step, change fileChange) (bool, error) {
-	head := c.record.Head
-	hasHeadContent := func(parent snapshot) bool { return parent.getContent() == head.Content }
-	if !step.isNewCommit || head.IsRepeated || head.Index < head.BaseIndex+2 ||
-		slices.ContainsFunc(change.parents, hasHeadContent) {
-		return false, nil
+// keepsUnlinkedContent reports whether a change is none, or keeps a parent's off-chain or void content where no
+// parent has a live link to discard.
+func (e *evaluation) keepsUnlinkedContent(step *step, file *pendingFile) (bool, error) {
+	change, keptCount, isKeptAtFloor := file.change, 0, false
+	for index, parent := range change.parents {
+		if parent.hasSameContent(change.result) {
+			keptCount++
+			isKeptAtFloor = isKeptAtFloor || file.parents.locations[index].floor == file.parents.floor
+		}
 	}
-	deletes, err := c.listIndexes(oid.Zero)
-	return len(deletes) > 0 && deletes[len(deletes)-1] > head.BaseIndex, err
+	if file.parents.position != OffChain || !isKeptAtFloor {
+		return keptCount == len(change.parents), nil
+	}
+	if !step.isMerge {
+		return true, nil
+	}
+	isExternal, err := e.takesExternalContent(step, file.chain, change)
+	return !isExternal, err
 }
 
-// addCarry accepts a carry, or leaves it to checkCarries if it reaches or passes a delete.
-func (e *evaluation) addCarry(step *step, chain *fileChain, carry pendingCarry) error {
-	firstDelete, err := chain.findDeleteAbove(carry.floor)
-	if err != nil {
-		return err
+// findCarriedIndex returns the link at or above the floor that a change takes, or OffChain.
+func findCarriedIndex(step *step, file *pendingFile) (int, error) {
+	if !step.isMerge {
+		return file.chain.findLinkAbove(file.parents.floor-1, file.change.result, oid.Zero)
 	}
-	if firstDelete == OffChain || firstDelete > carry.index {
-		return e.carryLink(chain, carry.change.result, carry.index)
+	position, err := file.chain.getPosition(file.change.result)
+	if position < file.parents.floor {
+		return OffChain, err
 	}
-	step.carries = append(step.carries, carry)
-	return nil
-}
-
-// findFloor returns the highest position of parents, and whether a parent at
-// that position has the content of result.
-func (c *fileChain) findFloor(parents []snapshot, result snapshot) (floor int, hasContent bool, err error) {
-	floor = OffChain
-	for _, parent := range parents {
-		position, err := c.getPosition(parent)
-		if err != nil {
-			return OffChain, false, err
-		}
-		if position > floor {
-			floor, hasContent = position, false
-		}
-		hasContent = hasContent || position == floor && parent.hasSameContent(result)
-	}
-	return floor, hasContent, nil
+	return position, err
 }
 
 // carryLink makes the commit an anchor of the link at index, unless its
@@ -112,10 +105,126 @@ func (e *evaluation) carryLink(chain *fileChain, at snapshot, index int) error {
 	return nil
 }
 
-// applyTrailers carries the links of revisions that have the commit's content.
-// Only repeated links need this: content alone places a commit at any other.
+// commitClosure is the closure of a commit that exists, so that each file can only be at a link with its content.
+type commitClosure struct {
+	*closure
+	commit oid.ID
+	// pending has the changes that are being checked.
+	pending map[filekey.Key]*pendingFile
+}
+
+func (e *evaluation) newCommitClosure(step *step, pending []*pendingFile) *commitClosure {
+	parents := step.parents
+	if !step.isNewCommit {
+		parents = append(slices.Clip(parents), step.commit)
+	}
+	c := &commitClosure{commit: step.commit, pending: make(map[filekey.Key]*pendingFile, len(pending))}
+	c.closure = e.newClosure(step.scope, parents, c.selectMatch)
+	for _, file := range pending {
+		c.pending[file.change.key] = file
+		c.addFile(file.chain, file.parents)
+	}
+	return c
+}
+
+func (c *commitClosure) selectMatch(file *closureFile, minimum int) (int, error) {
+	switch pending, head := c.pending[file.chain.file.Key], file.chain.record.Head; {
+	case pending == nil || !pending.isEdit():
+		at, err := c.readResult(file)
+		if err != nil {
+			return OffChain, err
+		}
+		return file.chain.findLinkAbove(minimum-1, at, oid.Zero)
+	case pending.isOnHead:
+		return head.Index, nil
+	default:
+		// checkEdit refuses the edit as behind, so it passes no link.
+		return max(file.lowestFloor, head.BaseIndex), nil
+	}
+}
+
+func (c *commitClosure) readResult(file *closureFile) (snapshot, error) {
+	if pending := c.pending[file.chain.file.Key]; pending != nil {
+		return pending.change.result, nil
+	}
+	return c.readSnapshot(c.commit, file.chain.file.Key)
+}
+
+// anchorFiles places the commit at the links of the closure, except for the files that refusedKeys required.
+// That includes paths which a squash leaves absent: a later merge could otherwise bring them back.
+func (c *commitClosure) anchorFiles(refusedKeys map[filekey.Key]bool) error {
+	for _, file := range c.raisedFiles {
+		if pending := c.pending[file.chain.file.Key]; pending != nil && pending.isEdit() || refusedKeys[file.reason.origin] {
+			continue
+		}
+		at, err := c.readResult(file)
+		if err != nil {
+			return err
+		}
+		if err := c.carryLink(file.chain, at, file.index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkClosure anchors the carries of step and all that they imply, and refuses those that split a move.
+func (e *evaluation) checkClosure(step *step) error {
+	c := e.newCommitClosure(step, step.pending)
+	for _, file := range step.pending {
+		link := LinkID{file.change.key, file.carriedIndex}
+		if file.isEdit() {
+			if link.Index = file.chain.record.Head.Index; !file.isOnHead || file.parents.lowestFloor == link.Index {
+				continue
+			}
+		}
+		if err := c.requireLink(link); err != nil {
+			return err
+		}
+	}
+	// An import moves a trunk regardless, and a trunk must stay on its chain.
+	if e.isImport && step.branch.IsTrunk {
+		return c.anchorFiles(nil)
+	}
+	refusedKeys := map[filekey.Key]bool{}
+	for _, need := range c.unmet {
+		refusedKeys[need.origin] = true
+		if err := c.refuseSplitMove(step, need); err != nil {
+			return err
+		}
+	}
+	return c.anchorFiles(refusedKeys)
+}
+
+// refuseSplitMove refuses the changed file that is nearest to the unmet requirement need.
+func (c *commitClosure) refuseSplitMove(step *step, need requirement) error {
+	// The refused change of an earlier commit has no link, so it only seems to be missing.
+	if c.refusedFiles.contains(FileID{step.scope.Name, need.Key}) {
+		return nil
+	}
+	file := c.pending[need.cause.Key]
+	if file == nil {
+		file = c.pending[need.origin]
+	}
+	violation := findLockViolation(file.chain.record, c.push.Pusher, false, false)
+	if file.change.key == need.cause.Key {
+		link, err := file.chain.getLink(need.cause.Index)
+		if err != nil {
+			return err
+		}
+		violation.Link = &link
+	}
+	violation.Commit, violation.Path = step.commit, file.change.getPath()
+	violation.MissingPath, violation.IsRetracted = c.files[need.Key].chain.record.Path, need.isRetracted
+	c.addViolation(step.branch, file.change.key, violation)
+	return nil
+}
+
+// applyTrailers carries the links of revisions that have the commit's content. Only repeated links need this: content
+// alone places a commit at any other. A trailer names a whole revision, so it skips a link that would split a move.
 func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 	var applied orderedSet[oid.ID]
+	triedMoves := map[*Move]bool{}
 	for _, revision := range revisions {
 		if revision.IsZero() || !applied.add(revision) {
 			continue
@@ -125,11 +234,7 @@ func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 			return err
 		}
 		for _, key := range keys {
-			chain, err := e.getChain(step.scope, key)
-			if err != nil {
-				return err
-			}
-			if err := e.applyTrailer(step, chain, revision); err != nil {
+			if err := e.applyTrailer(step, key, revision, triedMoves); err != nil {
 				return err
 			}
 		}
@@ -137,25 +242,32 @@ func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 	return nil
 }
 
-func (e *evaluation) applyTrailer(step *step, chain *fileChain, revision oid.ID) error {
-	result, err := e.readSnapshot(step.commit, chain.file.Key)
+func (e *evaluation) applyTrailer(step *step, key filekey.Key, revision oid.ID, triedMoves map[*Move]bool) error {
+	c := e.newCommitClosure(step, nil)
+	file, err := c.getFile(key)
 	if err != nil {
 		return err
 	}
-	parents := make([]snapshot, len(step.parents))
-	for index, parent := range step.parents {
-		if parents[index], err = e.readSnapshot(parent, chain.file.Key); err != nil {
-			return err
-		}
-	}
-	floor, _, err := chain.findFloor(parents, result)
+	result, err := c.readResult(file)
 	if err != nil {
 		return err
 	}
-	index, err := chain.findLinkAbove(floor, result, revision)
+	index, err := file.chain.findLinkAbove(max(file.position, file.floor-1), result, revision)
 	if err != nil || index == OffChain {
 		return err
 	}
-	change := fileChange{key: chain.file.Key, result: result, parents: parents}
-	return e.addCarry(step, chain, pendingCarry{change: change, floor: floor, index: index, isByTrailer: true})
+	link, err := file.chain.getLink(index)
+	if err != nil {
+		return err
+	}
+	// The links of one move have one closure.
+	move, err := e.readMove(file.chain, link)
+	if err != nil || move != nil && triedMoves[move] {
+		return err
+	}
+	triedMoves[move] = true
+	if err := c.requireLink(LinkID{key, index}); err != nil || len(c.unmet) > 0 {
+		return err
+	}
+	return c.anchorFiles(nil)
 }

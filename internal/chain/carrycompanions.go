@@ -10,38 +10,32 @@ import (
 // SidecarSuffix follows the path of an asset in the path of its sidecar, which has its identity and import settings.
 const SidecarSuffix = ".meta"
 
-// carriedEdit is an edit that a carry takes or skips, with the first file that it was found for.
-type carriedEdit struct {
-	link Link
-	key  filekey.Key
-}
-
-// enqueueSidecar adds the link that the sidecar of file is at in the revision of file, if it has a chain.
-func (p *carryPlanner) enqueueSidecar(file CarriedFile) error {
-	key := file.File.Key + SidecarSuffix
-	at, err := p.readSnapshot(file.Link.Revision, key)
-	if err != nil {
+// requireSidecar adds the link that the sidecar of file is at in the revision of file, if it has a chain.
+func (p *carryPlanner) requireSidecar(file *closureFile) error {
+	link, err := file.chain.getLink(file.index)
+	if err != nil || file.index == file.position {
 		return err
 	}
-	chain, err := p.getChain(p.scope, key, at)
-	if err != nil {
+	key := file.chain.file.Key + SidecarSuffix
+	sidecar, err := p.getFile(key)
+	if err != nil || sidecar.chain.isDormant {
 		return err
 	}
-	position, err := chain.getPosition(at)
-	if err == nil && position != OffChain {
-		p.queue = append(p.queue, carryNeed{fileLink{key, position}, ReasonSidecar, file.RequestIndex})
+	position, err := sidecar.chain.getCommitPosition(link.Revision)
+	if err != nil || position <= max(sidecar.position, sidecar.index) {
+		return err
 	}
-	return err
+	p.reasons[key], p.requestIndexes[key] = cmp.Or(p.reasons[key], ReasonSidecar), p.requestIndexes[file.reason.origin]
+	return p.requireLink(LinkID{key, position})
 }
 
-// listMergeableFiles returns the sidecars of files that differ from the commit's, and
-// the files that the carried edits created and the commit lacks, if they have no chain.
+// listMergeableFiles returns the sidecars of files that differ from the commit's, if they have no chain.
 // Each has the link of the file that it comes with, and is taken as that revision has it.
 func (p *carryPlanner) listMergeableFiles(files []CarriedFile) ([]CarriedFile, error) {
 	var mergeable []CarriedFile
 	isVisited := map[filekey.Key]bool{}
 	addCompanion := func(owner CarriedFile, key filekey.Key, reason CarryReason) error {
-		if _, isPlanned := p.files[key]; isPlanned || isVisited[key] {
+		if isVisited[key] {
 			return nil
 		}
 		isVisited[key] = true
@@ -54,25 +48,6 @@ func (p *carryPlanner) listMergeableFiles(files []CarriedFile) ([]CarriedFile, e
 	}
 	for _, file := range files {
 		if err := addCompanion(file, file.File.Key+SidecarSuffix, ReasonSidecar); err != nil {
-			return nil, err
-		}
-	}
-	for _, edit := range p.edits {
-		commit, err := p.History.ReadCommit(edit.link.Revision)
-		if err != nil {
-			return nil, err
-		}
-		// What a merge adds to its first parent is not the work of one edit.
-		if len(commit.Parents) != 1 {
-			continue
-		}
-		err = p.History.Diff(commit.Parents[0], edit.link.Revision, func(change Change) error {
-			if !change.OldBlob.IsZero() {
-				return nil
-			}
-			return addCompanion(p.files[edit.key], filekey.FromPath(change.Path), ReasonCreated)
-		})
-		if err != nil {
 			return nil, err
 		}
 	}

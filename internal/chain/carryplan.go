@@ -43,235 +43,90 @@ type CarryPlan struct {
 	MergeableFiles []CarriedFile
 }
 
-// carryPlanner computes the closure of a carry. It expands each link and each linkSet once.
+// carryPlanner computes the closure of a carry.
 type carryPlanner struct {
-	*evaluation
-	scope  Scope
+	*closure
 	commit oid.ID
-	// queue has the links that are still to be expanded.
-	queue        []carryNeed
-	expandedSets map[*linkSet]bool
-	// passedIndexes has, for a path that the commit lacks, the link that moved a carried file
-	// away from it. An earlier move to that path must not create it beside that file.
-	passedIndexes map[filekey.Key]int
-	// requestedRevisions has the revision of each requested file's head, by request index.
-	requestedRevisions []oid.ID
-	// files has the highest link so far of each key in keys.
-	files             map[filekey.Key]CarriedFile
-	keys              []filekey.Key
-	expandedRevisions orderedSet[oid.ID]
-	// edits has one entry for each of expandedRevisions.
-	edits []carriedEdit
-	// copies is nil until enqueueRetractedCopies has run.
-	copies *copySearch
+	// reasons has the files that the planner required itself, and requestIndexes the request of each.
+	reasons        map[filekey.Key]CarryReason
+	requestIndexes map[filekey.Key]int
 }
 
-type carryNeed struct {
-	link         fileLink
-	reason       CarryReason
-	requestIndex int
-}
-
-// PlanCarry returns what a child of commit must take to contain the heads of
-// keys, to leave no move half done, and to have the files that those edits may
-// refer to. With a trailer for each link's revision, such a child is a carry. The
-// result omits the files that commit already has.
+// PlanCarry returns what a child of commit must take to contain the heads of keys and to
+// leave no move half done. With a trailer for each link's revision, such a child is a carry.
+// The result omits the files that commit already has.
 func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (CarryPlan, error) {
 	scope, err := r.getExistingScope(scopeName)
 	if err != nil {
 		return CarryPlan{}, err
 	}
 	planner := &carryPlanner{
-		evaluation: newEvaluation(r, Push{}), scope: scope, commit: commit,
-		expandedSets: map[*linkSet]bool{}, files: map[filekey.Key]CarriedFile{},
-		passedIndexes: map[filekey.Key]int{}, requestedRevisions: make([]oid.ID, len(keys)),
+		closure: newEvaluation(r, Push{}).newClosure(scope, []oid.ID{commit}, selectMinimum), commit: commit,
+		reasons: map[filekey.Key]CarryReason{}, requestIndexes: map[filekey.Key]int{},
 	}
 	for requestIndex, key := range keys {
-		planner.queue = append(planner.queue, carryNeed{fileLink{key: key}, ReasonRequested, requestIndex})
-	}
-	for ; len(planner.queue) > 0; planner.queue = planner.queue[1:] {
-		if err := planner.addFile(planner.queue[0]); err != nil {
+		if err := planner.requireHead(key, requestIndex); err != nil {
 			return CarryPlan{}, err
 		}
 	}
-	files := make([]CarriedFile, len(planner.keys))
-	for index, key := range planner.keys {
-		files[index] = planner.files[key]
-		files[index].ReplacesUnknown, err = planner.hasUnknownContent(key)
+	for next := 0; next < len(planner.raisedFiles); next++ { //nolint:intrange // The loop appends to raisedFiles.
+		if err := planner.requireSidecar(planner.raisedFiles[next]); err != nil {
+			return CarryPlan{}, err
+		}
+	}
+	var files []CarriedFile
+	for _, file := range planner.raisedFiles {
+		if file.index == file.position {
+			continue
+		}
+		carried, err := planner.describeFile(file)
 		if err != nil {
 			return CarryPlan{}, err
 		}
+		files = append(files, carried)
 	}
 	mergeableFiles, err := planner.listMergeableFiles(files)
 	return CarryPlan{files, mergeableFiles}, err
 }
 
-func (p *carryPlanner) addFile(need carryNeed) error {
-	at, err := p.readSnapshot(p.commit, need.link.key)
+func (p *carryPlanner) requireHead(key filekey.Key, requestIndex int) error {
+	file, err := p.getFile(key)
+	if err != nil || p.reasons[key] != "" {
+		return err
+	}
+	at, err := p.readSnapshot(p.commit, key)
 	if err != nil {
 		return err
 	}
-	chain, err := p.getChain(p.scope, need.link.key, at)
-	if err != nil {
+	if isUnmergeable, err := file.chain.isUnmergeable(at); err != nil || !isUnmergeable {
 		return err
 	}
-	if isUnmergeable, err := chain.isUnmergeable(at); err != nil || !isUnmergeable {
-		return err
-	}
-	position, err := chain.getPosition(at)
-	if err != nil {
-		return err
-	}
-	if need.reason == ReasonRequested {
-		p.requestedRevisions[need.requestIndex] = chain.record.Head.Revision
-	}
-	isRetracted, err := p.enqueueRetractedHalves(chain, at, position, need.requestIndex)
-	if err != nil || (need.reason == ReasonRetracted && !isRetracted) {
-		return err
-	}
-	planned, isPlanned := p.files[need.link.key]
-	if isPlanned {
-		position = planned.Link.Index
-	}
-	if need.reason == ReasonSource && at.getContent().IsZero() && !isPlanned {
-		// The commit has nothing to delete here, but may have the file at an earlier path.
-		p.passedIndexes[need.link.key] = max(p.passedIndexes[need.link.key], need.link.index)
-		return visitEdits(chain, position, need.link.index, need, p.enqueueSources)
-	}
-	index, err := p.chooseLink(chain, at, position, need)
-	if err != nil {
-		return err
-	}
-	if index > position {
-		index = max(index, p.passedIndexes[need.link.key])
-		if err := p.setLink(chain, index, need); err != nil {
-			return err
-		}
-		if err := visitEdits(chain, position, index, need, p.expandLink); err != nil {
-			return err
-		}
-		if at.getContent().IsZero() && !p.files[need.link.key].Link.Content.IsZero() {
-			if err := p.enqueueRetractedCopies(fileLink{need.link.key, index}, need.requestIndex); err != nil {
-				return err
-			}
-		}
-	}
-	if need.reason != ReasonDestination && need.reason != ReasonCreated {
-		return nil
-	}
-	// The rule follows a needed file to its destinations even if the commit is past its delete.
-	nextDelete, err := chain.findDeleteAbove(need.link.index)
-	if err != nil || nextDelete > position {
-		return err
-	}
-	return visitEdits(chain, need.link.index, nextDelete, need, p.expandLink)
+	p.reasons[key], p.requestIndexes[key] = ReasonRequested, requestIndex
+	return p.requireLink(LinkID{key, file.chain.record.Head.Index})
 }
 
-func (p *carryPlanner) setLink(chain *fileChain, index int, need carryNeed) (err error) {
-	file, isPlanned := p.files[need.link.key]
-	if !isPlanned {
-		file = CarriedFile{
-			File: chain.file, Path: chain.record.Path, Reason: need.reason, RequestIndex: need.requestIndex,
-		}
-		p.keys = append(p.keys, need.link.key)
+func (p *carryPlanner) describeFile(file *closureFile) (CarriedFile, error) {
+	key := file.chain.file.Key
+	carried := CarriedFile{
+		File: file.chain.file, Path: file.chain.record.Path,
+		Reason: p.reasons[key], RequestIndex: p.requestIndexes[file.reason.origin],
 	}
-	file.Link, err = chain.getLink(index)
+	required, err := file.chain.getLink(max(file.reason.Index, file.chain.record.Head.BaseIndex))
 	if err != nil {
-		return err
+		return CarriedFile{}, err
 	}
-	p.files[need.link.key] = file
-	return p.enqueueSidecar(file)
-}
-
-// visitEdits calls visit for each link of chain.listEdits(after, last).
-func visitEdits(chain *fileChain, after, last int, need carryNeed, visit func(*fileChain, Link, int) error) error {
-	links, err := chain.listEdits(after, last)
-	if err != nil {
-		return err
+	switch {
+	case carried.Reason != "":
+	case file.reason.isRetracted:
+		carried.Reason = ReasonRetracted
+	case required.Move.IsDestination():
+		carried.Reason = ReasonDestination
+	default:
+		carried.Reason = ReasonSource
 	}
-	for _, link := range links {
-		if err := visit(chain, link, need.requestIndex); err != nil {
-			return err
-		}
+	if carried.Link, err = file.chain.getLink(file.index); err != nil {
+		return CarriedFile{}, err
 	}
-	return nil
-}
-
-// chooseLink returns the index of the link that satisfies need, or OffChain if
-// position does. A companion comes as its branch or the trunk last had it, so that
-// the carry neither revives a replaced version nor publishes a third branch's work.
-func (p *carryPlanner) chooseLink(chain *fileChain, at snapshot, position int, need carryNeed) (int, error) {
-	head := chain.record.Head
-	if need.reason == ReasonRetracted {
-		return p.chooseRetractedHalf(chain, at, need)
-	}
-	if need.reason == ReasonRequested || (need.reason == ReasonSidecar && need.link.index == head.Index) {
-		return head.Index, nil
-	}
-	needed, err := chain.getLink(need.link.index)
-	if err != nil || needed.IsVoid || needed.Index <= max(position, head.BaseIndex) {
-		return OffChain, err
-	}
-	if need.reason == ReasonSource {
-		return needed.Index, nil
-	}
-	trunk, err := p.readSnapshot(p.scope.TrunkTip, chain.file.Key, at)
-	if err != nil {
-		return OffChain, err
-	}
-	trunkPosition, err := chain.getPosition(trunk)
-	if err != nil || trunkPosition >= needed.Index {
-		return trunkPosition, err
-	}
-	laterLinks, err := chain.listEdits(needed.Index, head.Index)
-	for _, link := range laterLinks {
-		if link.Branch != needed.Branch {
-			break
-		}
-		needed = link
-	}
-	return needed.Index, err
-}
-
-func (p *carryPlanner) expandLink(chain *fileChain, link Link, requestIndex int) error {
-	if p.expandedRevisions.add(link.Revision) {
-		p.edits = append(p.edits, carriedEdit{link, chain.file.Key})
-	}
-	if link.Content.IsZero() {
-		destinations, err := p.findDestinations(chain, link)
-		if err != nil {
-			return err
-		}
-		p.enqueueSet(destinations, ReasonDestination, requestIndex)
-		return nil
-	}
-	if err := p.enqueueSources(chain, link, requestIndex); err != nil {
-		return err
-	}
-	created, err := p.findCreatedFiles(chain, link)
-	if err == nil {
-		p.enqueueSet(created, ReasonCreated, requestIndex)
-	}
-	return err
-}
-
-func (p *carryPlanner) enqueueSources(chain *fileChain, link Link, requestIndex int) error {
-	if link.Content.IsZero() {
-		return nil
-	}
-	sources, err := p.listSources(chain, link)
-	for _, set := range sources {
-		p.enqueueSet(set, ReasonSource, requestIndex)
-	}
-	return err
-}
-
-func (p *carryPlanner) enqueueSet(set *linkSet, reason CarryReason, requestIndex int) {
-	if p.expandedSets[set] {
-		return
-	}
-	p.expandedSets[set] = true
-	for _, link := range set.links {
-		p.queue = append(p.queue, carryNeed{link, reason, requestIndex})
-	}
+	carried.ReplacesUnknown, err = p.hasUnknownContent(key)
+	return carried, err
 }

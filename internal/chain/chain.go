@@ -15,9 +15,9 @@
 //  3. A lock check and a push use the same position function.
 //  4. No accepted commit or fast-forward lowers a file's position.
 //  5. A lock or an edit on top of the head reads the file's Record and no other
-//     link, however long the chain is.
-//  6. No carry takes a delete without its destinations, and no retract voids one
-//     without the other.
+//     live link, however long the chain is.
+//  6. A move is detected once, when its links are appended. A commit passes all of
+//     its links or none, and a retract voids all of them or none.
 package chain
 
 import (
@@ -45,8 +45,6 @@ type Rules struct {
 	// share one value between requests until a Plan has ChangesAttributes set.
 	// If it is nil, each call reads the attribute files that it needs.
 	Attributes *Attributes
-	// Revisions may be nil.
-	Revisions *RevisionCache
 }
 
 // History reads Git objects, including those of the push under evaluation.

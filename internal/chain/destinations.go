@@ -1,37 +1,74 @@
 package chain
 
 import (
+	"errors"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
-// MaxListedDestinations bounds Destinations.Paths.
-const MaxListedDestinations = 10
+const (
+	// MaxListedDestinations bounds each list of a Destinations.
+	MaxListedDestinations = 10
+	// maxChangesSearchedForAdded bounds the search for Destinations.AddedPaths, which each refused lock repeats.
+	maxChangesSearchedForAdded = 2_000
+)
 
-// Destinations says where a deleted file is now.
+// Destinations says where the asset is now that a link took off its path.
 type Destinations struct {
-	// Paths are the first destinations that still exist, after further moves.
+	// Paths are the first paths that have the asset, after further moves.
 	Paths []string
-	// Count includes the destinations that Paths omits. It is 0 for an outright delete.
+	// Count includes the paths that Paths omits. It is 0 for an asset that was deleted.
 	Count int
+	// AddedPaths are, for a delete that is no move, the first unmergeable files that its commit created.
+	// One of them may be the asset, renamed without evidence.
+	AddedPaths []string
 }
 
-// MoveFinder describes deletes for one request. It reads each revision once.
+func (d *Destinations) addPaths(other Destinations) {
+	d.Count += other.Count
+	for _, path := range other.Paths {
+		if slices.Contains(d.Paths, path) {
+			d.Count--
+		} else if len(d.Paths) < MaxListedDestinations {
+			d.Paths = append(d.Paths, path)
+		}
+	}
+}
+
+// MoveFinder describes links for one request. It reads each move and each revision once.
 type MoveFinder struct {
-	evaluation *evaluation
-	moves      map[*linkSet]Destinations
+	evaluation   *evaluation
+	destinations map[movedAsset]Destinations
+	addedPaths   map[scopedCommit][]string
+}
+
+type movedAsset struct {
+	move  *Move
+	asset int
 }
 
 // NewMoveFinder returns a MoveFinder for the view of r.
 func (r Rules) NewMoveFinder() *MoveFinder {
-	return &MoveFinder{evaluation: newEvaluation(r, Push{}), moves: map[*linkSet]Destinations{}}
+	return &MoveFinder{
+		evaluation:   newEvaluation(r, Push{}),
+		destinations: map[movedAsset]Destinations{}, addedPaths: map[scopedCommit][]string{},
+	}
 }
 
-// FindMove returns the zero Destinations unless link is a stored, live delete of file with destinations.
+// ReadMove returns the move of a stored link of file, or nil.
+func (f *MoveFinder) ReadMove(file FileID, link Link) (*Move, error) {
+	chain, err := f.evaluation.getScopedChain(file.Scope, file.Key)
+	if err != nil {
+		return nil, err
+	}
+	return f.evaluation.readMove(chain, link)
+}
+
+// FindMove returns the zero Destinations unless link is stored and live, and is a delete or the source of a move.
 func (f *MoveFinder) FindMove(file FileID, link Link) (Destinations, error) {
-	if !link.Content.IsZero() || link.IsBase() || link.IsVoid {
+	if link.IsBase() || link.IsVoid || !link.Content.IsZero() && !link.Move.IsSource() {
 		return Destinations{}, nil
 	}
 	chain, err := f.evaluation.getScopedChain(file.Scope, file.Key)
@@ -39,82 +76,117 @@ func (f *MoveFinder) FindMove(file FileID, link Link) (Destinations, error) {
 	if err != nil || link.Index >= chain.storedLinkCount {
 		return Destinations{}, err
 	}
-	destinations, err := f.evaluation.findDestinations(chain, link)
-	if err == nil && len(destinations.links) == 0 {
-		destinations, err = f.findRedirectorTargets(chain, link)
+	if link.Move.IsSource() {
+		return f.followMove(chain, link)
 	}
+	// Unreal moves an asset in one commit and deletes the redirector later.
+	previous, err := chain.getPreviousLink(link)
 	if err != nil {
 		return Destinations{}, err
 	}
-	if move, isKnown := f.moves[destinations]; isKnown {
-		return move, nil
-	}
-	var move Destinations
-	for _, destination := range destinations.links {
-		next, err := f.locateFile(file.Scope, destination)
+	if previous.Move.IsSource() && !previous.Move.IsDestination() {
+		isRedirector, err := f.isRedirector(previous)
 		if err != nil {
 			return Destinations{}, err
 		}
-		move.addMove(next)
-	}
-	f.moves[destinations] = move
-	return move, nil
-}
-
-func (m *Destinations) addMove(other Destinations) {
-	m.Count += other.Count
-	for _, path := range other.Paths {
-		if slices.Contains(m.Paths, path) {
-			m.Count--
-		} else if len(m.Paths) < MaxListedDestinations {
-			m.Paths = append(m.Paths, path)
+		if isRedirector {
+			return f.followMove(chain, previous)
 		}
 	}
+	addedPaths, err := f.listAddedPaths(file.Scope, link)
+	return Destinations{AddedPaths: addedPaths}, err
 }
 
-// findRedirectorTargets returns the destinations of the edit before link.
-func (f *MoveFinder) findRedirectorTargets(chain *fileChain, link Link) (*linkSet, error) {
-	redirector, err := chain.getPreviousLink(link)
-	if err != nil || redirector.IsBase() {
-		return &linkSet{}, err
+func (f *MoveFinder) isRedirector(link Link) (bool, error) {
+	target, err := f.evaluation.History.ReadRedirectorTarget(link.Content)
+	return target != "", err
+}
+
+// followMove locates the asset that left the path of chain at source.
+func (f *MoveFinder) followMove(chain *fileChain, source Link) (Destinations, error) {
+	move, err := f.evaluation.readMove(chain, source)
+	asset := movedAsset{move, source.Move.OldAsset}
+	found, isKnown := f.destinations[asset]
+	if err != nil || isKnown {
+		return found, err
 	}
-	return f.evaluation.findDestinations(chain, redirector)
+	for _, destination := range move.ListDestinations(source.Move.MoveRole) {
+		next, err := f.locateAsset(chain.file.Scope, destination.LinkID)
+		if err != nil {
+			return Destinations{}, err
+		}
+		found.addPaths(next)
+	}
+	f.destinations[asset] = found
+	return found, nil
 }
 
-// locateFile returns the path of the file that has the link destination, or where it went.
-func (f *MoveFinder) locateFile(scope string, destination fileLink) (Destinations, error) {
-	chain, link, err := f.evaluation.readLink(scope, destination)
-	if err != nil || link.IsVoid {
+// locateAsset returns the path of the asset that arrived at destination, or where it went from there.
+func (f *MoveFinder) locateAsset(scope string, destination LinkID) (Destinations, error) {
+	chain, err := f.evaluation.getScopedChain(scope, destination.Key)
+	if err != nil {
 		return Destinations{}, err
 	}
-	nextDelete, err := chain.findDeleteAbove(destination.index)
-	if err != nil || nextDelete == OffChain {
-		return Destinations{Paths: []string{chain.record.Path}, Count: 1}, err
-	}
-	if link, err = chain.getLink(nextDelete); err != nil {
-		return Destinations{}, err
-	}
-	return f.FindMove(chain.file, link)
-}
-
-// ChooseDestinations returns the destinations of each of deleted, for a commit
-// that has no links yet and creates the unmergeable files created. Deletes with
-// the same destinations share one slice.
-func ChooseDestinations(deleted, created []Entry) [][]Entry {
-	byContent, byName := map[oid.ID][]Entry{}, map[string][]Entry{}
-	for _, entry := range created {
-		name := getFileName(filekey.FromPath(entry.Path))
-		byContent[entry.Blob] = append(byContent[entry.Blob], entry)
-		byName[name] = append(byName[name], entry)
-	}
-	destinations := make([][]Entry, len(deleted))
-	for index, entry := range deleted {
-		name := getFileName(filekey.FromPath(entry.Path))
-		for _, candidates := range [][]Entry{byContent[entry.Blob], byName[name], created} {
-			if destinations[index] == nil {
-				destinations[index] = candidates
-			}
+	links, err := chain.listEdits(destination.Index, chain.record.Head.Index)
+	for _, link := range links {
+		if link.Move.IsSource() {
+			return f.followMove(chain, link)
+		}
+		if link.Content.IsZero() || link.Move.IsDestination() {
+			return Destinations{}, nil
 		}
 	}
-	return destinations
+	return Destinations{Paths: []string{chain.record.Path}, Count: 1}, err
+}
+
+// listAddedPaths returns the files that the revision of link created with a live link that is in no move.
+func (f *MoveFinder) listAddedPaths(scope string, link Link) ([]string, error) {
+	e, id := f.evaluation, scopedCommit{link.Revision, scope}
+	paths, isKnown := f.addedPaths[id]
+	if isKnown {
+		return paths, nil
+	}
+	parent, err := e.findLinkParent(link)
+	if err != nil {
+		return nil, err
+	}
+	changeCount := 0
+	err = e.History.Diff(parent, link.Revision, func(change Change) error {
+		if changeCount++; changeCount > maxChangesSearchedForAdded || len(paths) == MaxListedDestinations {
+			return errStopDiff
+		}
+		if !change.OldBlob.IsZero() {
+			return nil
+		}
+		chain, err := e.getScopedChain(scope, filekey.FromPath(change.Path))
+		if err != nil {
+			return err
+		}
+		index, err := chain.findLinkAbove(chain.record.Head.BaseIndex, snapshot{entries: []Entry{{Blob: change.NewBlob}}}, link.Revision)
+		if err != nil || index == OffChain {
+			return err
+		}
+		created, err := chain.getLink(index)
+		if !created.IsMoved() {
+			paths = append(paths, change.Path)
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, errStopDiff) {
+		return nil, err
+	}
+	f.addedPaths[id] = paths
+	return paths, nil
+}
+
+// findLinkParent returns the commit that the step which appended link started from, or oid.Zero for a root commit.
+func (r *Rules) findLinkParent(link Link) (oid.ID, error) {
+	if !link.OldTip.IsZero() {
+		return link.OldTip, nil
+	}
+	commit, err := r.History.ReadCommit(link.Revision)
+	if err != nil || len(commit.Parents) == 0 {
+		return oid.Zero, err
+	}
+	return commit.Parents[0], nil
 }

@@ -48,7 +48,7 @@ type MovedChange struct {
 // DetectMoves groups the changes of one commit into moves. No other code pairs files.
 //
 // changes are those of unmergeable files, at most one per key. Of otherChanges only sidecars are read. The kinds of
-// evidence are, in order of precedence: a redirector that names the other path, the same GUID, the same blob, and for
+// evidence are, in order of precedence: the same GUID, the same blob, a redirector that names the other path, and for
 // a delete and a create the same file name unless their GUIDs differ. A move has at least two paths, in the order of
 // changes, and includes the unmergeable sidecars that move with them. Time and memory are linear in the changes.
 func DetectMoves(changes, otherChanges []Change, reader Evidence) ([][]MovedChange, error) {
@@ -56,9 +56,6 @@ func DetectMoves(changes, otherChanges []Change, reader Evidence) ([][]MovedChan
 		return nil, nil
 	}
 	d := newDetector(changes, reader)
-	if err := d.matchRedirectors(); err != nil {
-		return nil, err
-	}
 	if err := d.matchGUIDs(otherChanges); err != nil {
 		return nil, err
 	}
@@ -68,6 +65,9 @@ func DetectMoves(changes, otherChanges []Change, reader Evidence) ([][]MovedChan
 		}
 		return string(at.blob.Bytes())
 	})
+	if err := d.matchRedirectors(); err != nil {
+		return nil, err
+	}
 	if err := d.matchNames(); err != nil {
 		return nil, err
 	}
@@ -81,9 +81,10 @@ type fileVersion struct {
 	key         filekey.Key
 	blob        oid.ID
 	guid        string
-	// isMatched is set once evidence has connected the version to another.
-	isMatched bool
-	// isRedirector is set for a redirector that was read, unless it is new and names no changed path.
+	// isMatched is set once a GUID, a blob or a name has connected the version to another, and isJoined
+	// once any evidence has.
+	isMatched, isJoined bool
+	// isRedirector is set for a redirector that an asset replaces, or that names a changed path.
 	isRedirector bool
 }
 
@@ -117,7 +118,7 @@ func newDetector(changes []Change, reader Evidence) *detector {
 }
 
 func (d *detector) joinVersions(left, right *fileVersion) {
-	left.isMatched, right.isMatched = true, true
+	left.isJoined, right.isJoined = true, true
 	d.assets.joinSets(left, right)
 	d.moves.joinSets(left.changeIndex, right.changeIndex)
 }
@@ -140,21 +141,37 @@ func (d *detector) matchRedirectors() error {
 		return nil
 	}
 	for _, index := range editedIndexes {
-		oldVersion, newVersion := &d.olds[index], &d.news[index]
-		if err := d.followRedirector(newVersion); err != nil {
+		if err := d.matchReplacedPackage(&d.olds[index], &d.news[index], hasDelete); err != nil {
 			return err
-		}
-		// An asset that returns over its redirector leaves either a redirector, found above, or a delete.
-		if hasDelete && !newVersion.isRedirector {
-			if err := d.followRedirector(oldVersion); err != nil {
-				return err
-			}
-		}
-		if newVersion.isRedirector || oldVersion.isRedirector && oldVersion.isMatched {
-			d.joinVersions(oldVersion, newVersion)
 		}
 	}
 	return nil
+}
+
+// matchReplacedPackage follows the redirector among the two versions of one path, if exactly one is a redirector.
+func (d *detector) matchReplacedPackage(oldVersion, newVersion *fileVersion, hasDelete bool) error {
+	if newVersion.isMatched {
+		return nil
+	}
+	newTarget, err := d.reader.ReadRedirectorTarget(newVersion.blob)
+	// An asset that returns over its redirector leaves either a redirector, which names this path, or a delete.
+	if err != nil || newTarget == "" && (!hasDelete || oldVersion.isMatched) {
+		return err
+	}
+	oldTarget, err := d.reader.ReadRedirectorTarget(oldVersion.blob)
+	if err != nil || (oldTarget == "") == (newTarget == "") {
+		return err
+	}
+	redirector, asset := newVersion, oldVersion
+	if oldTarget != "" {
+		redirector, asset = oldVersion, newVersion
+	}
+	err = d.followRedirector(redirector)
+	if redirector.isJoined {
+		d.joinVersions(asset, redirector)
+	}
+	oldVersion.isRedirector = oldTarget != ""
+	return err
 }
 
 // followRedirector joins at to the version that it redirects to, if any, and so on.
@@ -165,10 +182,10 @@ func (d *detector) followRedirector(at *fileVersion) error {
 			return err
 		}
 		target := d.findTarget(at, targetPackage)
-		at.isRedirector = target != nil || !at.isNew
 		if target == nil {
 			return nil
 		}
+		at.isRedirector = true
 		d.joinVersions(at, target)
 		at = target
 	}
@@ -292,7 +309,7 @@ func (d *detector) matchNames() error {
 // listUnmatched returns the old and the new versions that exist and are not matched, or none if either list is empty.
 func (d *detector) listUnmatched() (sources, destinations []*fileVersion) {
 	for index := range d.changes {
-		if at := &d.olds[index]; !at.isMatched && !at.isRedirector && !at.blob.IsZero() {
+		if at := &d.olds[index]; !at.isMatched && !at.blob.IsZero() {
 			sources = append(sources, at)
 		}
 		if at := &d.news[index]; !at.isMatched && !at.blob.IsZero() {
@@ -338,6 +355,7 @@ func (d *detector) matchBucket(versions []*fileVersion, suffixLength int) {
 	}
 	if hasBothSides(versions) {
 		for _, at := range versions {
+			at.isMatched = true
 			d.joinVersions(at, versions[0])
 		}
 	}
@@ -365,7 +383,7 @@ func (d *detector) listMoves() [][]MovedChange {
 			moveIndexes[root], moves = len(moves), append(moves, nil)
 		}
 		numberAsset := func(at *fileVersion) int {
-			if !at.isMatched || at.isRedirector {
+			if !at.isJoined || at.isRedirector {
 				return 0
 			}
 			asset := d.assets.findRoot(at)

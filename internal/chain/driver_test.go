@@ -164,7 +164,7 @@ func (d *memoryDriver) describeMove(file chain.FileID, link chain.Link) string {
 		d.t.Fatal(err)
 	}
 	if move.Count == 0 {
-		return "was deleted"
+		return fmt.Sprint("was deleted ", move.AddedPaths)
 	}
 	return "was moved to " + strings.Join(move.Paths, " or ")
 }

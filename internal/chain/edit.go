@@ -13,57 +13,101 @@ const (
 	maxSearchedCommitsPerPush = 20_000
 )
 
-// checkEdit appends a link for a change of an unmergeable file that is not a
-// carry, or records why it cannot.
-func (e *evaluation) checkEdit(step *step, chain *fileChain, change fileChange, floor int) error {
+// classifyEdit returns file, a change that is no carry, unless it is mergeable.
+func (e *evaluation) classifyEdit(file *pendingFile) (*pendingFile, error) {
+	e.readSet.add(file.chain.file)
+	if isUnmergeable, err := file.chain.isUnmergeable(file.change.listSnapshots()...); err != nil || !isUnmergeable {
+		return nil, err
+	}
+	return file, nil
+}
+
+// isOnHead reports whether the edit of file lacks no link.
+func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
+	chain, parent := file.chain, file.change.parents[0]
+	if isAtHead := file.parents.position == chain.record.Head.Index; isAtHead || step.isMerge {
+		return isAtHead, nil
+	}
+	// A create carries the delete first, if the trunk has no file to lose.
+	if parent.isAbsent() && chain.record.Head.Content.IsZero() {
+		trunk, err := e.readSnapshot(step.scope.TrunkTip, file.change.key, parent)
+		return trunk.isAbsent(), err
+	}
+	if wasUnmergeable, err := chain.isUnmergeable(parent); err != nil || wasUnmergeable {
+		return false, err
+	}
+	return e.includesTrunkContent(chain, parent)
+}
+
+// checkEdit appends a link for the edit of file, or records why it cannot.
+func (e *evaluation) checkEdit(step *step, file *pendingFile) (isAppended bool, err error) {
+	chain, change := file.chain, file.change
 	e.readSet.add(chain.file)
-	wasUnmergeable, err := chain.isUnmergeable(change.parents...)
-	if err != nil {
-		return err
-	}
-	if !wasUnmergeable {
-		if isUnmergeable, err := chain.isUnmergeable(change.result); err != nil || !isUnmergeable {
-			return err
-		}
-	}
 	e.plan.ChangesUnmergeable = true
-	isOnHead := floor == chain.record.Head.Index
 	isLockWaived, err := e.isLockWaived(step, chain, change.parents[0])
 	if err != nil {
-		return err
+		return false, err
 	}
-	if !step.isMerge && !isOnHead && !wasUnmergeable {
-		if isOnHead, err = e.includesTrunkContent(chain, change.parents[0]); err != nil {
-			return err
-		}
-	}
-	violation := findLockViolation(chain.record, e.push.Pusher, isOnHead, isLockWaived)
-	if violation.Cause == "" || violation.Cause == CauseNoLock {
-		contentViolation, err := e.findContentViolation(step, chain, change)
-		if err != nil {
-			return err
-		}
-		// Taking the lock would cure neither content violation, so both are reported.
-		if violation.Cause == CauseNoLock && contentViolation.Cause != CausePointerConflict {
-			violation.Link = contentViolation.Link
-		} else {
-			violation = contentViolation
-		}
+	violation, err := e.findEditViolation(step, file, isLockWaived)
+	if err != nil {
+		return false, err
 	}
 	if violation.Cause != "" {
-		violation.Commit, violation.Path = step.commit, change.getPath()
-		violation.MissingPath, violation.OtherPath = change.defect.missingPath, change.defect.recreatedPath
+		violation.Commit, violation.Path, violation.OtherPath = step.commit, change.getPath(), file.newPath
 		e.addViolation(step.branch, change.key, violation)
 		// An import moves a trunk regardless, and a trunk must stay on its chain.
 		if !e.isImport || !step.branch.IsTrunk {
-			return nil
+			return false, nil
 		}
 	}
-	if err := e.noteRevival(step, chain, change); err != nil {
-		return err
-	}
 	chain.isLockWaived = isLockWaived
-	return e.appendEdit(step, chain, change)
+	return true, e.appendEdit(step, chain, change)
+}
+
+// findEditViolation returns the zero Violation if the pusher may append a link for file.
+func (e *evaluation) findEditViolation(step *step, file *pendingFile, isLockWaived bool) (Violation, error) {
+	violation := findLockViolation(file.chain.record, e.push.Pusher, file.isOnHead, isLockWaived)
+	if violation.Cause != "" && violation.Cause != CauseNoLock {
+		return violation, nil
+	}
+	contentViolation, err := e.findContentViolation(step, file.chain, file.change)
+	switch {
+	case err != nil:
+		return Violation{}, err
+	case violation.Cause == CauseNoLock && contentViolation.Cause != CausePointerConflict:
+		// Taking the lock would cure neither content violation, so both are reported.
+		violation.Link = contentViolation.Link
+		return violation, nil
+	case contentViolation.Cause != "" || file.isMoved || file.chain.record.Holder != "" || e.isImport:
+		return contentViolation, nil
+	default:
+		return file.chain.findCopyViolation(file.change.result)
+	}
+}
+
+// findCopyViolation returns the zero Violation unless at creates the file with a version that was retracted or moved
+// away. A squash or a rebase does that without a conflict in Git, and it would fork the asset.
+func (c *fileChain) findCopyViolation(at snapshot) (Violation, error) {
+	if !c.record.Head.Content.IsZero() || c.isLockWaived {
+		return Violation{}, nil
+	}
+	indexes, err := c.listIndexes(at.getContent())
+	if err != nil || len(indexes) == 0 || indexes[len(indexes)-1] < c.record.Head.BaseIndex {
+		return Violation{}, err
+	}
+	version := indexes[len(indexes)-1]
+	for index := version; index < c.record.LinkCount; index++ {
+		link, err := c.getLink(index)
+		switch {
+		case err != nil:
+			return Violation{}, err
+		case index == version && link.IsVoid, index > version && link.Move.IsSource():
+			return Violation{Cause: CauseCopiesVersion, Link: &link, IsRetracted: link.IsVoid}, nil
+		case link.Content.IsZero() && !link.IsVoid:
+			return Violation{}, nil
+		}
+	}
+	return Violation{}, nil
 }
 
 // isLockWaived reports whether an edit on top of firstParent needs no lock if nobody holds one.
@@ -144,9 +188,6 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 	}
 	if !step.isNewCommit {
 		link.OldTip = step.parents[0]
-	}
-	if chain.record.Head.Content.IsZero() && !content.IsZero() {
-		step.creations = append(step.creations, change.result.entries[0])
 	}
 	chain.appendLink(link, change.getPath())
 	e.chains[chain.file] = chain

@@ -34,8 +34,6 @@ type evaluation struct {
 	chains      map[FileID]*fileChain
 	editedFiles orderedSet[FileID]
 	reusedKeys  map[scopedCommit][]filekey.Key
-	// revisions caches loadRevision.
-	revisions map[revisionID]*revision
 	// moves caches readMove.
 	moves       map[scopedLink]*Move
 	readSet     orderedSet[FileID]
@@ -62,7 +60,6 @@ func newEvaluation(rules Rules, push Push) *evaluation {
 		standings:  map[scopedCommit]Standing{},
 		origins:    map[oid.ID]origin{},
 		chains:     map[FileID]*fileChain{},
-		revisions:  map[revisionID]*revision{},
 		moves:      map[scopedLink]*Move{},
 		reusedKeys: map[scopedCommit][]filekey.Key{},
 	}
@@ -83,6 +80,15 @@ func (e *evaluation) getScopedChain(scopeName string, key filekey.Key) (*fileCha
 		return nil, err
 	}
 	return e.getChain(scope, key)
+}
+
+func (e *evaluation) readLink(scope string, id LinkID) (*fileChain, Link, error) {
+	chain, err := e.getScopedChain(scope, id.Key)
+	if err != nil {
+		return nil, Link{}, err
+	}
+	link, err := chain.getLink(id.Index)
+	return chain, link, err
 }
 
 // addViolation records the first violation of each file.

@@ -18,6 +18,13 @@ type importer struct {
 	clashedFiles orderedSet[FileID]
 	// overriddenPaths becomes ImportPlan.OverriddenPaths.
 	overriddenPaths []string
+	// brokenMoves are the moves that have lost a link to a fork.
+	brokenMoves orderedSet[scopedMove]
+}
+
+type scopedMove struct {
+	scope string
+	move  *Move
 }
 
 // departure is a branch's edit that was not made on top of the file's head.
@@ -166,6 +173,9 @@ func (i *importer) settleForks() ([]Fork, error) {
 			continue
 		}
 		if _, isListed := indexes[found.file]; !isListed {
+			if err := i.noteBrokenMoves(found.file); err != nil {
+				return nil, err
+			}
 			indexes[found.file] = len(forks)
 			forks = append(forks, Fork{Scope: found.file.Scope, Path: found.path, Branches: i.dropUnlandedLinks(found.file)})
 		}
@@ -175,7 +185,30 @@ func (i *importer) settleForks() ([]Fork, error) {
 	for index, fork := range forks {
 		forks[index].Branches = slices.Compact(slices.Sorted(slices.Values(fork.Branches)))
 	}
+	for _, broken := range i.brokenMoves.values {
+		i.storeMove(broken.scope, slices.DeleteFunc(broken.move.Members, func(member MoveMember) bool {
+			chain := i.chains[FileID{broken.scope, member.Key}]
+			return member.Index >= chain.storedLinkCount+len(chain.newLinks)
+		}))
+	}
 	return forks, nil
+}
+
+// noteBrokenMoves reads the moves of the new links of file, while their rings are whole.
+func (i *importer) noteBrokenMoves(file FileID) error {
+	if !i.editedFiles.contains(file) {
+		return nil
+	}
+	for _, link := range i.chains[file].newLinks {
+		move, err := i.readMove(i.chains[file], link)
+		if err != nil {
+			return err
+		}
+		if move != nil {
+			i.brokenMoves.add(scopedMove{file.Scope, move})
+		}
+	}
+	return nil
 }
 
 // findUnlandedContents returns the contents of the departures that their trunk

@@ -45,6 +45,9 @@ func hashBlob(file scenario.Change) oid.ID {
 	if file.Path == "" || file.Content == scenario.Absent {
 		return oid.Zero
 	}
+	if file.Content == "" {
+		return sha1.Sum([]byte("blob 0\x00"))
+	}
 	return sha1.Sum([]byte(strconv.FormatBool(file.IsInLFS()) + file.Content))
 }
 

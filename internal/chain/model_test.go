@@ -42,6 +42,8 @@ type modelScope struct {
 	links []modelLink
 	// waivedEdits were retracted or precede the scope.
 	waivedEdits editSet
+	// voidFloors has the rank of the live link before each retracted content.
+	voidFloors map[string]int
 	// seenContents has each content that the file ever had in the scope.
 	seenContents map[string]bool
 	// hasRepeats is set once content alone stops identifying a link.
@@ -64,6 +66,14 @@ func (s *modelScope) getRank(content string) int {
 		}
 	}
 	return -1
+}
+
+// getFloor is getRank, except that retracted content counts as the live link before it.
+func (s *modelScope) getFloor(content string) int {
+	if floor, isVoid := s.voidFloors[content]; isVoid {
+		return max(floor, s.getRank(content))
+	}
+	return s.getRank(content)
 }
 
 // walk is one random history of one file in two scopes.
@@ -169,7 +179,7 @@ func (w *walk) createScope(name string, tip oid.ID, branches ...string) {
 	for content := range w.ancestorEdits[tip] {
 		scope.seenContents[content] = true
 	}
-	scope.waivedEdits = w.versions[tip].edits
+	scope.waivedEdits, scope.voidFloors = w.versions[tip].edits, map[string]int{}
 	w.scopes[name] = scope
 	for _, branch := range branches {
 		w.localTips[branch] = tip
@@ -276,16 +286,36 @@ func (w *walk) editAsHolder(branch string) {
 	if !isGranted && content != fmt.Sprint("v", w.step) {
 		return // From a branch that is behind, old content can be a carry.
 	}
-	commit := w.createCommit(version{content, edits}, oid.Zero, tip)
+	isExpected := isGranted || w.isPathFree(branch)
+	commit := w.createCommit(version{content, edits | w.getCarriedEdits(branch)}, oid.Zero, tip)
 	isAccepted, isLinked := w.pushCommit(branch, commit, true, false)
-	w.require(isAccepted == isGranted && isLinked == isGranted, "granted is %t, but accepted is %t and linked is %t", isGranted, isAccepted, isLinked)
+	w.require(isAccepted == isExpected && isLinked == isExpected,
+		"accepted is %t and linked is %t; expected %t", isAccepted, isLinked, isExpected)
 	w.countIf(isLinked, "edits")
+}
+
+// isPathFree reports whether the head, branch and its trunk all lack the file.
+func (w *walk) isPathFree(branch string) bool {
+	scope := w.getModelScope(branch)
+	contents := []string{w.versions[w.getTip(branch)].content, w.versions[w.getTip(scope.trunk)].content}
+	return !slices.ContainsFunc(append(contents, scope.getHead().content), func(content string) bool {
+		return content != scenario.Absent
+	})
+}
+
+// getCarriedEdits returns the edits of the delete that a create on branch carries first.
+func (w *walk) getCarriedEdits(branch string) editSet {
+	if !w.isPathFree(branch) {
+		return 0
+	}
+	return w.getModelScope(branch).getHead().edits
 }
 
 func (w *walk) editWithoutLock(branch string) {
 	tip := w.getTip(branch)
-	isCreation := w.versions[tip].content == scenario.Absent && w.checkGrant(branch)
-	commit := w.createCommit(version{fmt.Sprint("v", w.step), w.versions[tip].edits | 1<<w.step}, oid.Zero, tip)
+	isCreation := w.versions[tip].content == scenario.Absent && w.checkGrant(branch) || w.isPathFree(branch)
+	edits := w.versions[tip].edits | w.getCarriedEdits(branch) | 1<<w.step
+	commit := w.createCommit(version{fmt.Sprint("v", w.step), edits}, oid.Zero, tip)
 	isAccepted, _ := w.pushCommit(branch, commit, false, false)
 	w.require(isAccepted == isCreation, "accepted is %t for an edit without the lock; expected %t", isAccepted, isCreation)
 }
@@ -297,7 +327,8 @@ func (w *walk) pushMove(branch string, commit oid.ID, replaced ...oid.ID) {
 	// Content that the scope never had is an edit, even on a branch that is off-chain.
 	isSafe, isExact := scope.seenContents[w.versions[commit].content], !scope.hasRepeats
 	for _, other := range replaced {
-		isSafe = isSafe && scope.getRank(w.versions[commit].content) >= scope.getRank(w.versions[other].content)
+		isSafe = isSafe && scope.getRank(w.versions[commit].content) >= scope.getRank(w.versions[other].content) &&
+			scope.getFloor(w.versions[commit].content) >= scope.getFloor(w.versions[other].content)
 	}
 	// The other scope's holder may have chosen a version below link 0, which makes it an edit too.
 	isOffChain := scope.getRank(w.versions[commit].content) < 0
@@ -323,7 +354,7 @@ func (w *walk) mergeBranch(branch string) {
 func (w *walk) squashBranch(branch string) {
 	scope, tip, source := w.getModelScope(branch), w.getTip(branch), w.versions[w.chooseTip()]
 	sourceIndex := slices.IndexFunc(scope.links, func(link modelLink) bool { return link.version == source })
-	if sourceIndex <= scope.getRank(w.versions[tip].content) {
+	if content := w.versions[tip].content; sourceIndex <= scope.getRank(content) || sourceIndex < scope.getFloor(content) {
 		return
 	}
 	isAccepted, isLinked := w.pushCommit(branch, w.createCommit(source, oid.Zero, tip), false, false)
@@ -356,6 +387,10 @@ func (w *walk) retractHead(branch string) {
 	if isAccepted {
 		voided := scope.getHead()
 		scope.links = scope.links[:len(scope.links)-1]
+		scope.voidFloors[voided.content] = len(scope.links) - 1
+		for content, floor := range scope.voidFloors {
+			scope.voidFloors[content] = min(floor, len(scope.links)-1)
+		}
 		scope.waivedEdits |= voided.edits &^ scope.getHead().edits
 		w.counts["retracts"]++
 		w.trace = append(w.trace, fmt.Sprintf("step %d: retract on %s", w.step, branch))

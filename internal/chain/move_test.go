@@ -19,17 +19,11 @@ func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 		{"current file", "", "f", ""},
 		{"edit without its commit's other edits", "lock alice A f; lock alice A e; commit A f=v1 e=e1; push alice A",
 			"f", "f=v1 requested"},
-		{"file created with a skipped edit", "lock alice A f; commit A f=v1 n=n0; commit A f=v2; push alice A",
-			"f", "f=v2 requested, n=n0 created"},
 		{"destination of a delete", move, "f", "f= requested, g=v0 destination"},
 		{"source of a destination", move, "g", "g=v0 requested, f= source"},
 		{"source across two moves", move + "lock alice A g; commit A g=- h=v0; push alice A",
-			"h", "h=v0 requested, f= source, g= destination"},
-		{"destination as its branch last had it", move + "edit alice A g v1; branch B A; push bob B; edit bob B g v2",
-			"f", "f= requested, g=v1 destination"},
-		{"retracted destination that was put back after its source was deleted",
-			"fork B; lock alice main f; commit main f=- g=v1; branch A main; push alice --unlock A; retract alice A f;" +
-				"edit bob B f -; edit bob B g v2", "g", "g=v2 requested, f= retracted"},
+			"h", "h=v0 requested, g= source, f= source"},
+		{"destination without its later edits", move + "edit alice A g v1", "f", "f= requested, g=v0 destination"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			driver := runScript(t, strings.ReplaceAll("start e=e0; fork A;"+test.script, ";", "\n"))
@@ -101,20 +95,27 @@ func (l *countingLedger) GetRecord(file chain.FileID) (chain.Record, bool, error
 	return l.memoryLedger.GetRecord(file)
 }
 
-// In the two cases where every delete has every new file as a destination, a check per delete would be quadratic.
+// With equal contents every delete has every new file as a destination, so a check per delete would be quadratic.
 func TestCostOfAMoveIsLinearInItsSize(t *testing.T) {
 	const fileCount, maxReadsPerFile = 400, 40
-	for _, test := range []struct{ name, oldFormat, newFormat string }{
-		{"distinct contents", " old/%[1]d=c%[1]d", " new/n%[1]d=c%[1]d"},
-		{"equal contents", " old/%d=c", " new/n%d=c"},
-		{"new names and contents", " old/%[1]d=c%[1]d", " new/n%[1]d=d%[1]d"},
+	for _, test := range []struct {
+		name, oldFormat, newFormat string
+		// sourceCount is the number of sources in one move.
+		sourceCount int
+	}{
+		{"distinct contents", " old/%[1]d=c%[1]d", " new/n%[1]d=c%[1]d", 1},
+		{"equal contents", " old/%d=c", " new/n%d=c", fileCount},
+		{"equal contents and the same names", " old/n%d=c", " new/n%d=c", 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			var oldFiles, move, locks strings.Builder
+			var oldPath string
 			for index := range fileCount {
-				fmt.Fprintf(&oldFiles, test.oldFormat, index)
-				fmt.Fprintf(&move, " old/%d=-"+fmt.Sprintf(test.newFormat, index), index)
-				fmt.Fprintf(&locks, "lock alice A old/%d\n", index)
+				oldFile := fmt.Sprintf(test.oldFormat, index)
+				oldPath, _, _ = strings.Cut(oldFile, "=")
+				oldFiles.WriteString(oldFile)
+				fmt.Fprintf(&move, "%s=-%s", oldPath, fmt.Sprintf(test.newFormat, index))
+				fmt.Fprintf(&locks, "lock alice A%s\n", oldPath)
 			}
 			const script = "start%s\nfork A B\n%scommit A%s\npush alice --unlock A"
 			driver := runScript(t, fmt.Sprintf(script, &oldFiles, &locks, &move))
@@ -128,9 +129,9 @@ func TestCostOfAMoveIsLinearInItsSize(t *testing.T) {
 			requireLinear("squash")
 			plan, err := driver.rules.PlanCarry(chain.DefaultScope, driver.resolve("main"), []filekey.Key{"new/n0"})
 			require.NoError(t, err)
-			require.Len(t, plan.Files, 2*fileCount)
+			require.Len(t, plan.Files, 2*test.sourceCount)
 			requireLinear("plan")
-			scenario.Run(t, driver, "retract alice A old/0")
+			scenario.Run(t, driver, "retract alice A"+oldPath)
 			requireLinear("retract")
 		})
 	}

@@ -50,6 +50,8 @@ func getLinkSnapshot(link Link) snapshot {
 
 func (s snapshot) isSymlink() bool { return len(s.entries) > 0 && s.entries[0].IsSymlink }
 
+func (s snapshot) isAbsent() bool { return s.getContent().IsZero() }
+
 func (s snapshot) hasSameContent(other snapshot) bool {
 	return s.getContent() == other.getContent() && s.isSymlink() == other.isSymlink()
 }
@@ -260,11 +262,6 @@ func (c *fileChain) findLinkAbove(floor int, at snapshot, revision oid.ID) (int,
 	return OffChain, nil
 }
 
-// findDeleteAbove returns the index of the lowest live delete above floor, or OffChain.
-func (c *fileChain) findDeleteAbove(floor int) (int, error) {
-	return c.findLinkAbove(max(floor, c.record.Head.BaseIndex), snapshot{}, oid.Zero)
-}
-
 // appendLink makes link the head.
 func (c *fileChain) appendLink(link Link, path string) {
 	c.storeHead()
@@ -287,6 +284,16 @@ func (c *fileChain) addLink(link Link) {
 	}
 	c.newLinks = append(c.newLinks, link)
 	c.newIndexes[link.Content] = append(c.newIndexes[link.Content], link.Index)
+}
+
+// setMove sets the Move of the new link at index.
+func (c *fileChain) setMove(index int, membership MoveMembership) {
+	link := &c.newLinks[index-c.storedLinkCount]
+	link.Move = membership
+	c.record.HasMoves = c.record.HasMoves || link.IsMoved()
+	if index == c.record.Head.Index {
+		c.record.Head = *link
+	}
 }
 
 func (c *fileChain) addAnchor(index int, commit oid.ID) {

@@ -60,8 +60,7 @@ func (r Rules) Preview(query PreviewQuery) ([]FilePreview, error) {
 		return nil, err
 	}
 	history := newDraftHistory(r.History, drafts, query.Keys)
-	// A client chooses the ids of its drafts, so their diffs must not reach other requests.
-	r.History, r.Revisions = history, nil
+	r.History = history
 	e := newEvaluation(r, Push{Pusher: query.User})
 	branch := &BranchPlan{Branch: query.Branch, Scope: scope.Name}
 	for _, draft := range drafts {
@@ -200,9 +199,8 @@ func (t *positionTracer) placeAccepted(at snapshot) (Position, error) {
 			return Position{}, err
 		}
 		// The creation leads to the source of a retracted move, however often the file changed since.
-		creation, err := t.stored.findCreation(link)
-		if creation.IsVoid {
-			link = creation
+		for previous.Content.IsZero() && link.Index > previous.Index+1 && !link.Move.IsDestination() && err == nil {
+			link, err = t.stored.getLink(link.Index - 1)
 		}
 		position.IsVoid, position.VoidRevision = true, link.Revision.String()
 		position.LiveIndex, position.LiveRevision = previous.Index, previous.Revision.String()

@@ -38,10 +38,11 @@ func (r *Rules) openChain(scope Scope, key filekey.Key, known ...snapshot) (*fil
 	}
 	index := chain.storedLinkCount
 	chain.isDormant = true
-	chain.record = Record{Path: cmp.Or(trunk.getPath(), chain.record.Path), LinkCount: index + 1, Head: Link{
+	chain.record.Path, chain.record.LinkCount = cmp.Or(trunk.getPath(), chain.record.Path), index+1
+	chain.record.Head = Link{
 		Index: index, BaseIndex: index, Revision: scope.TrunkTip, Branch: scope.Trunk,
 		Content: trunk.getContent(), IsSymlink: trunk.isSymlink(),
-	}}
+	}
 	return chain, nil
 }
 

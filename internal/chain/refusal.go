@@ -14,22 +14,13 @@ const (
 	// CauseHeld means that Holder, another user, holds the lock. Link is the
 	// head if the commit also lacks it.
 	CauseHeld Cause = "held"
-	// CauseBehind means that the edit is not on top of the head, which is Link.
-	// If it takes half of a move, MissingPath is a file that the commit lacks. If
-	// it moves a file that a link has deleted, OtherPath is its new path.
+	// CauseBehind means that the edit is not on top of the head, which is Link. If it moves the file a
+	// second time, OtherPath is its new path. If it takes or leaves only part of a move, MissingPath is a
+	// file that the commit lacks, and Link is the file's link in that move if it has one.
 	CauseBehind Cause = "behind"
-	// CauseLacksDestination means that a trunk would get Link, which removes Path, without
-	// MissingPath. The commits are acceptable, so one more that carries MissingPath cures it.
-	CauseLacksDestination Cause = "lacks_destination"
-	// CauseRevivesMoved means that a commit without the lock puts earlier content back at
-	// Path, which Link moved, and also has the destination OtherPath.
-	CauseRevivesMoved Cause = "revives_moved"
-	// CauseKeepsSource means that a commit takes Link, a version of Path, and keeps
-	// OtherPath, from which the file was moved there.
-	CauseKeepsSource Cause = "keeps_source"
-	// CauseKeepsCopy means that a commit takes Link, a version of Path, and keeps the same
-	// asset at OtherPath. A retracted move separates the two.
-	CauseKeepsCopy Cause = "keeps_copy"
+	// CauseCopiesVersion means that a commit without the lock creates Path with a version that was
+	// retracted or moved away. Link is the void link, or the one that moved it.
+	CauseCopiesVersion Cause = "copies_version"
 	// CauseNoLock means that the edit needs the lock, which is free. Link is the
 	// head if the edit is a merge that also discards it.
 	CauseNoLock Cause = "no_lock"
@@ -89,13 +80,15 @@ const (
 // Violation is one reason to refuse a request. Fields that do not apply to its
 // Cause are zero.
 type Violation struct {
-	Cause        Cause
-	Branch       string
-	Scope        string
-	Commit       oid.ID
-	Path         string
-	OtherPath    string
-	MissingPath  string
+	Cause       Cause
+	Branch      string
+	Scope       string
+	Commit      oid.ID
+	Path        string
+	OtherPath   string
+	MissingPath string
+	// IsRetracted means that the move or the version in question is void.
+	IsRetracted  bool
 	Holder       string
 	Link         *Link
 	ScopeChoices []string

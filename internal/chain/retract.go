@@ -12,20 +12,17 @@ type retraction struct {
 	*evaluation
 	scope Scope
 	// links has the selected links and the other halves of their moves.
-	links orderedSet[fileLink]
+	links orderedSet[LinkID]
 	// files has the keys of links, targets first, and firstIndexes their lowest links.
 	files        orderedSet[filekey.Key]
 	firstIndexes map[filekey.Key]int
 	// partnerPaths has, for a file that is only the other half of a move, the path of the first half.
 	partnerPaths map[filekey.Key]string
-	// setMembers has one file of each visited set, or "" if the set has no live link.
-	setMembers map[*linkSet]filekey.Key
+	visitedMoves map[*Move]bool
 	// moveGroups joins the files whose selected links are halves of one move.
-	moveGroups keyGroups
+	moveGroups disjointSets[filekey.Key]
 	// trunkPositions caches locateTrunk.
 	trunkPositions map[filekey.Key]int
-	// redirectors caches findRedirectors.
-	redirectors map[*revision]*linkSet
 }
 
 // EvaluateRetract returns one update per file, with the new record and the voided
@@ -53,8 +50,8 @@ func (r Rules) newRetraction(scopeName string) (*retraction, error) {
 	scope, err := r.getExistingScope(scopeName)
 	return &retraction{
 		evaluation: newEvaluation(r, Push{}), scope: scope, firstIndexes: map[filekey.Key]int{},
-		partnerPaths: map[filekey.Key]string{}, setMembers: map[*linkSet]filekey.Key{}, moveGroups: keyGroups{},
-		trunkPositions: map[filekey.Key]int{}, redirectors: map[*revision]*linkSet{},
+		partnerPaths: map[filekey.Key]string{}, visitedMoves: map[*Move]bool{},
+		moveGroups: disjointSets[filekey.Key]{}, trunkPositions: map[filekey.Key]int{},
 	}, err
 }
 
@@ -90,7 +87,7 @@ func (r *retraction) selectLinks(target RetractTarget) error {
 		indexes = append(indexes, link.Index)
 		if target.Revision.IsZero() || link.Revision == target.Revision {
 			for _, index := range indexes {
-				r.addLink(fileLink{target.Key, index})
+				r.addLink(LinkID{target.Key, index})
 			}
 			return nil
 		}
@@ -102,109 +99,40 @@ func (r *retraction) selectLinks(target RetractTarget) error {
 	return nil
 }
 
-func (r *retraction) addLink(link fileLink) {
+func (r *retraction) addLink(link LinkID) {
 	r.links.add(link)
-	if r.files.add(link.key) || link.index < r.firstIndexes[link.key] {
-		r.firstIndexes[link.key] = link.index
+	if r.files.add(link.Key) || link.Index < r.firstIndexes[link.Key] {
+		r.firstIndexes[link.Key] = link.Index
 	}
 }
 
-// addOtherHalves adds the destinations and the sources of a link.
-func (r *retraction) addOtherHalves(voided fileLink) error {
+// addOtherHalves adds the other links of the move of voided.
+func (r *retraction) addOtherHalves(voided LinkID) error {
 	chain, link, err := r.readLink(r.scope.Name, voided)
 	if err != nil {
 		return err
 	}
-	sets, err := r.listOtherHalves(chain, link)
-	if err != nil {
+	move, err := r.readMove(chain, link)
+	if err != nil || move == nil || r.visitedMoves[move] {
 		return err
 	}
-	for _, set := range sets {
-		if _, isVisited := r.setMembers[set]; !isVisited {
-			if r.setMembers[set], err = r.addSet(set, chain); err != nil {
-				return err
-			}
+	r.visitedMoves[move] = true
+	for _, member := range move.Members {
+		memberChain, err := r.getChain(r.scope, member.Key)
+		if err != nil {
+			return err
 		}
-		if member := r.setMembers[set]; member != "" {
-			r.moveGroups.joinGroups(voided.key, member)
+		// The file has been mergeable since, so that link no longer counts.
+		if member.Index < memberChain.record.Head.BaseIndex {
+			continue
+		}
+		r.moveGroups.joinSets(member.Key, voided.Key)
+		if !r.links.contains(member.LinkID) {
+			r.partnerPaths[member.Key] = chain.record.Path
+			r.addLink(member.LinkID)
 		}
 	}
 	return nil
-}
-
-// addSet adds the live links of set as the other halves of a link of partner, and returns the file of one, or "".
-func (r *retraction) addSet(set *linkSet, partner *fileChain) (member filekey.Key, err error) {
-	for _, half := range set.links {
-		chain, link, err := r.readLink(r.scope.Name, half)
-		if err != nil {
-			return "", err
-		}
-		if link.IsVoid || half.index < chain.record.Head.BaseIndex {
-			continue
-		}
-		member = half.key
-		r.moveGroups.joinGroups(member, partner.file.Key)
-		if !r.links.contains(half) {
-			r.partnerPaths[half.key] = partner.record.Path
-			r.addLink(half)
-		}
-	}
-	return member, nil
-}
-
-func (r *retraction) listOtherHalves(chain *fileChain, link Link) ([]*linkSet, error) {
-	destinations, err := r.findDestinations(chain, link)
-	if err != nil || link.Content.IsZero() {
-		return []*linkSet{destinations}, err
-	}
-	sources, err := r.listSources(chain, link)
-	if err != nil {
-		return nil, err
-	}
-	sources = append(slices.Clip(sources), destinations)
-	previous, err := chain.getPreviousLink(link)
-	if err != nil || !previous.Content.IsZero() {
-		return sources, err
-	}
-	redirectors, err := r.findRedirectors(chain, link)
-	return append(sources, redirectors), err
-}
-
-// findRedirectors returns the edits by the revision of link that a delete follows
-// directly. Without the files that the revision created, that delete would remove the asset.
-func (r *retraction) findRedirectors(chain *fileChain, link Link) (*linkSet, error) {
-	indexed, err := r.loadRevision(chain, link)
-	if err != nil {
-		return nil, err
-	}
-	if r.redirectors[indexed] == nil {
-		edits, err := r.resolveLinks(&indexed.edited)
-		if err != nil {
-			return nil, err
-		}
-		if edits, err = selectMatches(edits, r.isRedirector); err != nil {
-			return nil, err
-		}
-		r.redirectors[indexed] = &linkSet{links: edits}
-	}
-	return r.redirectors[indexed], nil
-}
-
-func (r *retraction) isRedirector(edit fileLink) (bool, error) {
-	chain, err := r.getChain(r.scope, edit.key)
-	if err != nil {
-		return false, err
-	}
-	nextDelete, err := chain.findDeleteAbove(edit.index)
-	if err != nil {
-		return false, err
-	}
-	links, err := chain.listEdits(edit.index, nextDelete)
-	if err != nil || len(links) != 1 {
-		return false, err
-	}
-	destinations, err := r.findMatchingFiles(chain, links[0])
-	return err == nil && len(destinations.links) == 0, err
 }
 
 // locateTrunk returns the chain of key, and the trunk's position in it.
@@ -237,7 +165,7 @@ func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, er
 	}
 	violation := findRetractViolation(retract, chain.record.Holder, links, trunkPosition)
 	for index, link := range slices.Backward(links) {
-		if violation.Cause == "" && !r.links.contains(fileLink{key, link.Index}) {
+		if violation.Cause == "" && !r.links.contains(LinkID{key, link.Index}) {
 			violation = Violation{Cause: CauseSplitsMove, Link: &links[index]}
 		}
 	}

@@ -39,17 +39,8 @@ type step struct {
 	// spansUpdate is set if parents[0] is the old tip and commit is the new tip.
 	spansUpdate bool
 
-	// carries wait for checkCarries, because they depend on the step's other files.
-	carries []pendingCarry
-	// landedDeletes wait there too.
-	landedDeletes []pendingCarry
-	// voidDeletes wait there too, as the violations that they are if the step creates a file.
-	voidDeletes []keyedViolation
-	// revivals and takenFiles wait there too.
-	revivals   []revival
-	takenFiles []takenFile
-	// creations are the files whose new links create them.
-	creations []Entry
+	// pending waits for checkPendingFiles.
+	pending []*pendingFile
 }
 
 // fileChange is one file at a step's commit and at each of its parents.
@@ -59,8 +50,6 @@ type fileChange struct {
 	parents []snapshot
 	// differsFromFirstParent is set for a change of content, mode or spelling.
 	differsFromFirstParent bool
-	// defect is set if the change would be a carry, but for a move.
-	defect moveDefect
 }
 
 // getPath returns the spelling in the commit, or in a parent for a delete.
@@ -98,6 +87,21 @@ func (c *stepChanges) addChange(change parentChange) {
 	}
 	c.byKey[key] = append(c.byKey[key], change)
 	c.byteCount += estimateChangeBytes(change.Change)
+}
+
+// listSidecars returns the changes from the first parent of the files that can have a GUID.
+func (c *stepChanges) listSidecars() (sidecars []Change) {
+	for _, key := range c.keys {
+		if _, suffix := cutGUIDSuffix(key); suffix == "" {
+			continue
+		}
+		for _, change := range c.byKey[key] {
+			if change.parentIndex == 0 {
+				sidecars = append(sidecars, change.Change)
+			}
+		}
+	}
+	return sidecars
 }
 
 // listChanges returns the differences from each parent, without those that need no check.
@@ -148,19 +152,32 @@ func (e *evaluation) checkStep(step *step) error {
 			change.parents[parentIndex] = snapshot{commit: parent, entries: entries}
 		}
 		change.result.replacesSymlink = slices.ContainsFunc(change.parents, snapshot.isSymlink)
-		retainedCount := e.countRetainedFiles()
+		retainedCount := e.countRetainedFiles() + len(step.pending)
 		if err := e.checkFile(step, change); err != nil {
 			return err
 		}
-		if e.countRetainedFiles() > retainedCount {
-			e.retainedBytes += retainedFileOverhead + 2*len(key)
+		if e.countRetainedFiles()+len(step.pending) > retainedCount {
+			e.retainedBytes += estimateRetainedBytes(key)
 		}
 		if err := e.checkMemory(step, changes.byteCount); err != nil {
 			return err
 		}
 	}
-	return e.checkCarries(step)
+	if err := e.checkPendingFiles(step, changes); err != nil {
+		return err
+	}
+	for _, file := range step.pending {
+		if err := e.noteOutcome(step, file.chain, file.change); err != nil {
+			return err
+		}
+		if !file.isEdit() && e.chains[file.chain.file] == nil {
+			e.retainedBytes -= estimateRetainedBytes(file.change.key)
+		}
+	}
+	return nil
 }
+
+func estimateRetainedBytes(key filekey.Key) int { return retainedFileOverhead + 2*len(key) }
 
 func estimateChangeBytes(change Change) int { return changeOverhead + 2*len(change.Path) }
 
@@ -215,19 +232,20 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 		return err
 	}
 	if step.appliesRule {
-		if err := e.noteTakenFile(step, chain, change); err != nil {
+		file, err := e.classifyChange(step, chain, change)
+		if err != nil {
 			return err
 		}
-		if err := e.applyRule(step, chain, change); err != nil {
-			return err
-		}
-		if err := noteVoidDelete(step, chain, change); err != nil {
-			return err
-		}
-		if err := e.noteLandedDelete(step, chain, change); err != nil {
-			return err
+		if file != nil {
+			step.pending = append(step.pending, file)
+			return nil
 		}
 	}
+	return e.noteOutcome(step, chain, change)
+}
+
+// noteOutcome adds to the plan what follows from a change that has been checked.
+func (e *evaluation) noteOutcome(step *step, chain *fileChain, change fileChange) (err error) {
 	if step.spansUpdate && change.differsFromFirstParent && step.branch.Branch == DefaultBranch && isAttributesFile(change.key) {
 		e.plan.ChangesAttributes = true
 	}

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"fmt"
-	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 )
@@ -37,22 +36,35 @@ type MoveMember struct {
 type Move struct {
 	// Members are in the order of the ring.
 	Members []MoveMember
+	// sources and destinations index Members by asset. They are nil until indexAssets has run.
+	sources, destinations map[int][]MoveMember
 }
 
 // ListDestinations returns the members that received the asset which left a path with role.
 func (m *Move) ListDestinations(role MoveRole) []MoveMember {
-	return m.selectMembers(func(member MoveMember) bool { return role.IsSource() && member.NewAsset == role.OldAsset })
+	m.indexAssets()
+	return m.destinations[role.OldAsset]
 }
 
 // ListSources returns the members that had the asset which arrived at a path with role.
 func (m *Move) ListSources(role MoveRole) []MoveMember {
-	return m.selectMembers(func(member MoveMember) bool {
-		return role.IsDestination() && member.OldAsset == role.NewAsset
-	})
+	m.indexAssets()
+	return m.sources[role.NewAsset]
 }
 
-func (m *Move) selectMembers(isSelected func(MoveMember) bool) []MoveMember {
-	return slices.DeleteFunc(slices.Clone(m.Members), func(member MoveMember) bool { return !isSelected(member) })
+func (m *Move) indexAssets() {
+	if m.sources != nil {
+		return
+	}
+	m.sources, m.destinations = map[int][]MoveMember{}, map[int][]MoveMember{}
+	for _, member := range m.Members {
+		if member.IsSource() {
+			m.sources[member.OldAsset] = append(m.sources[member.OldAsset], member)
+		}
+		if member.IsDestination() {
+			m.destinations[member.NewAsset] = append(m.destinations[member.NewAsset], member)
+		}
+	}
 }
 
 // scopedLink names a link in any scope.
@@ -78,7 +90,7 @@ func (e *evaluation) readMove(chain *fileChain, link Link) (*Move, error) {
 			return move, nil
 		}
 		var err error
-		if chain, link, err = e.readLink(id.scope, fileLink{id.Key, id.Index}); err != nil {
+		if chain, link, err = e.readLink(id.scope, id.LinkID); err != nil {
 			return nil, err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence/evidencetest"
 	"causal.example/causal/internal/chain/scenario"
 	"causal.example/causal/internal/cli/admin/devcluster"
 	"causal.example/causal/internal/git/lfspointer"
@@ -159,6 +160,8 @@ func (d *gitDriver) applyChange(change scenario.Change) {
 		return
 	case content == scenario.Conflict:
 		content = d.storeInLFS("<<<<<<< HEAD\n" + d.storeInLFS("ours") + "=======\n" + d.storeInLFS("theirs") + ">>>>>>> other\n")
+	case change.GetRedirectorTarget() != "":
+		content = d.storeInLFS(string(evidencetest.BuildRedirector(change.GetRedirectorTarget(), nil)))
 	case change.IsInLFS():
 		content = d.storeInLFS(content)
 	case change.IsBinary():
@@ -239,10 +242,7 @@ var refusalForms = []struct {
 	{chain.CauseForcedTrunk, api.CodeConflict, "forced updates"},
 	{chain.CauseNoDefaultBranch, api.CodeConflict, "come first"},
 	{chain.CauseOnTrunk, api.CodeConflict, "on the trunk"},
-	{chain.CauseLacksDestination, api.CodeBehind, "would lose"},
-	{chain.CauseRevivesMoved, api.CodeBehind, "an old copy"},
-	{chain.CauseKeepsSource, api.CodeBehind, "has both"},
-	{chain.CauseKeepsCopy, api.CodeBehind, "has two copies"},
+	{chain.CauseCopiesVersion, api.CodeBehind, "an old copy"},
 	{chain.CauseSplitsMove, api.CodeConflict, "halves of a move"},
 	{chain.CauseNoSuchLink, api.CodeNotFound, "retract"},
 }

@@ -30,21 +30,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			DescribeLink(link),
 			"Save your version and make the branch pushable:  git causal rescue " + word,
 		}, AdviseRetract(link)...)...)
-	case chain.CauseLacksDestination:
-		return refuse(api.CodeBehind, link,
-			fmt.Sprintf("Branch %s would lose %s without getting %s, which replaces it.",
-				violation.Branch, name, FormatName(violation.MissingPath)),
-			DescribeLink(link),
-			"Correct the merge, which then takes that file too:  git causal merge")
-	case chain.CauseRevivesMoved:
-		return refuse(api.CodeBehind, link,
-			fmt.Sprintf("%s was moved to %s, and commit %s puts an old copy back beside it.",
-				name, FormatName(violation.OtherPath), violation.Commit),
-			DescribeLink(link),
-			"Take the old copy off the branch:  git causal rescue "+word,
-			"Or, if you mean to keep both, lock it and push again:  git causal lock "+word)
-	case chain.CauseKeepsSource, chain.CauseKeepsCopy:
-		return refuse(api.CodeBehind, link, describeSecondCopy(violation, link)...)
+	case chain.CauseCopiesVersion:
+		return refuse(api.CodeBehind, link, describeCopiedVersion(violation, link)...)
 	case chain.CauseNoLock:
 		if link != nil {
 			return refuse(api.CodeNoLock, link,
@@ -105,22 +92,27 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 }
 
 // describeChangeOfMovedFile returns the lines that refuse a change which is behind a delete or a move.
-func describeChangeOfMovedFile(violation chain.Violation, head *api.Link) []string {
-	lines := []string{
-		fmt.Sprintf("%s %s, and your change on branch %s is not based on that.",
-			FormatName(violation.Path), DescribeDelete(head), violation.Branch),
-		DescribeLink(head),
+func describeChangeOfMovedFile(violation chain.Violation, link *api.Link) []string {
+	name, missingName := FormatName(violation.Path), FormatName(violation.MissingPath)
+	var summary string
+	switch {
+	case violation.IsRetracted:
+		summary = fmt.Sprintf("%s is part of a retracted move, which your change undoes only in part.", name)
+	case link.MovedToCount > 0 || link.Content == "" && link.Author != "":
+		summary = fmt.Sprintf("%s %s, and your change on branch %s is not based on that.",
+			name, DescribeDelete(link), violation.Branch)
+	case violation.MissingPath != "":
+		summary = fmt.Sprintf("%s is part of a move, which branch %s takes only in part.", name, violation.Branch)
+	default:
+		summary = name + " has a newer or retracted edit, and your change moves the file without it."
 	}
-	if head.Content != "" {
-		lines[0] = fmt.Sprintf("%s was moved and then created again, and branch %s takes only the new file.",
-			FormatName(violation.Path), violation.Branch)
+	lines := []string{summary}
+	if link.Author != "" {
+		lines = append(lines, DescribeLink(link))
 	}
-	if head.Void || head.Content == "" && head.Author == "" {
-		lines = []string{FormatName(violation.Path) + " has a retracted edit, which your change moves to a new file."}
-	}
+	lines = append(lines, DescribeAddedFiles(link)...)
 	if violation.MissingPath != "" {
-		lines = append(lines,
-			fmt.Sprintf("Commit %s would also need %s.", violation.Commit, FormatName(violation.MissingPath)))
+		lines = append(lines, fmt.Sprintf("Commit %s would also need to change %s.", violation.Commit, missingName))
 	}
 	paths := []string{violation.Path}
 	if violation.OtherPath != "" {
@@ -130,6 +122,32 @@ func describeChangeOfMovedFile(violation chain.Violation, head *api.Link) []stri
 	return append(lines,
 		"Save your version and make the branch pushable:  git causal rescue "+QuotePaths(paths...),
 		"Then take the newer change as a whole:  git causal lock --take "+quotePath(violation.Path))
+}
+
+// describeCopiedVersion explains a commit that creates a file with a version that link retracted or moved away.
+func describeCopiedVersion(violation chain.Violation, link *api.Link) []string {
+	name, word := FormatName(violation.Path), quotePath(violation.Path)
+	summary := fmt.Sprintf("%s %s, and commit %s puts an old copy back.", name, DescribeDelete(link), violation.Commit)
+	if violation.IsRetracted {
+		summary = fmt.Sprintf("%s has a retracted change, and commit %s puts an old copy back.", name, violation.Commit)
+	}
+	return []string{
+		summary, DescribeLink(link),
+		"Take the old copy off the branch:  git causal rescue " + word,
+		"Or, if you mean to have this copy, lock it and push again:  git causal lock " + word,
+	}
+}
+
+// DescribeAddedFiles returns a line that lists api.Link.Added, or none.
+func DescribeAddedFiles(link *api.Link) []string {
+	if len(link.Added) == 0 {
+		return nil
+	}
+	names := make([]string, len(link.Added))
+	for index, path := range link.Added {
+		names[index] = FormatName(path)
+	}
+	return []string{"  The same commit added " + strings.Join(names, ", ")}
 }
 
 // DescribeDelete returns a predicate such as "was moved to Maps/Dock.umap" for a link that is a delete.
@@ -215,27 +233,3 @@ const restoreAttributesCommand = "git fetch origin && git restore --source origi
 	" --staged --worktree -- " + attributesPathspec + " && git commit -m 'Restore the attributes' -- " + attributesPathspec
 
 const attributesPathspec = "':(top,glob)**/.gitattributes'"
-
-// describeSecondCopy explains a commit that takes link and keeps the same asset at violation.OtherPath.
-func describeSecondCopy(violation chain.Violation, link *api.Link) []string {
-	name, otherName := FormatName(violation.Path), FormatName(violation.OtherPath)
-	summary := fmt.Sprintf("%s was moved to %s, and commit %s has both.", otherName, name, violation.Commit)
-	nextStep := "Then take the move as a whole:  git causal lock --take " + quotePath(violation.OtherPath)
-	if violation.Cause == chain.CauseKeepsCopy {
-		summary = fmt.Sprintf("%s and %s are one file whose move was retracted, and commit %s has two copies.",
-			name, otherName, violation.Commit)
-		nextStep = "Then replace the retracted move:  git causal lock --take " + QuotePaths(violation.Path, violation.OtherPath)
-	}
-	lines := []string{
-		summary, DescribeLink(link),
-		"Take the second copy off the branch:  git causal rescue " + quotePath(violation.Path),
-	}
-	if !link.Void {
-		lines = append(lines, nextStep)
-	}
-	if violation.Cause == chain.CauseKeepsCopy {
-		lines = append(lines, "Or, if you mean to keep both:  git causal lock "+quotePath(violation.Path)+
-			" && git causal submit --overwrite")
-	}
-	return lines
-}

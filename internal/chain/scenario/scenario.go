@@ -17,7 +17,8 @@
 //	pick   BRANCH REV...              cherry-pick each revision
 //
 // A CHANGE is PATH=CONTENT. The content "-" deletes, "" is empty, and
-// "conflict" is an unresolved conflict between LFS pointers. Paths that end in
+// "conflict" is an unresolved conflict between LFS pointers. "redirector:NAME" is an
+// Unreal package that redirects to NAME.umap. Paths that end in
 // ".txt" or ".gitattributes" are stored as they are, as text unless the content
 // starts with "binary". All other files are stored in LFS. PATH*=CONTENT makes
 // the file executable, and PATH@=TARGET makes it a symbolic link.
@@ -101,12 +102,13 @@ func (c Change) IsInLFS() bool {
 }
 
 // GetRedirectorTarget returns the package that the content "redirector:NAME" names, or "" for other content.
-// It is the package of the file NAME.umap.
+// It is the package of the file NAME.umap. A suffix that starts with "#" distinguishes versions.
 func (c Change) GetRedirectorTarget() string {
 	name, isRedirector := strings.CutPrefix(c.Content, "redirector:")
 	if !isRedirector {
 		return ""
 	}
+	name, _, _ = strings.Cut(name, "#")
 	return "/Game/" + name
 }
 

@@ -66,21 +66,3 @@ func (w *workingCopy) renderCarriedFile(file chain.CarriedFile, requestedPath st
 		IsUnlanded:      isUnlanded, IsBranchDeleted: isUnlanded && branch.Scope != w.scope,
 	}, err
 }
-
-// renderLink returns the API form of a link of file, which for a delete says where the file went.
-func (s *session) renderLink(file chain.FileID, link state.Link) (*api.Link, error) {
-	rendered := link.Render()
-	if !link.Content.IsZero() {
-		return rendered, nil
-	}
-	if s.moves == nil {
-		rules, _, err := s.openRules(nil)
-		if err != nil {
-			return nil, err
-		}
-		s.moves = rules.NewMoveFinder()
-	}
-	move, err := s.moves.FindMove(file, link.Link)
-	rendered.MovedTo, rendered.MovedToCount = move.Paths, move.Count
-	return rendered, err
-}

@@ -24,7 +24,7 @@ func (s *Service) GetChain(ctx context.Context, request Request, file ChainQuery
 		if err != nil {
 			return api.Chain{}, err
 		}
-		return current.readChain(id, file.Path), nil
+		return current.readChain(id, file.Path)
 	})
 }
 
@@ -47,10 +47,10 @@ func (s *session) resolveFile(file ChainQuery) (state.FileID, error) {
 }
 
 // readChain includes the session's own writes.
-func (s *session) readChain(id state.FileID, typedPath string) api.Chain {
+func (s *session) readChain(id state.FileID, typedPath string) (api.Chain, error) {
 	file, exists := id.Record().Get(s.reader)
 	if !exists {
-		return api.Chain{Path: typedPath, Scope: id.Scope, Links: []api.Link{}}
+		return api.Chain{Path: typedPath, Scope: id.Scope, Links: []api.Link{}}, nil
 	}
 	reply := api.Chain{Path: file.Path, Scope: id.Scope, Links: []api.Link{}, Base: file.Head.Render(), Lock: file.RenderLock(id.Scope)}
 	for link := range id.Links().Scan(s.view) {
@@ -59,9 +59,67 @@ func (s *session) readChain(id state.FileID, typedPath string) api.Chain {
 			continue
 		}
 		link.IsVoid = link.IsVoid || link.Index > file.Head.Index
+		move, err := s.renderMove(chain.FileID{Scope: id.Scope, Key: id.Key}, link.Link)
+		if err != nil {
+			return api.Chain{}, err
+		}
 		reply.Links = append(reply.Links, *link.Render())
+		reply.Links[len(reply.Links)-1].Move = move
 	}
-	return reply
+	return reply, nil
+}
+
+// renderMove returns nil for a link that is in no move.
+func (s *session) renderMove(file chain.FileID, link chain.Link) (*api.Move, error) {
+	if !link.IsMoved() {
+		return nil, nil
+	}
+	finder, err := s.openMoveFinder()
+	if err != nil {
+		return nil, err
+	}
+	move, err := finder.ReadMove(file, link)
+	if err != nil {
+		return nil, err
+	}
+	return &api.Move{
+		From:  listFirstPaths(move.ListSources(link.Move.MoveRole)),
+		To:    listFirstPaths(move.ListDestinations(link.Move.MoveRole)),
+		Paths: listFirstPaths(move.Members), PathCount: len(move.Members),
+	}, nil
+}
+
+func listFirstPaths(members []chain.MoveMember) (paths []string) {
+	for _, member := range members[:min(len(members), chain.MaxListedDestinations)] {
+		paths = append(paths, member.Path)
+	}
+	return paths
+}
+
+// renderLink returns the API form of a link of file, which for a delete or a move says where the file went.
+func (s *session) renderLink(file chain.FileID, link state.Link) (*api.Link, error) {
+	rendered := link.Render()
+	if !link.Content.IsZero() && !link.Move.IsSource() {
+		return rendered, nil
+	}
+	finder, err := s.openMoveFinder()
+	if err != nil {
+		return nil, err
+	}
+	found, err := finder.FindMove(file, link.Link)
+	rendered.MovedTo, rendered.MovedToCount, rendered.Added = found.Paths, found.Count, found.AddedPaths
+	return rendered, err
+}
+
+func (s *session) openMoveFinder() (*chain.MoveFinder, error) {
+	if s.moves == nil {
+		rules, _, err := s.openRules(nil)
+		if err != nil {
+			return nil, err
+		}
+		s.moves = rules.NewMoveFinder()
+	}
+	return s.moves, nil
 }
 
 // explainViolations renders a *chain.Refusal, and returns any other error as it is.

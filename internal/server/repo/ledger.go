@@ -45,7 +45,6 @@ func (s *session) openRules(incoming *gitstore.Incoming) (chain.Rules, *history,
 		s.keys.AttributesEpoch().Require(s.txn)
 	}
 	rules := chain.Rules{History: objects, Ledger: ledger{session: s}, Attributes: s.getAttributes()}
-	rules.Revisions = s.revisions
 	return rules, objects, nil
 }
 
@@ -159,7 +158,7 @@ func (l ledger) GetStanding(commit oid.ID, scope string) (chain.Standing, bool, 
 
 func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 	stored, exists := l.getFileID(file).Record().Get(l.reader)
-	record := chain.Record{Path: stored.Path, Head: stored.Head.Link, LinkCount: stored.LinkCount}
+	record := chain.Record{Path: stored.Path, Head: stored.Head.Link, LinkCount: stored.LinkCount, HasMoves: stored.HasMoves}
 	if stored.Lock != nil {
 		record.Holder = stored.Lock.Holder
 	}
@@ -221,7 +220,7 @@ func (s *session) writeFileUpdate(update chain.FileUpdate) {
 	for _, link := range update.Links {
 		s.writeLink(id, state.Link{Link: link, Path: update.Record.Path})
 	}
-	file.Path, file.LinkCount = update.Record.Path, update.Record.LinkCount
+	file.Path, file.LinkCount, file.HasMoves = update.Record.Path, update.Record.LinkCount, update.Record.HasMoves
 	file.Head = state.Link{Link: update.Record.Head, Path: update.Record.Path}
 	id.Record().Put(s.txn, file)
 }

@@ -47,7 +47,10 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 			return api.Chain{}, err
 		}
 		voided, err := run.commitUpdates(updates)
-		reply := current.readChain(id, body.Path)
+		if err != nil {
+			return api.Chain{}, err
+		}
+		reply, err := current.readChain(id, body.Path)
 		reply.Voided = voided
 		return reply, err
 	})

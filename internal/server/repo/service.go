@@ -61,7 +61,6 @@ type Service struct {
 
 	attributes sync.Map // repository name -> cachedAttributes
 	storedTips sync.Map // scopeID -> storedTip
-	revisions  *chain.RevisionCache
 	watchers   fileWatchers
 	sequencers sequencers
 	refusals   refusalCounter
@@ -105,7 +104,6 @@ func New(config Config) (*Service, error) {
 		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
 		network: config.Network, budget: config.Budget, logger: config.Logger, journal: journal,
 	}
-	service.revisions = chain.NewRevisionCache()
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
 	service.objects.SetExtraRoots(service.listProvisionalRoots)
@@ -144,7 +142,7 @@ type session struct {
 	hasIndexedScopes bool
 	// pendingTips has the refs that earlier entries of a replayBatch have written to txn. No scan of view finds them.
 	pendingTips map[string]oid.ID
-	// moves is nil until renderLink has met a delete.
+	// moves is nil until openMoveFinder has run.
 	moves *chain.MoveFinder
 }
 

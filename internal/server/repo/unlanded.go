@@ -112,9 +112,9 @@ func (s *Service) GetChainOverview(ctx context.Context, request Request, file Ch
 		if err != nil {
 			return ChainOverview{}, err
 		}
-		overview := ChainOverview{Chain: current.readChain(id, file.Path)}
-		if overview.Base == nil {
-			return overview, nil
+		var overview ChainOverview
+		if overview.Chain, err = current.readChain(id, file.Path); err != nil || overview.Base == nil {
+			return overview, err
 		}
 		var names []string
 		for _, link := range overview.Links[max(0, len(overview.Links)-linkLimit):] {

@@ -14,7 +14,9 @@ const (
 	firstCommandFormat = 1
 	// compressedFormat precedes a whole command as an S2 block.
 	compressedFormat = 2
-	commandFormat    = 3
+	// secondCommandFormat has the layout of commandFormat, with records of state format 2.
+	secondCommandFormat = 3
+	commandFormat       = 4
 )
 
 const (
@@ -111,7 +113,7 @@ func (c *command) decode(encoded []byte) error {
 	if len(encoded) == 0 {
 		return errMalformedCommand
 	}
-	if encoded[0] != commandFormat && encoded[0] != firstCommandFormat {
+	if format := encoded[0]; format != commandFormat && format != secondCommandFormat && format != firstCommandFormat {
 		return fmt.Errorf("%w: the log has command format %d, and this causald reads up to %d", ErrNewerFormat, encoded[0], commandFormat)
 	}
 	fields := fieldReader{remaining: encoded[1:]}

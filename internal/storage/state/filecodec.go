@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -24,6 +25,9 @@ func (f File) MarshalBinary() ([]byte, error) {
 	fields.writeString(f.ReleasedLockID)
 	fields.writeLock(f.Lock)
 	fields.writeLink(f.Head, f.Path)
+	if f.HasMoves {
+		fields.writeBool(true)
+	}
 	return fields, nil
 }
 
@@ -33,6 +37,7 @@ func (f *File) UnmarshalBinary(encoded []byte) error {
 	*f = File{Path: fields.readString(), LinkCount: int(fields.readNumber()), ReleasedLockID: fields.readString()}
 	f.Lock = fields.readLock()
 	f.Head = fields.readLink(f.Path)
+	f.HasMoves = fields.offset < len(encoded) && fields.readBool()
 	return fields.err
 }
 
@@ -94,12 +99,14 @@ const (
 	optionSymlink
 	optionOldTip
 	optionBaseIndex
+	optionMove
 )
 
 // writeLinkOptions writes a set of bits, followed by the rare fields that they announce.
 func (w *recordWriter) writeLinkOptions(link chain.Link) {
 	var options int64
-	for bit, isSet := range [...]bool{link.IsVoid, link.IsSymlink, !link.OldTip.IsZero(), link.BaseIndex != 0} {
+	flags := [...]bool{link.IsVoid, link.IsSymlink, !link.OldTip.IsZero(), link.BaseIndex != 0, link.IsMoved()}
+	for bit, isSet := range flags {
 		if isSet {
 			options |= 1 << bit
 		}
@@ -110,6 +117,12 @@ func (w *recordWriter) writeLinkOptions(link chain.Link) {
 	}
 	if options&optionBaseIndex != 0 {
 		w.writeNumber(int64(link.BaseIndex))
+	}
+	if options&optionMove != 0 {
+		w.writeString(string(link.Move.Next.Key))
+		w.writeNumber(int64(link.Move.Next.Index))
+		w.writeNumber(int64(link.Move.OldAsset))
+		w.writeNumber(int64(link.Move.NewAsset))
 	}
 }
 
@@ -168,6 +181,10 @@ func (r *recordReader) readLink(filePath string) Link {
 	}
 	if options&optionBaseIndex != 0 {
 		link.BaseIndex = int(r.readNumber())
+	}
+	if options&optionMove != 0 {
+		link.Move.Next = chain.LinkID{Key: filekey.Key(r.readString()), Index: int(r.readNumber())}
+		link.Move.MoveRole = chain.MoveRole{OldAsset: int(r.readNumber()), NewAsset: int(r.readNumber())}
 	}
 	if r.readBool() {
 		link.Path = r.readString()

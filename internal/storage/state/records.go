@@ -44,6 +44,8 @@ type Scope struct {
 	IsArchived bool   `cbor:"5,keyasint,omitempty"`
 	// IsIndexed means that each commit that the scope accepted first has an Acceptance.
 	IsIndexed bool `cbor:"6,keyasint,omitempty"`
+	// RecordsMoves is false until the moves among the links of state formats 1 and 2 are stored.
+	RecordsMoves bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Membership records that a scope has a commit.
@@ -76,6 +78,8 @@ type File struct {
 	LinkCount int
 	// ReleasedLockID is, in a release marker, the id of the last lock.
 	ReleasedLockID string
+	// HasMoves is described at chain.Record.
+	HasMoves bool
 }
 
 // BuildReleaseMarker returns the record that the release of f's lock writes.

@@ -2,10 +2,10 @@ package artist
 
 import (
 	"context"
-	"path"
 	"slices"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
@@ -117,44 +117,19 @@ func (s *Session) selectUnmergeable(ctx context.Context, changes []fileChange) (
 	}), err
 }
 
-func (s *Session) isRedirector(ctx context.Context, file workcopy.File, isOnDisk bool) bool {
-	var content []byte
-	if isOnDisk {
-		content = s.workingCopy.ReadSmallWorkingFile(file.Path, chain.MaxRedirectorSize)
-	} else {
-		content, _ = s.workingCopy.ReadSmallFile(ctx, file, chain.MaxRedirectorSize) // A failure gives no content.
-	}
-	return chain.IsRedirector(content)
+// localEvidence implements chain.Evidence for the versions in one list of changes.
+type localEvidence struct {
+	readContent map[oid.ID]func() []byte
 }
 
-// findMoveHalves returns the sources and the possible destinations among changes. A changed file is a
-// source if it became a redirector, or if a new file has its former content or its name. A former
-// redirector is a destination, because its move was undone.
-func (s *Session) findMoveHalves(ctx context.Context, changes []fileChange) (deleted, created []chain.Entry) {
-	var rewritten []fileChange
-	hasContent, hasName := map[oid.ID]bool{}, map[string]bool{}
-	for _, change := range changes {
-		switch {
-		case change.Old.Mode.IsBlob() && change.New.Mode.IsBlob():
-			rewritten = append(rewritten, change)
-		case change.Old.Mode.IsBlob():
-			deleted = append(deleted, chain.Entry{Path: change.Old.Path, Blob: change.Old.ID})
-		case change.New.Mode.IsBlob():
-			created = append(created, chain.Entry{Path: change.New.Path, Blob: change.New.ID})
-			hasContent[change.New.ID], hasName[path.Base(change.New.Path)] = true, true
-		}
-	}
-	hasDelete, hasCreation := len(deleted) > 0, len(created) > 0
-	for _, change := range rewritten {
-		isCopied := hasContent[change.Old.ID] || hasName[path.Base(change.Old.Path)]
-		switch {
-		case isCopied || (hasCreation && s.isRedirector(ctx, change.New, change.isOnDisk)):
-			deleted = append(deleted, chain.Entry{Path: change.Old.Path, Blob: change.Old.ID})
-		case hasDelete && s.isRedirector(ctx, change.Old, false):
-			created = append(created, chain.Entry{Path: change.New.Path, Blob: change.New.ID})
-		}
-	}
-	return deleted, created
+func (e localEvidence) ReadRedirectorTarget(blob oid.ID) (string, error) {
+	target, _ := evidence.ParseRedirector(e.readContent[blob]())
+	return target, nil
+}
+
+func (e localEvidence) ReadGUID(blob oid.ID) (string, error) {
+	guid, _ := evidence.ParseGUID(e.readContent[blob]())
+	return guid, nil
 }
 
 // listMoves returns the paths of each move in one commit: its sources and their destinations.
@@ -167,21 +142,21 @@ func (s *Session) listMoves(ctx context.Context, changes []fileChange) ([][]stri
 	if err != nil {
 		return nil, err
 	}
-	deleted, created := s.findMoveHalves(ctx, changes)
-	getPath := func(entry chain.Entry) string { return entry.Path }
-	var moves [][]string
-	// Deletes with the same destinations share one slice, and so one move.
-	indexByDestinations := map[*chain.Entry]int{}
-	for offset, destinations := range chain.ChooseDestinations(deleted, created) {
-		if len(destinations) == 0 {
-			continue
+	reader := localEvidence{map[oid.ID]func() []byte{}}
+	candidates := mapSlice(changes, func(change fileChange) chain.Change {
+		for _, file := range []workcopy.File{change.Old, change.New} {
+			reader.readContent[file.ID] = func() []byte {
+				if change.isOnDisk && file == change.New {
+					return s.workingCopy.ReadSmallWorkingFile(file.Path, evidence.MaxRedirectorSize)
+				}
+				content, _ := s.workingCopy.ReadSmallFile(ctx, file, evidence.MaxRedirectorSize) // A failure gives no content.
+				return content
+			}
 		}
-		index, isKnown := indexByDestinations[&destinations[0]]
-		if !isKnown {
-			index, moves = len(moves), append(moves, mapSlice(destinations, getPath))
-			indexByDestinations[&destinations[0]] = index
-		}
-		moves[index] = append(moves[index], deleted[offset].Path)
-	}
-	return moves, nil
+		return chain.Change{Path: change.New.Path, OldBlob: change.Old.ID, NewBlob: change.New.ID}
+	})
+	moves, err := chain.DetectMoves(candidates, nil, reader)
+	return mapSlice(moves, func(move []chain.MovedChange) []string {
+		return mapSlice(move, func(member chain.MovedChange) string { return candidates[member.Index].Path })
+	}), err
 }
