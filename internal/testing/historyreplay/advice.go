@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -61,6 +62,7 @@ func classifyRefusal(kind Kind, refusal *api.Refusal) Kind {
 }
 
 func (r *replayer) followAdvice(ctx context.Context, user *clone, commands []string) error {
+	present := slices.DeleteFunc(r.expected.listPaths(), func(path string) bool { return !user.hasFile(path) })
 	for _, command := range commands {
 		// An alias runs the command in a shell, with the clone's environment.
 		shell := &clone{git: user.git.WithSetting("alias.follow-advice", "!"+command)}
@@ -68,7 +70,7 @@ func (r *replayer) followAdvice(ctx context.Context, user *clone, commands []str
 		if err != nil {
 			return err
 		}
-		if missing := user.listMissingFiles(r.expected); len(missing) > 0 {
+		if missing := slices.DeleteFunc(slices.Clone(present), user.hasFile); len(missing) > 0 {
 			r.addFinding(AdviceRemovedFile, fmt.Sprintf("%s\nremoved %s", command, formatPaths(missing)))
 			return errDiverged
 		}

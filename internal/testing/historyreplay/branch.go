@@ -36,10 +36,11 @@ func (r *replayer) replayBranch(ctx context.Context, branch, method string, comm
 		return err
 	}
 	slices.Sort(lockedPaths)
-	if err := r.checkReportedMoves(ctx, slices.Compact(lockedPaths), graph); err != nil {
+	lockedPaths = slices.Compact(lockedPaths)
+	if err := r.checkReportedMoves(ctx, lockedPaths, graph); err != nil {
 		return err
 	}
-	return r.landBranch(ctx, branch, method)
+	return r.landBranch(ctx, branch, method, lockedPaths)
 }
 
 // listExistingAssets returns the files that a user knows to lock before making changes.

@@ -95,15 +95,9 @@ func (c *clone) writeChanges(changes tree) error {
 	return nil
 }
 
-// listMissingFiles returns the paths of expected that the working copy lacks.
-func (c *clone) listMissingFiles(expected tree) []string {
-	var missing []string
-	for _, path := range expected.listPaths() {
-		if _, err := os.Lstat(filepath.Join(c.git.Directory, path)); err != nil {
-			missing = append(missing, path)
-		}
-	}
-	return missing
+func (c *clone) hasFile(path string) bool {
+	_, err := os.Lstat(filepath.Join(c.git.Directory, path))
+	return err == nil
 }
 
 // readBlobIDs maps each path at revision to its blob id.

@@ -8,29 +8,38 @@ import (
 )
 
 // landingMethods maps a method's name to the git commands that land a pushed branch from a clone on main.
-var landingMethods = map[string]func(branch string) [][]string{
-	"merge": func(branch string) [][]string {
+// assets are the files that the branch locked.
+var landingMethods = map[string]func(branch string, assets []string) [][]string{
+	"merge": func(branch string, _ []string) [][]string {
 		return [][]string{{"merge", "--no-ff", "origin/" + branch}, {"push", "origin", "main"}}
 	},
-	"squash": func(branch string) [][]string {
+	"squash": func(branch string, _ []string) [][]string {
 		return [][]string{
 			{"merge", "--squash", "origin/" + branch},
 			{"commit", "--allow-empty", "--message", "Squash " + branch},
 			{"push", "origin", "main"},
 		}
 	},
-	"rebase": func(branch string) [][]string {
+	"rebase": func(branch string, _ []string) [][]string {
 		return [][]string{
 			{"rebase", "main", "origin/" + branch},
 			{"switch", "--force-create", "main"},
 			{"push", "origin", "main"},
 		}
 	},
-	"causal-merge": func(branch string) [][]string {
+	"causal-merge": func(branch string, _ []string) [][]string {
 		return [][]string{{"causal", "merge", branch}, {"causal", "submit"}}
 	},
-	"causal-squash": func(branch string) [][]string {
+	"causal-squash": func(branch string, _ []string) [][]string {
 		return [][]string{{"causal", "merge", "--squash", branch}, {"causal", "submit"}}
+	},
+	// One of the assets lands ahead of its branch, with whatever the carry takes along.
+	"take": func(branch string, assets []string) [][]string {
+		var commands [][]string
+		if len(assets) > 0 {
+			commands = [][]string{{"causal", "lock", "--take", "--", assets[len(assets)/2]}, {"causal", "submit", "--land"}}
+		}
+		return append(commands, []string{"causal", "merge", branch}, []string{"causal", "submit"})
 	},
 }
 
@@ -40,7 +49,7 @@ func ListLandingMethods() []string {
 }
 
 // landBranch has the integrator add an unrelated asset to main, so that no landing is a fast-forward, and land branch.
-func (r *replayer) landBranch(ctx context.Context, branch, method string) error {
+func (r *replayer) landBranch(ctx context.Context, branch, method string, assets []string) error {
 	unrelated := tree{}
 	if err := r.source.addFile(unrelated, "Replay/"+branch+unrelatedExtension, []byte(branch)); err != nil {
 		return err
@@ -55,7 +64,7 @@ func (r *replayer) landBranch(ctx context.Context, branch, method string) error 
 	r.expected.applyChanges(unrelated)
 
 	r.report.LandingCount++
-	for _, arguments := range landingMethods[method](branch) {
+	for _, arguments := range landingMethods[method](branch, assets) {
 		if err := r.runChecked(ctx, r.integrator, RefusedLanding, arguments...); err != nil {
 			return err
 		}
