@@ -5,9 +5,9 @@ const (
 	OffChain = -1
 	// MaxPositionRevisions is the limit on PositionsRequest.Revisions.
 	MaxPositionRevisions = 8
-	// MaxPositionCount is the limit on a PositionsRequest's paths times its commits, which
-	// are its revisions and the parents of its drafts.
-	MaxPositionCount = 2_000_000
+	// MaxDraftCount and MaxDraftChangeCount are the limits on a request's drafts and on the sum of their changes.
+	MaxDraftCount       = 20_000
+	MaxDraftChangeCount = 500_000
 )
 
 // PositionsRequest is the body of POST {R}/files/positions, which changes nothing.
@@ -18,6 +18,10 @@ type PositionsRequest struct {
 	Revisions []string `json:"revisions"`
 	// Drafts are the unpushed ancestors of Revisions, parents first.
 	Drafts []Draft `json:"drafts,omitempty"`
+	// Branch is where Revisions would be pushed, one after the other. OldTip is the
+	// pushed commit that the first would fast-forward. Both may be empty.
+	Branch string `json:"branch,omitempty"`
+	OldTip string `json:"old_tip,omitempty"`
 }
 
 // Draft describes a commit that the server does not have.
@@ -26,9 +30,9 @@ type Draft struct {
 	Parents []string `json:"parents,omitempty"`
 	// Message supplies the Causal-Carry trailers.
 	Message string `json:"message,omitempty"`
-	// Changes are relative to the first parent. They must cover the request's Paths and,
-	// if any draft deletes one of those, every file, since the delete may be half of a move.
-	Changes []DraftChange `json:"changes,omitempty"`
+	// Changes are all differences from the parent with the index BaseParent.
+	Changes    []DraftChange `json:"changes,omitempty"`
+	BaseParent int           `json:"base_parent,omitempty"`
 }
 
 // DraftChange is a file's content in a Draft.
@@ -37,13 +41,21 @@ type DraftChange struct {
 	// Content is a blob id, or empty for a delete.
 	Content   string `json:"content,omitempty"`
 	IsSymlink bool   `json:"is_symlink,omitempty"`
-	// IsOpaque reports that Content is an LFS pointer or binary. It counts only if the server lacks the blob.
+	// The other fields describe Content, and count only if the server lacks it.
+	// IsOpaque reports an LFS pointer or binary content.
 	IsOpaque bool `json:"is_opaque,omitempty"`
+	// RedirectorTarget is the package that an Unreal redirector names. GUID is that of a sidecar.
+	RedirectorTarget string `json:"redirector_target,omitempty"`
+	GUID             string `json:"guid,omitempty"`
 }
 
 // PositionsReply is the reply to PositionsRequest. Files is in the order of Paths.
 type PositionsReply struct {
 	Files []FilePositions `json:"files"`
+	// Refusals are what the push would get for the files that Paths does not name.
+	Refusals []*Refusal `json:"refusals,omitempty"`
+	// Groups are the sets of paths that Drafts change together: the ends of moves, and sidecars.
+	Groups [][]string `json:"groups,omitempty"`
 }
 
 // FilePositions relates the request's Revisions to the chain of one file.
@@ -71,7 +83,7 @@ type Position struct {
 	IsEdit bool `json:"is_edit,omitempty"`
 	// IsVoid reports the content of a retracted link.
 	IsVoid bool `json:"is_void,omitempty"`
-	// VoidRevision is the revision of that link, if it is known, or of the file's creation if that is void too.
+	// VoidRevision is the revision of that link.
 	VoidRevision string `json:"void_revision,omitempty"`
 	// LiveIndex and LiveRevision then name the live link that it was based on.
 	LiveIndex    int    `json:"live_index,omitempty"`

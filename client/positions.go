@@ -14,3 +14,11 @@ func (c *Client) FindPositions(
 	path := c.formatAPIPath("/files/positions")
 	return exchange[api.PositionsReply](ctx, c, call{method: http.MethodPost, path: path, input: request})
 }
+
+// PlanMerge returns the corrections that make a merge, squash or cherry-pick keep every edit. It changes nothing.
+func (c *Client) PlanMerge(
+	ctx context.Context, request api.MergeRequest,
+) (reply api.MergeReply, isStale bool, err error) {
+	path := c.formatAPIPath("/files/merge")
+	return exchange[api.MergeReply](ctx, c, call{method: http.MethodPost, path: path, input: request})
+}

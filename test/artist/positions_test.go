@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -81,4 +82,33 @@ func TestServerRefusesAnInvalidQueryForPositions(t *testing.T) {
 			testcluster.RequireCode(t, err, row.expected)
 		})
 	}
+}
+
+func TestServerChecksThousandsOfDraftsAndRefusesMoreThanItsLimit(t *testing.T) {
+	const draftCount = 8000
+	studio := newStudio(t)
+	server := studio.NewClient("bob", "b")
+	tip := studio.join("alice", "a").GetRevision("HEAD")
+	request := api.PositionsRequest{Paths: []string{harbor}}
+	addDraft := func(path string) {
+		id := fmt.Sprintf("%040x", len(request.Drafts)+1)
+		change := api.DraftChange{Path: path, Content: "f" + id[1:], IsOpaque: true}
+		request.Drafts = append(request.Drafts, api.Draft{ID: id, Parents: []string{tip}, Changes: []api.DraftChange{change}})
+		tip, request.Revisions = id, []string{id}
+	}
+	addDraft(harbor)
+	for len(request.Drafts) < draftCount {
+		addDraft(fmt.Sprintf("Props/%d.uasset", len(request.Drafts)))
+	}
+
+	reply, _, err := server.FindPositions(t.Context(), request)
+
+	require.NoError(t, err)
+	require.Equal(t, []api.Position{{IsEdit: true}}, reply.Files[0].Positions)
+	require.Equal(t, api.CodeNoLock, reply.Files[0].Refusal.Code)
+	for len(request.Drafts) <= api.MaxDraftCount {
+		addDraft(harbor)
+	}
+	_, _, err = server.FindPositions(t.Context(), request)
+	testcluster.RequireCode(t, err, api.CodeTooLarge)
 }

@@ -75,6 +75,7 @@ It pushes nothing.`,
 			return session.Merge(ctx, options)
 		}),
 	}
+	command.Flags().BoolVar(&options.Squash, "squash", false, "make one commit that has a single parent")
 	command.Flags().StringArrayVar(&options.Ours, "ours", nil, "keep this branch's version of `path` if both edited it")
 	command.Flags().StringArrayVar(&options.Theirs, "theirs", nil, "take the other branch's version of `path` if both edited it")
 	return command
@@ -103,16 +104,18 @@ func (a *application) newRescueCommand() *cobra.Command {
 	}
 }
 
+// maxDescribedRescueCount is the number of rescued files that get more than their path.
+const maxDescribedRescueCount = 10
+
 func renderRescue(w *textWriter, result artist.RescueResult) {
 	if len(result.Files) == 0 {
 		w.printf("Nothing to rescue: none of your edits conflicts.")
 		return
 	}
-	const maxDescribedCount = 10
 	for index, file := range result.Files {
-		if index == maxDescribedCount {
-			w.printf("%d more files are on that branch.", len(result.Files)-index)
-			break
+		if index >= maxDescribedRescueCount {
+			w.printf("%s", file.Path)
+			continue
 		}
 		w.printf("%s", file.Path)
 		w.printf("  your version:\trevision %s on branch %s, on the server", result.Revision, result.Branch)
@@ -121,20 +124,32 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 		}
 	}
 	w.printf("Your other changes are intact. Continue with them:  %s", result.NextCommand)
+	for _, source := range result.UnmergedBranches {
+		w.printf("Branch %s no longer counts as merged. Merge the rest of it:  git causal merge %s",
+			explain.FormatName(source), explain.QuotePaths(source))
+	}
+	if len(result.UnmergedBranches) > 0 {
+		return
+	}
+	if paths := listRescuedPaths(result, func(file artist.RescuedFile) bool { return file.IsKept }); len(paths) > 0 {
+		w.printf("Redo the edit on the latest version:  git causal lock --wait %s", explain.QuotePaths(paths...))
+	}
+	if paths := listRescuedPaths(result, func(file artist.RescuedFile) bool { return file.IsSaved }); len(paths) > 0 {
+		w.printf("Or put your version back (asks before it replaces an edit):  %s",
+			explain.FormatRestoreCommand(result.Branch, paths...))
+	}
+}
+
+// listRescuedPaths returns a placeholder instead of more paths than a command line should have.
+func listRescuedPaths(result artist.RescueResult, isSelected func(artist.RescuedFile) bool) []string {
 	var paths []string
 	for _, file := range result.Files {
-		if file.IsRestorable {
+		if isSelected(file) {
 			paths = append(paths, file.Path)
 		}
 	}
-	if len(paths) == 0 {
-		return
+	if len(paths) > maxDescribedRescueCount {
+		return []string{"PATH"}
 	}
-	words, pathspecs := explain.QuotePaths(paths...), explain.QuotePathspecs(paths...)
-	if len(paths) > maxDescribedCount {
-		words, pathspecs = "PATH", "PATH"
-	}
-	w.printf("Redo the edit on the latest version:  git causal lock --wait %s", words)
-	w.printf("Once you hold the lock, you may instead put your version back:  git restore --source %s -- %s",
-		explain.QuotePaths(result.Branch), pathspecs)
+	return paths
 }

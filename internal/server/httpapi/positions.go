@@ -7,3 +7,9 @@ func (h *Handler) findPositions(call *exchange, request api.PositionsRequest) (a
 	call.markStale(isStale)
 	return reply, err
 }
+
+func (h *Handler) planMerge(call *exchange, request api.MergeRequest) (api.MergeReply, error) {
+	reply, isStale, err := h.config.Repo.PlanMerge(call.ctx, call.getRepoRequest(), request)
+	call.markStale(isStale)
+	return reply, err
+}

@@ -66,6 +66,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		{"POST " + repositoryRoot + "/files/check", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.checkFiles)},
 		{"POST " + repositoryRoot + "/files/carry", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.planCarry)},
 		{"POST " + repositoryRoot + "/files/positions", accessRead, gates.batch, serveJSON(h, 2*maxBatchBodySize, h.findPositions)},
+		{"POST " + repositoryRoot + "/files/merge", accessRead, gates.batch, serveJSON(h, 2*maxBatchBodySize, h.planMerge)},
 		{"GET " + repositoryRoot + "/chain", accessRead, gates.batch, serveQuery(h.getChain)},
 		{"POST " + repositoryRoot + "/retract", accessWrite, gates.batch, serveUpdate(h, maxSmallBodySize, service.Retract)},
 		{"POST " + repositoryRoot + "/unlanded/retract", accessWrite, gates.batch, serveUpdate(h, maxBatchBodySize, service.RetractUnlanded)},

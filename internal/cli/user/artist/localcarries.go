@@ -256,7 +256,7 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 	if err != nil {
 		return err
 	}
-	remaining, err := local.Remove(ctx, isKept)
+	remaining, err := local.Remove(ctx, isKept, s.newResolver(ctx, branch.Scope))
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type MergeOptions struct {
 	Source string
 	// Ours and Theirs choose a side for the files that both sides edited.
 	Ours, Theirs []string
+	// Squash makes one commit with a single parent, whose trailers keep the positions of a merge.
+	Squash bool
 }
 
 // MergeResult is the result of Merge.
@@ -39,47 +41,52 @@ type MergeResult struct {
 func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult, error) {
 	name := s.workingCopy.TrimBranchPrefix(cmp.Or(options.Source, s.workingCopy.Branch))
 	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}, NextCommand: "git causal submit"}
-	command := "git causal merge " + explain.QuotePaths(name)
+	command := "git causal merge "
+	if options.Squash {
+		command += "--squash "
+	}
+	command += explain.QuotePaths(name)
 	if err := s.requireBranch(ctx, command); err != nil {
 		return result, err
 	}
-	shared, sourceTip, err := s.prepareMerge(ctx, name, options)
+	job, err := s.prepareMerge(ctx, name, options)
 	if err != nil {
 		return result, err
 	}
 	// A carry whose lock was forced is still on the branch, and counts as a stale edit once it is retracted.
-	if err := s.dropUnusedCarries(ctx, shared.branch.Scope, nil); err != nil {
+	if err := s.dropUnusedCarries(ctx, job.scope, nil); err != nil {
 		return result, err
 	}
-	ours, plan, err := s.repairMerges(ctx, s.workingCopy.Head, shared)
-	if err != nil {
+	if err := s.buildMerge(ctx, &job); err != nil {
 		return result, err
 	}
-	merged, newPlan, err := s.mergeCommits(
-		ctx, ours, sourceTip, shared,
-		"Merge branch "+name+" into "+s.workingCopy.Branch,
-	)
-	if err != nil {
+	if err := refuseConflicts(job.plan, options, command); err != nil {
 		return result, err
 	}
-	plan.extend(newPlan)
-	if err := refuseConflicts(plan, options, command); err != nil {
-		return result, err
-	}
-	for _, fix := range plan.fixes {
-		result.Corrected = append(result.Corrected, fix.Path)
-	}
-	if plan.isOverwrite() {
+	result.Corrected = append(result.Corrected, job.plan.correctedPaths...)
+	if job.plan.isOverwrite() {
 		result.NextCommand += " --overwrite"
 	}
-	err = s.applyMerge(ctx, ours, merged, plan, &result)
+	err = s.applyMerge(ctx, job, &result)
 	if (result.Revision == "" || name == s.workingCopy.Branch) && s.workingCopy.Head == s.base {
 		result.NextCommand = ""
 	}
-	if err == nil && result.Revision == "" && options.Source == "" && !plan.isOverwrite() {
-		err = s.refuseUncorrectedDiscards(ctx)
+	if err == nil && result.Revision == "" && options.Source == "" && !job.plan.isOverwrite() {
+		err = s.refuseUnpushableBranch(ctx, job.scope)
 	}
 	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))
+}
+
+// mergeJob is the state of one merge command.
+type mergeJob struct {
+	mergeContext
+	// theirs is the source's tip. It is zero for a branch that no longer exists, whose merges can still be corrected.
+	theirs oid.ID
+	// isForeign reports a source in another scope.
+	isForeign bool
+	// ours is HEAD with its merges corrected. merged has conflict markers if plan has textConflicts.
+	ours, merged oid.ID
+	plan         mergePlan
 }
 
 // refuseConflicts returns nil if the plan leaves the user nothing to decide.
@@ -126,132 +133,173 @@ func formatChoices(ours, theirs []string) string {
 	return text.String()
 }
 
-// prepareMerge fetches the source and returns its tip. The tip is zero for a
-// branch that no longer exists, whose earlier merges can still be corrected.
-func (s *Session) prepareMerge(
-	ctx context.Context, name string, options MergeOptions,
-) (shared mergeContext, sourceTip oid.ID, err error) {
-	ours, oursError := s.parseSelectors(options.Ours)
-	theirs, theirsError := s.parseSelectors(options.Theirs)
-	shared.keepsOurs, shared.takesTheirs = workcopy.NewMatcher(ours), workcopy.NewMatcher(theirs)
-	if err := cmp.Or(oursError, theirsError); err != nil {
-		return shared, oid.Zero, err
+// prepareMerge fetches the source.
+func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOptions) (mergeJob, error) {
+	job := mergeJob{mergeContext: mergeContext{sourceBranch: name, isSquash: options.Squash}}
+	if options.Squash && name == s.workingCopy.Branch {
+		return job, refuse(CodeUsage, "--squash needs another branch than the current one.")
 	}
+	ours, err := s.parseSelectors(options.Ours)
+	if err != nil {
+		return job, err
+	}
+	theirs, err := s.parseSelectors(options.Theirs)
+	if err != nil {
+		return job, err
+	}
+	job.keepsOurs, job.takesTheirs = workcopy.NewMatcher(ours), workcopy.NewMatcher(theirs)
 	if _, err := s.connect(ctx); err != nil {
-		return shared, oid.Zero, err
+		return job, err
 	}
-	if shared.branch, err = s.registerBranch(ctx); err != nil {
-		return shared, oid.Zero, err
+	branch, err := s.registerBranch(ctx)
+	if err != nil {
+		return job, err
 	}
 	source, _, err := s.server.GetBranch(ctx, name)
 	if err != nil && api.GetCode(err) != api.CodeUnknownBranch {
-		return shared, oid.Zero, err
+		return job, err
 	}
-	if source.Tip == "" {
-		merges, err := s.workingCopy.ListUnpushed(ctx, s.workingCopy.Head, "--merges")
-		if err == nil && len(merges) == 0 {
-			err = refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
-				"If it is yours, push it first:  git push origin "+explain.QuotePaths(name))
-		}
-		return shared, oid.Zero, err
+	job.scope, job.isForeign = branch.Scope, source.Scope != branch.Scope
+	if source.Tip != "" {
+		job.theirs, err = s.fetchBranch(ctx, source)
+		return job, err
 	}
-	if sourceTip, err = s.fetchBranch(ctx, source); err == nil && source.Scope != shared.branch.Scope {
-		shared.source = &source
+	if name == s.workingCopy.Branch {
+		return job, nil
 	}
-	shared.named = api.Branch{Name: source.Name, Tip: sourceTip.String()}
-	return shared, sourceTip, err
+	merges, err := s.workingCopy.ListUnpushed(ctx, s.workingCopy.Head, "--merges")
+	if err == nil && len(merges) == 0 {
+		err = refuse(api.CodeUnknownBranch, "The server has no branch "+explain.FormatName(name)+".",
+			"If it is yours, push it first:  git push origin "+explain.QuotePaths(name))
+	}
+	return job, err
 }
 
-// mergeCommits returns the corrected merge of theirs into ours. It has conflict
-// markers if the plan has textConflicts.
-func (s *Session) mergeCommits(
-	ctx context.Context, ours, theirs oid.ID, shared mergeContext, subject string,
-) (oid.ID, mergePlan, error) {
-	if theirs.IsZero() {
-		return ours, mergePlan{}, nil
+// buildMerge sets the commits and the plan of job, without changing the working copy.
+func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
+	repairContext := job.mergeContext
+	repairContext.isSquash = false
+	repaired, err := s.repairBranch(ctx, repairContext, nil)
+	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+		job.plan.stalePaths = conflict.Paths
+		return nil
 	}
-	ancestor, err := s.workingCopy.FindMergeBase(ctx, ours, theirs)
-	if err != nil || ancestor == theirs {
-		return ours, mergePlan{}, err
+	job.ours, job.merged, job.plan = repaired.tip, repaired.tip, repaired.mergePlan
+	if err != nil || job.theirs.IsZero() {
+		return err
 	}
-	if ancestor == ours && shared.named.Name == s.workingCopy.Branch {
+	ancestor, err := s.workingCopy.FindMergeBase(ctx, job.ours, job.theirs)
+	if err != nil || ancestor == job.theirs {
+		return err
+	}
+	if ancestor == job.ours && job.sourceBranch == s.workingCopy.Branch {
 		// The branch's own commits were accepted on it, whatever became of their links.
-		return theirs, mergePlan{}, nil
+		job.merged = job.theirs
+		return nil
 	}
-	merge, err := s.workingCopy.MergeCommits(ctx, ours, theirs)
+	merge, err := s.workingCopy.MergeCommits(ctx, job.ours, job.theirs)
 	if err != nil {
-		return ours, mergePlan{}, err
+		return err
 	}
-	plan, err := s.planMerge(ctx, pendingMerge{Merge: merge}, shared)
-	if err != nil || (ancestor == ours && len(plan.fixes) == 0 && shared.source == nil) {
-		return theirs, plan, err
-	}
-	tree, err := s.workingCopy.ReplaceFiles(ctx, merge.Tree, plan.fixes)
+	plan, err := s.planMerge(ctx, merge, job.mergeContext)
 	if err != nil {
-		return ours, plan, err
+		return err
 	}
-	commit, err := s.workingCopy.CreateCommit(ctx, tree, subject+"\n", ours, theirs)
-	return commit, plan, err
+	job.plan.extend(plan)
+	subject := "Merge"
+	if job.isSquash {
+		subject = "Squash"
+	} else if ancestor == job.ours && plan.Tree == merge.Tree && len(plan.CarriedRevisions) == 0 && !job.isForeign {
+		job.merged = job.theirs
+		return nil
+	}
+	merge.Conflicts = plan.textConflicts
+	subject += " branch " + job.sourceBranch + " into " + s.workingCopy.Branch + "\n"
+	job.merged, err = s.workingCopy.CommitResolution(ctx, merge, plan.Resolution, subject)
+	return err
 }
 
 // applyMerge takes the locks and updates the working copy, in an order that
 // leaves nothing changed if either is refused.
-func (s *Session) applyMerge(ctx context.Context, ours, merged oid.ID, plan mergePlan, result *MergeResult) error {
-	if len(plan.textConflicts) > 0 {
+func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeResult) error {
+	textConflicts := job.plan.textConflicts
+	if len(textConflicts) > 0 {
 		if err := s.workingCopy.CheckStartMerge(ctx, result.Corrected); err != nil {
 			return err
 		}
 	}
-	if err := s.workingCopy.PrepareUpdate(ctx, merged); err != nil {
+	if err := s.workingCopy.PrepareUpdate(ctx, job.merged); err != nil {
 		return err
 	}
-	if err := s.lockForMerge(ctx, plan.locks, result); err != nil {
+	if err := s.lockForMerge(ctx, job.plan.locks, result); err != nil {
 		return err
 	}
-	if len(plan.textConflicts) == 0 {
-		if merged != s.workingCopy.Head {
-			result.Revision = merged.String()
+	if len(textConflicts) == 0 {
+		if job.merged != s.workingCopy.Head {
+			result.Revision = job.merged.String()
 		}
-		return s.moveBranch(ctx, merged)
+		return s.moveBranch(ctx, job.merged)
 	}
-	if err := s.moveBranch(ctx, ours); err != nil {
+	if err := s.moveBranch(ctx, job.ours); err != nil {
 		return err
 	}
-	if err := s.workingCopy.StartMerge(ctx, merged, result.Corrected, plan.textConflicts); err != nil {
+	if err := s.workingCopy.StartMerge(ctx, job.merged, job.theirs, result.Corrected, textConflicts); err != nil {
 		return err
 	}
-	commit := "git commit --no-edit --include -- " + explain.QuotePathspecs(plan.textConflicts...)
+	commit := "git commit --no-edit --include -- " + explain.QuotePathspecs(textConflicts...)
 	return refuse(CodeMergeConflict,
-		"The assets are merged, but these text files have conflicts: "+explain.QuotePaths(plan.textConflicts...),
+		"The assets are merged, but these text files have conflicts: "+explain.QuotePaths(textConflicts...),
 		"Resolve them in a text editor, then finish:  "+commit+" && "+result.NextCommand)
 }
 
-// lockForMerge sends one request per side that the locks are based on.
-func (s *Session) lockForMerge(ctx context.Context, needed []neededLock, result *MergeResult) error {
-	isOwnBranch := result.Source == s.workingCopy.Branch
+// lockForMerge sends one request per branch that the locks are based on.
+func (s *Session) lockForMerge(ctx context.Context, needed []api.PlannedLock, result *MergeResult) error {
 	var requests []api.LockRequest
 	for _, lock := range needed {
-		branch := cmp.Or(lock.branch, s.workingCopy.Branch)
+		branch := cmp.Or(lock.Branch, s.workingCopy.Branch)
 		index := slices.IndexFunc(requests, func(request api.LockRequest) bool {
-			return request.Branch == branch && request.BaseRevision == lock.base
+			return request.Branch == branch && request.BaseRevision == lock.BaseRevision
 		})
 		if index < 0 {
 			index = len(requests)
-			requests = append(requests, api.LockRequest{Branch: branch, BaseRevision: lock.base, SkipMergeable: true})
+			requests = append(requests, api.LockRequest{Branch: branch, BaseRevision: lock.BaseRevision, SkipMergeable: true})
 		}
-		requests[index].Paths = append(requests[index].Paths, lock.path)
+		requests[index].Paths = append(requests[index].Paths, lock.Path)
 	}
 	for _, request := range requests {
 		locks, err := s.requestLocks(ctx, request)
-		if isRefusedOnlyAs(err, api.CodeBehind) && isOwnBranch {
-			return s.explainStaleChoice(ctx, err)
-		}
 		if err != nil {
 			return err
 		}
 		result.Locks = append(result.Locks, locks...)
 	}
 	return nil
+}
+
+// refuseUnpushableBranch follows a merge that found nothing to correct. Refusals of a
+// push advise that merge, so it must not end in silence while the server still refuses the branch.
+func (s *Session) refuseUnpushableBranch(ctx context.Context, scope string) error {
+	preview, err := s.previewPush(ctx, scope, s.workingCopy.SharedBase, s.workingCopy.Head)
+	var discardedPaths, stalePaths []string
+	for _, refusal := range preview.Refusals {
+		if path := api.DecodePath(refusal.Path); isDiscard(refusal) {
+			discardedPaths = append(discardedPaths, path)
+		} else if refusal.Code == api.CodeBehind || refusal.Code == api.CodeConflictMarkers {
+			stalePaths = append(stalePaths, path)
+		}
+	}
+	if len(stalePaths) > 0 {
+		return refuse(CodeMergeConflict, "No merge can make your change to "+summarizePaths(stalePaths)+" land.",
+			"Save your version and make the branch pushable:  git causal rescue "+explain.QuotePaths(stalePaths...))
+	}
+	if len(discardedPaths) == 0 {
+		return err
+	}
+	words := explain.QuotePaths(discardedPaths...)
+	return refuse(CodeMergeConflict,
+		"An unpushed merge replaces an edit of "+summarizePaths(discardedPaths)+", and only you can decide that.",
+		"Keep that edit, and save the merged version:  git causal rescue "+words,
+		"Or discard the edit on purpose:  git causal lock "+words+" && git causal submit --overwrite")
 }
 
 // explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.

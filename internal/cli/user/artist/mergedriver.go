@@ -8,7 +8,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/cli/user/threeway"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
@@ -31,23 +30,22 @@ type DriverFiles struct {
 // or stash. It leaves the result in files.Ours. In a conflict it leaves that file intact, because
 // conflict markers would be committed as an asset.
 func (s *Session) ResolveMerge(ctx context.Context, files DriverFiles) error {
-	result, isMergeable, err := s.resolveDriverFiles(ctx, files)
-	if err != nil && !isOffline(err) {
+	reply, theirs, err := s.planDriverFiles(ctx, files)
+	switch {
+	case err != nil && !isOffline(err):
+		return err
+	case reply == nil || len(reply.Conflicts) > 0:
+		return refuseDriverFiles(files)
+	case len(reply.Files) == 0:
+		return s.mergeByLine(ctx, files)
+	case reply.Files[0].Revision != theirs:
+		return nil
+	}
+	content, err := os.ReadFile(files.Theirs)
+	if err != nil {
 		return err
 	}
-	switch {
-	case isMergeable:
-		return s.mergeByLine(ctx, files)
-	case result == threeway.Theirs:
-		content, err := os.ReadFile(files.Theirs)
-		if err != nil {
-			return err
-		}
-		return os.WriteFile(files.Ours, content, 0o666)
-	case result == threeway.Conflict:
-		return refuseDriverFiles(files)
-	}
-	return nil
+	return os.WriteFile(files.Ours, content, 0o666)
 }
 
 func refuseDriverFiles(files DriverFiles) error {
@@ -61,40 +59,54 @@ func refuseDriverFiles(files DriverFiles) error {
 	return refuse(CodeMergeConflict, lines...)
 }
 
-func (s *Session) resolveDriverFiles(
-	ctx context.Context, files DriverFiles,
-) (_ threeway.Result, isMergeable bool, _ error) {
+// Indexes of the commits of a merge.
+const (
+	baseIndex = iota
+	oursIndex
+	theirsIndex
+)
+
+// planDriverFiles returns the server's plan, or nil if there is none, and the revision that stands for files.Theirs.
+func (s *Session) planDriverFiles(ctx context.Context, files DriverFiles) (_ *api.MergeReply, theirs string, _ error) {
 	commits, err := s.guessDriverCommits(ctx)
 	if err != nil || (files.Base == "" && commits[baseIndex].IsZero()) {
-		return threeway.Conflict, false, err
+		return nil, "", err
 	}
-	file := mergedFile{path: files.Path}
-	if file.entries, err = s.workingCopy.LookUpVersions(files.Path, commits...); err != nil {
-		return threeway.Conflict, false, err
+	entries, err := s.workingCopy.LookUpVersions(files.Path, commits...)
+	if err != nil {
+		return nil, "", err
 	}
 	branch, err := s.findOperationBranch(ctx)
 	if err != nil {
-		return threeway.Conflict, false, err
+		return nil, "", err
 	}
-	query := positionQuery{scope: branch.Scope, paths: []string{files.Path}}
+	var query positionQuery
 	for index, temporaryFile := range []string{files.Base, files.Ours, files.Theirs} {
-		content, err := s.hashDriverFile(ctx, temporaryFile, file.entries[index], index == baseIndex)
+		content, err := s.hashDriverFile(ctx, temporaryFile, entries[index], index == baseIndex)
 		if err != nil {
-			return threeway.Conflict, false, err
+			return nil, "", err
 		}
 		// A commit places content exactly. Content alone can match several links.
-		if !commits[index].IsZero() && content.ID == file.entries[index].ID {
+		if !commits[index].IsZero() && content.ID == entries[index].ID {
 			query.commits = append(query.commits, commits[index])
-			continue
+		} else {
+			query.addVirtualCommit([]workcopy.File{content})
 		}
-		file.entries[index] = content
-		query.addVirtualCommit([]workcopy.File{content})
 	}
-	chains, err := s.findPositions(ctx, query)
-	if err != nil || chains[0].IsMergeable {
-		return threeway.Conflict, err == nil, err
+	revisions := formatIDs(query.commits)
+	request := api.MergeRequest{
+		Scope: branch.Scope, Kind: api.MergeKindFile, ConflictPaths: []string{api.EncodePath(files.Path)},
+		Base: revisions[baseIndex], Ours: revisions[oursIndex], Theirs: revisions[theirsIndex],
 	}
-	return threeway.ResolveCandidates(file.listVersions(chains[0])), false, nil
+	request.Drafts, err = s.describeDrafts(ctx, query)
+	if err != nil {
+		return nil, "", err
+	}
+	reply, _, err := s.server.PlanMerge(ctx, request)
+	if err != nil {
+		return nil, "", err
+	}
+	return &reply, request.Theirs, nil
 }
 
 // guessDriverCommits returns the base, ours and theirs, with zero for an unknown one. Git gives a

@@ -1,54 +1,42 @@
 package artist
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/cli/user/threeway"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
+// resultDraftID stands for the result of a merge that is being planned.
+var resultDraftID = oid.ID{1}
+
 // mergeContext is what the merges of one command have in common.
 type mergeContext struct {
-	// branch is the current branch, as findBranch returns it.
-	branch api.Branch
-	// named is the branch that the user named, with the tip that was fetched.
-	named api.Branch
-	// source is the merged branch, if it is in another scope.
-	source *api.Branch
+	scope string
+	// sourceBranch is the branch that the user named, or "".
+	sourceBranch string
 	// keepsOurs and takesTheirs are the user's choices for true conflicts.
 	keepsOurs, takesTheirs workcopy.Matcher
-	// isRescued, if set, accepts the files whose version in a committed merge is a rescue's, and not the user's choice.
-	isRescued func(path string) bool
+	isSquash               bool
+	// omittedPaths keep the version of the first parent in a squash.
+	omittedPaths []string
 }
 
-// pendingMerge is a merge that the server has not seen.
-type pendingMerge struct {
-	workcopy.Merge
-	// committedTree is the user's result if the merge is already committed, and otherwise zero.
-	committedTree oid.ID
-}
-
-func (m pendingMerge) getResultTree() oid.ID {
-	if m.committedTree.IsZero() {
-		return m.Tree
-	}
-	return m.committedTree
-}
-
-// mergePlan corrects a pendingMerge.
+// mergePlan is the server's plan, applied to Git's result.
 type mergePlan struct {
-	// fixes replace files in the merge's tree.
-	fixes []workcopy.File
+	workcopy.Resolution
+	// correctedPaths are the files for which the plan has replaced or decided that result.
+	correctedPaths []string
 	// locks are needed for the files whose result is an edit in the current scope.
-	locks []neededLock
+	locks []api.PlannedLock
 	// undecidedPaths are the files for which the user must choose a side.
 	undecidedPaths []string
-	// stalePaths are conflicting files with an unpushed edit that lacks the head. No
-	// choice helps, because the server refuses the commit of that edit.
+	// stalePaths are conflicting files with an unpushed change that lacks the head.
 	stalePaths []string
 	// textConflicts are mergeable files with conflicts.
 	textConflicts []string
@@ -56,155 +44,162 @@ type mergePlan struct {
 
 // isOverwrite reports whether the push of the merge needs the option overwrite.
 func (p *mergePlan) isOverwrite() bool {
-	return slices.ContainsFunc(p.locks, func(lock neededLock) bool { return lock.isOverwrite })
+	return slices.ContainsFunc(p.locks, func(lock api.PlannedLock) bool { return lock.IsOverwrite })
 }
 
-// neededLock is a lock to take. The server grants it only to a branch that contains the head.
-type neededLock struct {
-	path string
-	// branch and base are empty if the current branch is the side with the later link.
-	branch, base string
-	// isOverwrite reports that the file's result replaces a later link on purpose.
-	isOverwrite bool
-}
-
+// extend adds the lists of other.
 func (p *mergePlan) extend(other mergePlan) {
-	p.fixes = append(p.fixes, other.fixes...)
+	p.correctedPaths = append(p.correctedPaths, other.correctedPaths...)
 	p.locks = append(p.locks, other.locks...)
 	p.undecidedPaths = append(p.undecidedPaths, other.undecidedPaths...)
 	p.stalePaths = append(p.stalePaths, other.stalePaths...)
 	p.textConflicts = append(p.textConflicts, other.textConflicts...)
 }
 
-// Indexes of a merge's commits in a query for positions.
-const (
-	baseIndex = iota
-	oursIndex
-	theirsIndex
-)
-
-// mergedFile is one path for which Git's result may be wrong.
-type mergedFile struct {
-	path string
-	// entries has the base, ours and theirs.
-	entries []workcopy.File
-	// automatic is Git's result, and result is the one that the merge has now.
-	automatic, result workcopy.File
-	isConflict        bool
-	// chain is the server's answer in the current scope, and sourceChain that in the scope of the source.
-	chain, sourceChain api.FilePositions
-}
-
-// listVersions returns the base, ours and theirs at their positions in chain.
-func (f mergedFile) listVersions(chain api.FilePositions) (base, ours, theirs threeway.Version) {
-	getVersion := func(index int) threeway.Version { return newVersion(f.entries[index], chain.Positions[index]) }
-	return getVersion(baseIndex), getVersion(oursIndex), getVersion(theirsIndex)
-}
-
-func hasSameContent(left, right workcopy.File) bool {
-	return newVersion(left, api.Position{}).HasContentOf(newVersion(right, api.Position{}))
-}
-
-// planMerge decides every unmergeable file from its own path's three versions. It never trusts
-// Git's result, which can come from a line merge or follow a rename to another path.
-func (s *Session) planMerge(ctx context.Context, merge pendingMerge, shared mergeContext) (mergePlan, error) {
-	files, err := s.listMergedFiles(ctx, merge, shared)
+// planMerge asks the server to decide the unmergeable files of merge, and applies the answer.
+func (s *Session) planMerge(ctx context.Context, merge workcopy.Merge, shared mergeContext) (mergePlan, error) {
+	request, err := s.buildMergeRequest(ctx, merge, shared)
 	if err != nil {
 		return mergePlan{}, err
 	}
-	planner := mergePlanner{merge: merge, shared: shared, hasOwnCreation: slices.ContainsFunc(files, isOwnCreation)}
-	planner.choicePaths, err = s.findForeignMoves(ctx, merge, shared, files)
-	if err != nil {
-		return mergePlan{}, err
-	}
-	if err := planner.findClashes(s.workingCopy, files); err != nil {
-		return mergePlan{}, err
-	}
-	for _, file := range files {
-		isUserResolution, err := s.isUserResolution(ctx, merge, file)
+	for {
+		reply, _, err := s.server.PlanMerge(ctx, request)
 		if err != nil {
 			return mergePlan{}, err
 		}
-		if !isUserResolution {
-			planner.planFile(file)
+		// The user's choices are patterns, and only the reply has the paths to match them against.
+		if !addChoices(&request, reply.Conflicts, shared) {
+			plan, err := s.applyMergeReply(ctx, merge, reply)
+			plan.IsSquash = request.Kind == api.MergeKindSquash
+			return plan, err
 		}
 	}
-	discarding, err := s.findDiscardingFiles(ctx, &planner, files)
-	if err != nil {
-		return mergePlan{}, err
-	}
-	planner.requireChoices(discarding)
-	planner.plan.undecidedPaths = slices.Compact(slices.Sorted(slices.Values(planner.plan.undecidedPaths)))
-	return planner.plan, nil
 }
 
-// listMergedFiles asks the server once about all the files that the merge can get wrong.
-func (s *Session) listMergedFiles(ctx context.Context, merge pendingMerge, shared mergeContext) ([]mergedFile, error) {
-	paths, err := s.workingCopy.ListAffectedPaths(ctx, merge.Merge)
-	if err != nil {
-		return nil, err
+func (s *Session) buildMergeRequest(
+	ctx context.Context, merge workcopy.Merge, shared mergeContext,
+) (api.MergeRequest, error) {
+	request := api.MergeRequest{
+		Scope: shared.scope, Kind: api.MergeKindMerge, OldTip: formatID(s.workingCopy.SharedBase),
+		Base: formatID(merge.Base), Ours: formatID(merge.Ours), Theirs: formatID(merge.Theirs),
+		ConflictPaths: mapSlice(merge.Conflicts, api.EncodePath),
+		BaseRevision:  s.getBaseRevision(), SourceBranch: shared.sourceBranch,
 	}
-	paths, err = s.addLiveDestinations(ctx, merge, shared, paths)
-	if err != nil {
-		return nil, err
-	}
-	query := positionQuery{
-		scope:   shared.branch.Scope,
-		paths:   paths,
-		commits: []oid.ID{merge.Base, merge.Ours, merge.Theirs},
-	}
-	chains, err := s.findPositionsWithRetractedMoves(ctx, &query)
-	if err != nil {
-		return nil, err
-	}
-	paths = query.paths
-	sourceChains := make([]api.FilePositions, len(paths))
-	if shared.source != nil {
-		query.scope = shared.source.Scope
-		if sourceChains, err = s.findPositions(ctx, query); err != nil {
-			return nil, err
-		}
-	}
-	isConflict := map[filekey.Key]bool{}
-	for _, path := range merge.Conflicts {
-		isConflict[filekey.FromPath(path)] = true
-	}
-	files := make([]mergedFile, len(paths))
-	for index, path := range paths {
-		file := mergedFile{path: path, chain: chains[index], sourceChain: sourceChains[index]}
-		file.isConflict = isConflict[filekey.FromPath(path)]
-		if file.entries, err = s.workingCopy.LookUpVersions(path, query.commits...); err != nil {
-			return nil, err
-		}
-		if file.automatic, err = s.workingCopy.LookUpInTree(merge.Tree, path); err != nil {
-			return nil, err
-		}
-		if file.result, err = s.workingCopy.LookUpInTree(merge.getResultTree(), path); err != nil {
-			return nil, err
-		}
-		files[index] = file
-	}
-	if shared.source != nil {
-		return files, nil
-	}
-	return files, s.revertRetractedSides(ctx, files)
-}
-
-// isUserResolution reports content that the user gave a file in a committed merge. That is an
-// edit to keep, unlike either side's content, Git's own result or conflict markers.
-func (s *Session) isUserResolution(ctx context.Context, merge pendingMerge, file mergedFile) (bool, error) {
 	switch {
-	case merge.committedTree.IsZero():
-		return false, nil
-	case file.chain.IsMergeable:
-		return true, nil
-	case hasSameContent(file.result, file.automatic),
-		hasSameContent(file.result, file.entries[oursIndex]),
-		hasSameContent(file.result, file.entries[theirsIndex]):
-		return false, nil
+	case merge.IsCherryPick:
+		request.Kind, request.OldTip, request.BaseRevision = api.MergeKindCherryPick, "", ""
+	case shared.isSquash:
+		request.Kind, request.OmittedPaths = api.MergeKindSquash, mapSlice(shared.omittedPaths, api.EncodePath)
 	}
-	hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file.result)
-	return !hasMarkers, err
+	drafts, err := s.workingCopy.ListDrafts(ctx, merge.Ours, merge.Theirs)
+	if err != nil {
+		return request, err
+	}
+	result, err := s.workingCopy.DescribeTree(ctx, merge.Tree, merge.Ours, merge.Theirs)
+	if err != nil {
+		return request, err
+	}
+	result.ID = resultDraftID
+	request.Drafts = mapSlice(append(drafts, result), encodeDraft)
+	for _, path := range merge.Resolved {
+		file, err := s.workingCopy.LookUpInTree(merge.Tree, path)
+		if err != nil {
+			return request, err
+		}
+		hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file)
+		if err != nil {
+			return request, err
+		}
+		if !hasMarkers {
+			request.ResolvedPaths = append(request.ResolvedPaths, api.EncodePath(path))
+		}
+	}
+	return request, nil
+}
+
+// addChoices adds the user's choice for each of conflicts that has one, and reports whether any has.
+func addChoices(request *api.MergeRequest, conflicts []api.MergeConflict, shared mergeContext) (hasChoice bool) {
+	for _, conflict := range conflicts {
+		switch paths := mapSlice(conflict.Paths, api.DecodePath); {
+		case conflict.IsStale:
+		case slices.ContainsFunc(paths, shared.keepsOurs.Match):
+			request.OursPaths, hasChoice = append(request.OursPaths, conflict.Paths[0]), true
+		case slices.ContainsFunc(paths, shared.takesTheirs.Match):
+			request.TheirsPaths, hasChoice = append(request.TheirsPaths, conflict.Paths[0]), true
+		}
+	}
+	return hasChoice
+}
+
+func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, reply api.MergeReply) (mergePlan, error) {
+	plan := mergePlan{locks: reply.Locks}
+	plan.CarriedRevisions = reply.CarriedRevisions
+	for _, conflict := range reply.Conflicts {
+		if paths := mapSlice(conflict.Paths, api.DecodePath); conflict.IsStale {
+			plan.stalePaths = append(plan.stalePaths, paths...)
+		} else {
+			plan.undecidedPaths = append(plan.undecidedPaths, paths...)
+		}
+	}
+	files, err := s.loadPlannedFiles(ctx, merge, reply.Files)
+	if err != nil {
+		return plan, err
+	}
+	plan.correctedPaths = mapSlice(files, func(file workcopy.File) string { return file.Path })
+	isDecided := workcopy.MatchFiles(slices.Concat(plan.correctedPaths, plan.stalePaths, plan.undecidedPaths))
+	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
+	plan.Tree, err = s.workingCopy.ReplaceFiles(ctx, merge.Tree, files)
+	if errors.Is(err, workcopy.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
+		// A cherry-pick's plan covers only its own files, and not the directory that one of them meets.
+		plan.Tree, plan.undecidedPaths, err = merge.Tree, append(plan.undecidedPaths, merge.Conflicts...), nil
+	}
+	return plan, err
+}
+
+// loadPlannedFiles downloads the revisions that are not the merge's own.
+func (s *Session) loadPlannedFiles(
+	ctx context.Context, merge workcopy.Merge, planned []api.PlannedFile,
+) ([]workcopy.File, error) {
+	revisions := map[string]oid.ID{formatID(merge.Ours): merge.Ours, formatID(merge.Theirs): merge.Theirs}
+	var links []api.Link
+	for _, file := range planned {
+		if revisions[file.Revision].IsZero() && file.Revision != resultDraftID.String() {
+			links = append(links, api.Link{Revision: file.Revision})
+		}
+	}
+	if len(links) > 0 {
+		fetched, err := s.fetchRevisions(ctx, links)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(revisions, fetched)
+	}
+	files := make([]workcopy.File, len(planned))
+	for index, file := range planned {
+		tree, err := s.workingCopy.GetTreeID(revisions[file.Revision])
+		if err == nil {
+			files[index], err = s.workingCopy.LookUpInTree(cmp.Or(tree, merge.Tree), api.DecodePath(file.Path))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// getConflictError returns nil if the plan has a result without the user's help.
+func (p *mergePlan) getConflictError(merge workcopy.Merge) error {
+	conflict := &workcopy.ConflictError{
+		Paths: slices.Concat(p.stalePaths, p.undecidedPaths, p.textConflicts), StalePaths: p.stalePaths,
+	}
+	if merge.IsCherryPick {
+		// The picked change is the user's own, and no choice can put it on top of the other version.
+		conflict.StalePaths = slices.Concat(p.stalePaths, p.undecidedPaths)
+	}
+	if len(conflict.Paths) == 0 {
+		return nil
+	}
+	return conflict
 }
 
 // integrate returns the local commits on top of target, a commit of scope. It returns a
@@ -214,15 +209,19 @@ func (s *Session) integrate(ctx context.Context, scope string, local, target oid
 }
 
 // newResolver decides merges by the chains of scope, for commands that cannot ask the user.
+// A committed merge keeps the user's version of an undecided file, which its push then judges.
 func (s *Session) newResolver(ctx context.Context, scope string) workcopy.Resolver {
-	return func(merge workcopy.Merge) (oid.ID, error) {
-		plan, err := s.planMerge(ctx, pendingMerge{Merge: merge}, mergeContext{branch: api.Branch{Scope: scope}})
-		if err != nil {
-			return oid.Zero, err
+	return func(merge workcopy.Merge) (workcopy.Resolution, error) {
+		plan, err := s.planMerge(ctx, merge, mergeContext{scope: scope})
+		if merge.IsCommitted {
+			plan.stalePaths = slices.DeleteFunc(plan.stalePaths, isNoConflictOf(merge))
+			plan.undecidedPaths = slices.DeleteFunc(plan.undecidedPaths, isNoConflictOf(merge))
 		}
-		if conflicts := slices.Concat(plan.stalePaths, plan.undecidedPaths, plan.textConflicts); len(conflicts) > 0 {
-			return oid.Zero, &workcopy.ConflictError{Paths: conflicts}
-		}
-		return s.workingCopy.ReplaceFiles(ctx, merge.Tree, plan.fixes)
+		return plan.Resolution, cmp.Or(err, plan.getConflictError(merge))
 	}
+}
+
+func isNoConflictOf(merge workcopy.Merge) func(path string) bool {
+	isConflict := workcopy.MatchFiles(merge.Conflicts)
+	return func(path string) bool { return !isConflict(path) }
 }

@@ -4,27 +4,27 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
-	"unicode/utf8"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/cli/user/threeway"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
-// maxPositionPaths keeps a request for positions within the server's limit on a body.
-const maxPositionPaths = 100_000
+// virtualCommit has files on top of its first parent, if it has one.
+type virtualCommit struct {
+	id      oid.ID
+	parents []oid.ID
+	files   []workcopy.File
+}
 
 // positionQuery asks the server where commits are in the chains of paths.
 type positionQuery struct {
 	scope string
 	paths []string
 	// commits are local commits, the ids of virtualCommits, or zero for the empty tree.
-	commits []oid.ID
-	// virtualCommits stand for content that is in no commit, such as the working tree.
-	virtualCommits []workcopy.Draft
+	commits        []oid.ID
+	virtualCommits []virtualCommit
 	// remoteCommit, if set, is a pushed commit that the clone may lack. Its position follows those of commits.
 	remoteCommit string
 }
@@ -32,39 +32,24 @@ type positionQuery struct {
 // addVirtualCommit appends a commit that has files on top of parents, which may be none.
 func (q *positionQuery) addVirtualCommit(files []workcopy.File, parents ...oid.ID) {
 	id := oid.ID{byte(len(q.virtualCommits) + 1)}
-	q.virtualCommits = append(q.virtualCommits, workcopy.Draft{ID: id, Parents: parents, Changes: files})
+	q.virtualCommits = append(q.virtualCommits, virtualCommit{id, parents, files})
 	q.commits = append(q.commits, id)
 }
 
 // findPositions returns one answer per path. The server places unpushed commits by
-// checking a description of them as it would check their push.
+// checking a description of them as it would check their push to the current branch.
 func (s *Session) findPositions(ctx context.Context, query positionQuery) ([]api.FilePositions, error) {
 	if len(query.paths) == 0 {
 		return nil, nil
 	}
 	defer s.reporter.StartSpinner("Comparing versions of", len(query.paths))()
-	drafts, err := s.workingCopy.ListDrafts(ctx, query.commits, query.virtualCommits)
+	request, err := s.buildPositionsRequest(ctx, query, s.workingCopy.SharedBase)
 	if err != nil {
 		return nil, err
 	}
-	request := api.PositionsRequest{Scope: query.scope, Revisions: formatIDs(query.commits)}
-	if query.remoteCommit != "" {
-		request.Revisions = append(request.Revisions, query.remoteCommit)
-	}
-	commitCount := len(request.Revisions)
-	for _, draft := range drafts {
-		commitCount += max(1, len(draft.Parents))
-	}
 	var files []api.FilePositions
-	for paths := range slices.Chunk(query.paths, min(maxPositionPaths, max(1, api.MaxPositionCount/commitCount))) {
-		described, err := s.workingCopy.DescribeDrafts(ctx, drafts, paths)
-		if err != nil {
-			return nil, err
-		}
-		request.Paths = mapSlice(paths, encodePath)
-		if request.Drafts, err = s.encodeDrafts(ctx, described); err != nil {
-			return nil, err
-		}
+	for paths := range slices.Chunk(query.paths, api.MaxBatchSize) {
+		request.Paths = mapSlice(paths, api.EncodePath)
 		reply, _, err := s.server.FindPositions(ctx, request)
 		if err != nil {
 			return nil, err
@@ -77,46 +62,77 @@ func (s *Session) findPositions(ctx context.Context, query positionQuery) ([]api
 	return files, nil
 }
 
-// encodeDrafts takes the working copy as evidence of which contents are opaque.
-func (s *Session) encodeDrafts(ctx context.Context, drafts []workcopy.Draft) ([]api.Draft, error) {
-	var paths []string
-	for _, draft := range drafts {
-		paths = append(paths, mapSlice(draft.Changes, func(file workcopy.File) string { return file.Path })...)
+// previewPush returns the refusals and groups of a push of commit to the current branch, whose tip is oldTip.
+func (s *Session) previewPush(ctx context.Context, scope string, oldTip, commit oid.ID) (api.PositionsReply, error) {
+	if commit == oldTip {
+		return api.PositionsReply{}, nil
 	}
-	isOpaque, err := s.workingCopy.FindOpaqueFiles(ctx, paths)
-	encodeChange := func(file workcopy.File) api.DraftChange {
-		version := newVersion(file, api.Position{})
-		return api.DraftChange{
-			Path: encodePath(
-				file.Path,
-			),
-			Content:   formatID(version.Blob),
-			IsSymlink: version.IsSymlink,
-			IsOpaque:  isOpaque[file.Path],
-		}
+	request, err := s.buildPositionsRequest(ctx, positionQuery{scope: scope, commits: []oid.ID{commit}}, oldTip)
+	if err != nil {
+		return api.PositionsReply{}, err
 	}
-	return mapSlice(drafts, func(draft workcopy.Draft) api.Draft {
-		return api.Draft{
-			ID: draft.ID.String(), Parents: formatIDs(draft.Parents), Message: draft.Message,
-			Changes: mapSlice(draft.Changes, encodeChange),
-		}
-	}), err
+	reply, _, err := s.server.FindPositions(ctx, request)
+	return reply, err
 }
 
-// encodePath quotes a path that is not UTF-8, which JSON cannot carry in any other way.
-func encodePath(path string) string {
-	if utf8.ValidString(path) {
-		return path
+func (s *Session) buildPositionsRequest(
+	ctx context.Context, query positionQuery, oldTip oid.ID,
+) (api.PositionsRequest, error) {
+	drafts, err := s.describeDrafts(ctx, query)
+	request := api.PositionsRequest{
+		Scope: query.scope, Branch: s.workingCopy.GetOperationBranch(), OldTip: formatID(oldTip),
+		Revisions: formatIDs(query.commits), Drafts: drafts,
 	}
-	return strconv.Quote(path)
+	if query.remoteCommit != "" {
+		request.Revisions = append(request.Revisions, query.remoteCommit)
+	}
+	return request, err
 }
 
-// newVersion treats a submodule as absent, as the server does.
-func newVersion(file workcopy.File, position api.Position) threeway.Version {
+// describeDrafts returns the unpushed ancestors of the query's commits, followed by its virtual commits.
+func (s *Session) describeDrafts(ctx context.Context, query positionQuery) ([]api.Draft, error) {
+	tips := slices.Clone(query.commits)
+	for _, virtual := range query.virtualCommits {
+		tips = slices.DeleteFunc(append(tips, virtual.parents...), func(tip oid.ID) bool { return tip == virtual.id })
+	}
+	drafts, err := s.workingCopy.ListDrafts(ctx, tips...)
+	if err != nil {
+		return nil, err
+	}
+	for _, virtual := range query.virtualCommits {
+		changes, err := s.workingCopy.DescribeFiles(ctx, virtual.files)
+		if err != nil {
+			return nil, err
+		}
+		drafts = append(drafts, workcopy.Draft{ID: virtual.id, Parents: virtual.parents, Changes: changes})
+	}
+	return mapSlice(drafts, encodeDraft), nil
+}
+
+func encodeDraft(draft workcopy.Draft) api.Draft {
+	return api.Draft{
+		ID: draft.ID.String(), Parents: formatIDs(draft.Parents), Message: draft.Message, BaseParent: draft.BaseParent,
+		Changes: mapSlice(draft.Changes, func(change workcopy.DraftChange) api.DraftChange {
+			return api.DraftChange{
+				Path: api.EncodePath(change.Path), Content: formatID(getBlob(change.File)),
+				IsSymlink: change.Mode == object.ModeSymlink, IsOpaque: change.IsOpaque,
+				RedirectorTarget: change.RedirectorTarget, GUID: change.GUID,
+			}
+		}),
+	}
+}
+
+// getBlob treats a submodule as absent, as the server does.
+func getBlob(file workcopy.File) oid.ID {
 	if !file.Mode.IsBlob() {
-		return threeway.Version{Position: position}
+		return oid.Zero
 	}
-	return threeway.Version{Blob: file.ID, IsSymlink: file.Mode == object.ModeSymlink, Position: position}
+	return file.ID
+}
+
+// hasSameContent reports whether two files differ at most in spelling and the executable bit.
+func hasSameContent(left, right workcopy.File) bool {
+	return getBlob(left) == getBlob(right) && (left.Mode == object.ModeSymlink) == (right.Mode == object.ModeSymlink)
 }
 
 func formatIDs(ids []oid.ID) []string { return mapSlice(ids, formatID) }

@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -25,25 +26,26 @@ type RescueResult struct {
 	Branch   string        `json:"branch,omitempty"`
 	Revision string        `json:"revision,omitempty"`
 	Files    []RescuedFile `json:"files"`
+	// UnmergedBranches had a merge with a rescued file. It is now a squash, so a new merge offers that file again.
+	UnmergedBranches []string `json:"unmerged_branches,omitempty"`
 	// NextCommand continues with the user's other changes.
 	NextCommand string `json:"next_command,omitempty"`
 }
 
-// RescuedFile is a file whose local edit was moved to the rescue branch.
+// RescuedFile is a file whose local change was moved to the rescue branch.
 type RescuedFile struct {
 	Path string `json:"path"`
 	// Head is the scope's version of the file.
 	Head *api.Link `json:"head,omitempty"`
-	// IsRestorable is false for a path that both the rescue branch and the working branch lack. It is
-	// false for all files if another user has moved one, because putting that back would fork it.
-	IsRestorable bool `json:"-"`
+	// IsSaved and IsKept report that the rescue branch and the working branch have the file.
+	IsSaved bool `json:"-"`
+	IsKept  bool `json:"-"`
 }
 
-// Rescue moves local edits to a new branch in a scope of its own, and removes
-// them from the current branch. It takes the files that arguments name, and the
-// edits that cannot land among those that they match.
+// Rescue saves the current branch whole to a new branch in a scope of its own, and rebuilds it without the
+// changes that cannot land and those of the files that arguments name. It never decides between two pushed edits.
 //
-// The edits are committed first and pushed second. Only then are they removed.
+// The changes are committed first and pushed second. Only then are they removed.
 func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult, error) {
 	result := RescueResult{Files: []RescuedFile{}}
 	unmerged, err := s.workingCopy.ListUnmerged(ctx)
@@ -59,56 +61,55 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	if _, err := s.reconcile(ctx); err != nil {
 		return result, explainOfflineRescue(err)
 	}
-	selection, err := s.selectRescued(ctx, arguments, isInPlace)
-	switch {
-	case err != nil:
-		return result, err
-	case notOnBranch != nil && (selection.needsRewrite || len(selection.paths) == 0):
-		return result, notOnBranch
-	case selection.needsRewrite && len(selection.paths) == 0:
-		return result, explainObstruction(&workcopy.UnmergedError{Paths: slices.Sorted(maps.Keys(unmerged))})
-	case len(selection.paths) == 0:
-		return result, nil
-	}
 	branch, err := s.findOperationBranch(ctx)
 	if err != nil {
 		return result, err
 	}
-	statuses, _, err := s.checkFiles(ctx, branch, s.getBaseRevision(), selection.paths)
-	if err != nil {
-		return result, err
-	}
-	for index, path := range selection.paths {
-		result.Files = append(result.Files, RescuedFile{Path: path, Head: statuses[index].Head})
-	}
-	if isInPlace {
-		err = s.rescueInPlace(ctx, branch, selection.paths, &result)
-	} else {
+	selection, err := s.selectRescued(ctx, arguments)
+	switch {
+	case err != nil:
+	case !isInPlace:
 		err = s.rescueByRewriting(ctx, branch, selection, &result)
+	case notOnBranch != nil && (selection.needsAbort || len(selection.uncommitted) == 0):
+		err = notOnBranch
+	case len(selection.uncommitted) > 0:
+		err = s.rescueInPlace(ctx, branch, selection.uncommitted, &result)
+	case len(selection.committed) > 0:
+		err = explainObstruction(&workcopy.UnmergedError{Paths: slices.Sorted(maps.Keys(unmerged))})
 	}
-	if err != nil {
+	if err != nil || len(result.Files) == 0 {
 		return result, err
 	}
-	return result, s.markRestorable(result)
+	return result, s.describeRescued(ctx, branch, &result)
 }
 
-func (s *Session) markRestorable(result RescueResult) error {
+// describeRescued completes result.Files, which have only their paths.
+func (s *Session) describeRescued(ctx context.Context, branch api.Branch, result *RescueResult) error {
 	saved, err := oid.Parse(result.Revision)
 	if err != nil {
 		return err
 	}
-	isMoved := func(file RescuedFile) bool { return file.Head != nil && file.Head.MovedToCount > 0 }
-	if slices.ContainsFunc(result.Files, isMoved) {
-		return nil
+	paths := mapSlice(result.Files, func(file RescuedFile) string { return file.Path })
+	statuses, _, err := s.checkFiles(ctx, branch, s.getBaseRevision(), mapSlice(paths, api.EncodePath))
+	if err != nil {
+		return err
 	}
-	for index, file := range result.Files {
-		entries, err := s.workingCopy.LookUpVersions(file.Path, saved, s.workingCopy.Head)
+	for index, path := range paths {
+		entries, err := s.workingCopy.LookUpVersions(path, saved, s.workingCopy.Head)
 		if err != nil {
 			return err
 		}
-		result.Files[index].IsRestorable = !entries[0].IsAbsent() || !entries[1].IsAbsent()
+		file := &result.Files[index]
+		file.Head, file.IsSaved = statuses[index].Head, !entries[0].IsAbsent()
+		file.IsKept = !entries[1].IsAbsent() && !statuses[index].IsMergeable
 	}
 	return nil
+}
+
+func (r *RescueResult) addFiles(paths []string) {
+	for _, path := range paths {
+		r.Files = append(r.Files, RescuedFile{Path: path})
+	}
 }
 
 func explainOfflineRescue(err error) error {
@@ -126,18 +127,17 @@ func explainUnfinishedRescue(branch string, err error) error {
 	return fmt.Errorf("your versions are saved on branch %s, but the working copy was not updated: %w", branch, err)
 }
 
-// rescueSelection is what one rescue takes.
+// rescueSelection is what the user has named, and what status reports as unable to land.
 type rescueSelection struct {
-	paths []string
-	// needsRewrite reports a selected edit in an unpushed commit, which a rescue in place leaves there.
-	needsRewrite bool
-	// needsSquash reports a named file that only a merge or another branch's commit changes.
-	needsSquash bool
+	matcher                workcopy.Matcher
+	committed, uncommitted localFiles
+	// needsAbort reports a committed change, which cannot be removed during an unfinished Git operation.
+	needsAbort bool
 }
 
-func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPlace bool) (rescueSelection, error) {
-	var selection rescueSelection
+func (s *Session) selectRescued(ctx context.Context, arguments []string) (rescueSelection, error) {
 	selectors, err := s.parseSelectors(arguments)
+	selection := rescueSelection{matcher: newFilter(selectors), committed: localFiles{}, uncommitted: localFiles{}}
 	if err != nil {
 		return selection, err
 	}
@@ -149,48 +149,57 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string, isInPla
 	if err != nil {
 		return selection, err
 	}
-	selected, isNamed, matcher := localFiles{}, map[filekey.Key]bool{}, newFilter(selectors)
+	named := localFiles{}
 	for _, selector := range selectors {
-		key := filekey.FromPath(selector.Path)
-		isNamed[key] = selector.IsSingleFile()
-		if isNamed[key] && isUnpushed[key] && !isInPlace {
-			selected.add(selector.Path)
+		if selector.IsSingleFile() {
+			named.add(selector.Path)
 		}
 	}
 	for _, report := range reports {
-		if !isNamed[filekey.FromPath(report.Path)] && (!report.isUnpushableEdit() || !matcher.Match(report.Path)) {
+		key := filekey.FromPath(report.Path)
+		if _, isNamed := named[key]; !isNamed && (!report.isUnpushableEdit() || !selection.matcher.Match(report.Path)) {
 			continue
 		}
 		isUncommitted := report.Change == ChangeUncommitted
-		selection.needsRewrite = selection.needsRewrite || report.hasStaleCommit || !isUncommitted
-		if isUncommitted || !isInPlace {
-			selected.add(report.Path)
+		selection.needsAbort = selection.needsAbort || report.hasStaleCommit || !isUncommitted
+		if isUncommitted {
+			selection.uncommitted.add(report.Path)
+		} else if isUnpushed[key] {
+			selection.committed.add(report.Path)
 		}
 	}
-	if !isInPlace {
-		selection.needsSquash, err = s.addMergedFiles(ctx, selected, selectors)
-	}
-	if err == nil && len(selected) > 0 {
-		err = s.addMoveHalves(ctx, selected, isInPlace)
-	}
-	selection.paths = selected.listPaths()
-	if err != nil || !isInPlace {
-		return selection, err
+	for key, file := range named {
+		if _, isUncommitted := selection.uncommitted[key]; isUnpushed[key] || !isUncommitted {
+			selection.committed.add(file.path)
+		}
 	}
 	// A rewrite needs an abort first, and these edits must be saved before that.
 	editedPaths, err := s.listEditsInConflicts(ctx)
-	if slices.ContainsFunc(editedPaths, func(path string) bool { return isNamed[filekey.FromPath(path)] }) {
-		selection.needsRewrite = false
+	if slices.ContainsFunc(editedPaths, workcopy.MatchFiles(named.listPaths())) {
+		selection.needsAbort = false
 	}
 	return selection, err
 }
 
-// rescueByRewriting commits the uncommitted changes to paths, saves a copy of HEAD, and then removes
-// the edits. The copy depends only on HEAD, so a repeated attempt reuses the rescue branch.
+// rescueByRewriting commits the uncommitted changes that it takes, saves a copy of HEAD, and then moves
+// to the rebuilt branch. The copy depends only on HEAD, so a repeated attempt reuses the rescue branch.
 func (s *Session) rescueByRewriting(
 	ctx context.Context, branch api.Branch, selection rescueSelection, result *RescueResult,
 ) error {
-	err := s.workingCopy.CommitFiles(ctx, rescueSubject, workcopy.MatchFiles(selection.paths), "--no-verify")
+	planner, err := s.newRescuePlanner(ctx, branch, selection.matcher)
+	if err != nil {
+		return err
+	}
+	planner.dropFiles(selection.committed.listPaths())
+	rebuilt, err := planner.rebuildUntilAccepted(ctx)
+	if err != nil {
+		return err
+	}
+	rescued, err := s.listRescuedFiles(ctx, planner.dropped, rebuilt, selection.uncommitted)
+	if err != nil || len(rescued) == 0 {
+		return cmp.Or(err, refuseConflicts(rebuilt.mergePlan, MergeOptions{}, "git causal merge"))
+	}
+	err = s.workingCopy.CommitFiles(ctx, rescueSubject, workcopy.MatchFiles(rescued.listPaths()), "--no-verify")
 	if err != nil {
 		return explainObstruction(err)
 	}
@@ -201,20 +210,72 @@ func (s *Session) rescueByRewriting(
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {
 		return err
 	}
-	if err := s.removeEdits(ctx, branch, selection); err != nil {
+	if err := s.moveToRebuiltBranch(ctx, rebuilt); err != nil {
 		return explainUnfinishedRescue(result.Branch, err)
 	}
+	if planner.isSquashed && rebuilt.tip != s.workingCopy.SharedBase {
+		s.notifyInfo("A merge had brought in what cannot land, so your other changes are now one commit.")
+	}
+	result.addFiles(rescued.listPaths())
 	result.NextCommand = "git causal submit"
+	if rebuilt.hasDiscard {
+		result.NextCommand = "git causal merge"
+	}
+	for _, source := range rebuilt.squashedSources {
+		name, err := s.workingCopy.FindBranchOf(ctx, source, chain.RescuePrefix)
+		if err != nil {
+			return err
+		}
+		if name != "" {
+			result.UnmergedBranches = append(result.UnmergedBranches, name)
+		}
+	}
 	return nil
+}
+
+// listRescuedFiles returns the files whose local change rebuilt lacks, with the uncommitted changes that build on them.
+func (s *Session) listRescuedFiles(
+	ctx context.Context, dropped localFiles, rebuilt rebuiltBranch, uncommitted localFiles,
+) (localFiles, error) {
+	rescued := maps.Clone(uncommitted)
+	if rebuilt.tip != s.workingCopy.Head {
+		changedPaths, err := s.workingCopy.ListChangedPaths(ctx, s.workingCopy.SharedBase, s.workingCopy.Head)
+		if err != nil {
+			return nil, err
+		}
+		isChanged := workcopy.MatchFiles(changedPaths)
+		differentPaths, err := s.workingCopy.ListDifferentPaths(ctx, s.workingCopy.Head, rebuilt.tip)
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range slices.Concat(differentPaths, dropped.listPaths()) {
+			if isChanged(path) {
+				rescued.add(path)
+			}
+		}
+	}
+	if len(rescued) == 0 {
+		return nil, nil
+	}
+	return rescued, s.addMoveHalves(ctx, rescued, true)
+}
+
+// moveToRebuiltBranch also brings the branch up to date if it can, so that a plain push works.
+func (s *Session) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch) error {
+	err := s.moveBranch(ctx, cmp.Or(rebuilt.integrated, rebuilt.tip))
+	if isObstructed(err) && !rebuilt.integrated.IsZero() {
+		s.notifyInfo("The branch has newer changes to other files that you changed, so it was not pulled.")
+		err = s.moveBranch(ctx, rebuilt.tip)
+	}
+	return err
 }
 
 // annotateHead returns a copy of HEAD that shares no unpushed commit with it. The commits that stay on the
 // working branch must not become another scope's, or the server would take their push for a cross-scope merge.
 func (s *Session) annotateHead(ctx context.Context) (oid.ID, error) {
-	return s.workingCopy.AnnotateUnpushed(
-		ctx, s.workingCopy.Head,
-		"Rescued from branch "+s.workingCopy.GetOperationBranch()+".",
-	)
+	return s.workingCopy.Rewrite(ctx, s.workingCopy.Head, workcopy.Rewriting{
+		Note: "\nRescued from branch " + s.workingCopy.GetOperationBranch() + ".\n",
+	})
 }
 
 // pushRescueBranch pushes saved as the trunk of a new scope, which the server checks against no chain.
@@ -235,49 +296,4 @@ func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *Re
 	}
 	result.Branch, result.Revision = branch, saved.String()
 	return s.workingCopy.Git.Run(ctx, "update-ref", request.Ref, saved.String())
-}
-
-// removeEdits rewrites the unpushed commits without paths, and brings the result
-// up to date with the branch if it can, so that a plain push works.
-func (s *Session) removeEdits(ctx context.Context, branch api.Branch, selection rescueSelection) error {
-	// Git may have merged a rescued edit into another path. Only the original parents show that.
-	cleaned, _, err := s.repairMerges(ctx, s.workingCopy.Head, mergeContext{branch: branch})
-	if err != nil {
-		return err
-	}
-	cleaned, err = s.workingCopy.RemoveEdits(ctx, cleaned, selection.paths)
-	if err != nil {
-		return err
-	}
-	// A merge that lost its edit may now keep the older of its parents' versions.
-	shared := mergeContext{branch: branch, isRescued: workcopy.MatchFiles(selection.paths)}
-	cleaned, plan, err := s.repairMerges(ctx, cleaned, shared)
-	if err != nil {
-		return err
-	}
-	// If the chain cannot order those versions, the merge would record an edit as merged and lack it.
-	selection.needsSquash = selection.needsSquash || slices.ContainsFunc(plan.undecidedPaths, shared.isRescued)
-	differences, err := s.workingCopy.Diff(ctx, s.workingCopy.Head, cleaned)
-	if err != nil {
-		return err
-	}
-	// If the repair has restored every version, a merge is what brings them in.
-	selection.needsSquash = selection.needsSquash || len(differences) == 0
-	tip := oid.Zero
-	if branch.Name == s.workingCopy.Branch {
-		if tip, err = s.fetchBranch(ctx, branch); err != nil {
-			return err
-		}
-	}
-	if err := s.moveBranch(ctx, cleaned); err != nil {
-		return err
-	}
-	if err := s.squashIfNeeded(ctx, selection, branch.Scope, tip); err != nil {
-		return err
-	}
-	if err = s.updateWorkingCopy(ctx, branch.Scope, tip); isObstructed(err) {
-		s.notifyInfo("The branch has newer changes to other files that you changed, so it was not pulled.")
-		return nil
-	}
-	return err
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
@@ -22,8 +24,29 @@ type conflictRescue struct {
 
 // rescueInPlace saves the uncommitted versions of paths and resolves their conflicts, without
 // committing. The user's unfinished operation, and what it has resolved so far, stay intact.
-func (s *Session) rescueInPlace(ctx context.Context, branch api.Branch, paths []string, result *RescueResult) error {
-	rescue, err := s.divideVersions(ctx, branch.Scope, paths)
+func (s *Session) rescueInPlace(ctx context.Context, branch api.Branch, selected localFiles, result *RescueResult) error {
+	if err := s.addMoveHalves(ctx, selected, true); err != nil {
+		return err
+	}
+	paths := selected.listPaths()
+	plan, err := s.planUnfinishedOperation(ctx, branch.Scope)
+	if err != nil {
+		return err
+	}
+	editedPaths, err := s.listEditsInConflicts(ctx)
+	if err != nil {
+		return err
+	}
+	// Saving an edit that an abort would overwrite decides nothing, because its conflict stays in the index.
+	isUndecided, isEdited := workcopy.MatchFiles(plan.undecidedPaths), workcopy.MatchFiles(editedPaths)
+	isChoice := !s.workingCopy.GetMergeHead().IsZero() && slices.ContainsFunc(paths, isUndecided)
+	if isChoice {
+		paths = slices.DeleteFunc(paths, func(path string) bool { return !isEdited(path) })
+	}
+	if len(paths) == 0 {
+		return s.refuseUndecidedMerge(ctx, plan.undecidedPaths)
+	}
+	rescue, err := s.divideVersions(ctx, plan, paths)
 	if err != nil {
 		return err
 	}
@@ -32,18 +55,21 @@ func (s *Session) rescueInPlace(ctx context.Context, branch api.Branch, paths []
 		return err
 	}
 	if len(rescue.superseded) > 0 {
-		if saved, err = s.commitEntries(ctx, saved, rescue.superseded); err != nil {
+		if saved, err = s.commitEntries(ctx, saved, rescue.superseded, rescueSubject); err != nil {
 			return err
 		}
 	}
-	if saved, err = s.commitEntries(ctx, saved, rescue.saved); err != nil {
+	if saved, err = s.commitEntries(ctx, saved, rescue.saved, rescueSubject); err != nil {
 		return err
 	}
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {
 		return err
 	}
+	result.addFiles(paths)
 	tree, err := s.replaceInCommit(ctx, s.workingCopy.Head, rescue.kept)
-	if err == nil {
+	if err == nil && isChoice {
+		err = s.workingCopy.RestoreConflicts(ctx, paths)
+	} else if err == nil {
 		err = s.workingCopy.RestoreFiles(ctx, tree, paths)
 	}
 	if err != nil {
@@ -53,8 +79,52 @@ func (s *Session) rescueInPlace(ctx context.Context, branch api.Branch, paths []
 	return err
 }
 
-// divideVersions keeps the version of HEAD, unless the incoming commit has a later link.
-func (s *Session) divideVersions(ctx context.Context, scope string, paths []string) (conflictRescue, error) {
+// planUnfinishedOperation plans the merge, rebase or cherry-pick that Git has stopped at. Any other has no plan.
+func (s *Session) planUnfinishedOperation(ctx context.Context, scope string) (mergePlan, error) {
+	incoming := s.workingCopy.GetIncomingCommit()
+	if incoming.IsZero() {
+		return mergePlan{}, nil
+	}
+	commit, err := s.workingCopy.ReadCommit(incoming)
+	if err != nil {
+		return mergePlan{}, err
+	}
+	var merge workcopy.Merge
+	switch {
+	case incoming == s.workingCopy.GetMergeHead():
+		merge, err = s.workingCopy.MergeCommits(ctx, s.workingCopy.Head, incoming)
+	case len(commit.Parents) == 0:
+		return mergePlan{}, nil
+	default:
+		merge, err = s.workingCopy.PickCommit(ctx, s.workingCopy.Head, incoming)
+	}
+	if err != nil {
+		return mergePlan{}, err
+	}
+	return s.planMerge(ctx, merge, mergeContext{scope: scope})
+}
+
+// refuseUndecidedMerge refuses to choose between the pushed versions of paths in an unfinished merge.
+func (s *Session) refuseUndecidedMerge(ctx context.Context, paths []string) error {
+	command, err := s.formatAbortCommand(ctx, "merge")
+	if err != nil {
+		return err
+	}
+	source, err := s.workingCopy.FindBranchOf(ctx, s.workingCopy.GetMergeHead(), chain.RescuePrefix)
+	if err != nil {
+		return err
+	}
+	if source == "" {
+		return refuse(CodeMergeConflict,
+			"The merged commits are on no branch of the server, and conflict in "+summarizePaths(paths)+".",
+			"Cancel the merge, and submit those commits on their own branch first:  "+command)
+	}
+	command += " && git causal merge " + explain.QuotePaths(source)
+	return refuseConflicts(mergePlan{undecidedPaths: paths}, MergeOptions{}, command)
+}
+
+// divideVersions keeps the planned version, or that of HEAD where there is none.
+func (s *Session) divideVersions(ctx context.Context, plan mergePlan, paths []string) (conflictRescue, error) {
 	var rescue conflictRescue
 	unmerged, err := s.workingCopy.ListUnmerged(ctx)
 	if err != nil {
@@ -64,33 +134,24 @@ func (s *Session) divideVersions(ctx context.Context, scope string, paths []stri
 	if err != nil {
 		return rescue, err
 	}
-	query := positionQuery{
-		scope:   scope,
-		paths:   paths,
-		commits: []oid.ID{s.workingCopy.Head, s.workingCopy.GetIncomingCommit()},
-	}
-	chains, err := s.findPositions(ctx, query)
+	committed, err := s.workingCopy.LookUpFiles(s.workingCopy.Head, paths)
 	if err != nil {
 		return rescue, err
 	}
+	isPlanned := workcopy.MatchFiles(plan.correctedPaths)
+	isConflict := workcopy.MatchFiles(slices.Concat(plan.stalePaths, plan.undecidedPaths, plan.textConflicts))
 	for index, path := range paths {
-		entries, err := s.workingCopy.LookUpVersions(path, query.commits...)
-		if err != nil {
-			return rescue, err
-		}
-		kept, saved := entries[0], working[index]
+		kept, saved := committed[index], working[index]
 		if conflict, isUnmerged := unmerged[path]; isUnmerged {
 			saved = conflict.Theirs
 		}
-		if chain := chains[index]; !chain.IsMergeable && !query.commits[1].IsZero() {
-			ours, theirs := newVersion(
-				entries[0], chain.Positions[0],
-			), newVersion(
-				entries[1], chain.Positions[1],
-			).AssumeEdit()
-			if !theirs.IsEdit && ours.IsBelow(theirs) {
-				kept, saved = entries[1], entries[0]
-			}
+		planned, err := s.workingCopy.LookUpInTree(plan.Tree, path)
+		if err != nil {
+			return rescue, err
+		}
+		isMerged := !s.workingCopy.GetMergeHead().IsZero() && !isConflict(path)
+		if (isPlanned(path) || isMerged) && !hasSameContent(planned, kept) {
+			kept, saved = planned, kept
 		}
 		rescue.add(kept, saved, working[index], s.workingCopy.HasWorkingMarkers(path))
 	}
@@ -117,12 +178,12 @@ func (s *Session) replaceInCommit(ctx context.Context, commit oid.ID, files []wo
 	return s.workingCopy.ReplaceFiles(ctx, tree, files)
 }
 
-func (s *Session) commitEntries(ctx context.Context, parent oid.ID, files []workcopy.File) (oid.ID, error) {
+func (s *Session) commitEntries(ctx context.Context, parent oid.ID, files []workcopy.File, subject string) (oid.ID, error) {
 	tree, err := s.replaceInCommit(ctx, parent, files)
 	if err != nil {
 		return oid.Zero, err
 	}
-	return s.workingCopy.CreateCommit(ctx, tree, rescueSubject+"\n", parent)
+	return s.workingCopy.CreateCommit(ctx, tree, subject+"\n", parent)
 }
 
 // getContinueCommand returns the next step of a working copy that may be in a conflict or a Git operation.

@@ -166,7 +166,7 @@ func (s *Session) transplantCommits(
 	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool,
 ) (oid.ID, error) {
 	resolve := s.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
-	return s.workingCopy.Transplant(ctx, commit, tip, isOmitted, resolve)
+	return s.workingCopy.Rewrite(ctx, commit, workcopy.Rewriting{Onto: tip, IsOmitted: isOmitted, Resolve: resolve})
 }
 
 // pushInSteps lands the unpushed ancestors of commit on branch, in as few pushes as their locks allow.

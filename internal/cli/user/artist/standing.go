@@ -141,7 +141,8 @@ func (f *assessedFile) applyPosition(position api.Position, chain api.FilePositi
 	isUnhashed := f.change == ChangeUncommitted && (!f.status.IsBaseBehind || f.isUnmerged)
 	f.isEdited, f.lacksHead = position.IsEdit || isUnhashed, position.Index < chain.HeadIndex
 	refusal := chain.Refusal
-	if refusal == nil {
+	// reportWindowsName judges names, also those of uncommitted files.
+	if refusal == nil || refusal.Code == api.CodeInvalid {
 		return
 	}
 	// A later commit can hide the refused edit.

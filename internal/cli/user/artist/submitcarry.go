@@ -40,7 +40,7 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	if err != nil {
 		return result, err
 	}
-	result.commit, err = local.Remove(ctx, result.isPublished)
+	result.commit, err = local.Remove(ctx, result.isPublished, s.newResolver(ctx, local.branch.Scope))
 	if err != nil {
 		return result, err
 	}

@@ -89,7 +89,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
-	ownCommits, err := local.Remove(ctx, isKept)
+	ownCommits, err := local.Remove(ctx, isKept, s.newResolver(ctx, branch.Scope))
 	if err != nil {
 		return err
 	}
@@ -245,18 +245,6 @@ func (s *Session) explainBlockedSync(ctx context.Context, err error, options Loc
 		"You have deleted "+describePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
 		"Take that edit first, and then delete it again:  git restore -- "+
 			explain.QuotePathspecs(blocked.Paths...)+" && "+options.formatCommand())
-}
-
-// updateWorkingCopy puts the unpushed commits on top of target, a pushed commit.
-func (s *Session) updateWorkingCopy(ctx context.Context, scope string, target oid.ID) error {
-	if target.IsZero() {
-		return nil
-	}
-	integrated, err := s.integrate(ctx, scope, s.workingCopy.Head, target)
-	if err != nil {
-		return err
-	}
-	return s.moveBranch(ctx, integrated)
 }
 
 // fetchRevisions downloads the links' commits, and returns their ids by revision.

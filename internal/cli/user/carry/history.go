@@ -21,7 +21,7 @@ type History struct {
 	Tip oid.ID
 	// Files has the latest carried version of each file. It is empty if there is no carry.
 	Files map[filekey.Key]File
-	// IsEdited has the keys of Files that the user's own commits change, or that a merge relies on.
+	// IsEdited has the keys of Files that the user's own commits change.
 	IsEdited map[filekey.Key]bool
 	// Parent is the parent of the oldest commit that is a carry.
 	Parent oid.ID
@@ -56,7 +56,7 @@ func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, err
 		}
 		history.IsEdited[key] = isEdited
 	}
-	return history, history.markMergedCreations(ctx)
+	return history, nil
 }
 
 // listCandidates returns the unpushed commits of tip, parents first, or nothing if none is a carry.

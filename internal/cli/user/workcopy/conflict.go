@@ -96,6 +96,20 @@ func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, paths []string) er
 	return git.Run(context.WithoutCancel(ctx), arguments...)
 }
 
+// RestoreConflicts overwrites each of paths, an unmerged file that only one side has, with that side's version.
+// The conflicts stay in the index.
+func (c *Copy) RestoreConflicts(ctx context.Context, paths []string) error {
+	unmerged, err := c.ListUnmerged(ctx)
+	for index := 0; err == nil && index < len(paths); index++ {
+		side := "--ours"
+		if unmerged[paths[index]].Ours.IsAbsent() {
+			side = "--theirs"
+		}
+		err = c.Git.Run(ctx, "checkout", "--quiet", side, "--", ":(literal)"+paths[index])
+	}
+	return err
+}
+
 // ReadWorkingFiles returns the entries that committing paths would store. With isStored it also stores their blobs.
 func (c *Copy) ReadWorkingFiles(ctx context.Context, paths []string, isStored bool) ([]File, error) {
 	var options []string

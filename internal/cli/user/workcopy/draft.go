@@ -1,116 +1,189 @@
 package workcopy
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
-
-// CarryTrailer precedes the revision whose links a commit carries, in its message.
-const CarryTrailer = "Causal-Carry: "
 
 // Draft describes an unpushed commit, or content that is in no commit.
 type Draft struct {
 	ID      oid.ID
 	Parents []oid.ID
 	Message string
-	// Changes are relative to the first parent.
-	Changes []File
-
-	// isCommit reports a commit of the clone, whose Changes DescribeDrafts computes.
-	isCommit bool
+	// Changes are all differences from the parent with the index BaseParent.
+	Changes    []DraftChange
+	BaseParent int
 }
 
-// ListDrafts returns the unpushed ancestors of tips, parents first, followed by virtual.
-// A tip may be zero or the id of a virtual draft, whose parents are commits of the clone.
-func (c *Copy) ListDrafts(ctx context.Context, tips []oid.ID, virtual []Draft) ([]Draft, error) {
-	tips = slices.Clone(tips)
-	for _, draft := range virtual {
-		tips = slices.DeleteFunc(append(tips, draft.Parents...), func(tip oid.ID) bool { return tip == draft.ID })
-	}
-	tips = slices.DeleteFunc(tips, oid.ID.IsZero)
+// DraftChange is a file in a Draft, with what the server would read from its content.
+type DraftChange struct {
+	File
+	IsOpaque               bool
+	RedirectorTarget, GUID string
+}
+
+// ListDrafts returns the unpushed ancestors of tips, parents first. A tip may be zero.
+func (c *Copy) ListDrafts(ctx context.Context, tips ...oid.ID) ([]Draft, error) {
+	tips = slices.DeleteFunc(slices.Clone(tips), oid.ID.IsZero)
 	if len(tips) == 0 {
-		return virtual, nil
+		return nil, nil
 	}
 	var otherTips []string
 	for _, tip := range tips[1:] {
 		otherTips = append(otherTips, tip.String())
 	}
 	commits, err := c.ListUnpushed(ctx, tips[0], otherTips...)
+	drafts := make([]Draft, len(commits))
+	for index := 0; err == nil && index < len(commits); index++ {
+		drafts[index], err = c.describeCommit(ctx, commits[index])
+	}
+	return drafts, err
+}
+
+func (c *Copy) describeCommit(ctx context.Context, id oid.ID) (Draft, error) {
+	if cached, isCached := c.objects.drafts.Load(id); isCached {
+		return cached.(Draft), nil
+	}
+	commit, err := c.ReadCommit(id)
+	if err != nil {
+		return Draft{}, err
+	}
+	draft, err := c.DescribeTree(ctx, commit.Tree, commit.Parents...)
+	draft.ID, draft.Message = id, commit.Message
+	if err == nil {
+		c.objects.drafts.Store(id, draft)
+	}
+	return draft, err
+}
+
+// DescribeTree returns a draft without an id that has tree and parents. Its changes are from the
+// parent with the fewest, so a merge of a busy trunk is as small as the branch's own work.
+func (c *Copy) DescribeTree(ctx context.Context, tree oid.ID, parents ...oid.ID) (Draft, error) {
+	draft := Draft{Parents: parents}
+	differences, err := c.Diff(ctx, getFirst(parents), tree)
+	for index := 1; err == nil && index < len(parents); index++ {
+		var candidate []Difference
+		candidate, err = c.Diff(ctx, parents[index], tree)
+		if len(candidate) < len(differences) {
+			draft.BaseParent, differences = index, candidate
+		}
+	}
+	if err != nil {
+		return draft, err
+	}
+	files := make([]File, len(differences))
+	for index, difference := range differences {
+		files[index] = difference.New
+	}
+	draft.Changes, err = c.DescribeFiles(ctx, files)
+	return draft, err
+}
+
+// DescribeFiles reads each of files from its blob if the clone has that, and otherwise from the working tree.
+// It downloads nothing: the server has what the clone has not.
+func (c *Copy) DescribeFiles(ctx context.Context, files []File) ([]DraftChange, error) {
+	isReadable, err := c.findReadableBlobs(ctx, files)
 	if err != nil {
 		return nil, err
 	}
-	drafts := make([]Draft, len(commits))
-	for index, id := range commits {
-		commit, err := c.ReadCommit(id)
+	changes := make([]DraftChange, len(files))
+	var unreadablePaths []string
+	for index, file := range files {
+		changes[index].File = file
+		switch {
+		case !file.Mode.IsRegular():
+		case isReadable[file.ID]:
+			err = c.describeBlob(&changes[index])
+		default:
+			unreadablePaths = append(unreadablePaths, file.Path)
+		}
 		if err != nil {
 			return nil, err
 		}
-		drafts[index] = Draft{ID: id, Parents: commit.Parents, Message: commit.Message, isCommit: true}
 	}
-	return slices.Concat(drafts, virtual), nil
+	isInLFS, err := c.findLFSPaths(ctx, unreadablePaths)
+	for index, file := range files {
+		if isStoredInLFS, isUnreadable := isInLFS[file.Path]; isUnreadable {
+			changes[index].IsOpaque = isStoredInLFS || c.IsBinaryOnDisk(file.Path)
+			changes[index].addEvidence(func(maxSize int64) []byte { return c.ReadSmallWorkingFile(file.Path, maxSize) })
+		}
+	}
+	return changes, err
 }
 
-// DescribeDrafts returns drafts with their changes to paths. If a draft deletes one of paths, the result
-// has all changes, because any created file may be the destination of a move. A trailer can carry the
-// delete of a file that is already absent, so it counts as one.
-func (c *Copy) DescribeDrafts(ctx context.Context, drafts []Draft, paths []string) ([]Draft, error) {
-	described, hasDelete := slices.Clone(drafts), false
-	for index, draft := range described {
-		if draft.isCommit {
-			changes, err := c.listChangesTo(paths, getFirst(draft.Parents), draft.ID)
-			if err != nil {
-				return nil, err
-			}
-			described[index].Changes = changes
-		}
-		hasDelete = hasDelete || slices.ContainsFunc(described[index].Changes, File.IsAbsent) ||
-			strings.Contains(draft.Message, CarryTrailer)
-	}
-	for index, draft := range described {
-		if !hasDelete || !draft.isCommit || len(draft.Parents) == 0 {
-			continue
-		}
-		differences, err := c.Diff(ctx, draft.Parents[0], draft.ID)
-		if err != nil {
-			return nil, err
-		}
-		described[index].Changes = make([]File, len(differences))
-		for offset, difference := range differences {
-			described[index].Changes[offset] = difference.New
+// findReadableBlobs returns the blobs of files that are in the clone and not too large to be evidence.
+func (c *Copy) findReadableBlobs(ctx context.Context, files []File) (map[oid.ID]bool, error) {
+	var input strings.Builder
+	for _, file := range files {
+		if file.Mode.IsRegular() {
+			input.WriteString(file.ID.String() + "\n")
 		}
 	}
-	return described, nil
+	if input.Len() == 0 {
+		return nil, nil
+	}
+	blobs, err := c.listSmallBlobs(ctx, input.String(), chain.MaxSidecarSize)
+	isReadable := make(map[oid.ID]bool, len(blobs))
+	for _, blob := range blobs {
+		isReadable[blob] = true
+	}
+	return isReadable, err
 }
 
-// listChangesTo returns the entries of paths in commit that differ in parent. It starts no process.
-func (c *Copy) listChangesTo(paths []string, parent, commit oid.ID) ([]File, error) {
-	var changes []File
-	for _, path := range paths {
-		versions, err := c.LookUpVersions(path, parent, commit)
-		if err != nil {
-			return nil, err
-		}
-		if versions[0].ID != versions[1].ID || versions[0].Mode != versions[1].Mode {
-			changes = append(changes, versions[1])
-		}
-	}
-	return changes, nil
+// listSmallBlobs returns those of the ids in lines that are in the clone and have at most maxSize bytes.
+func (c *Copy) listSmallBlobs(ctx context.Context, lines string, maxSize int) ([]oid.ID, error) {
+	return readIDs(ctx, c.Git.WithInput(lines), "rev-list", "--objects", "--no-object-names", "--missing=allow-any",
+		"--ignore-missing", "--filter=blob:limit="+strconv.Itoa(maxSize+1), "--filter-provided-objects", "--stdin")
 }
 
-// FindOpaqueFiles returns the paths that the local attributes store in LFS, or that are binary on disk.
-func (c *Copy) FindOpaqueFiles(ctx context.Context, paths []string) (map[string]bool, error) {
+func (c *Copy) describeBlob(change *DraftChange) error {
+	content, err := c.objects.read(c.Git, change.ID, object.TypeBlob)
+	pointer, isPointer := lfspointer.Parse(content)
+	change.IsOpaque = isPointer || isBinary(bufio.NewReaderSize(bytes.NewReader(content), binaryProbeSize))
+	change.addEvidence(func(maxSize int64) []byte {
+		if !isPointer {
+			return content
+		}
+		if pointer.Size > maxSize {
+			return nil
+		}
+		stored, _ := os.ReadFile(c.getLFSObjectPath(pointer)) // An object that is not here came from the server.
+		return stored
+	})
+	return err
+}
+
+func (d *DraftChange) addEvidence(readContent func(maxSize int64) []byte) {
+	switch {
+	case evidence.CanBeRedirector(d.Path):
+		d.RedirectorTarget, _ = evidence.ParseRedirector(readContent(evidence.MaxRedirectorSize))
+	case chain.CanHaveGUID(d.Path):
+		d.GUID, _ = evidence.ParseGUID(readContent(chain.MaxSidecarSize))
+	}
+}
+
+// findLFSPaths has, for each of paths, whether the local attributes store it in LFS.
+func (c *Copy) findLFSPaths(ctx context.Context, paths []string) (map[string]bool, error) {
 	if len(paths) == 0 {
 		return nil, nil
 	}
 	output, err := c.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "filter")
-	isOpaque := map[string]bool{}
+	isInLFS := map[string]bool{}
 	// Each path has a record of the form (path, attribute, value).
 	for fields := range slices.Chunk(gitcli.SplitFields(output), 3) {
-		isOpaque[fields[0]] = fields[len(fields)-1] == "lfs" || c.IsBinaryOnDisk(fields[0])
+		isInLFS[fields[0]] = fields[len(fields)-1] == "lfs"
 	}
-	return isOpaque, err
+	return isInLFS, err
 }

@@ -245,29 +245,15 @@ func (c *Copy) ListEditedPaths(ctx context.Context, base, tip oid.ID) ([]string,
 	if commit, err := c.ReadCommit(tip); err != nil || getFirst(commit.Parents) == base {
 		return nil, err
 	}
-	return c.ListPathsOfLine(ctx, base, tip)
-}
-
-// ListPathsOfLine is ListEditedPaths for any number of commits.
-func (c *Copy) ListPathsOfLine(ctx context.Context, base, tip oid.ID) ([]string, error) {
 	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
 		"--first-parent", "--no-merges", base.String()+".."+tip.String(), "--")
 	return gitcli.SplitFields(output), err
 }
 
-// ListPathsOfMergedHistory returns the paths that any commit in base..tip changes relative to
-// any parent. It returns nothing if those commits are all unpushed and none is a merge.
-func (c *Copy) ListPathsOfMergedHistory(ctx context.Context, base, tip oid.ID) ([]string, error) {
+// ListChangedPaths returns the paths that any commit in base..tip changes relative to any parent.
+func (c *Copy) ListChangedPaths(ctx context.Context, base, tip oid.ID) ([]string, error) {
 	if base == tip || base.IsZero() {
 		return nil, nil
-	}
-	commits, err := c.listCommits(ctx, tip.String(), "^"+base.String())
-	if err != nil {
-		return nil, err
-	}
-	line, err := c.ListUnpushed(ctx, tip, "--max-parents=1", "^"+base.String())
-	if err != nil || len(line) == len(commits) {
-		return nil, err
 	}
 	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
 		"--diff-merges=separate", base.String()+".."+tip.String(), "--")

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/git/lfspointer"
@@ -24,7 +23,6 @@ func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
 	if err != nil {
 		return err
 	}
-	storage := c.getLFSDirectory()
 	// The oldest commit's objects go first. If the upload quota ends the transfer, that commit can be pushed alone.
 	var objectIDs []string
 	for _, blob := range blobs {
@@ -34,7 +32,7 @@ func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
 		}
 		// An object that is not here came from the server, which refuses the push otherwise.
 		if pointer, isPointer := lfspointer.Parse(content); isPointer {
-			if _, err := os.Stat(filepath.Join(storage, "objects", pointer.OID[:2], pointer.OID[2:4], pointer.OID)); err == nil {
+			if _, err := os.Stat(c.getLFSObjectPath(pointer)); err == nil {
 				objectIDs = append(objectIDs, pointer.OID)
 			}
 		}
@@ -45,6 +43,10 @@ func (c *Copy) UploadLFSObjects(ctx context.Context, tip oid.ID) error {
 		}
 	}
 	return nil
+}
+
+func (c *Copy) getLFSObjectPath(pointer lfspointer.Pointer) string {
+	return filepath.Join(c.getLFSDirectory(), "objects", pointer.OID[:2], pointer.OID[2:4], pointer.OID)
 }
 
 // listNewSmallBlobs returns the blobs that unpushed commits add, that are in the
@@ -66,6 +68,5 @@ func (c *Copy) listNewSmallBlobs(ctx context.Context, tip oid.ID) ([]oid.ID, err
 			input.WriteString(difference.New.ID.String() + "\n")
 		}
 	}
-	return readIDs(ctx, c.Git.WithInput(input.String()), "rev-list", "--objects", "--no-object-names", "--missing=allow-any", "--ignore-missing",
-		"--filter=blob:limit="+strconv.Itoa(lfspointer.MaxSize+1), "--filter-provided-objects", "--stdin")
+	return c.listSmallBlobs(ctx, input.String(), lfspointer.MaxSize)
 }

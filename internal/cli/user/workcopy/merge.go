@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -34,8 +33,11 @@ type Merge struct {
 	Tree      oid.ID
 	Conflicts []string
 
-	// IsCherryPick reports that Base is the parent of Ours, and need not be an ancestor of Theirs.
+	// IsCherryPick reports that Base is the parent of Theirs, and that the result has only the parent Ours.
 	IsCherryPick bool
+	// IsCommitted reports that Tree is the user's result. Resolved are the paths that the user resolved or changed.
+	IsCommitted bool
+	Resolved    []string
 }
 
 // mergeTrees returns Git's merge of two commits and the paths with conflicts.
@@ -63,6 +65,28 @@ func (c *Copy) MergeCommits(ctx context.Context, ours, theirs oid.ID) (merge Mer
 	return merge, err
 }
 
+// PickCommit applies the change of commit, which has a parent, to onto without changing the working tree.
+func (c *Copy) PickCommit(ctx context.Context, onto, commit oid.ID) (Merge, error) {
+	original, err := c.ReadCommit(commit)
+	if err != nil {
+		return Merge{}, err
+	}
+	ontoTree, err := c.GetTreeID(onto)
+	if err != nil {
+		return Merge{}, err
+	}
+	// A sibling of the commit makes its parent the merge base, which "git
+	// merge-tree" has no option for before Git 2.40.
+	sibling, err := c.CopyCommit(ctx, original, ontoTree, original.Parents[0])
+	if err != nil {
+		return Merge{}, err
+	}
+	merge, err := c.MergeCommits(ctx, sibling, commit)
+	// The sibling has the tree of onto, but only onto has its positions.
+	merge.Base, merge.Ours, merge.IsCherryPick = original.Parents[0], onto, true
+	return merge, err
+}
+
 // removeDisplacedFiles undoes Git's renaming of a file to "PATH~COMMIT" where it meets a
 // directory or a symbolic link, and reports the conflict at PATH instead.
 func (c *Copy) removeDisplacedFiles(ctx context.Context, merge *Merge) (err error) {
@@ -76,62 +100,6 @@ func (c *Copy) removeDisplacedFiles(ctx context.Context, merge *Merge) (err erro
 	}
 	merge.Tree, err = c.ReplaceFiles(ctx, merge.Tree, displaced)
 	return err
-}
-
-// ListAffectedPaths returns, in order and in one spelling, the paths for which the merge had a
-// choice to make, and those to which a detected rename took a change.
-func (c *Copy) ListAffectedPaths(ctx context.Context, merge Merge) ([]string, error) {
-	choices, err := c.Diff(ctx, merge.Base, merge.Ours)
-	if err != nil {
-		return nil, err
-	}
-	// A cherry-pick leaves alone what only the other side changed, however much that is.
-	if merge.IsCherryPick {
-		creations, err := c.listCompetingCreations(ctx, merge, choices)
-		if err != nil {
-			return nil, err
-		}
-		choices = append(choices, creations...)
-	} else {
-		differences, err := c.Diff(ctx, merge.Ours, merge.Theirs)
-		if err != nil {
-			return nil, err
-		}
-		// A file that both sides deleted does not differ, but may have been moved to two paths.
-		deletes := slices.DeleteFunc(choices, func(choice Difference) bool { return !choice.New.IsAbsent() })
-		choices = slices.Concat(deletes, differences)
-	}
-	results, err := c.Diff(ctx, merge.Theirs, merge.Tree)
-	if err != nil {
-		return nil, err
-	}
-	pathsByKey := map[filekey.Key]string{}
-	for _, difference := range slices.Concat(choices, results) {
-		pathsByKey[filekey.FromPath(difference.New.Path)] = difference.New.Path
-	}
-	for _, path := range merge.Conflicts {
-		pathsByKey[filekey.FromPath(path)] = path
-	}
-	return slices.Sorted(maps.Values(pathsByKey)), nil
-}
-
-// listCompetingCreations returns the files that Theirs has created, if it also lacks one that ourChanges
-// delete. A squash of the moves f to g to h does not change g, yet must remove it from a side that has it.
-func (c *Copy) listCompetingCreations(ctx context.Context, merge Merge, ourChanges []Difference) ([]Difference, error) {
-	for _, change := range ourChanges {
-		if !change.New.IsAbsent() {
-			continue
-		}
-		theirs, err := c.LookUpFile(merge.Theirs, change.New.Path)
-		if err != nil {
-			return nil, err
-		}
-		if theirs.IsAbsent() {
-			theirChanges, err := c.Diff(ctx, merge.Base, merge.Theirs)
-			return slices.DeleteFunc(theirChanges, func(change Difference) bool { return !change.Old.IsAbsent() }), err
-		}
-	}
-	return nil, nil
 }
 
 // CheckStartMerge returns a *BlockedError for the uncommitted changes that are in
@@ -149,10 +117,10 @@ func (c *Copy) CheckStartMerge(ctx context.Context, resolvedPaths []string) erro
 	return err
 }
 
-// StartMerge repeats draft, a merge whose first parent is HEAD, in the working tree and
+// StartMerge repeats draft, a merge or squash of theirs whose first parent is HEAD, in the working tree and
 // leaves textConflicts to the user. It overwrites resolvedPaths and Git's other conflicts
 // with draft's content, so CheckStartMerge must have accepted resolvedPaths.
-func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, textConflicts []string) error {
+func (c *Copy) StartMerge(ctx context.Context, draft, theirs oid.ID, resolvedPaths, textConflicts []string) error {
 	commit, err := c.ReadCommit(draft)
 	if err != nil {
 		return err
@@ -161,12 +129,23 @@ func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, text
 	// It then asks the server for that blob, and fails without a change. The next attempt finds it.
 	for attempt := 0; attempt < 2 && c.GetOperationInProgress() != "merge"; attempt++ {
 		err = c.withLineDriver().Run(ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore",
-			"--message="+commit.Message, commit.Parents[1].String())
+			"--message="+commit.Message, theirs.String())
 	}
 	if c.GetOperationInProgress() != "merge" {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx)
+	if len(commit.Parents) == 1 {
+		// "git merge --squash" ignores --message, so a merge becomes a squash by forgetting its second parent.
+		err = c.Git.Run(ctx, "merge", "--quit")
+		if err != nil {
+			return err
+		}
+		err = os.WriteFile(filepath.Join(c.gitDirectory, "SQUASH_MSG"), []byte(commit.Message), 0o666)
+		if err != nil {
+			return err
+		}
+	}
 	unmerged, err := c.ListUnmerged(ctx)
 	if err != nil {
 		return err
@@ -176,20 +155,31 @@ func (c *Copy) StartMerge(ctx context.Context, draft oid.ID, resolvedPaths, text
 }
 
 // ConflictError reports paths that both local and pushed commits change.
-type ConflictError struct{ Paths []string }
+type ConflictError struct {
+	Paths []string
+	// StalePaths are those of Paths whose unpushed change cannot land, whichever side the user chooses.
+	StalePaths []string
+}
 
 // Error lists the paths.
 func (e *ConflictError) Error() string {
 	return "local commits conflict with pushed ones in " + strings.Join(e.Paths, ", ")
 }
 
-// Resolver returns the tree that a merge should have, or a *ConflictError.
-type Resolver func(Merge) (tree oid.ID, err error)
+// Resolver returns the result that a merge should have, or a *ConflictError.
+type Resolver func(Merge) (Resolution, error)
+
+// Resolution is the tree of a merge, and the revisions that its message must name in Causal-Carry trailers.
+type Resolution struct {
+	Tree             oid.ID
+	CarriedRevisions []string
+	// IsSquash reports that the commit must not have Theirs as a parent.
+	IsSquash bool
+}
 
 // Integrate returns a commit that has the changes of local and descends from
 // the pushed commit target, without moving any ref. It rebases a linear series of
-// unpushed commits and merges anything else. resolve decides each step, in
-// which Ours is the local side.
+// unpushed commits and merges anything else. resolve decides each step.
 func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Resolver) (oid.ID, error) {
 	base, err := c.FindMergeBase(ctx, local, target)
 	switch {
@@ -209,73 +199,26 @@ func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Reso
 		return oid.Zero, err
 	}
 	if len(unpushed) == len(commits) {
-		return c.rebase(ctx, local, target, commits, resolve)
-	}
-	tree, err := c.resolveMerge(ctx, local, target, resolve)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return c.CreateCommit(ctx, tree, "Merge the pushed commits of "+c.Branch+"\n", local, target)
-}
-
-// resolveMerge returns the tree that resolve gives the merge of theirs into ours.
-func (c *Copy) resolveMerge(ctx context.Context, ours, theirs oid.ID, resolve Resolver) (oid.ID, error) {
-	merge, err := c.MergeCommits(ctx, ours, theirs)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return resolve(merge)
-}
-
-func (c *Copy) rebase(ctx context.Context, local, target oid.ID, commits []oid.ID, resolve Resolver) (oid.ID, error) {
-	submitted, err := c.listSubmitted(ctx, local, target)
-	if err != nil {
-		return oid.Zero, err
-	}
-	tip := target
-	for _, id := range commits {
-		if !slices.Contains(submitted, id.String()) {
-			if tip, err = c.cherryPick(ctx, id, resolve, tip); err != nil {
-				return oid.Zero, err
-			}
+		isSubmitted, err := c.findSubmitted(ctx, local, target)
+		if err != nil {
+			return oid.Zero, err
 		}
+		return c.Rewrite(ctx, local, Rewriting{Commits: commits, Onto: target, IsOmitted: isSubmitted, Resolve: resolve})
 	}
-	return tip, nil
+	merge, err := c.MergeCommits(ctx, local, target)
+	if err != nil {
+		return oid.Zero, err
+	}
+	resolution, err := resolve(merge)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.CommitResolution(ctx, merge, resolution, "Merge the pushed commits of "+c.Branch+"\n")
 }
 
-// cherryPick returns a commit with parents that changes parents[0] as id changes its own first parent.
-func (c *Copy) cherryPick(ctx context.Context, id oid.ID, resolve Resolver, parents ...oid.ID) (oid.ID, error) {
-	onto := parents[0]
-	original, err := c.ReadCommit(id)
-	if err != nil {
-		return oid.Zero, err
-	}
-	ontoTree, err := c.GetTreeID(onto)
-	if err != nil {
-		return oid.Zero, err
-	}
-	// A sibling of the commit makes its parent the merge base, which "git
-	// merge-tree" has no option for before Git 2.40.
-	sibling, err := c.CopyCommit(ctx, original, ontoTree, original.Parents[0])
-	if err != nil {
-		return oid.Zero, err
-	}
-	merge, err := c.MergeCommits(ctx, id, sibling)
-	if err != nil {
-		return oid.Zero, err
-	}
-	// The sibling has the tree of onto, but only onto has its positions.
-	merge.Base, merge.Theirs, merge.IsCherryPick = original.Parents[0], onto, true
-	tree, err := resolve(merge)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return c.copyUnlessEmptied(ctx, original, tree, parents)
-}
-
-// listSubmitted returns the local commits of which target has a rebuilt copy:
+// findSubmitted returns the local commits of which target has a rebuilt copy:
 // one with the same patch, author, date and subject.
-func (c *Copy) listSubmitted(ctx context.Context, local, target oid.ID) ([]string, error) {
+func (c *Copy) findSubmitted(ctx context.Context, local, target oid.ID) (map[oid.ID]bool, error) {
 	output, err := c.Git.Read(
 		ctx, "rev-list", "--no-commit-header", "--cherry-mark", "--format=%m %H %at %ae %s",
 		local.String()+"..."+target.String(),
@@ -285,20 +228,24 @@ func (c *Copy) listSubmitted(ctx context.Context, local, target oid.ID) ([]strin
 	}
 	// The mark "=" does not tell the sides apart, so a match is an identity
 	// with two commits. The pushed one is harmless in the result.
-	commitsByIdentity := map[string][]string{}
+	commitsByIdentity := map[string][]oid.ID{}
 	for line := range strings.Lines(output + "\n") {
 		if rest, isEquivalent := strings.CutPrefix(line, "= "); isEquivalent {
-			id, identity, _ := strings.Cut(rest, " ")
+			idText, identity, _ := strings.Cut(rest, " ")
+			id, err := oid.Parse(idText)
+			if err != nil {
+				return nil, err
+			}
 			commitsByIdentity[identity] = append(commitsByIdentity[identity], id)
 		}
 	}
-	var submitted []string
+	isSubmitted := map[oid.ID]bool{}
 	for _, ids := range commitsByIdentity {
-		if len(ids) == 2 {
-			submitted = append(submitted, ids...)
+		for _, id := range ids {
+			isSubmitted[id] = len(ids) == 2
 		}
 	}
-	return submitted, nil
+	return isSubmitted, nil
 }
 
 // AddLocalAttribute appends line to the clone's own attributes file, unless that has it.

@@ -25,8 +25,8 @@ type objectReader struct {
 	requests  io.WriteCloser
 	responses *bufio.Reader
 
-	// commits and trees cache decoded objects by id.
-	commits, trees sync.Map
+	// commits, trees and drafts cache decoded objects by id.
+	commits, trees, drafts sync.Map
 }
 
 func (r *objectReader) start(git gitcli.Runner) error {

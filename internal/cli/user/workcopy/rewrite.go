@@ -3,156 +3,276 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
-// CreateCommit stores a commit by the current user, without moving any ref.
-func (c *Copy) CreateCommit(ctx context.Context, tree oid.ID, message string, parents ...oid.ID) (oid.ID, error) {
-	arguments := []string{"commit-tree", tree.String()}
-	for _, parent := range parents {
-		arguments = append(arguments, "-p", parent.String())
-	}
-	return readID(ctx, c.Git.WithInput(message), arguments...)
+// Rewriting describes a copy of unpushed history. Equal inputs give equal commits.
+type Rewriting struct {
+	// Commits are the commits to copy, parents first. If it is nil, they are all unpushed ancestors of the tip.
+	Commits []oid.ID
+	// Onto, if set, replaces each other commit that it contains.
+	Onto oid.ID
+	// Replacements maps further commits to theirs.
+	Replacements map[oid.ID]oid.ID
+	// IsOmitted has the commits to leave out. It has no effect on merges.
+	IsOmitted map[oid.ID]bool
+	// DroppedPaths lose the changes that the commits make themselves. A merge still combines its parents' versions.
+	DroppedPaths []string
+	// Messages replaces the messages of commits, and keeps those commits even if they lose all changes.
+	Messages map[oid.ID]string
+	// Note, if set, is appended to each message, and is the only change: every copy keeps its tree.
+	Note string
+	// Resolve decides each commit whose new parents have other versions of its files, and each repeated merge.
+	Resolve Resolver
+	// RepairsMerges also repeats the merges whose parents stay.
+	RepairsMerges bool
 }
 
-// CopyCommit stores a commit with the author and message of original.
-func (c *Copy) CopyCommit(ctx context.Context, original *object.Commit, tree oid.ID, parents ...oid.ID) (oid.ID, error) {
-	copied := *original
-	copied.Tree, copied.Parents = tree, parents
-	ids, err := c.writeObjects(ctx, object.TypeCommit, copied.Encode())
-	if err != nil {
-		return oid.Zero, err
-	}
-	return ids[0], nil
+// rewriter is the state of one Rewrite.
+type rewriter struct {
+	Rewriting
+	workingCopy *Copy
+	copies      map[oid.ID]oid.ID
 }
 
-// RemoveEdits returns a copy of tip in which no unpushed commit changes paths.
-// Commits that changed nothing else are dropped. Merges take their first
-// parent's content.
-func (c *Copy) RemoveEdits(ctx context.Context, tip oid.ID, paths []string) (oid.ID, error) {
-	commits, err := c.ListUnpushed(ctx, tip)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return c.rewrite(ctx, tip, commits, rewriting{copies: map[oid.ID]oid.ID{}, paths: paths, dropsChanges: true})
-}
-
-// AnnotateUnpushed returns a copy of tip in which each unpushed commit's message
-// ends with note, so that the two histories share no unpushed commit.
-func (c *Copy) AnnotateUnpushed(ctx context.Context, tip oid.ID, note string) (oid.ID, error) {
-	commits, err := c.ListUnpushed(ctx, tip)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return c.rewrite(ctx, tip, commits, rewriting{copies: map[oid.ID]oid.ID{}, messageSuffix: "\n" + note + "\n"})
-}
-
-// ReplaceCommit returns a copy of tip that has replacement in place of its
-// ancestor original. Each descendant inherits the differences between the two,
-// except in the files that it changes itself.
-func (c *Copy) ReplaceCommit(ctx context.Context, tip, original, replacement oid.ID) (oid.ID, error) {
-	commits, err := c.listCommits(ctx, "--ancestry-path", original.String()+".."+tip.String())
-	if err != nil {
-		return oid.Zero, err
-	}
-	differences, err := c.Diff(ctx, original, replacement)
-	if err != nil {
-		return oid.Zero, err
-	}
-	paths := make([]string, len(differences))
-	for index, difference := range differences {
-		paths[index] = difference.New.Path
-	}
-	return c.rewrite(ctx, tip, commits, rewriting{copies: map[oid.ID]oid.ID{original: replacement}, paths: paths})
-}
-
-// rewriting describes how to copy a series of commits.
-type rewriting struct {
-	// copies maps each commit to its replacement so far.
-	copies map[oid.ID]oid.ID
-	// paths are the files that a copy takes from its new first parent, unless
-	// the commit changes them itself.
-	paths []string
-	// dropsChanges takes them from that parent in any case.
-	dropsChanges  bool
-	messageSuffix string
-}
-
-// rewrite copies commits, which are listed parents first, and returns the copy of tip.
-func (c *Copy) rewrite(ctx context.Context, tip oid.ID, commits []oid.ID, plan rewriting) (oid.ID, error) {
-	for _, id := range commits {
-		var err error
-		if plan.copies[id], err = c.rewriteCommit(ctx, id, plan); err != nil {
+// Rewrite returns the copy of tip, and moves no ref. A commit that loses all of its changes is left out.
+func (c *Copy) Rewrite(ctx context.Context, tip oid.ID, rewriting Rewriting) (_ oid.ID, err error) {
+	r := rewriter{Rewriting: rewriting, workingCopy: c, copies: map[oid.ID]oid.ID{}}
+	maps.Copy(r.copies, r.Replacements)
+	if r.Commits == nil {
+		r.Commits, err = c.ListUnpushed(ctx, tip)
+		if err != nil {
 			return oid.Zero, err
 		}
 	}
-	return cmp.Or(plan.copies[tip], tip), nil
+	for _, id := range r.Commits {
+		r.copies[id], err = r.copyCommit(ctx, id)
+		if err != nil {
+			return oid.Zero, err
+		}
+	}
+	return r.findCopy(ctx, tip)
 }
 
-func (c *Copy) rewriteCommit(ctx context.Context, id oid.ID, plan rewriting) (oid.ID, error) {
+func (r rewriter) findCopy(ctx context.Context, commit oid.ID) (oid.ID, error) {
+	if copied, isCopied := r.copies[commit]; isCopied || r.Onto.IsZero() {
+		return cmp.Or(copied, commit), nil
+	}
+	isContained, err := r.workingCopy.IsAncestor(ctx, commit, r.Onto)
+	if isContained {
+		return r.Onto, nil
+	}
+	return commit, err
+}
+
+func (r rewriter) copyCommit(ctx context.Context, id oid.ID) (oid.ID, error) {
+	original, err := r.workingCopy.ReadCommit(id)
+	if err != nil {
+		return oid.Zero, err
+	}
+	copied := *original
+	copied.Message = cmp.Or(r.Messages[id], original.Message) + r.Note
+	copied.Parents = make([]oid.ID, len(original.Parents))
+	for index, parent := range original.Parents {
+		copied.Parents[index], err = r.findCopy(ctx, parent)
+		if err != nil {
+			return oid.Zero, err
+		}
+	}
+	var equivalent oid.ID
+	switch {
+	case r.Note != "":
+	case len(copied.Parents) == 1 && r.IsOmitted[id]:
+		return copied.Parents[0], nil
+	case len(copied.Parents) == 2:
+		equivalent, err = r.repeatMerge(ctx, original, &copied)
+	default:
+		equivalent, err = r.repeatChanges(ctx, id, original, &copied)
+	}
+	if err != nil || !equivalent.IsZero() {
+		return equivalent, err
+	}
+	hasSameParents := slices.Equal(copied.Parents, original.Parents)
+	if hasSameParents && copied.Tree == original.Tree && copied.Message == original.Message {
+		return id, nil
+	}
+	return r.workingCopy.CopyCommit(ctx, &copied, copied.Tree, copied.Parents...)
+}
+
+// repeatChanges sets the tree of copied so that it changes its first parent as original does.
+// It returns that parent if no change is left. A commit that never had one is kept for its trailers.
+func (r rewriter) repeatChanges(ctx context.Context, id oid.ID, original, copied *object.Commit) (oid.ID, error) {
+	c, oldParent, newParent := r.workingCopy, getFirst(original.Parents), getFirst(copied.Parents)
+	unchanged, err := c.LookUpFiles(oldParent, r.DroppedPaths)
+	if err != nil {
+		return oid.Zero, err
+	}
+	copied.Tree, err = c.ReplaceFiles(ctx, original.Tree, unchanged)
+	if err == nil && oldParent != newParent {
+		copied.Tree, err = r.rebaseTree(ctx, id, copied.Tree, oldParent, newParent)
+	}
+	if err != nil || len(copied.Parents) != 1 || r.Messages[id] != "" {
+		return oid.Zero, err
+	}
+	oldParentTree, err := c.GetTreeID(oldParent)
+	if err != nil || original.Tree == oldParentTree {
+		return oid.Zero, err
+	}
+	return c.findCommitWithTree(copied.Tree, newParent)
+}
+
+// rebaseTree applies the change from oldParent to tree, made by the commit id, to newParent. It needs no Resolver
+// if the parents differ only in other files, unless newParent has pushed work, which may undo an edit of those files.
+func (r rewriter) rebaseTree(ctx context.Context, id, tree, oldParent, newParent oid.ID) (oid.ID, error) {
+	c := r.workingCopy
+	if r.Onto.IsZero() {
+		inherited, isDisjoint, err := c.listInheritedFiles(ctx, tree, oldParent, newParent)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if isDisjoint {
+			return c.ReplaceFiles(ctx, tree, inherited)
+		}
+	}
 	original, err := c.ReadCommit(id)
 	if err != nil {
 		return oid.Zero, err
 	}
-	var parents []oid.ID
-	for _, parent := range original.Parents {
-		if copied := cmp.Or(plan.copies[parent], parent); !slices.Contains(parents, copied) {
-			parents = append(parents, copied)
-		}
-	}
-	var inherited []File
-	for _, path := range plan.paths {
-		versions, err := c.LookUpVersions(path, id, getFirst(original.Parents), getFirst(parents))
+	if tree != original.Tree || len(original.Parents) > 1 {
+		id, err = c.CopyCommit(ctx, original, tree, oldParent)
 		if err != nil {
 			return oid.Zero, err
 		}
-		if plan.dropsChanges || versions[0].ID == versions[1].ID {
-			inherited = append(inherited, versions[2])
-		}
 	}
-	tree, err := c.ReplaceFiles(ctx, original.Tree, inherited)
-	if err != nil || (tree == original.Tree && slices.Equal(parents, original.Parents) && plan.messageSuffix == "") {
-		return id, err
+	merge, err := c.PickCommit(ctx, newParent, id)
+	if err != nil {
+		return oid.Zero, err
 	}
-	annotated := *original
-	annotated.Message += plan.messageSuffix
-	return c.copyUnlessEmptied(ctx, &annotated, tree, parents)
+	resolution, err := r.Resolve(merge)
+	return resolution.Tree, err
 }
 
-func getFirst(ids []oid.ID) oid.ID {
-	if len(ids) == 0 {
-		return oid.Zero
+// listInheritedFiles returns the files that newParent changes, and whether tree leaves all of them as oldParent has them.
+func (c *Copy) listInheritedFiles(
+	ctx context.Context, tree, oldParent, newParent oid.ID,
+) (files []File, isDisjoint bool, err error) {
+	differences, err := c.Diff(ctx, oldParent, newParent)
+	if err != nil {
+		return nil, false, err
 	}
-	return ids[0]
+	for _, difference := range differences {
+		current, err := c.LookUpInTree(tree, difference.Old.Path)
+		if err != nil || current != difference.Old {
+			return nil, false, err
+		}
+		files = append(files, difference.New)
+	}
+	return files, true, nil
 }
 
-// LookUpVersions returns the file at path in each of commits.
-func (c *Copy) LookUpVersions(path string, commits ...oid.ID) ([]File, error) {
-	versions := make([]File, len(commits))
-	for index, commit := range commits {
-		var err error
-		if versions[index], err = c.LookUpFile(commit, path); err != nil {
-			return nil, err
-		}
+// repeatMerge sets the tree and message of copied to those of a new merge of its parents, with the user's
+// resolutions from original. It returns a parent that makes the merge unnecessary, if there is one.
+func (r rewriter) repeatMerge(ctx context.Context, original, copied *object.Commit) (oid.ID, error) {
+	c, hasSameParents := r.workingCopy, slices.Equal(original.Parents, copied.Parents)
+	if hasSameParents && !r.RepairsMerges {
+		return oid.Zero, nil
 	}
-	return versions, nil
+	merge, err := c.repeatResolutions(ctx, original, copied.Parents, MatchFiles(r.DroppedPaths))
+	if err != nil {
+		return oid.Zero, err
+	}
+	resolution, err := r.Resolve(merge)
+	copied.Tree, copied.Message = resolution.Tree, AddCarryTrailers(copied.Message, resolution.CarriedRevisions)
+	switch {
+	case err != nil:
+	case resolution.IsSquash || (!hasSameParents && merge.Base == merge.Theirs):
+		copied.Parents = copied.Parents[:1]
+		return c.findCommitWithTree(copied.Tree, merge.Ours)
+	case !hasSameParents && merge.Base == merge.Ours && !hasCarryTrailer(copied.Message):
+		return c.findCommitWithTree(copied.Tree, merge.Theirs)
+	}
+	return oid.Zero, err
 }
 
-// copyUnlessEmptied returns the only parent in place of a copy that has lost
-// all of its changes. A commit that never had any is kept for its trailers.
-func (c *Copy) copyUnlessEmptied(ctx context.Context, original *object.Commit, tree oid.ID, parents []oid.ID) (oid.ID, error) {
-	if len(parents) == 1 {
-		newParentTree, newError := c.GetTreeID(parents[0])
-		oldParentTree, oldError := c.GetTreeID(getFirst(original.Parents))
-		if err := cmp.Or(newError, oldError); err != nil {
-			return oid.Zero, err
-		}
-		if tree == newParentTree && original.Tree != oldParentTree {
-			return parents[0], nil
+// findCommitWithTree returns commit if it has tree, and otherwise zero.
+func (c *Copy) findCommitWithTree(tree, commit oid.ID) (oid.ID, error) {
+	actual, err := c.GetTreeID(commit)
+	if err != nil || actual != tree {
+		return oid.Zero, err
+	}
+	return commit, nil
+}
+
+// repeatResolutions merges parents, and applies what the committed merge original changed in Git's own result.
+func (c *Copy) repeatResolutions(
+	ctx context.Context, original *object.Commit, parents []oid.ID, isDropped func(string) bool,
+) (Merge, error) {
+	old, err := c.MergeCommits(ctx, original.Parents[0], original.Parents[1])
+	if err != nil {
+		return Merge{}, err
+	}
+	merge := old
+	if !slices.Equal(parents, original.Parents) {
+		merge, err = c.MergeCommits(ctx, parents[0], parents[1])
+		if err != nil {
+			return Merge{}, err
 		}
 	}
-	return c.CopyCommit(ctx, original, tree, parents...)
+	paths, err := c.ListDifferentPaths(ctx, old.Tree, original.Tree)
+	if err != nil {
+		return Merge{}, err
+	}
+	var files []File
+	var conflicts []string
+	for _, path := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(paths, old.Conflicts)))) {
+		if isDropped(path) {
+			continue
+		}
+		file, isApplied, err := c.repeatResolution(ctx, path, original.Tree, old, merge)
+		if err != nil {
+			return Merge{}, err
+		}
+		if isApplied {
+			files, merge.Resolved = append(files, file), append(merge.Resolved, path)
+		} else {
+			conflicts = append(conflicts, path)
+		}
+	}
+	merge.IsCommitted = true
+	merge.Conflicts = append(slices.DeleteFunc(slices.Clone(merge.Conflicts), MatchFiles(merge.Resolved)), conflicts...)
+	merge.Tree, err = c.ReplaceFiles(ctx, merge.Tree, files)
+	if slices.Equal(parents, original.Parents) && !slices.ContainsFunc(paths, isDropped) {
+		merge.Tree = original.Tree // This also keeps a change of letter case.
+	}
+	return merge, err
+}
+
+// repeatResolution returns the version of path in merge that corresponds to its version in committedTree,
+// the user's result of old. A resolution to one side follows that side.
+func (c *Copy) repeatResolution(
+	ctx context.Context, path string, committedTree oid.ID, old, merge Merge,
+) (_ File, isApplied bool, _ error) {
+	sides, err := c.LookUpVersions(path, old.Ours, old.Theirs, merge.Ours, merge.Theirs)
+	if err != nil {
+		return File{}, false, err
+	}
+	results := make([]File, 3)
+	for index, tree := range []oid.ID{committedTree, old.Tree, merge.Tree} {
+		results[index], err = c.LookUpInTree(tree, path)
+		if err != nil {
+			return File{}, false, err
+		}
+	}
+	oldSides, newSides, committed := sides[:2], sides[2:], results[0]
+	if side := slices.Index(oldSides, committed); side >= 0 {
+		return newSides[side], true, nil
+	}
+	if slices.Equal(oldSides, newSides) {
+		return committed, true, nil
+	}
+	return c.MergeFile(ctx, results[1].ID, committed, results[2])
 }

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -223,6 +224,9 @@ func parseFile(path, modeText, idText string) (File, error) {
 	return File{Path: path, Mode: object.Mode(mode), ID: id}, cmp.Or(modeError, idError)
 }
 
+// ErrDirectoryClash reports an edit of a tree that would give one name to a file and a directory.
+var ErrDirectoryClash = errors.New("a file and a directory would have the same name")
+
 // editTree applies files to root by their exact paths.
 // It reads only the trees on their paths, and no blob.
 func (c *Copy) editTree(ctx context.Context, root oid.ID, files []File) (oid.ID, error) {
@@ -254,7 +258,7 @@ func (c *Copy) editSubtree(id oid.ID, files []File, contents *[][]byte) (oid.ID,
 		case isNested:
 			nestedFiles[name] = append(nestedFiles[name], File{Path: rest, Mode: file.Mode, ID: file.ID})
 		case entries[name].Mode == object.ModeTree && file.Mode != 0:
-			return oid.Zero, fmt.Errorf("file %q would replace a directory", name)
+			return oid.Zero, fmt.Errorf("%q: %w", name, ErrDirectoryClash)
 		case file.Mode != 0:
 			entries[name] = object.TreeEntry{Mode: file.Mode, Name: []byte(name), ID: file.ID}
 		case entries[name].Mode != object.ModeTree:
@@ -263,7 +267,7 @@ func (c *Copy) editSubtree(id oid.ID, files []File, contents *[][]byte) (oid.ID,
 	}
 	for name, nested := range nestedFiles {
 		if mode := entries[name].Mode; mode != 0 && mode != object.ModeTree {
-			return oid.Zero, fmt.Errorf("directory %q would replace a file", name)
+			return oid.Zero, fmt.Errorf("%q: %w", name, ErrDirectoryClash)
 		}
 		subtree, err := c.editSubtree(entries[name].ID, nested, contents)
 		if err != nil {

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -91,9 +93,16 @@ func (c *Copy) FindUnmergeable(ctx context.Context, paths []string) (map[string]
 	// Each path has three records of the form (path, attribute, value).
 	for fields := range slices.Chunk(gitcli.SplitFields(output), 9) {
 		if len(fields) == 9 {
-			lockable, filter, merge := fields[2], fields[5], fields[8]
-			unmergeable[fields[0]] = lockable == "set" || (lockable != "unset" && (filter == "lfs" || merge == "unset"))
+			attributes := gitattr.Attributes{Lockable: parseState(fields[2]), Merge: parseState(fields[8])}
+			isBinary := attributes.IsBinary() || fields[5] == "lfs"
+			unmergeable[fields[0]] = attributes.IsLockable() || (isBinary && !attributes.IsExempt())
 		}
 	}
 	return unmergeable, err
+}
+
+// parseState decodes a value that "git check-attr" prints.
+func parseState(value string) gitattr.State {
+	states := map[string]gitattr.State{"set": gitattr.Set, "unset": gitattr.Unset, "unspecified": gitattr.Unspecified}
+	return cmp.Or(states[value], gitattr.State("="+value))
 }

@@ -1,8 +1,5 @@
-// Package threeway decides which version of an unmergeable file a merge keeps. It
-// serves "git causal merge", Git's merge driver, and the rebase after a sync or a submit.
-//
-// The server supplies every position, so the package has no copy of the chain rule,
-// and no I/O.
+// Package threeway decides which version of one unmergeable file a merge keeps, given the
+// positions of the three versions. The planner in package chain applies it to whole trees.
 //
 // Invariants:
 //   - Swapping the two sides swaps the result.
@@ -11,17 +8,38 @@
 //   - An unpushed edit never loses.
 package threeway
 
-import (
-	"causal.example/causal/api"
-	"causal.example/causal/internal/git/oid"
-)
+import "causal.example/causal/internal/git/oid"
+
+// OffChain is the Index of content that matches no live link.
+const OffChain = -1
+
+// Position is where one commit is in a chain.
+type Position struct {
+	// Index is a link's index, or OffChain. For an edit, it is the position that the edit is based on.
+	Index int
+	// IsEdit reports content that a draft introduced and that is no carry.
+	IsEdit bool
+	// IsVoid reports the content of a retracted link.
+	IsVoid bool
+	// VoidRevision is the revision of that link.
+	VoidRevision string
+	// LiveIndex and LiveRevision then name the live link that it was based on.
+	LiveIndex    int
+	LiveRevision string
+	// IsInferred reports that a draft reached the repeated link at Index without naming its revision,
+	// so the user may have made the same change independently. Floor is then the draft's parent's position.
+	IsInferred bool
+	Floor      int
+	// Candidates, for a draft without parents, are the indexes that any commit with its content can have.
+	Candidates []int
+}
 
 // Version is a file at one commit.
 type Version struct {
 	// Blob is zero if the file is absent.
 	Blob      oid.ID
 	IsSymlink bool
-	api.Position
+	Position
 }
 
 // Result names the side that a merge keeps.
@@ -60,7 +78,7 @@ func Resolve(base, ours, theirs Version) Result {
 // Conflict unless every combination of their Candidates gives the same result.
 func ResolveCandidates(base, ours, theirs Version) Result {
 	// A base of unknown origin may be an unpushed edit, which a revert would undo.
-	mayBeEdit := ours.IsEdit || (base.Index == api.OffChain && !base.Blob.IsZero())
+	mayBeEdit := ours.IsEdit || (base.Index == OffChain && !base.Blob.IsZero())
 	if len(base.Candidates) > 0 && mayBeEdit && !ours.HasContentOf(theirs) {
 		return Conflict
 	}
@@ -97,7 +115,7 @@ func (v Version) HasContentOf(other Version) bool {
 // content, so the user's own delete or move must not outrank a link that the user never had.
 func (v Version) AssumeEdit() Version {
 	if v.IsInferred {
-		v.Position = api.Position{Index: v.Floor, IsEdit: true}
+		v.Position = Position{Index: v.Floor, IsEdit: true}
 	}
 	return v
 }
@@ -116,15 +134,15 @@ func isCompetingDelete(side, other Version) bool {
 // supersedes reports whether keeping winner loses nothing of loser.
 func supersedes(winner, loser, base Version) bool {
 	switch {
-	case loser.IsVoid && !winner.IsVoid && winner.Index != api.OffChain:
+	case loser.IsVoid && !winner.IsVoid && winner.Index != OffChain:
 		// A retract discards only the void links, and not the edits that they were based on.
 		return winner.Index >= loser.LiveIndex
-	case winner.IsVoid && !loser.IsVoid && loser.Index != api.OffChain:
+	case winner.IsVoid && !loser.IsVoid && loser.Index != OffChain:
 		return false
 	case loser.HasContentOf(base) && !base.IsBelow(loser):
 		// Only winner changed. Below loser's link, the server would take it for a discard.
 		return winner.IsEdit || winner.Index >= loser.Index
-	case loser.IsEdit || loser.Index == api.OffChain:
+	case loser.IsEdit || loser.Index == OffChain:
 		return false
 	}
 	return !loser.IsBelow(base) && loser.IsBelow(winner)

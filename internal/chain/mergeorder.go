@@ -1,0 +1,318 @@
+package chain
+
+import (
+	"cmp"
+	"path"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/chain/threeway"
+	"causal.example/causal/internal/git/oid"
+)
+
+// mergePlanner is the state of one PlanMerge.
+type mergePlanner struct {
+	*draftEvaluation
+	query MergeQuery
+	// source describes the commits that Theirs brings in from other scopes.
+	source origin
+	keys   orderedSet[filekey.Key]
+	files  map[filekey.Key]*mergedFile
+	groups fileGroups
+	// isRefused has the files of which the push of a side is refused, whoever holds the lock.
+	isRefused                 map[filekey.Key]bool
+	// These are the query's lists of keys.
+	isGitConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
+}
+
+// mergedFile is one file of a merge.
+type mergedFile struct {
+	key  filekey.Key
+	path string
+	// stored is the chain without the links of drafts.
+	stored                     *fileChain
+	base, ours, theirs, result tracedCommit
+	isMergeable                bool
+
+	// ordered is the version that the chains select. It is ours in a conflict.
+	ordered tracedCommit
+	// isConflict reports that they select none.
+	isConflict bool
+
+	// target is the version after the user's choices. buildPlan sets these fields.
+	target                snapshot
+	isChosen, isUndecided bool
+}
+
+func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
+	e, err := r.newUnlockedEvaluation(query)
+	if err != nil {
+		return nil, err
+	}
+	p := &mergePlanner{
+		draftEvaluation: e, query: query, files: map[filekey.Key]*mergedFile{}, isRefused: map[filekey.Key]bool{},
+		isGitConflict: newKeySet(query.ConflictKeys), isResolved: newKeySet(query.ResolvedKeys),
+		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys), isOmitted: newKeySet(query.OmittedKeys),
+	}
+	for _, violation := range e.violations {
+		p.isRefused[filekey.FromPath(violation.Path)] = violation.Cause == CauseBehind
+	}
+	if e.history.drafts[query.Theirs] == nil && query.Kind != KindFile {
+		p.source, err = e.findOrigin(query.Theirs, e.scope)
+	}
+	return p, err
+}
+
+func newKeySet(keys []filekey.Key) map[filekey.Key]bool {
+	isMember := make(map[filekey.Key]bool, len(keys))
+	for _, key := range keys {
+		isMember[key] = true
+	}
+	return isMember
+}
+
+// orderFiles selects a version of each file that the merge can get wrong, or finds it in conflict.
+func (p *mergePlanner) orderFiles() error {
+	for _, key := range p.query.ConflictKeys {
+		p.keys.add(key)
+	}
+	if p.query.Kind == KindFile {
+		return p.addPendingFiles()
+	}
+	for _, step := range []func() error{
+		p.listChangedKeys, p.listCarriedKeys, p.joinDraftedMoves, p.addPendingFiles, p.completeMoves,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	for _, key := range p.keys.values {
+		p.groups.joinSidecar(key, &p.keys)
+		p.findDirectoryClash(p.files[key])
+	}
+	return nil
+}
+
+// listChangedKeys adds the files in which Result differs from a side. A cherry-pick
+// leaves alone what only Ours has changed, however much that is.
+func (p *mergePlanner) listChangedKeys() error {
+	addKey := func(change Change) error {
+		p.keys.add(filekey.FromPath(change.Path))
+		return nil
+	}
+	if err := p.History.Diff(p.query.Ours, p.query.Result, addKey); err != nil {
+		return err
+	}
+	if p.query.Kind == KindCherryPick {
+		return p.History.Diff(p.query.Base, p.query.Theirs, addKey)
+	}
+	return p.History.Diff(p.query.Theirs, p.query.Result, addKey)
+}
+
+// listCarriedKeys adds the files whose position in Theirs a squash would lose, because no bytes show it.
+func (p *mergePlanner) listCarriedKeys() error {
+	if p.query.Kind != KindSquash {
+		return nil
+	}
+	commits, err := p.listCommits(p.query.Theirs, func(commit oid.ID) (bool, error) {
+		return p.History.IsAncestor(commit, p.query.Ours)
+	})
+	for index := 0; err == nil && index < len(commits); index++ {
+		var keys []filekey.Key
+		keys, err = p.listReusedKeys(p.scope.Name, commits[index])
+		for _, key := range keys {
+			p.keys.add(key)
+		}
+	}
+	return err
+}
+
+func (p *mergePlanner) joinDraftedMoves() error {
+	return p.joinDraftMoves(&p.groups, p.drafts[:len(p.drafts)-1])
+}
+
+// addPendingFiles orders the keys that have no file yet, and the other files of their moves.
+func (p *mergePlanner) addPendingFiles() error {
+	for index := len(p.files); index < len(p.keys.values); index++ {
+		file, err := p.readFile(p.keys.values[index])
+		if err != nil {
+			return err
+		}
+		p.files[file.key] = file
+		if err := p.orderFile(file); err != nil {
+			return err
+		}
+		if p.query.Kind == KindFile {
+			continue
+		}
+		if err := p.joinMergedMoves(file); err != nil {
+			return err
+		}
+		for _, key := range p.groups.takeNewMembers(file.key) {
+			p.keys.add(key)
+		}
+	}
+	return nil
+}
+
+func (p *mergePlanner) readFile(key filekey.Key) (*mergedFile, error) {
+	stored, versions, err := p.traceVersions(key, p.query.Base, p.query.Ours, p.query.Theirs)
+	if err != nil {
+		return nil, err
+	}
+	file := &mergedFile{key: key, stored: stored, base: versions[0], ours: versions[1], theirs: versions[2]}
+	file.result.at, err = p.readSnapshot(p.query.Result, key)
+	if err != nil {
+		return nil, err
+	}
+	file.path = cmp.Or(file.result.at.getPath(), file.theirs.at.getPath(), file.ours.at.getPath(),
+		file.base.at.getPath(), stored.record.Path, string(key))
+	isUnmergeable, err := stored.hasUnmergeableVersion(versions)
+	file.isMergeable = !isUnmergeable
+	return file, err
+}
+
+func (t tracedCommit) getVersion() threeway.Version {
+	return threeway.Version{Blob: t.at.getContent(), IsSymlink: t.at.isSymlink(), Position: t.position}
+}
+
+// orderFile selects a version by the file's own chain. No chain orders another scope's edit, so the
+// planner takes that, and the push check then decides whether it was derived from this scope's head.
+func (p *mergePlanner) orderFile(file *mergedFile) error {
+	if file.isMergeable {
+		file.ordered = file.result
+		return nil
+	}
+	ours, theirs := file.ours, file.theirs
+	// A retract in this scope says nothing about another scope's edit with the same content.
+	theirs.position.IsVoid = theirs.position.IsVoid && !p.source.isExternal
+	floor := max(ours.position.Index, theirs.position.Index)
+	for _, side := range []*tracedCommit{&ours, &theirs} {
+		// A retract discards only the links that it voids, so the side counts as the live link below them.
+		if side.position.IsVoid && side.position.LiveIndex > floor && p.query.Kind != KindFile && !p.isSameVoid(file) {
+			link, err := file.stored.getLink(side.position.LiveIndex)
+			if err != nil {
+				return err
+			}
+			*side = tracedCommit{getLinkSnapshot(link), Position{Index: link.Index}}
+		}
+	}
+	file.ordered = ours
+	switch threeway.ResolveCandidates(file.base.getVersion(), ours.getVersion(), theirs.getVersion()) {
+	case threeway.Theirs:
+		file.ordered = theirs
+	case threeway.Same:
+		if ours.getVersion().IsBelow(theirs.getVersion()) {
+			file.ordered = theirs
+		}
+	case threeway.Conflict:
+		file.isConflict = !p.source.isExternal || p.isStale(file) || theirs.at.hasSameContent(file.base.at)
+		if !file.isConflict {
+			file.ordered = tracedCommit{theirs.at, Position{Index: floor, IsEdit: true}}
+		}
+	case threeway.Ours:
+	}
+	return nil
+}
+
+// isSameVoid reports a retracted version that a cherry-pick finds in place and does not touch.
+func (p *mergePlanner) isSameVoid(file *mergedFile) bool {
+	return p.query.Kind == KindCherryPick && file.theirs.at.hasSameContent(file.base.at)
+}
+
+// isStale reports an unpushed change that lacks the head. Every delete has the same content,
+// so the user's own delete is stale even where the push would take it for a carry.
+func (p *mergePlanner) isStale(file *mergedFile) bool {
+	isBehind := func(side tracedCommit) bool {
+		version := side.getVersion().AssumeEdit()
+		return version.IsEdit && version.Index < file.stored.record.Head.Index
+	}
+	return p.isRefused[file.key] || isBehind(file.ours) || isBehind(file.theirs)
+}
+
+// joinMergedMoves joins the file with the other files of each move that a side has and the base lacks.
+func (p *mergePlanner) joinMergedMoves(file *mergedFile) error {
+	if file.isMergeable {
+		return nil
+	}
+	chain := cmp.Or(p.chains[file.stored.file], file.stored)
+	for _, side := range []tracedCommit{file.ours, file.theirs} {
+		if err := p.joinStoredMoves(&p.groups, chain, file.base.at, side.at); err != nil {
+			return err
+		}
+	}
+	for _, scope := range p.source.scopes {
+		chain, err := p.getChain(scope, file.key, file.theirs.at)
+		if err != nil {
+			return err
+		}
+		if err := p.joinStoredMoves(&p.groups, chain, file.base.at, file.theirs.at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeMoves raises files to the positions that the selected links imply. It replaces no edit.
+func (p *mergePlanner) completeMoves() error {
+	parents := []oid.ID{p.query.Ours}
+	if p.query.Kind == KindMerge {
+		parents = append(parents, p.query.Theirs)
+	}
+	closure := p.newClosure(p.scope, parents, selectMinimum)
+	for _, key := range p.keys.values {
+		file := p.files[key]
+		isChanged := !file.ordered.at.hasSameContent(file.ours.at) || file.ordered.position.Index > file.ours.position.Index
+		if p.query.Kind == KindMerge {
+			isChanged = isChanged || !file.ordered.at.hasSameContent(file.theirs.at)
+		}
+		if !isChanged || !file.isAtLiveLink() {
+			continue
+		}
+		if err := closure.requireLink(LinkID{key, file.ordered.position.Index}); err != nil {
+			return err
+		}
+	}
+	for _, raised := range closure.raisedFiles {
+		p.keys.add(raised.chain.file.Key)
+	}
+	if err := p.addPendingFiles(); err != nil {
+		return err
+	}
+	for _, raised := range closure.raisedFiles {
+		if err := p.raiseFile(p.files[raised.chain.file.Key], raised.index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *mergedFile) isAtLiveLink() bool {
+	position := f.ordered.position
+	return !f.isMergeable && !f.isConflict && position.Index != OffChain && !position.IsEdit && !position.IsVoid
+}
+
+func (p *mergePlanner) raiseFile(file *mergedFile, index int) error {
+	position := file.ordered.position
+	isEdit := position.IsEdit || (position.Index == OffChain && !position.IsVoid && !file.ordered.at.hasSameContent(file.base.at))
+	if file.isMergeable || file.isConflict || isEdit || index > file.stored.record.Head.Index {
+		return nil
+	}
+	if file.isAtLiveLink() && position.Index >= index {
+		return nil
+	}
+	link, err := file.stored.getLink(index)
+	file.ordered = tracedCommit{getLinkSnapshot(link), Position{Index: index}}
+	return err
+}
+
+// findDirectoryClash makes one conflict of a file that the merge keeps and the files that it keeps below that path.
+func (p *mergePlanner) findDirectoryClash(file *mergedFile) {
+	for directory := path.Dir(string(file.key)); directory != "." && file.isKept(); directory = path.Dir(directory) {
+		if other := p.files[filekey.Key(directory)]; other != nil && (other.isKept() || p.isGitConflict[other.key] && other.isMergeable) {
+			file.isConflict, other.isConflict = true, true
+			p.groups.join(file.key, other.key)
+		}
+	}
+}
+
+func (f *mergedFile) isKept() bool { return f.isConflict || !f.ordered.at.getContent().IsZero() }

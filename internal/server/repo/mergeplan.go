@@ -1,0 +1,98 @@
+package repo
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// PlanMerge returns the corrections that make a merge, squash or cherry-pick keep every edit and pass the push check.
+func (s *Service) PlanMerge(
+	ctx context.Context, request Request, body api.MergeRequest,
+) (reply api.MergeReply, isStale bool, err error) {
+	drafts, err := parseDrafts(request, body.Scope, body.OldTip, body.Drafts)
+	if err != nil {
+		return reply, false, err
+	}
+	merge, err := parseMergeQuery(drafts.Unpushed, body)
+	if err != nil {
+		return reply, false, err
+	}
+	return query(ctx, s, request, func(current *session) (api.MergeReply, error) {
+		rules, err := current.openDraftRules(drafts, merge.Base, merge.Ours, merge.Theirs, merge.LockBase)
+		if err != nil {
+			return api.MergeReply{}, err
+		}
+		plan, err := rules.PlanMerge(merge)
+		if err != nil {
+			return api.MergeReply{}, current.explainDraftError(err)
+		}
+		return renderMergePlan(plan), nil
+	})
+}
+
+func parseMergeQuery(unpushed chain.Unpushed, body api.MergeRequest) (chain.MergeQuery, error) {
+	query := chain.MergeQuery{
+		Unpushed: unpushed, Kind: chain.MergeKind(body.Kind), SourceBranch: body.SourceBranch,
+		ConflictKeys: decodeKeys(body.ConflictPaths), ResolvedKeys: decodeKeys(body.ResolvedPaths),
+		OursKeys: decodeKeys(body.OursPaths), TheirsKeys: decodeKeys(body.TheirsPaths),
+		OmittedKeys: decodeKeys(body.OmittedPaths),
+	}
+	commits, err := parseIDs(body.Base, body.Ours, body.Theirs, body.BaseRevision)
+	if err != nil {
+		return query, err
+	}
+	query.Base, query.Ours, query.Theirs, query.LockBase = commits[0], commits[1], commits[2], commits[3]
+	switch query.Kind {
+	case chain.KindFile:
+		return query, nil
+	case chain.KindMerge, chain.KindSquash, chain.KindCherryPick:
+	default:
+		return query, api.Refusef(api.CodeInvalid, "The kind %q is not merge, squash, cherry_pick or file.", body.Kind)
+	}
+	last := len(query.Drafts) - 1
+	if last < 0 || !slices.Equal(query.Drafts[last].Parents, []oid.ID{query.Ours, query.Theirs}) {
+		return query, api.Refusef(api.CodeInvalid, "The last draft must have the parents ours and theirs.")
+	}
+	query.Result = query.Drafts[last].ID
+	return query, nil
+}
+
+func decodeKeys(paths []string) []filekey.Key {
+	keys := make([]filekey.Key, len(paths))
+	for index, path := range paths {
+		keys[index] = filekey.FromPath(api.DecodePath(path))
+	}
+	return keys
+}
+
+func renderMergePlan(plan chain.MergePlan) api.MergeReply {
+	reply := api.MergeReply{
+		Files: []api.PlannedFile{}, CarriedRevisions: []string{}, Locks: []api.PlannedLock{},
+		Conflicts: []api.MergeConflict{},
+	}
+	for _, file := range plan.Files {
+		reply.Files = append(reply.Files, api.PlannedFile{Path: api.EncodePath(file.Path), Revision: file.Commit.String()})
+	}
+	for _, revision := range plan.CarriedRevisions {
+		reply.CarriedRevisions = append(reply.CarriedRevisions, revision.String())
+	}
+	for _, lock := range plan.Locks {
+		rendered := api.PlannedLock{
+			Path: api.EncodePath(lock.Path), Branch: lock.Branch, IsOverwrite: lock.IsOverwrite, IsBehind: lock.IsBehind,
+		}
+		if lock.Branch != "" {
+			rendered.BaseRevision = lock.Tip.String()
+		}
+		reply.Locks = append(reply.Locks, rendered)
+	}
+	for _, conflict := range plan.Conflicts {
+		paths := mapPaths(conflict.Paths, api.EncodePath)
+		reply.Conflicts = append(reply.Conflicts, api.MergeConflict{Paths: paths, IsStale: conflict.IsStale})
+	}
+	return reply
+}
