@@ -65,7 +65,7 @@ func TestAdviceOfAForbiddenAttributeMakesTheBranchPushable(t *testing.T) {
 	studio.expectPushed("main", notes, "bob's notes\n")
 }
 
-func TestRescueDoesNotOfferToPutAMovedFileBack(t *testing.T) {
+func TestRescueOffersNoRawRestoreOfAMovedFile(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
 	alice.submitMove(harbor, "Maps/Bay.umap")
@@ -74,7 +74,7 @@ func TestRescueDoesNotOfferToPutAMovedFileBack(t *testing.T) {
 	output := bob.runCausal("rescue")
 
 	require.Contains(t, output, "your version:")
-	require.NotContains(t, output, "git restore")
+	require.NotContains(t, output, "git restore --source")
 }
 
 func TestMergeDropsARetractedCarryWhoseLockWasForced(t *testing.T) {
@@ -95,7 +95,7 @@ func TestMergeTakesTheRevivedTargetOfADeletedRedirector(t *testing.T) {
 	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
 	bob.RunGit("switch", "-c", "props")
 	bob.runCausal("lock", harbor)
-	bob.WriteFile(harbor, "\x00ObjectRedirector /Game/Maps/Port")
+	bob.WriteFile(harbor, portRedirector)
 	bob.WriteFile(port, "port v1")
 	bob.runCausal("submit", "-m", "Move the harbor")
 	for _, path := range []string{harbor, port} {
@@ -111,7 +111,7 @@ func TestMergeTakesTheRevivedTargetOfADeletedRedirector(t *testing.T) {
 	studio.expectPushed("main", port, "port v1")
 }
 
-func TestMergeTakesTheLiveDestinationBelowADeletedRetractedEdit(t *testing.T) {
+func TestARetractedEditCannotBeDeletedAndItsLiveDestinationLands(t *testing.T) {
 	studio := newStudio(t)
 	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "b")
 	bob.RunGit("switch", "-c", "props")
@@ -120,7 +120,7 @@ func TestMergeTakesTheLiveDestinationBelowADeletedRetractedEdit(t *testing.T) {
 	bob.runCausal("retract", port)
 	bob.RunGit("rm", "--quiet", port)
 	bob.RunGit("commit", "-m", "Delete the port")
-	bob.RunGit("push", "origin", "props")
+	bob.RunExpectingFailure("newer edit", "git", "push", "origin", "props")
 
 	alice.runCausal("merge", "props")
 	alice.runCausal("submit")

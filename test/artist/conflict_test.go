@@ -117,15 +117,15 @@ func TestRescueInARebaseTakesBothHalvesOfAMove(t *testing.T) {
 	studio := newStudio(t)
 	bob := studio.joinWithClone("bob", "b")
 	studio.join("alice", "a").edit(harbor, "harbor v1")
-	bob.RunGit("mv", harbor, port)
-	bob.CommitFile(port, "bob's port")
+	bob.RunGit("rm", "--quiet", harbor)
+	bob.CommitFile(movedHarbor, "bob's port")
 	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--rebase")
 
 	bob.runCure(bob.resolveAsAdvised(harbor))
 
 	require.Equal(t, bob.GetRevision("origin/main"), bob.GetRevision("main"))
 	bob.expectChanges()
-	require.Equal(t, "bob's port", bob.readRescued(port))
+	require.Equal(t, "bob's port", bob.readRescued(movedHarbor))
 }
 
 func TestRescueInACherryPickLeavesNothingToCommit(t *testing.T) {
@@ -263,7 +263,7 @@ func TestAdviceResolvesAnEditOnTopOfARetractedLink(t *testing.T) {
 }
 
 func TestRescueTakesANewAssetOnlyIfItIsTheDestinationOfARedirector(t *testing.T) {
-	for content, isMove := range map[string]bool{"\x00ObjectRedirector /Game/Maps/Port": true, "bob's edit": false} {
+	for content, isMove := range map[string]bool{portRedirector: true, "bob's edit": false} {
 		t.Run(fmt.Sprint("move=", isMove), func(t *testing.T) {
 			studio := newStudio(t)
 			bob := studio.joinWithClone("bob", "b")
@@ -281,7 +281,7 @@ func TestRescueTakesANewAssetOnlyIfItIsTheDestinationOfARedirector(t *testing.T)
 }
 
 func TestAdviceKeepsAnUncommittedMoveOfABinaryFileWhole(t *testing.T) {
-	const source, destination = "Data/Table.bin", "Data/Moved.bin"
+	const source, destination = "Data/Table.bin", "Tables/Table.bin"
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
 	alice.WriteFile(source, "\x00v0")

@@ -183,8 +183,8 @@ func TestAChoiceBetweenScopesDoesNotDropANewFileThatItDoesNotName(t *testing.T) 
 	alice.WriteFile(port, "an unrelated map")
 	alice.submitDelete(harbor)
 
-	require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge", "main", "--ours", harbor), port)
-	bob.runCure(bob.runCausal("merge", "main", "--ours", harbor, "--theirs", port))
+	require.NotContains(t, bob.expectRefusal(exitLocalEdits, "merge", "main"), port)
+	bob.runCure(bob.runCausal("merge", "main", "--ours", harbor))
 
 	s.expectPushed("release", harbor, "harbor v1")
 	s.expectPushed("release", port, "an unrelated map")

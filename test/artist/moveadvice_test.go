@@ -49,8 +49,8 @@ func TestAdviceOfAMergeThatLacksADestinationLandsTheAsset(t *testing.T) {
 	alice.RunGit("switch", "main")
 	alice.RunGit("merge", "--no-ff", "--no-edit", "props")
 
-	refusal := alice.RunExpectingFailure("would lose "+harbor, "git", "push")
-	alice.runRemoteAdvice(refusal, "takes that file too:")
+	refusal := alice.RunExpectingFailure("would also need to change "+port, "git", "push")
+	alice.runRemoteAdvice(refusal, "make the branch pushable:")
 	alice.RunGit("push")
 
 	studio.expectPushed("main", port, "harbor v0")

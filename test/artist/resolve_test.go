@@ -8,13 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/chain/evidence/evidencetest"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
 const (
 	town = "Scenes/Town.unity"
 	port = "Maps/Port.umap"
+	// movedHarbor has the file name of harbor, which is evidence of a move even if the content changes.
+	movedHarbor = "Props/Harbor.umap"
 )
+
+var portRedirector = string(evidencetest.BuildRedirector("/Game/Maps/Port", nil))
 
 // formatScene returns text whose first and last lines Git can merge independently.
 func formatScene(first, last string) string { return first + "\n2\n3\n4\n5\n6\n7\n" + last + "\n" }
@@ -55,10 +60,10 @@ func (a artist) expectAbsent(path string) {
 func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 	for name, change := range map[string]func(bob artist){
 		"delete": func(bob artist) { bob.RunGit("rm", "--quiet", harbor) },
-		"move":   func(bob artist) { bob.RunGit("mv", harbor, port) },
+		"move":   func(bob artist) { bob.RunGit("mv", harbor, movedHarbor) },
 		"move and edit": func(bob artist) {
-			bob.RunGit("mv", harbor, port)
-			bob.WriteFile(port, "bob's port")
+			bob.RunGit("mv", harbor, movedHarbor)
+			bob.WriteFile(movedHarbor, "bob's port")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,8 +81,8 @@ func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 			bob.runCure(bob.runCure(refusal))
 
 			bob.expectFile(harbor, "harbor v1")
-			bob.expectAbsent(port)
-			studio.join("carol", "a").expectAbsent(port)
+			bob.expectAbsent(movedHarbor)
+			studio.join("carol", "a").expectAbsent(movedHarbor)
 		})
 	}
 }
@@ -92,16 +97,16 @@ func TestAMoveDoesNotLandAfterTheFileWasMovedOrDeleted(t *testing.T) {
 				studio := newStudio(t)
 				alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "b")
 				change(alice)
-				bob.RunGit("mv", harbor, port)
-				bob.CommitFile(port, content)
+				bob.RunGit("mv", harbor, movedHarbor)
+				bob.CommitFile(movedHarbor, content)
 				bob.expectState(harbor, "conflict")
 
 				bob.expectRefusal(exitLocalEdits, "submit")
 				bob.runCure(bob.expectRefusal(exitLocalEdits, "merge"))
 
-				bob.expectAbsent(port)
+				bob.expectAbsent(movedHarbor)
 				require.Equal(t, alice.GetRevision("HEAD"), bob.GetRevision("HEAD"))
-				require.Equal(t, content, bob.readRescued(port))
+				require.Equal(t, content, bob.readRescued(movedHarbor))
 			})
 		}
 	}

@@ -7,7 +7,7 @@ func TestMergeRestoresTheSourceOfSeveralRetractedMoves(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.startBranch("alice", "props", "main")
 	alice.runCausal("lock", harbor)
-	alice.WriteFile(harbor, "redirector")
+	alice.WriteFile(harbor, portRedirector)
 	alice.WriteFile(port, "port v1")
 	alice.RunGit("add", "--all")
 	alice.runCausal("submit", "-m", "Move the harbor")

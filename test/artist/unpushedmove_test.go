@@ -14,12 +14,12 @@ func TestMergeAsksAboutAnUnpushedMoveOfAFileThatAnotherScopeDeleted(t *testing.T
 	alice.submitDelete(harbor)
 	bob := studio.joinWithClone("bob", "b")
 	bob.runCausal("lock", harbor)
-	bob.RunGit("mv", harbor, port)
-	bob.WriteFile(port, "port v1")
+	bob.RunGit("mv", harbor, movedHarbor)
+	bob.WriteFile(movedHarbor, "port v1")
 	bob.RunGit("commit", "--all", "-m", "Move the harbor")
 
-	require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge", "release"), "--ours "+port)
-	bob.runCure(bob.runCausal("merge", "release", "--ours", port))
+	require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge", "release"), "--ours "+movedHarbor)
+	bob.runCure(bob.runCausal("merge", "release", "--ours", movedHarbor))
 
-	studio.expectPushed("main", port, "port v1")
+	studio.expectPushed("main", movedHarbor, "port v1")
 }
