@@ -110,12 +110,12 @@ func (o *oracle) recordChoices(change transition) {
 func (o *oracle) recordChosenVersions(change transition, rejected []snapshot) {
 	observer, state := o.world.observer, change.actor.state
 	rejected = append(rejected, change.oldState.files)
-	parents := strings.Fields(readOptionalFile(filepath.Join(change.actor.gitDirectory, "MERGE_HEAD")))
+	commits := strings.Fields(readOptionalFile(filepath.Join(change.actor.gitDirectory, "MERGE_HEAD")))
 	for id := range observer.listAncestors(state.head).subtract(o.knownCommits) {
-		parents = append(parents, observer.readCommit(id).parents...)
+		commits = append(append(commits, id), observer.readCommit(id).parents...)
 	}
-	for _, parent := range parents {
-		rejected = append(rejected, observer.readCommit(parent).files)
+	for _, id := range commits {
+		rejected = append(rejected, observer.readCommit(id).files)
 	}
 	if change.result.exitCode != 0 && len(change.oldState.files.listChangedPaths(state.files)) == 0 &&
 		state.head == change.oldState.head && state.operation == change.oldState.operation {

@@ -187,7 +187,7 @@ func (w *world) moveAsset(actor *workingCopy, source, destination, kind string) 
 
 // moveDirectory moves the assets of the directory path into the directory to, as the argument kind says.
 func (w *world) moveDirectory(actor *workingCopy, arguments map[string]string) bool {
-	if len(actor.listDirectory(arguments["path"])) == 0 || !(w.lockPath(actor, arguments) || actor.isOffline) {
+	if len(actor.listDirectory(arguments["path"])) == 0 || (!w.lockPath(actor, arguments) && !actor.isOffline) {
 		return false
 	}
 	for _, source := range actor.listDirectory(arguments["path"]) {

@@ -39,6 +39,8 @@ type oracle struct {
 	publishedCommits set
 	// abandonedEdits are those of deleted branches. The server's chains still have them.
 	abandonedEdits set
+	// corruptDigests are the corrupt contents that a working tree has had, such as stock Git's conflict markers.
+	corruptDigests set
 	voidLinks      map[linkKey]bool
 	// removedEdits has, for each shared branch, the edits that its history had and that its tip lacks.
 	removedEdits map[string]set
@@ -48,7 +50,7 @@ func newOracle(w *world) *oracle {
 	created := &oracle{
 		world: w, assetsByPath: map[string]set{}, copies: copyLog{map[occurrence]string{}, set{}},
 		knownCommits: set{}, publishedCommits: set{}, abandonedEdits: set{}, voidLinks: map[linkKey]bool{},
-		removedEdits: map[string]set{},
+		removedEdits: map[string]set{}, corruptDigests: set{},
 	}
 	created.publications = newPublicationChecker(created)
 	return created
@@ -111,6 +113,9 @@ func (o *oracle) checkTransition(change transition) {
 		o.checkWorkingTree(change)
 		o.checkSidecars(change)
 		o.checkMoveNotice(change)
+	}
+	for _, file := range change.actor.state.files {
+		o.corruptDigests[file.digest] = file.isCorrupt
 	}
 	o.publications.checkTransition(change)
 	o.recordCommits(change.actor)
@@ -303,7 +308,8 @@ func (o *oracle) checkConservation(change transition) {
 func (o *oracle) checkWorkingTree(change transition) {
 	files, oldFiles := change.actor.state.files, change.oldState.files
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		if files[path].isCorrupt && !oldFiles[path].isCorrupt && !strings.Contains(change.advice.command, "&&") {
+		isNew := files[path].isCorrupt && !o.corruptDigests[files[path].digest]
+		if isNew && !oldFiles[path].isCorrupt && !strings.Contains(change.advice.command, "&&") {
 			o.world.report(ruleCorrupt, "the working tree has content in %s that nobody wrote", path)
 		}
 	}
