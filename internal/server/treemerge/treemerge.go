@@ -112,7 +112,7 @@ func (r resolvedChanges) isLanded() bool { return r.changeCount > 0 && len(r.fil
 
 func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (resolvedChanges, error) {
 	var resolved resolvedChanges
-	sharedDelete, hasCreation := "", false
+	sharedDelete := ""
 	err := m.Source.DiffCommits(ctx, base, other, func(change gitstore.Change) error {
 		resolved.changeCount++
 		current, err := m.Workspace.FindEntry(tip, change.Path)
@@ -130,7 +130,6 @@ func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (re
 			}
 			return nil
 		case change.Old:
-			hasCreation = hasCreation || change.Old.ID.IsZero()
 			err = m.copyBlob(result)
 		default:
 			result, err = m.mergeText(ctx, change, current)
@@ -138,9 +137,9 @@ func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (re
 		resolved.files = append(resolved.files, gitstore.File{Path: change.Path, Entry: result})
 		return err
 	})
-	// The two may be the halves of a move. Without its delete, which the chain
-	// rule would refuse, it would land as a second copy of the file.
-	if err == nil && sharedDelete != "" && hasCreation && !m.MergesText {
+	// The delete may be half of a move, whose other half would land as a second copy
+	// of the file. Only the planner can tell, so the client must rebuild the commit.
+	if err == nil && sharedDelete != "" && len(resolved.files) > 0 && !m.MergesText {
 		err = &OverlapError{Path: sharedDelete}
 	}
 	return resolved, err
