@@ -39,6 +39,9 @@ const (
 	callProtocol           = "h2"
 	bulkProtocol           = "http/1.1"
 
+	// packetSecretLabel is the TLS exporter label of the secret that authenticates the packets of package wan.
+	packetSecretLabel = "EXPERIMENTAL causal packet authentication"
+
 	// handshakeTimeout bounds the handshakes of TCP, package wan and TLS together.
 	handshakeTimeout = 5 * time.Second
 	// acceptRetryDelay is the pause after a failed accept, such as EMFILE.
@@ -187,12 +190,26 @@ func (n *Network) dial(ctx context.Context, address Address, protocol string) (*
 	}
 	if err == nil {
 		conn := tls.Client(plain, n.identity.newClientConfig(address.Name, protocol))
-		if err = conn.HandshakeContext(ctx); err == nil {
+		if err = n.completeHandshake(ctx, conn); err == nil {
 			return conn, nil
 		}
 		plain.Close()
 	}
 	return nil, fmt.Errorf("connect to replica %s at %s: %w", address.Name, hostPort, err)
+}
+
+// completeHandshake runs the TLS handshake of conn, and gives the connection below it the secret for its packets.
+func (n *Network) completeHandshake(ctx context.Context, conn *tls.Conn) error {
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	state := conn.ConnectionState()
+	secret, err := state.ExportKeyingMaterial(packetSecretLabel, nil, wan.SecretBytes)
+	if err != nil {
+		return err
+	}
+	wan.Authenticate(conn.NetConn(), n.getPath(getCertificateName(&state)), [wan.SecretBytes]byte(secret))
+	return nil
 }
 
 func (n *Network) getPath(name string) *wan.Path {
@@ -243,7 +260,7 @@ func (n *Network) routeConnection(tcp net.Conn, tlsConfig *tls.Config) {
 		return
 	}
 	conn := tls.Server(plain, tlsConfig)
-	if err := conn.HandshakeContext(ctx); err != nil {
+	if err := n.completeHandshake(ctx, conn); err != nil {
 		level := slog.LevelDebug
 		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 			level = slog.LevelWarn
@@ -253,7 +270,6 @@ func (n *Network) routeConnection(tcp net.Conn, tlsConfig *tls.Config) {
 		return
 	}
 	state := conn.ConnectionState()
-	wan.BindPath(plain, n.getPath(getCertificateName(&state)))
 	if state.NegotiatedProtocol != raftProtocol && state.NegotiatedProtocol != compressedRaftProtocol {
 		n.httpListener.deliver(ctx, conn)
 		return

@@ -13,13 +13,15 @@ import (
 	"causal.example/causal/internal/consensus/wire"
 )
 
-// The dialing end of a connection writes a preamble and then frames. Integers are big-endian.
+// The dialing end of a connection writes a preamble and then frames, and the accepting end writes
+// keepalives with the number of frame bytes that it has read. Integers are big-endian.
 //
-//	preamble: magic[8] version[4]
-//	frame:    length[4] envelope[length]
+//	preamble:  magic[8] version[4]
+//	frame:     length[4] envelope[length]
+//	keepalive: readBytes[8]
 const (
 	preambleMagic   = "CAUSRAFT"
-	protocolVersion = 3
+	protocolVersion = 4
 	preambleBytes   = len(preambleMagic) + 4
 	lengthBytes     = 4
 	// MaxFrameBytes exceeds the largest command by more than its envelope.

@@ -23,7 +23,8 @@ func buildFrame(t testing.TB, payload []byte) []byte {
 func TestPreambleOfAnotherVersionIsRefused(t *testing.T) {
 	preamble := buildPreamble()
 	preamble[preambleBytes-1]++
-	if err := readPreamble(bytes.NewReader(preamble)); !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 4, expected 3") {
+	err := readPreamble(bytes.NewReader(preamble))
+	if !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 5, expected 4") {
 		t.Fatalf("got error %v, expected one that names both versions", err)
 	}
 }

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,6 +38,8 @@ type queue struct {
 	byteCount int
 	// isNotEmpty has a capacity of one.
 	isNotEmpty chan struct{}
+	// isStalled is true from a stall of the connection until it, or a later one, delivers again.
+	isStalled atomic.Bool
 }
 
 func (q *queue) pushEnvelope(envelope *wire.Envelope) {
@@ -79,6 +83,15 @@ func (t *Transport) Send(message core.Message) {
 	}
 }
 
+// IsStalled reports whether a connection to destination has stopped delivering, although it may pass pings on the
+// other one.
+func (t *Transport) IsStalled(destination core.Destination) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	l := t.links[destination]
+	return l != nil && (l.control.isStalled.Load() || l.bulk.isStalled.Load())
+}
+
 func (t *Transport) openLink(destination core.Destination) *link {
 	ctx, cancel := context.WithCancel(t.ctx)
 	l := &link{cancel: cancel}
@@ -106,10 +119,13 @@ func (t *Transport) closeIdleLinks() {
 // serveQueue keeps one connection open and writes q to it.
 func (t *Transport) serveQueue(ctx context.Context, destination core.Destination, q *queue) {
 	for {
-		stream, err := t.dialStream(ctx, destination)
+		stream, err := t.dialStream(ctx, destination, &q.isStalled)
 		if err == nil {
 			err = writeQueue(stream, q)
 			stream.cancel(err)
+			if errors.Is(context.Cause(stream.ctx), errStalled) {
+				t.logger.Warn("reconnecting to a peer", "peer", destination.Name, "error", errStalled)
+			}
 		}
 		t.logger.Debug("peer connection failed", "peer", destination.Name, "error", err)
 		q.takeEnvelopes()
@@ -135,6 +151,7 @@ func writeQueue(s *stream, q *queue) error {
 				return err
 			}
 			if len(buffer) >= bufferBytes/2 || i == len(envelopes)-1 {
+				s.writtenBytes.Add(uint64(len(buffer)))
 				if _, err := s.Write(buffer); err != nil {
 					return err
 				}

@@ -2,8 +2,9 @@
 //
 // Data flows from the dialing end to the accepting end. A replica keeps two connections to each peer,
 // so that a large entry never delays a heartbeat or a vote. Snapshots travel as bulk requests. The
-// accepting end writes only keepalive bytes, by which the dialing end notices a dead path long before
-// TCP would. Envelopes are dropped when a connection fails or its queue is full.
+// accepting end writes only keepalives, by which the dialing end notices a dead path long before TCP
+// would, and a connection that delivers nothing although keepalives still arrive.
+// Envelopes are dropped when a connection fails or its queue is full.
 //
 // Package peer authenticates names, this package checks the protocol version, and package core checks
 // the cluster id and the member id in each ping.
@@ -26,15 +27,8 @@ import (
 	"causal.example/causal/internal/timing"
 )
 
-const (
-	keepaliveInterval = 250 * time.Millisecond
-	// keepaliveTimeout also limits a dial.
-	keepaliveTimeout = 2 * time.Second
-	// protocolErrorDelay slows the reconnects, and so the log lines, of an incompatible peer.
-	protocolErrorDelay = 5 * time.Second
-
-	keepaliveByte = 0
-)
+// protocolErrorDelay slows the reconnects, and so the log lines, of an incompatible peer.
+const protocolErrorDelay = 5 * time.Second
 
 // Handler receives what peers send. Its methods are called concurrently.
 type Handler interface {
@@ -97,31 +91,25 @@ func (t *Transport) serveConnection(conn net.Conn) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
+	source := &countingReader{source: conn}
 	t.workers.Go(func() {
 		defer cancel()
-		writeKeepalives(ctx, conn)
+		writeKeepalives(ctx, conn, &source.readBytes)
 	})
-	if err := t.readStream(conn); errors.Is(err, errProtocol) {
+	if err := t.readStream(conn, source); errors.Is(err, errProtocol) {
 		t.logger.Error("refusing a peer connection", "peer", peer.GetRemoteName(conn), "error", err)
 		timing.Sleep(ctx, protocolErrorDelay)
 	}
 }
 
-func writeKeepalives(ctx context.Context, conn net.Conn) {
-	for timing.Sleep(ctx, keepaliveInterval) {
-		if _, err := conn.Write([]byte{keepaliveByte}); err != nil {
-			return
-		}
-	}
-}
-
-func (t *Transport) readStream(conn net.Conn) error {
+// readStream reads the preamble from conn, and the frames through frameSource.
+func (t *Transport) readStream(conn net.Conn, frameSource io.Reader) error {
 	senderName := peer.GetRemoteName(conn)
 	if err := readPreamble(conn); err != nil {
 		return err
 	}
 	defer t.handler.ReportDisconnect(senderName)
-	frames := &frameReader{source: bufio.NewReaderSize(conn, bufferBytes)}
+	frames := &frameReader{source: bufio.NewReaderSize(frameSource, bufferBytes)}
 	frames.reportLargeFrame = func(byteCount int) { t.handler.ReportLargeEnvelope(senderName, byteCount) }
 	for {
 		envelope, err := frames.readEnvelope()
@@ -129,44 +117,5 @@ func (t *Transport) readStream(conn net.Conn) error {
 			return err
 		}
 		t.handler.ReceiveEnvelope(senderName, envelope)
-	}
-}
-
-// stream is the dialing end of a connection.
-type stream struct {
-	net.Conn
-	// ctx ends, and the connection closes, when the peer's keepalives stop or cancel is called.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-}
-
-func (t *Transport) dialStream(ctx context.Context, destination core.Destination) (*stream, error) {
-	dialContext, cancelDial := context.WithTimeout(ctx, keepaliveTimeout)
-	defer cancelDial()
-	conn, err := t.network.DialRaft(dialContext, peer.Address{Name: destination.Name, HostPort: destination.Address})
-	if err != nil {
-		return nil, err
-	}
-	s := &stream{Conn: conn}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	context.AfterFunc(s.ctx, func() { conn.Close() })
-	go func() { s.cancel(readKeepalives(conn)) }()
-	if _, err := conn.Write(buildPreamble()); err != nil {
-		s.cancel(err)
-		return nil, err
-	}
-	return s, nil
-}
-
-// readKeepalives returns the reason why the stream on conn is over.
-func readKeepalives(conn net.Conn) error {
-	var reply [1]byte
-	for {
-		if err := conn.SetReadDeadline(time.Now().Add(keepaliveTimeout)); err != nil {
-			return err
-		}
-		if _, err := conn.Read(reply[:]); err != nil {
-			return err
-		}
 	}
 }

@@ -3,6 +3,7 @@ package wan
 import (
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -31,10 +32,13 @@ type conn struct {
 	// sendMutex orders calls of sendPackets, and guards packetBuffer. It is taken before mutex, and lets
 	// packets arrive during a system call.
 	sendMutex    sync.Mutex
-	packetBuffer [maxPacketBytes]byte
+	packetBuffer [maxDatagramBytes]byte
 
-	mutex              sync.Mutex
-	stream             *stream
+	mutex         sync.Mutex
+	stream        *stream
+	authenticator authenticator
+	// doesPeerHaveKeys is true once a valid tag has arrived.
+	doesPeerHaveKeys   bool
 	readable, writable waiter
 	udp                udpCarrier
 	lanes              lanePool
@@ -162,13 +166,27 @@ func (c *conn) endLocked() {
 	go c.onEnd()
 }
 
+// openPacket returns data without its tag, or nil if data must be ignored. The caller holds mutex.
+func (c *conn) openPacket(data []byte, isOnPrimary bool) []byte {
+	packet, isAuthentic := c.authenticator.checkTag(data)
+	c.doesPeerHaveKeys = c.doesPeerHaveKeys || isAuthentic
+	isHandshake := isOnPrimary && !c.doesPeerHaveKeys
+	if c.hasEnded || !isAuthentic && !isHandshake {
+		return nil
+	}
+	return packet
+}
+
+// isUDPUsable reports whether the next packet is a datagram.
+func (c *conn) isUDPUsable(now time.Duration) bool {
+	return c.doesPeerHaveKeys && c.udp.isUsable(now, c.stream)
+}
+
 // receivePacket never blocks for long, because one goroutine reads the datagrams of all accepted connections.
-// It reports whether data is a valid packet.
+// It reports whether data is a valid packet. The caller holds mutex.
 func (c *conn) receivePacket(data []byte) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	now := readClock()
-	if c.hasEnded || !c.stream.receivePacket(now, data) {
+	if !c.stream.receivePacket(now, data) {
 		return false
 	}
 	c.udp.recordActivity(now)
@@ -188,7 +206,7 @@ func (c *conn) receivePacket(data []byte) bool {
 func (c *conn) scheduleSend(now time.Duration) {
 	dueAt := c.udp.getPingTime()
 	// A lane that becomes idle calls sendPackets itself.
-	if c.udp.isUsable(now, c.stream) || c.lanes.hasIdleLane() {
+	if c.isUDPUsable(now) || c.lanes.hasIdleLane() {
 		dueAt = min(dueAt, c.stream.getSendTime(now))
 	}
 	if dueAt < c.timerAt && !c.hasEnded {
@@ -205,10 +223,10 @@ func (c *conn) sendPackets() {
 	defer c.mutex.Unlock()
 	for hasSent := true; hasSent && !c.hasEnded; {
 		now := readClock()
-		c.stream.isOverTCP = !c.udp.isUsable(now, c.stream)
+		c.stream.isOverTCP = !c.isUDPUsable(now)
 		switch {
 		case now >= c.udp.getPingTime():
-			c.sendDatagram(c.udp.buildPing(now, c.stream, c.packetBuffer[:]))
+			c.sendDatagram(c.udp.buildPing(now, c.stream, c.packetBuffer[:]), c.udp.address)
 		case c.stream.isOverTCP:
 			hasSent = c.fillLane(now)
 		default:
@@ -216,7 +234,7 @@ func (c *conn) sendPackets() {
 			hasSent = datagram != nil
 			if hasSent {
 				c.udp.recordActivity(now)
-				c.sendDatagram(datagram)
+				c.sendDatagram(datagram, c.udp.address)
 			}
 		}
 	}
@@ -233,9 +251,9 @@ func (c *conn) sendPackets() {
 	c.scheduleSend(now)
 }
 
-// sendDatagram releases mutex during the system call.
-func (c *conn) sendDatagram(datagram []byte) {
-	socket, address := c.udp.socket, c.udp.address
+// sendDatagram tags packet and sends it. It releases mutex during the system call.
+func (c *conn) sendDatagram(packet []byte, address netip.AddrPort) {
+	socket, datagram := c.udp.socket, c.authenticator.appendTag(packet)
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
 	_, _ = socket.WriteToUDPAddrPort(datagram, address) // A failure is a loss.

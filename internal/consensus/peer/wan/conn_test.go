@@ -18,6 +18,8 @@ import (
 
 const testTimeout = time.Minute
 
+var testSecret = [wan.SecretBytes]byte(generateBytes(wan.SecretBytes))
+
 // testLink is two endpoints, of which the dialer reaches the acceptor across a link.
 type testLink struct {
 	t                        testing.TB
@@ -77,7 +79,8 @@ func (l *testLink) connectUnbound(class wan.Class) (dialed, accepted net.Conn) {
 
 func (l *testLink) connect(class wan.Class) (dialed, accepted net.Conn) {
 	dialed, accepted = l.connectUnbound(class)
-	wan.BindPath(accepted, l.acceptorPath)
+	wan.Authenticate(dialed, l.dialerPath, testSecret)
+	wan.Authenticate(accepted, l.acceptorPath, testSecret)
 	return dialed, accepted
 }
 
@@ -181,13 +184,14 @@ func TestEndOfThePeerEndsTheConn(t *testing.T) {
 func TestUnauthenticatedPeerGetsNoDatagrams(t *testing.T) {
 	link := newTestLink(t, longLink)
 	dialed, accepted := link.connectUnbound(wan.Urgent)
+	wan.Authenticate(dialed, link.dialerPath, testSecret)
 	// The dialer has pinged several times by the end of these round trips, and would use UDP after one answer.
 	for range 40 {
 		requireTransfer(t, dialed, accepted, []byte("question"))
 		requireTransfer(t, accepted, dialed, []byte("answer"))
 	}
 	require.Zero(t, link.dialerPath.GetStatistics().UDPBytes)
-	wan.BindPath(accepted, link.acceptorPath)
+	wan.Authenticate(accepted, link.acceptorPath, testSecret)
 	transferUntil(t, dialed, accepted, func() bool { return link.dialerPath.GetStatistics().UDPBytes > 0 })
 }
 

@@ -1,5 +1,5 @@
-// Package wan provides byte streams for long, lossy links. It takes the place of TCP below TLS, so it holds no
-// keys and trusts nothing: a forged packet can end a connection, as with TCP, but cannot change its content.
+// Package wan provides byte streams for long, lossy links. It takes the place of TCP below TLS, and authenticates
+// its own packets with a secret that the TLS session exports.
 //
 // On a long link, TCP delays everything behind a lost packet by a round trip, and its congestion control reads
 // random loss as congestion. A connection of this package differs in three ways:
@@ -16,7 +16,9 @@
 //  1. Bytes are read once and in order, whatever happens to packets.
 //  2. A receiver buffers no more than the window that it has announced.
 //  3. Repeats never exceed the maximum rate of their limiter.
-//  4. No datagram is sent to an address that an unauthenticated connection supplied.
+//  4. A packet has an effect only once, and only with a valid tag. The exception is the TLS handshake, whose
+//     packets travel on the first TCP connection until the first valid tag has arrived.
+//  5. The accepting end sends its stream only to an address that the dialing end has named under a valid tag.
 //
 // The types stream, sender, receiver and Path hold the protocol, and use no socket, clock or goroutine.
 package wan

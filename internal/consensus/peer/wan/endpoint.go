@@ -22,7 +22,7 @@ const (
 	greetingPackets = 'P'
 	greetingLane    = 'L'
 	// greetingEcho is as long as a TLS record header, so a replica that expects TLS refuses it at once.
-	greetingEcho = "ECHO3"
+	greetingEcho = "ECHO4"
 
 	// minLongRoundTrip is where packets of this package begin to pay. Below it, TCP repairs a loss about as
 	// fast as a repeat would, and costs less CPU.
@@ -112,7 +112,8 @@ func (e *Endpoint) startConn(c *conn) error {
 	return nil
 }
 
-// Dial opens a connection to the endpoint at hostPort. All connections to one peer must share path.
+// Dial opens a connection to the endpoint at hostPort. All connections to one peer must share path. The
+// caller passes the connection to Authenticate once it has authenticated the peer.
 func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class Class) (_ net.Conn, err error) {
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
 	if err != nil {
@@ -176,7 +177,7 @@ func (e *Endpoint) dialPackets(tcp net.Conn, path *Path, class Class) (net.Conn,
 	}
 	c := newConn(tcp, newStream(id, class, path))
 	c.stream.bindPath(path)
-	c.udp = udpCarrier{socket: socket, address: remote.AddrPort(), isDialer: true}
+	c.udp = udpCarrier{socket: socket, address: remote.AddrPort(), isDialer: true, pingAt: never}
 	c.lanes.dialMore = func() {
 		for range maxLaneCount - 1 {
 			go dialLane(c, append([]byte{greetingLane, byte(class)}, id[:]...))
@@ -209,7 +210,7 @@ func dialLane(c *conn, greeting []byte) {
 }
 
 // Negotiate reads the greetings of tcp, which Accept returned, and takes ownership of it. It returns the new
-// connection, or nil if tcp belongs to an existing one. The caller passes the connection to BindPath once it
+// connection, or nil if tcp belongs to an existing one. The caller passes the connection to Authenticate once it
 // has authenticated the peer.
 func (e *Endpoint) Negotiate(ctx context.Context, tcp net.Conn) (_ net.Conn, err error) {
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
@@ -264,15 +265,21 @@ func readGreeting(tcp net.Conn) (kind byte, class Class, err error) {
 	}
 }
 
-// BindPath tells an accepted connection the path of its authenticated peer. It must precede concurrent use.
-func BindPath(accepted net.Conn, path *Path) {
-	switch c := accepted.(type) {
+// Authenticate tells a connection the path of its authenticated peer, and a secret that only its two ends know.
+// Until then it sends and accepts no datagram. The call must precede concurrent use.
+func Authenticate(connection net.Conn, path *Path, secret [SecretBytes]byte) {
+	switch c := connection.(type) {
 	case *directConn:
 		c.path = path
 	case *conn:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		now := readClock()
 		c.stream.bindPath(path)
+		c.authenticator = newAuthenticator(secret, c.udp.isDialer)
+		c.udp.pingAt = now + firstPingDelay
+		c.udp.recordActivity(now)
+		c.scheduleSend(now)
 	}
 }
 

@@ -53,7 +53,7 @@ func TestEndlessEchoesAreRefused(t *testing.T) {
 	dialed, err := net.Dial("tcp", endpoint.Addr().String())
 	require.NoError(t, err)
 	defer dialed.Close()
-	_, err = io.WriteString(dialed, strings.Repeat("ECHO3", 100)+"D\x00")
+	_, err = io.WriteString(dialed, strings.Repeat("ECHO4", 100)+"D\x00")
 	require.NoError(t, err)
 	tcp, err := endpoint.Accept()
 	require.NoError(t, err)

@@ -89,6 +89,7 @@ func (c *conn) fillLane(now time.Duration) bool {
 		if next == nil {
 			break
 		}
+		next = c.authenticator.appendTag(next)
 		l.batch = append(binary.BigEndian.AppendUint16(l.batch, uint16(len(next))), next...)
 	}
 	if len(l.batch) == 0 {
@@ -121,26 +122,36 @@ func (c *conn) readLane(l *lane) {
 		defer c.end()
 	}
 	source := bufio.NewReaderSize(l.tcp, laneBatchBytes)
-	buffer := make([]byte, maxPacketBytes)
+	buffer := make([]byte, maxDatagramBytes)
 	for {
 		if _, err := io.ReadFull(source, buffer[:lengthBytes]); err != nil {
 			return
 		}
 		length := int(binary.BigEndian.Uint16(buffer))
-		if length > maxPacketBytes {
+		if length < minDatagramBytes || length > maxDatagramBytes {
 			return
 		}
-		if _, err := io.ReadFull(source, buffer[:length]); err != nil || !c.receivePacket(buffer[:length]) {
+		if _, err := io.ReadFull(source, buffer[:length]); err != nil || !c.receiveOnLane(l, buffer[:length]) {
 			return
 		}
-		c.dialLanesIfNeeded()
 	}
+}
+
+// receiveOnLane reports whether l stays open. A packet without a valid tag counts as lost, since the last ones of
+// the handshake can arrive late.
+func (c *conn) receiveOnLane(l *lane, data []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	packet := c.openPacket(data, l.tcp == c.primary)
+	if packet == nil {
+		return true
+	}
+	c.dialLanesIfNeeded()
+	return c.receivePacket(packet)
 }
 
 // dialLanesIfNeeded follows a packet over TCP, which tells a link that blocks UDP from one that is down.
 func (c *conn) dialLanesIfNeeded() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	s := c.stream
 	isWorthIt := s.class == Urgent || s.sender.offset+s.receiver.offset >= minStripedBytes
 	if c.lanes.dialMore != nil && c.udp.isBlocked && isWorthIt {

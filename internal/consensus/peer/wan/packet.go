@@ -2,20 +2,24 @@ package wan
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 )
 
 // A packet has this layout. Fields without a size are unsigned varints, and times are microseconds.
 //
 //	packet:  connectionID[8] flags[1] number sentAt [ack] segment*
+//	ping:    connectionID[8] flags[1] number addressLength address[addressLength] padding
 //	ack:     echoNumber echoSentAt echoDelay packetCount byteCount offset window rangeCount (gap length)*
 //	segment: offset length data[length]
 //
-// A packet with flagPing has only padding after its flags.
+// Each packet and ping is followed by its tag, in a datagram and on a lane.
 const (
-	// maxPacketBytes fits IPv6's minimum MTU, and so passes through any tunnel.
-	maxPacketBytes = 1232
-	prefixBytes    = connectionIDBytes + 1
+	// maxDatagramBytes fits IPv6's minimum MTU, and so passes through any tunnel.
+	maxDatagramBytes = 1232
+	minDatagramBytes = prefixBytes + tagBytes
+	maxPacketBytes   = maxDatagramBytes - tagBytes
+	prefixBytes      = connectionIDBytes + 1
 	// maxSegmentBytes lets a segment fit into any packet that has no ack.
 	maxSegmentBytes       = maxPacketBytes - prefixBytes - 2*binary.MaxVarintLen64 - maxSegmentHeaderBytes
 	maxSegmentHeaderBytes = binary.MaxVarintLen64 + 2
@@ -32,7 +36,7 @@ const (
 	flagWantsAck
 	// flagPrefersUDP tells the accepting end that datagrams pass in both directions.
 	flagPrefersUDP
-	// flagPing marks a datagram that the accepting end returns unchanged.
+	// flagPing marks a ping, and the accepting end's answer to it.
 	flagPing
 )
 
@@ -155,4 +159,31 @@ func (a *ack) parse(reader *fieldReader) {
 		end = start + reader.readField(maxWindowBytes)
 		a.ranges = append(a.ranges, byteRange{start, end})
 	}
+}
+
+// ping tests whether datagrams pass. It has the size of the largest packet.
+type ping struct {
+	// number counts the dialing end's pings from 1. An answer repeats it.
+	number uint64
+	// address is the source of the ping in an answer, and that of the latest answer in a ping. It may be invalid.
+	address netip.AddrPort
+}
+
+// encode returns p in buffer's memory.
+func (p ping) encode(id connectionID, buffer []byte) []byte {
+	address, _ := p.address.MarshalBinary() // It never fails.
+	clear(buffer)
+	header := append(append(buffer[:0], id[:]...), flagPing)
+	return append(appendFields(header, p.number, uint64(len(address))), address...)[:maxPacketBytes]
+}
+
+func parsePing(data []byte) (p ping, isValid bool) {
+	reader := fieldReader{unread: data[prefixBytes:]}
+	p.number = reader.readField(maxFieldValue)
+	length := int(reader.readField(maxPacketBytes))
+	if reader.isMalformed || length > len(reader.unread) {
+		return ping{}, false
+	}
+	err := p.address.UnmarshalBinary(reader.unread[:length])
+	return p, err == nil
 }

@@ -14,6 +14,8 @@ const (
 	stallMargin = 100 * time.Millisecond
 	// unboundWindowBytes is what a peer may send before it is authenticated.
 	unboundWindowBytes = 256 << 10
+	// replaySlotCount is how many later packets may overtake one before it can count as lost.
+	replaySlotCount = 8192
 )
 
 // Class selects how a connection competes for its Path.
@@ -59,7 +61,21 @@ type stream struct {
 	// doesPeerPreferUDP is flagPrefersUDP of the echoed packet.
 	doesPeerPreferUDP bool
 
-	parsed packet
+	parsed  packet
+	replays replayFilter
+}
+
+// replayFilter admits each packet number at most once. The slot number%replaySlotCount holds one more than the
+// highest number/replaySlotCount that it has admitted.
+type replayFilter [replaySlotCount]uint32
+
+func (f *replayFilter) admitNumber(number uint64) bool {
+	slot, round := &f[number%replaySlotCount], uint32(number/replaySlotCount)+1
+	if round <= *slot {
+		return false
+	}
+	*slot = round
+	return true
 }
 
 func newStream(id connectionID, class Class, path *Path) *stream {
@@ -77,11 +93,14 @@ func (s *stream) bindPath(path *Path) {
 
 func (s *stream) isStalled(now time.Duration) bool { return now >= s.stallsAt }
 
-// receivePacket processes data and reports whether it is a valid packet.
+// receivePacket processes data, unless it is a duplicate, and reports whether it is a valid packet.
 func (s *stream) receivePacket(now time.Duration, data []byte) bool {
 	p := &s.parsed
 	if !p.parse(data) || p.ack.offset > s.sender.offset || p.ack.echoNumber > s.sentCount {
 		return false
+	}
+	if !s.replays.admitNumber(p.number) {
+		return true
 	}
 	s.hasStalled = s.hasStalled || s.isStalled(now)
 	s.stallsAt = never

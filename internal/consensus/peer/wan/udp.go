@@ -9,6 +9,8 @@ import (
 
 const (
 	pingInterval = 100 * time.Millisecond
+	// firstPingDelay lets the accepting end finish its handshake before the first ping arrives.
+	firstPingDelay = 10 * time.Millisecond
 	// UDP counts as blocked after maxLostPingCount pings in a row have had no answer.
 	maxLostPingCount = 3
 	// activityTimeout ends the pings of a connection that carries no packets.
@@ -17,19 +19,26 @@ const (
 	socketBufferBytes = 4 << 20
 )
 
-// udpCarrier decides whether a conn sends datagrams. The dialing end finds out with pings, which have the size
-// of the largest packet, and the accepting end follows it.
+// udpCarrier decides whether a conn sends datagrams. The dialing end finds out with pings, and the accepting end
+// follows it.
+//
+// No tag covers the source of a datagram, and a NAT may change it at any time. So the accepting end reports that
+// source in its answer to a ping, and uses it only once a later ping has named it.
 type udpCarrier struct {
 	socket *net.UDPConn
-	// address is invalid at the accepting end until an authenticated connection has received a datagram.
+	// address is invalid at the accepting end until a ping has named it.
 	address netip.AddrPort
+	// lastReceived is the ping, or at the dialing end the answer, with the highest number.
+	lastReceived ping
 
 	// The other fields belong to the dialing end.
-	isDialer bool
+	isDialer  bool
+	pingCount uint64
 	// isPassing is true if pings are answered. isBlocked is true if they are not. At first neither is known.
 	isPassing, isBlocked bool
 	unansweredCount      int
-	pingAt, activeUntil  time.Duration
+	// pingAt is never until the conn has keys.
+	pingAt, activeUntil time.Duration
 }
 
 func (u *udpCarrier) isUsable(now time.Duration, s *stream) bool {
@@ -37,8 +46,8 @@ func (u *udpCarrier) isUsable(now time.Duration, s *stream) bool {
 		// A stalled end probes over TCP, which makes an idle dialer ping again.
 		return u.address.IsValid() && s.doesPeerPreferUDP && !s.isStalled(now)
 	}
-	// A new connection relies on earlier ones, once a packet shows that the peer knows its id.
-	return u.isPassing || !u.isBlocked && s.nextAck.packetCount > 0 && s.path.doesUDPPass.Load()
+	// A new connection relies on earlier ones.
+	return u.isPassing || !u.isBlocked && s.path.doesUDPPass.Load()
 }
 
 func (u *udpCarrier) recordActivity(now time.Duration) { u.activeUntil = now + activityTimeout }
@@ -58,22 +67,20 @@ func (u *udpCarrier) buildPing(now time.Duration, s *stream, buffer []byte) []by
 	}
 	u.unansweredCount++
 	u.pingAt = now + pingInterval
-	clear(buffer)
-	copy(buffer, s.id[:])
-	buffer[connectionIDBytes] = flagPing
-	return buffer
+	u.pingCount++
+	return ping{number: u.pingCount, address: u.lastReceived.address}.encode(s.id, buffer)
 }
 
 // readDatagrams passes each datagram of socket to the conn that findConn returns for its id, until socket is closed.
 func readDatagrams(socket *net.UDPConn, findConn func(connectionID) *conn) {
 	_ = socket.SetReadBuffer(socketBufferBytes) // A smaller buffer only limits the rate.
-	buffer := make([]byte, maxPacketBytes)
+	buffer := make([]byte, maxDatagramBytes)
 	for {
 		byteCount, source, err := socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil || byteCount < prefixBytes {
+		if err != nil || byteCount < minDatagramBytes {
 			continue
 		}
 		if c := findConn(connectionID(buffer)); c != nil {
@@ -83,23 +90,36 @@ func readDatagrams(socket *net.UDPConn, findConn func(connectionID) *conn) {
 }
 
 func (c *conn) receiveDatagram(datagram []byte, source netip.AddrPort) {
-	isPing := datagram[connectionIDBytes]&flagPing != 0
-	if !isPing && !c.receivePacket(datagram) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch packet := c.openPacket(datagram, false); {
+	case packet == nil:
+	case packet[connectionIDBytes]&flagPing != 0:
+		c.receivePing(packet, source)
+	default:
+		c.receivePacket(packet)
+	}
+}
+
+// receivePing processes a ping or an answer, and reuses the memory of data. The caller holds mutex.
+func (c *conn) receivePing(data []byte, source netip.AddrPort) {
+	u, now := &c.udp, readClock()
+	received, isValid := parsePing(data)
+	if !isValid || received.number <= u.lastReceived.number {
 		return
 	}
-	c.mutex.Lock()
-	u := &c.udp
-	shouldAnswer := isPing && !u.isDialer && c.stream.isBound
-	switch {
-	case u.isDialer && isPing:
+	if u.isDialer {
+		if received.address != u.lastReceived.address {
+			u.pingAt = now
+		}
 		u.isPassing, u.isBlocked, u.unansweredCount = true, false, 0
 		c.stream.path.doesUDPPass.Store(true)
-	case !u.isDialer && c.stream.isBound:
-		u.address = source // It changes when a NAT renews its mapping.
+	} else {
+		u.address = received.address
 	}
-	c.scheduleSend(readClock())
-	c.mutex.Unlock()
-	if shouldAnswer {
-		_, _ = u.socket.WriteToUDPAddrPort(datagram, source) // A failure is a loss.
+	u.lastReceived = received
+	c.scheduleSend(now)
+	if !u.isDialer {
+		c.sendDatagram(ping{number: received.number, address: source}.encode(c.stream.id, data), source)
 	}
 }
