@@ -40,3 +40,25 @@ filled by hand, behaved differently, because the log is preallocated and kept wo
 Pebble retries a failed flush forever without a pause, and its `Flush` blocks meanwhile. Now the
 retries are 500 ms apart, and the first failure makes `Flush` and `Apply` return it, which stops the
 replica's writes. Fetches from a full replica can fail too, when Git needs buffered objects on disk.
+
+## A reserve for the log
+
+The upload quota defaults to 512 GiB, so on a smaller disk one user's unreferenced uploads filled it. The replica then could not commit the
+command with which garbage collection begins, and its next start died in Pebble's first flush with a stack trace (a 200 MB tmpfs with 0 bytes free;
+with 4 KiB it ran).
+
+| Option | Verdict |
+|---|---|
+| A ballast file that is deleted when the disk fills | It helps once, and uploads take the freed space too. Not built |
+| Derive the quota from the disk's size | It is per user, and pushes and peers bypass it. Not built |
+| Count the bytes of admitted writes | It needs one object shared by four stores, and misses other programs. Not built |
+| Ask the file system before each write of objects | Kept. One `statfs` per buffer, with no state and no setting |
+
+With a single threshold, junk uploads would also stop every text push, so small packs may use a quarter of the reserve. Packs that the log has
+committed are not checked up to 1 MiB: refusing them would only keep them in the state's outbox, on the same disk.
+
+A wrong guess: that checking each read of a pack is enough. The receiver holds up to 4 MiB in memory, so the free space did not fall while a pack of about
+2.5 MB arrived, and it was accepted with 1 MiB of room. The check now counts what may be buffered.
+
+Pebble reports a failed manifest write through `Fatalf`, on a background goroutine that holds its mutex, so the replica cannot shut down in order.
+For a disk error the process now logs one line and exits.

@@ -141,7 +141,7 @@ func (h *Handler) serveFetch(call *exchange, fetch *gitproto.FetchRequest, body 
 		}
 	}
 	if isClone(repository, fetch) {
-		if isPlain && fetch.IsDone && len(fetch.Shallows) == 0 && !fetch.HasDepthOne {
+		if isPlain && fetch.IsDone && len(fetch.Shallows) == 0 && !fetch.HasDepthOne && repository.HasSpaceForClone() {
 			return h.serveClone(call, repository, fetch, selection, output)
 		}
 		return h.gates.clone.run(call.ctx, func() error { return h.runUploadPack(call, repository, fetch, body, output) })

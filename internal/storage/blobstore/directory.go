@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/durable"
 )
 
@@ -114,7 +115,11 @@ func (d *Directory) PutBytes(ctx context.Context, namespace string, content []by
 	if err := checkNamespaces(namespace); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Join(d.root, spoolsName), "upload-")
+	directory := filepath.Join(d.root, spoolsName)
+	if err := diskspace.Check(directory, diskspace.Bulk, int64(len(content))); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directory, "upload-")
 	if err != nil {
 		return err
 	}

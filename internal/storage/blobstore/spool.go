@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
+
+	"causal.example/causal/internal/storage/diskspace"
 )
 
 const copyBufferSize = 256 << 10
@@ -47,6 +50,9 @@ func resetSpoolDirectory(directory string) error {
 func createSpool(directory string, object Object) (*Spool, error) {
 	if object.Size < 0 || object.Size > MaxObjectSize {
 		return nil, fmt.Errorf("%w: size %d is not between 0 and %d", ErrInvalidContent, object.Size, int64(MaxObjectSize))
+	}
+	if err := diskspace.Check(directory, diskspace.Bulk, object.Size); err != nil {
+		return nil, err
 	}
 	file, err := os.CreateTemp(directory, "upload-")
 	if err != nil {
@@ -188,6 +194,10 @@ func (r coalescingReader) Read(buffer []byte) (int, error) {
 type spoolWriter struct{ spool *Spool }
 
 func (w spoolWriter) Write(data []byte) (int, error) {
+	// Concurrent uploads may have taken the space that createSpool found.
+	if err := diskspace.Check(filepath.Dir(w.spool.file.Name()), diskspace.Bulk, int64(len(data))); err != nil {
+		return 0, err
+	}
 	byteCount, err := w.spool.file.Write(data)
 	w.spool.recordProgress(byteCount, err)
 	return byteCount, err

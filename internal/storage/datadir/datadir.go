@@ -17,8 +17,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/durable"
 )
 
@@ -43,6 +43,8 @@ const (
 const (
 	lockFileName   = "LOCK"
 	formatFileName = "FORMAT"
+	// minOpenBytes is the free space that the parts need in order to open.
+	minOpenBytes = 4 << 20
 )
 
 // Directory is a data directory that this process holds.
@@ -51,10 +53,13 @@ type Directory struct {
 	lock *flock.Flock
 }
 
-// Open creates root if it is missing, locks it and checks its format version.
+// Open creates root if it is missing, locks it, and checks its free space and its format version.
 func Open(root string) (*Directory, error) {
 	if err := durable.CreateDirectory(root, 0o700); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	if err := checkFreeSpace(root); err != nil {
+		return nil, err
 	}
 	d := &Directory{root: root, lock: flock.New(filepath.Join(root, lockFileName))}
 	isLocked, err := d.lock.TryLock()
@@ -68,6 +73,16 @@ func Open(root string) (*Directory, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+func checkFreeSpace(root string) error {
+	usage, err := diskspace.GetUsage(root)
+	if err != nil || usage.ReserveBytes == 0 || usage.FreeBytes >= minOpenBytes {
+		return err
+	}
+	return fmt.Errorf("the disk of the data directory %s is full (%d KiB are free), and nothing was changed: "+
+		"enlarge it or delete other files until %d MiB are free, and start again",
+		root, usage.FreeBytes>>10, usage.ReserveBytes>>20)
 }
 
 // checkFormat refuses a newer version, and rewrites a missing or unreadable one.
@@ -103,11 +118,8 @@ func (d *Directory) SetAside(part Part) (string, error) {
 
 // GetFreeBytes returns the space that an unprivileged process can still write.
 func (d *Directory) GetFreeBytes() (uint64, error) {
-	var usage unix.Statfs_t
-	if err := unix.Statfs(d.root, &usage); err != nil {
-		return 0, fmt.Errorf("read the free space of %s: %w", d.root, err)
-	}
-	return usage.Bavail * uint64(usage.Bsize), nil
+	usage, err := diskspace.GetUsage(d.root)
+	return usage.FreeBytes, err
 }
 
 // Close releases the lock.

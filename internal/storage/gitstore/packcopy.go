@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/git/pack"
+	"causal.example/causal/internal/storage/diskspace"
 )
 
 // Generating one pack of a whole repository and resolving it again takes minutes. An empty repository
@@ -116,7 +117,7 @@ func (r *Repository) copyPack(ctx context.Context, name string, download PackDow
 		if err != nil {
 			return err
 		}
-		err = download(name+extension, output)
+		err = download(name+extension, io.MultiWriter(&diskspace.Meter{Directory: filepath.Dir(stem)}, output))
 		if err := errors.Join(err, output.Close()); err != nil {
 			return err
 		}

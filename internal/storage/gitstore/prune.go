@@ -34,6 +34,9 @@ func (r *Repository) Prune(ctx context.Context, roots []oid.ID, gracePeriod time
 			return 0, &MissingObjectError{ID: root} // What it reaches is unknown, so nothing is safe to drop.
 		}
 	}
+	if err := r.checkSpaceForCopy(inputs); err != nil {
+		return 0, err
+	}
 	if err := r.abandonDetachedPacks(); err != nil { // The roots are complete without them.
 		return 0, wrapStorageError(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"sync"
 
 	"causal.example/causal/api"
@@ -13,6 +14,7 @@ import (
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
+	"causal.example/causal/internal/storage/diskspace"
 )
 
 const (
@@ -39,13 +41,14 @@ func (r *Repository) ReceiveAccepted(ctx context.Context, stream io.Reader) (*In
 	return r.receive(ctx, stream, false)
 }
 
-func (r *Repository) receive(ctx context.Context, stream io.Reader, checksSpecialBlobs bool) (*Incoming, error) {
+func (r *Repository) receive(ctx context.Context, stream io.Reader, isFromClient bool) (*Incoming, error) {
 	incoming := r.NewIncoming()
 	if stream == nil {
 		return incoming, nil
 	}
 	stem := r.newTemporaryStem()
-	err := incoming.receivePack(ctx, stream, stem, checksSpecialBlobs)
+	meter := &diskspace.Meter{Directory: filepath.Dir(stem), AdmitsSmall: !isFromClient}
+	err := incoming.receivePack(ctx, io.TeeReader(stream, meter), stem, isFromClient)
 	if err != nil || incoming.file == nil {
 		r.removePackFiles(stem)
 	}

@@ -16,6 +16,7 @@ import (
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/storage/diskspace"
 )
 
 const (
@@ -39,6 +40,9 @@ func (r *Repository) Repack(ctx context.Context) error {
 	if len(inputs) < minMergeCount {
 		return nil
 	}
+	if err := r.checkSpaceForCopy(inputs); err != nil {
+		return err
+	}
 	stem, file, err := r.runPackObjects(ctx, nil, streamIDs(nil, inputs))
 	if err != nil {
 		return err
@@ -58,6 +62,18 @@ func (r *Repository) Repack(ctx context.Context) error {
 	}
 	return wrapStorageError(err)
 }
+
+// checkSpaceForCopy fails unless the disk has room for a temporary pack as large as packs together.
+func (r *Repository) checkSpaceForCopy(packs []*storedPack) error {
+	var byteCount int64
+	for _, stored := range packs {
+		byteCount += stored.GetByteCount()
+	}
+	return wrapStorageError(diskspace.Check(r.getPath(temporaryDirectory), diskspace.Small, byteCount))
+}
+
+// HasSpaceForClone reports whether the disk has room for the pack that PrepareClone may generate.
+func (r *Repository) HasSpaceForClone() bool { return r.checkSpaceForCopy(r.getPacks()) == nil }
 
 // selectMergeInputs returns the longest run of newest packs whose oldest is not much larger than the rest.
 func selectMergeInputs(packs []*storedPack) []*storedPack {

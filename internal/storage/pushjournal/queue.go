@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/durable"
 )
 
@@ -79,7 +80,8 @@ func writeDirectory(path string, files []Attachment) (paths []string, err error)
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(attachment.Write(file), file.Close()); err != nil {
+		metered := io.MultiWriter(&diskspace.Meter{Directory: path}, file)
+		if err := errors.Join(attachment.Write(metered), file.Close()); err != nil {
 			return nil, err
 		}
 		paths = append(paths, file.Name())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,11 +21,18 @@ const fullDiskRetryDelay = 500 * time.Millisecond
 func watchForDiskFailure(options *pebble.Options, fail context.CancelCauseFunc) {
 	options.FS = vfs.OnDiskFull(options.FS, func() { time.Sleep(fullDiskRetryDelay) })
 	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
-		switch errno, _ := errors.AsType[syscall.Errno](info.Err); errno {
-		case syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO:
+		if isDiskFailure(info.Err) {
 			fail(fmt.Errorf("flush state: %w", info.Err))
 		}
 	}
+}
+
+// isDiskFailure reports whether value is an error of a full or failed disk.
+func isDiskFailure(value any) bool {
+	err, _ := value.(error)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	failures := []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO}
+	return slices.Contains(failures, errno)
 }
 
 // flushMemTables waits for a flush, or for a disk failure.

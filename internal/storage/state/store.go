@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -296,5 +297,10 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return: Pebble calls it when it cannot continue safely.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("state store failed: " + fmt.Sprintf(format, arguments...))
+	detail := fmt.Sprintf(format, arguments...)
+	if slices.ContainsFunc(arguments, isDiskFailure) {
+		l.logger.Error("exiting, because the disk is full or has failed; nothing acknowledged is lost", "error", detail)
+		os.Exit(1)
+	}
+	panic("state store failed: " + detail)
 }
