@@ -19,6 +19,8 @@
 
 A wrong guess: that nothing else changes a change time. The documented restore ends with `chown -R`, so the stamp also holds the owner.
 
+The change time was later [replaced by an end marker](lost-majority.md), since it took ordinary administration for a rollback.
+
 A rollback below the file system remains. The two voters have exactly the bytes that they would have after a plain outage.
 
 ## Detecting the fork

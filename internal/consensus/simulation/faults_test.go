@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -211,6 +212,7 @@ func markAsCopy(options wal.Options) {
 // corruptLog flips a bit near the start of a segment, which cannot be mistaken for a torn write.
 func (s *scenario) corruptLog(options wal.Options) {
 	names, err := options.FS.List(options.Directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
 	if err != nil || len(names) == 0 {
 		return
 	}

@@ -5,14 +5,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getFileStatus combines the inode number and the birth time of file into its identity. A copy can keep
-// the birth time, but APFS never reuses an inode number.
-func getFileStatus(file vfs.File) fileStatus {
+// getFileIdentity combines the inode number and the birth time of file, or returns 0 if they are unknown.
+// A copy can keep the birth time, but APFS never reuses an inode number.
+func getFileIdentity(file vfs.File) uint64 {
 	var status unix.Stat_t
 	if file.Fd() == vfs.InvalidFd || unix.Fstat(int(file.Fd()), &status) != nil {
-		return fileStatus{}
+		return 0
 	}
-	return fileStatus{
-		identity: status.Ino<<32 ^ uint64(status.Btim.Nano()), changedAt: status.Ctim.Nano(), ownerID: status.Uid,
-	}
+	return status.Ino<<32 ^ uint64(status.Btim.Nano())
 }

@@ -5,16 +5,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getFileStatus combines the inode number and the birth time of file into its identity.
-func getFileStatus(file vfs.File) fileStatus {
-	const mask = unix.STATX_INO | unix.STATX_BTIME | unix.STATX_CTIME | unix.STATX_UID
+// getFileIdentity combines the inode number and the birth time of file, or returns 0 if they are unknown.
+// A copy of the file has another identity. A rename, a change of attributes or a new device number keeps it.
+func getFileIdentity(file vfs.File) uint64 {
+	const mask = unix.STATX_INO | unix.STATX_BTIME
 	var status unix.Statx_t
 	if file.Fd() == vfs.InvalidFd || unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, mask, &status) != nil {
-		return fileStatus{}
+		return 0
 	}
-	return fileStatus{
-		identity:  status.Ino<<32 ^ uint64(status.Btime.Sec*1e9+int64(status.Btime.Nsec)),
-		changedAt: status.Ctime.Sec*1e9 + int64(status.Ctime.Nsec),
-		ownerID:   status.Uid,
-	}
+	return status.Ino<<32 ^ uint64(status.Btime.Sec*1e9+int64(status.Btime.Nsec))
 }

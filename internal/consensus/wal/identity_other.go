@@ -4,5 +4,5 @@ package wal
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// getFileStatus returns nothing: on this platform only the peers detect a restored log.
-func getFileStatus(vfs.File) fileStatus { return fileStatus{} }
+// getFileIdentity returns 0: on this platform only the peers detect a log that was replaced by a copy.
+func getFileIdentity(vfs.File) uint64 { return 0 }

@@ -5,6 +5,7 @@
 //  2. A segment appears under its name only with a durable header and a first record that repeats
 //     the current state and base, so older segments are needed only for their entries.
 //  3. Segment numbers are consecutive, and segments are deleted oldest first.
+//  4. The end marker is never beyond the durable records, so one that is proves that records were lost.
 //
 // Open returns the entries after the base, and ReadEntries those before it. Apart from ReadEntries, a Log is
 // not safe for concurrent use.
@@ -79,15 +80,17 @@ type Log struct {
 	segments []segmentInfo
 	index    entryIndex
 	// file is the last segment, or nil if there is none. offset is the end of its valid data.
-	file    vfs.File
-	ownerID uint32
-	salt    [saltBytes]byte
-	offset  int64
+	file   vfs.File
+	salt   [saltBytes]byte
+	offset int64
 	// filledLength is the length of the file's prefix that this process has written.
 	filledLength int64
 	state        *wire.ReplicaState
 	base         *wire.LogBase
 	buffer       []byte
+	// markerPath and markerIdentity are those of the end marker. markerPath is "" until it is created.
+	markerPath     string
+	markerIdentity uint64
 }
 
 // Append stamps record, makes it durable and deletes the segments that its base makes obsolete. After an
@@ -98,7 +101,7 @@ func (l *Log) Append(record *wire.LogRecord) error {
 			return fmt.Errorf("create a log segment in %s: %w", l.options.Directory, err)
 		}
 	}
-	record.WrittenAt, record.OwnerId = time.Now().UnixNano(), l.ownerID
+	record.WrittenAt = time.Now().UnixNano()
 	data, err := appendRecord(l.buffer[:0], l.salt, record)
 	if err != nil {
 		return err
@@ -115,8 +118,13 @@ func (l *Log) Append(record *wire.LogRecord) error {
 		return fmt.Errorf("append to the log in %s: %w", l.options.Directory, err)
 	}
 	l.trackRecord(record, end)
+	if err := l.advanceEndMarker(); err != nil {
+		return fmt.Errorf("rename the end marker of the log: %w", err)
+	}
 	return l.removeObsoleteSegments()
 }
+
+func (l *Log) getLastSegment() *segmentInfo { return &l.segments[len(l.segments)-1] }
 
 // Close closes the log.
 func (l *Log) Close() error {
@@ -137,7 +145,7 @@ func writeDurably(file vfs.File, data []byte, offset int64) error {
 
 // trackRecord accounts for a record of the last segment, which lies between offset and end.
 func (l *Log) trackRecord(record *wire.LogRecord, end int64) {
-	segment := &l.segments[len(l.segments)-1]
+	segment := l.getLastSegment()
 	location := extent{segmentNumber: segment.number, salt: l.salt, start: l.offset, end: end}
 	l.index.addRecord(record, location, l.options.SegmentBytes/extentsPerSegment)
 	l.offset = end
@@ -166,7 +174,7 @@ func (l *Log) removeObsoleteSegments() error {
 func (l *Log) startSegment() error {
 	number := uint64(1)
 	if len(l.segments) > 0 {
-		number = l.segments[len(l.segments)-1].number + 1
+		number = l.getLastSegment().number + 1
 	}
 	fs := l.options.FS
 	temporaryPath := fs.PathJoin(l.options.Directory, temporaryName)
@@ -185,7 +193,6 @@ func (l *Log) startSegment() error {
 		return errors.Join(err, file.Close())
 	}
 	l.file, l.salt, l.offset, l.filledLength = file, salt, length, length
-	l.ownerID = getFileStatus(file).ownerID
 	l.segments = append(l.segments, segmentInfo{number: number})
 	return nil
 }
@@ -197,7 +204,7 @@ func (l *Log) initializeSegment(file vfs.File) (salt [saltBytes]byte, length int
 		Magic:          [8]byte([]byte(segmentMagic)),
 		Version:        formatVersion,
 		Salt:           salt,
-		FileIdentity:   getFileStatus(file).identity,
+		FileIdentity:   getFileIdentity(file),
 		PreviousLength: uint64(l.offset),
 	})
 	if err != nil {

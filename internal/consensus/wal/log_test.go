@@ -10,7 +10,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -142,6 +141,8 @@ func TestTornLastRecordIsDroppedAndOverwritten(t *testing.T) {
 		clear(withoutStart[lastRecordOffset:max(offset, lastRecordOffset+saltBytes)])
 		for _, torn := range [][]byte{data[:offset], withoutStart} {
 			writeSegment(t, options, 1, torn)
+			// No end marker passes a record whose sync has not returned.
+			require.NoError(t, (&Log{options: options}).removeEarlierEndMarkers())
 			requireTerms(t, options, 1, 1, 1)
 			appendRecords(t, options, &wire.LogRecord{Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(4))}}})
 			requireTerms(t, options, 1, 1, 1, 2)
@@ -265,23 +266,6 @@ func TestCopiedFilesAreMarkedButRenamedOnesAreNot(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestCopyIntoTheExistingFileIsMarked(t *testing.T) {
-	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentBytes: 1024}
-	appendRecords(t, options, &wire.LogRecord{Base: &wire.LogBase{Index: 1, Term: 1}})
-	backup := readSegment(t, options, 1)
-	time.Sleep(maxStampDelay + 100*time.Millisecond)
-	// Open writes to the file too, which the second one must not take for a copy.
-	for range 2 {
-		contents, err := readContents(options)
-		require.NoError(t, err)
-		require.False(t, contents.State.IsCopy)
-	}
-	require.NoError(t, os.WriteFile(options.getSegmentPath(1), backup, 0o600))
-	contents, err := readContents(options)
-	require.NoError(t, err)
-	require.Equal(t, runtime.GOOS == "linux" || runtime.GOOS == "darwin", contents.State.IsCopy)
 }
 
 // FuzzOpen feeds Open arbitrary bytes as a segment, and as the payload of a record with a valid checksum.

@@ -25,10 +25,12 @@ type Contents struct {
 	ArchivedBytes int
 	// PendingSnapshot is the last snapshot whose installation was announced.
 	PendingSnapshot *wire.LogBase
+	// LastEntryWrittenAt is when the last entry or snapshot was stored, in Unix nanoseconds, or 0 if unknown.
+	LastEntryWrittenAt int64
 }
 
-// Open reads the log, ignoring a torn last record. It creates the directory if that is missing. If
-// the files are copies of the ones that were written, or were modified since, it durably sets State.IsCopy.
+// Open reads the log, ignoring a torn last record. It creates the directory if that is missing. If the files
+// are copies of the ones that were written, or have lost durable records, it durably sets State.IsCopy.
 func Open(options Options) (*Log, *Contents, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	if err := options.FS.MkdirAll(options.Directory, 0o700); err != nil {
@@ -54,9 +56,14 @@ func Open(options Options) (*Log, *Contents, error) {
 		return nil, nil, fmt.Errorf("%s: %w", options.Directory, err)
 	}
 	if len(numbers) > 0 {
-		if err := log.reopenSegment(numbers[len(numbers)-1], last); err != nil {
-			return nil, nil, errors.Join(err, log.Close())
-		}
+		err = log.reopenSegment(numbers[len(numbers)-1], last)
+	}
+	// The earlier markers are the evidence of a copy, so they stay until State.IsCopy is durable.
+	if err == nil {
+		err = log.removeEarlierEndMarkers()
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close())
 	}
 	return log, contents, nil
 }
@@ -125,6 +132,9 @@ func (l *Log) replaySegment(number uint64, contents *Contents) (decodedSegment, 
 			contents.Entries = nil
 		}
 		contents.Entries = wire.MergeEntries(contents.Entries, record.Entries)
+		if record.IsSnapshot || len(record.Entries) > 0 {
+			contents.LastEntryWrittenAt = record.WrittenAt
+		}
 		contents.PendingSnapshot = cmp.Or(record.PendingSnapshot, contents.PendingSnapshot)
 	}
 	// The archive can be far larger than memory.
@@ -140,26 +150,24 @@ func (l *Log) reopenSegment(number uint64, segment decodedSegment) error {
 	if err != nil {
 		return err
 	}
-	status := getFileStatus(file)
-	l.file, l.ownerID = file, status.ownerID
+	l.file = file
 	// After a process crash, the last record or the segment's name may be only in the page cache.
 	// After a failed sync, Linux marks the record's pages clean, so only writing it again stores it.
 	err = writeDurably(file, segment.lastRecord, int64(segment.length-len(segment.lastRecord)))
 	if err := errors.Join(err, syncDirectory(l.options.FS, l.options.Directory)); err != nil {
 		return err
 	}
-	lastRecord := segment.records[len(segment.records)-1]
-	if status.identity != segment.header.FileIdentity || status.isModifiedAfter(lastRecord) {
+	isContradicted, err := l.isContradictedByMarker()
+	if err != nil {
+		return err
+	}
+	if isContradicted || getFileIdentity(file) != segment.header.FileIdentity {
 		l.state.IsCopy = true
 		if err := l.startSegment(); err != nil {
 			return err
 		}
 	}
-	if status.changedAt == 0 {
-		return nil
-	}
-	// The writes above have changed the file, so its last record needs a new stamp.
-	return l.Append(&wire.LogRecord{State: l.state})
+	return l.advanceEndMarker()
 }
 
 // checkEntries checks that the entries follow Base without a gap, and reach the commit index.
