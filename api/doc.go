@@ -52,4 +52,6 @@ type Status struct {
 	Leader       string `json:"leader"`
 	HasQuorum    bool   `json:"has_quorum"`
 	AppliedIndex uint64 `json:"applied_index"`
+	// WaitReason is set while a lost or copied disk keeps the cluster from having a leader, and says what to do.
+	WaitReason string `json:"wait_reason,omitempty"`
 }

@@ -42,6 +42,8 @@ type (
 type (
 	// Member is a replica's name, peer address and role. See [core.Member].
 	Member = core.Member
+	// Survivor is a stopped replica from which a new cluster can start. See [storage.Survivor].
+	Survivor = storage.Survivor
 	// Role is RoleVoter or RoleReader.
 	Role = core.Role
 	// Status describes this replica. See [core.Status].
@@ -69,6 +71,8 @@ var (
 	ErrRemoved = core.ErrRemoved
 	// ErrDiverged is the Status.Err of a replica whose committed log contradicts that of the other voters.
 	ErrDiverged = core.ErrDiverged
+	// ErrReplaced is the Status.Err of a replica that keeps the log of a cluster that another has replaced.
+	ErrReplaced = core.ErrReplaced
 	// ErrCommandTooLarge reports a command above MaxCommandBytes. It was not applied.
 	ErrCommandTooLarge = errors.New("command is too large")
 )

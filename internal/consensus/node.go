@@ -57,6 +57,11 @@ func Bootstrap(config Config, members []Member) error {
 	return storage.Bootstrap(config.getLogOptions(), config.StateMachine, config.Name, members, newRandom())
 }
 
+// OpenSurvivor opens the log of a stopped replica, in order to start a new cluster from it.
+func OpenSurvivor(config Config) (*Survivor, error) {
+	return storage.OpenSurvivor(config.getLogOptions(), config.StateMachine, newRandom())
+}
+
 func validateName(member Member) error {
 	if err := peer.ValidateName(member.Name); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidMembership, err)

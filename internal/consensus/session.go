@@ -51,7 +51,8 @@ func (n *Node) openFirstSession() (*session, error) {
 	case !errors.Is(err, storage.ErrUnusable):
 		return nil, err
 	case len(n.getSeeds()) == 0:
-		return nil, fmt.Errorf("%w, and no peer to join is configured; initialize the cluster or restore a backup", err)
+		return nil, fmt.Errorf("%w, and no peer to join is configured; "+
+			"initialize the cluster, or run \"causald recover\" or \"causald restore\"", err)
 	default:
 		return n.openEmptySession(err, nil)
 	}
@@ -146,7 +147,15 @@ func (s *session) runUntilHalted() {
 }
 
 func (s *session) publishStatus() {
-	s.node.published.Store(&publishedState{status: s.core.GetStatus(), refusal: s.core.CheckAdmission()})
+	status := s.core.GetStatus()
+	for index, member := range status.Members {
+		// The first session publishes once before the transport starts.
+		destination := core.Destination{Name: member.Name, Address: member.Address}
+		if s.node.transport != nil && s.node.transport.IsStalled(destination) {
+			status.Members[index].IsReachable = false
+		}
+	}
+	s.node.published.Store(&publishedState{status: status, refusal: s.core.CheckAdmission()})
 }
 
 func (s *session) performOutput(output core.Output) {

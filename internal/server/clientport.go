@@ -127,6 +127,8 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 		return problem
 	}
 	switch status := r.node.GetStatus(); {
+	case status.WaitReason != "" && (needsQuorum || !status.IsCaughtUp):
+		return status.WaitReason
 	case !status.IsCaughtUp:
 		return "this replica is catching up"
 	case status.IsStalled:

@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/server/provision"
+	"causal.example/causal/internal/server/recovery"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/datadir"
@@ -157,6 +158,7 @@ func (r *replica) joinCluster() (err error) {
 	if err != nil {
 		return err
 	}
+	recovery.ServeLogStatus(r.network, r.node.GetStatus)
 	r.startedNode.Store(r.node)
 	r.addStop(func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)

@@ -10,9 +10,9 @@ import (
 	"causal.example/causal/internal/server/config"
 )
 
-const suspendedTokensAdvice = `All tokens are suspended, because the backup lacks later revocations. Once the replicas run:
+const suspendedTokensAdvice = `All tokens are suspended, as later revocations may be missing. Once the replicas run:
   1. Get an admin token on a replica's machine:  causald user bootstrap NAME
-  2. Repeat the revocations, offboardings and role changes since the backup.
+  2. Repeat the revocations, offboardings and role changes that are missing.
   3. Make the current users' tokens work again:  causald user resume NAME...`
 
 func newBackupCommand() *cobra.Command {

@@ -37,6 +37,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		newGCCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newRecoverCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

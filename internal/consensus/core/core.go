@@ -76,6 +76,8 @@ type Core struct {
 	nextTickAt time.Duration
 	output     Output
 	haltReason error
+	// waitReason is Status.WaitReason.
+	waitReason string
 
 	// term and leaderID mirror raft. leaderID is 0 if no leader is known.
 	term     uint64
@@ -151,6 +153,9 @@ func New(config Config) (*Core, error) {
 	if c.knownTable == nil {
 		c.addSeedPeers()
 	}
+	if state.IsReplaced {
+		c.haltAsReplaced()
+	}
 	return c, nil
 }
 
@@ -199,6 +204,7 @@ func (c *Core) runTimers() {
 	c.runElectionTimers()
 	c.placeLeader()
 	c.updateQuorum()
+	c.updateWaitReason()
 	c.resendProposals()
 	c.resendBarrierRound()
 	c.advanceMembership()
@@ -212,6 +218,10 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 	}
 	if ping := envelope.GetPing(); ping != nil {
 		c.receivePing(senderName, ping)
+		return
+	}
+	if successor := envelope.GetSuccessor(); successor != nil {
+		c.receiveSuccessor(senderName, successor)
 		return
 	}
 	sender := c.admitEnvelope(senderName, envelope)
@@ -272,6 +282,8 @@ func (c *Core) getRefusal() error {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, c.haltReason)
 	case c.isDiverged():
 		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrDiverged)
+	case c.waitReason != "":
+		return fmt.Errorf("%w: %s", ErrNoQuorum, c.waitReason)
 	case c.quorum.isAvailable && c.lag.isLagging:
 		return errLagging
 	default:

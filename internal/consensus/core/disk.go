@@ -43,6 +43,8 @@ type diskState struct {
 	mayVote bool
 	// isCopy is true until a copied log has applied an entry of resumeTerm or later.
 	isCopy bool
+	// isReplaced is true once another cluster has replaced this one. The replica halts when that is durable.
+	isReplaced bool
 	// resumeTerm is the term that skipTerms chose, until the replica has applied an entry of it or later.
 	resumeTerm uint64
 	// voterLogs holds the last entry of each other voter, as last reported while isCopy.
@@ -56,6 +58,7 @@ func newDiskState(state *wire.ReplicaState, isEmpty bool) diskState {
 		isChecked:           isEmpty,
 		mayVote:             isEmpty,
 		isCopy:              state.IsCopy,
+		isReplaced:          state.IsReplaced,
 		voterLogs:           map[uint64]entryID{},
 	}
 	for _, mark := range state.PeerMarks {

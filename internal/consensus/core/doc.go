@@ -16,4 +16,5 @@
 //  4. No Raft message is processed from or by a disk that is behind a mark that either end remembers.
 //  5. Apart from the marks in a ping, a message has no effect once a later process has replaced either end.
 //  6. Replicas that know that they have committed different entries exchange only pings.
+//  7. A replica that has learned of a working successor of its cluster never takes part in that cluster again.
 package core

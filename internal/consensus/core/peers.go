@@ -174,6 +174,10 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 }
 
 func (c *Core) receivePing(senderName string, ping *wire.Ping) {
+	if replaced := FindReplacedCluster(c.knownTable, ping.ClusterId); replaced != nil {
+		c.answerReplacedCluster(senderName, ping, replaced)
+		return
+	}
 	if ping.GetSender().GetIncarnation() == 0 || c.isForeign(senderName, ping) {
 		return
 	}

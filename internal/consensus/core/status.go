@@ -54,8 +54,10 @@ type MemberStatus struct {
 // Status is an immutable description of a replica.
 type Status struct {
 	Name string
-	// ClusterID is random for each bootstrap or restore. It is 0 while Members is empty.
+	// ClusterID is random for each bootstrap, restore or recovery. It is 0 while Members is empty.
 	ClusterID uint64
+	// ReplacedClusterIDs are the clusters that this one was recovered from.
+	ReplacedClusterIDs []uint64
 	// Leader is the name of the leader, or "" if none is known.
 	Leader string
 	// HasQuorum is true while a majority is reachable, including during an ordinary election, and
@@ -69,16 +71,21 @@ type Status struct {
 	IsStalled    bool
 	AppliedIndex uint64
 	Term         uint64
+	// LastIndex and LastTerm identify the last entry of the log. They are 0 if it is empty.
+	LastIndex, LastTerm uint64
+	// WaitReason is set while a copied or lost disk keeps the cluster from having a leader. It says what an
+	// administrator can do.
+	WaitReason string
 	// Members is sorted by name. It is empty until a replica with an empty disk has reached a peer.
 	Members []MemberStatus
-	// Err is the reason why the replica takes no writes: a disk failure, ErrRemoved or ErrDiverged.
+	// Err is the reason why the replica takes no writes: a disk failure, ErrRemoved, ErrDiverged or ErrReplaced.
 	Err error
 }
 
 func (c *Core) isCaughtUp() bool {
 	return c.disk.isChecked && !c.writer.durableState.GetIsCopy() && c.membership.isPromoted &&
 		c.log.applied.index >= c.log.recoveredCommit.index && !c.isStarting() &&
-		!errors.Is(c.haltReason, ErrMustRejoin) && !c.isDiverged()
+		!errors.Is(c.haltReason, ErrMustRejoin) && !c.isDiverged() && !c.disk.isReplaced
 }
 
 // GetStatus describes the replica.
@@ -91,8 +98,14 @@ func (c *Core) GetStatus() Status {
 		IsStalled:    c.lag.isLagging && c.getTaskDuration() > lagTimeout,
 		AppliedIndex: c.log.applied.index,
 		Term:         c.term,
+		LastIndex:    c.log.last.index,
+		LastTerm:     c.log.last.term,
+		WaitReason:   c.waitReason,
 		Members:      make([]MemberStatus, len(c.knownTable.GetMembers())),
 		Err:          c.haltReason,
+	}
+	for _, replaced := range c.knownTable.GetReplacedClusters() {
+		status.ReplacedClusterIDs = append(status.ReplacedClusterIDs, replaced.ClusterId)
 	}
 	if c.haltReason == nil {
 		status.Leader = c.getMemberName(c.leaderID)

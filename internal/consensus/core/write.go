@@ -94,6 +94,7 @@ func (c *Core) startWrite() bool {
 		Commit:     writer.commit,
 		PeerMarks:  c.getPeerMarks(),
 		IsCopy:     c.disk.isCopy,
+		IsReplaced: c.disk.isReplaced,
 	}
 	if task.isCounted {
 		task.state.WriteCount++
@@ -110,6 +111,10 @@ func (c *Core) FinishWrite() {
 		return
 	}
 	c.writer.durableState = task.state
+	if task.state.IsReplaced {
+		c.haltAsReplaced()
+		return
+	}
 	if task.state.WriteCount >= c.disk.minWriteCount {
 		c.disk.recoveredWriteCount = max(c.disk.recoveredWriteCount, c.disk.minWriteCount)
 	}

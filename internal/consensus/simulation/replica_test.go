@@ -243,6 +243,7 @@ func (p *process) handleHalt() {
 		r.world.logger.Info("simulation", "reason", reason)
 		requireNoError(p.storage.Close())
 		r.startSession(p.machine, p.core)
+	case errors.Is(reason, core.ErrReplaced):
 	case errors.Is(reason, errInjected):
 		r.world.recordOccurrence("failed write", r)
 		r.killProcess()

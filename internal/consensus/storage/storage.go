@@ -27,6 +27,8 @@ var ErrUnusable = errors.New("no usable log")
 type Storage struct {
 	log     *wal.Log
 	machine StateMachine
+	// lastEntryWrittenAt is wal.Contents.LastEntryWrittenAt as of Open.
+	lastEntryWrittenAt int64
 }
 
 // Bootstrap writes the log of the first voter of a new cluster, whose initial state is machine's.
@@ -71,7 +73,7 @@ func Open(options wal.Options, machine StateMachine) (*Storage, core.Recovered, 
 		State: contents.State, Base: contents.Base, Entries: contents.Entries, AppliedIndex: appliedIndex,
 		ArchivedCount: contents.ArchivedCount, ArchivedBytes: contents.ArchivedBytes,
 	}
-	return &Storage{log: log, machine: machine}, recovered, nil
+	return &Storage{log: log, machine: machine, lastEntryWrittenAt: contents.LastEntryWrittenAt}, recovered, nil
 }
 
 // reconcileLog establishes the package's invariant, or returns ErrUnusable.

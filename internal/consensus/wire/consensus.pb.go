@@ -116,9 +116,11 @@ type MemberTable struct {
 	// True from bootstrap until the quorum is a majority of the configured voters.
 	IsForming bool `protobuf:"varint,6,opt,name=is_forming,json=isForming,proto3" json:"is_forming,omitempty"`
 	// The names that were ever removed, sorted. Their certificates stay valid. A name may be a member again.
-	RemovedNames  []string `protobuf:"bytes,7,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedNames []string `protobuf:"bytes,7,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
+	// The clusters that this one was recovered from, oldest first.
+	ReplacedClusters []*ReplacedCluster `protobuf:"bytes,8,rep,name=replaced_clusters,json=replacedClusters,proto3" json:"replaced_clusters,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberTable) Reset() {
@@ -200,6 +202,74 @@ func (x *MemberTable) GetRemovedNames() []string {
 	return nil
 }
 
+func (x *MemberTable) GetReplacedClusters() []*ReplacedCluster {
+	if x != nil {
+		return x.ReplacedClusters
+	}
+	return nil
+}
+
+// ReplacedCluster is a cluster that lost its majority, and the last entry that its successor has from it.
+type ReplacedCluster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedCluster) Reset() {
+	*x = ReplacedCluster{}
+	mi := &file_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedCluster) ProtoMessage() {}
+
+func (x *ReplacedCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedCluster.ProtoReflect.Descriptor instead.
+func (*ReplacedCluster) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplacedCluster) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ReplacedCluster) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplacedCluster) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // TermStart is the first known entry of a term.
 type TermStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -211,7 +281,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_consensus_proto_msgTypes[2]
+	mi := &file_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +293,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[2]
+	mi := &file_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +306,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{2}
+	return file_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TermStart) GetTerm() uint64 {
@@ -269,7 +339,7 @@ type LogBase struct {
 
 func (x *LogBase) Reset() {
 	*x = LogBase{}
-	mi := &file_consensus_proto_msgTypes[3]
+	mi := &file_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +351,7 @@ func (x *LogBase) String() string {
 func (*LogBase) ProtoMessage() {}
 
 func (x *LogBase) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[3]
+	mi := &file_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +364,7 @@ func (x *LogBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBase.ProtoReflect.Descriptor instead.
 func (*LogBase) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{3}
+	return file_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogBase) GetIndex() uint64 {
@@ -345,7 +415,7 @@ type DiskMark struct {
 
 func (x *DiskMark) Reset() {
 	*x = DiskMark{}
-	mi := &file_consensus_proto_msgTypes[4]
+	mi := &file_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +427,7 @@ func (x *DiskMark) String() string {
 func (*DiskMark) ProtoMessage() {}
 
 func (x *DiskMark) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[4]
+	mi := &file_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +440,7 @@ func (x *DiskMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskMark.ProtoReflect.Descriptor instead.
 func (*DiskMark) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{4}
+	return file_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiskMark) GetMemberId() uint64 {
@@ -405,14 +475,16 @@ type ReplicaState struct {
 	Commit     uint64      `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	PeerMarks  []*DiskMark `protobuf:"bytes,6,rep,name=peer_marks,json=peerMarks,proto3" json:"peer_marks,omitempty"`
 	// True from the discovery that the log files were copied until they are known to be current.
-	IsCopy        bool `protobuf:"varint,7,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,7,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// True once another cluster has replaced this one. The member id never takes part again.
+	IsReplaced    bool `protobuf:"varint,8,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +496,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[5]
+	mi := &file_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +509,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaState) GetMemberId() uint64 {
@@ -489,6 +561,13 @@ func (x *ReplicaState) GetIsCopy() bool {
 	return false
 }
 
+func (x *ReplicaState) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
+}
+
 // LogRecord is one atomic, durable write to the log.
 type LogRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -502,16 +581,15 @@ type LogRecord struct {
 	Entries []*raftpb.Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Written before a snapshot is installed, so that recovery can explain a state ahead of the log.
 	PendingSnapshot *LogBase `protobuf:"bytes,5,opt,name=pending_snapshot,json=pendingSnapshot,proto3" json:"pending_snapshot,omitempty"`
-	// Set by package wal: when the record was written, in Unix nanoseconds, and who owned the file.
-	WrittenAt     int64  `protobuf:"fixed64,6,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
-	OwnerId       uint32 `protobuf:"varint,7,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	// Set by package wal: when the record was written, in Unix nanoseconds.
+	WrittenAt     int64 `protobuf:"fixed64,6,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +601,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[6]
+	mi := &file_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +614,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogRecord) GetState() *ReplicaState {
@@ -581,13 +659,6 @@ func (x *LogRecord) GetWrittenAt() int64 {
 	return 0
 }
 
-func (x *LogRecord) GetOwnerId() uint32 {
-	if x != nil {
-		return x.OwnerId
-	}
-	return 0
-}
-
 // BatchHeader identifies a group of consecutive commands from one process.
 type BatchHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -600,7 +671,7 @@ type BatchHeader struct {
 
 func (x *BatchHeader) Reset() {
 	*x = BatchHeader{}
-	mi := &file_consensus_proto_msgTypes[7]
+	mi := &file_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +683,7 @@ func (x *BatchHeader) String() string {
 func (*BatchHeader) ProtoMessage() {}
 
 func (x *BatchHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[7]
+	mi := &file_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +696,7 @@ func (x *BatchHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchHeader.ProtoReflect.Descriptor instead.
 func (*BatchHeader) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BatchHeader) GetIncarnation() uint64 {
@@ -662,7 +733,7 @@ type EntryPayload struct {
 
 func (x *EntryPayload) Reset() {
 	*x = EntryPayload{}
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +745,7 @@ func (x *EntryPayload) String() string {
 func (*EntryPayload) ProtoMessage() {}
 
 func (x *EntryPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +758,7 @@ func (x *EntryPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPayload.ProtoReflect.Descriptor instead.
 func (*EntryPayload) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryPayload) GetCommands() [][]byte {
@@ -719,7 +790,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +802,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +815,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -787,7 +858,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +870,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +883,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberChange) GetTableIndex() uint64 {
@@ -849,7 +920,7 @@ type AppendedEntry struct {
 
 func (x *AppendedEntry) Reset() {
 	*x = AppendedEntry{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +932,7 @@ func (x *AppendedEntry) String() string {
 func (*AppendedEntry) ProtoMessage() {}
 
 func (x *AppendedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +945,7 @@ func (x *AppendedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendedEntry.ProtoReflect.Descriptor instead.
 func (*AppendedEntry) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppendedEntry) GetData() []byte {
@@ -913,7 +984,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +996,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1009,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Append) GetTerm() uint64 {
@@ -988,7 +1059,7 @@ type DurableIndex struct {
 
 func (x *DurableIndex) Reset() {
 	*x = DurableIndex{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1071,7 @@ func (x *DurableIndex) String() string {
 func (*DurableIndex) ProtoMessage() {}
 
 func (x *DurableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1084,7 @@ func (x *DurableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableIndex.ProtoReflect.Descriptor instead.
 func (*DurableIndex) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DurableIndex) GetTerm() uint64 {
@@ -1040,7 +1111,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1123,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1136,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BarrierRequest) GetRound() uint64 {
@@ -1090,7 +1161,7 @@ type BarrierReply struct {
 
 func (x *BarrierReply) Reset() {
 	*x = BarrierReply{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1173,7 @@ func (x *BarrierReply) String() string {
 func (*BarrierReply) ProtoMessage() {}
 
 func (x *BarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1186,7 @@ func (x *BarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
 func (*BarrierReply) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BarrierReply) GetRound() uint64 {
@@ -1159,7 +1230,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1242,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1255,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Contact) GetMemberId() uint64 {
@@ -1257,7 +1328,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1340,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1353,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -1478,6 +1549,7 @@ type Envelope struct {
 	//	*Envelope_DurableIndex
 	//	*Envelope_Append
 	//	*Envelope_Acknowledgement
+	//	*Envelope_Successor
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With a snapshot: the recipient's highest batch that the leader has accepted in its term.
 	LastAcceptedBatch *BatchHeader `protobuf:"bytes,9,opt,name=last_accepted_batch,json=lastAcceptedBatch,proto3" json:"last_accepted_batch,omitempty"`
@@ -1487,7 +1559,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1571,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1584,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Envelope) GetSession() uint32 {
@@ -1617,6 +1689,15 @@ func (x *Envelope) GetAcknowledgement() *DurableIndex {
 	return nil
 }
 
+func (x *Envelope) GetSuccessor() *MemberTable {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Successor); ok {
+			return x.Successor
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetLastAcceptedBatch() *BatchHeader {
 	if x != nil {
 		return x.LastAcceptedBatch
@@ -1665,6 +1746,11 @@ type Envelope_Acknowledgement struct {
 	Acknowledgement *DurableIndex `protobuf:"bytes,14,opt,name=acknowledgement,proto3,oneof"`
 }
 
+type Envelope_Successor struct {
+	// The sender's table, in answer to a ping from a cluster that the table has replaced. It has no session.
+	Successor *MemberTable `protobuf:"bytes,15,opt,name=successor,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Ping) isEnvelope_Body() {}
@@ -1683,6 +1769,8 @@ func (*Envelope_Append) isEnvelope_Body() {}
 
 func (*Envelope_Acknowledgement) isEnvelope_Body() {}
 
+func (*Envelope_Successor) isEnvelope_Body() {}
+
 var File_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_proto_rawDesc = "" +
@@ -1694,7 +1782,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_reader\x18\x03 \x01(\bR\bisReader\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tis_active\x18\x05 \x01(\bR\bisActive\"\x80\x02\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\"\xd0\x02\n" +
 	"\vMemberTable\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -1704,7 +1792,14 @@ const file_consensus_proto_rawDesc = "" +
 	"\x11retired_voter_ids\x18\x05 \x03(\x06R\x0fretiredVoterIds\x12\x1d\n" +
 	"\n" +
 	"is_forming\x18\x06 \x01(\bR\tisForming\x12#\n" +
-	"\rremoved_names\x18\a \x03(\tR\fremovedNames\"5\n" +
+	"\rremoved_names\x18\a \x03(\tR\fremovedNames\x12N\n" +
+	"\x11replaced_clusters\x18\b \x03(\v2!.causal.consensus.ReplacedClusterR\x10replacedClusters\"l\n" +
+	"\x0fReplacedCluster\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"5\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcd\x01\n" +
@@ -1719,7 +1814,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vwrite_count\x18\x03 \x01(\x04R\n" +
-	"writeCount\"\xe0\x01\n" +
+	"writeCount\"\x81\x02\n" +
 	"\fReplicaState\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1729,7 +1824,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x129\n" +
 	"\n" +
 	"peer_marks\x18\x06 \x03(\v2\x1a.causal.consensus.DiskMarkR\tpeerMarks\x12\x17\n" +
-	"\ais_copy\x18\a \x01(\bR\x06isCopy\"\xba\x02\n" +
+	"\ais_copy\x18\a \x01(\bR\x06isCopy\x12\x1f\n" +
+	"\vis_replaced\x18\b \x01(\bR\n" +
+	"isReplaced\"\xa5\x02\n" +
 	"\tLogRecord\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.causal.consensus.ReplicaStateR\x05state\x12-\n" +
 	"\x04base\x18\x02 \x01(\v2\x19.causal.consensus.LogBaseR\x04base\x12\x1f\n" +
@@ -1738,8 +1835,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\r.raftpb.EntryR\aentries\x12D\n" +
 	"\x10pending_snapshot\x18\x05 \x01(\v2\x19.causal.consensus.LogBaseR\x0fpendingSnapshot\x12\x1d\n" +
 	"\n" +
-	"written_at\x18\x06 \x01(\x10R\twrittenAt\x12\x19\n" +
-	"\bowner_id\x18\a \x01(\rR\aownerId\"p\n" +
+	"written_at\x18\x06 \x01(\x10R\twrittenAtJ\x04\b\a\x10\b\"p\n" +
 	"\vBatchHeader\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -1819,7 +1915,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x16 \x01(\x04R\x0ecommittedIndex\x12%\n" +
 	"\x0ecommitted_term\x18\x17 \x01(\x04R\rcommittedTerm\x12-\n" +
 	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\x125\n" +
-	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\xca\x05\n" +
+	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\x89\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1833,7 +1929,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\rbarrier_reply\x18\v \x01(\v2\x1e.causal.consensus.BarrierReplyH\x00R\fbarrierReply\x12E\n" +
 	"\rdurable_index\x18\f \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\fdurableIndex\x122\n" +
 	"\x06append\x18\r \x01(\v2\x18.causal.consensus.AppendH\x00R\x06append\x12J\n" +
-	"\x0facknowledgement\x18\x0e \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\x0facknowledgement\x12M\n" +
+	"\x0facknowledgement\x18\x0e \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\x0facknowledgement\x12=\n" +
+	"\tsuccessor\x18\x0f \x01(\v2\x1d.causal.consensus.MemberTableH\x00R\tsuccessor\x12M\n" +
 	"\x13last_accepted_batch\x18\t \x01(\v2\x1d.causal.consensus.BatchHeaderR\x11lastAcceptedBatchB\x06\n" +
 	"\x04bodyB/Z-causal.example/causal/internal/consensus/wireb\x06proto3"
 
@@ -1849,61 +1946,64 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_consensus_proto_goTypes = []any{
-	(*MemberRecord)(nil),   // 0: causal.consensus.MemberRecord
-	(*MemberTable)(nil),    // 1: causal.consensus.MemberTable
-	(*TermStart)(nil),      // 2: causal.consensus.TermStart
-	(*LogBase)(nil),        // 3: causal.consensus.LogBase
-	(*DiskMark)(nil),       // 4: causal.consensus.DiskMark
-	(*ReplicaState)(nil),   // 5: causal.consensus.ReplicaState
-	(*LogRecord)(nil),      // 6: causal.consensus.LogRecord
-	(*BatchHeader)(nil),    // 7: causal.consensus.BatchHeader
-	(*EntryPayload)(nil),   // 8: causal.consensus.EntryPayload
-	(*Forward)(nil),        // 9: causal.consensus.Forward
-	(*MemberChange)(nil),   // 10: causal.consensus.MemberChange
-	(*AppendedEntry)(nil),  // 11: causal.consensus.AppendedEntry
-	(*Append)(nil),         // 12: causal.consensus.Append
-	(*DurableIndex)(nil),   // 13: causal.consensus.DurableIndex
-	(*BarrierRequest)(nil), // 14: causal.consensus.BarrierRequest
-	(*BarrierReply)(nil),   // 15: causal.consensus.BarrierReply
-	(*Contact)(nil),        // 16: causal.consensus.Contact
-	(*Ping)(nil),           // 17: causal.consensus.Ping
-	(*Envelope)(nil),       // 18: causal.consensus.Envelope
-	(*raftpb.Entry)(nil),   // 19: raftpb.Entry
-	(*raftpb.Message)(nil), // 20: raftpb.Message
+	(*MemberRecord)(nil),    // 0: causal.consensus.MemberRecord
+	(*MemberTable)(nil),     // 1: causal.consensus.MemberTable
+	(*ReplacedCluster)(nil), // 2: causal.consensus.ReplacedCluster
+	(*TermStart)(nil),       // 3: causal.consensus.TermStart
+	(*LogBase)(nil),         // 4: causal.consensus.LogBase
+	(*DiskMark)(nil),        // 5: causal.consensus.DiskMark
+	(*ReplicaState)(nil),    // 6: causal.consensus.ReplicaState
+	(*LogRecord)(nil),       // 7: causal.consensus.LogRecord
+	(*BatchHeader)(nil),     // 8: causal.consensus.BatchHeader
+	(*EntryPayload)(nil),    // 9: causal.consensus.EntryPayload
+	(*Forward)(nil),         // 10: causal.consensus.Forward
+	(*MemberChange)(nil),    // 11: causal.consensus.MemberChange
+	(*AppendedEntry)(nil),   // 12: causal.consensus.AppendedEntry
+	(*Append)(nil),          // 13: causal.consensus.Append
+	(*DurableIndex)(nil),    // 14: causal.consensus.DurableIndex
+	(*BarrierRequest)(nil),  // 15: causal.consensus.BarrierRequest
+	(*BarrierReply)(nil),    // 16: causal.consensus.BarrierReply
+	(*Contact)(nil),         // 17: causal.consensus.Contact
+	(*Ping)(nil),            // 18: causal.consensus.Ping
+	(*Envelope)(nil),        // 19: causal.consensus.Envelope
+	(*raftpb.Entry)(nil),    // 20: raftpb.Entry
+	(*raftpb.Message)(nil),  // 21: raftpb.Message
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: causal.consensus.MemberTable.members:type_name -> causal.consensus.MemberRecord
-	1,  // 1: causal.consensus.LogBase.table:type_name -> causal.consensus.MemberTable
-	2,  // 2: causal.consensus.LogBase.term_starts:type_name -> causal.consensus.TermStart
-	4,  // 3: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
-	5,  // 4: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
-	3,  // 5: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
-	19, // 6: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
-	3,  // 7: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
-	7,  // 8: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
-	0,  // 9: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
-	11, // 10: causal.consensus.Append.entries:type_name -> causal.consensus.AppendedEntry
-	1,  // 11: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
-	4,  // 12: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
-	4,  // 13: causal.consensus.Ping.sender:type_name -> causal.consensus.DiskMark
-	16, // 14: causal.consensus.Ping.contacts:type_name -> causal.consensus.Contact
-	20, // 15: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	17, // 16: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
-	9,  // 17: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
-	10, // 18: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	14, // 19: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
-	15, // 20: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
-	13, // 21: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
-	12, // 22: causal.consensus.Envelope.append:type_name -> causal.consensus.Append
-	13, // 23: causal.consensus.Envelope.acknowledgement:type_name -> causal.consensus.DurableIndex
-	7,  // 24: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	2,  // 1: causal.consensus.MemberTable.replaced_clusters:type_name -> causal.consensus.ReplacedCluster
+	1,  // 2: causal.consensus.LogBase.table:type_name -> causal.consensus.MemberTable
+	3,  // 3: causal.consensus.LogBase.term_starts:type_name -> causal.consensus.TermStart
+	5,  // 4: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
+	6,  // 5: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
+	4,  // 6: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
+	20, // 7: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
+	4,  // 8: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
+	8,  // 9: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
+	0,  // 10: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
+	12, // 11: causal.consensus.Append.entries:type_name -> causal.consensus.AppendedEntry
+	1,  // 12: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
+	5,  // 13: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
+	5,  // 14: causal.consensus.Ping.sender:type_name -> causal.consensus.DiskMark
+	17, // 15: causal.consensus.Ping.contacts:type_name -> causal.consensus.Contact
+	21, // 16: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	18, // 17: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	10, // 18: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
+	11, // 19: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
+	15, // 20: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
+	16, // 21: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
+	14, // 22: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
+	13, // 23: causal.consensus.Envelope.append:type_name -> causal.consensus.Append
+	14, // 24: causal.consensus.Envelope.acknowledgement:type_name -> causal.consensus.DurableIndex
+	1,  // 25: causal.consensus.Envelope.successor:type_name -> causal.consensus.MemberTable
+	8,  // 26: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1911,8 +2011,8 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
-	file_consensus_proto_msgTypes[12].OneofWrappers = []any{}
-	file_consensus_proto_msgTypes[18].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[13].OneofWrappers = []any{}
+	file_consensus_proto_msgTypes[19].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Forward)(nil),
@@ -1922,6 +2022,7 @@ func file_consensus_proto_init() {
 		(*Envelope_DurableIndex)(nil),
 		(*Envelope_Append)(nil),
 		(*Envelope_Acknowledgement)(nil),
+		(*Envelope_Successor)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1929,7 +2030,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

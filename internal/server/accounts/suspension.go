@@ -8,8 +8,8 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// SuspendTokens durably suspends every token in store, which a restore has filled and no replica has open.
-// A backup cannot tell which of its tokens were revoked after it.
+// SuspendTokens durably suspends every token in store, which is the initial state of a restored or recovered
+// cluster. That state cannot tell which of its tokens were revoked after it.
 func SuspendTokens(store *state.Store) error {
 	command, err := store.Evaluate(func(txn *state.Txn) error {
 		for user := range state.Users.Scan(txn.GetView()) {
@@ -21,7 +21,8 @@ func SuspendTokens(store *state.Store) error {
 	if err != nil || command == nil {
 		return err
 	}
-	if _, err := store.Apply(store.GetAppliedIndex()+1, [][]byte{command}); err != nil {
+	// The index stays, since a recovery keeps the state within the range of its log.
+	if _, err := store.Apply(store.GetAppliedIndex(), [][]byte{command}); err != nil {
 		return err
 	}
 	_, err = store.Flush()

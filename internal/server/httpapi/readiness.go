@@ -41,8 +41,17 @@ func (r *readiness) waitUntilReady(ctx context.Context) error {
 			r.unreadySince.Store(since)
 		}
 		if waited >= readinessTimeout || time.Since(*since) >= maxStartupDuration || !timing.Sleep(ctx, readinessPollInterval) {
-			return api.Refusef(api.CodeNoQuorum,
-				"Replica %s has not yet caught up with a majority of the replicas. Nothing was changed.\nTry again shortly, or use another replica.", status.Name)
+			return refuseUnready(status)
 		}
 	}
+}
+
+func refuseUnready(status consensus.Status) *api.Refusal {
+	advice := "Try again shortly, or use another replica."
+	if status.WaitReason != "" {
+		advice = "The cluster waits: " + status.WaitReason + "."
+	}
+	return api.Refusef(api.CodeNoQuorum,
+		"Replica %s has not yet caught up with a majority of the replicas. Nothing was changed.\n%s",
+		status.Name, advice)
 }

@@ -91,6 +91,7 @@ func (h *Handler) getStatus(*exchange) (api.Status, bool, error) {
 	status := h.config.Node.GetStatus()
 	return api.Status{
 		Name: status.Name, Leader: status.Leader, HasQuorum: status.HasQuorum && status.IsCaughtUp, AppliedIndex: status.AppliedIndex,
+		WaitReason: status.WaitReason,
 	}, false, nil
 }
 

@@ -30,6 +30,8 @@ type gitRepository struct {
 	pruneSlot *semaphore.Weighted // held during garbage collection
 	// completeAt is when the store last had every root, or nil if it may not.
 	completeAt atomic.Pointer[time.Time]
+	// lostRoots are the roots that the latest repair could not fetch, or nil.
+	lostRoots atomic.Pointer[[]oid.ID]
 	// lastPulled are the wants of the latest pull, which no ref may name yet.
 	lastPulled atomic.Pointer[[]oid.ID]
 }
@@ -177,7 +179,10 @@ func (s *Service) repairGit(ctx context.Context, name string) error {
 	if err == nil {
 		err = s.fetchRoots(ctx, repository, roots)
 	}
-	if err != nil {
+	if err == nil {
+		repository.lostRoots.Store(nil)
+	} else {
+		repository.lostRoots.Store(new(repository.listAbsent(roots)))
 		repository.completeAt.Store(nil)
 		sequence = 0
 	}

@@ -148,7 +148,7 @@ func TestStoreThatAnotherClusterHasUsedIsNotCollected(t *testing.T) {
 	a, object := cluster.a, cluster.storeObject(cluster.a)
 	cluster.id.Store(1)
 	require.NoError(t, a.markStoreUsed(t.Context()))
-	otherMarker, _ := a.buildUserMarker()
+	otherMarker, _ := buildUserMarker(a.getStatus().ClusterID)
 	cluster.id.Store(2)
 	require.NoError(t, a.markStoreUsed(t.Context()))
 

@@ -14,8 +14,8 @@ import (
 // repository's name contains "@".
 const usersNamespace = "store@clusters"
 
-func (s *Service) buildUserMarker() (blobstore.Object, []byte) {
-	content := fmt.Appendf(nil, "This store is used by cluster %016x.\n", s.getStatus().ClusterID)
+func buildUserMarker(clusterID uint64) (blobstore.Object, []byte) {
+	content := fmt.Appendf(nil, "This store is used by cluster %016x.\n", clusterID)
 	return blobstore.Object{ID: sha256.Sum256(content), Size: int64(len(content))}, content
 }
 
@@ -24,7 +24,7 @@ func (s *Service) markStoreUsed(ctx context.Context) error {
 	if s.getStatus().ClusterID == 0 {
 		return nil
 	}
-	marker, content := s.buildUserMarker()
+	marker, content := buildUserMarker(s.getStatus().ClusterID)
 	if _, err := s.config.LFS.Stat(ctx, usersNamespace, marker.ID); !errors.Is(err, blobstore.ErrNotFound) {
 		return err
 	}
@@ -34,12 +34,22 @@ func (s *Service) markStoreUsed(ctx context.Context) error {
 // checkStoreIsExclusive fails if another cluster, such as a trial restore, has
 // used the local store. Its objects would look unreferenced here.
 func (s *Service) checkStoreIsExclusive(ctx context.Context) error {
-	marker, _ := s.buildUserMarker()
+	status := s.getStatus()
+	clusterIDs := []uint64{status.ClusterID}
+	// A replaced cluster may still use a bucket, but not this replica's own directory.
+	if _, isLocal := s.config.LFS.(*blobstore.Directory); isLocal {
+		clusterIDs = append(clusterIDs, status.ReplacedClusterIDs...)
+	}
+	ownMarkerIDs := map[blobstore.ID]bool{}
+	for _, clusterID := range clusterIDs {
+		marker, _ := buildUserMarker(clusterID)
+		ownMarkerIDs[marker.ID] = true
+	}
 	for info, err := range s.config.LFS.List(ctx, usersNamespace) {
 		if err != nil {
 			return err
 		}
-		if info.ID != marker.ID {
+		if !ownMarkerIDs[info.ID] {
 			return fmt.Errorf("another cluster has used this LFS store, so none of its objects is collected; "+
 				"once that cluster is gone for good, delete objects/%s/%.2s/%[2]s from the store", usersNamespace, info.ID.String())
 		}

@@ -127,6 +127,9 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 		return nil, err
 	}
 	defer incoming.Discard()
+	if err := s.objects.StoreLostObjects(request.Repository, incoming); err != nil {
+		return nil, err
+	}
 	s.waitForForkPoints(ctx, request, push.Commands, incoming)
 	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming, startSequence: s.database.GetSequence()}
 	attempt.prepared = s.preparePush(ctx, request, attempt, nil)

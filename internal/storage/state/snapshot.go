@@ -125,10 +125,16 @@ func (s *Store) Restore(source io.Reader, minimumEpoch uint64) error {
 	if err := staged.Install(); err != nil {
 		return err
 	}
-	s.meta.Epoch = max(s.meta.Epoch+1, minimumEpoch)
-	s.publish(func(next *revision) { next.meta = s.meta })
+	s.RaiseEpoch(minimumEpoch)
 	_, err = s.Flush()
 	return err
+}
+
+// RaiseEpoch raises the epoch, to at least minimumEpoch, as of the next Flush. It bypasses the log, so it is
+// only for the initial state of a new cluster.
+func (s *Store) RaiseEpoch(minimumEpoch uint64) {
+	s.meta.Epoch = max(s.meta.Epoch+1, minimumEpoch)
+	s.publish(func(next *revision) { next.meta = s.meta })
 }
 
 // tipsHandler receives the tips of a snapshot's refs, by repository, as soon as all are read. It may be nil.

@@ -1,0 +1,117 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer"
+)
+
+const (
+	logStatusPath    = "/recovery/v1/log-status"
+	logStatusTimeout = 5 * time.Second
+)
+
+// LogStatus is what a running replica says about its log.
+type LogStatus struct {
+	ClusterID uint64
+	// LastIndex and LastTerm are 0 if the log is empty.
+	LastIndex, LastTerm uint64
+	// HasLeader is true while the replica follows a leader that has a majority.
+	HasLeader bool
+	// IsCaughtUp is true if the replica's log takes part in its cluster.
+	IsCaughtUp bool
+}
+
+// PeerReport is one member's LogStatus, or the reason why it gave none.
+type PeerReport struct {
+	consensus.Member
+	LogStatus
+	Err error
+}
+
+// ServeLogStatus lets Run on another member compare that member's log with this replica's.
+func ServeLogStatus(network *peer.Network, getStatus func() consensus.Status) {
+	peer.HandleCall(network, logStatusPath, func(context.Context, string, struct{}) (LogStatus, error) {
+		status := getStatus()
+		return LogStatus{
+			ClusterID: status.ClusterID, LastIndex: status.LastIndex, LastTerm: status.LastTerm,
+			HasLeader: status.HasQuorum && status.Leader != "", IsCaughtUp: status.IsCaughtUp && status.Err == nil,
+		}, nil
+	})
+}
+
+// askPeers returns a report for each of members except this replica.
+func askPeers(ctx context.Context, network *peer.Network, members []consensus.Member) []PeerReport {
+	ctx, cancel := context.WithTimeout(ctx, logStatusTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(members), func(member consensus.Member) bool {
+		return member.Name == network.GetName()
+	})
+	reports := make([]PeerReport, len(others))
+	var calls sync.WaitGroup
+	for index, member := range others {
+		calls.Go(func() {
+			report := &reports[index]
+			report.Member = member
+			address := peer.Address{Name: member.Name, HostPort: member.Address}
+			report.Err = network.Call(ctx, address, logStatusPath, struct{}{}, &report.LogStatus)
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+// hasMajority reports whether the members in reports have a leader, or are enough to elect one without this replica.
+func hasMajority(survivor *consensus.Survivor, reports []PeerReport) bool {
+	voterCount, caughtUpCount := 0, 0
+	for _, member := range survivor.ListMembers() {
+		if member.Role == consensus.RoleVoter {
+			voterCount++
+		}
+	}
+	for _, report := range reports {
+		if report.HasLeader {
+			return true
+		}
+		isSameCluster := report.ClusterID == survivor.Table.GetClusterId()
+		if report.Role == consensus.RoleVoter && report.IsCaughtUp && isSameCluster {
+			caughtUpCount++
+		}
+	}
+	return caughtUpCount > voterCount/2
+}
+
+// checkPeers fails if reports show that no recovery is needed, or that survivor is not the best replica for it.
+func checkPeers(survivor *consensus.Survivor, reports []PeerReport) error {
+	if hasMajority(survivor, reports) {
+		return errors.New("the other replicas have a majority, so there is nothing to recover: " +
+			"start this replica, and it rejoins")
+	}
+	best := PeerReport{LogStatus: LogStatus{LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm}}
+	for _, report := range reports {
+		switch {
+		case report.LastIndex == 0 || survivor.HasReplaced(report.ClusterID):
+		case survivor.Table == nil:
+			if report.LastIndex >= best.LastIndex {
+				best = report
+			}
+		case report.ClusterID != survivor.Table.ClusterId:
+			return fmt.Errorf("replica %s belongs to another cluster: "+
+				"if it was recovered or restored, start this replica instead", report.Name)
+		case cmp.Or(cmp.Compare(report.LastTerm, best.LastTerm), cmp.Compare(report.LastIndex, best.LastIndex)) > 0:
+			best = report
+		}
+	}
+	if best.Name != "" {
+		return fmt.Errorf("replica %s has a later log, up to entry %d of term %d: "+
+			"start this replica again, stop %[1]s, and run this command there", best.Name, best.LastIndex, best.LastTerm)
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package recovery starts a new cluster from one stopped replica of a cluster that has lost its majority.
+//
+// Invariants:
+//
+//  1. The new cluster's state has every entry of that replica's log, and a higher epoch.
+//  2. No Git object, LFS object or provisional push is deleted.
+//  3. Nothing is changed if the members that answer have a majority, or one has a later log.
+//  4. An interrupted run can be repeated. See [consensus.Survivor.StartSuccessor].
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/server/accounts"
+	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/datadir"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// Options holds the parameters of Run.
+type Options struct {
+	Settings *config.Config
+	// Voters replace the old cluster's voters, unless there are none. Its other read replicas stay.
+	Voters []consensus.Member
+	// KeepsTokens leaves the tokens valid, although the log may lack revocations.
+	KeepsTokens bool
+	// IsDryRun ends Run after the comparison with the peers.
+	IsDryRun bool
+}
+
+// Report describes what the new cluster starts from. Run fills it as far as it gets.
+type Report struct {
+	// LastIndex, LastTerm and LastWrittenAt are those of consensus.Survivor.
+	LastIndex, LastTerm uint64
+	LastWrittenAt       time.Time
+	Peers               []PeerReport
+	// Members are those of the new cluster.
+	Members []consensus.Member
+	Absent  []objectsync.AbsentObjects
+}
+
+// job is one Run, with the parts of the replica that it has opened.
+type job struct {
+	Options
+	directory *datadir.Directory
+	store     *state.Store
+	network   *peer.Network
+	report    Report
+}
+
+// Run makes the stopped replica that options.Settings describe the first voter of a new cluster.
+func Run(ctx context.Context, options Options) (_ Report, err error) {
+	j := &job{Options: options}
+	credentials, err := j.Settings.Peer.ReadCredentials()
+	if err != nil {
+		return Report{}, err
+	}
+	j.network, err = peer.Listen(peer.Config{
+		ListenAddress: "127.0.0.1:0", Credentials: credentials, AddressOverrides: j.Settings.Peer.AddressOverrides,
+	})
+	if err != nil {
+		return Report{}, err
+	}
+	defer j.network.Close()
+	if j.directory, err = datadir.Open(j.Settings.DataDirectory); err != nil {
+		return Report{}, err
+	}
+	defer func() { err = errors.Join(err, j.directory.Close()) }()
+	if j.store, err = state.Open(j.directory.GetPath(datadir.PartState), state.Options{}); err != nil {
+		return Report{}, err
+	}
+	defer func() { err = errors.Join(err, j.store.Close()) }()
+	err = j.replaceCluster(ctx)
+	return j.report, err
+}
+
+func (j *job) replaceCluster(ctx context.Context) (err error) {
+	logDirectory := j.directory.GetPath(datadir.PartLog)
+	survivor, err := consensus.OpenSurvivor(consensus.Config{Directory: logDirectory, StateMachine: j.store})
+	if err != nil {
+		return fmt.Errorf("replica %s has nothing to recover from: %w", j.Settings.Name, err)
+	}
+	defer func() { err = errors.Join(err, survivor.Close()) }()
+	previous := survivor.ListMembers()
+	if len(previous) == 0 {
+		for _, seed := range j.Settings.Peer.GetSeeds() {
+			voter := consensus.Member{Name: seed.Name, Address: seed.HostPort, Role: consensus.RoleVoter}
+			previous = append(previous, voter)
+		}
+	}
+	j.report = Report{
+		LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm, LastWrittenAt: survivor.LastWrittenAt,
+		Peers: askPeers(ctx, j.network, previous), Members: replaceVoters(previous, j.Voters),
+	}
+	if err := errors.Join(ctx.Err(), checkPeers(survivor, j.report.Peers)); err != nil || j.IsDryRun {
+		return err
+	}
+	return survivor.StartSuccessor(j.Settings.Name, j.report.Members, func() error {
+		j.store.RaiseEpoch(uint64(time.Now().Unix()))
+		if err := j.findAbsentObjects(ctx); err != nil || j.KeepsTokens {
+			return err
+		}
+		return accounts.SuspendTokens(j.store)
+	})
+}
+
+// replaceVoters returns voters and the other read replicas of previous, or previous if voters is empty.
+func replaceVoters(previous, voters []consensus.Member) []consensus.Member {
+	if len(voters) == 0 {
+		return previous
+	}
+	members := slices.Clone(voters)
+	for _, member := range previous {
+		isListed := slices.ContainsFunc(voters, func(voter consensus.Member) bool { return voter.Name == member.Name })
+		if member.Role == consensus.RoleReader && !isListed {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+func (j *job) findAbsentObjects(ctx context.Context) (err error) {
+	lfs, err := j.directory.OpenLFSStore(j.Settings.S3)
+	if err != nil {
+		return err
+	}
+	git, err := gitstore.Open(gitstore.Config{Directory: j.directory.GetPath(datadir.PartGit)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, git.Close()) }()
+	objects, err := objectsync.New(objectsync.Config{
+		Name: j.Settings.Name, Directory: j.directory.GetPath(datadir.PartObjectSync),
+		State: j.store, Git: git, LFS: lfs, Network: j.network,
+	})
+	if err != nil {
+		return err
+	}
+	j.report.Absent, err = objects.ListAbsentObjects(ctx)
+	return errors.Join(err, objects.Close())
+}

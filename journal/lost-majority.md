@@ -1,0 +1,64 @@
+# Intact voters that waited, and a majority that is really lost
+
+## Problem
+
+Replica c lost its disk. b was stopped, `chown -R` ran on its data with the same owner, and b and an empty c were started. The cluster never
+had a leader again. The log took a change time later than its last record for a copy into the existing file, and a copy waits for every
+voter, c's lost id included. A kill between the two writes with which `wal.Open` refreshed its stamp did the same. The only way on was a backup.
+
+## Telling a copy from administration
+
+After `cp -a` into the existing files and after `chown`, the inode, birth time and modification time all fit the content, and the change time is late.
+So no attribute of the segment can tell them apart, and the evidence has to be elsewhere.
+
+| Option | Verdict |
+|---|---|
+| Also stamp the mode and the labels | A `chown` to the same owner changes neither. Not built |
+| Drop the check | A copy into the existing files would grant a lock twice again. Not built |
+| Begin a new segment at each start | It misses a copy of a running replica, and `rsync --delete` would remove the new segment and leave a valid old log. Not built |
+| The log's end in an extended attribute | `cp -a` copies it, and some file systems have none. Not built |
+| The log's end in a file's name | Kept. A copy adds the old name beside the current one. A tool that deletes the current one must create the old one, and the name holds its inode and birth time |
+
+The marker is renamed after each sync and is never synced itself, so a crash can only leave it behind the log. It needs no clock, and it also catches
+what the change time did not: a copy that is less than a second old, and damage to the last synced record.
+
+I expected to need a goroutine to keep the rename off the write path. `BenchmarkAppend` with 4 commands, 5,000 appends, alternating, on a shared virtual disk:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Before | 0.259; 0.228; 0.213 | 0.70; 0.68; 0.57 |
+| With the rename | 0.266; 0.172; 0.226 | 0.55; 0.73; 0.62 |
+
+The difference is within the noise. It was not measured beside heavy uploads, or on other file systems.
+
+A log from an earlier release has no marker and counts as an original. Keeping the old rule for it would have kept the fault for anyone who runs `chown`
+while upgrading. The price is that only the peers notice a copy into the existing files just before the first start of this release.
+
+## Where the wait is right
+
+If b's log really is a copy and c's disk is gone, nobody knows whether b and c acknowledged something that the copy lacks. Ending the wait when c returns
+empty would turn "an old disk and an empty disk" into a silent loss. So the cluster waits, says why, and leaves the decision to an admin.
+
+## Rebuilding
+
+| Option | Verdict |
+|---|---|
+| Force a smaller member table into the same log | A returning member with later entries is a fork, and the rule for forks stops the smaller side, which would be the rebuilt one. Not built |
+| Back up the survivor offline, and restore | It copies terabytes, and old members would ignore the new cluster and could form their own. Not built |
+| A request to the running survivor | Authorizing it needs a majority, and the state would change under running requests. Not built |
+| A new cluster id in place, whose table names the old cluster and its last entry | Kept |
+
+- Uncommitted entries are applied. A survivor stores its commit index lazily, and the lost voters may have acknowledged any entry that it has.
+- That makes an interrupted run dangerous: a state with an uncommitted entry must not return to the old cluster. The first step therefore marks the log.
+- A successor that has taken no command stops nobody who has more than it. Otherwise running the command in a cut-off office would stop the healthy majority when the link returns.
+- The table goes back as a message of its own, to the address in the ping. A ping would go to the new machine of that name.
+- Tokens are suspended as after a restore. One survivor of three can never show that it has every revocation.
+
+## What the tests found
+
+A survivor can have the entry of a large push without its objects. I assumed that pushing the commit again would put it back. The push succeeded and stored nothing,
+because a push keeps only commits that were not accepted before. A push that supplies a tip which repair could not fetch is now stored whole. If no clone has
+that tip, the ref stays unusable: rolling a ref back would also have to roll back its files' chains, and that is not built.
+
+The marker that protects a shared LFS store from another cluster's garbage collection would have stopped collection on the survivor's own directory for good.
+A local store now accepts the markers of the clusters that it replaced. A bucket does not, since a trial recovery may share it with production.
