@@ -117,6 +117,18 @@ func TestStockLFSLockIsCheckedWithEverySourceOfCredentials(t *testing.T) {
 	}
 }
 
+func TestHeaderForAProxyReachesTheLockRoutes(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("config", "--global", "http."+s.GetURL("a")+".extraHeader", "Proxy-Access: permanent")
+	bob.withSettings("http." + s.GetURL("a") + ".extraHeader=Proxy-Access: one-off").RunGit("fetch")
+	require.NotContains(t, bob.ReadFile(".git/config"), "one-off")
+
+	trace := bob.withEnvironment("GIT_CURL_VERBOSE=1").RunGit("lfs", "lock", harbor)
+
+	testcluster.RequireContainsAll(t, trace, "> Proxy-Access: permanent", "> Causal-Sender-Policy")
+}
+
 func TestOneOffStoreHelperDoesNotKeepTheBaseRevision(t *testing.T) {
 	s := newStudio(t)
 	bob, token := s.joinWithClone("bob", "a"), s.cluster.Tokens["bob"]
@@ -179,6 +191,10 @@ func TestLFSLockWithAnInvalidTokenEnds(t *testing.T) {
 	bob.withEnvironment("GIT_CAUSAL_TOKEN=invalid").RunExpectingFailure("GIT_CAUSAL_TOKEN", "git", "lfs", "lock", harbor)
 	require.Contains(t, bob.ReadFile(bob.getStorePath()), s.cluster.Tokens["bob"])
 	bob.RunGit("lfs", "lock", harbor)
+
+	storing := bob.withSettings("credential.helper=store").withEnvironment("GIT_CAUSAL_TOKEN=secret")
+	require.NotContains(t, storing.RunExpectingFailure("token is wrong", "git", "lfs", "lock", docks), "secret")
+	require.NotContains(t, storing.RunExpectingFailure("Authentication failed", "git", "fetch", s.GetURL("a")), "secret")
 
 	stock := s.join("bob", "b").removeStoredToken().withAskPass("invalid")
 	stock.RunExpectingFailure("token is wrong", "git", "lfs", "lock", harbor)

@@ -124,7 +124,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newLockCommand(), a.newSubmitCommand(), a.newUnlockCommand(),
 		a.newStatusCommand(), a.newLocksCommand(), a.newLogCommand(),
 		a.newMergeCommand(), a.newRescueCommand(), a.newResendCommand(), a.newRetractCommand(), a.newScopeCommand(),
-		newCompletionCommand(),
+		a.newDownloadCommand(), a.newPruneCommand(), newCompletionCommand(),
 	)
 	root.AddCommand(a.listHelperCommands()...)
 	return root

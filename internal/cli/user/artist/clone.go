@@ -83,6 +83,13 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 		err = refuse(CodeLocalEdits, "Resuming the clone would overwrite "+explain.QuotePaths(blocked.Paths...)+", which differ from the server's versions.",
 			"Move or delete them, then run the command again.")
 	}
+	if err != nil {
+		return result, err
+	}
+	// The session's configuration is from before the sparse checkout.
+	if s.workingCopy.Config, err = (gitcli.Runner{Directory: s.workingCopy.Root}).ReadConfig(ctx); err == nil {
+		s.prefetchContents(ctx, nil)
+	}
 	return result, err
 }
 

@@ -10,10 +10,11 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
 )
 
 // RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
-// for missing work before the transfer, and keeps a provisional push after it.
+// for missing work before the transfer, and keeps a provisional push or prefetches file contents after it.
 func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Reporter) error {
 	clearMarker := workcopy.MarkCheckoutDownload(os.Getenv("GIT_DIR"))
 	if err := runTransfer(ctx, remoteName, url, reporter); err != nil {
@@ -64,12 +65,31 @@ func runTransfer(ctx context.Context, remoteName, url string, reporter Reporter)
 			}
 		}
 	}
-	refspecs, err := origin.RunTransport(remoteName, replicaURL)
-	for _, refspec := range refspecs {
+	result, err := origin.RunTransport(remoteName, replicaURL)
+	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
+		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)
+	}
+	for _, refspec := range result.ProvisionalRefspecs {
 		source, refName, _ := strings.Cut(refspec, ":")
 		err = cmp.Or(err, keepProvisionalPush(ctx, git, source, refName))
 	}
 	return err
+}
+
+// prefetchAfterTransfer runs when Git has stored the fetched commits, and may not have updated its refs.
+func prefetchAfterTransfer(
+	ctx context.Context, remoteName, replicaURL string, credentials remote.Credentials,
+	fetchedTips map[string]oid.ID, reporter Reporter,
+) {
+	s, err := openAs(ctx, "", credentials, reporter)
+	if err != nil {
+		return // A bare repository has no checkout.
+	}
+	defer s.Close()
+	if s.workingCopy.Remote == remoteName {
+		s.useReplica(replicaURL)
+		s.prefetchContents(ctx, fetchedTips)
+	}
 }
 
 // checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.

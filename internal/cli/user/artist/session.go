@@ -19,6 +19,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -68,6 +69,8 @@ func openAs(ctx context.Context, directory string, given remote.Credentials, rep
 	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lfsSettings...) {
 		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
 	}
+	// These commands undo or resume a failed checkout themselves.
+	s.localGit = s.localGit.WithSetting(lfscache.PlaceholderKey, "false")
 	workingCopy.Progress = reporter.GetTerminal()
 	if s.server, err = origin.NewClient(ctx, credentials); err != nil {
 		workingCopy.Close()

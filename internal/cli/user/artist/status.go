@@ -71,6 +71,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err != nil {
 		return result, err
 	}
+	if err := s.markLostContents(ctx, result); err != nil {
+		return result, err
+	}
 	return result, s.adviseDuringOperation(ctx, result)
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -70,28 +69,6 @@ func (r *Remote) FindCredentials(ctx context.Context, given Credentials, canProm
 		return Credentials{}, ErrNoCredentials
 	}
 	return found, nil
-}
-
-// readHeaderCredentials returns the Basic credentials that http.extraHeader gives for the remote.
-func (r *Remote) readHeaderCredentials(ctx context.Context) Credentials {
-	// Git matches the URLs. It prints only a key's last value, so these headers get a key of their own.
-	const variable = ".causalauthorization"
-	git, hasHeader := r.git, false
-	for _, setting := range r.config {
-		section, isHeader := strings.CutSuffix(setting.Key, ".extraheader")
-		name, value, _ := strings.Cut(setting.Value, ":")
-		if isHeader && strings.EqualFold(name, "Authorization") {
-			git, hasHeader = git.WithSetting(section+variable, strings.TrimSpace(value)), true
-		}
-	}
-	if !hasHeader {
-		return Credentials{}
-	}
-	// The command fails if no header is for this URL.
-	authorization, _ := git.Read(ctx, "config", "--get-urlmatch", "http"+variable, r.getOwnGitURL())
-	request := http.Request{Header: http.Header{"Authorization": {authorization}}}
-	user, password, _ := request.BasicAuth()
-	return newCredentials(user, password)
 }
 
 // readNetrcCredentials returns the .netrc entry of user, or of any user if that is empty.

@@ -45,7 +45,7 @@ func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
 
 // isTransportSetting excludes headers, which every clone has after setup, to save a process.
 func isTransportSetting(setting gitcli.Setting) bool {
-	return strings.HasPrefix(setting.Key, "http.") && !strings.HasSuffix(setting.Key, ".extraheader")
+	return strings.HasPrefix(setting.Key, "http.") && !strings.HasSuffix(setting.Key, headerSuffix)
 }
 
 func (r *Remote) newTLSConfig(ctx context.Context, settings gitcli.Config) (*tls.Config, error) {

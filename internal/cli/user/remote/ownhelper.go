@@ -121,7 +121,7 @@ func (r *Remote) InstallOwnHelper(ctx context.Context, program string) error {
 
 // WriteSenderPolicy makes git-lfs send api.SenderPolicyHeader to the lock routes, so that the server
 // notices credentials that are not from this program's helper. git-lfs sends only the headers of the
-// most specific URL, so an Authorization header of the user no longer bypasses the helper there.
+// most specific URL, so the user's are repeated there, except Authorization, which would bypass the helper.
 //
 // A challenge makes git-lfs skip .netrc, but makes any other helper erase its token. So the
 // policy is to refuse once some program has dropped this helper, unless .netrc has an entry.
@@ -133,16 +133,20 @@ func (r *Remote) WriteSenderPolicy(ctx context.Context) error {
 	if policy == api.SenderPolicyRefuse && len(r.listNetrcEntries("")) > 0 {
 		policy = api.SenderPolicyChallenge
 	}
-	keys := []string{formatPolicyKey(r.getSpelledLFSURL())}
+	lfsURLs := []string{r.getSpelledLFSURL()}
 	for _, replicaURL := range r.ReplicaURLs {
-		keys = append(keys, formatPolicyKey(r.GetLFSURL(replicaURL)))
+		lfsURLs = append(lfsURLs, r.GetLFSURL(replicaURL))
 	}
-	header := api.SenderPolicyHeader + ": " + policy
-	for _, key := range slices.Compact(keys) {
-		if r.config.Get(key) == header {
+	for _, lfsURL := range slices.Compact(lfsURLs) {
+		headers, err := r.listUserHeaders(ctx, lfsURL)
+		if err != nil {
+			return err
+		}
+		headers = append(headers, api.SenderPolicyHeader+": "+policy)
+		if slices.Equal(r.config.GetAll(formatPolicyKey(lfsURL)), headers) {
 			continue
 		}
-		if err := r.git.WriteConfig(ctx, key, header); err != nil {
+		if err := r.git.WriteConfig(ctx, formatPolicyKey(lfsURL), headers...); err != nil {
 			return err
 		}
 	}
@@ -154,7 +158,7 @@ func (r *Remote) getSenderPolicy() string {
 	return strings.TrimPrefix(r.config.Get(formatPolicyKey(r.getSpelledLFSURL())), api.SenderPolicyHeader+": ")
 }
 
-func formatPolicyKey(lfsURL string) string { return "http." + lfsURL + "/locks.extraheader" }
+func formatPolicyKey(lfsURL string) string { return "http." + lfsURL + policySuffix }
 
 // getSpelledLFSURL returns the endpoint that git-lfs derives from the remote's URL.
 func (r *Remote) getSpelledLFSURL() string {

@@ -5,40 +5,83 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
 )
 
+// TransportResult is what passed through RunTransport.
+type TransportResult struct {
+	// ProvisionalRefspecs are those, as "SOURCE:REF", of a push that the replica accepted as provisional.
+	ProvisionalRefspecs []string
+	// FetchedTips are the tips, by branch, that the replica listed for anything but a push.
+	FetchedTips map[string]oid.ID
+}
+
 // RunTransport serves Git's remote helper protocol on the standard streams, by
-// running Git's HTTP helper against a replica. It returns the refspecs, as
-// "SOURCE:REF", of a push that the replica accepted as provisional.
-func (r *Remote) RunTransport(remoteName, replicaURL string) (provisionalRefspecs []string, err error) {
+// running Git's HTTP helper against a replica.
+func (r *Remote) RunTransport(remoteName, replicaURL string) (TransportResult, error) {
 	gitURL := r.configuredURL
 	if replicaURL != r.ReplicaURLs[0] {
 		gitURL = r.GetGitURL(replicaURL)
 	}
 	var observer pushObserver
 	command := r.git.WithEnvironment(transportVariable+"=1").NewCommand("remote-http", remoteName, gitURL)
-	command.Stdout, command.Stderr = os.Stdout, io.MultiWriter(os.Stderr, &observer)
+	listing := tipObserver{tips: map[string]oid.ID{}}
+	command.Stdout, command.Stderr = io.MultiWriter(os.Stdout, &listing), io.MultiWriter(os.Stderr, &observer)
 	// With Cmd.Stdin, Wait would wait for Git to close its end, while Git waits for the helper to exit.
 	input, err := command.StdinPipe()
 	if err != nil {
-		return nil, err
+		return TransportResult{}, err
 	}
 	go func() {
 		defer input.Close()
 		observer.forwardCommands(os.Stdin, input)
 	}()
 	err = command.Run()
-	return observer.listProvisionalRefspecs(), err
+	return observer.getResult(listing.tips), err
+}
+
+// maxTipLineLength is above the length of any line in a list of refs.
+const maxTipLineLength = 64 << 10
+
+// tipPattern matches a branch in every protocol version's list of refs.
+var tipPattern = regexp.MustCompile(`([0-9a-f]{40}) refs/heads/([^\s\x00]+)`)
+
+// tipObserver reads the helper's standard output up to the pack.
+type tipObserver struct {
+	tips           map[string]oid.ID
+	incompleteLine []byte
+	isDone         bool
+}
+
+// Write implements io.Writer.
+func (o *tipObserver) Write(data []byte) (int, error) {
+	for part := range bytes.Lines(data) {
+		if o.isDone {
+			break
+		}
+		line := append(o.incompleteLine, part...)
+		o.isDone = len(line) > maxTipLineLength || bytes.HasSuffix(line, []byte("000dpackfile\n"))
+		if o.incompleteLine = line; !bytes.HasSuffix(line, []byte("\n")) {
+			continue
+		}
+		if match := tipPattern.FindSubmatch(line); match != nil {
+			o.tips[string(match[2])], _ = oid.Parse(string(match[1])) // The pattern admits only valid ids.
+		}
+		o.incompleteLine = line[:0]
+	}
+	return len(data), nil
 }
 
 // pushObserver reads Git's commands to the helper, and the helper's standard error.
 type pushObserver struct {
 	mutex    sync.Mutex
 	refspecs []string
+	isPush   bool
 	// outputTail is the end of the output so far, since a write may split api.ProvisionalPrefix.
 	outputTail    []byte
 	isProvisional bool
@@ -53,11 +96,12 @@ func (o *pushObserver) forwardCommands(source io.Reader, destination io.Writer) 
 		if err != nil {
 			return
 		}
+		o.mutex.Lock()
+		o.isPush = o.isPush || line == "list for-push\n"
 		if refspec, isPush := strings.CutPrefix(line, "push "); isPush {
-			o.mutex.Lock()
 			o.refspecs = append(o.refspecs, strings.TrimPrefix(strings.TrimSuffix(refspec, "\n"), "+"))
-			o.mutex.Unlock()
 		}
+		o.mutex.Unlock()
 	}
 }
 
@@ -71,11 +115,14 @@ func (o *pushObserver) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (o *pushObserver) listProvisionalRefspecs() []string {
+func (o *pushObserver) getResult(listedTips map[string]oid.ID) TransportResult {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if !o.isProvisional {
-		return nil
+	switch {
+	case o.isProvisional:
+		return TransportResult{ProvisionalRefspecs: o.refspecs}
+	case o.isPush:
+		return TransportResult{}
 	}
-	return o.refspecs
+	return TransportResult{FetchedTips: listedTips}
 }

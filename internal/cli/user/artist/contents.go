@@ -1,0 +1,79 @@
+package artist
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"causal.example/causal/internal/cli/user/lfscache"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+func (s *Session) getCache() lfscache.Cache {
+	return lfscache.Cache{WorkingCopy: s.workingCopy, Server: s.server}
+}
+
+// Download replaces placeholders, and downloads what a switch to a followed branch needs.
+func (s *Session) Download(ctx context.Context) (lfscache.DownloadResult, error) {
+	if _, err := s.connect(ctx); err != nil {
+		return lfscache.DownloadResult{}, err
+	}
+	return s.getCache().Download(ctx)
+}
+
+// Prune frees the disk space of LFS objects that the server can supply again.
+func (s *Session) Prune(ctx context.Context) (lfscache.PruneResult, error) {
+	if s.workingCopy.GetLFSStore().Directory != filepath.Join(s.workingCopy.CommonDirectory, "lfs") {
+		return lfscache.PruneResult{}, refuse(CodeUsage,
+			"Nothing was deleted, because other clones may keep unpushed edits in the directory that lfs.storage names.")
+	}
+	// A remote-tracking ref counts as pushed, which is wrong after a provisional push or a restore.
+	if _, err := s.connect(ctx); err != nil {
+		return lfscache.PruneResult{}, err
+	}
+	missing, _, err := s.findMissingWork(ctx)
+	if err != nil {
+		return lfscache.PruneResult{}, err
+	}
+	kept, err := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
+	if err != nil {
+		return lfscache.PruneResult{}, err
+	}
+	if len(missing) > 0 || len(kept) > 0 {
+		return lfscache.PruneResult{}, refuse(CodeLocalEdits,
+			"Nothing was deleted, because this clone has pushed commits that a majority of the replicas has not stored.",
+			"See which:  git causal status")
+	}
+	return s.getCache().Prune(ctx)
+}
+
+// prefetchContents is lfscache.Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.
+func (s *Session) prefetchContents(ctx context.Context, fetchedTips map[string]oid.ID) {
+	if !s.workingCopy.IsBlobless() || s.workingCopy.Head.IsZero() || s.workingCopy.IsCheckoutUnfinished() {
+		return
+	}
+	_, err := s.getCache().Prefetch(ctx, fetchedTips)
+	if err != nil && !errors.Is(err, workcopy.ErrSparsePatterns) {
+		s.notifyInfo("The files of other branches were not downloaded: "+err.Error(),
+			"Before you work offline, run:  git causal download")
+	}
+}
+
+// markLostContents corrects the reports of files that cannot be pushed, because an LFS object of theirs is gone.
+func (s *Session) markLostContents(ctx context.Context, result StatusResult) error {
+	if !slices.ContainsFunc(result.Files, func(file FileReport) bool { return file.Change != ChangeNone }) {
+		return nil
+	}
+	isLost, err := s.getCache().ListLostPaths(ctx, s.base, !result.IsOffline)
+	for index := range result.Files {
+		// The server has a carried version, even if it cannot be asked.
+		if file := &result.Files[index]; isLost[file.Path] && file.State != StateCarried {
+			file.IsSafeToEdit, file.IsSafeToPush = false, false
+			file.Problem = "The content of a staged or committed version is no longer in this clone, so it cannot be pushed. " +
+				"Stage the file again, or amend that commit."
+		}
+	}
+	return err
+}

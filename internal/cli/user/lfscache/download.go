@@ -1,0 +1,77 @@
+package lfscache
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strconv"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+// PlaceholderKey makes Git LFS write a file's pointer if it cannot download the object. Without
+// it Git stops there, having deleted and replaced some files, and leaves HEAD where it was.
+const PlaceholderKey = "lfs.skipdownloaderrors"
+
+// Prefetch prepares a partial clone for switches without the server. It fetches the blobs of all branches
+// and the LFS objects of the followed ones, within the sparse checkout, and returns the number of those objects.
+// fetchedTips has the tips, by branch, of a fetch that has not updated the remote-tracking refs yet.
+func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (objectCount int, err error) {
+	if c.WorkingCopy.Config.Get(PlaceholderKey) == "" && c.WorkingCopy.IsBlobless() {
+		if err := c.WorkingCopy.Git.WriteConfig(ctx, PlaceholderKey, "true"); err != nil {
+			return 0, err
+		}
+	}
+	cone, err := c.WorkingCopy.ReadCone(ctx)
+	if err != nil {
+		return 0, err
+	}
+	all, followed, err := c.listTips(ctx, fetchedTips)
+	if err != nil {
+		return 0, err
+	}
+	isPrefetched, err := c.WorkingCopy.PrefetchBlobs(ctx, cone, all)
+	if skipsLFS, _ := strconv.ParseBool(os.Getenv("GIT_LFS_SKIP_SMUDGE")); err != nil || skipsLFS {
+		return 0, err
+	}
+	followed = slices.DeleteFunc(followed, func(tip oid.ID) bool { return !isPrefetched[tip] })
+	pointers, err := c.listSwitchObjects(ctx, cone, followed)
+	if err != nil {
+		return 0, err
+	}
+	return c.downloadObjects(ctx, pointers)
+}
+
+// DownloadResult is the result of Download.
+type DownloadResult struct {
+	ObjectCount int `json:"object_count"`
+	// ReplacedPaths were placeholders, and now have their contents.
+	ReplacedPaths []string `json:"replaced_paths"`
+	// PlaceholderCount is the number of files whose objects the server lacks too.
+	PlaceholderCount int `json:"placeholder_count"`
+}
+
+// Download replaces the placeholders in the working tree with their contents, and then does what Prefetch does.
+func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
+	var result DownloadResult
+	cone, err := c.WorkingCopy.ReadCone(ctx)
+	if err != nil {
+		return result, err
+	}
+	placeholders, err := c.WorkingCopy.ListPlaceholders(ctx, cone)
+	if err != nil {
+		return result, err
+	}
+	pointers := pointerSet{}
+	pointers.addFiles(placeholders)
+	if result.ObjectCount, err = c.downloadObjects(ctx, pointers); err != nil {
+		return result, err
+	}
+	if result.ReplacedPaths, err = c.WorkingCopy.ReplacePlaceholders(ctx, placeholders); err != nil {
+		return result, err
+	}
+	result.PlaceholderCount = len(placeholders) - len(result.ReplacedPaths)
+	prefetchedCount, err := c.Prefetch(ctx, nil)
+	result.ObjectCount += prefetchedCount
+	return result, err
+}

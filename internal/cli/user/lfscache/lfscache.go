@@ -1,0 +1,119 @@
+// Package lfscache decides which file contents a clone keeps: it downloads what
+// a switch of branches needs offline, and deletes what the server can supply again.
+//
+// Invariants:
+//   - An LFS object is deleted only if no unpushed work refers to it, and the server has it.
+//   - Prune keeps what Prefetch downloads.
+package lfscache
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/oid"
+)
+
+const (
+	// MaxFollowedBranches is the number of server branches up to which a clone follows
+	// all of them. Above it, other teams' LFS objects would dominate every fetch.
+	MaxFollowedBranches = 16
+
+	batchSize           = 10_000
+	downloadConcurrency = 8
+)
+
+// Cache is the contents of one working copy's files.
+type Cache struct {
+	WorkingCopy *workcopy.Copy
+	Server      *client.Client
+}
+
+type pointerSet map[lfspointer.Pointer]bool
+
+func (p pointerSet) addFiles(files []workcopy.PointerFile) {
+	for _, file := range files {
+		p[file.Pointer] = true
+	}
+}
+
+// listTips returns the tips of all branches, and of those that the clone follows.
+// fetchedTips has the tips of a fetch that has not updated the remote-tracking refs yet.
+func (c Cache) listTips(ctx context.Context, fetchedTips map[string]oid.ID) (all, followed []oid.ID, err error) {
+	followed, err = c.WorkingCopy.ListLocalTips(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	serverTips, err := c.WorkingCopy.ListTrackingTips(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	maps.Copy(serverTips, fetchedTips)
+	all = slices.AppendSeq(slices.Clone(followed), maps.Values(serverTips))
+	if len(serverTips) <= MaxFollowedBranches {
+		followed = slices.Clone(all)
+	}
+	return all, followed, nil
+}
+
+// listSwitchObjects returns the objects that a switch from HEAD to any of tips, and back, checks out.
+func (c Cache) listSwitchObjects(ctx context.Context, cone workcopy.Cone, tips []oid.ID) (pointerSet, error) {
+	files, err := c.WorkingCopy.ListCheckoutFiles(cone, c.WorkingCopy.Head, tips...)
+	if err != nil {
+		return nil, err
+	}
+	for _, tip := range tips {
+		replaced, err := c.WorkingCopy.ListCheckoutFiles(cone, tip, c.WorkingCopy.Head)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, replaced...)
+	}
+	pointerFiles, err := c.WorkingCopy.SelectPointerFiles(ctx, files)
+	pointers := pointerSet{}
+	pointers.addFiles(pointerFiles)
+	return pointers, err
+}
+
+// findOnServer returns those of pointers whose objects the server has.
+func (c Cache) findOnServer(ctx context.Context, pointers []lfspointer.Pointer) (pointerSet, error) {
+	isOnServer := pointerSet{}
+	for batch := range slices.Chunk(pointers, batchSize) {
+		objects := make([]client.Object, len(batch))
+		for index, pointer := range batch {
+			objects[index] = client.Object(pointer)
+		}
+		results, err := c.Server.RequestBatch(ctx, client.OperationDownload, objects)
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range results {
+			if result.Error == nil {
+				isOnServer[lfspointer.Pointer(result.Object)] = true
+			}
+		}
+	}
+	return isOnServer, nil
+}
+
+// downloadObjects stores those of pointers that the clone lacks and the server has, and returns their number.
+func (c Cache) downloadObjects(ctx context.Context, pointers pointerSet) (int, error) {
+	store := c.WorkingCopy.GetLFSStore()
+	available, err := c.findOnServer(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(pointers)), store.HasObject))
+	if err != nil {
+		return 0, err
+	}
+	downloads, ctx := errgroup.WithContext(ctx)
+	downloads.SetLimit(downloadConcurrency)
+	for pointer := range available {
+		download := func(file io.Writer) error { return c.Server.DownloadObject(ctx, client.Object(pointer), file) }
+		downloads.Go(func() error { return store.AddObject(pointer, download) })
+	}
+	return len(available), downloads.Wait()
+}

@@ -1,0 +1,109 @@
+package lfscache
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/oid"
+)
+
+// PruneResult is the result of Prune.
+type PruneResult struct {
+	ObjectCount   int   `json:"object_count"`
+	ByteCount     int64 `json:"byte_count"`
+	KeptByteCount int64 `json:"kept_byte_count"`
+}
+
+// Prune deletes the LFS objects that the server has, except those of unpushed work
+// and those that a switch between the followed branches needs.
+func (c Cache) Prune(ctx context.Context) (PruneResult, error) {
+	var result PruneResult
+	// An object that a concurrent "git add" stores after this list is not deleted.
+	store := c.WorkingCopy.GetLFSStore()
+	stored, err := store.ListObjects()
+	if err != nil {
+		return result, err
+	}
+	isNeeded, err := c.listNeededObjects(ctx)
+	if err != nil {
+		return result, err
+	}
+	unneeded := slices.DeleteFunc(slices.Clone(stored), func(pointer lfspointer.Pointer) bool { return isNeeded[pointer] })
+	isOnServer, err := c.findOnServer(ctx, unneeded)
+	if err != nil {
+		return result, err
+	}
+	for _, pointer := range stored {
+		if !isOnServer[pointer] {
+			result.KeptByteCount += pointer.Size
+			continue
+		}
+		if err := store.RemoveObject(pointer); err != nil {
+			return result, err
+		}
+		result.ObjectCount++
+		result.ByteCount += pointer.Size
+	}
+	return result, nil
+}
+
+// listNeededObjects includes unpushed work that the server has, because it collects the uploads of a refused push.
+func (c Cache) listNeededObjects(ctx context.Context) (pointerSet, error) {
+	unpushed, err := c.WorkingCopy.ListUnpushedPointerFiles(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cone, err := c.WorkingCopy.ReadCone(ctx)
+	if errors.Is(err, workcopy.ErrSparsePatterns) {
+		cone, err = workcopy.Cone{""}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, followed, err := c.listTips(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	isNeeded, err := c.listSwitchObjects(ctx, cone, followed)
+	if err != nil {
+		return nil, err
+	}
+	isNeeded.addFiles(unpushed)
+	return isNeeded, nil
+}
+
+// ListLostPaths returns the paths with a version, staged or committed after base, whose LFS object the clone
+// lacks. With asksServer it omits those that the server has. It first recreates an object from the file on disk.
+func (c Cache) ListLostPaths(ctx context.Context, base oid.ID, asksServer bool) (map[string]bool, error) {
+	files, err := c.WorkingCopy.ListPendingPointerFiles(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	store := c.WorkingCopy.GetLFSStore()
+	files = slices.DeleteFunc(files, func(file workcopy.PointerFile) bool { return store.HasObject(file.Pointer) })
+	isOnServer := pointerSet{}
+	if asksServer {
+		absent := make([]lfspointer.Pointer, len(files))
+		for index, file := range files {
+			absent[index] = file.Pointer
+		}
+		if isOnServer, err = c.findOnServer(ctx, absent); err != nil {
+			return nil, err
+		}
+	}
+	isLost := map[string]bool{}
+	for _, file := range files {
+		if isOnServer[file.Pointer] {
+			continue
+		}
+		// Hashing runs the clean filter of Git LFS, which stores the file's content.
+		if _, err := c.WorkingCopy.HashWorkingFile(ctx, file.Path); err != nil {
+			return nil, err
+		}
+		isLost[file.Path] = isLost[file.Path] || !store.HasObject(file.Pointer)
+	}
+	return isLost, nil
+}

@@ -1,0 +1,125 @@
+package workcopy
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// prefetchedFileName is in the Git directory. It has a cone, and then the tips whose blobs in that cone were fetched.
+const prefetchedFileName = "causal-prefetched"
+
+// IsBlobless reports a partial clone that has every commit and tree, and fetches blobs on demand.
+func (c *Copy) IsBlobless() bool {
+	return strings.HasPrefix(c.Config.Get("remote."+c.Remote+".partialclonefilter"), "blob:")
+}
+
+// ListLocalTips returns the commits of the local branches.
+func (c *Copy) ListLocalTips(ctx context.Context) ([]oid.ID, error) {
+	return readIDs(ctx, c.Git, "for-each-ref", "--format=%(objectname)", "refs/heads/")
+}
+
+// PrefetchBlobs fetches the blobs that a checkout of any of tips needs, since Git looks for them only after it has
+// deleted the files that the checkout removes. It returns the tips that are in the clone, and ignores the others.
+func (c *Copy) PrefetchBlobs(ctx context.Context, cone Cone, tips []oid.ID) (isPrefetched map[oid.ID]bool, err error) {
+	path, header := filepath.Join(c.gitDirectory, prefetchedFileName), strings.Join(cone, "\x00")+"\x00\n"
+	isPrefetched, newTips := map[oid.ID]bool{}, []oid.ID{}
+	wasPrefetched := readPrefetchedTips(path, header)
+	for _, tip := range tips {
+		if wasPrefetched[tip] {
+			isPrefetched[tip] = true
+		} else {
+			newTips = append(newTips, tip)
+		}
+	}
+	isLocal, err := c.findLocalObjects(ctx, newTips, "--no-walk")
+	if err != nil || len(isLocal) == 0 {
+		return isPrefetched, err
+	}
+	files, err := c.ListCheckoutFiles(cone, c.Head, slices.Collect(maps.Keys(isLocal))...)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.fetchMissingBlobs(ctx, files); err != nil {
+		return nil, err
+	}
+	maps.Copy(isPrefetched, isLocal)
+	// A torn write only repeats work.
+	return isPrefetched, os.WriteFile(path, []byte(header+formatIDLines(slices.Collect(maps.Keys(isPrefetched)))), 0o666)
+}
+
+// readPrefetchedTips returns none if the file is absent, malformed or for another cone.
+func readPrefetchedTips(path, header string) map[oid.ID]bool {
+	content, _ := os.ReadFile(path)
+	isPrefetched := map[oid.ID]bool{}
+	if lines, hasHeader := strings.CutPrefix(string(content), header); hasHeader {
+		tips, _ := parseIDs(lines)
+		for _, tip := range tips {
+			isPrefetched[tip] = true
+		}
+	}
+	return isPrefetched
+}
+
+func (c *Copy) fetchMissingBlobs(ctx context.Context, files []File) error {
+	blobs := make([]oid.ID, len(files))
+	for index, file := range files {
+		blobs[index] = file.ID
+	}
+	isLocal, err := c.findLocalObjects(ctx, blobs, "--objects")
+	if err != nil {
+		return err
+	}
+	blobs = slices.DeleteFunc(blobs, func(blob oid.ID) bool { return isLocal[blob] })
+	// Without negotiation the server cannot take a blob for present because a commit is.
+	git := c.Git.WithSetting("fetch.negotiationAlgorithm", "noop")
+	return (&Copy{Git: git, Remote: c.Remote, Progress: c.Progress}).Fetch(ctx, nil, blobs)
+}
+
+// ListPlaceholders returns the files in cone that a checkout wrote as pointers, for lack of their LFS objects.
+func (c *Copy) ListPlaceholders(ctx context.Context, cone Cone) ([]PointerFile, error) {
+	files, err := c.ListCheckoutFiles(cone, oid.Zero, c.Head)
+	if err != nil {
+		return nil, err
+	}
+	return c.SelectPointerFiles(ctx, slices.DeleteFunc(files, func(file File) bool { return !c.isPlaceholder(file) }))
+}
+
+// isPlaceholder reports whether the file on disk is small and has exactly the bytes of file's blob.
+func (c *Copy) isPlaceholder(file File) bool {
+	info, err := os.Lstat(c.GetAbsolutePath(file.Path))
+	if err != nil || !info.Mode().IsRegular() || info.Size() > lfspointer.MaxSize {
+		return false
+	}
+	content, readError := os.ReadFile(c.GetAbsolutePath(file.Path))
+	id, hashError := object.ComputeID(object.TypeBlob, content)
+	return readError == nil && hashError == nil && id == file.ID
+}
+
+// ReplacePlaceholders checks those of files out again whose objects the clone has now, and returns their paths.
+func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]string, error) {
+	var paths []string
+	for _, file := range files {
+		if !c.GetLFSStore().HasObject(file.Pointer) || !c.isPlaceholder(file.File) {
+			continue
+		}
+		// Git skips a file that matches the index, even with --force, unless its time differs.
+		if err := os.Chtimes(c.GetAbsolutePath(file.Path), time.Time{}, time.Unix(1, 0)); err != nil {
+			return nil, err
+		}
+		paths = append(paths, file.Path)
+	}
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	return paths, c.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "checkout-index", "--force", "--index", "-z", "--stdin")
+}
