@@ -22,6 +22,7 @@ func (a artist) pushBranch(name string) {
 	a.WriteFile("Maps/"+name+".txt", "text of "+name)
 	a.WriteFile("Props/"+name+".uasset", "prop of "+name)
 	a.WriteFile("Maps/"+name+".umap", "map of "+name)
+	a.WriteFile("Maps/"+name+".uasset", "asset of "+name)
 	a.RunGit("rm", "Maps/readme.txt")
 	a.RunGit("add", "--all")
 	a.RunGit("commit", "--message", "Start "+name)
@@ -93,6 +94,8 @@ func TestOfflineSwitchToAnUnfollowedBranchLeavesPlaceholders(t *testing.T) {
 
 	bob.reconnect()
 	bob.WriteFile("Props/unfollowed.uasset", "saved over a placeholder")
+	bob.runCausal("lock", "Maps/unfollowed.uasset")
+	bob.expectFile("Maps/unfollowed.uasset", "asset of unfollowed")
 	require.Contains(t, bob.runCausal("download"), "Placeholders replaced: 1.")
 	bob.expectFile("Maps/unfollowed.umap", "map of unfollowed")
 	bob.expectChanges("M Props/unfollowed.uasset")

@@ -106,7 +106,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if _, err := s.listMissingAfterFailedCheckout(ctx); err != nil {
 		return result, err
 	}
-	return result, s.prepareEditing(result)
+	return result, s.prepareEditing(ctx, result)
 }
 
 // buildLockRequest expands directories and globs to the files of the base
@@ -226,7 +226,8 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 }
 
 // prepareEditing makes locked files writable, and reports those that are not on disk.
-func (s *Session) prepareEditing(result LockResult) error {
+func (s *Session) prepareEditing(ctx context.Context, result LockResult) error {
+	s.replaceLockedPlaceholders(ctx, result.Locks)
 	var absentPaths []string
 	for _, lock := range result.Locks {
 		isOnDisk, err := s.workingCopy.MakeWritable(lock.Path)

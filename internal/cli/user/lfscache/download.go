@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -53,12 +54,28 @@ type DownloadResult struct {
 
 // Download replaces the placeholders in the working tree with their contents, and then does what Prefetch does.
 func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
-	var result DownloadResult
 	cone, err := c.WorkingCopy.ReadCone(ctx)
+	if err != nil {
+		return DownloadResult{}, err
+	}
+	files, err := c.WorkingCopy.ListCheckoutFiles(cone, oid.Zero, c.WorkingCopy.Head)
+	if err != nil {
+		return DownloadResult{}, err
+	}
+	result, err := c.ReplacePlaceholders(ctx, files)
 	if err != nil {
 		return result, err
 	}
-	placeholders, err := c.WorkingCopy.ListPlaceholders(ctx, cone)
+	prefetchedCount, err := c.Prefetch(ctx, nil)
+	result.ObjectCount += prefetchedCount
+	return result, err
+}
+
+// ReplacePlaceholders gives their contents to those of HEAD's files that are placeholders.
+// If there is none, it starts no process and sends no request.
+func (c Cache) ReplacePlaceholders(ctx context.Context, files []workcopy.File) (DownloadResult, error) {
+	var result DownloadResult
+	placeholders, err := c.WorkingCopy.SelectPlaceholders(ctx, files)
 	if err != nil {
 		return result, err
 	}
@@ -67,11 +84,7 @@ func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
 	if result.ObjectCount, err = c.downloadObjects(ctx, pointers); err != nil {
 		return result, err
 	}
-	if result.ReplacedPaths, err = c.WorkingCopy.ReplacePlaceholders(ctx, placeholders); err != nil {
-		return result, err
-	}
+	result.ReplacedPaths, err = c.WorkingCopy.ReplacePlaceholders(ctx, placeholders)
 	result.PlaceholderCount = len(placeholders) - len(result.ReplacedPaths)
-	prefetchedCount, err := c.Prefetch(ctx, nil)
-	result.ObjectCount += prefetchedCount
 	return result, err
 }

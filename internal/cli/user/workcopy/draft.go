@@ -6,8 +6,6 @@ import (
 	"context"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
@@ -94,7 +92,7 @@ func (c *Copy) DescribeTree(ctx context.Context, tree oid.ID, parents ...oid.ID)
 // DescribeFiles reads each of files from its blob if the clone has that, and otherwise from the working tree.
 // It downloads nothing: the server has what the clone has not.
 func (c *Copy) DescribeFiles(ctx context.Context, files []File) ([]DraftChange, error) {
-	isReadable, err := c.findReadableBlobs(ctx, files)
+	isReadable, err := c.findSmallBlobs(ctx, files, chain.MaxSidecarSize)
 	if err != nil {
 		return nil, err
 	}
@@ -123,31 +121,6 @@ func (c *Copy) DescribeFiles(ctx context.Context, files []File) ([]DraftChange, 
 	return changes, err
 }
 
-// findReadableBlobs returns the blobs of files that are in the clone and not too large to be evidence.
-func (c *Copy) findReadableBlobs(ctx context.Context, files []File) (map[oid.ID]bool, error) {
-	var input strings.Builder
-	for _, file := range files {
-		if file.Mode.IsRegular() {
-			input.WriteString(file.ID.String() + "\n")
-		}
-	}
-	if input.Len() == 0 {
-		return nil, nil
-	}
-	blobs, err := c.listSmallBlobs(ctx, input.String(), chain.MaxSidecarSize)
-	isReadable := make(map[oid.ID]bool, len(blobs))
-	for _, blob := range blobs {
-		isReadable[blob] = true
-	}
-	return isReadable, err
-}
-
-// listSmallBlobs returns those of the ids in lines that are in the clone and have at most maxSize bytes.
-func (c *Copy) listSmallBlobs(ctx context.Context, lines string, maxSize int) ([]oid.ID, error) {
-	return readIDs(ctx, c.Git.WithInput(lines), "rev-list", "--objects", "--no-object-names", "--missing=allow-any",
-		"--ignore-missing", "--filter=blob:limit="+strconv.Itoa(maxSize+1), "--filter-provided-objects", "--stdin")
-}
-
 func (c *Copy) describeBlob(change *DraftChange) error {
 	content, err := c.objects.read(c.Git, change.ID, object.TypeBlob)
 	pointer, isPointer := lfspointer.Parse(content)
@@ -159,7 +132,7 @@ func (c *Copy) describeBlob(change *DraftChange) error {
 		if pointer.Size > maxSize {
 			return nil
 		}
-		stored, _ := os.ReadFile(c.getLFSObjectPath(pointer)) // An object that is not here came from the server.
+		stored, _ := os.ReadFile(c.GetLFSStore().getPath(pointer)) // An object that is not here came from the server.
 		return stored
 	})
 	return err

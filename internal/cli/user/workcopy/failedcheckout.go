@@ -2,7 +2,6 @@ package workcopy
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -47,7 +46,7 @@ func (c *Copy) hasFailedSmudge() bool {
 	if info, err := os.Stat(filepath.Join(c.gitDirectory, verifiedMarkerName)); err == nil {
 		verifiedAt = info.ModTime()
 	}
-	directory := filepath.Join(c.getLFSDirectory(), "logs")
+	directory := filepath.Join(c.GetLFSStore().Directory, "logs")
 	entries, _ := os.ReadDir(directory) // It exists only after an error.
 	for _, entry := range entries {
 		info, err := entry.Info()
@@ -70,12 +69,4 @@ func (c *Copy) ForgetFailedCheckout() error {
 		}
 	}
 	return os.WriteFile(filepath.Join(c.gitDirectory, verifiedMarkerName), []byte("\n"), 0o666)
-}
-
-func (c *Copy) getLFSDirectory() string {
-	directory := cmp.Or(c.Config.Get("lfs.storage"), "lfs")
-	if filepath.IsAbs(directory) {
-		return directory
-	}
-	return filepath.Join(c.CommonDirectory, directory)
 }

@@ -86,14 +86,7 @@ type PointerFile struct {
 
 // SelectPointerFiles returns those of files whose blobs are in the clone and are pointers, in the same order.
 func (c *Copy) SelectPointerFiles(ctx context.Context, files []File) ([]PointerFile, error) {
-	var blobs []oid.ID
-	for _, file := range files {
-		if file.Mode.IsRegular() {
-			blobs = append(blobs, file.ID)
-		}
-	}
-	isSmall, err := c.findLocalObjects(ctx, blobs,
-		"--objects", "--filter=blob:limit="+strconv.Itoa(lfspointer.MaxSize+1), "--filter-provided-objects")
+	isSmall, err := c.findSmallBlobs(ctx, files, lfspointer.MaxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +104,18 @@ func (c *Copy) SelectPointerFiles(ctx context.Context, files []File) ([]PointerF
 		}
 	}
 	return selected, nil
+}
+
+// findSmallBlobs returns the blobs of regular files that are in the clone and have at most maxSize bytes.
+func (c *Copy) findSmallBlobs(ctx context.Context, files []File, maxSize int) (map[oid.ID]bool, error) {
+	var blobs []oid.ID
+	for _, file := range files {
+		if file.Mode.IsRegular() {
+			blobs = append(blobs, file.ID)
+		}
+	}
+	filter := "--filter=blob:limit=" + strconv.Itoa(maxSize+1)
+	return c.findLocalObjects(ctx, blobs, "--objects", filter, "--filter-provided-objects")
 }
 
 // findLocalObjects returns those of ids that are in the clone and that rev-list prints with options. It fetches none.

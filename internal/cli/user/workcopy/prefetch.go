@@ -85,12 +85,8 @@ func (c *Copy) fetchMissingBlobs(ctx context.Context, files []File) error {
 	return (&Copy{Git: git, Remote: c.Remote, Progress: c.Progress}).Fetch(ctx, nil, blobs)
 }
 
-// ListPlaceholders returns the files in cone that a checkout wrote as pointers, for lack of their LFS objects.
-func (c *Copy) ListPlaceholders(ctx context.Context, cone Cone) ([]PointerFile, error) {
-	files, err := c.ListCheckoutFiles(cone, oid.Zero, c.Head)
-	if err != nil {
-		return nil, err
-	}
+// SelectPlaceholders returns those of HEAD's files that a checkout wrote as pointers, for lack of their LFS objects.
+func (c *Copy) SelectPlaceholders(ctx context.Context, files []File) ([]PointerFile, error) {
 	return c.SelectPointerFiles(ctx, slices.DeleteFunc(files, func(file File) bool { return !c.isPlaceholder(file) }))
 }
 
