@@ -174,7 +174,9 @@ func (e *evaluation) checkClosure(step *step) error {
 	for _, file := range step.pending {
 		link := LinkID{file.change.key, file.carriedIndex}
 		if file.isEdit() {
-			if link.Index = file.chain.record.Head.Index; !file.isOnHead || file.parents.lowestFloor == link.Index {
+			link.Index = file.chain.record.Head.Index
+			passesLinks := file.parents.lowestFloor < link.Index || step.isMerge && len(file.parents.voidIndexes) > 0
+			if !file.isOnHead || !passesLinks {
 				continue
 			}
 		}

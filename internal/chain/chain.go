@@ -110,6 +110,8 @@ type Change struct {
 	WasSymlink bool
 }
 
+func (c Change) isDeleteOrCreate() bool { return c.OldBlob.IsZero() || c.NewBlob.IsZero() }
+
 // Ledger reads the replicated state of one repository. The rules report the
 // files that a push depends on in Plan.ReadSet, so GetRecord must not add a
 // file to the read set of a push by itself.

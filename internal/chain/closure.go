@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -14,7 +16,7 @@ type closure struct {
 	scope   Scope
 	parents []oid.ID
 	// selectIndex returns the index of the live link that the commit is to have of file, which is at least minimum, or
-	// OffChain if there is none. minimum is at least file.floor. It may be called again with a higher minimum.
+	// OffChain if there is none. It may be called again with a higher minimum.
 	selectIndex func(file *closureFile, minimum int) (int, error)
 
 	// files has each file that a requirement has named, and raisedFiles those that got an index, in that order.
@@ -100,13 +102,18 @@ func (c *closure) getFile(key filekey.Key) (*closureFile, error) {
 
 func (c *closure) meetRequirement(need requirement) error {
 	file, err := c.getFile(need.Key)
-	if err != nil || file.index >= need.Index {
+	if err != nil || file.index >= max(need.Index, file.floor) {
 		return err
 	}
 	if isWaived, err := c.isWaived(file, need); err != nil || isWaived {
 		return err
 	}
-	index, err := c.selectIndex(file, max(need.Index, file.floor, file.chain.record.Head.BaseIndex))
+	minimum := max(need.Index, file.floor, file.chain.record.Head.BaseIndex)
+	// A parent's position meets a move's requirement, even if a later void link puts the floor above it.
+	if need.cause.Index != 0 && !need.isRetracted && need.Index <= file.position {
+		minimum = file.position
+	}
+	index, err := c.selectIndex(file, minimum)
 	if err != nil {
 		return err
 	}
@@ -117,6 +124,8 @@ func (c *closure) meetRequirement(need requirement) error {
 	previousIndex := file.index
 	if file.index = index; previousIndex == OffChain {
 		file.reason, c.raisedFiles = need, append(c.raisedFiles, file)
+	}
+	if index >= file.floor {
 		if err := c.leaveVoidLinks(file, need.origin); err != nil {
 			return err
 		}
@@ -124,18 +133,15 @@ func (c *closure) meetRequirement(need requirement) error {
 	return c.passMoves(file, max(previousIndex, file.lowestFloor), need.origin)
 }
 
-// isWaived reports whether a move's requirement does not apply: its link precedes the file's base link, or the trunk
-// has the move's other link without it. Only an import or an earlier release splits a move on the trunk, and every
-// branch must still be able to take the trunk's files.
+// isWaived reports whether the requirement of a move needs no action: every parent has passed its link, the link
+// precedes the file's base link, or the trunk has the move's other link without it. Only an import or an earlier
+// release splits a move on the trunk, and every branch must still be able to take the trunk's files.
 func (c *closure) isWaived(file *closureFile, need requirement) (bool, error) {
 	if need.cause.Index == 0 || need.isRetracted {
 		return false, nil
 	}
-	if need.Index < file.chain.record.Head.BaseIndex {
+	if need.Index <= max(file.lowestFloor, file.chain.record.Head.BaseIndex) {
 		return true, nil
-	}
-	if need.Index <= file.floor {
-		return false, nil
 	}
 	causePosition, err := c.files[need.cause.Key].chain.getCommitPosition(c.scope.TrunkTip)
 	if err != nil || causePosition < need.cause.Index {
@@ -200,7 +206,7 @@ func (c *closure) leaveVoidLinks(file *closureFile, origin filekey.Key) error {
 	return nil
 }
 
-// visitVoidLink returns the neighbors of id, and whether a parent has a void link of that file. It returns
+// visitVoidLink returns the neighbors of id, and whether a parent is at that link. It returns
 // nothing if id is no void link or was visited before.
 func (c *closure) visitVoidLink(id LinkID) (connected []LinkID, isAtVoid bool, err error) {
 	if c.visitedVoids[id] {
@@ -220,5 +226,5 @@ func (c *closure) visitVoidLink(id LinkID) (connected []LinkID, isAtVoid bool, e
 	for _, member := range members {
 		connected = append(connected, member.LinkID)
 	}
-	return connected, len(file.voidIndexes) > 0, err
+	return connected, slices.Contains(file.voidIndexes, id.Index), err
 }

@@ -242,8 +242,7 @@ func cutGUIDSuffix(key filekey.Key) (asset filekey.Key, suffix string) {
 
 // matchGUIDs reads the changed sidecars, unless the commit only edits files. A sidecar has the GUID of its asset.
 func (d *detector) matchGUIDs(otherChanges []Change) error {
-	isDeleteOrCreate := func(change Change) bool { return change.OldBlob.IsZero() || change.NewBlob.IsZero() }
-	if !slices.ContainsFunc(d.changes, isDeleteOrCreate) {
+	if !slices.ContainsFunc(d.changes, Change.isDeleteOrCreate) {
 		return nil
 	}
 	sidecars := map[filekey.Key][]Change{}
@@ -408,7 +407,7 @@ func (d *detector) joinSidecars(isMoved []bool) {
 		}
 	}
 	for key, index := range movedIndexes {
-		asset, _ := cutGUIDSuffix(key)
+		asset, _ := filekey.GetSidecarOwner(key)
 		if assetIndex, isAssetMoved := movedIndexes[asset]; isAssetMoved {
 			d.moves.joinSets(index, assetIndex)
 		}

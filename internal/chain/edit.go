@@ -98,13 +98,11 @@ func (c *fileChain) findCopyViolation(at snapshot) (Violation, error) {
 	version := indexes[len(indexes)-1]
 	for index := version; index < c.record.LinkCount; index++ {
 		link, err := c.getLink(index)
-		switch {
-		case err != nil:
+		if err != nil {
 			return Violation{}, err
-		case index == version && link.IsVoid, index > version && link.Move.IsSource():
+		}
+		if index == version && link.IsVoid || index > version && link.Move.IsSource() {
 			return Violation{Cause: CauseCopiesVersion, Link: &link, IsRetracted: link.IsVoid}, nil
-		case link.Content.IsZero() && !link.IsVoid:
-			return Violation{}, nil
 		}
 	}
 	return Violation{}, nil

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -15,6 +16,7 @@ func (e *evaluation) checkPendingFiles(step *step, changes *stepChanges) error {
 	if err != nil {
 		return err
 	}
+	markRecreatedSidecars(step)
 	if err := markRepeatedDeletes(step); err != nil {
 		return err
 	}
@@ -131,6 +133,24 @@ func (f *pendingFile) passesSource() (bool, error) {
 	}
 	links, err := f.chain.listEdits(f.parents.floor, f.carriedIndex)
 	return slices.ContainsFunc(links, func(link Link) bool { return link.Move.IsSource() }), err
+}
+
+// markRecreatedSidecars turns the carry of a sidecar whose head is a delete into an edit, if the step appends a
+// create of its asset. A sidecar's bytes outlast many versions of the asset, and a merge would apply that delete.
+func markRecreatedSidecars(step *step) {
+	isCreated := map[filekey.Key]bool{}
+	for _, file := range step.pending {
+		if file.isEdit() && file.change.parents[0].isAbsent() && !step.isMerge {
+			isCreated[file.change.key] = true
+		}
+	}
+	for _, file := range step.pending {
+		if !file.isEdit() && file.change.parents[0].isAbsent() && file.chain.record.Head.Content.IsZero() {
+			if owner, _ := filekey.GetSidecarOwner(file.change.key); isCreated[owner] {
+				file.carriedIndex = OffChain
+			}
+		}
+	}
 }
 
 // markRepeatedDeletes turns a carried delete that skips an edit into an edit, if the step also appends a create. An

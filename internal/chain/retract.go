@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // retraction is the set of links that one Retract voids.
@@ -19,6 +20,8 @@ type retraction struct {
 	// partnerPaths has, for a file that is only the other half of a move, the path of the first half.
 	partnerPaths map[filekey.Key]string
 	visitedMoves map[*Move]bool
+	// sidecars caches listSidecars by revision.
+	sidecars map[oid.ID]map[filekey.Key][]Change
 	// moveGroups joins the files whose selected links are halves of one move.
 	moveGroups disjointSets[filekey.Key]
 	// trunkPositions caches locateTrunk.
@@ -52,6 +55,7 @@ func (r Rules) newRetraction(scopeName string) (*retraction, error) {
 		evaluation: newEvaluation(r, Push{}), scope: scope, firstIndexes: map[filekey.Key]int{},
 		partnerPaths: map[filekey.Key]string{}, visitedMoves: map[*Move]bool{},
 		moveGroups: disjointSets[filekey.Key]{}, trunkPositions: map[filekey.Key]int{},
+		sidecars: map[oid.ID]map[filekey.Key][]Change{},
 	}, err
 }
 
@@ -106,33 +110,86 @@ func (r *retraction) addLink(link LinkID) {
 	}
 }
 
-// addOtherHalves adds the other links of the move of voided.
+// addOtherHalves adds the other links of the move of voided, and the links that its revision gave the file's sidecars.
 func (r *retraction) addOtherHalves(voided LinkID) error {
 	chain, link, err := r.readLink(r.scope.Name, voided)
 	if err != nil {
 		return err
 	}
-	move, err := r.readMove(chain, link)
-	if err != nil || move == nil || r.visitedMoves[move] {
+	partners, err := r.listSidecarLinks(voided.Key, link)
+	if err != nil {
 		return err
 	}
-	r.visitedMoves[move] = true
-	for _, member := range move.Members {
-		memberChain, err := r.getChain(r.scope, member.Key)
+	move, err := r.readMove(chain, link)
+	if err != nil {
+		return err
+	}
+	if move != nil && !r.visitedMoves[move] {
+		r.visitedMoves[move] = true
+		for _, member := range move.Members {
+			partners = append(partners, member.LinkID)
+		}
+	}
+	for _, partner := range partners {
+		partnerChain, err := r.getChain(r.scope, partner.Key)
 		if err != nil {
 			return err
 		}
 		// The file has been mergeable since, so that link no longer counts.
-		if member.Index < memberChain.record.Head.BaseIndex {
+		if partner.Index < partnerChain.record.Head.BaseIndex {
 			continue
 		}
-		r.moveGroups.joinSets(member.Key, voided.Key)
-		if !r.links.contains(member.LinkID) {
-			r.partnerPaths[member.Key] = chain.record.Path
-			r.addLink(member.LinkID)
+		r.moveGroups.joinSets(partner.Key, voided.Key)
+		if !r.links.contains(partner) {
+			r.partnerPaths[partner.Key] = chain.record.Path
+			r.addLink(partner)
 		}
 	}
 	return nil
+}
+
+// listSidecarLinks returns the live links that the revision of link appended to the sidecars of key, unless the trunk
+// has them. A sidecar that has landed alone does not keep its file from being retracted.
+func (r *retraction) listSidecarLinks(key filekey.Key, link Link) ([]LinkID, error) {
+	sidecars, err := r.listSidecars(link)
+	if err != nil {
+		return nil, err
+	}
+	var links []LinkID
+	for _, change := range sidecars[key] {
+		chain, trunkPosition, err := r.locateTrunk(filekey.FromPath(change.Path))
+		if err != nil {
+			return nil, err
+		}
+		floor := max(trunkPosition, chain.record.Head.BaseIndex)
+		index, err := chain.findLinkAbove(floor, snapshot{entries: []Entry{{Blob: change.NewBlob}}}, link.Revision)
+		if err != nil {
+			return nil, err
+		}
+		if index != OffChain {
+			links = append(links, LinkID{chain.file.Key, index})
+		}
+	}
+	return links, nil
+}
+
+// listSidecars returns the sidecars that the revision of link changed, by the key of their file.
+func (r *retraction) listSidecars(link Link) (map[filekey.Key][]Change, error) {
+	if sidecars, isCached := r.sidecars[link.Revision]; isCached {
+		return sidecars, nil
+	}
+	parent, err := r.findLinkParent(link)
+	if err != nil {
+		return nil, err
+	}
+	sidecars := map[filekey.Key][]Change{}
+	r.sidecars[link.Revision] = sidecars
+	return sidecars, r.History.Diff(parent, link.Revision, func(change Change) error {
+		if owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path)); isSidecar {
+			sidecars[owner] = append(sidecars[owner], change)
+		}
+		return nil
+	})
 }
 
 // locateTrunk returns the chain of key, and the trunk's position in it.

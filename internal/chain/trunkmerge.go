@@ -60,9 +60,9 @@ func (e *evaluation) listTrunkMergeChanges(step *step) (*stepChanges, error) {
 	}
 	for budget := firstSearchBudget; budget <= maxSearchBudget; budget *= searchBudgetFactor {
 		search := &trunkMergeSearch{evaluation: e, step: step, fork: fork, remainingBudget: budget}
-		switch err := search.collectKeys(); {
+		switch changes, err := search.listChanges(); {
 		case err == nil:
-			return search.readChanges()
+			return changes, nil
 		case errors.Is(err, errNeedsFullCheck):
 			return nil, nil
 		case !errors.Is(err, errSearchBudgetSpent):
@@ -240,14 +240,18 @@ func (u update) markUnlandedAncestors(tip oid.ID, marked *orderedSet[oid.ID]) er
 	return err
 }
 
-// readChanges returns the changes of the collected keys, in the order of the full diff.
-func (s *trunkMergeSearch) readChanges() (*stepChanges, error) {
+// listChanges returns the changes of the files that fail a condition, in the order of the full diff.
+func (s *trunkMergeSearch) listChanges() (*stepChanges, error) {
+	if err := s.collectKeys(); err != nil {
+		return nil, err
+	}
 	var changes []parentChange
 	for _, key := range s.keys.values {
 		result, err := s.readSnapshot(s.step.commit, key)
 		if err != nil {
 			return nil, err
 		}
+		changeCount := len(changes)
 		for parentIndex, commit := range s.step.parents {
 			parent, err := s.readSnapshot(commit, key)
 			if err != nil {
@@ -255,6 +259,11 @@ func (s *trunkMergeSearch) readChanges() (*stepChanges, error) {
 			}
 			for _, change := range diffEntries(parent.entries, result.entries) {
 				changes = append(changes, parentChange{change, parentIndex})
+			}
+		}
+		if len(changes) == changeCount {
+			if err := s.requireNoMoves(key); err != nil {
+				return nil, err
 			}
 		}
 	}
@@ -266,6 +275,20 @@ func (s *trunkMergeSearch) readChanges() (*stepChanges, error) {
 		listed.addChange(change)
 	}
 	return listed, nil
+}
+
+// requireNoMoves returns errNeedsFullCheck if the file with key, which the merge does not change, has moves and
+// differs from fork. A file that the merge takes from the trunk can then need a link of it that the merge lacks.
+func (s *trunkMergeSearch) requireNoMoves(key filekey.Key) error {
+	snapshots, err := s.readSnapshots([]oid.ID{s.fork, s.step.commit}, key)
+	if err != nil || snapshots[0].hasSameContent(snapshots[1]) {
+		return err
+	}
+	chain, err := s.getChain(s.step.scope, key, snapshots...)
+	if err == nil && chain.record.HasMoves {
+		return errNeedsFullCheck
+	}
+	return err
 }
 
 // listReusedKeys is Ledger.ListReusedKeys with the keys that this push adds.

@@ -21,13 +21,15 @@ type release struct {
 	commit string
 	// hasIdentities reports that the release's locks belong to working copies.
 	hasIdentities bool
+	// retractsWholeMoves reports that the release's retract of a source also voids the destination.
+	retractsWholeMoves bool
 	// carriedPaths are the files of the pending private carry in the archived clone.
 	carriedPaths []string
 }
 
 var releases = []release{
 	{commit: "5ce105f"},
-	{commit: "33e25ab", hasIdentities: true, carriedPaths: []string{"Mast.umap"}},
+	{commit: "33e25ab", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap"}},
 }
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

@@ -43,6 +43,7 @@ func (f *fixture) continueWork(work unlandedWork) {
 	require.NoFileExists(f.t, carol.GetPath(work.deleted))
 	require.Equal(f.t, work.moved+" v0\n", carol.ReadFile(work.destination))
 	editFile(carol, work.destination, "an edit after the move")
+	f.continueMoves(carol, work.branch)
 }
 
 // continueInScopes requires bob's lock to hold in the default scope only.

@@ -2,6 +2,7 @@ package objectsync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -41,6 +42,9 @@ func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstor
 	return sizes, nil
 }
 
+// ErrNoLFSCopy accompanies ErrUnavailable if a majority answered, and none of them has a referenced object.
+var ErrNoLFSCopy = errors.New("no reachable replica has LFS object")
+
 // OpenLFS returns an object's content and size, or blobstore.ErrNotFound. If the
 // local store lacks the object or is down, the content comes from the nearest
 // peer that has it, and the local copy is repaired in the background.
@@ -73,7 +77,7 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 	case err != nil:
 		return nil, 0, err
 	case isRecorded:
-		return nil, 0, fmt.Errorf("%w: no reachable replica has LFS object %s", ErrUnavailable, id)
+		return nil, 0, fmt.Errorf("%w: %w %s", ErrUnavailable, ErrNoLFSCopy, id)
 	default:
 		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
 	}

@@ -48,6 +48,9 @@ func (s *session) resolveFile(file ChainQuery) (state.FileID, error) {
 
 // readChain includes the session's own writes.
 func (s *session) readChain(id state.FileID, typedPath string) (api.Chain, error) {
+	if err := s.requireRecordedMoves(); err != nil {
+		return api.Chain{}, err
+	}
 	file, exists := id.Record().Get(s.reader)
 	if !exists {
 		return api.Chain{Path: typedPath, Scope: id.Scope, Links: []api.Link{}}, nil

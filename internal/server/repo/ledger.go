@@ -157,6 +157,9 @@ func (l ledger) GetStanding(commit oid.ID, scope string) (chain.Standing, bool, 
 }
 
 func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
+	if err := l.requireRecordedMoves(); err != nil {
+		return chain.Record{}, false, err
+	}
 	stored, exists := l.getFileID(file).Record().Get(l.reader)
 	record := chain.Record{Path: stored.Path, Head: stored.Head.Link, LinkCount: stored.LinkCount, HasMoves: stored.HasMoves}
 	if stored.Lock != nil {

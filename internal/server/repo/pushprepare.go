@@ -10,9 +10,11 @@ import (
 
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -56,6 +58,7 @@ func (s *Service) preparePush(
 	if !s.getStatus().HasQuorum {
 		return nil
 	}
+	s.waitForRecordedMoves(ctx, request.Repository)
 	tips := listNewTips(attempt.commands)
 	// A client sends no commit that another replica has advertised.
 	absentTips := slices.DeleteFunc(slices.Clone(tips), attempt.incoming.HasObject)
@@ -136,10 +139,11 @@ func (p *preparedObjects) readSmallLFSObjects(s *session) {
 	}
 }
 
-// readLFSObject returns up to maxSize+1 bytes of an LFS object, or nil if it is missing.
+// readLFSObject returns up to maxSize+1 bytes of an LFS object, or nil if it was never uploaded or every
+// replica has lost it. An object that may be elsewhere is an error, because a move is stored from these bytes.
 func (s *session) readLFSObject(id blobstore.ID, maxSize int64) ([]byte, error) {
 	content, _, err := s.objects.OpenLFS(s.ctx, s.request.Repository, id)
-	if errors.Is(err, blobstore.ErrNotFound) {
+	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, objectsync.ErrNoLFSCopy) && s.reachesAllReplicas() {
 		return nil, nil
 	}
 	if err != nil {
@@ -147,6 +151,13 @@ func (s *session) readLFSObject(id blobstore.ID, maxSize int64) ([]byte, error) 
 	}
 	defer content.Close()
 	return io.ReadAll(io.LimitReader(content, maxSize+1))
+}
+
+func (s *Service) reachesAllReplicas() bool {
+	status := s.getStatus()
+	return !slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
+		return member.Name != status.Name && !member.IsReachable
+	})
 }
 
 // commitExcessLFSRecords commits records ahead of the push until only the first batch of

@@ -64,7 +64,9 @@ type Service struct {
 	watchers   fileWatchers
 	sequencers sequencers
 	refusals   refusalCounter
-	unlanded   sync.Map // repository name -> *unlandedIndex
+	// migratedSequences maps a repository's name to a sequence number from which its moves are recorded.
+	migratedSequences sync.Map
+	unlanded          sync.Map // repository name -> *unlandedIndex
 
 	journal *pushjournal.Journal
 	// journalMutex orders provisional pushes and their replay.
@@ -112,6 +114,7 @@ func New(config Config) (*Service, error) {
 	service.background.Go(service.runReplayLoop)
 	service.background.Go(service.runOutcomeExpiry)
 	service.background.Go(service.runStageExpiry)
+	service.background.Go(service.runMoveMigration)
 	return service, nil
 }
 
@@ -142,6 +145,8 @@ type session struct {
 	hasIndexedScopes bool
 	// pendingTips has the refs that earlier entries of a replayBatch have written to txn. No scan of view finds them.
 	pendingTips map[string]oid.ID
+	// mayReadLinks caches requireRecordedMoves.
+	mayReadLinks bool
 	// moves is nil until openMoveFinder has run.
 	moves *chain.MoveFinder
 }
@@ -172,20 +177,23 @@ func (s *session) isCurrent() bool { return s.txn == nil || s.txn.IsCurrent() }
 
 // update evaluates and commits a write by a caller who has the required role.
 func (s *Service) update(ctx context.Context, request Request, required state.Role, evaluate func(*session) error) error {
-	_, err := s.database.Update(ctx, func(txn *state.Txn) error {
+	attempt := func(txn *state.Txn) error {
 		current, err := s.beginWrite(ctx, request, txn, required)
 		if err != nil {
 			return err
 		}
 		return budget.Compute(ctx, func() error { return evaluate(current) })
-	})
-	return convertError(err)
+	}
+	return convertError(s.retryAfterMigration(ctx, request.Repository, func() error {
+		_, err := s.database.Update(ctx, attempt)
+		return err
+	}))
 }
 
 // query answers a reader from the current state, or from the local state if
 // there is no majority.
 func query[Reply any](ctx context.Context, s *Service, request Request, read func(*session) (Reply, error)) (reply Reply, isStale bool, err error) {
-	isStale, err = s.database.ReadAvailable(ctx, func(view *state.View) (err error) {
+	attempt := func(view *state.View) (err error) {
 		current := s.newSession(ctx, request, view)
 		if current.role, err = checkRole(view, request, state.RoleRead); err != nil {
 			return err
@@ -194,6 +202,10 @@ func query[Reply any](ctx context.Context, s *Service, request Request, read fun
 			reply, err = read(current)
 			return err
 		})
+	}
+	err = s.retryAfterMigration(ctx, request.Repository, func() (err error) {
+		isStale, err = s.database.ReadAvailable(ctx, attempt)
+		return err
 	})
 	return reply, isStale, convertError(err)
 }

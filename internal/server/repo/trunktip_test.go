@@ -62,7 +62,7 @@ func TestLockReadsAnEarlierTrunkTipOnlyIfItsFileCannotHaveChanged(t *testing.T) 
 			return tip
 		}
 		moveTrunk(storedCommit, func(s *session) {
-			s.keys.Scope(file.Scope).Put(s.txn, state.Scope{Name: file.Scope, Trunk: defaultBranchRef})
+			s.keys.Scope(file.Scope).Put(s.txn, state.Scope{Name: file.Scope, Trunk: defaultBranchRef, RecordsMoves: true})
 		})
 		require.Equal(t, storedCommit, selectTip(), name)
 		moveTrunk(pendingCommit, test.change)

@@ -148,6 +148,11 @@ func (r RepositoryKeys) Reuses(scope string, revision oid.ID) Range[filekey.Key]
 	return newRange[filekey.Key](joinKey(tableReuse, string(r), scope) + string(revision[:]))
 }
 
+// ScopeLinks is the range of the links of all files in scope, in key order.
+func (r RepositoryKeys) ScopeLinks(scope string) Range[Link] {
+	return newRange[Link](joinKey(tableLink, string(r), scope))
+}
+
 // LFSObject names the record of a referenced LFS object.
 func (r RepositoryKeys) LFSObject(hash [32]byte) Key[LFSObject] {
 	return Key[LFSObject]{joinKey(tableLFSObject, string(r)) + string(hash[:])}

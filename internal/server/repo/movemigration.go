@@ -1,0 +1,257 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/state"
+)
+
+// State formats 1 and 2 have links without their moves. The leader detects and stores those moves, one repository at
+// a time, and then sets Scope.RecordsMoves. Until then no request reads a record of that repository through the chain
+// rule, so its links do not change. The marker is replicated state, so a restored backup is migrated like any other.
+
+const (
+	moveMigrationInterval = 200 * time.Millisecond
+	// moveMigrationTimeout bounds a request's wait for the migration. git-lfs abandons a request after 30 s.
+	moveMigrationTimeout = 15 * time.Second
+	// moveMigrationBatchSize bounds the links that one command of the migration writes.
+	moveMigrationBatchSize = 2_000
+)
+
+var errMovesNotRecorded error = api.Refusef(api.CodeUnavailable,
+	"The server is still recording the repository's moves after an upgrade or a restore. Nothing was changed.\n"+
+		"Repeat the command in a minute.")
+
+// hasRecordedMoves reports whether view has no scope of repository that awaits the migration.
+func (s *Service) hasRecordedMoves(view *state.View, repository string) bool {
+	if sequence, isKnown := s.migratedSequences.Load(repository); isKnown && view.GetSequence() >= sequence.(uint64) {
+		return true
+	}
+	hasScope := false
+	for scope := range state.RepositoryKeys(repository).Scopes().Scan(view) {
+		if hasScope = true; !scope.RecordsMoves {
+			return false
+		}
+	}
+	// A replica that is catching up may not have the old scopes yet.
+	if hasScope {
+		s.migratedSequences.LoadOrStore(repository, view.GetSequence())
+	}
+	return true
+}
+
+// requireRecordedMoves returns errMovesNotRecorded if the session could decide a request from links without their
+// moves. Without a majority nothing is decided, and reads and provisional pushes must continue.
+func (s *session) requireRecordedMoves() error {
+	if s.mayReadLinks || s.hasRecordedMoves(s.view, s.request.Repository) || s.txn == nil && !s.getStatus().HasQuorum {
+		s.mayReadLinks = true
+		return nil
+	}
+	return errMovesNotRecorded
+}
+
+// waitForRecordedMoves returns when repository is migrated, or else after moveMigrationTimeout.
+func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
+	isRecorded := func() (isRecorded bool) {
+		err := s.database.Read(func(view *state.View) error {
+			isRecorded = s.hasRecordedMoves(view, repository)
+			return nil
+		})
+		return isRecorded || err != nil // The request's own read reports the error.
+	}
+	if isRecorded() {
+		return
+	}
+	defer budget.Pause(ctx)()
+	ctx, cancel := context.WithTimeout(ctx, moveMigrationTimeout)
+	defer cancel()
+	for ticks := time.Tick(moveMigrationInterval); ctx.Err() == nil && !isRecorded(); {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// retryAfterMigration calls attempt, and once more after a wait if it needed the migration.
+func (s *Service) retryAfterMigration(ctx context.Context, repository string, attempt func() error) error {
+	if err := attempt(); !errors.Is(err, errMovesNotRecorded) {
+		return err
+	}
+	s.waitForRecordedMoves(ctx, repository)
+	return attempt()
+}
+
+// runMoveMigration migrates each repository that needs it while this replica leads.
+func (s *Service) runMoveMigration() {
+	s.runPeriodically(moveMigrationInterval, "record the moves of an earlier release", func() error {
+		if status := s.getStatus(); status.Leader != status.Name || !status.HasQuorum {
+			return nil
+		}
+		var names []string
+		err := s.database.Read(func(view *state.View) error {
+			for repository := range state.Repositories.Scan(view) {
+				if !s.hasRecordedMoves(view, repository.Name) {
+					names = append(names, repository.Name)
+				}
+			}
+			return nil
+		})
+		for _, name := range names {
+			migration := moveMigration{Service: s, request: Request{Repository: name}}
+			err = errors.Join(err, migration.recordMoves())
+		}
+		if err != nil {
+			select {
+			case <-time.After(moveMigrationTimeout):
+			case <-s.ctx.Done():
+			}
+		}
+		return err
+	})
+}
+
+// moveMigration is one attempt to migrate one repository.
+type moveMigration struct {
+	*Service
+	request Request
+	// pending has the links whose move is detected and not yet stored.
+	pending []movedLink
+}
+
+type movedLink struct {
+	file       state.FileID
+	index      int
+	membership chain.MoveMembership
+}
+
+// storedStep identifies the links that one step appended. An earlier release could void a part of them.
+type storedStep struct {
+	scope            string
+	revision, oldTip oid.ID
+	isVoid           bool
+}
+
+func (m *moveMigration) recordMoves() error {
+	keys := m.request.getKeys()
+	var scopeNames []string
+	var lastEdit uint64
+	steps := map[storedStep][]chain.LinkID{}
+	err := m.database.ReadCurrent(m.ctx, func(view *state.View) error {
+		lastEdit = keys.LastEdit().GetVersion(view)
+		for scope := range keys.Scopes().Scan(view) {
+			if !scope.RecordsMoves {
+				scopeNames = append(scopeNames, scope.Name)
+				collectSteps(steps, view, keys, scope.Name)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for step, ids := range steps {
+		if err := m.recordStep(step.scope, ids); err != nil {
+			return err
+		}
+	}
+	if err := m.storePending(0); err != nil {
+		return err
+	}
+	_, err = m.database.Update(m.ctx, func(txn *state.Txn) error {
+		// A replica of the earlier release may have had one last push in flight.
+		if keys.LastEdit().GetVersion(txn) != lastEdit {
+			return errors.New("a push appended links during the migration")
+		}
+		for _, name := range scopeNames {
+			scope, _ := keys.Scope(name).Get(txn)
+			scope.RecordsMoves = true
+			keys.Scope(name).Put(txn, scope)
+		}
+		return nil
+	})
+	if err == nil {
+		m.logger.Info("recorded the moves of an earlier release", "repository", m.request.Repository)
+	}
+	return err
+}
+
+// collectSteps adds the edits of scope to steps, in key order. Of several links of one file it keeps the last.
+func collectSteps(steps map[storedStep][]chain.LinkID, view *state.View, keys state.RepositoryKeys, scope string) {
+	for link := range keys.ScopeLinks(scope).Scan(view) {
+		if link.IsBase() {
+			continue
+		}
+		step := storedStep{scope, link.Revision, link.OldTip, link.IsVoid}
+		id, ids := chain.LinkID{Key: filekey.FromPath(link.Path), Index: link.Index}, steps[step]
+		if len(ids) > 0 && ids[len(ids)-1].Key == id.Key {
+			ids = ids[:len(ids)-1]
+		}
+		steps[step] = append(ids, id)
+	}
+}
+
+func (m *moveMigration) recordStep(scope string, ids []chain.LinkID) error {
+	if len(ids) < 2 {
+		return nil
+	}
+	err := m.database.Read(func(view *state.View) error {
+		current := m.newSession(m.ctx, m.request, view)
+		current.mayReadLinks = true
+		rules, _, err := current.openRules(nil)
+		if err != nil {
+			return err
+		}
+		memberships, err := rules.DetectStoredMoves(scope, ids)
+		for index, membership := range memberships {
+			file := current.getFileID(chain.FileID{Scope: scope, Key: ids[index].Key})
+			if stored, _ := file.Link(ids[index].Index).Get(view); stored.Move != membership {
+				m.pending = append(m.pending, movedLink{file, ids[index].Index, membership})
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return m.storePending(moveMigrationBatchSize)
+}
+
+// storePending commits m.pending if it has more than keptCount links.
+func (m *moveMigration) storePending(keptCount int) error {
+	if len(m.pending) <= keptCount {
+		return nil
+	}
+	for batch := range slices.Chunk(m.pending, moveMigrationBatchSize) {
+		_, err := m.database.Update(m.ctx, func(txn *state.Txn) error {
+			for _, moved := range batch {
+				moved.writeMove(txn)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	m.pending = nil
+	return nil
+}
+
+func (l movedLink) writeMove(txn *state.Txn) {
+	link, _ := l.file.Link(l.index).Get(txn)
+	link.Move = l.membership
+	l.file.Link(l.index).Put(txn, link)
+	file, _ := l.file.Record().Get(txn)
+	if file.HasMoves = true; file.Head.Index == l.index {
+		file.Head.Move = l.membership
+	}
+	l.file.Record().Put(txn, file)
+}
