@@ -96,6 +96,22 @@ type ReleaseReply struct {
 	Version uint64 `json:"version,omitempty"`
 }
 
+// CancelRequest is the body of POST {R}/locks/cancel. Once it is answered, no lock
+// request that the caller sent before it takes a lock on one of Paths.
+type CancelRequest struct {
+	Scope string `json:"scope"`
+	// Paths is empty for all files of Scope.
+	Paths []string `json:"paths,omitempty"`
+}
+
+// CancelReply is the reply to CancelRequest.
+type CancelReply struct {
+	// Locks has all locks of the caller in the scope, after the cancellation.
+	Locks []Lock `json:"locks"`
+	// Version is at least that of the cancellation. See LockRequest.SeenVersion.
+	Version uint64 `json:"version"`
+}
+
 // GoneLock is a lock id that is not live. GET {R}/locks/history?id=&id= replies
 // with a ReleaseReply that has only these, without releasing anything.
 type GoneLock struct {

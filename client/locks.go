@@ -27,6 +27,11 @@ func (c *Client) Release(ctx context.Context, request api.ReleaseRequest) (api.R
 	return write[api.ReleaseReply](ctx, c, http.MethodPost, c.formatAPIPath("/locks/release"), request)
 }
 
+// CancelLockRequests keeps the caller's earlier lock requests from taking a lock.
+func (c *Client) CancelLockRequests(ctx context.Context, request api.CancelRequest) (api.CancelReply, error) {
+	return write[api.CancelReply](ctx, c, http.MethodPost, c.formatAPIPath("/locks/cancel"), request)
+}
+
 // WaitInQueue makes one long poll of the lock queue. Callers repeat it until
 // the reply has IsTurn.
 func (c *Client) WaitInQueue(ctx context.Context, request api.QueueRequest) (api.QueueReply, error) {

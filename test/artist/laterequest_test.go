@@ -2,7 +2,6 @@ package artist_test
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -132,14 +131,7 @@ func TestLockRequestThatTheNetworkDelayedTakesNoReleasedLock(t *testing.T) {
 			replica.ServeHTTP(writer, request)
 			return
 		}
-		body, _ := io.ReadAll(request.Body)
-		delayed := request.Clone(t.Context())
-		deliveries <- func() string {
-			reply := httptest.NewRecorder()
-			delayed.Body = io.NopCloser(bytes.NewReader(body))
-			replica.ServeHTTP(reply, delayed)
-			return reply.Body.String()
-		}
+		deliveries <- delayRequest(t, request, replica)
 		panic(http.ErrAbortHandler)
 	})
 	alice.expectRefusal(exitOutcomeUnknown, "lock", harbor)

@@ -57,6 +57,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 
 		{"POST " + repositoryRoot + "/locks", accessWrite, gates.small, serveJSON(h, maxBatchBodySize, h.lockFiles)},
 		{"POST " + repositoryRoot + "/locks/release", accessWrite, gates.small, serveUpdate(h, maxBatchBodySize, service.Release)},
+		{"POST " + repositoryRoot + "/locks/cancel", accessRead, gates.small, serveUpdate(h, maxBatchBodySize, service.CancelLockRequests)},
 		{"POST " + repositoryRoot + "/locks/queue", accessWrite, gates.idle, serveUpdate(h, maxBatchBodySize, service.WaitInQueue)},
 		{"GET " + repositoryRoot + "/locks", accessRead, gates.list, h.listLocks},
 		{"GET " + repositoryRoot + "/locks/history", accessRead, gates.batch, serveQuery(h.listGoneLocks)},

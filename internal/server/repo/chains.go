@@ -19,7 +19,7 @@ type ChainQuery struct {
 
 // GetChain returns a file's chain, which is empty if it was never edited.
 func (s *Service) GetChain(ctx context.Context, request Request, file ChainQuery) (reply api.Chain, isStale bool, err error) {
-	return query(ctx, s, request, func(current *session) (api.Chain, error) {
+	return queryLocks(ctx, s, request, func(current *session) (api.Chain, error) {
 		id, err := current.resolveFile(file)
 		if err != nil {
 			return api.Chain{}, err

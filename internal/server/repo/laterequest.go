@@ -23,37 +23,60 @@ var errLateRequest = api.Refusef(api.CodeUnavailable,
 // endLock writes the release of a file that is held. Every release goes through it.
 func (s *session) endLock(id state.FileID, held state.File) {
 	id.Record().Put(s.txn, held.BuildReleaseMarker())
-	release := state.LastRelease{UnixMicroseconds: time.Now().UnixMicro(), Replica: s.getStatus().Name}
-	id.LastRelease(held.Lock.Holder).Put(s.txn, release)
+	id.LastRelease(held.Lock.Holder).Put(s.txn, s.newLastRelease())
+}
+
+func (s *session) newLastRelease() state.LastRelease {
+	return state.LastRelease{UnixMicroseconds: time.Now().UnixMicro(), Replica: s.getStatus().Name}
 }
 
 // lateCheck compares one lock request with the caller's releases of the files that it would lock.
 type lateCheck struct {
 	*session
 	seenVersion uint64
+	// fenceVersion is at least that of the caller's last cancellation.
+	fenceVersion uint64
 	// unseenPath and unseenTime describe the newest release above seenVersion.
 	unseenPath string
 	unseenTime time.Time
 	isLate     bool
 }
 
-// addFile needs no read set: a release rewrites the file's record too, which is in the grant's.
+// newLateCheck adds the caller's fence to the read set.
+func newLateCheck(current *session, seenVersion uint64) lateCheck {
+	fenceVersion := current.keys.UserFence(current.request.Caller.Name).GetVersion(current.txn)
+	return lateCheck{session: current, seenVersion: seenVersion, fenceVersion: fenceVersion}
+}
+
+// addFile needs no read set: a release also rewrites the file's record, and a cancellation the
+// caller's fence. Both are in the grant's.
 func (c *lateCheck) addFile(id state.FileID, path string, hasRecord bool) {
 	fileVersion := id.Record().GetVersion(c.reader)
 	if fileVersion == 0 && hasRecord {
 		fileVersion = id.Record().GetVersion(c.view) // A predicted release has no version.
 	}
-	mayBeUnseen := c.seenVersion != 0 && fileVersion > c.seenVersion
-	if !mayBeUnseen && !c.request.Arrival.MayPrecedeSequence(fileVersion) {
-		return
+	user := c.request.Caller.Name
+	if maxVersion := max(fileVersion, c.fenceVersion); c.mayPrecede(maxVersion) {
+		c.addRelease(id.LastRelease(user), maxVersion, path)
 	}
-	key := id.LastRelease(c.request.Caller.Name)
+	if c.mayPrecede(c.fenceVersion) {
+		c.addRelease(c.keys.LastCancellation(user, id.Scope), c.fenceVersion, path)
+	}
+}
+
+// mayPrecede reports whether the request may be older than the command with version.
+func (c *lateCheck) mayPrecede(version uint64) bool {
+	return (c.seenVersion != 0 && version > c.seenVersion) || c.request.Arrival.MayPrecedeSequence(version)
+}
+
+// addRelease compares the request with the release at key, whose version for path is at most maxVersion.
+func (c *lateCheck) addRelease(key state.Key[state.LastRelease], maxVersion uint64, path string) {
 	release, exists := key.Get(c.view)
 	if !exists {
 		return
 	}
 	// A later write of the key was for another file with the same hash.
-	version, releaseTime := min(key.GetVersion(c.view), fileVersion), time.UnixMicro(release.UnixMicroseconds)
+	version, releaseTime := min(key.GetVersion(c.view), maxVersion), time.UnixMicro(release.UnixMicroseconds)
 	// A request that waited here is read before this replica can complete a later unlock.
 	followsOwnRelease := release.Replica == c.getStatus().Name && c.request.Arrival.IsAfter(version)
 	c.isLate = c.isLate || (!followsOwnRelease && c.request.Arrival.MayPrecede(version, releaseTime))

@@ -27,6 +27,7 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		return api.LockList{}, api.Refusef(api.CodeInvalid,
 			"A request with move needs the header %s.", api.WorkingCopyHeader)
 	}
+	var grant *proposedGrant // Only the last evaluation can commit.
 	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
 		if err != nil {
@@ -35,11 +36,15 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
-		origin.movesLocks, origin.late = body.Move, lateCheck{session: current, seenVersion: body.SeenVersion}
-		// A late copy of a holder's request, which writes nothing, must not follow a release.
+		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body.SeenVersion)
+		grant = &proposedGrant{
+			Owner: request.getLockOwner(), RequestID: request.RequestID, ReadSequence: current.view.GetSequence(),
+		}
+		// A late copy of a holder's request must not follow a release.
 		current.recordsOutcome = true
-		return origin.lockFiles(paths, body.SkipMergeable)
+		return origin.lockFiles(paths, body.SkipMergeable, grant)
 	})
+	err = s.abandonUnreportedGrant(ctx, grant, err)
 	s.refusals.addRefusal(request.Repository, err, time.Now())
 	delayLateRefusal(ctx, request, err)
 	return reply, err
@@ -64,7 +69,8 @@ func (s *session) requireScope(name string) state.Scope {
 	return scope
 }
 
-func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockList, error) {
+// lockFiles adds the locks that it creates to grant.
+func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool, grant *proposedGrant) (api.LockList, error) {
 	reply := api.LockList{Locks: make([]api.Lock, 0, len(paths))}
 	var refusals []*api.Refusal
 	isSeen := make(map[chain.FileID]bool, len(paths))
@@ -105,7 +111,7 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockLi
 		case refusal != nil:
 			refusals = append(refusals, refusal)
 		case len(refusals) == 0:
-			reply.Locks = append(reply.Locks, *w.grantLock(check, now))
+			reply.Locks = append(reply.Locks, *w.grantLock(check, now, grant))
 		}
 	}
 	if len(refusals) > 0 {
@@ -113,6 +119,11 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool) (api.LockLi
 	}
 	if err := w.late.getRefusal(); err != nil {
 		return api.LockList{}, err
+	}
+	if len(grant.Locks) > 0 {
+		replica := w.getStatus().Name
+		state.ReplicaFence(replica).Require(w.txn)
+		w.keys.LastGrant(w.request.Caller.Name, replica).Put(w.txn, state.Marker{})
 	}
 	return reply, nil
 }
@@ -152,7 +163,7 @@ func (w *workingCopy) explainRefusedLock(check chain.LockCheck, head *api.Link, 
 	}
 }
 
-func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock {
+func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time, grant *proposedGrant) *api.Lock {
 	id := w.getFileID(check.File)
 	file, exists := id.Record().Get(w.txn)
 	if !check.IsUnmergeableOnTrunk {
@@ -162,9 +173,10 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 	if check.CanBecomeMergeable && getBranchRef(w.branch) != w.requireScope(w.scope).Trunk {
 		w.keys.Ref(getBranchRef(w.branch)).Require(w.txn)
 	}
-	if file.Lock == nil || w.replacesLock(file.Lock) {
+	wasHeld := file.Lock != nil
+	if !wasHeld || w.replacesLock(file.Lock) {
 		w.late.addFile(id, check.Record.Path, exists)
-		if file.Lock != nil {
+		if wasHeld {
 			w.endLock(id, file)
 		}
 		if !check.HasRecord {
@@ -178,7 +190,13 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time) *api.Lock 
 		id.Record().Put(w.txn, file)
 	}
 	w.leaveQueue(id, now)
-	return file.RenderLock(w.scope)
+	lock := file.RenderLock(w.scope)
+	if wasHeld {
+		w.reportLocks(*lock)
+	} else {
+		grant.Locks = append(grant.Locks, proposedLock{ID: lock.ID, LinkCount: file.LinkCount})
+	}
+	return lock
 }
 
 // replacesLock reports whether the caller's existing lock gets a new id, so that a
@@ -204,7 +222,7 @@ func (s *Service) CheckFiles(ctx context.Context, request Request, body api.Chec
 	if err != nil {
 		return reply, false, err
 	}
-	return query(ctx, s, request, func(current *session) (api.CheckReply, error) {
+	return queryLocks(ctx, s, request, func(current *session) (api.CheckReply, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
 		if err != nil {
 			return api.CheckReply{}, err

@@ -31,7 +31,7 @@ func (s *Service) ListLocks(ctx context.Context, request Request, filter api.Loc
 		}
 		key = filekey.FromPath(path)
 	}
-	_, isStale, err = query(ctx, s, request, func(current *session) (struct{}, error) {
+	_, isStale, err = queryLocks(ctx, s, request, func(current *session) (struct{}, error) {
 		if filter.Scope == "" && filter.Branch != "" {
 			branch, _ := current.keys.Branch(getBranchRef(filter.Branch)).Get(current.reader)
 			filter.Scope = branch.Scope

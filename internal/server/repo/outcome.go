@@ -67,6 +67,9 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 			"Request id %q was already used for a different request.", s.request.RequestID)
 	case exists && !outcome.IsRefused:
 		err = json.Unmarshal(outcome.Reply, &reply)
+		if granted, isGrant := any(reply).(api.LockList); isGrant {
+			s.reportLocks(granted.Locks...)
+		}
 		return reply, err
 	case exists || s.request.IsRepeated:
 		reply, err = evaluateRepetition(s, exists, evaluate)

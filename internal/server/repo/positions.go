@@ -34,7 +34,7 @@ func (s *Service) FindPositions(
 	if err != nil {
 		return reply, false, err
 	}
-	return query(ctx, s, request, func(current *session) (api.PositionsReply, error) {
+	return queryLocks(ctx, s, request, func(current *session) (api.PositionsReply, error) {
 		rules, err := current.openDraftRules(drafts, preview.Commits...)
 		if err != nil {
 			return api.PositionsReply{}, err

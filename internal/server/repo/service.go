@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"sync"
 
 	"causal.example/causal/api"
@@ -45,7 +46,7 @@ type Config struct {
 	Network *peer.Network
 	// Budget limits the submits that peers forward.
 	Budget *budget.Budget
-	// JournalDirectory holds provisional pushes. It must outlive the state and the log.
+	// JournalDirectory holds provisional pushes and abandoned grants. It must outlive the state and the log.
 	JournalDirectory string
 	Logger           *slog.Logger
 }
@@ -68,8 +69,10 @@ type Service struct {
 	migratedSequences sync.Map
 	unlanded          sync.Map // repository name -> *unlandedIndex
 
+	abandoned *abandonedGrants
+
 	journal *pushjournal.Journal
-	// journalMutex orders provisional pushes and their replay.
+	// journalMutex orders provisional pushes and the removal of replayed ones.
 	journalMutex     sync.Mutex
 	replay           replayProgress
 	provisionalPlans sync.Map // repository name -> *provisionalPlans
@@ -106,6 +109,10 @@ func New(config Config) (*Service, error) {
 		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
 		network: config.Network, budget: config.Budget, logger: config.Logger, journal: journal,
 	}
+	service.abandoned, err = openAbandonedGrants(filepath.Join(config.JournalDirectory, abandonedGrantsName))
+	if err != nil {
+		config.Logger.Error("cannot read the abandoned grants; their locks stay held", "error", err)
+	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
 	service.objects.SetExtraRoots(service.listProvisionalRoots)
@@ -115,6 +122,8 @@ func New(config Config) (*Service, error) {
 	service.background.Go(service.runOutcomeExpiry)
 	service.background.Go(service.runStageExpiry)
 	service.background.Go(service.runMoveMigration)
+	service.background.Go(service.runReplicaFencing)
+	service.background.Go(service.runWithdrawals)
 	return service, nil
 }
 
@@ -193,6 +202,14 @@ func (s *Service) update(ctx context.Context, request Request, required state.Ro
 // query answers a reader from the current state, or from the local state if
 // there is no majority.
 func query[Reply any](ctx context.Context, s *Service, request Request, read func(*session) (Reply, error)) (reply Reply, isStale bool, err error) {
+	return queryView(ctx, s, request, s.database.ReadAvailable, read)
+}
+
+// queryView is query on the view that readView supplies.
+func queryView[Reply any](
+	ctx context.Context, s *Service, request Request,
+	readView func(context.Context, func(*state.View) error) (isStale bool, err error), read func(*session) (Reply, error),
+) (reply Reply, isStale bool, err error) {
 	attempt := func(view *state.View) (err error) {
 		current := s.newSession(ctx, request, view)
 		if current.role, err = checkRole(view, request, state.RoleRead); err != nil {
@@ -204,7 +221,7 @@ func query[Reply any](ctx context.Context, s *Service, request Request, read fun
 		})
 	}
 	err = s.retryAfterMigration(ctx, request.Repository, func() (err error) {
-		isStale, err = s.database.ReadAvailable(ctx, attempt)
+		isStale, err = readView(ctx, attempt)
 		return err
 	})
 	return reply, isStale, convertError(err)

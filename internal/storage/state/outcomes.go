@@ -32,6 +32,8 @@ type Outcome struct {
 	Reply       []byte `cbor:"2,keyasint"`
 	// IsRefused marks a request of which no attempt may take effect. It has no Reply.
 	IsRefused bool `cbor:"3,keyasint,omitempty"`
+	// IsWithdrawn replaces the outcome of a grant that was withdrawn. The request then has none.
+	IsWithdrawn bool `cbor:"4,keyasint,omitempty"`
 }
 
 // outcomePeriod once had a start time as field 2.
@@ -66,7 +68,7 @@ func (t *Txn) FindOutcome(request RequestKey) (Outcome, bool) {
 	}
 	if sequence != 0 {
 		for outcome := range newRange[Outcome](getPeriodPrefix(tableOutcome, period.Number) + encodeNumber(sequence)).Scan(t.view) {
-			return outcome, true
+			return outcome, !outcome.IsWithdrawn
 		}
 	}
 	return Outcome{}, false

@@ -13,3 +13,28 @@ type LastRelease struct {
 func (f FileID) LastRelease(user string) Key[LastRelease] {
 	return Key[LastRelease]{joinKey(tableLastRelease, f.Repository, user) + getBucket(f.Scope+"\x00"+string(f.Key))}
 }
+
+// LastCancellation names user's last cancellation of all their lock requests in scope.
+func (r RepositoryKeys) LastCancellation(user, scope string) Key[LastRelease] {
+	return Key[LastRelease]{joinKey(tableLastRelease, string(r), user, scope)}
+}
+
+// UserFence is in the read set of each grant to user. Rewriting it makes those in flight conflict.
+func (r RepositoryKeys) UserFence(user string) Key[Marker] { return r.epoch("fence", user) }
+
+// ReplicaFence is in the read set of each grant that replica evaluates, in any repository.
+func ReplicaFence(replica string) Key[Marker] { return RepositoryKeys("").epoch(replica) }
+
+// LastGrant is rewritten by each grant to user that replica evaluates.
+func (r RepositoryKeys) LastGrant(user, replica string) Key[Marker] {
+	return r.epoch("grant", user, replica)
+}
+
+// LastListing is rewritten before a reply shows user their locks, if one of them may be unreported.
+func (r RepositoryKeys) LastListing(user string) Key[Marker] { return r.epoch("listing", user) }
+
+// LastReport is rewritten when a lock request returns user's existing lock of this file, or of another
+// with the same hash.
+func (f FileID) LastReport(user string) Key[Marker] {
+	return Key[Marker]{joinKey(tableLastReport, f.Repository, user) + getBucket(f.Scope+"\x00"+string(f.Key))}
+}

@@ -45,6 +45,7 @@ const (
 	tableGuard         byte = 0x30
 	tableStage         byte = 0x31
 	tableAcceptance    byte = 0x32
+	tableLastReport    byte = 0x3d
 	tableLastRelease   byte = 0x3e
 	tableAttributes    byte = 0x3f
 	tableOutcome       byte = 0x40

@@ -12,6 +12,7 @@ import (
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/workcopy"
 )
 
@@ -44,6 +45,13 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	selectors, err := s.parseSelectors(options.Paths)
 	if err != nil {
 		return result, err
+	}
+	if !result.IsOffline {
+		err = s.cancelLockRequests(ctx, scope, selectors, held)
+		result.IsOffline = isOffline(err)
+		if err != nil && !result.IsOffline {
+			return result, err
+		}
 	}
 	locks, err := s.selectLocksToRelease(held, selectors, options.Force)
 	if err != nil {
@@ -83,6 +91,34 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 		return result, err
 	}
 	return result, s.dropUnusedCarries(ctx, scope, locks)
+}
+
+// cancelLockRequests stops the user's earlier lock requests for the selected files that are not
+// in held, and adds the locks that they have taken meanwhile. For the others, the release stops them.
+func (s *Session) cancelLockRequests(
+	ctx context.Context, scope string, selectors []workcopy.Selector, held map[filekey.Key]api.Lock,
+) error {
+	request := api.CancelRequest{Scope: scope}
+	isAll := len(selectors) == 0
+	for _, selector := range selectors {
+		isAll = isAll || !selector.IsSingleFile()
+		if _, isHeld := held[filekey.FromPath(selector.Path)]; !isHeld {
+			request.Paths = append(request.Paths, selector.Path)
+		}
+	}
+	if isAll {
+		request.Paths = nil
+	} else if len(request.Paths) == 0 {
+		return nil
+	}
+	reply, err := s.server.CancelLockRequests(ctx, request)
+	if err != nil {
+		return s.recordOffline(err)
+	}
+	for _, lock := range reply.Locks {
+		held[filekey.FromPath(lock.Path)] = lock
+	}
+	return s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.SeenVersion = reply.Version })
 }
 
 // selectLocksToRelease returns those of held that selectors match. The locks of

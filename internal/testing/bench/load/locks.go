@@ -85,7 +85,9 @@ func (s *Session) sendLock(branch, baseRevision string, position int, scheduled 
 		request.LockID, err = driver.Offices[office].Locks.Lock(s.User, wire)
 		if code := api.GetCode(err); len(request.Attempts) > 0 || protocol.IsUndecided(code) {
 			interval := record.Interval{Sent: sent, Received: driver.Record.GetTime()}
-			request.Attempts = append(request.Attempts, record.Attempt{Interval: interval, Office: office, Code: code})
+			isWithdrawn := code == api.CodeOutcomeUnknown && !errors.Is(err, protocol.ErrConnectionLost) && !driver.IsLockOnly
+			attempt := record.Attempt{Interval: interval, Office: office, Code: code, IsWithdrawn: isWithdrawn}
+			request.Attempts = append(request.Attempts, attempt)
 		}
 		return err
 	})

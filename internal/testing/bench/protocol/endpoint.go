@@ -20,6 +20,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -239,7 +240,11 @@ func (e *Endpoint) exchange(request *request, parseReply func(header http.Header
 	if err != nil {
 		_ = conn.Close()
 		e.Close() // The other connections to a server that crashed are dead too.
-		return api.Refusef(api.CodeOutcomeUnknown, "%s, %s: %v", e.gitURL.Host, request.path, err)
+		unknown := api.Refusef(api.CodeOutcomeUnknown, "%s, %s: %v", e.gitURL.Host, request.path, err)
+		if os.IsTimeout(err) {
+			return unknown
+		}
+		return fmt.Errorf("%w: %w", ErrConnectionLost, unknown)
 	}
 	if response.Close {
 		_ = conn.Close()

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
 )
+
+// ErrConnectionLost marks an unknown outcome after which the server may have crashed.
+var ErrConnectionLost = errors.New("connection lost")
 
 // Retry calls attempt for office and then for the following of officeCount offices,
 // until the server decides. isUncertain reports that an attempt had an unknown outcome.

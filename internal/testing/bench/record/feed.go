@@ -135,7 +135,7 @@ func resolveEvents(watchers []Watcher, releases []fileReleases, fileIndexes map[
 			case count < 0:
 				// A record without a known lock stands for the releases sent before any watcher had it.
 				count, _ = slices.BinarySearch(entry.sent, firstReceived[fileVersion{change.File, change.Version}])
-				if change.IsHeld && !change.File.mayHaveOrphan(change.Owner) {
+				if change.IsHeld && !change.File.hasUncertainRequest(change.Owner, event.FirstReceived) {
 					report.UnknownLocks = append(report.UnknownLocks, change)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"causal.example/causal/api"
 )
@@ -58,6 +59,24 @@ func (f *File) mayHaveOrphan(user string) bool {
 		slices.ContainsFunc(f.requests, func(request *LockRequest) bool { return request.mayBeOrphan() && request.User == user })
 }
 
+// withdrawalTimeout is how long a lock may be live that its server must withdraw.
+const withdrawalTimeout = 10 * time.Second
+
+// hasUncertainRequest reports whether user sent a request before instant that had an attempt of unknown outcome.
+func (f *File) hasUncertainRequest(user string, instant Time) bool {
+	return slices.Contains(f.uncertainUsers, user) || slices.ContainsFunc(f.requests, func(request *LockRequest) bool {
+		return request.User == user && request.IsUncertain && request.Sent <= instant
+	})
+}
+
+// mayNameUnreportedLock reports whether the lock that refusal names can be from an attempt of unknown outcome.
+func (f *File) mayNameUnreportedLock(refusal *LockRequest) bool {
+	isOverdue := slices.ContainsFunc(f.requests, func(earlier *LockRequest) bool {
+		return earlier.LockID == refusal.LockID && earlier.Received < refusal.Sent-withdrawalTimeout
+	})
+	return f.hasUncertainRequest(refusal.Holder, refusal.Received) && (!isOverdue || f.mayHaveOrphan(refusal.Holder))
+}
+
 // checkHolder describes what is wrong with the holder that a refusal names or omits, if anything.
 func (f *File) checkHolder(request *LockRequest, grants []*LockRequest) string {
 	// grants[:earlierCount] were acknowledged before the request was sent.
@@ -70,11 +89,12 @@ func (f *File) checkHolder(request *LockRequest, grants []*LockRequest) string {
 	case RefusedHeld:
 		candidates := grants[max(earlierCount-1, 0):]
 		index := slices.IndexFunc(candidates, func(grant *LockRequest) bool { return grant.LockID == request.LockID })
-		if index < 0 && f.mayHaveOrphan(request.Holder) {
+		// A later request of the holder can be the first to report the lock.
+		isUnreported := index < 0 || candidates[index].User == request.Holder && candidates[index].Sent > request.Received
+		if isUnreported && f.mayNameUnreportedLock(request) {
 			return ""
 		}
-		if index < 0 || candidates[index].User != request.Holder ||
-			candidates[index].Sent > request.Received || candidates[index].Release.Received < request.Sent {
+		if isUnreported || candidates[index].User != request.Holder || candidates[index].Release.Received < request.Sent {
 			return fmt.Sprintf("was refused because of lock %q of %s, which was not live", request.LockID, request.Holder)
 		}
 	}

@@ -66,6 +66,9 @@ type Attempt struct {
 	Office int
 	// Code is empty for a grant.
 	Code api.Code
+	// IsWithdrawn reports that the server must withdraw any grant: it answered with an unknown
+	// outcome, or the client gave up and closed the connection.
+	IsWithdrawn bool
 }
 
 // Edit is a push that appends a link to a file's chain.
@@ -262,5 +265,8 @@ func (r *Record) Compact() {
 // isLive reports a granted lock whose release was never sent.
 func (q *LockRequest) isLive() bool { return q.Outcome == Granted && q.Release.Sent == Never }
 
-// mayBeOrphan reports that an attempt may have been granted without the driver learning of it.
-func (q *LockRequest) mayBeOrphan() bool { return q.IsUncertain && q.Outcome != Granted }
+// mayBeOrphan reports that an attempt may have left a lock for good, without the driver learning of it.
+func (q *LockRequest) mayBeOrphan() bool {
+	isLost := func(attempt Attempt) bool { return attempt.Code == api.CodeOutcomeUnknown && !attempt.IsWithdrawn }
+	return q.IsUncertain && q.Outcome != Granted && (len(q.Attempts) == 0 || slices.ContainsFunc(q.Attempts, isLost))
+}

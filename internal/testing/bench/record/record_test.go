@@ -2,10 +2,12 @@ package record
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,6 +78,39 @@ func TestLockAnswersAreCheckedAgainstTheHistory(t *testing.T) {
 			history.CheckLocks(testRules)
 			expectViolation(t, history, test.expectedText)
 		})
+	}
+}
+
+func TestUnreportedLockIsExplainedOnlyUntilItMustBeWithdrawn(t *testing.T) {
+	const late = time.Minute
+	for name, test := range map[string]struct {
+		isWithdrawn  bool
+		refusalTime  Time
+		expectedText string
+	}{
+		"before the attempt":    {false, 25, "was not live"},
+		"before the withdrawal": {true, 50, ""},
+		"past the timeout":      {true, late, "was not live"},
+		"long after a crash":    {false, late, ""},
+	} {
+		for _, isAdopted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", adopted ", isAdopted), func(t *testing.T) {
+				history, file := newHistory()
+				attempts := []Attempt{{Code: api.CodeOutcomeUnknown, IsWithdrawn: test.isWithdrawn}}
+				file.AddRequest(&LockRequest{Interval: Interval{30, 40}, User: "carol", IsUncertain: true, Attempts: attempts})
+				for _, sent := range []Time{45, test.refusalTime} {
+					file.AddRequest(&LockRequest{
+						Interval: Interval{sent, sent + 1}, User: "bob", Position: 1,
+						Outcome: RefusedHeld, LockID: "lock2", Holder: "carol",
+					})
+				}
+				if isAdopted {
+					addGrant(file, "carol", "lock2", Interval{2 * late, 3 * late}, Interval{Never, Never})
+				}
+				history.CheckLocks(testRules)
+				expectViolation(t, history, test.expectedText)
+			})
+		}
 	}
 }
 

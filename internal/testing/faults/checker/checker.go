@@ -28,25 +28,26 @@ type Rule string
 
 // The rules.
 const (
-	RuleLinearizable    Rule = "P1-P3 every answer about a file is linearizable"
-	RuleBatchAtomic     Rule = "P1 a batch takes all of its locks or none"
-	RuleDocumentedCode  Rule = "P1-P5 every refusal has a documented cause"
-	RuleChainOrder      Rule = "P2 a chain never loses, repeats or reorders an edit"
-	RuleDurable         Rule = "P2 every replica has every acknowledged push"
-	RuleRefusedAbsent   Rule = "P4 a refused push changes nothing"
-	RuleFeedOrder       Rule = "P4 a watcher's view only moves forward"
-	RuleReleaseVisible  Rule = "P4 a release is visible within 5 s"
-	RuleStreamEnds      Rule = "P4 a stream ends within 3 s without a majority"
-	RuleMinorityRefuses Rule = "P5 a minority decides nothing about unmergeable files"
-	RulePromptRefusal   Rule = "P5 a cut-off replica refuses at once"
-	RuleMinorityServes  Rule = "P5 reads and mergeable pushes continue"
-	RuleProvisionalKept Rule = "P5 every provisional commit becomes reachable"
-	RuleQueueOrder      Rule = "Queue: nobody overtakes an earlier waiter"
-	RuleQueueReserves   Rule = "Queue: a free file is reserved only for a live waiter"
-	RuleAuditLog        Rule = "Audit log: each forced release and retract is there once"
-	RuleStatusCurrent   Rule = "Status: a follower that reports a majority is under 10 s behind"
-	RuleRestoreComplete Rule = "Restore: the cluster is as it was during the backup"
-	RuleRestoreEpoch    Rule = "Restore: no newer cursor or lock id is valid"
+	RuleLinearizable     Rule = "P1-P3 every answer about a file is linearizable"
+	RuleBatchAtomic      Rule = "P1 a batch takes all of its locks or none"
+	RuleNoUnreportedLock Rule = "P1 no lock remains that its user was not told of"
+	RuleDocumentedCode   Rule = "P1-P5 every refusal has a documented cause"
+	RuleChainOrder       Rule = "P2 a chain never loses, repeats or reorders an edit"
+	RuleDurable          Rule = "P2 every replica has every acknowledged push"
+	RuleRefusedAbsent    Rule = "P4 a refused push changes nothing"
+	RuleFeedOrder        Rule = "P4 a watcher's view only moves forward"
+	RuleReleaseVisible   Rule = "P4 a release is visible within 5 s"
+	RuleStreamEnds       Rule = "P4 a stream ends within 3 s without a majority"
+	RuleMinorityRefuses  Rule = "P5 a minority decides nothing about unmergeable files"
+	RulePromptRefusal    Rule = "P5 a cut-off replica refuses at once"
+	RuleMinorityServes   Rule = "P5 reads and mergeable pushes continue"
+	RuleProvisionalKept  Rule = "P5 every provisional commit becomes reachable"
+	RuleQueueOrder       Rule = "Queue: nobody overtakes an earlier waiter"
+	RuleQueueReserves    Rule = "Queue: a free file is reserved only for a live waiter"
+	RuleAuditLog         Rule = "Audit log: each forced release and retract is there once"
+	RuleStatusCurrent    Rule = "Status: a follower that reports a majority is under 10 s behind"
+	RuleRestoreComplete  Rule = "Restore: the cluster is as it was during the backup"
+	RuleRestoreEpoch     Rule = "Restore: no newer cursor or lock id is valid"
 )
 
 // Report is the result of Check.
@@ -72,6 +73,7 @@ func Check(record *history.History) *Report {
 	record, restored := splitAtRestore(record)
 	checkFiles(report, record)
 	checkBatches(report, record)
+	checkUnreportedLocks(report, record)
 	checkDurability(report, record)
 	checkAuditLogs(report, record)
 	status := newTimeline(record)

@@ -104,12 +104,14 @@ func listSteps(steps []step) []porcupine.Operation {
 		unknownStart, hasUnknown := firstUnknown[step.RequestID]
 		switch {
 		case step.IsUnknown():
-			if hasUnknown {
+			if !hasUnknown {
+				firstUnknown[step.RequestID] = step.Start
+			}
+			// Each attempt of a lock request can take effect, if those before it were withdrawn.
+			if (hasUnknown && step.Kind != history.KindLock) || (isAccepted[step.RequestID] && !isRemembered) {
 				continue
 			}
-			if firstUnknown[step.RequestID], operation.Return = step.Start, math.MaxInt64; isAccepted[step.RequestID] && !isRemembered {
-				continue
-			}
+			operation.Return = math.MaxInt64
 		case step.Code == history.Accepted && step.RequestID != "":
 			key := outcome{step.RequestID, step.file.LockID, step.file.Code}
 			if isSeen[key] {

@@ -32,6 +32,14 @@ func TestModelAcceptsCorrectHistories(t *testing.T) {
 		"an unknown grant lands late": {
 			newGrant("alice", "v0", "", withUnknownOutcome), newList("", ""), newList("alice", "1"),
 		},
+		"an unreported lock is withdrawn": {
+			newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newGrant("bob", "v0", "2"),
+		},
+		"a retry takes a new lock after a withdrawal": {
+			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "1"),
+			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "2"),
+			newGrant("alice", "v0", "3", withRequestID("x")),
+		},
 		"a retry reports a grant that was since released": {
 			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "1"), newRelease("admin"),
 			newGrant("alice", "v0", "1", withRequestID("x")), newList("", ""),
@@ -75,6 +83,24 @@ func TestModelRefusesWrongHistories(t *testing.T) {
 		"a request from before a release takes the lock": {
 			newGrant("alice", "v0", "", withUnknownOutcome), newGrant("alice", "v0", "1"), newRelease("alice"), newList("alice", "2"),
 		},
+		"a request from before a cancellation takes the lock": {
+			newGrant("alice", "v0", "", withUnknownOutcome), newList("", ""),
+			newOperation(history.KindCancel, "alice", history.File{}), newList("alice", "1"),
+		},
+		"a lock is withdrawn after its user listed it": {
+			newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newList("alice", "1", withUser("alice")),
+			newList("", ""),
+		},
+		"a lock is withdrawn after its user requested it again": {
+			newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newGrant("alice", "v0", "1"), newList("", ""),
+		},
+		"a lock is withdrawn after a retry reported it": {
+			newGrant("alice", "v0", "", withUnknownOutcome, withRequestID("x")), newList("alice", "1"),
+			newGrant("alice", "v0", "1", withRequestID("x")), newList("", ""),
+		},
+		"a lock is withdrawn after an edit": {
+			newGrant("alice", "v0", "", withUnknownOutcome), newList("alice", "1"), newPush("alice", "v0", "v1"), newList("", ""),
+		},
 		"a copy of a holder's request takes the lock": {
 			newGrant("alice", "v0", "1"), newGrant("alice", "v0", "1", withRequestID("x")), newRelease("alice"),
 			newGrant("alice", "v0", "2", withRequestID("x")),
@@ -105,9 +131,24 @@ func TestManyUnknownOutcomesDoNotHideAViolation(t *testing.T) {
 	for index := range 200 {
 		sequence = append(sequence, newGrant(fmt.Sprint("user", index), "v0", "", withUnknownOutcome, withRequestID(fmt.Sprint(index))))
 	}
-	sequence = append(sequence, newGrant("alice", "v0", "1"), newRelease("alice"), newList("user7", "2"))
+	sequence = append(sequence, newGrant("alice", "v0", "1"), newRelease("alice"), newList("user7", "2", withUser("user7")))
 	requireViolations(t, newHistory(sequence...))
 	requireViolations(t, newHistory(append(sequence, newGrant("bob", "v0", "3"))...), RuleLinearizable)
+}
+
+func TestLockThatItsUserWasNotToldOfMustNotRemain(t *testing.T) {
+	newSingleAttempt := func(isUnanswered bool, last *history.Operation) *history.History {
+		grant := newGrant("alice", "v0", "", withUnknownOutcome)
+		grant.IsUnanswered = isUnanswered
+		sequence := operations{grant, newChainRead("alice", "1"), last}
+		for _, operation := range sequence {
+			operation.Files[0].Path = history.SingleAttemptDirectory + "0.bin"
+		}
+		return newHistory(sequence...)
+	}
+	requireViolations(t, newSingleAttempt(false, newChainRead("", "")))
+	requireViolations(t, newSingleAttempt(false, newChainRead("alice", "1")), RuleNoUnreportedLock)
+	requireViolations(t, newSingleAttempt(true, newChainRead("alice", "1")))
 }
 
 func TestScopesHaveSeparateLocks(t *testing.T) {

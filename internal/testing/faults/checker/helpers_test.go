@@ -71,6 +71,10 @@ func withCode(code api.Code) option {
 	return func(operation *history.Operation) { operation.Code = code }
 }
 
+func withUser(user string) option {
+	return func(operation *history.Operation) { operation.User = user }
+}
+
 func withRequestID(id string) option {
 	return func(operation *history.Operation) { operation.RequestID = id }
 }

@@ -24,6 +24,10 @@ type fileState struct {
 	// releasedUser held the last lock that ended, by a request that was sent at releaseSentAt.
 	releasedUser  string
 	releaseSentAt history.Time
+	// unreportedGrant is the attempt of unknown outcome that took the lock, until its user is shown
+	// the lock or uses it. isObserved reports that a reply has shown the lock.
+	unreportedGrant *history.Operation
+	isObserved      bool
 	// isFinished is set after the last answer. The unknown outcomes that remain had no effect.
 	isFinished bool
 }
@@ -118,6 +122,23 @@ func (m *fileModel) applyStep(state fileState, step step) (bool, fileState) {
 	if state.isFinished || step.Operation == nil {
 		return true, fileState{isFinished: true}
 	}
+	isPossible, next := m.applyOperation(state, step)
+	// A withdrawal is put off until a step needs it. That of a lock which nobody saw equals a lost request.
+	if !isPossible && state.unreportedGrant != nil && state.isObserved {
+		return m.applyOperation(m.withdrawGrant(state), step)
+	}
+	return isPossible, next
+}
+
+// withdrawGrant ends the lock of state.unreportedGrant, whose request may then take effect again.
+func (m *fileModel) withdrawGrant(state fileState) fileState {
+	if state.spent != nil && state.spent.id == state.unreportedGrant.RequestID {
+		state.spent = state.spent.rest
+	}
+	return m.endLock(state)
+}
+
+func (m *fileModel) applyOperation(state fileState, step step) (bool, fileState) {
 	if step.isRepeated && state.spent.contains(step.RequestID) {
 		return false, state // The server must have replied with the first outcome, and listSteps drops those replies.
 	}
@@ -128,6 +149,15 @@ func (m *fileModel) applyStep(state fileState, step step) (bool, fileState) {
 	isGrant := step.Kind == history.KindLock && step.Code == history.Accepted
 	if step.isRepeated && (next.holder != state.holder || isGrant) {
 		next.spent = m.addID(next.spent, step.RequestID)
+	}
+	isShown := step.file.Owner == step.User && step.Code == history.Accepted
+	switch {
+	case next.holder == "" || isShown || len(next.chain.links) > len(state.chain.links):
+		next.unreportedGrant, next.isObserved = nil, false
+	case state.holder == "":
+		next.unreportedGrant = step.Operation
+	case next.unreportedGrant != nil && (step.file.Owner != "" || step.Code == api.CodeHeld):
+		next.isObserved = true
 	}
 	return isPossible, next
 }
@@ -142,6 +172,8 @@ func (m *fileModel) applyKind(state fileState, step step) (bool, fileState) {
 		return m.applyPush(state, step)
 	case history.KindRetract:
 		return m.applyRetract(state, step)
+	case history.KindCancel:
+		state.releasedUser, state.releaseSentAt = step.User, step.Start
 	case history.KindChain:
 		if m.internChain(step.file.Links) != state.chain {
 			return false, state
@@ -204,10 +236,14 @@ func (m *fileModel) applyRelease(state fileState, step step) (bool, fileState) {
 
 func (m *fileModel) releaseLock(state fileState, step step) fileState {
 	state.releasedUser, state.releaseSentAt = state.holder, step.sentAt
+	return m.endLock(state)
+}
+
+func (m *fileModel) endLock(state fileState) fileState {
 	if state.lockID != "" {
 		state.spent = m.addID(state.spent, state.lockID)
 	}
-	state.holder, state.lockID = "", ""
+	state.holder, state.lockID, state.unreportedGrant, state.isObserved = "", "", nil, false
 	return state
 }
 

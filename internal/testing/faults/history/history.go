@@ -31,6 +31,7 @@ type Kind string
 const (
 	KindLock     Kind = "lock"
 	KindRelease  Kind = "release"
+	KindCancel   Kind = "cancel"   // A cancellation of the user's earlier lock requests.
 	KindQueue    Kind = "queue"    // One poll of the wait queue.
 	KindLeave    Kind = "leave"    // A request to leave the wait queue.
 	KindList     Kind = "list"     // A list of locks, or the changes since a cursor.
@@ -76,6 +77,8 @@ type Operation struct {
 	// Code is Accepted, or the code of the error.
 	Code    api.Code `json:"code"`
 	Message string   `json:"message,omitempty"`
+	// IsUnanswered reports that Code is the client's own, because no reply arrived.
+	IsUnanswered bool `json:"is_unanswered,omitempty"`
 	// Revision is the tip that a push left or that a read returned.
 	Revision      string `json:"revision,omitempty"`
 	IsStale       bool   `json:"is_stale,omitempty"`
@@ -239,3 +242,6 @@ type History struct {
 // SetFilePrefix starts the names of files that are only ever locked and
 // released together with the other such files of their directory.
 const SetFilePrefix = "set-"
+
+// SingleAttemptDirectory has the files whose lock requests are never repeated. Each has one user.
+const SingleAttemptDirectory = "single/"

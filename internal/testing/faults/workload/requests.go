@@ -89,6 +89,7 @@ func (s *session) attempt(ctx context.Context, request request) *history.Operati
 func setError(operation *history.Operation, err error) {
 	message := err.Error()
 	operation.Code, operation.Message = cmp.Or(api.GetCode(err), api.CodeInternal), message[:min(len(message), maxMessageSize)]
+	_, operation.IsUnanswered = errors.AsType[*client.TransportError](err)
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
 	if operation.Kind != history.KindLock || !isRefusal {
 		return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,10 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	if err != nil {
 		return fmt.Errorf("create the waiters: %w", err)
 	}
+	stockUsers, err := w.createUsers(ctx, "stock", 2*len(w.replicas))
+	if err != nil {
+		return fmt.Errorf("create the stock users: %w", err)
+	}
 	clientsFinished := make(chan struct{})
 	stopObservers, err := w.startObservers(ctx, clientsFinished)
 	if err != nil {
@@ -52,6 +57,14 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 		clients.Go(func() error { return w.newSession(writer, api.DefaultScope, index).writeNotes(ctx, isStopped) })
 	}
 	clients.Go(func() error { w.runQueueRounds(ctx, waiters, isStopped); return nil })
+	unknownPaths := make([][]string, len(stockUsers))
+	for index, user := range stockUsers {
+		s := w.newSession(user, api.DefaultScope, firstSingleAttemptSessionNumber+index)
+		clients.Go(func() error {
+			unknownPaths[index] = s.lockWithSingleAttempts(ctx, index < len(w.replicas), isStopped)
+			return nil
+		})
+	}
 	adminContext, stopAdmin := context.WithCancel(ctx)
 	clients.Go(func() error { w.newSession(w.admin, "", 0).collectGarbage(adminContext); return nil })
 	var backups []*history.Operation
@@ -68,6 +81,9 @@ func (w *Workload) Run(ctx context.Context, during func(ctx context.Context) err
 	drained := time.Now().Add(drainDuration)
 	if err := w.auditReplicas(ctx); err != nil {
 		return fmt.Errorf("audit the replicas: %w", err)
+	}
+	if err := w.readUntilUnlocked(ctx, slices.Concat(unknownPaths...)); err != nil {
+		return fmt.Errorf("read the files of unknown lock requests: %w", err)
 	}
 	if err := load.Sleep(ctx, time.Until(drained)); err != nil || w.options.BackupDirectory == "" {
 		return err
