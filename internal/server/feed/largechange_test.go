@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -105,6 +106,41 @@ func TestStreamsThatJoinOrResumeInsideALargeChangeConverge(t *testing.T) {
 		query := Query{Repository: testRepository, Cursor: resumed.cursor}
 		go func() { resumed.ended <- r.Watch(t.Context(), query, resumed) }()
 		resumed.waitForHolders(expected.holders)
+	}
+}
+
+func TestWatchThatStartsInsideALargeChangeKeepsItsCursorAndGetsNoReleasedLock(t *testing.T) {
+	r := newReplica(t)
+	paths := makePaths("Bulk/", 10*largeChangeFileCount)
+	observer := r.startWatch(Query{})
+	r.setHolder(api.DefaultScope, "bob", paths...)
+	observer.waitUntil("the start of the large change", func() bool { return len(observer.holders) > 0 })
+	r.setHolder(api.DefaultScope, "", paths[0], paths[len(paths)-1])
+	start := r.getStateCursor()
+	joined := newSubscriber(t)
+	go func() { joined.ended <- r.Watch(t.Context(), Query{Repository: testRepository}, joined) }()
+	joined.waitUntil("the live locks", func() bool { return joined.cursor == start.String() })
+	joined.mutex.Lock()
+	liveLockMessageCount := len(joined.messages)
+	joined.mutex.Unlock()
+	r.setHolder(api.DefaultScope, "alice", "Map")
+	observer.waitUntil("the end of the large change", func() bool { return observer.cursor == r.getStateCursor().String() })
+	r.setHolder(api.DefaultScope, "alice", "Last")
+	joined.waitUntil("the last change", func() bool { return joined.holders["Last"] != "" })
+
+	joined.mutex.Lock()
+	defer joined.mutex.Unlock()
+	for _, message := range joined.messages[liveLockMessageCount-1:] {
+		text, _, _ := strings.Cut(strings.TrimPrefix(string(message.Text), "id: "), "\n")
+		position, err := parseCursor(text)
+		require.NoError(t, err)
+		require.False(t, start.isAfter(position), "cursor %s follows %s", position, start)
+		resumed := r.startWatch(Query{Cursor: text})
+		resumed.waitUntil("the backlog", func() bool { return resumed.cursor == joined.cursor })
+		resumed.mutex.Lock()
+		_, hasReleasedFile := resumed.versions[paths[0]]
+		resumed.mutex.Unlock()
+		require.False(t, hasReleasedFile, "a stream from %s repeats a lock that ended before the watch", position)
 	}
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -211,21 +212,32 @@ func (w *watcher) sendBatches(ctx context.Context, unseen []*batch, end cursor) 
 	if len(affected) == 0 {
 		return nil
 	}
-	isInStep := len(affected) == 1 && !w.position.isAfter(affected[0].start)
-	if !isInStep && fileCount <= maxMergedFileCount {
-		w.markUnsent(&affected[0].start)
-		return w.sendMergedBatches(ctx, affected, end)
+	// A shared event of a batch that starts before position could lower the client's cursor.
+	mergedCount := sort.Search(len(affected), func(index int) bool { return !w.position.isAfter(affected[index].start) })
+	if isInStep := len(affected) == 1 && mergedCount == 0; !isInStep && fileCount <= maxMergedFileCount {
+		mergedCount = len(affected)
 	}
-	for index, shared := range affected {
-		w.markUnsent(&shared.start)
-		if err := w.sendPage(ctx, shared.getPage(w.topic.filter, index < len(affected)-1)); err != nil {
+	if mergedCount > 0 {
+		hasMore := mergedCount < len(affected)
+		if hasMore {
+			end = affected[mergedCount-1].end
+		}
+		w.markUnsent(&affected[0].start)
+		if err := w.sendMergedBatches(ctx, affected[:mergedCount], end, hasMore); err != nil {
+			return err
+		}
+	}
+	for index := mergedCount; index < len(affected); index++ {
+		w.markUnsent(&affected[index].start)
+		if err := w.sendPage(ctx, affected[index].getPage(w.topic.filter, index < len(affected)-1)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *watcher) sendMergedBatches(ctx context.Context, affected []*batch, end cursor) error {
+// sendMergedBatches sends what the client lacks of affected. During a large change, end can be before position.
+func (w *watcher) sendMergedBatches(ctx context.Context, affected []*batch, end cursor, hasMore bool) error {
 	var files []*state.VersionedFile
 	for _, merged := range affected {
 		files = append(files, merged.selectFiles(w.topic.filter)...)
@@ -236,7 +248,8 @@ func (w *watcher) sendMergedBatches(ctx context.Context, affected []*batch, end 
 		return nil
 	}
 	slices.SortFunc(files, compareVersions)
-	return w.sendPage(ctx, &page{files: files, end: end})
+	w.advancePosition(end)
+	return w.sendPage(ctx, &page{files: files, end: w.position, hasMore: hasMore})
 }
 
 func (w *watcher) sendHeartbeat(ctx context.Context) error {
