@@ -19,6 +19,13 @@ func RefuseSubmoduleLock(filePath, submodule, directory string) *api.Refusal {
 		"Lock it in the submodule's repository:  git -C "+quotePath(directory)+" causal lock "+quotePath(innerPath))
 }
 
+// RefuseInvalidNameLock refuses a lock on a path that no push can create, because name has problem.
+func RefuseInvalidNameLock(filePath, name, problem string) *api.Refusal {
+	return newFileRefusal(api.CodeInvalid, filePath, "", nil,
+		fmt.Sprintf("No push can create %s, so a lock would protect nothing: %q %s.", FormatName(filePath), name, problem),
+		"Give a path relative to the repository's root, with names that Git and Windows allow.")
+}
+
 // RefuseDirectoryLock refuses a lock whose path is a directory, which would lock none of its files.
 func RefuseDirectoryLock(directory, branch string) *api.Refusal {
 	return newFileRefusal(api.CodeInvalid, directory, branch, nil,

@@ -59,6 +59,17 @@ func classifyName(name []byte) (role BlobRole, isGitDirectory bool) {
 	return role, slices.Contains(spellings, ".git")
 }
 
+// FindGitDirectory returns the first name in the cleaned path that no tree may have
+// because some file system takes it for ".git", or "".
+func FindGitDirectory(path string) string {
+	for name := range strings.SplitSeq(path, "/") {
+		if _, isGitDirectory := classifyName([]byte(name)); isGitDirectory {
+			return name
+		}
+	}
+	return ""
+}
+
 func lowerASCII(name []byte) string {
 	lowered := bytes.Clone(name)
 	for index, character := range lowered {

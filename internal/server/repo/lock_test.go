@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -270,4 +271,22 @@ func TestLockWithoutABaseIsRefusedOnlyAfterAKnownEarlierContact(t *testing.T) {
 	releaseLocks(t, carol, lockPaths(t, carol, harborMap)...)
 	alice.RunGit("pull")
 	alice.RunGit("lfs", "lock", harborMap)
+}
+
+func TestLockIsRefusedForEveryNameThatAPushRefuses(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice := repository.NewClient("alice", "a")
+	for _, path := range []string{
+		"C:/Project/A.umap", `C:\Project\A.umap`, "Maps/aux.umap", "Maps./A.umap", "Maps/A?.umap", "HARBOR~1.UMA",
+		"Maps/" + strings.Repeat("a", 256), ".git/A.umap", "Maps/.GIT/A.umap", ".g\u200cit/A.umap",
+	} {
+		_, err := alice.LockLFS(t.Context(), client.LFSLockRequest{Path: path})
+		testcluster.RequireCode(t, err, api.CodeInvalid)
+		require.ErrorContains(t, err, "No push can create")
+		_, err = alice.Lock(t.Context(), api.LockRequest{Paths: []string{harborMap, path}})
+		testcluster.RequireCode(t, err, api.CodeInvalid)
+	}
+	lockPaths(t, alice, ".github/A.umap", "Maps/auxiliary.umap")
+	requireHolders(t, alice, "alice .github/A.umap", "alice Maps/auxiliary.umap")
 }

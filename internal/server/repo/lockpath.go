@@ -14,12 +14,14 @@ import (
 )
 
 // checkAbsentPath refuses a lock that would protect nothing, because its path is
-// a directory, or is in a submodule. It returns nil for a file, and for a name
-// that a new file can take.
+// a directory, is in a submodule, or has a name that a push refuses. It returns nil
+// for a file, and for a name that a new file can take.
 func (w *workingCopy) checkAbsentPath(check chain.LockCheck) (*api.Refusal, error) {
 	if !check.Record.Head.Content.IsZero() {
 		return nil, nil
 	}
+	// As in a push, a name that history already has stays usable.
+	isKnown := check.Record.Head.Index > 0
 	for _, commit := range slices.Compact([]oid.ID{w.tip, w.base}) {
 		if commit.IsZero() {
 			continue
@@ -35,8 +37,23 @@ func (w *workingCopy) checkAbsentPath(check chain.LockCheck) (*api.Refusal, erro
 		case nearest.Mode == object.ModeTree && isItself && check.Record.Head.Index == 0:
 			return explain.RefuseDirectoryLock(nearest.Path, w.branch), nil
 		}
+		isKnown = isKnown || isItself
 	}
-	return nil, nil
+	if isKnown {
+		return nil, nil
+	}
+	return checkNewName(check.Record.Path), nil
+}
+
+// checkNewName applies the tests of a push's new paths.
+func checkNewName(filePath string) *api.Refusal {
+	if name := object.FindGitDirectory(filePath); name != "" {
+		return explain.RefuseInvalidNameLock(filePath, name, "is Git's own directory")
+	}
+	if name, problem := filekey.FindWindowsProblem(filePath); name != "" {
+		return explain.RefuseInvalidNameLock(filePath, name, problem)
+	}
+	return nil
 }
 
 // findNearestEntry returns the entry of commit at filePath or else at its nearest
