@@ -247,7 +247,7 @@ func stallReplay(t *testing.T, replica *devcluster.Replica, content string) (res
 	return func() { require.NoError(t, os.WriteFile(attachments[0], []byte(content), 0o600)) }
 }
 
-func TestStalledReplayDelaysNeitherOtherBranchesNorRefusals(t *testing.T) {
+func TestStalledReplayDelaysNoOtherBranchNorAnyPushInASecondPartition(t *testing.T) {
 	t.Parallel()
 	cluster := startPartitionableCluster(t)
 	repository := cluster.NewRepository()
@@ -272,10 +272,13 @@ func TestStalledReplayDelaysNeitherOtherBranchesNorRefusals(t *testing.T) {
 	cutOffReplicaC(cluster)
 	carol.CommitFile(harborMap, "harbor 1")
 	carol.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", "HEAD:side")
+	carol.RunGit("reset", "--hard", provisional)
+	second := carol.CommitFile(script, "second\n")
+	pushProvisionally(t, carol, "main")
 
 	cluster.Heal()
 	resumeReplay()
-	waitForCommitOnMain(t, repository.Clone("alice", "a"), provisional)
+	waitForCommitOnMain(t, repository.Clone("alice", "a"), second)
 }
 
 // generateLargeText returns text whose pack is too large for a log entry.

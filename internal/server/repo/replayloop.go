@@ -110,8 +110,6 @@ func (s *Service) replayJournal() error {
 
 // replayAndRemove replays due[0], and as many of the other entries as fit in its command.
 func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
-	s.journalMutex.Lock()
-	defer s.journalMutex.Unlock()
 	var replayed []*pushjournal.Entry
 	// After a panic the entries go one at a time, so it recurs in the one that causes it.
 	_ = panics.Catch(func() error {
@@ -124,6 +122,10 @@ func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
 			return err
 		}
 	}
+	// Only the removal excludes provisional pushes: one that arrives after a second partition must not
+	// wait for the replay. It may find an entry both committed and journaled, as after an unknown outcome.
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
 	if err := s.journal.Remove(replayed...); err != nil {
 		return err
 	}
