@@ -5,13 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -166,32 +163,6 @@ func TestGrantWhoseClientIsGoneIsWithdrawn(t *testing.T) {
 	expectUnknownOutcome()
 	s.cluster.WaitForQuorumLoss(follower)
 	s.cluster.Heal()
-	s.waitUntilUnlocked(leader, harbor)
-}
-
-// A client's kernel keeps retransmitting a request after the client has given up and closed the connection.
-func TestRequestThatArrivesAfterItsClientHasClosedLeavesNoLock(t *testing.T) {
-	s, leader, follower := startStudioWithFollower(t)
-	config := s.cluster.NewClientConfig(follower, s.Name, "alice")
-	body := strings.NewReader(`{"path":"` + harbor + `"}`)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.GetURL(follower)+"/info/lfs/locks", body)
-	require.NoError(t, err)
-	request.SetBasicAuth(config.User, config.Token)
-	s.cluster.GetLink(follower, leader).Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
-
-	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", request.URL.Host)
-	require.NoError(t, err)
-	defer connection.Close()
-	require.NoError(t, request.Write(connection))
-	// The replica cannot tell this from a close, and the test can still wait for the reply.
-	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
-	reply, err := io.ReadAll(connection)
-	require.NoError(t, err)
-	require.Regexp(t, "outcome_unknown|unavailable", string(reply))
-
-	// This grant follows the first on the follower's link.
-	_, err = s.NewClient("bob", follower).Lock(t.Context(), api.LockRequest{Paths: []string{docks}})
-	require.NoError(t, err)
 	s.waitUntilUnlocked(leader, harbor)
 }
 

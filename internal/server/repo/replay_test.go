@@ -272,13 +272,17 @@ func TestStalledReplayDelaysNoOtherBranchNorAnyPushInASecondPartition(t *testing
 	cutOffReplicaC(cluster)
 	carol.CommitFile(harborMap, "harbor 1")
 	carol.RunExpectingFailure("cannot reach a majority", "git", "push", "origin", "HEAD:side")
-	carol.RunGit("reset", "--hard", provisional)
+	carol.RunGit("reset", "--hard", side)
 	second := carol.CommitFile(script, "second\n")
-	pushProvisionally(t, carol, "main")
+	pushProvisionally(t, carol, "HEAD:side")
 
 	cluster.Heal()
 	resumeReplay()
-	waitForCommitOnMain(t, repository.Clone("alice", "a"), second)
+	alice := repository.Clone("alice", "a")
+	waitForCommitOnMain(t, alice, provisional)
+	testcluster.WaitUntil(t, "the second push is replayed", func() bool {
+		return strings.HasPrefix(alice.RunGit("ls-remote", "origin", "side"), second)
+	})
 }
 
 // generateLargeText returns text whose pack is too large for a log entry.
