@@ -8,6 +8,16 @@ type CarryRequest struct {
 	Revision string `json:"revision,omitempty"`
 	// Paths are the files whose heads the carry is to contain.
 	Paths []string `json:"paths"`
+	// References are the files that the carried ones refer to. The caller finds them in their bytes.
+	References []CarryReference `json:"references,omitempty"`
+}
+
+// CarryReference asks for a file as Revision has it, unless the carry has a later link of it.
+type CarryReference struct {
+	Path     string `json:"path"`
+	Revision string `json:"revision"`
+	// RequestedPath is the one of the request's paths that needs the file.
+	RequestedPath string `json:"requested_path"`
 }
 
 // CarryReply is the reply to CarryRequest. A child of the request's revision that
@@ -18,9 +28,11 @@ type CarryReply struct {
 	// Files starts with the requested files. It omits mergeable files, and those
 	// of which the revision already has the link.
 	Files []CarriedFile `json:"files"`
-	// MergeableFiles are the sidecars and created files that have no chain. Each Link has only
-	// Path, Revision, Author and Branch. A sidecar is to be merged with its version at that revision.
+	// MergeableFiles are the sidecars that have no chain. Each Link has only Path, Revision,
+	// Author and Branch. The sidecar is to be merged with its version at that revision.
 	MergeableFiles []CarriedFile `json:"mergeable_files,omitempty"`
+	// MergeableReferences are the request's references that have no chain. They are not carried.
+	MergeableReferences []CarryReference `json:"mergeable_references,omitempty"`
 }
 
 // CarryReason says why a carry includes a file.
@@ -32,8 +44,8 @@ const (
 	CarryDestination CarryReason = "destination" // A carried file was moved there.
 	CarrySource      CarryReason = "source"      // The file was moved to a carried file.
 	CarryRetracted   CarryReason = "retracted"   // The file is the other half of a retracted move.
-	CarryCreated     CarryReason = "created"     // The file was created with a carried or skipped edit.
-	CarrySidecar     CarryReason = "sidecar"     // The file's path is that of a carried file with ".meta" appended.
+	CarryReferenced  CarryReason = "referenced"  // The file is one of the request's references.
+	CarrySidecar     CarryReason = "sidecar"     // The file's path is that of a carried file plus a suffix.
 )
 
 // CarriedFile is one file of a carry.
@@ -42,8 +54,9 @@ type CarriedFile struct {
 	Reason CarryReason `json:"reason"`
 	// RequestedPath is the first of the request's paths that needs the file.
 	RequestedPath string `json:"requested_path"`
-	// ReplacesUnknown reports that the revision has content which no link ever had. That is
-	// a version older than link 0, or an edit from before the file needed a lock.
+	// Group is equal for the files that moves and sidecars connect, which are published or dropped together.
+	Group int `json:"group"`
+	// ReplacesUnknown reports that the revision has an edit from a time when the file needed no lock, which Link lacks.
 	ReplacesUnknown bool `json:"replaces_unknown,omitempty"`
 	// IsUnlanded reports that the scope's trunk lacks the link.
 	IsUnlanded bool `json:"is_unlanded"`

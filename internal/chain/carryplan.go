@@ -12,17 +12,25 @@ type CarryReason string
 const (
 	// ReasonRequested marks a file that the caller named.
 	ReasonRequested CarryReason = "requested"
-	// ReasonDestination marks a destination of a carried delete.
+	// ReasonReferenced marks a Reference.
+	ReasonReferenced CarryReason = "referenced"
+	// ReasonDestination marks a path to which a carried file moved.
 	ReasonDestination CarryReason = "destination"
-	// ReasonSource marks the delete or redirector that completes a move to a carried file.
+	// ReasonSource marks a path from which a carried file moved.
 	ReasonSource CarryReason = "source"
-	// ReasonCreated marks a file that was created with a carried or skipped link.
-	ReasonCreated CarryReason = "created"
 	// ReasonRetracted marks the other half of a retracted move that the commit has.
 	ReasonRetracted CarryReason = "retracted"
 	// ReasonSidecar marks the sidecar of a carried file.
 	ReasonSidecar CarryReason = "sidecar"
 )
+
+// Reference is a file that a carried file refers to. The carry takes it as Revision has it, unless it has a later link.
+type Reference struct {
+	Key      filekey.Key
+	Revision oid.ID
+	// RequestIndex is the index of a requested key that needs the file.
+	RequestIndex int
+}
 
 // CarriedFile is one file of a carry, with the link to take.
 type CarriedFile struct {
@@ -32,101 +40,196 @@ type CarriedFile struct {
 	Reason CarryReason
 	// RequestIndex is the index of the first requested key that needs the file.
 	RequestIndex int
-	// ReplacesUnknown reports that the commit has content which no link ever had.
+	// Group is equal for the files that moves and sidecars connect, which are published or dropped together.
+	Group int
+	// ReplacesUnknown reports that the commit has an edit which is not a link, and which Link lacks.
 	ReplacesUnknown bool
 }
 
 // CarryPlan is the result of PlanCarry.
 type CarryPlan struct {
 	Files []CarriedFile
-	// MergeableFiles come along without a chain. The Link of each is that of the file that it comes with.
+	// MergeableFiles are the sidecars that have no chain. The Link of each is that of its owner.
 	MergeableFiles []CarriedFile
+	// MergeableReferences are the indexes of the references that have no chain, and are not carried.
+	MergeableReferences []int
 }
 
-// carryPlanner computes the closure of a carry.
+// carryPlanner adds the requirements of a carry to a closure, and describes the result.
 type carryPlanner struct {
 	*closure
 	commit oid.ID
-	// reasons has the files that the planner required itself, and requestIndexes the request of each.
-	reasons        map[filekey.Key]CarryReason
-	requestIndexes map[filekey.Key]int
+	// origins has each key that the planner has required.
+	origins map[filekey.Key]carryOrigin
+	groups  disjointSets[filekey.Key]
+	// mergeBases caches the merge bases of commit and a revision.
+	mergeBases map[oid.ID][]oid.ID
 }
 
-// PlanCarry returns what a child of commit must take to contain the heads of keys and to
-// leave no move half done. With a trailer for each link's revision, such a child is a carry.
-// The result omits the files that commit already has.
-func (r Rules) PlanCarry(scopeName string, commit oid.ID, keys []filekey.Key) (CarryPlan, error) {
+type carryOrigin struct {
+	reason       CarryReason
+	requestIndex int
+}
+
+// PlanCarry returns what a child of commit must take to contain the heads of keys, to have references, and to split
+// no move and no file from its sidecars. With a trailer for each link's revision, such a child is a carry. The
+// result omits the files that commit already has.
+func (r Rules) PlanCarry(
+	scopeName string, commit oid.ID, keys []filekey.Key, references ...Reference,
+) (CarryPlan, error) {
 	scope, err := r.getExistingScope(scopeName)
 	if err != nil {
 		return CarryPlan{}, err
 	}
-	planner := &carryPlanner{
+	p := &carryPlanner{
 		closure: newEvaluation(r, Push{}).newClosure(scope, []oid.ID{commit}, selectMinimum), commit: commit,
-		reasons: map[filekey.Key]CarryReason{}, requestIndexes: map[filekey.Key]int{},
+		origins: map[filekey.Key]carryOrigin{}, groups: disjointSets[filekey.Key]{}, mergeBases: map[oid.ID][]oid.ID{},
 	}
+	var plan CarryPlan
 	for requestIndex, key := range keys {
-		if err := planner.requireHead(key, requestIndex); err != nil {
+		if _, err := p.requireVersion(key, oid.Zero, carryOrigin{ReasonRequested, requestIndex}); err != nil {
 			return CarryPlan{}, err
 		}
 	}
-	for next := 0; next < len(planner.raisedFiles); next++ { //nolint:intrange // The loop appends to raisedFiles.
-		if err := planner.requireSidecar(planner.raisedFiles[next]); err != nil {
-			return CarryPlan{}, err
-		}
-	}
-	var files []CarriedFile
-	for _, file := range planner.raisedFiles {
-		if file.index == file.position {
-			continue
-		}
-		carried, err := planner.describeFile(file)
+	for index, reference := range references {
+		origin := carryOrigin{ReasonReferenced, reference.RequestIndex}
+		isUnmergeable, err := p.requireVersion(reference.Key, reference.Revision, origin)
 		if err != nil {
 			return CarryPlan{}, err
 		}
-		files = append(files, carried)
+		if !isUnmergeable {
+			plan.MergeableReferences = append(plan.MergeableReferences, index)
+		}
 	}
-	mergeableFiles, err := planner.listMergeableFiles(files)
-	return CarryPlan{files, mergeableFiles}, err
+	if err := p.addFilesWithSidecars(&plan); err != nil {
+		return CarryPlan{}, err
+	}
+	p.numberGroups(plan)
+	return plan, nil
 }
 
-func (p *carryPlanner) requireHead(key filekey.Key, requestIndex int) error {
+// requireVersion raises an unmergeable file to its floor at revision, or to its head if revision is oid.Zero.
+func (p *carryPlanner) requireVersion(
+	key filekey.Key, revision oid.ID, origin carryOrigin,
+) (isUnmergeable bool, err error) {
+	versions, err := p.readSnapshots([]oid.ID{p.commit, revision}, key)
+	if err != nil {
+		return false, err
+	}
 	file, err := p.getFile(key)
-	if err != nil || p.reasons[key] != "" {
-		return err
-	}
-	at, err := p.readSnapshot(p.commit, key)
 	if err != nil {
-		return err
+		return false, err
 	}
-	if isUnmergeable, err := file.chain.isUnmergeable(at); err != nil || !isUnmergeable {
-		return err
+	isUnmergeable, err = file.chain.isUnmergeable(versions...)
+	if err != nil || !isUnmergeable {
+		return false, err
 	}
-	p.reasons[key], p.requestIndexes[key] = ReasonRequested, requestIndex
-	return p.requireLink(LinkID{key, file.chain.record.Head.Index})
+	index := file.chain.record.Head.Index
+	if !revision.IsZero() {
+		found, err := file.chain.locate(versions[1])
+		if err != nil {
+			return false, err
+		}
+		index = found.floor
+	}
+	if index <= file.position && len(file.voidIndexes) == 0 || index == OffChain {
+		return true, nil
+	}
+	if _, isRequired := p.origins[key]; !isRequired {
+		p.origins[key] = origin
+	}
+	return true, p.requireLink(LinkID{key, index})
 }
 
-func (p *carryPlanner) describeFile(file *closureFile) (CarriedFile, error) {
-	key := file.chain.file.Key
-	carried := CarriedFile{
-		File: file.chain.file, Path: file.chain.record.Path,
-		Reason: p.reasons[key], RequestIndex: p.requestIndexes[file.reason.origin],
+// listFiles returns the files of the closure so far. It omits a file that was not requested and keeps its content,
+// since the push check derives its position from the others.
+func (p *carryPlanner) listFiles() ([]CarriedFile, error) {
+	var files []CarriedFile
+	for _, raised := range p.raisedFiles {
+		file, err := p.describeFile(raised)
+		if err != nil {
+			return nil, err
+		}
+		ours, err := p.readSnapshot(p.commit, file.File.Key)
+		if err != nil {
+			return nil, err
+		}
+		if file.Reason != ReasonRequested && ours.hasSameContent(getLinkSnapshot(file.Link)) {
+			continue
+		}
+		file.ReplacesUnknown, err = p.replacesUnknownEdit(raised, ours, file.Link)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
 	}
-	required, err := file.chain.getLink(max(file.reason.Index, file.chain.record.Head.BaseIndex))
-	if err != nil {
-		return CarriedFile{}, err
+	return files, nil
+}
+
+func (p *carryPlanner) describeFile(raised *closureFile) (CarriedFile, error) {
+	link, err := raised.chain.getLink(raised.index)
+	file := CarriedFile{
+		File: raised.chain.file, Path: raised.chain.record.Path, Link: link,
+		RequestIndex: p.origins[raised.reason.origin].requestIndex,
 	}
-	switch {
-	case carried.Reason != "":
-	case file.reason.isRetracted:
-		carried.Reason = ReasonRetracted
-	case required.Move.IsDestination():
-		carried.Reason = ReasonDestination
+	switch origin, isRequired := p.origins[file.File.Key]; {
+	case isRequired:
+		file.Reason = origin.reason
+	case raised.reason.isRetracted:
+		file.Reason = ReasonRetracted
+	case link.Content.IsZero() || link.Move.IsSource():
+		file.Reason = ReasonSource
 	default:
-		carried.Reason = ReasonSource
+		file.Reason = ReasonDestination
 	}
-	if carried.Link, err = file.chain.getLink(file.index); err != nil {
-		return CarriedFile{}, err
+	return file, err
+}
+
+// replacesUnknownEdit reports whether ours, the commit's version of file, was made while the file was mergeable: since
+// the merge base with link, the commit got content that no link has, or went back to an earlier link.
+func (p *carryPlanner) replacesUnknownEdit(file *closureFile, ours snapshot, link Link) (bool, error) {
+	if p.commit.IsZero() || ours.getContent() == link.Content {
+		return false, nil
 	}
-	carried.ReplacesUnknown, err = p.hasUnknownContent(key)
-	return carried, err
+	indexes, err := file.chain.listIndexes(ours.getContent())
+	if err != nil {
+		return false, err
+	}
+	if p.mergeBases[link.Revision] == nil {
+		p.mergeBases[link.Revision], err = p.History.FindMergeBases(p.commit, link.Revision)
+		if err != nil {
+			return false, err
+		}
+	}
+	if len(p.mergeBases[link.Revision]) == 0 {
+		return len(indexes) == 0 && !ours.getContent().IsZero(), nil
+	}
+	isExplained, err := containsMatch(p.mergeBases[link.Revision], func(mergeBase oid.ID) (bool, error) {
+		common, err := p.readSnapshot(mergeBase, file.chain.file.Key)
+		if err != nil || common.hasSameContent(ours) {
+			return true, err
+		}
+		position, err := file.chain.getPosition(common)
+		return len(indexes) > 0 && indexes[len(indexes)-1] >= position, err
+	})
+	return !isExplained, err
+}
+
+// numberGroups sets the Group of each file of plan, from 1 on.
+func (p *carryPlanner) numberGroups(plan CarryPlan) {
+	for move := range p.passedMoves {
+		for _, member := range move.Members {
+			p.groups.joinSets(member.Key, move.Members[0].Key)
+		}
+	}
+	numbers := map[filekey.Key]int{}
+	for _, files := range [][]CarriedFile{plan.Files, plan.MergeableFiles} {
+		for index := range files {
+			root := p.groups.findRoot(files[index].File.Key)
+			if numbers[root] == 0 {
+				numbers[root] = len(numbers) + 1
+			}
+			files[index].Group = numbers[root]
+		}
+	}
 }

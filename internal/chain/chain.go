@@ -65,6 +65,9 @@ type History interface {
 	// FindFiles returns the files in the tree of commit whose path has key.
 	// There are several only if paths clash. commit is not oid.Zero.
 	FindFiles(commit oid.ID, key filekey.Key) ([]Entry, error)
+	// ListDirectory returns the paths of the files directly in directory, which is "" for the root of commit.
+	// commit is not oid.Zero.
+	ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error)
 	// ListAttributeFiles returns the regular files named .gitattributes in the
 	// tree of commit, in path order. commit is not oid.Zero.
 	ListAttributeFiles(commit oid.ID) ([]Entry, error)

@@ -112,6 +112,15 @@ func (h *memoryHistory) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry
 	return h.commits[commit].entriesByKey[key], nil
 }
 
+func (h *memoryHistory) ListDirectory(commit oid.ID, directory filekey.Key) (paths []string, err error) {
+	for filePath := range h.commits[commit].tree {
+		if filekey.FromPath(path.Dir(filePath)) == filekey.Key(path.Clean(string(directory))) {
+			paths = append(paths, filePath)
+		}
+	}
+	return paths, nil
+}
+
 func (h *memoryHistory) ListAttributeFiles(commit oid.ID) (entries []chain.Entry, err error) {
 	tree := h.commits[commit].tree
 	for _, filePath := range slices.Sorted(maps.Keys(tree)) {

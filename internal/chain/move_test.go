@@ -22,7 +22,7 @@ func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 		{"destination of a delete", move, "f", "f= requested, g=v0 destination"},
 		{"source of a destination", move, "g", "g=v0 requested, f= source"},
 		{"source across two moves", move + "lock alice A g; commit A g=- h=v0; push alice A",
-			"h", "h=v0 requested, g= source, f= source"},
+			"h", "h=v0 requested, f= source"},
 		{"destination without its later edits", move + "edit alice A g v1", "f", "f= requested, g=v0 destination"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

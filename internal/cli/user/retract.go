@@ -103,7 +103,5 @@ func renderVoidedEdits(w *textWriter, result artist.RetractResult) {
 	}
 	last := newest[len(newest)-1]
 	w.printf("The work stays on the server, and git causal log lists each file's revisions.")
-	w.printf("If you need a file back:  git causal lock %s && git fetch %s %s && git restore --source %[3]s -- %s",
-		explain.QuotePaths(last.Paths[0]), explain.QuotePaths(result.RemoteName), last.Revision,
-		explain.QuotePathspecs(last.Paths[0]))
+	w.printf("If you need a file back:  %s", explain.FormatRestoreCommand(last.Revision, last.Paths[0]))
 }

@@ -123,8 +123,8 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newCloneCommand(), a.newSetupCommand(),
 		a.newLockCommand(), a.newSubmitCommand(), a.newUnlockCommand(),
 		a.newStatusCommand(), a.newLocksCommand(), a.newLogCommand(),
-		a.newMergeCommand(), a.newRescueCommand(), a.newResendCommand(), a.newRetractCommand(), a.newScopeCommand(),
-		a.newDownloadCommand(), a.newPruneCommand(), newCompletionCommand(),
+		a.newMergeCommand(), a.newRescueCommand(), a.newRestoreCommand(), a.newResendCommand(),
+		a.newRetractCommand(), a.newScopeCommand(), a.newDownloadCommand(), a.newPruneCommand(), newCompletionCommand(),
 	)
 	root.AddCommand(a.listHelperCommands()...)
 	return root

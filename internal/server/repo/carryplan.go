@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -20,12 +21,19 @@ func (s *Service) PlanCarry(ctx context.Context, request Request, body api.Carry
 	for index, path := range paths {
 		keys[index] = filekey.FromPath(path)
 	}
+	references, err := parseReferences(body)
+	if err != nil {
+		return api.CarryReply{}, false, err
+	}
 	return query(ctx, s, request, func(current *session) (api.CarryReply, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.Revision)
 		if err != nil {
 			return api.CarryReply{}, err
 		}
-		plan, err := origin.rules.PlanCarry(origin.scope, cmp.Or(origin.base, origin.tip), keys)
+		if err := current.checkRevisions(body.References); err != nil {
+			return api.CarryReply{}, err
+		}
+		plan, err := origin.rules.PlanCarry(origin.scope, cmp.Or(origin.base, origin.tip), keys, references...)
 		if err != nil {
 			return api.CarryReply{}, err
 		}
@@ -36,7 +44,11 @@ func (s *Service) PlanCarry(ctx context.Context, request Request, body api.Carry
 			}
 			reply.MergeableFiles = append(reply.MergeableFiles, api.CarriedFile{
 				Link: link, Reason: api.CarryReason(file.Reason), RequestedPath: body.Paths[file.RequestIndex],
+				Group: file.Group,
 			})
+		}
+		for _, index := range plan.MergeableReferences {
+			reply.MergeableReferences = append(reply.MergeableReferences, body.References[index])
 		}
 		for index, file := range plan.Files {
 			if reply.Files[index], err = origin.renderCarriedFile(file, body.Paths[file.RequestIndex]); err != nil {
@@ -45,6 +57,53 @@ func (s *Service) PlanCarry(ctx context.Context, request Request, body api.Carry
 		}
 		return reply, nil
 	})
+}
+
+func parseReferences(body api.CarryRequest) ([]chain.Reference, error) {
+	if len(body.References) == 0 {
+		return nil, nil
+	}
+	if err := checkBatchSize(len(body.References), "references"); err != nil {
+		return nil, err
+	}
+	requestIndexes := make(map[string]int, len(body.Paths))
+	for index, path := range body.Paths {
+		requestIndexes[path] = index
+	}
+	references := make([]chain.Reference, len(body.References))
+	for index, reference := range body.References {
+		path, err := cleanPath(reference.Path)
+		if err != nil {
+			return nil, err
+		}
+		revision, err := oid.Parse(reference.Revision)
+		if err != nil || revision.IsZero() {
+			return nil, api.Refusef(api.CodeInvalid, "The revision %.80q of a reference is invalid.", reference.Revision)
+		}
+		references[index] = chain.Reference{
+			Key: filekey.FromPath(path), Revision: revision, RequestIndex: requestIndexes[reference.RequestedPath],
+		}
+	}
+	return references, nil
+}
+
+// checkRevisions refuses a reference to a commit that the server does not have.
+func (s *session) checkRevisions(references []api.CarryReference) error {
+	isChecked := map[string]bool{}
+	for _, reference := range references {
+		if isChecked[reference.Revision] {
+			continue
+		}
+		isChecked[reference.Revision] = true
+		_, objects, err := s.openRules(nil)
+		if err != nil {
+			return err
+		}
+		if _, err := objects.resolveBase(reference.Revision); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *workingCopy) renderCarriedFile(file chain.CarriedFile, requestedPath string) (api.CarriedFile, error) {
@@ -62,7 +121,7 @@ func (w *workingCopy) renderCarriedFile(file chain.CarriedFile, requestedPath st
 	isUnlanded := rendered.IsUnlanded
 	return api.CarriedFile{
 		Link: *rendered, Reason: api.CarryReason(file.Reason), RequestedPath: requestedPath,
-		ReplacesUnknown: file.ReplacesUnknown,
-		IsUnlanded:      isUnlanded, IsBranchDeleted: isUnlanded && branch.Scope != w.scope,
+		Group: file.Group, ReplacesUnknown: file.ReplacesUnknown,
+		IsUnlanded: isUnlanded, IsBranchDeleted: isUnlanded && branch.Scope != w.scope,
 	}, err
 }

@@ -94,6 +94,13 @@ func (h *history) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry, erro
 	return convertFiles(h.git.FindFiles(commit, key))
 }
 
+func (h *history) ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error) {
+	if err := h.ensureObjects(commit); err != nil {
+		return nil, err
+	}
+	return h.git.ListDirectory(commit, directory)
+}
+
 func (h *history) ListAttributeFiles(commit oid.ID) ([]chain.Entry, error) {
 	if err := h.ensureObjects(commit); err != nil {
 		return nil, err

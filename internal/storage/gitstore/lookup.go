@@ -168,6 +168,38 @@ func (r *Reader) FindFiles(commit oid.ID, key filekey.Key) ([]File, error) {
 	return slices.DeleteFunc(entries, func(entry File) bool { return entry.Mode == object.ModeTree }), nil
 }
 
+// ListDirectory returns the paths of the blobs directly in each spelling of directory, which is "" for the root.
+func (r *Reader) ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error) {
+	root, err := r.GetTree(commit)
+	trees := []File{{Entry: Entry{Mode: object.ModeTree, ID: root}}}
+	if err == nil && directory != "" {
+		trees, err = r.FindEntries(commit, directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, tree := range trees {
+		if tree.Mode != object.ModeTree {
+			continue
+		}
+		content, err := r.readTree(tree.ID)
+		if err != nil {
+			return nil, err
+		}
+		for len(content) > 0 {
+			entry, length, err := object.ParseTreeEntry(content)
+			if err != nil {
+				return nil, newCorruptionError(tree.ID, err)
+			}
+			if content = content[length:]; entry.Mode.IsBlob() {
+				paths = append(paths, strings.TrimPrefix(tree.Path+"/"+string(entry.Name), "/"))
+			}
+		}
+	}
+	return paths, nil
+}
+
 // FindEntry returns the file or subtree of commit at exactly this path, or the zero Entry.
 func (r *Reader) FindEntry(commit oid.ID, path string) (Entry, error) {
 	entries, err := r.FindEntries(commit, filekey.FromPath(path))

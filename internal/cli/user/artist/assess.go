@@ -132,6 +132,8 @@ func (l localFiles) addUncommitted(ctx context.Context, workingCopy *workcopy.Co
 	return err
 }
 
+func (l localFiles) hasPath(path string) bool { return l[filekey.FromPath(path)].path != "" }
+
 func (l localFiles) getChange(path string) Change {
 	return cmp.Or(l[filekey.FromPath(path)].change, ChangeNone)
 }

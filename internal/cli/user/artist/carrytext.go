@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
 
 const (
@@ -104,7 +105,7 @@ func groupCarriedFiles(files []carry.File) sourcePaths {
 	groups := sourcePaths{}
 	for _, file := range files {
 		if file.Revision != "" && !file.IsOnBranch {
-			groups.add(file.Author, file.Branch, file.Path)
+			groups.add(file.Author, file.Branch, labelDelete(file.Path, file.IsAbsent()))
 		}
 	}
 	return groups
@@ -157,16 +158,44 @@ func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File) []string {
 	return append(lines, retractable.listRetractCommands()...)
 }
 
+// describeMergeableReferences names the scripts and other text that the carried files refer to and the branch lacks.
+func (p carryPlan) describeMergeableReferences() []string {
+	if len(p.MergeableReferences) == 0 {
+		return nil
+	}
+	first := p.MergeableReferences[0]
+	paths := mapSlice(p.MergeableReferences, func(reference api.CarryReference) string { return reference.Path })
+	slices.Sort(paths)
+	source := first.Revision
+	for _, file := range p.Files {
+		if file.Link.Revision == first.Revision && !file.IsBranchDeleted {
+			source = file.Link.Branch
+		}
+	}
+	return []string{
+		explain.FormatName(first.RequestedPath) + " refers to " + describePaths(paths) +
+			", which your branch lacks. Mergeable files are not taken.",
+		"If you need them, merge all of that work into your branch:  git causal merge " + explain.QuotePaths(source),
+	}
+}
+
 // refuseUnconfirmed returns nil unless the sync needs the user's choice: it takes a delete
 // or a move, work whose branch is gone, or many files.
 func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry.File) *api.Refusal {
 	files := p.listNewFiles(carried)
-	cause, link := findConfirmationCause(files)
+	asked := files
+	if job.options.isForRestore {
+		asked = slices.DeleteFunc(slices.Clone(files), func(file api.CarriedFile) bool {
+			return file.Reason == api.CarryRequested || file.Reason == api.CarryRetracted
+		})
+	}
+	cause, link := findConfirmationCause(asked)
 	// A pull that removes a file which the user has named would leave a lock on nothing.
 	for _, file := range job.behind {
 		_, isCarried := carried[filekey.FromPath(file.Path)]
 		head := file.MissingLink
-		if link == nil && !job.request.SkipMergeable && !isCarried && head != nil && head.Content == "" {
+		isGone := head != nil && (head.Content == "" || head.MovedToCount > 0)
+		if link == nil && isGone && !isCarried && job.hasOnlyFiles && !job.options.isForRestore {
 			cause, link = describeDelete(file.Path, head), head
 		}
 	}
@@ -187,7 +216,8 @@ func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Lin
 		}
 	}
 	for _, file := range files {
-		if file.Link.Content == "" && file.Link.Index > 0 { // A mergeable file has no index.
+		// A mergeable file has no index.
+		if file.Link.Index > 0 && (file.Link.Content == "" || file.Link.MovedToCount > 0) {
 			return describeDelete(file.Link.Path, &file.Link), &file.Link
 		}
 	}
@@ -197,17 +227,23 @@ func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Lin
 	return "", nil
 }
 
-// refuseReplacedEdits offers the choice between the branch's own edits and links, which lack them.
-func refuseReplacedEdits(job *lockJob, links []api.Link) *api.Refusal {
+// refuseReplacedEdits offers the choice between the edits of parent, the branch's tip, and links, which lack them.
+// isMerged reports that parent descends from the first of links, so that a merge would change nothing.
+func refuseReplacedEdits(job *lockJob, links []api.Link, parent oid.ID, isMerged bool) *api.Refusal {
 	confirmed := job.options
 	confirmed.Take = true
 	paths := mapSlice(links, func(link api.Link) string { return link.Path })
+	keepAdvice := "Merge that branch, and choose the version:  git causal merge " + explain.QuotePaths(links[0].Branch)
+	if isMerged {
+		keepAdvice = "Lock it, and keep your branch's version as a new edit:  " + confirmed.formatCommand() + " && " +
+			explain.FormatRestoreCommand(parent.String(), paths...)
+	}
 	refusal := *job.behind[0]
 	refusal.Files, refusal.Message = job.behind, strings.Join([]string{
-		"Your branch edited " + describePaths(paths) + " before locks applied, and the latest version lacks that edit.",
+		"Your branch edited " + describePaths(paths) + " while it needed no lock, and the latest version lacks that edit.",
 		explain.DescribeLink(&links[0]),
 		"Nothing was taken or locked.",
-		"Merge that branch, and choose the version:  git causal merge " + explain.QuotePaths(links[0].Branch),
+		keepAdvice,
 		"Or discard your branch's edit, if it is obsolete:  " + confirmed.formatCommand(),
 	}, "\n")
 	return &refusal
@@ -221,12 +257,16 @@ func describeDelete(filePath string, link *api.Link) string {
 func refuseBehind(
 	behind []*api.Refusal, files []api.CarriedFile, firstLine string, link *api.Link, command LockOptions,
 ) *api.Refusal {
-	lines := []string{firstLine, explain.DescribeLink(link)}
+	lines := append([]string{firstLine, explain.DescribeLink(link)}, explain.DescribeAddedFiles(link)...)
 	all, retractable := groupPlannedFiles(files)
 	if len(files) > 1 {
 		lines = append(lines, all.describe("Your branch lacks:")...)
 	}
 	lines = append(lines, "Take it, which publishes nothing until you submit:  "+command.formatCommand())
+	if len(link.Added) > 0 {
+		command.Paths = slices.Concat(command.Paths, link.Added)
+		lines = append(lines, "Or take it with the added files, if one replaces it:  "+command.formatCommand())
+	}
 	if len(retractable) > 0 {
 		lines = append(lines, "Or keep your branch's version, and have the other retracted. It stays recoverable.")
 	}

@@ -2,9 +2,7 @@ package artist
 
 import (
 	"context"
-	"errors"
 	"maps"
-	"path"
 	"slices"
 
 	"causal.example/causal/api"
@@ -62,92 +60,6 @@ func (l localCarries) isInUse(key filekey.Key) bool { return l.isHeld[key] || l.
 func (l localCarries) isOnlyCarried(key filekey.Key) bool {
 	_, isCarried := l.Files[key]
 	return isCarried && !l.isEdited(key)
-}
-
-// findNeededFiles returns the carried files that isSelected accepts, and those that must go
-// with them. It asks the server only if some requested files are selected and others are not.
-func (s *Session) findNeededFiles(
-	ctx context.Context, local localCarries, isSelected func(filekey.Key) bool,
-) (map[filekey.Key]bool, error) {
-	isNeeded := map[filekey.Key]bool{}
-	for key := range local.Files {
-		if isSelected(key) {
-			isNeeded[key], isNeeded[trimSidecarSuffix(key)] = true, true
-		}
-	}
-	if len(isNeeded) == 0 {
-		return isNeeded, nil
-	}
-	isOmitted := func(key filekey.Key) bool { return local.Files[key].IsRequested && !isNeeded[key] }
-	omitted := local.ListFiles(isOmitted)
-	if len(omitted) == 0 {
-		return local.findAllKeys(), nil
-	}
-	// A created file may be where an edit has moved its asset, leaving a redirector. It needs that edit.
-	isCreated := func(key filekey.Key) bool { return isNeeded[key] && local.Files[key].PreviousID.IsZero() }
-	if len(local.ListFiles(isCreated)) > 0 {
-		plan, err := s.replanCarry(ctx, local, omitted)
-		if err != nil {
-			return nil, err
-		}
-		for _, file := range plan.Files {
-			if isSelected(filekey.FromPath(file.Link.Path)) {
-				isNeeded[filekey.FromPath(file.RequestedPath)] = true
-			}
-		}
-	}
-	plan, err := s.replanCarry(ctx, local, local.ListFiles(func(key filekey.Key) bool { return isNeeded[key] }))
-	if err != nil {
-		return nil, err
-	}
-	local.addRetractedSources(isNeeded, plan.findKeys())
-	maps.Copy(isNeeded, plan.findKeys())
-	// An attributes file serves the carried files of its directory.
-	hasNeededFile := map[string]bool{}
-	for key := range isNeeded {
-		hasNeededFile[path.Dir(string(key))] = true
-	}
-	for key, file := range local.Files {
-		if file.Revision == "" && hasNeededFile[path.Dir(string(key))] {
-			isNeeded[key] = true
-		}
-	}
-	return isNeeded, nil
-}
-
-// addRetractedSources adds to isNeeded the other carried files of each revision that created a needed file
-// which isPlanned lacks. That link was retracted, so no plan names its source, and dropping the source's
-// delete would leave the asset at both paths. With it, the server refuses the retracted move.
-func (l localCarries) addRetractedSources(isNeeded, isPlanned map[filekey.Key]bool) {
-	isRetracted := map[string]bool{}
-	for key, file := range l.Files {
-		if isNeeded[key] && !isPlanned[key] && file.PreviousID.IsZero() && !file.IsAbsent() && !file.IsMergeable {
-			isRetracted[file.Revision] = true
-		}
-	}
-	for key, file := range l.Files {
-		if file.Revision != "" && isRetracted[file.Revision] && !file.PreviousID.IsZero() {
-			isNeeded[key] = true
-		}
-	}
-}
-
-// replanCarry returns the part of the carries of local that files need.
-func (s *Session) replanCarry(ctx context.Context, local localCarries, files []carry.File) (carryPlan, error) {
-	paths := mapSlice(files, func(file carry.File) string { return file.Path })
-	plan, err := s.planCarry(ctx, local.branch, local.Parent, paths)
-	if errors.Is(err, errStale) {
-		return plan, nil // A cut-off replica knows the links that were carried.
-	}
-	return plan, err
-}
-
-func (l localCarries) findAllKeys() map[filekey.Key]bool {
-	keys := make(map[filekey.Key]bool, len(l.Files))
-	for key := range l.Files {
-		keys[key] = true
-	}
-	return keys
 }
 
 // removeCarriedFiles deletes from edits the files of a local branch whose only change is a carry.
@@ -252,10 +164,7 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 	for _, key := range retracted {
 		delete(local.isHeld, key)
 	}
-	isKept, err := s.findNeededFiles(ctx, local, local.isInUse)
-	if err != nil {
-		return err
-	}
+	isKept := local.FindNeeded(local.isInUse)
 	remaining, err := local.Remove(ctx, isKept, s.newResolver(ctx, branch.Scope))
 	if err != nil {
 		return err

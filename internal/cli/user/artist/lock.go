@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
@@ -41,6 +42,9 @@ type LockOptions struct {
 	Wait bool
 	// Timeout, if set, limits the wait in the queue, and implies Wait.
 	Timeout time.Duration
+
+	// isForRestore marks the lock of files whose versions the user has chosen to replace. They may be deleted.
+	isForRestore bool
 }
 
 // formatCommand returns the command that repeats a sync with these options.
@@ -79,13 +83,17 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if err != nil {
 		return result, err
 	}
+	hasOnlyFiles := !request.SkipMergeable
+	if err := s.addUnmergeableSidecars(ctx, &request); err != nil {
+		return result, err
+	}
 	request.Move = options.Move
 	ledger, err := s.store.ReadLedger()
 	if err != nil {
 		return result, err
 	}
 	result.Locks, err = s.lockAndReconcile(ctx, request, ledger)
-	job := &lockJob{options: options, request: request, result: &result}
+	job := &lockJob{options: options, request: request, result: &result, hasOnlyFiles: hasOnlyFiles}
 	if options.Sync {
 		err = s.syncAndLock(ctx, job, err)
 	}
@@ -105,6 +113,9 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	// A delete under this lock must not be taken for the result of an older failure.
 	if _, err := s.listMissingAfterFailedCheckout(ctx); err != nil {
 		return result, err
+	}
+	if options.isForRestore {
+		return result, nil
 	}
 	return result, s.prepareEditing(ctx, result)
 }
@@ -145,6 +156,34 @@ func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) 
 		}
 	}
 	return request, nil
+}
+
+// addUnmergeableSidecars extends request to the sidecars of its files that need a lock themselves.
+func (s *Session) addUnmergeableSidecars(ctx context.Context, request *api.LockRequest) error {
+	isRequested := workcopy.MatchFiles(request.Paths)
+	var paths []string
+	for _, owner := range request.Paths {
+		sidecars, err := s.workingCopy.ListSidecars(s.base, owner)
+		if err != nil {
+			return err
+		}
+		for _, sidecar := range sidecars {
+			if !isRequested(sidecar.Path) {
+				paths = append(paths, sidecar.Path)
+			}
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	hasAttribute, err := s.workingCopy.FindUnmergeable(ctx, paths)
+	for _, path := range paths {
+		if hasAttribute[path] || s.workingCopy.IsBinaryOnDisk(path) {
+			// The server's attributes decide.
+			request.Paths, request.SkipMergeable = append(request.Paths, path), true
+		}
+	}
+	return err
 }
 
 // lockAndReconcile makes the first lock request. The ledger and the view are
@@ -238,7 +277,23 @@ func (s *Session) prepareEditing(ctx context.Context, result LockResult) error {
 			absentPaths = append(absentPaths, lock.Path)
 		}
 	}
+	s.reportRedirectors(result.Locks[:min(len(result.Locks), maxListedLocks)])
 	return s.reportAbsentFiles(absentPaths[:min(len(absentPaths), maxListedLocks)], result.Synced)
+}
+
+// reportRedirectors warns of a locked file that only points to its asset. A save there would make a second copy.
+func (s *Session) reportRedirectors(locks []api.Lock) {
+	for _, lock := range locks {
+		if !evidence.CanBeRedirector(lock.Path) {
+			continue
+		}
+		content := s.workingCopy.ReadSmallWorkingFile(lock.Path, evidence.MaxRedirectorSize)
+		if target, isRedirector := evidence.ParseRedirector(content); isRedirector {
+			s.notifyInfo(explain.FormatName(lock.Path) + " is only a redirector to " + explain.FormatName(target) +
+				". If it is open in your editor, close it without saving, and edit the asset there.")
+			return
+		}
+	}
 }
 
 // reportAbsentFiles tells a mistyped or new path from one that the sync removed, or one outside a sparse checkout.

@@ -312,7 +312,7 @@ func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command 
 	for _, path := range blocked.Paths {
 		selected.add(path)
 	}
-	if err := s.addMoveHalves(ctx, selected, true); err != nil {
+	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
 	paths := selected.listPaths()

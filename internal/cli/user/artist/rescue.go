@@ -257,7 +257,7 @@ func (s *Session) listRescuedFiles(
 	if len(rescued) == 0 {
 		return nil, nil
 	}
-	return rescued, s.addMoveHalves(ctx, rescued, true)
+	return rescued, s.addMoveHalves(ctx, rescued)
 }
 
 // moveToRebuiltBranch also brings the branch up to date if it can, so that a plain push works.

@@ -25,7 +25,7 @@ type conflictRescue struct {
 // rescueInPlace saves the uncommitted versions of paths and resolves their conflicts, without
 // committing. The user's unfinished operation, and what it has resolved so far, stay intact.
 func (s *Session) rescueInPlace(ctx context.Context, branch api.Branch, selected localFiles, result *RescueResult) error {
-	if err := s.addMoveHalves(ctx, selected, true); err != nil {
+	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
 	paths := selected.listPaths()

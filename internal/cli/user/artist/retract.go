@@ -36,14 +36,13 @@ type RetractResult struct {
 	Kept     []api.KeptEdits   `json:"kept"`
 	IsDryRun bool              `json:"is_dry_run"`
 	Freshness
-	RemoteName string `json:"-"`
 }
 
 // Retract voids the trailing links of one file's chain, or all unlanded edits that any other selection matches.
 func (s *Session) Retract(ctx context.Context, options RetractOptions) (RetractResult, error) {
 	result := RetractResult{
 		Voided: []api.VoidedEdits{}, Kept: []api.KeptEdits{}, IsDryRun: options.IsDryRun,
-		Freshness: newFreshness(time.Now(), false), RemoteName: s.workingCopy.Remote,
+		Freshness: newFreshness(time.Now(), false),
 	}
 	paths, isOneFile, err := s.parseRetractSelection(options)
 	if err != nil {
@@ -77,9 +76,39 @@ func (s *Session) Retract(ctx context.Context, options RetractOptions) (RetractR
 		}
 		return result, refuse(api.CodeNotFound, explain.FormatName(paths[0])+" has no edit to retract.")
 	}
+	addedNotice := s.describeAddedFiles(ctx, chain)
 	chain, err = s.retractFile(ctx, chain, paths[0], options)
 	result.Chain, result.Voided = &chain, append(result.Voided, chain.Voided...)
+	if err == nil {
+		s.notifyInfo(addedNotice...)
+	}
 	return result, err
+}
+
+// describeAddedFiles offers the retract of the files that were added with the head of chain, if that is a delete
+// and no move. The offer is optional, so a failure gives no lines.
+func (s *Session) describeAddedFiles(ctx context.Context, chain api.Chain) []string {
+	var head api.Link
+	for _, link := range chain.Links {
+		if !link.Void {
+			head = link
+		}
+	}
+	if head.Revision == "" || head.Content != "" || head.Move != nil || chain.Base == nil {
+		return nil
+	}
+	// The server describes a head to a base revision that lacks it.
+	statuses, _, err := s.checkFiles(ctx, api.Branch{Name: head.Branch}, chain.Base.Revision, []string{chain.Path})
+	if err != nil || statuses[0].Head == nil || len(statuses[0].Head.Added) == 0 {
+		return nil
+	}
+	added := statuses[0].Head.Added
+	command := explain.FormatRetractCommand(explain.RetractCommand{Branch: head.Branch, Paths: added})
+	return []string{
+		"The commit that deleted " + explain.FormatName(chain.Path) + " also added " + describePaths(added) +
+			", which is not retracted.",
+		"If that was a rename, void the new file too:  " + command,
+	}
 }
 
 // parseRetractSelection returns the paths from the root, and whether options may name one file and nothing else.

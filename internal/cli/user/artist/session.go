@@ -161,9 +161,9 @@ func formatID(id oid.ID) string {
 	return id.String()
 }
 
-// parseSelectors resolves path arguments.
-func (s *Session) parseSelectors(arguments []string) ([]workcopy.Selector, error) {
-	selectors, err := s.workingCopy.ParseSelectors(arguments, s.base)
+// parseSelectors resolves path arguments, in the working copy, its base revision and otherCommits.
+func (s *Session) parseSelectors(arguments []string, otherCommits ...oid.ID) ([]workcopy.Selector, error) {
+	selectors, err := s.workingCopy.ParseSelectors(arguments, append([]oid.ID{s.base}, otherCommits...)...)
 	if pathError, ok := errors.AsType[*workcopy.PathError](err); ok {
 		return nil, refuse(CodeUsage, pathError.Error()+".")
 	}

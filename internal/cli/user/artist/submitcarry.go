@@ -36,23 +36,17 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 		isSelected := isNamed(local.Files[key].Path) || (len(selectors) == 0 && local.isHeld[key])
 		return local.IsEdited[key] || (options.Land && isSelected)
 	}
-	result.isPublished, err = s.findNeededFiles(ctx, local, isSubmitted)
-	if err != nil {
-		return result, err
-	}
+	result.isPublished = local.FindNeeded(isSubmitted)
 	result.commit, err = local.Remove(ctx, result.isPublished, s.newResolver(ctx, local.branch.Scope))
 	if err != nil {
 		return result, err
 	}
 	isPending := func(key filekey.Key) bool { return local.isInUse(key) && !result.isPublished[key] }
-	result.isWithheld, err = s.findNeededFiles(ctx, local, isPending)
-	if err != nil {
-		return result, err
-	}
+	result.isWithheld = local.FindNeeded(isPending)
 	for key := range result.isPublished {
 		delete(result.isWithheld, key)
 	}
-	return result, s.refuseHiddenMove(ctx, result)
+	return result, nil
 }
 
 // isOmitted reports a carried file that the submit does not publish.

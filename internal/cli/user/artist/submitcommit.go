@@ -61,8 +61,7 @@ func (s *Session) refuseHalfMove(
 	if len(selected) == 0 || !slices.ContainsFunc(changes, isOmitted) {
 		return nil
 	}
-	selectedPaths := selected.listPaths()
-	if err := s.addMoveHalves(ctx, selected, true); err != nil {
+	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
 	omitted := slices.DeleteFunc(selected.listPaths(), isSelected)
@@ -77,9 +76,8 @@ func (s *Session) refuseHalfMove(
 		command += " --land"
 	}
 	return refuse(CodeLocalEdits,
-		"These paths have half of what looks like a move, without "+describePaths(omitted)+". Nothing was committed.",
-		"Submit both halves:  "+command+" "+explain.QuotePaths(slices.Concat(options.Paths, omitted)...),
-		"If it is no move, commit "+describePaths(selectedPaths)+" with Git, and submit without -m.")
+		"These paths have half of a move, without "+describePaths(omitted)+". Nothing was committed.",
+		"Submit both halves:  "+command+" "+explain.QuotePaths(slices.Concat(options.Paths, omitted)...))
 }
 
 // stageSubmodules stages the selected submodules that the user has updated.

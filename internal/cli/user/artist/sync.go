@@ -6,10 +6,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
@@ -22,6 +20,8 @@ type lockJob struct {
 	options LockOptions
 	request api.LockRequest
 	result  *LockResult
+	// hasOnlyFiles reports that options names no directory or glob.
+	hasOnlyFiles bool
 	// behind are the files that the latest attempt was refused, because their heads are missing.
 	behind []*api.Refusal
 	// carriedScope is set once the command may have made a carry.
@@ -77,7 +77,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	}
 	tip = cmp.Or(tip, s.workingCopy.SharedBase)
 	paths := local.listRetakenPaths(job)
-	plan, err := s.planCarry(ctx, branch, tip, paths)
+	plan, err := s.planCompleteCarry(ctx, branch, tip, paths)
 	if err != nil {
 		return err
 	}
@@ -85,10 +85,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 		return err
 	}
 	// The new carry takes the unedited files again, as far as they are still needed.
-	isKept, err := s.findNeededFiles(ctx, local, local.isEdited)
-	if err != nil {
-		return err
-	}
+	isKept := local.FindNeeded(local.isEdited)
 	ownCommits, err := local.Remove(ctx, isKept, s.newResolver(ctx, branch.Scope))
 	if err != nil {
 		return err
@@ -98,7 +95,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	if isObstructed(err) && tip != s.workingCopy.SharedBase {
 		// Other local changes prevent the pull, so the carry starts from what the working copy has.
 		var partial carryPlan
-		partial, err = s.planCarry(ctx, branch, s.workingCopy.SharedBase, paths)
+		partial, err = s.planCompleteCarry(ctx, branch, s.workingCopy.SharedBase, paths)
 		if err != nil {
 			return err
 		}
@@ -109,6 +106,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 		return s.explainBlockedSync(ctx, plan.explainConflict(err), job.options)
 	}
 	s.notifyInfo(plan.describeTaken(local.Files)...)
+	s.notifyInfo(plan.describeMergeableReferences()...)
 	return nil
 }
 
@@ -177,7 +175,7 @@ func (s *Session) applyCarry(ctx context.Context, branch api.Branch, plan carryP
 		isConflicted := workcopy.MatchFiles(conflict.Paths)
 		var remaining []carry.File
 		for _, file := range files {
-			if file.IsMergeable && strings.HasSuffix(file.Path, chain.SidecarSuffix) && isConflicted(file.Path) {
+			if file.IsMergeable && file.Revision != "" && isConflicted(file.Path) {
 				conflicts = append(conflicts, file)
 			} else {
 				remaining = append(remaining, file)

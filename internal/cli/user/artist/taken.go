@@ -33,10 +33,7 @@ func (s *Session) listTakenFiles(ctx context.Context, status StatusResult, argum
 			return nil, err
 		}
 	}
-	isPublished, err := s.findNeededFiles(ctx, local, local.isEdited)
-	if err != nil && !isOffline(err) {
-		return nil, err
-	}
+	isPublished := local.FindNeeded(local.isEdited)
 	filter, err := s.parseFilter(arguments)
 	taken := []TakenFile{}
 	for _, file := range local.ListFiles(func(filekey.Key) bool { return true }) {

@@ -61,6 +61,9 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	if err != nil {
 		return result, err
 	}
+	if err := s.recommitResetCarry(ctx); err != nil {
+		return result, err
+	}
 	edits, err := s.findLockedEdits(ctx, locks)
 	if err != nil {
 		return result, err

@@ -59,6 +59,8 @@ type File struct {
 	IsMergeable bool
 	// IsOnBranch reports an edit that the user's branch already has on the server.
 	IsOnBranch bool
+	// Needs are the carried files that are published whenever this one is.
+	Needs []filekey.Key
 	// LocalBranch is the branch for which the carry was made. Create sets it.
 	LocalBranch string
 }
@@ -165,5 +167,6 @@ func (s Store) readRecord(recordID string) ([]File, error) {
 	if err := json.Unmarshal(encoded, &files); err != nil {
 		return nil, fmt.Errorf("%s is corrupt; delete it: %w", path, err)
 	}
+	addMissingNeeds(files)
 	return files, nil
 }

@@ -31,13 +31,17 @@ type History struct {
 	commits []oid.ID
 	// filesByCommit has an entry for each carry commit, even if a rebase has left it no file.
 	filesByCommit map[oid.ID][]File
+	// amended are the files of carry commits that have another version there than their record.
+	amended []filekey.Key
+	// needs has the File.Needs of all carry commits, also for a file that one no longer carries.
+	needs map[filekey.Key][]filekey.Key
 }
 
 // ReadHistory returns the history of tip. base is its newest ancestor on a shared branch.
 func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, error) {
 	history := &History{
 		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
-		store: s, filesByCommit: map[oid.ID][]File{},
+		store: s, filesByCommit: map[oid.ID][]File{}, needs: map[filekey.Key][]filekey.Key{},
 	}
 	var err error
 	history.commits, err = s.listCandidates(ctx, tip, base)
@@ -137,9 +141,14 @@ func (h *History) addCarry(id oid.ID) error {
 	}
 	h.filesByCommit[id] = nil
 	for _, file := range recorded {
+		h.needs[file.GetKey()] = append(h.needs[file.GetKey()], file.Needs...)
 		versions, err := h.store.workingCopy.LookUpVersions(file.Path, id, commit.Parents[0])
 		if err != nil {
 			return err
+		}
+		// An edit that was amended into the commit needs what the carried version did.
+		if versions[0].ID != file.ID && versions[0].ID != versions[1].ID {
+			h.amended = append(h.amended, file.GetKey())
 		}
 		// The carry of a revert changes no bytes. Any other that changes none was rebased onto its edit.
 		hasLanded := versions[1].ID == file.ID && file.PreviousID != file.ID

@@ -140,6 +140,12 @@ func (c *Copy) HadContent(ctx context.Context, base, tip oid.ID, path string, co
 	return false, nil
 }
 
+// FindLastChange returns the commit from which tip has its version of path, or zero if its history never had path.
+func (c *Copy) FindLastChange(ctx context.Context, tip oid.ID, path string) (oid.ID, error) {
+	commits, err := readIDs(ctx, c.Git, "rev-list", "--max-count=1", tip.String(), "--", ":(literal)"+path)
+	return getFirst(commits), err
+}
+
 // ListUnpushedPaths returns the paths that the unpushed commits of a local
 // branch change, or nothing if there is no such branch.
 func (c *Copy) ListUnpushedPaths(ctx context.Context, branch string) ([]string, error) {
@@ -219,21 +225,6 @@ func (c *Copy) TrimBranchPrefix(name string) string {
 		}
 	}
 	return name
-}
-
-// DiffUnpushed returns the changes of each unpushed ancestor of tip that has one parent, oldest first.
-func (c *Copy) DiffUnpushed(ctx context.Context, tip oid.ID) ([][]Difference, error) {
-	commits, err := c.ListUnpushed(ctx, tip, "--min-parents=1", "--max-parents=1")
-	if err != nil {
-		return nil, err
-	}
-	changes := make([][]Difference, len(commits))
-	for index, commit := range commits {
-		if changes[index], err = c.DiffWithParent(ctx, commit); err != nil {
-			return nil, err
-		}
-	}
-	return changes, nil
 }
 
 // ListEditedPaths returns the paths that the commits on the first-parent line from base to tip

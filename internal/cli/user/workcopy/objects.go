@@ -3,6 +3,7 @@ package workcopy
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,7 +14,6 @@ import (
 	"sync"
 
 	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -46,39 +46,61 @@ func (r *objectReader) start(git gitcli.Runner) error {
 	return nil
 }
 
-func (r *objectReader) read(git gitcli.Runner, id oid.ID, expectedType object.Type) ([]byte, error) {
+func (r *objectReader) read(git gitcli.Runner, id oid.ID, expectedType object.Type) (content []byte, err error) {
+	err = r.stream(git, id, expectedType, func(reader io.Reader, size int64) error {
+		content = make([]byte, size)
+		_, err := io.ReadFull(reader, content)
+		return err
+	})
+	return content, err
+}
+
+// stream passes an object to consume, which need not read all of it.
+func (r *objectReader) stream(
+	git gitcli.Runner, id oid.ID, expectedType object.Type, consume func(content io.Reader, size int64) error,
+) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.command == nil {
 		if err := r.start(git); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if _, err := fmt.Fprintln(r.requests, id); err != nil {
-		return nil, fmt.Errorf("request %s %s: %w", expectedType, id, err)
+		return fmt.Errorf("request %s %s: %w", expectedType, id, err)
 	}
 	header, err := r.responses.ReadString('\n')
 	if err != nil {
-		return nil, fmt.Errorf("read %s %s: %w", expectedType, id, err)
+		// A failed download ends the process in a partial clone.
+		r.stop()
+		return fmt.Errorf("read %s %s: %w", expectedType, id, err)
 	}
 	var name, actualType string
-	var size int
+	var size int64
 	if _, err := fmt.Sscan(header, &name, &actualType, &size); err != nil {
-		return nil, fmt.Errorf("%s %s is not in the clone", expectedType, id)
+		return fmt.Errorf("%s %s is not in the clone", expectedType, id)
 	}
-	content := make([]byte, size+len("\n"))
-	if _, err := io.ReadFull(r.responses, content); err != nil {
-		return nil, fmt.Errorf("read %s %s: %w", expectedType, id, err)
+	content := &io.LimitedReader{R: r.responses, N: size}
+	if actualType == expectedType.String() {
+		err = consume(content, size)
+	} else {
+		err = fmt.Errorf("the object is a %s", actualType)
 	}
-	if actualType != expectedType.String() {
-		return nil, fmt.Errorf("object %s is a %s; expected a %s", id, actualType, expectedType)
+	_, discardError := r.responses.Discard(int(content.N) + len("\n"))
+	if err != nil || discardError != nil {
+		return fmt.Errorf("read %s %s: %w", expectedType, id, errors.Join(err, discardError))
 	}
-	return content[:size], nil
+	return nil
 }
 
 func (r *objectReader) close() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.stop()
+}
+
+// stop ends the process, if there is one. The caller holds mutex.
+func (r *objectReader) stop() {
 	if r.command != nil {
 		// Every reply was checked when it was read, so the exit status adds nothing.
 		_ = r.requests.Close()
@@ -101,28 +123,6 @@ func (c *Copy) ReadCommit(id oid.ID) (*object.Commit, error) {
 		c.objects.commits.Store(id, commit)
 	}
 	return commit, err
-}
-
-// ReadSmallFile returns the content that a checkout of file would write, or nil
-// if that has more than maxSize bytes.
-func (c *Copy) ReadSmallFile(ctx context.Context, file File, maxSize int64) ([]byte, error) {
-	sizeText, err := c.Git.Read(ctx, "cat-file", "-s", file.ID.String())
-	if size, _ := strconv.ParseInt(sizeText, 10, 64); err != nil || size > maxSize {
-		return nil, err
-	}
-	content, err := c.objects.read(c.Git, file.ID, object.TypeBlob)
-	if err != nil {
-		return nil, err
-	}
-	pointer, isPointer := lfspointer.Parse(content)
-	if !isPointer {
-		return content, nil
-	}
-	if pointer.Size > maxSize {
-		return nil, nil
-	}
-	smudged, _, err := c.Git.Capture(ctx, "cat-file", "--filters", "--path="+file.Path, file.ID.String())
-	return []byte(smudged), err
 }
 
 // writeObjects stores objects of one type with one process and returns their ids.

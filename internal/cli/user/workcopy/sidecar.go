@@ -25,6 +25,16 @@ func (c *Copy) ListSidecars(commit oid.ID, ownerPath string) ([]File, error) {
 	return sidecars, nil
 }
 
+// HasSidecarOwner reports whether filePath is the sidecar of a file or directory of commit.
+func (c *Copy) HasSidecarOwner(commit oid.ID, filePath string) (bool, error) {
+	ownerKey, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(filePath))
+	if !isSidecar {
+		return false, nil
+	}
+	owner, err := c.findEntry(commit, string(ownerKey))
+	return !owner.IsAbsent(), err
+}
+
 // indexSidecars maps the key of a name to the indexes of its sidecars in entries.
 func indexSidecars(entries []object.TreeEntry) map[filekey.Key][]int {
 	indexes := map[filekey.Key][]int{}

@@ -85,6 +85,31 @@ func (c *Copy) MakeWritable(path string) (bool, error) {
 	return true, os.Chmod(c.GetAbsolutePath(path), info.Mode()|ownerWrite)
 }
 
+// WriteFiles gives the index and the working tree the entries of files, and makes them writable.
+func (c *Copy) WriteFiles(ctx context.Context, files []File) error {
+	tree, err := c.GetTreeID(c.Head)
+	if err != nil {
+		return err
+	}
+	tree, err = c.ReplaceFiles(ctx, tree, files)
+	if err != nil {
+		return err
+	}
+	paths := make([]string, len(files))
+	for index, file := range files {
+		paths[index] = file.Path
+	}
+	if err := c.RestoreFiles(ctx, tree, paths); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if _, err := c.MakeWritable(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // FindUnmergeable returns the paths that the local attributes mark as
 // unmergeable. Only the server's decision is authoritative.
 func (c *Copy) FindUnmergeable(ctx context.Context, paths []string) (map[string]bool, error) {

@@ -1,0 +1,58 @@
+package artist
+
+import (
+	"context"
+	"errors"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+// recommitResetCarry commits again the part of this branch's carry that "git reset" has turned into uncommitted
+// changes and that no edit needs. Otherwise those files would pass for the user's edits.
+func (s *Session) recommitResetCarry(ctx context.Context) error {
+	private, store := s.workingCopy.ReadPrivateBranch(), carry.NewStore(s.workingCopy)
+	isOnBranch := private.LocalBranch == s.workingCopy.Branch && s.workingCopy.GetOperationInProgress() == ""
+	if private.Tip.IsZero() || private.Tip == s.base || !isOnBranch {
+		return nil
+	}
+	if missing, err := s.workingCopy.ListMissingCommits(ctx, private.Tip); err != nil || len(missing) > 0 {
+		return err
+	}
+	history, err := store.ReadHistory(ctx, private.Tip, private.Parent)
+	if err != nil {
+		return err
+	}
+	files := history.ListFiles(func(filekey.Key) bool { return true })
+	working, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(files, getCarriedPath), false)
+	if err != nil {
+		return err
+	}
+	isEdited, isReset := map[filekey.Key]bool{}, map[filekey.Key]bool{}
+	for index, file := range files {
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, file.Path)
+		if err != nil {
+			return err
+		}
+		content := working[index].ID
+		isEdited[file.GetKey()] = content != file.ID && content != file.PreviousID
+		isReset[file.GetKey()] = content == file.ID && content != committed.ID && committed.ID == file.PreviousID
+	}
+	isNeeded := history.FindNeeded(func(key filekey.Key) bool { return isEdited[key] })
+	files = history.ListFiles(func(key filekey.Key) bool { return isReset[key] && !isNeeded[key] })
+	if len(files) == 0 {
+		return nil
+	}
+	commit, err := store.Create(ctx, s.workingCopy.Head, files)
+	if err != nil {
+		return err
+	}
+	err = s.moveBranch(ctx, commit)
+	if _, isBlocked := errors.AsType[*workcopy.BlockedError](err); isBlocked {
+		return nil
+	}
+	return err
+}
+
+func getCarriedPath(file carry.File) string { return file.Path }

@@ -1,0 +1,314 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// gitFatalExitCode is what Git exits with after a fetch of an unknown revision.
+const gitFatalExitCode = 128
+
+// RestoreOptions are the arguments of Restore.
+type RestoreOptions struct {
+	// Revision is a commit of the clone or of the server, or a branch of the server.
+	Revision string
+	// Paths name assets, each by its path at Revision or by its current one.
+	Paths []string
+	// Overwrite allows a version to replace edits that it does not descend from.
+	Overwrite bool
+}
+
+// RestoreResult is the result of Restore.
+type RestoreResult struct {
+	Revision string         `json:"revision"`
+	Files    []RestoredFile `json:"files"`
+	Locks    []api.Lock     `json:"locks"`
+}
+
+// RestoredFile is a file that Restore has given another version.
+type RestoredFile struct {
+	Path string `json:"path"`
+	// SourcePath is the file's path at the restored revision.
+	SourcePath string `json:"source_path"`
+	IsDeleted  bool   `json:"is_deleted,omitempty"`
+	// Replaced are the edits that the version lacks, oldest first.
+	Replaced []api.Link `json:"replaced,omitempty"`
+}
+
+// Restore locks assets at their current paths, and gives them and their sidecars the versions of a revision, as
+// uncommitted changes. It changes no file unless it can change all.
+func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreResult, error) {
+	result := RestoreResult{Files: []RestoredFile{}, Locks: []api.Lock{}}
+	if err := s.requireBranch(ctx, explain.FormatRestoreCommand(options.Revision, options.Paths...)); err != nil {
+		return result, err
+	}
+	if _, err := s.connect(ctx); err != nil {
+		return result, err
+	}
+	branch, _, err := s.findBranch(ctx)
+	if err != nil {
+		return result, err
+	}
+	tracer := assetTracer{session: s, scope: branch.Scope}
+	tracer.revision, err = s.resolveRestoredRevision(ctx, options.Revision)
+	if err != nil {
+		return result, err
+	}
+	result.Revision = tracer.revision.String()
+	paths, err := s.parseRestoredPaths(options.Paths, tracer.revision)
+	if err != nil {
+		return result, err
+	}
+	// Only the lock stops the chains from growing, so the plan is repeated until it is made under the lock.
+	var lockedPaths []string
+	for range maxAttempts {
+		plan, err := s.planRestore(ctx, tracer, paths, options)
+		if err != nil {
+			return result, err
+		}
+		if slices.Equal(plan.listPaths(), lockedPaths) {
+			result.Files, err = s.applyRestore(ctx, tracer.revision, plan, options.Overwrite)
+			return result, err
+		}
+		lockedPaths = plan.listPaths()
+		lockOptions := LockOptions{
+			Paths: mapSlice(lockedPaths, s.workingCopy.GetRelativePath), Sync: true, isForRestore: true,
+		}
+		locked, err := s.Lock(ctx, lockOptions)
+		if err != nil {
+			return result, err
+		}
+		result.Locks = locked.Locks
+	}
+	return result, refuse(api.CodeConflict, "The files kept moving. Nothing was restored. Run the command again.")
+}
+
+func (s *Session) resolveRestoredRevision(ctx context.Context, name string) (oid.ID, error) {
+	notFound := refuse(CodeUsage,
+		explain.FormatName(name)+" is no revision or branch. git causal log lists the revisions of a file.")
+	if id, err := oid.Parse(name); err == nil {
+		_, err := s.fetchRevisions(ctx, []api.Link{{Revision: id.String()}})
+		if gitcli.HasExitCode(err, gitFatalExitCode) {
+			return oid.Zero, notFound
+		}
+		if err != nil {
+			return oid.Zero, err
+		}
+	}
+	revision, err := s.workingCopy.ResolveCommit(ctx, name)
+	if err != nil || !revision.IsZero() {
+		return revision, err
+	}
+	branch, _, err := s.server.GetBranch(ctx, s.workingCopy.TrimBranchPrefix(name))
+	code := api.GetCode(err)
+	if code == api.CodeUnknownBranch || code == api.CodeInvalid || (err == nil && branch.Tip == "") {
+		return oid.Zero, notFound
+	}
+	if err != nil {
+		return oid.Zero, err
+	}
+	return s.fetchBranch(ctx, branch)
+}
+
+// parseRestoredPaths omits the sidecars of the other paths.
+func (s *Session) parseRestoredPaths(arguments []string, revision oid.ID) ([]string, error) {
+	selectors, err := s.parseSelectors(arguments, revision)
+	if err != nil {
+		return nil, err
+	}
+	paths := mapSlice(selectors, func(selector workcopy.Selector) string { return selector.Path })
+	for index, selector := range selectors {
+		if !selector.IsSingleFile() {
+			return nil, refuse(CodeUsage, explain.FormatName(arguments[index])+" is not one file. Name each file.")
+		}
+	}
+	isNamed := workcopy.MatchFiles(slices.Clone(paths))
+	return slices.DeleteFunc(paths, func(filePath string) bool {
+		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(filePath))
+		return isSidecar && isNamed(string(owner))
+	}), nil
+}
+
+// restorePlan has one trace for each unmergeable file that a restore writes, sidecars included.
+type restorePlan []assetTrace
+
+func (p restorePlan) listPaths() []string {
+	return mapSlice(p, func(trace assetTrace) string { return trace.path })
+}
+
+// planRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite.
+func (s *Session) planRestore(
+	ctx context.Context, tracer assetTracer, paths []string, options RestoreOptions,
+) (restorePlan, error) {
+	var plan restorePlan
+	planned := localFiles{}
+	for index, namedCount := 0, len(paths); index < len(paths); index++ {
+		trace, err := tracer.traceAsset(ctx, paths[index])
+		if api.GetCode(err) == api.CodeMergeable && index >= namedCount {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if planned.hasPath(trace.path) {
+			continue
+		}
+		planned.add(trace.path)
+		plan = append(plan, trace)
+		sidecars, err := s.workingCopy.ListSidecars(tracer.revision, trace.version.Path)
+		if err != nil {
+			return nil, err
+		}
+		paths = append(slices.Clip(paths), mapSlice(sidecars, func(file workcopy.File) string { return file.Path })...)
+	}
+	if _, _, err := s.listRestoredFiles(ctx, tracer.revision, plan, options.Overwrite); err != nil {
+		return nil, err
+	}
+	if options.Overwrite {
+		return plan, nil
+	}
+	return plan, refuseReplacedVersions(plan, options)
+}
+
+// refuseReplacedVersions names the latest edit that plan replaces, and counts the others.
+func refuseReplacedVersions(plan restorePlan, options RestoreOptions) error {
+	var paths, authors []string
+	var latest *api.Link
+	for _, trace := range plan {
+		if links := trace.listReplacedLinks(); len(links) > 0 || trace.replacesLocalEdit {
+			paths = append(paths, trace.path)
+			for index, link := range links {
+				latest, authors = &links[index], append(authors, cmp.Or(link.Author, "an earlier author"))
+			}
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	lines := []string{"That version of " + describePaths(paths) + " lacks your unpushed edit. Nothing was restored."}
+	if latest != nil {
+		editCount := english.Plural(len(authors), "later edit", "")
+		authors = slices.Compact(slices.Sorted(slices.Values(authors)))
+		lines = []string{
+			"That version of " + describePaths(paths) + " lacks " + editCount + " by " + explain.FormatList(authors) +
+				". Nothing was restored.",
+			explain.DescribeLink(latest),
+		}
+	}
+	command := explain.FormatRestoreCommand(options.Revision, options.Paths...) + " --overwrite"
+	refusal := refuse(api.CodeDiscardsEdit, append(lines, "To discard that work, and replace it:  "+command)...)
+	refusal.Path, refusal.MissingLink = paths[0], latest
+	return refusal
+}
+
+// listRestoredFiles returns the entries that plan writes, and the mergeable sidecars that keep their content because
+// they conflict. It refuses if one of the files has another uncommitted change.
+func (s *Session) listRestoredFiles(
+	ctx context.Context, revision oid.ID, plan restorePlan, overwrites bool,
+) (files []workcopy.File, conflicts []string, err error) {
+	isUnmergeable := workcopy.MatchFiles(plan.listPaths())
+	for _, trace := range plan {
+		files = append(files, workcopy.File{Path: trace.path, Mode: trace.version.Mode, ID: trace.version.ID})
+		sidecars, err := s.workingCopy.ListSidecars(revision, trace.version.Path)
+		if trace.version.IsAbsent() {
+			sidecars, err = s.workingCopy.ListSidecars(s.workingCopy.Head, trace.path)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, sidecar := range sidecars {
+			sidecar.Path = trace.path + path.Ext(sidecar.Path)
+			isMerged := true
+			switch {
+			case trace.version.IsAbsent():
+				sidecar = workcopy.File{Path: sidecar.Path}
+			case isUnmergeable(sidecar.Path):
+				continue
+			case !overwrites:
+				sidecar, isMerged, err = s.mergeRestoredSidecar(ctx, trace, sidecar)
+			}
+			if err != nil {
+				return nil, nil, err
+			}
+			files = append(files, sidecar)
+			if !isMerged {
+				conflicts = append(conflicts, sidecar.Path)
+			}
+		}
+	}
+	return files, conflicts, s.refuseUncommitted(ctx, files)
+}
+
+// mergeRestoredSidecar applies the changes that theirs has since the origin to the current sidecar at its path.
+func (s *Session) mergeRestoredSidecar(
+	ctx context.Context, trace assetTrace, theirs workcopy.File,
+) (_ workcopy.File, isMerged bool, _ error) {
+	ours, err := s.workingCopy.LookUpFile(s.workingCopy.Head, theirs.Path)
+	if err != nil || ours.IsAbsent() {
+		return theirs, true, err
+	}
+	ancestor, err := s.workingCopy.LookUpFile(trace.originCommit, trace.originPath+path.Ext(theirs.Path))
+	if err != nil {
+		return theirs, false, err
+	}
+	return s.workingCopy.MergeFile(ctx, ancestor.ID, ours, theirs)
+}
+
+// refuseUncommitted refuses if the working tree has a change that writing files would lose.
+func (s *Session) refuseUncommitted(ctx context.Context, files []workcopy.File) error {
+	changes := localFiles{}
+	if err := changes.addUncommitted(ctx, s.workingCopy); err != nil {
+		return err
+	}
+	var blocked workcopy.BlockedError
+	for _, file := range files {
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, file.Path)
+		if err != nil {
+			return err
+		}
+		// An ignored file is in no list of changes.
+		if !changes.hasPath(file.Path) && !committed.IsAbsent() {
+			continue
+		}
+		content, err := s.workingCopy.HashWorkingFile(ctx, file.Path)
+		if err != nil {
+			return err
+		}
+		if content != file.ID && content != committed.ID {
+			blocked.Paths = append(blocked.Paths, file.Path)
+		}
+	}
+	if len(blocked.Paths) == 0 {
+		return nil
+	}
+	return explainObstruction(&blocked)
+}
+
+func (s *Session) applyRestore(
+	ctx context.Context, revision oid.ID, plan restorePlan, overwrites bool,
+) ([]RestoredFile, error) {
+	files, conflicts, err := s.listRestoredFiles(ctx, revision, plan, overwrites)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.workingCopy.WriteFiles(ctx, files); err != nil {
+		return nil, err
+	}
+	if len(conflicts) > 0 {
+		s.notifyInfo("Not restored, because it conflicts with later changes: " + describePaths(conflicts))
+	}
+	return mapSlice(plan, func(trace assetTrace) RestoredFile {
+		return RestoredFile{trace.path, trace.version.Path, trace.version.IsAbsent(), trace.listReplacedLinks()}
+	}), nil
+}

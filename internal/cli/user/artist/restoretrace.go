@@ -1,0 +1,279 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// maxTracedSteps bounds the versions and moves of one asset that a restore follows in one direction.
+const maxTracedSteps = 1000
+
+// assetTrace relates one version of an asset to what its scope has now.
+type assetTrace struct {
+	// version is the asset at the restored revision. It is absent if that revision has deleted it.
+	version workcopy.File
+	// originCommit is the nearest ancestor of that revision which is on a chain. It has the asset
+	// at originPath, and is at originIndex there, which is api.OffChain if there is no such ancestor.
+	originCommit oid.ID
+	originPath   string
+	originIndex  int
+	// isAncestor has the contents from version back to the origin.
+	isAncestor map[oid.ID]bool
+
+	// path is where the asset is now.
+	path string
+	// replaced are the links after the origin that change the asset's content, oldest first.
+	replaced []api.Link
+	// replacesLocalEdit reports an unpushed edit that version does not descend from.
+	replacesLocalEdit bool
+}
+
+// listReplacedLinks returns nothing if the later links end in the content of the version.
+func (a assetTrace) listReplacedLinks() []api.Link {
+	if count := len(a.replaced); count > 0 && a.replaced[count-1].Content == formatID(a.version.ID) {
+		return nil
+	}
+	return a.replaced
+}
+
+// assetTracer follows assets through moves: those of chains as the server has stored them, and those of other
+// commits as the detector finds them.
+type assetTracer struct {
+	session  *Session
+	scope    string
+	revision oid.ID
+}
+
+// traceAsset accepts the path that the asset has at the revision, or had before, or has now.
+func (t assetTracer) traceAsset(ctx context.Context, filePath string) (assetTrace, error) {
+	trace := assetTrace{isAncestor: map[oid.ID]bool{}}
+	var err error
+	trace.version, err = t.findVersion(ctx, filePath)
+	if err != nil {
+		return trace, err
+	}
+	if err := t.findOrigin(ctx, &trace); err != nil {
+		return trace, err
+	}
+	if err := t.followLinks(ctx, &trace); err != nil {
+		return trace, err
+	}
+	return trace, t.followLocalChanges(ctx, &trace)
+}
+
+func (t assetTracer) findVersion(ctx context.Context, filePath string) (workcopy.File, error) {
+	for candidate, stepCount := filePath, 0; candidate != "" && stepCount < maxTracedSteps; stepCount++ {
+		version, lastChange, err := t.followCommits(ctx, t.revision, candidate)
+		if err != nil || !lastChange.IsZero() {
+			return version, err
+		}
+		// The revision never had this path, so it may precede a move to it.
+		chain, _, err := t.session.fetchChain(ctx, t.scope, candidate)
+		if err != nil {
+			return workcopy.File{}, err
+		}
+		candidate = ""
+		for _, link := range chain.Links {
+			if candidate == "" && !link.Void && link.Move != nil && len(link.Move.From) > 0 {
+				candidate = choosePath(link.Move.From, link.Path)
+			}
+		}
+	}
+	return workcopy.File{}, refuse(CodeUsage,
+		"Revision "+t.revision.String()+" has no version of "+explain.FormatName(filePath)+".",
+		"List its versions:  git causal log "+explain.QuotePaths(filePath))
+}
+
+// followCommits returns the file that tip has of the asset which was last at filePath in its history, and the
+// last commit that changed that file. The commit is zero if the history never had filePath.
+func (t assetTracer) followCommits(ctx context.Context, tip oid.ID, filePath string) (workcopy.File, oid.ID, error) {
+	workingCopy, isVisited := t.session.workingCopy, map[oid.ID]bool{oid.Zero: true}
+	for {
+		file, err := workingCopy.LookUpFile(tip, filePath)
+		if err != nil {
+			return file, oid.Zero, err
+		}
+		lastChange, err := workingCopy.FindLastChange(ctx, tip, file.Path)
+		if err != nil || isVisited[lastChange] || t.hasAsset(ctx, file) {
+			return file, lastChange, err
+		}
+		destination, err := t.session.findMovedPath(ctx, lastChange, file.Path, true)
+		if err != nil || destination == "" {
+			return file, lastChange, err
+		}
+		filePath, isVisited[lastChange] = destination, true
+	}
+}
+
+// hasAsset reports a file that exists and is no redirector.
+func (t assetTracer) hasAsset(ctx context.Context, file workcopy.File) bool {
+	if file.IsAbsent() || !evidence.CanBeRedirector(file.Path) {
+		return !file.IsAbsent()
+	}
+	target, _ := localEvidence{ctx: ctx, workingCopy: t.session.workingCopy}.ReadRedirectorTarget(file.ID)
+	return target == ""
+}
+
+// findPosition refuses a mergeable file.
+func (t assetTracer) findPosition(ctx context.Context, commit oid.ID, filePath string) (api.FilePositions, error) {
+	query := positionQuery{scope: t.scope, paths: []string{filePath}, commits: []oid.ID{commit}}
+	files, err := t.session.findPositions(ctx, query)
+	if err != nil {
+		return api.FilePositions{}, err
+	}
+	if files[0].IsMergeable {
+		return files[0], refuse(api.CodeMergeable, explain.FormatName(filePath)+" is mergeable, so it has no chain.",
+			"Compare the versions:  git diff HEAD "+t.revision.String()+" -- "+explain.QuotePathspecs(filePath))
+	}
+	return files[0], nil
+}
+
+// findOrigin steps back through unpushed, retracted and rescued versions.
+func (t assetTracer) findOrigin(ctx context.Context, trace *assetTrace) error {
+	workingCopy := t.session.workingCopy
+	trace.originCommit, trace.originPath, trace.originIndex = t.revision, trace.version.Path, api.OffChain
+	for stepCount := range maxTracedSteps {
+		file, err := workingCopy.LookUpFile(trace.originCommit, trace.originPath)
+		if err != nil {
+			return err
+		}
+		trace.isAncestor[file.ID] = true
+		positions, err := t.findPosition(ctx, trace.originCommit, trace.originPath)
+		if err != nil {
+			return err
+		}
+		position := positions.Positions[0]
+		// A delete that is no link has the content of a link 0 from before the file's creation.
+		isUnrecordedDelete := stepCount == 0 && file.IsAbsent() && position.Index == 0
+		if position.Index != api.OffChain && !position.IsEdit && !position.IsVoid && !isUnrecordedDelete {
+			trace.originIndex = position.Index
+			return nil
+		}
+		isShared, err := workingCopy.IsAncestor(ctx, trace.originCommit, workingCopy.SharedBase)
+		if err != nil || (isShared && !position.IsVoid) {
+			return err // The version is older than the chain.
+		}
+		if hasParent, err := t.stepBack(ctx, trace, file.Path); err != nil || !hasParent {
+			return err
+		}
+	}
+	return nil
+}
+
+// stepBack moves the origin to the commit before the last change of filePath.
+func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath string) (hasParent bool, err error) {
+	lastChange, err := t.session.workingCopy.FindLastChange(ctx, trace.originCommit, filePath)
+	if err != nil || lastChange.IsZero() {
+		return false, err
+	}
+	commit, err := t.session.workingCopy.ReadCommit(lastChange)
+	if err != nil || len(commit.Parents) == 0 {
+		return false, err
+	}
+	source, err := t.session.findMovedPath(ctx, lastChange, filePath, false)
+	trace.originCommit, trace.originPath = commit.Parents[0], cmp.Or(source, filePath)
+	return true, err
+}
+
+// followLinks visits the live links of the asset after the origin.
+func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace) error {
+	origin, err := t.session.workingCopy.LookUpFile(trace.originCommit, trace.originPath)
+	if err != nil {
+		return err
+	}
+	trace.path = trace.originPath
+	content, moveRevision := formatID(origin.ID), ""
+	for range maxTracedSteps {
+		chain, _, err := t.session.fetchChain(ctx, t.scope, trace.path)
+		if err != nil {
+			return err
+		}
+		links := slices.DeleteFunc(chain.Links, func(link api.Link) bool { return link.Void })
+		if moveRevision == "" && trace.originIndex == api.OffChain {
+			base, err := t.findBaseLink(chain)
+			if err != nil {
+				return err
+			}
+			links = append([]api.Link{base}, links...)
+		}
+		start := slices.IndexFunc(links, func(link api.Link) bool {
+			return link.Revision == moveRevision || (moveRevision == "" && link.Index > trace.originIndex)
+		})
+		if start < 0 {
+			break
+		}
+		departure := findDeparture(links[start:], moveRevision, content != "")
+		for _, link := range links[start : start+departure] {
+			if link.Content != content {
+				trace.replaced, content = append(trace.replaced, link), link.Content
+			}
+		}
+		if start+departure == len(links) {
+			break
+		}
+		link := links[start+departure]
+		trace.path, moveRevision = choosePath(link.Move.To, link.Path), link.Revision
+	}
+	return nil
+}
+
+// findBaseLink returns link 0, for which the shared base stands while the file has no record.
+func (t assetTracer) findBaseLink(chain api.Chain) (api.Link, error) {
+	if chain.Base != nil {
+		return *chain.Base, nil
+	}
+	workingCopy := t.session.workingCopy
+	file, err := workingCopy.LookUpFile(workingCopy.SharedBase, chain.Path)
+	return api.Link{
+		Revision: formatID(workingCopy.SharedBase), Branch: workingCopy.Branch, Path: file.Path, Content: formatID(file.ID),
+	}, err
+}
+
+// findDeparture returns the index of the link at which an asset leaves its path for another, or len(links). The asset
+// is at the path before links if isPresent is set, or arrives with arrivalRevision.
+func findDeparture(links []api.Link, arrivalRevision string, isPresent bool) int {
+	for index, link := range links {
+		switch {
+		case link.Revision == arrivalRevision:
+		case isPresent && link.Move != nil && len(link.Move.To) > 0:
+			return index
+		case link.Content == "" || (link.Move != nil && len(link.Move.From) > 0):
+			isPresent = false // Later moves are those of another asset.
+		}
+	}
+	return len(links)
+}
+
+// followLocalChanges takes account of unpushed commits and of moves from before the chains began.
+func (t assetTracer) followLocalChanges(ctx context.Context, trace *assetTrace) error {
+	s := t.session
+	positions, err := t.findPosition(ctx, s.workingCopy.Head, trace.path)
+	if err != nil {
+		return err
+	}
+	position := positions.Positions[0]
+	if !position.IsEdit && position.Index < positions.HeadIndex || position.IsVoid {
+		return nil // The lock replaces this version with the head.
+	}
+	current, _, err := t.followCommits(ctx, s.workingCopy.Head, trace.path)
+	if err != nil {
+		return err
+	}
+	trace.path = current.Path
+	trace.replacesLocalEdit = position.IsEdit && !trace.isAncestor[current.ID]
+	return nil
+}
+
+// choosePath picks among the ends of a move of several equal files.
+func choosePath(paths []string, otherEnd string) string {
+	index := slices.IndexFunc(paths, func(other string) bool { return path.Base(other) == path.Base(otherEnd) })
+	return paths[max(0, index)]
+}

@@ -1,0 +1,51 @@
+package carry
+
+import (
+	"maps"
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+)
+
+// JoinGroups makes the files with equal groups need each other. groups is in the order of files.
+func JoinGroups(files []File, groups []int) {
+	firstIndexes := map[int]int{}
+	for index := range files {
+		first, isKnown := firstIndexes[groups[index]]
+		if !isKnown {
+			first, firstIndexes[groups[index]] = index, index
+		}
+		// Edges to and from one member keep the record linear in its files.
+		files[index].Needs = append(files[index].Needs, files[first].GetKey())
+		if isKnown {
+			files[first].Needs = append(files[first].Needs, files[index].GetKey())
+		}
+	}
+}
+
+// addMissingNeeds upgrades a record from before File.Needs. Any file that came along may serve any other.
+func addMissingNeeds(files []File) {
+	hasNeeds := slices.ContainsFunc(files, func(file File) bool { return len(file.Needs) > 0 })
+	hasCompanion := slices.ContainsFunc(files, func(file File) bool { return !file.IsRequested || file.IsAbsent() })
+	if !hasNeeds && hasCompanion {
+		JoinGroups(files, make([]int, len(files)))
+	}
+}
+
+// FindNeeded returns the carried files that isSelected accepts, and all that those or amended files need.
+func (h *History) FindNeeded(isSelected func(filekey.Key) bool) map[filekey.Key]bool {
+	queue := slices.Clone(h.amended)
+	for key := range h.Files {
+		if isSelected(key) {
+			queue = append(queue, key)
+		}
+	}
+	isNeeded := map[filekey.Key]bool{}
+	for ; len(queue) > 0; queue = queue[1:] {
+		if key := queue[0]; !isNeeded[key] {
+			isNeeded[key], queue = true, append(queue, h.needs[key]...)
+		}
+	}
+	maps.DeleteFunc(isNeeded, func(key filekey.Key, _ bool) bool { return h.Files[key].Path == "" })
+	return isNeeded
+}

@@ -1,0 +1,89 @@
+package workcopy
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"causal.example/causal/internal/git/lfspointer"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// ReadContent passes to consume the content that a checkout of blob would write, unless that has more than maxSize
+// bytes. It streams the content, and starts a process only to download it. consume must not call methods of c.
+func (c *Copy) ReadContent(ctx context.Context, blob oid.ID, maxSize int64, consume func(io.Reader) error) error {
+	var pointer lfspointer.Pointer
+	isPointer := false
+	err := c.objects.stream(c.Git, blob, object.TypeBlob, func(content io.Reader, size int64) error {
+		if size <= lfspointer.MaxSize {
+			text, err := io.ReadAll(content)
+			if pointer, isPointer = lfspointer.Parse(text); err != nil || isPointer {
+				return err
+			}
+			content = bytes.NewReader(text)
+		}
+		if size > maxSize {
+			return nil
+		}
+		return consume(content)
+	})
+	if err != nil || !isPointer || pointer.Size > maxSize || pointer.Size == 0 {
+		return err
+	}
+	if err := c.downloadLFSObject(ctx, pointer); err != nil {
+		return err
+	}
+	file, err := os.Open(c.getLFSObjectPath(pointer))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return consume(file)
+}
+
+// ReadSmallFile returns the content that a checkout of file would write, or nil if that has more than maxSize bytes.
+func (c *Copy) ReadSmallFile(ctx context.Context, file File, maxSize int64) (content []byte, err error) {
+	err = c.ReadContent(ctx, file.ID, maxSize, func(reader io.Reader) (err error) {
+		content, err = io.ReadAll(reader)
+		return err
+	})
+	return content, err
+}
+
+func (c *Copy) getLFSObjectPath(pointer lfspointer.Pointer) string {
+	return filepath.Join(c.getLFSDirectory(), "objects", pointer.OID[:2], pointer.OID[2:4], pointer.OID)
+}
+
+// downloadLFSObject puts an object into the clone's LFS storage, unless it is there.
+func (c *Copy) downloadLFSObject(ctx context.Context, pointer lfspointer.Pointer) error {
+	if _, err := os.Stat(c.getLFSObjectPath(pointer)); err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	git := c.Git.WithEnvironment("GIT_LFS_SKIP_SMUDGE=0")
+	command := git.WithSetting("lfs.fetchinclude", "").WithSetting("lfs.fetchexclude", "").NewCommand("lfs", "smudge")
+	var output strings.Builder
+	command.Stdin, command.Stderr = bytes.NewReader(pointer.Encode()), &output
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("download LFS object %s: %w: %s", pointer.OID, err, output.String())
+	}
+	return nil
+}
+
+// PrefetchBlobs downloads the blobs of files in one request, if this is a partial clone. Git would send one each.
+func (c *Copy) PrefetchBlobs(ctx context.Context, files []File) error {
+	if len(files) < 2 || c.Config.Get("remote."+c.Remote+".promisor") != "true" {
+		return nil
+	}
+	var input strings.Builder
+	for _, file := range files {
+		input.WriteString(file.ID.String() + "\n")
+	}
+	git := c.Git.WithSetting("fetch.negotiationAlgorithm", "noop").WithSetting("protocol.version", "2")
+	return git.WithInput(input.String()).Run(ctx, "fetch", "--stdin", "--filter=blob:none", "--no-tags",
+		"--no-write-fetch-head", "--no-recurse-submodules", "--no-auto-maintenance", "--", c.Remote)
+}
