@@ -56,3 +56,41 @@ The sixth request deletes the private branch, beside the checkout and the releas
   test found the loss; the sync now compares it with the merge base, and asks.
 - **A changed submodule is an update.** After a pull it is usually a stale checkout, and committing it undoes a colleague's
   update. A commit that HEAD's reflog has recorded before is left out.
+
+# What a carry takes, second design
+
+## Problem
+
+A carry took every file that its skipped commits created, text included. With One File Per Actor every save creates files, so locking one
+actor published secret assets and unfinished source. With Unity it carried scripts, which have no chain: a script that the branch later moved
+arrived twice with one GUID, and a deleted one came back. `status` listed none of this, because the carry was the base revision.
+
+## Options
+
+Compared by argument unless a figure is given.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who reads the asset for references? | The server | A reader's request would stream gigabytes from S3 or a peer, inside a view. |
+| | The client | Chosen. It downloads those bytes for the checkout anyway, and reads nothing if the other branch added no file. The server still decides versions, moves and what is mergeable. |
+| Which files can be referred to? | Those created by the commits of the skipped links | Misses the usual order of work: import the texture, commit, then use it. |
+| | All that the edit's revision has added since the merge base | Chosen. A file that the branch deleted again is no candidate. |
+| Which version of such a file? | The last on its branch (first design) | Publishes later work that the asset never saw. |
+| | The one at the referring revision | Chosen. |
+| How are names matched? | One substring search per file | Time grows with the files, and `Lamp` matches `Lamps`. |
+| | Whole words, indexed by their first three bytes | Chosen. 304 MB/s on random bytes with 50,000 names and 50,000 GUIDs (one run, busy machine). By calculation, random data has a given word of three letters once in 4 MB, so a name under four letters needs its directory or extension. |
+| Which files must be published together? | Ask the server again (first design) | After a retract no plan names a move's source, which needed a guess by revision. Offline there was no answer, and references would be searched again. |
+| | Edges in the carry's record | Chosen. The first design called this quadratic; a group is a star around one member, which is linear. An older record with companions counts as one group. |
+| Who finds sidecars? | The client, which has the trees | One more request for each Unity sync, and an older client would get none. |
+| | The server, by listing the directory | Chosen. Files are visited by directory and revision, so one listing is in memory at a time. |
+| What shows that missing files come from a failed checkout? | They are those that some other branch lacks | True of most ordinary deletes too, and costs a diff per branch. |
+| | A recorded failure | Chosen. Git itself leaves no trace, not even in the reflog. The remote helper marks a download that starts while `index.lock` exists, and git-lfs logs a failed filter. A checkout that is killed outside a download still leaves no evidence. |
+| How does `restore` know what it replaces? | Ancestry of the head's revision | Asks after every squash, and about a move that changed no bytes. |
+| | Step back from the version to its first position on a chain, then forward along the links | Chosen. The same walk finds the current path. |
+
+## Wrong guesses
+
+- **If HEAD descends from the link's revision, an unpushed merge has decided.** The pushed tip can descend from it too, when the file was
+  mergeable in between. That skipped the question and dropped the edit. A revert in that interval has a link's content, and needed the merge base's position.
+- **A moved asset's sidecar merges at each path.** The old path's conflict kept it, which left two files with one GUID. It now merges across the move.
+- **A taken delete beside a new file needs a question.** Without evidence that is a delete and a new asset, and the question stopped ordinary work.
