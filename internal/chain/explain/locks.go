@@ -50,10 +50,11 @@ func RefuseWorkingCopyBehind(filePath, branch string, head *api.Link) *api.Refus
 }
 
 func formatSyncAdvice(filePath string, head *api.Link) string {
-	if head.Content == "" {
-		return "The file " + DescribeDelete(head) + ". Take that change:  git causal lock --take " + quotePath(filePath)
+	if head.Content != "" && head.MovedToCount == 0 {
+		return "Take only this file:  git causal lock --sync " + quotePath(filePath)
 	}
-	return "Take only this file:  git causal lock --sync " + quotePath(filePath)
+	advice := "The file " + DescribeDelete(head) + ". Take that change:  git causal lock --take " + quotePath(filePath)
+	return strings.Join(append(DescribeAddedFiles(head), advice), "\n")
 }
 
 // RefuseQueuedLock refuses a free lock that is reserved for a waiting user.

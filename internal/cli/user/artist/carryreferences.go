@@ -108,7 +108,8 @@ func (r *referenceSearch) searchRevision(
 			return nil, err
 		}
 	}
-	if err := r.workingCopy.PrefetchBlobs(ctx, slices.DeleteFunc(slices.Clone(versions), workcopy.File.IsAbsent)); err != nil {
+	present := slices.DeleteFunc(slices.Clone(versions), workcopy.File.IsAbsent)
+	if err := r.workingCopy.PrefetchBlobs(ctx, present); err != nil {
 		return nil, err
 	}
 	var references []api.CarryReference
@@ -187,7 +188,11 @@ func (r *referenceSearch) indexCandidates(
 		if err != nil {
 			return nil, err
 		}
-		sidecars, owners = append(sidecars, found...), append(owners, slices.Repeat([]string{path}, len(found))...)
+		for _, sidecar := range found {
+			if chain.CanHaveGUID(sidecar.Path) {
+				sidecars, owners = append(sidecars, sidecar), append(owners, path)
+			}
+		}
 	}
 	if err := r.workingCopy.PrefetchBlobs(ctx, sidecars); err != nil {
 		return nil, err
