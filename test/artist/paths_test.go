@@ -71,9 +71,8 @@ func TestRestoreCommandOfARescueOverwritesNoOtherFile(t *testing.T) {
 	alice.WriteFile(bracketCrate, "alice's crate")
 
 	inMaps := alice.enter("Maps")
-	for _, command := range listCures(inMaps.runCausal("rescue"))[1:] {
-		inMaps.Run("sh", "-c", command)
-	}
+	commands := listCures(inMaps.runCausal("rescue"))
+	inMaps.runCure(inMaps.RunExpectingFailure("by bob", "sh", "-c", commands[len(commands)-1]))
 
 	alice.expectFile(bracketCrate, "alice's crate")
 	alice.expectFile(plainCrate, "uncommitted")

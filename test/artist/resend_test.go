@@ -312,9 +312,9 @@ func TestResendDoesNotForkAFileThatWasMovedAgainAfterTheRestore(t *testing.T) {
 		user.runCausal("submit", "-m", "Move the harbor to "+destination)
 	}
 	alice := studio.joinWithClone("alice", "a")
-	moveHarbor(alice, "Maps/Port.umap")
+	moveHarbor(alice, "Port/Harbor.umap")
 	restore()
-	moveHarbor(studio.joinWithClone("bob", "a"), "Maps/Bay.umap")
+	moveHarbor(studio.joinWithClone("bob", "a"), "Bay/Harbor.umap")
 	tip := studio.getTip("main")
 
 	refusal := alice.expectRefusal(exitLocalEdits, "resend")
@@ -323,5 +323,5 @@ func TestResendDoesNotForkAFileThatWasMovedAgainAfterTheRestore(t *testing.T) {
 	// The advised merge has the same two moves.
 	_, _ = alice.TryRun("sh", "-c", listCures(refusal)[0])
 	require.Equal(t, tip, studio.getTip("main"))
-	alice.expectFile("Maps/Port.umap", "the harbor, saved as Maps/Port.umap")
+	alice.expectFile("Port/Harbor.umap", "the harbor, saved as Port/Harbor.umap")
 }

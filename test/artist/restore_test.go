@@ -75,12 +75,14 @@ func TestRetractPrintsARestoreThatRuns(t *testing.T) {
 			alice.runCausal("unlock", "--all")
 			output := alice.runCausal("retract", "--branch", "props")
 
-			for _, user := range []artist{studio.joinWithClone("bob", "b"), alice} {
-				user.runCure(output)
-				user.RunGit("diff", "--exit-code", revision)
-				user.runCausal("unlock", "--force", "--all")
+			bob := studio.joinWithClone("bob", "b")
+			bob.runCure(output)
+			bob.RunGit("diff", "--exit-code", revision)
+			bob.runCausal("unlock", "--force", "--all")
+			for range 2 {
+				alice.runCure(output)
+				require.NotContains(t, alice.runCausal("status"), "NOT safe")
 			}
-			alice.runCure(output)
 			alice.runCausal("submit", "-m", "Bring it back")
 			alice.RunGit("push", "origin", "props:main")
 			studio.join("carol", "c").RunGit("diff", "--exit-code", revision)

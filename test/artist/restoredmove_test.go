@@ -6,30 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSubmitAsksWhetherANewFileReplacesATakenDelete(t *testing.T) {
-	const moved = "Maps/Bay.umap"
-	for name, isMove := range map[string]bool{"moved": true, "unrelated": false} {
-		t.Run(name, func(t *testing.T) {
+func TestTakenDeleteIsPublishedOnlyWithAMoveOfTheFile(t *testing.T) {
+	for content, isMove := range map[string]bool{"crate v0": true, "another asset": false} {
+		t.Run(content, func(t *testing.T) {
 			s := newCarryStudio(t)
 			s.alice.runCausal("lock", crate)
-			s.alice.RunGit("rm", crate)
-			s.alice.runCausal("submit", "-m", "Delete the crate")
+			s.alice.submitFiles(map[string]string{crate: ""})
 			s.bob.runCausal("lock", "--take", crate)
-			s.bob.CommitFile(moved, "crate, restored and moved")
-			tip := s.getTip("main")
+			s.bob.CommitFile(pier, content)
 
-			require.Contains(t, s.bob.expectRefusal(2, "submit"), "git causal submit --land "+crate)
-			require.Equal(t, tip, s.getTip("main"))
+			require.Contains(t, s.bob.runCausal("submit"), crate+" (deleted), by alice")
 
-			if isMove {
-				s.bob.runCausal("submit", "--land", crate)
-				require.Empty(t, s.bob.RunGit("ls-tree", "origin/main", crate))
-			} else {
-				s.bob.runCausal("unlock", crate)
-				s.bob.runCausal("submit")
-				s.expectPushed("main", crate, "crate v0")
-			}
-			s.expectPushed("main", moved, "crate, restored and moved")
+			s.expectPushed("main", pier, content)
+			require.Equal(t, isMove, s.bob.RunGit("ls-tree", "origin/main", crate) == "")
 		})
 	}
 }

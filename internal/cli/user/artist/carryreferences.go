@@ -109,7 +109,7 @@ func (r *referenceSearch) searchRevision(
 		}
 	}
 	present := slices.DeleteFunc(slices.Clone(versions), workcopy.File.IsAbsent)
-	if err := r.workingCopy.PrefetchBlobs(ctx, present); err != nil {
+	if err := r.workingCopy.PrefetchFiles(ctx, present); err != nil {
 		return nil, err
 	}
 	var references []api.CarryReference
@@ -194,7 +194,7 @@ func (r *referenceSearch) indexCandidates(
 			}
 		}
 	}
-	if err := r.workingCopy.PrefetchBlobs(ctx, sidecars); err != nil {
+	if err := r.workingCopy.PrefetchFiles(ctx, sidecars); err != nil {
 		return nil, err
 	}
 	for offset, sidecar := range sidecars {

@@ -87,6 +87,13 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error 
 	if err != nil {
 		return err
 	}
+	return s.addMovedPaths(ctx, selected, differences, reader)
+}
+
+// addMovedPaths is addMoveHalves for any differences.
+func (s *Session) addMovedPaths(
+	ctx context.Context, selected localFiles, differences []workcopy.Difference, reader localEvidence,
+) error {
 	changes, otherChanges, err := s.splitUnmergeable(ctx, differences)
 	if err != nil {
 		return err
@@ -140,7 +147,7 @@ func (s *Session) listUncommittedChanges(ctx context.Context) ([]workcopy.Differ
 	return differences, reader, nil
 }
 
-// splitUnmergeable separates the uncommitted changes of files that attributes or content make unmergeable.
+// splitUnmergeable separates the changes of files that attributes or content make unmergeable.
 func (s *Session) splitUnmergeable(
 	ctx context.Context, differences []workcopy.Difference,
 ) (changes, otherChanges []chain.Change, err error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"causal.example/causal/internal/git/lfspointer"
@@ -38,7 +37,7 @@ func (c *Copy) ReadContent(ctx context.Context, blob oid.ID, maxSize int64, cons
 	if err := c.downloadLFSObject(ctx, pointer); err != nil {
 		return err
 	}
-	file, err := os.Open(c.getLFSObjectPath(pointer))
+	file, err := os.Open(c.GetLFSStore().getPath(pointer))
 	if err != nil {
 		return err
 	}
@@ -55,16 +54,12 @@ func (c *Copy) ReadSmallFile(ctx context.Context, file File, maxSize int64) (con
 	return content, err
 }
 
-func (c *Copy) getLFSObjectPath(pointer lfspointer.Pointer) string {
-	return filepath.Join(c.getLFSDirectory(), "objects", pointer.OID[:2], pointer.OID[2:4], pointer.OID)
-}
-
 // downloadLFSObject puts an object into the clone's LFS storage, unless it is there.
 func (c *Copy) downloadLFSObject(ctx context.Context, pointer lfspointer.Pointer) error {
-	if _, err := os.Stat(c.getLFSObjectPath(pointer)); err == nil || ctx.Err() != nil {
+	if c.GetLFSStore().HasObject(pointer) || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	git := c.Git.WithEnvironment("GIT_LFS_SKIP_SMUDGE=0")
+	git := c.Git.WithEnvironment("GIT_LFS_SKIP_SMUDGE=0").WithSetting("lfs.skipdownloaderrors", "false")
 	command := git.WithSetting("lfs.fetchinclude", "").WithSetting("lfs.fetchexclude", "").NewCommand("lfs", "smudge")
 	var output strings.Builder
 	command.Stdin, command.Stderr = bytes.NewReader(pointer.Encode()), &output
@@ -74,16 +69,10 @@ func (c *Copy) downloadLFSObject(ctx context.Context, pointer lfspointer.Pointer
 	return nil
 }
 
-// PrefetchBlobs downloads the blobs of files in one request, if this is a partial clone. Git would send one each.
-func (c *Copy) PrefetchBlobs(ctx context.Context, files []File) error {
+// PrefetchFiles downloads the blobs of files in one request, if this is a partial clone. Git would send one each.
+func (c *Copy) PrefetchFiles(ctx context.Context, files []File) error {
 	if len(files) < 2 || c.Config.Get("remote."+c.Remote+".promisor") != "true" {
 		return nil
 	}
-	var input strings.Builder
-	for _, file := range files {
-		input.WriteString(file.ID.String() + "\n")
-	}
-	git := c.Git.WithSetting("fetch.negotiationAlgorithm", "noop").WithSetting("protocol.version", "2")
-	return git.WithInput(input.String()).Run(ctx, "fetch", "--stdin", "--filter=blob:none", "--no-tags",
-		"--no-write-fetch-head", "--no-recurse-submodules", "--no-auto-maintenance", "--", c.Remote)
+	return c.fetchMissingBlobs(ctx, files)
 }

@@ -76,7 +76,9 @@ func (s LFSStore) AddObject(pointer lfspointer.Pointer, write func(io.Writer) er
 }
 
 // RemoveObject deletes pointer's object.
-func (s LFSStore) RemoveObject(pointer lfspointer.Pointer) error { return os.Remove(s.getPath(pointer)) }
+func (s LFSStore) RemoveObject(pointer lfspointer.Pointer) error {
+	return os.Remove(s.getPath(pointer))
+}
 
 // PointerFile is a version of a file whose blob is an LFS pointer.
 type PointerFile struct {
