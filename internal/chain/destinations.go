@@ -84,22 +84,11 @@ func (f *MoveFinder) FindMove(file FileID, link Link) (Destinations, error) {
 	if err != nil {
 		return Destinations{}, err
 	}
-	if previous.Move.IsSource() && !previous.Move.IsDestination() {
-		isRedirector, err := f.isRedirector(previous)
-		if err != nil {
-			return Destinations{}, err
-		}
-		if isRedirector {
-			return f.followMove(chain, previous)
-		}
+	if previous.Move.IsRedirector && previous.Move.IsSource() {
+		return f.followMove(chain, previous)
 	}
 	addedPaths, err := f.listAddedPaths(file.Scope, link)
 	return Destinations{AddedPaths: addedPaths}, err
-}
-
-func (f *MoveFinder) isRedirector(link Link) (bool, error) {
-	target, err := f.evaluation.History.ReadRedirectorTarget(link.Content)
-	return target != "", err
 }
 
 // followMove locates the asset that left the path of chain at source.
@@ -162,7 +151,8 @@ func (f *MoveFinder) listAddedPaths(scope string, link Link) ([]string, error) {
 		if err != nil {
 			return err
 		}
-		index, err := chain.findLinkAbove(chain.record.Head.BaseIndex, snapshot{entries: []Entry{{Blob: change.NewBlob}}}, link.Revision)
+		at := snapshot{entries: []Entry{{Blob: change.NewBlob}}}
+		index, err := chain.findLinkAbove(chain.record.Head.BaseIndex, at, link.Revision)
 		if err != nil || index == OffChain {
 			return err
 		}

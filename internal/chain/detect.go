@@ -30,7 +30,11 @@ type Evidence interface {
 
 // MoveRole numbers the assets that one path has before and after a move. Numbers are local to the move, and 0 is an
 // asset that does not move, a redirector or none. So a path's asset went to the paths whose NewAsset is its OldAsset.
-type MoveRole struct{ OldAsset, NewAsset int }
+type MoveRole struct {
+	OldAsset, NewAsset int
+	// IsRedirector is set if the path's new content is a redirector to another path of the move.
+	IsRedirector bool
+}
 
 // IsSource reports whether an asset left the path.
 func (r MoveRole) IsSource() bool { return r.OldAsset != 0 }
@@ -392,7 +396,8 @@ func (d *detector) listMoves() [][]MovedChange {
 			}
 			return assetNumbers[asset]
 		}
-		role := MoveRole{OldAsset: numberAsset(&d.olds[index]), NewAsset: numberAsset(&d.news[index])}
+		oldVersion, newVersion := &d.olds[index], &d.news[index]
+		role := MoveRole{numberAsset(oldVersion), numberAsset(newVersion), newVersion.isRedirector}
 		moves[moveIndexes[root]] = append(moves[moveIndexes[root]], MovedChange{index, role})
 	}
 	return moves

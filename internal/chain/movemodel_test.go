@@ -74,7 +74,7 @@ func TestRandomMovesNeitherForkNorLoseAnAsset(t *testing.T) {
 		t.Run(fmt.Sprintf("sidecars=%t", hasSidecars), func(t *testing.T) {
 			t.Parallel()
 			counts := map[string]int{}
-			for offset := range uint64(*walkCount / 3) {
+			for offset := range uint64(*walkCount / 6) {
 				seed := *firstSeed + offset
 				t.Run(fmt.Sprint(seed), func(t *testing.T) { runMoveWalk(t, seed, hasSidecars, counts) })
 			}

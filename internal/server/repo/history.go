@@ -181,9 +181,24 @@ func (h *history) ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, error) {
 	return h.git.ReadBlob(blob)
 }
 
+// ReadRedirectorTarget reads an LFS object once per push, however often the push is evaluated.
 func (h *history) ReadRedirectorTarget(blob oid.ID) (string, error) {
+	class, err := h.classifyBlob(blob)
+	if err != nil {
+		return "", err
+	}
+	var targets map[string]string
+	if h.prepared != nil && class.Kind == gitstore.BlobLFSPointer {
+		targets = h.prepared.redirectorTargets
+	}
+	if targetPackage, isRead := targets[class.Pointer.OID]; isRead {
+		return targetPackage, nil
+	}
 	content, err := h.ReadSmallContent(blob, evidence.MaxRedirectorSize)
 	targetPackage, _ := evidence.ParseRedirector(content)
+	if targets != nil && content != nil && err == nil {
+		targets[class.Pointer.OID] = targetPackage
+	}
 	return targetPackage, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
@@ -42,6 +43,8 @@ type preparedObjects struct {
 	missingLFSObjects []blobstore.Object
 	// hasConflictMarkers has the small LFS objects that were read, by lfspointer.Pointer.OID.
 	hasConflictMarkers map[string]bool
+	// redirectorTargets has those objects too, and any that an evaluation has read as evidence of a move.
+	redirectorTargets map[string]string
 
 	// replicated holds Git objects that a majority stores. They are reachable from replicatedTips.
 	replicated     gitstore.ObjectSet
@@ -96,7 +99,7 @@ func (s *Service) preparePush(
 
 // listPushedObjects is the part of a preparation that reads the view.
 func (h *history) listPushedObjects(rules chain.Rules, tips []oid.ID, gcEpoch uint64) *preparedObjects {
-	prepared := &preparedObjects{gcEpoch: gcEpoch}
+	prepared := &preparedObjects{gcEpoch: gcEpoch, redirectorTargets: map[string]string{}}
 	added, err := h.listNewObjects(rules, tips)
 	if err == nil {
 		prepared.pointers, err = h.listLFSPointers(added.ids)
@@ -116,17 +119,18 @@ func (p *preparedObjects) confirmLFSObjects(s *session, options pushOptions) {
 	})
 }
 
-// readSmallLFSObjects fills hasConflictMarkers. After an error it stays empty, and the
+// readSmallLFSObjects fills hasConflictMarkers and redirectorTargets. After an error they stay empty, and the
 // evaluation reads those objects that it needs.
 func (p *preparedObjects) readSmallLFSObjects(s *session) {
 	ids := p.pointers.smallObjects
-	results := make([]bool, len(ids))
+	results, targets := make([]bool, len(ids)), make([]string, len(ids))
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(parallelLFSReadCount)
 	for index := 0; index < len(ids) && ctx.Err() == nil; index++ {
 		group.Go(panics.Wrap(func() error {
 			text, err := s.readLFSObject(ids[index], lfspointer.MaxConflictSize)
 			results[index] = lfspointer.HasConflictMarkers(text)
+			targets[index], _ = evidence.ParseRedirector(text)
 			return err
 		}))
 	}
@@ -135,7 +139,7 @@ func (p *preparedObjects) readSmallLFSObjects(s *session) {
 	}
 	p.hasConflictMarkers = make(map[string]bool, len(ids))
 	for index, id := range ids {
-		p.hasConflictMarkers[id.String()] = results[index]
+		p.hasConflictMarkers[id.String()], p.redirectorTargets[id.String()] = results[index], targets[index]
 	}
 }
 

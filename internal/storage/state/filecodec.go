@@ -123,6 +123,7 @@ func (w *recordWriter) writeLinkOptions(link chain.Link) {
 		w.writeNumber(int64(link.Move.Next.Index))
 		w.writeNumber(int64(link.Move.OldAsset))
 		w.writeNumber(int64(link.Move.NewAsset))
+		w.writeBool(link.Move.IsRedirector)
 	}
 }
 
@@ -184,7 +185,9 @@ func (r *recordReader) readLink(filePath string) Link {
 	}
 	if options&optionMove != 0 {
 		link.Move.Next = chain.LinkID{Key: filekey.Key(r.readString()), Index: int(r.readNumber())}
-		link.Move.MoveRole = chain.MoveRole{OldAsset: int(r.readNumber()), NewAsset: int(r.readNumber())}
+		link.Move.MoveRole = chain.MoveRole{
+			OldAsset: int(r.readNumber()), NewAsset: int(r.readNumber()), IsRedirector: r.readBool(),
+		}
 	}
 	if r.readBool() {
 		link.Path = r.readString()

@@ -42,6 +42,19 @@ func TestFileEncodingIsStableAndComplete(t *testing.T) {
 	}
 }
 
+func TestFileEncodingKeepsAMove(t *testing.T) {
+	file := sampleFile
+	file.HasMoves = true
+	file.Head.Move = chain.MoveMembership{
+		Next: chain.LinkID{Key: "g", Index: 7}, MoveRole: chain.MoveRole{OldAsset: 1, NewAsset: 2, IsRedirector: true},
+	}
+	var decoded File
+	encoded, _ := file.MarshalBinary()
+	if err := decoded.UnmarshalBinary(encoded); err != nil || !reflect.DeepEqual(decoded, file) {
+		t.Errorf("decoded %+v, %v; expected %+v", decoded, err, file)
+	}
+}
+
 func BenchmarkDecodeFile(b *testing.B) {
 	encoded, _ := recordEncoder.Marshal(sampleFile)
 	key := getTestFile("f").Record().raw
