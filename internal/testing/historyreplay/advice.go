@@ -76,7 +76,7 @@ func (r *replayer) followAdvice(ctx context.Context, user *clone, commands []str
 		}
 		if refusal != nil {
 			r.addFinding(RefusedAdvice, command+"\n"+refusal.Message)
-			return nil
+			break
 		}
 	}
 	return nil

@@ -54,8 +54,7 @@ func (c *clone) runCommands(ctx context.Context, commands [][]string) error {
 // tryCommand returns a refusal if git exits with a nonzero status. Without --json, the refusal has only a message.
 func (c *clone) tryCommand(ctx context.Context, arguments ...string) (*api.Refusal, error) {
 	stdout, stderr, err := c.git.Capture(ctx, arguments...)
-	var exit *gitcli.Error
-	if !errors.As(err, &exit) {
+	if _, hasExited := errors.AsType[*gitcli.Error](err); !hasExited {
 		return nil, err
 	}
 	var refusal api.Refusal

@@ -65,9 +65,7 @@ func TestHistoryWithMovesLandsByEachMethod(t *testing.T) {
 	)
 	programDirectory := filepath.Dir(testcluster.BuildProgram(t, "git-causal"))
 	report := replayHistory(t, programDirectory, source, "merge", "squash", "rebase")
-	require.Empty(t, report.Findings)
-	require.Equal(t, 3, report.LandingCount)
-	require.GreaterOrEqual(t, report.MoveCount, 2)
+	require.Equal(t, &Report{CommitCount: 3, LandingCount: 3, MoveCount: 3}, report)
 }
 
 func TestFaultsOfAClientAreReported(t *testing.T) {
@@ -76,7 +74,7 @@ func TestFaultsOfAClientAreReported(t *testing.T) {
 	programDirectory := t.TempDir()
 	script := `#!/bin/sh
 if [ "$2" = --json ] && grep -qs refuse Door.prefab; then
-	echo '{"code": "behind", "message": "Refused.\nRemove it:  git rm --force Door.prefab"}'
+	printf %s '{"code": "behind", "message": "Refused.\nRemove it:  git rm --force Door.prefab"}'
 	exit 5
 fi
 [ "$2" != --json ] || rm -f Omitted.prefab

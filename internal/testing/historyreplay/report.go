@@ -69,12 +69,13 @@ func (r *Report) Validate() error {
 
 // WriteText prints the totals.
 func (r *Report) WriteText(output io.Writer) error {
-	text := fmt.Sprintf("%6d commits\n%6d landings\n%6d reported moves\n%6d restarts\n",
+	var text strings.Builder
+	fmt.Fprintf(&text, "%6d commits\n%6d landings\n%6d reported moves\n%6d restarts\n",
 		r.CommitCount, r.LandingCount, r.MoveCount, r.RestartCount)
 	for _, kind := range append([]Kind{LockNeeded, RefusedLock}, faultKinds...) {
-		text += fmt.Sprintf("%6d %s\n", r.CountFindings(kind), kind)
+		fmt.Fprintf(&text, "%6d %s\n", r.CountFindings(kind), kind)
 	}
-	_, err := io.WriteString(output, text)
+	_, err := io.WriteString(output, text.String())
 	return err
 }
 
