@@ -13,6 +13,8 @@ stranded the first edit.
 | A random id in the Git directory | The directory is copied |
 | A random id, with the host, path and inode at which it was last used | Chosen. One change keeps the id and two replace it |
 
+That rule failed in a container, which changes host and path together; [credentials.md](credentials.md#the-identity) has its successor.
+
 A disk image that is cloned with its working copy changes only the host name, and keeps the id. Treating a new host name as a new
 working copy would instead take the locks from laptops daily.
 
@@ -44,3 +46,25 @@ only if some branch's `.lfsconfig` gives a URL. Finding those files took 0.12 s 
 For a clone without `setup`, counting only fetches as contact, and not pushes, would refuse more stale working copies. It was built and
 removed: the test's push with the Git LFS hook still counted, apparently because that hook lists the remote's refs as a fetch does. Counting only
 fetches that transfer objects would break the promise that one `git pull` cures the refusal.
+
+We looked again for a default that closes this, and traced the requests of git 2.39.5 and git-lfs 3.3.0 after another user's edit:
+
+| The clone runs | Git requests | LFS requests | Working copy |
+|---|---|---|---|
+| `git fetch` | `info/refs`, two `git-upload-pack` | None | Stale |
+| `git pull`, edit of a lockable file outside LFS | The same | None | Current |
+| `git pull`, edit of an LFS file | The same | Batch, download | Current |
+| `git pull` with `GIT_LFS_SKIP_SMUDGE` | The same | None | Current pointer |
+| `git fetch`, then `git lfs fetch origin origin/main` | The same | Batch, download | Stale |
+
+A later `git merge` of a non-LFS or cached file sends nothing at all, and the lock request has only a path and a ref name. The options, none of them built:
+
+| Option | Why not |
+|---|---|
+| Require that the user has downloaded the head's LFS object | It sees nothing of files outside LFS, and the last row passes. It refuses for good a clone that has the object cached or the file outside its sparse checkout, since no pull downloads it. It needs a replicated record per user and object |
+| `requires_base` by default | Stock clients could not lock at all |
+| Refuse the first request after each edit, and grant its repetition | It refuses every current clone once, and a plugin's retry or a user's habit defeats it |
+| Grant, with a warning | git-lfs takes any `message` for a failure, so the user would hold a lock that was reported as refused |
+| Have `.lfsconfig` turn the protection on | git-lfs accepts only URLs and a few harmless keys from that file: no helper, no header |
+
+The specified behaviour also grants a stock request after a fetch. So the limit stays. No edit is lost silently: the push of the stale edit is refused.
