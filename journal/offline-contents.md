@@ -20,7 +20,14 @@ Git has no hook after a fetch either, and it updates its refs only after the rem
 Our first test passed for the wrong reason: it went offline through a dead proxy, and git-lfs uses no proxy for loopback addresses.
 
 A fetch with nothing new, in a repository of four files, took 164, 168 and 179 ms of processor time before and 197, 212 and 210 ms after (medians of 10, alternating, on a loaded machine).
-MEASURE
+With 10,000 text files, 7,200 branches of three edits each, and a tenth of the files checked out, two alternating runs gave:
+
+| Seconds of processor time | Before | After |
+|---|---|---|
+| `git causal clone` | 1.6, 1.7 | 2.6, 2.7 |
+| `git fetch` with nothing new | 0.26, 0.30 | 0.42, 0.49 |
+
+The Git directory grew from 7.2 to 7.8 MB. The studio repository, with its wide trees, was not measured.
 
 ## Freeing space
 

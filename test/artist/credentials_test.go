@@ -51,6 +51,10 @@ func (a artist) removeSenderPolicy() {
 	a.Run("sed", "-i.old", "/Causal-Sender-Policy/d", ".git/config")
 }
 
+func addPassword(url, password string) string {
+	return strings.Replace(url, "://", "://bob:"+password+"@", 1)
+}
+
 func formatAuthorization(token string) string {
 	return "AUTHORIZATION: basic " + base64.StdEncoding.EncodeToString([]byte("bob:"+token))
 }
@@ -82,7 +86,7 @@ func TestStockLFSLockIsCheckedWithEverySourceOfCredentials(t *testing.T) {
 		},
 		"a token in a URL rewrite": func(bob artist, url, token string) artist {
 			base := url[:strings.LastIndex(url, "/")+1]
-			bob.RunGit("config", "--global", "url."+strings.Replace(base, "://", "://bob:"+token+"@", 1)+".insteadOf", base)
+			bob.RunGit("config", "--global", "url."+addPassword(base, token)+".insteadOf", base)
 			bob.runCausal("setup")
 			return bob
 		},
@@ -90,12 +94,13 @@ func TestStockLFSLockIsCheckedWithEverySourceOfCredentials(t *testing.T) {
 			url = strings.TrimSuffix(url, ".git")
 			bob.RunGit("remote", "set-url", "origin", url)
 			bob.RunGit("config", "--global", "credential.useHttpPath", "true")
-			bob.WriteFile(bob.getStorePath(), strings.Replace(url, "://", "://bob:"+token+"@", 1)+"\n")
+			bob.WriteFile(bob.getStorePath(), addPassword(url, token)+"\n")
 			return bob
 		},
 		"a new host name": func(bob artist, url, _ string) artist {
 			bob.RunGit("remote", "set-url", "origin", strings.Replace(url, "127.0.0.1", "localhost", 1))
-			bob.WriteFile(bob.getStorePath(), strings.ReplaceAll(bob.ReadFile(bob.getStorePath()), "127.0.0.1", "localhost"))
+			stored := bob.ReadFile(bob.getStorePath())
+			bob.WriteFile(bob.getStorePath(), strings.ReplaceAll(stored, "127.0.0.1", "localhost"))
 			return bob
 		},
 	} {
@@ -151,7 +156,7 @@ func TestPasswordThatWasStoredWithABaseRevisionIsRepaired(t *testing.T) {
 	s := newStudio(t)
 	bob, token := s.joinWithClone("bob", "a"), s.cluster.Tokens["bob"]
 	suffix := "%3a" + bob.GetRevision("HEAD") + "%3aid%3d0123456789ab"
-	bob.WriteFile(bob.getStorePath(), strings.Replace(s.cluster.GetReplica("a").URL, "://", "://bob:"+token+suffix+"@", 1)+"\n")
+	bob.WriteFile(bob.getStorePath(), addPassword(s.cluster.GetReplica("a").URL, token+suffix)+"\n")
 
 	bob.RunGit("fetch")
 
@@ -174,7 +179,7 @@ func TestLockThatBypassesTheCredentialHelperIsRefused(t *testing.T) {
 	graphical.RunGit("fetch")
 
 	for _, setting := range [][]string{
-		{"remote.origin.url", strings.Replace(s.GetURL("a"), "://", "://bob:"+token+"@", 1)},
+		{"remote.origin.url", addPassword(s.GetURL("a"), token)},
 		{"credential.helper", ""},
 	} {
 		bob.RunGit("config", setting[0], setting[1])
@@ -188,13 +193,15 @@ func TestLockThatBypassesTheCredentialHelperIsRefused(t *testing.T) {
 func TestLFSLockWithAnInvalidTokenEnds(t *testing.T) {
 	s := newStudio(t)
 	bob := s.joinWithClone("bob", "a")
-	bob.withEnvironment("GIT_CAUSAL_TOKEN=invalid").RunExpectingFailure("GIT_CAUSAL_TOKEN", "git", "lfs", "lock", harbor)
+	overridden := bob.withEnvironment("GIT_CAUSAL_TOKEN=invalid")
+	overridden.RunExpectingFailure("GIT_CAUSAL_TOKEN", "git", "lfs", "lock", harbor)
 	require.Contains(t, bob.ReadFile(bob.getStorePath()), s.cluster.Tokens["bob"])
 	bob.RunGit("lfs", "lock", harbor)
 
 	storing := bob.withSettings("credential.helper=store").withEnvironment("GIT_CAUSAL_TOKEN=secret")
 	require.NotContains(t, storing.RunExpectingFailure("token is wrong", "git", "lfs", "lock", docks), "secret")
-	require.NotContains(t, storing.RunExpectingFailure("Authentication failed", "git", "fetch", s.GetURL("a")), "secret")
+	output := storing.RunExpectingFailure("Authentication failed", "git", "fetch", s.GetURL("a"))
+	require.NotContains(t, output, "secret")
 
 	stock := s.join("bob", "b").removeStoredToken().withAskPass("invalid")
 	stock.RunExpectingFailure("token is wrong", "git", "lfs", "lock", harbor)

@@ -32,7 +32,8 @@ type challengedClient struct{ host, userName string }
 
 func newChallengeLimiter() challengeLimiter {
 	return challengeLimiter{otter.Must(&otter.Options[challengedClient, int]{
-		MaximumSize: maxChallengedClients, ExpiryCalculator: otter.ExpiryWriting[challengedClient, int](challengeTimeout),
+		MaximumSize:      maxChallengedClients,
+		ExpiryCalculator: otter.ExpiryWriting[challengedClient, int](challengeTimeout),
 	})}
 }
 
@@ -68,7 +69,8 @@ func (e *exchange) requireSender() error {
 	if policy == api.SenderPolicyChallenge {
 		code = api.CodeUnauthenticated
 	}
-	return api.Refusef(code, "Git LFS did not take its credentials from git causal, so this working copy cannot be checked.\n"+
-		"The cause is a token in the remote's URL, an empty credential.helper setting, or a moved git-causal program.\n"+
-		"Repair this clone:  git causal setup\nThe lock and unlock commands of git causal work meanwhile.")
+	return api.Refusef(code,
+		"Git LFS did not take its credentials from git causal, so this working copy cannot be checked.\n"+
+			"The cause is a token in the remote's URL, an empty credential.helper, or a moved git-causal.\n"+
+			"Repair this clone:  git causal setup\nThe lock and unlock commands of git causal work meanwhile.")
 }

@@ -28,7 +28,7 @@ func (s *Session) Download(ctx context.Context) (lfscache.DownloadResult, error)
 func (s *Session) Prune(ctx context.Context) (lfscache.PruneResult, error) {
 	if s.workingCopy.GetLFSStore().Directory != filepath.Join(s.workingCopy.CommonDirectory, "lfs") {
 		return lfscache.PruneResult{}, refuse(CodeUsage,
-			"Nothing was deleted, because other clones may keep unpushed edits in the directory that lfs.storage names.")
+			"Nothing was deleted: other clones may keep unpushed edits in the directory of lfs.storage.")
 	}
 	// A remote-tracking ref counts as pushed, which is wrong after a provisional push or a restore.
 	if _, err := s.connect(ctx); err != nil {
@@ -44,7 +44,7 @@ func (s *Session) Prune(ctx context.Context) (lfscache.PruneResult, error) {
 	}
 	if len(missing) > 0 || len(kept) > 0 {
 		return lfscache.PruneResult{}, refuse(CodeLocalEdits,
-			"Nothing was deleted, because this clone has pushed commits that a majority of the replicas has not stored.",
+			"Nothing was deleted: this clone has pushed commits that a majority of the replicas lacks.",
 			"See which:  git causal status")
 	}
 	return s.getCache().Prune(ctx)
@@ -74,7 +74,8 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 		}
 	}
 	if _, err := s.getCache().ReplacePlaceholders(ctx, files); err != nil {
-		s.notifyInfo("A locked file is a placeholder, and was not downloaded: "+err.Error(), "Get it:  git causal download")
+		s.notifyInfo("A locked file is a placeholder, and was not downloaded: "+err.Error(),
+			"Get it:  git causal download")
 	}
 }
 
@@ -88,8 +89,8 @@ func (s *Session) markLostContents(ctx context.Context, result StatusResult) err
 		// The server has a carried version, even if it cannot be asked.
 		if file := &result.Files[index]; isLost[file.Path] && file.State != StateCarried {
 			file.IsSafeToEdit, file.IsSafeToPush = false, false
-			file.Problem = "The content of a staged or committed version is no longer in this clone, so it cannot be pushed. " +
-				"Stage the file again, or amend that commit."
+			file.Problem = "The content of a staged or committed version is no longer in this clone, " +
+				"so it cannot be pushed. Stage the file again, or amend that commit."
 		}
 	}
 	return err

@@ -31,7 +31,9 @@ func (c Cache) Prune(ctx context.Context) (PruneResult, error) {
 	if err != nil {
 		return result, err
 	}
-	unneeded := slices.DeleteFunc(slices.Clone(stored), func(pointer lfspointer.Pointer) bool { return isNeeded[pointer] })
+	unneeded := slices.DeleteFunc(slices.Clone(stored), func(pointer lfspointer.Pointer) bool {
+		return isNeeded[pointer]
+	})
 	isOnServer, err := c.findOnServer(ctx, unneeded)
 	if err != nil {
 		return result, err

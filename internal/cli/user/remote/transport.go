@@ -64,9 +64,10 @@ func (o *tipObserver) Write(data []byte) (int, error) {
 		if o.isDone {
 			break
 		}
-		line := append(o.incompleteLine, part...)
+		o.incompleteLine = append(o.incompleteLine, part...)
+		line := o.incompleteLine
 		o.isDone = len(line) > maxTipLineLength || bytes.HasSuffix(line, []byte("000dpackfile\n"))
-		if o.incompleteLine = line; !bytes.HasSuffix(line, []byte("\n")) {
+		if !bytes.HasSuffix(line, []byte("\n")) {
 			continue
 		}
 		if match := tipPattern.FindSubmatch(line); match != nil {

@@ -54,7 +54,9 @@ func (c *Copy) ListCheckoutFiles(cone Cone, source oid.ID, targets ...oid.ID) ([
 	if err != nil {
 		return nil, err
 	}
-	walk := checkoutWalk{workingCopy: c, cone: cone, isSeen: map[File]bool{}, sourceTrees: map[string]oid.ID{"": sourceTree}}
+	walk := checkoutWalk{
+		workingCopy: c, cone: cone, isSeen: map[File]bool{}, sourceTrees: map[string]oid.ID{"": sourceTree},
+	}
 	walk.isSeen[File{Mode: object.ModeTree, ID: sourceTree}] = true
 	for _, target := range targets {
 		tree, err := c.GetTreeID(target)

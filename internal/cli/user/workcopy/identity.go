@@ -89,7 +89,8 @@ func matchIdentity(current identityRecord) (identityRecord, []identityRecord, er
 	records, err := readIdentityRecords(current.GitDirectory)
 	current.ID, current.ChangeTime = "", getChangeTime(filepath.Join(current.GitDirectory, identityLockName))
 	// A copy changes both the file id and the change time. A mount can change the first, and chown the second.
-	for _, isMatch := range []func(identityRecord) bool{current.isSameInode, current.isRenumbered, current.isSameLocation} {
+	matchers := []func(identityRecord) bool{current.isSameInode, current.isRenumbered, current.isSameLocation}
+	for _, isMatch := range matchers {
 		if index := slices.IndexFunc(records, isMatch); index >= 0 {
 			current.ID = records[index].ID
 			break

@@ -126,8 +126,9 @@ func (c *Copy) findLocalObjects(ctx context.Context, ids []oid.ID, options ...st
 	if len(ids) == 0 {
 		return isLocal, nil
 	}
-	arguments := append([]string{"rev-list", "--no-object-names", "--missing=allow-any", "--ignore-missing"}, options...)
-	found, err := readIDs(ctx, c.Git.WithInput(formatIDLines(ids)), append(arguments, "--stdin")...)
+	arguments := []string{"rev-list", "--no-object-names", "--missing=allow-any", "--ignore-missing"}
+	arguments = append(append(arguments, options...), "--stdin")
+	found, err := readIDs(ctx, c.Git.WithInput(formatIDLines(ids)), arguments...)
 	for _, id := range found {
 		isLocal[id] = true
 	}

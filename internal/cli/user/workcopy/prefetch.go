@@ -54,7 +54,8 @@ func (c *Copy) PrefetchBlobs(ctx context.Context, cone Cone, tips []oid.ID) (isP
 	}
 	maps.Copy(isPrefetched, isLocal)
 	// A torn write only repeats work.
-	return isPrefetched, os.WriteFile(path, []byte(header+formatIDLines(slices.Collect(maps.Keys(isPrefetched)))), 0o666)
+	content := header + formatIDLines(slices.Collect(maps.Keys(isPrefetched)))
+	return isPrefetched, os.WriteFile(path, []byte(content), 0o666)
 }
 
 // readPrefetchedTips returns none if the file is absent, malformed or for another cone.
@@ -117,5 +118,6 @@ func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]
 	if len(paths) == 0 {
 		return nil, nil
 	}
-	return paths, c.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "checkout-index", "--force", "--index", "-z", "--stdin")
+	git := c.Git.WithInput(gitcli.JoinFields(paths))
+	return paths, git.Run(ctx, "checkout-index", "--force", "--index", "-z", "--stdin")
 }
