@@ -56,6 +56,9 @@ func TestDeleteAfterAFailedCheckoutIsQuestioned(t *testing.T) {
 			bob := studio.join("bob", "b")
 			if name == "partial clone" {
 				bob = studio.joinWithClone("bob", "b")
+				// A fetch that bypasses the remote helper downloads no file contents.
+				alice.edit(docks, "docks v2")
+				bob.RunGit("-c", "remote.origin.vcs=http", "fetch")
 			}
 			bob.runCausal("lock", harbor, crate)
 			bob.goOffline()
