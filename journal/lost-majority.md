@@ -31,6 +31,10 @@ I expected to need a goroutine to keep the rename off the write path. `Benchmark
 
 The difference is within the noise. It was not measured beside heavy uploads, or on other file systems.
 
+A tool that walks the directory of a running, busy replica may now report that the marker has vanished, as it may for an upload's spool. Such a copy lacks
+the marker, so only the peers notice if it is put back with both `--inplace` and `--delete`. Treating an absent marker as a rollback would close that,
+but would make a start depend on how a file system recovers an unsynced rename.
+
 A log from an earlier release has no marker and counts as an original. Keeping the old rule for it would have kept the fault for anyone who runs `chown`
 while upgrading. The price is that only the peers notice a copy into the existing files just before the first start of this release.
 

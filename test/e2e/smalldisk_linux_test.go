@@ -72,6 +72,7 @@ func TestObjectsLeaveRoomForTheLogAndAFullDiskGivesAClearError(t *testing.T) {
 	bob.RunGit("push")
 	w.alice.RunGit("pull")
 	w.pushEdit("while little room is left")
+	bob.RunGit("pull")
 
 	fillDisk(t, filler, 40<<20)
 	requireRefused("Small.txt", 100)
