@@ -15,6 +15,9 @@ pings used the other connection, so the follower had no quorum while the leader 
 | AES-GCM over each packet | Its nonces would be ours to manage, and the payload is already encrypted. Not built |
 | HMAC-SHA256 with keys from the TLS exporter | Kept. Two calls of the standard library, no nonce, and 16 of 1,232 bytes |
 
+The tag of a full packet takes 1.2 to 1.5 µs at each end (three runs on a busy AMD EPYC machine), or about an eighth of a core at 1 Gbit/s. Throughput on a link
+was not measured again.
+
 A tag does not stop a copy. Copies would hide losses from the rate control, so each packet number counts once.
 
 No tag can cover a datagram's source, because a NAT rewrites it. Requiring the TCP connection's IP address would fail behind a NAT pool, and leave the port open.
