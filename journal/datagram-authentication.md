@@ -26,6 +26,9 @@ So the accepting end reports the source of a ping in its answer, and uses an add
 There are no keys during the TLS handshake, which therefore stays on the first TCP connection. By reading, a new connection starts to use UDP about one round trip
 later than before. Raft's streams and the pooled bulk connections pay that once.
 
+A failure on a loaded machine: while one end had no keys yet, the other took its unanswered pings for blocked UDP and opened 15 more lanes, on which neither end
+accepts an untagged packet. The stream starved. Those lanes now wait until both ends have keys.
+
 ## Stalls
 
 Authentication removes this cause, but a middlebox or another bug can stop one direction too. The keepalive byte became the count of bytes read. The sender

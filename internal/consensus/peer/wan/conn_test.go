@@ -185,8 +185,8 @@ func TestUnauthenticatedPeerGetsNoDatagrams(t *testing.T) {
 	link := newTestLink(t, longLink)
 	dialed, accepted := link.connectUnbound(wan.Urgent)
 	wan.Authenticate(dialed, link.dialerPath, testSecret)
-	// The dialer has pinged several times by the end of these round trips, and would use UDP after one answer.
-	for range 40 {
+	// By the end of these round trips the dialer would use UDP after one answer, and has given up on it.
+	for range 150 {
 		requireTransfer(t, dialed, accepted, []byte("question"))
 		requireTransfer(t, accepted, dialed, []byte("answer"))
 	}

@@ -151,10 +151,11 @@ func (c *conn) receiveOnLane(l *lane, data []byte) bool {
 }
 
 // dialLanesIfNeeded follows a packet over TCP, which tells a link that blocks UDP from one that is down.
+// Only the primary lane carries packets without a valid tag, so the others wait until both ends have keys.
 func (c *conn) dialLanesIfNeeded() {
 	s := c.stream
 	isWorthIt := s.class == Urgent || s.sender.offset+s.receiver.offset >= minStripedBytes
-	if c.lanes.dialMore != nil && c.udp.isBlocked && isWorthIt {
+	if c.lanes.dialMore != nil && c.doesPeerHaveKeys && c.udp.isBlocked && isWorthIt {
 		c.lanes.dialMore()
 		c.lanes.dialMore = nil
 	}
