@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"sync"
+	"syscall"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
@@ -47,7 +47,7 @@ func (r *Repository) receive(ctx context.Context, stream io.Reader, isFromClient
 		return incoming, nil
 	}
 	stem := r.newTemporaryStem()
-	meter := &diskspace.Meter{Directory: filepath.Dir(stem), AdmitsSmall: !isFromClient}
+	meter := &diskspace.Meter{Directory: r.getPath(packDirectory), AdmitsSmall: !isFromClient}
 	err := incoming.receivePack(ctx, io.TeeReader(stream, meter), stem, isFromClient)
 	if err != nil || incoming.file == nil {
 		r.removePackFiles(stem)
@@ -65,6 +65,8 @@ func classifyReceiveError(ctx context.Context, err error) error {
 	switch {
 	case errors.Is(err, ErrInvalid), errors.Is(err, ErrMissingObject), errors.Is(err, ErrStorage), api.GetCode(err) != "":
 		return err
+	case errors.Is(err, syscall.ENOSPC): // The meter reports it as an error of the stream.
+		return wrapStorageError(err)
 	case errors.As(err, &streamError), ctx.Err() != nil && errors.Is(err, ctx.Err()):
 		return err
 	case errors.As(err, &missingBase):
