@@ -147,8 +147,12 @@ func (c *closure) isWaived(file *closureFile, need requirement) (bool, error) {
 	if err != nil || causePosition < need.cause.Index {
 		return false, err
 	}
-	position, err := file.chain.getCommitPosition(c.scope.TrunkTip)
-	return position < need.Index, err
+	trunk, err := c.readSnapshot(c.scope.TrunkTip, need.Key)
+	if err != nil {
+		return false, err
+	}
+	found, err := file.chain.locate(trunk)
+	return found.floor < need.Index, err
 }
 
 // passMoves requires the other links of each move that file passes on its way from the index after to file.index.

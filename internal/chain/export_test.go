@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -13,7 +15,7 @@ func (r Rules) ComputeClosure(parents []oid.ID, headPaths, floorPaths []string) 
 		return nil, err
 	}
 	c := newEvaluation(r, Push{}).newClosure(scope, parents, selectMinimum)
-	for index, path := range append(headPaths, floorPaths...) {
+	for index, path := range slices.Concat(headPaths, floorPaths) {
 		required := LinkID{Key: filekey.FromPath(path)}
 		file, err := c.getFile(required.Key)
 		if err != nil {
@@ -27,12 +29,34 @@ func (r Rules) ComputeClosure(parents []oid.ID, headPaths, floorPaths []string) 
 		}
 	}
 	links := map[filekey.Key]Link{}
+	for next := 0; next < len(c.raisedFiles); next++ { //nolint:intrange // The loop appends to raisedFiles.
+		if err := c.requireMetaFile(c.raisedFiles[next]); err != nil {
+			return nil, err
+		}
+	}
 	for _, file := range c.raisedFiles {
 		if links[file.chain.file.Key], err = file.chain.getLink(file.index); err != nil {
 			return nil, err
 		}
 	}
 	return links, nil
+}
+
+// requireMetaFile requires the sidecar of file as the revision of its link has it.
+func (c *closure) requireMetaFile(file *closureFile) error {
+	link, err := file.chain.getLink(file.index)
+	if err != nil {
+		return err
+	}
+	sidecar, err := c.getFile(file.chain.file.Key + ".meta")
+	if err != nil || sidecar.chain.isDormant {
+		return err
+	}
+	position, err := sidecar.chain.getCommitPosition(link.Revision)
+	if err != nil || position <= sidecar.floor {
+		return err
+	}
+	return c.requireLink(LinkID{sidecar.chain.file.Key, position})
 }
 
 // GetFloor returns the position of commit, or the live link before the void one that it is at.
