@@ -19,7 +19,7 @@ const (
 	maxRefusalLines = 10
 )
 
-func TestCarryBringsSidecarsAndCreatedFiles(t *testing.T) {
+func TestCarryBringsSidecarsAndReferencedFiles(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
 	alice.CommitFile(harborMeta, seededNotes)
@@ -34,9 +34,9 @@ func TestCarryBringsSidecarsAndCreatedFiles(t *testing.T) {
 		alice.WriteFile(path, content)
 	}
 	alice.runCausal("submit", "-m", "Add a lamp")
-	alice.edit(harbor, "harbor v2")
+	alice.edit(harbor, "harbor v2 with Lamp")
 	alice.WriteFile("Props/Rope.uasset", "rope v0")
-	alice.WriteFile(docks, "docks v1")
+	alice.WriteFile(docks, "docks v1 with Rope")
 	alice.runCausal("submit", "-m", "Add a rope")
 	bob.CommitFile(harborMeta, seededNotes+"bob\n")
 	bob.RunGit("push")
@@ -52,11 +52,12 @@ func TestCarryBringsSidecarsAndCreatedFiles(t *testing.T) {
 	carol := studio.join("carol", "c")
 	for path, content := range map[string]string{
 		harbor: "harbor v3", harborMeta: "alice\n" + seededNotes + "bob\n", crate: "crate v0", notes: seededNotes,
-		"Props/Lamp.uasset": "lamp v0", "Props/Lamp.uasset.meta": "guid", "Scripts/lamp.cs": "script", docks: "docks v0",
+		"Props/Lamp.uasset": "lamp v0", "Props/Lamp.uasset.meta": "guid", docks: "docks v0",
 	} {
 		carol.expectFile(path, content)
 	}
 	carol.expectAbsent("Props/Rope.uasset")
+	carol.expectAbsent("Scripts/lamp.cs")
 }
 
 func TestSidecarIsTakenAgainButNeverOverwritten(t *testing.T) {
@@ -143,13 +144,13 @@ func TestDestinationIsPublishedWithItsRedirector(t *testing.T) {
 	alice.edit(harbor, "harbor v1")
 	alice.runCausal("lock", docks)
 	alice.WriteFile(pier, "docks v1")
-	alice.WriteFile(docks, "redirector")
+	alice.WriteFile(docks, buildRedirector("/Game/Props/Pier"))
 	alice.runCausal("submit", "-m", "Move the docks")
 	bob.runCausal("lock", "--take", docks, harbor)
 
 	bob.edit(pier, "docks v2")
 
-	studio.expectPushed("main", docks, "redirector")
+	studio.expectPushed("main", docks, buildRedirector("/Game/Props/Pier"))
 	studio.expectPushed("main", harbor, "harbor v0")
 }
 
@@ -263,10 +264,12 @@ func TestManyCompanionsNeedAChoice(t *testing.T) {
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
 	alice.RunGit("switch", "-c", "props")
 	alice.runCausal("lock", harbor)
-	alice.WriteFile(harbor, "harbor v1")
+	var paths []string
 	for index := range 101 {
-		alice.WriteFile(fmt.Sprintf("Art/%d.bin", index), fmt.Sprint("\x00", index))
+		paths = append(paths, fmt.Sprintf("Art/%d.bin", index))
+		alice.WriteFile(paths[index], fmt.Sprint("\x00", index))
 	}
+	alice.WriteFile(harbor, strings.Join(paths, "\n"))
 	alice.runCausal("submit", "-m", "Dress the harbor")
 
 	refusal := bob.expectRefusal(exitBehind, "lock", "--sync", harbor)
@@ -341,7 +344,7 @@ func TestStaleRenameIsNeitherSubmittedNorSynced(t *testing.T) {
 }
 
 func TestSyncDoesNotAbsorbHalfOfAnUncommittedMove(t *testing.T) {
-	const quay = "Maps/Quay.umap"
+	const quay = "Props/Docks.umap"
 	studio := newStudio(t)
 	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
 	alice.runCausal("lock", docks)

@@ -146,6 +146,25 @@ func (l localFiles) listPaths() []string {
 	return paths
 }
 
+// addMoveHalves adds to selected the other ends of its uncommitted moves, and the changed sidecars of all its files.
+func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error {
+	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	if err != nil {
+		return err
+	}
+	for _, path := range moves.ListConnected(selected.hasPath) {
+		selected.add(path)
+	}
+	changes, err := s.workingCopy.ListChanges(ctx)
+	for _, change := range changes {
+		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
+		if isSidecar && selected.hasPath(string(owner)) {
+			selected.add(change.Path)
+		}
+	}
+	return err
+}
+
 // scanChanges returns the files that differ from the base revision, now or in an unpushed commit.
 func (s *Session) scanChanges(ctx context.Context) (localFiles, error) {
 	files := localFiles{}

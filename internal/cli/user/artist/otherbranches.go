@@ -18,7 +18,7 @@ import (
 
 // branchEdit is a file that the unpushed commits of another local branch change, and whose content HEAD does not have.
 type branchEdit struct {
-	path string
+	path, branch string
 	// mergeBase is that of the branch and HEAD.
 	mergeBase oid.ID
 	// The contents are those of HEAD, the branch, its fork point and mergeBase.
@@ -37,6 +37,14 @@ func isEditOfCurrentVersion(_ context.Context, edit branchEdit) (bool, error) {
 func (s *Session) isDivergentEdit(ctx context.Context, edit branchEdit) (bool, error) {
 	if edit.edited == edit.common {
 		return false, nil
+	}
+	// The lock does not cover the branch of another working copy.
+	worktree, err := s.workingCopy.OpenWorktree(ctx, edit.branch)
+	if worktree != nil {
+		worktree.Close()
+	}
+	if worktree != nil || err != nil {
+		return false, err
 	}
 	isIncluded, err := s.workingCopy.HadContent(ctx, edit.mergeBase, s.workingCopy.Head, edit.path, edit.edited)
 	return !isIncluded, err
@@ -104,7 +112,9 @@ func (s *Session) listEditsOfBranch(
 		if err != nil {
 			return nil, err
 		}
-		edit := branchEdit{lock.Path, mergeBase, versions[0].ID, versions[1].ID, versions[2].ID, versions[3].ID}
+		edit := branchEdit{
+			lock.Path, branch, mergeBase, versions[0].ID, versions[1].ID, versions[2].ID, versions[3].ID,
+		}
 		if edit.current != edit.edited {
 			edits = append(edits, edit)
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
@@ -102,24 +101,15 @@ func (t assetTracer) followCommits(ctx context.Context, tip oid.ID, filePath str
 			return file, oid.Zero, err
 		}
 		lastChange, err := workingCopy.FindLastChange(ctx, tip, file.Path)
-		if err != nil || isVisited[lastChange] || t.hasAsset(ctx, file) {
+		if err != nil || isVisited[lastChange] || workingCopy.HasAsset(ctx, file) {
 			return file, lastChange, err
 		}
-		destination, err := t.session.findMovedPath(ctx, lastChange, file.Path, true)
+		destination, err := t.session.workingCopy.FindMovedPath(ctx, lastChange, file.Path, true)
 		if err != nil || destination == "" {
 			return file, lastChange, err
 		}
 		filePath, isVisited[lastChange] = destination, true
 	}
-}
-
-// hasAsset reports a file that exists and is no redirector.
-func (t assetTracer) hasAsset(ctx context.Context, file workcopy.File) bool {
-	if file.IsAbsent() || !evidence.CanBeRedirector(file.Path) {
-		return !file.IsAbsent()
-	}
-	target, _ := localEvidence{ctx: ctx, workingCopy: t.session.workingCopy}.ReadRedirectorTarget(file.ID)
-	return target == ""
 }
 
 // findPosition refuses a mergeable file.
@@ -178,7 +168,7 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 	if err != nil || len(commit.Parents) == 0 {
 		return false, err
 	}
-	source, err := t.session.findMovedPath(ctx, lastChange, filePath, false)
+	source, err := t.session.workingCopy.FindMovedPath(ctx, lastChange, filePath, false)
 	trace.originCommit, trace.originPath = commit.Parents[0], cmp.Or(source, filePath)
 	return true, err
 }

@@ -2,7 +2,6 @@ package artist
 
 import (
 	"context"
-	"path"
 	"slices"
 
 	"causal.example/causal/api"
@@ -72,23 +71,23 @@ func (s *Session) readUncommitted(
 	return append(working, slices.DeleteFunc(created, workcopy.File.IsAbsent)...), err
 }
 
-// findInterruptedUpdates returns the paths of the files that are only missing on disk, which is what an
-// interrupted update leaves. A file whose content or name is at another path in working was moved instead.
-func findInterruptedUpdates(files []*assessedFile, working []workcopy.File) map[string]bool {
-	hasContent, hasName := map[oid.ID]bool{}, map[string]bool{}
-	for _, file := range working {
-		if !file.IsAbsent() {
-			hasContent[file.ID], hasName[path.Base(file.Path)] = true, true
-		}
-	}
+// findInterruptedUpdates returns the paths of the files that are only missing on disk, and were not moved. That is
+// what an interrupted update leaves.
+func (s *Session) findInterruptedUpdates(ctx context.Context, files []*assessedFile) (map[string]bool, error) {
 	isInterrupted := map[string]bool{}
 	for _, file := range files {
-		isMoved := hasContent[file.committed.ID] || hasName[path.Base(file.path)]
-		if file.isMissing && file.status.IsBaseBehind && hasSameContent(file.base, file.committed) && !isMoved {
+		if file.isMissing && file.status.IsBaseBehind && hasSameContent(file.base, file.committed) {
 			isInterrupted[file.path] = true
 		}
 	}
-	return isInterrupted
+	if len(isInterrupted) == 0 {
+		return isInterrupted, nil
+	}
+	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	for _, path := range slices.Concat(moves...) {
+		delete(isInterrupted, path)
+	}
+	return isInterrupted, err
 }
 
 // placeOnline corrects the standings of changed files by the server's check of the unpushed
@@ -96,7 +95,6 @@ func findInterruptedUpdates(files []*assessedFile, working []workcopy.File) map[
 func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*assessedFile, changes localFiles) error {
 	const headIndex, workingIndex, tipIndex = 0, 1, 2
 	head := s.workingCopy.Head
-	hasCreation := slices.ContainsFunc(files, func(file *assessedFile) bool { return file.isNew })
 	files = slices.DeleteFunc(
 		files, func(file *assessedFile) bool { return head == s.base && !file.status.IsBaseBehind },
 	)
@@ -114,7 +112,10 @@ func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*a
 	if err != nil {
 		return err
 	}
-	isInterrupted := findInterruptedUpdates(files, working)
+	isInterrupted, err := s.findInterruptedUpdates(ctx, files)
+	if err != nil {
+		return err
+	}
 	for index, file := range files {
 		chain := chains[index]
 		if chain.IsMergeable {
@@ -124,7 +125,7 @@ func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*a
 		if branch.Tip != "" && position.IsInferred {
 			// A submit first integrates the tip, where the resolver takes this for an edit.
 			tip := chain.Positions[tipIndex].Index
-			if position.Floor < tip && (tip < position.Index || (tip == position.Index && hasCreation)) {
+			if position.Floor < tip && tip < position.Index {
 				position = api.Position{Index: position.Floor, IsEdit: true}
 			}
 		}
@@ -166,7 +167,10 @@ func (s *Session) placeOffline(ctx context.Context, files []*assessedFile, chang
 	for _, file := range working {
 		workingContents[file.Path] = file.ID
 	}
-	isInterrupted := findInterruptedUpdates(files, working)
+	isInterrupted, err := s.findInterruptedUpdates(ctx, files)
+	if err != nil {
+		return err
+	}
 	for _, file := range files {
 		content, isHashed := workingContents[file.path]
 		if !isHashed {

@@ -32,13 +32,14 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 		return result, err
 	}
 	isNamed := workcopy.NewMatcher(selectors).Match
-	moved, err := s.findMovedDeletes(ctx, local)
+	moved, err := s.listMovedDeletes(ctx, local)
 	if err != nil {
 		return result, err
 	}
+	isMoved := workcopy.MatchFiles(moved)
 	isSubmitted := func(key filekey.Key) bool {
 		isSelected := isNamed(local.Files[key].Path) || (len(selectors) == 0 && local.isHeld[key])
-		return local.IsEdited[key] || moved.hasPath(string(key)) || (options.Land && isSelected)
+		return local.IsEdited[key] || isMoved(string(key)) || (options.Land && isSelected)
 	}
 	result.isPublished = local.FindNeeded(isSubmitted)
 	result.commit, err = local.Remove(ctx, result.isPublished, s.newResolver(ctx, local.branch.Scope))
@@ -53,24 +54,19 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	return result, nil
 }
 
-// findMovedDeletes returns the files that evidence connects to the user's new files, if a carry has deleted any.
+// listMovedDeletes returns the files that evidence connects to the user's own changes, if a carry has deleted any.
 // A user who restores such a file and moves it leaves no edit at its old path.
-func (s *Session) findMovedDeletes(ctx context.Context, local localCarries) (localFiles, error) {
-	moved := localFiles{}
+func (s *Session) listMovedDeletes(ctx context.Context, local localCarries) ([]string, error) {
 	isDeleted := func(key filekey.Key) bool { return local.Files[key].IsAbsent() && !local.IsEdited[key] }
 	if len(local.ListFiles(isDeleted)) == 0 {
-		return moved, nil
+		return nil, nil
 	}
 	differences, err := s.workingCopy.Diff(ctx, s.base, local.Tip)
 	if err != nil {
 		return nil, err
 	}
-	for _, difference := range differences {
-		if _, isCarried := local.Files[filekey.FromPath(difference.New.Path)]; !isCarried {
-			moved.add(difference.New.Path)
-		}
-	}
-	return moved, s.addMovedPaths(ctx, moved, differences, localEvidence{ctx: ctx, workingCopy: s.workingCopy})
+	moves, err := s.workingCopy.ListMoves(ctx, differences)
+	return moves.ListConnected(func(path string) bool { return local.Files[filekey.FromPath(path)].Path == "" }), err
 }
 
 // isOmitted reports a carried file that the submit does not publish.

@@ -51,20 +51,15 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 func (s *Session) refuseHalfMove(
 	ctx context.Context, options SubmitOptions, changes []workcopy.Change, isSelected func(path string) bool,
 ) error {
-	selected := localFiles{}
-	for _, change := range changes {
-		if isSelected(change.Path) {
-			selected.add(change.Path)
-		}
-	}
-	isOmitted := func(change workcopy.Change) bool { return !isSelected(change.Path) }
-	if len(selected) == 0 || !slices.ContainsFunc(changes, isOmitted) {
+	if !slices.ContainsFunc(changes, func(change workcopy.Change) bool { return !isSelected(change.Path) }) {
 		return nil
 	}
-	if err := s.addMoveHalves(ctx, selected); err != nil {
+	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	if err != nil {
 		return err
 	}
-	omitted := slices.DeleteFunc(selected.listPaths(), isSelected)
+	omitted := slices.Compact(slices.Sorted(slices.Values(moves.ListConnected(isSelected))))
+	omitted = slices.DeleteFunc(omitted, isSelected)
 	if len(omitted) == 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // releasePlan says which locks a submit releases.
@@ -47,6 +48,7 @@ func (s *Session) planRelease(
 			plan.uncommittedCount++
 		}
 	}
+	var unchanged []api.Lock
 	for _, lock := range locks {
 		key := filekey.FromPath(lock.Path)
 		switch change := files.getChange(lock.Path); {
@@ -57,9 +59,22 @@ func (s *Session) planRelease(
 		case submitted.isOmitted(key):
 		case !keepsLocks && (change == ChangeUnpushed || isPushed[key] || submitted.isPublished[key]):
 			plan.locks = append(plan.locks, lock)
+		default:
+			unchanged = append(unchanged, lock)
 		}
 	}
+	plan.addSidecars(unchanged)
 	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
+}
+
+// addSidecars releases those of locks whose files are sidecars of released ones.
+func (p *releasePlan) addSidecars(locks []api.Lock) {
+	isReleased := workcopy.MatchFiles(mapSlice(p.locks, func(lock api.Lock) string { return lock.Path }))
+	for _, lock := range locks {
+		if owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(lock.Path)); isSidecar && isReleased(string(owner)) {
+			p.locks = append(p.locks, lock)
+		}
+	}
 }
 
 // keepLocksOfOtherBranches removes from plan the locks of the files that another local branch has edited too.

@@ -42,6 +42,9 @@ func (c *Copy) HasFailedCheckout() bool {
 
 // hasFailedSmudge searches the error logs of git-lfs, each of which starts with its command line.
 func (c *Copy) hasFailedSmudge() bool {
+	if c.Config.Get("lfs.skipdownloaderrors") == "true" {
+		return false // The checkout has written a pointer instead, and continued.
+	}
 	var verifiedAt time.Time
 	if info, err := os.Stat(filepath.Join(c.gitDirectory, verifiedMarkerName)); err == nil {
 		verifiedAt = info.ModTime()

@@ -151,39 +151,20 @@ func (c *Copy) findOverlap(ctx context.Context, changes []Change, differences []
 	return result, nil
 }
 
-// findBlockingDeletes returns the user's deletes that an update would undo. If the user
-// has also created an asset, a delete may be half of a move. The update must then not
-// absorb it either, or that asset would land as a second copy of the file.
+// findBlockingDeletes returns the user's deletes that an update would undo. It must not
+// absorb half of a move either, or the other half would land as a second copy of the file.
 func (c *Copy) findBlockingDeletes(ctx context.Context, overlap overlap) (BlockedError, error) {
 	// Git removes files first, so an interrupted update leaves some missing. An
 	// interrupted "git pull" writes no marker, and shows only in the files that it has updated.
 	if len(overlap.missingPaths)+len(overlap.deletedPaths) == 0 || overlap.hasUpdatedFile || c.isCheckoutInterrupted() {
 		return BlockedError{}, nil
 	}
-	var createdPaths []string
-	for _, path := range overlap.otherPaths {
-		committed, err := c.LookUpFile(c.Head, path)
-		if err != nil {
-			return BlockedError{}, err
-		}
-		if committed.Mode == 0 {
-			createdPaths = append(createdPaths, path)
-		}
-	}
-	isUnmergeable, err := c.FindUnmergeable(ctx, createdPaths)
+	moves, err := c.ListUncommittedMoves(ctx)
 	if err != nil {
 		return BlockedError{}, err
 	}
 	deletedPaths := slices.Concat(overlap.missingPaths, overlap.deletedPaths)
-	hasExtension := map[string]bool{}
-	for _, path := range deletedPaths {
-		hasExtension[strings.ToLower(filepath.Ext(path))] = true
-	}
-	// An asset that is binary without attributes shows by the extension of the deleted file.
-	mayBeDestination := func(path string) bool {
-		return isUnmergeable[path] || hasExtension[strings.ToLower(filepath.Ext(path))]
-	}
-	if slices.ContainsFunc(createdPaths, mayBeDestination) {
+	if slices.ContainsFunc(moves.ListConnected(MatchFiles(deletedPaths)), MatchFiles(overlap.otherPaths)) {
 		return BlockedError{Paths: deletedPaths}, nil
 	}
 	return BlockedError{Paths: overlap.missingPaths, DeletedPaths: overlap.missingPaths}, nil

@@ -1,0 +1,180 @@
+package workcopy
+
+import (
+	"context"
+	"slices"
+
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/evidence"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// localEvidence implements chain.Evidence on the clone. Nothing stores the result, so content that cannot be read, as
+// when the clone is offline, is no evidence.
+type localEvidence struct {
+	ctx         context.Context
+	workingCopy *Copy
+	// pathsOnDisk has the contents that are in the working tree, and may be in no blob.
+	pathsOnDisk map[oid.ID]string
+}
+
+func (e localEvidence) readContent(blob oid.ID, maxSize int64) []byte {
+	if path, isOnDisk := e.pathsOnDisk[blob]; isOnDisk {
+		return e.workingCopy.ReadSmallWorkingFile(path, maxSize)
+	}
+	content, _ := e.workingCopy.ReadSmallFile(e.ctx, File{ID: blob}, maxSize)
+	return content
+}
+
+func (e localEvidence) ReadRedirectorTarget(blob oid.ID) (string, error) {
+	target, _ := evidence.ParseRedirector(e.readContent(blob, evidence.MaxRedirectorSize))
+	return target, e.ctx.Err()
+}
+
+func (e localEvidence) ReadGUID(blob oid.ID) (string, error) {
+	guid, _ := evidence.ParseGUID(e.readContent(blob, chain.MaxSidecarSize))
+	return guid, e.ctx.Err()
+}
+
+// HasAsset reports a committed file that exists and is no redirector.
+func (c *Copy) HasAsset(ctx context.Context, file File) bool {
+	if file.IsAbsent() || !evidence.CanBeRedirector(file.Path) {
+		return !file.IsAbsent()
+	}
+	target, _ := localEvidence{ctx: ctx, workingCopy: c}.ReadRedirectorTarget(file.ID)
+	return target == ""
+}
+
+func (d Difference) toChange() chain.Change {
+	change := chain.Change{Path: d.New.Path}
+	if d.Old.Mode.IsBlob() {
+		change.OldBlob = d.Old.ID
+	}
+	if d.New.Mode.IsBlob() {
+		change.NewBlob = d.New.ID
+	}
+	return change
+}
+
+// FindMovedPath returns the path from which commit moved the asset at path or, with isForward, to which it moved the
+// asset that was there. It returns "" if commit has no such move.
+func (c *Copy) FindMovedPath(ctx context.Context, commit oid.ID, path string, isForward bool) (string, error) {
+	differences, err := c.DiffWithParent(ctx, commit)
+	if err != nil {
+		return "", err
+	}
+	changes := make([]chain.Change, len(differences))
+	for index, difference := range differences {
+		changes[index] = difference.toChange()
+	}
+	moves, err := chain.DetectMoves(changes, nil, localEvidence{ctx: ctx, workingCopy: c})
+	for _, move := range moves {
+		index := slices.IndexFunc(move, func(member chain.MovedChange) bool {
+			return filekey.FromPath(changes[member.Index].Path) == filekey.FromPath(path)
+		})
+		if index < 0 {
+			continue
+		}
+		for _, other := range move {
+			source, destination := other, move[index]
+			if isForward {
+				source, destination = destination, source
+			}
+			if source.IsSource() && source.OldAsset == destination.NewAsset {
+				return changes[other.Index].Path, nil
+			}
+		}
+	}
+	return "", err
+}
+
+// Moves has the paths of each move of unmergeable files, followed by their changed sidecars.
+type Moves [][]string
+
+// ListConnected returns the paths of the moves that have a path which isSelected accepts.
+func (m Moves) ListConnected(isSelected func(path string) bool) []string {
+	var connected []string
+	for _, paths := range m {
+		if slices.ContainsFunc(paths, isSelected) {
+			connected = append(connected, paths...)
+		}
+	}
+	return connected
+}
+
+// ListMoves returns the moves among differences, whose blobs are in commits.
+func (c *Copy) ListMoves(ctx context.Context, differences []Difference) (Moves, error) {
+	return c.detectMoves(ctx, differences, nil)
+}
+
+// ListUncommittedMoves takes the change of an unmerged file from the index. It finds none during a merge, whose
+// changes are the other branch's.
+func (c *Copy) ListUncommittedMoves(ctx context.Context) (Moves, error) {
+	changes, err := c.ListChanges(ctx)
+	if err != nil || len(changes) < 2 || !c.GetMergeHead().IsZero() {
+		return nil, err
+	}
+	unmerged, err := c.ListUnmerged(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Git lists a path twice if it is both untracked and a staged delete.
+	paths := slices.Compact(slices.Sorted(slices.Values(listChangedPaths(changes, func(Change) bool { return true }))))
+	working, err := c.ReadWorkingFiles(ctx, paths, false)
+	if err != nil {
+		return nil, err
+	}
+	differences, pathsOnDisk := make([]Difference, len(working)), map[oid.ID]string{}
+	for index, file := range working {
+		committed, err := c.LookUpFile(c.Head, file.Path)
+		if err != nil {
+			return nil, err
+		}
+		differences[index], pathsOnDisk[file.ID] = Difference{Old: committed, New: file}, file.Path
+		if conflict := unmerged[file.Path]; !conflict.Base.IsAbsent() {
+			differences[index] = Difference{Old: conflict.Base, New: conflict.Theirs}
+			differences[index].New.Path = file.Path
+		}
+	}
+	return c.detectMoves(ctx, differences, pathsOnDisk)
+}
+
+// detectMoves takes a file for unmergeable by the clone's attributes or by its content.
+func (c *Copy) detectMoves(
+	ctx context.Context, differences []Difference, pathsOnDisk map[oid.ID]string,
+) (Moves, error) {
+	paths := make([]string, len(differences))
+	for index, difference := range differences {
+		paths[index] = difference.New.Path
+	}
+	hasAttribute, err := c.FindUnmergeable(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	var changes, otherChanges []chain.Change
+	sidecars := map[filekey.Key][]string{}
+	for _, difference := range differences {
+		path := difference.New.Path
+		if hasAttribute[path] || c.IsBinaryOnDisk(path) || (difference.New.IsAbsent() && c.IsBinaryBlob(difference.Old)) {
+			changes = append(changes, difference.toChange())
+		} else {
+			otherChanges = append(otherChanges, difference.toChange())
+		}
+		if owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(path)); isSidecar {
+			sidecars[owner] = append(sidecars[owner], path)
+		}
+	}
+	detected, err := chain.DetectMoves(changes, otherChanges, localEvidence{ctx, c, pathsOnDisk})
+	moves := make(Moves, len(detected))
+	for index, members := range detected {
+		var movedSidecars []string
+		for _, member := range members {
+			path := changes[member.Index].Path
+			moves[index] = append(moves[index], path)
+			movedSidecars = append(movedSidecars, sidecars[filekey.FromPath(path)]...)
+		}
+		moves[index] = append(moves[index], movedSidecars...)
+	}
+	return moves, err
+}
