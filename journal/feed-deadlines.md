@@ -40,3 +40,10 @@ resumes during it waits for its end before the first event. On a link slower tha
 Two watchers with old cursors sometimes shared no page: 1 run in 100 here, and 1 in 4 on an overloaded machine. The test was
 right. Both missed the page cache at the same moment, and each built the page in a scan slot of its own, so a reconnect storm
 did the work up to once per slot. Readers of one page now wait for one build, as those of the live locks already did.
+
+## A cursor that fell
+
+A watcher that joined during a large change got the live locks at the state's cursor. The next small change reached it in a shared event,
+whose cursor was still before the large change: 1-10 after 1-12 in the test. A stream resumed from there repeated the large change, with locks
+that had ended before the watch. Holding the cursor back is right only for watchers that are in step. One that is ahead of a batch's start
+now gets an event of its own, without the records that it has. That lasts at most as long as the spreading.

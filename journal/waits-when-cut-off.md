@@ -102,3 +102,11 @@ The fault test's mergeable pushes go to ordinary branches, which allow a forced 
 - I had ruled out the journal's mutex, because other pushes were refused within 0.3 s in the same second. That was true of the first run, and the mutex caused the second.
 - My first fix woke every waiter after each pack. At the full write rates 2,850 lock requests then competed with the ingestion that they waited for. They now back off.
 - I expected a backlog to be rare at a cut-off replica. Once [a lagging replica](lagging-replicas.md) counted as cut off, it was the normal case.
+
+## The replay's mutex
+
+The replay held the journal's mutex from its first read to the removal of its entries, across the log, LFS uploads and merges. With a replay
+stalled on a named pipe, a provisional push in a second partition hung until the test's timeout. Only the removal takes the mutex now. A push
+can then find an entry that is both committed and journaled, but it always could: a replay may end with an unknown outcome.
+
+My first version of that test failed on both builds. It pushed on top of the stalled entry, whose LFS object the stall had removed.

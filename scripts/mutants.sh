@@ -37,6 +37,10 @@ apply_mutant() {
   reversed_queue) # The last waiter gets a free file.
     replace_text internal/server/repo/lock.go 'waiters[0].User ==' 'waiters[len(waiters)-1].User =='
     ;;
+  unreported_lock) # A grant may commit after its request was answered as unknown, and its lock stays.
+    replace_text internal/server/repo/lock.go 'state.ReplicaFence(replica).Require(w.txn)' ''
+    replace_text internal/server/repo/withdraw.go 's.abandoned.addGrant(grant)' ''
+    ;;
   wiped_voter) # A replica with an empty disk takes its old member id back, and no peer objects.
     replace_text internal/consensus/core/core.go 'MemberId: generateID(c.random)}' 'MemberId: uint64(c.name[0])}'
     replace_text internal/consensus/core/table.go 'founder.IsActive = generateID(random)' 'founder.IsActive = uint64(name[0])'
@@ -51,7 +55,7 @@ apply_mutant() {
 
 scratch_directory=$(mktemp -d)
 trap 'rm -rf "$scratch_directory"' EXIT
-(($# > 0)) || set -- early_acknowledgment deleted_marker skipped_head_check reversed_queue wiped_voter
+(($# > 0)) || set -- early_acknowledgment deleted_marker skipped_head_check reversed_queue unreported_lock wiped_voter
 exit_code=0
 for mutant in "$@"; do
   tree=$scratch_directory/$mutant
@@ -59,7 +63,7 @@ for mutant in "$@"; do
   git archive HEAD | tar -x -C "$tree"
   (cd "$tree" && apply_mutant "$mutant")
   go test -C "$tree" ./test/faults -v -timeout 30m -run 'TestCrashes|TestLostDisks' >"$tree.log" 2>&1 || true
-  if grep -qE 'VIOLATED.*(linearizable|P4|overtakes)' "$tree.log"; then
+  if grep -qE 'VIOLATED.*(linearizable|P4|overtakes|not told)' "$tree.log"; then
     echo "$mutant was caught:"
     grep -E 'VIOLATED|^--- FAIL' "$tree.log"
   else

@@ -107,7 +107,7 @@ type ChainOverview struct {
 
 // GetChainOverview returns a chain, and the positions of the trunk and of the branches of its last linkLimit links.
 func (s *Service) GetChainOverview(ctx context.Context, request Request, file ChainQuery, linkLimit int) (overview ChainOverview, isStale bool, err error) {
-	return query(ctx, s, request, func(current *session) (ChainOverview, error) {
+	return queryLocks(ctx, s, request, func(current *session) (ChainOverview, error) {
 		id, err := current.resolveFile(file)
 		if err != nil {
 			return ChainOverview{}, err
