@@ -13,9 +13,9 @@ first learned to save each reported file's requests with their attempts. Then 33
 
 | Faults | Rate factor | Wrong answers |
 |---|---|---|
-| 400 s: 28 partitions of 4 to 5 s, pauses and power losses | 4 | 0 |
-| 270 s: 46 one-way partitions of 1.9 to 2.6 s | 4 | 0 |
-| 260 s: 33 one-way partitions of 1.6 to 1.7 s | 1 | 0, and no unreported lock after 368 refused repetitions |
+| 400 s: 25 partitions of 4 to 5 s, pauses and power losses | 4 | 0 |
+| 270 s: 47 one-way partitions of 1.9 to 2.6 s | 4 | 0 |
+| 260 s: 31 one-way partitions of 1.6 to 1.7 s | 1 | 0, and no unreported lock after 368 refused repetitions |
 | 170 s: two one-way partitions of 33 s that **also cut the driver off** | 4 | 738 on two files. Six more files kept an unreported lock to the end |
 
 My guess had been a forwarded grant, and the first three runs looked for one. That is rare in `crunch`, whose clients repeat their request:
@@ -25,11 +25,13 @@ if the repetition is granted, the first attempt conflicts. The saved history of 
 |---|---|
 | 14.9 | artist11 sends a request to c. The partition holds it in the driver's TCP buffer |
 | 44.9 | The client gives up and closes the connection. Its repetition at a is refused as held |
-| 68.8 | The kernel retransmits, long after the heal. c grants the free file, although the client is gone. Refusals begin |
+| 68.8 | Refusals begin, 30 s after the heal, as TCP's backoff would have it. c has granted the free file to a client that is gone |
 | 111.8 | A later request of artist11 returns that lock |
 
 The checker excused a lock id that no grant ever returned, but not one that a later grant returned. So it was right by accident, about a
 lock that blocked others for 43 s. The other file's did so for 89 s. The faults of the original run are not known, so this is a cause with the same symptom.
+
+With the fix, 480 s with those two partitions, four more, two pauses, power losses of one and of all, and a lost disk gave no wrong answer.
 
 ## Options
 
@@ -75,6 +77,9 @@ The model may end a lock only if an unknown attempt took it and its user was sho
 subset of the unknown attempts, so it withdraws only when a step needs that, and only a lock that some reply has shown.
 
 The artists list locks all the time, so no rule about them could demand a withdrawal. New clients make single attempts and never list.
+
+A test that sent a request and closed the connection at once passed on 33e25ab too: on loopback the close is noticed before the proposal. So did one that killed
+the cut-off replica. The tests that remain close only after the grant has committed, and keep the replica running.
 
 ## What remains
 
