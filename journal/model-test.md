@@ -29,7 +29,7 @@ Seeds 1 to 512, with `-keep-going`. The examples were confirmed with `-shrink`, 
 | A merge drops a text edit from before the file was lockable | About 13 of the 35, most of them through `lock --sync` | 300 |
 | `git revert` reverts only the code | 5 (1%), `change-ignored` | 399, 390 |
 
-## The current programs
+## The programs up to 33e25ab, with the first oracle
 
 | Run | Seeds | Failed |
 |---|---|---|
@@ -145,3 +145,41 @@ advice that is refused is followed further. Advised commands with fewer than 50 
 | advice `git push -u` | 217 | 201 |
 | advice `git restore --source` | 819 | 790 |
 | advice `git switch` | 170 | 170 |
+
+## The second oracle
+
+A review of the first one found three faults. It reported `edit-destroyed` for an edit that was in `HEAD^`, because it read only
+tips. Its excuses were sets of assets and edits that nothing ever left: in 153 unseen seeds, 13 passed with two copies on a shared
+tip, 11 of them made by advice. And one script was empty, which passed. Its second invariant also asked for what no server can
+see, since half of the generated moves changed name and bytes and left no evidence.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How to excuse a loss | A consent for certain edits of one asset. It covers only its own clone until that clone publishes it, a rescue withdraws it, and each branch uses it once | Ending a consent when the edit is restored: a branch that is still below the restore would then be reported |
+| How to tell a copy from its original, which has the same bytes | A name for each pair of path and content, inherited by edits and moves | Rewriting the copy's bytes, as Unity does with a duplicate GUID: the server would never see a restored old version. Names per commit: the product's carries have no ancestry to inherit from |
+| A rename without evidence | The generator writes a new asset and deletes the old one. If uncommitted steps or a rebase destroy the evidence, the file becomes a copy | Excusing the asset, as before |
+| Who may make a copy | A user, and stock Git's rebase, revert, cherry-pick, stash pop, a conflict committed unresolved, or a merge from another scope | A clean stock merge in one scope: its commits still have the evidence, so the server must refuse |
+| What is harmless | Sufficient conditions, read from the chains before the command | A second implementation of the rule |
+| What a carry needs | Paths that ever shared an asset or a file name, files that an edit refers to, and sidecars | The stored moves, which are the product's own answer |
+
+Known limits. The conditions for harmless work skip files with void links, copies and changed attributes, and merges once a
+second scope exists. Sidecars are never edited. Deleting one of two identical copies also covers the other's disappearance.
+A carry may take any file that was ever connected to the locked one.
+
+Seeds 1 to 100 of 30 steps against 33e25ab, with `-keep-going -squash=false`: 66 fail.
+
+| Rule | Seeds that break it | Kind of fault in the examples that were read |
+|---|---|---|
+| `carried-unneeded` | 38 | A carry takes files that the same commits happened to create or delete, scripts included |
+| `sidecar-separated` | 36 | `rescue` and the advised `git restore` leave a `.meta` behind |
+| `move-untold` | 13 | `lock --sync` replaces the file by a redirector without a word |
+| `vanished` | 12 | A carry publishes half of a move; the advised `git restore` replaces another asset |
+| `forked`, `copied-unasked` | 11, 5 | The advised `git restore` puts a version back at its old path |
+| `published-unasked` | 11 | A submit publishes a script or an asset that came along |
+| `edit-lost` | 10 | The advised `git restore` replaces another user's edit |
+| `harmless-refused` | 7 | A move back is refused ("Tex/tree.png was moved to Tex/tree.png"); a sync asks about a move that never happened |
+| `undo-lost`, `no-progress`, `stuck` | 1 each | |
+| `corrupt` | 1 | A false alarm, since corrected: the user had committed stock Git's conflict markers and put that version back |
+
+The first oracle failed 1.7% of its seeds with the same programs. The generator reaches neither an offline switch in a partial
+clone nor `git lfs prune`, and the oracle does not compare the preview with the push.

@@ -129,6 +129,10 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 		if isSuccess && p.isGoalReplaced(actor, goal, chosen) {
 			return true
 		}
+		// Unlike a merge, a squash that the advice has committed would conflict again.
+		if strings.Contains(goal.command, "merge --squash") && strings.HasPrefix(chosen.command, "git commit") {
+			return isSuccess
+		}
 		idleAdvice = advice{}
 		if isSuccess && !isQuery(chosen.command) && p.describeState(actor) == state {
 			idleAdvice = chosen

@@ -226,10 +226,11 @@ func (o *oracle) recordStockMerge(actor *workingCopy, base, source snapshot, con
 			o.copies.addDuplicates(files, base, asset, o.world.getStepID())
 		}
 	}
-	if !isForeign {
-		return
-	}
 	for _, path := range conflicts {
+		// No chain has the edits from while the scene was mergeable, so no rule decides their conflict either.
+		if !isForeign && (path != scenePath || !o.world.isSceneToggled) {
+			continue
+		}
 		for asset := range (set{source[path].asset: true, files[path].asset: true}) {
 			o.consents.add(consentDiscard, asset, offered[asset].subtract(kept[asset]))
 			o.consents.add(consentRecreate, asset, kept[asset])

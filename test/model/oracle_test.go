@@ -113,6 +113,7 @@ func (o *oracle) checkTransition(change transition) {
 		o.checkWorkingTree(change)
 		o.checkSidecars(change)
 		o.checkMoveNotice(change)
+		o.checkSquash(change)
 	}
 	for _, file := range change.actor.state.files {
 		o.corruptDigests[file.digest] = file.isCorrupt
@@ -362,12 +363,25 @@ func (o *oracle) checkMoveNotice(change transition) {
 	}
 	files, opened := change.actor.state.files, change.oldState.files[match[2]]
 	paths := files.listPaths(opened.asset)
-	isNamed := func(path string) bool { return strings.Contains(change.result.output+change.advice.refusal, path) }
+	isNamed := func(path string) bool {
+		return strings.Contains(change.result.output+change.advice.refusal, strings.TrimSuffix(path, packageExtension))
+	}
 	isMoved := opened.asset != "" && len(paths) > 0 && files[match[2]].asset != opened.asset
 	if isMoved && !o.copies.copiedAssets[opened.asset] && !slices.ContainsFunc(paths, isNamed) {
 		o.world.report(ruleMoveUntold, "asset %s went from %s to %v, and the output does not say so",
 			opened.asset, match[2], paths)
 	}
+}
+
+// checkSquash checks git-causal's squash against its source, which no history connects it to.
+func (o *oracle) checkSquash(change transition) {
+	match := landingPattern.FindStringSubmatch(change.advice.command)
+	if match == nil || match[1] == "" || change.result.exitCode != 0 {
+		return
+	}
+	observer := o.world.observer
+	squashed, source := observer.readCommit(change.actor.state.head), observer.readCommit(change.oldTips[match[2]])
+	o.checkContains("the squash", squashed.files, source, "")
 }
 
 // checkApplied checks a successful cherry-pick of the change from before to after, or
