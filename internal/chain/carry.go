@@ -154,7 +154,8 @@ func (c *commitClosure) readResult(file *closureFile) (snapshot, error) {
 // That includes paths which a squash leaves absent: a later merge could otherwise bring them back.
 func (c *commitClosure) anchorFiles(refusedKeys map[filekey.Key]bool) error {
 	for _, file := range c.raisedFiles {
-		if pending := c.pending[file.chain.file.Key]; pending != nil && pending.isEdit() || refusedKeys[file.reason.origin] {
+		pending := c.pending[file.chain.file.Key]
+		if pending != nil && pending.isEdit() || refusedKeys[file.reason.origin] {
 			continue
 		}
 		at, err := c.readResult(file)

@@ -67,7 +67,8 @@ func detectMoves(changeText, sidecarText string) (moves string, readCount int, e
 	for _, move := range detected {
 		var members []string
 		for _, member := range move {
-			members = append(members, fmt.Sprintf("%s:%d:%d", changes[member.Index].Path, member.OldAsset, member.NewAsset))
+			path := changes[member.Index].Path
+			members = append(members, fmt.Sprintf("%s:%d:%d", path, member.OldAsset, member.NewAsset))
 		}
 		texts = append(texts, strings.Join(members, " "))
 	}

@@ -22,7 +22,8 @@ func (r Rules) DetectStoredMoves(scope string, ids []LinkID) ([]MoveMembership, 
 		if err != nil {
 			return nil, err
 		}
-		changes[index], lastLink = Change{Path: chain.record.Path, OldBlob: previous.Content, NewBlob: link.Content}, link
+		changes[index] = Change{Path: chain.record.Path, OldBlob: previous.Content, NewBlob: link.Content}
+		lastLink = link
 	}
 	sidecars, err := r.listStoredSidecars(lastLink, changes)
 	if err != nil {

@@ -354,7 +354,8 @@ func (w *walk) mergeBranch(branch string) {
 func (w *walk) squashBranch(branch string) {
 	scope, tip, source := w.getModelScope(branch), w.getTip(branch), w.versions[w.chooseTip()]
 	sourceIndex := slices.IndexFunc(scope.links, func(link modelLink) bool { return link.version == source })
-	if content := w.versions[tip].content; sourceIndex <= scope.getRank(content) || sourceIndex < scope.getFloor(content) {
+	content := w.versions[tip].content
+	if sourceIndex <= scope.getRank(content) || sourceIndex < scope.getFloor(content) {
 		return
 	}
 	isAccepted, isLinked := w.pushCommit(branch, w.createCommit(source, oid.Zero, tip), false, false)

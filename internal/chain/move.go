@@ -108,7 +108,8 @@ func (e *evaluation) findStepMoves(step *step, changes *stepChanges) ([][]movedF
 func describeMoveCandidate(step *step, file *pendingFile) (Change, error) {
 	head := file.chain.record.Head
 	change := Change{
-		Path: file.change.getPath(), OldBlob: file.change.parents[0].getContent(), NewBlob: file.change.result.getContent(),
+		Path:    file.change.getPath(),
+		OldBlob: file.change.parents[0].getContent(), NewBlob: file.change.result.getContent(),
 	}
 	switch {
 	case step.isMerge && file.isEdit():

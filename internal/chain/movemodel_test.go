@@ -401,7 +401,8 @@ func (w *moveWalk) applyDifference(kind, branch string, base, theirs assetTree, 
 
 func (w *moveWalk) mergeBranch(branch string) {
 	if other := w.chooseOtherTip(branch); other != w.getTip(branch) {
-		w.applyDifference("merge", branch, w.readTree(w.findMergeBase(w.getTip(branch), other)), w.readTree(other), other)
+		base := w.findMergeBase(w.getTip(branch), other)
+		w.applyDifference("merge", branch, w.readTree(base), w.readTree(other), other)
 	}
 }
 
@@ -453,7 +454,8 @@ func (w *moveWalk) hasEvidence(before, after assetTree) bool {
 				w.versions[oldContent].asset == w.versions[newContent].asset
 			keepsName := before[destination] == "" && path.Base(source) == path.Base(destination)
 			isRedirected := strings.HasPrefix(before[destination], "redirector:"+strings.TrimSuffix(source, ".umap"))
-			if isMove && !w.hasSidecars && oldContent != newContent && (after[source] != "" || !keepsName && !isRedirected) {
+			isTraceable := after[source] == "" && (keepsName || isRedirected)
+			if isMove && !w.hasSidecars && oldContent != newContent && !isTraceable {
 				return false
 			}
 		}

@@ -161,7 +161,9 @@ func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 		return chain.Record{}, false, err
 	}
 	stored, exists := l.getFileID(file).Record().Get(l.reader)
-	record := chain.Record{Path: stored.Path, Head: stored.Head.Link, LinkCount: stored.LinkCount, HasMoves: stored.HasMoves}
+	record := chain.Record{
+		Path: stored.Path, Head: stored.Head.Link, LinkCount: stored.LinkCount, HasMoves: stored.HasMoves,
+	}
 	if stored.Lock != nil {
 		record.Holder = stored.Lock.Holder
 	}
