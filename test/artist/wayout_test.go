@@ -149,12 +149,12 @@ func TestAnEditOfATakenFileCanBeSubmittedAfterItsBranchIsRetracted(t *testing.T)
 	_, _ = alice.TryRun("git", "causal", "retract", "--branch", "props", "--reason", "obsolete")
 
 	require.Contains(t, bob.runCausal("status"), "NOT safe")
-	refusal, err := bob.TryRun("git", "causal", "submit")
-	require.Error(t, err)
-	bob.runCure(refusal)
-	bob.runCausal("submit")
+	require.Contains(t, bob.expectRefusal(exitRefused, "submit"), "git causal merge")
+	require.Contains(t, bob.expectRefusal(exitLocalEdits, "merge"), "git causal rescue Props/Lamp.uasset")
+	bob.runCure(bob.runCausal("rescue"))
 
 	s.expectPushed("main", harbor, "harbor v2")
+	s.expectPushedPaths("main", "Props", crate)
 }
 
 func TestSquashKeepsThePositionsOfItsBranch(t *testing.T) {

@@ -72,7 +72,7 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		result.NextCommand = ""
 	}
 	if err == nil && result.Revision == "" && options.Source == "" && !job.plan.isOverwrite() {
-		err = s.refuseUnpushableBranch(ctx, job.scope)
+		err = s.refuseUnsubmittableBranch(ctx, job.scope)
 	}
 	return result, s.explainBlockedMerge(ctx, err, command+formatChoices(options.Ours, options.Theirs))
 }
@@ -274,32 +274,6 @@ func (s *Session) lockForMerge(ctx context.Context, needed []api.PlannedLock, re
 		result.Locks = append(result.Locks, locks...)
 	}
 	return nil
-}
-
-// refuseUnpushableBranch follows a merge that found nothing to correct. Refusals of a
-// push advise that merge, so it must not end in silence while the server still refuses the branch.
-func (s *Session) refuseUnpushableBranch(ctx context.Context, scope string) error {
-	preview, err := s.previewPush(ctx, scope, s.workingCopy.SharedBase, s.workingCopy.Head)
-	var discardedPaths, stalePaths []string
-	for _, refusal := range preview.Refusals {
-		if path := api.DecodePath(refusal.Path); isDiscard(refusal) {
-			discardedPaths = append(discardedPaths, path)
-		} else if refusal.Code == api.CodeBehind || refusal.Code == api.CodeConflictMarkers {
-			stalePaths = append(stalePaths, path)
-		}
-	}
-	if len(stalePaths) > 0 {
-		return refuse(CodeMergeConflict, "No merge can make your change to "+summarizePaths(stalePaths)+" land.",
-			"Save your version and make the branch pushable:  git causal rescue "+explain.QuotePaths(stalePaths...))
-	}
-	if len(discardedPaths) == 0 {
-		return err
-	}
-	words := explain.QuotePaths(discardedPaths...)
-	return refuse(CodeMergeConflict,
-		"An unpushed merge replaces an edit of "+summarizePaths(discardedPaths)+", and only you can decide that.",
-		"Keep that edit, and save the merged version:  git causal rescue "+words,
-		"Or discard the edit on purpose:  git causal lock "+words+" && git causal submit --overwrite")
 }
 
 // explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.

@@ -37,7 +37,7 @@ type RescuedFile struct {
 	Path string `json:"path"`
 	// Head is the scope's version of the file.
 	Head *api.Link `json:"head,omitempty"`
-	// IsSaved and IsKept report that the rescue branch and the working branch have the file.
+	// IsSaved and IsKept report an unmergeable file that the rescue branch and the working branch have.
 	IsSaved bool `json:"-"`
 	IsKept  bool `json:"-"`
 }
@@ -100,8 +100,9 @@ func (s *Session) describeRescued(ctx context.Context, branch api.Branch, result
 			return err
 		}
 		file := &result.Files[index]
-		file.Head, file.IsSaved = statuses[index].Head, !entries[0].IsAbsent()
-		file.IsKept = !entries[1].IsAbsent() && !statuses[index].IsMergeable
+		if status := statuses[index]; !status.IsMergeable {
+			file.Head, file.IsSaved, file.IsKept = status.Head, !entries[0].IsAbsent(), !entries[1].IsAbsent()
+		}
 	}
 	return nil
 }

@@ -139,11 +139,6 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	return rebuilt, err
 }
 
-// isDiscard includes a discard by a user who does not hold the lock yet.
-func isDiscard(refusal *api.Refusal) bool {
-	return refusal.Code == api.CodeDiscardsEdit || (refusal.Code == api.CodeNoLock && refusal.MissingLink != nil)
-}
-
 // squashBranch returns one commit on the pushed base with the changes of HEAD that are not dropped, or that base.
 func (p *rescuePlanner) squashBranch(ctx context.Context) (oid.ID, error) {
 	workingCopy := p.session.workingCopy

@@ -48,6 +48,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 		network.Go(func() error { return cmp.Or(s.rememberScope(branch.Scope), s.refreshViewQuickly(ctx, branch.Scope)) })
 	}
 	if networkError == nil {
+		networkError = s.addRefusedCarries(ctx, branch.Scope, files)
+	}
+	if networkError == nil {
 		if files, networkError = s.selectFiles(files, own.locks, branch.Scope, arguments); networkError == nil {
 			result.Files, networkError = s.assessOnline(ctx, branch, files)
 		}
