@@ -73,7 +73,8 @@ func (p *mergePlanner) chooseTargets(group []*mergedFile) MergeConflict {
 	if !conflict.IsStale && !isMovedTwice && !hasFile(func(file *mergedFile) bool { return file.isConflict }) {
 		return MergeConflict{}
 	}
-	conflict.IsStale = conflict.IsStale || hasFile(func(file *mergedFile) bool { return file.isConflict && p.isStale(file) })
+	isStaleConflict := func(file *mergedFile) bool { return file.isConflict && p.isStale(file) }
+	conflict.IsStale = conflict.IsStale || hasFile(isStaleConflict)
 	keepsOurs, takesTheirs, isResolved := hasKey(p.isOurs), hasKey(p.isTheirs), hasKey(p.isResolved)
 	for _, file := range group {
 		switch {

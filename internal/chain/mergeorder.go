@@ -51,7 +51,8 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 	p := &mergePlanner{
 		draftEvaluation: e, query: query, files: map[filekey.Key]*mergedFile{}, isRefused: map[filekey.Key]bool{},
 		isGitConflict: newKeySet(query.ConflictKeys), isResolved: newKeySet(query.ResolvedKeys),
-		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys), isOmitted: newKeySet(query.OmittedKeys),
+		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys),
+		isOmitted: newKeySet(query.OmittedKeys),
 	}
 	for _, violation := range e.violations {
 		p.isRefused[filekey.FromPath(violation.Path)] = violation.Cause == CauseBehind
@@ -261,7 +262,8 @@ func (p *mergePlanner) completeMoves() error {
 	closure := p.newClosure(p.scope, parents, selectMinimum)
 	for _, key := range p.keys.values {
 		file := p.files[key]
-		isChanged := !file.ordered.at.hasSameContent(file.ours.at) || file.ordered.position.Index > file.ours.position.Index
+		isRaised := file.ordered.position.Index > file.ours.position.Index
+		isChanged := isRaised || !file.ordered.at.hasSameContent(file.ours.at)
 		if p.query.Kind == KindMerge {
 			isChanged = isChanged || !file.ordered.at.hasSameContent(file.theirs.at)
 		}
@@ -293,7 +295,8 @@ func (f *mergedFile) isAtLiveLink() bool {
 
 func (p *mergePlanner) raiseFile(file *mergedFile, index int) error {
 	position := file.ordered.position
-	isEdit := position.IsEdit || (position.Index == OffChain && !position.IsVoid && !file.ordered.at.hasSameContent(file.base.at))
+	isUnlinked := position.Index == OffChain && !position.IsVoid
+	isEdit := position.IsEdit || (isUnlinked && !file.ordered.at.hasSameContent(file.base.at))
 	if file.isMergeable || file.isConflict || isEdit || index > file.stored.record.Head.Index {
 		return nil
 	}
@@ -308,7 +311,8 @@ func (p *mergePlanner) raiseFile(file *mergedFile, index int) error {
 // findDirectoryClash makes one conflict of a file that the merge keeps and the files that it keeps below that path.
 func (p *mergePlanner) findDirectoryClash(file *mergedFile) {
 	for directory := path.Dir(string(file.key)); directory != "." && file.isKept(); directory = path.Dir(directory) {
-		if other := p.files[filekey.Key(directory)]; other != nil && (other.isKept() || p.isGitConflict[other.key] && other.isMergeable) {
+		other := p.files[filekey.Key(directory)]
+		if other != nil && (other.isKept() || p.isGitConflict[other.key] && other.isMergeable) {
 			file.isConflict, other.isConflict = true, true
 			p.groups.join(file.key, other.key)
 		}

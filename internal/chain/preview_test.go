@@ -64,7 +64,8 @@ func TestPreviewRefusesExactlyWhatThePushRefuses(t *testing.T) {
 		}
 		for range 1 + random.IntN(5) {
 			draft := addRandomDraft(t, d, random, commits)
-			query.Drafts, query.Commits, commits = append(query.Drafts, draft), []oid.ID{draft.ID}, append(commits, draft.ID)
+			query.Drafts, commits = append(query.Drafts, draft), append(commits, draft.ID)
+			query.Commits = []oid.ID{draft.ID}
 		}
 
 		preview, err := d.rules.Preview(query)
@@ -91,7 +92,8 @@ func TestPreviewAllocatesLinearlyInItsDrafts(t *testing.T) {
 		for index := range draftCount {
 			id, path := oid.ID{1, byte(index), byte(index >> 8)}, fmt.Sprint("file", index)
 			changes := []chain.Entry{{Path: path, Blob: id}, {Path: "f", Blob: id}}
-			query.Drafts = append(query.Drafts, chain.Draft{ID: id, Commit: chain.Commit{Parents: []oid.ID{tip}}, Changes: changes})
+			draft := chain.Draft{ID: id, Commit: chain.Commit{Parents: []oid.ID{tip}}, Changes: changes}
+			query.Drafts = append(query.Drafts, draft)
 			tip, query.Keys = id, append(query.Keys, filekey.FromPath(path))
 		}
 		query.Commits = []oid.ID{tip}

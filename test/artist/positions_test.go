@@ -93,7 +93,8 @@ func TestServerChecksThousandsOfDraftsAndRefusesMoreThanItsLimit(t *testing.T) {
 	addDraft := func(path string) {
 		id := fmt.Sprintf("%040x", len(request.Drafts)+1)
 		change := api.DraftChange{Path: path, Content: "f" + id[1:], IsOpaque: true}
-		request.Drafts = append(request.Drafts, api.Draft{ID: id, Parents: []string{tip}, Changes: []api.DraftChange{change}})
+		draft := api.Draft{ID: id, Parents: []string{tip}, Changes: []api.DraftChange{change}}
+		request.Drafts = append(request.Drafts, draft)
 		tip, request.Revisions = id, []string{id}
 	}
 	addDraft(harbor)

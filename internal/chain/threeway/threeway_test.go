@@ -13,11 +13,13 @@ import (
 // absent is the content of a deleted file.
 const absent = 0
 
+const offChain = threeway.OffChain
+
 func newLink(content byte, index int) threeway.Version {
 	return threeway.Version{Blob: oid.ID{content}, Position: threeway.Position{Index: index}}
 }
 
-func newOffChain(content byte) threeway.Version { return newLink(content, threeway.OffChain) }
+func newOffChain(content byte) threeway.Version { return newLink(content, offChain) }
 
 func newEdit(content byte, floor int) threeway.Version {
 	return threeway.Version{Blob: oid.ID{content}, Position: threeway.Position{Index: floor, IsEdit: true}}
@@ -32,7 +34,8 @@ func newInferredDelete(index, floor int) threeway.Version {
 }
 
 func newAmbiguous(content byte, candidates ...int) threeway.Version {
-	return threeway.Version{Blob: oid.ID{content}, Position: threeway.Position{Index: candidates[0], Candidates: candidates}}
+	position := threeway.Position{Index: candidates[0], Candidates: candidates}
+	return threeway.Version{Blob: oid.ID{content}, Position: position}
 }
 
 func swapSides(result threeway.Result) threeway.Result {
@@ -80,11 +83,11 @@ func TestResolve(t *testing.T) {
 		{"unchanged off-chain content against a link", newOffChain('x'), newOffChain('x'), first, threeway.Theirs},
 		{"one off-chain change", newOffChain('x'), newOffChain('x'), newOffChain('y'), threeway.Theirs},
 		{"two off-chain changes", newOffChain('x'), newOffChain('y'), newOffChain('z'), threeway.Conflict},
-		{"a retracted edit", first, first, newVoid('x', threeway.OffChain), threeway.Ours},
+		{"a retracted edit", first, first, newVoid('x', offChain), threeway.Ours},
 		{"a retracted revert", second, second, newVoid('a', 0), threeway.Ours},
-		{"a retracted edit against off-chain content", first, newOffChain('y'), newVoid('x', threeway.OffChain), threeway.Conflict},
+		{"a retracted edit against off-chain content", first, newOffChain('y'), newVoid('x', offChain), threeway.Conflict},
 		{"a symbolic link with the file's blob", first, symlink, first, threeway.Ours},
-		{"content that is only in earlier links", first, third, newAmbiguous('b', threeway.OffChain, 1), threeway.Conflict},
+		{"content that is only in earlier links", first, third, newAmbiguous('b', offChain, 1), threeway.Conflict},
 		{"content on both sides of the other link", first, third, newAmbiguous('b', 1, 3), threeway.Conflict},
 		{"a base that is also a later link", newAmbiguous('a', 0, 3), third, second, threeway.Conflict},
 		{"content that is only in later links", first, second, newAmbiguous('c', 2, 4), threeway.Theirs},
@@ -99,7 +102,7 @@ func TestResolve(t *testing.T) {
 func TestABaseOfUnknownOriginMayBeAnUnpushedEdit(t *testing.T) {
 	original := newAmbiguous('a', 0)
 	require.Equal(
-		t, threeway.Conflict, threeway.ResolveCandidates(newAmbiguous('x', threeway.OffChain), newLink('b', 1), original),
+		t, threeway.Conflict, threeway.ResolveCandidates(newAmbiguous('x', offChain), newLink('b', 1), original),
 	)
 	require.Equal(t, threeway.Conflict, threeway.ResolveCandidates(original, newEdit('x', 1), newAmbiguous('b', 1)))
 }
@@ -107,7 +110,7 @@ func TestABaseOfUnknownOriginMayBeAnUnpushedEdit(t *testing.T) {
 // listTriples yields every base, ours and theirs with three contents and a chain of three links.
 func listTriples() iter.Seq[[3]threeway.Version] {
 	var versions []threeway.Version
-	for index := threeway.OffChain; index < 3; index++ {
+	for index := offChain; index < 3; index++ {
 		for _, content := range []byte{absent, 'a', 'b'} {
 			versions = append(versions, newLink(content, index), newEdit(content, index), newVoid(content, index))
 		}
@@ -136,7 +139,7 @@ func TestAChangedSideLosesOnlyToALaterLinkOrARetract(t *testing.T) {
 			continue
 		}
 		decidedCount++
-		isLiveLink := loser.Index != threeway.OffChain && !loser.IsEdit && !loser.IsInferred
+		isLiveLink := loser.Index != offChain && !loser.IsEdit && !loser.IsInferred
 		isOrdered := base.AssumeEdit().Index <= loser.Index && loser.Index <= winner.AssumeEdit().Index
 		require.True(t, isLiveLink && isOrdered, "%+v", triple)
 	}

@@ -126,7 +126,8 @@ func (s *session) openDraftRules(drafts draftSet, commits ...oid.ID) (chain.Rule
 
 func (s *session) explainDraftError(err error) error {
 	if errors.Is(err, chain.ErrDraftsTooComplex) {
-		return api.Refusef(api.CodeTooLarge, "The unpushed commits have too many merges to check. Push some of them first.")
+		return api.Refusef(api.CodeTooLarge,
+			"The unpushed commits have too many merges to check. Push some of them first.")
 	}
 	return s.explainViolations(err)
 }

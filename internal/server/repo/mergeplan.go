@@ -76,14 +76,16 @@ func renderMergePlan(plan chain.MergePlan) api.MergeReply {
 		Conflicts: []api.MergeConflict{},
 	}
 	for _, file := range plan.Files {
-		reply.Files = append(reply.Files, api.PlannedFile{Path: api.EncodePath(file.Path), Revision: file.Commit.String()})
+		rendered := api.PlannedFile{Path: api.EncodePath(file.Path), Revision: file.Commit.String()}
+		reply.Files = append(reply.Files, rendered)
 	}
 	for _, revision := range plan.CarriedRevisions {
 		reply.CarriedRevisions = append(reply.CarriedRevisions, revision.String())
 	}
 	for _, lock := range plan.Locks {
 		rendered := api.PlannedLock{
-			Path: api.EncodePath(lock.Path), Branch: lock.Branch, IsOverwrite: lock.IsOverwrite, IsBehind: lock.IsBehind,
+			Path: api.EncodePath(lock.Path), Branch: lock.Branch,
+			IsOverwrite: lock.IsOverwrite, IsBehind: lock.IsBehind,
 		}
 		if lock.Branch != "" {
 			rendered.BaseRevision = lock.Tip.String()

@@ -261,8 +261,8 @@ func (s *Session) lockForMerge(ctx context.Context, needed []api.PlannedLock, re
 			return request.Branch == branch && request.BaseRevision == lock.BaseRevision
 		})
 		if index < 0 {
-			index = len(requests)
-			requests = append(requests, api.LockRequest{Branch: branch, BaseRevision: lock.BaseRevision, SkipMergeable: true})
+			request := api.LockRequest{Branch: branch, BaseRevision: lock.BaseRevision, SkipMergeable: true}
+			index, requests = len(requests), append(requests, request)
 		}
 		requests[index].Paths = append(requests[index].Paths, lock.Path)
 	}

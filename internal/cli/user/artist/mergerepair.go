@@ -21,7 +21,8 @@ type repair struct {
 
 // repairBranch corrects the unpushed merges of HEAD, and leaves out the changes that its commits make to
 // droppedPaths. A merge that must edit one of those becomes a squash without it: a merge would
-// record the other side's edit as merged. It returns a *workcopy.ConflictError for changes that build on a version which it replaces.
+// record the other side's edit as merged. It returns a *workcopy.ConflictError
+// for changes that build on a version which it replaces.
 func (s *Session) repairBranch(ctx context.Context, shared mergeContext, droppedPaths []string) (repair, error) {
 	var result repair
 	isDropped := workcopy.MatchFiles(droppedPaths)
@@ -34,7 +35,8 @@ func (s *Session) repairBranch(ctx context.Context, shared mergeContext, dropped
 		conflicts := slices.Concat(plan.undecidedPaths, plan.stalePaths, plan.textConflicts)
 		if slices.ContainsFunc(slices.Concat(editedPaths, conflicts), isDropped) {
 			result.squashedSources = append(result.squashedSources, merge.Theirs)
-			squash := mergeContext{scope: shared.scope, isSquash: true, omittedPaths: slices.Concat(droppedPaths, conflicts)}
+			squash := mergeContext{scope: shared.scope, isSquash: true}
+			squash.omittedPaths = slices.Concat(droppedPaths, conflicts)
 			plan, err = s.planMerge(ctx, merge, squash)
 			return plan.Resolution, cmp.Or(err, plan.getConflictError(merge))
 		}

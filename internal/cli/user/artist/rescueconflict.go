@@ -24,7 +24,9 @@ type conflictRescue struct {
 
 // rescueInPlace saves the uncommitted versions of paths and resolves their conflicts, without
 // committing. The user's unfinished operation, and what it has resolved so far, stay intact.
-func (s *Session) rescueInPlace(ctx context.Context, branch api.Branch, selected localFiles, result *RescueResult) error {
+func (s *Session) rescueInPlace(
+	ctx context.Context, branch api.Branch, selected localFiles, result *RescueResult,
+) error {
 	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
@@ -178,7 +180,9 @@ func (s *Session) replaceInCommit(ctx context.Context, commit oid.ID, files []wo
 	return s.workingCopy.ReplaceFiles(ctx, tree, files)
 }
 
-func (s *Session) commitEntries(ctx context.Context, parent oid.ID, files []workcopy.File, subject string) (oid.ID, error) {
+func (s *Session) commitEntries(
+	ctx context.Context, parent oid.ID, files []workcopy.File, subject string,
+) (oid.ID, error) {
 	tree, err := s.replaceInCommit(ctx, parent, files)
 	if err != nil {
 		return oid.Zero, err

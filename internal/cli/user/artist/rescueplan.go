@@ -46,7 +46,8 @@ func (s *Session) newRescuePlanner(
 	ctx context.Context, branch api.Branch, isSelected workcopy.Matcher,
 ) (_ *rescuePlanner, err error) {
 	p := &rescuePlanner{
-		session: s, scope: branch.Scope, isSelected: isSelected, groups: map[filekey.Key][]string{}, dropped: localFiles{},
+		session: s, scope: branch.Scope, isSelected: isSelected,
+		groups: map[filekey.Key][]string{}, dropped: localFiles{},
 	}
 	if branch.Name == s.workingCopy.Branch {
 		p.tip, err = s.fetchBranch(ctx, branch)

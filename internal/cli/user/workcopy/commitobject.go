@@ -37,7 +37,9 @@ func (c *Copy) CreateCommit(ctx context.Context, tree oid.ID, message string, pa
 }
 
 // CommitResolution stores resolution, the result of merge. It returns merge.Ours for a squash that adds nothing to it.
-func (c *Copy) CommitResolution(ctx context.Context, merge Merge, resolution Resolution, message string) (oid.ID, error) {
+func (c *Copy) CommitResolution(
+	ctx context.Context, merge Merge, resolution Resolution, message string,
+) (oid.ID, error) {
 	parents := []oid.ID{merge.Ours, merge.Theirs}
 	if resolution.IsSquash {
 		parents = parents[:1]
@@ -50,7 +52,9 @@ func (c *Copy) CommitResolution(ctx context.Context, merge Merge, resolution Res
 }
 
 // CopyCommit stores a commit with the author and message of original.
-func (c *Copy) CopyCommit(ctx context.Context, original *object.Commit, tree oid.ID, parents ...oid.ID) (oid.ID, error) {
+func (c *Copy) CopyCommit(
+	ctx context.Context, original *object.Commit, tree oid.ID, parents ...oid.ID,
+) (oid.ID, error) {
 	copied := *original
 	copied.Tree, copied.Parents = tree, parents
 	ids, err := c.writeObjects(ctx, object.TypeCommit, copied.Encode())

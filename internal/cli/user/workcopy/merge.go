@@ -203,7 +203,8 @@ func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Reso
 		if err != nil {
 			return oid.Zero, err
 		}
-		return c.Rewrite(ctx, local, Rewriting{Commits: commits, Onto: target, IsOmitted: isSubmitted, Resolve: resolve})
+		rewriting := Rewriting{Commits: commits, Onto: target, IsOmitted: isSubmitted, Resolve: resolve}
+		return c.Rewrite(ctx, local, rewriting)
 	}
 	merge, err := c.MergeCommits(ctx, local, target)
 	if err != nil {

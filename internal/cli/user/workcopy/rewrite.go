@@ -156,7 +156,7 @@ func (r rewriter) rebaseTree(ctx context.Context, id, tree, oldParent, newParent
 	return resolution.Tree, err
 }
 
-// listInheritedFiles returns the files that newParent changes, and whether tree leaves all of them as oldParent has them.
+// listInheritedFiles returns the files that newParent changes, and whether tree has oldParent's version of each.
 func (c *Copy) listInheritedFiles(
 	ctx context.Context, tree, oldParent, newParent oid.ID,
 ) (files []File, isDisjoint bool, err error) {
