@@ -19,7 +19,7 @@ type mergePlanner struct {
 	files  map[filekey.Key]*mergedFile
 	groups fileGroups
 	// isRefused has the files of which the push of a side is refused, whoever holds the lock.
-	isRefused                 map[filekey.Key]bool
+	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
 	isGitConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
 }
