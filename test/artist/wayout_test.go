@@ -233,3 +233,21 @@ func TestAFileWithTheBinaryMergeDriverIsUnmergeableForTheClient(t *testing.T) {
 
 	require.Equal(t, "bob's edit", bob.readRescued(table))
 }
+
+func TestSubmitDoesNotLandHalfOfAMoveWhoseOtherHalfTheBranchHas(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "b")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, portRedirector)
+	alice.WriteFile(port, "port v1")
+	alice.runCausal("submit", "-m", "Move the harbor")
+	move := alice.GetRevision("HEAD")
+	alice.submitDelete(port)
+	bob.RunGit("fetch")
+	bob.RunGit("cherry-pick", "-x", move)
+
+	bob.runCausal("submit")
+
+	bob.expectAbsent(port)
+	require.Equal(t, alice.GetRevision("HEAD"), s.getTip("main"))
+}

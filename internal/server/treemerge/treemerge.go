@@ -112,7 +112,7 @@ func (r resolvedChanges) isLanded() bool { return r.changeCount > 0 && len(r.fil
 
 func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (resolvedChanges, error) {
 	var resolved resolvedChanges
-	sharedDelete := ""
+	sharedPath := ""
 	err := m.Source.DiffCommits(ctx, base, other, func(change gitstore.Change) error {
 		resolved.changeCount++
 		current, err := m.Workspace.FindEntry(tip, change.Path)
@@ -125,9 +125,7 @@ func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (re
 		result := change.New
 		switch current {
 		case change.New:
-			if change.New.ID.IsZero() {
-				sharedDelete = change.Path
-			}
+			sharedPath = change.Path
 			return nil
 		case change.Old:
 			err = m.copyBlob(result)
@@ -137,10 +135,10 @@ func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (re
 		resolved.files = append(resolved.files, gitstore.File{Path: change.Path, Entry: result})
 		return err
 	})
-	// The delete may be half of a move, whose other half would land as a second copy
-	// of the file. Only the planner can tell, so the client must rebuild the commit.
-	if err == nil && sharedDelete != "" && len(resolved.files) > 0 && !m.MergesText {
-		err = &OverlapError{Path: sharedDelete}
+	// A change that tip already has may be half of a move, whose other half would land as
+	// a second copy of the file. Only the planner can tell, so the client rebuilds the commit.
+	if err == nil && sharedPath != "" && len(resolved.files) > 0 && !m.MergesText {
+		err = &OverlapError{Path: sharedPath}
 	}
 	return resolved, err
 }
