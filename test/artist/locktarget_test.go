@@ -132,3 +132,16 @@ func TestOverriddenLFSServerFollowsAFailover(t *testing.T) {
 	alice.RunGit("lfs", "lock", harbor)
 	s.expectLocks(harbor + ":alice")
 }
+
+func TestLockOnAnExistingNameThatWindowsRejectsCanBeReleased(t *testing.T) {
+	const path = "C:/Project/A.umap"
+	s := newStudio(t)
+	s.AddDeletedFile(path)
+	alice := s.join("alice", "a")
+	for _, program := range []string{"lfs", "causal"} {
+		alice.RunGit("lfs", "lock", path)
+		s.expectLocks(path + ":alice")
+		alice.RunGit(program, "unlock", "--force", path)
+		s.expectLocks()
+	}
+}

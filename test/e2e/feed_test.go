@@ -142,7 +142,7 @@ func TestAWatcherThatStopsReadingIsDropped(t *testing.T) {
 	// 1 MB exceeds the client's receive buffer, but would fit into a send buffer of the default size.
 	paths := make([]string, 250)
 	for index := range paths {
-		paths[index] = fmt.Sprint(strings.Repeat("x", 4000), index)
+		paths[index] = fmt.Sprint(strings.Repeat(strings.Repeat("x", 199)+"/", 20), index)
 	}
 	fixture.lockPaths("alice", "main", paths...)
 	testcluster.WaitUntil(t, "the watcher is dropped", func() bool { return !hasWatcher() })

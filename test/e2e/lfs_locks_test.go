@@ -161,7 +161,9 @@ func TestAListReflectsEveryAcknowledgedChangeAtAnotherReplica(t *testing.T) {
 
 func TestAStockLockListPrintsNoControlCharacters(t *testing.T) {
 	fixture := newHTTPFixture(t)
-	fixture.lockPaths("alice", "main", "a\x1b[2J\nb.umap")
+	const path = "a\x1b[2J\nb.umap"
+	fixture.AddDeletedFile(path)
+	fixture.lockPaths("alice", "main", path)
 	require.Contains(t, fixture.Clone("bob", "b").RunGit("lfs", "locks"), "a\ufffd[2J\ufffdb.umap")
 	fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("b")+"/locks", "").expect(t, http.StatusOK, `"a\u001b[2J\nb.umap"`)
 }

@@ -74,6 +74,7 @@ func TestALeadFindsAndReleasesALock(t *testing.T) {
 	cluster := testcluster.GetShared(t)
 	s := newStudio(t, cluster, cluster.NewRepository())
 	const markupPath = `Content/<img src=x onerror="alert(1)">&.uasset`
+	s.AddDeletedFile(markupPath)
 	var props []string
 	for index := range 120 {
 		props = append(props, fmt.Sprintf("Content/Props/Dock/SM_Crate_%03d.uasset", index))

@@ -112,3 +112,15 @@ func (r *Repository) Seed(files map[string]string) string {
 	shell.RunGit("push", "--quiet", "origin", "HEAD:refs/heads/main")
 	return shell.GetRevision("HEAD")
 }
+
+// AddDeletedFile pushes a commit to main that creates the unmergeable file at path, and one that deletes
+// it. The file then has a chain, and so can be locked even if no tip may have its name.
+func (r *Repository) AddDeletedFile(path string) {
+	r.cluster.t.Helper()
+	shell := r.Clone(devcluster.AdminName, r.cluster.Replicas[0].Name)
+	shell.WriteFile(path, "content")
+	shell.RunGit("add", "--all")
+	shell.RunGit("commit", "--quiet", "--message", "Add a file")
+	shell.RunGit("revert", "--no-edit", "HEAD")
+	shell.RunGit("push", "--quiet")
+}
