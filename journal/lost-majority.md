@@ -19,17 +19,24 @@ So no attribute of the segment can tell them apart, and the evidence has to be e
 | The log's end in an extended attribute | `cp -a` copies it, and some file systems have none. Not built |
 | The log's end in a file's name | Kept. A copy adds the old name beside the current one. A tool that deletes the current one must create the old one, and the name holds its inode and birth time |
 
-The marker is renamed after each sync and is never synced itself, so a crash can only leave it behind the log. It needs no clock, and it also catches
+The marker is renamed only after a sync and is never synced itself, so a crash can only leave it behind the log. It needs no clock, and it also catches
 what the change time did not: a copy that is less than a second old, and damage to the last synced record.
 
-I expected to need a goroutine to keep the rename off the write path. `BenchmarkAppend` with 4 commands, 5,000 appends, alternating, on a shared virtual disk:
+The first version (commit "Detect a rolled-back log by an end marker") renamed it inside `Append`, which looked free on a quiet disk. Beside eight threads
+that create, sync and rename files it was slower in seven of eight pairs. So a goroutine renames it, at once and then at most every 100 ms.
+`BenchmarkAppend` with 4 commands, alternating, on ext4 without a journal, on a shared virtual machine:
 
-| | p50, ms | p99, ms |
-|---|---|---|
-| Before | 0.259; 0.228; 0.213 | 0.70; 0.68; 0.57 |
-| With the rename | 0.266; 0.172; 0.226 | 0.55; 0.73; 0.62 |
+| Disk | Version | p50, ms | p99, ms |
+|---|---|---|---|
+| Quiet | No marker | 0.26; 0.23; 0.21 | 0.70; 0.68; 0.57 |
+| Quiet | Rename in `Append` | 0.27; 0.17; 0.23 | 0.55; 0.73; 0.62 |
+| Busy | No marker | 1.07; 1.45; 1.31; 1.29 | 8.1; 9.2; 8.1; 7.5 |
+| Busy | Rename in `Append` | 1.24; 1.59; 1.70; 1.85 | 7.5; 8.1; 8.8; 9.0 |
+| Busy, second series | No marker | 1.06; 0.88; 1.34; 1.48 | 6.3; 5.9; 7.6; 7.0 |
+| Busy, second series | Rename in `Append` | 1.04; 1.26; 1.45; 1.52 | 6.6; 6.8; 7.7; 9.7 |
+| Busy, second series | Rename on a goroutine (kept) | 0.97; 1.15; 1.26; 1.40 | 7.7; 6.4; 7.2; 8.0 |
 
-The difference is within the noise. It was not measured beside heavy uploads, or on other file systems.
+The machine's load average was near 200 in the busy runs. A journal would make a rename wait longer; that was not measured.
 
 A tool that walks the directory of a running, busy replica may now report that the marker has vanished, as it may for an upload's spool. Such a copy lacks
 the marker, so only the peers notice if it is put back with both `--inplace` and `--delete`. Treating an absent marker as a rollback would close that,

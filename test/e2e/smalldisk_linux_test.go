@@ -16,18 +16,20 @@ import (
 // mountNamespaceVariable is set in the environment of a test that runInMountNamespace has started.
 const mountNamespaceVariable = "CAUSAL_TEST_MOUNT_NAMESPACE"
 
-// runInMountNamespace runs the test t in a process that may mount file systems, which needs no privilege where user
-// namespaces are enabled.
+const mountAdvice = "this test mounts a tmpfs, so run it as root or enable unprivileged user namespaces"
+
+// runInMountNamespace runs the test t in a process that may mount file systems, which needs root or user namespaces.
 func runInMountNamespace(t *testing.T) {
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$", "-test.v")
 	command.Env = append(os.Environ(), mountNamespaceVariable+"=1")
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:   syscall.CLONE_NEWUSER,
-		Unshareflags: syscall.CLONE_NEWNS,
-		UidMappings:  []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings:  []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if os.Getuid() != 0 {
+		command.SysProcAttr.Cloneflags = syscall.CLONE_NEWUSER
+		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}
+		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}}
 	}
 	output, err := command.CombinedOutput()
+	require.NotNil(t, command.ProcessState, "cannot create a mount namespace: %v; %s", err, mountAdvice)
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "--- PASS: "+t.Name())
 }
@@ -52,7 +54,7 @@ func TestObjectsLeaveRoomForTheLogAndAFullDiskGivesAClearError(t *testing.T) {
 	directory := t.TempDir()
 	disk := filepath.Join(directory, "a")
 	require.NoError(t, os.Mkdir(disk, 0o700))
-	require.NoError(t, unix.Mount("none", disk, "tmpfs", 0, "size=128m"))
+	require.NoError(t, unix.Mount("none", disk, "tmpfs", 0, "size=128m"), mountAdvice)
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 	cluster := testcluster.Start(t, testcluster.Options{Directory: directory, ProxyAllLinks: true})
 	w, filler := startWorkload(t, cluster, "a"), filepath.Join(disk, "filler")

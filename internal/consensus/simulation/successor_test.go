@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,9 +16,10 @@ import (
 // getLimitedLogOptions returns options whose file system fails from its operation number stepCount on, as if the
 // process had died there. 0 is no limit.
 func (r *replica) getLimitedLogOptions(stepCount int) wal.Options {
-	options, isLimited := r.getLogOptions(), stepCount > 0
+	options := r.getLogOptions()
+	var operationCount atomic.Int64 // The end marker has a goroutine of its own.
 	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
-		if stepCount--; isLimited && stepCount <= 0 {
+		if stepCount > 0 && operationCount.Add(1) >= int64(stepCount) {
 			return errInjected
 		}
 		return nil

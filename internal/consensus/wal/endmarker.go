@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -10,6 +12,8 @@ import (
 const (
 	endMarkerNameFormat = "end-%016x-%d-%d"
 	newEndMarkerName    = "end.tmp"
+	// markerInterval separates two renames, and so bounds how far the marker is behind after a kill.
+	markerInterval = 100 * time.Millisecond
 )
 
 // endMarker is an empty file whose name holds its own identity and the end of the log's durable records.
@@ -21,7 +25,12 @@ const (
 // No change of the files' attributes affects it. A marker is renamed only after the sync that it describes, so
 // it needs no sync of its own: after a crash it can only be behind the log, or absent.
 type endMarker struct {
-	fileIdentity  uint64
+	fileIdentity uint64
+	logEnd
+}
+
+// logEnd is the position after a log's last record.
+type logEnd struct {
 	segmentNumber uint64
 	offset        int64
 }
@@ -70,32 +79,87 @@ func (l *Log) isContradictedByMarker() (bool, error) {
 	return false, nil
 }
 
-// advanceEndMarker moves this Log's end marker to the end of the last record, which must be durable. The first
-// call creates the marker.
-func (l *Log) advanceEndMarker() error {
-	fs, previousPath := l.options.FS, l.markerPath
+func (l *Log) getEnd() logEnd { return logEnd{l.getLastSegment().number, l.offset} }
+
+// markerWriter keeps the end marker of one open Log. Its renames run on a goroutine, because a rename can wait for
+// other files' syncs.
+type markerWriter struct {
+	options Options
+	// path is "" until the marker is created. While a goroutine runs, it alone uses path and fileIdentity.
+	path         string
+	fileIdentity uint64
+	goroutines   sync.WaitGroup
+	// stopping is closed by stop.
+	stopping chan struct{}
+
+	mutex     sync.Mutex
+	target    logEnd
+	isRunning bool
+	// err is the first failure of a goroutine.
+	err error
+}
+
+// moveMarker renames the marker for end, which must be durable. The first call creates it.
+func (w *markerWriter) moveMarker(end logEnd) error {
+	fs, previousPath := w.options.FS, w.path
 	if previousPath == "" {
-		previousPath = fs.PathJoin(l.options.Directory, newEndMarkerName)
+		previousPath = fs.PathJoin(w.options.Directory, newEndMarkerName)
 		file, err := fs.Create(previousPath, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		l.markerIdentity = getFileIdentity(file)
+		w.fileIdentity = getFileIdentity(file)
 		if err := file.Close(); err != nil {
 			return err
 		}
 	}
-	l.markerPath = l.options.getMarkerPath(endMarker{l.markerIdentity, l.getLastSegment().number, l.offset})
-	return fs.Rename(previousPath, l.markerPath)
+	w.path = w.options.getMarkerPath(endMarker{w.fileIdentity, end})
+	return fs.Rename(previousPath, w.path)
 }
 
-// removeEarlierEndMarkers durably removes the end markers that this Log has not created.
-func (l *Log) removeEarlierEndMarkers() error {
-	markers, err := listEndMarkers(l.options)
+// scheduleMove starts a moveMarker, at once unless one is recent. It returns the error of an earlier one.
+func (w *markerWriter) scheduleMove(end logEnd) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.target = end
+	if !w.isRunning && w.err == nil {
+		w.isRunning = true
+		w.goroutines.Go(w.followTarget)
+	}
+	return w.err
+}
+
+func (w *markerWriter) followTarget() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for reached := (logEnd{}); reached != w.target && w.err == nil; {
+		reached = w.target
+		w.mutex.Unlock()
+		err := w.moveMarker(reached)
+		select {
+		case <-time.After(markerInterval):
+		case <-w.stopping:
+		}
+		w.mutex.Lock()
+		w.err = err
+	}
+	w.isRunning = false
+}
+
+// stop returns once the marker has reached its target. Call it once.
+func (w *markerWriter) stop() error {
+	close(w.stopping)
+	w.goroutines.Wait()
+	return w.err
+}
+
+// removeEndMarkers durably removes all end markers except the one at keptPath.
+func removeEndMarkers(options Options, keptPath string) error {
+	markers, err := listEndMarkers(options)
 	for _, marker := range markers {
-		if path := l.options.getMarkerPath(marker); path != l.markerPath {
-			err = errors.Join(err, l.options.FS.Remove(path))
+		if path := options.getMarkerPath(marker); path != keptPath {
+			err = errors.Join(err, options.FS.Remove(path))
 		}
 	}
-	return errors.Join(err, syncDirectory(l.options.FS, l.options.Directory))
+	return errors.Join(err, syncDirectory(options.FS, options.Directory))
 }

@@ -88,9 +88,7 @@ type Log struct {
 	state        *wire.ReplicaState
 	base         *wire.LogBase
 	buffer       []byte
-	// markerPath and markerIdentity are those of the end marker. markerPath is "" until it is created.
-	markerPath     string
-	markerIdentity uint64
+	marker       *markerWriter
 }
 
 // Append stamps record, makes it durable and deletes the segments that its base makes obsolete. After an
@@ -118,7 +116,7 @@ func (l *Log) Append(record *wire.LogRecord) error {
 		return fmt.Errorf("append to the log in %s: %w", l.options.Directory, err)
 	}
 	l.trackRecord(record, end)
-	if err := l.advanceEndMarker(); err != nil {
+	if err := l.marker.scheduleMove(l.getEnd()); err != nil {
 		return fmt.Errorf("rename the end marker of the log: %w", err)
 	}
 	return l.removeObsoleteSegments()
@@ -126,8 +124,10 @@ func (l *Log) Append(record *wire.LogRecord) error {
 
 func (l *Log) getLastSegment() *segmentInfo { return &l.segments[len(l.segments)-1] }
 
-// Close closes the log.
-func (l *Log) Close() error {
+// Close closes the log. Call it once.
+func (l *Log) Close() error { return errors.Join(l.marker.stop(), l.closeSegment()) }
+
+func (l *Log) closeSegment() error {
 	file := l.file
 	if file == nil {
 		return nil
@@ -187,7 +187,7 @@ func (l *Log) startSegment() error {
 		err = fs.Rename(temporaryPath, l.options.getSegmentPath(number))
 	}
 	if err == nil {
-		err = errors.Join(syncDirectory(fs, l.options.Directory), l.Close())
+		err = errors.Join(syncDirectory(fs, l.options.Directory), l.closeSegment())
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())

@@ -142,7 +142,7 @@ func TestTornLastRecordIsDroppedAndOverwritten(t *testing.T) {
 		for _, torn := range [][]byte{data[:offset], withoutStart} {
 			writeSegment(t, options, 1, torn)
 			// No end marker passes a record whose sync has not returned.
-			require.NoError(t, (&Log{options: options}).removeEarlierEndMarkers())
+			require.NoError(t, removeEndMarkers(options, ""))
 			requireTerms(t, options, 1, 1, 1)
 			appendRecords(t, options, &wire.LogRecord{Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(4))}}})
 			requireTerms(t, options, 1, 1, 1, 2)

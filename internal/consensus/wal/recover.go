@@ -44,6 +44,7 @@ func Open(options Options) (*Log, *Contents, error) {
 		return nil, nil, err
 	}
 	log, contents := &Log{options: options, state: &wire.ReplicaState{}}, &Contents{}
+	log.marker = &markerWriter{options: options, stopping: make(chan struct{})}
 	var last decodedSegment
 	for _, number := range numbers {
 		if last, err = log.replaySegment(number, contents); err != nil {
@@ -60,7 +61,7 @@ func Open(options Options) (*Log, *Contents, error) {
 	}
 	// The earlier markers are the evidence of a copy, so they stay until State.IsCopy is durable.
 	if err == nil {
-		err = log.removeEarlierEndMarkers()
+		err = removeEndMarkers(options, log.marker.path)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
@@ -167,7 +168,7 @@ func (l *Log) reopenSegment(number uint64, segment decodedSegment) error {
 			return err
 		}
 	}
-	return l.advanceEndMarker()
+	return l.marker.moveMarker(l.getEnd())
 }
 
 // checkEntries checks that the entries follow Base without a gap, and reach the commit index.

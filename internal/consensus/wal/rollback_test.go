@@ -20,9 +20,9 @@ import (
 func newSavedLog(t *testing.T) (root string, options Options) {
 	root = t.TempDir()
 	options = Options{FS: vfs.Default, Directory: filepath.Join(root, "log"), SegmentBytes: 1024}
+	appendRecords(t, options, &wire.LogRecord{Base: &wire.LogBase{Index: 1, Term: 1}})
 	log, _, err := Open(options)
 	require.NoError(t, err)
-	require.NoError(t, log.Append(&wire.LogRecord{Base: &wire.LogBase{Index: 1, Term: 1}}))
 	require.NoError(t, os.CopyFS(filepath.Join(root, "saved"), os.DirFS(options.Directory)))
 	require.NoError(t, errors.Join(log.Append(&wire.LogRecord{Entries: buildEntries(1, 2, 2)}), log.Close()))
 	return root, options
@@ -101,4 +101,19 @@ func TestOlderCopyIsMarkedAlsoAfterAnInterruptedOpen(t *testing.T) {
 			requireIsCopy(t, script, true)
 		})
 	}
+}
+
+func TestEndMarkerFollowsAnOpenLog(t *testing.T) {
+	t.Parallel()
+	options := writeLog(t, 200, 1)
+	log, _, err := Open(options)
+	require.NoError(t, err)
+	defer log.Close()
+	for index := uint64(2); index < 20; index++ {
+		require.NoError(t, log.Append(&wire.LogRecord{Entries: buildEntries(1, index, index)}))
+	}
+	require.Eventually(t, func() bool {
+		markers, err := listEndMarkers(options)
+		return err == nil && len(markers) == 1 && markers[0].logEnd == log.getEnd()
+	}, time.Minute, time.Millisecond)
 }
