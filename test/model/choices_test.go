@@ -139,7 +139,7 @@ func (o *oracle) recordChosenVersions(change transition, rejected []snapshot) {
 func (o *oracle) recordRestoredVersions(change transition) {
 	oldEdits, newEdits := change.oldState.files.groupEdits(), change.actor.state.files.groupEdits()
 	changed := change.oldState.files.listChangedPaths(change.actor.state.files)
-	if len(changed) == 0 {
+	if len(changed) == 0 && change.result.exitCode != 0 {
 		return
 	}
 	for _, asset := range o.listNamedAssets(change.advice.command).listSorted() {

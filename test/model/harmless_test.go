@@ -238,6 +238,8 @@ func (c harmlessChecker) expectPublication(command string) expectation {
 	published := states[len(states)-1]
 	if strings.Contains(command, " -m ") {
 		published = c.actor.state.files
+	} else if len(c.unpushed) == 0 {
+		return expectation{}
 	}
 	states = append(states, c.actor.state.files)
 	changed := set{}

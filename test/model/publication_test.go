@@ -77,7 +77,11 @@ func (c *publicationChecker) checkCarry(change transition, arguments string, cha
 		}
 	}
 	needed := c.listNeededPaths(named)
-	pulled := w.observer.readCommit(w.findPushedBase(actor.state.head)).files
+	pulledID := w.findPushedBase(actor.state.head)
+	if tip := w.tips[actor.state.branch]; w.observer.listAncestors(actor.state.head)[tip] {
+		pulledID = tip
+	}
+	pulled := w.observer.readCommit(pulledID).files
 	for _, path := range changed.listSorted() {
 		isLineMerge := !isBinaryPath(path) && files[path].asset != "" &&
 			len(files[path].edits.subtract(pulled[path].edits, change.oldState.files[path].edits)) == 0
