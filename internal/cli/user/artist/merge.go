@@ -246,7 +246,11 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	if err := s.workingCopy.StartMerge(ctx, job.merged, job.theirs, result.Corrected, textConflicts); err != nil {
 		return err
 	}
-	commit := "git commit --no-edit --include -- " + explain.QuotePathspecs(textConflicts...)
+	commit := "git commit --no-edit "
+	if job.isSquash {
+		commit += "--allow-empty " // The resolution can leave a squash with only its trailers.
+	}
+	commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
 	return refuse(CodeMergeConflict,
 		"The assets are merged, but these text files have conflicts: "+explain.QuotePaths(textConflicts...),
 		"Resolve them in a text editor, then finish:  "+commit+" && "+result.NextCommand)
