@@ -127,9 +127,7 @@ func (p *mergePlanner) listCarriedKeys() error {
 	return err
 }
 
-func (p *mergePlanner) joinDraftedMoves() error {
-	return p.joinDraftMoves(&p.groups, p.drafts[:len(p.drafts)-1])
-}
+func (p *mergePlanner) joinDraftedMoves() error { return p.joinDraftMoves(&p.groups, p.drafts) }
 
 // addPendingFiles orders the keys that have no file yet, and the other files of their moves.
 func (p *mergePlanner) addPendingFiles() error {

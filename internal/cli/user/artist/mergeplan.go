@@ -101,20 +101,31 @@ func (s *Session) buildMergeRequest(
 	}
 	result.ID = resultDraftID
 	request.Drafts = mapSlice(append(drafts, result), encodeDraft)
+	request.ResolvedPaths, err = s.listResolvedPaths(ctx, merge)
+	return request, err
+}
+
+// listResolvedPaths returns the encoded paths of merge.Resolved, except those committed with conflict markers.
+func (s *Session) listResolvedPaths(ctx context.Context, merge workcopy.Merge) ([]string, error) {
+	var paths []string
 	for _, path := range merge.Resolved {
-		file, err := s.workingCopy.LookUpInTree(merge.Tree, path)
+		sides, err := s.workingCopy.LookUpVersions(path, merge.Ours, merge.Theirs)
 		if err != nil {
-			return request, err
+			return nil, err
 		}
-		hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file)
+		file, err := s.workingCopy.LookUpInTree(merge.Tree, path)
+		hasMarkers := false
+		if err == nil && !slices.Contains(sides, file) {
+			hasMarkers, err = s.workingCopy.HasCommittedMarkers(ctx, file)
+		}
 		if err != nil {
-			return request, err
+			return nil, err
 		}
 		if !hasMarkers {
-			request.ResolvedPaths = append(request.ResolvedPaths, api.EncodePath(path))
+			paths = append(paths, api.EncodePath(path))
 		}
 	}
-	return request, nil
+	return paths, nil
 }
 
 // addChoices adds the user's choice for each of conflicts that has one, and reports whether any has.
