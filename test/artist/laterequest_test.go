@@ -125,21 +125,11 @@ func isLockRequest(request *http.Request) bool {
 func TestLockRequestThatTheNetworkDelayedTakesNoReleasedLock(t *testing.T) {
 	s := newStudio(t)
 	alice := s.join("alice", "a")
-	deliveries := make(chan func() string, 1)
-	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
-		if !isLockRequest(request) {
-			replica.ServeHTTP(writer, request)
-			return
-		}
-		deliveries <- delayRequest(t, request, replica)
-		panic(http.ErrAbortHandler)
-	})
-	alice.expectRefusal(exitOutcomeUnknown, "lock", harbor)
-	alice.goOnline()
+	deliver := s.delayLockCommand(alice, harbor)
 	alice.runCausal("lock", harbor)
 	alice.runCausal("unlock", harbor)
 
-	require.Contains(t, (<-deliveries)(), `"code":"released"`)
+	require.Contains(t, deliver(), `"code":"released"`)
 	s.expectLocks()
 }
 

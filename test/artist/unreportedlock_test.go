@@ -40,7 +40,8 @@ func (s *studio) listLockedPaths(replicaName string) (paths []string) {
 func (s *studio) waitUntilUnlocked(replicaName string, paths ...string) {
 	s.t.Helper()
 	testcluster.WaitUntil(s.t, fmt.Sprintf("%v have no lock", paths), func() bool {
-		return !slices.ContainsFunc(s.listLockedPaths(replicaName), func(path string) bool { return slices.Contains(paths, path) })
+		locked := s.listLockedPaths(replicaName)
+		return !slices.ContainsFunc(paths, func(path string) bool { return slices.Contains(locked, path) })
 	})
 }
 
@@ -113,7 +114,8 @@ func TestGrantInTheLogOfACutOffLeaderLeavesNoLock(t *testing.T) {
 
 func TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold(t *testing.T) {
 	s, leader, follower := startStudioWithFollower(t)
-	const untold, relocked, replayed, retried = "New/Untold.umap", "New/Relocked.umap", "New/Replayed.umap", "New/Retried.umap"
+	const untold, relocked = "New/Untold.umap", "New/Relocked.umap"
+	const replayed, retried = "New/Replayed.umap", "New/Retried.umap"
 	editor := s.join("alice", leader)
 	withID := func(path string) context.Context { return client.WithRequestID(t.Context(), s.Name+path) }
 	lockAtLeader := func(ctx context.Context, path string) api.Lock {
@@ -171,20 +173,10 @@ func TestUnlockWithNothingToUnlockStopsADelayedRequest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStudio(t)
 			alice := s.join("alice", "a")
-			deliveries := make(chan func() string, 1)
-			s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
-				if !isLockRequest(request) {
-					replica.ServeHTTP(writer, request)
-					return
-				}
-				deliveries <- delayRequest(t, request, replica)
-				panic(http.ErrAbortHandler)
-			})
-			alice.expectRefusal(exitOutcomeUnknown, "lock", harbor)
-			alice.goOnline()
+			deliver := s.delayLockCommand(alice, harbor)
 			require.Contains(t, alice.runCausal(append([]string{"unlock"}, arguments...)...), "Nothing to unlock")
 
-			require.Contains(t, (<-deliveries)(), `"code":"released"`)
+			require.Contains(t, deliver(), `"code":"released"`)
 			s.expectLocks()
 			alice.runCausal("lock", harbor)
 			alice.runCausal("unlock", docks)
@@ -194,14 +186,26 @@ func TestUnlockWithNothingToUnlockStopsADelayedRequest(t *testing.T) {
 	}
 }
 
-// delayRequest returns a function that delivers request to replica, and returns the reply's body.
-func delayRequest(t *testing.T, request *http.Request, replica http.Handler) (deliver func() string) {
-	body, _ := io.ReadAll(request.Body)
-	delayed := request.Clone(t.Context())
-	return func() string {
-		reply := httptest.NewRecorder()
-		delayed.Body = io.NopCloser(bytes.NewReader(body))
-		replica.ServeHTTP(reply, delayed)
-		return reply.Body.String()
-	}
+// delayLockCommand runs a lock command whose request the network holds back, and so ends as unknown.
+// deliver passes that request on, and returns the reply's body.
+func (s *studio) delayLockCommand(a artist, path string) (deliver func() string) {
+	deliveries := make(chan func() string, 1)
+	s.routeThroughProxy(a, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if !isLockRequest(request) {
+			replica.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		delayed := request.Clone(s.t.Context())
+		deliveries <- func() string {
+			reply := httptest.NewRecorder()
+			delayed.Body = io.NopCloser(bytes.NewReader(body))
+			replica.ServeHTTP(reply, delayed)
+			return reply.Body.String()
+		}
+		panic(http.ErrAbortHandler)
+	})
+	a.expectRefusal(exitOutcomeUnknown, "lock", path)
+	a.goOnline()
+	return <-deliveries
 }

@@ -124,7 +124,8 @@ func TestWatchThatStartsInsideALargeChangeKeepsItsCursorAndGetsNoReleasedLock(t 
 	liveLockMessageCount := len(joined.messages)
 	joined.mutex.Unlock()
 	r.setHolder(api.DefaultScope, "alice", "Map")
-	observer.waitUntil("the end of the large change", func() bool { return observer.cursor == r.getStateCursor().String() })
+	end := r.getStateCursor().String()
+	observer.waitUntil("the end of the large change", func() bool { return observer.cursor == end })
 	r.setHolder(api.DefaultScope, "alice", "Last")
 	joined.waitUntil("the last change", func() bool { return joined.holders["Last"] != "" })
 

@@ -43,7 +43,8 @@ func TestClonesShareEveryPageOfABacklogBeyondTheCache(t *testing.T) {
 				for index, message := range first.Records {
 					// The last page is built again, because it must be current.
 					isLast := !hasMore && index == len(first.Records)-1
-					require.True(t, isLast || message == next.Records[index], "page %d after %s was built again", index, query.Cursor)
+					isShared := message == next.Records[index]
+					require.True(t, isLast || isShared, "page %d after %s was built again", index, query.Cursor)
 				}
 			}
 			require.LessOrEqual(t, r.countCachedRecords(), pageCacheRecordCount)

@@ -213,7 +213,8 @@ func (w *watcher) sendBatches(ctx context.Context, unseen []*batch, end cursor) 
 		return nil
 	}
 	// A shared event of a batch that starts before position could lower the client's cursor.
-	mergedCount := sort.Search(len(affected), func(index int) bool { return !w.position.isAfter(affected[index].start) })
+	isAhead := func(index int) bool { return !w.position.isAfter(affected[index].start) }
+	mergedCount := sort.Search(len(affected), isAhead)
 	if isInStep := len(affected) == 1 && mergedCount == 0; !isInStep && fileCount <= maxMergedFileCount {
 		mergedCount = len(affected)
 	}

@@ -100,7 +100,8 @@ func (a *abandonedGrants) addGrant(grant *proposedGrant) {
 func (a *abandonedGrants) removeGrant(grant *proposedGrant) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	remaining := slices.DeleteFunc(a.grantsByOwner[grant.Owner], func(other *proposedGrant) bool { return other == grant })
+	isRemoved := func(other *proposedGrant) bool { return other == grant }
+	remaining := slices.DeleteFunc(a.grantsByOwner[grant.Owner], isRemoved)
 	a.grantsByOwner[grant.Owner], a.isDirty = remaining, true
 	if len(remaining) == 0 {
 		delete(a.grantsByOwner, grant.Owner)

@@ -9,8 +9,11 @@ import (
 )
 
 // CancelLockRequests does to the caller's earlier lock requests what a release does, for files
-// that the caller does not hold. It returns the caller's locks in the scope, which those requests can no longer add to.
-func (s *Service) CancelLockRequests(ctx context.Context, request Request, body api.CancelRequest) (api.CancelReply, error) {
+// that the caller does not hold. It returns the caller's locks in the scope, to which
+// those requests can no longer add.
+func (s *Service) CancelLockRequests(
+	ctx context.Context, request Request, body api.CancelRequest,
+) (api.CancelReply, error) {
 	var paths []string
 	var err error
 	if len(body.Paths) > 0 {
@@ -20,7 +23,8 @@ func (s *Service) CancelLockRequests(ctx context.Context, request Request, body 
 	}
 	user := request.Caller.Name
 	err = s.update(ctx, request, state.RoleRead, func(current *session) error {
-		if _, exists := current.keys.Scope(body.Scope).Get(current.reader); !exists {
+		_, exists := current.keys.Scope(body.Scope).Get(current.reader)
+		if !exists && body.Scope != api.DefaultScope { // An empty repository has no scope yet.
 			return api.Refusef(api.CodeNotFound, "Scope %.80q does not exist.", body.Scope)
 		}
 		release := current.newLastRelease()
@@ -41,7 +45,8 @@ func (s *Service) CancelLockRequests(ctx context.Context, request Request, body 
 	reply := api.CancelReply{Locks: []api.Lock{}}
 	err = s.database.Read(func(view *state.View) error {
 		reply.Version = view.GetSequence()
-		for held := range s.newSession(ctx, request, view).filterLocks(api.LockFilter{Scope: body.Scope, Owner: user}, "") {
+		filter := api.LockFilter{Scope: body.Scope, Owner: user}
+		for held := range s.newSession(ctx, request, view).filterLocks(filter, "") {
 			reply.Locks = append(reply.Locks, *held.RenderLock(held.Scope))
 		}
 		return nil

@@ -32,7 +32,9 @@ func queryLocks[Reply any](
 // readAfterListing is state.Database.ReadAvailable for a view in which no lock of the caller can be withdrawn.
 // If one could, a write of state.LastListing replaces the barrier. That happens at most once per grant,
 // and normally only for a grant at another replica.
-func (s *Service) readAfterListing(ctx context.Context, request Request, read func(*state.View) error) (isStale bool, err error) {
+func (s *Service) readAfterListing(
+	ctx context.Context, request Request, read func(*state.View) error,
+) (isStale bool, err error) {
 	needsMarker := false
 	err = s.database.Read(func(view *state.View) error {
 		needsMarker = s.mayHoldUnreportedLock(request, view)

@@ -27,7 +27,8 @@ const (
 	maxConcurrentWithdrawals = 256
 )
 
-var errClientGone = api.Refusef(api.CodeOutcomeUnknown, "The request ended before its reply. It is safe to repeat the command.")
+var errClientGone = api.Refusef(api.CodeOutcomeUnknown,
+	"The request ended before its reply. It is safe to repeat the command.")
 
 // abandonUnreportedGrant takes the result err of the request that proposed grant, which may be nil,
 // and returns the error for its client.

@@ -17,14 +17,15 @@ func checkUnreportedLocks(report *Report, record *history.History) {
 	}
 	visitFiles(record, func(key fileKey, steps []step) {
 		index := slices.IndexFunc(steps, func(s step) bool {
-			return s.Kind == history.KindLock && s.Code == api.CodeOutcomeUnknown && !s.IsUnanswered && !mayBeTold[s.User]
+			isAnsweredAsUnknown := s.Code == api.CodeOutcomeUnknown && !s.IsUnanswered
+			return s.Kind == history.KindLock && isAnsweredAsUnknown && !mayBeTold[s.User]
 		})
 		if index < 0 || !strings.HasPrefix(key.path, history.SingleAttemptDirectory) {
 			return
 		}
 		last := steps[len(steps)-1]
-		isUnlocked := last.Kind == history.KindChain && last.Code == history.Accepted && !last.IsStale && last.file.Owner == ""
-		report.require(RuleNoUnreportedLock, isUnlocked, "%v: after %v, the last read is %v",
+		isCurrentRead := last.Kind == history.KindChain && last.Code == history.Accepted && !last.IsStale
+		report.require(RuleNoUnreportedLock, isCurrentRead && last.file.Owner == "", "%v: after %v, the last read is %v",
 			key, describedOperation{steps[index].Operation}, describedOperation{last.Operation})
 	})
 }
