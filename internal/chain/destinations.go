@@ -110,6 +110,28 @@ func (f *MoveFinder) followMove(chain *fileChain, source Link) (Destinations, er
 	return found, nil
 }
 
+// LocateCommitAsset returns where the asset is now that commit has at the path of file. The result is zero unless
+// that is another path. It differs from FindMove of the head if another asset has taken the path since.
+func (f *MoveFinder) LocateCommitAsset(file FileID, commit oid.ID) (Destinations, error) {
+	chain, err := f.evaluation.getScopedChain(file.Scope, file.Key)
+	if err != nil || !chain.record.HasMoves {
+		return Destinations{}, err
+	}
+	at, err := f.evaluation.readSnapshot(commit, file.Key)
+	if err != nil || at.getContent().IsZero() {
+		return Destinations{}, err
+	}
+	current, err := chain.locate(at)
+	if err != nil {
+		return Destinations{}, err
+	}
+	found, err := f.locateAsset(file.Scope, LinkID{file.Key, current.floor})
+	if slices.Contains(found.Paths, chain.record.Path) {
+		return Destinations{}, err
+	}
+	return found, err
+}
+
 // locateAsset returns the path of the asset that arrived at destination, or where it went from there.
 func (f *MoveFinder) locateAsset(scope string, destination LinkID) (Destinations, error) {
 	chain, err := f.evaluation.getScopedChain(scope, destination.Key)

@@ -110,6 +110,21 @@ func TestSyncOfARedirectorSaysWhereTheAssetWent(t *testing.T) {
 	}
 }
 
+func TestSyncSaysWhereAnAssetWentThoughAnotherHasItsPath(t *testing.T) {
+	for _, branch := range []string{"main", "props"} {
+		t.Run(branch, func(t *testing.T) {
+			studio := newStudio(t)
+			alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+			alice.RunGit("switch", "-C", branch)
+			alice.runCausal("lock", docks)
+			alice.submitFiles(map[string]string{docks: buildRedirector("/Game/Props/Quay"), "Props/Quay.umap": "docks v1"})
+			alice.edit(docks, "other docks")
+
+			require.Contains(t, bob.expectRefusal(exitBehind, "lock", "--sync", docks), docks+" was moved to Props/Quay.umap")
+		})
+	}
+}
+
 func TestSidecarOfTheBranchFollowsACarriedMove(t *testing.T) {
 	studio := newStudio(t)
 	alice := studio.join("alice", "a")
@@ -207,7 +222,8 @@ func TestSyncAsksBeforeReplacingAnEditFromAMergeableInterval(t *testing.T) {
 
 			bob.expectFile(notes, content)
 			if output, err := bob.TryRun("sh", "-c", listCures(refusal)[0]); err != nil {
-				bob.runCure(output[strings.Index(output, "Nothing was restored"):])
+				_, overwrite, _ := strings.Cut(output, "Nothing was restored")
+				bob.runCure(overwrite)
 			}
 			bob.runCausal("submit", "-m", "Keep the notes")
 			studio.expectPushed("work", notes, content)

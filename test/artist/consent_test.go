@@ -51,6 +51,7 @@ func TestDeleteAfterAFailedCheckoutIsQuestioned(t *testing.T) {
 			alice.runCausal("lock", harbor)
 			alice.RunGit("rm", "--quiet", "-r", harbor, "Docs")
 			alice.runCausal("submit", "-m", "Delete the harbor")
+			alice.edit(docks, "docks v1")
 			alice.runCausal("retract", harbor)
 			bob := studio.join("bob", "b")
 			if name == "partial clone" {
@@ -60,8 +61,6 @@ func TestDeleteAfterAFailedCheckoutIsQuestioned(t *testing.T) {
 				bob.RunGit("-c", "remote.origin.vcs=http", "fetch")
 			}
 			bob.runCausal("lock", harbor, crate)
-			alice.edit(docks, "docks v1")
-			bob.RunGit("fetch")
 			bob.goOffline()
 			// git-lfs uses no proxy for a loopback address.
 			bob.RunExpectingFailure("fatal", "git", "-c", "lfs.url="+bob.RunGit("config", "http.proxy"),

@@ -110,3 +110,37 @@ func TestRestoreReplacesNothingUnasked(t *testing.T) {
 	bob.expectRefusal(exitRefused, "restore", first, notes)
 	bob.expectFile(harbor, "bob's harbor")
 }
+
+func TestRestoreOfAStashedVersionNamesTheEditThatItLacks(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	bob.WriteFile(docks, "bob's docks")
+	bob.RunGit("stash")
+	alice.edit(docks, "docks v1")
+	alice.runCausal("lock", docks)
+	mainTip := alice.submitFiles(map[string]string{docks: "", pier: "docks v1"})
+	bob.RunGit("pull")
+	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+
+	refusal := bob.expectRefusal(exitRefused, "restore", bob.rescueAll(), docks)
+
+	require.Contains(t, refusal, "by alice")
+	bob.runCure(refusal)
+	bob.runCausal("submit", "-m", "Restore my docks")
+	studio.expectChangedPaths(mainTip, pier)
+}
+
+func TestRestoreOfANewAssetDoesNotFollowTheMoveOfAnEarlierOne(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", pier: "docks v0"})
+	bob := studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.submitFiles(map[string]string{docks: "new docks"})
+
+	bob.runCure(alice.runCausal("retract", docks))
+
+	bob.expectFile(docks, "new docks")
+	bob.expectFile(pier, "docks v0")
+}

@@ -42,11 +42,17 @@ func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {
 // RefuseWorkingCopyBehind refuses a lock from a working copy that lacks a head
 // which its branch has.
 func RefuseWorkingCopyBehind(filePath, branch string, head *api.Link) *api.Refusal {
+	refusal := RefuseCarryBehind(filePath, branch, head)
+	refusal.Message += "\nOr update everything: git pull"
+	return refusal
+}
+
+// RefuseCarryBehind is RefuseWorkingCopyBehind for a working copy on a carry, whose version a pull may keep.
+func RefuseCarryBehind(filePath, branch string, head *api.Link) *api.Refusal {
 	return newFileRefusal(api.CodeBehind, filePath, branch, head,
 		FormatName(filePath)+" has a newer edit that your working copy does not contain.",
 		DescribeLink(head),
-		formatSyncAdvice(filePath, head),
-		"Or update everything: git pull")
+		formatSyncAdvice(filePath, head))
 }
 
 func formatSyncAdvice(filePath string, head *api.Link) string {

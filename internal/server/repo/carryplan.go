@@ -112,7 +112,7 @@ func (w *workingCopy) renderCarriedFile(file chain.CarriedFile, requestedPath st
 	if stored, exists := w.getFileID(file.File).Link(link.Index).Get(w.reader); exists {
 		link.Path = stored.Path
 	}
-	rendered, err := w.renderLink(file.File, link)
+	rendered, err := w.renderLinkFor(cmp.Or(w.base, w.tip), file.File, link)
 	if err != nil {
 		return api.CarriedFile{}, err
 	}

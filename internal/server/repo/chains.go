@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -111,6 +112,24 @@ func (s *session) renderLink(file chain.FileID, link state.Link) (*api.Link, err
 	}
 	found, err := finder.FindMove(file, link.Link)
 	rendered.MovedTo, rendered.MovedToCount, rendered.Added = found.Paths, found.Count, found.AddedPaths
+	return rendered, err
+}
+
+// renderLinkFor is renderLink for a reader whose working copy is at commit. If the asset that commit has at the
+// path of file has moved away, the result says where, whatever has taken its path.
+func (s *session) renderLinkFor(commit oid.ID, file chain.FileID, link state.Link) (*api.Link, error) {
+	rendered, err := s.renderLink(file, link)
+	if err != nil || link.Index == 0 {
+		return rendered, err
+	}
+	finder, err := s.openMoveFinder()
+	if err != nil {
+		return nil, err
+	}
+	found, err := finder.LocateCommitAsset(file, commit)
+	if found.Count > 0 {
+		rendered.MovedTo, rendered.MovedToCount, rendered.Added = found.Paths, found.Count, nil
+	}
 	return rendered, err
 }
 

@@ -156,6 +156,8 @@ func (w *workingCopy) explainRefusedLock(check chain.LockCheck, head *api.Link, 
 		return explain.RefuseLockHeldElsewhere(file.RenderLock(w.scope), w.branch, missing)
 	case !check.TipContainsHead:
 		return explain.RefuseBranchBehind(path, w.branch, missing)
+	case missing != nil && w.isPrivateTip(w.base, w.scope):
+		return explain.RefuseCarryBehind(path, w.branch, missing)
 	case missing != nil:
 		return explain.RefuseWorkingCopyBehind(path, w.branch, missing)
 	default:

@@ -148,7 +148,10 @@ func (w *workingCopy) renderHead(check chain.LockCheck) (*api.Link, error) {
 	if check.TipContainsHead && !w.isBaseBehind(check) {
 		return head.Render(), nil
 	}
-	return w.renderLink(check.File, head)
+	if !check.Record.HasMoves {
+		return w.renderLink(check.File, head)
+	}
+	return w.renderLinkFor(cmp.Or(w.base, w.tip), check.File, head)
 }
 
 // cleanPaths validates the paths of one request.

@@ -182,7 +182,7 @@ func (s *Session) addAttributesFiles(ctx context.Context, plan carryPlan, files 
 	}
 	for index, file := range files {
 		if key, isNeeded := keysByDirectory[path.Dir(string(file.GetKey()))]; isNeeded {
-			files[index].Needs = append(file.Needs, key)
+			files[index].Needs = append(files[index].Needs, key)
 		}
 	}
 	return files, nil

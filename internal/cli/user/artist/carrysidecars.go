@@ -49,6 +49,11 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	if err != nil || (owner.IsAbsent() && file.IsAbsent()) || (ours.IsAbsent() && owner.PreviousID.IsZero()) {
 		return true, err
 	}
+	// The sidecar of another asset, which had this path before, has nothing to merge.
+	ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, file.File)
+	if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" {
+		return true, nil
+	}
 	revision := m.plan.revisions[file.Revision]
 	mergeBase, isKnown := m.mergeBases[revision]
 	if !isKnown {

@@ -144,17 +144,18 @@ func groupPlannedFiles(files []api.CarriedFile) (all, retractable sourcePaths) {
 	return all, retractable
 }
 
-// describeTaken says whose work a sync has brought, and how to do without it.
-func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File) []string {
+// describeTaken says whose work a sync has brought and, with offersRetract, how to do without it.
+func (p carryPlan) describeTaken(carried map[filekey.Key]carry.File, offersRetract bool) []string {
 	if len(p.Files) == 0 {
 		return nil
 	}
 	all, retractable := groupPlannedFiles(p.listNewFiles(carried))
 	lines := all.describe("Taken from other branches. It is published only when you submit your edit of it:")
-	if len(retractable) > 0 {
-		lines = append(lines,
-			"To edit your branch's version instead, unlock the file and have that edit retracted. It stays recoverable.")
+	if len(retractable) == 0 || !offersRetract {
+		return lines
 	}
+	lines = append(lines,
+		"To edit your branch's version instead, unlock the file and have that edit retracted. It stays recoverable.")
 	return append(lines, retractable.listRetractCommands()...)
 }
 

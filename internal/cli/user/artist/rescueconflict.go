@@ -12,6 +12,9 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// conflictRescueSubject marks a commit whose files need not be based on those of its parent.
+const conflictRescueSubject = "Save versions from an unfinished operation"
+
 // conflictRescue divides the versions of conflicted files into those to keep and those to save.
 type conflictRescue struct {
 	// kept are the entries that the index and the working tree get.
@@ -57,11 +60,11 @@ func (s *Session) rescueInPlace(
 		return err
 	}
 	if len(rescue.superseded) > 0 {
-		if saved, err = s.commitEntries(ctx, saved, rescue.superseded, rescueSubject); err != nil {
+		if saved, err = s.commitEntries(ctx, saved, rescue.superseded, conflictRescueSubject); err != nil {
 			return err
 		}
 	}
-	if saved, err = s.commitEntries(ctx, saved, rescue.saved, rescueSubject); err != nil {
+	if saved, err = s.commitEntries(ctx, saved, rescue.saved, conflictRescueSubject); err != nil {
 		return err
 	}
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {

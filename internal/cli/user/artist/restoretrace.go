@@ -5,6 +5,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -24,6 +25,8 @@ type assetTrace struct {
 	originCommit oid.ID
 	originPath   string
 	originIndex  int
+	// hasUnknownBase reports a version from a conflict, which may lack the origin too.
+	hasUnknownBase bool
 	// isAncestor has the contents from version back to the origin.
 	isAncestor map[oid.ID]bool
 
@@ -135,7 +138,7 @@ func (t assetTracer) findOrigin(ctx context.Context, trace *assetTrace) error {
 		if err != nil {
 			return err
 		}
-		trace.isAncestor[file.ID] = true
+		trace.isAncestor[file.ID] = trace.isAncestor[file.ID] || !trace.hasUnknownBase
 		positions, err := t.findPosition(ctx, trace.originCommit, trace.originPath)
 		if err != nil {
 			return err
@@ -170,6 +173,12 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 	}
 	source, err := t.session.workingCopy.FindMovedPath(ctx, lastChange, filePath, false)
 	trace.originCommit, trace.originPath = commit.Parents[0], cmp.Or(source, filePath)
+	if err != nil || !strings.HasPrefix(commit.Message, conflictRescueSubject) {
+		return true, err
+	}
+	// The conflict may have been with a move.
+	origin, _, err := t.followCommits(ctx, trace.originCommit, trace.originPath)
+	trace.originPath, trace.hasUnknownBase = origin.Path, true
 	return true, err
 }
 
@@ -180,59 +189,61 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace) error {
 		return err
 	}
 	trace.path = trace.originPath
-	content, moveRevision := formatID(origin.ID), ""
+	content, isFirst := formatID(origin.ID), func(link api.Link) bool { return link.Index > trace.originIndex }
+	// isAtArrival means that the first link gave the path this asset.
+	isAtArrival := trace.hasUnknownBase && !origin.IsAbsent()
+	if isAtArrival {
+		content, isFirst = formatID(trace.version.ID), func(link api.Link) bool { return link.Index >= trace.originIndex }
+	}
 	for range maxTracedSteps {
-		chain, _, err := t.session.fetchChain(ctx, t.scope, trace.path)
-		if err != nil {
+		links, err := t.listLiveLinks(ctx, trace.path)
+		start := slices.IndexFunc(links, isFirst)
+		if err != nil || start < 0 {
 			return err
 		}
-		links := slices.DeleteFunc(chain.Links, func(link api.Link) bool { return link.Void })
-		if moveRevision == "" && trace.originIndex == api.OffChain {
-			base, err := t.findBaseLink(chain)
-			if err != nil {
-				return err
-			}
-			links = append([]api.Link{base}, links...)
-		}
-		start := slices.IndexFunc(links, func(link api.Link) bool {
-			return link.Revision == moveRevision || (moveRevision == "" && link.Index > trace.originIndex)
-		})
-		if start < 0 {
-			break
-		}
-		departure := findDeparture(links[start:], moveRevision, content != "")
-		for _, link := range links[start : start+departure] {
+		links = links[start:]
+		departure := findDeparture(links, isAtArrival, !origin.IsAbsent())
+		for _, link := range links[:departure] {
 			if link.Content != content {
 				trace.replaced, content = append(trace.replaced, link), link.Content
 			}
 		}
-		if start+departure == len(links) {
+		if departure == len(links) {
 			break
 		}
-		link := links[start+departure]
-		trace.path, moveRevision = choosePath(link.Move.To, link.Path), link.Revision
+		link := links[departure]
+		trace.path, isAtArrival = choosePath(link.Move.To, link.Path), true
+		isFirst = func(other api.Link) bool { return other.Revision == link.Revision && !other.IsBase }
+		if trace.version.Path != trace.originPath {
+			content = formatID(trace.version.ID) // Two moves of one asset conflict, like two edits.
+		}
 	}
 	return nil
 }
 
-// findBaseLink returns link 0, for which the shared base stands while the file has no record.
-func (t assetTracer) findBaseLink(chain api.Chain) (api.Link, error) {
-	if chain.Base != nil {
-		return *chain.Base, nil
+// listLiveLinks starts with link 0, for which the shared base stands while the file has no record.
+func (t assetTracer) listLiveLinks(ctx context.Context, filePath string) ([]api.Link, error) {
+	chain, _, err := t.session.fetchChain(ctx, t.scope, filePath)
+	if err != nil {
+		return nil, err
 	}
-	workingCopy := t.session.workingCopy
-	file, err := workingCopy.LookUpFile(workingCopy.SharedBase, chain.Path)
-	return api.Link{
-		Revision: formatID(workingCopy.SharedBase), Branch: workingCopy.Branch, Path: file.Path, Content: formatID(file.ID),
-	}, err
+	if workingCopy := t.session.workingCopy; chain.Base == nil {
+		file, err := workingCopy.LookUpFile(workingCopy.SharedBase, filePath)
+		return []api.Link{{
+			Revision: formatID(workingCopy.SharedBase), Branch: workingCopy.Branch,
+			Path: file.Path, Content: formatID(file.ID), IsBase: true,
+		}}, err
+	}
+	links := append([]api.Link{*chain.Base}, chain.Links...)
+	return slices.DeleteFunc(links, func(link api.Link) bool { return link.Void }), nil
 }
 
 // findDeparture returns the index of the link at which an asset leaves its path for another, or len(links). The asset
-// is at the path before links if isPresent is set, or arrives with arrivalRevision.
-func findDeparture(links []api.Link, arrivalRevision string, isPresent bool) int {
+// is at the path before links if isPresent is set, or arrives with the first one if isAtArrival is.
+func findDeparture(links []api.Link, isAtArrival, isPresent bool) int {
 	for index, link := range links {
 		switch {
-		case link.Revision == arrivalRevision:
+		case index == 0 && isAtArrival:
 		case isPresent && link.Move != nil && len(link.Move.To) > 0:
 			return index
 		case link.Content == "" || (link.Move != nil && len(link.Move.From) > 0):
@@ -252,6 +263,10 @@ func (t assetTracer) followLocalChanges(ctx context.Context, trace *assetTrace) 
 	position := positions.Positions[0]
 	if !position.IsEdit && position.Index < positions.HeadIndex || position.IsVoid {
 		return nil // The lock replaces this version with the head.
+	}
+	// A pushed move that followLinks has not followed is that of another asset.
+	if !position.IsEdit && (positions.HasEdits || trace.originIndex != api.OffChain) {
+		return nil
 	}
 	current, _, err := t.followCommits(ctx, s.workingCopy.Head, trace.path)
 	if err != nil {

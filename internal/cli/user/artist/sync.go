@@ -105,7 +105,7 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return s.explainBlockedSync(ctx, plan.explainConflict(err), job.options)
 	}
-	s.notifyInfo(plan.describeTaken(local.Files)...)
+	s.notifyInfo(plan.describeTaken(local.Files, !job.options.isForRestore)...)
 	s.notifyInfo(plan.describeMergeableReferences()...)
 	return nil
 }

@@ -37,6 +37,15 @@ func (e localEvidence) ReadGUID(blob oid.ID) (string, error) {
 	return guid, e.ctx.Err()
 }
 
+// ReadGUID returns the GUID in a committed sidecar, or "" if it has none or cannot be read.
+func (c *Copy) ReadGUID(ctx context.Context, sidecar File) string {
+	if sidecar.IsAbsent() || !chain.CanHaveGUID(sidecar.Path) {
+		return ""
+	}
+	guid, _ := localEvidence{ctx: ctx, workingCopy: c}.ReadGUID(sidecar.ID)
+	return guid
+}
+
 // HasAsset reports a committed file that exists and is no redirector.
 func (c *Copy) HasAsset(ctx context.Context, file File) bool {
 	if file.IsAbsent() || !evidence.CanBeRedirector(file.Path) {
