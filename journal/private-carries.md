@@ -94,3 +94,7 @@ Compared by argument unless a figure is given.
   mergeable in between. That skipped the question and dropped the edit. A revert in that interval has a link's content, and needed the merge base's position.
 - **A moved asset's sidecar merges at each path.** The old path's conflict kept it, which left two files with one GUID. It now merges across the move.
 - **A taken delete beside a new file needs a question.** Without evidence that is a delete and a new asset, and the question stopped ordinary work.
+- **The head says whether an asset moved.** Another asset can have taken its path since, and a save from an open editor would then overwrite that one.
+  The model test found it twice in 80 runs. A refusal now follows the asset that the asker's commit has.
+- **A commit's parent is what its files are based on.** A rescue during a conflict saves older bytes on top of the head, so `restore` replaced an edit
+  without asking. Those commits have their own subject, and a version from one always needs `--overwrite` against different bytes.

@@ -122,3 +122,16 @@ func TestRevertThatMeetsAnUnlandedEditOffersItsRetract(t *testing.T) {
 	require.Contains(t, output, "git causal rescue")
 	require.NotContains(t, output, "retract")
 }
+
+func TestStockLockOnARetractedCarryAdvisesOnlyWhatWorks(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.runCausal("lock", "--sync", harbor)
+	s.bob.RunGit("lfs", "unlock", harbor)
+	s.alice.runCausal("retract", harbor)
+
+	refusal := s.bob.RunExpectingFailure("has a newer edit", "git", "lfs", "lock", harbor)
+
+	require.Equal(t, []string{"git causal lock --sync " + harbor}, listCures(refusal))
+	s.bob.runCure(refusal)
+	s.bob.expectFile(harbor, "harbor v0")
+}
