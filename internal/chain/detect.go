@@ -32,7 +32,7 @@ type Evidence interface {
 // asset that does not move, a redirector or none. So a path's asset went to the paths whose NewAsset is its OldAsset.
 type MoveRole struct {
 	OldAsset, NewAsset int
-	// IsRedirector is set if the path's new content is a redirector to another path of the move.
+	// IsRedirector is set if the path's new content is a redirector in place of the asset.
 	IsRedirector bool
 }
 
@@ -88,7 +88,7 @@ type fileVersion struct {
 	// isMatched is set once a GUID, a blob or a name has connected the version to another, and isJoined
 	// once any evidence has.
 	isMatched, isJoined bool
-	// isRedirector is set for a redirector that an asset replaces, or that names a changed path.
+	// isRedirector is set for a redirector that replaces an asset or the reverse, or that names a changed path.
 	isRedirector bool
 }
 
@@ -174,7 +174,7 @@ func (d *detector) matchReplacedPackage(oldVersion, newVersion *fileVersion, has
 	if redirector.isJoined {
 		d.joinVersions(asset, redirector)
 	}
-	oldVersion.isRedirector = oldTarget != ""
+	redirector.isRedirector = true
 	return err
 }
 
@@ -280,7 +280,7 @@ func (d *detector) matchGUIDs(otherChanges []Change) error {
 	return nil
 }
 
-// matchNames pairs deletes and creates. An asset that replaces a redirector counts as a create.
+// matchNames pairs deletes and creates. An asset that replaces a redirector is a create, and the reverse a delete.
 func (d *detector) matchNames() error {
 	_, destinations := d.listUnmatched()
 	// Equal GUIDs are matched by now, so at most one side of a pair may have one.

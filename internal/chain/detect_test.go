@@ -100,6 +100,7 @@ func TestOnlyEvidenceMakesAMove(t *testing.T) {
 		{"redirector", "F.umap:a:@x/G y/G.umap::c x/G.umap::b", "", "F.umap:1:0 x/G.umap:0:1"},
 		{"two redirectors", "F.umap:a:@G G.umap::@H H.umap::b", "", "F.umap:1:0 G.umap:0:0 H.umap:0:1"},
 		{"redirector to an unchanged file", "F.umap:a:@G H.umap::b", "", ""},
+		{"redirector beside a file of its name", "F.umap:a:@G x/F.umap::b", "", "F.umap:1:0 x/F.umap:0:1"},
 		{"redirector with a new target", "F.umap:@G:@H H.umap::b", "", ""},
 		{"deleted redirector beside an edit of its target", "F.umap:@G: G.umap:a:b", "", ""},
 		{"return over a redirector", "F.umap:@G:b G.umap:a:", "", "F.umap:0:1 G.umap:1:0"},

@@ -156,7 +156,7 @@ func (d *gitDriver) applyChange(change scenario.Change) {
 	content := change.Content
 	switch {
 	case content == scenario.Absent:
-		d.local.RunGit("rm", "--quiet", "--force", "--", change.Path)
+		d.local.RunGit("rm", "--quiet", "--force", "--ignore-unmatch", "--", change.Path)
 		return
 	case content == scenario.Conflict:
 		content = d.storeInLFS("<<<<<<< HEAD\n" + d.storeInLFS("ours") + "=======\n" + d.storeInLFS("theirs") + ">>>>>>> other\n")
