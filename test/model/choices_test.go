@@ -144,6 +144,9 @@ func (o *oracle) recordRestoredVersions(change transition) {
 	}
 	for _, asset := range o.listNamedAssets(change.advice.command).listSorted() {
 		o.consents.add(consentRecreate, asset, newEdits[asset])
+	}
+	// A new file with a deleted one's name counts as its move, so restoring the first repeats the delete.
+	for _, asset := range change.oldState.files.listAssets() {
 		o.consents.renew(asset, oldEdits[asset].subtract(newEdits[asset]))
 	}
 }

@@ -26,7 +26,7 @@ type linkKey struct {
 // oracle checks invariants 1 to 3 after each command, and has publications check the second half of invariant 5.
 type oracle struct {
 	world *world
-	// assetsByPath has every asset that a user ever wrote to a path.
+	// assetsByPath has every asset that a working tree ever had at a path.
 	assetsByPath map[string]set
 	consents     consentLog
 	copies       copyLog
@@ -84,6 +84,12 @@ func (o *oracle) recordCommits(actor *workingCopy) {
 }
 
 func (o *oracle) checkTransition(change transition) {
+	// Git's rename detection and a restore can put an asset where no user wrote it.
+	for path, file := range change.actor.state.files {
+		if file.asset != "" {
+			o.recordWrite(path, file.asset)
+		}
+	}
 	o.recordChoices(change)
 	for _, branch := range sharedBranches {
 		oldTip, newTip := change.oldTips[branch], o.world.tips[branch]
