@@ -48,8 +48,8 @@ suffix first, gives each version to one kind of evidence only, and ignores the e
 Wrong guess: redirectors first, as the strongest evidence. A redirector is itself a file that can be moved, and one that named
 a changed path then hid its own move. The walks found two copies of such redirectors, so GUIDs and blobs now come first.
 
-Not detected: the revert of a redirector's move onto an existing path. It is two edits, and only the old versions show it, which
-a plain edit would then have to fetch.
+The revert of a redirector's move onto an existing path is two edits, and only the old versions show it. They are read if the
+commit deletes a package or restores bytes that the server already has, so that a plain edit fetches none.
 
 A commit that only creates, only deletes, or changes one package reads no bytes. One that edits several packages must read
 those of up to 64 KiB, because Unreal's move back over a redirector is two edits. Those of up to 8 KiB were already read for
@@ -80,7 +80,7 @@ unless every replica is reachable: a lost object would otherwise block the repos
 ## Measurements
 
 `TestRandomMovesNeitherForkNorLoseAnAsset` is a port of the model's walks to the real rule, with and without lockable sidecars.
-Its reverts are limited to those that leave evidence. After the last change of the rule, 2,400 unseen seeds of each variant ran:
+Its reverts are limited to those that leave evidence. Before the detector's last two changes, 2,400 unseen seeds of each variant ran:
 
     go test ./internal/chain -run TestRandomMoves -walks 14400 -first-seed 5000000
 
@@ -89,6 +89,8 @@ Its reverts are limited to those that leave evidence. After the last change of t
 | 3 end with two copies | A holder had restored an old version of the asset by a revert |
 | 1 loses the asset on a branch | A merge of two retracted versions kept the retracted delete. The trunk keeps the asset |
 | 4 have a planned commit refused | The walk's own repair of sidecars changed the plan; the unchanged plan is accepted |
+
+After those changes, another 4,800 walks from seed 7,000,000 had one failure, with two copies.
 
 The short merge check and the full one can name different files of one split move. In one earlier seed of 1,500 the full check
 also gave a merge one more anchor, for a parent with a retracted delete.

@@ -85,10 +85,6 @@ type History interface {
 	ReadSmallContent(blob oid.ID, maxSize int64) ([]byte, error)
 	// ReadBlob returns the first maxSize bytes of blob, or more.
 	ReadBlob(blob oid.ID, maxSize int) ([]byte, error)
-	// IsNew reports whether only the push under evaluation has this commit or
-	// blob. It must be false for an accepted commit and for a blob in the history
-	// of a trunk. It is an optimization: false is always a correct answer.
-	IsNew(object oid.ID) (bool, error)
 }
 
 // Commit is the part of a Git commit that the rules read.

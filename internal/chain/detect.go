@@ -26,6 +26,10 @@ type Evidence interface {
 	ReadRedirectorTarget(blob oid.ID) (string, error)
 	// ReadGUID returns the result of evidence.ParseGUID, or "".
 	ReadGUID(blob oid.ID) (string, error)
+	// IsNew reports whether only the push under evaluation has this commit or
+	// blob. It must be false for an accepted commit and for a blob in the history
+	// of a trunk. It is an optimization: false is always a correct answer.
+	IsNew(object oid.ID) (bool, error)
 }
 
 // MoveRole numbers the assets that one path has before and after a move. Numbers are local to the move, and 0 is an
@@ -158,9 +162,15 @@ func (d *detector) matchReplacedPackage(oldVersion, newVersion *fileVersion, has
 		return nil
 	}
 	newTarget, err := d.reader.ReadRedirectorTarget(newVersion.blob)
-	// An asset that returns over its redirector leaves either a redirector, which names this path, or a delete.
-	if err != nil || newTarget == "" && (!hasDelete || oldVersion.isMatched) {
+	if err != nil || newTarget == "" && oldVersion.isMatched {
 		return err
+	}
+	// An asset that returns over its redirector leaves a redirector, which names this path, or a delete, or else it
+	// is a revert. So a plain edit reads no old version.
+	if newTarget == "" && !hasDelete {
+		if isNew, err := d.reader.IsNew(newVersion.blob); err != nil || isNew {
+			return err
+		}
 	}
 	oldTarget, err := d.reader.ReadRedirectorTarget(oldVersion.blob)
 	if err != nil || (oldTarget == "") == (newTarget == "") {
@@ -196,7 +206,7 @@ func (d *detector) followRedirector(at *fileVersion) error {
 	return nil
 }
 
-// findTarget returns the new version that a new redirector names, or the deleted one that an old one names, or nil.
+// findTarget returns the new version that a new redirector names, or the old one that an old one names, or nil.
 func (d *detector) findTarget(redirector *fileVersion, targetPackage string) *fileVersion {
 	if d.packages == nil {
 		d.packages = map[string][]int{}
@@ -211,14 +221,14 @@ func (d *detector) findTarget(redirector *fileVersion, targetPackage string) *fi
 	keys := listPackageKeys(evidence.GetPackageKey(targetPackage), path.Dir(relativePath))
 	for _, index := range d.packages[keys[len(keys)-1]] {
 		change := d.changes[index]
-		if change.OldBlob == change.NewBlob || change.NewBlob.IsZero() == redirector.isNew ||
-			!evidence.NamesPath(targetPackage, d.changes[redirector.changeIndex].Path, change.Path) {
-			continue
-		}
+		target := &d.olds[index]
 		if redirector.isNew {
-			return &d.news[index]
+			target = &d.news[index]
 		}
-		return &d.olds[index]
+		isChanged := change.OldBlob != change.NewBlob && !target.blob.IsZero()
+		if isChanged && evidence.NamesPath(targetPackage, d.changes[redirector.changeIndex].Path, change.Path) {
+			return target
+		}
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ func (e *textEvidence) ReadRedirectorTarget(blob oid.ID) (string, error) {
 
 func (e *textEvidence) ReadGUID(blob oid.ID) (string, error) { return e.readValue(blob, "#") }
 
+func (e *textEvidence) IsNew(blob oid.ID) (bool, error) { return e.contents[blob] != "earlier", nil }
+
 // parseChanges reads words of the form PATH:OLD:NEW. An omitted content is absent.
 func (e *textEvidence) parseChanges(text string) (changes []chain.Change) {
 	hashContent := func(content string) (blob oid.ID) {
@@ -103,6 +105,7 @@ func TestOnlyEvidenceMakesAMove(t *testing.T) {
 		{"redirector beside a file of its name", "F.umap:a:@G x/F.umap::b", "", "F.umap:1:0 x/F.umap:0:1"},
 		{"redirector with a new target", "F.umap:@G:@H H.umap::b", "", ""},
 		{"deleted redirector beside an edit of its target", "F.umap:@G: G.umap:a:b", "", ""},
+		{"revert of a move onto an existing file", "F.umap:@G:earlier G.umap:a:b", "", "F.umap:0:1 G.umap:1:0"},
 		{"return over a redirector", "F.umap:@G:b G.umap:a:", "", "F.umap:0:1 G.umap:1:0"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -121,6 +124,11 @@ func TestDetectorReadsNoContentThatCannotMatter(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, readCount, changes)
 	}
+}
+
+func TestPlainEditsReadNoOldVersion(t *testing.T) {
+	_, _, err := detectMoves("F.umap:unreadable:a G.umap:unreadable:b", "")
+	require.NoError(t, err)
 }
 
 func TestUnreadableEvidenceIsAnError(t *testing.T) {

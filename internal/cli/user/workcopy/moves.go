@@ -32,6 +32,8 @@ func (e localEvidence) ReadRedirectorTarget(blob oid.ID) (string, error) {
 	return target, e.ctx.Err()
 }
 
+func (localEvidence) IsNew(oid.ID) (bool, error) { return false, nil }
+
 func (e localEvidence) ReadGUID(blob oid.ID) (string, error) {
 	guid, _ := evidence.ParseGUID(e.readContent(blob, chain.MaxSidecarSize))
 	return guid, e.ctx.Err()
