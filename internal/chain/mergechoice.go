@@ -55,8 +55,7 @@ func (p *mergePlanner) chooseTargets(group []*mergedFile) MergeConflict {
 	}
 	for _, file := range group {
 		file.target, file.isChosen, file.isUndecided = file.ordered.at, false, false
-		isOwnContent := !file.result.at.hasSameContent(file.ours.at) && !file.result.at.hasSameContent(file.theirs.at)
-		if p.isResolved[file.key] && isOwnContent {
+		if p.isOwnVersion(file) {
 			file.target = file.result.at
 		}
 	}
@@ -160,7 +159,8 @@ func (p *mergePlanner) addSidecars(
 		isExpected = isPresent(file.theirs.at)
 	}
 	isChosenPresence := file.isChosen && isPresent(file.ours.at) != isPresent(file.theirs.at)
-	if p.query.Kind == KindFile || (isPresent(file.target) == isExpected && !isChosenPresence) {
+	isKeptByGit := isPresent(file.target) == isExpected && isPresent(file.result.at) == isExpected
+	if p.query.Kind == KindFile || (isKeptByGit && !isChosenPresence) {
 		return nil
 	}
 	// Neither side may have changed the sidecar, so the known suffixes are looked up too.

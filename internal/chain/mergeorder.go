@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"path"
+	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/chain/threeway"
@@ -81,6 +82,7 @@ func (p *mergePlanner) orderFiles() error {
 	}
 	for _, step := range []func() error{
 		p.listChangedKeys, p.listCarriedKeys, p.joinDraftedMoves, p.addPendingFiles, p.completeMoves,
+		p.joinResolvedMoves,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -165,7 +167,7 @@ func (p *mergePlanner) readFile(key filekey.Key) (*mergedFile, error) {
 	}
 	file.path = cmp.Or(file.result.at.getPath(), file.theirs.at.getPath(), file.ours.at.getPath(),
 		file.base.at.getPath(), stored.record.Path, string(key))
-	isUnmergeable, err := stored.hasUnmergeableVersion(versions)
+	isUnmergeable, err := stored.hasUnmergeableVersion(append(versions, file.result))
 	file.isMergeable = !isUnmergeable
 	return file, err
 }
@@ -304,6 +306,60 @@ func (p *mergePlanner) raiseFile(file *mergedFile, index int) error {
 	link, err := file.stored.getLink(index)
 	file.ordered = tracedCommit{getLinkSnapshot(link), Position{Index: index}}
 	return err
+}
+
+// joinResolvedMoves treats a move that Result makes by itself as one unit, because restoring only its source would
+// fork the asset. If the move changes no content, as when Git follows a renamed directory, it is undone.
+// Otherwise it is a conflict that the user has resolved.
+func (p *mergePlanner) joinResolvedMoves() error {
+	if len(p.isResolved) == 0 {
+		return nil
+	}
+	var files []*mergedFile
+	var changes, mergeableChanges []Change
+	var sideBlobs orderedSet[oid.ID]
+	for _, key := range p.keys.values {
+		file := p.files[key]
+		old := file.ordered.at
+		if file.isMergeable {
+			old = file.ours.at
+		}
+		change := Change{Path: file.path, OldBlob: old.getContent(), NewBlob: file.result.at.getContent()}
+		sideBlobs.add(file.ours.at.getContent())
+		sideBlobs.add(file.theirs.at.getContent())
+		switch {
+		case change.OldBlob == change.NewBlob:
+		case file.isMergeable:
+			mergeableChanges = append(mergeableChanges, change)
+		default:
+			files, changes = append(files, file), append(changes, change)
+		}
+	}
+	moves, err := DetectMoves(changes, mergeableChanges, p.History)
+	for _, move := range moves {
+		hasOwnFile := slices.ContainsFunc(move, func(member MovedChange) bool {
+			return p.isOwnVersion(files[member.Index])
+		})
+		hasNewContent := slices.ContainsFunc(move, func(member MovedChange) bool {
+			return member.IsDestination() && !sideBlobs.contains(changes[member.Index].NewBlob)
+		})
+		for index := 0; hasOwnFile && index < len(move); index++ {
+			file := files[move[index].Index]
+			p.groups.join(file.key, files[move[0].Index].key)
+			if hasNewContent {
+				file.isConflict = true
+			} else {
+				delete(p.isResolved, file.key)
+			}
+		}
+	}
+	return err
+}
+
+// isOwnVersion reports that the user resolved file to a version that neither side has.
+func (p *mergePlanner) isOwnVersion(file *mergedFile) bool {
+	result := file.result.at
+	return p.isResolved[file.key] && !result.hasSameContent(file.ours.at) && !result.hasSameContent(file.theirs.at)
 }
 
 // findDirectoryClash makes one conflict of a file that the merge keeps and the files that it keeps below that path.

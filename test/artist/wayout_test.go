@@ -250,3 +250,33 @@ func TestSubmitDoesNotLandHalfOfAMoveWhoseOtherHalfTheBranchHas(t *testing.T) {
 	bob.expectAbsent(port)
 	require.Equal(t, alice.GetRevision("HEAD"), s.getTip("main"))
 }
+
+func TestAMoveThatGitMakesInAMergeIsUndoneWhole(t *testing.T) {
+	const bush, movedBush = "Assets/Old/bush.png", "Assets/New/bush.png"
+	commitMerge := func(bob artist) { bob.RunGit("commit", "--all", "--no-edit") }
+	for name, finish := range map[string]func(bob artist){
+		"merge":               func(bob artist) { commitMerge(bob); bob.runCausal("merge") },
+		"rescue":              func(bob artist) { commitMerge(bob); bob.runCausal("rescue", bush) },
+		"rescue in the merge": func(bob artist) { bob.runCure(bob.runCausal("rescue", movedBush)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.join("alice", "a")
+			addTree(alice)
+			bob := s.joinWithClone("bob", "b")
+			bob.RunGit("switch", "-c", "props")
+			bob.WriteFile(bush, "\x00bush")
+			bob.WriteFile(bush+".meta", strings.ReplaceAll(treeSidecar, "0", "f"))
+			bob.runCausal("submit", "-m", "Add a bush")
+			alice.runCausal("lock", oldTree)
+			alice.moveTree()
+			alice.runCausal("submit", "-m", "Move the directory")
+			bob.RunExpectingFailure("file location", "git", "pull", "--no-rebase", "origin", "main")
+
+			finish(bob)
+			bob.runCausal("submit")
+
+			s.expectPushedPaths("props", "*bush*", bush, bush+".meta")
+		})
+	}
+}

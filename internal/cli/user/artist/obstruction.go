@@ -22,6 +22,10 @@ func explainObstruction(err error) error {
 			"Save them to a branch of their own, then try again:  git causal rescue "+paths)
 	}
 	if conflict, ok := errors.AsType[*workcopy.ConflictError](err); ok {
+		if paths := conflict.StalePaths; len(paths) > 0 {
+			return refuse(CodeMergeConflict, "Your unpushed change to "+summarizePaths(paths)+" cannot land.",
+				"Save your version, then try again:  git causal rescue "+explain.QuotePaths(paths...))
+		}
 		return refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+explain.QuotePaths(conflict.Paths...)+".",
 			"Merge them, which shows how to resolve each conflict:  git causal merge")
 	}

@@ -30,14 +30,17 @@ type conflictRescue struct {
 func (s *Session) rescueInPlace(
 	ctx context.Context, branch api.Branch, selected localFiles, result *RescueResult,
 ) error {
-	if err := s.addMoveHalves(ctx, selected); err != nil {
-		return err
-	}
-	paths := selected.listPaths()
 	plan, err := s.planUnfinishedOperation(ctx, branch.Scope)
 	if err != nil {
 		return err
 	}
+	if err := s.addMergedMoveHalves(ctx, plan, selected); err != nil {
+		return err
+	}
+	if err := s.addMoveHalves(ctx, selected); err != nil {
+		return err
+	}
+	paths := selected.listPaths()
 	editedPaths, err := s.listEditsInConflicts(ctx)
 	if err != nil {
 		return err
@@ -81,6 +84,42 @@ func (s *Session) rescueInPlace(
 		return explainUnfinishedRescue(result.Branch, err)
 	}
 	result.NextCommand, err = s.getContinueCommand(ctx)
+	return err
+}
+
+// addMergedMoveHalves adds to selected the other ends of the moves that an unfinished
+// merge has beyond plan, as when Git has followed a renamed directory.
+func (s *Session) addMergedMoveHalves(ctx context.Context, plan mergePlan, selected localFiles) error {
+	if s.workingCopy.GetMergeHead().IsZero() {
+		return nil
+	}
+	changes, err := s.workingCopy.ListChanges(ctx)
+	if err != nil {
+		return err
+	}
+	paths, err := s.workingCopy.ListDifferentPaths(ctx, s.workingCopy.Head, plan.Tree)
+	if err != nil {
+		return err
+	}
+	paths = append(paths, mapSlice(changes, func(change workcopy.Change) string { return change.Path })...)
+	working, err := s.workingCopy.ReadWorkingFiles(ctx, slices.Compact(slices.Sorted(slices.Values(paths))), true)
+	if err != nil {
+		return err
+	}
+	var differences []workcopy.Difference
+	for _, file := range working {
+		planned, err := s.workingCopy.LookUpInTree(plan.Tree, file.Path)
+		if err != nil {
+			return err
+		}
+		if !hasSameContent(planned, file) {
+			differences = append(differences, workcopy.Difference{Old: planned, New: file})
+		}
+	}
+	moves, err := s.workingCopy.ListMoves(ctx, differences)
+	for _, path := range moves.ListConnected(selected.hasPath) {
+		selected.add(path)
+	}
 	return err
 }
 

@@ -227,22 +227,21 @@ func (c *Copy) repeatResolutions(
 		return Merge{}, err
 	}
 	var files []File
-	var conflicts []string
+	var appliedPaths, conflicts []string
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(paths, old.Conflicts)))) {
-		if isDropped(path) {
-			continue
-		}
 		file, isApplied, err := c.repeatResolution(ctx, path, original.Tree, old, merge)
-		if err != nil {
+		switch {
+		case err != nil:
 			return Merge{}, err
-		}
-		if isApplied {
-			files, merge.Resolved = append(files, file), append(merge.Resolved, path)
-		} else {
+		case isDropped(path) && !file.IsAbsent():
+			// A dropped delete is applied, though not as Resolved, because it may be half of a move.
+		case isApplied:
+			files, appliedPaths = append(files, file), append(appliedPaths, path)
+		default:
 			conflicts = append(conflicts, path)
 		}
 	}
-	merge.IsCommitted = true
+	merge.IsCommitted, merge.Resolved = true, slices.DeleteFunc(slices.Clone(appliedPaths), isDropped)
 	merge.Conflicts = append(slices.DeleteFunc(slices.Clone(merge.Conflicts), MatchFiles(merge.Resolved)), conflicts...)
 	merge.Tree, err = c.ReplaceFiles(ctx, merge.Tree, files)
 	if slices.Equal(parents, original.Parents) && !slices.ContainsFunc(paths, isDropped) {

@@ -104,12 +104,6 @@ func (c *Copy) LookUpInTree(root oid.ID, path string) (File, error) {
 	return result, err
 }
 
-// IsDirectory reports whether a root tree has a directory at exactly path.
-func (c *Copy) IsDirectory(root oid.ID, path string) (bool, error) {
-	matches, err := c.findEntries(root, path)
-	return slices.ContainsFunc(matches, func(match File) bool { return match.Mode == object.ModeTree && match.Path == path }), err
-}
-
 // findEntries returns every entry whose path has the key of path. The empty
 // path matches the root.
 func (c *Copy) findEntries(root oid.ID, path string) ([]File, error) {
