@@ -183,3 +183,26 @@ Seeds 1 to 100 of 30 steps against 33e25ab, with `-keep-going -squash=false`: 66
 
 The first oracle failed 1.7% of its seeds with the same programs. The generator reaches neither an offline switch in a partial
 clone nor `git lfs prune`, and the oracle does not compare the preview with the push.
+
+### The first runs with stored moves
+
+| Programs | Seeds of 30 steps | Failed | False alarms among them |
+|---|---|---|---|
+| Stored moves, the planner, small carries and `restore`, as first landed | 1 to 60 | 6 | 2 |
+| The same, 20 minutes of fixes later | 1,001 to 1,060 | 3 | 0 |
+
+In the second run, 1,078 commands met the conditions for harmless work, and all succeeded. The most frequent product fault was new:
+a `rescue` during a conflict committed the stale side on top of `HEAD`, so `restore` took ancestry for descent and replaced a landed edit.
+
+False alarms that these runs and others showed, all corrected:
+
+- A squash whose text conflict the advice had committed was run again. Unlike a merge, it conflicts again.
+- A message that names a redirector's target as a package, without the extension, does say where the asset went.
+- A lock's catch-up can merge the branch's own tip, which is then the second parent. Its files are not a carry.
+- A `restore` of a retracted create carries the delete and writes the same bytes, so the working tree does not change.
+- A new file with a deleted one's name is its move. Restoring the first repeats the user's delete of the second.
+- A submit without `-m` and without a commit has nothing to push.
+- A user who commits a conflict between a locked version and an edit from while the file was mergeable has chosen.
+
+A seed of 30 steps cost 23 CPU seconds on a machine with a load of 70 to 240 on 32 cores. Reading refs and comparing trees in the test,
+in place of `git show-ref` and `git status`, saves two or more processes per command; that gain was not measured alone.
