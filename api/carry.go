@@ -60,6 +60,6 @@ type CarriedFile struct {
 	ReplacesUnknown bool `json:"replaces_unknown,omitempty"`
 	// IsUnlanded reports that the scope's trunk lacks the link.
 	IsUnlanded bool `json:"is_unlanded"`
-	// IsBranchDeleted reports an unlanded link whose branch no longer exists.
+	// IsBranchDeleted reports an unlanded link whose branch no longer exists, and whose content the revision lacks.
 	IsBranchDeleted bool `json:"is_branch_deleted"`
 }

@@ -42,6 +42,8 @@ type CarriedFile struct {
 	RequestIndex int
 	// Group is equal for the files that moves and sidecars connect, which are published or dropped together.
 	Group int
+	// KeepsContent reports that the commit has the content of Link already, as when a squash has hidden a revert.
+	KeepsContent bool
 	// ReplacesUnknown reports that the commit has an edit which is not a link, and which Link lacks.
 	ReplacesUnknown bool
 }
@@ -154,7 +156,8 @@ func (p *carryPlanner) listFiles() ([]CarriedFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		if file.Reason != ReasonRequested && ours.hasSameContent(getLinkSnapshot(file.Link)) {
+		file.KeepsContent = ours.hasSameContent(getLinkSnapshot(file.Link))
+		if file.Reason != ReasonRequested && file.KeepsContent {
 			continue
 		}
 		file.ReplacesUnknown, err = p.replacesUnknownEdit(raised, ours, file.Link)

@@ -249,3 +249,13 @@ func TestUnlockDropsACarryThatWasReset(t *testing.T) {
 		})
 	}
 }
+
+func TestSyncOfASquashedRevertNeedsNoChoice(t *testing.T) {
+	s := newCarryStudio(t)
+	s.alice.edit(harbor, "harbor v0")
+	s.alice.RunGit("push", "origin", ":props")
+
+	s.bob.edit(harbor, "harbor v2")
+
+	s.expectChangedPaths(s.mainTip, harbor)
+}

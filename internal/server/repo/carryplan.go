@@ -122,6 +122,6 @@ func (w *workingCopy) renderCarriedFile(file chain.CarriedFile, requestedPath st
 	return api.CarriedFile{
 		Link: *rendered, Reason: api.CarryReason(file.Reason), RequestedPath: requestedPath,
 		Group: file.Group, ReplacesUnknown: file.ReplacesUnknown,
-		IsUnlanded: isUnlanded, IsBranchDeleted: isUnlanded && branch.Scope != w.scope,
+		IsUnlanded: isUnlanded, IsBranchDeleted: isUnlanded && !file.KeepsContent && branch.Scope != w.scope,
 	}, err
 }

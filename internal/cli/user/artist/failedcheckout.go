@@ -2,6 +2,7 @@ package artist
 
 import (
 	"context"
+	"slices"
 
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -10,7 +11,7 @@ import (
 // maxCommandPaths is the number of paths up to which a printed command names each.
 const maxCommandPaths = 5
 
-// listMissingAfterFailedCheckout returns the unstaged deletes, if a failed checkout may have caused them.
+// listMissingAfterFailedCheckout returns the unstaged deletes other than moves, if a failed checkout may have caused them.
 func (s *Session) listMissingAfterFailedCheckout(ctx context.Context) ([]string, error) {
 	if !s.workingCopy.HasFailedCheckout() {
 		return nil, nil
@@ -28,7 +29,8 @@ func (s *Session) listMissingAfterFailedCheckout(ctx context.Context) ([]string,
 	if len(paths) == 0 {
 		return nil, s.workingCopy.ForgetFailedCheckout()
 	}
-	return paths, nil
+	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	return slices.DeleteFunc(paths, workcopy.MatchFiles(slices.Concat(moves...))), err
 }
 
 // describeMissingFiles returns the cause of paths, a result of listMissingAfterFailedCheckout, and both choices.

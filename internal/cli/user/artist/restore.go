@@ -152,7 +152,7 @@ func (s *Session) planRestore(
 	ctx context.Context, tracer assetTracer, paths []string, options RestoreOptions,
 ) (restorePlan, error) {
 	var plan restorePlan
-	planned := localFiles{}
+	versionPaths := map[filekey.Key]string{}
 	for index, namedCount := 0, len(paths); index < len(paths); index++ {
 		trace, err := tracer.traceAsset(ctx, paths[index])
 		if api.GetCode(err) == api.CodeMergeable && index >= namedCount {
@@ -161,10 +161,17 @@ func (s *Session) planRestore(
 		if err != nil {
 			return nil, err
 		}
-		if planned.hasPath(trace.path) {
-			continue
+		if other, isPlanned := versionPaths[filekey.FromPath(trace.path)]; isPlanned {
+			if other == trace.version.Path || index >= namedCount {
+				continue
+			}
+			return nil, refuse(api.CodeConflict,
+				describePaths([]string{other, trace.version.Path})+" of that revision both belong at "+
+					explain.FormatName(trace.path)+". Nothing was restored.",
+				"Restore the first:  "+explain.FormatRestoreCommand(options.Revision, other),
+				"Or the second:  "+explain.FormatRestoreCommand(options.Revision, trace.version.Path))
 		}
-		planned.add(trace.path)
+		versionPaths[filekey.FromPath(trace.path)] = trace.version.Path
 		plan = append(plan, trace)
 		sidecars, err := s.workingCopy.ListSidecars(tracer.revision, trace.version.Path)
 		if err != nil {

@@ -25,7 +25,7 @@ type assetTrace struct {
 	originCommit oid.ID
 	originPath   string
 	originIndex  int
-	// hasUnknownBase reports a version from a conflict, which may lack the origin too.
+	// hasUnknownBase reports a version that may lack the origin too: it is from a conflict, or took another asset's path.
 	hasUnknownBase bool
 	// isAncestor has the contents from version back to the origin.
 	isAncestor map[oid.ID]bool
@@ -173,7 +173,14 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 	}
 	source, err := t.session.workingCopy.FindMovedPath(ctx, lastChange, filePath, false)
 	trace.originCommit, trace.originPath = commit.Parents[0], cmp.Or(source, filePath)
-	if err != nil || !strings.HasPrefix(commit.Message, conflictRescueSubject) {
+	isFromConflict := strings.HasPrefix(commit.Message, conflictRescueSubject)
+	if err != nil || (source != "" && !isFromConflict) {
+		return true, err
+	}
+	if !isFromConflict {
+		// If the previous asset has moved away, this one is not based on it.
+		destination, err := t.session.workingCopy.FindMovedPath(ctx, lastChange, filePath, true)
+		trace.hasUnknownBase = trace.hasUnknownBase || destination != ""
 		return true, err
 	}
 	// The conflict may have been with a move.
