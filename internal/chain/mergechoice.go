@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
@@ -11,6 +10,7 @@ import (
 // buildPlan applies the user's choices to each group of files, and lists what differs from Result.
 func (p *mergePlanner) buildPlan() (MergePlan, error) {
 	var plan MergePlan
+	var decidedSidecars []*mergedFile
 	for _, keys := range p.groups.partition(p.keys.values) {
 		group := make([]*mergedFile, len(keys))
 		for index, key := range keys {
@@ -19,6 +19,7 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 		if conflict := p.chooseTargets(group); len(conflict.Paths) > 0 {
 			plan.Conflicts = append(plan.Conflicts, conflict)
 		}
+		decidedSidecars = append(decidedSidecars, p.decideSidecars(group)...)
 	}
 	var revisions orderedSet[oid.ID]
 	sidecars := p.listSidecarsByOwner()
@@ -40,6 +41,11 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 		}
 		if err := p.addSidecars(&plan, &listed, file, sidecars[key]); err != nil {
 			return plan, err
+		}
+	}
+	for _, file := range decidedSidecars {
+		if listed.add(file.key) {
+			plan.Files = append(plan.Files, PlannedFile{file.path, file.target.commit})
 		}
 	}
 	plan.CarriedRevisions = revisions.values
@@ -136,52 +142,4 @@ func (p *mergePlanner) findCarriedRevision(file *mergedFile) (oid.ID, error) {
 		return oid.Zero, err
 	}
 	return link.Revision, nil
-}
-
-func (p *mergePlanner) listSidecarsByOwner() map[filekey.Key][]filekey.Key {
-	sidecars := map[filekey.Key][]filekey.Key{}
-	for _, key := range p.keys.values {
-		if owner, isSidecar := filekey.GetSidecarOwner(key); isSidecar && p.files[key].isMergeable {
-			sidecars[owner] = append(sidecars[owner], key)
-		}
-	}
-	return sidecars
-}
-
-// addSidecars makes the mergeable sidecars of file follow it, where a choice or the chain
-// decides that it exists or not. Git merges them by themselves, and would leave them behind.
-func (p *mergePlanner) addSidecars(
-	plan *MergePlan, listed *orderedSet[filekey.Key], file *mergedFile, sidecars []filekey.Key,
-) error {
-	isPresent := func(at snapshot) bool { return !at.getContent().IsZero() }
-	isExpected := isPresent(file.ours.at)
-	if isExpected == isPresent(file.base.at) {
-		isExpected = isPresent(file.theirs.at)
-	}
-	isChosenPresence := file.isChosen && isPresent(file.ours.at) != isPresent(file.theirs.at)
-	isKeptByGit := isPresent(file.target) == isExpected && isPresent(file.result.at) == isExpected
-	if p.query.Kind == KindFile || (isKeptByGit && !isChosenPresence) {
-		return nil
-	}
-	// Neither side may have changed the sidecar, so the known suffixes are looked up too.
-	for _, suffix := range guidSuffixes {
-		if key := file.key + filekey.Key(suffix); p.files[key] == nil {
-			sidecars = append(sidecars, key)
-		}
-	}
-	for _, key := range sidecars {
-		sidecar, err := p.readFile(key)
-		if err != nil {
-			return err
-		}
-		target, err := p.readSnapshot(file.target.commit, key)
-		if err != nil {
-			return err
-		}
-		isMisplaced := isPresent(target) != isPresent(sidecar.result.at) || p.isGitConflict[key]
-		if sidecar.isMergeable && isMisplaced && listed.add(key) {
-			plan.Files = append(plan.Files, PlannedFile{cmp.Or(target.getPath(), sidecar.path), target.commit})
-		}
-	}
-	return nil
 }

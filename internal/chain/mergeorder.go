@@ -80,6 +80,11 @@ func (p *mergePlanner) orderFiles() error {
 	if p.query.Kind == KindFile {
 		return p.addPendingFiles()
 	}
+	for _, key := range p.query.ConflictKeys {
+		if owner, isSidecar := filekey.GetSidecarOwner(key); isSidecar {
+			p.keys.add(owner)
+		}
+	}
 	for _, step := range []func() error{
 		p.listChangedKeys, p.listCarriedKeys, p.joinDraftedMoves, p.addPendingFiles, p.completeMoves,
 		p.joinResolvedMoves,

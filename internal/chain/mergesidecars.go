@@ -1,0 +1,109 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// decideSidecars sets the target of each mergeable sidecar in group that only one side changed, and returns those for
+// which Git has another result. Sidecars resemble each other, so Git takes unrelated ones for renames. Its
+// result stands only if a move in group removes an edited sidecar, whose edit Git has taken to the new path.
+func (p *mergePlanner) decideSidecars(group []*mergedFile) []*mergedFile {
+	sidecars := slices.DeleteFunc(slices.Clone(group), func(file *mergedFile) bool { return p.findOwner(file) == nil })
+	if p.removesEditedSidecar(sidecars) {
+		return nil
+	}
+	return slices.DeleteFunc(sidecars, func(file *mergedFile) bool {
+		target, owner := file.ours.at, p.findOwner(file)
+		if target.hasSameContent(file.base.at) {
+			target = file.theirs.at
+		} else if !file.theirs.at.hasSameContent(file.base.at) && !file.theirs.at.hasSameContent(target) {
+			return true
+		}
+		isCorrect := target.hasSameContent(file.result.at) && !p.isGitConflict[file.key]
+		if isCorrect || file.isChosen || p.isResolved[file.key] || target.isAbsent() != owner.target.isAbsent() {
+			return true
+		}
+		file.target = target
+		return false
+	})
+}
+
+// findOwner returns the unmergeable file of the merge that file is a mergeable sidecar of, or nil.
+func (p *mergePlanner) findOwner(file *mergedFile) *mergedFile {
+	key, _ := filekey.GetSidecarOwner(file.key)
+	if owner := p.files[key]; file.isMergeable && owner != nil && !owner.isMergeable {
+		return owner
+	}
+	return nil
+}
+
+// removesEditedSidecar reports whether a removed file has a sidecar with content that nothing else in sidecars has.
+func (p *mergePlanner) removesEditedSidecar(sidecars []*mergedFile) bool {
+	var knownBlobs orderedSet[oid.ID]
+	knownBlobs.add(oid.Zero)
+	var removed []*mergedFile
+	for _, file := range sidecars {
+		knownBlobs.add(file.base.at.getContent())
+		if p.findOwner(file).target.isAbsent() {
+			removed = append(removed, file)
+		} else {
+			knownBlobs.add(file.ours.at.getContent())
+			knownBlobs.add(file.theirs.at.getContent())
+		}
+	}
+	return slices.ContainsFunc(removed, func(file *mergedFile) bool {
+		return !knownBlobs.contains(file.ours.at.getContent()) || !knownBlobs.contains(file.theirs.at.getContent())
+	})
+}
+
+func (p *mergePlanner) listSidecarsByOwner() map[filekey.Key][]filekey.Key {
+	sidecars := map[filekey.Key][]filekey.Key{}
+	for _, key := range p.keys.values {
+		if owner, isSidecar := filekey.GetSidecarOwner(key); isSidecar && p.files[key].isMergeable {
+			sidecars[owner] = append(sidecars[owner], key)
+		}
+	}
+	return sidecars
+}
+
+// addSidecars makes the mergeable sidecars of file follow it, where a choice or the chain
+// decides that it exists or not. Git merges them by themselves, and would leave them behind.
+func (p *mergePlanner) addSidecars(
+	plan *MergePlan, listed *orderedSet[filekey.Key], file *mergedFile, sidecars []filekey.Key,
+) error {
+	isPresent := func(at snapshot) bool { return !at.getContent().IsZero() }
+	isExpected := isPresent(file.ours.at)
+	if isExpected == isPresent(file.base.at) {
+		isExpected = isPresent(file.theirs.at)
+	}
+	isChosenPresence := file.isChosen && isPresent(file.ours.at) != isPresent(file.theirs.at)
+	isKeptByGit := isPresent(file.target) == isExpected && isPresent(file.result.at) == isExpected
+	if p.query.Kind == KindFile || (isKeptByGit && !isChosenPresence) {
+		return nil
+	}
+	// Neither side may have changed the sidecar, so the known suffixes are looked up too.
+	for _, suffix := range guidSuffixes {
+		if key := file.key + filekey.Key(suffix); p.files[key] == nil {
+			sidecars = append(sidecars, key)
+		}
+	}
+	for _, key := range sidecars {
+		sidecar, err := p.readFile(key)
+		if err != nil {
+			return err
+		}
+		target, err := p.readSnapshot(file.target.commit, key)
+		if err != nil {
+			return err
+		}
+		isMisplaced := isPresent(target) != isPresent(sidecar.result.at) || p.isGitConflict[key]
+		if sidecar.isMergeable && isMisplaced && listed.add(key) {
+			plan.Files = append(plan.Files, PlannedFile{cmp.Or(target.getPath(), sidecar.path), target.commit})
+		}
+	}
+	return nil
+}
