@@ -143,7 +143,7 @@ func (c *Copy) ListUncommittedMoves(ctx context.Context) (Moves, error) {
 			return nil, err
 		}
 		differences[index], pathsOnDisk[file.ID] = Difference{Old: committed, New: file}, file.Path
-		if conflict := unmerged[file.Path]; !conflict.Base.IsAbsent() {
+		if conflict := unmerged[file.Path]; !conflict.Base.IsAbsent() || !conflict.Theirs.IsAbsent() {
 			differences[index] = Difference{Old: conflict.Base, New: conflict.Theirs}
 			differences[index].New.Path = file.Path
 		}
