@@ -94,13 +94,15 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	err = s.applyCarry(ctx, branch, plan, ownCommits)
 	if isObstructed(err) && tip != s.workingCopy.SharedBase {
 		// Other local changes prevent the pull, so the carry starts from what the working copy has.
-		var partial carryPlan
-		partial, err = s.planCompleteCarry(ctx, branch, s.workingCopy.SharedBase, paths)
-		if err != nil {
-			return err
+		partial, planError := s.planCompleteCarry(ctx, branch, s.workingCopy.SharedBase, paths)
+		if planError != nil {
+			return planError
 		}
-		partial.tipPlan = &plan
-		err = s.applyCarry(ctx, branch, partial, ownCommits)
+		// After a forced update, the working copy can have heads that the tip lacks. Only the pull helps then.
+		if len(partial.Files) > 0 || len(plan.Files) == 0 {
+			partial.tipPlan = &plan
+			err = s.applyCarry(ctx, branch, partial, ownCommits)
+		}
 	}
 	if err != nil {
 		return s.explainBlockedSync(ctx, plan.explainConflict(err), job.options)
