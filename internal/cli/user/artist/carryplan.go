@@ -127,7 +127,9 @@ func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) (files, 
 			conflicts = append(conflicts, files[index])
 		}
 	}
-	files = slices.DeleteFunc(files, func(file carry.File) bool { return file.IsMergeable && file.ID == file.PreviousID })
+	files = slices.DeleteFunc(files, func(file carry.File) bool {
+		return file.IsMergeable && file.ID == file.PreviousID
+	})
 	files, err = s.addAttributesFiles(ctx, plan, files)
 	return files, conflicts, err
 }

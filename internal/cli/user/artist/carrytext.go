@@ -241,7 +241,8 @@ func refuseReplacedEdits(job *lockJob, links []api.Link, parent oid.ID, isMerged
 	}
 	refusal := *job.behind[0]
 	refusal.Files, refusal.Message = job.behind, strings.Join([]string{
-		"Your branch edited " + describePaths(paths) + " while it needed no lock, and the latest version lacks that edit.",
+		"Your branch edited " + describePaths(paths) +
+			" while it needed no lock, and the latest version lacks that edit.",
 		explain.DescribeLink(&links[0]),
 		"Nothing was taken or locked.",
 		keepAdvice,

@@ -11,7 +11,7 @@ import (
 // maxCommandPaths is the number of paths up to which a printed command names each.
 const maxCommandPaths = 5
 
-// listMissingAfterFailedCheckout returns the unstaged deletes other than moves, if a failed checkout may have caused them.
+// listMissingAfterFailedCheckout returns the unstaged deletes other than moves, if a checkout has failed.
 func (s *Session) listMissingAfterFailedCheckout(ctx context.Context) ([]string, error) {
 	if !s.workingCopy.HasFailedCheckout() {
 		return nil, nil

@@ -25,7 +25,8 @@ type assetTrace struct {
 	originCommit oid.ID
 	originPath   string
 	originIndex  int
-	// hasUnknownBase reports a version that may lack the origin too: it is from a conflict, or took another asset's path.
+	// hasUnknownBase reports a version that may lack the origin too: it is from a conflict, or took
+	// another asset's path.
 	hasUnknownBase bool
 	// isAncestor has the contents from version back to the origin.
 	isAncestor map[oid.ID]bool
@@ -200,7 +201,8 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace) error {
 	// isAtArrival means that the first link gave the path this asset.
 	isAtArrival := trace.hasUnknownBase && !origin.IsAbsent()
 	if isAtArrival {
-		content, isFirst = formatID(trace.version.ID), func(link api.Link) bool { return link.Index >= trace.originIndex }
+		content = formatID(trace.version.ID)
+		isFirst = func(link api.Link) bool { return link.Index >= trace.originIndex }
 	}
 	for range maxTracedSteps {
 		links, err := t.listLiveLinks(ctx, trace.path)

@@ -71,7 +71,8 @@ func (s *Session) planRelease(
 func (p *releasePlan) addSidecars(locks []api.Lock) {
 	isReleased := workcopy.MatchFiles(mapSlice(p.locks, func(lock api.Lock) string { return lock.Path }))
 	for _, lock := range locks {
-		if owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(lock.Path)); isSidecar && isReleased(string(owner)) {
+		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(lock.Path))
+		if isSidecar && isReleased(string(owner)) {
 			p.locks = append(p.locks, lock)
 		}
 	}

@@ -47,7 +47,9 @@ func (s *Session) listTakenFiles(ctx context.Context, status StatusResult, argum
 		link := report.takenLink
 		_, isCarried := local.Files[filekey.FromPath(report.Path)]
 		if link != nil && !isCarried && link.Branch != status.Branch && link.Author != s.credentials.GetAccountName() {
-			taken = append(taken, TakenFile{report.Path, link.Revision, link.Author, link.Branch, link.Content == "", true})
+			taken = append(taken, TakenFile{
+				report.Path, link.Revision, link.Author, link.Branch, link.Content == "", true,
+			})
 		}
 	}
 	return taken, err

@@ -167,7 +167,8 @@ func (c *Copy) detectMoves(
 	sidecars := map[filekey.Key][]string{}
 	for _, difference := range differences {
 		path := difference.New.Path
-		if hasAttribute[path] || c.IsBinaryOnDisk(path) || (difference.New.IsAbsent() && c.IsBinaryBlob(difference.Old)) {
+		if hasAttribute[path] || c.IsBinaryOnDisk(path) ||
+			(difference.New.IsAbsent() && c.IsBinaryBlob(difference.Old)) {
 			changes = append(changes, difference.toChange())
 		} else {
 			otherChanges = append(otherChanges, difference.toChange())
