@@ -57,7 +57,20 @@ A property test compares the preview with the real push on 2,000 random graphs o
   with the tip, and has others, now goes back to the client, which asks the planner.
 - *A discard is always a choice.* A retracted companion is reported as a discard too. Only a conflict that the planner found in
   a merge is left to the user; a rescue sets aside the rest.
+- *A merge only chooses between versions.* Git follows a renamed directory, so a merge can make a move of its own. Correcting
+  its source alone forked the asset. The planner now runs the detector on the user's result, and undoes such a move whole.
+- *Mergeable sidecars can be left to Git.* All `.meta` files resemble each other, so Git takes a new one for the rename of a deleted
+  one. A replay of a public history stopped at that conflict. Git's result now stands only where a real move has an edited sidecar.
 - *A squash always has something to commit.* Resolving its only text conflict can leave just the trailers.
+
+## Model test
+
+The first builds were run on new seeds, and each failure was read. The failures in the planner, the rewriter and rescue are the wrong guesses above.
+
+| Seeds | Steps | Finished | Failed | Of those, in this design | The others |
+|---|---|---|---|---|---|
+| 410,000 to 410,099 | 30 | 99 | 12 | 2 | 4 in `restore`, 2 in the detector, 4 false alarms |
+| 420,000 to 420,039 | 120 | 31 | 15 | 3, all from a followed directory rename | Mostly `restore` and false alarms; not all were diagnosed |
 
 ## What is left
 

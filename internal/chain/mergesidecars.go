@@ -11,16 +11,21 @@ import (
 // decideSidecars sets the target of each mergeable sidecar in group that only one side changed, and returns those for
 // which Git has another result. Sidecars resemble each other, so Git takes unrelated ones for renames. Its
 // result stands only if a move in group removes an edited sidecar, whose edit Git has taken to the new path.
+// The sidecar of a deleted file goes with it, even if the other side has edited that.
 func (p *mergePlanner) decideSidecars(group []*mergedFile) []*mergedFile {
 	sidecars := slices.DeleteFunc(slices.Clone(group), func(file *mergedFile) bool { return p.findOwner(file) == nil })
-	if p.removesEditedSidecar(sidecars) {
+	isKept := func(file *mergedFile) bool { return !file.isMergeable && (file.isUndecided || !file.target.isAbsent()) }
+	isDeleted := !slices.ContainsFunc(group, isKept)
+	if !isDeleted && p.removesEditedSidecar(sidecars) {
 		return nil
 	}
 	return slices.DeleteFunc(sidecars, func(file *mergedFile) bool {
 		target, owner := file.ours.at, p.findOwner(file)
-		if target.hasSameContent(file.base.at) {
-			target = file.theirs.at
-		} else if !file.theirs.at.hasSameContent(file.base.at) && !file.theirs.at.hasSameContent(target) {
+		switch theirs := file.theirs.at; {
+		case target.hasSameContent(file.base.at), isDeleted && theirs.isAbsent() && !file.base.at.isAbsent():
+			target = theirs
+		case isDeleted && target.isAbsent():
+		case !theirs.hasSameContent(file.base.at) && !theirs.hasSameContent(target):
 			return true
 		}
 		isCorrect := target.hasSameContent(file.result.at) && !p.isGitConflict[file.key]

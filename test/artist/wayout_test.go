@@ -297,8 +297,12 @@ func TestMergeTakesASidecarsEditOnlyToWhereItsFileMoved(t *testing.T) {
 		onProps, onMain func(artist)
 		path, expected  string
 	}{
-		"an edit and a move":          {artist.moveTree, editSidecar, newTree, treeSidecar + settings + "o: 15\n"},
-		"an edit and a new file":      {replaceTree, editSidecar, rock, rockSidecar},
+		"an edit and a move":     {artist.moveTree, editSidecar, newTree, treeSidecar + settings + "o: 15\n"},
+		"an edit and a new file": {replaceTree, editSidecar, rock, rockSidecar},
+		"an edit and a delete": {
+			func(alice artist) { replaceTree(alice); alice.WriteFile(rock+".meta", "guid: 1\n") },
+			editSidecar, rock, "guid: 1\n",
+		},
 		"the same delete, a new file": {replaceTree, takeDelete, rock, rockSidecar},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -318,6 +322,7 @@ func TestMergeTakesASidecarsEditOnlyToWhereItsFileMoved(t *testing.T) {
 			bob.runCure(bob.runCausal("merge", "props"))
 
 			s.expectPushed("main", row.path+".meta", row.expected)
+			bob.expectAbsent(oldTree + ".meta")
 		})
 	}
 }
