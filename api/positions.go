@@ -5,8 +5,9 @@ const (
 	OffChain = -1
 	// MaxPositionRevisions is the limit on PositionsRequest.Revisions.
 	MaxPositionRevisions = 8
-	// MaxDraftCount and MaxDraftChangeCount are the limits on a request's drafts and on the sum of their changes.
-	MaxDraftCount       = 20_000
+	// MaxDraftCount is the limit on a request's drafts.
+	MaxDraftCount = 20_000
+	// MaxDraftChangeCount is the limit on the sum of their changes.
 	MaxDraftChangeCount = 500_000
 )
 

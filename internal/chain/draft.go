@@ -173,10 +173,9 @@ func (h *draftHistory) IsNew(object oid.ID) (bool, error) {
 // IsAncestor visits only the merges among the ancestors of descendant.
 func (h *draftHistory) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 	ancestorDraft := h.drafts[ancestor]
-	var queue orderedSet[oid.ID]
-	queue.add(descendant)
-	for index := 0; index < len(queue.values); index++ {
-		commit := queue.values[index]
+	var visited orderedSet[oid.ID]
+	for queue := []oid.ID{descendant}; len(queue) > 0; queue = queue[1:] {
+		commit := queue[0]
 		draft := h.drafts[commit]
 		var parents []oid.ID
 		switch {
@@ -193,7 +192,9 @@ func (h *draftHistory) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 			}
 		}
 		for _, parent := range parents {
-			queue.add(parent)
+			if visited.add(parent) {
+				queue = append(queue, parent)
+			}
 		}
 		if err := h.spendSteps(len(parents)); err != nil {
 			return false, err
