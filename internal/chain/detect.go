@@ -67,12 +67,7 @@ func DetectMoves(changes, otherChanges []Change, reader Evidence) ([][]MovedChan
 	if err := d.matchGUIDs(otherChanges); err != nil {
 		return nil, err
 	}
-	d.matchByKey(func(at *fileVersion) string {
-		if at.blob == emptyBlob {
-			return ""
-		}
-		return string(at.blob.Bytes())
-	})
+	d.matchBlobs()
 	if err := d.matchRedirectors(); err != nil {
 		return nil, err
 	}
@@ -288,6 +283,26 @@ func (d *detector) matchGUIDs(otherChanges []Change) error {
 	}
 	d.matchByKey(func(at *fileVersion) string { return at.guid })
 	return nil
+}
+
+// matchBlobs pairs equal contents. A file that is edited and keeps its sidecar did not move to a file that has a GUID
+// of its own: that one is a duplicate from before the edit.
+func (d *detector) matchBlobs() {
+	sources, destinations := d.listUnmatched()
+	mayHaveMoved := map[oid.ID]bool{}
+	for _, at := range slices.Concat(sources, destinations) {
+		isEdited := !at.isNew && at.guid == "" && !d.changes[at.changeIndex].isDeleteOrCreate() &&
+			!d.news[at.changeIndex].isMatched
+		if hasOwnGUID := at.isNew && at.guid != ""; !isEdited && !hasOwnGUID {
+			mayHaveMoved[at.blob] = at.blob != emptyBlob
+		}
+	}
+	d.matchByKey(func(at *fileVersion) string {
+		if !mayHaveMoved[at.blob] {
+			return ""
+		}
+		return string(at.blob.Bytes())
+	})
 }
 
 // matchNames pairs deletes and creates. An asset that replaces a redirector is a create, and the reverse a delete.

@@ -130,6 +130,10 @@ func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) (files, 
 	files = slices.DeleteFunc(files, func(file carry.File) bool {
 		return file.IsMergeable && file.ID == file.PreviousID
 	})
+	files, err = s.addDirectorySidecars(ctx, plan, files)
+	if err != nil {
+		return nil, nil, err
+	}
 	files, err = s.addAttributesFiles(ctx, plan, files)
 	return files, conflicts, err
 }
