@@ -88,10 +88,12 @@ func (f *File) checkHolder(request *LockRequest, grants []*LockRequest) string {
 		}
 	case RefusedHeld:
 		candidates := grants[max(earlierCount-1, 0):]
-		index := slices.IndexFunc(candidates, func(grant *LockRequest) bool { return grant.LockID == request.LockID })
+		isNamed := func(grant *LockRequest) bool { return grant.LockID == request.LockID }
+		index := slices.IndexFunc(candidates, isNamed)
 		// A later request of the holder can be the first to report the lock.
 		isUnreported := index < 0 || candidates[index].User == request.Holder && candidates[index].Sent > request.Received
-		if isUnreported && f.mayNameUnreportedLock(request) {
+		isSuperseded := index < 0 && slices.ContainsFunc(grants, isNamed)
+		if isUnreported && !isSuperseded && f.mayNameUnreportedLock(request) {
 			return ""
 		}
 		if isUnreported || candidates[index].User != request.Holder || candidates[index].Release.Received < request.Sent {

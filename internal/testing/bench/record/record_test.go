@@ -114,6 +114,17 @@ func TestUnreportedLockIsExplainedOnlyUntilItMustBeWithdrawn(t *testing.T) {
 	}
 }
 
+func TestUncertainRequestDoesNotExplainAReleasedLock(t *testing.T) {
+	history, file := newHistory()
+	file.AddRequest(&LockRequest{Interval: Interval{30, 31}, User: "alice", IsUncertain: true})
+	addGrant(file, "carol", "lock2", Interval{40, 41}, Interval{42, 43})
+	file.AddRequest(&LockRequest{
+		Interval: Interval{50, 51}, User: "bob", Position: 1, Outcome: RefusedHeld, LockID: "lock1", Holder: "alice",
+	})
+	history.CheckLocks(testRules)
+	expectViolation(t, history, "was not live")
+}
+
 func TestFinalLocksAreCheckedAfterCompaction(t *testing.T) {
 	history, file := newHistory()
 	newLock := func(lockID, owner string) []api.Lock {
