@@ -7,7 +7,7 @@ const (
 	MaxPositionRevisions = 8
 	// MaxDraftCount is the limit on a request's drafts.
 	MaxDraftCount = 20_000
-	// MaxDraftChangeCount is the limit on the sum of their changes.
+	// MaxDraftChangeCount is the limit on the changes in all of a request's drafts.
 	MaxDraftChangeCount = 500_000
 )
 

@@ -118,10 +118,9 @@ func TestCommittedGrantWithALostAnswerIsWithdrawnUnlessItsUserWasTold(t *testing
 	const replayed, retried = "New/Replayed.umap", "New/Retried.umap"
 	editor := s.join("alice", leader)
 	withID := func(path string) context.Context { return client.WithRequestID(t.Context(), s.Name+path) }
-	lockAtLeader := func(ctx context.Context, path string) api.Lock {
-		locks, err := s.NewClient("alice", leader).Lock(ctx, api.LockRequest{Paths: []string{path}})
+	lockAtLeader := func(ctx context.Context, path string) {
+		_, err := s.NewClient("alice", leader).Lock(ctx, api.LockRequest{Paths: []string{path}})
 		require.NoError(t, err)
-		return locks[0]
 	}
 	alice, bob := s.NewClient("alice", follower), s.NewClient("bob", follower)
 	s.cutLinksTo(follower)
