@@ -17,6 +17,9 @@ Git has no hook after a fetch either, and it updates its refs only after the rem
 `lfs.skipdownloaderrors` is the only way to make the filter finish. Its cost is that a failed download online also ends with a pointer file, an error message and exit code 0. That is recoverable, whereas half a checkout looked like the user's own deletes.
 `git causal` turns it off for its own checkouts. `git lfs pull` cannot replace the pointers in a partial clone, hence `git causal download`.
 
+A review found that `submit` published a file saved over a placeholder, and that `lock` exited 0 on a placeholder whose object the server lacks.
+The index shows the first case: until the file is staged, it has the pointer's size. So `git add` is the confirmation, as for a delete after a failed checkout.
+
 Our first test passed for the wrong reason: it went offline through a dead proxy, and git-lfs uses no proxy for loopback addresses.
 
 A fetch with nothing new, in a repository of four files, took 164, 168 and 179 ms of processor time before and 197, 212 and 210 ms after (medians of 10, alternating, on a loaded machine).

@@ -3,7 +3,10 @@ package artist_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,6 +102,49 @@ func TestOfflineSwitchToAnUnfollowedBranchLeavesPlaceholders(t *testing.T) {
 	require.Contains(t, bob.runCausal("download"), "Placeholders replaced: 1.")
 	bob.expectFile("Maps/unfollowed.umap", "map of unfollowed")
 	bob.expectChanges("M Props/unfollowed.uasset")
+}
+
+func TestPlaceholderIsNotLockedOrSubmittedAsTheAsset(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.edit(harbor, "asset")
+	alice.runCausal("lock", harbor, docks, crate)
+	alice.RunGit("rm", harbor, docks, crate)
+	alice.runCausal("prune")
+	alice.disconnect()
+	alice.RunGit("reset", "--hard")
+	alice.reconnect()
+	require.Contains(t, alice.ReadFile(harbor), "oid sha256:")
+	readStatus := func(path string) (status statusOutput) {
+		alice.readJSON(&status, "status", path)
+		require.Len(t, status.Files, 1)
+		return status
+	}
+	require.False(t, readStatus(harbor).Files[0].IsSafeToEdit)
+
+	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/objects/batch") {
+			_, _ = io.WriteString(writer, `{"objects": [{"error": {"code": 404, "message": "absent"}}]}`)
+			return
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	require.Contains(t, alice.expectRefusal(exitFailure, "lock", harbor), "still a placeholder")
+	alice.goOnline()
+
+	alice.WriteFile(docks, alice.ReadFile(docks)+"appended in a text editor")
+	alice.WriteFile(crate, "exported again")
+	require.False(t, readStatus(docks).Files[0].IsSafeToPush)
+	refusal := alice.expectRefusal(exitLocalEdits, "submit", "-m", "Edit")
+	require.Contains(t, refusal, docks+" and "+crate)
+	alice.RunGit("add", crate)
+	alice.RunGit("restore", docks)
+	alice.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").runCausal("download")
+	alice.expectFile(harbor, "asset")
+	require.True(t, readStatus(harbor).Files[0].IsSafeToEdit)
+	alice.WriteFile(harbor, "edited asset")
+	alice.runCausal("submit", "-m", "Edit")
+	alice.expectChanges()
 }
 
 func TestPruneKeepsEveryUnpushedEdit(t *testing.T) {

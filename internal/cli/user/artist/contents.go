@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
@@ -59,23 +58,6 @@ func (s *Session) prefetchContents(ctx context.Context, fetchedTips map[string]o
 	if err != nil && !errors.Is(err, workcopy.ErrSparsePatterns) {
 		s.notifyInfo("The files of other branches were not downloaded: "+err.Error(),
 			"Before you work offline, run:  git causal download")
-	}
-}
-
-// replaceLockedPlaceholders gives an editor the contents of locks' files. The locks are held whatever happens here.
-func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Lock) {
-	if s.workingCopy.Config.Get(lfscache.PlaceholderKey) != "true" {
-		return
-	}
-	var files []workcopy.File
-	for _, lock := range locks {
-		if file, err := s.workingCopy.LookUpFile(s.workingCopy.Head, lock.Path); err == nil && !file.IsAbsent() {
-			files = append(files, file)
-		}
-	}
-	if _, err := s.getCache().ReplacePlaceholders(ctx, files); err != nil {
-		s.notifyInfo("A locked file is a placeholder, and was not downloaded: "+err.Error(),
-			"Get it:  git causal download")
 	}
 }
 

@@ -266,7 +266,9 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 
 // prepareEditing makes locked files writable, and reports those that are not on disk.
 func (s *Session) prepareEditing(ctx context.Context, result LockResult) error {
-	s.replaceLockedPlaceholders(ctx, result.Locks)
+	if err := s.replaceLockedPlaceholders(ctx, result.Locks); err != nil {
+		return err
+	}
 	var absentPaths []string
 	for _, lock := range result.Locks {
 		isOnDisk, err := s.workingCopy.MakeWritable(lock.Path)

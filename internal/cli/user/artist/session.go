@@ -19,7 +19,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -70,7 +69,7 @@ func openAs(ctx context.Context, directory string, given remote.Credentials, rep
 		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
 	}
 	// These commands undo or resume a failed checkout themselves.
-	s.localGit = s.localGit.WithSetting(lfscache.PlaceholderKey, "false")
+	s.localGit = s.localGit.WithSetting(workcopy.PlaceholderKey, "false")
 	workingCopy.Progress = reporter.GetTerminal()
 	if s.server, err = origin.NewClient(ctx, credentials); err != nil {
 		workingCopy.Close()

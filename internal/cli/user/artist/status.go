@@ -74,6 +74,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err != nil {
 		return result, err
 	}
+	if err := s.markPlaceholders(ctx, result.Files); err != nil {
+		return result, err
+	}
 	if err := s.markLostContents(ctx, result); err != nil {
 		return result, err
 	}

@@ -40,6 +40,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseHalfMove(ctx, options, changes, isSelected); err != nil {
 		return err
 	}
+	if err := s.refuseOverwrittenPlaceholders(ctx, changes, isSelected); err != nil {
+		return err
+	}
 	if err := s.stageSubmodules(ctx, isSelected); err != nil {
 		return err
 	}

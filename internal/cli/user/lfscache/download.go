@@ -10,16 +10,12 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// PlaceholderKey makes Git LFS write a file's pointer if it cannot download the object. Without
-// it Git stops there, having deleted and replaced some files, and leaves HEAD where it was.
-const PlaceholderKey = "lfs.skipdownloaderrors"
-
 // Prefetch prepares a partial clone for switches without the server. It fetches the blobs of all branches
 // and the LFS objects of the followed ones, within the sparse checkout, and returns the number of those objects.
 // fetchedTips has the tips, by branch, of a fetch that has not updated the remote-tracking refs yet.
 func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (objectCount int, err error) {
-	if c.WorkingCopy.Config.Get(PlaceholderKey) == "" && c.WorkingCopy.IsBlobless() {
-		if err := c.WorkingCopy.Git.WriteConfig(ctx, PlaceholderKey, "true"); err != nil {
+	if c.WorkingCopy.Config.Get(workcopy.PlaceholderKey) == "" && c.WorkingCopy.IsBlobless() {
+		if err := c.WorkingCopy.Git.WriteConfig(ctx, workcopy.PlaceholderKey, "true"); err != nil {
 			return 0, err
 		}
 	}

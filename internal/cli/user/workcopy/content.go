@@ -59,8 +59,7 @@ func (c *Copy) downloadLFSObject(ctx context.Context, pointer lfspointer.Pointer
 	if c.GetLFSStore().HasObject(pointer) || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	git := c.Git.WithEnvironment("GIT_LFS_SKIP_SMUDGE=0").WithSetting("lfs.skipdownloaderrors", "false")
-	command := git.WithSetting("lfs.fetchinclude", "").WithSetting("lfs.fetchexclude", "").NewCommand("lfs", "smudge")
+	command := c.withSmudge().NewCommand("lfs", "smudge")
 	var output strings.Builder
 	command.Stdin, command.Stderr = bytes.NewReader(pointer.Encode()), &output
 	if err := command.Run(); err != nil {

@@ -42,7 +42,7 @@ func (c *Copy) HasFailedCheckout() bool {
 
 // hasFailedSmudge searches the error logs of git-lfs, each of which starts with its command line.
 func (c *Copy) hasFailedSmudge() bool {
-	if c.Config.Get("lfs.skipdownloaderrors") == "true" {
+	if c.AllowsPlaceholders() {
 		return false // The checkout has written a pointer instead, and continued.
 	}
 	var verifiedAt time.Time

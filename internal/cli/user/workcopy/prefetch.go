@@ -7,11 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
-	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/lfspointer"
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -84,40 +80,4 @@ func (c *Copy) fetchMissingBlobs(ctx context.Context, files []File) error {
 	// Without negotiation the server cannot take a blob for present because a commit is.
 	git := c.Git.WithSetting("fetch.negotiationAlgorithm", "noop")
 	return (&Copy{Git: git, Remote: c.Remote, Progress: c.Progress}).Fetch(ctx, nil, blobs)
-}
-
-// SelectPlaceholders returns those of HEAD's files that a checkout wrote as pointers, for lack of their LFS objects.
-func (c *Copy) SelectPlaceholders(ctx context.Context, files []File) ([]PointerFile, error) {
-	return c.SelectPointerFiles(ctx, slices.DeleteFunc(files, func(file File) bool { return !c.isPlaceholder(file) }))
-}
-
-// isPlaceholder reports whether the file on disk is small and has exactly the bytes of file's blob.
-func (c *Copy) isPlaceholder(file File) bool {
-	info, err := os.Lstat(c.GetAbsolutePath(file.Path))
-	if err != nil || !info.Mode().IsRegular() || info.Size() > lfspointer.MaxSize {
-		return false
-	}
-	content, readError := os.ReadFile(c.GetAbsolutePath(file.Path))
-	id, hashError := object.ComputeID(object.TypeBlob, content)
-	return readError == nil && hashError == nil && id == file.ID
-}
-
-// ReplacePlaceholders checks those of files out again whose objects the clone has now, and returns their paths.
-func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]string, error) {
-	var paths []string
-	for _, file := range files {
-		if !c.GetLFSStore().HasObject(file.Pointer) || !c.isPlaceholder(file.File) {
-			continue
-		}
-		// Git skips a file that matches the index, even with --force, unless its time differs.
-		if err := os.Chtimes(c.GetAbsolutePath(file.Path), time.Time{}, time.Unix(1, 0)); err != nil {
-			return nil, err
-		}
-		paths = append(paths, file.Path)
-	}
-	if len(paths) == 0 {
-		return nil, nil
-	}
-	git := c.Git.WithInput(gitcli.JoinFields(paths))
-	return paths, git.Run(ctx, "checkout-index", "--force", "--index", "-z", "--stdin")
 }
