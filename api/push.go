@@ -33,7 +33,7 @@ const (
 )
 
 // FormatPublishedPrefix returns what precedes the number of files whose edits by
-// author on branch an accepted push has brought to a trunk.
+// author on branch an accepted push has brought to another branch.
 func FormatPublishedPrefix(author, branch string) string {
 	return "Files published that " + author + " edited on branch " + branch + ": "
 }

@@ -58,8 +58,8 @@ type Plan struct {
 	// PushedFiles lists the edited and carried files that have a record, without those
 	// that a merge only takes from the trunk. The push option "unlock" releases those that the pusher holds.
 	PushedFiles []FileID
-	// LandedEdits lists, by source, the paths of the heads that other users made on other branches and that reach
-	// a trunk.
+	// LandedEdits lists, by source, the paths of the heads that other users made on other branches and that the
+	// trunk lacked.
 	LandedEdits map[EditSource][]string
 	// ChangesAttributes is set if the push creates the default branch or changes
 	// an attributes file on it.

@@ -258,7 +258,9 @@ func (e *evaluation) noteOutcome(step *step, chain *fileChain, change fileChange
 	if !step.spansUpdate {
 		return nil
 	}
-	e.noteLandedEdit(step, chain, change.result)
+	if err := e.noteLandedEdit(step, chain, change.result); err != nil {
+		return err
+	}
 	if step.branch.IsTrunk && step.appliesRule && chain.isDormant {
 		e.noteMergeableTrunkChange(chain)
 	}

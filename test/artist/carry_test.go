@@ -222,6 +222,21 @@ func TestSubmitOfASquashSaysWhoseWorkItPublishes(t *testing.T) {
 	require.Contains(t, s.bob.runCausal("submit", "-m", "Land the props"), api.FormatPublishedPrefix("alice", "props")+"2")
 }
 
+func TestSubmitToAFeatureBranchListsOnlyUnlandedWork(t *testing.T) {
+	s := newCarryStudio(t)
+	prefix := api.FormatPublishedPrefix("alice", "props")
+	s.bob.RunGit("push", "origin", "main:early", "main:late")
+	mergeAndSubmit := func(branch string) string {
+		s.bob.RunGit("switch", branch)
+		s.bob.RunGit("pull", "--no-rebase", "--no-ff", "--no-edit", "origin", "props")
+		return s.bob.runCausal("submit")
+	}
+
+	require.Contains(t, mergeAndSubmit("early"), prefix+"2")
+	require.Contains(t, mergeAndSubmit("main"), prefix+"2")
+	require.NotContains(t, mergeAndSubmit("late"), prefix)
+}
+
 func TestCarryStaysWithItsBranch(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor, docks)

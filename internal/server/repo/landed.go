@@ -13,8 +13,12 @@ import (
 // maxLandedMessages bounds the lines of one push that name whose edits it lands.
 const maxLandedMessages = 20
 
-// describeLandedEdits tells the pusher whose work from other branches has reached a trunk.
+// describeLandedEdits tells the pusher whose unlanded work the push publishes. A private branch publishes none.
 func describeLandedEdits(plan *chain.Plan) []string {
+	isShared := func(branch chain.BranchPlan) bool { return !api.IsPrivateBranch(branch.Branch) }
+	if !slices.ContainsFunc(plan.Branches, isShared) {
+		return nil
+	}
 	var messages []string
 	for source, paths := range plan.LandedEdits {
 		prefix := api.FormatPublishedPrefix(source.Author, source.Branch)
