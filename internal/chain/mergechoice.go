@@ -19,7 +19,11 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 		if conflict := p.chooseTargets(group); len(conflict.Paths) > 0 {
 			plan.Conflicts = append(plan.Conflicts, conflict)
 		}
-		decidedSidecars = append(decidedSidecars, p.decideSidecars(group)...)
+		sidecars, err := p.decideSidecars(group)
+		if err != nil {
+			return plan, err
+		}
+		decidedSidecars = append(decidedSidecars, sidecars...)
 	}
 	var revisions orderedSet[oid.ID]
 	sidecars := p.listSidecarsByOwner()

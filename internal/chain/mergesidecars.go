@@ -8,33 +8,64 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// decideSidecars sets the target of each mergeable sidecar in group that only one side changed, and returns those for
+// decideSidecars sets the target of each mergeable sidecar in group that needs no line merge, and returns those for
 // which Git has another result. Sidecars resemble each other, so Git takes unrelated ones for renames. Its
 // result stands only if a move in group removes an edited sidecar, whose edit Git has taken to the new path.
-// The sidecar of a deleted file goes with it, even if the other side has edited that.
-func (p *mergePlanner) decideSidecars(group []*mergedFile) []*mergedFile {
+func (p *mergePlanner) decideSidecars(group []*mergedFile) ([]*mergedFile, error) {
 	sidecars := slices.DeleteFunc(slices.Clone(group), func(file *mergedFile) bool { return p.findOwner(file) == nil })
 	isKept := func(file *mergedFile) bool { return !file.isMergeable && (file.isUndecided || !file.target.isAbsent()) }
 	isDeleted := !slices.ContainsFunc(group, isKept)
-	if !isDeleted && p.removesEditedSidecar(sidecars) {
-		return nil
-	}
-	return slices.DeleteFunc(sidecars, func(file *mergedFile) bool {
-		target, owner := file.ours.at, p.findOwner(file)
-		switch theirs := file.theirs.at; {
-		case target.hasSameContent(file.base.at), isDeleted && theirs.isAbsent() && !file.base.at.isAbsent():
-			target = theirs
-		case isDeleted && target.isAbsent():
-		case !theirs.hasSameContent(file.base.at) && !theirs.hasSameContent(target):
-			return true
+	hasMovedEdit := !isDeleted && p.removesEditedSidecar(sidecars)
+	var decided []*mergedFile
+	for _, file := range sidecars {
+		target, isDecided := selectChangedSide(file.base.at, file.ours.at, file.theirs.at)
+		switch {
+		case file.isChosen || p.isResolved[file.key]:
+			continue
+		case isDecided:
+			isDecided = !hasMovedEdit
+		case isDeleted:
+			// The sidecar of a deleted file goes with it, even if the other side has edited it.
+			target, isDecided = file.ours.at, true
+			if !target.isAbsent() {
+				target = file.theirs.at
+			}
+		case p.isGitConflict[file.key]:
+			base, err := p.readSidecarBase(file)
+			if err != nil {
+				return nil, err
+			}
+			target, isDecided = selectChangedSide(base, file.ours.at, file.theirs.at)
 		}
 		isCorrect := target.hasSameContent(file.result.at) && !p.isGitConflict[file.key]
-		if isCorrect || file.isChosen || p.isResolved[file.key] || target.isAbsent() != owner.target.isAbsent() {
-			return true
+		if isDecided && !isCorrect && target.isAbsent() == p.findOwner(file).target.isAbsent() {
+			file.target, decided = target, append(decided, file)
 		}
-		file.target = target
-		return false
-	})
+	}
+	return decided, nil
+}
+
+// selectChangedSide returns false if the sides have changed base in different ways.
+func selectChangedSide(base, ours, theirs snapshot) (_ snapshot, isDecided bool) {
+	if ours.hasSameContent(base) {
+		return theirs, true
+	}
+	return ours, theirs.hasSameContent(base) || theirs.hasSameContent(ours)
+}
+
+// readSidecarBase returns sidecar as the earlier side's link of its file has it. The later side builds on that
+// link, so this is a base even where Git knows only an older one, as after a squash or a carry.
+func (p *mergePlanner) readSidecarBase(sidecar *mergedFile) (snapshot, error) {
+	owner := p.findOwner(sidecar)
+	index := min(owner.ours.position.Index, owner.theirs.position.Index)
+	if owner.isConflict || index == OffChain || p.source.isExternal {
+		return sidecar.base.at, nil
+	}
+	link, err := owner.stored.getLink(index)
+	if err != nil {
+		return snapshot{}, err
+	}
+	return p.readSnapshot(link.Revision, sidecar.key)
 }
 
 // findOwner returns the unmergeable file of the merge that file is a mergeable sidecar of, or nil.

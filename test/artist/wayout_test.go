@@ -326,3 +326,38 @@ func TestMergeTakesASidecarsEditOnlyToWhereItsFileMoved(t *testing.T) {
 		})
 	}
 }
+
+func TestASecondSquashTakesTheLaterSidecar(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	addTree(alice)
+	bob.runCure(bob.runCausal("merge", "--squash", "props"))
+	alice.WriteFile(oldTree+".meta", treeSidecar+"mipmaps: 1\n")
+	alice.edit(oldTree, "\x00tree v1")
+
+	bob.runCure(bob.runCausal("merge", "--squash", "props"))
+
+	s.expectPushed("main", oldTree+".meta", treeSidecar+"mipmaps: 1\n")
+}
+
+func TestSubmitDoesNotCarryAWithheldFileAgainThatAMergeHasMoved(t *testing.T) {
+	const lamp, movedLamp = "Props/Lamp.uasset", "Maps/Lamp.uasset"
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.WriteFile(lamp, "lamp")
+	alice.runCausal("submit", "-m", "Add a lamp")
+	alice.RunGit("switch", "-c", "lighting")
+	alice.submitMove(lamp, movedLamp)
+	alice.RunGit("switch", "props")
+	alice.edit(harbor, "harbor v1, with "+lamp)
+	bob.runCausal("lock", "--sync", harbor)
+	bob.expectFile(lamp, "lamp")
+
+	bob.runCure(bob.runCausal("merge", "lighting"))
+
+	bob.expectFile(harbor, "harbor v1, with "+lamp)
+	bob.expectFile(movedLamp, "lamp")
+	bob.expectAbsent(lamp)
+}

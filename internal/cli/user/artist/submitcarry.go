@@ -3,7 +3,6 @@ package artist
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
@@ -109,32 +108,25 @@ func describeWithheld(files []carry.File) []string {
 func (s *Session) carryWithheldFiles(
 	ctx context.Context, plan submission, revision oid.ID,
 ) (oid.ID, []carry.File, error) {
-	var files []carry.File
 	withheld := plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] })
-	getMissingKeys := sync.OnceValues(func() (map[filekey.Key]bool, error) {
-		return s.findMissingCarries(ctx, plan.local.branch, revision, withheld)
-	})
+	isSuperseded, err := s.findSupersededCarries(ctx, plan.local, revision, withheld)
+	if err != nil {
+		return oid.Zero, nil, err
+	}
+	var files []carry.File
 	for _, file := range withheld {
-		current, err := s.workingCopy.LookUpFile(revision, file.Path)
-		if err != nil {
-			return oid.Zero, nil, err
-		}
-		if current.ID == file.PreviousID {
-			files = append(files, file)
+		if owner, _ := filekey.GetSidecarOwner(file.GetKey()); isSuperseded[file.GetKey()] || isSuperseded[owner] {
 			continue
 		}
-		// The branch has changed the file meanwhile. An unmergeable one may still be below the carried link.
-		var isMissing map[filekey.Key]bool
-		if file.IsMergeable {
+		current, err := s.workingCopy.LookUpFile(revision, file.Path)
+		if err == nil && file.IsMergeable {
 			file.File, _, err = s.workingCopy.MergeFile(ctx, file.PreviousID, current, file.File)
-		} else {
-			isMissing, err = getMissingKeys()
 		}
 		if err != nil {
 			return oid.Zero, nil, err
 		}
 		file.PreviousID = current.ID
-		if isMissing[file.GetKey()] || (file.IsMergeable && file.ID != current.ID) {
+		if !file.IsMergeable || file.ID != current.ID {
 			files = append(files, file)
 		}
 	}
@@ -145,21 +137,28 @@ func (s *Session) carryWithheldFiles(
 	return commit, files, err
 }
 
-// findMissingCarries returns the keys that revision still needs for the requested ones among files.
-func (s *Session) findMissingCarries(
-	ctx context.Context, branch api.Branch, revision oid.ID, files []carry.File,
+// findSupersededCarries returns the unmergeable ones of files that revision has at or past the carried link.
+// Content cannot tell: a carried file that was moved on is as absent as it was before the carry.
+func (s *Session) findSupersededCarries(
+	ctx context.Context, local localCarries, revision oid.ID, files []carry.File,
 ) (map[filekey.Key]bool, error) {
-	var paths []string
-	for _, file := range files {
-		if file.IsRequested {
-			paths = append(paths, file.Path)
+	files = slices.DeleteFunc(slices.Clone(files), func(file carry.File) bool { return file.IsMergeable })
+	query := positionQuery{scope: local.branch.Scope, commits: []oid.ID{local.Tip, revision}}
+	query.paths = mapSlice(files, func(file carry.File) string { return file.Path })
+	chains, err := s.findPositions(ctx, query)
+	isSuperseded := map[filekey.Key]bool{}
+	for index, chain := range chains {
+		versions, err := s.workingCopy.LookUpVersions(files[index].Path, query.commits...)
+		if err != nil {
+			return nil, err
 		}
+		isKept := versions[1].ID == files[index].PreviousID
+		if !chain.IsMergeable && !chain.Positions[0].IsVoid {
+			isKept = chain.Positions[1].Index < chain.Positions[0].Index
+		}
+		isSuperseded[files[index].GetKey()] = !isKept || versions[0].ID != files[index].ID
 	}
-	if len(paths) == 0 {
-		return nil, nil
-	}
-	plan, err := s.planCarry(ctx, branch, revision, paths)
-	return plan.findKeys(), err
+	return isSuperseded, err
 }
 
 // finishEmptySubmit drops the carries that a submit with nothing to push has found unused.
