@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	endMarkerNameFormat = "end-%016x-%d-%d"
 	newEndMarkerName    = "end.tmp"
+	// markerRequiredName is an empty file that is created after the first durable marker, and never renamed.
+	markerRequiredName = "end-required"
 	// markerInterval separates two renames, and so bounds how far the marker is behind after a kill.
 	markerInterval = 100 * time.Millisecond
 )
@@ -21,9 +24,10 @@ const (
 //
 //   - A tool that only adds and overwrites files leaves the current marker, which is beyond the old log's end.
 //   - A tool that also deletes files must create the old marker again, with another identity than its name has.
+//   - A copy that was taken during a rename has no marker, but it has the file markerRequiredName.
 //
 // No change of the files' attributes affects it. A marker is renamed only after the sync that it describes, so
-// it needs no sync of its own: after a crash it can only be behind the log, or absent.
+// it needs no sync of its own: after a crash it can only be behind the log.
 type endMarker struct {
 	fileIdentity uint64
 	logEnd
@@ -56,11 +60,16 @@ func listEndMarkers(options Options) ([]endMarker, error) {
 	return markers, err
 }
 
-// isContradictedByMarker reports whether an end marker is a copy, or is beyond the records that l has replayed.
+// isContradictedByMarker reports whether the end marker is missing, is a copy, or is beyond the records that l
+// has replayed.
 func (l *Log) isContradictedByMarker() (bool, error) {
 	markers, err := listEndMarkers(l.options)
 	if err != nil {
 		return false, err
+	}
+	if len(markers) == 0 {
+		names, err := l.options.FS.List(l.options.Directory)
+		return slices.Contains(names, markerRequiredName), err
 	}
 	lastNumber := l.getLastSegment().number
 	for _, marker := range markers {
@@ -79,7 +88,26 @@ func (l *Log) isContradictedByMarker() (bool, error) {
 	return false, nil
 }
 
-func (l *Log) getEnd() logEnd { return logEnd{l.getLastSegment().number, l.offset} }
+func (l *Log) getEnd() logEnd {
+	if len(l.segments) == 0 {
+		return logEnd{}
+	}
+	return logEnd{l.getLastSegment().number, l.offset}
+}
+
+// replaceEndMarkers durably replaces all end markers with one for the end of l.
+func (l *Log) replaceEndMarkers() error {
+	fs, directory := l.options.FS, l.options.Directory
+	// A crash must not leave the directory without a marker, so the new one is durable before any is removed.
+	if err := errors.Join(l.marker.moveMarker(l.getEnd()), syncDirectory(fs, directory)); err != nil {
+		return err
+	}
+	file, err := fs.OpenReadWrite(fs.PathJoin(directory, markerRequiredName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), removeEndMarkers(l.options, l.marker.path))
+}
 
 // markerWriter keeps the end marker of one open Log. Its renames run on a goroutine, because a rename can wait for
 // other files' syncs.

@@ -143,6 +143,7 @@ func TestTornLastRecordIsDroppedAndOverwritten(t *testing.T) {
 			writeSegment(t, options, 1, torn)
 			// No end marker passes a record whose sync has not returned.
 			require.NoError(t, removeEndMarkers(options, ""))
+			require.NoError(t, (&markerWriter{options: options}).moveMarker(logEnd{1, int64(lastRecordOffset)}))
 			requireTerms(t, options, 1, 1, 1)
 			appendRecords(t, options, &wire.LogRecord{Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(4))}}})
 			requireTerms(t, options, 1, 1, 1, 2)

@@ -61,7 +61,7 @@ func Open(options Options) (*Log, *Contents, error) {
 	}
 	// The earlier markers are the evidence of a copy, so they stay until State.IsCopy is durable.
 	if err == nil {
-		err = removeEndMarkers(options, log.marker.path)
+		err = log.replaceEndMarkers()
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
@@ -164,11 +164,9 @@ func (l *Log) reopenSegment(number uint64, segment decodedSegment) error {
 	}
 	if isContradicted || getFileIdentity(file) != segment.header.FileIdentity {
 		l.state.IsCopy = true
-		if err := l.startSegment(); err != nil {
-			return err
-		}
+		return l.startSegment()
 	}
-	return l.marker.moveMarker(l.getEnd())
+	return nil
 }
 
 // checkEntries checks that the entries follow Base without a gap, and reach the commit index.

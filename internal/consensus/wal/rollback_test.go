@@ -50,7 +50,7 @@ func interruptOpen(options Options, stepCount int) bool {
 
 // requireIsCopy runs script on a new log for each step at which Open can be interrupted, and opens the log again.
 func requireIsCopy(t *testing.T, script string, expected bool) {
-	const maxStepCount = 40
+	const maxStepCount = 48
 	roots, logs := make([]string, maxStepCount), make([]Options, maxStepCount)
 	for index := range logs {
 		roots[index], logs[index] = newSavedLog(t)
@@ -73,12 +73,13 @@ func requireIsCopy(t *testing.T, script string, expected bool) {
 func TestAdministrationAndInterruptedOpensAreNoRollback(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{
-		"nothing":    ":",
-		"chown":      `chown -R "$(id -u)" log`,
-		"chmod":      "chmod -R g+r log",
-		"touch":      "touch log/*",
-		"hard links": "mkdir links; ln log/* links",
-		"rename":     "mv log other; mv other log",
+		"nothing":         ":",
+		"earlier release": "rm log/end-*",
+		"chown":           `chown -R "$(id -u)" log`,
+		"chmod":           "chmod -R g+r log",
+		"touch":           "touch log/*",
+		"hard links":      "mkdir links; ln log/* links",
+		"rename":          "mv log other; mv other log",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -90,10 +91,12 @@ func TestAdministrationAndInterruptedOpensAreNoRollback(t *testing.T) {
 func TestOlderCopyIsMarkedAlsoAfterAnInterruptedOpen(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{
-		"new directory":                    "rm -r log; cp -pR saved log",
-		"into the existing files":          "cp -p saved/* log",
-		"only the segment":                 "cp -p saved/*.log log",
-		"in place, deleting other files":   `find log -type f ! -name '*.log' -exec rm {} +; cp -p saved/* log`,
+		"new directory":                  "rm -r log; cp -pR saved log",
+		"into the existing files":        "cp -p saved/* log",
+		"only the segment":               "cp -p saved/*.log log",
+		"in place, deleting other files": `find log -type f ! -name '*.log' -exec rm {} +; cp -p saved/* log`,
+		// A copy of an open log lacks the marker if that was renamed after the directory was listed.
+		"in place, without a marker":       "rm log/end-*-* saved/end-*-*; cp -p saved/* log",
 		"into the existing files, chmoded": "cp -p saved/* log; chmod -R g+r log",
 	} {
 		t.Run(name, func(t *testing.T) {
