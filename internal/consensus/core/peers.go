@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -165,9 +166,11 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 	if c.leaderID != 0 && peer.memberID == c.leaderID && ping.LeaderCost > 0 {
 		ping.Contacts = c.listContacts()
 	}
+	// Only a replica with a log tells a peer which cluster to join, so a cluster ends with its last log.
+	maySendTable := c.log.last.index > 0 || peer.ping.GetClusterId() != 0
 	if peer.isForked {
 		ping.ForkedIncarnation = peer.incarnation
-	} else if peer.ping != nil && peer.ping.TableIndex < ping.TableIndex {
+	} else if maySendTable && peer.ping != nil && peer.ping.TableIndex < ping.TableIndex {
 		ping.Table = c.knownTable
 	}
 	return ping
@@ -178,10 +181,15 @@ func (c *Core) receivePing(senderName string, ping *wire.Ping) {
 		c.answerReplacedCluster(senderName, ping, replaced)
 		return
 	}
-	if ping.GetSender().GetIncarnation() == 0 || c.isForeign(senderName, ping) {
+	if ping.GetSender().GetIncarnation() == 0 {
+		return
+	}
+	if c.isForeign(senderName, ping) {
+		c.leaveClusterWithoutLogs()
 		return
 	}
 	peer := c.getOrAddPeer(senderName)
+	peer.isForeign = false
 	if findMemberByName(c.knownTable, senderName) == nil && ping.Address != "" {
 		peer.address = ping.Address
 	}
@@ -224,6 +232,16 @@ func (c *Core) isForeign(senderName string, ping *wire.Ping) bool {
 		c.logger.Error("ignoring a peer whose data directory belongs to another cluster", "peer", senderName)
 	}
 	return true
+}
+
+// leaveClusterWithoutLogs makes an empty replica that has never had a leader forget its table, as a restart would,
+// if no peer with a log of that cluster has been reachable within startupTimeout.
+func (c *Core) leaveClusterWithoutLogs() {
+	hasLog := func(peer *peerState) bool { return c.isReachable(peer, startupTimeout) && peer.ping.GetLastIndex() > 0 }
+	if c.isJoining() && c.term == 0 && c.now >= startupTimeout && !slices.ContainsFunc(c.peers, hasLog) {
+		c.knownTable = nil
+		c.Halt(fmt.Errorf("%w: its log is empty, and only peers of another cluster have one", ErrMustRejoin))
+	}
 }
 
 // recordRoundTrip tracks the propagation delay: it follows a lower sample at once and a higher one

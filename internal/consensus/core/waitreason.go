@@ -32,7 +32,10 @@ func (c *Core) findWaitReason() string {
 			continue
 		}
 		silentNames = append(silentNames, member.Name)
-		if member.Name == c.name || c.isReachable(c.getPeer(member.Name), quorumTimeout) {
+		if peer := c.getPeer(member.Name); peer != nil && peer.isForeign {
+			causes = append(causes, "voter "+member.Name+" belongs to another cluster "+
+				"(if it was restored from a backup, empty the data directories that are older than the restore)")
+		} else if member.Name == c.name || c.isReachable(peer, quorumTimeout) {
 			causes = append(causes, "voter "+member.Name+" has lost its log")
 		}
 	}

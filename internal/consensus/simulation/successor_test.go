@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -186,5 +187,36 @@ func TestStateWithoutALogCanStartASuccessor(t *testing.T) {
 		a.startProcess()
 		w.waitUntilReady(w.replicas[:1])
 		a.commitCommands(1)
+	})
+}
+
+func TestEmptyReplicasLeaveAClusterWhoseLastLogIsGone(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, false, func(w *world) {
+		a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
+		a.commitCommands(5)
+		a.cutPower()
+		b.cutPower()
+		// Without a log, a starts a cluster that does not name the old one, as a restore does.
+		a.startSuccessor(0, w.replicas...)
+		a.disk.log = newDisk().log
+		a.startSuccessor(0, w.replicas...)
+		b.disk = newDisk()
+		b.startProcess()
+		w.runFor(3 * time.Second)
+		clear(w.checker.leaders)
+		a.startProcess()
+		w.runFor(15 * time.Second)
+		for _, r := range []*replica{b, c} {
+			if reason := r.getStatus().WaitReason; !strings.Contains(reason, "voter a belongs to another cluster") {
+				failRun("the WaitReason of %s is %q", r.name, reason)
+			}
+		}
+
+		c.cutPower()
+		c.disk = newDisk()
+		c.startProcess()
+		w.waitUntilReady(w.replicas)
+		b.commitCommands(1)
 	})
 }
