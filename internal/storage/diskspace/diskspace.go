@@ -40,15 +40,21 @@ type Usage struct {
 	ReserveBytes uint64
 }
 
+// readSize is a variable for the build tag simulateddisk.
+var readSize = func(path string) (totalBytes, freeBytes uint64, err error) {
+	var status unix.Statfs_t
+	err = unix.Statfs(path, &status)
+	return status.Blocks * uint64(status.Bsize), status.Bavail * uint64(status.Bsize), err
+}
+
 // GetUsage describes the file system of path.
 func GetUsage(path string) (Usage, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(path, &status); err != nil {
+	totalBytes, freeBytes, err := readSize(path)
+	if err != nil {
 		return Usage{}, fmt.Errorf("read the free space of %s: %w", path, err)
 	}
-	totalBytes := status.Blocks * uint64(status.Bsize)
 	return Usage{
-		FreeBytes:    status.Bavail * uint64(status.Bsize),
+		FreeBytes:    freeBytes,
 		ReserveBytes: min(max(totalBytes/10, minReserveBytes), maxReserveBytes, totalBytes/2),
 	}, nil
 }

@@ -51,7 +51,8 @@ func BuildProgram(t testing.TB, name string) string {
 			return err
 		}
 		// Linking without debug information takes half the time.
-		command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", fmt.Sprintf("-race=%t", isRaceEnabled()), "-o", path, modulePath+"/cmd/"+name)
+		command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags=simulateddisk",
+			fmt.Sprintf("-race=%t", isRaceEnabled()), "-o", path, modulePath+"/cmd/"+name)
 		if output, err := command.CombinedOutput(); err != nil {
 			return fmt.Errorf("build %s: %w\n%s", name, err, output)
 		}
