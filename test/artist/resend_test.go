@@ -129,7 +129,7 @@ func TestEachUserResendsTheirOwnCommitsAfterARestore(t *testing.T) {
 	restore()
 
 	refusal := carol.expectRefusal(exitLocalEdits, "submit")
-	testcluster.RequireContainsAll(t, refusal, "restored from a backup", "Rewrite the notes", "alice, bob")
+	testcluster.RequireContainsAll(t, refusal, "restored to an earlier state", "Rewrite the notes", "alice, bob")
 	require.Contains(t, carol.runCure(refusal), "Commits of alice, bob that are still missing: 3")
 	carol.expectFile(harbor, "harbor v0")
 	bob.runCure(bob.RunExpectingFailure("Edit "+docks, "git", "pull", "--rebase"))

@@ -134,6 +134,7 @@ func TestOldMajorityStopsWhenItReturnsToARecoveredCluster(t *testing.T) {
 		}
 		_, _, err := w.NewClient("carol", "b").ListLocks(t.Context(), client.LockFilter{})
 		testcluster.RequireCode(t, err, api.CodeNoQuorum)
+		require.ErrorContains(t, err, "Replica b is out of service")
 	}
 	requireStopped()
 	// They remember it without a.

@@ -83,7 +83,7 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 	case token.IsSuspended:
 		// A 401 would make Git erase the token.
 		return state.Caller{}, "", api.Refusef(api.CodeForbidden,
-			"The server was restored from a backup, which suspended all tokens. Keep yours.\n"+
+			"The server was restored to an earlier state, which suspended all tokens. Keep yours.\n"+
 				"An admin makes it work again with:  causald user resume %s", userName)
 	}
 	return state.Caller{Name: userName, TokenID: token.ID}, baseRevision, nil

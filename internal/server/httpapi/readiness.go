@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,11 @@ func (r *readiness) waitUntilReady(ctx context.Context) error {
 }
 
 func refuseUnready(status consensus.Status) *api.Refusal {
+	if errors.Is(status.Err, consensus.ErrReplaced) || errors.Is(status.Err, consensus.ErrDiverged) {
+		return api.Refusef(api.CodeNoQuorum,
+			"Replica %s is out of service, and its log has the cause. Nothing was changed.\n"+
+				"Use another replica, or tell an admin.", status.Name)
+	}
 	advice := "Try again shortly, or use another replica."
 	if status.WaitReason != "" {
 		advice = "The cluster waits: " + status.WaitReason + "."

@@ -92,7 +92,7 @@ func hasMajority(survivor *consensus.Survivor, reports []PeerReport) bool {
 func checkPeers(survivor *consensus.Survivor, reports []PeerReport) error {
 	if hasMajority(survivor, reports) {
 		return errors.New("the other replicas have a majority, so there is nothing to recover: " +
-			"start this replica, and it rejoins")
+			"start this replica, which rejoins or logs why it cannot")
 	}
 	best := PeerReport{LogStatus: LogStatus{LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm}}
 	for _, report := range reports {

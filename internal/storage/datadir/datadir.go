@@ -67,7 +67,7 @@ func Open(root string) (*Directory, error) {
 		return nil, fmt.Errorf("lock the data directory %s: %w", root, err)
 	}
 	if !isLocked {
-		return nil, fmt.Errorf("the data directory %s is in use by another process", root)
+		return nil, fmt.Errorf("the data directory %s is in use by another process: stop that replica first", root)
 	}
 	if err := d.checkFormat(); err != nil {
 		return nil, errors.Join(err, d.Close())

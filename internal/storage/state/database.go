@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -134,7 +135,7 @@ func (d *Database) proposeEntry(ctx context.Context, command []byte) (uint64, er
 func RefuseWithoutQuorum(cause error) *api.Refusal {
 	detail := ""
 	if cause.Error() != consensus.ErrNoQuorum.Error() {
-		detail = " (" + cause.Error() + ")"
+		detail = " (" + strings.TrimPrefix(cause.Error(), consensus.ErrNoQuorum.Error()+": ") + ")"
 	}
 	return api.Refusef(api.CodeNoQuorum,
 		"This office's replica cannot reach a majority of the replicas%s. Nothing was changed.\n"+

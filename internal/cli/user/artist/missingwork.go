@@ -106,7 +106,7 @@ func (s *Session) reportLocksLostInRestore(lost map[string]api.Lock) {
 	}
 	slices.Sort(paths)
 	lines := []string{
-		fmt.Sprintf("The server was restored from a backup. Locks of yours that it does not have: %d", len(paths)),
+		fmt.Sprintf("The server was restored to an earlier state. Locks of yours that it does not have: %d", len(paths)),
 	}
 	if len(paths) <= maxListedLocks {
 		lines = append(lines, "Take them again:  git causal lock "+explain.QuotePaths(paths...))
@@ -157,7 +157,7 @@ func archiveKeptRef(ctx context.Context, git gitcli.Runner, kept workcopy.KeptRe
 func describeMissingWork(missing []missingWork) string {
 	var lines []string
 	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptLost }) {
-		lines = append(lines, "The server was restored from a backup, and lost the commits that were pushed after it.")
+		lines = append(lines, "The server was restored to an earlier state, and lost the commits that were pushed after it.")
 	}
 	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptProvisional }) {
 		lines = append(lines, "A provisional push has not reached the other offices.",
