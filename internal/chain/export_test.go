@@ -58,13 +58,3 @@ func (c *closure) requireMetaFile(file *closureFile) error {
 	}
 	return c.requireLink(LinkID{sidecar.chain.file.Key, position})
 }
-
-// GetFloor returns the position of commit, or the live link before the void one that it is at.
-func (r Rules) GetFloor(file FileID, commit oid.ID) (int, error) {
-	at, chain, err := r.openFile(file, commit)
-	if err != nil {
-		return OffChain, err
-	}
-	found, err := chain.locate(at)
-	return found.floor, err
-}

@@ -68,8 +68,6 @@ func (d *memoryDriver) evaluateBothWays(push chain.Push) (*chain.Plan, error) {
 		shortPlan.ChangesUnmergeable = plan.ChangesUnmergeable
 	}
 	isEqual := reflect.DeepEqual(err, shortErr) && reflect.DeepEqual(plan, shortPlan)
-	// Several files can lead to one missing end of a move, and the two checks may name different ones.
-	isEqual = isEqual || isSplitMove(err) && shortErr != nil
 	if !isEqual && !d.hasTrunkBelowItsAncestor() {
 		require.Equal(d.t, err, shortErr)
 		require.Equal(d.t, plan, shortPlan)
@@ -77,15 +75,8 @@ func (d *memoryDriver) evaluateBothWays(push chain.Push) (*chain.Plan, error) {
 	return plan, err
 }
 
-func isSplitMove(err error) bool {
-	refusal, isRefusal := errors.AsType[*chain.Refusal](err)
-	return isRefusal && slices.ContainsFunc(refusal.Violations, func(violation chain.Violation) bool {
-		return violation.MissingPath != ""
-	})
-}
-
 // hasTrunkBelowItsAncestor reports the one state in which the checks may differ: a retract
-// has let a commit into a trunk's history without a live edit that the commit has or builds on.
+// has let a commit into a trunk's history without a live edit that the commit has.
 func (d *memoryDriver) hasTrunkBelowItsAncestor() bool {
 	for file, links := range d.ledger.links {
 		if !slices.ContainsFunc(links, func(link chain.Link) bool { return link.IsVoid }) {
@@ -94,7 +85,7 @@ func (d *memoryDriver) hasTrunkBelowItsAncestor() bool {
 		tip := d.ledger.scopes[file.Scope].TrunkTip
 		tipPosition, _ := d.rules.GetPosition(file, tip)
 		for ancestor := range d.history.listAncestors(tip) {
-			if floor, _ := d.rules.GetFloor(file, ancestor); floor > tipPosition {
+			if position, _ := d.rules.GetPosition(file, ancestor); position > tipPosition {
 				return true
 			}
 		}
