@@ -52,7 +52,7 @@ func (n *Node) openFirstSession() (*session, error) {
 		return nil, err
 	case len(n.getSeeds()) == 0:
 		return nil, fmt.Errorf("%w, and no peer to join is configured; "+
-			"initialize the cluster, or run \"causald recover\" or \"causald restore\"", err)
+			"initialize the cluster, restore a backup, or run \"causald recover\"", err)
 	default:
 		return n.openEmptySession(err, nil)
 	}
