@@ -307,7 +307,13 @@ func (d *detector) matchBlobs() {
 
 // matchNames pairs deletes and creates. An asset that replaces a redirector is a create, and the reverse a delete.
 func (d *detector) matchNames() error {
-	_, destinations := d.listUnmatched()
+	sources, destinations := d.listUnmatched()
+	isRedirectedName := map[string]bool{}
+	for _, at := range sources {
+		if at.isJoined {
+			isRedirectedName[path.Base(string(at.key))] = true
+		}
+	}
 	// Equal GUIDs are matched by now, so at most one side of a pair may have one.
 	for _, isNewWithoutGUID := range []bool{true, false} {
 		d.matchByKey(func(at *fileVersion) string {
@@ -316,7 +322,7 @@ func (d *detector) matchNames() error {
 				other = d.olds[at.changeIndex]
 			}
 			isEdit := !other.blob.IsZero() && !other.isRedirector
-			if isEdit || at.isNew == isNewWithoutGUID && at.guid != "" {
+			if isEdit || at.isJoined || at.isNew == isNewWithoutGUID && at.guid != "" {
 				return ""
 			}
 			return path.Base(string(at.key))
@@ -324,7 +330,7 @@ func (d *detector) matchNames() error {
 	}
 	// One commit can hold two moves of an asset. The file with its name is then only a redirector.
 	for _, at := range destinations {
-		if !at.isMatched {
+		if !at.isMatched && !isRedirectedName[path.Base(string(at.key))] {
 			continue
 		}
 		if err := d.followRedirector(at); err != nil {

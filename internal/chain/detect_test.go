@@ -86,6 +86,7 @@ func TestOnlyEvidenceMakesAMove(t *testing.T) {
 		{"same name in any letter case", "x/Icon.png:a: y/icon.PNG::b", "", "x/Icon.png:1:0 y/icon.PNG:0:1"},
 		{"same name as an edited file", "x/f:a:b y/f::c z/f:d:e", "", ""},
 		{"same name as a file that moved elsewhere", "x/f:a: y/g::a z/f::b", "", "x/f:1:0 y/g:0:1"},
+		{"same name as a redirected file", "f.uasset:a:@g g.uasset::b z/f.uasset::c", "", "f.uasset:1:0 g.uasset:0:1"},
 		{"common name in a moved directory", "x/1/f:a: x/2/f:b: y/2/f::c y/1/f::d", "",
 			"x/1/f:1:0 y/1/f:0:1, x/2/f:1:0 y/2/f:0:1"},
 		{"equal blobs in a moved directory", "x/f:a: x/g:a: x/h:a: y/g::a y/f::a", "",

@@ -234,6 +234,11 @@ func (s *Session) listRestoredFiles(
 		if err != nil {
 			return nil, nil, err
 		}
+		missing, err := s.listFallbackSidecars(ctx, trace)
+		if err != nil {
+			return nil, nil, err
+		}
+		files = append(files, missing...)
 		for _, sidecar := range sidecars {
 			sidecar.Path = trace.path + path.Ext(sidecar.Path)
 			isMerged := true
@@ -255,6 +260,22 @@ func (s *Session) listRestoredFiles(
 		}
 	}
 	return files, conflicts, s.refuseUncommitted(ctx, files)
+}
+
+// listFallbackSidecars returns the fallback sidecars of trace, at their new paths, where HEAD has none of that asset.
+func (s *Session) listFallbackSidecars(ctx context.Context, trace assetTrace) ([]workcopy.File, error) {
+	var missing []workcopy.File
+	for _, sidecar := range trace.fallbackSidecars {
+		sidecar.Path = trace.path + path.Ext(sidecar.Path)
+		current, err := s.workingCopy.LookUpFile(s.workingCopy.Head, sidecar.Path)
+		if err != nil {
+			return nil, err
+		}
+		if current.IsAbsent() || s.workingCopy.ReadGUID(ctx, current) != s.workingCopy.ReadGUID(ctx, sidecar) {
+			missing = append(missing, sidecar)
+		}
+	}
+	return missing, nil
 }
 
 // mergeRestoredSidecar applies the changes that theirs has since the origin to the current sidecar at its path.

@@ -30,6 +30,8 @@ type assetTrace struct {
 	hasUnknownBase bool
 	// isAncestor has the contents from version back to the origin.
 	isAncestor map[oid.ID]bool
+	// fallbackSidecars are those of an earlier version, if a conflict has saved this one without any.
+	fallbackSidecars []workcopy.File
 
 	// path is where the asset is now.
 	path string
@@ -66,10 +68,34 @@ func (t assetTracer) traceAsset(ctx context.Context, filePath string) (assetTrac
 	if err := t.findOrigin(ctx, &trace); err != nil {
 		return trace, err
 	}
+	if err := t.findFallbackSidecars(ctx, &trace); err != nil {
+		return trace, err
+	}
 	if err := t.followLinks(ctx, &trace); err != nil {
 		return trace, err
 	}
-	return trace, t.followLocalChanges(ctx, &trace)
+	if err := t.followLocalChanges(ctx, &trace); err != nil {
+		return trace, err
+	}
+	return trace, t.addReplacedHead(ctx, &trace)
+}
+
+// addReplacedHead is the postcondition of a trace, whichever way it went: a head that has content counts as replaced
+// unless the version descends from that content.
+func (t assetTracer) addReplacedHead(ctx context.Context, trace *assetTrace) error {
+	links, err := t.listLiveLinks(ctx, trace.path)
+	if err != nil || len(trace.listReplacedLinks()) > 0 {
+		return err
+	}
+	head := links[len(links)-1]
+	if head.Content == "" {
+		return nil
+	}
+	content, err := oid.Parse(head.Content)
+	if err == nil && !trace.isAncestor[content] {
+		trace.replaced = append(trace.replaced, head)
+	}
+	return err
 }
 
 func (t assetTracer) findVersion(ctx context.Context, filePath string) (workcopy.File, error) {
@@ -190,6 +216,35 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 	return true, err
 }
 
+// findFallbackSidecars reads the link that has the version's content, or else the last one that has any. When an edit
+// conflicts with a delete or a move, Git removes the unchanged sidecars without a conflict, so no rescue saves them.
+func (t assetTracer) findFallbackSidecars(ctx context.Context, trace *assetTrace) error {
+	if !trace.hasUnknownBase || trace.version.IsAbsent() {
+		return nil
+	}
+	sidecars, err := t.session.workingCopy.ListSidecars(t.revision, trace.version.Path)
+	if err != nil || len(sidecars) > 0 {
+		return err
+	}
+	links, err := t.listLiveLinks(ctx, trace.version.Path)
+	links = slices.DeleteFunc(links, func(link api.Link) bool { return link.Content == "" })
+	if err != nil || len(links) == 0 {
+		return err
+	}
+	source := links[len(links)-1]
+	for _, link := range links {
+		if link.Content == formatID(trace.version.ID) {
+			source = link
+		}
+	}
+	revisions, err := t.session.fetchRevisions(ctx, []api.Link{source})
+	if err != nil {
+		return err
+	}
+	trace.fallbackSidecars, err = t.session.workingCopy.ListSidecars(revisions[source.Revision], source.Path)
+	return err
+}
+
 // followLinks visits the live links of the asset after the origin.
 func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace) error {
 	origin, err := t.session.workingCopy.LookUpFile(trace.originCommit, trace.originPath)
@@ -211,7 +266,7 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace) error {
 			return err
 		}
 		links = links[start:]
-		departure := findDeparture(links, isAtArrival, !origin.IsAbsent())
+		departure := findDeparture(links, isAtArrival, formatID(origin.ID))
 		for _, link := range links[:departure] {
 			if link.Content != content {
 				trace.replaced, content = append(trace.replaced, link), link.Content
@@ -248,15 +303,19 @@ func (t assetTracer) listLiveLinks(ctx context.Context, filePath string) ([]api.
 }
 
 // findDeparture returns the index of the link at which an asset leaves its path for another, or len(links). The asset
-// is at the path before links if isPresent is set, or arrives with the first one if isAtArrival is.
-func findDeparture(links []api.Link, isAtArrival, isPresent bool) int {
+// had originContent, which may be "". It is at the path before links, or arrives with the first if isAtArrival is set.
+func findDeparture(links []api.Link, isAtArrival bool, originContent string) int {
+	isPresent, isOwnContent := originContent != "", map[string]bool{originContent: true}
 	for index, link := range links {
 		switch {
 		case index == 0 && isAtArrival:
 		case isPresent && link.Move != nil && len(link.Move.To) > 0:
 			return index
 		case link.Content == "" || (link.Move != nil && len(link.Move.From) > 0):
-			isPresent = false // Later moves are those of another asset.
+			isPresent = false // Later moves are those of another asset, unless a version of this one returns.
+		}
+		if link.Content != "" && (isPresent || isOwnContent[link.Content]) {
+			isPresent, isOwnContent[link.Content] = true, true
 		}
 	}
 	return len(links)
