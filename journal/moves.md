@@ -48,6 +48,9 @@ suffix first, gives each version to one kind of evidence only, and ignores the e
 Wrong guess: redirectors first, as the strongest evidence. A redirector is itself a file that can be moved, and one that named
 a changed path then hid its own move. The walks found two copies of such redirectors, so GUIDs and blobs now come first.
 
+A file name used to pair a version that a redirector had already joined. A move beside a new file with the old name then had
+two destinations, and `restore` chose the wrong one. Names now pair only versions without other evidence.
+
 The revert of a redirector's move onto an existing path is two edits, and only the old versions show it. They are read if the
 commit deletes a package or restores bytes that the server already has, so that a plain edit fetches none.
 
