@@ -43,6 +43,9 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 		if !revision.IsZero() {
 			revisions.add(revision)
 		}
+		if err := p.restoreIdentities(&plan, &listed, file, sidecars[key]); err != nil {
+			return plan, err
+		}
 		if err := p.addSidecars(&plan, &listed, file, sidecars[key]); err != nil {
 			return plan, err
 		}

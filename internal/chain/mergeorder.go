@@ -236,8 +236,9 @@ func (p *mergePlanner) isStale(file *mergedFile) bool {
 }
 
 // joinMergedMoves joins the file with the other files of each move that a side has and the base lacks.
+// A path that an asset only passed through in another scope has no content that shows it to be unmergeable.
 func (p *mergePlanner) joinMergedMoves(file *mergedFile) error {
-	if file.isMergeable {
+	if file.isMergeable && (!file.ours.at.isAbsent() || !file.theirs.at.isAbsent()) {
 		return nil
 	}
 	chain := cmp.Or(p.chains[file.stored.file], file.stored)

@@ -42,14 +42,21 @@ func (s *Session) formatFinishCommand(ctx context.Context, operation string) (st
 }
 
 // listEditsInConflicts returns the uncommitted edits that an abort would overwrite. Git starts a merge
-// over such an edit if only one side has the conflicting file, because it need not write that file.
+// over such an edit if it need not write the conflicting file: only one side has it, or it is unmergeable.
 func (s *Session) listEditsInConflicts(ctx context.Context) ([]string, error) {
 	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	if err != nil || len(unmerged) == 0 {
+		return nil, err
+	}
+	paths := slices.Sorted(maps.Keys(unmerged))
+	isUnmergeable, err := s.workingCopy.FindUnmergeable(ctx, paths)
 	if err != nil {
 		return nil, err
 	}
-	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(unmerged)), func(path string) bool {
-		return !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		hasBothSides := !unmerged[path].Ours.IsAbsent() && !unmerged[path].Theirs.IsAbsent()
+		isText := !isUnmergeable[path] && !s.workingCopy.IsBinaryOnDisk(path)
+		return hasBothSides && (isText || s.workingCopy.HasWorkingMarkers(path))
 	})
 	files, err := s.workingCopy.ReadWorkingFiles(ctx, paths, false)
 	var editedPaths []string

@@ -152,14 +152,24 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error 
 	if err != nil {
 		return err
 	}
-	for _, path := range moves.ListConnected(selected.hasPath) {
-		selected.add(path)
-	}
 	changes, err := s.workingCopy.ListChanges(ctx)
+	changed := localFiles{}
 	for _, change := range changes {
-		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
-		if isSidecar && selected.hasPath(string(owner)) {
-			selected.add(change.Path)
+		changed.add(change.Path)
+	}
+	for oldCount := 0; oldCount < len(selected); {
+		oldCount = len(selected)
+		for _, path := range moves.ListConnected(selected.hasPath) {
+			selected.add(path)
+		}
+		for key, file := range changed {
+			switch owner, isSidecar := filekey.GetSidecarOwner(key); {
+			case !isSidecar:
+			case selected.hasPath(string(owner)):
+				selected.add(file.path)
+			case selected.hasPath(file.path) && changed.hasPath(string(owner)):
+				selected.add(changed[owner].path)
+			}
 		}
 	}
 	return err
