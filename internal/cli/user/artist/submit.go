@@ -76,6 +76,9 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		return result, err
 	}
 	submitted, err := s.planSubmission(ctx, local, options)
+	if isObstructed(err) {
+		return result, submitted.refuseInseparableCarry()
+	}
 	if err != nil {
 		return result, explainOfflineSubmit(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -74,6 +75,14 @@ func (u submission) isOmitted(key filekey.Key) bool {
 	return isCarried && !u.isPublished[key]
 }
 
+// refuseInseparableCarry explains that the user's commits conflict once the omitted files are removed.
+func (u submission) refuseInseparableCarry() error {
+	paths := mapSlice(u.local.ListFiles(u.isOmitted), func(file carry.File) string { return file.Path })
+	return refuse(CodeMergeConflict,
+		"Nothing was pushed, because your commits depend on work taken from other branches: "+describePaths(paths)+".",
+		"Publish that work too:  git causal submit --land "+explain.QuotePaths(paths...))
+}
+
 func (u submission) listPublishedFiles() []carry.File {
 	return u.local.ListFiles(func(key filekey.Key) bool { return u.isPublished[key] })
 }
@@ -108,10 +117,47 @@ func describeWithheld(files []carry.File) []string {
 func (s *Session) carryWithheldFiles(
 	ctx context.Context, plan submission, revision oid.ID,
 ) (oid.ID, []carry.File, error) {
-	withheld := plan.local.ListFiles(func(key filekey.Key) bool { return plan.isWithheld[key] })
-	isSuperseded, err := s.findSupersededCarries(ctx, plan.local, revision, withheld)
+	files, err := s.planWithheldFiles(ctx, plan, revision)
+	if err != nil || len(files) == 0 {
+		return revision, nil, err
+	}
+	commit, err := carry.NewStore(s.workingCopy).Create(ctx, revision, files)
+	return commit, files, err
+}
+
+// planWithheldFiles plans the carry of the withheld files again, because what they need depends on its parent:
+// revision may have part of that work, or a move that the carried version undoes.
+func (s *Session) planWithheldFiles(ctx context.Context, submitted submission, revision oid.ID) ([]carry.File, error) {
+	local := submitted.local
+	withheld := local.ListFiles(func(key filekey.Key) bool { return submitted.isWithheld[key] })
+	var paths []string
+	for _, file := range withheld {
+		if file.IsRequested || local.isInUse(file.GetKey()) {
+			paths = append(paths, file.Path)
+		}
+	}
+	if !slices.ContainsFunc(withheld, func(file carry.File) bool { return !file.IsMergeable }) {
+		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
+	}
+	plan, err := s.planCompleteCarry(ctx, local.branch, revision, paths)
+	if isOffline(err) { // A cut-off replica accepts a submit of mergeable files, and plans no carry.
+		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
+	}
 	if err != nil {
-		return oid.Zero, nil, err
+		return nil, err
+	}
+	files, conflicts, err := s.loadCarriedFiles(ctx, plan)
+	s.notifyInfo(describeSidecarConflicts(conflicts)...)
+	return files, err
+}
+
+// rebaseCarriedFiles returns the recorded versions of withheld as changes to revision.
+func (s *Session) rebaseCarriedFiles(
+	ctx context.Context, local localCarries, withheld []carry.File, revision oid.ID,
+) ([]carry.File, error) {
+	isSuperseded, err := s.findSupersededCarries(ctx, local, revision, withheld)
+	if err != nil {
+		return nil, err
 	}
 	var files []carry.File
 	for _, file := range withheld {
@@ -123,18 +169,14 @@ func (s *Session) carryWithheldFiles(
 			file.File, _, err = s.workingCopy.MergeFile(ctx, file.PreviousID, current, file.File)
 		}
 		if err != nil {
-			return oid.Zero, nil, err
+			return nil, err
 		}
 		file.PreviousID = current.ID
 		if !file.IsMergeable || file.ID != current.ID {
 			files = append(files, file)
 		}
 	}
-	if len(files) == 0 {
-		return revision, nil, nil
-	}
-	commit, err := carry.NewStore(s.workingCopy).Create(ctx, revision, files)
-	return commit, files, err
+	return files, nil
 }
 
 // findSupersededCarries returns the unmergeable ones of files that revision has at or past the carried link.

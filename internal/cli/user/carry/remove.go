@@ -2,6 +2,7 @@ package carry
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
@@ -42,6 +43,12 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 			return oid.Zero, err
 		}
 	}
+	tip, err := workingCopy.Rewrite(ctx, h.Tip, rewriting)
+	if _, isConflict := errors.AsType[*workcopy.ConflictError](err); !isConflict {
+		return tip, err
+	}
+	// A repeated merge can decide unrelated files differently, as after a retract. The push check judges those.
+	rewriting.KeepsMergeResults = true
 	return workingCopy.Rewrite(ctx, h.Tip, rewriting)
 }
 

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -30,6 +31,8 @@ type Rewriting struct {
 	Resolve Resolver
 	// RepairsMerges also repeats the merges whose parents stay.
 	RepairsMerges bool
+	// KeepsMergeResults limits the repetition of a merge to DroppedPaths. Other files keep their committed versions.
+	KeepsMergeResults bool
 }
 
 // rewriter is the state of one Rewrite.
@@ -186,6 +189,9 @@ func (r rewriter) repeatMerge(ctx context.Context, original, copied *object.Comm
 		return oid.Zero, err
 	}
 	resolution, err := r.Resolve(merge)
+	if r.KeepsMergeResults {
+		resolution, err = r.limitResolution(ctx, original.Tree, resolution, err)
+	}
 	copied.Tree, copied.Message = resolution.Tree, AddCarryTrailers(copied.Message, resolution.CarriedRevisions)
 	switch {
 	case err != nil:
@@ -196,6 +202,24 @@ func (r rewriter) repeatMerge(ctx context.Context, original, copied *object.Comm
 		return c.findCommitWithTree(copied.Tree, merge.Theirs)
 	}
 	return oid.Zero, err
+}
+
+// limitResolution returns committedTree with the DroppedPaths of resolution. It ignores conflicts in other paths.
+func (r rewriter) limitResolution(
+	ctx context.Context, committedTree oid.ID, resolution Resolution, err error,
+) (Resolution, error) {
+	conflict, isConflict := errors.AsType[*ConflictError](err)
+	if err != nil && (!isConflict || slices.ContainsFunc(conflict.Paths, MatchFiles(r.DroppedPaths))) {
+		return resolution, err
+	}
+	files := make([]File, len(r.DroppedPaths))
+	for index, path := range r.DroppedPaths {
+		if files[index], err = r.workingCopy.LookUpInTree(resolution.Tree, path); err != nil {
+			return resolution, err
+		}
+	}
+	tree, err := r.workingCopy.ReplaceFiles(ctx, committedTree, files)
+	return Resolution{Tree: tree}, err
 }
 
 // findCommitWithTree returns commit if it has tree, and otherwise zero.
