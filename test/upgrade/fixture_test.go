@@ -50,17 +50,22 @@ func runForEachRelease(t *testing.T, test func(*testing.T, *fixture)) {
 	for _, release := range releases {
 		t.Run(release.commit, func(t *testing.T) {
 			t.Parallel()
-			test(t, startFixture(t, release))
+			test(t, startFixture(t, release, extractArchive(t, release)))
 		})
 	}
 }
 
-func startFixture(t *testing.T, release release) *fixture {
-	testcluster.BuildProgram(t, "git-causal")
+// extractArchive returns a shell in a directory with the release's files.
+func extractArchive(t *testing.T, release release) *testcluster.Shell {
 	archive, err := filepath.Abs("testdata/" + release.commit + ".tar.gz")
 	require.NoError(t, err)
 	shell := testcluster.NewShell(t)
 	shell.Run("tar", "-xzf", archive)
+	return shell
+}
+
+func startFixture(t *testing.T, release release, shell *testcluster.Shell) *fixture {
+	testcluster.BuildProgram(t, "git-causal")
 	cluster := testcluster.Start(t, testcluster.Options{Directory: shell.GetPath("cluster")})
 	return &fixture{Repository: cluster.GetRepository("game"), t: t, release: release, cluster: cluster, shell: shell}
 }
