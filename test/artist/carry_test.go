@@ -237,6 +237,22 @@ func TestSubmitToAFeatureBranchListsOnlyUnlandedWork(t *testing.T) {
 	require.NotContains(t, mergeAndSubmit("late"), prefix)
 }
 
+func TestUnlockAndSubmitSucceedBesideAStashConflict(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.runCausal("lock", "--sync", harbor)
+	s.bob.CommitFile(notes, "first")
+	s.bob.WriteFile(notes, "stashed")
+	s.bob.RunGit("stash")
+	s.bob.CommitFile(notes, "second")
+	s.bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+
+	s.bob.runCausal("unlock", harbor)
+	require.Contains(t, s.bob.runCausal("submit"), "unresolved conflicts")
+
+	s.expectPushed("main", notes, "second")
+	s.expectPushed("main", harbor, "harbor v0")
+}
+
 func TestCarryStaysWithItsBranch(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor, docks)

@@ -140,7 +140,7 @@ func (a *application) inSession(action func(ctx context.Context, session *artist
 			return err
 		}
 		defer session.Close()
-		return action(command.Context(), session, arguments)
+		return artist.ExplainError(action(command.Context(), session, arguments))
 	}
 }
 

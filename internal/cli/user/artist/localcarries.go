@@ -98,7 +98,7 @@ func (s *Session) dropUnusedCarries(ctx context.Context, scope string, released 
 	}
 	for _, name := range slices.Sorted(maps.Keys(isSelected)) {
 		err := s.dropBranchCarries(ctx, api.Branch{Name: name, Scope: scope}, nil)
-		if err != nil && !isOffline(err) {
+		if err != nil && !isOffline(err) && !isUnmerged(err) {
 			return err
 		}
 	}

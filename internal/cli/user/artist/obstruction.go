@@ -14,6 +14,15 @@ func isObstructed(err error) bool {
 	return isBlocked || isConflict
 }
 
+// isUnmerged reports an update that unresolved conflicts prevent. A stash pop leaves them with no operation in progress.
+func isUnmerged(err error) bool {
+	_, hasConflicts := errors.AsType[*workcopy.UnmergedError](err)
+	return hasConflicts
+}
+
+// ExplainError turns a command's err into a refusal with advice, if local changes caused it.
+func ExplainError(err error) error { return explainObstruction(err) }
+
 // explainObstruction returns any other error unchanged.
 func explainObstruction(err error) error {
 	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {

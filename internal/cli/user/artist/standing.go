@@ -119,6 +119,8 @@ func (s *Session) placeOnline(ctx context.Context, branch api.Branch, files []*a
 	for index, file := range files {
 		chain := chains[index]
 		if chain.IsMergeable {
+			// A path that the trunk has deleted can be locked, so only its versions show that it is mergeable.
+			file.status.IsMergeable = file.lacksHead && (!file.isUnmerged || !file.committed.IsAbsent())
 			continue
 		}
 		position := chain.Positions[workingIndex]

@@ -258,6 +258,10 @@ func (s *Session) followSubmit(
 		// The locks are held already, and the next sync pushes the carry again if this fails.
 		_ = s.pushPrivateBranch(ctx, submitted.local.branch.Scope, target, revision)
 	}
+	if isUnmerged(err) {
+		s.notifyInfo("The working copy was not updated, because it has unresolved conflicts.")
+		return nil
+	}
 	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
 		s.notifyInfo("The working copy was not updated, because the branch has newer changes to files that you are editing: " +
 			explain.QuotePaths(blocked.Paths...) + ".")
