@@ -45,8 +45,8 @@ func (v assetVersion) listEditsNotIn(others ...[]int) []int {
 
 // deliberateDelete is a version that a holder deleted.
 type deliberateDelete struct {
-	revision oid.ID
-	content  string
+	revision      oid.ID
+	path, content string
 }
 
 // moveWalk is one random history of assets that move between paths, always with evidence.
@@ -62,6 +62,9 @@ type moveWalk struct {
 	deletes        []deliberateDelete
 	commits        []oid.ID
 	counts         map[string]int
+	// copiedAssets were deleted at one path and restored by a holder at another. No commit connects the two paths, so
+	// a branch that lacks the delete can have both.
+	copiedAssets map[int]bool
 	// trace describes each change of the server, for the failure message.
 	trace []string
 }
@@ -92,7 +95,7 @@ func TestRandomMovesNeitherForkNorLoseAnAsset(t *testing.T) {
 func runMoveWalk(t *testing.T, seed uint64, hasSidecars bool, counts map[string]int) {
 	w := &moveWalk{
 		memoryDriver: runScript(t, ""), seed: seed, random: rand.New(rand.NewPCG(seed, 2)), hasSidecars: hasSidecars,
-		versions: map[string]assetVersion{}, counts: counts,
+		versions: map[string]assetVersion{}, counts: counts, copiedAssets: map[int]bool{},
 	}
 	root := w.addSidecars(assetTree{"x/a.umap": w.createAsset(""), "x/b.umap": w.createAsset("")})
 	w.commits = []oid.ID{w.createCommit(chain.Commit{}, root)}
@@ -292,12 +295,30 @@ func (w *moveWalk) listContents(tree assetTree) (contents []string) {
 	return contents
 }
 
-func (w *moveWalk) hasTwoCopies(tree assetTree) bool {
-	contents, assets := w.listContents(tree), map[int]bool{}
-	for _, content := range contents {
-		assets[w.versions[content].asset] = true
+// hasTwoCopies reports whether tree has an asset at two paths, unless it is in exemptAssets.
+func (w *moveWalk) hasTwoCopies(tree assetTree, exemptAssets map[int]bool) bool {
+	isSeen := map[int]bool{}
+	for _, content := range w.listContents(tree) {
+		asset := w.versions[content].asset
+		if isSeen[asset] && !exemptAssets[asset] {
+			return true
+		}
+		isSeen[asset] = true
 	}
-	return len(assets) < len(contents)
+	return false
+}
+
+// recordCopiedAssets adds to copiedAssets those that a holder's change from before to after copies.
+func (w *moveWalk) recordCopiedAssets(before, after assetTree) {
+	for _, deleted := range w.deletes {
+		asset := w.versions[deleted.content].asset
+		isAsset := func(content string) bool { return content != "" && w.versions[content].asset == asset }
+		if !slices.ContainsFunc(w.listContents(before), isAsset) && !isAsset(after[deleted.path]) &&
+			slices.ContainsFunc(w.listContents(after), isAsset) {
+			w.copiedAssets[asset] = true
+			w.counts["copies by a holder"]++
+		}
+	}
 }
 
 // isDeleted reports whether a holder deleted a version that has all of edits.
@@ -309,17 +330,23 @@ func (w *moveWalk) isDeleted(edits []int) bool {
 
 func (w *moveWalk) checkCommit(commit oid.ID, isDeliberate bool) {
 	tree := w.readTree(commit)
-	w.require(!w.hasTwoCopies(tree), "two copies in %v", tree)
+	w.require(!w.hasTwoCopies(tree, w.copiedAssets), "two copies in %v", tree)
 	byAsset := map[int]assetVersion{}
 	for _, content := range w.listContents(tree) {
-		byAsset[w.versions[content].asset] = w.versions[content]
+		version := w.versions[content]
+		byAsset[version.asset] = assetVersion{version.asset, slices.Concat(byAsset[version.asset].edits, version.edits)}
 	}
 	for _, parent := range w.history.commits[commit].Parents {
-		for _, content := range w.listContents(w.readTree(parent)) {
+		parentTree := w.readTree(parent)
+		for _, filePath := range movePaths {
+			content := parentTree[filePath]
+			if content == "" {
+				continue
+			}
 			kept, isKept := byAsset[w.versions[content].asset]
 			switch lost := w.versions[content].listEditsNotIn(w.discardedEdits, kept.edits); {
 			case isDeliberate && !isKept:
-				w.deletes = append(w.deletes, deliberateDelete{commit, content})
+				w.deletes = append(w.deletes, deliberateDelete{commit, filePath, content})
 			case isDeliberate:
 				w.discardedEdits = append(w.discardedEdits, lost...)
 			default:
@@ -334,7 +361,7 @@ func (w *moveWalk) checkCommit(commit oid.ID, isDeliberate bool) {
 			onlyOurs := ours.listEditsNotIn(theirs.edits, w.discardedEdits)
 			onlyTheirs := theirs.listEditsNotIn(ours.edits, w.discardedEdits)
 			isLinear := len(onlyOurs) == 0 || len(onlyTheirs) == 0 || w.isDeleted(onlyOurs) || w.isDeleted(onlyTheirs)
-			w.require(isLinear, "edits %v diverge from %s on %s", onlyOurs, content, branch)
+			w.require(isLinear || w.copiedAssets[theirs.asset], "edits %v diverge from %s on %s", onlyOurs, content, branch)
 		}
 	}
 }
@@ -439,7 +466,8 @@ func (w *moveWalk) revertWithLocks(branch string) {
 	paths := slices.DeleteFunc(slices.Clone(movePaths), func(other string) bool { return before[other] == after[other] })
 	tree, heldPaths := w.mergeTrees(after, ours, before), w.listWithSidecars(paths)
 	isChangedSince := slices.ContainsFunc(paths, func(other string) bool { return ours[other] != after[other] })
-	if !isChangedSince && !w.hasTwoCopies(tree) && w.hasEvidence(ours, tree) && !w.isBehind(branch, heldPaths) {
+	if !isChangedSince && !w.hasTwoCopies(tree, nil) && w.hasEvidence(ours, tree) && !w.isBehind(branch, heldPaths) {
+		w.recordCopiedAssets(ours, tree)
 		w.require(w.pushTree("locked revert", branch, chain.Commit{}, tree, heldPaths), "a revert was refused")
 	}
 }
