@@ -13,6 +13,9 @@ import (
 // MaxSidecarSize is the size in bytes of the largest sidecar whose GUID is evidence.
 const MaxSidecarSize = 16 << 20
 
+// maxPackageKeyCount bounds listPackageKeys, whose memory is otherwise quadratic in the depth of a path.
+const maxPackageKeyCount = 16
+
 // guidSuffixes follow the path of an asset in the paths of the sidecars that can have its GUID.
 var guidSuffixes = []string{".meta", ".uid", ".import"}
 
@@ -236,6 +239,9 @@ func listPackageKeys(name, directory string) []string {
 		return keys
 	}
 	for _, component := range slices.Backward(strings.Split(string(filekey.FromPath(directory)), "/")) {
+		if len(keys) == maxPackageKeyCount {
+			break
+		}
 		keys = append(keys, component+"/"+keys[len(keys)-1])
 	}
 	return keys
@@ -375,15 +381,15 @@ func (d *detector) matchByKey(getKey func(*fileVersion) string) {
 // move per file. The result does not depend on the order of versions.
 func (d *detector) matchBucket(versions []*fileVersion, suffixLength int) {
 	if len(versions) > 2 && hasBothSides(versions) {
-		bySuffix := map[filekey.Key][]*fileVersion{}
+		byComponent := map[string][]*fileVersion{}
 		for _, at := range versions {
 			if end := len(at.key) - suffixLength; end > 0 {
-				suffix := at.key[max(0, strings.LastIndexByte(string(at.key[:end]), '/')):]
-				bySuffix[suffix] = append(bySuffix[suffix], at)
+				_, component := path.Split(string(at.key[:end]))
+				byComponent[component] = append(byComponent[component], at)
 			}
 		}
-		for suffix, bucket := range bySuffix {
-			d.matchBucket(bucket, len(suffix))
+		for component, bucket := range byComponent {
+			d.matchBucket(bucket, suffixLength+len("/")+len(component))
 		}
 		versions = slices.DeleteFunc(versions, func(at *fileVersion) bool { return at.isMatched })
 	}

@@ -91,6 +91,9 @@ func TestOnlyEvidenceMakesAMove(t *testing.T) {
 			"x/1/f:1:0 y/1/f:0:1, x/2/f:1:0 y/2/f:0:1"},
 		{"equal blobs in a moved directory", "x/f:a: x/g:a: x/h:a: y/g::a y/f::a", "",
 			"x/f:1:0 y/f:0:1, x/g:1:0 y/g:0:1"},
+		{"common name in directories that leave the root", "1/f:a: 2/f:b: y/2/f::c y/1/f::d", "",
+			"1/f:1:0 y/1/f:0:1, 2/f:1:0 y/2/f:0:1"},
+		{"equal blobs that move to the root", "x/f:a: x/g:a: g::a f::a", "", "x/f:1:0 f:0:1, x/g:1:0 g:0:1"},
 		{"equal blobs with new names", "f:a: g:a: h::a i::a", "", "f:1:0 g:1:0 h:0:1 i:0:1"},
 		{"same GUID", "f:a: g::b", "f.meta:#1: g.meta::v2#1", "f:1:0 g:0:1"},
 		{"same GUID onto an existing file", "f:a: g:b:c", "f.meta:#1: g.meta:#2:#1", "f:1:0 g:0:1"},
@@ -128,6 +131,13 @@ func TestDetectorReadsNoContentThatCannotMatter(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, readCount, changes)
 	}
+}
+
+func TestRedirectorSelectsAmongDeepPaths(t *testing.T) {
+	name := strings.Repeat("d/", 100) + "G"
+	actual, _, err := detectMoves(fmt.Sprintf("F.umap:a:@x/%s y/%[1]s.umap::c x/%[1]s.umap::b", name), "")
+	require.NoError(t, err)
+	require.Equal(t, "F.umap:1:0 x/"+name+".umap:0:1", actual)
 }
 
 func TestPlainEditsReadNoOldVersion(t *testing.T) {
