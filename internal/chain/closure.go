@@ -179,7 +179,7 @@ func (c *closure) passMoves(file *closureFile, after int, origin filekey.Key) er
 
 // listUnvisitedMembers returns the members of the move of link, the first time that it is called for that move.
 func (c *closure) listUnvisitedMembers(chain *fileChain, link Link) ([]MoveMember, error) {
-	move, err := c.readMove(chain, link)
+	move, err := c.readMoveAmong(c.files, chain, link)
 	if err != nil || move == nil || c.passedMoves[move] {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ type fileChain struct {
 	record Record
 	// storedLinkCount is 0 if the Ledger has no record.
 	storedLinkCount int
+	// lastReadLink caches Ledger.GetLink. It is nil before the first read.
+	lastReadLink *Link
 	// newLinks starts at index storedLinkCount.
 	newLinks []Link
 	// newIndexes and newAnchors are keyed by content and by link index.
@@ -111,9 +113,14 @@ func (c *fileChain) getLink(index int) (Link, error) {
 		return c.record.Head, nil
 	case index >= c.storedLinkCount:
 		return c.newLinks[index-c.storedLinkCount], nil
-	default:
-		return c.rules.Ledger.GetLink(c.file, index)
+	case c.lastReadLink == nil || c.lastReadLink.Index != index:
+		link, err := c.rules.Ledger.GetLink(c.file, index)
+		if err != nil {
+			return Link{}, err
+		}
+		c.lastReadLink = &link
 	}
+	return *c.lastReadLink, nil
 }
 
 // getPreviousLink returns the link that link, which is not a base link, was
@@ -145,19 +152,32 @@ func (c *fileChain) listEdits(after, last int) ([]Link, error) {
 
 // listIndexes returns the ascending indexes of the links that have content.
 func (c *fileChain) listIndexes(content oid.ID) ([]int, error) {
-	var indexes []int
-	if c.storedLinkCount > 1 || c.storedLinkCount == 1 && c.record.LinkCount > 1 {
-		stored, err := c.rules.Ledger.ListLinkIndexes(c.file, content)
-		if err != nil {
-			return nil, err
-		}
-		indexes = slices.Clip(stored)
+	indexes, err := c.listStoredIndexes(content)
+	if err != nil {
+		return nil, err
 	}
-	indexes = append(indexes, c.newIndexes[content]...)
+	indexes = append(slices.Clip(indexes), c.newIndexes[content]...)
 	if head := c.record.Head; head.Content == content && !slices.Contains(indexes, head.Index) {
 		indexes = append(indexes, head.Index)
 	}
 	return indexes, nil
+}
+
+// listStoredIndexes is listIndexes for the stored links. It may omit the head if that is the last link.
+func (c *fileChain) listStoredIndexes(content oid.ID) ([]int, error) {
+	switch {
+	case c.storedLinkCount == 0 || c.record.LinkCount == 1:
+		return nil, nil
+	case c.record.LinkCount == 2 && c.record.Head.Index == 1:
+		// One cached read answers for every content.
+		base, err := c.getLink(0)
+		if err != nil || base.Content != content {
+			return nil, err
+		}
+		return []int{0}, nil
+	default:
+		return c.rules.Ledger.ListLinkIndexes(c.file, content)
+	}
 }
 
 // hasContent reports whether link is live and has the content of the snapshot.

@@ -75,6 +75,11 @@ type scopedLink struct {
 
 // readMove returns the move of link, a link of chain, or nil if it has none. All links of a move get one pointer.
 func (e *evaluation) readMove(chain *fileChain, link Link) (*Move, error) {
+	return e.readMoveAmong(nil, chain, link)
+}
+
+// readMoveAmong is readMove without a second read of the records of openFiles, which are in the scope of chain.
+func (e *evaluation) readMoveAmong(openFiles map[filekey.Key]*closureFile, chain *fileChain, link Link) (*Move, error) {
 	first := scopedLink{chain.file.Scope, LinkID{chain.file.Key, link.Index}}
 	if move := e.moves[first]; move != nil || !link.IsMoved() {
 		return move, nil
@@ -90,7 +95,12 @@ func (e *evaluation) readMove(chain *fileChain, link Link) (*Move, error) {
 			return move, nil
 		}
 		var err error
-		if chain, link, err = e.readLink(id.scope, id.LinkID); err != nil {
+		if file := openFiles[id.Key]; file != nil {
+			chain = file.chain
+		} else if chain, err = e.getScopedChain(id.scope, id.Key); err != nil {
+			return nil, err
+		}
+		if link, err = chain.getLink(id.Index); err != nil {
 			return nil, err
 		}
 	}

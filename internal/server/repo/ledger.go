@@ -183,11 +183,13 @@ func (l ledger) GetLink(file chain.FileID, index int) (chain.Link, error) {
 
 func (l ledger) ListLinkIndexes(file chain.FileID, content oid.ID) ([]int, error) {
 	id := l.getFileID(file)
+	if indexes, exists := id.LinksWithContent(content).Get(l.reader); exists {
+		return indexes, nil
+	}
 	if stored, _ := id.Record().Get(l.reader); stored.LinkCount == 1 && stored.Head.Content == content {
 		return []int{0}, nil
 	}
-	indexes, _ := id.LinksWithContent(content).Get(l.reader)
-	return indexes, nil
+	return nil, nil
 }
 
 func (l ledger) ListAnchors(file chain.FileID, index int) ([]oid.ID, error) {
