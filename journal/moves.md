@@ -93,14 +93,17 @@ Its reverts are limited to those that leave evidence. Before the detector's last
 | 1 loses the asset on a branch | A merge of two retracted versions kept the retracted delete. The trunk keeps the asset |
 | 4 have a planned commit refused | The walk's own repair of sidecars changed the plan; the unchanged plan is accepted |
 
-After those changes, another 4,800 walks from seed 7,000,000 had one failure, with two copies.
+After those changes, another 4,800 walks from seed 7,000,000 had one failure, with two copies. A holder had deleted the asset at
+one path and restored it at another. No commit connects those, so the walks now count that as the holder's copy. Of 8,000 walks
+(2,000 seeds each from 5,000,000 and 7,000,000), none then has two copies, 1 has the loss and 4 the refusals above, and in 7 the
+two merge checks differ.
 
 The short merge check and the full one can name different files of one split move. In one earlier seed of 1,500 the full check
 also gave a merge one more anchor, for a parent with a retracted delete.
 
 `BenchmarkLargeMove`, three replicas, in seconds. Old and new alternated on 32 cores that other work kept at a load of 70 to 290,
 so only the differences of an order of magnitude mean anything. The new pushes of 200,000 files were slower, but ran at
-a higher load (118 at the end, against 69). That needs a quiet machine to settle.
+a higher load (118 at the end, against 69).
 
 | Request | 20,000 files, old (3 runs) | New (3 runs) | 200,000 files, old (1 run) | New (1 run) |
 |---|---|---|---|---|
@@ -110,6 +113,10 @@ a higher load (118 at the end, against 69). That needs a quiet machine to settle
 | Refuse the deletes alone | 2.4; 5.0; 8.3 | 3.8; 2.9; 3.0 | 41 | 74 |
 | Squash | 5.2; 5.9; 10.6 | 6.5; 3.1; 3.1 | 65 | 87 |
 | Fast-forward the trunk | 1.7; 1.6; 3.0 | 3.3; 2.4; 1.9 | 35 | 87 |
+
+At a load below 12, with 20,000 files and both running at once, only the fast-forward was clearly slower: 1.60 s against 0.96. It read
+each record and its index of contents several times. With one read of the base link per file, both took 0.88 s in one run.
+One-file pushes, merges and locks were no slower (three alternating runs, medians of 40).
 
 The expectation that the rule would shrink was wrong. The files for carries, edits, moves and retracts had 2,395 lines and now
 have 2,491: seven files of walkers and caches are gone, but the detector takes 420 lines and the migration 76. Without those two,
