@@ -144,3 +144,99 @@ func TestRestoreOfANewAssetDoesNotFollowTheMoveOfAnEarlierOne(t *testing.T) {
 	bob.expectFile(docks, "new docks")
 	bob.expectFile(pier, "docks v0")
 }
+
+func TestRestoreOfAStashedVersionAsksBeforeItReplacesTheHead(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	bob.WriteFile(docks, "bob's docks")
+	bob.RunGit("stash")
+	mainTip := alice.edit(docks, "docks v1")
+	bob.RunGit("pull")
+	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+
+	refusal := bob.expectRefusal(exitRefused, "restore", bob.rescueAll(), docks)
+
+	testcluster.RequireContainsAll(t, refusal, mainTip+" by alice", "--overwrite")
+	bob.expectFile(docks, "docks v1")
+	bob.runCure(refusal)
+	bob.expectFile(docks, "bob's docks")
+}
+
+func TestRestoreAsksBeforeItReplacesAnEditAfterAMoveThatPrecedesTheScope(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	original := alice.GetRevision("HEAD")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", pier: "docks v0"})
+	alice.edit(pier, "docks v1")
+	alice.runCausal("scope", "create", "release", "--from", "origin/main")
+	alice.RunGit("switch", "release")
+
+	refusal := alice.expectRefusal(exitRefused, "restore", original, docks)
+
+	alice.expectFile(pier, "docks v1")
+	alice.runCure(refusal)
+	alice.expectFile(pier, "docks v0")
+}
+
+func TestRestoreRefusesCommittedConflictMarkers(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.CommitFile(crate, "crate v1")
+	alice.CommitFile(docks, "docks v1")
+	alice.CommitFile(docks, "<<<<<<< HEAD\ndocks v1\n=======\ndocks v2\n>>>>>>> main\n")
+	alice.RunGit("switch", "main")
+
+	refusal := alice.expectRefusal(exitLocalEdits, "restore", "--overwrite", "props", crate, docks)
+
+	require.Contains(t, refusal, docks+" has conflict markers")
+	alice.expectChanges()
+	studio.expectLocks()
+	for _, command := range listCures(refusal) {
+		alice.Run("sh", "-c", command)
+	}
+	alice.expectFile(crate, "crate v1")
+	alice.expectFile(docks, "docks v1")
+}
+
+func TestRestoreOfAPushedVersionFromAConflictBringsItsSidecar(t *testing.T) {
+	studio := newStudio(t)
+	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "")
+	alice.submitFiles(map[string]string{docks + ".meta": meta})
+	alice.WriteFile(docks, "docks v1")
+	alice.RunGit("stash")
+	alice.edit(docks, "docks v1")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", docks + ".meta": ""})
+	alice.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+
+	alice.runCausal("restore", "--overwrite", alice.rescueAll(), docks)
+
+	alice.expectFile(docks, "docks v1")
+	alice.expectFile(docks+".meta", meta)
+}
+
+func TestRestoreFindsTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing.T) {
+	const first, second, third = "Old/Lamp.uasset", "Old/Light.uasset", "New/Light.uasset"
+	studio := newStudio(t)
+	alice, meta := studio.join("alice", "a"), formatMeta(lampGUID, "")
+	alice.submitFiles(map[string]string{first: "lamp v0", first + ".meta": meta})
+	moveAsset := func(source, destination string) string {
+		alice.runCausal("lock", source)
+		return alice.submitFiles(map[string]string{
+			source: "", source + ".meta": "", destination: "lamp at " + destination, destination + ".meta": meta,
+		})
+	}
+	firstMove := moveAsset(first, second)
+	mainTip := moveAsset(second, third)
+	alice.RunExpectingFailure("CONFLICT (file location)", "git", "revert", "--no-edit", firstMove)
+	revision := alice.rescueAll()
+	alice.RunGit("revert", "--abort")
+
+	alice.runCure(alice.expectRefusal(exitRefused, "restore", revision, "New/Lamp.uasset"))
+
+	alice.runCausal("submit", "-m", "Restore the lamp")
+	studio.expectChangedPaths(mainTip, third)
+	studio.expectPushed("main", third, "lamp v0")
+}

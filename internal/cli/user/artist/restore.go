@@ -161,6 +161,9 @@ func (s *Session) planRestore(
 		if err != nil {
 			return nil, err
 		}
+		if err := s.refuseConflictMarkers(ctx, tracer.revision, trace, paths[:namedCount], paths[index]); err != nil {
+			return nil, err
+		}
 		if other, isPlanned := versionPaths[filekey.FromPath(trace.path)]; isPlanned {
 			if other == trace.version.Path || index >= namedCount {
 				continue
@@ -186,6 +189,39 @@ func (s *Session) planRestore(
 		return plan, nil
 	}
 	return plan, refuseReplacedVersions(plan, options)
+}
+
+// refuseConflictMarkers refuses a version of tracedPath that is a committed conflict, unless a chain has accepted it.
+func (s *Session) refuseConflictMarkers(
+	ctx context.Context, revision oid.ID, trace assetTrace, namedPaths []string, tracedPath string,
+) error {
+	if trace.originCommit == revision {
+		return nil
+	}
+	if hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, trace.version); err != nil || !hasMarkers {
+		return err
+	}
+	lastChange, err := s.workingCopy.FindLastChange(ctx, revision, trace.version.Path)
+	if err != nil {
+		return err
+	}
+	commit, err := s.workingCopy.ReadCommit(lastChange)
+	if err != nil {
+		return err
+	}
+	formatCommand := func(source oid.ID, paths ...string) string {
+		return explain.FormatRestoreCommand(source.String(), mapSlice(paths, s.workingCopy.GetRelativePath)...)
+	}
+	// The origin precedes commit, so commit has a parent.
+	lines := []string{
+		"That version of " + explain.FormatName(trace.version.Path) + " has conflict markers. Nothing was restored.",
+		"Restore the version before it:  " + formatCommand(commit.Parents[0], trace.version.Path),
+	}
+	otherPaths := slices.DeleteFunc(slices.Clone(namedPaths), workcopy.MatchFiles([]string{tracedPath}))
+	if len(otherPaths) > 0 && len(otherPaths) < len(namedPaths) {
+		lines = append(lines, "Restore the other files:  "+formatCommand(revision, otherPaths...))
+	}
+	return refuse(CodeMergeConflict, lines...)
 }
 
 // refuseReplacedVersions names the latest edit that plan replaces, and counts the others.

@@ -211,15 +211,22 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 		return true, err
 	}
 	// The conflict may have been with a move.
-	origin, _, err := t.followCommits(ctx, trace.originCommit, trace.originPath)
+	origin, originChange, err := t.followCommits(ctx, trace.originCommit, trace.originPath)
+	if err == nil && originChange.IsZero() {
+		// Git may have followed a renamed directory to a path that no commit has.
+		source, err = t.session.workingCopy.FindEarlierPath(ctx, lastChange, filePath)
+		if source != "" {
+			origin, _, err = t.followCommits(ctx, trace.originCommit, source)
+		}
+	}
 	trace.originPath, trace.hasUnknownBase = origin.Path, true
 	return true, err
 }
 
-// findFallbackSidecars reads the link that has the version's content, or else the last one that has any. When an edit
-// conflicts with a delete or a move, Git removes the unchanged sidecars without a conflict, so no rescue saves them.
+// findFallbackSidecars reads the link that has the version's content or, if its base is unknown, the last one that has
+// any. When an edit conflicts with a delete or a move, Git removes the unchanged sidecars, so no rescue saves them.
 func (t assetTracer) findFallbackSidecars(ctx context.Context, trace *assetTrace) error {
-	if !trace.hasUnknownBase || trace.version.IsAbsent() {
+	if trace.version.IsAbsent() {
 		return nil
 	}
 	sidecars, err := t.session.workingCopy.ListSidecars(t.revision, trace.version.Path)
@@ -227,7 +234,9 @@ func (t assetTracer) findFallbackSidecars(ctx context.Context, trace *assetTrace
 		return err
 	}
 	links, err := t.listLiveLinks(ctx, trace.version.Path)
-	links = slices.DeleteFunc(links, func(link api.Link) bool { return link.Content == "" })
+	links = slices.DeleteFunc(links, func(link api.Link) bool {
+		return link.Content == "" || (!trace.hasUnknownBase && link.Content != formatID(trace.version.ID))
+	})
 	if err != nil || len(links) == 0 {
 		return err
 	}

@@ -2,7 +2,9 @@ package workcopy
 
 import (
 	"context"
+	"path"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
@@ -98,6 +100,36 @@ func (c *Copy) FindMovedPath(ctx context.Context, commit oid.ID, path string, is
 		}
 	}
 	return "", err
+}
+
+// FindEarlierPath returns the last path at which an ancestor of commit has its asset at filePath, or "". The evidence
+// is the file name, with the blob of the sidecar that has a GUID or else of the asset. It diffs every ancestor.
+func (c *Copy) FindEarlierPath(ctx context.Context, commit oid.ID, filePath string) (string, error) {
+	identifier, err := c.LookUpFile(commit, filePath)
+	if err != nil || identifier.IsAbsent() {
+		return "", err
+	}
+	sidecars, err := c.ListSidecars(commit, filePath)
+	if err != nil {
+		return "", err
+	}
+	suffix := ""
+	for _, sidecar := range sidecars {
+		if c.ReadGUID(ctx, sidecar) != "" {
+			identifier, suffix = sidecar, path.Ext(sidecar.Path)
+		}
+	}
+	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "-z", "--no-renames", "--no-show-signature",
+		"--root", "--find-object="+identifier.ID.String(), commit.String()+"^", "--")
+	if err != nil {
+		return "", err
+	}
+	for candidate := range strings.SplitSeq(output, "\x00") {
+		if path.Base(candidate) == path.Base(identifier.Path) {
+			return strings.TrimSuffix(candidate, suffix), nil
+		}
+	}
+	return "", nil
 }
 
 // Moves has the paths of each move of unmergeable files, followed by their changed sidecars.
