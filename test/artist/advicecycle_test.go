@@ -74,7 +74,11 @@ func TestRescueOffersNoRawRestoreOfAMovedFile(t *testing.T) {
 	output := bob.runCausal("rescue")
 
 	require.Contains(t, output, "your version:")
-	require.NotContains(t, output, "git restore --source")
+	require.NotContains(t, output, "git restore")
+	commands := listCures(output)
+	bob.Run("sh", "-c", commands[len(commands)-1])
+	bob.expectFile("Maps/Bay.umap", "a stale edit")
+	bob.expectAbsent(harbor)
 }
 
 func TestMergeDropsARetractedCarryWhoseLockWasForced(t *testing.T) {

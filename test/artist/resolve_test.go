@@ -61,6 +61,7 @@ func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 	for name, change := range map[string]func(bob artist){
 		"delete": func(bob artist) { bob.RunGit("rm", "--quiet", harbor) },
 		"move":   func(bob artist) { bob.RunGit("mv", harbor, movedHarbor) },
+		"rename": func(bob artist) { bob.RunGit("mv", harbor, port) },
 		"move and edit": func(bob artist) {
 			bob.RunGit("mv", harbor, movedHarbor)
 			bob.WriteFile(movedHarbor, "bob's port")
@@ -81,8 +82,10 @@ func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 			bob.runCure(bob.runCure(refusal))
 
 			bob.expectFile(harbor, "harbor v1")
-			bob.expectAbsent(movedHarbor)
-			studio.join("carol", "a").expectAbsent(movedHarbor)
+			for _, user := range []artist{bob, studio.join("carol", "a")} {
+				user.expectAbsent(movedHarbor)
+				user.expectAbsent(port)
+			}
 		})
 	}
 }
