@@ -214,3 +214,14 @@ func TestStatusReportsAnEditWhoseLFSObjectIsGone(t *testing.T) {
 	require.Contains(t, alice.runCausal("status", crate), "safe to edit and to push")
 	alice.expectFile(formatLFSObjectPath("still on disk"), "still on disk")
 }
+
+func TestEditCanBeStashedOfflineAfterAPrune(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	alice.WriteFile(harbor, "uncommitted")
+	alice.runCausal("prune")
+	alice.disconnect()
+
+	alice.RunGit("stash")
+
+	alice.expectFile(harbor, "harbor v0")
+}

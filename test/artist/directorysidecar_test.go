@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +73,50 @@ func TestDuplicateOfAnEditedAssetIsNoMove(t *testing.T) {
 
 	bob.expectFile(lampTexture, "\x00v0")
 	bob.expectAbsent(duplicate)
+}
+
+func TestRestoreOfAnEditedFileLeavesItsBackupCopy(t *testing.T) {
+	const original, backup = "Art/Hero.bin", "Art/Hero_old.bin"
+	alice := newStudio(t).join("alice", "a")
+	first := alice.submitFiles(map[string]string{original: "\x00v0"})
+	alice.edit(original, "\x00v1")
+	alice.runCausal("lock", original)
+	alice.submitFiles(map[string]string{original: "\x00v2", backup: "\x00v1"})
+
+	alice.runCure(alice.RunExpectingFailure("lacks 2 later edits", "git", "causal", "restore", first, original))
+
+	alice.expectFile(original, "\x00v0")
+	alice.expectFile(backup, "\x00v1")
+}
+
+func TestRescueOfAWholeDirectoryMoveTakesTheDirectorysSidecar(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.submitLampDirectory()
+	bob := studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(lampTexture, "\x00v1")
+
+	for index, test := range []struct{ isCommitted, hasNewFile bool }{{false, false}, {true, false}, {true, true}} {
+		destination := fmt.Sprint("Assets/Lights", index)
+		bob.moveLampDirectory(destination)
+		if test.hasNewFile {
+			bob.WriteFile(destination+"/notes.txt", "stays")
+		}
+		if test.isCommitted {
+			bob.RunGit("add", "--all")
+			bob.RunGit("commit", "-m", "Move the lamps")
+		}
+
+		require.NotContains(t, bob.runCausal("rescue"), "on branch main")
+
+		bob.expectFile(lampTexture, "\x00v0")
+		bob.expectChanges()
+		if test.hasNewFile {
+			bob.expectFile(destination+".meta", formatMeta(directoryGUID, ""))
+			bob.expectAbsent("Assets/Lamps.meta")
+		} else {
+			require.Equal(t, bob.GetRevision("origin/main"), bob.GetRevision("HEAD"))
+		}
+	}
 }

@@ -11,6 +11,9 @@ import (
 	"causal.example/causal/internal/chain"
 )
 
+// OverwriteCommand pushes a merge that discards an edit.
+const OverwriteCommand = "git push -o overwrite"
+
 // RefuseViolation renders one violation of the chain rule. link is the API form
 // of violation.Link, and lock is the file's current lock; either may be nil.
 func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) *api.Refusal {
@@ -52,7 +55,7 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			fmt.Sprintf("%s: this push discards an edit by keeping older content.", name),
 			DescribeLink(link),
 			"Correct the merge, keeping the later edit:  git causal merge",
-			"Or discard the edit on purpose, holding the lock:  git push -o overwrite")
+			"Or discard the edit on purpose, holding the lock:  "+OverwriteCommand)
 	case chain.CauseKeyClash:
 		return refuse(api.CodeKeyClash, nil,
 			fmt.Sprintf("%s and %s clash: they are one file on Windows and macOS.", name, FormatName(violation.OtherPath)),
@@ -158,6 +161,8 @@ func DescribeDelete(link *api.Link) string {
 		names = append(names, FormatName(path))
 	}
 	switch otherCount := link.MovedToCount - len(names); {
+	case link.IsBase:
+		return "does not exist"
 	case len(names) == 0:
 		return "was deleted"
 	case otherCount > 0:

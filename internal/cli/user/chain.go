@@ -2,6 +2,7 @@ package user
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -82,7 +83,9 @@ It pushes nothing.`,
 }
 
 func renderMerge(w *textWriter, result artist.MergeResult) {
-	w.printPaths("Chose the version of", result.Corrected)
+	for _, outcome := range slices.Sorted(maps.Keys(result.PathsByOutcome)) {
+		w.printPaths(outcome, result.PathsByOutcome[outcome])
+	}
 	w.printLocks("Locked", result.Locks)
 	if result.Revision == "" {
 		w.printf("This branch already contains %s.", result.Source)
@@ -119,7 +122,7 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 		}
 		w.printf("%s", file.Path)
 		w.printf("  your version:\trevision %s on branch %s, on the server", result.Revision, result.Branch)
-		if file.Head != nil {
+		if file.Head != nil && (!file.Head.IsBase || file.Head.Content != "") {
 			w.printf("  latest version:\t%s", describeLink(*file.Head))
 		}
 	}

@@ -116,6 +116,10 @@ func renderSubmit(w *textWriter, result artist.SubmitResult) {
 	if len(result.Deleted) > 0 {
 		w.printf("Deleted %s: %s", explain.FormatFileCount(len(result.Deleted)), explain.FormatList(result.Deleted))
 	}
+	// Without this line, a move would read as a loss.
+	if len(result.Deleted) > 0 && len(result.Added) > 0 {
+		w.printf("Added %s: %s", explain.FormatFileCount(len(result.Added)), explain.FormatList(result.Added))
+	}
 	w.printLocks("Unlocked", result.Released)
 	w.printLocks("Queued the release of", result.Queued)
 	w.printLocks("You still hold", result.Kept)

@@ -146,16 +146,22 @@ func (l localFiles) listPaths() []string {
 	return paths
 }
 
-// addMoveHalves adds to selected the other ends of its uncommitted moves, and the changed sidecars of all its files.
+// addMoveHalves adds to selected the other ends of its uncommitted moves, and the changed sidecars of all its files
+// and directories.
 func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error {
 	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
 	if err != nil {
 		return err
 	}
 	changes, err := s.workingCopy.ListChanges(ctx)
-	changed := localFiles{}
+	changed, isCreatedOrDeleted := localFiles{}, map[string]bool{}
 	for _, change := range changes {
 		changed.add(change.Path)
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
+		if err != nil {
+			return err
+		}
+		isCreatedOrDeleted[change.Path] = committed.IsAbsent() || !s.workingCopy.IsOnDisk(change.Path)
 	}
 	for oldCount := 0; oldCount < len(selected); {
 		oldCount = len(selected)
@@ -172,6 +178,7 @@ func (s *Session) addMoveHalves(ctx context.Context, selected localFiles) error 
 			}
 		}
 	}
+	selected.addDirectorySidecars(isCreatedOrDeleted)
 	return err
 }
 

@@ -3,6 +3,7 @@ package artist
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -280,7 +281,7 @@ func (s *Session) prepareEditing(ctx context.Context, result LockResult) error {
 		}
 	}
 	s.reportRedirectors(result.Locks[:min(len(result.Locks), maxListedLocks)])
-	return s.reportAbsentFiles(absentPaths[:min(len(absentPaths), maxListedLocks)], result.Synced)
+	return s.reportAbsentFiles(ctx, absentPaths[:min(len(absentPaths), maxListedLocks)], result.Synced)
 }
 
 // reportRedirectors warns of a locked file that only points to its asset. A save there would make a second copy.
@@ -299,7 +300,7 @@ func (s *Session) reportRedirectors(locks []api.Lock) {
 }
 
 // reportAbsentFiles tells a mistyped or new path from one that the sync removed, or one outside a sparse checkout.
-func (s *Session) reportAbsentFiles(paths, synced []string) error {
+func (s *Session) reportAbsentFiles(ctx context.Context, paths, synced []string) error {
 	var omitted []string
 	for _, absentPath := range paths {
 		versions, err := s.workingCopy.LookUpVersions(absentPath, s.base, s.workingCopy.Head)
@@ -312,10 +313,18 @@ func (s *Session) reportAbsentFiles(paths, synced []string) error {
 		case pushed.Mode == 0 && committed.Mode == 0:
 			s.notifyInfo(explain.FormatName(absentPath)+" does not exist, so the lock only reserves its name.",
 				"If you meant another file:  git causal unlock "+explain.QuotePaths(absentPath))
-		case strings.Contains(committed.Path, "/") && committed.Mode != 0 && s.workingCopy.Config.Get("core.sparsecheckout") == "true":
+		case strings.Contains(committed.Path, "/") && committed.Mode != 0:
 			omitted = append(omitted, committed.Path)
 		}
 	}
+	if len(omitted) == 0 {
+		return nil
+	}
+	cone, err := s.workingCopy.ReadCone(ctx)
+	if err != nil && !errors.Is(err, workcopy.ErrSparsePatterns) {
+		return err
+	}
+	omitted = slices.DeleteFunc(omitted, func(filePath string) bool { return cone.HasDirectory(path.Dir(filePath)) })
 	if len(omitted) > 0 {
 		s.notifyInfo(explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
 			"Get it:  git sparse-checkout add --skip-checks "+explain.QuotePaths(s.workingCopy.GetRelativePath(path.Dir(omitted[0]))))

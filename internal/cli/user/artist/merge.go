@@ -30,8 +30,10 @@ type MergeResult struct {
 	// Revision is the new local HEAD. It is empty if there was nothing to do.
 	Revision string `json:"revision,omitempty"`
 	// Corrected lists the files for which Git's result was replaced.
-	Corrected []string   `json:"corrected"`
-	Locks     []api.Lock `json:"locks"`
+	Corrected []string `json:"corrected"`
+	// PathsByOutcome groups Corrected by what the merge did to the branch's file, such as "Deleted".
+	PathsByOutcome map[string][]string `json:"-"`
+	Locks          []api.Lock          `json:"locks"`
 	// NextCommand publishes the merge. It is empty if there is nothing to publish.
 	NextCommand string `json:"next_command"`
 }
@@ -64,6 +66,15 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 		return result, err
 	}
 	result.Corrected = append(result.Corrected, job.plan.correctedPaths...)
+	result.PathsByOutcome = map[string][]string{}
+	for _, path := range result.Corrected {
+		versions, err := s.workingCopy.LookUpVersions(path, s.workingCopy.Head, job.merged)
+		if err != nil {
+			return result, err
+		}
+		outcome := describeMergeOutcome(versions[0], versions[1])
+		result.PathsByOutcome[outcome] = append(result.PathsByOutcome[outcome], path)
+	}
 	if job.plan.isOverwrite() {
 		result.NextCommand += " --overwrite"
 	}
@@ -303,4 +314,19 @@ func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command 
 	return refuse(CodeLocalEdits,
 		"The merge would overwrite your uncommitted changes to "+summarizePaths(blocked.Paths)+". Nothing was changed.",
 		"Commit them and merge again:  "+command)
+}
+
+func describeMergeOutcome(ours, merged workcopy.File) string {
+	switch {
+	case ours.IsAbsent() && merged.IsAbsent():
+		return "Did not add"
+	case merged.IsAbsent():
+		return "Deleted"
+	case ours.IsAbsent():
+		return "Added"
+	case ours.ID == merged.ID:
+		return "Kept this branch's version of"
+	default:
+		return "Replaced this branch's version of"
+	}
 }

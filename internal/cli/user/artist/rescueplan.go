@@ -24,6 +24,8 @@ type rescuePlanner struct {
 	isSelected workcopy.Matcher
 	// groups has, for each changed file, the files that must stay with it.
 	groups map[filekey.Key][]string
+	// isCreatedOrDeleted has an entry for each path that differs between the pushed base and HEAD.
+	isCreatedOrDeleted map[string]bool
 
 	// dropped are the files whose committed changes are set aside.
 	dropped localFiles
@@ -47,13 +49,20 @@ func (s *Session) newRescuePlanner(
 ) (_ *rescuePlanner, err error) {
 	p := &rescuePlanner{
 		session: s, scope: branch.Scope, isSelected: isSelected,
-		groups: map[filekey.Key][]string{}, dropped: localFiles{},
+		groups: map[filekey.Key][]string{}, isCreatedOrDeleted: map[string]bool{}, dropped: localFiles{},
 	}
 	if branch.Name == s.workingCopy.Branch {
 		p.tip, err = s.fetchBranch(ctx, branch)
 		if err != nil {
 			return nil, err
 		}
+	}
+	differences, err := s.workingCopy.Diff(ctx, s.workingCopy.SharedBase, s.workingCopy.Head)
+	if err != nil {
+		return nil, err
+	}
+	for _, difference := range differences {
+		p.isCreatedOrDeleted[difference.New.Path] = difference.Old.IsAbsent() || difference.New.IsAbsent()
 	}
 	preview, err := s.previewPush(ctx, p.scope, s.workingCopy.SharedBase, s.workingCopy.Head)
 	for _, encoded := range preview.Groups {
@@ -78,6 +87,7 @@ func (p *rescuePlanner) dropFiles(paths []string) bool {
 			p.dropped.add(member)
 		}
 	}
+	p.dropped.addDirectorySidecars(p.isCreatedOrDeleted)
 	return len(p.dropped) > oldCount
 }
 

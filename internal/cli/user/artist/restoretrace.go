@@ -8,7 +8,9 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
@@ -71,7 +73,7 @@ func (t assetTracer) traceAsset(ctx context.Context, filePath string) (assetTrac
 	if err := t.findFallbackSidecars(ctx, &trace); err != nil {
 		return trace, err
 	}
-	if err := t.followLinks(ctx, &trace); err != nil {
+	if err := t.followLinks(ctx, &trace, filePath); err != nil {
 		return trace, err
 	}
 	if err := t.followLocalChanges(ctx, &trace); err != nil {
@@ -254,8 +256,8 @@ func (t assetTracer) findFallbackSidecars(ctx context.Context, trace *assetTrace
 	return err
 }
 
-// followLinks visits the live links of the asset after the origin.
-func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace) error {
+// followLinks visits the live links of the asset after the origin. namedPath is the user's argument.
+func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace, namedPath string) error {
 	origin, err := t.session.workingCopy.LookUpFile(trace.originCommit, trace.originPath)
 	if err != nil {
 		return err
@@ -275,6 +277,9 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace) error {
 			return err
 		}
 		links = links[start:]
+		if filekey.FromPath(trace.path) == filekey.FromPath(namedPath) {
+			clearAmbiguousMoves(links)
+		}
 		departure := findDeparture(links, isAtArrival, formatID(origin.ID))
 		for _, link := range links[:departure] {
 			if link.Content != content {
@@ -309,6 +314,16 @@ func (t assetTracer) listLiveLinks(ctx context.Context, filePath string) ([]api.
 	}
 	links := append([]api.Link{*chain.Base}, chain.Links...)
 	return slices.DeleteFunc(links, func(link api.Link) bool { return link.Void }), nil
+}
+
+// clearAmbiguousMoves turns into edits the links whose old content went to another path while their own got a new
+// asset. A backup copy beside an edit is stored in the same way, and must not receive the restored version.
+func clearAmbiguousMoves(links []api.Link) {
+	for index, link := range links {
+		if link.Move != nil && len(link.Move.From) == 0 && link.Content != "" && !evidence.CanBeRedirector(link.Path) {
+			links[index].Move = nil
+		}
+	}
 }
 
 // findDeparture returns the index of the link at which an asset leaves its path for another, or len(links). The asset

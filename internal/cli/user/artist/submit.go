@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"causal.example/causal/api"
@@ -36,7 +37,9 @@ type SubmitResult struct {
 	// Revision is what HEAD became on the server. It is empty if there was nothing to push.
 	Revision string `json:"revision,omitempty"`
 	// Deleted are the paths that the submit removed from the branch.
-	Deleted  []string   `json:"deleted"`
+	Deleted []string `json:"deleted"`
+	// Added are the paths that it created.
+	Added    []string   `json:"added"`
 	Released []api.Lock `json:"released"`
 	// Queued are the locks that will be released at the next contact.
 	Queued []api.Lock `json:"queued"`
@@ -48,7 +51,7 @@ type SubmitResult struct {
 // except those that still have uncommitted changes.
 func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResult, error) {
 	result := SubmitResult{
-		Branch: s.workingCopy.Branch, Deleted: []string{},
+		Branch: s.workingCopy.Branch, Deleted: []string{}, Added: []string{},
 		Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{},
 	}
 	if err := s.commitForSubmit(ctx, options); err != nil {
@@ -88,7 +91,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	}
 	switch {
 	case !submitted.commit.IsZero() && (submitted.commit != s.base || branch.Tip == ""):
-		deleted, err := s.listDeletedPaths(ctx, submitted.commit)
+		deleted, added, err := s.listDeletesAndCreates(ctx, submitted.commit)
 		if err != nil {
 			return result, err
 		}
@@ -96,7 +99,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, err)
 		}
-		result.Revision, result.Deleted = revision.String(), deleted
+		result.Revision, result.Deleted, result.Added = revision.String(), deleted, added
 		s.notifyInfo(submitted.describeCarries()...)
 		// What the server has left to do overlaps the checkout and the release.
 		var background sync.WaitGroup
@@ -121,29 +124,27 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	return result, s.finishRelease(ctx, locks, plan, &result)
 }
 
-// listDeletedPaths returns the files that the base revision has and commit lacks in every letter case.
-func (s *Session) listDeletedPaths(ctx context.Context, commit oid.ID) ([]string, error) {
-	paths := []string{}
+// listDeletesAndCreates compares commit with the base revision, if there is one. It ignores letter case.
+func (s *Session) listDeletesAndCreates(ctx context.Context, commit oid.ID) (deleted, added []string, err error) {
+	deleted, added = []string{}, []string{}
 	if s.base.IsZero() {
-		return paths, nil
+		return deleted, added, nil
 	}
 	differences, err := s.workingCopy.Diff(ctx, s.base, commit)
-	if err != nil {
-		return nil, err
-	}
 	for _, difference := range differences {
-		if !difference.New.IsAbsent() {
+		if !difference.Old.IsAbsent() && !difference.New.IsAbsent() {
 			continue
 		}
-		remaining, err := s.workingCopy.LookUpFile(commit, difference.Old.Path)
-		if err != nil {
-			return nil, err
-		}
-		if remaining.IsAbsent() {
-			paths = append(paths, difference.Old.Path)
+		switch versions, err := s.workingCopy.LookUpVersions(difference.New.Path, s.base, commit); {
+		case err != nil:
+			return nil, nil, err
+		case versions[1].IsAbsent():
+			deleted = append(deleted, difference.New.Path)
+		case versions[0].IsAbsent():
+			added = append(added, difference.New.Path)
 		}
 	}
-	return paths, nil
+	return deleted, added, err
 }
 
 func explainOfflineSubmit(err error) error {
@@ -202,6 +203,10 @@ func (s *Session) landCommit(
 // only as text, and the one command that cures them all.
 func (s *Session) listUnpushableFiles(ctx context.Context, err error) error {
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if isRefusal {
+		// A stock push would also publish the carries that a submit withholds.
+		refusal.Message = strings.ReplaceAll(refusal.Message, explain.OverwriteCommand, "git causal submit --overwrite")
+	}
 	if !isRefusal || !slices.Contains([]api.Code{api.CodeNoLock, api.CodeHeld, api.CodeBehind}, refusal.Code) {
 		return err
 	}

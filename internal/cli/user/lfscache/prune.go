@@ -74,7 +74,25 @@ func (c Cache) listNeededObjects(ctx context.Context) (pointerSet, error) {
 		return nil, err
 	}
 	isNeeded.addFiles(unpushed)
-	return isNeeded, nil
+	replaced, err := c.listReplacedFiles(ctx)
+	isNeeded.addFiles(replaced)
+	return isNeeded, err
+}
+
+// listReplacedFiles returns HEAD's versions of the files with uncommitted changes. A stash or a switch checks them out.
+func (c Cache) listReplacedFiles(ctx context.Context) ([]workcopy.PointerFile, error) {
+	changes, err := c.WorkingCopy.ListChanges(ctx)
+	if err != nil {
+		return nil, err
+	}
+	files := make([]workcopy.File, len(changes))
+	for index, change := range changes {
+		files[index], err = c.WorkingCopy.LookUpFile(c.WorkingCopy.Head, change.Path)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.WorkingCopy.SelectPointerFiles(ctx, files)
 }
 
 // ListLostPaths returns the paths with a version, staged or committed after base, whose LFS object the clone

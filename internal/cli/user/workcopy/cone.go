@@ -39,8 +39,8 @@ func (c *Copy) ReadCone(ctx context.Context) (Cone, error) {
 	return cone, err
 }
 
-// hasDirectory reports whether a checkout fills the files directly in directory.
-func (c Cone) hasDirectory(directory string) bool {
+// HasDirectory reports whether a checkout fills the files directly in directory.
+func (c Cone) HasDirectory(directory string) bool {
 	directory += "/"
 	return slices.ContainsFunc(c, func(listed string) bool {
 		return strings.HasPrefix(directory, listed) || strings.HasPrefix(listed, directory)
@@ -88,7 +88,7 @@ func (w *checkoutWalk) visitEntry(entry File) error {
 	if entry.Mode.IsBlob() {
 		w.files = append(w.files, entry)
 	}
-	if entry.Mode != object.ModeTree || (entry.Path != "" && !w.cone.hasDirectory(entry.Path)) {
+	if entry.Mode != object.ModeTree || (entry.Path != "" && !w.cone.HasDirectory(entry.Path)) {
 		return nil
 	}
 	source := File{Path: entry.Path, ID: w.sourceTrees[entry.Path]}

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
@@ -75,4 +76,38 @@ func (s *Session) listMissingSidecars(parent, revision oid.ID, directory string)
 		}
 	}
 	return missing, err
+}
+
+// addDirectorySidecars adds the created and deleted sidecars of directories, if l has every other change in those
+// directories. It adds all or none, since one end of a move alone would duplicate or lose the directory's GUID.
+// isCreatedOrDeleted has an entry for every changed path.
+func (l localFiles) addDirectorySidecars(isCreatedOrDeleted map[string]bool) {
+	isChangedDirectory := map[string]bool{}
+	for changedPath := range isCreatedOrDeleted {
+		markAncestors(isChangedDirectory, string(filekey.FromPath(changedPath)))
+	}
+	sidecarDirectories, hasOtherChange := map[string]string{}, map[string]bool{}
+	for changedPath, isCandidate := range isCreatedOrDeleted {
+		key := filekey.FromPath(changedPath)
+		if owner, _ := filekey.GetSidecarOwner(key); isCandidate && isChangedDirectory[string(owner)] {
+			sidecarDirectories[changedPath] = string(owner)
+		} else if !l.hasPath(changedPath) {
+			markAncestors(hasOtherChange, string(key))
+		}
+	}
+	for _, directory := range sidecarDirectories {
+		if hasOtherChange[directory] {
+			return
+		}
+	}
+	for sidecarPath := range sidecarDirectories {
+		l.add(sidecarPath)
+	}
+}
+
+// markAncestors adds the directories above filePath, a relative path, to directories.
+func markAncestors(directories map[string]bool, filePath string) {
+	for directory := path.Dir(filePath); directory != "."; directory = path.Dir(directory) {
+		directories[directory] = true
+	}
 }
