@@ -166,7 +166,7 @@ func (e *evaluation) findContentViolation(step *step, chain *fileChain, change f
 		if !parent.hasSameContent(change.result) {
 			continue
 		}
-		if supersedes, err := e.supersedesHead(step.scope, chain, parent); err != nil || supersedes {
+		if supersedes, err := e.supersedesHead(step, chain, parent); err != nil || supersedes {
 			return Violation{}, err
 		}
 		violation = Violation{Cause: CauseDiscards, Link: new(chain.record.Head)}

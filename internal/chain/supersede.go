@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -14,11 +15,15 @@ type origin struct {
 	forkPoints []oid.ID
 }
 
-// supersedesHead reports whether parent brings in content from outside scope
+// supersedesHead reports whether parent brings in content from outside the scope of step
 // that was derived from the head, so that taking it discards nothing.
-func (e *evaluation) supersedesHead(scope Scope, chain *fileChain, parent snapshot) (bool, error) {
+func (e *evaluation) supersedesHead(step *step, chain *fileChain, parent snapshot) (bool, error) {
+	scope := step.scope
 	source, err := e.findOrigin(parent.commit, scope)
 	if err != nil || !source.isExternal {
+		return false, err
+	}
+	if isForked, err := e.forksMovedAsset(step, chain, parent); err != nil || isForked {
 		return false, err
 	}
 	isOnAnyChain := false
@@ -52,6 +57,39 @@ func (e *evaluation) supersedesHead(scope Scope, chain *fileChain, parent snapsh
 		return false, nil
 	}
 	return e.isDerivedFromHead(scope, chain, parent, true)
+}
+
+// forksMovedAsset reports whether parent has a file at a path whose asset was moved away, and lacks the destination
+// that step keeps. All deletes have the same content, so the other scope's chain cannot show that it lacks this move.
+func (e *evaluation) forksMovedAsset(step *step, chain *fileChain, parent snapshot) (bool, error) {
+	if parent.isAbsent() || !chain.record.HasMoves {
+		return false, nil
+	}
+	head := chain.record.Head
+	current, err := e.NewMoveFinder().FindMove(chain.file, head)
+	if err != nil || current.Count == 0 {
+		return false, err
+	}
+	hasAnyPath := func(commit oid.ID, paths []string) (bool, error) {
+		return containsMatch(paths, func(path string) (bool, error) {
+			at, err := e.readSnapshot(commit, filekey.FromPath(path))
+			return !at.isAbsent(), err
+		})
+	}
+	if isKept, err := hasAnyPath(step.commit, current.Paths); err != nil || !isKept {
+		return false, err
+	}
+	if head.Move.IsSource() {
+		move, err := e.readMove(chain, head)
+		if err != nil {
+			return false, err
+		}
+		for _, first := range move.ListDestinations(head.Move.MoveRole) {
+			current.Paths = append(current.Paths, first.Path)
+		}
+	}
+	hasMove, err := hasAnyPath(parent.commit, current.Paths)
+	return !hasMove, err
 }
 
 // takesExternalContent reports whether a merge of parents that are all off-chain
