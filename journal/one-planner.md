@@ -61,6 +61,12 @@ A property test compares the preview with the real push on 2,000 random graphs o
   its source alone forked the asset. The planner now runs the detector on the user's result, and undoes such a move whole.
 - *Mergeable sidecars can be left to Git.* All `.meta` files resemble each other, so Git takes a new one for the rename of a deleted
   one. A replay of a public history stopped at that conflict. Git's result now stands only where a real move has an edited sidecar.
+- *A withheld carry can be repeated from its record.* The submit can pull a move that the carried version undoes, which left the
+  asset at both paths. The carry is now planned again on the new tip.
+- *Dropping a carry changes only its files.* A merge above it is repeated, and can then decide other files differently. If that
+  conflicts, the merge keeps its committed results for those.
+- *Another scope continues a delete if its chain has one.* Its own move and revert passed for this scope's move, and the merge kept
+  both paths. It must now also have the destination.
 - *A squash always has something to commit.* Resolving its only text conflict can leave just the trailers.
 
 ## Model test
