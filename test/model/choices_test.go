@@ -34,7 +34,7 @@ func (t transition) isReplay() bool {
 
 // recordUserChange records what a user has changed in the working tree, which was oldFiles, without a command.
 func (o *oracle) recordUserChange(actor *workingCopy, oldFiles snapshot) {
-	o.consents.clone = actor.commonDirectory
+	o.consents.setActor(actor)
 	files := actor.state.files
 	changed := oldFiles.listChangedPaths(files)
 	changedAssets := set{}
@@ -79,7 +79,8 @@ func (o *oracle) listNamedAssets(text string) set {
 
 func (o *oracle) recordChoices(change transition) {
 	command, label, state := change.advice.command, change.advice.label, change.actor.state
-	o.consents.clone, o.chosenAssets = change.actor.commonDirectory, set{}
+	o.consents.setActor(change.actor)
+	o.chosenAssets = set{}
 	switch {
 	case overwritePattern.MatchString(command) && restorePattern.MatchString(command):
 		o.recordChosenVersions(change, o.world.listTipSnapshots(o.world.tips))

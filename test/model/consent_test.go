@@ -30,6 +30,8 @@ type consent struct {
 	edits set
 	// clone is the common Git directory of the user's working copy. It is empty once the change is published.
 	clone string
+	// branch is the local branch that has the change.
+	branch string
 	// isWithdrawn reports that the change was cancelled or rescued before it was published.
 	isWithdrawn bool
 	// usedEdits has the edits that each branch has lost or regained under this consent.
@@ -39,12 +41,18 @@ type consent struct {
 // consentLog has the consents of a run, oldest first.
 type consentLog struct {
 	entries []*consent
-	// clone is that of the current command.
-	clone string
+	// clone and branch are those of the current command.
+	clone, branch string
+}
+
+func (l *consentLog) setActor(actor *workingCopy) {
+	l.clone, l.branch = actor.commonDirectory, actor.state.branch
 }
 
 func (l *consentLog) add(kind consentKind, asset string, edits set) *consent {
-	added := &consent{kind: kind, asset: asset, edits: edits, clone: l.clone, usedEdits: map[string]set{}}
+	added := &consent{
+		kind: kind, asset: asset, edits: edits, clone: l.clone, branch: l.branch, usedEdits: map[string]set{},
+	}
 	if len(edits) > 0 {
 		l.entries = append(l.entries, added)
 	}
@@ -123,10 +131,11 @@ func (l *consentLog) renew(asset string, edits set) {
 	}
 }
 
-// withdraw cancels the current clone's unpublished consents to a loss of edits that are back in its working tree.
+// withdraw cancels the current branch's unpublished consents to a loss of edits that are back in its working tree.
 func (l *consentLog) withdraw(regained set) {
 	for _, entry := range l.entries {
-		if entry.clone == l.clone && slices.Contains(lossKinds, entry.kind) && len(entry.edits.subtract(regained)) == 0 {
+		isOnBranch := entry.clone == l.clone && entry.branch == l.branch
+		if isOnBranch && slices.Contains(lossKinds, entry.kind) && len(entry.edits.subtract(regained)) == 0 {
 			entry.isWithdrawn = true
 		}
 	}

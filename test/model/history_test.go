@@ -172,7 +172,7 @@ func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[strin
 		before, after = after, before
 	}
 	oldHead, oldFiles := actor.state.head, actor.state.files
-	w.oracle.consents.clone = actor.commonDirectory
+	w.oracle.consents.setActor(actor)
 	consents := w.oracle.consents.addChange(before, after)
 	isApplied := w.integrate(actor, "git "+verb+" --no-edit '"+arguments["commit"]+"'") && actor.state.head != oldHead
 	// Advice may have finished the command, or put its files back from a rescue branch.

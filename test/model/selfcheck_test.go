@@ -65,6 +65,11 @@ func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
 		deleteV1(o)
 		o.consents.withdraw(set{"0": true, "1": true})
 	}
+	rescueOtherBranch := func(o *oracle) {
+		deleteV1(o)
+		o.consents.branch = "props"
+		o.consents.withdraw(set{"0": true, "1": true})
+	}
 	copyToG := func(o *oracle) { o.copies.addCopy(parseSnapshot("g=0"), "g", 1) }
 	for _, test := range []struct {
 		name         string
@@ -80,6 +85,7 @@ func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
 		{"a delete of an older version", deleteV1, []string{"f=0,1,2", ""}, ruleVanished},
 		{"another clone's unpushed delete", deleteElsewhere, []string{"f=0,1", ""}, ruleVanished},
 		{"a rescued delete", rescueDelete, []string{"f=0,1", ""}, ruleVanished},
+		{"a delete and a rescue of another branch", rescueOtherBranch, []string{"f=0,1", ""}, rule{}},
 		{"a stale move beside a delete", deleteV1, []string{"f=0,1", "g=0,2"}, ruleEditLost},
 		{"a stale move after a delete", deleteV1, []string{"f=0,1", "", "g=0,2"}, ruleUndoLost},
 		{"a revert", revertV1, []string{"f=0,1", "f=0"}, rule{}},
