@@ -103,6 +103,18 @@ func (o *oracle) recordChoices(change transition) {
 	}
 	if state.operation == "" {
 		o.recordStockChanges(change)
+		return
+	}
+	for _, path := range change.actor.listConflicts() {
+		o.recordRecreatedCode(path, state.files[path])
+	}
+}
+
+// recordRecreatedCode records that stock Git, or the resolution of a conflict, puts back a mergeable file
+// that a user has deleted. That version need not have the deleted edits, and no chain orders the two.
+func (o *oracle) recordRecreatedCode(path string, file version) {
+	if !isBinaryPath(path) && path != scenePath && len(o.consents.listValid(file.asset, consentDelete)) > 0 {
+		o.consents.add(consentRecreate, file.asset, file.edits)
 	}
 }
 

@@ -17,6 +17,9 @@ type copyLog struct {
 	names map[occurrence]string
 	// copiedAssets are the assets that have a copy.
 	copiedAssets set
+	// destinationNames are the copies that equal their original on a branch that has moved it.
+	// A merge of that move makes the two one file again.
+	destinationNames set
 }
 
 // getName returns "" for an original.
@@ -102,6 +105,9 @@ func hasEvidence(parent, child snapshot, source, destination string) bool {
 // Without evidence of where the file came from, it is a copy, and its source is deleted.
 func (o *oracle) recordFile(actor *workingCopy, parent *commit, child snapshot, path string) {
 	file := child[path]
+	if parent.files[path].digest == "" {
+		o.recordRecreatedCode(path, file)
+	}
 	if !isBinaryPath(file.asset) || file.digest == parent.files[path].digest {
 		return
 	}
@@ -120,7 +126,12 @@ func (o *oracle) recordFile(actor *workingCopy, parent *commit, child snapshot, 
 		return slices.ContainsFunc(files.listPaths(file.asset), func(other string) bool { return other != path })
 	})
 	if isElsewhere || source != "" {
+		isDestination := slices.ContainsFunc(o.world.listTipSnapshots(o.world.tips), func(files snapshot) bool {
+			return files[path].digest == file.digest && o.copies.getName(files, path) == ""
+		})
+		isDestination = isDestination || o.copies.destinationNames[o.copies.getName(child, path)]
 		o.copies.addCopy(child, path, o.world.getStepID())
+		o.copies.destinationNames[o.copies.getName(child, path)] = isDestination
 	}
 	if o.copies.copiedAssets[file.asset] || len(o.consents.listValid(file.asset, lossKinds...)) > 0 {
 		o.consents.add(consentRecreate, file.asset, file.edits)

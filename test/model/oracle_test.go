@@ -48,7 +48,7 @@ type oracle struct {
 
 func newOracle(w *world) *oracle {
 	created := &oracle{
-		world: w, assetsByPath: map[string]set{}, copies: copyLog{map[occurrence]string{}, set{}},
+		world: w, assetsByPath: map[string]set{}, copies: copyLog{map[occurrence]string{}, set{}, set{}},
 		knownCommits: set{}, publishedCommits: set{}, abandonedEdits: set{}, voidLinks: map[linkKey]bool{},
 		removedEdits: map[string]set{}, corruptDigests: set{},
 	}
@@ -175,6 +175,10 @@ func (o *oracle) checkContains(branch string, files snapshot, source *commit, us
 					branch, asset, paths, uncovered.listSorted(), source, sourcePath)
 			}
 			o.consents.use(asset, lost, "", kinds...)
+			// A move without evidence publishes a delete, although the copy has every edit.
+			if o.copies.groupPaths(files, asset)[o.copies.getName(source.files, sourcePath)] == nil {
+				o.consents.use(asset, source.files[sourcePath].edits, "", consentDelete)
+			}
 		}
 		o.consents.use(asset, source.files.groupEdits()[asset].subtract(files.listEdits()), usingBranch, kinds...)
 		o.checkCopyCount(branch, files, source, asset)
@@ -206,8 +210,14 @@ func (o *oracle) findSmallestLoss(file version, files snapshot, kinds []consentK
 
 // checkCopyCount finds the loss of a copy whose edits another file of asset also has.
 func (o *oracle) checkCopyCount(branch string, files snapshot, source *commit, asset string) {
-	paths := files.listPaths(asset)
-	missingCount := len(o.copies.groupPaths(source.files, asset)) - max(len(paths), 1)
+	paths, groups := files.listPaths(asset), o.copies.groupPaths(source.files, asset)
+	missingCount := len(groups) - max(len(paths), 1)
+	for name, copyPaths := range groups {
+		if o.copies.destinationNames[name] && groups[""] != nil && slices.Contains(paths, copyPaths[0]) {
+			missingCount--
+			break
+		}
+	}
 	if missingCount <= 0 {
 		return
 	}
