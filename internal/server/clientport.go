@@ -137,7 +137,8 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 	if needsQuorum {
 		ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 		defer cancel()
-		if r.node.ReadBarrier(ctx) != nil {
+		// The first voter of a new or restored cluster passes the barrier alone, but takes no write until others join.
+		if r.node.ReadBarrier(ctx) != nil || !r.node.GetStatus().HasQuorum {
 			return "this replica cannot reach a majority"
 		}
 	}

@@ -92,6 +92,7 @@ func TestRecoverEndsTheWaitOfACopiedLogAndLosesNothing(t *testing.T) {
 	status, err := cluster.NewClient("admin", "a", "").GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, status.WaitReason, "voter c has lost its log")
+	require.Contains(t, newAdminShell(t, cluster, "a").Run("causald", "member", "list"), "voter c has lost its log")
 
 	a.KillAndWaitForGit()
 	shell.RunExpectingFailure("replica b has a later log", "causald", getRecoverArguments(cluster, "a")...)
@@ -107,6 +108,30 @@ func TestRecoverEndsTheWaitOfACopiedLogAndLosesNothing(t *testing.T) {
 	changes, _, err = w.NewClient("bob", "a").GetChanges(t.Context(), client.FeedQuery{Cursor: changes.Cursor})
 	require.NoError(t, err)
 	require.True(t, changes.Reset, "a cursor from before the recovery is believed")
+}
+
+func TestRecoveredVoterIsNotReadyUntilAnEmptyReplicaJoins(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	a, b := cluster.GetReplica("a"), cluster.GetReplica("b")
+	require.NoError(t, a.Stop())
+	for _, name := range []string{"b", "c"} {
+		require.NoError(t, cluster.GetReplica(name).Wipe())
+	}
+	startReplicas(t, cluster, "b")
+	waitForStatus(t, b.URL+"/healthz", http.StatusOK)
+
+	testcluster.RequireContainsAll(t, runRecover(t, cluster, "a"),
+		"Replica b is running, and either has no log", "Replica c did not answer")
+
+	b.Kill()
+	startReplicas(t, cluster, "a")
+	waitForStatus(t, a.URL+"/readyz", http.StatusOK)
+	_, body := sendGet(t, a.URL+"/readyz?quorum", "", "")
+	require.Contains(t, body, "cannot reach a majority")
+	startReplicas(t, cluster, "b")
+	waitForStatus(t, a.URL+"/readyz?quorum", http.StatusOK)
+	newAdminShell(t, cluster, "a").Run("causald", "repo", "create", "recovered")
 }
 
 func TestOldMajorityStopsWhenItReturnsToARecoveredCluster(t *testing.T) {

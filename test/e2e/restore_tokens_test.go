@@ -30,7 +30,8 @@ func TestRestoreSuspendsTokensUntilAnAdminResumesTheirUsers(t *testing.T) {
 		clone.RunExpectingFailure("suspended all tokens", "git", "fetch")
 		clone.RunExpectingFailure("suspended all tokens", "git", "lfs", "lock", mapPath)
 	}
-	admin.RunExpectingFailure("suspended all tokens", "causald", "user", "resume", "admin")
+	refusal := admin.RunExpectingFailure("suspended all tokens", "causald", "user", "resume", "admin")
+	require.Contains(t, refusal, "causald user bootstrap admin")
 
 	token := admin.Run("causald", "user", "bootstrap", "admin", "--config", cluster.GetReplica("a").ConfigPath)
 	admin.Environment = append(admin.Environment, "CAUSAL_TOKEN="+strings.TrimSpace(token))
@@ -40,5 +41,5 @@ func TestRestoreSuspendsTokensUntilAnAdminResumesTheirUsers(t *testing.T) {
 
 	alice.RunGit("lfs", "lock", mapPath)
 	bob.RunExpectingFailure("Authentication failed", "git", "fetch")
-	carol.RunExpectingFailure("suspended all tokens", "git", "fetch")
+	require.NotContains(t, carol.RunExpectingFailure("suspended all tokens", "git", "fetch"), "bootstrap")
 }

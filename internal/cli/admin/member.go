@@ -87,6 +87,13 @@ func listMembers(command *cobra.Command, server *client.Client, _ []string) erro
 	if err != nil {
 		return err
 	}
+	status, err := server.GetStatus(command.Context())
+	if err != nil {
+		return err
+	}
+	if status.WaitReason != "" {
+		command.PrintErrf("The cluster waits: %s.\n", status.WaitReason)
+	}
 	var rows [][]string
 	for _, member := range members {
 		roundTrip := time.Duration(member.RoundTripSeconds * float64(time.Second)).Round(100 * time.Microsecond)

@@ -71,6 +71,9 @@ func printLogs(output io.Writer, name string, report recovery.Report) {
 	fmt.Fprintf(output, "Replica %s has %s.\n", name, own)
 	for _, peer := range report.Peers {
 		switch {
+		case peer.IsRefused():
+			fmt.Fprintf(output, "Replica %s is running, and either has no log or no longer lists %s as a member.\n",
+				peer.Name, name)
 		case peer.Err != nil:
 			fmt.Fprintf(output, "Replica %s did not answer: %v\n", peer.Name, peer.Err)
 		case peer.LastIndex == 0:

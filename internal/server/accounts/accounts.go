@@ -58,10 +58,10 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 	hash := hashSecret(secret)
 
 	var token state.Token
-	var isKnown bool
+	var isKnown, isAdmin bool
 	findToken := func(view *state.View) error {
 		user, _ := state.UserKey(userName).Get(view)
-		isKnown = false
+		isKnown, isAdmin = false, user.IsAdmin
 		for index := range user.Tokens {
 			if subtle.ConstantTimeCompare(user.Tokens[index].Hash[:], hash[:]) == 1 {
 				token, isKnown = user.Tokens[index], true
@@ -81,10 +81,14 @@ func (s *Service) Authenticate(ctx context.Context, userName, password string) (
 		return state.Caller{}, "", api.Refusef(api.CodeUnauthenticated,
 			"The token of %s expired at %s. Ask an admin for a new one.", userName, token.ExpiresAt.UTC().Format(time.RFC3339))
 	case token.IsSuspended:
+		advice := "An admin makes it work again with:  causald user resume " + userName
+		if isAdmin {
+			advice = "Get a new admin token on a replica's machine:  causald user bootstrap " + userName +
+				" --config FILE\nWith that token, make this one work again:  causald user resume " + userName
+		}
 		// A 401 would make Git erase the token.
 		return state.Caller{}, "", api.Refusef(api.CodeForbidden,
-			"The server was restored to an earlier state, which suspended all tokens. Keep yours.\n"+
-				"An admin makes it work again with:  causald user resume %s", userName)
+			"The server was restored to an earlier state, which suspended all tokens. Keep yours.\n%s", advice)
 	}
 	return state.Caller{Name: userName, TokenID: token.ID}, baseRevision, nil
 }

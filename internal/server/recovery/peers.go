@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,12 @@ type PeerReport struct {
 	consensus.Member
 	LogStatus
 	Err error
+}
+
+// IsRefused reports a running member whose member table, which may be empty, does not list this replica.
+func (r PeerReport) IsRefused() bool {
+	reply, isReply := errors.AsType[*peer.RemoteError](r.Err)
+	return isReply && reply.StatusCode == http.StatusForbidden
 }
 
 // ServeLogStatus lets Run on another member compare that member's log with this replica's.
