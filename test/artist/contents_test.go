@@ -110,7 +110,7 @@ func TestPlaceholderIsNotLockedOrSubmittedAsTheAsset(t *testing.T) {
 	alice.edit(harbor, "asset")
 	alice.runCausal("lock", harbor, docks, crate)
 	alice.RunGit("rm", harbor, docks, crate)
-	alice.runCausal("prune")
+	alice.Run("rm", "-r", ".git/lfs/objects")
 	alice.disconnect()
 	alice.RunGit("reset", "--hard")
 	alice.reconnect()
