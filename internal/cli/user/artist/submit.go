@@ -97,7 +97,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		}
 		revision, err := s.landCommit(ctx, branch, submitted.buildPushRequest(plan.listPushOptions(options.Overwrite)))
 		if err != nil {
-			return result, s.listUnpushableFiles(ctx, err)
+			return result, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
 		}
 		result.Revision, result.Deleted, result.Added = revision.String(), deleted, added
 		s.notifyInfo(submitted.describeCarries()...)
@@ -157,14 +157,15 @@ func explainOfflineSubmit(err error) error {
 
 // landCommit pushes request.Commit and returns the revision that it became. The server rebuilds
 // it over unrelated work. If the same text file changed there too, or an earlier
-// attempt has already landed, landCommit rebuilds it here.
+// attempt has already landed, landCommit rebuilds it here. It does so too if only the server's
+// result is refused, since the server combines trees without their chains.
 func (s *Session) landCommit(
 	ctx context.Context, branch api.Branch, request workcopy.PushRequest,
 ) (_ oid.ID, err error) {
 	// Only a decision of the server settles an earlier attempt's unknown outcome.
 	var unknownOutcome error
 	defer func() {
-		if err != nil && (api.GetCode(err) == "" || client.IsRetryable(err)) {
+		if err != nil && !isObstructed(err) && (api.GetCode(err) == "" || client.IsRetryable(err)) {
 			err = cmp.Or(unknownOutcome, err)
 		}
 	}()
@@ -175,7 +176,8 @@ func (s *Session) landCommit(
 		if api.GetCode(failure) == api.CodeOutcomeUnknown {
 			unknownOutcome = failure
 		}
-		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !isOffline(failure)) {
+		mayBeMisbuilt := attempt == 1 && isRefusedEdit(failure) && branch.Tip != formatID(s.base)
+		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !isOffline(failure) && !mayBeMisbuilt) {
 			return revision, failure
 		}
 		current, _, err := s.server.GetBranch(ctx, branch.Name)
@@ -188,8 +190,10 @@ func (s *Session) landCommit(
 			rebuilt, err = s.integrate(ctx, current.Scope, commit, tip)
 		}
 		switch {
+		case mayBeMisbuilt && !isMergeConflict(err) && (err != nil || !s.isAcceptable(ctx, current.Scope, tip, rebuilt)):
+			return oid.Zero, failure
 		case err != nil:
-			return oid.Zero, s.explainConflict(ctx, err)
+			return oid.Zero, err
 		case rebuilt == tip:
 			return tip, nil
 		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL:
@@ -199,19 +203,43 @@ func (s *Session) landCommit(
 	}
 }
 
+// isMergeConflict reports a conflict that a merge resolves, as opposed to one with an edit that cannot land.
+func isMergeConflict(err error) bool {
+	conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
+	return isConflict && len(conflict.StalePaths) == 0
+}
+
+func isRefusedEdit(err error) bool {
+	return slices.Contains([]api.Code{api.CodeNoLock, api.CodeHeld, api.CodeBehind}, api.GetCode(err))
+}
+
+// isAcceptable reports whether the preview of a push from oldTip to newTip refuses no file.
+func (s *Session) isAcceptable(ctx context.Context, scope string, oldTip, newTip oid.ID) bool {
+	preview, err := s.previewPush(ctx, scope, oldTip, newTip)
+	return err == nil && len(preview.Refusals) == 0
+}
+
+// assessSubmission is assessChanges without the unedited carried files that submitted omits.
+func (s *Session) assessSubmission(ctx context.Context, submitted submission) ([]FileReport, error) {
+	reports, err := s.assessChanges(ctx)
+	return slices.DeleteFunc(reports, func(report FileReport) bool {
+		return report.Change != ChangeUncommitted && submitted.isOmitted(filekey.FromPath(report.Path))
+	}), err
+}
+
 // listUnpushableFiles adds the files to a refusal of the server, which Git relays
 // only as text, and the one command that cures them all.
-func (s *Session) listUnpushableFiles(ctx context.Context, err error) error {
+func (s *Session) listUnpushableFiles(ctx context.Context, submitted submission, err error) error {
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
 	if isRefusal {
 		// A stock push would also publish the carries that a submit withholds.
 		refusal.Message = strings.ReplaceAll(refusal.Message, explain.OverwriteCommand, "git causal submit --overwrite")
 	}
-	if !isRefusal || !slices.Contains([]api.Code{api.CodeNoLock, api.CodeHeld, api.CodeBehind}, refusal.Code) {
+	if !isRefusal || !isRefusedEdit(err) {
 		return err
 	}
 	// The server's text is complete without these facts.
-	reports, _ := s.assessChanges(ctx)
+	reports, _ := s.assessSubmission(ctx, submitted)
 	isUnpushed, _ := s.findUnpushedFiles(ctx, s.workingCopy.Branch)
 	var paths []string
 	hasUnpushableEdit := false
@@ -237,11 +265,11 @@ func (s *Session) listUnpushableFiles(ctx context.Context, err error) error {
 
 // explainConflict tells conflicts in unmergeable files, which need a rescue,
 // from those in text files.
-func (s *Session) explainConflict(ctx context.Context, err error) error {
+func (s *Session) explainConflict(ctx context.Context, submitted submission, err error) error {
 	if !isObstructed(err) {
 		return err
 	}
-	reports, assessError := s.assessChanges(ctx)
+	reports, assessError := s.assessSubmission(ctx, submitted)
 	return cmp.Or(assessError, refuseUnpushableEdits(reports, "Nothing was pushed."), explainObstruction(err))
 }
 
