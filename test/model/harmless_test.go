@@ -67,6 +67,9 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 	if match := landingPattern.FindStringSubmatch(command); match != nil {
 		return expectation{reason: c.explainMerge(match[2]), isLanding: true}
 	}
+	if c.needsAdmin() {
+		return expectation{}
+	}
 	if reason := c.explainLanding(); reason != "" {
 		return expectation{reason: reason}
 	}
@@ -123,6 +126,12 @@ func (c harmlessChecker) isUnmergeable(path string) bool {
 
 // isUndecided reports a path whose attributes have changed, which this file does not model.
 func (c harmlessChecker) isUndecided(path string) bool { return path == scenePath && c.isSceneToggled }
+
+// needsAdmin reports another user's local change of the attributes on the trunk. Snapshots omit that file.
+func (c harmlessChecker) needsAdmin() bool {
+	return c.isSceneToggled && c.isSceneLockable && c.actor.name != adminName && c.actor.state.branch == trunkBranch &&
+		c.actor.run("git diff --quiet "+c.base.id+" -- "+attributesPath).exitCode != 0
+}
 
 func hasVoidLink(links []link) bool {
 	return slices.ContainsFunc(links, func(candidate link) bool { return candidate.isVoid })
