@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -239,4 +240,48 @@ func TestRestoreFindsTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing.T) 
 	alice.runCausal("submit", "-m", "Restore the lamp")
 	studio.expectChangedPaths(mainTip, third)
 	studio.expectPushed("main", third, "lamp v0")
+}
+
+func TestRestoreFollowsAnAssetThatWasDeletedAndPutBack(t *testing.T) {
+	meta := formatMeta(lampGUID, "")
+	for name, test := range map[string]struct{ meta, recreatedContent, expectedPath string }{
+		"earlier version": {"", "docks v0", pier},
+		"same GUID":       {meta, "docks v2", pier},
+		"no evidence":     {"", "other asset", docks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			studio := newStudio(t)
+			alice := studio.join("alice", "a")
+			submitAssets := func(assets map[string]string) string {
+				files := maps.Clone(assets)
+				for path, content := range assets {
+					if test.meta != "" && content != "" {
+						files[path+".meta"] = test.meta
+					} else if test.meta != "" {
+						files[path+".meta"] = ""
+					}
+				}
+				alice.runCausal("lock", docks)
+				return alice.submitFiles(files)
+			}
+			revision := submitAssets(map[string]string{docks: "docks v1"})
+			submitAssets(map[string]string{docks: ""})
+			submitAssets(map[string]string{docks: test.recreatedContent})
+			submitAssets(map[string]string{docks: "", pier: test.recreatedContent})
+
+			alice.runCausal("restore", "--overwrite", revision, docks)
+
+			alice.expectFile(test.expectedPath, "docks v1")
+		})
+	}
+}
+
+func TestRestoreAsksBeforeItReplacesTheHeadAtTheEndOfAnUnpushedMove(t *testing.T) {
+	studio := newStudio(t)
+	mainTip := studio.join("alice", "a").edit(crate, "crate v1")
+	bob := studio.join("bob", "b")
+	bob.RunGit("mv", "--force", docks, crate)
+	bob.RunGit("commit", "-m", "Move the docks over the crate")
+
+	require.Contains(t, bob.expectRefusal(exitRefused, "restore", mainTip, docks), mainTip+" by alice")
 }

@@ -32,6 +32,8 @@ type assetTrace struct {
 	hasUnknownBase bool
 	// isAncestor has the contents from version back to the origin.
 	isAncestor map[oid.ID]bool
+	// isOwnContent has the contents that chains record for the asset, up to the link that the trace has reached.
+	isOwnContent map[string]bool
 	// fallbackSidecars are those of an earlier version, if a conflict has saved this one without any.
 	fallbackSidecars []workcopy.File
 
@@ -61,7 +63,7 @@ type assetTracer struct {
 
 // traceAsset accepts the path that the asset has at the revision, or had before, or has now.
 func (t assetTracer) traceAsset(ctx context.Context, filePath string) (assetTrace, error) {
-	trace := assetTrace{isAncestor: map[oid.ID]bool{}}
+	trace := assetTrace{isAncestor: map[oid.ID]bool{}, isOwnContent: map[string]bool{}}
 	var err error
 	trace.version, err = t.findVersion(ctx, filePath)
 	if err != nil {
@@ -248,11 +250,7 @@ func (t assetTracer) findFallbackSidecars(ctx context.Context, trace *assetTrace
 			source = link
 		}
 	}
-	revisions, err := t.session.fetchRevisions(ctx, []api.Link{source})
-	if err != nil {
-		return err
-	}
-	trace.fallbackSidecars, err = t.session.workingCopy.ListSidecars(revisions[source.Revision], source.Path)
+	trace.fallbackSidecars, err = t.fetchSidecars(ctx, source)
 	return err
 }
 
@@ -276,11 +274,17 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace, namedPa
 		if err != nil || start < 0 {
 			return err
 		}
+		if len(trace.isOwnContent) == 0 && !origin.IsAbsent() {
+			trace.addOriginContents(formatID(origin.ID), links)
+		}
 		links = links[start:]
 		if filekey.FromPath(trace.path) == filekey.FromPath(namedPath) {
 			clearAmbiguousMoves(links)
 		}
-		departure := findDeparture(links, isAtArrival, formatID(origin.ID))
+		departure, err := t.findDeparture(ctx, trace, links, isAtArrival)
+		if err != nil {
+			return err
+		}
 		for _, link := range links[:departure] {
 			if link.Content != content {
 				trace.replaced, content = append(trace.replaced, link), link.Content
@@ -326,23 +330,68 @@ func clearAmbiguousMoves(links []api.Link) {
 	}
 }
 
-// findDeparture returns the index of the link at which an asset leaves its path for another, or len(links). The asset
-// had originContent, which may be "". It is at the path before links, or arrives with the first if isAtArrival is set.
-func findDeparture(links []api.Link, isAtArrival bool, originContent string) int {
-	isPresent, isOwnContent := originContent != "", map[string]bool{originContent: true}
-	for index, link := range links {
-		switch {
-		case index == 0 && isAtArrival:
-		case isPresent && link.Move != nil && len(link.Move.To) > 0:
-			return index
-		case link.Content == "" || (link.Move != nil && len(link.Move.From) > 0):
-			isPresent = false // Later moves are those of another asset, unless a version of this one returns.
+// addOriginContents records originContent, and the contents of links back to the asset's arrival at originPath.
+func (a *assetTrace) addOriginContents(originContent string, links []api.Link) {
+	a.isOwnContent[originContent] = true
+	for _, link := range slices.Backward(links) {
+		if link.Index > a.originIndex {
+			continue
 		}
-		if link.Content != "" && (isPresent || isOwnContent[link.Content]) {
-			isPresent, isOwnContent[link.Content] = true, true
+		if link.Content != "" && (link.Move == nil || len(link.Move.From) > 0) {
+			a.isOwnContent[link.Content] = true
+		}
+		if link.Content == "" || link.Move != nil {
+			return
 		}
 	}
-	return len(links)
+}
+
+// findDeparture returns the index of the link at which the asset of trace leaves its path for another, or len(links).
+// The asset is at the path before links, or arrives with the first if isAtArrival is set, unless no chain has it.
+func (t assetTracer) findDeparture(
+	ctx context.Context, trace *assetTrace, links []api.Link, isAtArrival bool,
+) (_ int, err error) {
+	isPresent := len(trace.isOwnContent) > 0
+	for index, link := range links {
+		isFirstArrival := index == 0 && isAtArrival
+		isDeparture := !isFirstArrival && link.Move != nil && len(link.Move.To) > 0
+		if isDeparture && !isPresent && index > 0 {
+			isPresent, err = t.hasSameGUID(ctx, trace, links[index-1])
+		}
+		if err != nil || (isDeparture && isPresent) {
+			return index, err
+		}
+		if !isFirstArrival && (link.Content == "" || (link.Move != nil && len(link.Move.From) > 0)) {
+			isPresent = false // Later moves are those of another asset, unless a version or the GUID of this one returns.
+		}
+		if link.Content != "" && (isPresent || trace.isOwnContent[link.Content]) {
+			isPresent, trace.isOwnContent[link.Content] = true, true
+		}
+	}
+	return len(links), nil
+}
+
+// hasSameGUID reports whether the file of link has a GUID, which the version of trace has too.
+func (t assetTracer) hasSameGUID(ctx context.Context, trace *assetTrace, link api.Link) (bool, error) {
+	workingCopy := t.session.workingCopy
+	readGUID := func(sidecars []workcopy.File) string {
+		return cmp.Or(mapSlice(sidecars, func(file workcopy.File) string { return workingCopy.ReadGUID(ctx, file) })...)
+	}
+	sidecars, err := workingCopy.ListSidecars(t.revision, trace.version.Path)
+	guid := readGUID(slices.Concat(sidecars, trace.fallbackSidecars))
+	if err != nil || guid == "" {
+		return false, err
+	}
+	sidecars, err = t.fetchSidecars(ctx, link)
+	return readGUID(sidecars) == guid, err
+}
+
+func (t assetTracer) fetchSidecars(ctx context.Context, link api.Link) ([]workcopy.File, error) {
+	revisions, err := t.session.fetchRevisions(ctx, []api.Link{link})
+	if err != nil {
+		return nil, err
+	}
+	return t.session.workingCopy.ListSidecars(revisions[link.Revision], link.Path)
 }
 
 // followLocalChanges takes account of unpushed commits and of moves from before the chains began.
