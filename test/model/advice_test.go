@@ -171,7 +171,7 @@ func (p *pursuit) runAttempt(actor *workingCopy, goal advice) result {
 	}
 	p.commandCount++
 	finished := p.runAdvice(actor, goal)
-	isProduct := getProductVerb(goal.command) != "" && !strings.Contains(goal.command, "&&")
+	isProduct := getProductVerb(finished.failedCommand) != ""
 	if finished.exitCode < 0 || (isProduct && finished.exitCode == 1) {
 		p.report(ruleCrash, "exit code %d", finished.exitCode)
 	}
@@ -182,7 +182,7 @@ func (p *pursuit) runAttempt(actor *workingCopy, goal advice) result {
 	// Stock Git may conflict. The user cancels at a binary conflict, and turns to the other advice.
 	if updatePattern.MatchString(goal.command) && !p.continueOperation(actor) && actor.state.operation != "" {
 		p.abortOperation(actor)
-		finished.output = ""
+		finished.output, finished.failedCommand = "", ""
 	}
 	return finished
 }
@@ -263,7 +263,7 @@ func (p *pursuit) isGoalReplaced(actor *workingCopy, goal, chosen advice) bool {
 // checkFinalRefusal checks a failure without advice. Stock Git's own messages need
 // none, nor does a lock that the file does not need.
 func (p *pursuit) checkFinalRefusal(goal advice, finished result) {
-	isProduct := isEssential(goal.command) && !strings.Contains(goal.command, "&&")
+	isProduct := isEssential(finished.failedCommand)
 	isNeedless := strings.Contains(finished.output, "needs no lock")
 	if (isProduct || strings.Contains(finished.output, "[remote rejected]")) && !isNeedless {
 		p.report(ruleNoAdvice, "exit code %d", finished.exitCode)

@@ -61,14 +61,20 @@ func (o *oracle) recordWorkingTree(actor *workingCopy, assets set) {
 	}
 }
 
-// listNamedAssets returns the assets that were ever at a path that text names, and those that shared a path with them.
+// listNamedAssets returns the assets that were ever at a path that text names.
 func (o *oracle) listNamedAssets(text string) set {
-	named, assets := set{}, set{}
+	named := set{}
 	for path, candidates := range o.assetsByPath {
 		if strings.Contains(text, path) {
 			named.add(candidates)
 		}
 	}
+	return named
+}
+
+// listRelatedAssets returns the named assets of text, and those that shared a path with them.
+func (o *oracle) listRelatedAssets(text string) set {
+	named, assets := o.listNamedAssets(text), set{}
 	for _, candidates := range o.assetsByPath {
 		if len(candidates.intersect(named)) > 0 {
 			assets.add(candidates)
@@ -93,8 +99,9 @@ func (o *oracle) recordChoices(change transition) {
 	case strings.Contains(command, "causal rescue"):
 		o.consents.withdraw(state.files.listEdits().subtract(change.oldState.files.listEdits()))
 	}
+	o.recordRestoredCopies(change)
 	if strings.Contains(label, "keep both") {
-		for asset := range o.listNamedAssets(change.advice.refusal + command) {
+		for asset := range o.listRelatedAssets(change.advice.refusal + command) {
 			o.copies.addDuplicates(state.files, change.oldState.files, asset, o.world.getStepID())
 		}
 	}
@@ -135,7 +142,7 @@ func (o *oracle) recordChosenVersions(change transition, rejected []snapshot) {
 		return
 	}
 	kept := state.files.groupEdits()
-	for _, asset := range o.listNamedAssets(change.advice.command).listSorted() {
+	for _, asset := range o.listRelatedAssets(change.advice.command).listSorted() {
 		offered := set{}
 		for _, files := range rejected {
 			offered.add(files.groupEdits()[asset])
@@ -145,22 +152,6 @@ func (o *oracle) recordChosenVersions(change transition, rejected []snapshot) {
 		if o.copies.copiedAssets[asset] {
 			o.consents.add(consentDelete, asset, offered)
 		}
-	}
-}
-
-// recordRestoredVersions lets the named assets regain edits. A restored version may be a user's revert or delete.
-func (o *oracle) recordRestoredVersions(change transition) {
-	oldEdits, newEdits := change.oldState.files.groupEdits(), change.actor.state.files.groupEdits()
-	changed := change.oldState.files.listChangedPaths(change.actor.state.files)
-	if len(changed) == 0 && change.result.exitCode != 0 {
-		return
-	}
-	for _, asset := range o.listNamedAssets(change.advice.command).listSorted() {
-		o.consents.add(consentRecreate, asset, newEdits[asset])
-	}
-	// A new file with a deleted one's name counts as its move, so restoring the first repeats the delete.
-	for _, asset := range change.oldState.files.listAssets() {
-		o.consents.renew(asset, oldEdits[asset].subtract(newEdits[asset]))
 	}
 }
 
@@ -222,7 +213,7 @@ func (o *oracle) recordReplay(actor *workingCopy, parent *commit, child snapshot
 		o.recordFile(actor, parent, child, path)
 	}
 	for _, asset := range parent.files.listAssets() {
-		o.consents.renew(asset, oldEdits[asset].subtract(newEdits[asset]))
+		o.consents.renew(o.consents.listValid(asset, lossKinds...), asset, oldEdits[asset].subtract(newEdits[asset]))
 	}
 	for _, asset := range child.listAssets() {
 		gained := newEdits[asset].subtract(oldEdits[asset])

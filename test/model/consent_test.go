@@ -118,11 +118,11 @@ func (l *consentLog) use(asset string, edits set, branch string, kinds ...consen
 	}
 }
 
-// renew repeats the earlier consents to a loss of edits, for a user who applies that change again.
-func (l *consentLog) renew(asset string, edits set) {
+// renew repeats those of earlier that consent to a loss of edits, for a user who applies that change again.
+func (l *consentLog) renew(earlier []*consent, asset string, edits set) {
 	for _, kind := range lossKinds {
 		covered := set{}
-		for _, entry := range l.entries {
+		for _, entry := range earlier {
 			if entry.asset == asset && entry.kind == kind {
 				covered.add(entry.edits.intersect(edits))
 			}

@@ -57,6 +57,13 @@ func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
 	}
 	nothing, deleteV1, revertV1 := change(""), change("f=0,1", ""), change("f=0,1", "f=0")
 	revertAndRestore := change("f=0,1", "f=0", "f=0,1")
+	restoreDelete := func(historyEdits set) func(*oracle) {
+		return func(o *oracle) {
+			deleteV1(o)
+			o.consents.clone = "bob"
+			o.recordRestoredLosses(parseSnapshot("f=0,1"), nil, historyEdits)
+		}
+	}
 	deleteElsewhere := func(o *oracle) {
 		deleteV1(o)
 		o.consents.clone = "bob"
@@ -88,6 +95,8 @@ func TestOracleAcceptsOnlyWhatAUserChose(t *testing.T) {
 		{"a delete and a rescue of another branch", rescueOtherBranch, []string{"f=0,1", ""}, rule{}},
 		{"a stale move beside a delete", deleteV1, []string{"f=0,1", "g=0,2"}, ruleEditLost},
 		{"a stale move after a delete", deleteV1, []string{"f=0,1", "", "g=0,2"}, ruleUndoLost},
+		{"a restored delete", restoreDelete(set{"0": true, "1": true}), []string{"f=0,1", ""}, rule{}},
+		{"a restored delete of an older version", restoreDelete(set{"0": true}), []string{"f=0,1", ""}, ruleVanished},
 		{"a revert", revertV1, []string{"f=0,1", "f=0"}, rule{}},
 		{"a revert that drops a later edit", revertV1, []string{"f=0,1,2", "f=0"}, ruleEditLost},
 		{"a merge that drops a revert", revertV1, []string{"f=0,1", "f=0", "f=0,1"}, ruleUndoLost},
@@ -121,6 +130,8 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 		lockA       = "3 alice lock lock=sync path=Art/a.uasset\n"
 		editOnProps = "1 bob switch branch=props\n2 bob edit finish=submit lock=plain path=Art/a.uasset also=game.cpp\n"
 		commitAll   = " && git add --all && git commit -m fault"
+		// failSecondCommand lacks the exit code of the second advised command.
+		failSecondCommand = `[ "$2" = x ] || { echo 'Try this:  git fetch && git causal rescue x'; exit 5; }; exit `
 	)
 	healthy := startCluster(t)
 	for _, test := range []struct {
@@ -137,6 +148,8 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 		{ruleLockChangedBranch, "lock", `git commit --allow-empty -m fault && git push && real "$@"`, lockA},
 		{ruleNoAdvice, "rescue", "exit 5", "1 alice rescue\n"},
 		{ruleNoProgress, "rescue", "echo 'Try this:  git fetch'; exit 5", "1 alice rescue\n"},
+		{ruleCrash, "rescue", failSecondCommand + "1", "1 alice rescue seed=1\n"},
+		{ruleNoAdvice, "rescue", failSecondCommand + "5", "1 alice rescue seed=1\n"},
 		{ruleHarmlessRefused, "lock", "exit 4", lockA},
 		{ruleHarmlessRefused, "submit", "true", editA},
 		{

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,13 +27,23 @@ type shell struct {
 type result struct {
 	exitCode int
 	output   string
+	// failedCommand is the Git command that ended the command line by failing, or "".
+	failedCommand string
 }
+
+const (
+	failureSeparator = "\x1e"
+	// gitWrapper ends the output of a failed Git command with failureSeparator and that command.
+	gitWrapper = `git() { command git "$@" || { code=$?; echo "` + failureSeparator + `git $*" >&2; return $code; }; }; `
+)
+
+var failurePattern = regexp.MustCompile(failureSeparator + `(.*)\n`)
 
 // run returns the exit code -1 for a command that timed out.
 func (s shell) run(commandLine string, environment ...string) result {
 	ctx, cancel := context.WithTimeout(context.Background(), testcluster.Timeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "sh", "-c", commandLine)
+	command := exec.CommandContext(ctx, "sh", "-c", gitWrapper+commandLine)
 	command.Dir, command.Env = s.directory, slices.Concat(s.environment, environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
@@ -41,7 +52,14 @@ func (s shell) run(commandLine string, environment ...string) result {
 	if command.ProcessState == nil {
 		abortOnError(err)
 	}
-	return result{command.ProcessState.ExitCode(), strings.TrimSpace(string(output))}
+	finished := result{
+		exitCode: command.ProcessState.ExitCode(),
+		output:   strings.TrimSpace(failurePattern.ReplaceAllString(string(output), "")),
+	}
+	if failures := failurePattern.FindAllSubmatch(output, -1); failures != nil && finished.exitCode != 0 {
+		finished.failedCommand = string(failures[len(failures)-1][1])
+	}
+	return finished
 }
 
 func (s shell) mustRun(commandLine string, environment ...string) string {

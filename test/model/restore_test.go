@@ -1,0 +1,58 @@
+package model_test
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+)
+
+// This file defines what a user chooses by putting a version back.
+
+// restoredPattern matches the report of one file: its path, its path in the restored revision, and that revision.
+var restoredPattern = regexp.MustCompile(`(?m)^Restored (\S+) from (?:(\S+) of )?revision ([0-9a-f]{40})`)
+
+// restoreRevisionPattern matches the revision argument of git causal restore.
+var restoreRevisionPattern = regexp.MustCompile(`git causal restore (\w\S*)`)
+
+// recordRestoredVersions lets the named assets regain edits, in a restore without --overwrite.
+func (o *oracle) recordRestoredVersions(change transition) {
+	oldFiles, files := change.oldState.files, change.actor.state.files
+	if len(oldFiles.listChangedPaths(files)) == 0 && change.result.exitCode != 0 {
+		return
+	}
+	inputs := append(o.world.listTipSnapshots(change.oldTips), oldFiles)
+	for _, asset := range o.listRelatedAssets(change.advice.command).listSorted() {
+		kind := consentRestore
+		if slices.ContainsFunc(inputs, func(input snapshot) bool { return len(input.listPaths(asset)) == 0 }) {
+			kind = consentRecreate
+		}
+		o.consents.add(kind, asset, files.groupEdits()[asset])
+	}
+	historyEdits := set{}
+	if match := restoreRevisionPattern.FindStringSubmatch(change.advice.command); match != nil {
+		revision := cmp.Or(o.world.tips[match[1]], change.actor.resolveRevision(match[1]))
+		historyEdits = o.world.observer.listHistoryEdits(revision)
+	}
+	o.recordRestoredLosses(oldFiles, files, historyEdits)
+}
+
+// recordRestoredLosses covers a restored version that is a user's revert or delete, even a rescued one. That
+// version can have removed only historyEdits, which are the edits in the history of the restored revision.
+func (o *oracle) recordRestoredLosses(oldFiles, files snapshot, historyEdits set) {
+	oldEdits, newEdits := oldFiles.groupEdits(), files.groupEdits()
+	// A new file with a deleted one's name counts as its move, so restoring the first repeats the delete.
+	for _, asset := range oldFiles.listAssets() {
+		o.consents.renew(o.consents.entries, asset, oldEdits[asset].subtract(newEdits[asset]).intersect(historyEdits))
+	}
+}
+
+// recordRestoredCopies keeps the name of a copy that a restore writes to another path.
+func (o *oracle) recordRestoredCopies(change transition) {
+	state := change.actor.state
+	for _, match := range restoredPattern.FindAllStringSubmatch(change.result.output, -1) {
+		path, sourcePath, source := match[1], cmp.Or(match[2], match[1]), o.world.observer.readCommit(match[3]).files
+		if source[sourcePath].digest == state.files[path].digest {
+			o.copies.inheritName(source, sourcePath, state.files, path)
+		}
+	}
+}
