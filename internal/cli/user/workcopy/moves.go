@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"causal.example/causal/internal/chain"
@@ -102,8 +103,12 @@ func (c *Copy) FindMovedPath(ctx context.Context, commit oid.ID, path string, is
 	return "", err
 }
 
+// maxSearchedCommits bounds the diffs of FindEarlierPath.
+const maxSearchedCommits = 5000
+
 // FindEarlierPath returns the last path at which an ancestor of commit has its asset at filePath, or "". The evidence
-// is the file name, with the blob of the sidecar that has a GUID or else of the asset. It diffs every ancestor.
+// is the file name, with the blob of the sidecar that has a GUID or else of the asset.
+// It searches the newest maxSearchedCommits ancestors.
 func (c *Copy) FindEarlierPath(ctx context.Context, commit oid.ID, filePath string) (string, error) {
 	identifier, err := c.LookUpFile(commit, filePath)
 	if err != nil || identifier.IsAbsent() {
@@ -119,8 +124,12 @@ func (c *Copy) FindEarlierPath(ctx context.Context, commit oid.ID, filePath stri
 			identifier, suffix = sidecar, path.Ext(sidecar.Path)
 		}
 	}
-	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "-z", "--no-renames", "--no-show-signature",
-		"--root", "--find-object="+identifier.ID.String(), commit.String()+"^", "--")
+	ancestors, err := c.Git.Read(ctx, "rev-list", "-n", strconv.Itoa(maxSearchedCommits), commit.String()+"^", "--")
+	if err != nil {
+		return "", err
+	}
+	output, err := c.Git.WithInput(ancestors+"\n").Read(ctx, "diff-tree", "--stdin", "-r", "--root", "--no-commit-id",
+		"--name-only", "-z", "--find-object="+identifier.ID.String())
 	if err != nil {
 		return "", err
 	}
