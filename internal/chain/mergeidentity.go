@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -71,7 +72,7 @@ func (p *mergePlanner) hasWrongIdentity(owner, sidecar *mergedFile, expected sna
 		return false, nil
 	}
 	identities, err := p.readIdentities(expected, left, right)
-	if err != nil || identities[0] == identities[1] && identities[0] == identities[2] {
+	if err != nil || len(slices.Compact(identities)) == 1 {
 		return false, err
 	}
 	for _, side := range []tracedCommit{owner.ours, owner.theirs} {
