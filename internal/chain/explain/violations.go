@@ -67,7 +67,8 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		return refuse(api.CodeConflictMarkers, nil,
 			name+" contains conflict markers from an unresolved merge, not an asset.",
 			"  commit "+violation.Commit.String(),
-			"Correct the merge, keeping the later edit:  git causal merge")
+			"Correct the merge, keeping the later edit:  git causal merge",
+			"Or, if that commit is no merge, take the file out of it:  git causal rescue "+word)
 	case chain.CauseMakesMergeable:
 		return refuse(api.CodeForbidden, nil,
 			"This change to .gitattributes would make "+name+" mergeable, which only an admin may do.",

@@ -75,7 +75,7 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	case len(selection.uncommitted) > 0:
 		err = s.rescueInPlace(ctx, branch, selection.uncommitted, &result)
 	case len(selection.committed) > 0:
-		err = explainObstruction(&workcopy.UnmergedError{Paths: slices.Sorted(maps.Keys(unmerged))})
+		err = explainObstruction(s.workingCopy.RefuseUnmergedPaths(ctx, slices.Sorted(maps.Keys(unmerged))))
 	}
 	if err != nil || len(result.Files) == 0 {
 		return result, err

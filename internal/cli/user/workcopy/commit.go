@@ -18,7 +18,11 @@ type UnmergedError struct {
 
 // refuseUnmerged returns an *UnmergedError if one of changes is unmerged.
 func (c *Copy) refuseUnmerged(ctx context.Context, changes []Change) error {
-	paths := listChangedPaths(changes, Change.IsUnmerged)
+	return c.RefuseUnmergedPaths(ctx, listChangedPaths(changes, Change.IsUnmerged))
+}
+
+// RefuseUnmergedPaths returns an *UnmergedError for paths, or nil if there are none.
+func (c *Copy) RefuseUnmergedPaths(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}

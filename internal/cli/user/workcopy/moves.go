@@ -184,7 +184,10 @@ func (c *Copy) ListUncommittedMoves(ctx context.Context) (Moves, error) {
 			return nil, err
 		}
 		differences[index], pathsOnDisk[file.ID] = Difference{Old: committed, New: file}, file.Path
-		if conflict := unmerged[file.Path]; !conflict.Base.IsAbsent() || !conflict.Theirs.IsAbsent() {
+		conflict := unmerged[file.Path]
+		// Git leaves a file that both sides have on disk, so its absence is the user's own change.
+		isRemoved := file.IsAbsent() && !conflict.Ours.IsAbsent() && !conflict.Theirs.IsAbsent()
+		if !isRemoved && (!conflict.Base.IsAbsent() || !conflict.Theirs.IsAbsent()) {
 			differences[index] = Difference{Old: conflict.Base, New: conflict.Theirs}
 			differences[index].New.Path = file.Path
 		}

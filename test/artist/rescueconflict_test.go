@@ -1,0 +1,55 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// popConflictingStash leaves an unresolved conflict in harbor, between "harbor v1" in HEAD and "harbor stashed".
+func (a artist) popConflictingStash() {
+	a.runCausal("lock", harbor)
+	a.WriteFile(harbor, "harbor stashed")
+	a.RunGit("stash")
+	a.CommitFile(harbor, "harbor v1")
+	a.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+}
+
+func TestRescueOfAMovedConflictLeavesNoCopy(t *testing.T) {
+	const destination = "Maps/Port.umap"
+	bob := newStudio(t).joinWithClone("bob", "b")
+	bob.popConflictingStash()
+	bob.Run("mv", harbor, destination)
+
+	output := bob.runCausal("rescue", harbor)
+
+	require.Contains(t, output, destination+"\n")
+	bob.expectChanges()
+	bob.expectFile(harbor, "harbor v1")
+}
+
+func TestRescueDoesNotAdviseStagingAnUnmergeableConflict(t *testing.T) {
+	bob := newStudio(t).join("bob", "b")
+	bob.runCausal("lock", crate)
+	bob.CommitFile(crate, "crate v1")
+	bob.popConflictingStash()
+
+	refusal := bob.expectRefusal(exitLocalEdits, "rescue", crate)
+
+	require.Equal(t, []string{"git causal rescue " + harbor}, listCures(refusal))
+}
+
+func TestRescueRemovesConflictMarkersFromASingleParentCommit(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "b")
+	bob.popConflictingStash()
+	bob.WriteFile(notes, "bob's notes\n")
+	bob.RunGit("commit", "--all", "-m", "Commit the markers")
+
+	cures := listCures(bob.expectRefusal(exitRefused, "submit"))
+	bob.Run("sh", "-c", cures[len(cures)-1])
+	bob.runCausal("submit")
+
+	s.expectPushed("main", harbor, "harbor v0")
+	s.expectPushed("main", notes, "bob's notes\n")
+}
