@@ -181,24 +181,28 @@ func TestRestoreAsksBeforeItReplacesAnEditAfterAMoveThatPrecedesTheScope(t *test
 }
 
 func TestRestoreRefusesCommittedConflictMarkers(t *testing.T) {
-	studio := newStudio(t)
-	alice := studio.join("alice", "a")
-	alice.RunGit("switch", "-c", "props")
-	alice.CommitFile(crate, "crate v1")
-	alice.CommitFile(docks, "docks v1")
-	alice.CommitFile(docks, "<<<<<<< HEAD\ndocks v1\n=======\ndocks v2\n>>>>>>> main\n")
-	alice.RunGit("switch", "main")
+	for _, conflictPath := range []string{docks, docks + ".meta"} {
+		t.Run(conflictPath, func(t *testing.T) {
+			studio := newStudio(t)
+			alice := studio.join("alice", "a")
+			alice.RunGit("switch", "-c", "props")
+			alice.CommitFile(crate, "crate v1")
+			alice.CommitFile(docks, "docks v1")
+			alice.CommitFile(conflictPath, "<<<<<<< HEAD\ndocks v1\n=======\ndocks v2\n>>>>>>> main\n")
+			alice.RunGit("switch", "main")
 
-	refusal := alice.expectRefusal(exitLocalEdits, "restore", "--overwrite", "props", crate, docks)
+			refusal := alice.expectRefusal(exitLocalEdits, "restore", "--overwrite", "props", crate, docks)
 
-	require.Contains(t, refusal, docks+" has conflict markers")
-	alice.expectChanges()
-	studio.expectLocks()
-	for _, command := range listCures(refusal) {
-		alice.Run("sh", "-c", command)
+			require.Contains(t, refusal, conflictPath+" has conflict markers")
+			alice.expectChanges()
+			studio.expectLocks()
+			for _, command := range listCures(refusal) {
+				alice.Run("sh", "-c", command)
+			}
+			alice.expectFile(crate, "crate v1")
+			alice.expectFile(docks, "docks v1")
+		})
 	}
-	alice.expectFile(crate, "crate v1")
-	alice.expectFile(docks, "docks v1")
 }
 
 func TestRestoreOfAPushedVersionFromAConflictBringsItsSidecar(t *testing.T) {
@@ -209,13 +213,17 @@ func TestRestoreOfAPushedVersionFromAConflictBringsItsSidecar(t *testing.T) {
 	alice.RunGit("stash")
 	alice.edit(docks, "docks v1")
 	alice.runCausal("lock", docks)
-	alice.submitFiles(map[string]string{docks: "", docks + ".meta": ""})
+	alice.submitFiles(map[string]string{docks: "docks v2"})
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", docks + ".meta": "", pier: "docks v3", pier + ".meta": meta})
+	alice.runCausal("lock", pier)
+	alice.submitFiles(map[string]string{pier: "", pier + ".meta": ""})
 	alice.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
 
 	alice.runCausal("restore", "--overwrite", alice.rescueAll(), docks)
 
-	alice.expectFile(docks, "docks v1")
-	alice.expectFile(docks+".meta", meta)
+	alice.expectFile(pier, "docks v1")
+	alice.expectFile(pier+".meta", meta)
 }
 
 func TestRestoreFindsTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing.T) {

@@ -112,7 +112,7 @@ func (p *pursuit) reachGoal(actor *workingCopy, goal advice) bool {
 			return false
 		}
 		if len(options) == 0 {
-			p.checkFinalRefusal(goal, finished)
+			p.checkFinalRefusal(finished)
 			return false
 		}
 		if idleAdvice.refusal == options[0].refusal && !isConditional(idleAdvice) {
@@ -262,7 +262,7 @@ func (p *pursuit) isGoalReplaced(actor *workingCopy, goal, chosen advice) bool {
 
 // checkFinalRefusal checks a failure without advice. Stock Git's own messages need
 // none, nor does a lock that the file does not need.
-func (p *pursuit) checkFinalRefusal(goal advice, finished result) {
+func (p *pursuit) checkFinalRefusal(finished result) {
 	isProduct := isEssential(finished.failedCommand)
 	isNeedless := strings.Contains(finished.output, "needs no lock")
 	if (isProduct || strings.Contains(finished.output, "[remote rejected]")) && !isNeedless {

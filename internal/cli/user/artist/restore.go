@@ -191,30 +191,44 @@ func (s *Session) planRestore(
 	return plan, refuseReplacedVersions(plan, options)
 }
 
-// refuseConflictMarkers refuses a version of tracedPath that is a committed conflict, unless a chain has accepted it.
+// findConflictMarkers returns the path of a sidecar or an off-chain version of trace that has conflict markers, or "".
+func (s *Session) findConflictMarkers(ctx context.Context, revision oid.ID, trace assetTrace) (string, error) {
+	files, err := s.workingCopy.ListSidecars(revision, trace.version.Path)
+	if err != nil || trace.version.IsAbsent() {
+		return "", err
+	}
+	if trace.originCommit != revision {
+		files = slices.Insert(files, 0, trace.version)
+	}
+	for _, file := range files {
+		if hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, file); err != nil || hasMarkers {
+			return file.Path, err
+		}
+	}
+	return "", nil
+}
+
+// refuseConflictMarkers refuses a version of tracedPath that is a committed conflict, and names the one before it.
 func (s *Session) refuseConflictMarkers(
 	ctx context.Context, revision oid.ID, trace assetTrace, namedPaths []string, tracedPath string,
 ) error {
-	if trace.originCommit == revision {
-		return nil
-	}
-	if hasMarkers, err := s.workingCopy.HasCommittedMarkers(ctx, trace.version); err != nil || !hasMarkers {
+	conflictPath, err := s.findConflictMarkers(ctx, revision, trace)
+	if err != nil || conflictPath == "" {
 		return err
 	}
-	lastChange, err := s.workingCopy.FindLastChange(ctx, revision, trace.version.Path)
+	lastChange, err := s.workingCopy.FindLastChange(ctx, revision, conflictPath)
 	if err != nil {
 		return err
 	}
 	commit, err := s.workingCopy.ReadCommit(lastChange)
-	if err != nil {
+	if err != nil || len(commit.Parents) == 0 {
 		return err
 	}
 	formatCommand := func(source oid.ID, paths ...string) string {
 		return explain.FormatRestoreCommand(source.String(), mapSlice(paths, s.workingCopy.GetRelativePath)...)
 	}
-	// The origin precedes commit, so commit has a parent.
 	lines := []string{
-		"That version of " + explain.FormatName(trace.version.Path) + " has conflict markers. Nothing was restored.",
+		"That version of " + explain.FormatName(conflictPath) + " has conflict markers. Nothing was restored.",
 		"Restore the version before it:  " + formatCommand(commit.Parents[0], trace.version.Path),
 	}
 	otherPaths := slices.DeleteFunc(slices.Clone(namedPaths), workcopy.MatchFiles([]string{tracedPath}))
