@@ -59,6 +59,8 @@ type version struct {
 	redirectTarget string
 	// guid is set for a sidecar.
 	guid string
+	// hasSeveralGUIDs reports a sidecar whose conflict was resolved by keeping both sides.
+	hasSeveralGUIDs bool
 	// isCorrupt reports binary content that no user wrote.
 	isCorrupt bool
 }
@@ -210,7 +212,7 @@ func (c contentStore) parseContent(path, content string) version {
 		case "redirect":
 			parsed.redirectTarget = fields[1]
 		case "guid:":
-			parsed.guid = fields[1]
+			parsed.guid, parsed.hasSeveralGUIDs = fields[1], parsed.guid != ""
 		}
 	}
 	return parsed

@@ -350,6 +350,7 @@ func (o *oracle) checkSidecars(change transition) {
 		inputs = append(inputs, observer.readCommit(id).files)
 	}
 	inputs = append(inputs, observer.readCommit(change.oldState.head).files)
+	inputs = append(inputs, o.listRestoredResolutions(change))
 	outputs := map[string]snapshot{}
 	if change.actor.state.operation == "" {
 		outputs["the working tree"] = change.actor.state.files

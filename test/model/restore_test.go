@@ -56,3 +56,15 @@ func (o *oracle) recordRestoredCopies(change transition) {
 		}
 	}
 }
+
+// listRestoredResolutions returns the restored files, with their sidecars, that had several GUIDs in their revision.
+func (o *oracle) listRestoredResolutions(change transition) snapshot {
+	files := snapshot{}
+	for _, match := range restoredPattern.FindAllStringSubmatch(change.result.output, -1) {
+		path, source := cmp.Or(match[2], match[1]), o.world.observer.readCommit(match[3]).files
+		if sidecar := source[path+sidecarSuffix]; sidecar.hasSeveralGUIDs {
+			files[path], files[path+sidecarSuffix] = source[path], sidecar
+		}
+	}
+	return files
+}
