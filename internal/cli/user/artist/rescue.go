@@ -258,7 +258,30 @@ func (s *Session) listRescuedFiles(
 	if len(rescued) == 0 {
 		return nil, nil
 	}
+	if err := s.addRecreatedFiles(ctx, rescued, dropped); err != nil {
+		return nil, err
+	}
 	return rescued, s.addMoveHalves(ctx, rescued)
+}
+
+// addRecreatedFiles adds to rescued each uncommitted file that follows a carried delete, if that delete needs one of
+// dropped. No commit changes the end of a move that was deleted since, so the planner's groups lack it.
+func (s *Session) addRecreatedFiles(ctx context.Context, rescued, dropped localFiles) error {
+	local, err := s.readLocalCarries(ctx, api.Branch{})
+	if err != nil {
+		return err
+	}
+	for key, file := range local.Files {
+		if !file.IsAbsent() || local.changes[key].change != ChangeUncommitted {
+			continue
+		}
+		for needed := range local.FindNeeded(func(other filekey.Key) bool { return other == key }) {
+			if dropped.hasPath(string(needed)) {
+				rescued.add(file.Path)
+			}
+		}
+	}
+	return nil
 }
 
 // moveToRebuiltBranch also brings the branch up to date if it can, so that a plain push works.
