@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -160,6 +162,16 @@ func (e *evaluation) findContentViolation(step *step, chain *fileChain, change f
 	}
 	if !step.isMerge || e.push.Overwrite {
 		return Violation{}, nil
+	}
+	if !slices.ContainsFunc(change.parents, change.result.hasSameContent) {
+		link, err := e.findRenameDiscard(step, change.result.getContent())
+		if err != nil || link == nil {
+			return Violation{}, err
+		}
+		if !chain.record.Head.IsBase() {
+			link = new(chain.record.Head)
+		}
+		return Violation{Cause: CauseDiscards, Link: link}, nil
 	}
 	var violation Violation
 	for _, parent := range change.parents {

@@ -41,6 +41,8 @@ type step struct {
 
 	// pending waits for checkPendingFiles.
 	pending []*pendingFile
+	// removedKeysByBlob caches the files that a parent has and commit lacks.
+	removedKeysByBlob map[oid.ID][]filekey.Key
 }
 
 // fileChange is one file at a step's commit and at each of its parents.
