@@ -148,7 +148,10 @@ func (o *oracle) recordChosenVersions(change transition, rejected []snapshot) {
 			offered.add(files.groupEdits()[asset])
 		}
 		o.consents.add(consentDiscard, asset, offered.subtract(kept[asset]))
-		o.consents.add(consentRecreate, asset, kept[asset])
+		recreation := o.consents.add(consentRecreate, asset, kept[asset])
+		if !o.knownCommits[state.head] && len(observer.readCommit(state.head).parents) > 1 {
+			recreation.mergeCommit = state.head
+		}
 		if o.copies.copiedAssets[asset] {
 			o.consents.add(consentDelete, asset, offered)
 		}
@@ -241,6 +244,23 @@ func (o *oracle) recordStockMerge(actor *workingCopy, base, source snapshot, con
 		for asset := range (set{source[path].asset: true, files[path].asset: true}) {
 			o.consents.add(consentDiscard, asset, offered[asset].subtract(kept[asset]))
 			o.consents.add(consentRecreate, asset, kept[asset])
+		}
+	}
+}
+
+// recordForeignMoves covers a stock merge of source, from another scope, into oldHead. If source has moved an asset
+// that oldHead has deleted, both delete the old path, and the destination is a new file in this scope.
+func (o *oracle) recordForeignMoves(actor *workingCopy, oldHead, source string) {
+	observer := o.world.observer
+	ours, theirs := observer.readCommit(oldHead).files, observer.readCommit(source).files
+	for _, id := range observer.listMergeBases(oldHead, source) {
+		base := observer.readCommit(id).files
+		for path, file := range theirs {
+			oldPath := findSource(base, theirs, path)
+			isMoved, isDeleted := oldPath != "" && oldPath != path, len(ours.listPaths(file.asset)) == 0
+			if isMoved && isDeleted && actor.state.files[path].digest == file.digest {
+				o.consents.add(consentRecreate, file.asset, file.edits)
+			}
 		}
 	}
 }

@@ -32,6 +32,8 @@ type consent struct {
 	clone string
 	// branch is the local branch that has the change.
 	branch string
+	// mergeCommit, if not empty, is the merge in which the user chose this version.
+	mergeCommit string
 	// isWithdrawn reports that the change was cancelled or rescued before it was published.
 	isWithdrawn bool
 	// usedEdits has the edits that each branch has lost or regained under this consent.
@@ -115,6 +117,15 @@ func (l *consentLog) use(asset string, edits set, branch string, kinds ...consen
 		remaining = remaining.subtract(used)
 		used.add(entry.usedEdits[branch])
 		entry.usedEdits[branch] = used
+	}
+}
+
+// publishMerges publishes the choices that were made in commits. Keeping a branch's own version changes no file there.
+func (l *consentLog) publishMerges(commits []string) {
+	for _, entry := range l.entries {
+		if slices.Contains(commits, entry.mergeCommit) {
+			entry.clone = ""
+		}
 	}
 }
 

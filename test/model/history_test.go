@@ -121,6 +121,9 @@ func (w *world) noteMerge(actor *workingCopy, oldHead, source string, conflicts 
 	})
 	base, merged := w.observer.readCommit(oldHead).files, w.observer.readCommit(source).files
 	w.oracle.recordStockMerge(actor, base, merged, conflicts, !isInOwnScope)
+	if !isInOwnScope {
+		w.oracle.recordForeignMoves(actor, oldHead, source)
+	}
 }
 
 func (w *world) pullBranch(actor *workingCopy, arguments map[string]string) bool {

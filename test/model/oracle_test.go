@@ -153,6 +153,7 @@ func (o *oracle) checkTip(branch, oldTip, newTip string) {
 		o.checkContains(branch, files, observer.readCommit(id), "")
 	}
 	o.checkUndos(branch, oldTip, files, gained)
+	o.consents.publishMerges(gained)
 }
 
 // checkContains checks that the tip of branch, which is files, has every file and edit of source.
@@ -240,10 +241,14 @@ func (o *oracle) checkUndos(branch, oldTip string, files snapshot, gained []stri
 		oldEdits = observer.readCommit(oldTip).files.listEdits()
 	}
 	for _, id := range gained {
-		// Another scope may add and revert an edit that this one keeps.
-		if child := observer.readCommit(id); len(child.parents) == 1 && o.world.tips[releaseBranch] == "" {
+		if child := observer.readCommit(id); len(child.parents) == 1 {
 			undone.add(observer.readCommit(child.parents[0]).files.listEdits().subtract(child.files.listEdits()))
 		}
+	}
+	neverUndone := oldEdits.subtract(undone)
+	// Another scope may add and revert an edit that this one keeps.
+	if o.world.tips[releaseBranch] != "" {
+		clear(undone)
 	}
 	kept := files.groupEdits()
 	for _, asset := range files.listAssets() {
@@ -258,7 +263,7 @@ func (o *oracle) checkUndos(branch, oldTip string, files snapshot, gained []stri
 		}
 		o.consents.use(asset, regained, branch, gainKinds...)
 		// The branch may be the first to publish a version that was put back.
-		o.consents.use(asset, kept[asset].subtract(oldEdits.subtract(undone)), "", gainKinds...)
+		o.consents.use(asset, kept[asset].subtract(neverUndone), "", gainKinds...)
 		if len(kept[asset].subtract(oldEdits)) > 0 {
 			o.consents.use(asset, kept[asset], "", consentRecreate)
 		}
