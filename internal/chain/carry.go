@@ -74,8 +74,40 @@ func (e *evaluation) keepsUnlinkedContent(step *step, file *pendingFile) (bool, 
 	if !step.isMerge {
 		return true, nil
 	}
+	if isRemoved, err := file.keepsRetractedRemoval(); err != nil || isRemoved {
+		return false, err
+	}
 	isExternal, err := e.takesExternalContent(step, file.chain, change)
 	return !isExternal, err
+}
+
+// keepsRetractedRemoval reports whether a merge takes void content that follows a delete or a move of the floor's
+// asset, although another parent may still have that asset.
+func (f *pendingFile) keepsRetractedRemoval() (bool, error) {
+	kept, err := f.chain.locate(f.change.result)
+	if err != nil || kept.voidIndex == OffChain {
+		return false, err
+	}
+	if live, err := f.chain.getLink(kept.floor); err != nil || live.Content.IsZero() {
+		return false, err
+	}
+	sharedIndex := kept.voidIndex
+	for index, parent := range f.change.parents {
+		switch voidIndex := f.parents.locations[index].voidIndex; {
+		case parent.isAbsent() || parent.hasSameContent(f.change.result):
+		case kept.floor < voidIndex && voidIndex < kept.voidIndex:
+			sharedIndex = min(sharedIndex, voidIndex)
+		default:
+			sharedIndex = kept.floor
+		}
+	}
+	for index := sharedIndex + 1; index <= kept.voidIndex; index++ {
+		link, err := f.chain.getLink(index)
+		if err != nil || link.Content.IsZero() || link.IsMoved() {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // findCarriedIndex returns the link at or above the floor that a change takes, or OffChain.
@@ -224,7 +256,8 @@ func (c *commitClosure) refuseSplitMove(step *step, need requirement) error {
 }
 
 // applyTrailers carries the links of revisions that have the commit's content. Only repeated links need this: content
-// alone places a commit at any other. A trailer names a whole revision, so it skips a link that would split a move.
+// alone places a commit at any other. A trailer names a whole revision, so it skips a link that would split a move,
+// or separate a recreated sidecar from its file.
 func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 	var applied orderedSet[oid.ID]
 	triedMoves := map[*Move]bool{}
@@ -261,6 +294,9 @@ func (e *evaluation) applyTrailer(step *step, key filekey.Key, revision oid.ID, 
 	}
 	link, err := file.chain.getLink(index)
 	if err != nil {
+		return err
+	}
+	if lacksOwner, err := c.lacksRecreatedOwner(file, link); err != nil || lacksOwner {
 		return err
 	}
 	// The links of one move have one closure.

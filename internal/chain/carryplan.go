@@ -140,7 +140,25 @@ func (p *carryPlanner) requireVersion(
 	if _, isRequired := p.origins[key]; !isRequired {
 		p.origins[key] = origin
 	}
-	return true, p.requireLink(LinkID{key, index})
+	if err := p.requireLink(LinkID{key, index}); err != nil {
+		return false, err
+	}
+	return true, p.requireRecreatedOwner(file, origin.requestIndex)
+}
+
+// requireRecreatedOwner adds the file without which a trailer would skip the selected link of sidecar.
+func (p *carryPlanner) requireRecreatedOwner(sidecar *closureFile, requestIndex int) error {
+	link, err := sidecar.chain.getLink(sidecar.index)
+	if err != nil {
+		return err
+	}
+	owner, _, err := p.findRecreatedOwner(sidecar, link)
+	if err != nil || owner == nil {
+		return err
+	}
+	p.groups.joinSets(sidecar.chain.file.Key, owner.chain.file.Key)
+	_, err = p.requireVersion(owner.chain.file.Key, link.Revision, carryOrigin{ReasonReferenced, requestIndex})
+	return err
 }
 
 // listFiles returns the files of the closure so far. It omits a file that was not requested and keeps its content,

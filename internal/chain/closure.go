@@ -225,10 +225,15 @@ func (c *closure) visitVoidLink(id LinkID) (connected []LinkID, isAtVoid bool, e
 	if err != nil || !link.IsVoid {
 		return nil, false, err
 	}
+	if isAtVoid = slices.Contains(file.voidIndexes, id.Index); isAtVoid {
+		if connected, err = c.listOwnerVoidLinks(file, link); err != nil {
+			return nil, false, err
+		}
+	}
 	members, err := c.listUnvisitedMembers(file.chain, link)
-	connected = []LinkID{{id.Key, id.Index - 1}, {id.Key, id.Index + 1}}
+	connected = append(connected, LinkID{id.Key, id.Index - 1}, LinkID{id.Key, id.Index + 1})
 	for _, member := range members {
 		connected = append(connected, member.LinkID)
 	}
-	return connected, slices.Contains(file.voidIndexes, id.Index), err
+	return connected, isAtVoid, err
 }

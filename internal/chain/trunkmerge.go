@@ -251,20 +251,19 @@ func (s *trunkMergeSearch) listChanges() (*stepChanges, error) {
 		if err != nil {
 			return nil, err
 		}
+		parents, err := s.readSnapshots(s.step.parents, key)
+		if err != nil {
+			return nil, err
+		}
 		changeCount := len(changes)
-		for parentIndex, commit := range s.step.parents {
-			parent, err := s.readSnapshot(commit, key)
-			if err != nil {
-				return nil, err
-			}
+		for parentIndex, parent := range parents {
 			for _, change := range diffEntries(parent.entries, result.entries) {
 				changes = append(changes, parentChange{change, parentIndex})
 			}
 		}
-		if len(changes) == changeCount {
-			if err := s.requireNoMoves(key); err != nil {
-				return nil, err
-			}
+		file := fileChange{key: key, result: result, parents: parents}
+		if err := s.requireCompleteMoves(file, len(changes) > changeCount); err != nil {
+			return nil, err
 		}
 	}
 	slices.SortFunc(changes, func(left, right parentChange) int {
@@ -277,18 +276,22 @@ func (s *trunkMergeSearch) listChanges() (*stepChanges, error) {
 	return listed, nil
 }
 
-// requireNoMoves returns errNeedsFullCheck if the file with key, which the merge does not change, has moves and
-// differs from fork. A file that the merge takes from the trunk can then need a link of it that the merge lacks.
-func (s *trunkMergeSearch) requireNoMoves(key filekey.Key) error {
-	snapshots, err := s.readSnapshots([]oid.ID{s.fork, s.step.commit}, key)
-	if err != nil || snapshots[0].hasSameContent(snapshots[1]) {
+// requireCompleteMoves returns errNeedsFullCheck if a file that the merge takes from the trunk can need a link of file
+// that the merge lacks: file has moves, and either a parent is at a void link, or it is unchanged and differs from fork.
+func (s *trunkMergeSearch) requireCompleteMoves(file fileChange, isChanged bool) error {
+	chain, err := s.getChain(s.step.scope, file.key, file.parents...)
+	if err != nil || !chain.record.HasMoves {
 		return err
 	}
-	chain, err := s.getChain(s.step.scope, key, snapshots...)
-	if err == nil && chain.record.HasMoves {
-		return errNeedsFullCheck
+	parents, err := chain.locateParents(file.parents)
+	if err != nil || len(parents.voidIndexes) > 0 {
+		return cmp.Or(err, errNeedsFullCheck)
 	}
-	return err
+	fork, err := s.readSnapshot(s.fork, file.key, file.parents...)
+	if err != nil || isChanged || fork.hasSameContent(file.result) {
+		return err
+	}
+	return errNeedsFullCheck
 }
 
 // listReusedKeys is Ledger.ListReusedKeys with the keys that this push adds.
