@@ -27,6 +27,9 @@ func (e *evaluation) classifyEdit(file *pendingFile) (*pendingFile, error) {
 // isOnHead reports whether the edit of file lacks no link.
 func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
 	chain, parent := file.chain, file.change.parents[0]
+	if wasCarry, err := e.isRebasedCarry(file); err != nil || wasCarry {
+		return false, err
+	}
 	if isAtHead := file.parents.position == chain.record.Head.Index; isAtHead || step.isMerge {
 		return isAtHead, nil
 	}
@@ -39,6 +42,28 @@ func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
 		return false, err
 	}
 	return e.includesTrunkContent(chain, parent)
+}
+
+// isRebasedCarry reports whether the edit of file was a carry before the server rebased it. Later links have
+// restored the old content, so the rebase saw no overlap, and the edit would undo links that its author never had.
+func (e *evaluation) isRebasedCarry(file *pendingFile) (bool, error) {
+	chain, change := file.chain, file.change
+	if e.push.RebasedFrom.IsZero() || !chain.record.Head.IsRepeated || e.chains[chain.file] != nil {
+		return false, nil
+	}
+	if isAccepted, err := e.isAccepted(e.push.RebasedFrom); err != nil || !isAccepted {
+		return false, err
+	}
+	base, err := e.readSnapshot(e.push.RebasedFrom, change.key)
+	if err != nil || !base.hasSameContent(change.parents[0]) {
+		return false, err
+	}
+	position, err := chain.getPosition(base)
+	if err != nil {
+		return false, err
+	}
+	index, err := chain.findLinkAbove(position, change.result, oid.Zero)
+	return index != OffChain && index < file.parents.position, err
 }
 
 // checkEdit appends a link for the edit of file, or records why it cannot.

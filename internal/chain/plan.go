@@ -19,6 +19,8 @@ type Push struct {
 	Scope string
 	// Overwrite is the push option "overwrite".
 	Overwrite bool
+	// RebasedFrom is the commit that the new commits were made on, if the server has rebased them. It may be oid.Zero.
+	RebasedFrom oid.ID
 	// SkipsTrunkChanges makes a merge cost what its author changed: files that it only takes from
 	// the trunk are not read. Plan.ChangesUnmergeable then ignores them.
 	SkipsTrunkChanges bool

@@ -32,6 +32,8 @@ type pushAttempt struct {
 	submittedCommits []oid.ID
 	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
 	originals map[oid.ID]oid.ID
+	// rebasedFrom is the value of chain.Push.RebasedFrom.
+	rebasedFrom oid.ID
 	// startSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
 	startSequence uint64
 
@@ -140,6 +142,7 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	push := chain.Push{
 		Pusher: objects.request.Caller.Name, IsAdmin: objects.role == state.RoleAdmin, Time: time.Now(),
 		Scope: p.options.scope, Overwrite: p.options.overwrite,
+		RebasedFrom: p.rebasedFrom,
 		// The check of a provisional push, which has no txn, must see every unmergeable file that changes.
 		SkipsTrunkChanges: objects.txn != nil && !p.options.isImport,
 	}

@@ -30,6 +30,8 @@ type submit struct {
 	revision oid.ID
 	// rebasedCommits are those that it rebased, under their original ids.
 	rebasedCommits []oid.ID
+	// rebasedFrom is the parent of the first of rebasedCommits, or oid.Zero.
+	rebasedFrom oid.ID
 	// originals maps the copies of rebasedCommits to them.
 	originals map[oid.ID]oid.ID
 	// isJournaled has, for a provisional submit, the commits of earlier ones to the branch.
@@ -94,7 +96,7 @@ func (s *Service) landSubmit(ctx context.Context, next *submit, canShareBatch bo
 func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
 	newTip := u.tip
-	u.rebasedCommits, u.revision = nil, newTip
+	u.rebasedCommits, u.rebasedFrom, u.revision = nil, oid.Zero, newTip
 	if exists {
 		_, objects, err := s.openRules(workspace)
 		if err != nil {
@@ -112,7 +114,7 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: newTip}
 	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
 		u.attempt = &pushAttempt{commands: []gitproto.Command{command}, options: u.options, incoming: workspace}
-		u.attempt.prepared, u.attempt.originals = u.prepared, u.originals
+		u.attempt.prepared, u.attempt.originals, u.attempt.rebasedFrom = u.prepared, u.originals, u.rebasedFrom
 	}
 	if command.New != command.Old && command.New != u.tip {
 		for _, commit := range u.rebasedCommits {
@@ -185,6 +187,13 @@ func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incom
 	case isLinear:
 		u.rebasedCommits, u.originals = commits, make(map[oid.ID]oid.ID, len(commits))
 		merger.Originals = u.originals
+		if len(commits) > 0 {
+			parents, err := u.incoming.GetParents(commits[0])
+			if err != nil {
+				return oid.Zero, err
+			}
+			u.rebasedFrom = parents[0]
+		}
 		return merger.Rebase(objects.ctx, tip, commits)
 	case workspace != u.incoming:
 		return oid.Zero, errNotInBatch
