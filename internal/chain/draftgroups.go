@@ -73,6 +73,12 @@ func (e *draftEvaluation) joinCommitMoves(groups *fileGroups, parent, commit oid
 			mergeableChanges = append(mergeableChanges, change)
 			return err
 		}
+		if snapshots[0].isAbsent() {
+			// A move that was rebased onto a retracted delete of its source still replaces the live version.
+			if change.OldBlob, err = chain.readLiveContent(snapshots[0]); err != nil {
+				return err
+			}
+		}
 		changes = append(changes, change)
 		return e.joinStoredMoves(groups, chain, snapshots[0], snapshots[1])
 	})

@@ -1,6 +1,10 @@
 package chain
 
-import "slices"
+import (
+	"slices"
+
+	"causal.example/causal/internal/git/oid"
+)
 
 // location is where one commit is in a chain.
 type location struct {
@@ -45,6 +49,16 @@ func (c *fileChain) locate(at snapshot) (location, error) {
 		}
 	}
 	return found, nil
+}
+
+// readLiveContent returns the content of at, or that of its floor if it is at a void link.
+func (c *fileChain) readLiveContent(at snapshot) (oid.ID, error) {
+	found, err := c.locate(at)
+	if err != nil || found.voidIndex == OffChain {
+		return at.getContent(), err
+	}
+	live, err := c.getLink(found.floor)
+	return live.Content, err
 }
 
 // parentLocations is where the parents of one commit are in a chain.
