@@ -91,15 +91,26 @@ Its reverts are limited to those that leave evidence. Before the detector's last
 |---|---|
 | 3 end with two copies | A holder had restored an old version of the asset by a revert |
 | 1 loses the asset on a branch | A merge of two retracted versions kept the retracted delete. The trunk keeps the asset |
-| 4 have a planned commit refused | The walk's own repair of sidecars changed the plan; the unchanged plan is accepted |
+| 4 have a planned commit refused | The plan separated a sidecar from its file, and the walk's repair of that was refused |
 
 After those changes, another 4,800 walks from seed 7,000,000 had one failure, with two copies. A holder had deleted the asset at
 one path and restored it at another. No commit connects those, so the walks now count that as the holder's copy. Of 8,000 walks
-(2,000 seeds each from 5,000,000 and 7,000,000), none then has two copies, 1 has the loss and 4 the refusals above, and in 7 the
-two merge checks differ.
+(2,000 seeds each from 5,000,000 and 7,000,000), none then had two copies, and 12 failed otherwise:
 
-The short merge check and the full one can name different files of one split move. In one earlier seed of 1,500 the full check
-also gave a merge one more anchor, for a parent with a retracted delete.
+| Walks | Cause | Change |
+|---|---|---|
+| 7 | The two merge checks differed. The short one skipped a move on the trunk whose other file a parent had at a void link, and could accept the loss of the asset | A moved file at a void link gets the full check |
+| 1 | A merge of two retracted versions kept the delete | Such a merge is refused if the live link has the asset |
+| 2 | A trailer anchored a recreated sidecar without its file | The trailer skips it, and a carry of the sidecar includes the file |
+| 2 | A sidecar left a void delete without its file | The closure connects their void links |
+
+Of 8,000 unseen walks (2,000 seeds each from 9,000,000 and 11,000,000), 2 fail, as they did before these changes. Both have
+sidecars, and both are open:
+
+| Seed | Cause |
+|---|---|
+| 11000105 | A trailer tries each move once, so of two files at void deletes above one move it anchors only the first. The other stays behind |
+| 11001688 | Two retracted moves have one destination. Their merge loses one asset on the branch; its live link remains |
 
 `BenchmarkLargeMove`, three replicas, in seconds. Old and new alternated on 32 cores that other work kept at a load of 70 to 290,
 so only the differences of an order of magnitude mean anything. The new pushes of 200,000 files were slower, but ran at
