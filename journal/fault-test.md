@@ -97,3 +97,10 @@ The slowest release took 1.6 s and the slowest refusal 0.05 s.
 | `cd2800e` | The full write rates | 10 | 138,038 | 10 late answers in 1,680: nine on a disk limited to 100 IOPS, and a submit that waited for a backlog of packs. `crunch` dropped 4,413 clients |
 
 Seeds 200,001 to 280,000 of the simulation passed on `97bf34b`. Seeds 1 to 200,000 of the simulation passed on code of that time: 54 days of virtual time, in 12 minutes on 64 cores.
+
+## With withdrawn locks and the log's end marker
+
+Commit ad14a71 ran `causal-faults run --duration 960s --rate-factor 4 --read-factor 0.3 --seed 31` on four virtual machines, with the
+office links and 0.1% loss. The 20 faults fell in the first nine minutes: three power losses of one replica and one of all, three lost
+disks, seven pauses, and four one-way and two symmetric partitions. No rule was violated, and `crunch` had no wrong answer.
+9,250 files were linearizable, the slowest release took 1.1 s, and the longest gap in grants was 6.9 s.

@@ -206,3 +206,36 @@ False alarms that these runs and others showed, all corrected:
 
 A seed of 30 steps cost 23 CPU seconds on a machine with a load of 70 to 240 on 32 cores. Reading refs and comparing trees in the test,
 in place of `git show-ref` and `git status`, saves two or more processes per command; that gain was not measured alone.
+
+### Long runs with stored moves
+
+Each row has unseen seeds. The counts include false alarms that were corrected later.
+
+| Programs | 30 steps | 120 steps |
+|---|---|---|
+| a40126a | 9 of 384 | 25 of 128 |
+| cddcb1f | | 46 of 192 |
+| ad14a71 | | 23 of 160 |
+| 5ae83a8 | 10 of 480 | 13 of 112 |
+
+Most reports of lost work were the oracle's: it had withdrawn a consent or never published it. These were real, and are fixed:
+
+- An advised `git merge --abort` overwrote an uncommitted edit of an unmergeable file.
+- A merge brought back a deleted asset that another scope had moved twice.
+- Git's rename detection applied a reverted edit to a moved file, and the push took that for a new edit.
+- The server's rebase of a submit turned a carry into a create above a newer delete. Provisional submits lack that check,
+  and we have not tested whether they can reach the fault.
+
+Failures that are open. A fix changes the path of a seed, so use the programs of its row.
+
+| Rule | cddcb1f | ad14a71 | 5ae83a8, 30 steps | 5ae83a8, 120 steps |
+|---|---|---|---|---|
+| `vanished`, not diagnosed | | | 120403 | 130109 |
+| `copied-unasked` | 100016, 100064, 100139, 100179 | 110058 | | 130163 |
+| `carried-unneeded`: mostly a sync that plans the user's other held files again | 100038, 100040, 100071, 100095, 100124, 100141, 100182 | 110094 | | 130112, 130149 |
+| `move-untold` | 100066, 100116 | 110042, 110060 | 120443 | 130097 |
+| `sidecar-separated` | 100045 | 110085, 110097, 110115, 110163, 110178 | | |
+| `no-progress` | 100166 | 110063, 110102 | 120436 | |
+| `harmless-refused`; `published-unasked`, probably a false alarm | | | 120162; 120384 | |
+
+Seeds 130006, 130030 and 130044 reported `undo-lost` in a smaller run before the last two fixes above, and are not diagnosed.
