@@ -25,6 +25,8 @@ type CarryReference struct {
 // trailer per such revision, is accepted without a lock.
 type CarryReply struct {
 	Scope string `json:"scope"`
+	// Revision is the commit that the carry is to be a child of.
+	Revision string `json:"revision,omitempty"`
 	// Files starts with the requested files. It omits mergeable files, and those
 	// of which the revision already has the link.
 	Files []CarriedFile `json:"files"`

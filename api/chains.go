@@ -14,6 +14,8 @@ type Link struct {
 	Branch  string    `json:"branch"`
 	Time    time.Time `json:"time,omitzero"`
 	Void    bool      `json:"void"`
+	// RetractedBy is the user who voided the link. It is empty if an older release recorded the retract.
+	RetractedBy string `json:"retracted_by,omitempty"`
 	// IsBase marks the trunk's content at which the chain starts, which is no edit. Its
 	// Index is 0, unless the file has been mergeable in between.
 	IsBase bool `json:"is_base,omitempty"`
@@ -28,6 +30,8 @@ type Link struct {
 	// branch or working copy that is behind.
 	MovedTo      []string `json:"moved_to,omitempty"`
 	MovedToCount int      `json:"moved_to_count,omitempty"`
+	// MayBeCopy reports that the commit of that move also gave the path new content, so MovedTo may be a backup copy.
+	MayBeCopy bool `json:"may_be_copy,omitempty"`
 	// Added has, for a delete that is no move, up to 10 unmergeable files that its commit created.
 	Added []string `json:"added,omitempty"`
 	// Move is set in a Chain for a link that is part of a move.
@@ -72,6 +76,9 @@ type CheckReply struct {
 	Files []FileStatus `json:"files"`
 }
 
+// MaxRetractedLinks is the limit on FileStatus.RetractedLinks.
+const MaxRetractedLinks = 10
+
 // FileStatus is the standing of a branch and a working copy in a file's chain.
 type FileStatus struct {
 	// Path is the real spelling, where the file exists.
@@ -83,6 +90,8 @@ type FileStatus struct {
 	Head           *Link `json:"head,omitempty"`
 	IsBranchBehind bool  `json:"is_branch_behind"`
 	IsBaseBehind   bool  `json:"is_base_behind"`
+	// RetractedLinks are the last MaxRetractedLinks void links after Head, newest first.
+	RetractedLinks []Link `json:"retracted_links,omitempty"`
 }
 
 // RetractRequest is the body of POST {R}/retract. The reply is a Chain.

@@ -26,8 +26,11 @@ type LockRequest struct {
 	// BaseRevision is the newest pushed ancestor of the working copy.
 	BaseRevision string   `json:"base_revision,omitempty"`
 	Paths        []string `json:"paths"`
-	// SkipMergeable leaves out mergeable files instead of refusing the request.
+	// SkipMergeable leaves out mergeable files instead of refusing the request, and absent paths that
+	// nothing makes unmergeable, such as a deleted script.
 	SkipMergeable bool `json:"skip_mergeable,omitempty"`
+	// ReservedPaths are those of Paths, in the same spelling, that SkipMergeable does not leave out for being absent.
+	ReservedPaths []string `json:"reserved_paths,omitempty"`
 	// Move replaces the caller's locks that belong to another working copy, or
 	// to none, by new locks of the sender's.
 	Move bool `json:"move,omitempty"`
@@ -51,9 +54,18 @@ type LockFilter struct {
 }
 
 // LockList is the reply to LockRequest, and to
-// GET {R}/locks?scope=&branch=&prefix=&path=&owner=&id=.
+// GET {R}/locks?scope=&branch=&prefix=&path=&owner=&id=&waiters=.
 type LockList struct {
 	Locks []Lock `json:"locks"`
+	// Waiters has the queues of Locks that are not empty, if the request has waiters=true.
+	Waiters []WaitQueue `json:"waiters,omitempty"`
+}
+
+// WaitQueue lists the users who wait for a lock, in order of arrival.
+type WaitQueue struct {
+	LockID string   `json:"lock_id"`
+	Path   string   `json:"path"`
+	Users  []string `json:"users"`
 }
 
 // QueueRequest is the body of POST {R}/locks/queue, a long poll. It joins the

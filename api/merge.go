@@ -34,6 +34,8 @@ type MergeRequest struct {
 	// BaseRevision is that of the caller's lock requests. SourceBranch is a branch that has Theirs.
 	BaseRevision string `json:"base_revision,omitempty"`
 	SourceBranch string `json:"source_branch,omitempty"`
+	// LockBranch is the branch whose tip must also have the heads for those requests. It is empty on a private carry.
+	LockBranch string `json:"lock_branch,omitempty"`
 }
 
 // MergeReply corrects the result in a MergeRequest. One of ConflictPaths that is

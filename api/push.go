@@ -15,6 +15,8 @@ const (
 	PushOptionOverwrite = "overwrite"
 	// PushOptionBulk lets one push delete or rewind several refs that hold other users' unlanded commits.
 	PushOptionBulk = "bulk"
+	// PushOptionVersion makes a push with PushOptionUnlock answer with VersionPrefix.
+	PushOptionVersion = "version"
 	// PushOptionScope, as "scope=NAME", puts new branches in that scope.
 	PushOptionScope = "scope"
 )
@@ -28,6 +30,8 @@ const (
 	SubmittedPrefix = "submitted as "
 	// ReleasedPrefix precedes the number of locks that PushOptionUnlock released.
 	ReleasedPrefix = "Locks released: "
+	// VersionPrefix precedes what ReleaseReply.Version would be for those releases.
+	VersionPrefix = "Release version: "
 	// CreatedScopePrefix precedes the name of a scope that the push created.
 	CreatedScopePrefix = "Created scope "
 )

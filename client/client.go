@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,13 @@ func (c *Client) GetUser() string { return c.config.User }
 // the first replica before any call.
 func (c *Client) GetReplicaURL() string {
 	return c.config.ReplicaURLs[c.preferredIndex.Load()]
+}
+
+// PreferReplica makes the next call start at replicaURL, if that is one of Config.ReplicaURLs.
+func (c *Client) PreferReplica(replicaURL string) {
+	if index := slices.Index(c.config.ReplicaURLs, replicaURL); index >= 0 {
+		c.preferredIndex.Store(int64(index))
+	}
 }
 
 // GetGitURL returns the repository's Git URL at the replica of GetReplicaURL,

@@ -111,11 +111,11 @@ func (c *Client) DownloadObject(ctx context.Context, object Object, destination 
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	hasher := sha256.New()
-	if _, err := io.Copy(io.MultiWriter(destination, hasher), io.LimitReader(response.Body, object.Size+1)); err != nil {
+	sum, err := copyAndHash(destination, response.Body, object.Size+1)
+	if err != nil {
 		return &TransportError{Cause: err}
 	}
-	if digest := hex.EncodeToString(hasher.Sum(nil)); digest != object.OID {
+	if digest := hex.EncodeToString(sum); digest != object.OID {
 		return api.Refusef(api.CodeInternal, "the download of LFS object %s has SHA-256 %s", object.OID, digest)
 	}
 	return nil

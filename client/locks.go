@@ -46,10 +46,19 @@ type LockFilter = api.LockFilter
 
 // ListLocks returns the live locks that match filter.
 func (c *Client) ListLocks(ctx context.Context, filter LockFilter) (locks []api.Lock, isStale bool, err error) {
-	reply, isStale, err := read[api.LockList](ctx, c, c.formatAPIPath("/locks",
-		"scope", filter.Scope, "branch", filter.Branch, "prefix", filter.Prefix,
-		"path", filter.Path, "owner", filter.Owner, "id", filter.ID))
+	reply, isStale, err := c.readLockList(ctx, filter, "")
 	return reply.Locks, isStale, err
+}
+
+// ListLocksWithWaiters is ListLocks with the users who wait for each lock.
+func (c *Client) ListLocksWithWaiters(ctx context.Context, filter LockFilter) (list api.LockList, isStale bool, err error) {
+	return c.readLockList(ctx, filter, "true")
+}
+
+func (c *Client) readLockList(ctx context.Context, filter LockFilter, waiters string) (api.LockList, bool, error) {
+	return read[api.LockList](ctx, c, c.formatAPIPath("/locks",
+		"scope", filter.Scope, "branch", filter.Branch, "prefix", filter.Prefix,
+		"path", filter.Path, "owner", filter.Owner, "id", filter.ID, "waiters", waiters))
 }
 
 // GetLockHistory returns how each of lockIDs that is no longer live was released.

@@ -165,15 +165,22 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 			httpRequest.Header.Set(api.WorkingCopyHeader, api.Sender{WorkingCopy: c.config.WorkingCopy}.Encode())
 		}
 		httpRequest.SetBasicAuth(c.config.User, c.config.Token)
-		if c.config.ProbeTimeout > 0 && len(c.config.ReplicaURLs) > 1 {
-			return c.sendWhileProbing(replicaURL, httpRequest, request.isWrite, timeout, consume)
-		}
-		response, err := c.send(httpRequest, request.isWrite, timeout) //nolint:bodyclose // consume owns the body.
-		if err != nil {
-			return err
-		}
-		return consume(response)
+		return c.sendOnce(replicaURL, httpRequest, request.isWrite, timeout, consume)
 	})
+}
+
+// sendOnce makes one attempt. consume receives a successful response and owns its body.
+func (c *Client) sendOnce(
+	replicaURL string, request *http.Request, isWrite bool, headerTimeout time.Duration, consume func(*http.Response) error,
+) error {
+	if c.config.ProbeTimeout > 0 && len(c.config.ReplicaURLs) > 1 {
+		return c.sendWhileProbing(replicaURL, request, isWrite, headerTimeout, consume)
+	}
+	response, err := c.send(request, isWrite, headerTimeout) //nolint:bodyclose // consume owns the body.
+	if err != nil {
+		return err
+	}
+	return consume(response)
 }
 
 // failOver calls attempt for one replica after another until it succeeds or

@@ -104,3 +104,53 @@ Commit ad14a71 ran `causal-faults run --duration 960s --rate-factor 4 --read-fac
 office links and 0.1% loss. The 20 faults fell in the first nine minutes: three power losses of one replica and one of all, three lost
 disks, seven pauses, and four one-way and two symmetric partitions. No rule was violated, and `crunch` had no wrong answer.
 9,250 files were linearizable, the slowest release took 1.1 s, and the longest gap in grants was 6.9 s.
+
+Commit fefd126 ran `--duration 950s --rate-factor 2 --read-factor 0.3 --seed 902` in the same setup. Its 28 faults were spread over 15 minutes: four power losses of all replicas
+and three of one, four lost disks, six pauses, and eight one-way and three symmetric partitions. No rule was violated, and `crunch` had no wrong answer at 1,173 lock requests/s.
+8,922 files were linearizable, the slowest of 130,320 releases took 1.0 s, and the longest gap in grants was 6.7 s. All six mutants were caught on that commit, and
+4,000 unseen seeds of the simulation passed on de6ed95.
+
+After the rebuild of the write path, commit b8a72b6 ran `--duration 340s --rate-factor 3 --seed 903` with 10 faults. No rule was violated in 3,220 files,
+and the slowest release took 0.23 s.
+
+Commit 847c2cd ran `--duration 400s --rate-factor 4 --seed 1207` with 10 faults and no violation. The slowest of 1,453 refusals at a cut-off replica took 0.61 s.
+Commit 1e3c661 had the same faults with seed 1208, and no violation.
+
+## At studio scale, and with five voters
+
+No run gave a wrong answer or lost an acknowledged write. The 26-minute run of three voters missed a time limit, so its exit status was 1: seven
+of 2,503 writes at a cut-off replica had no answer after 2.5 s, where 2 s are allowed. All seven were storing an upload or a provisional
+submit on a disk that was limited to 100 operations a second. With that [fixed](waits-when-cut-off.md#a-slow-disk), a 130-second run with
+such a disk at a replica that was partitioned and then lagged had 1,768 such writes, and the slowest took 1.4 s.
+
+The two runs in the table lasted 26 minutes on commit `4cc2af9`, with a virtual machine of AMD EPYC cores for each replica and for the clients, in three offices
+66, 81 and 140 ms apart. The `studio` run has all of the studio's writes and a tenth of its reads, because the virtual network is slow.
+
+| | Three voters, one on SeaweedFS, and a read replica | Five voters, up to two in an office |
+|---|---|---|
+| Cores per machine | 8 | 4 |
+| Load | `--scale studio --read-factor 0.1` | `--scale small --rate-factor 2` |
+| `crunch`: lock requests/s; wrong answers | 4,469; 0 | 1,181; 0 |
+| `crunch`: longest gap in grants; clients that could not start | 12 s; 9,825 | 11 s; 834 |
+| Kills; graceful stops; pauses | 4; 2; 2 | 3; 2; 2 |
+| Power losses of a minority; of all | 2; 1 | 4; 1 |
+| Partitions: symmetric; one-way; between two offices; flapping | 6; 1; 1; 1 | 9; 1; 1; 1 |
+| Restarts while cut off | 1 | 1 |
+| Disks: empty; old; slow | 1; 1; 1 | 3; 2; 2 |
+| Clock jumps of 2 and 24 hours, and back | 2 | 2 |
+| Members added; removed | 1; 1, before it had caught up | None |
+| Completed garbage collections; backups | 11; 5 | 134; none |
+| Recorded operations | 439,904 | 382,270 |
+| P1 to P3: files with a linearizable history | 12,867 | 13,085 |
+| P4: releases seen by a watcher; the slowest | 138,248; 1.2 s | 163,326; 1.7 s |
+| P4: streams at an isolated replica; the slowest to end | 15; 1.4 s | 21; 1.3 s |
+| P5: writes at a cut-off replica; those over 2 s | 2,503; 7 | 4,355; 0 |
+| P5: provisional pushes, all kept | 442 | 603 |
+| Answers to a user behind another waiter, all in order | 6,516 | 6,388 |
+| Restore of a backup taken under the load | Passed every check | Not run |
+
+Many faults of the five-voter run hit two voters at once.
+
+Commit `9a8a775`, which changes only the retry of a forwarded submit, ran the `studio` load for another 10 minutes with no violation in
+142,068 operations. The faults were three kills of the leader, a pause, a power loss, and a symmetric, a one-link and four one-way partitions.
+The slowest release took 1.0 s, and the slowest of 1,491 writes at a cut-off replica 0.15 s.

@@ -5,6 +5,8 @@
 A lock check is a path lookup at a branch's tip, and a push must cost what it changes. The repository has 2.5 million
 files, 12,000 branches and directories of 20,000 entries, whose tree is about 900 KB and has a version on most branches.
 
+[Patches](wide-trees.md) have since replaced the overlays that are measured here.
+
 ## Decisions that were argued, not measured
 
 | Question | Choice | Rejected |

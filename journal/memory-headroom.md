@@ -19,3 +19,11 @@ An earlier run on an idle machine had a p99 of 375 ms and a rebuild of 90 s. A b
 
 These are single runs of `causal-bench interference --slow-paths snapshot --scale studio`, on a machine with other work at a load of 24 to 36.
 On an idle machine the chosen option gave 0.49 and 0.51 s. The fixed limit did not even keep memory down, because it is soft. An idle or ordinary replica is not affected, since its live heap is about half of the limit.
+
+## The default follows the machine
+
+Under `mixed`, 825 MB were live below a Go limit of 1,344 MiB, and the collector ran 46% of the time. With `memory_limit` 8 GiB and no other change, grant p99 fell from
+2.8 to 5.4 s to 0.4 to 2.3 s, and no other single change helped as much. So "a higher default" above was the wrong option to dismiss: the cliff is the same, but a studio's server is far from it.
+
+The default is a third of the machine's or the cgroup's memory, since the limit is soft and peaks reach twice it, and at most 8 GiB. `causald init` no longer writes a
+value, because it runs on another machine than most replicas. `causald dev` keeps 1,536 MiB for each of the replicas that share its machine.

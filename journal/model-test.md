@@ -217,25 +217,74 @@ Each row has unseen seeds. The counts include false alarms that were corrected l
 | cddcb1f | | 46 of 192 |
 | ad14a71 | | 23 of 160 |
 | 5ae83a8 | 10 of 480 | 13 of 112 |
+| a25895b | | 22 of 128 |
+| fefd126 | 23 of 2,000 | 35 of 256 |
+| b8a72b6 | 5 of 600 | 41 of 504 |
+| 983d350 | 8 of 2,000 | 39 of 512 |
+| db00ba4 | 3 of 1,000 | 40 of 512 |
+| 847c2cd | 13 of 2,000 | 34 of 512 |
+| 1e3c661 | 6 of 1,000 | 10 of 256 |
 
 Most reports of lost work were the oracle's: it had withdrawn a consent or never published it. These were real, and are fixed:
 
 - An advised `git merge --abort` overwrote an uncommitted edit of an unmergeable file.
 - A merge brought back a deleted asset that another scope had moved twice.
 - Git's rename detection applied a reverted edit to a moved file, and the push took that for a new edit.
-- The server's rebase of a submit turned a carry into a create above a newer delete. Provisional submits lack that check,
-  and we have not tested whether they can reach the fault.
+- The server's rebase of a submit turned a carry into a create above a newer delete. A provisional submit did not reach
+  the fault, since a cut-off replica refuses every edit of an unmergeable file. It now gets the same check.
+- A rescue kept a stale edit with which the user had resolved Git's conflict at a moved path. The next submit replaced the newer edit.
+- `restore` of a version from a commit that deleted one file and created two of its name replaced an unrelated asset without a question.
+- Correcting a merge turned a later move into a create, which undid a delete.
 
-Failures that are open. A fix changes the path of a seed, so use the programs of its row.
+Each round fixed most causes that the previous one showed, and the rate of 120-step failures stayed between 12 and 24%, and later near 7%. The rule for moves holds in one scope
+with pushed commits. What fails is the product of two or more of these: a retracted move, an unpushed commit, a second scope, and a merge by stock Git.
+There the client infers an asset's identity from paths and bytes again, in `restore`, in the merge planner and in the rebase of a submit, and each fix was
+one more inference. A stored identity per asset would replace them, but it was the design that failed 136 of 500 walks (moves.md), and no third one was found.
 
-| Rule | cddcb1f | ad14a71 | 5ae83a8, 30 steps | 5ae83a8, 120 steps |
-|---|---|---|---|---|
-| `vanished`, not diagnosed | | | 120403 | 130109 |
-| `copied-unasked` | 100016, 100064, 100139, 100179 | 110058 | | 130163 |
-| `carried-unneeded`: mostly a sync that plans the user's other held files again | 100038, 100040, 100071, 100095, 100124, 100141, 100182 | 110094 | | 130112, 130149 |
-| `move-untold` | 100066, 100116 | 110042, 110060 | 120443 | 130097 |
-| `sidecar-separated` | 100045 | 110085, 110097, 110115, 110163, 110178 | | |
-| `no-progress` | 100166 | 110063, 110102 | 120436 | |
-| `harmless-refused`; `published-unasked`, probably a false alarm | | | 120162; 120384 | |
+Of the 58 failures of fefd126, 9 were one false alarm: the model did not release a lock for which `lock --wait` rightly waited. Those that are open follow. A fix changes the
+path of a seed, so replay them with that commit's programs. Causes are from the logs, unless the row says "reduced".
 
-Seeds 130006, 130030 and 130044 reported `undo-lost` in a smaller run before the last two fixes above, and are not diagnosed.
+| Rule | Seeds | Cause |
+|---|---|---|
+| `edit-lost` | 170176 | Reduced to 46 steps. One scope moved, edited and deleted an asset; the other moved it, after a retracted move. The merge keeps the moved file without asking. The missing edit is the one that its author deleted. Without the other steps the merge asks |
+| `forked` | 170105 | `--theirs` took half of another scope's history of a path, and a later merge added the move's source again |
+| `forked` | 170151; 170002 | Probably a false alarm, since the user locked after "if you mean to have this copy"; not diagnosed |
+| `copied-unasked` | 161490, 170153 | An asset was deleted, put back with new bytes and moved. No evidence connects the versions, so `restore --overwrite` writes the old path |
+| `copied-unasked` | 160972, 160560 | An unpushed squash or a rescue keeps the destination of a retracted move beside its live source |
+| `copied-unasked`, `sidecar-separated` | 161935, 170008, 170009, 170015, 170017, 170064, 170076, 170078, 170122, 170168, 170204, 170215, 170222, 170242, 170249, 170250, 170252 | Not diagnosed |
+| `move-untold`, `published-unasked`, `carried-unneeded` | 170030, 170038, 170198 | Not diagnosed |
+
+One oracle change narrows the first invariant. Stock `git cherry-pick` or `git merge --squash` of a move deletes the file at its source without a conflict, if `HEAD` has the move's bytes
+at the destination. The server sees a delete by the lock's holder, which `submit` lists, so the oracle counts it as the user's (seed 160014).
+
+### Fixing every seed does not lower the rate
+
+Between 983d350 and 847c2cd, about 85 failing seeds were diagnosed and made to pass, roughly a third of them by correcting the oracle. On unseen seeds the
+rate did not change beyond noise. Few causes explained more than two seeds, so the causes that remain are probably many and individually rare.
+
+The fixes have a cost. `omitMovedVersion` removed a copy in one seed, and lost an asset in another (240131) when a third branch had moved it back.
+To find such regressions, replay each new failure's script with the previous programs (`-run TestScripts -programs`). Of 43 failures of db00ba4, 35 also failed with
+those of 983d350, and so did 29 of the 47 of 847c2cd. A script that passes there may only have taken another path.
+
+Fifteen minutes of work from the user guide alone found two faults that no seed had, both more likely in a studio than most seeds' causes. A carry
+lost the GUID of an asset whose `.meta` moved in a later commit, and `submit` merged the pushed originals of a rebased branch back in without a word.
+
+The merge planner now has several walks that follow an asset through another scope's moves, and `restore` has its own. The next design should
+replace them with one query for an asset's identity across scopes and retracts, before any further seed is fixed.
+
+These are open. Seeds that start with 23, 25 or 27 have 30 steps, and the others 120.
+
+| Programs | Seeds | Cause |
+|---|---|---|
+| db00ba4 | 230109 | A conflicting `git pull` leaves an uncommitted edit in place, and `git add` makes it the resolution. It is accepted as the holder's edit, and replaces a newer redirector |
+| db00ba4 | 240368, 240441, 240083 | Two branches put one deleted or retracted asset back at different paths, and no link connects them |
+| db00ba4 | 240227, 230811 | The advice acts on the current branch and not the pushed one; `merge --ours` changes nothing while a commit undoes part of a retracted move |
+| 847c2cd | 251831 | Git 2.39 rebases an already squashed move and deletes a new file at its source. The push is refused as a move, and that advice publishes the delete |
+| 847c2cd | 260308 | A user resolved a conflict with their own version, and the file became mergeable before the submit, so no check saw the discarded edits |
+| 847c2cd | 260245, 260222, 260377 | The product now names what stays or is dropped. The model's user goes on, and the oracle does not count that as a choice |
+| 847c2cd | 260224 | Of two moves in one merge, the server pairs an unrelated file, probably by name. A retract then voids half of the real move |
+| 847c2cd | 260026 | A stock merge dropped a text sidecar, and a carry takes that delete |
+| 847c2cd | 260445 | A stock push of a retracted carry is refused with advice that does nothing |
+| 847c2cd | 260012; 260240, 260289, 251324 | Git aborted and left its `index.lock`; probably false alarms |
+| 847c2cd | 250068, 250409, 250476, 250541, 250851, 251395, 251695, 260008, 260011, 260073, 260082, 260098, 260099, 260142, 260153, 260187, 260254, 260291, 260297, 260312, 260363, 260430, 260485 | Not diagnosed. Most report a second copy |
+| 1e3c661 | 280144 (`edit-lost`); 270847, 280206 (`vanished`); 280037, 280046, 280198 (`undo-lost`); 270076, 270101, 270175, 270186, 270770, 280010, 280066, 280094, 280222, 280241 | Not diagnosed |

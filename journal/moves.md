@@ -104,13 +104,31 @@ one path and restored it at another. No commit connects those, so the walks now 
 | 2 | A trailer anchored a recreated sidecar without its file | The trailer skips it, and a carry of the sidecar includes the file |
 | 2 | A sidecar left a void delete without its file | The closure connects their void links |
 
-Of 8,000 unseen walks (2,000 seeds each from 9,000,000 and 11,000,000), 2 fail, as they did before these changes. Both have
-sidecars, and both are open:
+Of 8,000 unseen walks (2,000 seeds each from 9,000,000 and 11,000,000), 2 failed. Another 8,400 (4,200 seeds from 13,000,000)
+had 6 failures in 5 seeds. Three changes fixed all of them:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 11000105 | A trailer computed one closure per move. A file whose floor is in that move does not pass it, so of two files at void deletes only the first was anchored | Links at the floor share a closure only if their void links are connected |
+| 11001688 | Two retracted moves had one destination, and their merge kept one version while both sources stayed deleted | A merge that keeps void content may drop no moved link from which that content does not derive |
+| 13001881, 13001975 | A commit that only edits read no GUID, so a move onto an existing file with new bytes became a move of the two sidecars alone | GUIDs are also read if one sidecar gets another's old blob |
+
+Seeds 13000794, 13002498 and 13004183 passed after the first two changes and were not analyzed separately.
+
+Indexes do not say which void link another was appended to, because the preceding link may have been void already. The merge
+check therefore locates the parents of the link's revision, and only for a file with moves. Wrong guess: to count any retracted
+move of the kept version as an asset at risk. That refused a merge which kept a move over a retracted create, and loses nothing.
+
+With the first two changes in an earlier form, 20,000 unseen walks (10,000 seeds from 15,000,000) passed. With all three, 1 of
+20,000 fails (10,000 seeds from 17,000,000), as it did before them:
 
 | Seed | Cause |
 |---|---|
-| 11000105 | A trailer tries each move once, so of two files at void deletes above one move it anchors only the first. The other stays behind |
-| 11001688 | Two retracted moves have one destination. Their merge loses one asset on the branch; its live link remains |
+| 17004771, open | A holder's revert restores an old redirector and, by name only, moves the asset back to that redirector's target. The redirector takes precedence, so the real source is a plain delete, and a carry without it has two copies |
+
+Letting a name pair a redirector's target with a delete should fix it, but would join one unrelated delete to every redirected
+file of that name. It is not built. A commit that only edits, and moves a GUID between sidecars whose other bytes change too,
+is still no move by GUID.
 
 `BenchmarkLargeMove`, three replicas, in seconds. Old and new alternated on 32 cores that other work kept at a load of 70 to 290,
 so only the differences of an order of magnitude mean anything. The new pushes of 200,000 files were slower, but ran at

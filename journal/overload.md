@@ -74,3 +74,16 @@ its times that are made of round trips compare well. "After" is on an idle 32-co
 
 The replay's floor is two trips per batch, 0.3 s for two batches, plus 1,000 merges. The target for the small files was 5 s. Their floor is git-lfs's own
 time plus three trips. The time was not divided between the client, 30,000 file syncs on one disk, and the push.
+
+## Bulk work in a burst
+
+The budget gave bulk work the same cores in a burst of locks as on an idle replica. Now it takes turns while the process uses 80% of its cores and locks arrive.
+
+| Signal | Why not |
+|---|---|
+| Go's scheduling latency | With more processors than cores, the queue is the kernel's. It would also throttle on any busy test machine. |
+| The time that a request has held its core | Under overload that is mostly waiting, so one-file pushes would count as bulk. Bulk is counted in files instead. |
+| The process's CPU time, and a recent lock | Chosen. It does not see other processes on the same cores. |
+
+Its gain is not measured. One run of `mixed` with it, at a load average of 84, had a grant p99 of 1.1 s at c, a bulk upload of 22 s and a bulk push of 10.6 s.
+Runs of nearby builds without it had 0.8 to 1.3 s, 10 to 16 s and 4 to 20 s. So it probably slows the bulk upload, and the noise hides whether locks gain.

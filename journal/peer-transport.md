@@ -82,6 +82,5 @@ The link is 96 to 98% full in the last row. Wrong guesses on the way:
 
 ## Left open
 
-- Each datagram is one system call: 5.5 µs to send through a TUN device, so 1 Gbit/s takes two thirds of a core. Segmentation offload would cut that.
-- Beside loss-based traffic that keeps a deep buffer filling, bulk transfers get less than an equal share. This was simulated only as a fixed queue.
+- Beside other traffic, bulk transfers starved. [Sharing a link](shared-links.md) replaced the three reductions and the eighth of the peak, and batched the system calls.
 - Over TCP with BBR, a bulk transfer still builds a queue, because the kernel sends what the lanes hold in bursts of its own.

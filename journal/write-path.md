@@ -21,7 +21,7 @@ Three things that I had not expected:
 
 A large submit is evaluated twice, so that a refusal comes before the transfer. It still holds its branch for its own
 evaluation and its staged command. Avoiding that needs links that do not name the rebuilt commit, or landing large submits
-as merges, which changes the history that users get. I built neither.
+as merges, which changes the history that users get. I built neither then; see [waits.md](waits.md).
 
 ## Large requests that never finished
 

@@ -19,6 +19,7 @@ replace_text() {
 apply_mutant() {
   case $1 in
   early_acknowledgment) # A leader commits what any one voter has stored.
+    go mod download go.etcd.io/raft/v3
     cp -R "$(go list -m -f '{{.Dir}}' go.etcd.io/raft/v3)" .raft
     chmod -R u+w .raft
     go mod edit -replace go.etcd.io/raft/v3=./.raft

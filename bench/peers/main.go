@@ -29,6 +29,7 @@ import (
 	"causal.example/causal/internal/testing/bench/repogen"
 	"causal.example/causal/internal/testing/bench/report"
 	"causal.example/causal/internal/testing/bench/subprocess"
+	"causal.example/causal/internal/testing/netem"
 )
 
 // options holds the flags.
@@ -38,7 +39,7 @@ type options struct {
 	scaleName   string
 	seed        uint64
 	roundTrips  string
-	linkOptions relay.Options
+	linkOptions netem.Options
 	// linkArguments are the flags of linkOptions, for causal-bench.
 	linkArguments  []string
 	coreCount      int

@@ -128,7 +128,8 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.IntVar(&flags.local.VoterCount, "replicas", devcluster.DefaultVoterCount, "voting replicas")
 	set.IntVar(&flags.local.ReaderCount, "read-replicas", 0, "non-voting replicas")
 	set.IntVar(&flags.local.CoreCount, "cores", machine.AutomaticCores, "cores reserved for each replica; 0 shares all, and -1 reserves 8 if the machine has enough")
-	set.TextVar(&flags.local.MemoryLimit, "memory-limit", config.ByteSize(config.DefaultMemoryLimit), "memory_limit of each replica")
+	set.TextVar(&flags.local.MemoryLimit, "memory-limit", config.ByteSize(0),
+		"memory_limit of each replica; 0 selects 8GiB, or 1536MiB at scale small")
 	set.StringVar(&flags.local.Executable, "causald", "", "path of causald (default: beside this program, else built from the checkout, else on PATH)")
 	set.StringVar(&flags.local.Directory, "data-dir", "", "keep the cluster's data and logs in this directory")
 	set.StringVar(&flags.cacheDirectory, "cache-dir", "", "keep a copy of the loaded cluster in this directory, and start later runs from it; with --cluster, reuse the loaded repository")
@@ -142,6 +143,8 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 	set.Int64Var(&flags.scenario.LargeAssetBytes, "large-asset-bytes", 0, "size of the largest LFS objects (default: 2 GiB, or 48 MiB at scale small)")
 	set.StringSliceVar(&flags.scenario.SlowPaths, "slow-paths", nil, "in interference, run only these of: "+strings.Join(scenario.ListSlowPaths(), ","))
 	set.StringVar(&flags.scenario.ProfileDirectory, "profile-dir", "", "write profiles of the replicas and the driver to this directory")
+	set.DurationVar(&flags.scenario.TraceDuration, "trace", 0,
+		"with --profile-dir, also trace each replica for this long around the middle of the first burst")
 	set.BoolVar(&flags.isJSON, "json", false, "print each report as one line of JSON")
 	return flags
 }
@@ -149,6 +152,7 @@ func addBenchmarkFlags(command *cobra.Command, hasNoLinks bool) *benchmarkFlags 
 func (f *benchmarkFlags) getTestbedOptions(benchmarks []scenario.Benchmark) (testbed.Options, error) {
 	scale, err := f.getScale()
 	options := testbed.Options{Scale: scale, Seed: f.seed, ManifestPath: f.manifestPath, Local: f.local, CacheDirectory: f.cacheDirectory}
+	options.Local.MemoryLimit = cmp.Or(f.local.MemoryLimit, config.ByteSize(scale.MemoryLimitBytes))
 	if f.local.Links == load.NoLinks {
 		options.Local.Links = ""
 	}

@@ -14,6 +14,7 @@
 //     larger class and keeps its slot while it waits, so waits cannot form a cycle, the memory of
 //     waiting requests is counted, and small requests never queue behind large ones.
 //  4. Every Limiter is fair among users, and one user cannot fill one that has several slots.
+//  5. While the cores are nearly all busy, bulk work slows down first. See Throttle.
 package budget
 
 import (
@@ -30,6 +31,9 @@ type Budget struct {
 	userCores, cores *Limiter
 	// memoryClasses is ordered by size.
 	memoryClasses []memoryClass
+
+	overload  overloadDetector
+	bulkTurns *Limiter
 }
 
 // memoryClass admits requests that need up to maxBytes each.
@@ -45,6 +49,8 @@ func New(coreCount int, memoryBytes int64) *Budget {
 		userCores: NewLimiter(Limits{Name: "cores per user", SlotCount: math.MaxInt, UserSlotCount: max(2, coreCount-1)}),
 		cores:     NewLimiter(Limits{Name: "cores", SlotCount: coreCount, UserSlotCount: coreCount}),
 	}
+	budget.overload.coreCount, budget.overload.readCPUTime = CountCores(), readCPUTime
+	budget.bulkTurns = NewLimiter(Limits{Name: "bulk work during overload", SlotCount: 1, UserSlotCount: 2})
 	// The first four take 1/8, 1/8, 1/4 and 1/2 of memoryBytes.
 	for _, class := range []struct {
 		maxBytes  int64
@@ -62,7 +68,7 @@ func New(coreCount int, memoryBytes int64) *Budget {
 
 // ListStatistics returns the load on the cores and on each class of memory.
 func (b *Budget) ListStatistics() []Statistics {
-	statistics := []Statistics{b.userCores.GetStatistics(), b.cores.GetStatistics()}
+	statistics := []Statistics{b.userCores.GetStatistics(), b.cores.GetStatistics(), b.bulkTurns.GetStatistics()}
 	for _, class := range b.memoryClasses {
 		statistics = append(statistics, class.slots.GetStatistics())
 	}
@@ -90,10 +96,21 @@ func getAccount(ctx context.Context) *account {
 	return found
 }
 
-// GetUser returns the user of the account in ctx, or "" if it has none.
+// HasAccount reports whether the budget limits the request of ctx.
+func HasAccount(ctx context.Context) bool { return getAccount(ctx) != nil }
+
+type userKey struct{}
+
+// WithUser names the user of a request that has no account.
+func WithUser(ctx context.Context, user string) context.Context {
+	return context.WithValue(ctx, userKey{}, user)
+}
+
+// GetUser returns the user that OpenAccount or WithUser named, or else "".
 func GetUser(ctx context.Context) string {
 	if found := getAccount(ctx); found != nil {
 		return found.cores.user
 	}
-	return ""
+	user, _ := ctx.Value(userKey{}).(string)
+	return user
 }

@@ -74,40 +74,11 @@ func (e *evaluation) keepsUnlinkedContent(step *step, file *pendingFile) (bool, 
 	if !step.isMerge {
 		return true, nil
 	}
-	if isRemoved, err := file.keepsRetractedRemoval(); err != nil || isRemoved {
+	if isUnsafe, err := file.isUnsafeVoidMerge(); err != nil || isUnsafe {
 		return false, err
 	}
 	isExternal, err := e.takesExternalContent(step, file.chain, change)
 	return !isExternal, err
-}
-
-// keepsRetractedRemoval reports whether a merge takes void content that follows a delete or a move of the floor's
-// asset, although another parent may still have that asset.
-func (f *pendingFile) keepsRetractedRemoval() (bool, error) {
-	kept, err := f.chain.locate(f.change.result)
-	if err != nil || kept.voidIndex == OffChain {
-		return false, err
-	}
-	if live, err := f.chain.getLink(kept.floor); err != nil || live.Content.IsZero() {
-		return false, err
-	}
-	sharedIndex := kept.voidIndex
-	for index, parent := range f.change.parents {
-		switch voidIndex := f.parents.locations[index].voidIndex; {
-		case parent.isAbsent() || parent.hasSameContent(f.change.result):
-		case kept.floor < voidIndex && voidIndex < kept.voidIndex:
-			sharedIndex = min(sharedIndex, voidIndex)
-		default:
-			sharedIndex = kept.floor
-		}
-	}
-	for index := sharedIndex + 1; index <= kept.voidIndex; index++ {
-		link, err := f.chain.getLink(index)
-		if err != nil || link.Content.IsZero() || link.IsMoved() {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // findCarriedIndex returns the link at or above the floor that a change takes, or OffChain.
@@ -260,7 +231,7 @@ func (c *commitClosure) refuseSplitMove(step *step, need requirement) error {
 // or separate a recreated sidecar from its file.
 func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 	var applied orderedSet[oid.ID]
-	triedMoves := map[*Move]bool{}
+	tried := triedClosures{moves: map[*Move]bool{}, floorKeys: map[filekey.Key]bool{}}
 	for _, revision := range revisions {
 		if revision.IsZero() || !applied.add(revision) {
 			continue
@@ -270,7 +241,7 @@ func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 			return err
 		}
 		for _, key := range keys {
-			if err := e.applyTrailer(step, key, revision, triedMoves); err != nil {
+			if err := e.applyTrailer(step, key, revision, tried); err != nil {
 				return err
 			}
 		}
@@ -278,8 +249,9 @@ func (e *evaluation) applyTrailers(step *step, revisions []oid.ID) error {
 	return nil
 }
 
-func (e *evaluation) applyTrailer(step *step, key filekey.Key, revision oid.ID, triedMoves map[*Move]bool) error {
+func (e *evaluation) applyTrailer(step *step, key filekey.Key, revision oid.ID, tried triedClosures) error {
 	c := e.newCommitClosure(step, nil)
+	c.requiresOwners = true
 	file, err := c.getFile(key)
 	if err != nil {
 		return err
@@ -296,17 +268,15 @@ func (e *evaluation) applyTrailer(step *step, key filekey.Key, revision oid.ID, 
 	if err != nil {
 		return err
 	}
-	if lacksOwner, err := c.lacksRecreatedOwner(file, link); err != nil || lacksOwner {
+	if isNew, err := tried.addLink(c, file, link); err != nil || !isNew {
 		return err
 	}
-	// The links of one move have one closure.
-	move, err := e.readMove(file.chain, link)
-	if err != nil || move != nil && triedMoves[move] {
+	if err := c.requireLink(LinkID{key, index}); err != nil {
 		return err
 	}
-	triedMoves[move] = true
-	if err := c.requireLink(LinkID{key, index}); err != nil || len(c.unmet) > 0 {
-		return err
+	tried.addConnectedFloors(c, file)
+	if len(c.unmet) > 0 {
+		return nil
 	}
 	return c.anchorFiles(nil)
 }

@@ -51,7 +51,8 @@ type CarriedFile struct {
 // CarryPlan is the result of PlanCarry.
 type CarryPlan struct {
 	Files []CarriedFile
-	// MergeableFiles are the sidecars that have no chain. The Link of each is that of its owner.
+	// MergeableFiles are the sidecars that have no chain. The Link of each is that of its owner,
+	// with the Revision that has the sidecar's version.
 	MergeableFiles []CarriedFile
 	// MergeableReferences are the indexes of the references that have no chain, and are not carried.
 	MergeableReferences []int
@@ -87,6 +88,7 @@ func (r Rules) PlanCarry(
 		closure: newEvaluation(r, Push{}).newClosure(scope, []oid.ID{commit}, selectMinimum), commit: commit,
 		origins: map[filekey.Key]carryOrigin{}, groups: disjointSets[filekey.Key]{}, mergeBases: map[oid.ID][]oid.ID{},
 	}
+	p.requiresOwners = true
 	var plan CarryPlan
 	for requestIndex, key := range keys {
 		if _, err := p.requireVersion(key, oid.Zero, carryOrigin{ReasonRequested, requestIndex}); err != nil {
@@ -140,29 +142,43 @@ func (p *carryPlanner) requireVersion(
 	if _, isRequired := p.origins[key]; !isRequired {
 		p.origins[key] = origin
 	}
-	if err := p.requireLink(LinkID{key, index}); err != nil {
-		return false, err
-	}
-	return true, p.requireRecreatedOwner(file, origin.requestIndex)
+	return true, p.requireLink(LinkID{key, index})
 }
 
-// requireRecreatedOwner adds the file without which a trailer would skip the selected link of sidecar.
-func (p *carryPlanner) requireRecreatedOwner(sidecar *closureFile, requestIndex int) error {
-	link, err := sidecar.chain.getLink(sidecar.index)
-	if err != nil {
-		return err
+// requireDestinationDeletes raises each destination of a move to its delete, if the revision taken for the file that
+// required it has that delete. The carry would otherwise add a file that neither its parent nor that revision has.
+func (p *carryPlanner) requireDestinationDeletes() error {
+	// addRequirement appends to raisedFiles if a delete is the source of another move.
+	for offset := 0; offset < len(p.raisedFiles); offset++ { //nolint:intrange // The slice grows in the loop.
+		file := p.raisedFiles[offset]
+		if file.reason.cause.Index == 0 || file.reason.isRetracted {
+			continue
+		}
+		origin := p.files[file.reason.origin]
+		originLink, err := origin.chain.getLink(origin.index)
+		if err != nil {
+			return err
+		}
+		version, err := p.readSnapshot(originLink.Revision, file.chain.file.Key)
+		if err != nil {
+			return err
+		}
+		if !version.isAbsent() {
+			continue
+		}
+		position, err := file.chain.getPosition(version)
+		if err == nil && position > file.index {
+			err = p.addRequirement(requirement{LinkID: LinkID{file.chain.file.Key, position}, origin: file.reason.origin})
+		}
+		if err != nil {
+			return err
+		}
 	}
-	owner, _, err := p.findRecreatedOwner(sidecar, link)
-	if err != nil || owner == nil {
-		return err
-	}
-	p.groups.joinSets(sidecar.chain.file.Key, owner.chain.file.Key)
-	_, err = p.requireVersion(owner.chain.file.Key, link.Revision, carryOrigin{ReasonReferenced, requestIndex})
-	return err
+	return nil
 }
 
-// listFiles returns the files of the closure so far. It omits a file that was not requested and keeps its content,
-// since the push check derives its position from the others.
+// listFiles returns the files of the closure so far. It omits a file that was neither requested nor referenced and
+// keeps its content, since the push check derives its position from the others.
 func (p *carryPlanner) listFiles() ([]CarriedFile, error) {
 	var files []CarriedFile
 	for _, raised := range p.raisedFiles {
@@ -175,7 +191,7 @@ func (p *carryPlanner) listFiles() ([]CarriedFile, error) {
 			return nil, err
 		}
 		file.KeepsContent = ours.hasSameContent(getLinkSnapshot(file.Link))
-		if file.Reason != ReasonRequested && file.KeepsContent {
+		if _, isRequired := p.origins[file.File.Key]; !isRequired && file.KeepsContent {
 			continue
 		}
 		file.ReplacesUnknown, err = p.replacesUnknownEdit(raised, ours, file.Link)
@@ -196,6 +212,8 @@ func (p *carryPlanner) describeFile(raised *closureFile) (CarriedFile, error) {
 	switch origin, isRequired := p.origins[file.File.Key]; {
 	case isRequired:
 		file.Reason = origin.reason
+	case raised.reason.sidecar != "":
+		file.Reason = ReasonReferenced
 	case raised.reason.isRetracted:
 		file.Reason = ReasonRetracted
 	case link.Content.IsZero() || link.Move.IsSource():
@@ -241,6 +259,11 @@ func (p *carryPlanner) numberGroups(plan CarryPlan) {
 	for move := range p.passedMoves {
 		for _, member := range move.Members {
 			p.groups.joinSets(member.Key, move.Members[0].Key)
+		}
+	}
+	for _, file := range p.raisedFiles {
+		if sidecar := file.reason.sidecar; sidecar != "" {
+			p.groups.joinSets(sidecar, file.chain.file.Key)
 		}
 	}
 	numbers := map[filekey.Key]int{}

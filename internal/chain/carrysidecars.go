@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"maps"
 	"path"
 	"slices"
 
@@ -15,7 +16,10 @@ func (p *carryPlanner) addFilesWithSidecars(plan *CarryPlan) error {
 	ours, theirs := sidecarIndex{history: p.History}, sidecarIndex{history: p.History}
 	sidecarIndexes := map[filekey.Key]int{}
 	for {
-		var err error
+		err := p.requireDestinationDeletes()
+		if err != nil {
+			return err
+		}
 		plan.Files, err = p.listFiles()
 		owners := slices.DeleteFunc(slices.Clone(plan.Files), func(file CarriedFile) bool {
 			return isVisited[LinkID{file.File.Key, file.Link.Index}]
@@ -47,7 +51,7 @@ func (p *carryPlanner) addFilesWithSidecars(plan *CarryPlan) error {
 }
 
 // requireSidecars raises the unmergeable sidecars of owner to the revision of its link, and returns the mergeable
-// ones that differ there.
+// ones that differ there. A result of findLateSidecars has its own revision.
 func (p *carryPlanner) requireSidecars(owner CarriedFile, ours, theirs *sidecarIndex) ([]CarriedFile, error) {
 	ourKeys, err := ours.listSidecars(p.commit, owner.File.Key)
 	if err != nil {
@@ -57,21 +61,29 @@ func (p *carryPlanner) requireSidecars(owner CarriedFile, ours, theirs *sidecarI
 	if err != nil {
 		return nil, err
 	}
+	lateRevisions, err := p.findLateSidecars(owner)
+	if err != nil {
+		return nil, err
+	}
+	keys := slices.AppendSeq(slices.Concat(ourKeys, theirKeys), maps.Keys(lateRevisions))
+	slices.Sort(keys)
 	var mergeable []CarriedFile
-	for _, key := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(ourKeys, theirKeys)))) {
+	for _, key := range slices.Compact(keys) {
+		link := owner.Link
+		link.Revision = cmp.Or(lateRevisions[key], link.Revision)
 		p.groups.joinSets(key, owner.File.Key)
-		isUnmergeable, err := p.requireVersion(key, owner.Link.Revision, carryOrigin{ReasonSidecar, owner.RequestIndex})
+		isUnmergeable, err := p.requireVersion(key, link.Revision, carryOrigin{ReasonSidecar, owner.RequestIndex})
 		if err != nil {
 			return nil, err
 		}
-		versions, err := p.readSnapshots([]oid.ID{p.commit, owner.Link.Revision}, key)
+		versions, err := p.readSnapshots([]oid.ID{p.commit, link.Revision}, key)
 		if err != nil {
 			return nil, err
 		}
 		if !isUnmergeable && !versions[0].hasSameContent(versions[1]) {
 			mergeable = append(mergeable, CarriedFile{
 				File: FileID{owner.File.Scope, key}, Path: cmp.Or(versions[1].getPath(), versions[0].getPath()),
-				Link: owner.Link, Reason: ReasonSidecar, RequestIndex: owner.RequestIndex,
+				Link: link, Reason: ReasonSidecar, RequestIndex: owner.RequestIndex,
 			})
 		}
 	}

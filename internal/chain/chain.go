@@ -238,6 +238,8 @@ type Link struct {
 	// IsRepeated is set if Content alone does not identify the link.
 	IsRepeated bool
 	IsVoid     bool
+	// RetractedBy is the user who voided the link. It is empty if an older release recorded the retract.
+	RetractedBy string
 	// IsSymlink is set if Content is the target of a symbolic link.
 	IsSymlink bool
 	// OldTip is set if the edit is the difference between OldTip and Revision,

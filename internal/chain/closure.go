@@ -8,7 +8,7 @@ import (
 )
 
 // closure computes the lowest positions of a commit that meet a list of requirements and split no move. The push
-// check, the preview and every plan use it, and differ only in selectIndex.
+// check, the preview and every plan use it, and differ only in selectIndex and requiresOwners.
 //
 // It visits each link and each move once, and reads no link of a file that never moved.
 type closure struct {
@@ -18,6 +18,8 @@ type closure struct {
 	// selectIndex returns the index of the live link that the commit is to have of file, which is at least minimum, or
 	// OffChain if there is none. It may be called again with a higher minimum.
 	selectIndex func(file *closureFile, minimum int) (int, error)
+	// requiresOwners makes a recreated sidecar require its file. See requireRecreatedOwner.
+	requiresOwners bool
 
 	// files has each file that a requirement has named, and raisedFiles those that got an index, in that order.
 	files       map[filekey.Key]*closureFile
@@ -39,6 +41,8 @@ type requirement struct {
 	cause LinkID
 	// isRetracted means that cause is a void link which the commit leaves.
 	isRetracted bool
+	// sidecar is the recreated sidecar that asks for its file, or "".
+	sidecar filekey.Key
 }
 
 // closureFile is one file of a closure.
@@ -67,7 +71,12 @@ func selectMinimum(_ *closureFile, minimum int) (int, error) { return minimum, n
 
 // requireLink raises a file to at least link, which is live or has index 0, and then all that this implies.
 func (c *closure) requireLink(link LinkID) error {
-	for c.queue = append(c.queue, requirement{LinkID: link, origin: link.Key}); len(c.queue) > 0; {
+	return c.addRequirement(requirement{LinkID: link, origin: link.Key})
+}
+
+// addRequirement meets need and all requirements that it implies.
+func (c *closure) addRequirement(need requirement) error {
+	for c.queue = append(c.queue, need); len(c.queue) > 0; {
 		next := c.queue[0]
 		c.queue = c.queue[1:]
 		if err := c.meetRequirement(next); err != nil {
@@ -124,6 +133,9 @@ func (c *closure) meetRequirement(need requirement) error {
 	previousIndex := file.index
 	if file.index = index; previousIndex == OffChain {
 		file.reason, c.raisedFiles = need, append(c.raisedFiles, file)
+	}
+	if err := c.requireRecreatedOwner(file, need.origin); err != nil {
+		return err
 	}
 	if index >= file.floor {
 		if err := c.leaveVoidLinks(file, need.origin); err != nil {

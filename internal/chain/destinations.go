@@ -21,6 +21,9 @@ type Destinations struct {
 	Paths []string
 	// Count includes the paths that Paths omits. It is 0 for an asset that was deleted.
 	Count int
+	// MayBeCopy is set if the commit of the move gave the source path a new asset. An edit beside a backup copy
+	// has the same evidence.
+	MayBeCopy bool
 	// AddedPaths are, for a delete that is no move, the first unmergeable files that its commit created.
 	// One of them may be the asset, renamed without evidence.
 	AddedPaths []string
@@ -96,6 +99,7 @@ func (f *MoveFinder) followMove(chain *fileChain, source Link) (Destinations, er
 	move, err := f.evaluation.readMove(chain, source)
 	asset := movedAsset{move, source.Move.OldAsset}
 	found, isKnown := f.destinations[asset]
+	found.MayBeCopy = !source.Content.IsZero() && !source.Move.IsRedirector && !source.Move.IsDestination()
 	if err != nil || isKnown {
 		return found, err
 	}

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -255,16 +256,17 @@ func cutGUIDSuffix(key filekey.Key) (asset filekey.Key, suffix string) {
 	return key, ""
 }
 
-// matchGUIDs reads the changed sidecars, unless the commit only edits files. A sidecar has the GUID of its asset.
+// matchGUIDs reads the changed sidecars, unless the commit only edits files and no sidecar has another's old blob. A
+// sidecar has the GUID of its asset.
 func (d *detector) matchGUIDs(otherChanges []Change) error {
-	if !slices.ContainsFunc(d.changes, Change.isDeleteOrCreate) {
-		return nil
-	}
 	sidecars := map[filekey.Key][]Change{}
 	for _, change := range slices.Concat(d.changes, otherChanges) {
 		if asset, suffix := cutGUIDSuffix(filekey.FromPath(change.Path)); suffix != "" {
 			sidecars[asset] = append(sidecars[asset], change)
 		}
+	}
+	if !slices.ContainsFunc(d.changes, Change.isDeleteOrCreate) && !hasMovedSidecar(sidecars) {
+		return nil
 	}
 	guids := map[oid.ID]string{oid.Zero: ""}
 	sources, destinations := d.listUnmatched()
@@ -289,6 +291,18 @@ func (d *detector) matchGUIDs(otherChanges []Change) error {
 	}
 	d.matchByKey(func(at *fileVersion) string { return at.guid })
 	return nil
+}
+
+// hasMovedSidecar reports whether one of sidecars, which are keyed by asset, gets the blob that another one loses.
+func hasMovedSidecar(sidecars map[filekey.Key][]Change) bool {
+	changes := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(sidecars))...), func(change Change) bool {
+		return change.OldBlob == change.NewBlob
+	})
+	isOldBlob := map[oid.ID]bool{}
+	for _, change := range changes {
+		isOldBlob[change.OldBlob] = !change.OldBlob.IsZero()
+	}
+	return slices.ContainsFunc(changes, func(change Change) bool { return isOldBlob[change.NewBlob] })
 }
 
 // matchBlobs pairs equal contents. A file that is edited and keeps its sidecar did not move to a file that has a GUID

@@ -1,11 +1,13 @@
 package chain
 
 import (
+	"slices"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
-// listDraftGroups returns the sets of several paths that the single-parent commits among drafts change together.
+// listDraftGroups returns the sets of several paths that the commits among drafts change together.
 func (e *draftEvaluation) listDraftGroups(drafts []Draft) ([][]string, error) {
 	var groups fileGroups
 	if err := e.joinDraftMoves(&groups, drafts); err != nil {
@@ -13,11 +15,24 @@ func (e *draftEvaluation) listDraftGroups(drafts []Draft) ([][]string, error) {
 	}
 	var keys orderedSet[filekey.Key]
 	paths := map[filekey.Key]string{}
+	addPath := func(path string) filekey.Key {
+		key := filekey.FromPath(path)
+		keys.add(key)
+		paths[key] = path
+		return key
+	}
 	for _, draft := range drafts {
 		for index := 0; index < len(draft.Changes) && len(draft.Parents) == 1; index++ {
-			key := filekey.FromPath(draft.Changes[index].Path)
-			keys.add(key)
-			paths[key] = draft.Changes[index].Path
+			addPath(draft.Changes[index].Path)
+		}
+		renames, err := e.listMergeRenames(draft)
+		if err != nil {
+			return nil, err
+		}
+		for _, rename := range renames {
+			for _, path := range rename {
+				groups.join(addPath(rename[0]), addPath(path))
+			}
 		}
 	}
 	for _, key := range keys.values {
@@ -37,6 +52,37 @@ func (e *draftEvaluation) listDraftGroups(drafts []Draft) ([][]string, error) {
 	return listed, nil
 }
 
+// listMergeRenames returns, for each blob that a merge draft moves to a path that no parent has, the old and the new
+// paths. Git does that to a file in a directory that the other side has renamed.
+func (e *draftEvaluation) listMergeRenames(draft Draft) ([][]string, error) {
+	if len(draft.Parents) < 2 {
+		return nil, nil
+	}
+	var createdBlobs orderedSet[oid.ID]
+	oldPaths, newPaths := map[oid.ID][]string{}, map[oid.ID][]string{}
+	err := e.History.Diff(draft.Parents[0], draft.ID, func(change Change) error {
+		if change.NewBlob.IsZero() {
+			oldPaths[change.OldBlob] = append(oldPaths[change.OldBlob], change.Path)
+		}
+		if !change.OldBlob.IsZero() {
+			return nil
+		}
+		parents, err := e.readSnapshots(draft.Parents[1:], filekey.FromPath(change.Path))
+		if !slices.ContainsFunc(parents, func(parent snapshot) bool { return !parent.isAbsent() }) {
+			createdBlobs.add(change.NewBlob)
+			newPaths[change.NewBlob] = append(newPaths[change.NewBlob], change.Path)
+		}
+		return err
+	})
+	var renames [][]string
+	for _, blob := range createdBlobs.values {
+		if len(oldPaths[blob]) > 0 {
+			renames = append(renames, slices.Concat(oldPaths[blob], newPaths[blob]))
+		}
+	}
+	return renames, err
+}
+
 // joinDraftMoves joins the files of each move that a single-parent commit among drafts makes or carries.
 // It calls the detector itself, because a refused move gets no links.
 func (e *draftEvaluation) joinDraftMoves(groups *fileGroups, drafts []Draft) error {
@@ -52,7 +98,7 @@ func (e *draftEvaluation) joinDraftMoves(groups *fileGroups, drafts []Draft) err
 }
 
 func (e *draftEvaluation) joinCommitMoves(groups *fileGroups, parent, commit oid.ID) error {
-	var changes, mergeableChanges []Change
+	var changes, liveChanges, mergeableChanges []Change
 	var keys orderedSet[filekey.Key]
 	err := e.History.Diff(parent, commit, func(change Change) error {
 		key := filekey.FromPath(change.Path)
@@ -73,19 +119,26 @@ func (e *draftEvaluation) joinCommitMoves(groups *fileGroups, parent, commit oid
 			mergeableChanges = append(mergeableChanges, change)
 			return err
 		}
+		changes = append(changes, change)
 		if snapshots[0].isAbsent() {
 			// A move that was rebased onto a retracted delete of its source still replaces the live version.
 			if change.OldBlob, err = chain.readLiveContent(snapshots[0]); err != nil {
 				return err
 			}
 		}
-		changes = append(changes, change)
+		liveChanges = append(liveChanges, change)
 		return e.joinStoredMoves(groups, chain, snapshots[0], snapshots[1])
 	})
 	if err != nil {
 		return err
 	}
+	// A destination at a retracted delete is a create only in changes, and a file name is no evidence for an edit.
 	moves, err := DetectMoves(changes, mergeableChanges, e.History)
+	if err == nil && !slices.Equal(changes, liveChanges) {
+		var liveMoves [][]MovedChange
+		liveMoves, err = DetectMoves(liveChanges, mergeableChanges, e.History)
+		moves = append(moves, liveMoves...)
+	}
 	for _, move := range moves {
 		for _, member := range move[1:] {
 			groups.join(filekey.FromPath(changes[move[0].Index].Path), filekey.FromPath(changes[member.Index].Path))
@@ -95,7 +148,7 @@ func (e *draftEvaluation) joinCommitMoves(groups *fileGroups, parent, commit oid
 }
 
 // joinStoredMoves joins the file of chain with the other files of each move on its way from before to after.
-// That way includes void links only if it ends at one.
+// That way includes void links only if it ends at one, or leaves those of before, which undoes their moves.
 func (e *draftEvaluation) joinStoredMoves(groups *fileGroups, chain *fileChain, before, after snapshot) error {
 	if !chain.record.HasMoves {
 		return nil
@@ -105,13 +158,17 @@ func (e *draftEvaluation) joinStoredMoves(groups *fileGroups, chain *fileChain, 
 		return err
 	}
 	start, end := ends.locations[0], ends.locations[1]
-	first := max(start.position, start.voidIndex, chain.record.Head.BaseIndex) + 1
-	for index := first; index <= max(end.position, end.voidIndex); index++ {
+	startIndex, endIndex := max(start.position, start.voidIndex), max(end.position, end.voidIndex)
+	undoneIndex := OffChain
+	if start.voidIndex != OffChain && (end.voidIndex < start.voidIndex || end.floor > start.floor) {
+		startIndex, undoneIndex = start.floor, start.voidIndex
+	}
+	for index := max(startIndex, chain.record.Head.BaseIndex) + 1; index <= max(endIndex, undoneIndex); index++ {
 		link, err := chain.getLink(index)
 		if err != nil {
 			return err
 		}
-		if link.IsVoid && index < end.floor {
+		if link.IsVoid && undoneIndex < index && index < end.floor {
 			continue
 		}
 		move, err := e.readMove(chain, link)

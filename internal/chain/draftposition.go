@@ -112,7 +112,8 @@ func (t *positionTracer) placeContent(at snapshot) (Position, error) {
 
 // placeDraft reads the outcome of the draft's check: unchanged, a carry or an edit.
 func (t *positionTracer) placeDraft(at snapshot, draft Commit) (Position, error) {
-	floor := OffChain
+	// A void parent has no position, but the push check accepts no carry below its live link, at liveIndex.
+	floor, liveIndex := OffChain, 0
 	var unchanged *Position
 	for _, parent := range draft.Parents {
 		if err := t.history.spendSteps(1); err != nil {
@@ -122,6 +123,7 @@ func (t *positionTracer) placeDraft(at snapshot, draft Commit) (Position, error)
 		if err != nil {
 			return Position{}, err
 		}
+		liveIndex = max(liveIndex, traced.position.LiveIndex)
 		if traced.position.Index > floor {
 			floor, unchanged = traced.position.Index, nil
 		}
@@ -133,7 +135,7 @@ func (t *positionTracer) placeDraft(at snapshot, draft Commit) (Position, error)
 	switch {
 	case err != nil:
 		return Position{}, err
-	case index > floor && index <= t.stored.record.Head.Index:
+	case index > floor && index >= liveIndex && index <= t.stored.record.Head.Index:
 		link, err := t.stored.getLink(index)
 		// A draft that leaves the file unchanged made no edit of its own. It is there by following a move.
 		isChange := len(draft.Parents) == 1 && unchanged == nil

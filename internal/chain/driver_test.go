@@ -186,10 +186,34 @@ func (d *memoryDriver) buildPush(user string, refs, options []string) chain.Push
 // plan that omits ChangesAttributes fails the scenarios.
 func (d *memoryDriver) applyPlan(plan *chain.Plan) {
 	d.lastPlan = plan
+	d.requireTrunkChanges(plan)
 	d.history.storeCommits(plan.NewCommits)
 	d.ledger.applyPlan(plan)
 	if plan.ChangesAttributes {
 		d.rules.Attributes = chain.NewAttributes(d.ledger.scopes[chain.DefaultScope].TrunkTip, nil)
+	}
+}
+
+// requireTrunkChanges panics unless plan lists every file that differs between the tips of each trunk that it
+// moves. A replica reads any other file from an earlier tip.
+func (d *memoryDriver) requireTrunkChanges(plan *chain.Plan) {
+	isListed := map[chain.FileID]bool{}
+	for _, file := range plan.TrunkChanges {
+		isListed[file] = true
+	}
+	for _, branch := range plan.Branches {
+		if !branch.IsTrunk || branch.OldTip.IsZero() || branch.NewTip.IsZero() {
+			continue
+		}
+		err := d.history.Diff(branch.OldTip, branch.NewTip, func(change chain.Change) error {
+			if !isListed[chain.FileID{Scope: branch.Scope, Key: filekey.FromPath(change.Path)}] {
+				return fmt.Errorf("Plan.TrunkChanges of branch %s lacks %q", branch.Branch, change.Path)
+			}
+			return nil
+		})
+		if err != nil {
+			panic(err)
+		}
 	}
 }
 

@@ -81,6 +81,7 @@ func (e *evaluation) checkEdit(step *step, file *pendingFile) (isAppended bool, 
 	}
 	if violation.Cause != "" {
 		violation.Commit, violation.Path, violation.OtherPath = step.commit, change.getPath(), file.newPath
+		violation.IsDelete = change.result.isAbsent()
 		e.addViolation(step.branch, change.key, violation)
 		// An import moves a trunk regardless, and a trunk must stay on its chain.
 		if !e.isImport || !step.branch.IsTrunk {
@@ -97,12 +98,12 @@ func (e *evaluation) findEditViolation(step *step, file *pendingFile, isLockWaiv
 	if violation.Cause != "" && violation.Cause != CauseNoLock {
 		return violation, nil
 	}
-	contentViolation, err := e.findContentViolation(step, file.chain, file.change)
+	contentViolation, err := e.findContentViolation(step, file)
 	switch {
 	case err != nil:
 		return Violation{}, err
-	case violation.Cause == CauseNoLock && contentViolation.Cause != CausePointerConflict:
-		// Taking the lock would cure neither content violation, so both are reported.
+	case violation.Cause == CauseNoLock && (contentViolation.Cause == "" || contentViolation.Cause == CauseDiscards):
+		// Taking the lock would cure no content violation, so each is reported.
 		violation.Link = contentViolation.Link
 		return violation, nil
 	case contentViolation.Cause != "" || file.isMoved || file.chain.record.Holder != "" || e.isImport:
@@ -179,14 +180,18 @@ func findLockViolation(record Record, pusher string, isOnHead, isLockWaived bool
 }
 
 // findContentViolation returns the zero Violation if the content may be a link.
-func (e *evaluation) findContentViolation(step *step, chain *fileChain, change fileChange) (Violation, error) {
+func (e *evaluation) findContentViolation(step *step, file *pendingFile) (Violation, error) {
+	chain, change := file.chain, file.change
 	if content := change.result.getContent(); !content.IsZero() {
 		if hasConflict, err := e.History.HasPointerConflict(content); err != nil || hasConflict {
 			return Violation{Cause: CausePointerConflict}, err
 		}
 	}
-	if !step.isMerge || e.push.Overwrite {
+	if e.push.Overwrite {
 		return Violation{}, nil
+	}
+	if !step.isMerge {
+		return e.findMisplacedVersion(step, file)
 	}
 	if !slices.ContainsFunc(change.parents, change.result.hasSameContent) {
 		link, err := e.findRenameDiscard(step, change.result.getContent())
@@ -216,6 +221,11 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 	isRepeated, err := e.isRepeated(chain, content)
 	if err != nil {
 		return err
+	}
+	if isRepeated {
+		if err := e.noteRepublishedEdit(chain, content, change.getPath()); err != nil {
+			return err
+		}
 	}
 	link := Link{
 		Revision: step.commit, Content: content, IsSymlink: change.result.isSymlink(), IsRepeated: isRepeated,

@@ -80,8 +80,10 @@ func (p *mergePlanner) chooseTargets(group []*mergedFile) MergeConflict {
 	}
 	isChangedTwice := hasFile((*mergedFile).isChangedByOurs) && hasFile((*mergedFile).isChangedByTheirs) &&
 		hasFile((*mergedFile).hasDifferentSides)
-	conflict := MergeConflict{IsStale: isChangedTwice && hasKey(p.isRefused)}
-	isMovedTwice := isChangedTwice && hasFile(p.isRemovedInBothScopes)
+	conflict := MergeConflict{IsStale: hasKey(p.isRefused) && (isChangedTwice || splitsUnpushedEdit(group))}
+	isMovedTwice := isChangedTwice &&
+		(hasFile(p.isRemovedInBothScopes) || hasFile(func(file *mergedFile) bool { return file.divergesFromVoidMove }) ||
+			hasFile(p.isDeleteLostInRebase) && hasFile((*mergedFile).isWrittenByTheirs) || p.keepsTwoDestinations(group))
 	if !conflict.IsStale && !isMovedTwice && !hasFile(func(file *mergedFile) bool { return file.isConflict }) {
 		return MergeConflict{}
 	}
@@ -104,6 +106,25 @@ func (p *mergePlanner) chooseTargets(group []*mergedFile) MergeConflict {
 	return conflict
 }
 
+// splitsUnpushedEdit reports whether the chains keep an unpushed edit of a side and replace another of its files in
+// group. A retract does that without a change in the other side: it restores the source of a move beside its edited
+// destination. So does a later link with the retracted bytes, which outranks the delete of an unpushed move's source.
+func splitsUnpushedEdit(group []*mergedFile) bool {
+	var isReplaced, keepsEdit [2]bool
+	for _, file := range group {
+		for index, side := range []tracedCommit{file.ours, file.theirs} {
+			switch {
+			case file.isMergeable:
+			case !file.ordered.at.hasSameContent(side.at):
+				isReplaced[index] = true
+			case side.position.IsEdit && !side.at.isAbsent():
+				keepsEdit[index] = true
+			}
+		}
+	}
+	return isReplaced[0] && keepsEdit[0] || isReplaced[1] && keepsEdit[1]
+}
+
 func (f *mergedFile) isChangedByOurs() bool {
 	return !f.isMergeable && !f.ours.at.hasSameContent(f.base.at)
 }
@@ -118,8 +139,36 @@ func (f *mergedFile) hasDifferentSides() bool {
 
 // isRemovedInBothScopes reports a file that each scope deleted or moved by itself. No chain orders the two.
 func (p *mergePlanner) isRemovedInBothScopes(file *mergedFile) bool {
-	isRemoved := file.isChangedByOurs() && file.ours.at.getContent().IsZero() && file.theirs.at.getContent().IsZero()
-	return p.source.isExternal && isRemoved && file.theirs.position.Index <= file.base.position.Index
+	return p.source.isExternal && file.isRemovedByBoth() && file.theirs.position.Index <= file.base.position.Index
+}
+
+func (f *mergedFile) isRemovedByBoth() bool {
+	return f.isChangedByOurs() && f.ours.at.isAbsent() && f.theirs.at.isAbsent()
+}
+
+// keepsTwoDestinations reports whether two scopes removed a file of group, and the chains keep a destination of each.
+// Positions do not show these moves if this scope's chain lacks the version of Base, as after a rejected edit.
+func (p *mergePlanner) keepsTwoDestinations(group []*mergedFile) bool {
+	keepsOurs, keepsTheirs := false, false
+	for _, file := range group {
+		if file.isKept() && file.isChangedByOurs() != file.isChangedByTheirs() {
+			keepsOurs, keepsTheirs = keepsOurs || file.isChangedByOurs(), keepsTheirs || file.isChangedByTheirs()
+		}
+	}
+	return p.source.isExternal && keepsOurs && keepsTheirs && slices.ContainsFunc(group, (*mergedFile).isRemovedByBoth)
+}
+
+// isDeleteLostInRebase reports an unpushed delete that a cherry-pick omits, because Ours has a retracted or unpushed
+// delete of file. If it is the source of a move, the new commit only creates a file, which copies the live version
+// or undoes the delete of Ours.
+func (p *mergePlanner) isDeleteLostInRebase(file *mergedFile) bool {
+	isRemoved := file.isChangedByTheirs() && file.ours.at.isAbsent() && file.theirs.at.isAbsent()
+	isUnordered := file.ours.position.IsVoid || file.ours.position.IsEdit
+	return p.query.Kind == KindCherryPick && isRemoved && isUnordered && file.theirs.position.IsEdit
+}
+
+func (f *mergedFile) isWrittenByTheirs() bool {
+	return f.isChangedByTheirs() && !f.theirs.at.isAbsent()
 }
 
 // reopenFile follows a discard of file. If it was in conflict already, the user's resolution is what discards.

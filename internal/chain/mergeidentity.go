@@ -14,13 +14,13 @@ type sidecarIdentity struct {
 	guid   string
 }
 
-func (p *mergePlanner) readIdentities(versions ...snapshot) ([]sidecarIdentity, error) {
+func (r *Rules) readIdentities(versions ...snapshot) ([]sidecarIdentity, error) {
 	identities := make([]sidecarIdentity, len(versions))
 	for index, at := range versions {
 		if at.isAbsent() {
 			continue
 		}
-		guid, err := p.History.ReadGUID(at.getContent())
+		guid, err := r.History.ReadGUID(at.getContent())
 		if err != nil {
 			return nil, err
 		}
@@ -40,7 +40,9 @@ func (p *mergePlanner) restoreIdentities(
 	}
 	for _, key := range sidecars {
 		sidecar := p.files[key]
-		if !CanHaveGUID(sidecar.path) || sidecar.isChosen || p.isResolved[key] {
+		// The user resolved the sidecar for the version of owner that Result has.
+		isResolved := p.isResolved[key] && owner.target.hasSameContent(owner.result.at)
+		if !CanHaveGUID(sidecar.path) || sidecar.isChosen || isResolved {
 			continue
 		}
 		expected, err := p.readSnapshot(owner.target.commit, key)
@@ -56,6 +58,27 @@ func (p *mergePlanner) restoreIdentities(
 		}
 	}
 	return nil
+}
+
+// restoreSharedIdentities sets the target of each sidecar in group that both sides have with the same content, if
+// Git's result has another identity, and returns those. Git has then followed a rename from a path that was reused.
+func (p *mergePlanner) restoreSharedIdentities(group []*mergedFile) ([]*mergedFile, error) {
+	var restored []*mergedFile
+	for _, file := range group {
+		shared := file.ours.at
+		isChanged := !shared.isAbsent() && shared.hasSameContent(file.theirs.at) && !shared.hasSameContent(file.result.at)
+		if !isChanged || !file.isMergeable || !CanHaveGUID(file.path) || p.isResolved[file.key] {
+			continue
+		}
+		identities, err := p.readIdentities(shared, file.result.at)
+		if err != nil {
+			return nil, err
+		}
+		if identities[0] != identities[1] {
+			file.target, restored = shared, append(restored, file)
+		}
+	}
+	return restored, nil
 }
 
 // hasWrongIdentity reports whether Git's result for sidecar, or a side of its conflict, has another identity than

@@ -38,6 +38,8 @@ type mergedFile struct {
 	ordered tracedCommit
 	// isConflict reports that they select none.
 	isConflict bool
+	// divergesFromVoidMove is the result of isDivergedFromVoidMove.
+	divergesFromVoidMove bool
 
 	// target is the version after the user's choices. buildPlan sets these fields.
 	target                snapshot
@@ -87,7 +89,7 @@ func (p *mergePlanner) orderFiles() error {
 	}
 	for _, step := range []func() error{
 		p.listChangedKeys, p.listCarriedKeys, p.joinDraftedMoves, p.addPendingFiles, p.completeMoves,
-		p.joinResolvedMoves,
+		p.joinResolvedMoves, p.resolveSplitMoves,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -116,14 +118,10 @@ func (p *mergePlanner) listChangedKeys() error {
 	return p.History.Diff(p.query.Theirs, p.query.Result, addKey)
 }
 
-// listCarriedKeys adds the files whose position in Theirs a squash would lose, because no bytes show it.
+// listCarriedKeys adds the files whose position in Theirs a squash or a cherry-pick would lose,
+// because no bytes show it.
 func (p *mergePlanner) listCarriedKeys() error {
-	if p.query.Kind != KindSquash {
-		return nil
-	}
-	commits, err := p.listCommits(p.query.Theirs, func(commit oid.ID) (bool, error) {
-		return p.History.IsAncestor(commit, p.query.Ours)
-	})
+	commits, err := p.listCopiedCommits()
 	for index := 0; err == nil && index < len(commits); index++ {
 		var keys []filekey.Key
 		keys, err = p.listReusedKeys(p.scope.Name, commits[index])
@@ -132,6 +130,19 @@ func (p *mergePlanner) listCarriedKeys() error {
 		}
 	}
 	return err
+}
+
+// listCopiedCommits returns the commits that a squash or a cherry-pick replaces with a new one.
+func (p *mergePlanner) listCopiedCommits() ([]oid.ID, error) {
+	if p.query.Kind == KindCherryPick {
+		return []oid.ID{p.query.Theirs}, nil
+	}
+	if p.query.Kind != KindSquash {
+		return nil, nil
+	}
+	return p.listCommits(p.query.Theirs, func(commit oid.ID) (bool, error) {
+		return p.History.IsAncestor(commit, p.query.Ours)
+	})
 }
 
 func (p *mergePlanner) joinDraftedMoves() error { return p.joinDraftMoves(&p.groups, p.drafts) }
@@ -151,6 +162,15 @@ func (p *mergePlanner) addPendingFiles() error {
 			continue
 		}
 		if err := p.joinMergedMoves(file); err != nil {
+			return err
+		}
+		if err := p.omitMovedVersion(file); err != nil {
+			return err
+		}
+		if err := p.joinRejectedMove(file); err != nil {
+			return err
+		}
+		if file.divergesFromVoidMove, err = p.isDivergedFromVoidMove(file); err != nil {
 			return err
 		}
 		for _, key := range p.groups.takeNewMembers(file.key) {
@@ -181,8 +201,7 @@ func (t tracedCommit) getVersion() threeway.Version {
 	return threeway.Version{Blob: t.at.getContent(), IsSymlink: t.at.isSymlink(), Position: t.position}
 }
 
-// orderFile selects a version by the file's own chain. No chain orders another scope's edit, so the
-// planner takes that, and the push check then decides whether it was derived from this scope's head.
+// orderFile selects a version by the file's own chain.
 func (p *mergePlanner) orderFile(file *mergedFile) error {
 	if file.isMergeable {
 		file.ordered = file.result
@@ -192,9 +211,12 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 	// A retract in this scope says nothing about another scope's edit with the same content.
 	theirs.position.IsVoid = theirs.position.IsVoid && !p.source.isExternal
 	floor := max(ours.position.Index, theirs.position.Index)
-	for _, side := range []*tracedCommit{&ours, &theirs} {
+	otherIndexes := []int{theirs.position.Index, ours.position.Index}
+	for index, side := range []*tracedCommit{&ours, &theirs} {
 		// A retract discards only the links that it voids, so the side counts as the live link below them.
-		if side.position.IsVoid && side.position.LiveIndex > floor && p.query.Kind != KindFile && !p.isSameVoid(file) {
+		// A side can be at that link already, if both are deletes.
+		isAhead := side.position.IsVoid && side.position.LiveIndex > otherIndexes[index]
+		if isAhead && p.query.Kind != KindFile && !p.isSameVoid(file) {
 			link, err := file.stored.getLink(side.position.LiveIndex)
 			if err != nil {
 				return err
@@ -211,13 +233,39 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 			file.ordered = theirs
 		}
 	case threeway.Conflict:
-		file.isConflict = !p.source.isExternal || p.isStale(file) || theirs.at.hasSameContent(file.base.at)
+		file.isConflict = !p.canTakeExternalEdit(file)
 		if !file.isConflict {
 			file.ordered = tracedCommit{theirs.at, Position{Index: floor, IsEdit: true}}
 		}
 	case threeway.Ours:
+		if p.query.Kind == KindFile && theirs.position.IsVoid {
+			// Git applies the other files of a retracted move without the merge driver, and a squash hides that.
+			var err error
+			file.isConflict, err = file.stored.hasVoidMove(theirs.at)
+			return err
+		}
+		return p.followSourceMove(file, floor)
 	}
 	return nil
+}
+
+// followSourceMove replaces the selected version of file with a delete after the link at index, if Theirs has moved it.
+func (p *mergePlanner) followSourceMove(file *mergedFile, index int) error {
+	isMoved, err := p.isMovedInSourceScope(file)
+	if isMoved {
+		file.ordered = tracedCommit{file.theirs.at, Position{Index: index, IsEdit: true}}
+	}
+	return err
+}
+
+// canTakeExternalEdit reports whether the plan takes the version of Theirs, which is from another scope, so that no
+// chain orders it. In a merge or a squash, the push check then decides whether it was derived from this scope's head.
+// A cherry-pick gets no such check, so its change must start from the content of Ours.
+func (p *mergePlanner) canTakeExternalEdit(file *mergedFile) bool {
+	if !p.source.isExternal || p.isStale(file) || file.theirs.at.hasSameContent(file.base.at) {
+		return false
+	}
+	return p.query.Kind != KindCherryPick || file.ours.at.hasSameContent(file.base.at)
 }
 
 // isSameVoid reports a retracted version that a cherry-pick finds in place and does not touch.
@@ -273,7 +321,9 @@ func (p *mergePlanner) completeMoves() error {
 		if p.query.Kind == KindMerge {
 			isChanged = isChanged || !file.ordered.at.hasSameContent(file.theirs.at)
 		}
-		if !isChanged || !file.isAtLiveLink() {
+		// A refused change of a void version may be a move, beside which the retracted move's source would be a copy.
+		isRefusedOverVoid := p.isRefused[key] && file.base.position.IsVoid
+		if !isChanged || !file.isAtLiveLink() || isRefusedOverVoid {
 			continue
 		}
 		if err := closure.requireLink(LinkID{key, file.ordered.position.Index}); err != nil {
@@ -310,8 +360,11 @@ func (p *mergePlanner) raiseFile(file *mergedFile, index int) error {
 		return nil
 	}
 	link, err := file.stored.getLink(index)
+	if err != nil {
+		return err
+	}
 	file.ordered = tracedCommit{getLinkSnapshot(link), Position{Index: index}}
-	return err
+	return p.followSourceMove(file, index)
 }
 
 // joinResolvedMoves treats a move that Result makes by itself as one unit, because restoring only its source would

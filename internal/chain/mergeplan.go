@@ -40,6 +40,8 @@ type MergeQuery struct {
 	// LockBase is the base revision of the user's lock requests. SourceBranch has Theirs, or is empty.
 	LockBase     oid.ID
 	SourceBranch string
+	// LockBranch is the branch whose tip must also have the heads for those requests, or is empty.
+	LockBranch string
 }
 
 // MergePlan corrects the Result of a MergeQuery. Without Conflicts, and with Locks granted and none
@@ -62,7 +64,7 @@ type PlannedFile struct {
 // PlannedLock is a file whose result is an edit in the scope.
 type PlannedLock struct {
 	Path string
-	// Branch and its Tip contain the head. They are set if the merge has the head only from Theirs.
+	// Branch and its Tip contain the head. They are set if LockBase or the tip of LockBranch lacks it.
 	Branch string
 	Tip    oid.ID
 	// IsOverwrite reports a chosen version that discards the head. IsBehind reports that neither side has the head.
@@ -84,6 +86,9 @@ func (r Rules) PlanMerge(query MergeQuery) (MergePlan, error) {
 		return MergePlan{}, err
 	}
 	if err := planner.orderFiles(); err != nil {
+		return MergePlan{}, err
+	}
+	if err := planner.markMovesOfDeletedAssets(); err != nil {
 		return MergePlan{}, err
 	}
 	for {
@@ -209,7 +214,14 @@ func (p *mergePlanner) planLock(file *mergedFile, cause Cause) (PlannedLock, err
 		}
 		return file.stored.containsHead(at)
 	}
+	lockBranch, _, err := p.Ledger.GetBranch(p.query.LockBranch)
+	if err != nil {
+		return lock, err
+	}
 	isLockable, err := hasHead(p.query.LockBase)
+	if isLockable && !lockBranch.Tip.IsZero() {
+		isLockable, err = hasHead(lockBranch.Tip)
+	}
 	if err != nil || isLockable || lock.IsBehind {
 		return lock, err
 	}

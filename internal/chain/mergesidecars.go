@@ -16,7 +16,10 @@ func (p *mergePlanner) decideSidecars(group []*mergedFile) ([]*mergedFile, error
 	isKept := func(file *mergedFile) bool { return !file.isMergeable && (file.isUndecided || !file.target.isAbsent()) }
 	isDeleted := !slices.ContainsFunc(group, isKept)
 	hasMovedEdit := !isDeleted && p.removesEditedSidecar(sidecars)
-	var decided []*mergedFile
+	decided, err := p.restoreSharedIdentities(group)
+	if err != nil {
+		return nil, err
+	}
 	for _, file := range sidecars {
 		target, isDecided := selectChangedSide(file.base.at, file.ours.at, file.theirs.at)
 		switch {

@@ -8,11 +8,11 @@ import (
 )
 
 // checkPendingFiles decides the carries and edits of step together, and stores the moves among its new links.
-func (e *evaluation) checkPendingFiles(step *step, changes *stepChanges) error {
+func (e *evaluation) checkPendingFiles(step *step) error {
 	if len(step.pending) == 0 {
 		return nil
 	}
-	moves, err := e.findStepMoves(step, changes)
+	moves, err := e.findStepMoves(step, step.changes)
 	if err != nil {
 		return err
 	}

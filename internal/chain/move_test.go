@@ -24,6 +24,10 @@ func TestPlannedCarryHasWhatTheFileNeedsAndNoMore(t *testing.T) {
 		{"source across two moves", move + "lock alice A g; commit A g=- h=v0; push alice A",
 			"h", "h=v0 requested, f= source"},
 		{"destination without its later edits", move + "edit alice A g v1", "f", "f= requested, g=v0 destination"},
+		{"recreated source without its deleted destination", move + "lock alice A f; lock alice A g; commit A g=-; commit A f=v2;" +
+			"push alice A", "f", "f=v2 requested"},
+		{"recreated source with the last of two destinations", move + "lock alice A f; lock alice A g; commit A g=- h=v0;" +
+			"commit A f=v2; push alice A", "f", "f=v2 requested, h=v0 destination"},
 		{"file of a recreated sidecar", "commit A t.png=t0 t.png.meta=m0; commit A t.png=- t.png.meta=-;" +
 			"commit A t.png=t1 t.png.meta=m0; push alice A", "t.png.meta", "t.png.meta=m0 requested, t.png=t1 referenced"},
 	} {

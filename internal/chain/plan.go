@@ -53,16 +53,17 @@ type Plan struct {
 	// ReadSet lists the files whose record, or lack of one, must be unchanged
 	// when the plan commits: all changed files except those that are carried.
 	ReadSet []FileID
-	// MergeableTrunkChanges lists the files without a record that counts whose content at
-	// the trunk's tip changes. A concurrent request that stores link 0 of one
-	// of them must conflict with this push.
-	MergeableTrunkChanges []FileID
+	// TrunkChanges lists every file whose entries differ between the old and the new tip of the trunk of an
+	// existing scope. A concurrent request that stores a base link of one of them must conflict with this push.
+	TrunkChanges []FileID
 	// PushedFiles lists the edited and carried files that have a record, without those
 	// that a merge only takes from the trunk. The push option "unlock" releases those that the pusher holds.
 	PushedFiles []FileID
 	// LandedEdits lists, by source, the paths of the heads that other users made on other branches and that the
 	// trunk lacked.
 	LandedEdits map[EditSource][]string
+	// RepublishedEdits lists, by source, the paths whose new links repeat retracted ones.
+	RepublishedEdits map[RetractedSource][]string
 	// ChangesAttributes is set if the push creates the default branch or changes
 	// an attributes file on it.
 	ChangesAttributes bool

@@ -20,7 +20,7 @@ import (
 // planSummary is the part of a plan that no scenario can observe.
 type planSummary struct {
 	NewCommitCount, MembershipCount, AnchorCount int
-	ReadSet, MergeableTrunkChanges               []filekey.Key
+	ReadSet, TrunkChanges                        []filekey.Key
 	IsForced, ChangesAttributes                  bool
 	ChangesUnmergeable                           bool
 }
@@ -34,7 +34,7 @@ func summarizePlan(plan *chain.Plan) planSummary {
 	}
 	return planSummary{
 		NewCommitCount: len(plan.NewCommits), MembershipCount: len(plan.Memberships), AnchorCount: len(plan.Anchors),
-		ReadSet: listKeys(plan.ReadSet), MergeableTrunkChanges: listKeys(plan.MergeableTrunkChanges),
+		ReadSet: listKeys(plan.ReadSet), TrunkChanges: listKeys(plan.TrunkChanges),
 		IsForced: plan.Branches[0].IsForced, ChangesAttributes: plan.ChangesAttributes, ChangesUnmergeable: plan.ChangesUnmergeable,
 	}
 }
@@ -54,23 +54,23 @@ func TestPlanOfTheLastPush(t *testing.T) {
 		{"new branch with a text edit", "start; branch A main; commit A a.txt=t; push bob A",
 			planSummary{NewCommitCount: 1, MembershipCount: 1, ReadSet: keys{"a.txt"}}},
 		{"text edits on the trunk", "start; commit main a.txt=t; commit main bB.txt=t; push bob main",
-			planSummary{NewCommitCount: 2, MembershipCount: 2, ReadSet: keys{"a.txt", "bb.txt"}, MergeableTrunkChanges: keys{"a.txt", "bb.txt"}}},
+			planSummary{NewCommitCount: 2, MembershipCount: 2, ReadSet: keys{"a.txt", "bb.txt"}, TrunkChanges: keys{"a.txt", "bb.txt"}}},
 		{"edit and revert leave equal tips", "start; lock bob main f; commit main f=v1; commit main f=v0; push bob main",
 			planSummary{NewCommitCount: 2, MembershipCount: 2, ReadSet: keys{"f"}, ChangesUnmergeable: true}},
 		{"merge from the trunk reads no carried file", "start; fork A; edit bob main f v1 -; commit main a.txt=t; push bob main; merge A main; push bob A",
 			planSummary{NewCommitCount: 1, MembershipCount: 1, ChangesUnmergeable: true}},
 		{"squashed edit is no anchor", "start; fork A; edit bob A f v1; squash main A; push bob main",
-			planSummary{NewCommitCount: 1, MembershipCount: 1, ChangesUnmergeable: true}},
+			planSummary{NewCommitCount: 1, MembershipCount: 1, TrunkChanges: keys{"f"}, ChangesUnmergeable: true}},
 		{"squashed delete is an anchor", "start; fork A; edit bob A f -; squash main A; push bob main",
-			planSummary{NewCommitCount: 1, MembershipCount: 1, AnchorCount: 1, ChangesUnmergeable: true}},
+			planSummary{NewCommitCount: 1, MembershipCount: 1, TrunkChanges: keys{"f"}, AnchorCount: 1, ChangesUnmergeable: true}},
 		{"fast-forward to another scope records its commits", "start; release R; commit R a.txt=t; push bob R; branch main R; push bob main",
-			planSummary{MembershipCount: 1, ReadSet: keys{"a.txt"}, MergeableTrunkChanges: keys{"a.txt"}}},
+			planSummary{MembershipCount: 1, ReadSet: keys{"a.txt"}, TrunkChanges: keys{"a.txt"}}},
 		{"reset is forced", "start; fork A; commit A a.txt=t; push bob A; branch A main; push bob A",
 			planSummary{IsForced: true}},
 		{"merge of a branch with older attributes", "start; fork A; commit A a.txt=t; commit main .gitattributes=x; push bob A main; merge main A; push bob main",
-			planSummary{NewCommitCount: 1, MembershipCount: 1, ReadSet: keys{"a.txt"}, MergeableTrunkChanges: keys{"a.txt"}}},
+			planSummary{NewCommitCount: 1, MembershipCount: 1, ReadSet: keys{"a.txt"}, TrunkChanges: keys{"a.txt"}}},
 		{"nested attributes on the default branch", "start; commit main d/.gitattributes=x; push bob main",
-			planSummary{NewCommitCount: 1, MembershipCount: 1, ReadSet: keys{"d/.gitattributes"}, MergeableTrunkChanges: keys{"d/.gitattributes"}, ChangesAttributes: true}},
+			planSummary{NewCommitCount: 1, MembershipCount: 1, ReadSet: keys{"d/.gitattributes"}, TrunkChanges: keys{"d/.gitattributes"}, ChangesAttributes: true}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			driver := runScript(t, strings.ReplaceAll(test.script, ";", "\n"))

@@ -59,11 +59,10 @@ func (r *Rules) isAlwaysCounted(key filekey.Key, record Record) (bool, error) {
 	return !matcher.Lookup(key).IsExempt(), nil
 }
 
-// noteMergeableTrunkChange records that the trunk changes a dormant file without
+// noteMergeableTrunkChange handles a trunk that changes a dormant file without
 // a link. If the stored head is an edit, the trunk is about to leave it, which would
 // look like an unlanded edit from then on. A base link keeps the record dormant.
 func (e *evaluation) noteMergeableTrunkChange(chain *fileChain) {
-	e.plan.MergeableTrunkChanges = append(e.plan.MergeableTrunkChanges, chain.file)
 	if chain.endsWithEdit {
 		chain.storeHead()
 		e.chains[chain.file] = chain

@@ -88,7 +88,9 @@ type Violation struct {
 	OtherPath   string
 	MissingPath string
 	// IsRetracted means that the move or the version in question is void.
-	IsRetracted  bool
+	IsRetracted bool
+	// IsDelete means that Commit lacks the refused file.
+	IsDelete     bool
 	Holder       string
 	Link         *Link
 	ScopeChoices []string

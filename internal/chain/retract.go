@@ -232,7 +232,7 @@ func (r *retraction) voidLinks(key filekey.Key, retract Retract) (FileUpdate, er
 		return FileUpdate{}, nil
 	}
 	for index := range links {
-		links[index].IsVoid = true
+		links[index].IsVoid, links[index].RetractedBy = true, retract.User
 	}
 	update := FileUpdate{File: chain.file, Record: chain.record, Links: links}
 	update.Record.Head, err = chain.getPreviousLink(links[0])

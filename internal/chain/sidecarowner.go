@@ -28,39 +28,33 @@ func (c *closure) listOwnerVoidLinks(sidecar *closureFile, void Link) ([]LinkID,
 	return links, nil
 }
 
-// findRecreatedOwner returns the file that sidecar belongs to and the index of its link from link.Revision, if sidecar
-// passes a delete to reach the repeated link. It returns nil if there is no such link above the file's floor.
-func (c *closure) findRecreatedOwner(sidecar *closureFile, link Link) (*closureFile, int, error) {
+// requireRecreatedOwner requires the file that sidecar belongs to at its link from the revision of sidecar's link, if
+// sidecar passes a delete to reach that repeated link. Otherwise it would be past a delete that a later merge still
+// applies to its file.
+func (c *closure) requireRecreatedOwner(sidecar *closureFile, origin filekey.Key) error {
 	key, isSidecar := filekey.GetSidecarOwner(sidecar.chain.file.Key)
-	if !isSidecar || !link.IsRepeated || link.Content.IsZero() {
-		return nil, OffChain, nil
+	if !c.requiresOwners || !isSidecar {
+		return nil
+	}
+	link, err := sidecar.chain.getLink(sidecar.index)
+	if err != nil || !link.IsRepeated || link.Content.IsZero() {
+		return err
 	}
 	passed, err := sidecar.chain.listEdits(sidecar.floor, link.Index)
 	if err != nil || !slices.ContainsFunc(passed, func(other Link) bool { return other.Content.IsZero() }) {
-		return nil, OffChain, err
+		return err
 	}
 	owner, err := c.getFile(key)
 	if err != nil {
-		return nil, OffChain, err
+		return err
 	}
-	version, err := c.readSnapshot(link.Revision, owner.chain.file.Key)
+	version, err := c.readSnapshot(link.Revision, key)
 	if err != nil {
-		return nil, OffChain, err
+		return err
 	}
 	index, err := owner.chain.findLinkAbove(max(owner.floor, owner.chain.record.Head.BaseIndex), version, link.Revision)
-	if err != nil || index == OffChain {
-		return nil, OffChain, err
+	if err == nil && index != OffChain {
+		c.queue = append(c.queue, requirement{LinkID: LinkID{key, index}, origin: origin, sidecar: sidecar.chain.file.Key})
 	}
-	return owner, index, nil
-}
-
-// lacksRecreatedOwner reports whether the commit is below the link of findRecreatedOwner. At link, sidecar would then
-// be past a delete that a later merge still applies to its file.
-func (c *commitClosure) lacksRecreatedOwner(sidecar *closureFile, link Link) (bool, error) {
-	owner, minimum, err := c.findRecreatedOwner(sidecar, link)
-	if err != nil || owner == nil {
-		return false, err
-	}
-	index, err := c.selectMatch(owner, minimum)
-	return index == OffChain, err
+	return err
 }

@@ -41,8 +41,8 @@ type step struct {
 
 	// pending waits for checkPendingFiles.
 	pending []*pendingFile
-	// removedKeysByBlob caches the files that a parent has and commit lacks.
-	removedKeysByBlob map[oid.ID][]filekey.Key
+	// changes is set by checkStep.
+	changes *stepChanges
 }
 
 // fileChange is one file at a step's commit and at each of its parents.
@@ -78,6 +78,10 @@ type stepChanges struct {
 	byKey map[filekey.Key][]parentChange
 	// byteCount estimates their memory.
 	byteCount int
+	// omitsTrunkChanges is set if the files that a merge only takes from the trunk are not listed.
+	omitsTrunkChanges bool
+	// removedKeysByBlob caches listRemovedKeys.
+	removedKeysByBlob map[oid.ID][]filekey.Key
 }
 
 func newStepChanges() *stepChanges { return &stepChanges{byKey: map[filekey.Key][]parentChange{}} }
@@ -106,11 +110,31 @@ func (c *stepChanges) listSidecars() (sidecars []Change) {
 	return sidecars
 }
 
+// listRemovedKeys returns the files that a parent has with blob, at a path that the commit lacks.
+func (c *stepChanges) listRemovedKeys(blob oid.ID) []filekey.Key {
+	if c.removedKeysByBlob == nil {
+		c.removedKeysByBlob = map[oid.ID][]filekey.Key{}
+		for _, key := range c.keys {
+			for _, change := range c.byKey[key] {
+				if change.NewBlob.IsZero() {
+					c.removedKeysByBlob[change.OldBlob] = append(c.removedKeysByBlob[change.OldBlob], key)
+				}
+			}
+		}
+	}
+	return c.removedKeysByBlob[blob]
+}
+
 // listChanges returns the differences from each parent, without those that need no check.
 func (e *evaluation) listChanges(step *step) (*stepChanges, error) {
 	if changes, err := e.listTrunkMergeChanges(step); err != nil || changes != nil {
 		return changes, err
 	}
+	return e.listAllChanges(step)
+}
+
+// listAllChanges returns the full diff from each parent.
+func (e *evaluation) listAllChanges(step *step) (*stepChanges, error) {
 	changes, isMeasured := newStepChanges(), false
 	for parentIndex, parent := range step.parents {
 		if parent == step.commit {
@@ -137,6 +161,7 @@ func (e *evaluation) checkStep(step *step) error {
 	if err != nil {
 		return err
 	}
+	step.changes = changes
 	keys, changesByKey := changes.keys, changes.byKey
 	if err := e.checkNewNames(step, keys, changesByKey); err != nil {
 		return err
@@ -165,7 +190,7 @@ func (e *evaluation) checkStep(step *step) error {
 			return err
 		}
 	}
-	if err := e.checkPendingFiles(step, changes); err != nil {
+	if err := e.checkPendingFiles(step); err != nil {
 		return err
 	}
 	for _, file := range step.pending {
@@ -250,6 +275,9 @@ func (e *evaluation) checkFile(step *step, change fileChange) error {
 func (e *evaluation) noteOutcome(step *step, chain *fileChain, change fileChange) (err error) {
 	if step.spansUpdate && change.differsFromFirstParent && step.branch.Branch == DefaultBranch && isAttributesFile(change.key) {
 		e.plan.ChangesAttributes = true
+	}
+	if step.spansUpdate && change.differsFromFirstParent && step.branch.IsTrunk && step.appliesRule {
+		e.plan.TrunkChanges = append(e.plan.TrunkChanges, chain.file)
 	}
 	if change.result.hasSameContent(change.parents[0]) {
 		return nil

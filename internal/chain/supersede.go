@@ -201,6 +201,7 @@ func (c *fileChain) isContinuedBy(source *fileChain, position int) (bool, error)
 // advancePosition returns the position in c of another scope's link, given that
 // the links before it have reached the index reached. An edit matches a link of c
 // by content alone if that link is the next one, or the first with that content.
+// The source of a move matches no plain delete, because its asset still exists.
 func (c *fileChain) advancePosition(reached int, foreign Link) (int, error) {
 	if foreign.IsVoid {
 		return reached, nil
@@ -213,6 +214,11 @@ func (c *fileChain) advancePosition(reached int, foreign Link) (int, error) {
 	next, err := c.findLinkAbove(reached, at, oid.Zero)
 	if err != nil || next == OffChain {
 		return reached, err
+	}
+	if foreign.Move.IsSource() && at.isAbsent() {
+		if link, err := c.getLink(next); err != nil || !link.Move.IsSource() {
+			return reached, err
+		}
 	}
 	first, err := c.findLinkAbove(OffChain, at, oid.Zero)
 	if err != nil || first == next {

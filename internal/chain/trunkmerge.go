@@ -270,6 +270,7 @@ func (s *trunkMergeSearch) listChanges() (*stepChanges, error) {
 		return cmp.Or(left.parentIndex-right.parentIndex, strings.Compare(left.Path, right.Path))
 	})
 	listed := newStepChanges()
+	listed.omitsTrunkChanges = true
 	for _, change := range changes {
 		listed.addChange(change)
 	}

@@ -286,6 +286,30 @@ func TestMergeReadsOnlyWhatItsAuthorChanged(t *testing.T) {
 	}
 }
 
+func TestEditInAMergeDoesNotReadTheTrunkChanges(t *testing.T) {
+	const fileCount = 5000
+	driver := startStaleBranch(t, fileCount)
+	driver.Merge("A", []string{"main"}, []scenario.Change{{Path: "f", Content: "v2"}})
+	_, readCount, err := driver.evaluateCounting(driver.buildPush("alice", []string{"A"}, nil), true)
+	require.NoError(t, err)
+	require.Less(t, readCount, fileCount/10)
+}
+
+func TestShortCheckRefusesAMergeThatRenamesAFileWhichTheTrunkDeleted(t *testing.T) {
+	driver := runScript(t, `start g=g0
+fork A
+edit alice A f v1
+lock bob main g
+commit main g=-
+push bob --unlock main
+lock alice A New/g
+merge A main New/g=g0`)
+	_, _, err := driver.evaluateCounting(driver.buildPush("alice", []string{"A"}, nil), true)
+	refusal, isRefusal := errors.AsType[*chain.Refusal](err)
+	require.True(t, isRefusal, "err = %v", err)
+	require.Equal(t, chain.CauseDiscards, refusal.Violations[0].Cause)
+}
+
 func TestMergeOfAnOldTrunkCommitDoesNotReadAllLaterChanges(t *testing.T) {
 	const fileCount = 20_000
 	driver := startStaleBranch(t, 1)

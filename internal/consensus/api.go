@@ -73,6 +73,8 @@ var (
 	ErrDiverged = core.ErrDiverged
 	// ErrReplaced is the Status.Err of a replica that keeps the log of a cluster that another has replaced.
 	ErrReplaced = core.ErrReplaced
+	// ErrCongested reports that the context ended while the command waited for earlier ones. It was not applied.
+	ErrCongested = errors.New("earlier commands are still being replicated")
 	// ErrCommandTooLarge reports a command above MaxCommandBytes. It was not applied.
 	ErrCommandTooLarge = errors.New("command is too large")
 )

@@ -23,12 +23,7 @@ import (
 )
 
 const (
-	// maxPendingBytes limits this replica's commands that are not applied yet. Propose waits for room.
-	maxPendingBytes = 192 << 20
-	// pendingOverheadBytes is charged per pending command in addition to its data.
-	pendingOverheadBytes = 256
-	eventQueueLength     = 8192
-	handoverTimeout      = 3 * time.Second
+	handoverTimeout = 3 * time.Second
 )
 
 var errStopped = errors.New("the replica is stopped")
@@ -69,7 +64,7 @@ func validateName(member Member) error {
 	return nil
 }
 
-// publishedState is what the event loop publishes after each iteration.
+// publishedState is what the event loop publishes before replies, and otherwise every statusInterval.
 type publishedState struct {
 	status Status
 	// refusal is the result of Core.CheckAdmission. Requests read it on their own goroutine, because on
@@ -79,20 +74,18 @@ type publishedState struct {
 
 // Node is a running replica. Its methods are safe for concurrent use.
 type Node struct {
+	*eventLoop
 	config    Config
 	transport *transport.Transport
 	published atomic.Pointer[publishedState]
-	// events are run by the event loop, the only goroutine that uses the core.
-	events       chan func(*session)
-	pendingBytes *semaphore.Weighted
+	admission *admission
 	// stagingSlot is held from the start of a snapshot's transfer until it is installed or discarded.
 	stagingSlot *semaphore.Weighted
 	// isStopRequested and abortStaging belong to the event loop. abortStaging ends the latest incoming
 	// snapshot transfer, and is nil before the first.
 	isStopRequested bool
 	abortStaging    context.CancelFunc
-	// loopDone is closed when the event loop has ended, and stopped when everything else has.
-	loopDone chan struct{}
+	// stopped is closed when the event loop and everything else have ended.
 	stopped  chan struct{}
 	closeErr error
 }
@@ -102,12 +95,11 @@ type Node struct {
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	n := &Node{
-		config:       config,
-		events:       make(chan func(*session), eventQueueLength),
-		pendingBytes: semaphore.NewWeighted(maxPendingBytes),
-		stagingSlot:  semaphore.NewWeighted(1),
-		loopDone:     make(chan struct{}),
-		stopped:      make(chan struct{}),
+		config:      config,
+		eventLoop:   newEventLoop(),
+		admission:   newAdmission(),
+		stagingSlot: semaphore.NewWeighted(1),
+		stopped:     make(chan struct{}),
 	}
 	first, err := n.openFirstSession()
 	if err != nil {
@@ -120,7 +112,8 @@ func Start(config Config) (*Node, error) {
 
 // Propose replicates command and returns its result after this replica has applied it. The command is
 // applied at most once, also across leader changes.
-// After ErrNoQuorum or ErrCommandTooLarge it is never applied. Every other error is ErrOutcomeUnknown.
+// A large command shares the links with those of other users, as named by budget.GetUser(ctx).
+// After ErrNoQuorum, ErrCongested or ErrCommandTooLarge it is never applied. Every other error is ErrOutcomeUnknown.
 func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 	if len(command) > MaxCommandBytes {
 		return 0, fmt.Errorf("%w: %d bytes, limit %d", ErrCommandTooLarge, len(command), MaxCommandBytes)
@@ -128,14 +121,18 @@ func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 	if err := n.published.Load().refusal; err != nil {
 		return 0, err
 	}
-	weight := int64(len(command) + pendingOverheadBytes)
-	if err := n.pendingBytes.Acquire(ctx, weight); err != nil {
-		return 0, wrapContextError(ctx, err)
+	admitted, err := n.admission.admitCommand(ctx, len(command))
+	if err != nil {
+		return 0, err
 	}
 	encoded := wire.EncodeCommand(command)
 	result, err := n.runRequest(ctx, func(c *core.Core, callback core.Callback) {
-		c.Propose(encoded, func(result uint64, err error) {
-			n.pendingBytes.Release(weight)
+		propose := (*core.Core).Propose
+		if admitted.isBulk() {
+			propose = (*core.Core).ProposeBulk
+		}
+		propose(c, encoded, func(result uint64, err error) {
+			n.admission.releaseCommand(admitted)
 			callback(result, err)
 		})
 	})
@@ -198,32 +195,6 @@ func (n *Node) Stop(ctx context.Context) error {
 	return n.closeErr
 }
 
-// runEvent runs event on the event loop and waits for it. It returns false if the loop ended first.
-func (n *Node) runEvent(event func(*session)) bool {
-	done := make(chan struct{})
-	n.postEvent(func(s *session) {
-		event(s)
-		close(done)
-	})
-	select {
-	case <-done:
-	case <-n.loopDone:
-	}
-	return isClosed(done)
-}
-
-// postEvent queues event, which is dropped if the event loop ends first.
-func (n *Node) postEvent(event func(*session)) {
-	select {
-	case n.events <- event:
-	default:
-		select {
-		case n.events <- event:
-		case <-n.loopDone:
-		}
-	}
-}
-
 func isClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:
@@ -240,7 +211,7 @@ func (n *Node) runRequest(ctx context.Context, submit func(*core.Core, core.Call
 		err    error
 	}
 	outcomes := make(chan outcome, 1)
-	n.postEvent(func(s *session) {
+	n.postRequest(func(s *session) {
 		submit(s.core, func(result uint64, err error) { outcomes <- outcome{result, err} })
 	})
 	select {

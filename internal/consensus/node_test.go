@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"context"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"sync"
@@ -185,9 +186,14 @@ func TestCanceledCommandHasAnUnknownOutcome(t *testing.T) {
 	// Holding the ledger's mutex blocks the apply.
 	c.replicas["a"].ledger.mutex.Lock()
 	defer c.replicas["a"].ledger.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Millisecond)
-	defer cancel()
-	_, err := c.getNode("a").Propose(ctx, c.newCommand())
+	var err error
+	// On a busy machine ctx can end before Propose has admitted the command.
+	c.waitUntil("a command is admitted", func() bool {
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Millisecond)
+		defer cancel()
+		_, err = c.getNode("a").Propose(ctx, c.newCommand())
+		return !errors.Is(err, consensus.ErrCongested)
+	})
 	require.ErrorIs(t, err, consensus.ErrOutcomeUnknown)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -14,8 +14,12 @@ import (
 	"causal.example/causal/internal/timing"
 )
 
-// retryDelay separates attempts to send a snapshot or to catch up.
-const retryDelay = 500 * time.Millisecond
+const (
+	// retryDelay separates attempts to send a snapshot or to catch up.
+	retryDelay = 500 * time.Millisecond
+	// statusInterval is shorter than core.TickInterval, so that an idle replica publishes at every tick.
+	statusInterval = core.TickInterval / 2
+)
 
 // session runs one Core, that is one member id, from its start until it halts. Only the event loop
 // uses its fields.
@@ -27,6 +31,10 @@ type session struct {
 	ctx              context.Context
 	cancel           context.CancelFunc
 	runningTaskCount int
+	// newTasks were started in this turn, and have no goroutine yet.
+	newTasks []task
+	// clockTime is the time of the core's last AdvanceClock, and publishedAt that of the last publishStatus.
+	clockTime, publishedAt time.Time
 	// staged is the snapshot that the core has accepted but not yet asked to install.
 	staged StagedSnapshot
 	// transfers holds the running outgoing snapshot transfers, by the recipient's member id.
@@ -84,14 +92,18 @@ func (n *Node) newSession(store *storage.Storage, recovered core.Recovered, know
 	}
 	s := &session{node: n, core: replica, storage: store, transfers: map[uint64]*snapshotTransfer{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.clockTime = time.Now()
 	s.publishStatus()
 	return s, nil
 }
 
-// runSessions is the event loop. It ends after Stop or a disk failure.
+// runSessions ends after Stop or a disk failure.
 func (n *Node) runSessions(s *session) {
 	for {
-		s.runUntilHalted()
+		n.runSession(s)
+		if s.staged != nil {
+			n.discardSnapshot(s.staged)
+		}
 		err := s.storage.Close()
 		reason := s.core.GetHaltReason()
 		if err == nil && errors.Is(reason, core.ErrMustRejoin) && !n.isStopRequested {
@@ -108,46 +120,18 @@ func (n *Node) runSessions(s *session) {
 	}
 }
 
-// runUntilHalted returns when the core has halted and its tasks have ended.
-func (s *session) runUntilHalted() {
-	ticker := time.NewTicker(core.TickInterval)
-	defer ticker.Stop()
-	drainTimer := time.NewTimer(core.TickInterval)
-	defer drainTimer.Stop()
-	events, previousTime := s.node.events, time.Now()
-	for s.ctx.Err() == nil || s.runningTaskCount > 0 {
-		var event func(*session)
-		select {
-		case event = <-events:
-		case <-ticker.C:
-		case <-drainTimer.C:
-		}
-		now := time.Now()
-		s.core.AdvanceClock(now.Sub(previousTime))
-		previousTime = now
-		if event != nil {
-			event(s)
-		}
-		// Everything that is already queued shares one batch, one write and one barrier round.
-		for range len(events) {
-			(<-events)(s)
-		}
-		output := s.core.Drain()
-		if output.DrainDelay > 0 {
-			drainTimer.Reset(output.DrainDelay)
-		}
-		s.performOutput(output)
-		if s.core.GetHaltReason() != nil {
-			s.cancel()
-		}
-	}
-	if s.staged != nil {
-		s.node.discardSnapshot(s.staged)
-	}
+func (s *session) advanceClock() {
+	now := time.Now()
+	s.core.AdvanceClock(now.Sub(s.clockTime))
+	s.clockTime = now
 }
+
+// hasEnded reports whether the core has halted and its tasks have finished.
+func (s *session) hasEnded() bool { return s.core.GetHaltReason() != nil && s.runningTaskCount == 0 }
 
 func (s *session) publishStatus() {
 	status := s.core.GetStatus()
+	s.publishedAt = s.clockTime
 	for index, member := range status.Members {
 		// The first session publishes once before the transport starts.
 		destination := core.Destination{Name: member.Name, Address: member.Address}
@@ -178,20 +162,26 @@ func (s *session) performOutput(output core.Output) {
 		s.startCatchUp()
 	}
 	// A caller that reads the status after its reply sees the effect of its request.
-	s.publishStatus()
-	s.cancelObsoleteTransfers()
+	isHalted := s.core.GetHaltReason() != nil
+	if len(output.Replies) > 0 || isHalted || s.clockTime.Sub(s.publishedAt) >= statusInterval {
+		s.publishStatus()
+		s.cancelObsoleteTransfers()
+	}
+	if isHalted {
+		s.cancel()
+	}
 	for _, reply := range output.Replies {
 		reply.Callback(reply.Result, reply.Err)
 	}
 }
 
-// startTask runs work on its own goroutine and then, on the event loop, finish. If work fails, the
+// startTask runs work outside the event loop and then, as an event, finish. If work fails, the
 // replica halts instead.
 func (s *session) startTask(work func() error, finish func()) {
 	s.runningTaskCount++
-	go func() {
+	s.newTasks = append(s.newTasks, func() event {
 		err := work()
-		s.node.postEvent(func(*session) {
+		return func(*session) {
 			s.runningTaskCount--
 			if err == nil {
 				finish()
@@ -199,8 +189,8 @@ func (s *session) startTask(work func() error, finish func()) {
 				s.node.config.Logger.Error("storage failed; this replica takes no writes until it is restarted", "error", err)
 				s.core.Halt(fmt.Errorf("storage failed: %w", err))
 			}
-		})
-	}()
+		}
+	})
 }
 
 func (s *session) startWrite(record *wire.LogRecord) {

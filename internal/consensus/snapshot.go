@@ -58,8 +58,12 @@ func (s *session) cancelObsoleteTransfers() {
 // peerHandler passes peer traffic to the event loop.
 type peerHandler struct{ node *Node }
 
-func (h peerHandler) ReceiveEnvelope(senderName string, envelope *wire.Envelope) {
-	h.node.postEvent(func(s *session) { s.core.Receive(senderName, envelope) })
+func (h peerHandler) ReceiveEnvelopes(senderName string, envelopes []*wire.Envelope) {
+	h.node.postEvent(func(s *session) {
+		for _, envelope := range envelopes {
+			s.core.Receive(senderName, envelope)
+		}
+	})
 }
 
 func (h peerHandler) ReportDisconnect(senderName string) {

@@ -39,3 +39,11 @@ func Catch(task func() error) (err error) {
 func Wrap(task func() error) func() error {
 	return func() error { return Catch(task) }
 }
+
+// EndProcess makes a panic end the process even if a caller would recover it. It must be deferred.
+func EndProcess() {
+	if value := recover(); value != nil {
+		go panic(&Error{Value: value, Stack: debug.Stack()})
+		select {}
+	}
+}

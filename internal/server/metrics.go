@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"regexp"
 	"strconv"
 	"sync"
 	"time"
@@ -46,7 +47,9 @@ func newMetrics() *metrics {
 		}, []string{"route"}),
 	}
 	m.registry.MustRegister(m.replyBytes)
-	m.registry.MustRegister(m.requestDurations, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	schedulerLatency := collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/sched/latencies:")}
+	m.registry.MustRegister(collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(schedulerLatency)))
+	m.registry.MustRegister(m.requestDurations, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -86,7 +85,7 @@ func (r *replica) fail(err error) {
 func (r *replica) addStop(stop func() error) { r.stops = append(r.stops, stop) }
 
 func (r *replica) openState() (err error) {
-	memory := divideMemory(r.settings.MemoryLimit)
+	memory := divideMemory(r.settings.GetMemoryLimit())
 	r.store, err = state.Open(r.directory.GetPath(datadir.PartState), state.Options{
 		CacheSize: memory.stateCache, MemTableSize: uint64(memory.stateMemTable), Logger: r.logger, OnCorruption: r.fail,
 	})
@@ -106,7 +105,7 @@ func (r *replica) openObjectStores() (err error) {
 		return err
 	}
 	r.git, err = gitstore.Open(gitstore.Config{
-		Directory: r.directory.GetPath(datadir.PartGit), CacheBytes: divideMemory(r.settings.MemoryLimit).gitCache, Logger: r.logger,
+		Directory: r.directory.GetPath(datadir.PartGit), CacheBytes: divideMemory(r.settings.GetMemoryLimit()).gitCache, Logger: r.logger,
 	})
 	if err != nil {
 		return err
@@ -122,7 +121,7 @@ func (r *replica) listenToPeers() error {
 	}
 	r.network, err = peer.Listen(peer.Config{
 		ListenAddress: r.settings.Peer.Listen, Credentials: credentials, AddressOverrides: r.settings.Peer.AddressOverrides,
-		IsMember: r.isMember, Logger: r.logger,
+		IsTCPOnly: r.settings.Peer.IsTCPOnly, IsMember: r.isMember, Logger: r.logger,
 	})
 	if err != nil {
 		return err
@@ -171,7 +170,7 @@ func (r *replica) joinCluster() (err error) {
 func (r *replica) startServices() (err error) {
 	r.database = state.NewDatabase(r.store, r.node)
 	// The other half of the cores is for locks, consensus, the feed and the garbage collector.
-	r.budget = budget.New(max(2, runtime.GOMAXPROCS(0)/2), divideMemory(r.settings.MemoryLimit).requests)
+	r.budget = budget.New(max(2, budget.CountCores()/2), divideMemory(r.settings.GetMemoryLimit()).requests)
 	r.accounts = accounts.New(r.database, r.logger)
 	provision.ServeAdminTokens(r.network, r.accounts)
 	r.repo, err = repo.New(repo.Config{

@@ -16,15 +16,19 @@ import (
 	"fmt"
 	"log/slog"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/storage/datadir"
 	"causal.example/causal/internal/storage/state"
 )
 
-// Run serves until ctx ends, and then stops gracefully. It configures the process's heap.
+// Run serves until ctx ends, and then stops gracefully. It configures the process's heap and processors.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) (err error) {
-	divideMemory(settings.MemoryLimit).configureHeap(ctx)
-	directory, err := datadir.Open(settings.DataDirectory)
+	memoryLimit := settings.GetMemoryLimit()
+	logger.Info("starting", "memory_limit", memoryLimit)
+	divideMemory(memoryLimit).configureHeap(ctx)
+	budget.AddProcessors()
+	directory, err := datadir.Open(settings.DataDirectory, settings.LogDirectory)
 	if err != nil {
 		return err
 	}

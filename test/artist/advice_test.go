@@ -43,6 +43,7 @@ func TestAdviceForAClashOfSpellingsMakesTheBranchPushable(t *testing.T) {
 }
 
 func TestSyncAdvisesACommitOfAnUncommittedSidecar(t *testing.T) {
+	t.Parallel()
 	for name, versions := range map[string]struct{ changedWord, expected string }{
 		"merge":    {"seven", strings.NewReplacer("one", "alice", "seven", "bob").Replace(seededNotes)},
 		"conflict": {"one", strings.Replace(seededNotes, "one", "bob", 1)},

@@ -128,6 +128,7 @@ func TestSubmitOfOtherFilesWithholdsACarry(t *testing.T) {
 }
 
 func TestCarrySurvivesAPull(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []string{"--rebase", "--no-rebase"} {
 		t.Run(mode, func(t *testing.T) {
 			s := newCarryStudio(t)

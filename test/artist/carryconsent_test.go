@@ -25,6 +25,7 @@ func TestUneditedCarryIsPublishedOnlyWithLand(t *testing.T) {
 }
 
 func TestCarryThatAChildBranchPushedIsNotPublishedByItsParent(t *testing.T) {
+	t.Parallel()
 	for name, changeMain := range map[string]func(s carryStudio){
 		"unchanged":   func(carryStudio) {},
 		"with commit": func(s carryStudio) { s.bob.CommitFile(notes, "bob's notes") },

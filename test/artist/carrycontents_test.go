@@ -104,6 +104,7 @@ func TestCarryBringsAnUnmergeableSidecar(t *testing.T) {
 }
 
 func TestMoveIsTakenWholeAndOnlyByChoice(t *testing.T) {
+	t.Parallel()
 	for _, requested := range []string{docks, pier} {
 		t.Run(requested, func(t *testing.T) {
 			studio := newStudio(t)

@@ -90,7 +90,21 @@ func TestCarryTakesReferencedAssetsAndNamesReferencedScripts(t *testing.T) {
 	studio.expectChangedPaths(mainTip, harbor, lamp, lamp+".meta", texture, texture+".import")
 }
 
+func TestSyncSaysWhichReferenceNeedsAMove(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", docks, harbor)
+	alice.submitFiles(map[string]string{docks: "", pier: "docks v0", harbor: buildAsset("v1", "/Game/Props/Pier")})
+
+	refusal := bob.expectRefusal(exitBehind, "lock", "--sync", harbor)
+
+	require.Contains(t, refusal, harbor+" needs "+pier+". "+docks+" was moved to "+pier)
+	require.NotContains(t, bob.expectRefusal(exitBehind, "lock", "--sync", docks), " needs ")
+}
+
 func TestSyncOfARedirectorSaysWhereTheAssetWent(t *testing.T) {
+	t.Parallel()
 	for _, branch := range []string{"main", "props"} {
 		t.Run(branch, func(t *testing.T) {
 			studio := newStudio(t)
@@ -111,6 +125,7 @@ func TestSyncOfARedirectorSaysWhereTheAssetWent(t *testing.T) {
 }
 
 func TestSyncSaysWhereAnAssetWentThoughAnotherHasItsPath(t *testing.T) {
+	t.Parallel()
 	for _, branch := range []string{"main", "props"} {
 		t.Run(branch, func(t *testing.T) {
 			studio := newStudio(t)
@@ -203,6 +218,7 @@ func TestDeleteWithoutEvidenceOffersWhatItsCommitAdded(t *testing.T) {
 }
 
 func TestSyncAsksBeforeReplacingAnEditFromAMergeableInterval(t *testing.T) {
+	t.Parallel()
 	for name, content := range map[string]string{"edit": "bob's notes", "revert": seededNotes} {
 		t.Run(name, func(t *testing.T) {
 			studio := newStudio(t)
@@ -233,6 +249,7 @@ func TestSyncAsksBeforeReplacingAnEditFromAMergeableInterval(t *testing.T) {
 }
 
 func TestUnlockDropsACarryThatWasReset(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []string{"--soft", "--mixed"} {
 		t.Run(mode, func(t *testing.T) {
 			s := newCarryStudio(t)

@@ -46,6 +46,7 @@ func (a artist) readRescued(path string) string {
 }
 
 func TestRescueSavesTheEditOfAConflictedStash(t *testing.T) {
+	t.Parallel()
 	for _, hasSetup := range []bool{true, false} {
 		t.Run(fmt.Sprint("setup=", hasSetup), func(t *testing.T) {
 			studio := newStudio(t)
@@ -144,6 +145,21 @@ func TestRescueInACherryPickLeavesNothingToCommit(t *testing.T) {
 	bob.edit(harbor, "harbor v2")
 }
 
+func TestRescueInACherryPickFromAnotherScopeKeepsThisScopesEdit(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "b")
+	alice.runCure(alice.runCausal("scope", "create", "release"))
+	alice.edit(harbor, "harbor r1")
+	bob.edit(harbor, "harbor v1")
+	bob.RunGit("fetch")
+	bob.RunExpectingFailure("two versions", "git", "cherry-pick", "origin/release")
+
+	bob.runCure(bob.resolveAsAdvised(harbor))
+
+	bob.expectFile(harbor, "harbor v1")
+	require.Equal(t, "harbor r1", bob.readRescued(harbor))
+}
+
 func TestRescueInAStockMergeKeepsTheLaterLink(t *testing.T) {
 	studio := newStudio(t)
 	divergeWithLaterEdit(studio)
@@ -207,6 +223,7 @@ func TestStatusReportsConflictMarkersThatWereMarkedAsResolved(t *testing.T) {
 }
 
 func TestStatusSeesARefusedEditThatALaterCommitHides(t *testing.T) {
+	t.Parallel()
 	for name, hideEdit := range map[string]func(bob artist){
 		"revert": func(bob artist) { bob.RunGit("revert", "--no-edit", "HEAD") },
 		"merge": func(bob artist) {
@@ -263,6 +280,7 @@ func TestAdviceResolvesAnEditOnTopOfARetractedLink(t *testing.T) {
 }
 
 func TestRescueTakesANewAssetOnlyIfItIsTheDestinationOfARedirector(t *testing.T) {
+	t.Parallel()
 	for content, isMove := range map[string]bool{portRedirector: true, "bob's edit": false} {
 		t.Run(fmt.Sprint("move=", isMove), func(t *testing.T) {
 			studio := newStudio(t)

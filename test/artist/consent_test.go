@@ -38,6 +38,7 @@ func TestStatusAndSubmitListUnlandedWorkOfOthers(t *testing.T) {
 }
 
 func TestDeleteAfterAFailedCheckoutIsQuestioned(t *testing.T) {
+	t.Parallel()
 	for name, extraCount := range map[string]int{"partial clone": 0, "stock clone": 8} {
 		t.Run(name, func(t *testing.T) {
 			studio := newStudio(t)

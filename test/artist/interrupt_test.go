@@ -114,6 +114,7 @@ func TestKilledSyncResumes(t *testing.T) {
 }
 
 func TestCloneResumesAFailedCheckout(t *testing.T) {
+	t.Parallel()
 	for _, directoryOption := range []string{"--all", "--dir=Maps"} {
 		t.Run(directoryOption, func(t *testing.T) {
 			studio := newStudio(t)

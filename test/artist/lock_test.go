@@ -115,6 +115,7 @@ func TestUnpushedBranchJoinsItsParentsScope(t *testing.T) {
 }
 
 func TestSyncTakesOnlyTheMissingFileAndPublishesNoLocalWork(t *testing.T) {
+	t.Parallel()
 	for _, branch := range []string{"main", "unpushed"} {
 		t.Run(branch, func(t *testing.T) {
 			studio := newStudio(t)
@@ -273,6 +274,7 @@ func TestUnlockRefusesWhileAnotherWorktreeHasEdits(t *testing.T) {
 }
 
 func TestSyncKeepsNewFilesThatTheBranchAlsoAdded(t *testing.T) {
+	t.Parallel()
 	const barrel = "Props/Barrel.uasset"
 	for name, hideFile := range map[string]func(artist){
 		"outside a sparse checkout": func(a artist) { a.RunGit("sparse-checkout", "set", "--cone", "--sparse-index", "Maps") },

@@ -145,3 +145,32 @@ func TestLockOnAnExistingNameThatWindowsRejectsCanBeReleased(t *testing.T) {
 		s.expectLocks()
 	}
 }
+
+func TestDirectoryLockSkipsMergeableFilesThatWereDeleted(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		branch       string
+		deletedPaths []string
+	}{
+		"sidecar on the same branch":          {"main", []string{harborMeta}},
+		"file and sidecar on the same branch": {"main", []string{harbor, harborMeta}},
+		"file and sidecar on another branch":  {"props", []string{harbor, harborMeta}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			studio := newStudio(t)
+			alice := studio.join("alice", "a")
+			alice.CommitFile(harborMeta, seededNotes)
+			alice.RunGit("push")
+			bob := studio.join("bob", "b")
+			bob.RunGit("switch", "-C", testCase.branch)
+			bob.RunGit("push", "-u", "origin", testCase.branch)
+			alice.runCausal("lock", harbor)
+			alice.RunGit(append([]string{"rm"}, testCase.deletedPaths...)...)
+			alice.runCausal("submit", "-m", "Delete files")
+			alice.runCausal("unlock", "--all")
+
+			bob.runCausal("lock", "--take", "Maps")
+
+			studio.expectLocks(docks+":bob", harbor+":bob")
+		})
+	}
+}

@@ -49,6 +49,7 @@ type studio struct {
 	cluster *testcluster.Cluster
 }
 
+// newStudio makes t parallel. If t is a subtest, its parent must call t.Parallel too, or it delays all other tests.
 func newStudio(t *testing.T) *studio {
 	t.Parallel()
 	return seedStudio(t, testcluster.GetShared(t))

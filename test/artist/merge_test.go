@@ -126,6 +126,7 @@ func TestCrossScopeMergeTakesTheLocksThatItNeeds(t *testing.T) {
 	alice.runCure(alice.runCausal("scope", "create", "release"))
 	alice.WriteFile("Maps/New.umap", "new")
 	alice.WriteFile("Maps/new.txt", "text")
+	alice.WriteFile("Maps/new.raw", "\x00no attribute")
 	alice.runCausal("submit", "-m", "Add files")
 	alice.edit(harbor, "harbor r1")
 	carol.edit(docks, "docks v1")
@@ -135,7 +136,7 @@ func TestCrossScopeMergeTakesTheLocksThatItNeeds(t *testing.T) {
 	bob.expectFile(harbor, "harbor v0")
 	carol.runCausal("unlock", harbor)
 	output := bob.runCausal("merge", "release")
-	studio.expectLocks(harbor+":bob", "Maps/New.umap:bob")
+	studio.expectLocks(harbor+":bob", "Maps/New.umap:bob", "Maps/new.raw:bob")
 	bob.runCure(output)
 
 	studio.expectLocks()
@@ -158,6 +159,23 @@ func TestCrossScopeMergeAsksWhenBothScopesEditedAFile(t *testing.T) {
 
 	studio.expectPushed("main", harbor, "harbor v1")
 	studio.expectPushed("main", docks, "docks r1")
+}
+
+func TestCrossScopeMergeOfADeletePublishesTheCarryOfTheSameDelete(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob, carol := studio.join("alice", "a"), studio.join("bob", "b"), studio.join("carol", "c")
+	alice.runCure(alice.runCausal("scope", "create", "release"))
+	for _, author := range []artist{alice, carol} {
+		author.runCausal("lock", docks)
+		author.submitFiles(map[string]string{docks: ""})
+	}
+	bob.RunGit("switch", "-c", "props")
+	bob.runCausal("lock", "--take", docks)
+
+	bob.runCure(bob.runCausal("merge", "release"))
+
+	require.Empty(t, bob.RunGit("ls-tree", "origin/props", "--", docks))
+	bob.RunGit("merge-base", "--is-ancestor", "origin/release", "origin/props")
 }
 
 func TestMergeRepairsAFastForwardOverARetractedEdit(t *testing.T) {

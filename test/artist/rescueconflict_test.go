@@ -53,3 +53,27 @@ func TestRescueRemovesConflictMarkersFromASingleParentCommit(t *testing.T) {
 	s.expectPushed("main", harbor, "harbor v0")
 	s.expectPushed("main", notes, "bob's notes\n")
 }
+
+func TestRescueRestoresAFileThatAPickMovedOntoAConflict(t *testing.T) {
+	const source, destination, created = "Old/Rock.uasset", "New/Tree.uasset", "Old/Tree.uasset"
+	s := newStudio(t)
+	bob := s.join("bob", "b")
+	bob.CommitFile(source, "rock v0")
+	bob.runCausal("submit")
+	bob.RunGit("switch", "--create", "props")
+	bob.runCausal("lock", source)
+	bob.RunGit("mv", "Old", "New")
+	bob.RunGit("mv", "New/Rock.uasset", destination)
+	bob.runCausal("submit", "-m", "Move the only file of a directory")
+	bob.RunGit("switch", "main")
+	bob.CommitFile(created, "tree v0")
+	bob.runCausal("submit")
+	// Git detects a directory rename, and moves created to destination too.
+	bob.RunExpectingFailure("CONFLICT (add/add)", "git", "cherry-pick", "props")
+
+	bob.runCausal("rescue", destination)
+
+	bob.expectFile(created, "tree v0")
+	bob.expectFile(source, "rock v0")
+	bob.expectChanges()
+}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestResendLocksAnEditThatFollowsAnotherUsersResentEdit(t *testing.T) {
+	t.Parallel()
 	for name, startBranch := range map[string]func(bob artist){
 		"pulled":  func(bob artist) { bob.RunGit("pull"); bob.RunGit("switch", "-c", "lighting") },
 		"carried": func(bob artist) { bob.RunGit("switch", "-c", "lighting") },

@@ -58,6 +58,7 @@ func (a artist) expectAbsent(path string) {
 }
 
 func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(bob artist){
 		"delete": func(bob artist) { bob.RunGit("rm", "--quiet", harbor) },
 		"move":   func(bob artist) { bob.RunGit("mv", harbor, movedHarbor) },
@@ -91,6 +92,7 @@ func TestAStaleDeleteOrMoveNeverReplacesALandedEdit(t *testing.T) {
 }
 
 func TestAMoveDoesNotLandAfterTheFileWasMovedOrDeleted(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(alice artist){
 		"moved":   func(alice artist) { alice.submitMove(harbor, "Maps/Bay.umap") },
 		"deleted": func(alice artist) { alice.submitDelete(harbor) },
@@ -130,6 +132,7 @@ func TestRenameDetectionDoesNotMoveAnUnpushedEdit(t *testing.T) {
 }
 
 func TestMergeAsksAboutAnEditFromBeforeTheFileWasLockable(t *testing.T) {
+	t.Parallel()
 	edited := formatScene("bob", "8")
 	for index, expected := range []string{edited, formatScene("1", "8")} {
 		t.Run([]string{"ours", "theirs"}[index], func(t *testing.T) {
@@ -154,6 +157,7 @@ func TestMergeAsksAboutAnEditFromBeforeTheFileWasLockable(t *testing.T) {
 }
 
 func TestLockableTextIsNeverMergedByLine(t *testing.T) {
+	t.Parallel()
 	// The second edit undoes the first, which a line merge would keep.
 	firstEdit, secondEdit := formatScene("first", "8"), formatScene("1", "second")
 	for name, merge := range map[string]func(bob artist){
@@ -201,6 +205,7 @@ func TestSetupKeepsLockableFilesLockableAndCodeMergeable(t *testing.T) {
 }
 
 func TestRevertOfAnOlderEditConflicts(t *testing.T) {
+	t.Parallel()
 	for _, isPushed := range []bool{true, false} {
 		t.Run(fmt.Sprint("pushed=", isPushed), func(t *testing.T) {
 			studio := newStudio(t)
@@ -274,6 +279,7 @@ func TestMergeTakesADeleteThatWasSquashed(t *testing.T) {
 }
 
 func TestMergeAsksWhereAFileMeetsADirectory(t *testing.T) {
+	t.Parallel()
 	for _, path := range []string{"Maps/Cave.umap", "Maps/cave"} {
 		for index, side := range []string{"ours", "theirs"} {
 			t.Run(path+" "+side, func(t *testing.T) {

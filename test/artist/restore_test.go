@@ -2,6 +2,7 @@ package artist_test
 
 import (
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,6 +65,7 @@ func TestRestoreFollowsAnotherUsersMoveWithoutAQuestion(t *testing.T) {
 }
 
 func TestRetractPrintsARestoreThatRuns(t *testing.T) {
+	t.Parallel()
 	for name, files := range map[string]map[string]string{
 		"edit": {crate: "crate v1"}, "delete": {crate: ""}, "create": {"Props/Lamp.uasset": "lamp v0"},
 	} {
@@ -181,6 +183,7 @@ func TestRestoreAsksBeforeItReplacesAnEditAfterAMoveThatPrecedesTheScope(t *test
 }
 
 func TestRestoreRefusesCommittedConflictMarkers(t *testing.T) {
+	t.Parallel()
 	for _, conflictPath := range []string{docks, docks + ".meta"} {
 		t.Run(conflictPath, func(t *testing.T) {
 			studio := newStudio(t)
@@ -251,6 +254,7 @@ func TestRestoreFindsTheAssetOfAFileThatGitPutInARenamedDirectory(t *testing.T) 
 }
 
 func TestRestoreFollowsAnAssetThatWasDeletedAndPutBack(t *testing.T) {
+	t.Parallel()
 	meta := formatMeta(lampGUID, "")
 	for name, test := range map[string]struct{ meta, recreatedContent, expectedPath string }{
 		"earlier version": {"", "docks v0", pier},
@@ -277,7 +281,14 @@ func TestRestoreFollowsAnAssetThatWasDeletedAndPutBack(t *testing.T) {
 			submitAssets(map[string]string{docks: test.recreatedContent})
 			submitAssets(map[string]string{docks: "", pier: test.recreatedContent})
 
-			alice.runCausal("restore", "--overwrite", revision, docks)
+			if test.expectedPath == docks {
+				refusal := alice.expectRefusal(exitRefused, "restore", "--overwrite", revision, docks)
+				require.Contains(t, refusal, "may be the same asset as "+pier)
+				alice.Run("sh", "-c", listCures(refusal)[1])
+				alice.expectFile(pier, test.recreatedContent)
+			} else {
+				alice.runCausal("restore", "--overwrite", revision, docks)
+			}
 
 			alice.expectFile(test.expectedPath, "docks v1")
 		})
@@ -292,4 +303,65 @@ func TestRestoreAsksBeforeItReplacesTheHeadAtTheEndOfAnUnpushedMove(t *testing.T
 	bob.RunGit("commit", "-m", "Move the docks over the crate")
 
 	require.Contains(t, bob.expectRefusal(exitRefused, "restore", mainTip, docks), mainTip+" by alice")
+}
+
+func TestRestoreOfASquashOfRetractedMovesLeavesOneCopy(t *testing.T) {
+	const quay = "Props/Quay.uasset"
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", pier: "docks v0"})
+	alice.runCausal("lock", pier)
+	alice.submitFiles(map[string]string{pier: buildRedirector("/Game/Props/Quay"), quay: "docks v1"})
+	alice.runCausal("unlock", "--all")
+	alice.runCausal("retract", "--branch", "props")
+	bob.RunGit("fetch", "origin")
+	bob.RunGit("switch", "-c", "squash")
+	bob.RunGit("merge", "--squash", "origin/props")
+	bob.RunGit("commit", "-m", "Squash the moves")
+	bob.RunGit("switch", "main")
+
+	require.Contains(t, bob.runCausal("restore", "squash", pier, quay), "Restored "+docks+" from "+quay)
+
+	studio.expectLocks(docks + ":bob")
+	require.Equal(t, docks, strings.TrimSpace(bob.RunGit("diff", "--name-only", "HEAD")))
+	require.Empty(t, bob.RunGit("ls-files", "--others"))
+}
+
+func TestRestoreFollowsARetractedMoveThatAnUnpushedCommitHas(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	alice.RunGit("switch", "-c", "props")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", pier: "docks v0"})
+	alice.runCausal("lock", pier)
+	revision := alice.submitFiles(map[string]string{pier: "docks v1"})
+	alice.runCausal("unlock", "--all")
+	bob.RunGit("fetch", "origin")
+	bob.RunGit("merge", "origin/props^")
+	alice.runCausal("retract", "--branch", "props")
+
+	require.Contains(t, bob.runCausal("restore", revision, pier), "Restored "+pier+" from revision")
+
+	require.Equal(t, pier, strings.TrimSpace(bob.RunGit("diff", "--name-only", "HEAD")))
+	require.Empty(t, bob.RunGit("ls-files", "--others"))
+}
+
+func TestRestoreOfARevertWithAnAmbiguousSourceFollowsTheChainOfItsContent(t *testing.T) {
+	const movedPath, unrelatedPath = "Props/Docks.umap", "Harbor/Docks.umap"
+	studio := newStudio(t)
+	alice := studio.join("alice", "a")
+	alice.runCausal("lock", docks)
+	alice.submitFiles(map[string]string{docks: "", movedPath: "docks v1"})
+	alice.submitFiles(map[string]string{unrelatedPath: "other asset"})
+	alice.RunGit("switch", "-c", "revert")
+	alice.RunGit("revert", "--no-commit", "HEAD~2..HEAD")
+	alice.RunGit("commit", "-m", "Revert both commits")
+	alice.RunGit("switch", "main")
+
+	alice.runCure(alice.expectRefusal(exitRefused, "restore", "revert", docks))
+
+	alice.expectFile(movedPath, "docks v0")
+	alice.expectFile(unrelatedPath, "other asset")
 }

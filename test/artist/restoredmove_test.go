@@ -7,6 +7,7 @@ import (
 )
 
 func TestTakenDeleteIsPublishedOnlyWithAMoveOfTheFile(t *testing.T) {
+	t.Parallel()
 	for content, isMove := range map[string]bool{"crate v0": true, "another asset": false} {
 		t.Run(content, func(t *testing.T) {
 			s := newCarryStudio(t)

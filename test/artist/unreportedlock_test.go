@@ -168,6 +168,7 @@ func TestGrantWhoseClientIsGoneIsWithdrawn(t *testing.T) {
 }
 
 func TestUnlockWithNothingToUnlockStopsADelayedRequest(t *testing.T) {
+	t.Parallel()
 	for name, arguments := range map[string][]string{"file": {harbor}, "directory": {"Maps"}, "all": {"--all"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newStudio(t)

@@ -32,7 +32,13 @@ func (a artist) startCausal(arguments ...string) process {
 	command := a.NewCommand(a.t.Context(), "git-causal", arguments...)
 	command.Stdout, command.Stderr = output, output
 	require.NoError(a.t, command.Start())
-	return process{command, a.t, output.Name()}
+	started := process{command, a.t, output.Name()}
+	a.t.Cleanup(func() {
+		if a.t.Failed() {
+			a.t.Logf("output of git causal %s:\n%s", strings.Join(arguments, " "), started.readOutput())
+		}
+	})
+	return started
 }
 
 func (p process) readOutput() string {
@@ -107,6 +113,23 @@ func TestTwentyClientsTakeTurnsOnOneMap(t *testing.T) {
 	for index := range artists {
 		require.Contains(t, artists[0].ReadFile(harbor), fmt.Sprintf("<%d>", index))
 	}
+}
+
+func TestWaitTimeoutNamesTheCurrentHolder(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob, carol := studio.join("alice", "a"), studio.join("bob", "a"), studio.join("carol", "a")
+	alice.runCausal("lock", harbor)
+	firstWaiter := bob.startCausal("lock", "--wait", harbor)
+	firstWaiter.waitForOutput("number 1 in the queue")
+	secondWaiter := carol.startCausal("lock", "--wait", "--timeout", "15s", harbor)
+	secondWaiter.waitForOutput("number 2 in the queue")
+
+	alice.runCausal("unlock", harbor)
+
+	firstWaiter.expectExit(0)
+	secondWaiter.waitForOutput("--timeout 15s has expired")
+	secondWaiter.waitForOutput(harbor + " is locked by bob")
+	secondWaiter.expectExit(exitHeld)
 }
 
 func TestWaitersAreServedInOrderAndVanishedOnesBlockNobody(t *testing.T) {

@@ -37,6 +37,7 @@ func (s *studio) expectPushedPaths(branch, directory string, expected ...string)
 }
 
 func TestRescueKeepsAMovedFileWithItsSidecar(t *testing.T) {
+	t.Parallel()
 	for _, isCommitted := range []bool{true, false} {
 		t.Run(fmt.Sprint("committed=", isCommitted), func(t *testing.T) {
 			s := newStudio(t)
@@ -77,6 +78,7 @@ func TestRescueKeepsANewFileBesideAStaleDelete(t *testing.T) {
 }
 
 func TestRescueLeavesTheChoiceBetweenTwoScopesToTheUser(t *testing.T) {
+	t.Parallel()
 	for index, expected := range []string{"harbor v1", "harbor r1"} {
 		t.Run(expected, func(t *testing.T) {
 			s := newStudio(t)
@@ -98,6 +100,7 @@ func TestRescueLeavesTheChoiceBetweenTwoScopesToTheUser(t *testing.T) {
 }
 
 func TestAChoiceBetweenScopesCoversAMoveAndItsSidecar(t *testing.T) {
+	t.Parallel()
 	for side, expected := range map[string]string{"--ours": oldTree, "--theirs": newTree} {
 		t.Run(side, func(t *testing.T) {
 			s := newStudio(t)
@@ -252,6 +255,7 @@ func TestSubmitDoesNotLandHalfOfAMoveWhoseOtherHalfTheBranchHas(t *testing.T) {
 }
 
 func TestAMoveThatGitMakesInAMergeIsUndoneWhole(t *testing.T) {
+	t.Parallel()
 	const bush, movedBush = "Assets/Old/bush.png", "Assets/New/bush.png"
 	commitMerge := func(bob artist) { bob.RunGit("commit", "--all", "--no-edit") }
 	for name, finish := range map[string]func(bob artist){
@@ -282,6 +286,7 @@ func TestAMoveThatGitMakesInAMergeIsUndoneWhole(t *testing.T) {
 }
 
 func TestMergeTakesASidecarsEditOnlyToWhereItsFileMoved(t *testing.T) {
+	t.Parallel()
 	const rock = "Assets/New/rock.png"
 	const settings = "a: 1\nb: 2\nc: 3\nd: 4\ne: 5\nf: 6\ng: 7\nh: 8\ni: 9\nj: 10\nk: 11\nl: 12\nm: 13\nn: 14\n"
 	rockSidecar := strings.Replace(treeSidecar, "0", "f", 1) + settings

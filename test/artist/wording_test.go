@@ -50,3 +50,37 @@ func TestSubmitOfADiscardAdvisesNoStockPush(t *testing.T) {
 	alice.runCausal("submit", "--overwrite")
 	studio.expectPushed("main", harbor, "a fix")
 }
+
+func TestDiscardedReleaseFixLacksOnlyRealEdits(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.runCausal("scope", "create", "release")
+	alice.edit(docks, "docks v1")
+	alice.submitMove(harbor, port)
+	alice.RunGit("switch", "release")
+	alice.edit(harbor, "a harbor fix")
+	alice.edit(docks, "a docks fix")
+	alice.RunGit("switch", "main")
+	alice.runCure(alice.runCausal("merge", "release", "--ours", harbor, "--ours", docks))
+
+	alice.RunExpectingFailure("lacks 1 later edit by alice.", "git", "causal", "restore", "release", docks)
+	alice.runCausal("restore", "release", harbor)
+
+	alice.expectFile(port, "a harbor fix")
+	alice.expectAbsent(harbor)
+}
+
+func TestEditBesideABackupCopyIsNotCalledAMove(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.startBranch("alice", "props", "main")
+	alice.runCausal("lock", harbor)
+	alice.submitFiles(map[string]string{harbor: "harbor v1", port: "harbor v0"})
+	bob := studio.join("bob", "b")
+
+	refusal := bob.expectRefusal(exitBehind, "lock", "--sync", harbor)
+
+	require.Contains(t, refusal, harbor+" got new content while its previous version was copied or moved to "+port)
+	bob.runCure(refusal)
+	bob.expectFile(harbor, "harbor v1")
+	bob.expectFile(port, "harbor v0")
+	require.Contains(t, bob.runCausal("status", harbor), "locked by you")
+}

@@ -281,7 +281,18 @@ func (d *gitDriver) Push(user string, refs, options []string) scenario.Outcome {
 	return newOutcome(api.Code(match[1]), output)
 }
 
+// Lock repeats a request once if it is refused as late. On a busy machine a replica can pause just after an unlock,
+// and then refuses the next lock request of that user by design (see package outage).
 func (d *gitDriver) Lock(user, branch, path, baseID string) scenario.Outcome {
+	outcome := d.requestLock(user, branch, path, baseID)
+	if strings.Contains(outcome.Message, "may have waited at the server") {
+		d.t.Log("repeating a late lock request")
+		return d.requestLock(user, branch, path, baseID)
+	}
+	return outcome
+}
+
+func (d *gitDriver) requestLock(user, branch, path, baseID string) scenario.Outcome {
 	request := client.LFSLockRequest{Path: path, Ref: "refs/heads/" + branch, BaseRevision: baseID}
 	if baseID != "" {
 		_, err := d.newClient(user).LockLFS(d.t.Context(), request)

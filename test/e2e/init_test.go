@@ -54,7 +54,12 @@ func (d *deployment) startReplica(name, configPath string) {
 		Command: []string{testcluster.BuildProgram(d.t, "causald"), "serve", "--config", d.GetPath(configPath)},
 	}
 	require.NoError(d.t, replica.Start())
-	d.t.Cleanup(replica.Kill)
+	d.t.Cleanup(func() {
+		replica.Kill()
+		if d.t.Failed() {
+			d.t.Logf("end of the log of replica %s:\n%s", name, replica.ReadLogTail())
+		}
+	})
 	d.replicas[name] = replica
 }
 

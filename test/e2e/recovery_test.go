@@ -86,8 +86,10 @@ func TestRecoverEndsTheWaitOfACopiedLogAndLosesNothing(t *testing.T) {
 	startReplicas(t, cluster, "a", "b", "c")
 	for _, name := range []string{"a", "b", "c"} {
 		waitForLog(t, cluster, name, "causald recover")
-		_, body := sendGet(t, cluster.GetReplica(name).URL+"/readyz?quorum", "", "")
-		require.Contains(t, body, "causald recover")
+		testcluster.WaitUntil(t, "/readyz of replica "+name+" names causald recover", func() bool {
+			_, body := sendGet(t, cluster.GetReplica(name).URL+"/readyz?quorum", "", "")
+			return strings.Contains(body, "causald recover")
+		})
 	}
 	status, err := cluster.NewClient("admin", "a", "").GetStatus(t.Context())
 	require.NoError(t, err)

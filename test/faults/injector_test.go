@@ -221,7 +221,7 @@ func (in *injector) slowReplica() {
 			in.cluster.GetReplica(name).Resume()
 			in.sleep(25*time.Millisecond, 75*time.Millisecond)
 		}
-		in.updateLinks(name, false, func(conditions *netem.Conditions) { conditions.Jitter, conditions.BytesPerSecond = 0, 0 })
+		in.updateLinks(name, false, resetConditions)
 	})
 }
 

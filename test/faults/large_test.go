@@ -129,7 +129,7 @@ func (r *stagedRound) run(directory string, inject func()) int {
 	// The rest of the stage takes about ten seconds, unless the fault ends sooner.
 	link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = stageBytesPerSecond / 4 })
 	inject()
-	link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = 0 })
+	link.Update(resetConditions)
 	lockErr := <-lockResult
 
 	r.cluster.WaitForReplicas(replicaNames...)
@@ -217,7 +217,7 @@ func TestPushOfBulkUploadsThatWereLostIsRefusedUntilTheyAreSentAgain(t *testing.
 	}
 	alice.RunGit("lfs", "push", "origin", "main")
 	require.NoError(t, cluster.GetReplica("a").Wipe())
-	cluster.UpdateLinks(func(conditions *netem.Conditions) { conditions.BytesPerSecond = 0 })
+	cluster.UpdateLinks(resetConditions)
 	cluster.Restart("a")
 
 	alice.RunExpectingFailure("git lfs push", "git", "push", "--no-verify")

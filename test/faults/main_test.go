@@ -25,22 +25,26 @@ import (
 )
 
 var (
-	seedFlag        = flag.Uint64("seed", 1, "seed of the faults and of the clients' choices")
-	durationFlag    = flag.Duration("duration", 0, "keep drawing faults until this much time has passed")
-	rttFlag         = flag.String("rtt", "", "round-trip times between replicas, as in a-b=66ms,a-c=81ms")
-	lossFlag        = flag.Float64("loss", 0, "percentage of packets lost on each link; only datagrams, without -packet-links")
-	packetLinksFlag = flag.String("packet-links", "", "emulate the links at packet level, with this TCP congestion control")
-	s3Flag          = flag.Bool("s3", false, "keep the LFS objects in an S3 server")
-	keepFlag        = flag.String("keep", "", "directory in which to keep each test's history, logs and data")
+	seedFlag     = flag.Uint64("seed", 1, "seed of the faults and of the clients' choices")
+	durationFlag = flag.Duration("duration", 0, "keep drawing faults until this much time has passed")
+	rttFlag      = flag.String("rtt", "", "round-trip times between replicas, as in a-b=66ms,a-c=81ms")
+	s3Flag       = flag.Bool("s3", false, "keep the LFS objects in an S3 server")
+	keepFlag     = flag.String("keep", "", "directory in which to keep each test's history, logs and data")
 )
+
+var linkOptions netem.Options
 
 // router is nil without -packet-links.
 var router *netem.Router
 
 func TestMain(m *testing.M) {
+	linkOptions.AddFlags(flag.CommandLine)
 	flag.Parse()
-	var err error
-	if router, err = netem.StartRouterInNamespace(*packetLinksFlag); err != nil {
+	err := linkOptions.Prepare()
+	if err == nil && linkOptions.CongestionControl != "" {
+		router, err = netem.StartRouter()
+	}
+	if err != nil {
 		log.Fatal(err)
 	}
 	testcluster.Main(m)
@@ -63,7 +67,7 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 		clusterOptions.EditConfig = func(settings *config.Config) { settings.S3 = new(server.NewConfig("office-" + settings.Name)) }
 	}
 	cluster := testcluster.Start(t, clusterOptions)
-	cluster.UpdateLinks(func(conditions *netem.Conditions) { conditions.LossRate = *lossFlag / 100 })
+	applyLinkOptions(t, cluster)
 	options.Manifest, err = devcluster.ReadManifest(directory)
 	require.NoError(t, err)
 	shell := testcluster.NewShell(t)
@@ -95,6 +99,27 @@ func runFaults(t *testing.T, options faults.Options, inject func(*injector)) (re
 	}
 	injectErr = nil
 	return
+}
+
+// applyLinkOptions gives every link the conditions of the flags, and starts the competing flows between voters.
+func applyLinkOptions(t *testing.T, cluster *testcluster.Cluster) {
+	cluster.UpdateLinks(resetConditions)
+	for _, from := range voterNames {
+		for _, to := range voterNames {
+			for index := 0; from != to && index < linkOptions.CompetingFlowCount; index++ {
+				flow, err := router.StartFlow(cluster.GetLink(from, to), cluster.GetLink(to, from))
+				require.NoError(t, err)
+				t.Cleanup(func() { flow.Close() })
+			}
+		}
+	}
+}
+
+// resetConditions restores the conditions of the flags. It keeps the delay, and a cut.
+func resetConditions(conditions *netem.Conditions) {
+	delay, isCut := conditions.Delay, conditions.IsCut
+	*conditions = linkOptions.GetConditions()
+	conditions.Delay, conditions.IsCut = delay, isCut
 }
 
 // requireOutcomes fails a run that proves nothing, because one of outcomes never occurred.

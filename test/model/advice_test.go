@@ -329,10 +329,40 @@ func (w *world) freeLocks(waiter *workingCopy, command string, mayAskHolder bool
 		}
 	}
 	for _, lock := range w.locks {
-		if isBlocking(lock) {
+		if isBlocking(lock) || w.isHeldDestination(waiter, command, lock) ||
+			(lock.Owner.Name != waiter.user && w.listRecordedDestinations(lock.Scope, command)[lock.Path]) {
 			w.forceRelease(lock)
 		}
 	}
+}
+
+// isHeldDestination reports another user's lock on the new path of an asset that command selects
+// at an old path. A sync that brings in the move requests the destination too, and waits for it.
+func (w *world) isHeldDestination(waiter *workingCopy, command string, lock serverLock) bool {
+	assetsByPath := w.oracle.assetsByPath
+	return lock.Owner.Name != waiter.user && slices.ContainsFunc(w.oracle.listKnownPaths(), func(path string) bool {
+		movedAssets := assetsByPath[path].intersect(assetsByPath[lock.Path])
+		delete(movedAssets, "")
+		delete(movedAssets, waiter.state.files[lock.Path].asset)
+		return isPathSelected(command, path) && len(movedAssets) > 0
+	})
+}
+
+// listRecordedDestinations follows the moves that the chains of scope record, from the paths that command selects.
+// Unlike isHeldDestination, it covers a move whose only evidence is an equal file name, and a path that was reused.
+func (w *world) listRecordedDestinations(scope, command string) set {
+	isIgnored := func(path string) bool { return !isPathSelected(command, path) }
+	destinations := set{}
+	for pending := slices.DeleteFunc(w.oracle.listKnownPaths(), isIgnored); len(pending) > 0; pending = pending[1:] {
+		for _, current := range w.observer.readChain(scope, pending[0]) {
+			for _, destination := range current.movedTo {
+				if !current.isVoid && !destinations[destination] {
+					destinations[destination], pending = true, append(pending, destination)
+				}
+			}
+		}
+	}
+	return destinations
 }
 
 // forceRelease uses the API, as the web page does, because the admin's clone is in one scope.

@@ -26,6 +26,11 @@ func (t transition) isProduct() bool {
 	return productPattern.MatchString(t.advice.command) || restorePattern.MatchString(t.advice.command)
 }
 
+// isOwnAbort reports an abort of a merge that no message advised. Git documents that it can lose uncommitted changes.
+func (t transition) isOwnAbort() bool {
+	return t.advice.label == "" && t.advice.command == "git merge --abort"
+}
+
 func (t transition) isReplay() bool {
 	isContinued := t.oldState.operation != "" && t.oldState.operation != "merge" &&
 		strings.Contains(t.advice.command, "--continue")
@@ -45,6 +50,13 @@ func (o *oracle) recordUserChange(actor *workingCopy, oldFiles snapshot) {
 		}
 		if old := oldFiles[path]; len(files.listPaths(old.asset)) < len(oldFiles.listPaths(old.asset)) {
 			o.consents.add(consentDelete, old.asset, old.edits)
+		}
+	}
+	// A file created at the source of an uncommitted move removes the evidence of its name.
+	head := o.world.observer.readCommit(actor.state.head)
+	for path := range changed {
+		if oldFiles[path].digest == "" {
+			changedAssets[head.files[path].asset] = true
 		}
 	}
 	o.recordWorkingTree(actor, changedAssets)
@@ -100,6 +112,7 @@ func (o *oracle) recordChoices(change transition) {
 		o.consents.withdraw(state.files.listEdits().subtract(change.oldState.files.listEdits()))
 	}
 	o.recordRestoredCopies(change)
+	o.recordChosenDestination(change)
 	if strings.Contains(label, "keep both") {
 		for asset := range o.listRelatedAssets(change.advice.refusal + command) {
 			o.copies.addDuplicates(state.files, change.oldState.files, asset, o.world.getStepID())
@@ -110,6 +123,9 @@ func (o *oracle) recordChoices(change transition) {
 	}
 	if state.operation == "" {
 		o.recordStockChanges(change)
+	}
+	// A squash stops at a conflict without an unfinished operation.
+	if state.operation == "" && !strings.Contains(command, "--squash") {
 		return
 	}
 	for _, path := range change.actor.listConflicts() {
@@ -120,9 +136,33 @@ func (o *oracle) recordChoices(change transition) {
 // recordRecreatedCode records that stock Git, or the resolution of a conflict, puts back a mergeable file
 // that a user has deleted. That version need not have the deleted edits, and no chain orders the two.
 func (o *oracle) recordRecreatedCode(path string, file version) {
-	if !isBinaryPath(path) && path != scenePath && len(o.consents.listValid(file.asset, consentDelete)) > 0 {
+	if o.isDeletedCode(path, file) {
 		o.consents.add(consentRecreate, file.asset, file.edits)
 	}
+}
+
+// recordSurvivingCode covers a mergeable file that both parents of merge got after their merge base, as by a squash,
+// and that a user has deleted on one side. Git sees no delete there, so it keeps the other side's version.
+func (o *oracle) recordSurvivingCode(merge *commit) {
+	observer := o.world.observer
+	if len(merge.parents) != 2 {
+		return
+	}
+	ours, theirs := observer.readCommit(merge.parents[0]).files, observer.readCommit(merge.parents[1]).files
+	for path := range ours.listChangedPaths(theirs) {
+		file := merge.files[path]
+		hasAsset := func(id string) bool { return len(observer.readCommit(id).files.listPaths(file.asset)) > 0 }
+		isKept := file.asset != "" && (file.digest == ours[path].digest || file.digest == theirs[path].digest)
+		if isKept && o.isDeletedCode(path, file) && hasAsset(merge.parents[0]) != hasAsset(merge.parents[1]) &&
+			!slices.ContainsFunc(observer.listMergeBases(merge.parents[0], merge.parents[1]), hasAsset) {
+			o.consents.addPublished(consentRecreate, file.asset, file.edits)
+		}
+	}
+}
+
+// isDeletedCode reports a file that is always mergeable, and whose asset a user has deleted.
+func (o *oracle) isDeletedCode(path string, file version) bool {
+	return !isBinaryPath(path) && path != scenePath && len(o.consents.listValid(file.asset, consentDelete)) > 0
 }
 
 // recordChosenVersions discards what the working tree now lacks of the named assets, compared with
@@ -171,6 +211,7 @@ func (o *oracle) recordRetractions() {
 				if candidate.isVoid && !o.voidLinks[key] {
 					o.voidLinks[key] = true
 					voided, revived[path] = append(voided, candidate.version), heads[path]
+					o.recordRetractedCreate(path, candidate.version, links)
 				}
 			}
 		}
@@ -186,10 +227,20 @@ func (o *oracle) recordRetractions() {
 	}
 }
 
+// recordRetractedCreate lets file, a void version among the links of path, vanish if its asset's create is void too.
+// A head at another path can still have its edits, if a user has published the same bytes there as a new file.
+func (o *oracle) recordRetractedCreate(path string, file version, links []link) {
+	isLive := func(other link) bool { return !other.isVoid && other.asset == file.asset }
+	if path == file.asset && !slices.ContainsFunc(links, isLive) {
+		o.consents.addPublished(consentDelete, file.asset, file.edits)
+	}
+}
+
 // recordStockChanges covers what stock Git does by itself, where no server sees it. It can replay a change
 // that was undone. It also turns an unpushed move into a create when the new base lacks the source.
 func (o *oracle) recordStockChanges(change transition) {
 	observer, actor := o.world.observer, change.actor
+	o.recordDroppedDestinations(change)
 	if change.isReplay() {
 		for _, id := range observer.sortCommits(observer.listAncestors(actor.state.head).subtract(o.knownCommits)) {
 			if made := observer.readCommit(id); len(made.parents) == 1 {
@@ -201,12 +252,29 @@ func (o *oracle) recordStockChanges(change transition) {
 	}
 	isChanged := actor.state.head != change.oldState.head ||
 		len(change.oldState.files.listChangedPaths(actor.state.files)) > 0
-	if isChanged && !change.isProduct() {
+	if isChanged && change.isProduct() {
+		o.recordOutdatedCreates(change)
+	} else if isChanged {
 		assets := set{}
 		for _, asset := range actor.state.files.listAssets() {
 			assets[asset] = true
 		}
 		o.recordWorkingTree(actor, assets)
+	}
+}
+
+// recordDroppedDestinations covers an uncommitted move of which stock Git keeps only the source's delete or redirector:
+// a stash pop cannot write an occupied destination, and the user's own abort resets one that was in conflict.
+// If the user commits that, a server sees only a delete.
+func (o *oracle) recordDroppedDestinations(change transition) {
+	if !change.isOwnAbort() && !strings.Contains(change.result.output, "could not restore untracked files from stash") {
+		return
+	}
+	committedEdits := o.world.observer.readCommit(change.actor.state.head).files.groupEdits()
+	for asset, edits := range change.oldState.files.groupEdits() {
+		if len(change.actor.state.files.listPaths(asset)) == 0 {
+			o.consents.add(consentDelete, asset, edits.intersect(committedEdits[asset]))
+		}
 	}
 }
 
@@ -227,13 +295,14 @@ func (o *oracle) recordReplay(actor *workingCopy, parent *commit, child snapshot
 // recordStockMerge records a stock merge of source that the user is about to commit with conflicts
 // unresolved, which keeps both sides' files. Scopes are independent, so in a merge from another one each
 // side may have moved an asset, and the user's resolution of a conflict is the only rule.
-func (o *oracle) recordStockMerge(actor *workingCopy, base, source snapshot, conflicts []string, isForeign bool) {
-	files := actor.state.files
-	kept, offered := files.groupEdits(), source.groupEdits()
+func (o *oracle) recordStockMerge(actor *workingCopy, oldHead, source string, conflicts []string, isForeign bool) {
+	observer, files := o.world.observer, actor.state.files
+	ours, theirs := observer.readCommit(oldHead).files, observer.readCommit(source).files
+	kept, offered := files.groupEdits(), theirs.groupEdits()
 	for _, asset := range files.listAssets() {
 		isConflicted := slices.ContainsFunc(conflicts, func(path string) bool { return files[path].asset == asset })
 		if isForeign || isConflicted {
-			o.copies.addDuplicates(files, base, asset, o.world.getStepID())
+			o.copies.addDuplicates(files, ours, asset, o.world.getStepID())
 		}
 	}
 	for _, path := range conflicts {
@@ -241,9 +310,30 @@ func (o *oracle) recordStockMerge(actor *workingCopy, base, source snapshot, con
 		if !isForeign && (path != scenePath || !o.world.isSceneToggled) {
 			continue
 		}
-		for asset := range (set{source[path].asset: true, files[path].asset: true}) {
+		assets := set{theirs[path].asset: true, files[path].asset: true}
+		// A user who keeps a redirector chooses the move of the asset that the merge base has at its path.
+		if files[path].redirectTarget != "" {
+			for _, id := range observer.listMergeBases(oldHead, source) {
+				assets[observer.readCommit(id).files[path].asset] = true
+			}
+		}
+		for asset := range assets {
 			o.consents.add(consentDiscard, asset, offered[asset].subtract(kept[asset]))
 			o.consents.add(consentRecreate, asset, kept[asset])
+		}
+	}
+}
+
+// recordOutdatedCreates covers an uncommitted file whose asset HEAD lacked, and has at another path after an update.
+// git-causal must keep that file, as "git pull" does, so it is the user's copy.
+func (o *oracle) recordOutdatedCreates(change transition) {
+	observer, files := o.world.observer, change.actor.state.files
+	oldHead, head := observer.readCommit(change.oldState.head), observer.readCommit(change.actor.state.head)
+	for _, path := range head.files.listChangedPaths(files).listSorted() {
+		file := files[path]
+		isKeptCreate := file.digest == change.oldState.files[path].digest && len(oldHead.files.listPaths(file.asset)) == 0
+		if isKeptCreate && head.files[path].digest == "" && len(head.files.listPaths(file.asset)) > 0 {
+			o.recordFile(change.actor, head, files, path)
 		}
 	}
 }
@@ -261,6 +351,28 @@ func (o *oracle) recordForeignMoves(actor *workingCopy, oldHead, source string) 
 			if isMoved && isDeleted && actor.state.files[path].digest == file.digest {
 				o.consents.add(consentRecreate, file.asset, file.edits)
 			}
+		}
+	}
+}
+
+// recordSquashDeletes calls recordRenameDeletes for a stock squash of source into HEAD.
+func (o *oracle) recordSquashDeletes(actor *workingCopy, source string) {
+	observer := o.world.observer
+	ours, theirs := observer.readCommit(actor.state.head).files, observer.readCommit(source).files
+	for _, id := range observer.listMergeBases(actor.state.head, source) {
+		o.recordRenameDeletes(actor, observer.readCommit(id).files, ours, theirs)
+	}
+}
+
+// recordRenameDeletes covers a stock squash, cherry-pick or revert of the change from base to theirs. If theirs moves
+// an asset to a path where ours has equal bytes, Git deletes the file that ours has at the old path, without a conflict
+// and whatever the merge driver returns. The commit has one parent, so a server sees only a delete.
+func (o *oracle) recordRenameDeletes(actor *workingCopy, base, ours, theirs snapshot) {
+	for path, file := range theirs {
+		oldPath := findSource(base, theirs, path)
+		isMoved := oldPath != "" && theirs[oldPath].digest == ""
+		if isMoved && ours[path].digest == file.digest && actor.state.files[oldPath].digest == "" {
+			o.consents.add(consentDelete, ours[oldPath].asset, ours[oldPath].edits)
 		}
 	}
 }

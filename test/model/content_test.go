@@ -61,6 +61,8 @@ type version struct {
 	guid string
 	// hasSeveralGUIDs reports a sidecar whose conflict was resolved by keeping both sides.
 	hasSeveralGUIDs bool
+	// otherGUID is then the GUID before guid.
+	otherGUID string
 	// isCorrupt reports binary content that no user wrote.
 	isCorrupt bool
 }
@@ -114,7 +116,8 @@ func (s snapshot) isSidecarSeparated(asset string) bool {
 		if file.asset == asset && s[filePath+sidecarSuffix].guid != computeGUID(asset) {
 			return path.Ext(asset) == textureExtension
 		}
-		if file.guid == computeGUID(asset) && s[strings.TrimSuffix(filePath, sidecarSuffix)].asset != asset {
+		hasGUID := file.guid == computeGUID(asset) || file.otherGUID == computeGUID(asset)
+		if hasGUID && s[strings.TrimSuffix(filePath, sidecarSuffix)].asset != asset {
 			return true
 		}
 	}
@@ -212,7 +215,7 @@ func (c contentStore) parseContent(path, content string) version {
 		case "redirect":
 			parsed.redirectTarget = fields[1]
 		case "guid:":
-			parsed.guid, parsed.hasSeveralGUIDs = fields[1], parsed.guid != ""
+			parsed.guid, parsed.otherGUID, parsed.hasSeveralGUIDs = fields[1], parsed.guid, parsed.guid != ""
 		}
 	}
 	return parsed

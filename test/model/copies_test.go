@@ -27,8 +27,12 @@ func (l copyLog) getName(files snapshot, path string) string {
 	return l.names[occurrence{path, files[path].digest}]
 }
 
+func formatCopyName(path string, stepID int) string {
+	return fmt.Sprintf("copied to %s in step %d", path, stepID)
+}
+
 func (l copyLog) addCopy(files snapshot, path string, stepID int) {
-	l.names[occurrence{path, files[path].digest}] = fmt.Sprintf("copied to %s in step %d", path, stepID)
+	l.names[occurrence{path, files[path].digest}] = formatCopyName(path, stepID)
 	l.copiedAssets[files[path].asset] = true
 }
 
@@ -75,13 +79,39 @@ func findSource(parent, child snapshot, destination string) string {
 	if parent[destination].asset == asset {
 		return destination
 	}
-	source := ""
+	source, bestRank := "", -1
 	for _, path := range parent.listPaths(asset) {
-		if child[path].asset != asset && (source == "" || hasEvidence(parent, child, path, destination)) {
-			source = path
+		if rank := rankEvidence(parent, child, path, destination); child[path].asset != asset && rank > bestRank {
+			source, bestRank = path, rank
 		}
 	}
 	return source
+}
+
+// hasStrongerDestination reports whether source was moved to another file than destination, which then only shares
+// its GUID or name, as an uncommitted copy does.
+func hasStrongerDestination(parent, child snapshot, source, destination string) bool {
+	asset, rank := parent[source].asset, rankEvidence(parent, child, source, destination)
+	return slices.ContainsFunc(child.listPaths(asset), func(other string) bool {
+		return parent[other].asset != asset && rankEvidence(parent, child, source, other) > rank
+	})
+}
+
+// rankEvidence orders the sources of destination, and is 0 for one without evidence. Copies share their GUID
+// and often their file name, so a redirector counts most, then the same bytes, and then the name.
+func rankEvidence(parent, child snapshot, source, destination string) int {
+	switch {
+	case !hasEvidence(parent, child, source, destination):
+		return 0
+	case child[source].redirectTarget == destination || parent[destination].redirectTarget == source:
+		return 4
+	case parent[source].digest == child[destination].digest:
+		return 3
+	case path.Base(source) == path.Base(destination):
+		return 2
+	default:
+		return 1
+	}
 }
 
 // hasEvidence reports whether the change from parent to child shows that source was moved to destination:
@@ -113,7 +143,9 @@ func (o *oracle) recordFile(actor *workingCopy, parent *commit, child snapshot, 
 	}
 	source := findSource(parent.files, child, path)
 	if source == path || (source != "" && hasEvidence(parent.files, child, source, path)) {
-		o.copies.inheritName(parent.files, source, child, path)
+		if source == path || !hasStrongerDestination(parent.files, child, source, path) {
+			o.copies.inheritName(parent.files, source, child, path)
+		}
 		return
 	}
 	if o.isCarried(actor, parent, path, file) {
@@ -149,10 +181,23 @@ func (o *oracle) isCarried(actor *workingCopy, parent *commit, path string, file
 		return false
 	}
 	for id := range observer.listAncestors(parent.id) {
-		if observer.readCommit(id).files[path].digest == file.digest {
+		if earlier := observer.readCommit(id).files[path]; len(file.edits.subtract(earlier.edits)) == 0 {
 			return false
 		}
 	}
 	// A squash passes links without having them in its history.
 	return len(file.edits.subtract(parent.files.listEdits())) > 0
+}
+
+// recordMergedDestinations covers a stock merge of source, from another scope, that leaves an asset at both ends of
+// a move of source. A later merge of that move deletes the old path, and makes the two one file again.
+func (o *oracle) recordMergedDestinations(actor *workingCopy, source string) {
+	files, theirs := actor.state.files, o.world.observer.readCommit(source).files
+	for path, file := range theirs {
+		name := o.copies.getName(files, path)
+		isOnlyFile := len(theirs.listPaths(file.asset)) == 1
+		if name == formatCopyName(path, o.world.getStepID()) && files[path].digest == file.digest && isOnlyFile {
+			o.copies.destinationNames[name] = true
+		}
+	}
 }

@@ -2,6 +2,7 @@ package model_test
 
 import (
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -127,10 +128,13 @@ func (c harmlessChecker) isUnmergeable(path string) bool {
 // isUndecided reports a path whose attributes have changed, which this file does not model.
 func (c harmlessChecker) isUndecided(path string) bool { return path == scenePath && c.isSceneToggled }
 
-// needsAdmin reports another user's local change of the attributes on the trunk. Snapshots omit that file.
+// needsAdmin reports another user's local change on the trunk that makes the scene mergeable. Snapshots omit the attributes.
 func (c harmlessChecker) needsAdmin() bool {
-	return c.isSceneToggled && c.isSceneLockable && c.actor.name != adminName && c.actor.state.branch == trunkBranch &&
-		c.actor.run("git diff --quiet "+c.base.id+" -- "+attributesPath).exitCode != 0
+	if !c.isSceneToggled || c.actor.name == adminName || c.actor.state.branch != trunkBranch {
+		return false
+	}
+	diff := c.actor.run("git diff "+c.base.id+" -- "+attributesPath).output + "\n"
+	return strings.Contains(diff, "\n-"+lockableAttribute) || strings.Contains(diff, "\n+"+mergeableAttribute)
 }
 
 func hasVoidLink(links []link) bool {
@@ -192,10 +196,28 @@ func (c harmlessChecker) explainLock(path string, isSync bool) string {
 	isOnBranch := slices.ContainsFunc(sharedBranches, func(branch string) bool {
 		return c.observer.listAncestors(c.tips[branch])[getHead(links).revision] && c.getScope(branch) == c.scope
 	})
-	if !isOnBranch || slices.ContainsFunc(links[index:], func(later link) bool { return !isPlainEdit(later) }) {
+	if !isOnBranch || slices.ContainsFunc(links[index:], func(later link) bool { return !isPlainEdit(later) }) ||
+		c.lacksMovedReference(getHead(links)) {
 		return ""
 	}
 	return fmt.Sprintf("%s is free, its newer links are edits on a live branch, and there is no local change", path)
+}
+
+// lacksMovedReference reports whether the revision of head has moved another asset to a path that base lacks, and whose
+// file name occurs in an edit id of head. That is a reference by name, so a sync needs the move and must ask.
+func (c harmlessChecker) lacksMovedReference(head link) bool {
+	for destination, other := range c.observer.readCommit(head.revision).files {
+		isNamed := slices.ContainsFunc(head.edits.listSorted(), func(edit string) bool {
+			return strings.HasSuffix(edit, ":"+path.Base(destination))
+		})
+		isMoved := slices.ContainsFunc(c.oracle.listKnownPaths(), func(source string) bool {
+			return source != destination && c.oracle.assetsByPath[source][other.asset]
+		})
+		if isNamed && isMoved && other.asset != head.asset && c.base.files[destination].digest == "" {
+			return true
+		}
+	}
+	return false
 }
 
 // explainMerge accepts a merge of pushed work in one scope, unless both sides have changed a mergeable file.

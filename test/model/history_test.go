@@ -119,10 +119,10 @@ func (w *world) noteMerge(actor *workingCopy, oldHead, source string, conflicts 
 		return w.tips[branch] != "" && w.observer.listAncestors(w.tips[branch])[source] &&
 			w.observer.readScope(branch) == w.getScope(actor.state.branch)
 	})
-	base, merged := w.observer.readCommit(oldHead).files, w.observer.readCommit(source).files
-	w.oracle.recordStockMerge(actor, base, merged, conflicts, !isInOwnScope)
+	w.oracle.recordStockMerge(actor, oldHead, source, conflicts, !isInOwnScope)
 	if !isInOwnScope {
 		w.oracle.recordForeignMoves(actor, oldHead, source)
+		w.oracle.recordMergedDestinations(actor, source)
 	}
 }
 
@@ -187,6 +187,7 @@ func (w *world) applyCommit(actor *workingCopy, verb string, arguments map[strin
 	if !isApplied {
 		return false
 	}
+	w.oracle.recordRenameDeletes(actor, before, w.observer.readCommit(oldHead).files, after)
 	w.oracle.checkApplied(before, after, actor.state.files)
 	return w.finishWork(actor, arguments)
 }
@@ -218,7 +219,9 @@ func (w *world) squashBranch(actor *workingCopy, arguments map[string]string) bo
 		w.run(actor, "git reset --hard")
 		return false
 	}
-	w.noteMerge(actor, actor.state.head, actor.resolveRevision("origin/"+arguments["branch"]), nil)
+	source := actor.resolveRevision("origin/" + arguments["branch"])
+	w.noteMerge(actor, actor.state.head, source, nil)
+	w.oracle.recordSquashDeletes(actor, source)
 	return w.hasChanges(actor) && w.commitChanges(actor) && w.finishWork(actor, arguments)
 }
 

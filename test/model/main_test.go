@@ -48,6 +48,7 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 
 // TestSeeds runs each seed in a repository of its own, on one cluster.
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	totals := newStatistics()
 	t.Cleanup(func() { t.Log("\n" + totals.format()) })
@@ -61,6 +62,7 @@ func TestSeeds(t *testing.T) {
 
 // TestScripts replays the scripts of past failures.
 func TestScripts(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob(*scriptPattern)
 	require.NoError(t, err)
 	require.NotEmpty(t, paths, "no script matches %s", *scriptPattern)

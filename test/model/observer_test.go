@@ -58,6 +58,8 @@ type link struct {
 	version
 	revision string
 	isVoid   bool
+	// movedTo are the paths to which the server says that the file moved at this link.
+	movedTo []string
 }
 
 // getHead returns the last link that is not void, or an absent file.
@@ -245,6 +247,7 @@ func (o *observer) readChain(scope, path string) []link {
 	type serverLink struct {
 		Content, Revision string
 		Void              bool
+		Move              struct{ To []string }
 	}
 	var reply struct {
 		Links []serverLink
@@ -256,7 +259,7 @@ func (o *observer) readChain(scope, path string) []link {
 	}
 	var links []link
 	for _, listed := range slices.Insert(reply.Links, 0, *reply.Base) {
-		parsed := link{revision: listed.Revision, isVoid: listed.Void}
+		parsed := link{revision: listed.Revision, isVoid: listed.Void, movedTo: listed.Move.To}
 		if listed.Content != "" {
 			parsed.version = o.contents.parseBlob(path, string(o.readObject(listed.Content)))
 		}

@@ -110,9 +110,8 @@ func (o *oracle) checkTransition(change transition) {
 			o.checkScope(branch)
 		}
 	}
-	// Git documents that an abort can lose uncommitted changes. An abort that a message advises must not.
-	isOwnDiscard := change.advice.command == "git merge --abort" || discardPattern.MatchString(change.advice.command)
-	if change.advice.label != "" || !isOwnDiscard {
+	isOwnDiscard := change.advice.label == "" && discardPattern.MatchString(change.advice.command)
+	if !isOwnDiscard && !change.isOwnAbort() {
 		o.checkConservation(change)
 	}
 	if change.isProduct() {
@@ -146,6 +145,9 @@ func (o *oracle) checkTip(branch, oldTip, newTip string) {
 		}
 	}
 	gained := observer.sortCommits(observer.listAncestors(newTip).subtract(observer.listAncestors(oldTip)))
+	for _, id := range gained {
+		o.recordSurvivingCode(observer.readCommit(id))
+	}
 	if oldTip != "" {
 		o.checkContains(branch, files, observer.readCommit(oldTip), branch)
 	}
@@ -236,13 +238,18 @@ func (o *oracle) checkCopyCount(branch string, files snapshot, source *commit, a
 // checkUndos treats a revert or a delete of a binary file as an edit that a tip, which is files, must keep.
 func (o *oracle) checkUndos(branch, oldTip string, files snapshot, gained []string) {
 	observer := o.world.observer
-	oldEdits, undone := set{}, set{}
+	oldEdits, undone, tipEdits := set{}, set{}, files.listEdits()
 	if oldTip != "" {
 		oldEdits = observer.readCommit(oldTip).files.listEdits()
 	}
 	for _, id := range gained {
 		if child := observer.readCommit(id); len(child.parents) == 1 {
-			undone.add(observer.readCommit(child.parents[0]).files.listEdits().subtract(child.files.listEdits()))
+			parentEdits := observer.readCommit(child.parents[0]).files.listEdits()
+			undone.add(parentEdits.subtract(child.files.listEdits()))
+			// A version that child puts back is published even if the tip lacks it, since a branch can merge child.
+			for asset, edits := range child.files.groupEdits() {
+				o.consents.use(asset, edits.subtract(parentEdits, tipEdits), "", gainKinds...)
+			}
 		}
 	}
 	neverUndone := oldEdits.subtract(undone)
@@ -270,7 +277,7 @@ func (o *oracle) checkUndos(branch, oldTip string, files snapshot, gained []stri
 	}
 	oldEdits.add(o.removedEdits[branch])
 	oldEdits.add(undone)
-	o.removedEdits[branch] = oldEdits.subtract(files.listEdits())
+	o.removedEdits[branch] = oldEdits.subtract(tipEdits)
 }
 
 // checkScope checks that of two tips in a scope, one has all the other's edits of a binary asset.

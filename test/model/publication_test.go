@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -22,11 +23,14 @@ type publicationChecker struct {
 	// editedPaths has, for each clone, the paths that its user has changed since it last had nothing unpushed.
 	editedPaths map[string]set
 	// carriedFiles has, for each clone, what locks have taken from other branches in that time.
-	carriedFiles map[string]map[occurrence]bool
+	carriedFiles map[string]map[carriedFile]bool
 }
 
+// carriedFile is a version that a lock has put on a local branch.
+type carriedFile struct{ branch, path, digest string }
+
 func newPublicationChecker(o *oracle) *publicationChecker {
-	return &publicationChecker{o, map[string]set{}, map[string]map[occurrence]bool{}}
+	return &publicationChecker{o, map[string]set{}, map[string]map[carriedFile]bool{}}
 }
 
 func (c *publicationChecker) recordEdits(actor *workingCopy, paths set) {
@@ -46,10 +50,38 @@ func (c *publicationChecker) checkTransition(change transition) {
 	} else if !passivePattern.MatchString(command) {
 		c.recordEdits(actor, changed)
 	}
+	// A restore can take a later edit and replace it with the bytes that the working tree had.
+	for _, match := range restoredPattern.FindAllStringSubmatch(change.result.output, -1) {
+		if strings.Contains(change.result.output, match[0]+"\n  This replaces ") {
+			c.recordEdits(actor, set{match[1]: true})
+		}
+	}
+	commands := strings.Split(command, " && ")
+	if match := landingPattern.FindStringSubmatch(commands[len(commands)-1]); match != nil && change.result.exitCode == 0 {
+		c.removeMergedCarries(change, change.oldTips[match[2]])
+	}
 	if c.isFullyPushed(actor) {
 		delete(c.editedPaths, actor.commonDirectory)
 		delete(c.carriedFiles, actor.commonDirectory)
 	}
+}
+
+// removeMergedCarries stops counting as carried the versions that the user's merge of sourceTip brings by itself:
+// sourceTip has them, and either no merge base does or a merged commit has made them.
+func (c *publicationChecker) removeMergedCarries(change transition, sourceTip string) {
+	if sourceTip == "" {
+		return
+	}
+	observer := c.oracle.world.observer
+	bases := observer.listMergeBases(change.oldState.head, sourceTip)
+	merged := observer.listAncestors(sourceTip).subtract(observer.listAncestors(change.oldState.head)).listSorted()
+	maps.DeleteFunc(c.carriedFiles[change.actor.commonDirectory], func(file carriedFile, _ bool) bool {
+		hasVersion := func(id string) bool { return observer.readCommit(id).files[file.path].digest == file.digest }
+		makesVersion := func(id string) bool {
+			return hasVersion(id) && !slices.ContainsFunc(observer.readCommit(id).parents, hasVersion)
+		}
+		return hasVersion(sourceTip) && (!slices.ContainsFunc(bases, hasVersion) || slices.ContainsFunc(merged, makesVersion))
+	})
 }
 
 func (c *publicationChecker) isFullyPushed(actor *workingCopy) bool {
@@ -70,32 +102,60 @@ func (c *publicationChecker) isFullyPushed(actor *workingCopy) bool {
 // checkCarry checks the paths that a lock with arguments has changed, except as a pull would.
 func (c *publicationChecker) checkCarry(change transition, arguments string, changed set) {
 	w, actor := c.oracle.world, change.actor
-	files, named := actor.state.files, set{}
+	branch, files, named := actor.state.branch, actor.state.files, set{}
 	for _, path := range c.oracle.listKnownPaths() {
 		if isPathSelected(arguments, path) {
 			named[path] = true
 		}
 	}
+	// A sync also takes the head of a held file that an earlier carry has at an older link.
+	for _, lock := range w.locks {
+		old := carriedFile{branch, lock.Path, change.oldState.files[lock.Path].digest}
+		if w.lockHolders[lock.ID] == actor.name && changed[lock.Path] && c.carriedFiles[actor.commonDirectory][old] {
+			named[lock.Path] = true
+		}
+	}
 	needed := c.listNeededPaths(named)
 	pulledID := w.findPushedBase(actor.state.head)
-	if tip := w.tips[actor.state.branch]; w.observer.listAncestors(actor.state.head)[tip] {
+	if tip := w.tips[branch]; w.observer.listAncestors(actor.state.head)[tip] {
 		pulledID = tip
 	}
 	pulled := w.observer.readCommit(pulledID).files
 	for _, path := range changed.listSorted() {
 		isLineMerge := !isBinaryPath(path) && files[path].asset != "" &&
 			len(files[path].edits.subtract(pulled[path].edits, change.oldState.files[path].edits)) == 0
-		if files[path].digest == pulled[path].digest || isLineMerge {
+		if files[path].digest == pulled[path].digest || isLineMerge || c.isCarryDropped(change, path) {
 			continue
 		}
 		if c.carriedFiles[actor.commonDirectory] == nil {
-			c.carriedFiles[actor.commonDirectory] = map[occurrence]bool{}
+			c.carriedFiles[actor.commonDirectory] = map[carriedFile]bool{}
 		}
-		c.carriedFiles[actor.commonDirectory][occurrence{path, files[path].digest}] = true
+		c.carriedFiles[actor.commonDirectory][carriedFile{branch, path, files[path].digest}] = true
 		if !needed[path] && !c.isRepaired(actor, path) {
 			w.report(ruleCarriedUnneeded, "the lock changed %s, which is not needed by %v", path, named.listSorted())
 		}
 	}
+}
+
+// isCarryDropped reports whether a carried version of path has given way to one that the user has merged.
+func (c *publicationChecker) isCarryDropped(change transition, path string) bool {
+	observer, state := c.oracle.world.observer, change.actor.state
+	old := carriedFile{state.branch, path, change.oldState.files[path].digest}
+	// carriedFiles lacks the carry of a version that the user's unpushed commits already had.
+	isReported := strings.Contains(change.result.output, "because you did not edit it:\n  "+path+",")
+	if !c.carriedFiles[change.actor.commonDirectory][old] && !isReported {
+		return false
+	}
+	for id := range observer.listAncestors(change.oldState.head).subtract(c.oracle.publishedCommits) {
+		parents := observer.readCommit(id).parents
+		// Either parent can be the merged branch, or the carry, which then stands for the commit that it is based on.
+		if len(parents) > 1 && slices.ContainsFunc(parents, func(parent string) bool {
+			return observer.readCommit(c.oracle.world.findPushedBase(parent)).files[path].digest == state.files[path].digest
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // isRepaired reports a path whose version a catch-up may have to replace, since it is connected to a void link.
@@ -127,7 +187,7 @@ func (c *publicationChecker) checkSubmit(change transition) {
 	edited := c.editedPaths[actor.commonDirectory]
 	needed := c.listNeededPaths(edited)
 	for _, path := range base.listChangedPaths(files).subtract(needed).listSorted() {
-		if c.carriedFiles[actor.commonDirectory][occurrence{path, files[path].digest}] && !c.isRepaired(actor, path) {
+		if c.carriedFiles[actor.commonDirectory][carriedFile{branch, path, files[path].digest}] && !c.isRepaired(actor, path) {
 			w.report(rulePublishedUnasked, "%s has the carried change of %s, and the user changed only %v",
 				branch, path, edited.listSorted())
 		}

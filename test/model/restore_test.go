@@ -14,6 +14,9 @@ var restoredPattern = regexp.MustCompile(`(?m)^Restored (\S+) from (?:(\S+) of )
 // restoreRevisionPattern matches the revision argument of git causal restore.
 var restoreRevisionPattern = regexp.MustCompile(`git causal restore (\w\S*)`)
 
+// restoreDestinationPattern matches the value of --to in git causal restore.
+var restoreDestinationPattern = regexp.MustCompile(`git causal restore [^&]* --to (\S+)`)
+
 // recordRestoredVersions lets the named assets regain edits, in a restore without --overwrite.
 func (o *oracle) recordRestoredVersions(change transition) {
 	oldFiles, files := change.oldState.files, change.actor.state.files
@@ -47,13 +50,32 @@ func (o *oracle) recordRestoredLosses(oldFiles, files snapshot, historyEdits set
 }
 
 // recordRestoredCopies keeps the name of a copy that a restore writes to another path.
+// If the working tree still has that copy elsewhere, the restore only gives another file of the asset its bytes.
 func (o *oracle) recordRestoredCopies(change transition) {
-	state := change.actor.state
+	state, oldFiles := change.actor.state, change.oldState.files
 	for _, match := range restoredPattern.FindAllStringSubmatch(change.result.output, -1) {
 		path, sourcePath, source := match[1], cmp.Or(match[2], match[1]), o.world.observer.readCommit(match[3]).files
 		if source[sourcePath].digest == state.files[path].digest {
 			o.copies.inheritName(source, sourcePath, state.files, path)
 		}
+		file := state.files[path]
+		if oldFiles[path].asset == file.asset && slices.Contains(o.copies.findDuplicates(state.files, file.asset), path) {
+			o.copies.names[occurrence{path, file.digest}] = o.copies.getName(oldFiles, path)
+		}
+	}
+}
+
+// recordChosenDestination accepts a duplicate at the path of --to, unless that path already had the asset.
+func (o *oracle) recordChosenDestination(change transition) {
+	match := restoreDestinationPattern.FindStringSubmatch(change.advice.command)
+	if match == nil || change.result.exitCode != 0 {
+		return
+	}
+	files, path := change.actor.state.files, match[1]
+	asset := files[path].asset
+	isDuplicate := len(o.copies.groupPaths(files, asset)[o.copies.getName(files, path)]) > 1
+	if asset != "" && change.oldState.files[path].asset != asset && isDuplicate {
+		o.copies.addCopy(files, path, o.world.getStepID())
 	}
 }
 

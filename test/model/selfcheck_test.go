@@ -125,6 +125,7 @@ if [ "$1" = %[2]s ]; then %[3]s; else real "$@"; fi
 `
 
 func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
+	t.Parallel()
 	const (
 		editA       = "1 alice edit finish=submit lock=plain path=Art/a.uasset\n"
 		lockA       = "3 alice lock lock=sync path=Art/a.uasset\n"

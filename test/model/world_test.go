@@ -177,7 +177,9 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 	if advised.label != "" {
 		w.statistics.record("advice: "+summarizeCommand(advised.command), change.result.exitCode == 0)
 	}
+	change.advice.command = actor.expandCommand(advised.command)
 	w.oracle.checkTransition(change)
+	w.oracle.recordRecoveredVersions(change)
 	w.checkExpectation(expected, change)
 	return change.result
 }

@@ -73,7 +73,7 @@ func TestCombinedRefusalKeepsAllFilesAndBoundsItsMessage(t *testing.T) {
 	combined := explain.CombineFiles(files, "Nothing was locked.")
 	if len(combined.Files) != len(files) || combined.Code != api.CodeBehind || strings.Contains(combined.Message, "100.umap") ||
 		!strings.HasPrefix(combined.Message, "103 files were refused. Nothing was locked. 0.umap") ||
-		!strings.HasSuffix(combined.Message, "\n3 more files are not listed.") {
+		!strings.HasSuffix(combined.Message, "\nAlso refused: 1.umap, 2.umap, 3.umap, 4.umap, 5.umap and 97 more.") {
 		t.Errorf("refusal has %d files, code %s and this message:\n%s", len(combined.Files), combined.Code, combined.Message)
 	}
 }

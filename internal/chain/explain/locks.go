@@ -33,7 +33,7 @@ func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {
 		DescribeLink(head),
 		formatSyncAdvice(filePath, head),
 		// After a retract, the branch can descend from the head's revision and still lack its content.
-		fmt.Sprintf("Or merge the edit, if you lack that revision:  git fetch origin %[1]s && git merge %[1]s && git push",
+		fmt.Sprintf("Or merge the edit, if you lack that revision:  git fetch origin %[1]s && git merge %[1]s && git push -u origin HEAD",
 			head.Revision),
 		fmt.Sprintf("The first publishes nothing. The merge puts the edit and all earlier work of %s on branch %s.",
 			head.Branch, branch))

@@ -19,9 +19,15 @@ import (
 	"causal.example/causal/api"
 )
 
-// maxListedFiles is the number of files whose refusal a message spells out.
-// Refusal.Files always has all of them.
-const maxListedFiles = 100
+const (
+	// MaxListedFiles is the number of files up to which a message spells out the refusal of each.
+	// Refusal.Files always has all of them.
+	MaxListedFiles = 5
+	// StatusAdvice follows a refusal of more local changes than that.
+	StatusAdvice = "See what all of them need:  git causal status"
+	// maxExamples bounds the refusals that a message spells out above MaxListedFiles.
+	maxExamples = 3
+)
 
 // FormatName returns a path or branch name as one line of printable text.
 func FormatName(name string) string {
@@ -89,12 +95,39 @@ func CombineFiles(files []*api.Refusal, consequence string) *api.Refusal {
 	}
 	firstLine, _, _ := strings.Cut(files[0].Message, "\n")
 	paragraphs := []string{fmt.Sprintf("%d files were refused. %s %s", len(files), consequence, firstLine)}
-	for _, file := range files[:min(len(files), maxListedFiles)] {
+	examples, otherPaths := selectExamples(files)
+	for _, file := range examples {
 		paragraphs = append(paragraphs, file.Message)
 	}
-	if len(files) > maxListedFiles {
-		paragraphs = append(paragraphs, fmt.Sprintf("%d more files are not listed.", len(files)-maxListedFiles))
+	if len(otherPaths) > 0 {
+		paragraphs = append(paragraphs, "Also refused: "+FormatList(otherPaths)+".")
 	}
 	combined.Message = strings.Join(paragraphs, "\n\n")
 	return &combined
+}
+
+// selectExamples returns all of files if they are few, and otherwise the first for each cause and user.
+func selectExamples(files []*api.Refusal) (examples []*api.Refusal, otherPaths []string) {
+	if len(files) <= MaxListedFiles {
+		return files, nil
+	}
+	type cause struct {
+		code api.Code
+		user string
+	}
+	isShown := map[cause]bool{}
+	for _, file := range files {
+		key := cause{code: file.Code}
+		if file.Lock != nil {
+			key.user = file.Lock.Owner.Name
+		} else if file.MissingLink != nil {
+			key.user = file.MissingLink.Author
+		}
+		if isShown[key] || len(examples) == maxExamples {
+			otherPaths = append(otherPaths, file.Path)
+			continue
+		}
+		isShown[key], examples = true, append(examples, file)
+	}
+	return examples, otherPaths
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // OverwriteCommand pushes a merge that discards an edit.
-const OverwriteCommand = "git push -o overwrite"
+const OverwriteCommand = "git push -o overwrite origin HEAD"
 
 // RefuseViolation renders one violation of the chain rule. link is the API form
 // of violation.Link, and lock is the file's current lock; either may be nil.
@@ -46,8 +46,12 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 		if !utf8.ValidString(violation.Path) {
 			advice = "Its name is not UTF-8, so lock it by its quoted name, in the top directory:  git lfs lock "
 		}
+		change := "changed"
+		if violation.IsDelete {
+			change = "deleted or moved"
+		}
 		return refuse(api.CodeNoLock, nil,
-			fmt.Sprintf("%s was changed without holding its lock.", name),
+			fmt.Sprintf("%s was %s without holding its lock.", name, change),
 			"  commit "+violation.Commit.String(),
 			advice+word)
 	case chain.CauseDiscards:
@@ -161,15 +165,19 @@ func DescribeDelete(link *api.Link) string {
 	for _, path := range link.MovedTo[:min(len(link.MovedTo), maxNamedPaths)] {
 		names = append(names, FormatName(path))
 	}
-	switch otherCount := link.MovedToCount - len(names); {
+	destinations := strings.Join(names, " or ")
+	if otherCount := link.MovedToCount - len(names); otherCount > 0 {
+		destinations = fmt.Sprintf("%s or one of %d other files", strings.Join(names, ", "), otherCount)
+	}
+	switch {
 	case link.IsBase:
 		return "does not exist"
 	case len(names) == 0:
 		return "was deleted"
-	case otherCount > 0:
-		return fmt.Sprintf("was moved to %s or one of %d other files", strings.Join(names, ", "), otherCount)
+	case link.MayBeCopy:
+		return "got new content while its previous version was copied or moved to " + destinations
 	default:
-		return "was moved to " + strings.Join(names, " or ")
+		return "was moved to " + destinations
 	}
 }
 
@@ -228,10 +236,23 @@ func RefuseMissingLFSObject(path, objectID string) *api.Refusal {
 }
 
 // RefuseOverlap refuses a submit that changes a file which also changed on the branch.
-func RefuseOverlap(path, branch string) *api.Refusal {
+// With needsMerge it advises a merge, because a rebase would copy accepted commits or drop a merge.
+func RefuseOverlap(path, branch string, needsMerge bool) *api.Refusal {
+	command := "git pull --rebase origin "
+	if needsMerge {
+		command = "git causal merge "
+	}
 	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
 		fmt.Sprintf("%s also changed on branch %s since your work began.", FormatName(path), branch),
-		"Bring in that change, then submit again:  git pull --rebase origin "+shellescape.Quote(branch))
+		"Bring in that change, then submit again:  "+command+shellescape.Quote(branch))
+}
+
+// DescribeRetractor returns "retracted by USER", or "retracted" for an empty user.
+func DescribeRetractor(user string) string {
+	if user == "" {
+		return "retracted"
+	}
+	return "retracted by " + user
 }
 
 // restoreAttributesCommand commits the default branch's version of every attributes file.

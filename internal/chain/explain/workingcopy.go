@@ -36,6 +36,15 @@ func RefuseReleaseElsewhere(lock *api.Lock) *api.Refusal {
 	return refusal
 }
 
+// RefuseReleaseByID is RefuseReleaseElsewhere for a caller whose scope is unknown. Git LFS finds a lock in any scope,
+// and "git causal unlock" only in that of the current branch.
+func RefuseReleaseByID(lock *api.Lock) *api.Refusal {
+	refusal := RefuseReleaseElsewhere(lock)
+	refusal.Message += "\nOr, from a branch outside scope " + FormatName(lock.Scope) +
+		":  git lfs unlock --force --id " + lock.ID
+	return refusal
+}
+
 func describeLockHeldElsewhere(lock *api.Lock) []string {
 	return []string{
 		FormatName(lock.Path) + " is locked by you in another working copy.",

@@ -49,7 +49,7 @@ func newDevCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.VoterCount, "replicas", devcluster.DefaultVoterCount, "`COUNT` of voting replicas")
 	flags.IntVar(&options.ReaderCount, "read-replicas", 0, "`COUNT` of additional non-voting replicas")
-	flags.StringVar(&options.Directory, "data-dir", ".causal-dev", "`DIR` for data, configuration and logs; an existing cluster there restarts")
+	flags.StringVar(&options.Directory, "data-dir", ".causal-dev", "`DIR` for data, configuration and logs; an existing cluster there restarts, and edits of its configuration are overwritten")
 	flags.IntVar(&options.BasePort, "base-port", config.DefaultHTTPPort, fmt.Sprintf("first `PORT` of %d on loopback; 0 selects a free range", devcluster.PortCount))
 	flags.StringVar(&roundTrips, "rtt", "", "round-trip `TIMES` between replicas, such as a-b=66ms,a-c=81ms,b-c=140ms")
 	return command

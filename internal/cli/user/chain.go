@@ -2,6 +2,7 @@ package user
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/artist"
 )
 
@@ -40,8 +42,13 @@ func renderChain(w *textWriter, result artist.ChainResult) {
 		if link.IsBase {
 			description = "revision " + link.Revision + ", after edits that needed no lock"
 		}
-		if link.Content == "" {
+		if link.Content == "" && link.Move == nil {
 			description += " (deleted)"
+		}
+		if move := link.Move; move != nil && len(move.From) > 0 {
+			description += " (moved from " + explain.FormatList(move.From) + ")"
+		} else if move != nil && len(move.To) > 0 {
+			description += " (moved to " + explain.FormatList(move.To) + ")"
 		}
 		if link.Void {
 			w.printf("  retracted\t%s", description)
@@ -50,7 +57,19 @@ func renderChain(w *textWriter, result artist.ChainResult) {
 		w.printf("  %s\t%s", label, description)
 		label = ""
 	}
+	for _, commit := range result.Earlier {
+		description := fmt.Sprintf("revision %s by %s, %s", commit.Revision, commit.Author, humanize.Time(commit.Time))
+		if commit.Path != result.Path {
+			description += ", as " + commit.Path
+		}
+		w.printf("  %s\t%s: %s", label, description, commit.Subject)
+		label = ""
+	}
 	switch {
+	case len(result.Earlier) == artist.MaxEarlierCommits:
+		last := result.Earlier[len(result.Earlier)-1]
+		w.printf("See older edits:  git log --follow %s -- %s", last.Revision, explain.QuotePathspecs(last.Path))
+	case len(result.Earlier) > 0:
 	case result.Base != nil && result.Base.Content != "":
 		w.printf("  %s\trevision %s, the version before any edit", label, result.Base.Revision)
 	case len(result.Links) == 0:
@@ -107,24 +126,18 @@ func (a *application) newRescueCommand() *cobra.Command {
 	}
 }
 
-// maxDescribedRescueCount is the number of rescued files that get more than their path.
-const maxDescribedRescueCount = 10
+// maxDescribedRescueCount is the number of rescued files up to which each is described.
+const maxDescribedRescueCount = 5
 
 func renderRescue(w *textWriter, result artist.RescueResult) {
 	if len(result.Files) == 0 {
 		w.printf("Nothing to rescue: none of your edits conflicts.")
 		return
 	}
-	for index, file := range result.Files {
-		if index >= maxDescribedRescueCount {
-			w.printf("%s", file.Path)
-			continue
-		}
-		w.printf("%s", file.Path)
-		w.printf("  your version:\trevision %s on branch %s, on the server", result.Revision, result.Branch)
-		if file.Head != nil && (!file.Head.IsBase || file.Head.Content != "") {
-			w.printf("  latest version:\t%s", describeLink(*file.Head))
-		}
+	if len(result.Files) > maxDescribedRescueCount {
+		renderRescueSummary(w, result)
+	} else {
+		renderRescuedFiles(w, result)
 	}
 	w.printf("Your other changes are intact. Continue with them:  %s", result.NextCommand)
 	for _, source := range result.UnmergedBranches {
@@ -143,16 +156,43 @@ func renderRescue(w *textWriter, result artist.RescueResult) {
 	}
 }
 
-// listRescuedPaths returns a placeholder instead of more paths than a command line should have.
-func listRescuedPaths(result artist.RescueResult, isSelected func(artist.RescuedFile) bool) []string {
-	var paths []string
+func renderRescuedFiles(w *textWriter, result artist.RescueResult) {
 	for _, file := range result.Files {
-		if isSelected(file) {
-			paths = append(paths, file.Path)
+		w.printf("%s", file.Path)
+		w.printf("  your version:\trevision %s on branch %s, on the server", result.Revision, result.Branch)
+		if file.Head != nil && (!file.Head.IsBase || file.Head.Content != "") {
+			w.printf("  latest version:\t%s", describeLink(*file.Head))
 		}
 	}
-	if len(paths) > maxDescribedRescueCount {
-		return []string{"PATH"}
+}
+
+func renderRescueSummary(w *textWriter, result artist.RescueResult) {
+	var paths, sources []string
+	for _, file := range result.Files {
+		paths = append(paths, file.Path)
+		if file.Head != nil && !file.Head.IsBase {
+			sources = append(sources, file.Head.Author+" on branch "+file.Head.Branch)
+		}
 	}
-	return paths
+	w.printf("Set aside %d files: %s", len(paths), explain.FormatList(paths))
+	w.printf("  your versions:\trevision %s on branch %s, on the server", result.Revision, result.Branch)
+	if slices.Sort(sources); len(sources) > 0 {
+		w.printf("  latest versions:\tby %s", explain.FormatList(slices.Compact(sources)))
+	}
+}
+
+// listRescuedPaths omits the sidecars of the selected files, which go with those.
+// Naming a text sidecar that the pushed branch lacks would lock it.
+func listRescuedPaths(result artist.RescueResult, isSelected func(artist.RescuedFile) bool) []string {
+	var paths []string
+	isListed := map[filekey.Key]bool{}
+	for _, file := range result.Files {
+		if isSelected(file) {
+			paths, isListed[filekey.FromPath(file.Path)] = append(paths, file.Path), true
+		}
+	}
+	return slices.DeleteFunc(paths, func(path string) bool {
+		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(path))
+		return isSidecar && isListed[owner]
+	})
 }

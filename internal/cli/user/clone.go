@@ -17,6 +17,8 @@ func (a *application) addSetupFlags(command *cobra.Command, options *artist.Setu
 	flags.StringVar(&options.Credentials.User, "user", "", "your `login`")
 	readsToken := flags.Bool("token-stdin", false, "read your token from standard input")
 	flags.StringArrayVar(&options.ReplicaURLs, "replica", nil, "`URL` of a replica to fail over to, nearest first (default: ask the server)")
+	flags.BoolVar(&options.ReplacesPushHook, "replace-push-hook", false,
+		"make git push faster in a large repository; git lfs install then reports a foreign hook")
 	return func() error {
 		if !*readsToken {
 			return nil
@@ -44,6 +46,8 @@ one with its top-level files only.`, artist.MaxDefaultCheckout),
 	command.Flags().StringArrayVarP(&options.Directories, "dir", "d", nil, "`directory` to check out; may be repeated")
 	command.Flags().BoolVar(&options.IsFull, "all", false, "check out every directory")
 	command.Flags().StringVarP(&options.Branch, "branch", "b", "", "`branch` to check out")
+	command.Flags().BoolVar(&options.IsSingleBranch, "single-branch", false,
+		fmt.Sprintf("fetch other branches on demand, as with over %d branches", artist.MaxClonedBranches))
 	command.MarkFlagsMutuallyExclusive("dir", "all")
 	readToken := a.addSetupFlags(command, &options.SetupOptions)
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -7,7 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/cli/user/artist"
+	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // maxCredentialMessageSize is the limit in bytes on a credential message from Git.
@@ -34,6 +36,15 @@ func (a *application) listHelperCommands() []*cobra.Command {
 			return artist.RunRemoteHelper(command.Context(), arguments[0], arguments[1], a.printer)
 		},
 	}, {
+		Use: workcopy.UploadSubcommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			updates, err := io.ReadAll(a.stdin)
+			if err != nil {
+				return err
+			}
+			return artist.UploadBeforePush(command.Context(), string(updates), a.printer)
+		},
+	}, {
 		Use: artist.MergeDriverSubcommand + " OURS THEIRS PATH [BASE]", Hidden: true, Args: cobra.RangeArgs(3, 4),
 		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
 			arguments = append(arguments, "")
@@ -41,6 +52,9 @@ func (a *application) listHelperCommands() []*cobra.Command {
 				Ours: arguments[0], Theirs: arguments[1], Path: arguments[2], Base: arguments[3],
 			})
 		}),
+	}, {
+		Use: readonly.HookSubcommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return artist.RunFileModeHook(command.Context()) },
 	}, {
 		Use: artist.RefreshSubcommand + " SCOPE", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {

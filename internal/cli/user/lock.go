@@ -76,8 +76,33 @@ func renderUnlock(w *textWriter, result artist.UnlockResult) {
 	}
 	if result.IsOffline {
 		w.printf("%s", result.Describe())
+	}
+	if len(result.Queued) > 0 {
 		w.printf("Queued releases are sent by your next git causal command that reaches the server.")
 	}
+}
+
+func (a *application) newEditCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "edit PATH...",
+		Short: "Make files writable without locking them, as when you are offline",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: withResult(a, renderEdit, func(ctx context.Context, session *artist.Session, paths []string) (artist.EditResult, error) {
+			return session.Edit(ctx, paths)
+		}),
+	}
+}
+
+func renderEdit(w *textWriter, result artist.EditResult) {
+	w.printPaths("Made writable", result.Paths)
+	if len(result.UnlockedPaths) == 0 {
+		return
+	}
+	if len(result.UnlockedPaths) < len(result.Paths) {
+		w.printPaths("You have not locked", result.UnlockedPaths)
+	}
+	w.printf("No lock was taken, so your edit cannot land if someone else edits the file first.")
+	w.printf("Before you submit, see what to lock:  git causal status")
 }
 
 func (a *application) newSubmitCommand() *cobra.Command {
@@ -123,4 +148,5 @@ func renderSubmit(w *textWriter, result artist.SubmitResult) {
 	w.printLocks("Unlocked", result.Released)
 	w.printLocks("Queued the release of", result.Queued)
 	w.printLocks("You still hold", result.Kept)
+	w.printLines(result.Waiters.Describe())
 }

@@ -1,14 +1,21 @@
 package user
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"text/tabwriter"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
@@ -16,16 +23,20 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/artist"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/timing"
 )
 
 const (
-	// minProgressSteps is the number of steps from which work gets a progress bar.
-	minProgressSteps = 100
+	// progressInterval is the time before a transfer first shows its progress, and between updates.
+	progressInterval = 400 * time.Millisecond
+	// maxFileNotices bounds the notices of one kind that name a file, in text. JSON has all.
+	maxFileNotices = 5
 	// minSpinnerFiles is the number of files from which a request gets a spinner.
 	minSpinnerFiles = 5000
 	// maxListedItems bounds the lines of one kind in a text summary. JSON has all.
-	maxListedItems = 20
+	maxListedItems = 10
 )
 
 // printer writes a command's output. It implements artist.Reporter.
@@ -52,13 +63,32 @@ func (p *printer) Notify(notice artist.Notice) {
 		p.notices = append(p.notices, notice)
 		return
 	}
-	p.countsByKind[notice.Kind]++
-	switch count := p.countsByKind[notice.Kind]; {
-	case notice.Kind != artist.NoticeReleased || count <= maxListedItems:
-		fmt.Fprintln(p.stderr, gitproto.SanitizeMessage(notice.Message))
-	case count == maxListedItems+1:
-		fmt.Fprintln(p.stderr, "More files were released.")
+	if notice.Path != "" {
+		p.countsByKind[notice.Kind]++
 	}
+	if notice.Path == "" || p.countsByKind[notice.Kind] <= maxFileNotices {
+		p.printMessage(notice.Message)
+	}
+}
+
+func (p *printer) printMessage(message string) {
+	fmt.Fprintln(p.stderr, abbreviateCommands(gitproto.SanitizeMessage(message)))
+}
+
+// printOmittedNotices counts the notices that Notify has left out.
+func (p *printer) printOmittedNotices() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	subjects := map[artist.NoticeKind]string{
+		artist.NoticeForced: "More locks that were forced", artist.NoticeConflict: "More edits that cannot land",
+		artist.NoticeReleased: "More files that were released",
+	}
+	for _, kind := range slices.Sorted(maps.Keys(p.countsByKind)) {
+		if omittedCount := p.countsByKind[kind] - maxFileNotices; omittedCount > 0 {
+			fmt.Fprintf(p.stderr, "%s: %d\n", cmp.Or(subjects[kind], "More such files"), omittedCount)
+		}
+	}
+	clear(p.countsByKind)
 }
 
 func (p *printer) GetTerminal() io.Writer {
@@ -68,16 +98,35 @@ func (p *printer) GetTerminal() io.Writer {
 	return p.stderr
 }
 
-func (p *printer) StartProgress(label string, total int) (advance, finish func()) {
-	if !p.isTerminal || total < minProgressSteps {
-		return func() {}, func() {}
+// byteCounter counts what is written to it, from any goroutine.
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
+}
+
+func (p *printer) StartTransfer(label string, totalSize int64) (counter io.Writer, finish func()) {
+	if !p.isTerminal || totalSize == 0 {
+		return io.Discard, func() {}
 	}
-	progress := mpb.New(mpb.WithOutput(p.stderr))
-	bar := progress.AddBar(int64(total), mpb.BarRemoveOnComplete(),
-		mpb.PrependDecorators(decor.Name(label+" "), decor.CountersNoUnit("%d/%d")), mpb.AppendDecorators(decor.Elapsed(decor.ET_STYLE_GO)))
-	return bar.Increment, func() {
-		bar.Abort(true)
-		progress.Wait()
+	var transferred byteCounter
+	var drawing sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	drawing.Go(func() {
+		erase := ""
+		for timing.Sleep(ctx, progressInterval) {
+			// A retry sends some bytes twice.
+			size := min(transferred.Load(), totalSize)
+			erase = gitcli.EraseLine
+			fmt.Fprintf(p.stderr, "%s%s: %d%% (%s of %s)", erase, label, 100*size/totalSize,
+				humanize.Bytes(uint64(size)), humanize.Bytes(uint64(totalSize)))
+		}
+		fmt.Fprint(p.stderr, erase)
+	})
+	return &transferred, func() {
+		cancel()
+		drawing.Wait()
 	}
 }
 
@@ -113,7 +162,8 @@ func (p *printer) printJSON(value any) error {
 
 func (p *printer) printRefusal(refusal *api.Refusal) {
 	if !p.isJSON || p.printJSON(refusal) != nil {
-		fmt.Fprintln(p.stderr, gitproto.SanitizeMessage(refusal.Message))
+		p.printOmittedNotices()
+		p.printMessage(refusal.Message)
 	}
 }
 
@@ -121,13 +171,14 @@ func printResult[Result any](p *printer, result Result, render func(*textWriter,
 	if p.isJSON {
 		return p.printJSON(result)
 	}
+	p.printOmittedNotices()
 	var text strings.Builder
 	writer := &textWriter{table: tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)}
 	render(writer, result)
 	if err := writer.table.Flush(); err != nil {
 		return err
 	}
-	_, err := io.WriteString(p.stdout, text.String())
+	_, err := io.WriteString(p.stdout, abbreviateCommands(text.String()))
 	return err
 }
 
@@ -143,6 +194,12 @@ func (w *textWriter) printf(format string, arguments ...any) {
 		}
 	}
 	fmt.Fprintf(w.table, format+"\n", arguments...)
+}
+
+func (w *textWriter) printLines(lines []string) {
+	for _, line := range lines {
+		w.printf("%s", line)
+	}
 }
 
 // printPaths writes one line per path, or only their number if there are many.

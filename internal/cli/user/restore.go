@@ -12,12 +12,13 @@ import (
 func (a *application) newRestoreCommand() *cobra.Command {
 	var options artist.RestoreOptions
 	command := &cobra.Command{
-		Use:   "restore [--overwrite] REVISION PATH...",
+		Use:   "restore [--overwrite] [--to PATH] REVISION PATH...",
 		Short: "Put an earlier, retracted or rescued version of a file back",
 		Long: `Lock an asset at its current path, and give it and its sidecars the version of REVISION.
 The result is an uncommitted change. git causal log lists a file's revisions.
 
-If that version lacks a later edit, the command names the edit and needs --overwrite.`,
+If that version lacks a later edit, the command names the edit and needs --overwrite.
+If another file may be the same asset, it names that file and needs --to.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	command.RunE = withResult(a, renderRestore,
@@ -26,6 +27,7 @@ If that version lacks a later edit, the command names the edit and needs --overw
 			return session.Restore(ctx, options)
 		})
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the later edits that the version lacks")
+	command.Flags().StringVar(&options.Destination, "to", "", "write the version of one file to this `path`")
 	return command
 }
 

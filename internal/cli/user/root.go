@@ -74,6 +74,11 @@ type application struct {
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	app := &application{printer: newPrinter(stdout, stderr), stdin: stdin, resultExitCode: exitSuccess}
 	root := app.newRootCommand()
+	arguments, err := expandArguments(arguments)
+	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
+		app.printRefusal(refusal)
+		return exitUsage
+	}
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -121,7 +126,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	root.PersistentFlags().BoolVar(&a.isJSON, "json", false, "print the result, notices and errors as JSON")
 	root.AddCommand(
 		a.newCloneCommand(), a.newSetupCommand(),
-		a.newLockCommand(), a.newSubmitCommand(), a.newUnlockCommand(),
+		a.newLockCommand(), a.newSubmitCommand(), a.newUnlockCommand(), a.newEditCommand(),
 		a.newStatusCommand(), a.newLocksCommand(), a.newLogCommand(),
 		a.newMergeCommand(), a.newRescueCommand(), a.newRestoreCommand(), a.newResendCommand(),
 		a.newRetractCommand(), a.newScopeCommand(), a.newDownloadCommand(), a.newPruneCommand(), newCompletionCommand(),
@@ -147,11 +152,15 @@ func (a *application) inSession(action func(ctx context.Context, session *artist
 // withResult adapts an action whose result is printed as JSON or by render.
 func withResult[Result any](a *application, render func(*textWriter, Result), action func(context.Context, *artist.Session, []string) (Result, error)) runFunc {
 	return a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
+		if err := session.FollowMergedBranches(ctx); err != nil {
+			return err
+		}
 		result, err := action(ctx, session, arguments)
 		if session.RecoverFromRestore(ctx, err) {
 			result, err = action(ctx, session, arguments)
 		}
 		session.ReportMissingWork(ctx)
+		session.UpdateFileModes(ctx)
 		if err != nil {
 			return err
 		}

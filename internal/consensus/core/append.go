@@ -55,16 +55,18 @@ func (c *Core) encodeAppend(peer *peerState, message *raftpb.Message) *wire.Appe
 	}
 	// A message can leave Raft after its term has ended, and then the leader's state is no longer its own.
 	isCurrent := c.isLeader() && message.GetTerm() == c.term
+	byteCount := 0
 	for i, entry := range message.Entries {
-		// A proposer that has given a batch up cannot decode the entry, so a repetition is complete.
+		// A peer that has dropped an omitted batch cannot decode the entry, so a repetition is complete.
 		if isCurrent && entry.GetIndex() > max(peer.sentIndex, message.GetCommit()) {
 			peer.sentIndex = entry.GetIndex()
-			encoded.Entries[i] = wire.OmitBatches(entry.Data, peer.incarnation)
+			encoded.Entries[i] = wire.OmitBatches(entry.Data, peer.incarnation, peer.bulk.delivered.removeBatch)
 		} else {
 			encoded.Entries[i] = &wire.AppendedEntry{Data: entry.Data}
 		}
+		byteCount += len(encoded.Entries[i].Data)
 	}
-	if isCurrent && c.needsDurableIndex(peer) && sumEntryBytes(message.Entries) <= maxPiggybackBytes {
+	if isCurrent && c.needsDurableIndex(peer) && byteCount <= maxPiggybackBytes {
 		peer.announcedIndex = c.leaderDurableIndex
 		encoded.DurableOffset = new(int64(c.leaderDurableIndex - message.GetIndex()))
 	}
@@ -78,7 +80,7 @@ func (c *Core) receiveAppend(senderID uint64, encoded *wire.Append) {
 		Entries: make([]*raftpb.Entry, len(encoded.Entries)),
 	}
 	for i, entry := range encoded.Entries {
-		data, isComplete := wire.RestoreBatches(entry, c.getBatchPayload)
+		data, isComplete := wire.RestoreBatches(entry, c.incarnation, c.takeOmittedBatch)
 		if !isComplete {
 			// The leader finds the gap at its next append or heartbeat.
 			return
@@ -106,9 +108,14 @@ func (c *Core) findBatch(sequence uint64) (index int, isFound bool) {
 	})
 }
 
-// getBatchPayload returns the payload of a sealed batch of this process, or nil if it was given up.
-func (c *Core) getBatchPayload(sequence uint64) []byte {
-	if index, isFound := c.findBatch(sequence); isFound && c.proposer.batches[index] != c.proposer.open {
+// takeOmittedBatch returns the payload of a sealed batch of this process or of a bulk batch, or nil if it was dropped.
+func (c *Core) takeOmittedBatch(id wire.BatchID) []byte {
+	if id.Incarnation != c.incarnation {
+		payload := c.bulkBatches[id].payload
+		c.bulkBatches.removeBatch(id)
+		return payload
+	}
+	if index, isFound := c.findBatch(id.Sequence); isFound && c.proposer.batches[index] != c.proposer.open {
 		return c.proposer.batches[index].payload
 	}
 	return nil

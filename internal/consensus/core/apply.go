@@ -89,7 +89,7 @@ func (c *Core) StartSnapshot(recipientID uint64) (Message, bool) {
 	snapshot.Data = base
 	message := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(c.id), To: &recipientID, Term: new(c.term), Snapshot: snapshot}
 	envelope := &wire.Envelope{Body: &wire.Envelope_Raft{Raft: message}, LastAcceptedBatch: c.getLastAcceptedBatch(recipient.incarnation)}
-	announcement, isAddressed := c.buildMessage(recipientID, true, envelope)
+	announcement, isAddressed := c.buildMessage(recipientID, EntryStream, envelope)
 	if !isAddressed {
 		c.FinishSnapshot(recipientID, false)
 	}

@@ -51,16 +51,15 @@ func (c *Core) ReadBarrier(callback Callback) {
 	c.barrier.needsRound = true
 }
 
+func (c *Core) needsBarrierRound() bool {
+	return c.barrier.needsRound && len(c.barrier.waiters) > 0 && c.leaderID != 0 && !c.isJoining()
+}
+
 func (c *Core) startBarrierRound() {
+	if !c.needsBarrierRound() {
+		return
+	}
 	barrier := &c.barrier
-	if !barrier.needsRound || len(barrier.waiters) == 0 || c.leaderID == 0 || c.isJoining() {
-		return
-	}
-	if c.now < c.pacing.nextRoundAt {
-		c.requestDrain(c.pacing.nextRoundAt)
-		return
-	}
-	c.pacing.nextRoundAt = c.now + c.pacing.loadInterval
 	barrier.lastRound++
 	barrier.needsRound, barrier.resendAt = false, c.now+resendDelay
 	request := &wire.BarrierRequest{Round: barrier.lastRound}
@@ -68,9 +67,9 @@ func (c *Core) startBarrierRound() {
 	isLeaderEnough := !c.isLeader() && getMajority(len(voterIDs)) == 2 && slices.Contains(voterIDs, c.id)
 	for _, memberID := range voterIDs {
 		if memberID == c.id {
-			c.receiveBarrierReply(c.id, c.buildBarrierReply(request))
+			c.receiveBarrierReply(c.id, c.buildBarrierReply(request.Round))
 		} else if memberID == c.leaderID || !isLeaderEnough {
-			c.sendToMember(memberID, false, &wire.Envelope{Body: &wire.Envelope_BarrierRequest{BarrierRequest: request}})
+			c.sendToMember(memberID, EntryStream, &wire.Envelope{Body: &wire.Envelope_BarrierRequest{BarrierRequest: request}})
 		}
 	}
 }
@@ -82,8 +81,21 @@ func (c *Core) resendBarrierRound() {
 	}
 }
 
-func (c *Core) buildBarrierReply(request *wire.BarrierRequest) *wire.BarrierReply {
-	reply := &wire.BarrierReply{Round: request.GetRound(), Term: c.term}
+func needsBarrierReply(peer *peerState) bool { return peer.requestedRound != 0 }
+
+// sendBarrierReplies answers each peer's latest round, which answers its earlier ones too.
+func (c *Core) sendBarrierReplies() {
+	for _, peer := range c.peers {
+		if needsBarrierReply(peer) {
+			reply := &wire.Envelope_BarrierReply{BarrierReply: c.buildBarrierReply(peer.requestedRound)}
+			c.sendToMember(peer.memberID, EntryStream, &wire.Envelope{Body: reply})
+			peer.requestedRound = 0
+		}
+	}
+}
+
+func (c *Core) buildBarrierReply(round uint64) *wire.BarrierReply {
+	reply := &wire.BarrierReply{Round: round, Term: c.term}
 	if c.isLeader() {
 		reply.ReadIndex, reply.TableIndex = c.getReadIndex(), c.table.Index
 	}

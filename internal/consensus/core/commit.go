@@ -38,7 +38,7 @@ func (c *Core) announceDurableIndex() {
 			peer.announcedIndex = c.leaderDurableIndex
 			announcement := &wire.DurableIndex{Term: c.term, Index: peer.announcedIndex}
 			body := &wire.Envelope_DurableIndex{DurableIndex: announcement}
-			c.sendToMember(peer.memberID, false, &wire.Envelope{Body: body})
+			c.sendToMember(peer.memberID, EntryStream, &wire.Envelope{Body: body})
 		}
 	}
 }

@@ -103,8 +103,10 @@ type Core struct {
 	proposer   proposerState
 	pacing     pacingState
 	inbox      inboxState
-	barrier    barrierState
-	membership membershipState
+	// bulkBatches are those that the leader of this term has sent ahead of their entries.
+	bulkBatches bulkCache
+	barrier     barrierState
+	membership  membershipState
 }
 
 // New returns a replica that starts from config.Recovered.
@@ -182,8 +184,7 @@ func (c *Core) Drain() Output {
 	if c.haltReason == nil {
 		// A ping may complete the handshake that the other messages need.
 		c.sendPings()
-		c.startBarrierRound()
-		c.sendCommands()
+		c.sendPacedMessages()
 	}
 	if c.haltReason == nil {
 		c.startApply()
@@ -205,6 +206,7 @@ func (c *Core) runTimers() {
 	c.placeLeader()
 	c.updateQuorum()
 	c.updateWaitReason()
+	c.runBulkTimers()
 	c.resendProposals()
 	c.resendBarrierRound()
 	c.advanceMembership()
@@ -234,10 +236,13 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 			c.receiveRaftMessage(sender.memberID, body.Raft)
 		}
 	case *wire.Envelope_Forward:
-		// A sender that needs a snapshot could not learn the results. It repeats the batch later.
-		if sender.ping.LastIndex >= c.log.archive.baseIndex {
-			c.acceptForward(sender.incarnation, body.Forward)
+		if c.mayAcceptBatches(sender) {
+			c.acceptForward(sender.incarnation, body.Forward, false)
 		}
+	case *wire.Envelope_BulkBatch:
+		c.receiveBulkBatch(sender, body.BulkBatch)
+	case *wire.Envelope_BulkReceipt:
+		c.receiveBulkReceipt(sender, body.BulkReceipt)
 	case *wire.Envelope_DurableIndex:
 		c.receiveDurableIndex(sender.memberID, body.DurableIndex.GetTerm(), body.DurableIndex.GetIndex())
 	case *wire.Envelope_Append:
@@ -245,8 +250,7 @@ func (c *Core) Receive(senderName string, envelope *wire.Envelope) {
 	case *wire.Envelope_Acknowledgement:
 		c.receiveAcknowledgement(sender.memberID, body.Acknowledgement)
 	case *wire.Envelope_BarrierRequest:
-		reply := &wire.Envelope_BarrierReply{BarrierReply: c.buildBarrierReply(body.BarrierRequest)}
-		c.sendToMember(sender.memberID, false, &wire.Envelope{Body: reply})
+		sender.requestedRound = max(sender.requestedRound, body.BarrierRequest.GetRound())
 	case *wire.Envelope_BarrierReply:
 		c.receiveBarrierReply(sender.memberID, body.BarrierReply)
 	case *wire.Envelope_MemberChange:

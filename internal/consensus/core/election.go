@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -84,6 +85,7 @@ func (c *Core) runElectionTimers() {
 		if c.now >= c.election.nextHeartbeatAt {
 			c.election.nextHeartbeatAt = c.now + heartbeatInterval
 			c.raft.Tick()
+			c.schedulePings()
 			c.observeLeader()
 		}
 	case c.leaderID != 0:
@@ -127,6 +129,14 @@ func (c *Core) abandonLeader() {
 	}
 }
 
+// assumePreVote counts the sender of request, which has lost the tie, as a pre-vote for this replica. The sender has no
+// leader and will yield, but its answer would take another half round trip. Real votes still decide the election.
+func (c *Core) assumePreVote(request *raftpb.Message) {
+	if request.GetTerm() == c.term+1 && c.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+		c.stepRaft(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: request.From, To: &c.id, Term: request.Term})
+	}
+}
+
 // admitPreVote breaks ties during the first attempt, and reports whether Raft should see request.
 func (c *Core) admitPreVote(request *raftpb.Message) bool {
 	election := &c.election
@@ -139,6 +149,9 @@ func (c *Core) admitPreVote(request *raftpb.Message) bool {
 	}
 	last := entryID{term: request.GetLogTerm(), index: request.GetIndex()}
 	if last.isBehind(c.log.last) || last == c.log.last && c.id < request.GetFrom() && c.mayCampaign() {
+		if !election.hasYielded {
+			c.assumePreVote(request)
+		}
 		return false
 	}
 	election.hasYielded = true

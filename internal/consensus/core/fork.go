@@ -34,6 +34,8 @@ func (c *Core) checkFork(peer *peerState, ping *wire.Ping) {
 	isForked := c.hasForkedFrom(ping) || ping.ForkedIncarnation == c.incarnation
 	if isForked && !peer.isForked {
 		peer.isForked, peer.nextPingAt, peer.reachableAt = true, 0, distantPast
+		// A sample may be an applied index of the other history, which this replica would never reach in time.
+		c.lag.samples = nil
 		c.logger.Error("a peer has committed other commands than this replica, because a voter's disk was rolled back",
 			"peer", peer.name, "committed_index", c.log.getCommitted().index,
 			"peer_committed_index", ping.CommittedIndex)

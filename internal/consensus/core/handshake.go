@@ -78,18 +78,18 @@ func (c *Core) admitEnvelope(senderName string, envelope *wire.Envelope) *peerSt
 }
 
 // buildMessage addresses envelope to the process that has memberID, if there is a session with it.
-func (c *Core) buildMessage(memberID uint64, isBulk bool, envelope *wire.Envelope) (Message, bool) {
+func (c *Core) buildMessage(memberID uint64, stream Stream, envelope *wire.Envelope) (Message, bool) {
 	peer := c.getPeerByID(memberID)
 	if !c.isInSession(peer) || peer.memberID != memberID {
 		return Message{}, false
 	}
 	envelope.Session = getSessionTag(c.incarnation, peer.incarnation)
 	envelope.WriteCount = c.writer.durableState.GetWriteCount()
-	return Message{Destination: peer.getDestination(), IsBulk: isBulk, Envelope: envelope}, true
+	return Message{Destination: peer.getDestination(), Stream: stream, Envelope: envelope}, true
 }
 
-func (c *Core) sendToMember(memberID uint64, isBulk bool, envelope *wire.Envelope) {
-	if message, isAddressed := c.buildMessage(memberID, isBulk, envelope); isAddressed {
+func (c *Core) sendToMember(memberID uint64, stream Stream, envelope *wire.Envelope) {
+	if message, isAddressed := c.buildMessage(memberID, stream, envelope); isAddressed {
 		c.output.Messages = append(c.output.Messages, message)
 	}
 }

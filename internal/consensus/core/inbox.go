@@ -35,9 +35,17 @@ type inboxState struct {
 	accepted map[uint64]*acceptedSequences
 	// entries hold the accepted batches that are not in the log yet.
 	entries []*raftpb.Entry
+	// held are the accepted bulk batches that are still on their way to a voter.
+	held []heldBatch
 }
 
-func (c *Core) acceptForward(incarnation uint64, forward *wire.Forward) {
+// mayAcceptBatches is false for a sender that needs a snapshot, since it could not learn the results. It repeats
+// its batches later.
+func (c *Core) mayAcceptBatches(sender *peerState) bool {
+	return sender.ping.LastIndex >= c.log.archive.baseIndex
+}
+
+func (c *Core) acceptForward(incarnation uint64, forward *wire.Forward, isBulk bool) {
 	inbox := &c.inbox
 	if !c.isLeader() || forward.Term != c.term {
 		return
@@ -51,10 +59,18 @@ func (c *Core) acceptForward(incarnation uint64, forward *wire.Forward) {
 	if !inbox.accepted[incarnation].addSequence(forward.Sequence, forward.LowestPendingSequence) {
 		return
 	}
-	if count := len(inbox.entries); count > 0 && len(inbox.entries[count-1].Data)+len(forward.Payload) <= maxBatchBytes {
-		inbox.entries[count-1].Data = append(inbox.entries[count-1].Data, forward.Payload...)
+	if isBulk {
+		c.distributeBatch(wire.BatchID{Incarnation: incarnation, Sequence: forward.Sequence}, forward.Payload)
 	} else {
-		inbox.entries = append(inbox.entries, &raftpb.Entry{Data: slices.Clip(forward.Payload)})
+		inbox.addBatch(forward.Payload)
+	}
+}
+
+func (inbox *inboxState) addBatch(payload []byte) {
+	if count := len(inbox.entries); count > 0 && len(inbox.entries[count-1].Data)+len(payload) <= maxBatchBytes {
+		inbox.entries[count-1].Data = append(inbox.entries[count-1].Data, payload...)
+	} else {
+		inbox.entries = append(inbox.entries, &raftpb.Entry{Data: slices.Clip(payload)})
 	}
 }
 

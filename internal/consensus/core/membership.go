@@ -117,7 +117,7 @@ func (c *Core) sendMemberRequest() {
 	if c.isLeader() {
 		c.acceptMemberChange(change)
 	} else {
-		c.sendToMember(c.leaderID, false, &wire.Envelope{Body: &wire.Envelope_MemberChange{MemberChange: change}})
+		c.sendToMember(c.leaderID, ControlStream, &wire.Envelope{Body: &wire.Envelope_MemberChange{MemberChange: change}})
 	}
 }
 

@@ -24,12 +24,25 @@ type Destination struct {
 	Address string
 }
 
+// Stream selects one of the connections to a peer.
+type Stream int
+
+const (
+	// ControlStream carries pings, heartbeats and votes, and whatever else is small and rare.
+	ControlStream Stream = iota
+	// EntryStream carries all that a request waits for, so that one write serves many requests.
+	EntryStream
+	// BulkStream carries bulk batches, with the capacity that the other two leave.
+	BulkStream
+	// StreamCount is the number of streams.
+	StreamCount
+)
+
 // Message is an envelope to send. It may be lost, duplicated or reordered.
 type Message struct {
 	Destination Destination
-	// IsBulk is true if the envelope may be large, so that it must not delay the others.
-	IsBulk   bool
-	Envelope *wire.Envelope
+	Stream      Stream
+	Envelope    *wire.Envelope
 }
 
 // ApplyTask asks for committed entries to be applied. FinishApply reports the result.

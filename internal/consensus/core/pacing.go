@@ -1,9 +1,12 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// On long links, the leader sends the commands and the announcement of a millisecond in one message, whose
-// headers would otherwise outweigh them. A command that follows a quiet millisecond does not wait.
+// On long links, a replica sends a peer the commands, barrier messages and announcement of a millisecond in one write,
+// whose headers and CPU time would otherwise outweigh them. One that follows a quiet millisecond does not wait.
 const (
 	maxSendInterval = time.Millisecond
 	// intervalsPerRoundTrip keeps the wait small against the shortest round trip to a voter.
@@ -22,7 +25,9 @@ const (
 
 // pacingState limits how often commands and barrier rounds are sent.
 type pacingState struct {
-	nextSendAt, nextRoundAt time.Duration
+	nextSendAt time.Duration
+	// hasAcknowledged is true if this Drain sends an acknowledgement, which never waits, and takes the rest along.
+	hasAcknowledged bool
 	// commandCount is the cluster's commands that were applied here since windowStartedAt.
 	commandCount    int
 	windowStartedAt time.Duration
@@ -38,20 +43,10 @@ func (p *pacingState) updateLoadInterval(now time.Duration) {
 	}
 }
 
-// requestDrain asks for a Drain no later than at.
-func (c *Core) requestDrain(at time.Duration) {
-	if delay := at - c.now; c.output.DrainDelay == 0 || delay < c.output.DrainDelay {
-		c.output.DrainDelay = delay
-	}
-}
-
 // getLinkInterval returns the least time between two messages with commands that the links call for.
 func (c *Core) getLinkInterval() time.Duration {
-	if !c.isLeader() {
-		return 0
-	}
 	interval, hasPeer := maxSendInterval, false
-	for _, member := range c.knownTable.Members {
+	for _, member := range c.knownTable.GetMembers() {
 		if peer := c.getPeer(member.Name); c.isReachable(peer, quorumTimeout) && isVoter(member) {
 			interval, hasPeer = min(interval, peer.roundTrip/intervalsPerRoundTrip), true
 		}
@@ -62,23 +57,27 @@ func (c *Core) getLinkInterval() time.Duration {
 	return interval
 }
 
-// sendCommands passes the waiting commands to the leader or to its log, and the leader's durable index to the
-// voters. If that is not due yet, it asks for a Drain when it is.
-func (c *Core) sendCommands() {
-	hasCommands := c.proposer.open != nil || len(c.inbox.entries) > 0
-	pacing := &c.pacing
-	if c.now < pacing.nextSendAt {
+// sendPacedMessages passes the waiting commands to the leader or to its log, and sends the barrier messages and the
+// leader's durable index. If that is not due yet, it asks for a Drain when it is.
+func (c *Core) sendPacedMessages() {
+	pacing, proposer := &c.pacing, &c.proposer
+	hasRequests := proposer.open != nil || proposer.hasUnsentBatches || len(c.inbox.entries) > 0 ||
+		c.needsBarrierRound() || slices.ContainsFunc(c.peers, needsBarrierReply)
+	if c.now < pacing.nextSendAt && !pacing.hasAcknowledged {
 		c.processReady()
-		if hasCommands || c.hasUnannouncedIndex() {
-			c.requestDrain(pacing.nextSendAt)
+		if hasRequests || c.hasUnannouncedIndex() {
+			c.output.DrainDelay = pacing.nextSendAt - c.now
 		}
-		return
+	} else {
+		if hasRequests {
+			pacing.nextSendAt = c.now + max(c.getLinkInterval(), pacing.loadInterval)
+		}
+		c.startBarrierRound()
+		c.sendProposals()
+		c.appendInbox()
+		c.processReady()
+		c.announceDurableIndex()
+		c.sendBarrierReplies()
 	}
-	if hasCommands {
-		pacing.nextSendAt = c.now + max(c.getLinkInterval(), pacing.loadInterval)
-	}
-	c.sendProposals()
-	c.appendInbox()
-	c.processReady()
-	c.announceDurableIndex()
+	pacing.hasAcknowledged = false
 }

@@ -41,6 +41,9 @@ type peerState struct {
 	// sentIndex and announcedIndex are the highest entry and durable index that it has sent in this term.
 	sentIndex, announcedIndex uint64
 	nextPingAt                time.Duration
+	// requestedRound is the peer's latest barrier round if it has no reply yet, or 0.
+	requestedRound uint64
+	bulk           bulkLink
 	// isForeign is true if the peer's last ping named another cluster.
 	isForeign bool
 	// isForked is true if incarnation has committed other entries than this replica.
@@ -130,6 +133,10 @@ func (c *Core) sendPings() {
 	for _, peer := range c.peers {
 		if c.now >= peer.nextPingAt && peer.address != "" {
 			peer.nextPingAt = c.now + heartbeatInterval
+			if c.isLeader() || c.leaderID != 0 && peer.memberID == c.leaderID {
+				// The next heartbeat, or its response, takes a ping along in the same write.
+				peer.nextPingAt += 2 * TickInterval
+			}
 			envelope := &wire.Envelope{Body: &wire.Envelope_Ping{Ping: c.buildPing(peer)}}
 			message := Message{Destination: peer.getDestination(), Envelope: envelope}
 			c.output.Messages = append(c.output.Messages, message)

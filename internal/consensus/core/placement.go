@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// Leadership moves to a voter whose worst round trip has been lower than the leader's, by
-	// minPlacementGain and by a fifth, for placementDelay.
+	// Leadership moves to a voter whose cost has been lower than the leader's, by
+	// minPlacementGain and by a sixth, for placementDelay.
 	minPlacementGain = 10 * time.Millisecond
 	placementDelay   = 2 * time.Second
 	// A replica whose log write takes longer than stalledWriteTimeout, or whose apply backlog is full,
@@ -37,25 +37,27 @@ type placementState struct {
 }
 
 // getLeaderCost returns the longest round trip to another voter, which is the worst wait for a commit
-// if this replica leads. A voter that is not reachable counts as quorumTimeout, so a replica that
+// if this replica leads, plus a third of the shortest, which is its own wait. Without that, an office far
+// from two close ones would be as good a leader as they are. A voter that is not reachable counts as quorumTimeout, so a replica that
 // reaches more voters always costs less. The result is 0 if the replica should not lead.
 func (c *Core) getLeaderCost() time.Duration {
 	if c.placement.isRetiring || c.now < c.placement.stalledUntil || !c.isCaughtUp() || c.quorum.isAvailable && c.lag.isLagging {
 		return 0
 	}
-	worstRoundTrip, penalty := time.Nanosecond, time.Duration(0)
+	worstRoundTrip, bestRoundTrip, penalty := time.Nanosecond, quorumTimeout, time.Duration(0)
 	if c.now < c.placement.pausedUntil && !c.isLeader() {
 		// It would be a slow leader, and the time that its clock skipped makes its round trips look short.
 		penalty = quorumTimeout
 	}
 	for _, memberID := range getVoterIDs(c.table) {
 		if c.getRecentPing(memberID, quorumTimeout) != nil {
-			worstRoundTrip = max(worstRoundTrip, c.getPeerByID(memberID).roundTrip)
+			roundTrip := c.getPeerByID(memberID).roundTrip
+			worstRoundTrip, bestRoundTrip = max(worstRoundTrip, roundTrip), min(bestRoundTrip, roundTrip)
 		} else if memberID != c.id {
 			penalty += quorumTimeout
 		}
 	}
-	return worstRoundTrip + penalty
+	return worstRoundTrip + min(bestRoundTrip, worstRoundTrip)/3 + penalty
 }
 
 // chooseSuccessor returns the reachable voter with the lowest cost among those that need no snapshot and
@@ -108,7 +110,7 @@ func (c *Core) placeLeader() {
 		// A voter that reaches more voters is better even if it loses a read replica.
 		return time.Duration(voter.ping.LeaderCost)/quorumTimeout < ownCost/quorumTimeout || !c.hasUnstableLink(voter)
 	})
-	if ownRoundTrip := ownCost % quorumTimeout; ownCost-cost < max(minPlacementGain, ownRoundTrip/5) {
+	if ownRoundTrip := ownCost % quorumTimeout; ownCost-cost < max(minPlacementGain, ownRoundTrip/6) {
 		successorID = 0
 	}
 	if successorID != state.candidateID {

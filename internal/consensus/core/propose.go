@@ -17,7 +17,7 @@ const (
 // pendingBatch is a batch of this replica whose outcome is not known yet.
 type pendingBatch struct {
 	sequence uint64
-	// payload is an encoded wire.EntryPayload. It is immutable once the batch is sealed.
+	// payload is an encoded wire.EntryPayload. It is nil until the batch is sealed, and then immutable.
 	payload []byte
 	// callbacks has one element per command. It is nil once the batch is finished.
 	callbacks []Callback
@@ -25,13 +25,17 @@ type pendingBatch struct {
 	// can commit it.
 	term     uint64
 	resendAt time.Duration
+	isBulk   bool
 }
 
 type proposerState struct {
 	// batches is sorted by sequence. Its first element is not finished.
 	batches []*pendingBatch
 	// open is the last batch while it takes more commands.
-	open             *pendingBatch
+	open *pendingBatch
+	// openCommands are the commands of open, and openBytes their size. They are copied once, by sealBatch.
+	openCommands     []wire.Command
+	openBytes        int
 	lastSequence     uint64
 	hasUnsentBatches bool
 }
@@ -40,29 +44,49 @@ type proposerState struct {
 // apply, or ErrNoQuorum or ErrOutcomeUnknown.
 func (c *Core) Propose(command wire.Command, callback Callback) {
 	proposer := &c.proposer
-	if proposer.open != nil && len(proposer.open.payload)+len(command) > maxBatchBytes {
+	if proposer.open != nil && proposer.openBytes+len(command) > maxBatchBytes {
 		c.sealBatch()
 	}
-	switch {
-	case !c.mayWaitForQuorum():
+	if !c.mayWaitForQuorum() {
 		c.sendReply(callback, 0, c.getRefusal())
-	case proposer.open == nil:
+		return
+	}
+	if proposer.open == nil {
 		proposer.lastSequence++
-		proposer.open = &pendingBatch{sequence: proposer.lastSequence, payload: command, callbacks: []Callback{callback}}
+		proposer.open = &pendingBatch{sequence: proposer.lastSequence}
 		proposer.batches = append(proposer.batches, proposer.open)
-	default:
-		proposer.open.payload = append(proposer.open.payload, command...)
-		proposer.open.callbacks = append(proposer.open.callbacks, callback)
+	}
+	proposer.open.callbacks = append(proposer.open.callbacks, callback)
+	proposer.openCommands, proposer.openBytes = append(proposer.openCommands, command), proposer.openBytes+len(command)
+}
+
+func (p *proposerState) clearOpenBatch() {
+	clear(p.openCommands)
+	p.open, p.openCommands, p.openBytes = nil, p.openCommands[:0], 0
+}
+
+// ProposeBulk is Propose for a command whose bytes must not delay other commands on a slow link. It takes one more
+// round trip.
+func (c *Core) ProposeBulk(command wire.Command, callback Callback) {
+	proposer := &c.proposer
+	if proposer.open != nil {
+		c.sealBatch()
+	}
+	c.Propose(command, callback)
+	if proposer.open != nil {
+		proposer.open.isBulk, proposer.hasUnsentBatches = true, true
+		c.sealBatch()
 	}
 }
 
 // sealBatch closes the open batch.
 func (c *Core) sealBatch() {
 	open := c.proposer.open
-	c.proposer.open = nil
+	commands := wire.JoinCommands(c.proposer.openCommands, c.proposer.openBytes)
+	c.proposer.clearOpenBatch()
 	header := &wire.BatchHeader{Incarnation: c.incarnation, Sequence: open.sequence, CommandCount: uint32(len(open.callbacks))}
 	var err error
-	if open.payload, err = wire.AppendBatchHeader(open.payload, header); err != nil {
+	if open.payload, err = wire.AppendBatchHeader(commands, header); err != nil {
 		c.Halt(err)
 	}
 }
@@ -100,12 +124,15 @@ func (c *Core) resendProposals() {
 }
 
 func (c *Core) forwardBatch(pending *pendingBatch) {
-	pending.resendAt = c.now + resendDelay + time.Duration(len(pending.payload))*time.Second/slowLinkBytesPerSecond
+	pending.resendAt = c.now + resendDelay + getSlowTransferTime(len(pending.payload))
 	forward := &wire.Forward{Term: pending.term, Sequence: pending.sequence, Payload: pending.payload, LowestPendingSequence: c.proposer.batches[0].sequence}
-	if c.isLeader() {
-		c.acceptForward(c.incarnation, forward)
-	} else {
-		c.sendToMember(c.leaderID, true, &wire.Envelope{Body: &wire.Envelope_Forward{Forward: forward}})
+	switch {
+	case c.isLeader():
+		c.acceptForward(c.incarnation, forward, pending.isBulk)
+	case pending.isBulk:
+		c.forwardBulkBatch(pending)
+	default:
+		c.sendToMember(c.leaderID, EntryStream, &wire.Envelope{Body: &wire.Envelope_Forward{Forward: forward}})
 	}
 }
 
@@ -155,7 +182,8 @@ func (c *Core) failProposals() {
 	for _, pending := range c.proposer.batches {
 		c.failBatch(pending)
 	}
-	c.proposer.batches, c.proposer.open = nil, nil
+	c.proposer.batches = nil
+	c.proposer.clearOpenBatch()
 }
 
 func (c *Core) failBatch(pending *pendingBatch) {

@@ -48,6 +48,9 @@ func (c *Core) receiveRaftMessage(senderID uint64, message *raftpb.Message) {
 	c.stepRaft(message)
 	if senderID == c.leaderID && message.GetTerm() == c.term {
 		c.election.leaderContactAt = c.now
+		if leader := c.getPeerByID(senderID); leader != nil && message.GetType() == raftpb.MsgHeartbeat {
+			leader.nextPingAt = 0
+		}
 	}
 }
 
@@ -62,6 +65,9 @@ func (c *Core) observeLeader() {
 	status := c.raft.BasicStatus()
 	if status.GetTerm() == c.term && status.Lead == c.leaderID {
 		return
+	}
+	if status.GetTerm() != c.term {
+		c.resetBulkTransfers()
 	}
 	c.term, c.leaderID = status.GetTerm(), status.Lead
 	c.inbox = inboxState{}
@@ -137,7 +143,12 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	if isAppend && sumEntryBytes(message.Entries) > maxProbeBytes && c.getProgress(message.GetTo()).State == tracker.StateProbe {
 		message.Entries = nil
 	}
-	c.sendToMember(message.GetTo(), isAppend, c.encodeRaftMessage(message))
+	stream := ControlStream
+	if isAppend || message.GetType() == raftpb.MsgAppResp {
+		stream = EntryStream
+		c.pacing.hasAcknowledged = c.pacing.hasAcknowledged || !isAppend
+	}
+	c.sendToMember(message.GetTo(), stream, c.encodeRaftMessage(message))
 }
 
 // getProgress returns the leader's view of a member's log.

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"causal.example/causal/internal/consensus/peer/wan"
 )
 
 const (
@@ -173,7 +175,11 @@ func (n *Network) getTransport(address Address, protocol string) *http.Transport
 	}
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := n.dial(ctx, address, protocol)
+			class := wan.Urgent
+			if protocol == bulkProtocol {
+				class = wan.Bulk
+			}
+			conn, err := n.dial(ctx, address, protocol, class)
 			if err != nil {
 				return nil, err
 			}

@@ -44,6 +44,8 @@ const (
 
 	// handshakeTimeout bounds the handshakes of TCP, package wan and TLS together.
 	handshakeTimeout = 5 * time.Second
+	// shortLinkCheckInterval is how often a Raft stream on plain TCP measures its link again.
+	shortLinkCheckInterval = 5 * time.Second
 	// acceptRetryDelay is the pause after a failed accept, such as EMFILE.
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -61,6 +63,8 @@ func (a Address) String() string { return a.Name + "@" + a.HostPort }
 type Config struct {
 	// ListenAddress is the HOST:PORT to bind, for TCP and UDP. Port 0 selects a free port.
 	ListenAddress string
+	// IsTCPOnly makes this replica neither send nor receive datagrams.
+	IsTCPOnly bool
 	// Credentials name this replica and the authority that it trusts.
 	Credentials Credentials
 	// AddressOverrides maps a replica name to the HOST:PORT to dial in place of
@@ -107,7 +111,11 @@ func Listen(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	endpoint, err := wan.Listen(config.ListenAddress)
+	listen := wan.Listen
+	if config.IsTCPOnly {
+		listen = wan.ListenTCP
+	}
+	endpoint, err := listen(config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
@@ -149,11 +157,43 @@ func (n *Network) RaftListener() net.Listener { return n.raftListener }
 // DialRaft opens a Raft stream and verifies that the remote end is address.Name.
 // The caller owns the connection.
 func (n *Network) DialRaft(ctx context.Context, address Address) (net.Conn, error) {
-	conn, err := n.dial(ctx, address, raftProtocol)
+	return n.dialRaft(ctx, address, wan.Urgent)
+}
+
+// DialBulkRaft is DialRaft for a stream that takes only the capacity that urgent traffic leaves, but ahead of bulk
+// requests. It is not compressed.
+func (n *Network) DialBulkRaft(ctx context.Context, address Address) (net.Conn, error) {
+	return n.dialRaft(ctx, address, wan.Bulk)
+}
+
+func (n *Network) dialRaft(ctx context.Context, address Address, class wan.Class) (net.Conn, error) {
+	conn, err := n.dial(ctx, address, raftProtocol, class)
 	if err != nil {
 		return nil, err
 	}
+	if class == wan.Bulk {
+		wan.SetPrecedence(conn.NetConn())
+	}
+	go n.reconnectWhenLong(address, conn.NetConn())
 	return newRaftConn(conn, true)
+}
+
+// reconnectWhenLong ends the use of plain TCP on a link that has become long. It closes plain, whose owner then dials
+// again, and gives new requests new connections.
+func (n *Network) reconnectWhenLong(address Address, plain net.Conn) {
+	if !wan.WaitUntilLong(n.ctx, plain, shortLinkCheckInterval) {
+		return
+	}
+	n.logger.Info("reconnecting to a peer whose link has become long", "peer", address.Name)
+	plain.Close()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for key, transport := range n.transports {
+		if key.address == address {
+			transport.CloseIdleConnections()
+			delete(n.transports, key)
+		}
+	}
 }
 
 // Close stops the listener, cancels the requests being served, waits for their
@@ -172,20 +212,16 @@ func (n *Network) Close() error {
 	return err
 }
 
-func (n *Network) dial(ctx context.Context, address Address, protocol string) (*tls.Conn, error) {
+func (n *Network) dial(ctx context.Context, address Address, protocol string, class wan.Class) (*tls.Conn, error) {
 	hostPort := address.HostPort
 	if override, ok := n.overrides[address.Name]; ok {
 		hostPort = override
-	}
-	class := wan.Urgent
-	if protocol == bulkProtocol {
-		class = wan.Bulk
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	path := n.getPath(address.Name)
 	plain, err := n.endpoint.Dial(ctx, hostPort, path, class)
-	if protocol == raftProtocol && path.IsLong() {
+	if protocol == raftProtocol && class == wan.Urgent && path.IsLong() {
 		protocol = compressedRaftProtocol
 	}
 	if err == nil {

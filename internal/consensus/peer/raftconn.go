@@ -40,7 +40,7 @@ func newRaftConn(conn *tls.Conn, isDialer bool) (_ net.Conn, err error) {
 	case state.NegotiatedProtocol != compressedRaftProtocol:
 	case isDialer:
 		c.encoder, err = zstd.NewWriter(&c.compressed, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(compressionWindowBytes), zstd.WithEncoderLevel(zstd.SpeedDefault))
+			zstd.WithWindowSize(compressionWindowBytes), zstd.WithEncoderLevel(zstd.SpeedFastest))
 	default:
 		// Without concurrency the decoder starts no goroutine, and needs no Close.
 		c.reader, err = zstd.NewReader(conn, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(false),

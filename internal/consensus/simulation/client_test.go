@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wire"
 	"causal.example/causal/internal/storage/state"
 )
@@ -16,14 +18,22 @@ func getFileKey(name string) state.Key[state.File] {
 	return state.FileID{Repository: repositoryName, Scope: "default", Key: filekey.Key(name)}.Record()
 }
 
-// proposeCommand grants or releases file according to the local state, which may be stale. If file
-// is "", it proposes a command that cannot conflict.
-func (p *process) proposeCommand(file string, onReply func(error)) {
+// proposeCommand proposes a command that cannot conflict.
+func (p *process) proposeCommand(onReply func(error)) {
+	p.proposeWith((*core.Core).Propose, "", 0, onReply)
+}
+
+type proposeMethod func(*core.Core, wire.Command, core.Callback)
+
+// proposeWith grants or releases file according to the local state, which may be stale. If file is "", the
+// command cannot conflict. paddingBytes makes it longer.
+func (p *process) proposeWith(propose proposeMethod, file string, paddingBytes int, onReply func(error)) {
 	p.handleInput(func() {
 		checker := p.replica.world.checker
 		op := &operation{id: fmt.Sprint("op", len(checker.operations)), file: file}
 		command, err := p.machine.Evaluate(func(txn *state.Txn) error {
-			state.RepositoryKeys(repositoryName).ForcedRelease("last").Put(txn, state.ForcedRelease{Reason: op.id})
+			release := state.ForcedRelease{Reason: op.id + strings.Repeat(" ", paddingBytes)}
+			state.RepositoryKeys(repositoryName).ForcedRelease("last").Put(txn, release)
 			if file != "" {
 				toggleLock(txn, op)
 			}
@@ -32,7 +42,7 @@ func (p *process) proposeCommand(file string, onReply func(error)) {
 		requireNoError(err)
 		checker.operations[string(command)] = op
 		p.pendingCount++
-		p.core.Propose(wire.EncodeCommand(command), func(result uint64, err error) {
+		propose(p.core, wire.EncodeCommand(command), func(result uint64, err error) {
 			p.pendingCount--
 			checker.checkReply(op, result, err, p.machine.GetSequence())
 			onReply(err)

@@ -27,7 +27,7 @@ func runWithShortLog(t *testing.T, body func(w *world, a, b, c *replica)) {
 
 func (r *replica) commitCommands(count int) {
 	for range count {
-		r.world.requireSuccess("a command at "+r.name, func(onReply func(error)) { r.process.proposeCommand("", onReply) })
+		r.world.requireSuccess("a command at "+r.name, func(onReply func(error)) { r.process.proposeCommand(onReply) })
 	}
 }
 
@@ -41,7 +41,7 @@ func (r *replica) requireRefusalsFor(duration time.Duration) {
 				refusalCount++
 			}
 		}
-		r.process.proposeCommand("", countRefusal)
+		r.process.proposeCommand(countRefusal)
 		r.process.callBarrier(countRefusal)
 		if w.runUntil(50*time.Millisecond, func() bool { return r.getStatus().HasQuorum }) || refusalCount != 2 || !r.getStatus().IsCaughtUp {
 			failRun("%s refused %d of 2 requests with the status %+v", r.name, refusalCount, r.getStatus())
@@ -53,7 +53,7 @@ func (r *replica) requireRefusalsFor(duration time.Duration) {
 func (r *replica) requireRecovery() {
 	w := r.world
 	w.requireWithin(time.Minute, r.name+" reports a quorum", func() bool { return r.getStatus().HasQuorum })
-	if latency := w.requireSuccess("a command at "+r.name, func(onReply func(error)) { r.process.proposeCommand("", onReply) }); latency > 1500*time.Millisecond {
+	if latency := w.requireSuccess("a command at "+r.name, func(onReply func(error)) { r.process.proposeCommand(onReply) }); latency > 1500*time.Millisecond {
 		failRun("the first command at %s took %v", r.name, latency)
 	}
 }
@@ -66,7 +66,7 @@ func (w *world) requireSnapshotCount(expected int) {
 
 // delayEntriesToC holds back the entries that a sends to c in the next delay.
 func (w *world) delayEntriesToC(delay time.Duration) {
-	w.getLink("a", "c").lastArrivals[true] = w.now + delay
+	w.getLink("a", "c").lastArrivals[core.EntryStream] = w.now + delay
 }
 
 func TestReconnectedReplicaRefusesUntilItHasInstalledASnapshot(t *testing.T) {
@@ -88,7 +88,7 @@ func TestRestartedReplicaNeverReportsAQuorumBeforeItsSnapshot(t *testing.T) {
 		a.commitCommands(400)
 		c.startProcess()
 		var firstErr error
-		c.process.proposeCommand("", func(err error) { firstErr = err })
+		c.process.proposeCommand(func(err error) { firstErr = err })
 		if w.runUntil(4100*time.Millisecond, func() bool { return c.getStatus().HasQuorum }) || !errors.Is(firstErr, core.ErrNoQuorum) {
 			failRun("the first command returned %v, and the status is %+v", firstErr, c.getStatus())
 		}

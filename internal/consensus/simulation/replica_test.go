@@ -112,9 +112,7 @@ func (r *replica) cutPower() {
 func (r *replica) resetConnections() {
 	for _, other := range r.world.replicas {
 		if p, path := other.process, r.world.getLink(r.name, other.name); p != nil && !path.isCut {
-			for _, isBulk := range []bool{false, true} {
-				p.scheduleInput(r.world.drawDelay(path, isBulk, false), func() { p.core.ReportDisconnect(r.name) })
-			}
+			p.scheduleInput(r.world.drawDelay(path, core.ControlStream, false), func() { p.core.ReportDisconnect(r.name) })
 		}
 	}
 }

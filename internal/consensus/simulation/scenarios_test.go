@@ -47,7 +47,7 @@ func TestOldCopyThatNoPeerRemembersCannotLoseACommand(t *testing.T) {
 			a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
 			c.cutPower()
 			backup := b.disk.cloneDurable()
-			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
+			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand(onReply) })
 			a.cutPower()
 			b.cutPower()
 			b.disk = backup
@@ -121,7 +121,7 @@ func TestRemovedVoterStaysUntilTheOthersHaveStoredItsRemoval(t *testing.T) {
 				r.startProcess()
 			}
 			w.waitUntilReady(survivors)
-			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
+			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand(onReply) })
 			w.requireWithin(time.Second, "the removed voter has left", func() bool { return removed.getStatus().Err != nil })
 		}); err != nil {
 			t.Errorf("%d voters: %v", len(names), err)
@@ -183,12 +183,12 @@ func TestNewLeaderHasTheEntriesThatAReachableFollowerNeeds(t *testing.T) {
 		w.setRoundTrip("b", "c", 400*time.Millisecond)
 		w.getLink("a", "c").isCut = true
 		for range 40 {
-			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand("", onReply) })
+			w.requireSuccess("a command", func(onReply func(error)) { a.process.proposeCommand(onReply) })
 			w.runFor(100 * time.Millisecond)
 		}
 		a.killProcess()
 		w.requireWithin(10*time.Second, "c has a majority", func() bool { return c.getStatus().Leader == "b" && c.getStatus().HasQuorum })
-		w.requireSuccess("a command at c", func(onReply func(error)) { c.process.proposeCommand("", onReply) })
+		w.requireSuccess("a command at c", func(onReply func(error)) { c.process.proposeCommand(onReply) })
 		if w.counts["snapshot"] != snapshotCount {
 			failRun("c received a snapshot")
 		}

@@ -111,7 +111,11 @@ func (s *scenario) generateLoad(maxInterval time.Duration, isLoaded *bool) {
 	if s.drawChance(0.4) {
 		p.callBarrier(s.countReplies("barrier"))
 	} else {
-		p.proposeCommand(drawElement(s.world, append(slices.Clip(fileNames), "")...), s.countReplies("command"))
+		file, propose, kind := drawElement(s.world, append(slices.Clip(fileNames), "")...), (*core.Core).Propose, "command"
+		if s.drawChance(0.25) {
+			propose, kind = (*core.Core).ProposeBulk, "bulk command"
+		}
+		p.proposeWith(propose, file, 0, s.countReplies(kind))
 	}
 }
 
@@ -133,7 +137,7 @@ func (s *scenario) requireProgress() {
 		return !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.process != nil && r.process.pendingCount != 0 })
 	})
 	for _, r := range s.members {
-		s.requireSuccess("a command at "+r.name, func(onReply func(error)) { r.process.proposeCommand("", onReply) })
+		s.requireSuccess("a command at "+r.name, func(onReply func(error)) { r.process.proposeCommand(onReply) })
 	}
 	for _, r := range s.members {
 		s.requireSuccess("a barrier at "+r.name, r.process.callBarrier)

@@ -116,7 +116,7 @@ func TestInterruptedRecoveryNeverReturnsAnUncommittedEntryToTheOldCluster(t *tes
 				b = w.replicas[1]
 			}
 			w.setIsolated(a, true)
-			a.process.proposeCommand("", func(error) {})
+			a.process.proposeCommand(func(error) {})
 			w.runFor(100 * time.Millisecond)
 			committedIndex := a.getStatus().AppliedIndex
 			a.cutPower()

@@ -46,7 +46,7 @@ func (w *world) startCommitStreamAt(interval time.Duration, replicas ...*replica
 		w.scheduleEvent(interval, proposeNext)
 		turn++
 		if p := replicas[turn%len(replicas)].process; p != nil {
-			p.proposeCommand("", func(err error) {
+			p.proposeCommand(func(err error) {
 				if err != nil {
 					stream.failureCount++
 				} else {
@@ -107,7 +107,7 @@ func TestFailoverGap(t *testing.T) {
 		"handover with office links":   {true, retireReplica, 400 * time.Millisecond},
 		"kill":                         {false, (*replica).killProcess, 100 * time.Millisecond},
 		"power loss":                   {false, (*replica).cutPower, 500 * time.Millisecond},
-		"kill with office links":       {true, (*replica).killProcess, 700 * time.Millisecond},
+		"kill with office links":       {true, (*replica).killProcess, 480 * time.Millisecond},
 		"power loss with office links": {true, (*replica).cutPower, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -131,7 +131,7 @@ func TestEveryOfficeWaitsOneRoundTripAfterLeadershipHasMovedBack(t *testing.T) {
 		for i, roundTrip := range []time.Duration{66 * time.Millisecond, 66 * time.Millisecond, 81 * time.Millisecond} {
 			p := w.replicas[i].process
 			for range 20 {
-				commandLatency := w.requireSuccess("a command", func(onReply func(error)) { p.proposeCommand("", onReply) })
+				commandLatency := w.requireSuccess("a command", func(onReply func(error)) { p.proposeCommand(onReply) })
 				barrierLatency := w.requireSuccess("a barrier", p.callBarrier)
 				if max(commandLatency, barrierLatency) > roundTrip+5*time.Millisecond {
 					failRun("at %s a command took %v and a barrier %v, expected about %v", p.replica.name, commandLatency, barrierLatency, roundTrip)
@@ -276,4 +276,20 @@ func TestCutOffReplicaRefusesWithinTwoSeconds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLeadershipLeavesAnOfficeThatIsFarFromTwoCloseOnes(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, false, func(w *world) {
+		w.setRoundTrip("a", "b", 120*time.Millisecond)
+		w.setRoundTrip("a", "c", 124*time.Millisecond)
+		w.setRoundTrip("b", "c", 6*time.Millisecond)
+		w.requireWithin(time.Minute, "b or c leads", func() bool {
+			return slices.Contains([]string{"b", "c"}, w.replicas[0].getStatus().Leader)
+		})
+		w.runFor(time.Second)
+		if latency := w.requireSuccess("a command at b", w.getReplica("b").process.proposeCommand); latency > 10*time.Millisecond {
+			failRun("a command at b took %v, expected at most 10ms", latency)
+		}
+	})
 }

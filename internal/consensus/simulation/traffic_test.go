@@ -20,8 +20,8 @@ const (
 // linkTraffic counts what one replica sends to another.
 type linkTraffic struct {
 	byteCount, messageCount, writeCount int
-	// lastWrites holds when the control and the bulk connection were last written.
-	lastWrites map[bool]time.Duration
+	// lastWrites holds when each stream was last written.
+	lastWrites [core.StreamCount]time.Duration
 }
 
 // countTraffic returns the counts from now on, by link. The messages of one Drain share a write.
@@ -30,13 +30,13 @@ func (w *world) countTraffic() map[string]*linkTraffic {
 	w.observeMessage = func(senderName string, message core.Message) {
 		name := senderName + " to " + message.Destination.Name
 		if links[name] == nil {
-			links[name] = &linkTraffic{lastWrites: map[bool]time.Duration{}}
+			links[name] = &linkTraffic{}
 		}
 		traffic := links[name]
 		traffic.byteCount += frameBytes + proto.Size(message.Envelope)
 		traffic.messageCount++
-		if traffic.lastWrites[message.IsBulk] != w.now {
-			traffic.lastWrites[message.IsBulk] = w.now
+		if traffic.lastWrites[message.Stream] != w.now {
+			traffic.lastWrites[message.Stream] = w.now
 			traffic.byteCount += recordBytes
 			traffic.writeCount++
 		}
@@ -51,7 +51,7 @@ func (w *world) startPoissonCommands(commandsPerSecond float64) *[]time.Duration
 	proposeNext = func() {
 		w.scheduleEvent(time.Duration(w.random.ExpFloat64()*float64(time.Second)/commandsPerSecond), proposeNext)
 		r, start := drawElement(w, w.replicas...), w.now
-		r.process.proposeCommand("", func(err error) {
+		r.process.proposeCommand(func(err error) {
 			requireNoError(err)
 			if r.name == "c" {
 				latencies = append(latencies, w.now-start)
@@ -100,6 +100,19 @@ func TestPeerTrafficAtPeakLoad(t *testing.T) {
 		// A third of the commands come from c and need not return to it.
 		if links["a to c"].byteCount/commandCount > commandBytes*2/3+20 || p99 > (81+6)*time.Millisecond {
 			failRun("expected at most 20 bytes per command on top of those that c lacks, and one round trip + 6 ms")
+		}
+	})
+}
+
+func TestIdleReplicasWriteOncePerHeartbeat(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		links := w.countTraffic()
+		w.runFor(5 * time.Second)
+		for name, traffic := range links {
+			if traffic.writeCount > 5*21 {
+				failRun("%s: %d writes in 5 s, expected at most 21 a second", name, traffic.writeCount)
+			}
 		}
 	})
 }

@@ -43,8 +43,25 @@ func (q *eventQueue) Pop() any {
 type link struct {
 	delay time.Duration
 	isCut bool
-	// lastArrivals keeps the control and the bulk connection in order, as TCP does.
-	lastArrivals map[bool]time.Duration
+	// lastArrivals keeps each stream in order, as TCP does.
+	lastArrivals [core.StreamCount]time.Duration
+	// bytesPerSecond is 0 for no limit. The bytes so far have left at urgentSentAt and bulkSentAt.
+	bytesPerSecond           int
+	urgentSentAt, bulkSentAt time.Duration
+}
+
+// queueBytes returns how long a message waits until its last byte has left. Bulk bytes yield to all others.
+func (l *link) queueBytes(now time.Duration, stream core.Stream, byteCount int) time.Duration {
+	if l.bytesPerSecond == 0 {
+		return 0
+	}
+	duration := time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond)
+	l.bulkSentAt = max(l.bulkSentAt, now) + duration
+	if stream == core.BulkStream {
+		return l.bulkSentAt - now
+	}
+	l.urgentSentAt = max(l.urgentSentAt, now) + duration
+	return l.urgentSentAt - now
 }
 
 // conditions apply to all links and disks. Rates are probabilities per message.
@@ -106,7 +123,7 @@ func newWorld(seed uint64, output io.Writer, names ...string) *world {
 	for _, name := range names {
 		w.replicas = append(w.replicas, newReplica(w, name))
 		for _, other := range names {
-			w.links[[2]string{name, other}] = &link{delay: 100 * time.Microsecond, lastArrivals: map[bool]time.Duration{}}
+			w.links[[2]string{name, other}] = &link{delay: 100 * time.Microsecond}
 		}
 	}
 	return w
@@ -192,8 +209,9 @@ func (w *world) sendMessage(senderName string, message core.Message) {
 	recipient, path := w.getReplica(message.Destination.Name), w.getLink(senderName, message.Destination.Name)
 	sender := w.getReplica(senderName)
 	author, addressee := sender.process, recipient.process
+	queueDelay := path.queueBytes(w.now, message.Stream, len(data))
 	for isDuplicate := false; !path.isCut && !w.drawChance(w.lossRate); isDuplicate = true {
-		w.scheduleEvent(w.drawDelay(path, message.IsBulk, isDuplicate), func() {
+		w.scheduleEvent(queueDelay+w.drawDelay(path, message.Stream, isDuplicate), func() {
 			envelope := &wire.Envelope{}
 			requireNoError(proto.Unmarshal(data, envelope))
 			if p := recipient.process; p != nil {
@@ -212,7 +230,7 @@ func (w *world) sendMessage(senderName string, message core.Message) {
 	}
 }
 
-func (w *world) drawDelay(path *link, isBulk, isDuplicate bool) time.Duration {
+func (w *world) drawDelay(path *link, stream core.Stream, isDuplicate bool) time.Duration {
 	delay := path.delay + w.drawDuration(w.jitter)
 	if w.lateRate > 0 && w.drawChance(w.lateRate) {
 		return delay + w.drawDuration(maxLateDelay)
@@ -224,8 +242,8 @@ func (w *world) drawDelay(path *link, isBulk, isDuplicate bool) time.Duration {
 		// The loss is detected when a later segment is acknowledged, which takes a round trip.
 		delay += 2*path.delay + 50*time.Millisecond
 	}
-	path.lastArrivals[isBulk] = max(path.lastArrivals[isBulk], w.now+delay)
-	return path.lastArrivals[isBulk] - w.now
+	path.lastArrivals[stream] = max(path.lastArrivals[stream], w.now+delay)
+	return path.lastArrivals[stream] - w.now
 }
 
 // formCluster bootstraps the first of the voters, starts them all and waits until they serve.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,6 +62,12 @@ func appendEnvelope(buffer []byte, envelope *wire.Envelope) ([]byte, error) {
 	}
 	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-lengthBytes))
 	return buffer, nil
+}
+
+// hasWholeFrame reports whether the next frame of source can be read without waiting.
+func hasWholeFrame(source *bufio.Reader) bool {
+	buffered, _ := source.Peek(source.Buffered()) // Buffered bytes cannot fail.
+	return len(buffered) >= lengthBytes && len(buffered)-lengthBytes >= int(binary.BigEndian.Uint32(buffered))
 }
 
 // frameReader reads the frames of one stream.

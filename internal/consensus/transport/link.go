@@ -22,17 +22,18 @@ const (
 	linkIdleTimeout = 10 * time.Second
 )
 
-// link is the pair of connections to one peer. Both are kept open, so that a new leader does not
+// link is the connections to one peer. All are kept open, so that a new leader does not
 // wait for a handshake.
 type link struct {
-	control, bulk queue
-	cancel        context.CancelFunc
+	queues [core.StreamCount]queue
+	cancel context.CancelFunc
 	// isUsed records a Send since the last idle check. Transport.mutex guards it.
 	isUsed bool
 }
 
 // queue holds the envelopes that wait for one connection.
 type queue struct {
+	kind      core.Stream
 	mutex     sync.Mutex
 	envelopes []*wire.Envelope
 	byteCount int
@@ -76,11 +77,7 @@ func (t *Transport) Send(message core.Message) {
 		t.links[message.Destination] = l
 	}
 	l.isUsed = true
-	if message.IsBulk {
-		l.bulk.pushEnvelope(message.Envelope)
-	} else {
-		l.control.pushEnvelope(message.Envelope)
-	}
+	l.queues[message.Stream].pushEnvelope(message.Envelope)
 }
 
 // IsStalled reports whether a connection to destination has stopped delivering, although it may pass pings on the
@@ -89,14 +86,15 @@ func (t *Transport) IsStalled(destination core.Destination) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	l := t.links[destination]
-	return l != nil && (l.control.isStalled.Load() || l.bulk.isStalled.Load())
+	return l != nil && (l.queues[core.ControlStream].isStalled.Load() || l.queues[core.EntryStream].isStalled.Load())
 }
 
 func (t *Transport) openLink(destination core.Destination) *link {
 	ctx, cancel := context.WithCancel(t.ctx)
 	l := &link{cancel: cancel}
-	for _, q := range []*queue{&l.control, &l.bulk} {
-		q.isNotEmpty = make(chan struct{}, 1)
+	for kind := range core.StreamCount {
+		q := &l.queues[kind]
+		q.kind, q.isNotEmpty = kind, make(chan struct{}, 1)
 		t.workers.Go(func() { t.serveQueue(ctx, destination, q) })
 	}
 	return l
@@ -119,7 +117,7 @@ func (t *Transport) closeIdleLinks() {
 // serveQueue keeps one connection open and writes q to it.
 func (t *Transport) serveQueue(ctx context.Context, destination core.Destination, q *queue) {
 	for {
-		stream, err := t.dialStream(ctx, destination, &q.isStalled)
+		stream, err := t.dialStream(ctx, destination, q.kind, &q.isStalled)
 		if err == nil {
 			err = writeQueue(stream, q)
 			stream.cancel(err)

@@ -22,9 +22,9 @@ import (
 // snapshotHandler passes the data of each snapshot to the function.
 type snapshotHandler func(data io.Reader) error
 
-func (snapshotHandler) ReceiveEnvelope(string, *wire.Envelope) {}
-func (snapshotHandler) ReportDisconnect(string)                {}
-func (snapshotHandler) ReportLargeEnvelope(string, int)        {}
+func (snapshotHandler) ReceiveEnvelopes(string, []*wire.Envelope) {}
+func (snapshotHandler) ReportDisconnect(string)                   {}
+func (snapshotHandler) ReportLargeEnvelope(string, int)           {}
 
 func (h snapshotHandler) ReceiveSnapshot(
 	_ context.Context, _ context.CancelFunc, _ string, _ *wire.Envelope, data io.Reader,

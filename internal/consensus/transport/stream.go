@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	keepaliveInterval = 250 * time.Millisecond
+	keepaliveInterval = 500 * time.Millisecond
 	// keepaliveTimeout also limits a dial.
 	keepaliveTimeout = 2 * time.Second
 	keepaliveBytes   = 8
 	// stalledKeepaliveCount keepalives in a row that report none of the outstanding bytes end a stream. A count
 	// ignores the time in which the accepting process did not run.
-	stalledKeepaliveCount = 12
+	stalledKeepaliveCount = 6
 )
 
 var errStalled = errors.New("the connection has stopped delivering, although the peer answers")
@@ -37,10 +37,14 @@ type stream struct {
 }
 
 // dialStream opens a stream, which keeps isStalled up to date until it ends.
-func (t *Transport) dialStream(ctx context.Context, to core.Destination, isStalled *atomic.Bool) (*stream, error) {
+func (t *Transport) dialStream(ctx context.Context, to core.Destination, kind core.Stream, isStalled *atomic.Bool) (*stream, error) {
 	dialContext, cancelDial := context.WithTimeout(ctx, keepaliveTimeout)
 	defer cancelDial()
-	conn, err := t.network.DialRaft(dialContext, peer.Address{Name: to.Name, HostPort: to.Address})
+	dial := t.network.DialRaft
+	if kind == core.BulkStream {
+		dial = t.network.DialBulkRaft
+	}
+	conn, err := dial(dialContext, peer.Address{Name: to.Name, HostPort: to.Address})
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,8 @@
 // Package transport carries envelopes and snapshots between replicas.
 //
-// Data flows from the dialing end to the accepting end. A replica keeps two connections to each peer,
-// so that a large entry never delays a heartbeat or a vote. Snapshots travel as bulk requests. The
+// Data flows from the dialing end to the accepting end. A replica keeps one connection per core.Stream to
+// each peer, so that entries never delay a heartbeat or a vote, and bulk batches delay neither.
+// Snapshots travel as bulk requests. The
 // accepting end writes only keepalives, by which the dialing end notices a dead path long before TCP
 // would, and a connection that delivers nothing although keepalives still arrive.
 // Envelopes are dropped when a connection fails or its queue is full.
@@ -32,8 +33,9 @@ const protocolErrorDelay = 5 * time.Second
 
 // Handler receives what peers send. Its methods are called concurrently.
 type Handler interface {
-	ReceiveEnvelope(senderName string, envelope *wire.Envelope)
-	// ReportDisconnect follows the last envelope of a connection.
+	// ReceiveEnvelopes takes the envelopes that have arrived together.
+	ReceiveEnvelopes(senderName string, envelopes []*wire.Envelope)
+	// ReportDisconnect follows the last envelope of a connection that has carried a ping.
 	ReportDisconnect(senderName string)
 	// ReportLargeEnvelope precedes the transfer of an envelope above core.LargeEnvelopeBytes.
 	ReportLargeEnvelope(senderName string, byteCount int)
@@ -108,14 +110,27 @@ func (t *Transport) readStream(conn net.Conn, frameSource io.Reader) error {
 	if err := readPreamble(conn); err != nil {
 		return err
 	}
-	defer t.handler.ReportDisconnect(senderName)
-	frames := &frameReader{source: bufio.NewReaderSize(frameSource, bufferBytes)}
+	// The end of a bulk stream says nothing about its sender, since a busy link may starve its keepalives.
+	hasPing := false
+	defer func() {
+		if hasPing {
+			t.handler.ReportDisconnect(senderName)
+		}
+	}()
+	buffered := bufio.NewReaderSize(frameSource, bufferBytes)
+	frames := &frameReader{source: buffered}
 	frames.reportLargeFrame = func(byteCount int) { t.handler.ReportLargeEnvelope(senderName, byteCount) }
+	var envelopes []*wire.Envelope
 	for {
 		envelope, err := frames.readEnvelope()
 		if err != nil {
 			return err
 		}
-		t.handler.ReceiveEnvelope(senderName, envelope)
+		hasPing = hasPing || envelope.GetPing() != nil
+		envelopes = append(envelopes, envelope)
+		if !hasWholeFrame(buffered) {
+			t.handler.ReceiveEnvelopes(senderName, envelopes)
+			envelopes = nil
+		}
 	}
 }

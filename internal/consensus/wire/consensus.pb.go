@@ -907,20 +907,179 @@ func (x *MemberChange) GetIsRemoval() bool {
 	return false
 }
 
-// AppendedEntry is the data of a normal entry, without batches that the recipient has proposed.
+// BulkBatch carries a batch ahead of its entry: from its proposer to the leader of term, or from there to a voter.
+// Without a payload it only asks for a receipt.
+type BulkBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender's clock.
+	SentAt      int64  `protobuf:"varint,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence    uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// As in Forward.
+	Payload               []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	LowestPendingSequence uint64 `protobuf:"varint,6,opt,name=lowest_pending_sequence,json=lowestPendingSequence,proto3" json:"lowest_pending_sequence,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *BulkBatch) Reset() {
+	*x = BulkBatch{}
+	mi := &file_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BulkBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BulkBatch) ProtoMessage() {}
+
+func (x *BulkBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BulkBatch.ProtoReflect.Descriptor instead.
+func (*BulkBatch) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BulkBatch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *BulkBatch) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *BulkBatch) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *BulkBatch) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *BulkBatch) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *BulkBatch) GetLowestPendingSequence() uint64 {
+	if x != nil {
+		return x.LowestPendingSequence
+	}
+	return 0
+}
+
+// BulkReceipt answers a BulkBatch, and repeats its first four fields.
+type BulkReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	SentAt        int64                  `protobuf:"varint,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BulkReceipt) Reset() {
+	*x = BulkReceipt{}
+	mi := &file_consensus_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BulkReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BulkReceipt) ProtoMessage() {}
+
+func (x *BulkReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BulkReceipt.ProtoReflect.Descriptor instead.
+func (*BulkReceipt) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BulkReceipt) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *BulkReceipt) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *BulkReceipt) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *BulkReceipt) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// AppendedEntry is the data of a normal entry, without batches that the recipient has.
 type AppendedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// The batch with each sequence belongs at the corresponding offset of data.
 	OmittedOffsets   []uint32 `protobuf:"varint,2,rep,packed,name=omitted_offsets,json=omittedOffsets,proto3" json:"omitted_offsets,omitempty"`
 	OmittedSequences []uint64 `protobuf:"varint,3,rep,packed,name=omitted_sequences,json=omittedSequences,proto3" json:"omitted_sequences,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The proposer of each batch, where 0 is the recipient. Trailing zeros are left out.
+	OmittedIncarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=omitted_incarnations,json=omittedIncarnations,proto3" json:"omitted_incarnations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AppendedEntry) Reset() {
 	*x = AppendedEntry{}
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1091,7 @@ func (x *AppendedEntry) String() string {
 func (*AppendedEntry) ProtoMessage() {}
 
 func (x *AppendedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[12]
+	mi := &file_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1104,7 @@ func (x *AppendedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendedEntry.ProtoReflect.Descriptor instead.
 func (*AppendedEntry) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AppendedEntry) GetData() []byte {
@@ -969,6 +1128,13 @@ func (x *AppendedEntry) GetOmittedSequences() []uint64 {
 	return nil
 }
 
+func (x *AppendedEntry) GetOmittedIncarnations() []uint64 {
+	if x != nil {
+		return x.OmittedIncarnations
+	}
+	return nil
+}
+
 // Append is a Raft append whose entries, and the one before them, are of term.
 type Append struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -984,7 +1150,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1162,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[13]
+	mi := &file_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1175,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Append) GetTerm() uint64 {
@@ -1059,7 +1225,7 @@ type DurableIndex struct {
 
 func (x *DurableIndex) Reset() {
 	*x = DurableIndex{}
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1237,7 @@ func (x *DurableIndex) String() string {
 func (*DurableIndex) ProtoMessage() {}
 
 func (x *DurableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[14]
+	mi := &file_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1250,7 @@ func (x *DurableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableIndex.ProtoReflect.Descriptor instead.
 func (*DurableIndex) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DurableIndex) GetTerm() uint64 {
@@ -1111,7 +1277,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1289,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[15]
+	mi := &file_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1302,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BarrierRequest) GetRound() uint64 {
@@ -1161,7 +1327,7 @@ type BarrierReply struct {
 
 func (x *BarrierReply) Reset() {
 	*x = BarrierReply{}
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1339,7 @@ func (x *BarrierReply) String() string {
 func (*BarrierReply) ProtoMessage() {}
 
 func (x *BarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[16]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1352,7 @@ func (x *BarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
 func (*BarrierReply) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BarrierReply) GetRound() uint64 {
@@ -1230,7 +1396,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1408,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[17]
+	mi := &file_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1421,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Contact) GetMemberId() uint64 {
@@ -1305,7 +1471,7 @@ type Ping struct {
 	IsJoining bool `protobuf:"varint,15,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// True when the sender is a learner that has caught up.
 	IsPromotable bool `protobuf:"varint,16,opt,name=is_promotable,json=isPromotable,proto3" json:"is_promotable,omitempty"`
-	// The sender's worst round trip to a voter, or 0 if the sender should not lead.
+	// The sender's worst round trip to a voter plus a third of its best, or 0 if the sender should not lead.
 	LeaderCost int64 `protobuf:"varint,17,opt,name=leader_cost,json=leaderCost,proto3" json:"leader_cost,omitempty"`
 	// The commit index that the sender would recover after a crash.
 	DurableCommit uint64 `protobuf:"varint,18,opt,name=durable_commit,json=durableCommit,proto3" json:"durable_commit,omitempty"`
@@ -1328,7 +1494,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1506,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[18]
+	mi := &file_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1519,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -1550,6 +1716,8 @@ type Envelope struct {
 	//	*Envelope_Append
 	//	*Envelope_Acknowledgement
 	//	*Envelope_Successor
+	//	*Envelope_BulkBatch
+	//	*Envelope_BulkReceipt
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With a snapshot: the recipient's highest batch that the leader has accepted in its term.
 	LastAcceptedBatch *BatchHeader `protobuf:"bytes,9,opt,name=last_accepted_batch,json=lastAcceptedBatch,proto3" json:"last_accepted_batch,omitempty"`
@@ -1559,7 +1727,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1739,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1752,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Envelope) GetSession() uint32 {
@@ -1698,6 +1866,24 @@ func (x *Envelope) GetSuccessor() *MemberTable {
 	return nil
 }
 
+func (x *Envelope) GetBulkBatch() *BulkBatch {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_BulkBatch); ok {
+			return x.BulkBatch
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetBulkReceipt() *BulkReceipt {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_BulkReceipt); ok {
+			return x.BulkReceipt
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetLastAcceptedBatch() *BatchHeader {
 	if x != nil {
 		return x.LastAcceptedBatch
@@ -1751,6 +1937,14 @@ type Envelope_Successor struct {
 	Successor *MemberTable `protobuf:"bytes,15,opt,name=successor,proto3,oneof"`
 }
 
+type Envelope_BulkBatch struct {
+	BulkBatch *BulkBatch `protobuf:"bytes,16,opt,name=bulk_batch,json=bulkBatch,proto3,oneof"`
+}
+
+type Envelope_BulkReceipt struct {
+	BulkReceipt *BulkReceipt `protobuf:"bytes,17,opt,name=bulk_receipt,json=bulkReceipt,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Ping) isEnvelope_Body() {}
@@ -1770,6 +1964,10 @@ func (*Envelope_Append) isEnvelope_Body() {}
 func (*Envelope_Acknowledgement) isEnvelope_Body() {}
 
 func (*Envelope_Successor) isEnvelope_Body() {}
+
+func (*Envelope_BulkBatch) isEnvelope_Body() {}
+
+func (*Envelope_BulkReceipt) isEnvelope_Body() {}
 
 var File_consensus_proto protoreflect.FileDescriptor
 
@@ -1853,11 +2051,24 @@ const file_consensus_proto_rawDesc = "" +
 	"tableIndex\x126\n" +
 	"\x06member\x18\x02 \x01(\v2\x1e.causal.consensus.MemberRecordR\x06member\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x03 \x01(\bR\tisRemoval\"y\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\"\xc8\x01\n" +
+	"\tBulkBatch\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x18\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\x126\n" +
+	"\x17lowest_pending_sequence\x18\x06 \x01(\x04R\x15lowestPendingSequence\"x\n" +
+	"\vBulkReceipt\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xac\x01\n" +
 	"\rAppendedEntry\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12'\n" +
 	"\x0fomitted_offsets\x18\x02 \x03(\rR\x0eomittedOffsets\x12+\n" +
-	"\x11omitted_sequences\x18\x03 \x03(\x04R\x10omittedSequences\"\xe2\x01\n" +
+	"\x11omitted_sequences\x18\x03 \x03(\x04R\x10omittedSequences\x121\n" +
+	"\x14omitted_incarnations\x18\x04 \x03(\x06R\x13omittedIncarnations\"\xe2\x01\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
 	"\x0eprevious_index\x18\x02 \x01(\x04R\rpreviousIndex\x12#\n" +
@@ -1915,7 +2126,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x16 \x01(\x04R\x0ecommittedIndex\x12%\n" +
 	"\x0ecommitted_term\x18\x17 \x01(\x04R\rcommittedTerm\x12-\n" +
 	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\x125\n" +
-	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\x89\x06\n" +
+	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\x8b\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1930,7 +2141,10 @@ const file_consensus_proto_rawDesc = "" +
 	"\rdurable_index\x18\f \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\fdurableIndex\x122\n" +
 	"\x06append\x18\r \x01(\v2\x18.causal.consensus.AppendH\x00R\x06append\x12J\n" +
 	"\x0facknowledgement\x18\x0e \x01(\v2\x1e.causal.consensus.DurableIndexH\x00R\x0facknowledgement\x12=\n" +
-	"\tsuccessor\x18\x0f \x01(\v2\x1d.causal.consensus.MemberTableH\x00R\tsuccessor\x12M\n" +
+	"\tsuccessor\x18\x0f \x01(\v2\x1d.causal.consensus.MemberTableH\x00R\tsuccessor\x12<\n" +
+	"\n" +
+	"bulk_batch\x18\x10 \x01(\v2\x1b.causal.consensus.BulkBatchH\x00R\tbulkBatch\x12B\n" +
+	"\fbulk_receipt\x18\x11 \x01(\v2\x1d.causal.consensus.BulkReceiptH\x00R\vbulkReceipt\x12M\n" +
 	"\x13last_accepted_batch\x18\t \x01(\v2\x1d.causal.consensus.BatchHeaderR\x11lastAcceptedBatchB\x06\n" +
 	"\x04bodyB/Z-causal.example/causal/internal/consensus/wireb\x06proto3"
 
@@ -1946,7 +2160,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_consensus_proto_goTypes = []any{
 	(*MemberRecord)(nil),    // 0: causal.consensus.MemberRecord
 	(*MemberTable)(nil),     // 1: causal.consensus.MemberTable
@@ -1960,16 +2174,18 @@ var file_consensus_proto_goTypes = []any{
 	(*EntryPayload)(nil),    // 9: causal.consensus.EntryPayload
 	(*Forward)(nil),         // 10: causal.consensus.Forward
 	(*MemberChange)(nil),    // 11: causal.consensus.MemberChange
-	(*AppendedEntry)(nil),   // 12: causal.consensus.AppendedEntry
-	(*Append)(nil),          // 13: causal.consensus.Append
-	(*DurableIndex)(nil),    // 14: causal.consensus.DurableIndex
-	(*BarrierRequest)(nil),  // 15: causal.consensus.BarrierRequest
-	(*BarrierReply)(nil),    // 16: causal.consensus.BarrierReply
-	(*Contact)(nil),         // 17: causal.consensus.Contact
-	(*Ping)(nil),            // 18: causal.consensus.Ping
-	(*Envelope)(nil),        // 19: causal.consensus.Envelope
-	(*raftpb.Entry)(nil),    // 20: raftpb.Entry
-	(*raftpb.Message)(nil),  // 21: raftpb.Message
+	(*BulkBatch)(nil),       // 12: causal.consensus.BulkBatch
+	(*BulkReceipt)(nil),     // 13: causal.consensus.BulkReceipt
+	(*AppendedEntry)(nil),   // 14: causal.consensus.AppendedEntry
+	(*Append)(nil),          // 15: causal.consensus.Append
+	(*DurableIndex)(nil),    // 16: causal.consensus.DurableIndex
+	(*BarrierRequest)(nil),  // 17: causal.consensus.BarrierRequest
+	(*BarrierReply)(nil),    // 18: causal.consensus.BarrierReply
+	(*Contact)(nil),         // 19: causal.consensus.Contact
+	(*Ping)(nil),            // 20: causal.consensus.Ping
+	(*Envelope)(nil),        // 21: causal.consensus.Envelope
+	(*raftpb.Entry)(nil),    // 22: raftpb.Entry
+	(*raftpb.Message)(nil),  // 23: raftpb.Message
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: causal.consensus.MemberTable.members:type_name -> causal.consensus.MemberRecord
@@ -1979,31 +2195,33 @@ var file_consensus_proto_depIdxs = []int32{
 	5,  // 4: causal.consensus.ReplicaState.peer_marks:type_name -> causal.consensus.DiskMark
 	6,  // 5: causal.consensus.LogRecord.state:type_name -> causal.consensus.ReplicaState
 	4,  // 6: causal.consensus.LogRecord.base:type_name -> causal.consensus.LogBase
-	20, // 7: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
+	22, // 7: causal.consensus.LogRecord.entries:type_name -> raftpb.Entry
 	4,  // 8: causal.consensus.LogRecord.pending_snapshot:type_name -> causal.consensus.LogBase
 	8,  // 9: causal.consensus.EntryPayload.batches:type_name -> causal.consensus.BatchHeader
 	0,  // 10: causal.consensus.MemberChange.member:type_name -> causal.consensus.MemberRecord
-	12, // 11: causal.consensus.Append.entries:type_name -> causal.consensus.AppendedEntry
+	14, // 11: causal.consensus.Append.entries:type_name -> causal.consensus.AppendedEntry
 	1,  // 12: causal.consensus.Ping.table:type_name -> causal.consensus.MemberTable
 	5,  // 13: causal.consensus.Ping.marks:type_name -> causal.consensus.DiskMark
 	5,  // 14: causal.consensus.Ping.sender:type_name -> causal.consensus.DiskMark
-	17, // 15: causal.consensus.Ping.contacts:type_name -> causal.consensus.Contact
-	21, // 16: causal.consensus.Envelope.raft:type_name -> raftpb.Message
-	18, // 17: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
+	19, // 15: causal.consensus.Ping.contacts:type_name -> causal.consensus.Contact
+	23, // 16: causal.consensus.Envelope.raft:type_name -> raftpb.Message
+	20, // 17: causal.consensus.Envelope.ping:type_name -> causal.consensus.Ping
 	10, // 18: causal.consensus.Envelope.forward:type_name -> causal.consensus.Forward
 	11, // 19: causal.consensus.Envelope.member_change:type_name -> causal.consensus.MemberChange
-	15, // 20: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
-	16, // 21: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
-	14, // 22: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
-	13, // 23: causal.consensus.Envelope.append:type_name -> causal.consensus.Append
-	14, // 24: causal.consensus.Envelope.acknowledgement:type_name -> causal.consensus.DurableIndex
+	17, // 20: causal.consensus.Envelope.barrier_request:type_name -> causal.consensus.BarrierRequest
+	18, // 21: causal.consensus.Envelope.barrier_reply:type_name -> causal.consensus.BarrierReply
+	16, // 22: causal.consensus.Envelope.durable_index:type_name -> causal.consensus.DurableIndex
+	15, // 23: causal.consensus.Envelope.append:type_name -> causal.consensus.Append
+	16, // 24: causal.consensus.Envelope.acknowledgement:type_name -> causal.consensus.DurableIndex
 	1,  // 25: causal.consensus.Envelope.successor:type_name -> causal.consensus.MemberTable
-	8,  // 26: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	12, // 26: causal.consensus.Envelope.bulk_batch:type_name -> causal.consensus.BulkBatch
+	13, // 27: causal.consensus.Envelope.bulk_receipt:type_name -> causal.consensus.BulkReceipt
+	8,  // 28: causal.consensus.Envelope.last_accepted_batch:type_name -> causal.consensus.BatchHeader
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -2011,8 +2229,8 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
-	file_consensus_proto_msgTypes[13].OneofWrappers = []any{}
-	file_consensus_proto_msgTypes[19].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[15].OneofWrappers = []any{}
+	file_consensus_proto_msgTypes[21].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Forward)(nil),
@@ -2023,6 +2241,8 @@ func file_consensus_proto_init() {
 		(*Envelope_Append)(nil),
 		(*Envelope_Acknowledgement)(nil),
 		(*Envelope_Successor)(nil),
+		(*Envelope_BulkBatch)(nil),
+		(*Envelope_BulkReceipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2030,7 +2250,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,9 +8,13 @@ import (
 // batchesField is the number of EntryPayload.batches.
 const batchesField = 2
 
-// OmitBatches describes an encoded EntryPayload without the batches of the process incarnation, which has
-// them. A batch is its commands followed by its header. The result may share memory with payload.
-func OmitBatches(payload []byte, incarnation uint64) *AppendedEntry {
+// BatchID identifies a batch among those of all processes.
+type BatchID struct{ Incarnation, Sequence uint64 }
+
+// OmitBatches describes an encoded EntryPayload without the batches that the process recipient has: its own, and
+// those for which hasBatch is true. A batch is its commands followed by its header. The result may share memory
+// with payload.
+func OmitBatches(payload []byte, recipient uint64, hasBatch func(BatchID) bool) *AppendedEntry {
 	entry, header := &AppendedEntry{}, &BatchHeader{}
 	// The bytes before keptStart are in entry.Data or omitted.
 	keptStart, batchStart := 0, 0
@@ -25,7 +29,14 @@ func OmitBatches(payload []byte, incarnation uint64) *AppendedEntry {
 			continue
 		}
 		encoded, _ := protowire.ConsumeBytes(field[protowire.SizeTag(batchesField):])
-		if proto.Unmarshal(encoded, header) == nil && header.Incarnation == incarnation {
+		if proto.Unmarshal(encoded, header) != nil {
+			break
+		}
+		if header.Incarnation == recipient || hasBatch(BatchID{header.Incarnation, header.Sequence}) {
+			if header.Incarnation != recipient {
+				padding := make([]uint64, len(entry.OmittedSequences)-len(entry.OmittedIncarnations))
+				entry.OmittedIncarnations = append(append(entry.OmittedIncarnations, padding...), header.Incarnation)
+			}
 			entry.Data = append(entry.Data, payload[keptStart:batchStart]...)
 			entry.OmittedOffsets = append(entry.OmittedOffsets, uint32(len(entry.Data)))
 			entry.OmittedSequences = append(entry.OmittedSequences, header.Sequence)
@@ -42,7 +53,7 @@ func OmitBatches(payload []byte, incarnation uint64) *AppendedEntry {
 }
 
 // RestoreBatches reverses OmitBatches. It returns false if entry is malformed or getBatch returns nil.
-func RestoreBatches(entry *AppendedEntry, getBatch func(sequence uint64) []byte) ([]byte, bool) {
+func RestoreBatches(entry *AppendedEntry, recipient uint64, getBatch func(BatchID) []byte) ([]byte, bool) {
 	if len(entry.OmittedOffsets) != len(entry.OmittedSequences) {
 		return nil, false
 	}
@@ -52,7 +63,11 @@ func RestoreBatches(entry *AppendedEntry, getBatch func(sequence uint64) []byte)
 	var payload []byte
 	start := 0
 	for i, sequence := range entry.OmittedSequences {
-		batch, end := getBatch(sequence), int(entry.OmittedOffsets[i])
+		id := BatchID{Incarnation: recipient, Sequence: sequence}
+		if i < len(entry.OmittedIncarnations) && entry.OmittedIncarnations[i] != 0 {
+			id.Incarnation = entry.OmittedIncarnations[i]
+		}
+		batch, end := getBatch(id), int(entry.OmittedOffsets[i])
 		if batch == nil || end < start || end > len(entry.Data) {
 			return nil, false
 		}

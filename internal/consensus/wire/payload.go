@@ -21,6 +21,18 @@ func EncodeCommand(data []byte) Command {
 	return protowire.AppendBytes(encoded, data)
 }
 
+// JoinCommands concatenates commands, which have byteCount bytes, with room for AppendBatchHeader.
+func JoinCommands(commands []Command, byteCount int) []byte {
+	if len(commands) == 1 {
+		return commands[0]
+	}
+	joined := make([]byte, 0, byteCount+payloadOverheadBytes)
+	for _, command := range commands {
+		joined = append(joined, command...)
+	}
+	return joined
+}
+
 // AppendBatchHeader completes the concatenated commands of one batch.
 func AppendBatchHeader(commands []byte, header *BatchHeader) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(commands, &EntryPayload{Batches: []*BatchHeader{header}})

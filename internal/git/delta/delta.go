@@ -1,11 +1,11 @@
 // Package delta applies and encodes the deltas of Git packs.
 //
 // A delta is the size of its base, the size of its result, and instructions that
-// each copy a range of the base or insert literal bytes.
+// each copy a range of the base or insert literal bytes. A result is a Rope, which
+// shares the unchanged bytes of its base.
 package delta
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -75,96 +75,77 @@ func parseInstruction(instructions []byte) (parsed instruction, rest []byte, err
 	return parsed, rest, nil
 }
 
-// Apply returns the result of applying deltas to base, first to last. It fails,
-// before allocating, on any result of more than sizeLimit bytes.
+// Apply returns the result of applying deltas to r, first to last. It fails, before allocating, on any
+// result of more than sizeLimit bytes, which must be below 1 GiB.
 //
-// Intermediate results are lists of slices of base and of the deltas, so a chain
-// of small changes to a large object copies the object once.
-func Apply(base []byte, sizeLimit int, deltas ...[]byte) ([]byte, error) {
-	var current, next rope
-	current.appendPiece(base)
-	for _, delta := range deltas {
-		next = rope{pieces: next.pieces[:0], ends: next.ends[:0]}
-		if err := next.applyDelta(&current, delta, sizeLimit); err != nil {
-			return nil, err
+// A large result that differs little from the base of r shares that base. Any other is one buffer.
+func (r Rope) Apply(sizeLimit int, deltas ...[]byte) (Rope, error) {
+	if len(deltas) == 0 {
+		return r, nil
+	}
+	current := r
+	current.literals = slices.Clip(current.literals) // The steps append to it, and r must not change.
+	var sparePieces []piece
+	for index, delta := range deltas {
+		next, err := current.applyDelta(delta, sizeLimit, sparePieces[:0])
+		if err != nil {
+			return Rope{}, err
 		}
-		current, next = next, current
+		if index > 0 {
+			sparePieces = current.pieces
+		}
+		current = next
 	}
-	if current.flat != nil {
-		return current.flat, nil
+	if size := current.Len(); size < minSharingSize || size < len(current.base)/2 {
+		return NewRope(current.Bytes()), nil
 	}
-	return bytes.Join(current.pieces, nil), nil
+	return current, nil
 }
 
-// rope is a byte string stored as pieces. One that would have too many pieces
-// for its size switches to a single buffer, which bounds memory and search time.
-type rope struct {
-	pieces [][]byte
-	ends   []int  // ends[i] is the offset after pieces[i]
-	flat   []byte // if not nil, the whole string, and the only piece once complete
-	size   int
-}
-
-// minAveragePieceLength is the average piece length below which copying is faster.
-const minAveragePieceLength = 256
-
-func (r *rope) appendPiece(piece []byte) {
-	r.size += len(piece)
-	if r.flat != nil {
-		r.flat = append(r.flat, piece...)
-		return
-	}
-	r.pieces, r.ends = append(r.pieces, piece), append(r.ends, r.size)
-}
-
-func (r *rope) appendRange(source *rope, offset, length int) {
-	index, _ := slices.BinarySearch(source.ends, offset+1)
-	for ; length > 0; index++ {
-		piece := source.pieces[index]
-		piece = piece[len(piece)-(source.ends[index]-offset):]
-		piece = piece[:min(len(piece), length)]
-		r.appendPiece(piece)
-		offset, length = offset+len(piece), length-len(piece)
-	}
-}
-
-// applyDelta fills the empty rope r.
-func (r *rope) applyDelta(base *rope, delta []byte, sizeLimit int) error {
+// applyDelta appends to r.literals and to pieces.
+func (r Rope) applyDelta(delta []byte, sizeLimit int, pieces []piece) (Rope, error) {
 	baseSize, resultSize, instructions, err := ParseHeader(delta)
 	switch {
 	case err != nil:
-		return err
-	case baseSize != int64(base.size):
-		return fmt.Errorf("delta expects a base of %d bytes, but the base has %d", baseSize, base.size)
+		return Rope{}, err
+	case baseSize != int64(r.Len()):
+		return Rope{}, fmt.Errorf("delta expects a base of %d bytes, but the base has %d", baseSize, r.Len())
 	case resultSize > int64(sizeLimit):
-		return fmt.Errorf("delta result has %d bytes; the limit is %d", resultSize, sizeLimit)
+		return Rope{}, fmt.Errorf("delta result has %d bytes; the limit is %d", resultSize, sizeLimit)
 	}
+	result := Builder{Rope{base: r.base, literals: r.literals, pieces: slices.Grow(pieces, len(r.pieces)+spareCapacity)}}
+	patchLimit := max(int(resultSize)/maxPatchShare, minPatchLimit)
+	var flat []byte // replaces result once its patch exceeds patchLimit
+	size := 0
 	for len(instructions) > 0 {
-		if r.flat == nil && len(r.pieces) >= int(resultSize)/minAveragePieceLength {
-			r.flat = make([]byte, 0, resultSize)
-			for _, piece := range r.pieces {
-				r.flat = append(r.flat, piece...)
-			}
-		}
 		var next instruction
-		switch next, instructions, err = parseInstruction(instructions); {
+		next, instructions, err = parseInstruction(instructions)
+		switch {
 		case err != nil:
-			return err
-		case r.size+next.length > int(resultSize):
-			return fmt.Errorf("delta produces more than the %d bytes that it declares", resultSize)
+			return Rope{}, err
+		case size+next.length > int(resultSize):
+			return Rope{}, fmt.Errorf("delta produces more than the %d bytes that it declares", resultSize)
+		case next.literal == nil && next.offset+next.length > int(baseSize):
+			return Rope{}, fmt.Errorf("delta copies %d bytes at offset %d of a base of %d bytes", next.length, next.offset, baseSize)
+		case flat != nil && next.literal != nil:
+			flat = append(flat, next.literal...)
+		case flat != nil:
+			flat = r.AppendRange(flat, next.offset, next.offset+next.length)
 		case next.literal != nil:
-			r.appendPiece(next.literal)
-		case next.offset+next.length > base.size:
-			return fmt.Errorf("delta copies %d bytes at offset %d of a base of %d bytes", next.length, next.offset, base.size)
+			result.AppendInsert(next.literal)
 		default:
-			r.appendRange(base, next.offset, next.length)
+			result.appendRange(r, next.offset, next.offset+next.length)
+		}
+		size += next.length
+		if flat == nil && result.GetPatchSize() > patchLimit {
+			flat = result.rope.AppendRange(make([]byte, 0, resultSize), 0, size)
 		}
 	}
-	if r.size != int(resultSize) {
-		return fmt.Errorf("delta produces %d bytes but declares %d", r.size, resultSize)
+	if size != int(resultSize) {
+		return Rope{}, fmt.Errorf("delta produces %d bytes but declares %d", size, resultSize)
 	}
-	if r.flat != nil {
-		r.pieces, r.ends = append(r.pieces[:0], r.flat), append(r.ends[:0], r.size)
+	if flat != nil || size == 0 {
+		return NewRope(flat), nil
 	}
-	return nil
+	return result.rope, nil
 }

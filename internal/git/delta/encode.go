@@ -40,7 +40,7 @@ func AppendInsert(delta, literal []byte) []byte {
 // EncodeSplice returns a delta that keeps the common prefix and suffix of base
 // and target and replaces the rest, or nil if it would exceed byteLimit.
 func EncodeSplice(base, target []byte, byteLimit int) []byte {
-	prefixLength := MeasureCommonPrefix(base, target)
+	prefixLength := measureCommonPrefix(base, target)
 	suffixLength := 0
 	for prefixLength+suffixLength < min(len(base), len(target)) &&
 		base[len(base)-1-suffixLength] == target[len(target)-1-suffixLength] {
@@ -58,8 +58,8 @@ func EncodeSplice(base, target []byte, byteLimit int) []byte {
 	return delta
 }
 
-// MeasureCommonPrefix returns the length of the longest common prefix.
-func MeasureCommonPrefix(left, right []byte) int {
+// measureCommonPrefix returns the length of the longest common prefix.
+func measureCommonPrefix(left, right []byte) int {
 	limit, length := min(len(left), len(right)), 0
 	// bytes.Equal is vectorized; each pass narrows down the first difference.
 	for _, step := range [...]int{2048, 128, 16} {

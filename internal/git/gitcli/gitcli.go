@@ -27,6 +27,8 @@ type Runner struct {
 	environment []string
 	settings    []Setting
 	input       string
+	inputStream io.Reader
+	output      io.Writer
 	progress    io.Writer
 }
 
@@ -64,6 +66,12 @@ func (r Runner) WithBasicAuthorization(url, user, password string) Runner {
 // WithInput sets the standard input.
 func (r Runner) WithInput(input string) Runner {
 	r.input = input
+	return r
+}
+
+// WithStreams sets the standard input, and the standard output unless that is nil. The runner can then be used once.
+func (r Runner) WithStreams(input io.Reader, output io.Writer) Runner {
+	r.inputStream, r.output = input, output
 	return r
 }
 
@@ -122,8 +130,12 @@ func (r Runner) Capture(ctx context.Context, arguments ...string) (stdout, stder
 	if r.progress != nil {
 		command.Stdout = io.MultiWriter(&stdoutBuffer, &progressFilter{terminal: r.progress})
 		command.Stderr = io.MultiWriter(&stderrBuffer, &progressFilter{terminal: r.progress})
-		defer fmt.Fprint(r.progress, eraseLine)
+		defer fmt.Fprint(r.progress, EraseLine)
 	}
+	if r.output != nil {
+		command.Stdout = r.output
+	}
+	command.Stdin = r.inputStream
 	if r.input != "" {
 		command.Stdin = strings.NewReader(r.input)
 	}

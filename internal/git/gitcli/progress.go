@@ -5,7 +5,8 @@ import (
 	"regexp"
 )
 
-const eraseLine = "\r\x1b[K"
+// EraseLine clears the current line of a terminal.
+const EraseLine = "\r\x1b[K"
 
 // progressPattern matches one update of a progress meter, which ends in a
 // carriage return that is not part of a line ending.
@@ -29,7 +30,7 @@ func (f *progressFilter) Write(data []byte) (int, error) {
 		switch {
 		case character == '\r':
 			// A broken terminal must not fail the git process.
-			_, _ = io.WriteString(f.terminal, eraseLine+string(f.line))
+			_, _ = io.WriteString(f.terminal, EraseLine+string(f.line))
 			f.line = f.line[:0]
 		case character == '\n':
 			f.line = f.line[:0]

@@ -47,9 +47,9 @@ func (l *ListRefsRequest) removeRedundantPrefixes() {
 	l.Prefixes = kept
 }
 
-// matchesName reports whether the client asked for the ref with this name.
+// MatchesName reports whether the client asked for the ref with this name.
 // Only the greatest prefix that is not above name can match it.
-func (l *ListRefsRequest) matchesName(name string) bool {
+func (l *ListRefsRequest) MatchesName(name string) bool {
 	if len(l.Prefixes) == 0 {
 		return true
 	}
@@ -79,7 +79,7 @@ func (l *ListRefsRequest) NewReply(listing Listing) RefReply {
 		target = " symref-target:" + listing.Head.Name
 	}
 	switch {
-	case !l.matchesName("HEAD"):
+	case !l.MatchesName("HEAD"):
 	case !listing.Head.ID.IsZero():
 		reply.Preamble = appendRefLine(nil, listing.Head.ID, "HEAD", target)
 	case l.includesUnborn && l.includesSymrefs:

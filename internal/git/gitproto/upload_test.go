@@ -134,7 +134,7 @@ func FuzzParseUploadRequest(f *testing.F) {
 		}
 		for ref := range sampleListing.Refs.All() {
 			expected := slices.ContainsFunc(request.ListRefs.Prefixes, func(prefix string) bool { return strings.HasPrefix(ref.Name, prefix) })
-			if request.ListRefs.matchesName(ref.Name) != expected {
+			if request.ListRefs.MatchesName(ref.Name) != expected {
 				t.Fatalf("prefixes %q: match of %s is not %v", request.ListRefs.Prefixes, ref.Name, expected)
 			}
 		}

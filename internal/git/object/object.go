@@ -5,6 +5,7 @@
 package object
 
 import (
+	"crypto/sha1"
 	"errors"
 	"fmt"
 	"hash"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/pjbgf/sha1cd"
 
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -47,7 +49,11 @@ type Hasher struct{ hash.Hash }
 
 // NewHasher returns a Hasher for an object with size bytes of content.
 func NewHasher(objectType Type, size int64) Hasher {
-	hasher := Hasher{sha1cd.New()}
+	return startHasher(sha1cd.New(), objectType, size)
+}
+
+func startHasher(digest hash.Hash, objectType Type, size int64) Hasher {
+	hasher := Hasher{digest}
 	header := append(append(make([]byte, 0, 32), objectType.String()...), ' ')
 	_, _ = hasher.Write(append(strconv.AppendInt(header, size, 10), 0)) // A hash never fails.
 	return hasher
@@ -64,9 +70,28 @@ func (h Hasher) GetID() (oid.ID, error) {
 
 // ComputeID returns the ID of an object, or ErrCollision.
 func ComputeID(objectType Type, content []byte) (oid.ID, error) {
-	hasher := NewHasher(objectType, int64(len(content)))
-	_, _ = hasher.Write(content) // A hash never fails.
+	return ComputeRopeID(objectType, delta.NewRope(content))
+}
+
+// ComputeRopeID is ComputeID for content that need not be contiguous.
+func ComputeRopeID(objectType Type, content delta.Rope) (oid.ID, error) {
+	hasher := NewHasher(objectType, int64(content.Len()))
+	hasher.writeRope(content)
 	return hasher.GetID()
+}
+
+// ComputeAcceptedID is ComputeRopeID without the detection of collision attacks, which takes as long as
+// the hash. It is for content that passed the detection before; corruption still changes the ID.
+func ComputeAcceptedID(objectType Type, content delta.Rope) oid.ID {
+	hasher := startHasher(sha1.New(), objectType, int64(content.Len()))
+	hasher.writeRope(content)
+	return oid.FromBytes(hasher.Sum(nil))
+}
+
+func (h Hasher) writeRope(content delta.Rope) {
+	for run := range content.IterateRuns() {
+		_, _ = h.Write(run) // A hash never fails.
+	}
 }
 
 // EmptyTreeID is the ID of the tree with no entries.

@@ -2,9 +2,9 @@ package object
 
 import (
 	"bytes"
+	"errors"
 
 	"causal.example/causal/internal/git/delta"
-	"causal.example/causal/internal/git/oid"
 )
 
 // TreeChange is a difference between the entries of two trees. The side that
@@ -19,87 +19,49 @@ type TreeChange struct {
 
 // DiffTreeEntries calls visit for each difference between two trees, in tree
 // order, without descending into subtrees. oldTree must be valid. Equal runs of
-// entries are compared as bytes and never decoded.
-func DiffTreeEntries(oldTree, newTree []byte, visit func(TreeChange) error) error {
-	oldSize := len(oldTree)
+// entries are never decoded, and not even read where both trees share a base.
+func DiffTreeEntries(oldTree, newTree delta.Rope, visit func(TreeChange) error) error {
+	oldOffset, newOffset := 0, 0
 	for {
-		equalLength := measureEqualEntries(oldTree, newTree)
-		oldTree, newTree = oldTree[equalLength:], newTree[equalLength:]
-		if len(oldTree) == 0 && len(newTree) == 0 {
+		if commonLength := delta.MeasureCommonRun(oldTree, newTree, oldOffset, newOffset); commonLength > 0 {
+			equalLength := findEntryStart(oldTree, oldOffset, oldOffset+commonLength) - oldOffset
+			oldOffset, newOffset = oldOffset+equalLength, newOffset+equalLength
+		}
+		if oldOffset == oldTree.Len() && newOffset == newTree.Len() {
 			return nil
 		}
-		change, err := parseFirstChange(oldTree, newTree)
-		if err != nil {
-			return err
+		change := TreeChange{OldOffset: oldOffset}
+		var oldErr, newErr error
+		change.Old, change.OldBytes, oldErr = ReadTreeEntry(oldTree, oldOffset)
+		change.New, change.NewBytes, newErr = ReadTreeEntry(newTree, newOffset)
+		if oldErr != nil || newErr != nil {
+			return errors.Join(oldErr, newErr)
 		}
-		change.OldOffset = oldSize - len(oldTree)
+		change.keepFirstEntry()
 		if err := visit(change); err != nil {
 			return err
 		}
-		oldTree, newTree = oldTree[len(change.OldBytes):], newTree[len(change.NewBytes):]
+		oldOffset, newOffset = oldOffset+len(change.OldBytes), newOffset+len(change.NewBytes)
 	}
 }
 
-// parseFirstChange decodes the change at the start of two runs of entries whose first entries differ.
-func parseFirstChange(oldTree, newTree []byte) (change TreeChange, err error) {
-	var oldLength, newLength int
-	if len(oldTree) > 0 {
-		if change.Old, oldLength, err = ParseTreeEntry(oldTree); err != nil {
-			return change, err
-		}
+// keepFirstEntry clears the side that sorts later, which belongs to a later change.
+func (c *TreeChange) keepFirstEntry() {
+	if len(c.OldBytes) == 0 || len(c.NewBytes) == 0 {
+		return
 	}
-	if len(newTree) > 0 {
-		if change.New, newLength, err = ParseTreeEntry(newTree); err != nil {
-			return change, err
-		}
+	switch order := CompareTreeEntries(c.Old, c.New); {
+	case order < 0:
+		c.New, c.NewBytes = TreeEntry{}, nil
+	case order > 0:
+		c.Old, c.OldBytes = TreeEntry{}, nil
 	}
-	if oldLength > 0 && newLength > 0 {
-		switch order := CompareTreeEntries(change.Old, change.New); {
-		case order < 0:
-			change.New, newLength = TreeEntry{}, 0
-		case order > 0:
-			change.Old, oldLength = TreeEntry{}, 0
-		}
-	}
-	change.OldBytes, change.NewBytes = oldTree[:oldLength], newTree[:newLength]
-	return change, nil
-}
-
-// measureEqualEntries returns the length of the whole entries that both trees start with.
-func measureEqualEntries(validTree, otherTree []byte) int {
-	common := validTree[:delta.MeasureCommonPrefix(validTree, otherTree)]
-	boundary := findLateBoundary(common)
-	for {
-		terminator := bytes.IndexByte(common[boundary:], 0)
-		next := boundary + terminator + 1 + oid.Size
-		if terminator < 0 || next > len(common) {
-			return boundary
-		}
-		boundary = next
-	}
-}
-
-// findLateBoundary returns the offset of an entry near the end of a prefix of a
-// valid tree, without scanning from the start.
-//
-// A NUL either terminates a name or is part of an ID. One in an ID has the name's
-// terminator among the oid.Size bytes before it, so a NUL with none there is a terminator.
-func findLateBoundary(prefix []byte) int {
-	candidate := bytes.LastIndexByte(prefix[:max(len(prefix)-oid.Size, 0)], 0)
-	for candidate >= 0 {
-		previous := bytes.LastIndexByte(prefix[:candidate], 0)
-		if previous < 0 || candidate-previous > oid.Size {
-			return candidate + 1 + oid.Size
-		}
-		candidate = previous
-	}
-	return 0
 }
 
 // EncodeTreeDelta returns a delta from base to target, which are valid trees, or
 // nil if it would exceed byteLimit. It costs a byte comparison plus the changes.
-func EncodeTreeDelta(base, target []byte, byteLimit int) []byte {
-	encoded := delta.AppendHeader(nil, len(base), len(target))
+func EncodeTreeDelta(base, target delta.Rope, byteLimit int) []byte {
+	encoded := delta.AppendHeader(nil, base.Len(), target.Len())
 	copyStart := 0
 	err := DiffTreeEntries(base, target, func(change TreeChange) error {
 		encoded = delta.AppendCopy(encoded, copyStart, change.OldOffset-copyStart)
@@ -110,7 +72,7 @@ func EncodeTreeDelta(base, target []byte, byteLimit int) []byte {
 		}
 		return nil
 	})
-	if encoded = delta.AppendCopy(encoded, copyStart, len(base)-copyStart); err != nil || len(encoded) > byteLimit {
+	if encoded = delta.AppendCopy(encoded, copyStart, base.Len()-copyStart); err != nil || len(encoded) > byteLimit {
 		return nil
 	}
 	return encoded

@@ -29,6 +29,36 @@ func encodeFiles(files map[string]oid.ID) (content []byte) {
 	return content
 }
 
+// drawRope returns content in runs that end at arbitrary bytes.
+func drawRope(t *rapid.T, content []byte) delta.Rope {
+	builder := delta.NewBuilder(content)
+	offset := 0
+	for index, length := range rapid.SliceOfN(rapid.IntRange(1, 300), 0, 30).Draw(t, "run lengths") {
+		length = min(length, len(content)-offset)
+		if index%2 == 0 {
+			builder.AppendInsert(content[offset:][:length])
+		} else {
+			builder.AppendCopy(offset, length)
+		}
+		offset += length
+	}
+	builder.AppendCopy(offset, len(content)-offset)
+	return builder.Finish()
+}
+
+func TestSeekMatchesMapModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		names := rapid.StringMatching(`[a-c]{1,3}(\.long-file-extension)?`)
+		files, target := rapid.MapOfN(names, ambiguousID, 0, 80).Draw(t, "files"), names.Draw(t, "target")
+		offset, id, length, err := SeekTreeEntry(drawRope(t, encodeFiles(files)), 0, TreeEntry{Mode: ModeFile, Name: []byte(target)})
+		expectedID, isPresent := files[target]
+		maps.DeleteFunc(files, func(name string, _ oid.ID) bool { return name >= target })
+		if err != nil || offset != len(encodeFiles(files)) || id != expectedID || (length > 0) != isPresent {
+			t.Fatalf("SeekTreeEntry returned offset %d, id %s, length %d, error %v", offset, id, length, err)
+		}
+	})
+}
+
 func TestDiffAndDeltaMatchMapModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		names := rapid.StringMatching(`[a-c]{1,3}(\.long-file-extension)?`)
@@ -39,9 +69,10 @@ func TestDiffAndDeltaMatchMapModel(t *testing.T) {
 			delete(newFiles, name)
 		}
 		oldTree, newTree := encodeFiles(oldFiles), encodeFiles(newFiles)
+		oldRope, newRope := drawRope(t, oldTree), drawRope(t, newTree)
 
 		patched := maps.Clone(oldFiles)
-		err := DiffTreeEntries(oldTree, newTree, func(change TreeChange) error {
+		err := DiffTreeEntries(oldRope, newRope, func(change TreeChange) error {
 			if bytes.Equal(change.OldBytes, change.NewBytes) || !bytes.HasPrefix(oldTree[change.OldOffset:], change.OldBytes) {
 				t.Fatalf("change %+v is empty or has the wrong offset", change)
 			}
@@ -53,8 +84,8 @@ func TestDiffAndDeltaMatchMapModel(t *testing.T) {
 		if err != nil || !maps.Equal(patched, newFiles) {
 			t.Fatalf("the changes give %v, error %v; expected %v", patched, err, newFiles)
 		}
-		if result, err := delta.Apply(oldTree, MaxTreeSize, EncodeTreeDelta(oldTree, newTree, MaxTreeSize)); err != nil || !bytes.Equal(result, newTree) {
-			t.Fatalf("the delta gives %q, error %v; expected %q", result, err, newTree)
+		if result, err := oldRope.Apply(MaxTreeSize, EncodeTreeDelta(oldRope, newRope, MaxTreeSize)); err != nil || !bytes.Equal(result.Bytes(), newTree) {
+			t.Fatalf("the delta gives %q, error %v; expected %q", result.Bytes(), err, newTree)
 		}
 	})
 }

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -50,16 +50,16 @@ type Link struct {
 
 // Validate checks an object and calls visit for each object that it references.
 //
-// validBase is nil or, for a tree, any other tree that is valid. Entries that it
+// validBase is empty or, for a tree, any other tree that is valid. Entries that it
 // also has are neither checked nor visited, so the cost is that of the change.
-func Validate(objectType Type, content, validBase []byte, visit func(Link)) error {
+func Validate(objectType Type, content, validBase delta.Rope, visit func(Link)) error {
 	switch objectType {
 	case TypeCommit:
-		return validateCommit(content, visit)
+		return validateCommit(content.Bytes(), visit)
 	case TypeTree:
 		return validateTree(content, validBase, visit)
 	case TypeTag:
-		return validateTag(content, visit)
+		return validateTag(content.Bytes(), visit)
 	case TypeBlob:
 		return nil
 	}
@@ -134,20 +134,30 @@ func validateHeaderEnd(content []byte) error {
 	return nil
 }
 
-var signaturePattern = regexp.MustCompile(`^[^<>]* <[^<>]*> [ \t]*(0|[1-9][0-9]*) [+-][0-9]{4}$`)
+// cutSignatureTime returns the seconds of a signature that matches
+// ^[^<>]* <[^<>]*> [ \t]*(0|[1-9][0-9]*) [+-][0-9]{4}$. A regexp was most of the cost of checking a commit.
+func cutSignatureTime(signature []byte) (seconds []byte, isMatch bool) {
+	name, rest, _ := bytes.Cut(signature, []byte(" <"))
+	email, rest, _ := bytes.Cut(rest, []byte("> "))
+	seconds, zone, _ := bytes.Cut(bytes.TrimLeft(rest, " \t"), []byte(" "))
+	isNumber := func(text []byte) bool { return len(text) > 0 && len(bytes.TrimLeft(text, "0123456789")) == 0 }
+	isValidTime := isNumber(seconds) && (seconds[0] != '0' || len(seconds) == 1)
+	isValidZone := len(zone) == len("+hhmm") && (zone[0] == '+' || zone[0] == '-') && isNumber(zone[1:])
+	return seconds, isValidTime && isValidZone && !bytes.ContainsAny(name, "<>") && !bytes.ContainsAny(email, "<>")
+}
 
 func validateSignature(key string, signature []byte) error {
-	match := signaturePattern.FindSubmatch(signature)
-	if match == nil {
+	seconds, isMatch := cutSignatureTime(signature)
+	if !isMatch {
 		return fmt.Errorf("%s %.100q does not have the form \"Name <email> seconds +hhmm\"", key, signature)
 	}
-	if _, err := strconv.ParseInt(string(match[1]), 10, 64); err != nil {
-		return fmt.Errorf("%s time %.40q overflows 64 bits", key, match[1])
+	if _, err := strconv.ParseInt(string(seconds), 10, 64); err != nil {
+		return fmt.Errorf("%s time %.40q overflows 64 bits", key, seconds)
 	}
 	return nil
 }
 
-func validateTree(content, validBase []byte, visit func(Link)) error {
+func validateTree(content, validBase delta.Rope, visit func(Link)) error {
 	hasNewName := false
 	err := DiffTreeEntries(validBase, content, func(change TreeChange) error {
 		if len(change.NewBytes) == 0 {
@@ -193,16 +203,12 @@ func validateTreeEntry(entry TreeEntry, visit func(Link)) error {
 }
 
 // validateTreeOrder checks that entries are sorted and that names are distinct.
-func validateTreeOrder(content []byte) error {
+func validateTreeOrder(content delta.Rope) error {
 	var previous TreeEntry
 	// A file and a subtree with one name need not be adjacent: "a", "a.txt", "a/".
 	// fileNames holds the files that a later subtree could still duplicate; each is a prefix of the next.
 	var fileNames [][]byte
-	for len(content) > 0 {
-		entry, length, err := ParseTreeEntry(content)
-		if err != nil {
-			return err
-		}
+	return VisitTreeEntries(content, func(entry TreeEntry) error {
 		for len(fileNames) > 0 && !bytes.HasPrefix(entry.Name, fileNames[len(fileNames)-1]) {
 			fileNames = fileNames[:len(fileNames)-1]
 		}
@@ -215,7 +221,7 @@ func validateTreeOrder(content []byte) error {
 		if entry.Mode != ModeTree {
 			fileNames = append(fileNames, entry.Name)
 		}
-		previous, content = entry, content[length:]
-	}
-	return nil
+		previous = entry
+		return nil
+	})
 }

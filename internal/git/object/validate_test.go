@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -102,7 +103,7 @@ func runFsck(t *testing.T, samples ...sample) (isAccepted bool, output []byte) {
 func TestValidateAgreesWithGitFsck(t *testing.T) {
 	t.Parallel()
 	for _, checked := range listSamples() {
-		err := Validate(checked.objectType, []byte(checked.content), nil, func(Link) {})
+		err := validateBytes(checked.objectType, []byte(checked.content), nil, func(Link) {})
 		isAccepted, output := runFsck(t, sample{TypeBlob, ""}, checked)
 		// Git looks behind a backslash for symbolic links only.
 		isStricterByDesign := strings.HasPrefix(checked.content, `40000 x\.gitmodules`) && err != nil
@@ -179,7 +180,7 @@ func TestCommitRoundTrip(t *testing.T) {
 		t.Fatalf("ParseCommit = %+v, %v", commit, err)
 	}
 	commit.Author.Name = "Eve <x>\ncommitter"
-	if err := Validate(TypeCommit, commit.Encode(), nil, func(Link) {}); err != nil {
+	if err := validateBytes(TypeCommit, commit.Encode(), nil, func(Link) {}); err != nil {
 		t.Errorf("a name with delimiters encodes to an invalid commit: %v", err)
 	}
 }
@@ -195,11 +196,11 @@ func FuzzCommitAndTag(f *testing.F) {
 		var links []oid.ID
 		addLink := func(link Link) { links = append(links, link.ID) }
 		commit, commitErr := ParseCommit(content)
-		if Validate(TypeCommit, content, nil, addLink) == nil && (commitErr != nil || !slices.Equal(links, append([]oid.ID{commit.Tree}, commit.Parents...))) {
+		if validateBytes(TypeCommit, content, nil, addLink) == nil && (commitErr != nil || !slices.Equal(links, append([]oid.ID{commit.Tree}, commit.Parents...))) {
 			t.Fatalf("ParseCommit = %+v, %v; Validate found %v", commit, commitErr, links)
 		}
 		tag, tagErr := ParseTag(content)
-		if Validate(TypeTag, content, nil, addLink) == nil && (tagErr != nil || !slices.Equal(links, []oid.ID{tag.Target})) {
+		if validateBytes(TypeTag, content, nil, addLink) == nil && (tagErr != nil || !slices.Equal(links, []oid.ID{tag.Target})) {
 			t.Fatalf("ParseTag = %+v, %v; Validate found %v", tag, tagErr, links)
 		}
 	})
@@ -217,11 +218,11 @@ func FuzzTree(f *testing.F) {
 	f.Fuzz(func(t *testing.T, base, content []byte) {
 		checkedLinks := make(map[Link]bool)
 		addLink := func(link Link) { checkedLinks[link] = true }
-		if Validate(TypeTree, base, nil, addLink) != nil {
+		if validateBytes(TypeTree, base, nil, addLink) != nil {
 			return
 		}
-		incrementalErr := Validate(TypeTree, content, base, addLink)
-		fullErr := Validate(TypeTree, content, nil, func(link Link) {
+		incrementalErr := validateBytes(TypeTree, content, base, addLink)
+		fullErr := validateBytes(TypeTree, content, nil, func(link Link) {
 			if incrementalErr == nil && !checkedLinks[link] {
 				t.Errorf("link %v is not checked", link)
 			}
@@ -230,4 +231,8 @@ func FuzzTree(f *testing.F) {
 			t.Fatalf("incremental validation returned %v, full validation %v", incrementalErr, fullErr)
 		}
 	})
+}
+
+func validateBytes(objectType Type, content, validBase []byte, visit func(Link)) error {
+	return Validate(objectType, delta.NewRope(content), delta.NewRope(validBase), visit)
 }

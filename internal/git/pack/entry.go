@@ -3,6 +3,7 @@
 // File reads a stored pack through a memory mapping and is safe for concurrent
 // use. Scan and Received.Resolve take in an untrusted pack in bounded memory.
 // Writer and Builder produce packs on disk and in memory, and Assembly from entries that are already compressed.
+// Merge joins stored packs.
 package pack
 
 import (
@@ -40,7 +41,8 @@ const (
 	presetDictionaryFlag = 0x20
 
 	// minCompressedSize is the size below which deflate saves too little to be worth its setup.
-	minCompressedSize = 128
+	// It saves nothing on a Git LFS pointer, which has about 130 bytes.
+	minCompressedSize = 160
 )
 
 // FormatError reports data that is malformed or exceeds a limit, as opposed to an I/O error.

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/memcache"
 )
 
 // File name extensions of a pack and of its index.
@@ -25,11 +26,10 @@ const (
 const (
 	// MaxDeltaDepth is the limit on the length of a delta chain, and the most that Git writes.
 	MaxDeltaDepth = 4095
-	// maxCachedBaseSize and maxCachedResultSize select what enters the BaseCache. A large
-	// result is left out because one copy rebuilds it from the root of its chain.
-	maxCachedBaseSize   = 16 << 20
-	maxCachedResultSize = 32 << 10
-	cacheEntryOverhead  = 128
+	// maxCachedSize is the size in bytes of the largest object that enters the BaseCache. A result
+	// that shares its base is left out too, because rebuilding it copies only its changes.
+	maxCachedSize      = 16 << 20
+	cacheEntryOverhead = 128
 )
 
 type baseKey struct {
@@ -44,7 +44,7 @@ type baseValue struct {
 
 // BaseCache holds objects that deltas are likely to need, for any number of Files.
 type BaseCache struct {
-	entries *otter.Cache[baseKey, baseValue]
+	entries memcache.Cache[baseKey, baseValue]
 }
 
 // NewBaseCache returns a cache of at most byteLimit bytes.
@@ -162,7 +162,7 @@ func (f *File) GetSize(offset int64) (_ int64, err error) {
 
 // ReadPrefix returns the type of the object at offset and at least the first
 // length bytes of its content, or all of it. The caller must not modify them.
-func (f *File) ReadPrefix(offset, length int64) (_ object.Type, _ []byte, err error) {
+func (f *File) ReadPrefix(offset, length int64) (_ object.Type, _ delta.Rope, err error) {
 	defer endAccess(f, beginAccess(), &err)
 	var deltas [][]byte
 	var base baseValue
@@ -173,40 +173,42 @@ func (f *File) ReadPrefix(offset, length int64) (_ object.Type, _ []byte, err er
 		}
 		header, err := readEntryHeader(f.pack.data, current)
 		if err != nil {
-			return 0, nil, err
+			return 0, delta.Rope{}, err
 		}
 		if !header.isDelta() && len(deltas) == 0 {
 			content, err := inflateEntry(f.pack.data, &header, length)
-			return header.entryType, content, err
+			return header.entryType, delta.NewRope(content), err
 		}
 		data, err := inflateEntry(f.pack.data, &header, header.size)
 		if err != nil {
-			return 0, nil, err
+			return 0, delta.Rope{}, err
 		}
 		if !header.isDelta() {
 			base = baseValue{header.entryType, data}
-			f.cacheObject(current, base, maxCachedBaseSize)
+			f.cacheObject(current, base)
 			break
 		}
 		if current, err = f.getBaseOffset(&header, len(deltas)); err != nil {
-			return 0, nil, err
+			return 0, delta.Rope{}, err
 		}
 		deltas = append(deltas, data)
 	}
 	if len(deltas) == 0 {
-		return base.objectType, base.content, nil
+		return base.objectType, delta.NewRope(base.content), nil
 	}
 	slices.Reverse(deltas)
-	content, err := delta.Apply(base.content, object.MaxBlobSize, deltas...)
+	content, err := delta.NewRope(base.content).Apply(object.MaxBlobSize, deltas...)
 	if err != nil {
-		return 0, nil, &FormatError{Offset: offset, Err: err}
+		return 0, delta.Rope{}, &FormatError{Offset: offset, Err: err}
 	}
-	f.cacheObject(offset, baseValue{base.objectType, content}, maxCachedResultSize)
+	if content.GetPatchSize() == 0 {
+		f.cacheObject(offset, baseValue{base.objectType, content.Bytes()})
+	}
 	return base.objectType, content, nil
 }
 
-func (f *File) cacheObject(offset int64, value baseValue, sizeLimit int) {
-	if len(value.content) <= sizeLimit {
+func (f *File) cacheObject(offset int64, value baseValue) {
+	if len(value.content) <= maxCachedSize {
 		f.cache.entries.Set(baseKey{f.serial, offset}, value)
 	}
 }

@@ -9,8 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/panics"
 )
 
 // entryNumber is 1 + the index of an entry in pack order, and 0 for none.
@@ -52,6 +55,9 @@ type externalBase struct {
 // GetObjectCount returns the number of entries.
 func (r *Received) GetObjectCount() int { return len(r.entries) }
 
+// IsOnDisk reports whether Scan has created a file.
+func (r *Received) IsOnDisk() bool { return r.isOnDisk }
+
 // GetInflatedByteCount returns the total inflated length of the entries, with deltas unapplied.
 func (r *Received) GetInflatedByteCount() int64 { return r.inflatedByteCount }
 
@@ -91,8 +97,8 @@ func (r *Received) FindType(id oid.ID) (objectType object.Type, isFound bool) {
 }
 
 // WriteFiles stores the resolved pack with an index under the pathStem given to
-// Scan, completed with the external bases that readBase returns.
-func (r *Received) WriteFiles(readBase BaseReader) (err error) {
+// Scan, completed with the external bases that options provide.
+func (r *Received) WriteFiles(options ResolveOptions) (err error) {
 	defer endAccess(r, beginAccess(), &err)
 	if number := r.duplicate.Load(); number != 0 {
 		return newFormatError(r.entries[number-1].offset, "object %s is in the pack twice", r.entries[number-1].id)
@@ -117,16 +123,44 @@ func (r *Received) WriteFiles(readBase BaseReader) (err error) {
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
 	r.entries, r.states, r.slots = nil, nil, nil // The writer reorders the entries.
-	for _, id := range missingBases {
-		objectType, content, err := readBase(id)
-		if err != nil {
-			return err
-		}
-		if err := writer.Add(id, Entry{Type: objectType, Data: content}); err != nil {
-			return err
-		}
+	if err := writer.addBases(missingBases, options); err != nil {
+		return err
 	}
 	return writer.Finish()
+}
+
+// addBases compresses in parallel: a push of scattered files has a base for each of its directories.
+func (w *Writer) addBases(ids []oid.ID, options ResolveOptions) error {
+	var mutex sync.Mutex // guards w
+	addBase := func(id oid.ID, buffer []byte) ([]byte, error) {
+		objectType, content, err := options.ReadBase(id)
+		if err != nil {
+			return nil, err
+		}
+		buffer = appendEntry(buffer[:0], Entry{Type: objectType, Data: content.Bytes()}, 0)
+		mutex.Lock()
+		defer mutex.Unlock()
+		return buffer, w.writeEntry(id, buffer, nil)
+	}
+	// The first goroutine takes all large objects, so that only one is in memory.
+	shares := make([][]oid.ID, max(options.WorkerCount, 1))
+	for index, id := range ids {
+		if size, _ := options.FindBaseSize(id); size > largeObjectSize {
+			index = 0
+		}
+		shares[index%len(shares)] = append(shares[index%len(shares)], id)
+	}
+	var group errgroup.Group
+	for _, share := range shares {
+		group.Go(panics.Wrap(func() (err error) {
+			var buffer []byte
+			for index := 0; index < len(share) && err == nil; index++ {
+				buffer, err = addBase(share[index], buffer)
+			}
+			return err
+		}))
+	}
+	return group.Wait()
 }
 
 // linkExternalBases returns the external bases that the pack lacks. The deltas

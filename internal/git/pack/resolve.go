@@ -39,16 +39,16 @@ func newExpansionError(offset, packLength int64) error {
 }
 
 // BaseReader returns an object from outside a pack.
-type BaseReader func(id oid.ID) (object.Type, []byte, error)
+type BaseReader func(id oid.ID) (object.Type, delta.Rope, error)
 
 // Object is a resolved entry.
 type Object struct {
 	ID      oid.ID
 	Type    object.Type
-	Content []byte
+	Content delta.Rope
 	// The remaining fields are set for a delta.
 	BaseID      oid.ID
-	BaseContent []byte
+	BaseContent delta.Rope
 	Delta       []byte
 }
 
@@ -60,7 +60,11 @@ type ResolveOptions struct {
 	// Visit is called from WorkerCount goroutines, for a base before its deltas. It may retain the slices.
 	Visit func(Object) error
 	// SkipBlobs allows Resolve to neither inflate nor visit blobs that it does not need.
-	SkipBlobs   bool
+	SkipBlobs bool
+	// KnownIDs may be nil.
+	KnownIDs KnownIDs
+	// IsAccepted skips the detection of SHA-1 collisions in the results of deltas, which passed it before.
+	IsAccepted  bool
 	WorkerCount int
 }
 
@@ -136,7 +140,8 @@ type frame struct {
 	number     entryNumber // none for an external base
 	id         oid.ID
 	objectType object.Type
-	content    []byte // nil if evicted
+	content    delta.Rope
+	isEvicted  bool
 	children   [2]entryNumber
 }
 
@@ -214,9 +219,11 @@ func (w *worker) resolveRoot(number entryNumber) (err error) {
 	if w.options.SkipBlobs && root.objectType == object.TypeBlob && !root.hasChildren() {
 		return nil
 	}
-	if root.content, err = w.inflate(number); err != nil {
+	content, err := w.inflate(number)
+	if err != nil {
 		return err
 	}
+	root.content = delta.NewRope(content)
 	if err := w.options.Visit(Object{ID: root.id, Type: root.objectType, Content: root.content}); err != nil {
 		return err
 	}
@@ -254,7 +261,7 @@ func (w *worker) resolveDescendants(root frame) error {
 			w.stack, w.firstFrameInUse = w.stack[:top], min(w.firstFrameInUse, top)
 			continue
 		}
-		if base.content == nil {
+		if base.isEvicted {
 			if err := w.restoreTopFrame(); err != nil {
 				return err
 			}
@@ -285,48 +292,62 @@ func (w *worker) pushFrame(next frame) {
 		w.evictFrame(w.firstFrameInUse)
 	}
 	w.stack = append(w.stack, next)
-	w.retainedBytes += len(next.content)
+	w.retainedBytes += next.content.Len()
 }
 
 func (w *worker) evictFrame(index int) {
-	w.retainedBytes -= len(w.stack[index].content)
-	w.stack[index].content = nil
+	w.retainedBytes -= w.stack[index].content.Len()
+	w.stack[index].content, w.stack[index].isEvicted = delta.Rope{}, true
 }
 
 // restoreTopFrame recomputes the content of the current base from the root.
 func (w *worker) restoreTopFrame() (err error) {
-	var content []byte
+	var content delta.Rope
 	if root := w.stack[0]; root.number == 0 {
 		_, content, err = w.options.ReadBase(root.id)
 	} else {
-		content, err = w.inflate(root.number)
+		var data []byte
+		data, err = w.inflate(root.number)
+		content = delta.NewRope(data)
 	}
 	for index := 1; index < len(w.stack) && err == nil; index++ {
 		content, _, err = w.applyEntry(w.stack[index].number, w.stack[index].objectType, content)
 	}
 	top := len(w.stack) - 1
-	w.stack[top].content, w.firstFrameInUse = content, min(w.firstFrameInUse, top)
-	w.retainedBytes += len(content)
+	w.stack[top].content, w.stack[top].isEvicted = content, false
+	w.firstFrameInUse = min(w.firstFrameInUse, top)
+	w.retainedBytes += content.Len()
 	return err
 }
 
 // applyEntry applies the delta in an entry to baseContent.
-func (w *worker) applyEntry(number entryNumber, objectType object.Type, baseContent []byte) (content, encoded []byte, err error) {
+func (w *worker) applyEntry(number entryNumber, objectType object.Type, baseContent delta.Rope) (content delta.Rope, encoded []byte, err error) {
 	offset := w.entries[number-1].offset
 	if encoded, err = w.inflate(number); err != nil {
-		return nil, nil, err
+		return content, nil, err
 	}
 	_, size, _, err := delta.ParseHeader(encoded)
 	if err = errors.Join(err, object.CheckSize(objectType, size)); err != nil {
-		return nil, nil, &FormatError{Offset: offset, Err: err}
+		return content, nil, &FormatError{Offset: offset, Err: err}
 	}
 	if err := w.reserveBytes(offset, size); err != nil {
-		return nil, nil, err
+		return content, nil, err
 	}
-	if content, err = delta.Apply(baseContent, int(size), encoded); err != nil {
-		return nil, nil, &FormatError{Offset: offset, Err: err}
+	if content, err = baseContent.Apply(int(size), encoded); err != nil {
+		return content, nil, &FormatError{Offset: offset, Err: err}
 	}
 	return content, encoded, nil
+}
+
+// computeID returns the ID of the result of the delta at offset.
+func (w *worker) computeID(offset int64, objectType object.Type, content delta.Rope) (oid.ID, error) {
+	if id, isKnown := w.options.KnownIDs.findID(offset, content); isKnown {
+		return id, nil
+	}
+	if w.options.IsAccepted {
+		return object.ComputeAcceptedID(objectType, content), nil
+	}
+	return object.ComputeRopeID(objectType, content)
 }
 
 func (w *worker) resolveDelta(base *frame, number entryNumber) (frame, error) {
@@ -338,7 +359,7 @@ func (w *worker) resolveDelta(base *frame, number entryNumber) (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
-	if entry.id, err = object.ComputeID(base.objectType, content); err != nil {
+	if entry.id, err = w.computeID(entry.offset, base.objectType, content); err != nil {
 		return frame{}, &FormatError{Offset: entry.offset, Err: err}
 	}
 	state.objectType, state.base = base.objectType, base.number

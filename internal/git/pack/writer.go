@@ -21,6 +21,7 @@ const (
 type Builder struct {
 	data        []byte
 	objectCount int
+	knownIDs    []byte
 }
 
 // Add appends an entry.
@@ -42,15 +43,21 @@ func (b *Builder) AddOnBase(entry Entry, baseOffset int64) (offset int64) {
 }
 
 // GetByteCount returns the length that the pack would have if it were finished now.
-func (b *Builder) GetByteCount() int { return max(len(b.data), packHeaderLength) + checksumLength }
+func (b *Builder) GetByteCount() int {
+	byteCount := max(len(b.data), packHeaderLength) + checksumLength
+	if len(b.knownIDs) > 0 {
+		byteCount += len(b.knownIDs) + knownIDsFooterLength
+	}
+	return byteCount
+}
 
-// Finish returns the pack. The Builder must not be used afterwards.
+// Finish returns the pack, followed by any known IDs. The Builder must not be used afterwards.
 func (b *Builder) Finish() []byte {
 	if header := appendPackHeader(b.data[:0], b.objectCount); b.data == nil {
 		b.data = header
 	}
 	checksum := sha1.Sum(b.data)
-	return append(b.data, checksum[:]...)
+	return appendKnownIDs(append(b.data, checksum[:]...), b.knownIDs)
 }
 
 // Writer writes a self-contained pack and its index. It does not sync them.
@@ -96,10 +103,27 @@ func (w *Writer) Add(id oid.ID, entry Entry) error {
 		baseDistance = w.offset - baseOffset
 	}
 	w.scratch = appendEntry(w.scratch[:0], entry, baseDistance)
-	w.entries = append(w.entries, indexEntry{id: id, crc: crc32.ChecksumIEEE(w.scratch), offset: w.offset})
 	w.offsets[id] = w.offset
-	w.offset += int64(len(w.scratch))
-	_, err := w.buffered.Write(w.scratch)
+	return w.writeEntry(id, w.scratch, nil)
+}
+
+// addCompressed appends an entry of another pack. baseOffset is where this pack has the base of a delta.
+func (w *Writer) addCompressed(id oid.ID, header *entryHeader, stream []byte, baseOffset int64) error {
+	var baseDistance int64
+	if header.isDelta() {
+		baseDistance = w.offset - baseOffset
+	}
+	w.scratch = appendEntryHeader(w.scratch[:0], header.entryType, uint64(header.size), oid.Zero, baseDistance)
+	return w.writeEntry(id, w.scratch, stream)
+}
+
+// writeEntry appends the entry that consists of prefix and suffix.
+func (w *Writer) writeEntry(id oid.ID, prefix, suffix []byte) error {
+	crc := crc32.Update(crc32.ChecksumIEEE(prefix), crc32.IEEETable, suffix)
+	w.entries = append(w.entries, indexEntry{id: id, crc: crc, offset: w.offset})
+	w.offset += int64(len(prefix) + len(suffix))
+	_, _ = w.buffered.Write(prefix) // A bufio.Writer keeps its first error.
+	_, err := w.buffered.Write(suffix)
 	return err
 }
 

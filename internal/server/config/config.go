@@ -24,20 +24,18 @@ import (
 
 // Default values.
 const (
-	DefaultHTTPPort    = 7400
-	DefaultPeerPort    = 7410
-	DefaultMemoryLimit = 1536 << 20
+	DefaultHTTPPort = 7400
+	DefaultPeerPort = 7410
 	// DefaultUploadQuota admits the largest LFS object.
 	DefaultUploadQuota = blobstore.MaxObjectSize
-	// MinMemoryLimit is the smallest memory_limit that leaves room for the caches.
-	MinMemoryLimit = 256 << 20
 )
 
 // Config is the configuration of one replica.
 type Config struct {
 	Name          string   `toml:"name" comment:"The replica's name, as in its peer certificate."`
 	DataDirectory string   `toml:"data_dir" comment:"Relative paths start at this file's directory."`
-	MemoryLimit   ByteSize `toml:"memory_limit" comment:"Soft limit of the process. It also sizes the caches."`
+	LogDirectory  string   `toml:"raft_dir,omitempty" comment:"Keeps the Raft log outside data_dir, on a disk of its own."`
+	MemoryLimit   ByteSize `toml:"memory_limit,omitempty" comment:"Soft limit of the process. It also sizes the caches."`
 	UploadQuota   ByteSize `toml:"upload_quota" comment:"LFS uploads per user that no pushed commit refers to. Admins have no quota."`
 
 	Log  Log  `toml:"log"`
@@ -65,6 +63,7 @@ type HTTP struct {
 // Peer configures the listener for other replicas.
 type Peer struct {
 	Listen           string            `toml:"listen"`
+	IsTCPOnly        bool              `toml:"tcp_only,omitempty" comment:"Use no UDP between replicas."`
 	AuthorityFile    string            `toml:"authority_file"`
 	CertificateFile  string            `toml:"certificate_file"`
 	KeyFile          string            `toml:"key_file"`
@@ -92,7 +91,6 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 func NewDefault() *Config {
 	return &Config{
 		DataDirectory: "data",
-		MemoryLimit:   DefaultMemoryLimit,
 		UploadQuota:   DefaultUploadQuota,
 		Log:           Log{Level: slog.LevelInfo, Format: "text"},
 		HTTP:          HTTP{Listen: fmt.Sprintf("127.0.0.1:%d", DefaultHTTPPort)},
@@ -117,7 +115,7 @@ func (c *Config) Validate() error {
 	if c.DataDirectory == "" {
 		problems = append(problems, errors.New("data_dir is empty"))
 	}
-	if c.MemoryLimit < MinMemoryLimit {
+	if c.MemoryLimit != 0 && c.MemoryLimit < MinMemoryLimit {
 		problems = append(problems, fmt.Errorf("memory_limit of %d bytes is below the minimum of %dMiB", c.MemoryLimit, MinMemoryLimit>>20))
 	}
 	if c.UploadQuota < 1<<20 || c.UploadQuota > math.MaxInt64 {

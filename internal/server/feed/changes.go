@@ -4,8 +4,10 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -18,6 +20,9 @@ const (
 
 	// replyRecordCount is the number of records after which a reply takes no further page.
 	replyRecordCount = 50_000
+
+	// minPrefetchedCommandCount is a backlog of many pages, so that building the last one twice costs little.
+	minPrefetchedCommandCount = 8 * pageAlignment
 
 	// maxPrefixScanLength is the number of records under a prefix above which
 	// the change index is read instead.
@@ -43,6 +48,16 @@ func (f *Feed) GetChanges(ctx context.Context, query Query) (changes Changes, is
 	selection, start, err := query.parse()
 	if err != nil {
 		return changes, false, err
+	}
+	var prefetch sync.WaitGroup
+	defer prefetch.Wait()
+	if local := f.getStateCursor(); selection.prefix == "" && start.leadsTo(local) &&
+		local.sequence-start.sequence >= minPrefetchedCommandCount {
+		// This fills the page cache during the barrier, which after a failover lasts for the whole election.
+		prefetch.Go(func() {
+			// The second call of collectPages reports any error.
+			_ = panics.Catch(func() error { _, err := f.collectPages(ctx, selection, start, local); return err })
+		})
 	}
 	isStale = f.database.ReadBarrier(ctx) != nil
 	current, err := f.checkFilter(selection)

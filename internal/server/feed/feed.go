@@ -20,7 +20,6 @@ package feed
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +27,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -40,7 +40,7 @@ type Feed struct {
 	scanSlots *semaphore.Weighted
 	pages     pageCache
 
-	queue   changeQueue
+	changes changeLog
 	history atomic.Pointer[history]
 
 	mutex      sync.Mutex
@@ -59,14 +59,14 @@ func New(database *state.Database) *Feed { return newFeed(database, deliveryTime
 func newFeed(database *state.Database, deliveryTimeout time.Duration) *Feed {
 	feed := &Feed{
 		database:   database,
-		scanSlots:  semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
-		queue:      changeQueue{ready: make(chan struct{}, 1)},
+		scanSlots:  semaphore.NewWeighted(int64(max(1, budget.CountCores()/4))),
+		changes:    changeLog{ready: make(chan struct{}, 1)},
 		topics:     map[filter]*topic{},
 		pageGroups: map[pageKey]*pageGroup{},
 		watchers:   map[*watcher]struct{}{},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	feed.unsubscribe = database.Subscribe(feed.queue.addEvent)
+	feed.unsubscribe = database.Subscribe(feed.changes.addEvent)
 	feed.restartHistory()
 	feed.stop = cancel
 	feed.loops.Go(func() { feed.runPublisher(ctx) })

@@ -147,12 +147,20 @@ func TestWatchThatStartsInsideALargeChangeKeepsItsCursorAndGetsNoReleasedLock(t 
 
 // holdPublisher blocks the publisher between two batches until change returns.
 func (r *replica) holdPublisher(change func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	previous := r.history.Load()
-	r.setHolder("other", "alice", "Unwatched")
-	<-previous.replaced
-	change()
+	for {
+		r.mutex.Lock()
+		previous := r.history.Load()
+		r.setHolder("other", "alice", "Unwatched")
+		select {
+		case <-previous.replaced:
+			defer r.mutex.Unlock()
+			change()
+			return
+		case <-time.After(time.Second):
+			// The publisher may need the mutex to finish the batch that made previous.
+			r.mutex.Unlock()
+		}
+	}
 }
 
 func TestReadersThatWaitForOnePageShareIt(t *testing.T) {

@@ -1,11 +1,10 @@
 package feed
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -101,23 +100,18 @@ func (p *page) getPart(start int) *page {
 	return part
 }
 
-func (p *page) renderRecords() []api.Record {
-	records := make([]api.Record, len(p.files))
-	for index, file := range p.files {
-		records[index] = file.RenderRecord()
-	}
-	return records
-}
-
 // encodeEvent relies on JSON having no raw line breaks: no path can end the data line.
 func (p *page) encodeEvent() ([]byte, error) {
-	data, err := json.Marshal(api.Changes{Records: p.renderRecords(), Cursor: p.end.String(), Reset: p.isReset, HasMore: p.hasMore})
-	return slices.Concat([]byte("id: "+p.end.String()+"\ndata: "), data, []byte("\n\n")), err
+	end := p.end.String()
+	envelope, err := json.Marshal(api.Changes{Records: []api.Record{}, Cursor: end, Reset: p.isReset, HasMore: p.hasMore})
+	beforeRecords, afterRecords, _ := strings.Cut(string(envelope), "[]")
+	head, tail := "id: "+end+"\ndata: "+beforeRecords+"[", "]"+afterRecords+"\n\n"
+	text := append(make([]byte, 0, len(head)+estimateTextSize(p.files)+len(tail)), head...)
+	return append(appendRecords(text, p.files), tail...), err
 }
 
 func (p *page) encodeElements() ([]byte, error) {
-	array, err := json.Marshal(p.renderRecords())
-	return bytes.Trim(array, "[]"), err
+	return appendRecords(make([]byte, 0, estimateTextSize(p.files)), p.files), nil
 }
 
 // encodeLargePage does in a scan slot what sending found would do anyway.

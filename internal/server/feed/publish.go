@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,57 +19,7 @@ const (
 	// goroutines. It stops sleeping after coalescingInterval.
 	wakeupGroupSize = 64
 	wakeupPause     = time.Millisecond
-	// maxPendingFiles bounds a batch. Past it, watchers read the state.
-	maxPendingFiles = 1 << 20
 )
-
-// changeSet holds the changes up to sequence that are not in the history yet.
-type changeSet struct {
-	sequence uint64
-	files    []*state.VersionedFile
-	// hasGap reports that some changes are not in files.
-	hasGap bool
-}
-
-// changeQueue passes changes from the applying goroutine to the publisher.
-type changeQueue struct {
-	mutex   sync.Mutex
-	changes changeSet
-	ready   chan struct{}
-}
-
-func (q *changeQueue) addEvent(event *state.Event) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.changes.hasGap || event.IsReset || len(q.changes.files) >= maxPendingFiles {
-		q.changes = changeSet{hasGap: true}
-	} else {
-		q.changes.files = append(q.changes.files, event.Files...)
-	}
-	q.changes.sequence = event.Sequence
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
-}
-
-// waitForChanges returns false if ctx ends first.
-func (q *changeQueue) waitForChanges(ctx context.Context) bool {
-	select {
-	case <-q.ready:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (q *changeQueue) takeChanges() changeSet {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	taken := q.changes
-	q.changes = changeSet{}
-	return taken
-}
 
 // topic is what the watchers with one filter share.
 type topic struct {
@@ -89,13 +38,13 @@ func (t *topic) wakeWatchers() {
 
 func (f *Feed) runPublisher(ctx context.Context) {
 	var delayed largeChanges
-	for len(delayed.commands) > 0 || f.queue.waitForChanges(ctx) {
+	for len(delayed.commands) > 0 || f.changes.waitForChanges(ctx) {
 		deadline := time.Now().Add(coalescingInterval)
-		if changes := f.queue.takeChanges(); changes.hasGap {
+		if f.changes.takeGap() {
 			delayed = largeChanges{}
 			f.restartHistory()
 			f.wakeTopics(deadline, func(filter) bool { return true })
-		} else if newest := f.publishBatch(changes, &delayed); newest != nil {
+		} else if newest := f.publishBatch(&delayed); newest != nil {
 			f.wakeTopics(deadline, func(selection filter) bool { return len(newest.selectFiles(selection)) > 0 })
 		}
 		if !timing.Sleep(ctx, time.Until(deadline)) {
@@ -104,23 +53,22 @@ func (f *Feed) runPublisher(ctx context.Context) {
 	}
 }
 
-// publishBatch returns nil if there is nothing to publish.
-func (f *Feed) publishBatch(changes changeSet, delayed *largeChanges) *batch {
+// publishBatch returns nil if there is nothing to publish, or if the log has a new gap.
+func (f *Feed) publishBatch(delayed *largeChanges) *batch {
 	previous := f.history.Load()
-	newest := cursor{previous.newest.epoch, max(previous.newest.sequence, changes.sequence)}
-	if newest == previous.end {
+	changed, end, isComplete := f.changes.listChanges(previous.newest.sequence)
+	newest := cursor{previous.newest.epoch, end}
+	if newest == previous.end || !isComplete {
 		return nil
 	}
-	// The queue can have changes that precede a restart of the history.
-	isCovered := func(file *state.VersionedFile) bool { return file.Version <= previous.newest.sequence }
-	files := delayed.selectBatchFiles(slices.DeleteFunc(changes.files, isCovered), time.Now())
+	files := delayed.selectBatchFiles(changed, time.Now())
 	created := newBatch(previous.end, delayed.limitCursor(newest), newest, files)
 	f.replaceHistory(previous.extend(created))
 	return created
 }
 
 // restartHistory begins an empty history at the current state. Every later
-// change is in the queue or still to come.
+// change is in the log or still to come.
 func (f *Feed) restartHistory() { f.replaceHistory(newHistory(f.getStateCursor())) }
 
 func (f *Feed) getStateCursor() (current cursor) {
@@ -133,6 +81,7 @@ func (f *Feed) getStateCursor() (current cursor) {
 }
 
 func (f *Feed) replaceHistory(next *history) {
+	f.changes.trim(next.start.sequence)
 	if previous := f.history.Swap(next); previous != nil {
 		close(previous.replaced)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"path"
-	"runtime"
 	"time"
 
 	"causal.example/causal/internal/budget"
@@ -20,6 +19,11 @@ const (
 	// minBudgetedBodySize is the size from which a body puts a request of any class under the budget.
 	// It is about 100 paths.
 	minBudgetedBodySize = 8 << 10
+
+	// These are the shares of budget.Throttle that one small upload of many, one page and one clone take.
+	bulkUploadInterval = 2 * time.Millisecond
+	renderingInterval  = 50 * time.Millisecond
+	cloneInterval      = 250 * time.Millisecond
 )
 
 // gate bounds the open requests of one class, and each user's share of them. Classes share
@@ -30,6 +34,8 @@ type gate struct {
 	waitTimeout time.Duration
 	// hasPriority keeps the requests of the class, unless they are large, out of the budget.
 	hasPriority bool
+	// bulkInterval, unless it is 0, makes run throttle its work during overload.
+	bulkInterval time.Duration
 }
 
 // gates has one gate per class of request.
@@ -64,7 +70,7 @@ func newGates() gates {
 		g.all = append(g.all, created)
 		return created
 	}
-	quarterOfCores := runtime.GOMAXPROCS(0) / 4
+	quarterOfCores := budget.CountCores() / 4
 	g.small = newGate("lock requests", 32_768, lfsTimeout)
 	g.idle = newGate("streams and long polls", 65_536, time.Second)
 	g.changes = newGate("change lists", 128, lfsTimeout)
@@ -84,6 +90,7 @@ func newGates() gates {
 	g.refEncoding = newGate("ref lists being encoded", max(2, quarterOfCores), gitTimeout)
 	g.rendering = newGate("pages being rendered", max(4, quarterOfCores), lfsTimeout)
 	g.clone = newGate("clones being packed", max(4, quarterOfCores), gitTimeout)
+	g.rendering.bulkInterval, g.clone.bulkInterval = renderingInterval, cloneInterval
 	return g
 }
 
@@ -91,6 +98,11 @@ func newGates() gates {
 func (g *gate) run(ctx context.Context, work func() error) error {
 	if g == nil {
 		return work()
+	}
+	if g.bulkInterval > 0 {
+		if err := budget.Throttle(ctx, g.bulkInterval); err != nil {
+			return err
+		}
 	}
 	user := budget.GetUser(ctx)
 	if err := g.slots.Acquire(ctx, user, g.waitTimeout); err != nil {
@@ -103,6 +115,9 @@ func (g *gate) run(ctx context.Context, work func() error) error {
 // admit takes a slot of class for call, and gives it an account unless it has priority.
 // After success, call dismiss.
 func (h *Handler) admit(call *exchange, class *gate) error {
+	if class == h.gates.small {
+		h.config.Budget.NotePriorityRequest()
+	}
 	if err := class.slots.Acquire(call.ctx, call.caller.Name, class.waitTimeout); err != nil {
 		return err
 	}
@@ -110,6 +125,8 @@ func (h *Handler) admit(call *exchange, class *gate) error {
 	if bodySize := call.request.ContentLength; !class.hasPriority || bodySize < 0 || bodySize >= minBudgetedBodySize {
 		call.ctx = h.config.Budget.OpenAccount(call.ctx, call.caller.Name, max(class.waitTimeout, lfsTimeout))
 		call.hasAccount = true
+	} else {
+		call.ctx = budget.WithUser(call.ctx, call.caller.Name)
 	}
 	return nil
 }

@@ -88,12 +88,22 @@ func (h *Handler) writeError(call *exchange, err error) {
 	}
 	// Git and Git LFS print the message to a terminal as it is.
 	refusal.Message = gitproto.SanitizeMessage(refusal.Message)
-	// A failure to write the error means that the client is gone.
-	if call.dialect == dialectGit {
-		call.setContentType("text/plain; charset=utf-8")
-		call.WriteHeader(status)
-		_, _ = io.WriteString(call, refusal.Message+"\n")
+	write := func() { call.writeRefusal(status, &refusal) }
+	if call.hasLargeUnreadBody() {
+		call.writeAndLinger(write)
 	} else {
-		_ = call.writeJSON(status, &refusal)
+		write()
 	}
+}
+
+// writeRefusal ignores a failure, which means that the client is gone.
+func (e *exchange) writeRefusal(status int, refusal *api.Refusal) {
+	if e.dialect != dialectGit {
+		_ = e.writeJSON(status, refusal)
+		return
+	}
+	e.setContentType("text/plain; charset=utf-8")
+	e.Header().Set("Content-Length", strconv.Itoa(len(refusal.Message)+1))
+	e.WriteHeader(status)
+	_, _ = io.WriteString(e, refusal.Message+"\n")
 }

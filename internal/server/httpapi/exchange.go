@@ -27,6 +27,12 @@ const (
 	packTimeout = 30 * time.Minute
 	// writeChunkSize is the largest write, so that a timeout limits stalls and not size.
 	writeChunkSize = 256 << 10
+	// bufferedReplySize is the size up to which net/http keeps a reply in memory, so that a write cannot block.
+	bufferedReplySize = 2 << 10
+	// maxDiscardedBodySize is the unread part of a body that net/http itself discards before a reply.
+	maxDiscardedBodySize = 256 << 10
+	// lingerTimeout limits how long the rest of a refused request's body is discarded.
+	lingerTimeout = 30 * time.Second
 )
 
 // dialect is the family of a route, which decides the form of its errors.
@@ -60,7 +66,8 @@ type exchange struct {
 	readTimeout  time.Duration
 	writeTimeout time.Duration
 	// status is 0 until the reply has begun.
-	status int
+	status           int
+	writtenByteCount int
 	// countReplyBytes may be nil.
 	countReplyBytes func(byteCount float64)
 
@@ -146,13 +153,19 @@ func (e *exchange) Write(data []byte) (total int, err error) {
 	if e.hasAccount {
 		defer budget.Pause(e.ctx)()
 	}
+	e.writtenByteCount += len(data)
+	mayBlock := e.writtenByteCount >= bufferedReplySize
 	for total < len(data) && err == nil {
-		_ = e.controller.SetWriteDeadline(time.Now().Add(e.writeTimeout))
+		if mayBlock {
+			_ = e.controller.SetWriteDeadline(time.Now().Add(e.writeTimeout))
+		}
 		var byteCount int
 		byteCount, err = e.writer.Write(data[total:min(total+writeChunkSize, len(data))])
 		total += byteCount
 	}
-	_ = e.controller.SetWriteDeadline(time.Time{})
+	if mayBlock {
+		_ = e.controller.SetWriteDeadline(time.Time{})
+	}
 	if e.countReplyBytes != nil {
 		e.countReplyBytes(float64(total))
 	}
@@ -173,6 +186,26 @@ func (e *exchange) flush() error {
 	err := e.controller.Flush()
 	_ = e.controller.SetWriteDeadline(time.Time{})
 	return err
+}
+
+// hasLargeUnreadBody reports whether net/http would close the connection after the reply without reading the
+// whole request. The kernel then resets it, and a client that is still sending loses the reply.
+func (e *exchange) hasLargeUnreadBody() bool {
+	if e.request.ProtoMajor != 1 || e.readErr != nil {
+		return false
+	}
+	return e.request.ContentLength < 0 || e.request.ContentLength-e.readByteCount.Load() >= maxDiscardedBodySize
+}
+
+// writeAndLinger sends the complete reply that write writes, and then discards the request's
+// body until it ends or the client, which has seen the reply, closes the connection.
+func (e *exchange) writeAndLinger(write func()) {
+	_ = e.controller.EnableFullDuplex()
+	e.Header().Set("Connection", "close")
+	if write(); e.flush() == nil {
+		_ = e.controller.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, e.request.Body)
+	}
 }
 
 // finish bounds what net/http does after the handler: it discards the unread

@@ -74,13 +74,16 @@ func (h *Handler) advertiseRefs(call *exchange) error {
 	if hint := call.request.Header.Get(api.PushHintHeader); hint != "" && service == gitproto.ReceivePack {
 		return h.advertiseHintedPush(call, hint)
 	}
-	return h.writeRefListing(call, service, func(listing gitproto.Listing) gitproto.RefReply {
+	return h.writeRefListing(call, service, nil, func(listing gitproto.Listing) gitproto.RefReply {
 		return gitproto.NewAdvertisement(service, listing)
 	})
 }
 
-func (h *Handler) writeRefListing(call *exchange, service gitproto.Service, newReply func(gitproto.Listing) gitproto.RefReply) error {
-	advertisement, err := h.config.Repo.AdvertiseRefs(call.ctx, call.getRepoRequest(), service)
+func (h *Handler) writeRefListing(
+	call *exchange, service gitproto.Service, isSelected func(refName string) bool,
+	newReply func(gitproto.Listing) gitproto.RefReply,
+) error {
+	advertisement, err := h.config.Repo.AdvertiseRefs(call.ctx, call.getRepoRequest(), service, isSelected)
 	if err != nil {
 		return err
 	}
@@ -101,7 +104,7 @@ func (h *Handler) uploadPack(call *exchange) error {
 		call.setContentType("application/x-git-upload-pack-result")
 		switch {
 		case request.ListRefs != nil:
-			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.NewReply)
+			err = h.writeRefListing(call, gitproto.UploadPack, request.ListRefs.MatchesName, request.ListRefs.NewReply)
 		case request.Fetch != nil:
 			err = h.serveFetch(call, request.Fetch, body)
 		}
@@ -222,7 +225,7 @@ func (h *Handler) serveClone(call *exchange, repository *gitstore.Repository, fe
 	if _, err := output.Write(fetch.AppendReplyHeader(nil, nil, nil, true)); err != nil {
 		return err
 	}
-	stopKeepalives := startKeepalives(call, keepaliveInterval)
+	stopKeepalives := startKeepalives(call)
 	err := h.gates.cloneTransfer.run(call.ctx, func() error {
 		var clone *gitstore.FetchPack
 		prepareClone := func() (err error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/server/repo"
 )
@@ -61,7 +62,7 @@ func (h *Handler) answerPush(call *exchange, run pushFunc) error {
 
 func (h *Handler) runPush(call *exchange, request *gitproto.PushRequest, pack io.Reader) ([]string, error) {
 	if request.HasSideband {
-		defer startKeepalives(call, keepaliveInterval)()
+		defer startKeepalives(call)()
 	}
 	push := repo.Push{Commands: request.Commands, Options: request.Options}
 	if request.HasPack() {
@@ -70,10 +71,10 @@ func (h *Handler) runPush(call *exchange, request *gitproto.PushRequest, pack io
 	return h.config.Repo.Push(call.ctx, call.getRepoRequest(), push)
 }
 
-// startKeepalives writes a keepalive packet after each interval in which the
+// startKeepalives writes a keepalive packet after each keepaliveInterval in which the
 // server neither read nor awaited request bytes, until stop is called. A proxy
 // may stop forwarding the request once the reply has begun.
-func startKeepalives(call *exchange, interval time.Duration) (stop func()) {
+func startKeepalives(call *exchange) (stop func()) {
 	// HTTP/2 is always full duplex, and reports that it cannot be enabled.
 	_ = call.controller.EnableFullDuplex()
 	var mutex sync.Mutex
@@ -82,7 +83,7 @@ func startKeepalives(call *exchange, interval time.Duration) (stop func()) {
 
 	mutex.Lock()
 	defer mutex.Unlock()
-	timer = time.AfterFunc(interval, func() {
+	timer = time.AfterFunc(keepaliveInterval, func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if isStopped {
@@ -93,7 +94,7 @@ func startKeepalives(call *exchange, interval time.Duration) (stop func()) {
 		} else if _, err := (flushingWriter{call}).Write([]byte(gitproto.KeepalivePacket)); err != nil {
 			return
 		}
-		timer.Reset(interval)
+		timer.Reset(keepaliveInterval)
 	})
 	return func() {
 		mutex.Lock()
@@ -111,7 +112,11 @@ func buildReport(commands []gitproto.Command, messages []string, refusal *api.Re
 	if refusal != nil {
 		summary, _, _ := strings.Cut(refusal.Message, "\n")
 		reason = string(refusal.Code) + ": " + summary
-		report.Messages = append([]string{refusal.Message}, messages...)
+		report.Messages = []string{refusal.Message}
+		if len(refusal.Files) > explain.MaxListedFiles {
+			report.Messages = append(report.Messages, explain.StatusAdvice)
+		}
+		report.Messages = append(report.Messages, messages...)
 	}
 	for index, command := range commands {
 		if refusal != nil && index == maxExplainedRefs {

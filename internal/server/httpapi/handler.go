@@ -78,9 +78,11 @@ type Handler struct {
 
 // New returns the handler of a replica. The caller closes it.
 func New(config Config) *Handler {
+	lockFeed := feed.New(config.Database)
 	handler := &Handler{
-		config: config, feed: feed.New(config.Database), gates: newGates(), lockCaches: &lockCaches{store: config.Database.Store},
-		readiness: &readiness{getStatus: config.Node.GetStatus}, challenges: newChallengeLimiter(),
+		config: config, feed: lockFeed, gates: newGates(),
+		lockCaches: &lockCaches{store: config.Database.Store, feed: lockFeed},
+		readiness:  &readiness{getStatus: config.Node.GetStatus}, challenges: newChallengeLimiter(),
 		refChunks: newRefChunkCache(), gitMux: http.NewServeMux(), apiMux: http.NewServeMux(),
 	}
 	for _, row := range append(handler.listAPIRoutes(), handler.listPageRoutes()...) {

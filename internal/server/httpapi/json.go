@@ -13,6 +13,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/server/lockjson"
 )
 
 const (
@@ -170,29 +171,25 @@ func (e *exchange) setJSONContentType() {
 func (e *exchange) writeJSON(status int, reply any) error {
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
-	if err := newJSONEncoder(buffer).Encode(reply); err != nil {
+	text, err := lockjson.Append(buffer.AvailableBuffer(), reply)
+	if err != nil {
 		return err
+	}
+	if text = append(text, '\n'); len(text) <= maxSmallBodySize {
+		defer buffer.Grow(len(text)) // The next reply of this size needs no allocation.
 	}
 	if e.hasAccount {
 		budget.ReleaseMemory(e.ctx)
 	}
 	e.setJSONContentType()
-	if buffer.Len() >= minCompressedSize && e.negotiateGzip() {
+	if len(text) >= minCompressedSize && e.negotiateGzip() {
 		e.WriteHeader(status)
-		return writeGzip(e, buffer.Bytes())
+		return writeGzip(e, text)
 	}
-	e.Header()["Content-Length"] = []string{strconv.Itoa(buffer.Len())}
+	e.Header()["Content-Length"] = []string{strconv.Itoa(len(text))}
 	e.WriteHeader(status)
-	_, err := e.Write(buffer.Bytes())
+	_, err = e.Write(text)
 	return err
-}
-
-// newJSONEncoder leaves "&&" in a suggested command readable. No JSON reply is
-// ever interpreted as HTML: see setContentType.
-func newJSONEncoder(destination io.Writer) *json.Encoder {
-	encoder := json.NewEncoder(destination)
-	encoder.SetEscapeHTML(false)
-	return encoder
 }
 
 func writeGzip(destination io.Writer, text []byte) error {

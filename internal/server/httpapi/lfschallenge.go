@@ -8,6 +8,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/memcache"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // limit while its source of credentials gives the same wrong token. The first 401 must stay: it makes
 // git-lfs erase a stored token, skip .netrc or prompt again.
 type challengeLimiter struct {
-	counts *otter.Cache[challengedClient, int]
+	counts memcache.Cache[challengedClient, int]
 }
 
 type challengedClient struct{ host, userName string }

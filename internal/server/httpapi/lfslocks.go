@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/server/lockjson"
 	"causal.example/causal/internal/server/repo"
 	"causal.example/causal/internal/storage/state"
 )
@@ -41,7 +42,13 @@ type lfsVerifyRequest struct {
 
 // lfsLockReply has no message, because git-lfs takes any message for a failure.
 type lfsLockReply struct {
-	Lock *api.Lock `json:"lock"`
+	Lock *api.Lock
+}
+
+// AppendJSON implements lockjson.Appender.
+func (r lfsLockReply) AppendJSON(text []byte) ([]byte, error) {
+	text, err := lockjson.Append(append(text, `{"lock":`...), r.Lock)
+	return append(text, '}'), err
 }
 
 // selectBranch prefers the branch that a configured clone is on to the upstream that git-lfs names.

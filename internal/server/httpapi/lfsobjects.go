@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -202,9 +203,15 @@ func (h *Handler) uploadObject(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	isBulk := call.getParameter("bulk") == "true"
+	if isBulk {
+		if err := budget.Throttle(call.ctx, bulkUploadInterval); err != nil {
+			return err
+		}
+	}
 	objects, user := h.config.Objects, call.caller.Name
 	upload := func() error {
-		if call.getParameter("bulk") == "true" {
+		if isBulk {
 			return objects.UploadBulkLFS(call.ctx, call.repository, user, object, call)
 		}
 		return objects.UploadLFS(call.ctx, call.repository, user, object, call)

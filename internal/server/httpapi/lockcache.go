@@ -3,13 +3,15 @@ package httpapi
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
+	"causal.example/causal/internal/server/feed"
 	"causal.example/causal/internal/storage/state"
 )
 
-// lockCaches makes a list of all locks cost one scan of the lock index, shared
+// lockCaches makes a list of all locks cost one pass over their pointers, shared
 // by concurrent requests, plus the encoding of what changed since the last list.
 //
 // A list is a sequence of chunks, each compressed once. Chunks group locks by
@@ -18,17 +20,23 @@ import (
 // while the state still has all of its pointers.
 type lockCaches struct {
 	store   *state.Store
+	feed    *feed.Feed
 	byScope sync.Map // lockCacheKey to *lockCache
 }
 
 // lockCacheKey has an empty scope for the list of all scopes.
 type lockCacheKey struct{ repository, scope string }
 
+func (k lockCacheKey) matchesFile(file *state.VersionedFile) bool {
+	return file.Repository == k.repository && (k.scope == "" || file.Scope == k.scope)
+}
+
 type lockCache struct {
 	mutex sync.Mutex
-	// chunks lists the locks as of sequence. The slice is replaced, never modified.
-	chunks   []*lockChunk
-	sequence uint64
+	// heldFiles and chunks have the locks as of sequence. The slice is replaced, never modified.
+	heldFiles map[state.FileID]*state.VersionedFile
+	chunks    []*lockChunk
+	sequence  uint64
 	// chunkByFile has an entry for each file in chunks.
 	chunkByFile map[*state.VersionedFile]*lockChunk
 }
@@ -44,12 +52,37 @@ func (c *lockCaches) getChunks(key lockCacheKey, minimumSequence uint64) ([]*loc
 		return cache.chunks, nil
 	}
 	// The latest state also serves every request that is waiting for the mutex.
-	err := c.store.Read(func(view *state.View) error {
-		cache.updateChunks(view.ScanLocks(key.repository, key.scope, ""))
-		cache.sequence = view.GetSequence()
-		return nil
-	})
-	return cache.chunks, err
+	changed, end, isComplete := c.feed.ListRecentChanges(cache.sequence)
+	if isComplete && end >= minimumSequence && cache.heldFiles != nil {
+		cache.applyChanges(key, changed, end)
+	} else if err := c.store.Read(func(view *state.View) error { cache.scanLocks(key, view); return nil }); err != nil {
+		cache.heldFiles, cache.sequence = nil, 0
+		return nil, err
+	}
+	cache.updateChunks(maps.Values(cache.heldFiles))
+	return cache.chunks, nil
+}
+
+// applyChanges takes heldFiles to the sequence end.
+func (c *lockCache) applyChanges(key lockCacheKey, changed []*state.VersionedFile, end uint64) {
+	for _, file := range changed {
+		switch {
+		case !key.matchesFile(file):
+		case file.Lock != nil:
+			c.heldFiles[file.FileID] = file
+		default:
+			delete(c.heldFiles, file.FileID)
+		}
+	}
+	c.sequence = end
+}
+
+// scanLocks replaces heldFiles with those of view.
+func (c *lockCache) scanLocks(key lockCacheKey, view *state.View) {
+	c.heldFiles, c.sequence = make(map[state.FileID]*state.VersionedFile, len(c.heldFiles)), view.GetSequence()
+	for file := range view.ScanLocks(key.repository, key.scope, "") {
+		c.heldFiles[file.FileID] = file
+	}
 }
 
 // updateChunks keeps each full chunk whose files are all live, and regroups the other live files.
@@ -77,7 +110,12 @@ func (c *lockCache) updateChunks(liveFiles iter.Seq[*state.VersionedFile]) {
 		}
 		chunk.liveFiles = chunk.liveFiles[:0]
 	}
-	slices.SortStableFunc(ungrouped, func(left, right *state.VersionedFile) int { return cmp.Compare(left.Version, right.Version) })
+	slices.SortFunc(ungrouped, func(left, right *state.VersionedFile) int {
+		if left.Version != right.Version {
+			return cmp.Compare(left.Version, right.Version)
+		}
+		return cmp.Or(cmp.Compare(left.Scope, right.Scope), cmp.Compare(left.Key, right.Key))
+	})
 	c.chunks = appendChunks(kept, ungrouped)
 	for _, chunk := range c.chunks[len(kept):] {
 		chunk.fragment.isShared = true

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,11 +12,16 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/server/feed"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -95,6 +101,67 @@ func TestCachedListsMatchTheLiveLocksAfterEveryChange(t *testing.T) {
 			t.Fatalf("round %d: listed %d and cached %d locks, expected %d", round, len(actual), len(cache.chunkByFile), len(live))
 		}
 	}
+}
+
+// directLog applies each command at once.
+type directLog struct{ store *state.Store }
+
+func (l directLog) Propose(_ context.Context, command []byte) (uint64, error) {
+	results, err := l.store.Apply(l.store.GetAppliedIndex()+1, [][]byte{command})
+	if err != nil {
+		return 0, err
+	}
+	return results[0], nil
+}
+
+func (directLog) GetStatus() consensus.Status       { return consensus.Status{HasQuorum: true} }
+func (directLog) ReadBarrier(context.Context) error { return nil }
+
+// The clock is virtual, so that some lists come after the feed has dropped the changes since the previous one.
+func TestListsEqualAScanWithAndWithoutTheRecentChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, err := state.Open("state", state.Options{FS: vfs.NewMem()})
+		require.NoError(t, err)
+		defer store.Close()
+		database := state.NewDatabase(store, directLog{store})
+		caches := &lockCaches{store: store, feed: feed.New(database)}
+		defer caches.feed.Close()
+		random := rand.New(rand.NewPCG(1, 2))
+		keys := []lockCacheKey{{"game", "default"}, {"game", "release"}, {"tools", "default"}, {"game", ""}}
+		for round := range 300 {
+			_, err := database.Update(t.Context(), func(txn *state.Txn) error {
+				for range 1 + random.IntN(30) {
+					key, file := keys[random.IntN(3)], state.File{Path: fmt.Sprint("file", random.IntN(400))}
+					if random.IntN(3) > 0 {
+						file.Lock = &state.Lock{ID: fmt.Sprint(random.Uint64()), Holder: "alice"}
+					}
+					id := state.FileID{Repository: key.repository, Scope: key.scope, Key: filekey.FromPath(file.Path)}
+					id.Record().Put(txn, file)
+				}
+				return nil
+			})
+			require.NoError(t, err)
+			time.Sleep(time.Duration(random.IntN(16)) * time.Second)
+			key := keys[random.IntN(len(keys))]
+			chunks, err := caches.getChunks(key, database.GetSequence())
+			require.NoError(t, err)
+			var expected, actual []string
+			for _, chunk := range chunks {
+				for _, file := range chunk.files {
+					actual = append(actual, file.Lock.ID)
+				}
+			}
+			require.NoError(t, store.Read(func(view *state.View) error {
+				for file := range view.ScanLocks(key.repository, key.scope, "") {
+					expected = append(expected, file.Lock.ID)
+				}
+				return nil
+			}))
+			slices.Sort(expected)
+			slices.Sort(actual)
+			require.Equal(t, expected, actual, "round %d", round)
+		}
+	})
 }
 
 func TestShortLivedLocksLeaveTheChunksOfOldLocksValid(t *testing.T) {

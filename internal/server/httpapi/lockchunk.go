@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/server/lockjson"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -73,17 +74,16 @@ func splitByHolder(chunks []*lockChunk, user string) (ours, theirs []*lockChunk)
 
 // encodeText returns the locks as JSON objects between commas.
 func (c *lockChunk) encodeText() ([]byte, error) {
-	locks := make([]*api.Lock, len(c.files))
+	locks := make([]api.Lock, len(c.files))
 	for index, file := range c.files {
-		locks[index] = file.RenderLock(file.Scope)
+		locks[index] = *file.RenderLock(file.Scope)
 		if !c.hasExactPaths {
 			locks[index].Path = strings.Map(replaceControlCharacter, file.Path)
 			locks[index].WorkingCopy = api.WorkingCopy{} // Git LFS ignores it, and it would double the list's size.
 		}
 	}
-	var text bytes.Buffer
-	err := newJSONEncoder(&text).Encode(locks)
-	return bytes.Trim(text.Bytes(), "[]\n"), err
+	text, err := lockjson.Append(nil, locks)
+	return bytes.Trim(text, "[]"), err
 }
 
 func replaceControlCharacter(character rune) rune {

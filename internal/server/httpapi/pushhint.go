@@ -20,7 +20,7 @@ func (h *Handler) advertiseHintedPush(call *exchange, header string) error {
 			return api.Refusef(api.CodeInvalid, "Base %.80q in the header %s is not a commit id.", text, api.PushHintHeader)
 		}
 	}
-	return h.writeRefListing(call, gitproto.ReceivePack, func(listing gitproto.Listing) gitproto.RefReply {
+	return h.writeRefListing(call, gitproto.ReceivePack, nil, func(listing gitproto.Listing) gitproto.RefReply {
 		if !h.hasCommits(call, bases) {
 			return gitproto.NewAdvertisement(gitproto.ReceivePack, listing)
 		}

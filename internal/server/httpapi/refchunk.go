@@ -6,6 +6,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/memcache"
 )
 
 const (
@@ -33,7 +34,7 @@ type refChunkKey struct {
 // of the runs that changed. A run never changes, and a chunk is reused only for
 // the same slice, so nothing has to invalidate it.
 type refChunkCache struct {
-	chunks *otter.Cache[refChunkKey, *refChunk]
+	chunks memcache.Cache[refChunkKey, *refChunk]
 }
 
 func newRefChunkCache() *refChunkCache {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 
@@ -60,8 +61,13 @@ func (h *Handler) listLocks(call *exchange) error {
 		Path: call.getParameter("path"), Owner: strings.ToLower(call.getParameter("owner")), ID: call.getParameter("id"),
 	}
 	var chunks []*lockChunk
+	var waiters []api.WaitQueue
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) error {
-		chunks = appendChunks(nil, slices.Collect(listing.Files))
+		files := slices.Collect(listing.Files)
+		chunks = appendChunks(nil, files)
+		if call.getParameter("waiters") == "true" {
+			waiters = listing.ListWaiters(files)
+		}
 		return nil
 	})
 	if err != nil {
@@ -71,7 +77,15 @@ func (h *Handler) listLocks(call *exchange) error {
 		chunk.hasExactPaths = true
 	}
 	call.markStale(isStale)
-	return h.writeLockList(call, "", lockArray{"locks", chunks})
+	if len(waiters) == 0 {
+		return h.writeLockList(call, "", lockArray{"locks", chunks})
+	}
+	encoded, err := json.Marshal(waiters)
+	if err != nil {
+		return err
+	}
+	waiterChunk := &lockChunk{fragment: *newTextFragment(string(encoded[1 : len(encoded)-1]))}
+	return h.writeLockList(call, "", lockArray{"locks", chunks}, lockArray{"waiters", []*lockChunk{waiterChunk}})
 }
 
 func (h *Handler) listGoneLocks(call *exchange) (api.ReleaseReply, bool, error) {

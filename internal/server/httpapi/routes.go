@@ -44,6 +44,7 @@ func (h *Handler) listRepositoryRoutes() []route {
 		// The advertisement for a push, and an upload batch, also require accessWrite.
 		{"GET " + gitRoot + "/info/refs", accessRead, gates.fetch, h.advertiseRefs},
 		{"POST " + gitRoot + "/git-upload-pack", accessRead, gates.fetch, h.uploadPack},
+		{"POST " + gitRoot + "/" + api.HistoryService, accessRead, gates.fetch, h.serveHistory},
 		{"POST " + gitRoot + "/git-receive-pack", accessWrite, gates.push, h.receivePack},
 
 		{"POST " + lfsRoot + "/objects/batch", accessRead, gates.batch, serveJSON(h, maxBatchBodySize, h.planTransfers)},

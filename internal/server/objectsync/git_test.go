@@ -1,8 +1,10 @@
 package objectsync
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -30,34 +32,93 @@ func TestSmallPushesReachAReplicaThroughTheLogAlone(t *testing.T) {
 	require.Equal(t, int64(0), cluster.c.getGit().GetBufferedBytes(), "unflushed bytes")
 }
 
-func TestARequestWaitsOnlyForThePackThatItNeeds(t *testing.T) {
+// stopIngestion takes all workers of the outbox until resume is called. It needs an idle outbox.
+func (r *testReplica) stopIngestion() (resume func()) {
+	require.NoError(r.cluster.t, r.ingestOutbox(r.cluster.t.Context()))
+	r.outbox.mutex.Lock()
+	defer r.outbox.mutex.Unlock()
+	workerCount := r.outbox.freeWorkerCount
+	r.outbox.freeWorkerCount = 0
+	return sync.OnceFunc(func() {
+		r.outbox.mutex.Lock()
+		defer r.outbox.mutex.Unlock()
+		r.outbox.freeWorkerCount += workerCount
+		r.advanceOutboxLocked()
+	})
+}
+
+func TestARequestWaitsOnlyForThePacksThatItNeeds(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	cluster.c.isCutOff.Store(true)
-	cluster.c.outbox.lock() // The test is the job that works through a backlog.
-	defer cluster.c.outbox.unlock()
-	first := cluster.a.pushSmall(mainRef, oid.Zero)
-	second := cluster.a.pushSmall(mainRef, first)
+	resume := cluster.c.stopIngestion()
+	slow := cluster.a.pushSmall("refs/heads/bulk", oid.Zero)
+	_, err := cluster.c.queueArrivals()
+	require.NoError(t, err)
+	cluster.c.outbox.mutex.Lock()
+	slowTask := cluster.c.outbox.tasks[0]
+	slowTask.isRunning = true // The test is the worker of a large pack.
+	cluster.c.outbox.freeWorkerCount--
+	cluster.c.outbox.mutex.Unlock()
+	dependent := cluster.a.pushSmall("refs/heads/bulk", slow)
+	unrelated := cluster.a.pushSmall(mainRef, oid.Zero)
+	resume()
 
-	result := make(chan error)
-	go func() { result <- cluster.c.EnsureObjects(t.Context(), testRepository, first) }()
-	require.Never(t, func() bool { return cluster.c.getGit().HasObject(first) }, 20*time.Millisecond, time.Millisecond)
-	require.NoError(t, cluster.c.ingestOutboxLocked(func() bool { return cluster.c.getGit().HasObject(first) }))
-	require.NoError(t, <-result)
+	require.NoError(t, cluster.c.EnsureObjects(t.Context(), testRepository, unrelated))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, cluster.c.EnsureObjects(ctx, testRepository, dependent), context.DeadlineExceeded)
+	require.False(t, cluster.c.outbox.hasFailedPacks(testRepository), "a repair is due")
+	require.NoError(t, cluster.c.trimOutbox(t.Context()))
+	require.Equal(t, 3, cluster.c.countOutboxPacks(), "outbox length")
 
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	require.ErrorIs(t, cluster.c.EnsureObjects(ctx, testRepository, second), ErrUnavailable)
-	require.NoError(t, cluster.c.ingestOutboxLocked(func() bool { return false }))
-	require.NoError(t, cluster.c.EnsureObjects(ctx, testRepository, second))
+	go cluster.c.runTask(slowTask)
+	require.NoError(t, cluster.c.EnsureObjects(t.Context(), testRepository, dependent))
+}
+
+func TestABacklogOfDependentPacksIsIngestedWithoutAPeer(t *testing.T) {
+	const branchCount, packCount, seed = 5, 200, 1
+	cluster := startTestCluster(t, "xyz")
+	cluster.c.isCutOff.Store(true)
+	resume := cluster.c.stopIngestion()
+	random, commits := rand.New(rand.NewPCG(seed, seed)), []oid.ID{oid.Zero}
+	for range packCount {
+		parent := commits[max(0, len(commits)-1-random.IntN(branchCount))]
+		commits = append(commits, cluster.a.pushSmall(mainRef, parent))
+	}
+	resume()
+	require.NoError(t, cluster.c.EnsureObjects(t.Context(), testRepository, commits...))
+	require.NoError(t, cluster.c.ingestOutbox(t.Context()))
+	require.NoError(t, cluster.c.trimOutbox(t.Context()))
+	require.Equal(t, 0, cluster.c.countOutboxPacks(), "outbox length")
+}
+
+func TestABlockedPackIsIngestedOnceAnySourceSuppliesItsBase(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	cluster.c.isCutOff.Store(true)
+	pushBlocked := func() (tip, base oid.ID, basePack []byte) {
+		base, basePack = cluster.a.createCommit(oid.Zero)
+		tip = cluster.a.pushSmall(mainRef, cluster.a.pushSmall(mainRef, base))
+		require.NoError(t, cluster.c.ingestOutbox(t.Context()))
+		require.False(t, cluster.c.getGit().HasObject(tip))
+		return tip, base, basePack
+	}
+
+	tip, base, basePack := pushBlocked()
+	cluster.a.setRef("refs/heads/base", base, basePack)
+	require.NoError(t, cluster.c.EnsureObjects(t.Context(), testRepository, tip), "after a later pack")
+
+	tip, _, basePack = pushBlocked()
+	require.NoError(t, ReceivePack(t.Context(), cluster.c.getGit(), bytes.NewReader(basePack)))
+	require.NoError(t, cluster.c.retryFailedPacks(t.Context(), testRepository, 0))
+	require.True(t, cluster.c.getGit().HasObject(tip), "after a local push and a repair")
 }
 
 func TestACutOffReplicaServesOlderTipsInsteadOfWaitingForALongBacklog(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	served := cluster.a.pushSmall(mainRef, oid.Zero)
 	require.Equal(t, served, cluster.c.getServedTip(mainRef))
-	cluster.c.outbox.lock()
-	unlock := sync.OnceFunc(cluster.c.outbox.unlock)
-	defer unlock()
+	resume := cluster.c.stopIngestion()
+	defer resume()
 	tip := served
 	for range maxShortBacklog + 1 {
 		tip = cluster.a.pushSmall(mainRef, tip)
@@ -69,7 +130,7 @@ func TestACutOffReplicaServesOlderTipsInsteadOfWaitingForALongBacklog(t *testing
 	require.NoError(t, err)
 	require.False(t, isReceived)
 
-	unlock()
+	resume()
 	require.NoError(t, cluster.c.EnsureObjects(t.Context(), testRepository, tip))
 	require.Equal(t, tip, cluster.c.getServedTip(mainRef))
 }
@@ -113,8 +174,39 @@ func TestAReplicaThatMissedALargePushServesItsLastTipAndKeepsLaterPacks(t *testi
 
 	cluster.c.isCutOff.Store(false)
 	require.Equal(t, last, cluster.c.getServedTip(mainRef), "tip of main")
+	require.NoError(t, cluster.c.ingestOutbox(t.Context()))
 	require.NoError(t, cluster.c.trimOutbox(t.Context()))
 	require.Equal(t, 0, cluster.c.countOutboxPacks(), "outbox length")
+}
+
+func TestOnlyAFetchOfItsRefWaitsForALargePush(t *testing.T) {
+	const bulkRef = "refs/heads/bulk"
+	cluster := startTestCluster(t, "xyz")
+	first := cluster.a.pushSmall(mainRef, oid.Zero)
+	require.NoError(t, cluster.c.repairGit(t.Context(), testRepository))
+	repository, err := cluster.c.openGitRepository(testRepository)
+	require.NoError(t, err)
+	require.NoError(t, repository.pullSlots.Acquire(t.Context(), pullSlotCount)) // The transfer takes long.
+	large, _ := cluster.a.createCommit(first)
+	cluster.a.setRef(bulkRef, large, nil)
+	getTip := func(list *RefList, err error) func(refName string) oid.ID {
+		require.NoError(t, err)
+		return func(refName string) oid.ID { ref, _ := list.Get(refName); return ref.ID }
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.Equal(t, large, getTip(cluster.c.ListRefsForPush(ctx, testRepository))(bulkRef))
+	isMain := func(refName string) bool { return refName == mainRef }
+	require.Equal(t, first, getTip(cluster.c.ListSelectedRefs(ctx, testRepository, isMain))(mainRef))
+	require.False(t, repository.HasObject(large))
+
+	repository.pullSlots.Release(pullSlotCount)
+	require.Equal(t, large, cluster.c.getServedTip(bulkRef))
+
+	cluster.a.setRef(bulkRef, oid.ID{1}, nil)
+	require.Error(t, cluster.c.repairGit(ctx, testRepository))
+	require.Equal(t, large, getTip(cluster.c.ListRefsForPush(ctx, testRepository))(bulkRef), "in place of a lost tip")
 }
 
 func TestRepairFetchesRetiredTipsInTheBackground(t *testing.T) {
@@ -132,6 +224,33 @@ func TestRepairFetchesRetiredTipsInTheBackground(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [2]gitstore.Ref{{Name: RetiredPrefix + retired.String(), ID: retired}, {Name: mainRef, ID: tip}}, [2]gitstore.Ref(mirrored), "mirror")
 	require.Equal(t, oid.Zero, cluster.c.getServedTip(RetiredPrefix+retired.String()), "advertised retired tip")
+}
+
+func TestRetiredTipsStayFewAndKeepTheirCommitsThroughACollection(t *testing.T) {
+	const extraCount = 5
+	cluster := startTestCluster(t, "xyz")
+	base := cluster.a.pushSmall(mainRef, oid.Zero)
+	var retired []oid.ID
+	cluster.a.update(func(txn *state.Txn) {
+		for range 2*retiredTipsPerCommit + extraCount {
+			tip, pack := cluster.a.createCommit(base)
+			retired = append(retired, tip)
+			txn.AttachPack(testRepository, pack)
+			testKeys.RetiredTip(tip).Put(txn, tip)
+		}
+	})
+	require.NoError(t, cluster.a.combineRetiredTips(t.Context()))
+
+	roots, _, err := cluster.c.readRoots(testRepository)
+	require.NoError(t, err)
+	require.Len(t, roots, 1+2+extraCount, "main, two commits that replace 256 tips each, and the rest")
+	require.NoError(t, cluster.c.ingestOutbox(t.Context()))
+	require.NoError(t, cluster.c.trimOutbox(t.Context()))
+	garbage, _ := cluster.c.createCommit(base)
+	require.NoError(t, cluster.c.getGit().Flush())
+	_, err = cluster.c.CollectGarbage(t.Context(), -time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []oid.ID{garbage}, slices.DeleteFunc(append(retired, garbage), cluster.c.getGit().HasObject))
 }
 
 func TestEnsureObjectsTellsAnUnknownObjectFromUnreachablePeers(t *testing.T) {

@@ -74,7 +74,7 @@ func (s *Service) handleReplicateGit(ctx context.Context, callerName string, req
 	if callerIndex < 0 {
 		return struct{}{}, fmt.Errorf("replica %s is not a known member", callerName)
 	}
-	if err := s.ingestOutbox(ctx); err != nil {
+	if _, err := s.listUnreceived(ctx, repository, request.Haves, false); err != nil {
 		return struct{}{}, err
 	}
 	err = s.runPull(ctx, repository, 1, func(ctx context.Context) error {
@@ -141,6 +141,10 @@ func (s *Service) pullFromPeers(ctx context.Context, repository *gitRepository, 
 		}
 		if len(found.output) > 0 {
 			pullErr = errors.Join(pullErr, s.runPull(ctx, repository, pullSlotCount, func(ctx context.Context) error {
+				// A pull that has just ended may have unblocked the packs with these objects.
+				if absent, err := s.listUnreceived(ctx, repository, found.output, false); len(absent) == 0 {
+					return err
+				}
 				return s.pullPack(ctx, repository, found.address, found.output, s.listHaves(ctx, repository))
 			}))
 		}
@@ -163,7 +167,7 @@ func (s *Service) handleFindGit(ctx context.Context, _ string, request gitReques
 	if err != nil {
 		return nil, err
 	}
-	if err := s.ingestOutbox(ctx); err != nil {
+	if _, err := s.listUnreceived(ctx, repository, request.Wants, false); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(request.Wants, func(id oid.ID) bool { return !repository.HasObject(id) }), nil
@@ -205,6 +209,7 @@ func (s *Service) pullPack(ctx context.Context, repository *gitRepository, sourc
 	if err := ReceivePack(ctx, repository.Repository, pack); err != nil {
 		return fmt.Errorf("pack from replica %s: %w", source.Name, err)
 	}
+	s.advanceOutbox()
 	if absent = repository.listAbsent(absent); len(absent) > 0 {
 		return fmt.Errorf("pack from replica %s lacks object %s", source.Name, absent[0])
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type gitRepository struct {
 	pruneSlot *semaphore.Weighted // held during garbage collection
 	// completeAt is when the store last had every root, or nil if it may not.
 	completeAt atomic.Pointer[time.Time]
+	// isRepaired is set if the latest repair found every root, and no object was removed since.
+	isRepaired atomic.Bool
 	// lostRoots are the roots that the latest repair could not fetch, or nil.
 	lostRoots atomic.Pointer[[]oid.ID]
 	// lastPulled are the wants of the latest pull, which no ref may name yet.
@@ -54,6 +57,7 @@ func (s *Service) openGitRepository(name string) (*gitRepository, error) {
 func (r *gitRepository) invalidate() {
 	r.refs.markAllChanged()
 	r.completeAt.Store(nil)
+	r.isRepaired.Store(false)
 }
 
 func (r *gitRepository) listAbsent(ids []oid.ID) []oid.ID {
@@ -75,11 +79,11 @@ func (s *Service) GetRepository(name string) (*gitstore.Repository, error) {
 // error matches gitstore.ErrMissingObject if the peers lack an object too, and
 // ErrUnavailable if they could not be asked.
 func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID) error {
-	defer budget.Pause(ctx)()
 	repository, err := s.openGitRepository(name)
-	if err != nil {
+	if err != nil || len(repository.listAbsent(ids)) == 0 {
 		return err
 	}
+	defer budget.Pause(ctx)()
 	if ids, err = s.listUnreceived(ctx, repository, ids, false); len(ids) == 0 {
 		return err
 	}
@@ -88,10 +92,20 @@ func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID)
 	}
 	ctx, cancel := s.cancelOnQuorumLoss(ctx)
 	defer cancel()
-	if err := s.pullFromPeers(ctx, repository, ids); err != nil {
-		return err
+	// The objects are often in a large push that is on its way, or in a pack that builds on one.
+	s.spawn(func() {
+		defer cancel()
+		for _, id := range ids {
+			if s.waitForOutbox(ctx, gitObject{repository, id}, math.MaxUint64, false) != nil {
+				return
+			}
+		}
+	})
+	err = s.pullFromPeers(ctx, repository, ids)
+	if len(repository.listAbsent(ids)) == 0 {
+		return nil
 	}
-	return s.retryFailedPacks(name, 0)
+	return err
 }
 
 // HasReceivedObject reports whether EnsureObjects would find id without a peer. A
@@ -111,12 +125,10 @@ func (s *Service) listUnreceived(ctx context.Context, repository *gitRepository,
 	if ids = repository.listAbsent(ids); len(ids) == 0 {
 		return nil, nil
 	}
-	err := s.ingestOutboxUntil(ctx, func() bool {
-		for len(ids) > 0 && repository.HasObject(ids[0]) {
-			ids = ids[1:]
-		}
-		return len(ids) == 0 || areOptional && !s.getStatus().HasQuorum && s.hasLongBacklog()
-	})
+	sequence, err := s.queueArrivals()
+	for index := 0; index < len(ids) && err == nil; index++ {
+		err = s.waitForOutbox(ctx, gitObject{repository, ids[index]}, sequence, areOptional)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +172,7 @@ func (s *Service) repairGitRepositories(ctx context.Context) error {
 			return err
 		}
 		completeAt := repository.completeAt.Load()
-		if len(absent) == 0 && !s.hasFailedPacks(name) && completeAt != nil && time.Since(*completeAt) < sweepInterval {
+		if len(absent) == 0 && !s.outbox.hasFailedPacks(name) && completeAt != nil && time.Since(*completeAt) < sweepInterval {
 			return nil
 		}
 		return s.repairGit(ctx, name)
@@ -179,6 +191,7 @@ func (s *Service) repairGit(ctx context.Context, name string) error {
 	if err == nil {
 		err = s.fetchRoots(ctx, repository, roots)
 	}
+	repository.isRepaired.Store(err == nil)
 	if err == nil {
 		repository.lostRoots.Store(nil)
 	} else {
@@ -186,7 +199,7 @@ func (s *Service) repairGit(ctx context.Context, name string) error {
 		repository.completeAt.Store(nil)
 		sequence = 0
 	}
-	return errors.Join(err, s.retryFailedPacks(name, sequence))
+	return errors.Join(err, s.retryFailedPacks(ctx, name, sequence))
 }
 
 func (s *Service) fetchRoots(ctx context.Context, repository *gitRepository, roots []oid.ID) error {

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
@@ -35,13 +33,13 @@ const (
 	maxGroupBytes = 1 << 20
 	groupInterval = 20 * time.Millisecond
 	// These bound the objects that a majority does not have yet. Beyond them an upload waits for
-	// its own majority, which slows the client to the speed of the link.
+	// room, which slows the client to the speed of the link.
 	maxUserBacklogBytes = 8 << 20
 	maxBacklogBytes     = 32 << 20
 	// lateGroupWeight is what a group that only a slow replica still lacks counts toward maxLateForwardCount.
 	lateGroupWeight = 8
-	// parallelGroupPutCount bounds the syncs of all groups, which share the disk with the log.
-	parallelGroupPutCount = 32
+	// parallelGroupPutCount bounds the groups that are being stored, which share the disk with the log.
+	parallelGroupPutCount = 2
 )
 
 // uploadGroup is consecutive small uploads of one user to one repository.
@@ -69,6 +67,8 @@ type bulkUploads struct {
 	groupsByObject   map[objectKey]*uploadGroup
 	userBacklogBytes map[string]int64
 	backlogBytes     int64
+	// shrunk is closed and replaced when backlogBytes falls.
+	shrunk chan struct{}
 }
 
 func newBulkUploads() *bulkUploads {
@@ -76,16 +76,18 @@ func newBulkUploads() *bulkUploads {
 		openGroups:       map[uploader]*uploadGroup{},
 		groupsByObject:   map[objectKey]*uploadGroup{},
 		userBacklogBytes: map[string]int64{},
+		shrunk:           make(chan struct{}),
 	}
 }
 
-// add returns the object's group, or nil if the backlog is full. The caller runs a new group.
-func (b *bulkUploads) add(source uploader, id blobstore.ID, content []byte) (group *uploadGroup, isNew bool) {
+// add returns the object's group. The caller runs a new group. If the backlog is full, it instead returns
+// a channel that is closed when some group has left the backlog.
+func (b *bulkUploads) add(source uploader, id blobstore.ID, content []byte) (group *uploadGroup, isNew bool, shrunk <-chan struct{}) {
 	cost := max(int64(len(content)), minBulkObjectCost)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.backlogBytes+cost > maxBacklogBytes || b.userBacklogBytes[source.user]+cost > maxUserBacklogBytes {
-		return nil, false
+		return nil, false, b.shrunk
 	}
 	group, isOpen := b.openGroups[source]
 	if !isOpen {
@@ -104,7 +106,7 @@ func (b *bulkUploads) add(source uploader, id blobstore.ID, content []byte) (gro
 		delete(b.openGroups, source)
 		close(group.full)
 	}
-	return group, !isOpen
+	return group, !isOpen, nil
 }
 
 func (b *bulkUploads) closeGroup(group *uploadGroup) {
@@ -129,6 +131,8 @@ func (b *bulkUploads) removeGroup(group *uploadGroup) {
 		delete(b.userBacklogBytes, group.user)
 	}
 	close(group.forwarded)
+	close(b.shrunk)
+	b.shrunk = make(chan struct{})
 }
 
 func (b *bulkUploads) findGroup(repository string, id blobstore.ID) *uploadGroup {
@@ -168,13 +172,17 @@ func (s *Service) UploadBulkLFS(ctx context.Context, repository, user string, ob
 	if err := blobstore.VerifyContent(object, io.TeeReader(io.LimitReader(body, object.Size+1), buffer)); err != nil {
 		return err
 	}
-	if !s.bulk.isFailing.Load() {
-		if group, isNew := s.bulk.add(uploader{repository, user}, object.ID, buffer.Bytes()); group != nil {
-			if isNew {
-				s.spawn(func() { s.runGroup(group) })
-			}
+	for !s.bulk.isFailing.Load() {
+		group, isNew, shrunk := s.bulk.add(uploader{repository, user}, object.ID, buffer.Bytes())
+		if isNew {
+			s.spawn(func() { s.runGroup(group) })
+		}
+		if group != nil {
 			s.counters.uploadedBytes.Add(uint64(object.Size))
 			return nil
+		}
+		if receiveBefore(ctx, shrunk, nil); ctx.Err() != nil {
+			return context.Cause(ctx)
 		}
 	}
 	if err := s.UploadLFS(ctx, repository, user, object, buffer); err != nil {
@@ -255,18 +263,13 @@ func (s *Service) handlePutGroup(writer http.ResponseWriter, request *http.Reque
 
 // storeGroup stores each of contents under its own hash.
 func (s *Service) storeGroup(ctx context.Context, repository string, contents [][]byte) error {
-	puts, ctx := errgroup.WithContext(ctx)
-	for _, content := range contents {
-		if err := s.groupPutSlots.Acquire(ctx, 1); err != nil {
-			puts.Go(func() error { return err })
-			break
-		}
-		puts.Go(panics.Wrap(func() error {
-			defer s.groupPutSlots.Release(1)
-			endTransfer, _ := s.beginTransfer(objectKey{repository, sha256.Sum256(content)})
-			defer endTransfer()
-			return s.config.LFS.PutBytes(ctx, repository, content)
-		}))
+	if err := s.groupPutSlots.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return puts.Wait()
+	defer s.groupPutSlots.Release(1)
+	for _, content := range contents {
+		endTransfer, _ := s.beginTransfer(objectKey{repository, sha256.Sum256(content)})
+		defer endTransfer()
+	}
+	return panics.Catch(func() error { return s.config.LFS.PutGroup(ctx, repository, contents) })
 }

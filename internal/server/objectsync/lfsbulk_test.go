@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,11 +13,11 @@ import (
 	"causal.example/causal/internal/storage/blobstore"
 )
 
-func (s *faultyStore) PutBytes(ctx context.Context, namespace string, content []byte) error {
+func (s *faultyStore) PutGroup(ctx context.Context, namespace string, contents [][]byte) error {
 	if s.isDown.Load() {
 		return errStoreDown
 	}
-	return s.Directory.PutBytes(ctx, namespace, content)
+	return s.Directory.PutGroup(ctx, namespace, contents)
 }
 
 func (r *testReplica) uploadInBulk(object testObject) error {
@@ -97,7 +98,7 @@ func TestTheBacklogOfBulkUploadsIsBoundedPerUserAndInAll(t *testing.T) {
 	groups := map[*uploadGroup]bool{}
 	fill := func(user string) (objectCount int) {
 		for ; ; objectCount++ {
-			group, _ := uploads.add(uploader{testRepository, user}, generateObject(8).ID, nil)
+			group, _, _ := uploads.add(uploader{testRepository, user}, generateObject(8).ID, nil)
 			if group == nil {
 				return objectCount
 			}
@@ -111,7 +112,26 @@ func TestTheBacklogOfBulkUploadsIsBoundedPerUserAndInAll(t *testing.T) {
 	for group := range groups {
 		uploads.removeGroup(group)
 	}
-	require.Equal(t, newBulkUploads(), uploads)
+	expected := newBulkUploads()
+	expected.shrunk = uploads.shrunk
+	require.Equal(t, expected, uploads)
+}
+
+func TestABulkUploadWaitsForRoomInTheBacklogAndThenJoinsAGroup(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	blocker, _, _ := cluster.a.bulk.add(uploader{"other", "alice"}, blobstore.ID{}, make([]byte, maxUserBacklogBytes))
+	object := generateObject(1000)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	err := cluster.a.UploadBulkLFS(ctx, testRepository, "alice", object.Object, bytes.NewReader(object.content))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Zero(t, cluster.countValidCopies(object), "copy count")
+
+	// Only a group's upload is acknowledged while no peer can be reached.
+	cluster.b.inbound.SetCut(true)
+	cluster.c.inbound.SetCut(true)
+	time.AfterFunc(50*time.Millisecond, func() { cluster.a.bulk.removeGroup(blocker) })
+	require.NoError(t, cluster.a.uploadInBulk(object))
 }
 
 func TestAnUploadCountsTowardItsUsersQuotaUntilItFailsOrIsRecorded(t *testing.T) {

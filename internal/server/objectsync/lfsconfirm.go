@@ -71,12 +71,10 @@ func (s *Service) handleRejoin(context.Context, string, struct{}) (struct{}, err
 // before the call, and commits the objects' records only if it is unchanged.
 func (s *Service) ConfirmLFS(ctx context.Context, repository string, gcEpoch uint64, objects []blobstore.Object) (missing []blobstore.Object, err error) {
 	defer budget.Pause(ctx)()
-	current := s.getCluster()
-	objects = selectByIndex(objects, func(index int) bool { return !s.isConfirmed(current, repository, gcEpoch, objects[index]) })
-	if objects, err = s.listUnrecordedLFS(repository, objects); err != nil || len(objects) == 0 {
+	if objects, err = s.ListUnconfirmedLFS(repository, gcEpoch, objects); err != nil || len(objects) == 0 {
 		return nil, err
 	}
-	if !current.HasQuorum {
+	if !s.getStatus().HasQuorum {
 		return nil, errQuorumLost
 	}
 	ctx, cancel := s.cancelOnQuorumLoss(ctx)
@@ -100,6 +98,16 @@ func (s *Service) ConfirmLFS(ctx context.Context, repository string, gcEpoch uin
 		return nil, err
 	}
 	return slices.Concat(missingByBatch...), nil
+}
+
+// ListUnconfirmedLFS returns the objects for which ConfirmLFS would ask the peers.
+func (s *Service) ListUnconfirmedLFS(
+	repository string, gcEpoch uint64, objects []blobstore.Object,
+) ([]blobstore.Object, error) {
+	current := s.getCluster()
+	return s.listUnrecordedLFS(repository, selectByIndex(objects, func(index int) bool {
+		return !s.isConfirmed(current, repository, gcEpoch, objects[index])
+	}))
 }
 
 // confirmBatch counts copies, and then has the voters fetch the objects that

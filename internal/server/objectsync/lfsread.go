@@ -49,18 +49,15 @@ var ErrNoLFSCopy = errors.New("no reachable replica has LFS object")
 // local store lacks the object or is down, the content comes from the nearest
 // peer that has it, and the local copy is repaired in the background.
 func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	if content, size, err := s.OpenStoredLFS(ctx, repository, id); err == nil {
+		return content, size, nil
+	}
 	recorded, err := s.readLFSRecords(repository, []blobstore.Object{{ID: id}})
 	if err != nil {
 		return nil, 0, err
 	}
 	object := recorded[0]
 	isRecorded := object.Size != unknownSize
-	if content, size, err := s.openLocalLFS(ctx, repository, id); err == nil {
-		if !isRecorded || size == object.Size {
-			return content, size, nil
-		}
-		_ = content.Close() // A truncated copy counts as absent.
-	}
 	copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: recorded}, hasAnyCopy)
 	switch {
 	case hasAnyCopy(copies[0]) && copies[0][0].address.Name != s.config.Name:
@@ -81,6 +78,22 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 	default:
 		return nil, 0, fmt.Errorf("%w: %s", blobstore.ErrNotFound, id)
 	}
+}
+
+// OpenStoredLFS is OpenLFS for this replica's own store. A truncated copy counts as absent.
+func (s *Service) OpenStoredLFS(
+	ctx context.Context, repository string, id blobstore.ID,
+) (io.ReadSeekCloser, int64, error) {
+	recorded, err := s.readLFSRecords(repository, []blobstore.Object{{ID: id}})
+	if err != nil {
+		return nil, 0, err
+	}
+	content, size, err := s.openLocalLFS(ctx, repository, id)
+	if err == nil && recorded[0].Size != unknownSize && recorded[0].Size != size {
+		_ = content.Close()
+		return nil, 0, fmt.Errorf("%w: %s has %d of %d bytes", blobstore.ErrNotFound, id, size, recorded[0].Size)
+	}
+	return content, size, err
 }
 
 // peerContent is an object that is read from a peer. The peer may fail, or collect

@@ -99,6 +99,7 @@ func (s *Service) UploadLFS(ctx context.Context, repository, user string, object
 	switch {
 	case err == nil:
 		s.recordConfirmation(key, gcEpoch, copies)
+		s.recentUploads.addObject(repository, user, object)
 		return s.recordRecoveredLFS(ctx, repository, object)
 	case localErr == nil && !s.getStatus().HasQuorum:
 		return nil

@@ -1,15 +1,18 @@
 package objectsync
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -18,19 +21,17 @@ const (
 	// outboxFlushInterval is how long ingested packs collect in the Git store's
 	// memory before they become one pack file.
 	outboxFlushInterval = 5 * time.Second
-	// A request that waits behind a backlog checks less and less often whether its objects
-	// have arrived. Waking thousands after each pack would take the CPU from the ingestion.
-	minRecheckDelay = time.Millisecond
-	maxRecheckDelay = 200 * time.Millisecond
-	// maxShortBacklog is the number of packs for which a cut-off replica waits before it uses older tips.
+	// maxShortBacklog is the number of commands for which a cut-off replica waits before it uses older tips.
 	maxShortBacklog = 8
+	// quorumCheckInterval is how often a request that can do without its objects checks for a cut.
+	quorumCheckInterval = 100 * time.Millisecond
 )
 
-// outbox tracks the ingestion of the packs that rode in the log.
+// outbox schedules the ingestion of the packs that rode in the log.
 //
-// A pack fails if this replica missed the large push that it builds on. Later
-// packs are still ingested, but the outbox is not trimmed past the failure
-// until repair has fetched the base.
+// Commands are ingested in parallel, oldest first, so a large pack delays only those that build on it. The
+// Git store accepts a pack only if it has all that the pack references, so any order is safe. A pack that
+// lacks an object is blocked until another pack or a pull supplies it, and is not trimmed meanwhile.
 type outbox struct {
 	arrivals    signal
 	needsRewind atomic.Bool // every pack must be ingested again
@@ -38,144 +39,346 @@ type outbox struct {
 	// trimMutex is held by a trim, and by a prune to keep trims out.
 	trimMutex sync.Mutex
 
-	// slot is a mutex that a select can wait for. It guards the fields below.
-	slot chan struct{}
-	// cursor is the sequence number up to which every pack was attempted. A read needs no lock.
-	cursor atomic.Uint64
-	// firstFailures maps a repository to the sequence number of its oldest pack
-	// that is not in the Git store.
-	firstFailures map[string]uint64
-	hasUntrimmed  bool
+	mutex sync.Mutex
+	// cursor is the sequence number up to which every pack is stored or in tasks.
+	cursor uint64
+	// tasks is in the order of the log.
+	tasks           []*ingestionTask
+	freeWorkerCount int
+	waiters         []*outboxWaiter
+	hasUntrimmed    bool
+	// blockedTasks indexes tasks by the object that they lack. It may also have tasks that are no longer blocked.
+	blockedTasks map[gitObject][]*ingestionTask
+}
+
+// ingestionTask is one command with packs that are not stored. They stay in the state until a worker needs them.
+type ingestionTask struct {
+	sequence uint64
+	// storedCount is the number of the command's leading packs that need no further attempt.
+	storedCount int
+	isRunning   bool
+	// failure is nil unless the task is blocked.
+	failure *packFailure
+	// lastMissing is the object that blocked the task last.
+	lastMissing oid.ID
+}
+
+type packFailure struct {
+	repositoryName string
+	// missing is zero if the cause is not an absent object. Only a repair retries such a pack.
+	missing gitObject
+}
+
+// gitObject is an object of a repository. The zero value is never present.
+type gitObject struct {
+	repository *gitRepository
+	id         oid.ID
+}
+
+func (o gitObject) isPresent() bool { return o.repository != nil && o.repository.HasObject(o.id) }
+
+// outboxWaiter waits until object is present, or every task up to sequence is blocked or finished.
+type outboxWaiter struct {
+	object   gitObject
+	sequence uint64
+	done     chan struct{}
 }
 
 func newOutbox() *outbox {
-	return &outbox{arrivals: newSignal(), slot: make(chan struct{}, 1), firstFailures: map[string]uint64{}}
-}
-
-func (o *outbox) lock()   { o.slot <- struct{}{} }
-func (o *outbox) unlock() { <-o.slot }
-
-// ingestOutbox returns once every pack that was in local state at the call has been attempted.
-func (s *Service) ingestOutbox(ctx context.Context) error {
-	return s.ingestOutboxUntil(ctx, func() bool { return false })
-}
-
-// ingestOutboxUntil is ingestOutbox that also returns as soon as isSatisfied holds. The caller
-// does the work if nobody else is, and never waits for a pack that came after the call.
-func (s *Service) ingestOutboxUntil(ctx context.Context, isSatisfied func() bool) error {
-	box, target := s.outbox, s.config.State.GetSequence()
-	isDone := func() bool { return !box.needsRewind.Load() && box.cursor.Load() >= target || isSatisfied() }
-	for startTime := time.Now(); !isDone(); {
-		if err := ctx.Err(); err != nil {
-			return fmt.Errorf("%w: this replica is still storing the Git objects of recent pushes: %w", ErrUnavailable, err)
-		}
-		select {
-		case box.slot <- struct{}{}:
-			err := s.ingestOutboxLocked(func() bool { return isDone() || ctx.Err() != nil })
-			if box.unlock(); err != nil {
-				return err
-			}
-		case <-time.After(minRecheckDelay + min(time.Since(startTime)/8, maxRecheckDelay)):
-		case <-ctx.Done():
-		}
+	return &outbox{
+		arrivals: newSignal(), freeWorkerCount: max(2, budget.CountCores()/2), blockedTasks: map[gitObject][]*ingestionTask{},
 	}
-	return nil
 }
 
-// hasLongBacklog reports whether more than maxShortBacklog packs remain to be attempted.
-func (s *Service) hasLongBacklog() bool {
-	cursor, packCount := s.outbox.cursor.Load(), 0
-	if s.outbox.needsRewind.Load() {
-		cursor = 0
-	}
-	_ = s.config.State.Read(func(view *state.View) error { // The ingestion reports a failed read.
-		for range view.ScanOutbox(cursor) {
-			if packCount++; packCount > maxShortBacklog {
-				break
-			}
-		}
-		return nil
-	})
-	return packCount > maxShortBacklog
-}
-
-// ingestOutboxLocked attempts packs from the cursor on, until isDone holds or none is left.
-func (s *Service) ingestOutboxLocked(isDone func() bool) error {
+// queueArrivals starts the ingestion of the packs in local state. It returns the sequence number of that state.
+func (s *Service) queueArrivals() (sequence uint64, err error) {
 	box := s.outbox
-	if box.needsRewind.Load() {
-		// In this order, a reader without the lock never takes the old cursor for valid.
-		box.cursor.Store(0)
-		box.needsRewind.Store(false)
+	box.mutex.Lock()
+	defer box.mutex.Unlock()
+	if box.needsRewind.Swap(false) {
+		box.cursor, box.tasks = 0, nil
+		clear(box.blockedTasks)
 	}
-	var sequence uint64
-	err := s.config.State.Read(func(view *state.View) error {
-		for pack := range view.ScanOutbox(box.cursor.Load()) {
-			sequence = pack.Sequence - 1 // One command may have several packs.
-			box.cursor.Store(sequence)
-			if isDone() || s.ctx.Err() != nil {
-				return s.ctx.Err()
+	err = s.config.State.Read(func(view *state.View) error {
+		for pack := range view.ScanOutbox(box.cursor) {
+			if pack.Sequence > box.cursor { // One command may have several packs.
+				box.tasks = append(box.tasks, &ingestionTask{sequence: pack.Sequence})
+				box.cursor = pack.Sequence
 			}
-			s.ingestPackLocked(pack)
 		}
 		sequence = view.GetSequence()
 		return nil
 	})
 	if err == nil {
-		box.cursor.Store(sequence)
+		box.cursor = max(box.cursor, sequence)
 	}
-	return err
+	s.startWorkersLocked()
+	return sequence, err
 }
 
-func (s *Service) ingestPackLocked(pack state.InlinePack) {
-	s.outbox.hasUntrimmed = true
-	repository, err := s.openGitRepository(pack.Repository)
-	if err == nil {
-		err = ReceivePack(s.ctx, repository.Repository, bytes.NewReader(pack.Data))
+// advanceOutboxLocked follows an addition of unknown objects to a Git store. It looks up an object for each blocked task.
+func (s *Service) advanceOutboxLocked() {
+	box := s.outbox
+	clear(box.blockedTasks)
+	for _, task := range box.tasks {
+		box.recheckTaskLocked(task)
 	}
-	if err == nil {
-		return
+	s.dispatchOutboxLocked()
+}
+
+// recheckTaskLocked unblocks task if the object that it lacked is present, and otherwise adds it to blockedTasks.
+func (o *outbox) recheckTaskLocked(task *ingestionTask) {
+	switch {
+	case task.failure == nil || task.failure.missing == gitObject{}:
+	case task.failure.missing.isPresent():
+		task.failure = nil
+	default:
+		o.blockedTasks[task.failure.missing] = append(o.blockedTasks[task.failure.missing], task)
 	}
-	first, hasFailed := s.outbox.firstFailures[pack.Repository]
-	if hasFailed && first <= pack.Sequence {
-		return
+}
+
+// dispatchOutboxLocked starts the tasks that are not blocked, and releases the waiters that are done.
+func (s *Service) dispatchOutboxLocked() {
+	box := s.outbox
+	isPresent := map[gitObject]bool{}
+	checkPresence := func(object gitObject) bool {
+		if _, isKnown := isPresent[object]; !isKnown {
+			isPresent[object] = object.isPresent()
+		}
+		return isPresent[object]
 	}
-	s.outbox.firstFailures[pack.Repository] = pack.Sequence
-	if !errors.Is(err, gitstore.ErrMissingObject) && s.ctx.Err() == nil {
-		s.logger.Error("cannot ingest a pack from the log", "repository", pack.Repository, "sequence", pack.Sequence, "error", err)
+	s.startWorkersLocked()
+	firstActive := box.findFirstActiveLocked()
+	box.waiters = slices.DeleteFunc(box.waiters, func(waiter *outboxWaiter) bool {
+		isDone := waiter.sequence < firstActive || checkPresence(waiter.object)
+		if isDone {
+			close(waiter.done)
+		}
+		return isDone
+	})
+}
+
+func (s *Service) advanceOutbox() {
+	s.outbox.mutex.Lock()
+	defer s.outbox.mutex.Unlock()
+	s.advanceOutboxLocked()
+}
+
+// findFirstActiveLocked returns the sequence number of the oldest task that is not blocked, or math.MaxUint64.
+func (o *outbox) findFirstActiveLocked() uint64 {
+	for _, task := range o.tasks {
+		if task.failure == nil {
+			return task.sequence
+		}
 	}
+	return math.MaxUint64
+}
+
+func (s *Service) startWorkersLocked() {
+	box := s.outbox
+	for _, task := range box.tasks {
+		if box.freeWorkerCount <= 0 || s.ctx.Err() != nil {
+			return
+		}
+		if !task.isRunning && task.failure == nil {
+			task.isRunning = true
+			box.freeWorkerCount--
+			s.spawn(func() { s.runTask(task) })
+		}
+	}
+}
+
+func (s *Service) runTask(task *ingestionTask) {
+	added, failure := s.ingestPacks(task)
+	box := s.outbox
+	box.mutex.Lock()
+	defer box.mutex.Unlock()
+	box.freeWorkerCount++
+	box.hasUntrimmed, task.isRunning, task.failure = true, false, failure
+	// A rewind may have replaced the task.
+	if index := slices.Index(box.tasks, task); index >= 0 && failure == nil {
+		box.tasks = slices.Delete(box.tasks, index, index+1)
+	}
+	// Rechecking all blocked tasks here would take time quadratic in the backlog of a branch.
+	box.recheckTaskLocked(task)
+	for _, object := range added {
+		dependents := box.blockedTasks[object]
+		delete(box.blockedTasks, object)
+		for _, dependent := range dependents {
+			box.recheckTaskLocked(dependent)
+		}
+	}
+	s.dispatchOutboxLocked()
+}
+
+// ingestPacks stores the remaining packs of task in order. It returns their new objects, and nil if none failed.
+func (s *Service) ingestPacks(task *ingestionTask) (added []gitObject, _ *packFailure) {
+	packs, err := s.readPacks(task.sequence)
+	failure := &packFailure{}
+	var repository *gitRepository
+	for err == nil && task.storedCount < len(packs) {
+		pack := packs[task.storedCount]
+		failure.repositoryName = pack.Repository
+		if repository, err = s.openGitRepository(pack.Repository); err != nil {
+			break
+		}
+		var incoming *gitstore.Incoming
+		if incoming, err = repository.ReceiveInlinePack(s.ctx, pack.Data); err == nil {
+			err = incoming.VisitIDs(func(id oid.ID) error {
+				added = append(added, gitObject{repository, id})
+				return nil
+			})
+		}
+		if err = commitReceived(incoming, err); err == nil {
+			task.storedCount++
+		}
+	}
+	missing, isMissing := errors.AsType[*gitstore.MissingObjectError](err)
+	switch {
+	case err == nil:
+		return added, nil
+	// If the store lists an object that it cannot read, a retry whenever it is present would never end.
+	case isMissing && (missing.ID != task.lastMissing || !repository.HasObject(missing.ID)):
+		failure.missing, task.lastMissing = gitObject{repository, missing.ID}, missing.ID
+	case s.ctx.Err() == nil:
+		s.logger.Error("cannot ingest a pack from the log",
+			"repository", failure.repositoryName, "sequence", task.sequence, "error", err)
+	}
+	return added, failure
+}
+
+func (s *Service) readPacks(sequence uint64) (packs []state.InlinePack, err error) {
+	err = s.config.State.Read(func(view *state.View) error {
+		for pack := range view.ScanOutbox(sequence - 1) {
+			if pack.Sequence != sequence {
+				break
+			}
+			packs = append(packs, pack)
+		}
+		return nil
+	})
+	return packs, err
 }
 
 // ReceivePack checks a pack of accepted objects and adds its objects to repository.
 func ReceivePack(ctx context.Context, repository *gitstore.Repository, pack io.Reader) error {
-	incoming, err := repository.ReceiveAccepted(ctx, pack)
+	return commitReceived(repository.ReceiveAccepted(ctx, pack))
+}
+
+func commitReceived(incoming *gitstore.Incoming, err error) error {
+	defer incoming.Discard()
 	if err != nil {
 		return err
 	}
-	defer incoming.Discard()
 	return incoming.Commit()
 }
 
-func (s *Service) hasFailedPacks(repository string) bool {
-	s.outbox.lock()
-	defer s.outbox.unlock()
-	_, hasFailed := s.outbox.firstFailures[repository]
-	return hasFailed
+// ingestOutbox returns once every pack that was in local state at the call is stored or blocked.
+func (s *Service) ingestOutbox(ctx context.Context) error {
+	sequence, err := s.queueArrivals()
+	if err != nil {
+		return err
+	}
+	return s.waitForOutbox(ctx, gitObject{}, sequence, false)
 }
 
-// retryFailedPacks attempts a repository's packs again from its first failure.
-// It skips those up to completeSequence, as of which the Git store has everything.
-func (s *Service) retryFailedPacks(repository string, completeSequence uint64) error {
+// waitForOutbox waits as an outboxWaiter. With isOptional, a cut-off replica does not wait for a long backlog.
+func (s *Service) waitForOutbox(ctx context.Context, object gitObject, sequence uint64, isOptional bool) error {
 	box := s.outbox
-	box.lock()
-	defer box.unlock()
-	first, hasFailed := box.firstFailures[repository]
-	if !hasFailed {
+	waiter := &outboxWaiter{object: object, sequence: sequence, done: make(chan struct{})}
+	if !box.addWaiter(waiter) {
 		return nil
 	}
-	delete(box.firstFailures, repository)
-	box.cursor.Store(min(box.cursor.Load(), max(first-1, completeSequence)))
-	box.hasUntrimmed = true
-	return s.ingestOutboxLocked(func() bool { return false })
+	defer budget.Pause(ctx)()
+	var quorumChecks <-chan time.Time
+	if isOptional {
+		quorumChecks = time.Tick(quorumCheckInterval)
+	}
+	for ctx.Err() == nil && s.ctx.Err() == nil {
+		if isOptional && !s.getStatus().HasQuorum && box.hasLongBacklog() {
+			box.removeWaiter(waiter)
+			return nil
+		}
+		select {
+		case <-waiter.done:
+			return nil
+		case <-quorumChecks:
+		case <-ctx.Done():
+		case <-s.ctx.Done():
+		}
+	}
+	box.removeWaiter(waiter)
+	return fmt.Errorf("%w: this replica is still storing the Git objects of recent pushes: %w",
+		ErrUnavailable, errors.Join(ctx.Err(), s.ctx.Err()))
+}
+
+// addWaiter returns false if waiter need not wait.
+func (o *outbox) addWaiter(waiter *outboxWaiter) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if waiter.sequence < o.findFirstActiveLocked() || waiter.object.isPresent() {
+		return false
+	}
+	o.waiters = append(o.waiters, waiter)
+	return true
+}
+
+func (o *outbox) removeWaiter(waiter *outboxWaiter) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.waiters = slices.DeleteFunc(o.waiters, func(other *outboxWaiter) bool { return other == waiter })
+}
+
+// hasLongBacklog reports whether more than maxShortBacklog tasks are not blocked.
+func (o *outbox) hasLongBacklog() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	activeCount := 0
+	for _, task := range o.tasks {
+		if task.failure == nil {
+			activeCount++
+		}
+	}
+	return activeCount > maxShortBacklog
+}
+
+// hasFailedPacks reports whether a pack of repository is blocked although no earlier task can supply anything.
+func (o *outbox) hasFailedPacks(repository string) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, task := range o.tasks {
+		if task.failure == nil {
+			return false
+		}
+		if task.failure.concerns(repository) {
+			return true
+		}
+	}
+	return false
+}
+
+// concerns is true of every repository if the packs could not be read from the state.
+func (f *packFailure) concerns(repository string) bool {
+	return f.repositoryName == repository || f.repositoryName == ""
+}
+
+// retryFailedPacks attempts a repository's blocked packs again. It skips
+// those up to completeSequence, as of which the Git store has everything.
+func (s *Service) retryFailedPacks(ctx context.Context, repository string, completeSequence uint64) error {
+	box := s.outbox
+	box.mutex.Lock()
+	for _, task := range box.tasks {
+		switch failure := task.failure; {
+		case failure == nil || !failure.concerns(repository):
+		case task.sequence <= completeSequence && failure.repositoryName == repository:
+			task.failure, task.storedCount = nil, task.storedCount+1
+		case failure.missing == gitObject{}:
+			task.failure = nil
+		}
+	}
+	s.advanceOutboxLocked()
+	box.mutex.Unlock()
+	return s.ingestOutbox(ctx)
 }
 
 // trimOutbox makes the ingested packs durable and then drops them from the state.
@@ -183,16 +386,16 @@ func (s *Service) trimOutbox(context.Context) error {
 	box := s.outbox
 	box.trimMutex.Lock()
 	defer box.trimMutex.Unlock()
-	box.lock()
-	sequence, hasUntrimmed := box.cursor.Load(), box.hasUntrimmed
+	box.mutex.Lock()
+	sequence, hasUntrimmed := box.cursor, box.hasUntrimmed
+	if len(box.tasks) > 0 {
+		sequence = box.tasks[0].sequence - 1
+	}
 	if box.needsRewind.Load() {
 		sequence = 0
 	}
-	for _, first := range box.firstFailures {
-		sequence = min(sequence, first-1)
-	}
 	box.hasUntrimmed = false
-	box.unlock()
+	box.mutex.Unlock()
 	if !hasUntrimmed {
 		return nil
 	}
@@ -202,8 +405,8 @@ func (s *Service) trimOutbox(context.Context) error {
 		return true
 	})
 	if err != nil {
-		box.lock()
-		defer box.unlock()
+		box.mutex.Lock()
+		defer box.mutex.Unlock()
 		box.hasUntrimmed = true
 		return err
 	}

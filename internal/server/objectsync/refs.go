@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/reflist"
 	"causal.example/causal/internal/storage/gitstore"
@@ -44,8 +46,13 @@ type refTracker struct {
 	// changedNames are the refs that may differ between list and the state. nil means all.
 	changedNames map[string]struct{}
 
+	// startCount is the number of refreshes that have begun.
+	startCount   atomic.Uint64
 	refreshMutex sync.Mutex
 	list         *RefList
+	// absent and finishedNumber describe the last refresh that succeeded.
+	absent         []reflist.Ref
+	finishedNumber uint64
 
 	mirrorMutex  sync.Mutex
 	mirroredList *RefList
@@ -77,16 +84,29 @@ func (t *refTracker) takeChanges() (names []string, isAll bool) {
 // later. It waits for the objects of a tip while there is a majority.
 // Otherwise that ref has the last tip that this replica can serve, if any.
 func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, error) {
+	return s.ListSelectedRefs(ctx, name, func(string) bool { return true })
+}
+
+// ListSelectedRefs is ListServableRefs that waits for a peer only on behalf of the refs that isSelected accepts.
+func (s *Service) ListSelectedRefs(
+	ctx context.Context, name string, isSelected func(refName string) bool,
+) (*RefList, error) {
 	repository, err := s.openGitRepository(name)
 	if err != nil {
 		return nil, err
 	}
 	for {
 		list, absent, err := s.refreshRefs(ctx, repository)
-		if err != nil || len(absent) == 0 || !s.getStatus().HasQuorum {
+		var needed []oid.ID
+		for _, ref := range absent {
+			if isSelected(ref.Name) {
+				needed = append(needed, ref.ID)
+			}
+		}
+		if err != nil || len(needed) == 0 || !s.getStatus().HasQuorum {
 			return list, err
 		}
-		if err := s.EnsureObjects(ctx, name, absent...); err != nil {
+		if err := s.EnsureObjects(ctx, name, needed...); err != nil {
 			if ctx.Err() != nil {
 				return nil, err
 			}
@@ -95,6 +115,23 @@ func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, 
 			return list, err
 		}
 	}
+}
+
+// ListRefsForPush is ListServableRefs with the tips whose objects are still on their way. A push reads none of them
+// unless it builds on one. After a failed repair it omits them, so that a clone can push what every replica has lost.
+func (s *Service) ListRefsForPush(ctx context.Context, name string) (*RefList, error) {
+	repository, err := s.openGitRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	if !repository.isRepaired.Load() || !s.getStatus().HasQuorum {
+		return s.ListServableRefs(ctx, name)
+	}
+	list, absent, err := s.refreshRefs(ctx, repository)
+	if err != nil || len(absent) == 0 {
+		return list, err
+	}
+	return &RefList{List: list.Update(absent...)}, nil
 }
 
 // ListLocalRefs is ListServableRefs without the wait for peers.
@@ -107,18 +144,32 @@ func (s *Service) ListLocalRefs(ctx context.Context, name string) (*RefList, err
 	return list, err
 }
 
-// refreshRefs returns the servable refs, and the tips in the state that it had
-// to leave out. It contacts no peer.
-func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (list *RefList, absent []oid.ID, err error) {
+// refreshRefs returns the servable refs, and the refs in the state that it had
+// to leave out. It contacts no peer. Callers that wait for one refresh share the next.
+func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (list *RefList, absent []reflist.Ref, err error) {
 	tracker := &repository.refs
+	earlierCount := tracker.startCount.Load()
+	defer budget.Pause(ctx)()
 	tracker.refreshMutex.Lock()
 	defer tracker.refreshMutex.Unlock()
+	if tracker.finishedNumber <= earlierCount {
+		number := tracker.startCount.Add(1)
+		if absent, err = s.refreshRefsLocked(repository); err != nil {
+			return nil, nil, err
+		}
+		tracker.absent, tracker.finishedNumber = absent, number
+	}
+	return tracker.list, tracker.absent, nil
+}
+
+func (s *Service) refreshRefsLocked(repository *gitRepository) (absent []reflist.Ref, err error) {
+	tracker := &repository.refs
 	if tracker.list == nil {
 		tracker.list = s.readRefMirror(repository)
 	}
 	names, isAll := tracker.takeChanges()
 	if len(names) == 0 && !isAll {
-		return tracker.list, nil, nil
+		return nil, nil
 	}
 	targets, err := s.readRefs(repository.name, names, isAll)
 	isAbsent := func(ref reflist.Ref) bool { return !ref.ID.IsZero() && !repository.HasObject(ref.ID) }
@@ -127,12 +178,11 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 		for index, target := range targets {
 			tips[index] = target.ID
 		}
-		// Callers share the result, so one whose context ends must not discard it.
-		_, err = s.listUnreceived(context.WithoutCancel(ctx), repository, tips, true)
+		_, err = s.listUnreceived(s.ctx, repository, tips, true)
 	}
 	if err != nil {
 		tracker.markAllChanged()
-		return nil, nil, err
+		return nil, err
 	}
 	updated := *tracker.list
 	if isAll {
@@ -143,7 +193,7 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 		previous, _ := tracker.list.Get(target.Name)
 		next := target
 		if isAbsent(target) {
-			absent = append(absent, target.ID)
+			absent = append(absent, target)
 			tracker.markChanged(target.Name)
 			next = previous
 		}
@@ -161,7 +211,7 @@ func (s *Service) refreshRefs(ctx context.Context, repository *gitRepository) (l
 		updated.List = updated.Update(changes...)
 		tracker.list = &updated
 	}
-	return tracker.list, absent, nil
+	return absent, nil
 }
 
 // readRefs returns the named refs, with a zero ID if deleted, or all refs.

@@ -6,7 +6,7 @@
 //  1. Bytes before refs. ConfirmLFS and ReplicateGit return only once a majority
 //     has the objects durably. A small push needs neither: its pack rides in the
 //     log, and stays in the state's outbox until the Git store has flushed it.
-//  2. A replica advertises only refs whose objects it has (ListServableRefs).
+//  2. A replica advertises to a fetch only refs whose objects it has (ListServableRefs).
 //  3. Bytes from a peer are verified like bytes from a client.
 //  4. Garbage collection invalidates the confirmations of pushes in flight by
 //     raising the repository's GC epoch before it deletes anything.
@@ -30,6 +30,7 @@ import (
 
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/memcache"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -97,10 +98,11 @@ type Service struct {
 	collectMutex sync.Mutex // one garbage collection at a time
 
 	storeIDs      storeIDTable
-	confirmations *otter.Cache[objectKey, confirmation]
-	leases        *otter.Cache[objectKey, time.Time]
+	confirmations memcache.Cache[objectKey, confirmation]
+	recentUploads recentUploads
+	leases        memcache.Cache[objectKey, time.Time]
 	// deltaBases has the base of each recent edit, for peers that fetch it later.
-	deltaBases       *otter.Cache[objectKey, blobstore.ID]
+	deltaBases       memcache.Cache[objectKey, blobstore.ID]
 	transfers        sync.Map // objectKey -> chan struct{}, closed when the transfer ends
 	fetchSlots       *semaphore.Weighted
 	lateForwardSlots *semaphore.Weighted
@@ -156,10 +158,14 @@ func New(config Config) (*Service, error) {
 func (s *Service) Start(node state.Log) {
 	s.node.Store(&node)
 	close(s.started)
-	s.startJob("ingest outbox", outboxFlushInterval, s.outbox.arrivals, s.ingestOutbox)
+	s.startJob("ingest outbox", outboxFlushInterval, s.outbox.arrivals, func(context.Context) error {
+		_, err := s.queueArrivals()
+		return err
+	})
 	s.startJob("trim outbox", outboxFlushInterval, nil, s.trimOutbox)
 	s.startJob("repair Git objects", gitRepairInterval, nil, s.repairGitRepositories)
 	s.startJob("write ref mirrors", refMirrorInterval, nil, s.syncRefMirrors)
+	s.startJob("combine retired tips", retiredTipInterval, nil, s.combineRetiredTips)
 	s.startJob("load histories", refMirrorInterval, nil, s.loadHistories)
 	s.startJob("learn store ids", storeIDInterval, nil, s.refreshStoreIDs)
 	s.startJob("mark the LFS store as used", storeIDInterval, nil, s.markStoreUsed)

@@ -16,6 +16,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -60,12 +61,9 @@ func getElapsed(start, end time.Time) time.Duration {
 	return max(end.Sub(start), end.Round(0).Sub(start.Round(0)))
 }
 
-// Monitor records a replica's recent outages. It is safe for concurrent use.
-type Monitor struct {
-	takeSample func() Sample
-
-	mutex sync.Mutex
-	last  Sample
+// timeline is an immutable record of the recent outages, as of the sample last.
+type timeline struct {
+	last Sample
 	// hasStarted is set by the first majority. No request is older than the process,
 	// so the wait for that majority is no outage.
 	hasStarted bool
@@ -73,10 +71,36 @@ type Monitor struct {
 	outages []interval
 }
 
+// extend returns the timeline up to a later sample.
+func (t *timeline) extend(sample Sample) *timeline {
+	next := &timeline{last: sample, hasStarted: t.hasStarted || sample.HasQuorum, outages: slices.Clone(t.outages)}
+	wasPaused := getElapsed(t.last.Time, sample.Time) >= minPauseDuration
+	wasCutOff := t.hasStarted && (!t.last.HasQuorum || !sample.HasQuorum)
+	switch lastIndex := len(next.outages) - 1; {
+	case !wasPaused && !wasCutOff:
+	case lastIndex >= 0 && next.outages[lastIndex].end.Equal(t.last.Time):
+		next.outages[lastIndex].end = sample.Time
+	default:
+		next.outages = append(next.outages, interval{before: t.last, end: sample.Time})
+	}
+	isExpired := func(past interval) bool { return sample.Time.After(past.getExpiresAt()) }
+	next.outages = slices.DeleteFunc(next.outages, isExpired)
+	return next
+}
+
+// Monitor records a replica's recent outages. It is safe for concurrent use.
+type Monitor struct {
+	takeSample func() Sample
+	// mutex orders the samples that replace timeline.
+	mutex    sync.Mutex
+	timeline atomic.Pointer[timeline]
+}
+
 // NewMonitor returns a monitor. The caller runs Run.
 func NewMonitor(takeSample func() Sample) *Monitor {
-	first := takeSample()
-	return &Monitor{takeSample: takeSample, last: first, hasStarted: first.HasQuorum}
+	monitor, first := &Monitor{takeSample: takeSample}, takeSample()
+	monitor.timeline.Store(&timeline{last: first, hasStarted: first.HasQuorum})
+	return monitor
 }
 
 // Run takes samples until ctx ends, so that an idle replica is not taken for a paused one.
@@ -89,38 +113,37 @@ func (m *Monitor) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		m.mutex.Lock()
 		m.advance()
-		m.mutex.Unlock()
 	}
 }
 
-// advance takes a sample. Requests call it too, since after a pause they may run before Run does.
-func (m *Monitor) advance() {
-	previous := m.last
-	m.last = m.takeSample()
-	wasPaused := getElapsed(previous.Time, m.last.Time) >= minPauseDuration
-	wasCutOff := m.hasStarted && (!previous.HasQuorum || !m.last.HasQuorum)
-	m.hasStarted = m.hasStarted || m.last.HasQuorum
-	switch lastIndex := len(m.outages) - 1; {
-	case !wasPaused && !wasCutOff:
-	case lastIndex >= 0 && m.outages[lastIndex].end.Equal(previous.Time):
-		m.outages[lastIndex].end = m.last.Time
-	default:
-		m.outages = append(m.outages, interval{before: previous, end: m.last.Time})
+// advance extends the timeline by a new sample.
+func (m *Monitor) advance() *timeline {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	next := m.timeline.Load().extend(m.takeSample())
+	m.timeline.Store(next)
+	return next
+}
+
+// observe returns a new sample and the outages before it. It takes the mutex only if an outage may have
+// begun or ended, or if Run is late, as it is after a pause: every request would otherwise queue for it twice.
+func (m *Monitor) observe() (Sample, []interval) {
+	known, sample := m.timeline.Load(), m.takeSample()
+	if known.last.HasQuorum && sample.HasQuorum && getElapsed(known.last.Time, sample.Time) < 2*sampleInterval {
+		return sample, known.outages
 	}
-	m.outages = slices.DeleteFunc(m.outages, func(past interval) bool { return m.last.Time.After(past.getExpiresAt()) })
+	known = m.advance()
+	return known.last, known.outages
 }
 
 // BeginRequest returns the arrival of the request that ctx belongs to. Call EndRequest after its reply.
 func (m *Monitor) BeginRequest(ctx context.Context) Arrival {
 	client, isTracked := ctx.Value(connectionKey{}).(*connection)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.advance()
-	arrival := Arrival{time: m.last.Time, appliedSequence: m.last.Sequence, sequence: m.last.Sequence}
-	for _, past := range m.outages {
-		if drainedAt := past.getDrainedAt(); isTracked && client.activeAt.Before(drainedAt) {
+	sample, outages := m.observe()
+	arrival := Arrival{time: sample.Time, appliedSequence: sample.Sequence, sequence: sample.Sequence}
+	for _, past := range outages {
+		if drainedAt := past.getDrainedAt(); isTracked && client.isIdleSince(drainedAt) {
 			arrival.sequence, arrival.outageEnd = min(arrival.sequence, past.before.Sequence), past.end
 			arrival.drainDelay = max(arrival.drainDelay, drainedAt.Sub(arrival.time))
 		}
@@ -130,19 +153,28 @@ func (m *Monitor) BeginRequest(ctx context.Context) Arrival {
 
 // EndRequest notes that the next request on the connection of ctx will be sent after now.
 func (m *Monitor) EndRequest(ctx context.Context) {
-	client, isTracked := ctx.Value(connectionKey{}).(*connection)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.advance()
-	if isTracked {
-		client.activeAt = m.last.Time
+	sample, _ := m.observe()
+	if client, isTracked := ctx.Value(connectionKey{}).(*connection); isTracked {
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		client.activeAt = sample.Time
 	}
 }
 
 type connectionKey struct{}
 
-// connection is guarded by the monitor's mutex.
-type connection struct{ activeAt time.Time }
+// connection has a mutex because HTTP/2 serves several requests at once.
+type connection struct {
+	mutex    sync.Mutex
+	activeAt time.Time
+}
+
+// isIdleSince reports whether the connection was last active before instant.
+func (c *connection) isIdleSince(instant time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.activeAt.Before(instant)
+}
 
 // TrackConnection returns the base context for the requests of a connection that was accepted at acceptedAt.
 func TrackConnection(ctx context.Context, acceptedAt time.Time) context.Context {

@@ -70,7 +70,7 @@ func TestConnectionFromBeforeACutMayDeliverARetransmission(t *testing.T) {
 	require.False(t, r.BeginRequest(r.acceptConnection()).MayPrecede(11, duringCut))
 	r.runFor(time.Minute)
 	require.False(t, r.BeginRequest(old).MayPrecede(11, duringCut))
-	require.Empty(t, r.outages)
+	require.Empty(t, r.timeline.Load().outages)
 }
 
 func TestStartIsNoOutage(t *testing.T) {

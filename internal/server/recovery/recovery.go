@@ -65,12 +65,13 @@ func Run(ctx context.Context, options Options) (_ Report, err error) {
 	}
 	j.network, err = peer.Listen(peer.Config{
 		ListenAddress: "127.0.0.1:0", Credentials: credentials, AddressOverrides: j.Settings.Peer.AddressOverrides,
+		IsTCPOnly: j.Settings.Peer.IsTCPOnly,
 	})
 	if err != nil {
 		return Report{}, err
 	}
 	defer j.network.Close()
-	if j.directory, err = datadir.Open(j.Settings.DataDirectory); err != nil {
+	if j.directory, err = datadir.Open(j.Settings.DataDirectory, j.Settings.LogDirectory); err != nil {
 		return Report{}, err
 	}
 	defer func() { err = errors.Join(err, j.directory.Close()) }()
@@ -104,6 +105,9 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 		return err
 	}
 	return survivor.StartSuccessor(j.Settings.Name, j.report.Members, func() error {
+		if err := j.directory.RecordRecovery(); err != nil {
+			return err
+		}
 		j.store.RaiseEpoch(uint64(time.Now().Unix()))
 		if err := j.findAbsentObjects(ctx); err != nil || j.KeepsTokens {
 			return err

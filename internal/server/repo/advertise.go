@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/reflist"
+	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -20,8 +21,11 @@ type Advertisement struct {
 }
 
 // AdvertiseRefs returns the refs for a fetch or for a push. A fetch that is not stale
-// counts as contact for the test of stale working copies.
-func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gitproto.Service) (*Advertisement, error) {
+// counts as contact for the test of stale working copies. isSelected, unless it is nil, accepts the
+// refs that the reply will have; any other may be out of date.
+func (s *Service) AdvertiseRefs(
+	ctx context.Context, request Request, service gitproto.Service, isSelected func(refName string) bool,
+) (*Advertisement, error) {
 	required := state.RoleWrite
 	if service == gitproto.UploadPack {
 		required = state.RoleRead
@@ -46,7 +50,15 @@ func (s *Service) AdvertiseRefs(ctx context.Context, request Request, service gi
 	if err != nil {
 		return nil, err
 	}
-	committed, err := s.objects.ListServableRefs(ctx, request.Repository)
+	var committed *objectsync.RefList
+	if service == gitproto.ReceivePack && !advertisement.IsStale {
+		committed, err = s.objects.ListRefsForPush(ctx, request.Repository)
+	} else {
+		committed, err = s.objects.ListSelectedRefs(ctx, request.Repository, func(refName string) bool {
+			isListed := isSelected == nil || isSelected(refName) || refName == defaultBranchRef && isSelected("HEAD")
+			return isListed && !isPrivateRef(refName)
+		})
+	}
 	if err == nil {
 		advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
 	}

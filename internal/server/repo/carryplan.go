@@ -38,6 +38,9 @@ func (s *Service) PlanCarry(ctx context.Context, request Request, body api.Carry
 			return api.CarryReply{}, err
 		}
 		reply := api.CarryReply{Scope: origin.scope, Files: make([]api.CarriedFile, len(plan.Files))}
+		if parent := cmp.Or(origin.base, origin.tip); !parent.IsZero() {
+			reply.Revision = parent.String()
+		}
 		for _, file := range plan.MergeableFiles {
 			link := api.Link{
 				Path: file.Path, Revision: file.Link.Revision.String(), Author: file.Link.Author, Branch: file.Link.Branch,

@@ -73,6 +73,16 @@ func (s *session) readChain(id state.FileID, typedPath string) (api.Chain, error
 	return reply, nil
 }
 
+// listRetractedLinks returns api.FileStatus.RetractedLinks. It reads nothing if the head of record is its last link.
+func (s *session) listRetractedLinks(file chain.FileID, record chain.Record) (links []api.Link) {
+	for index := record.LinkCount - 1; index > record.Head.Index && len(links) < api.MaxRetractedLinks; index-- {
+		if link, exists := s.getFileID(file).Link(index).Get(s.reader); exists {
+			links = append(links, *link.Render())
+		}
+	}
+	return links
+}
+
 // renderMove returns nil for a link that is in no move.
 func (s *session) renderMove(file chain.FileID, link chain.Link) (*api.Move, error) {
 	if !link.IsMoved() {
@@ -112,6 +122,7 @@ func (s *session) renderLink(file chain.FileID, link state.Link) (*api.Link, err
 	}
 	found, err := finder.FindMove(file, link.Link)
 	rendered.MovedTo, rendered.MovedToCount, rendered.Added = found.Paths, found.Count, found.AddedPaths
+	rendered.MayBeCopy = found.MayBeCopy && found.Count > 0
 	return rendered, err
 }
 
@@ -129,6 +140,7 @@ func (s *session) renderLinkFor(commit oid.ID, file chain.FileID, link state.Lin
 	found, err := finder.LocateCommitAsset(file, commit)
 	if found.Count > 0 {
 		rendered.MovedTo, rendered.MovedToCount, rendered.Added = found.Paths, found.Count, nil
+		rendered.MayBeCopy = found.MayBeCopy
 	}
 	return rendered, err
 }

@@ -19,7 +19,7 @@ const (
 // A long diff is counted first, which keeps nothing, so that the request waits for all of its memory at once
 // and does not occupy a smaller class meanwhile.
 func (h *history) diffWithinBudget(oldCommit, newCommit oid.ID, visit func(gitstore.Change) error) error {
-	if budget.GetUser(h.ctx) == "" {
+	if !budget.HasAccount(h.ctx) {
 		return h.git.DiffCommits(h.ctx, oldCommit, newCommit, visit)
 	}
 	visitedCount := 0

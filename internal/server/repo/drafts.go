@@ -173,4 +173,7 @@ func (h draftHistory) HasPointerConflict(blob oid.ID) (bool, error) {
 	return h.history.HasPointerConflict(blob)
 }
 
-func (h draftHistory) IsNew(id oid.ID) (bool, error) { return !h.git.HasObject(id), nil }
+func (h draftHistory) IsNew(id oid.ID) (bool, error) {
+	err := h.ensureTrunks()
+	return !h.git.HasObject(id), err
+}

@@ -17,12 +17,14 @@ import (
 const carryTrailer = "causal-carry"
 
 // history implements chain.History. State can be ahead of the local Git store,
-// so it waits for each commit before reading it.
+// so it requires each commit before reading it.
 type history struct {
 	*session
 	repository *gitstore.Repository
 	// git also sees the quarantine of a push.
 	git *gitstore.Reader
+	// finder makes the lookups of neighbouring files cheap. It is not safe for concurrent use.
+	finder gitstore.Finder
 	// skipsLFSContent keeps a check from waiting for an LFS store or a peer.
 	skipsLFSContent bool
 	// changedFileCount is the length of all diffs so far, for which memory is reserved.
@@ -34,7 +36,7 @@ type history struct {
 func (h *history) ensureObjects(ids ...oid.ID) error {
 	for _, id := range ids {
 		if !id.IsZero() && !h.git.HasObject(id) {
-			if err := h.objects.EnsureObjects(h.ctx, h.request.Repository, id); err != nil {
+			if err := h.requireGitObject(id); err != nil {
 				return err
 			}
 		}
@@ -87,11 +89,14 @@ func (h *history) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
 	return h.git.FindMergeBases(left, right)
 }
 
-func (h *history) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry, error) {
-	if err := h.ensureObjects(commit); err != nil {
-		return nil, err
+func (h *history) FindFiles(commit oid.ID, key filekey.Key) (_ []chain.Entry, err error) {
+	if !h.finder.HasCommit(commit) {
+		if commit, err = h.findStoredCommit(commit, key); err != nil {
+			return nil, err
+		}
 	}
-	return convertFiles(h.git.FindFiles(commit, key))
+	var buffer [1]gitstore.File
+	return convertFiles(h.finder.AppendEntries(buffer[:0], h.git, commit, key))
 }
 
 func (h *history) ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error) {
@@ -218,7 +223,7 @@ func (h *history) readSmallLFSObject(pointer lfspointer.Pointer, maxSize int64) 
 	if err != nil {
 		return nil, err
 	}
-	return h.readLFSObject(id, maxSize)
+	return h.readLFSContent(lfsContent{id, maxSize})
 }
 
 func (h *history) ReadBlob(blob oid.ID, _ int) ([]byte, error) {
@@ -230,13 +235,16 @@ func (h *history) ReadBlob(blob oid.ID, _ int) ([]byte, error) {
 
 // IsNew answers only for blobs. The store may lack an accepted commit that is
 // still in the outbox, whereas the blobs that matter, those in the history of a
-// link 0, arrive with the trunk's tip that ledger.GetScope waits for.
+// link 0, arrive with the trunk's tip.
 func (h *history) IsNew(id oid.ID) (bool, error) {
 	if h.prepared != nil && h.prepared.newBlobs[id] {
 		return true, nil
 	}
 	if h.repository.HasObject(id) || !h.git.HasObject(id) {
 		return false, nil
+	}
+	if err := h.ensureTrunks(); err != nil || h.repository.HasObject(id) {
+		return false, err
 	}
 	objectType, err := h.git.GetType(id)
 	return objectType == object.TypeBlob, err

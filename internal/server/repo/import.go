@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -27,6 +28,9 @@ func (s *Service) importRefs(ctx context.Context, request Request, push Push, op
 	}
 	defer incoming.Discard()
 	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming}
+	if !options.isDryRun {
+		attempt.prepared = s.preparePush(ctx, request, attempt, nil)
+	}
 	err = s.update(ctx, request, state.RoleAdmin, func(current *session) error {
 		if !current.isCurrent() {
 			return errNeedsCurrentView // An import is too slow to evaluate twice.
@@ -51,6 +55,9 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 				"Nothing was imported. Have that work landed or retracted, or set it aside with --overwrite.",
 			explain.FormatFileCount(len(paths)), explain.FormatList(paths))
 	}
+	if err := objects.creditCommitAuthors(plan.Files); err != nil {
+		return nil, err
+	}
 	for index, branch := range plan.Branches {
 		plan.Branches[index].LandsEdits = branch.IsTrunk
 	}
@@ -70,6 +77,42 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 	p.messages = append(p.messages, fmt.Sprintf("Branches: %d. Files with unlanded edits adopted: %d. Forked files: %d. Path clashes: %d.",
 		len(plan.Branches), len(plan.Files), len(plan.Forks), len(plan.Clashes)))
 	return &plan.Plan, nil
+}
+
+// creditCommitAuthors gives the adopted edits of updates the authors and the times of their commits.
+func (h *history) creditCommitAuthors(updates []chain.FileUpdate) error {
+	for updateIndex := range updates {
+		update := &updates[updateIndex]
+		for linkIndex := range update.Links {
+			link := &update.Links[linkIndex]
+			if link.IsBase() {
+				continue
+			}
+			commit, err := h.git.ReadCommit(link.Revision)
+			if err != nil {
+				return err
+			}
+			link.Author, link.Time = h.findLogin(commit.Author), commit.Author.Time.UTC()
+			if head := &update.Record.Head; head.Index == link.Index {
+				head.Author, head.Time = link.Author, link.Time
+			}
+		}
+	}
+	return nil
+}
+
+// findLogin returns the user whose login is author's address, its local part or author's name.
+// If there is none, it returns the address or the name in angle brackets, which no login has.
+func (h *history) findLogin(author object.Signature) string {
+	address, name := strings.ToLower(author.Email), strings.ToLower(author.Name)
+	localPart, _, _ := strings.Cut(address, "@")
+	for _, login := range []string{address, localPart, name} {
+		if _, exists := state.UserKey(login).Get(h.view); exists {
+			return login
+		}
+	}
+	const maxAuthorLength = 200
+	return explain.FormatName(fmt.Sprintf("<%.*s>", maxAuthorLength, cmp.Or(address, name)))
 }
 
 // describeLFSEndpoints reports each setting in the branches' .lfsconfig files that sends a stock

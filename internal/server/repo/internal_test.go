@@ -28,7 +28,8 @@ func (panickingLog) GetStatus() consensus.Status { panic("injected fault") }
 
 func TestPanicInTheSequencerEndsItsBatchAndLeavesTheBranchUsable(t *testing.T) {
 	service := &Service{
-		database: state.NewDatabase(nil, panickingLog{}), ctx: context.Background(), logger: slog.New(slog.DiscardHandler),
+		database: state.NewDatabase(nil, panickingLog{}), ctx: context.Background(),
+		replicaData: replicaData{logger: slog.New(slog.DiscardHandler)},
 	}
 	for range 2 {
 		require.ErrorIs(t, service.sequenceSubmit(&submit{refName: defaultBranchRef}, turnShared), errNotInBatch)

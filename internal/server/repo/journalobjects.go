@@ -140,8 +140,8 @@ func (s *Service) restorePack(ctx context.Context, entry *pushjournal.Entry) err
 }
 
 // hasCommits reports whether the Git store has the new tips of entry.
-func (s *Service) hasCommits(entry *pushjournal.Entry) bool {
-	repository, err := s.objects.GetRepository(entry.Repository)
+func (s *replicaData) hasCommits(entry *pushjournal.Entry) bool {
+	repository, err := s.localObjects.GetRepository(entry.Repository)
 	return err == nil &&
 		!slices.ContainsFunc(
 			entry.Updates,
@@ -150,17 +150,17 @@ func (s *Service) hasCommits(entry *pushjournal.Entry) bool {
 }
 
 // listServableEntries returns a repository's durable entries whose commits the Git store has.
-func (s *Service) listServableEntries(repository string) []*pushjournal.Entry {
+func (s *replicaData) listServableEntries(repository string) []*pushjournal.Entry {
 	return s.selectServable(s.journal.List(), repository)
 }
 
 // listOrderedEntries is listServableEntries with the entries that still wait for
 // their sync. The next provisional push builds on these, and no fetch sees them.
-func (s *Service) listOrderedEntries(repository string) []*pushjournal.Entry {
+func (s *replicaData) listOrderedEntries(repository string) []*pushjournal.Entry {
 	return s.selectServable(s.journal.ListWithQueued(), repository)
 }
 
-func (s *Service) selectServable(entries []*pushjournal.Entry, repository string) []*pushjournal.Entry {
+func (s *replicaData) selectServable(entries []*pushjournal.Entry, repository string) []*pushjournal.Entry {
 	return slices.DeleteFunc(entries, func(entry *pushjournal.Entry) bool {
 		return entry.Repository != repository || !s.hasCommits(entry)
 	})

@@ -1,7 +1,12 @@
 package repo_test
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -76,5 +81,33 @@ func BenchmarkCreateScopes(b *testing.B) {
 			}
 			b.ReportMetric(creationTime.Seconds(), "s/creation")
 		})
+	}
+}
+
+// Many clients read no reply before they have sent the whole request, and fail if the server resets the connection.
+func TestRefusalReachesAClientThatIsStillSendingItsBody(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	repository, replicaURL := cluster.NewRepository(), cluster.GetReplica("a").URL
+	body := strings.Repeat(" ", 33<<20)
+	for _, test := range []struct {
+		path, token    string
+		expectedStatus int
+	}{
+		{"/api/v1/repos/" + repository.Name + "/locks", cluster.Tokens["alice"], http.StatusRequestEntityTooLarge},
+		{"/" + repository.Name + ".git/git-receive-pack", "wrong", http.StatusUnauthorized},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, replicaURL+test.path, strings.NewReader(body))
+		require.NoError(t, err)
+		request.SetBasicAuth("alice", test.token)
+		connection, err := net.Dial("tcp", request.Host)
+		require.NoError(t, err)
+		defer connection.Close()
+		require.NoError(t, request.Write(connection))
+		response, err := http.ReadResponse(bufio.NewReader(connection), request)
+		require.NoError(t, err)
+		_, err = io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, test.expectedStatus, response.StatusCode)
 	}
 }

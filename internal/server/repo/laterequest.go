@@ -49,11 +49,11 @@ func newLateCheck(current *session, seenVersion uint64) lateCheck {
 }
 
 // addFile needs no read set: a release also rewrites the file's record, and a cancellation the
-// caller's fence. Both are in the grant's.
-func (c *lateCheck) addFile(id state.FileID, path string, hasRecord bool) {
-	fileVersion := id.Record().GetVersion(c.reader)
+// caller's fence. Both are in the grant's, and Txn.TolerateFinishedLocks excepts the caller's releases.
+func (c *lateCheck) addFile(id state.FileID, record state.Key[state.File], path string, hasRecord bool) {
+	fileVersion := record.GetVersion(c.reader)
 	if fileVersion == 0 && hasRecord {
-		fileVersion = id.Record().GetVersion(c.view) // A predicted release has no version.
+		fileVersion = record.GetVersion(c.view) // A predicted release has no version.
 	}
 	user := c.request.Caller.Name
 	if maxVersion := max(fileVersion, c.fenceVersion); c.mayPrecede(maxVersion) {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
+	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -15,6 +17,11 @@ import (
 const (
 	defaultBranchRef        = state.BranchPrefix + chain.DefaultBranch
 	maxStoredAttributeFiles = 5000
+
+	// An evaluation that reads recordsPerBulkStep files is bulk work, and during overload
+	// all such work together advances by that many in each bulkStepInterval.
+	recordsPerBulkStep = 1024
+	bulkStepInterval   = 100 * time.Millisecond
 )
 
 // ledger implements chain.Ledger. It adds nothing to the read set.
@@ -33,7 +40,7 @@ type cachedAttributes struct {
 // openRules returns the chain rule over this session's view. incoming, which
 // may be nil, is the quarantine of a push.
 func (s *session) openRules(incoming *gitstore.Incoming) (chain.Rules, *history, error) {
-	repository, err := s.objects.GetRepository(s.request.Repository)
+	repository, err := s.localObjects.GetRepository(s.request.Repository)
 	if err != nil {
 		return chain.Rules{}, nil, err
 	}
@@ -109,8 +116,10 @@ func (l ledger) GetScope(name string) (chain.Scope, bool, error) {
 	if !exists {
 		return chain.Scope{}, false, nil
 	}
-	// See history.IsNew.
-	return l.convertScope(scope), true, l.objects.EnsureObjects(l.ctx, l.request.Repository, cmp.Or(l.baseTips[scope.Trunk], l.getTrunkTip(l.view, scope)))
+	if l.baseTips[scope.Trunk].IsZero() {
+		l.addTrunk(scope)
+	}
+	return l.convertScope(scope), true, nil
 }
 
 func (l ledger) ListScopes() ([]chain.Scope, error) {
@@ -160,6 +169,11 @@ func (l ledger) GetRecord(file chain.FileID) (chain.Record, bool, error) {
 	if err := l.requireRecordedMoves(); err != nil {
 		return chain.Record{}, false, err
 	}
+	if l.recordReadCount++; l.recordReadCount%recordsPerBulkStep == 0 {
+		if err := budget.Throttle(l.ctx, bulkStepInterval); err != nil {
+			return chain.Record{}, false, err
+		}
+	}
 	stored, exists := l.getFileID(file).Record().Get(l.reader)
 	record := chain.Record{
 		Path: stored.Path, Head: stored.Head.Link, LinkCount: stored.LinkCount, HasMoves: stored.HasMoves,
@@ -193,7 +207,11 @@ func (l ledger) ListLinkIndexes(file chain.FileID, content oid.ID) ([]int, error
 }
 
 func (l ledger) ListAnchors(file chain.FileID, index int) ([]oid.ID, error) {
-	return slices.Collect(l.getFileID(file).Anchors(index).Scan(l.view)), nil
+	anchors := slices.Collect(l.getFileID(file).Anchors(index).Scan(l.view))
+	if l.staged != nil {
+		anchors = append(anchors, l.staged.anchors[stagedLink{file, index}]...)
+	}
+	return anchors, nil
 }
 
 func (l ledger) ListReusedKeys(scope string, commit oid.ID) ([]filekey.Key, error) {
@@ -201,10 +219,12 @@ func (l ledger) ListReusedKeys(scope string, commit oid.ID) ([]filekey.Key, erro
 }
 
 // AllowsShortCheck is false for a commit of the same batch, whose reuses ListReusedKeys does not see.
+// The staged tip of a trunk is the fork of the merge after it, and the short check lists no reuse of a fork.
 func (l ledger) AllowsShortCheck(scope string, commit oid.ID) (bool, error) {
 	key := l.keys.Membership(scope, commit)
 	membership, exists := key.Get(l.reader)
-	return !exists || membership.AllowsShortCheck && key.GetVersion(l.reader) != 0, nil
+	isStagedTip := l.staged != nil && l.staged.isTrunk && l.staged.newTip == commit
+	return !exists || membership.AllowsShortCheck && (isStagedTip || key.GetVersion(l.reader) != 0), nil
 }
 
 // requireFile adds a file to the read set, and returns its record, which is zero if it has none.

@@ -3,18 +3,19 @@ package repo
 import (
 	"context"
 	"crypto/rand"
+	"encoding/base32"
 	"strconv"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/storage/state"
 )
 
-// lockIDRandomLength is the number of base32 digits, 80 bits, that make a lock id unique.
-const lockIDRandomLength = 16
+// lockIDRandomSize is the number of random bytes that make a lock id unique.
+const lockIDRandomSize = 10
 
 // Lock grants all of body.Paths to the caller, or none. A path that the caller
 // already holds returns its existing lock, unless that belongs to another working copy.
@@ -23,10 +24,14 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 	if err != nil {
 		return api.LockList{}, err
 	}
+	if err := checkBatchSize(len(body.ReservedPaths), "reserved_paths"); err != nil && len(body.ReservedPaths) > 0 {
+		return api.LockList{}, err
+	}
 	if body.Move && request.Sender.ID == "" {
 		return api.LockList{}, api.Refusef(api.CodeInvalid,
 			"A request with move needs the header %s.", api.WorkingCopyHeader)
 	}
+	checks := newLockChecks(paths)
 	var grant *proposedGrant // Only the last evaluation can commit.
 	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
@@ -42,7 +47,7 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		}
 		// A late copy of a holder's request must not follow a release.
 		current.recordsOutcome = true
-		return origin.lockFiles(paths, body.SkipMergeable, grant)
+		return origin.lockFiles(checks, body, grant)
 	})
 	err = s.abandonUnreportedGrant(ctx, grant, err)
 	s.refusals.addRefusal(request.Repository, err, time.Now())
@@ -69,53 +74,81 @@ func (s *session) requireScope(name string) state.Scope {
 	return scope
 }
 
-// lockFiles adds the locks that it creates to grant.
-func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool, grant *proposedGrant) (api.LockList, error) {
-	reply := api.LockList{Locks: make([]api.Lock, 0, len(paths))}
+// selectGrantable returns the checks of the distinct files to lock, or the request's refusal.
+func (w *workingCopy) selectGrantable(checks *lockChecks, body api.LockRequest, now time.Time) ([]*chain.LockCheck, error) {
+	selected := make([]*chain.LockCheck, 0, len(checks.paths))
 	var refusals []*api.Refusal
-	isSeen := make(map[chain.FileID]bool, len(paths))
-	now := time.Now()
-	for _, path := range paths {
-		check, err := w.checkFile(path)
+	isSeen := make(map[filekey.Key]bool, len(checks.paths))
+	isReserved := make(map[string]bool, len(body.ReservedPaths))
+	for _, path := range body.ReservedPaths {
+		isReserved[path] = true
+	}
+	for index := range checks.paths {
+		check, err := checks.updateCheck(w, index)
 		if err != nil {
-			return reply, err
+			return nil, err
 		}
-		if isSeen[check.File] {
+		if isSeen[check.File.Key] {
 			continue
 		}
-		isSeen[check.File] = true
-		if check.IsMergeable && skipsMergeable && w.isCurrent() {
+		isSeen[check.File.Key] = true
+		if body.SkipMergeable && (check.IsMergeable || (check.CanBecomeMergeable && !isReserved[body.Paths[index]])) {
+			if !w.isCurrent() {
+				return nil, errNeedsCurrentView // No read set covers a file that is left out.
+			}
 			continue
 		}
-		if holder := check.Record.Holder; len(paths) == 1 && !w.isCurrent() && holder != "" && holder != w.request.Caller.Name {
+		holder := check.Record.Holder
+		if len(checks.paths) == 1 && !w.isCurrent() && holder != "" && holder != w.request.Caller.Name {
 			// A refusal would need a barrier, and the lock may be released during it. A grant
 			// that expects that release takes the same one trip, and its conflict is the barrier.
 			w.txn.PredictRelease(w.getFileID(check.File))
-			check.Record.Holder = ""
+			holder = ""
 		}
-		if !w.isGrantable(check, now) {
-			if !w.isCurrent() {
-				return reply, errNeedsCurrentView
-			}
-			head, err := w.renderHead(check)
-			if err != nil {
-				return reply, err
-			}
-			refusals = append(refusals, w.explainRefusedLock(check, head, now))
-			continue
-		}
-		refusal, err := w.checkAbsentPath(check)
+		refusal, err := w.findRefusal(check, holder, now)
 		switch {
 		case err != nil:
-			return reply, err
+			return nil, err
 		case refusal != nil:
 			refusals = append(refusals, refusal)
-		case len(refusals) == 0:
-			reply.Locks = append(reply.Locks, *w.grantLock(check, now, grant))
+		default:
+			selected = append(selected, check)
 		}
 	}
 	if len(refusals) > 0 {
-		return api.LockList{}, explain.CombineFiles(refusals, "Nothing was locked.")
+		return nil, explain.CombineFiles(refusals, "Nothing was locked.")
+	}
+	return selected, nil
+}
+
+// findRefusal returns nil if the file can be locked. holder replaces that of check.
+func (w *workingCopy) findRefusal(check *chain.LockCheck, holder string, now time.Time) (*api.Refusal, error) {
+	if w.isGrantable(*check, holder, now) {
+		return w.checkAbsentPath(*check)
+	}
+	if !w.isCurrent() {
+		return nil, errNeedsCurrentView
+	}
+	head, err := w.renderHead(*check)
+	if err != nil {
+		return nil, err
+	}
+	return w.explainRefusedLock(*check, head, now), nil
+}
+
+// lockFiles adds the locks that it creates to grant.
+func (w *workingCopy) lockFiles(checks *lockChecks, body api.LockRequest, grant *proposedGrant) (api.LockList, error) {
+	const keysPerFile = 2 // The record and the queue.
+	w.txn.ExpectKeys(keysPerFile * len(checks.paths))
+	now := time.Now()
+	selected, err := w.selectGrantable(checks, body, now)
+	if err != nil {
+		return api.LockList{}, err
+	}
+	reply := api.LockList{Locks: make([]api.Lock, len(selected))}
+	grant.Locks = make([]proposedLock, 0, len(selected))
+	for index, check := range selected {
+		reply.Locks[index] = w.grantLock(*check, now, grant)
 	}
 	if err := w.late.getRefusal(); err != nil {
 		return api.LockList{}, err
@@ -124,17 +157,20 @@ func (w *workingCopy) lockFiles(paths []string, skipsMergeable bool, grant *prop
 		replica := w.getStatus().Name
 		state.ReplicaFence(replica).Require(w.txn)
 		w.keys.LastGrant(w.request.Caller.Name, replica).Put(w.txn, state.Marker{})
+		if len(checks.paths) == 1 {
+			w.txn.TolerateFinishedLocks(w.getFileID(selected[0].File), w.request.Caller.Name)
+		}
 	}
 	return reply, nil
 }
 
-func (w *workingCopy) isGrantable(check chain.LockCheck, now time.Time) bool {
+func (w *workingCopy) isGrantable(check chain.LockCheck, holder string, now time.Time) bool {
 	if check.IsMergeable || !check.TipContainsHead || w.isBaseBehind(check) {
 		return false
 	}
-	if check.Record.Holder != "" {
+	if holder != "" {
 		file, _ := w.getFileID(check.File).Record().Get(w.reader)
-		return check.Record.Holder == w.request.Caller.Name && (w.movesLocks || !w.isHeldElsewhere(file.Lock))
+		return holder == w.request.Caller.Name && (w.movesLocks || !w.isHeldElsewhere(file.Lock))
 	}
 	waiters := w.listLiveWaiters(w.getFileID(check.File), now)
 	return len(waiters) == 0 || waiters[0].User == w.request.Caller.Name
@@ -165,9 +201,10 @@ func (w *workingCopy) explainRefusedLock(check chain.LockCheck, head *api.Link, 
 	}
 }
 
-func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time, grant *proposedGrant) *api.Lock {
+func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time, grant *proposedGrant) api.Lock {
 	id := w.getFileID(check.File)
-	file, exists := id.Record().Get(w.txn)
+	record := id.Record()
+	file, exists := record.Get(w.txn)
 	if !check.IsUnmergeableOnTrunk {
 		w.requireFile(id)
 	}
@@ -177,7 +214,7 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time, grant *pro
 	}
 	wasHeld := file.Lock != nil
 	if !wasHeld || w.replacesLock(file.Lock) {
-		w.late.addFile(id, check.Record.Path, exists)
+		w.late.addFile(id, record, check.Record.Path, exists)
 		if wasHeld {
 			w.endLock(id, file)
 		}
@@ -189,12 +226,12 @@ func (w *workingCopy) grantLock(check chain.LockCheck, now time.Time, grant *pro
 			ID: newLockID(w.view.GetEpoch()), Holder: w.request.Caller.Name, Branch: w.branch,
 			Time: now.Truncate(time.Second), WorkingCopy: w.request.Sender.WorkingCopy,
 		}
-		id.Record().Put(w.txn, file)
+		record.Put(w.txn, file)
 	}
 	w.leaveQueue(id, now)
-	lock := file.RenderLock(w.scope)
+	lock := *file.RenderLock(w.scope)
 	if wasHeld {
-		w.reportLocks(*lock)
+		w.reportLocks(lock)
 	} else {
 		grant.Locks = append(grant.Locks, proposedLock{ID: lock.ID, LinkCount: file.LinkCount})
 	}
@@ -214,8 +251,13 @@ func (s *session) isHeldElsewhere(lock *state.Lock) bool {
 		lock.WorkingCopy.IsOtherThan(s.request.Sender.WorkingCopy)
 }
 
+var lockIDEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567")
+
 func newLockID(epoch uint64) string {
-	return strconv.FormatUint(epoch, 36) + "-" + strings.ToLower(rand.Text()[:lockIDRandomLength])
+	var random [lockIDRandomSize]byte
+	rand.Read(random[:])
+	text := append(strconv.AppendUint(make([]byte, 0, 32), epoch, 36), '-')
+	return string(lockIDEncoding.AppendEncode(text, random[:]))
 }
 
 // CheckFiles reports, for each path, what a lock request would find.
@@ -249,6 +291,7 @@ func (w *workingCopy) getFileStatus(path string) (api.FileStatus, error) {
 	if check.HasRecord {
 		file, _ := w.getFileID(check.File).Record().Get(w.reader)
 		status.Lock = file.RenderLock(w.scope)
+		status.RetractedLinks = w.listRetractedLinks(check.File, check.Record)
 	}
 	status.Head, err = w.renderHead(check)
 	if err != nil || !status.IsBaseBehind {

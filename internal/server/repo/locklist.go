@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"strings"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
@@ -19,6 +20,27 @@ type LockListing struct {
 	Sequence uint64
 	// Files yields the held files by scope and key, and may be used repeatedly.
 	Files iter.Seq[*state.VersionedFile]
+
+	current *session
+}
+
+// ListWaiters returns the queues of files, which are from Files, that have users other than the holder.
+func (l LockListing) ListWaiters(files []*state.VersionedFile) []api.WaitQueue {
+	var queues []api.WaitQueue
+	now := time.Now()
+	for _, file := range files {
+		var users []string
+		for _, waiter := range l.current.listLiveWaiters(file.FileID, now) {
+			if waiter.User != file.Lock.Holder {
+				users = append(users, waiter.User)
+			}
+		}
+		if len(users) > 0 {
+			lock := file.RenderLock(file.Scope)
+			queues = append(queues, api.WaitQueue{LockID: lock.ID, Path: lock.Path, Users: users})
+		}
+	}
+	return queues
 }
 
 // ListLocks calls read with the locks that match filter.
@@ -37,6 +59,7 @@ func (s *Service) ListLocks(ctx context.Context, request Request, filter api.Loc
 			filter.Scope = branch.Scope
 		}
 		listing := LockListing{Scope: filter.Scope, Sequence: current.view.GetSequence(), Files: current.filterLocks(filter, key)}
+		listing.current = current
 		return struct{}{}, read(listing)
 	})
 	return isStale, err

@@ -26,7 +26,7 @@ func (w *workingCopy) checkAbsentPath(check chain.LockCheck) (*api.Refusal, erro
 		if commit.IsZero() {
 			continue
 		}
-		nearest, err := findNearestEntry(w.git, commit, check.Record.Path)
+		nearest, err := w.history.findNearestEntry(commit, check.Record.Path)
 		isItself := filekey.FromPath(nearest.Path) == check.File.Key
 		switch {
 		case err != nil:
@@ -58,9 +58,12 @@ func checkNewName(filePath string) *api.Refusal {
 
 // findNearestEntry returns the entry of commit at filePath or else at its nearest
 // parent, in any letter case. It returns the zero File for the root.
-func findNearestEntry(git *gitstore.Reader, commit oid.ID, filePath string) (gitstore.File, error) {
+func (h *history) findNearestEntry(commit oid.ID, filePath string) (gitstore.File, error) {
+	if err := h.ensureObjects(commit); err != nil {
+		return gitstore.File{}, err
+	}
 	for ; filePath != "."; filePath = path.Dir(filePath) {
-		entries, err := git.FindEntries(commit, filekey.FromPath(filePath))
+		entries, err := h.git.FindEntries(commit, filekey.FromPath(filePath))
 		if err != nil {
 			return gitstore.File{}, err
 		}

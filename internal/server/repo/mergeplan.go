@@ -40,7 +40,7 @@ func parseMergeQuery(unpushed chain.Unpushed, body api.MergeRequest) (chain.Merg
 		Unpushed: unpushed, Kind: chain.MergeKind(body.Kind), SourceBranch: body.SourceBranch,
 		ConflictKeys: decodeKeys(body.ConflictPaths), ResolvedKeys: decodeKeys(body.ResolvedPaths),
 		OursKeys: decodeKeys(body.OursPaths), TheirsKeys: decodeKeys(body.TheirsPaths),
-		OmittedKeys: decodeKeys(body.OmittedPaths),
+		OmittedKeys: decodeKeys(body.OmittedPaths), LockBranch: body.LockBranch,
 	}
 	commits, err := parseIDs(body.Base, body.Ours, body.Theirs, body.BaseRevision)
 	if err != nil {

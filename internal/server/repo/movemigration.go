@@ -31,7 +31,7 @@ var errMovesNotRecorded error = api.Refusef(api.CodeUnavailable,
 		"Repeat the command in a minute.")
 
 // hasRecordedMoves reports whether view has no scope of repository that awaits the migration.
-func (s *Service) hasRecordedMoves(view *state.View, repository string) bool {
+func (s *replicaData) hasRecordedMoves(view *state.View, repository string) bool {
 	if sequence, isKnown := s.migratedSequences.Load(repository); isKnown && view.GetSequence() >= sequence.(uint64) {
 		return true
 	}
@@ -79,15 +79,6 @@ func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// retryAfterMigration calls attempt, and once more after a wait if it needed the migration.
-func (s *Service) retryAfterMigration(ctx context.Context, repository string, attempt func() error) error {
-	if err := attempt(); !errors.Is(err, errMovesNotRecorded) {
-		return err
-	}
-	s.waitForRecordedMoves(ctx, repository)
-	return attempt()
 }
 
 // runMoveMigration migrates each repository that needs it while this replica leads.
@@ -203,8 +194,7 @@ func (m *moveMigration) recordStep(scope string, ids []chain.LinkID) error {
 	if len(ids) < 2 {
 		return nil
 	}
-	err := m.database.Read(func(view *state.View) error {
-		current := m.newSession(m.ctx, m.request, view)
+	err := m.readWithNeeds(m.ctx, m.request, func(current *session) error {
 		current.mayReadLinks = true
 		rules, _, err := current.openRules(nil)
 		if err != nil {
@@ -213,7 +203,7 @@ func (m *moveMigration) recordStep(scope string, ids []chain.LinkID) error {
 		memberships, err := rules.DetectStoredMoves(scope, ids)
 		for index, membership := range memberships {
 			file := current.getFileID(chain.FileID{Scope: scope, Key: ids[index].Key})
-			if stored, _ := file.Link(ids[index].Index).Get(view); stored.Move != membership {
+			if stored, _ := file.Link(ids[index].Index).Get(current.view); stored.Move != membership {
 				m.pending = append(m.pending, movedLink{file, ids[index].Index, membership})
 			}
 		}

@@ -6,12 +6,13 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
+	"reflect"
 	"strings"
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/server/lockjson"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -34,12 +35,16 @@ func updateOnce[Reply any](ctx context.Context, s *Service, request Request, req
 	if len(request.RequestID) > MaxRequestIDLength || strings.ContainsRune(request.RequestID, 0) {
 		return reply, api.Refusef(api.CodeInvalid, "A request id has at most %d bytes, and no NUL.", MaxRequestIDLength)
 	}
+	identity, err := identifyRequest(request, body)
+	if err != nil {
+		return reply, err
+	}
 	var refusal *api.Refusal
-	err := s.update(ctx, request, required, func(current *session) (err error) {
+	err = s.update(ctx, request, required, func(current *session) (err error) {
 		if request.RequestID == "" {
 			reply, err = evaluate(current)
 		} else {
-			reply, err = evaluateOnce(current, body, evaluate)
+			reply, err = evaluateOnce(current, &identity, evaluate)
 		}
 		if refusal, _ = errors.AsType[*api.Refusal](err); refusal != nil && refusal.IsFinal {
 			return nil // The refusal is an outcome to commit.
@@ -52,25 +57,42 @@ func updateOnce[Reply any](ctx context.Context, s *Service, request Request, req
 	return reply, err
 }
 
-func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Reply, error)) (reply Reply, err error) {
-	encodedBody, err := json.Marshal(body)
-	if err != nil {
-		return reply, err
+// requestIdentity is zero for a request without an id.
+type requestIdentity struct {
+	key state.RequestKey
+	// fingerprint is described at state.Outcome.
+	fingerprint [fingerprintSize]byte
+}
+
+func identifyRequest(request Request, body any) (requestIdentity, error) {
+	if request.RequestID == "" {
+		return requestIdentity{}, nil
 	}
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s %T %s", s.request.Repository, body, encodedBody))
-	fingerprint := hash[:fingerprintSize]
-	key := state.NewRequestKey(s.request.Caller.Name, s.request.RequestID)
+	encodedBody, err := json.Marshal(body)
+	var buffer [512]byte
+	text := append(append(buffer[:0], request.Repository...), ' ')
+	text = append(append(text, reflect.TypeOf(body).String()...), ' ')
+	hash := sha256.Sum256(append(text, encodedBody...))
+	key := state.NewRequestKey(request.Caller.Name, request.RequestID)
+	return requestIdentity{key: key, fingerprint: [fingerprintSize]byte(hash[:])}, err
+}
+
+func evaluateOnce[Reply any](
+	s *session, identity *requestIdentity, evaluate func(*session) (Reply, error),
+) (reply Reply, err error) {
+	key, fingerprint := identity.key, identity.fingerprint[:]
 	outcome, exists := s.txn.FindOutcome(key)
 	switch {
 	case exists && !bytes.Equal(outcome.Fingerprint, fingerprint):
 		return reply, api.Refusef(api.CodeInvalid,
 			"Request id %q was already used for a different request.", s.request.RequestID)
 	case exists && !outcome.IsRefused:
-		err = json.Unmarshal(outcome.Reply, &reply)
-		if granted, isGrant := any(reply).(api.LockList); isGrant {
+		stored := new(Reply)
+		err = json.Unmarshal(outcome.Reply, stored)
+		if granted, isGrant := any(stored).(*api.LockList); isGrant {
 			s.reportLocks(granted.Locks...)
 		}
-		return reply, err
+		return *stored, err
 	case exists || s.request.IsRepeated:
 		reply, err = evaluateRepetition(s, exists, evaluate)
 	default:
@@ -82,7 +104,7 @@ func evaluateOnce[Reply any](s *session, body any, evaluate func(*session) (Repl
 	if err != nil || (!s.txn.HasWrites() && !s.recordsOutcome) {
 		return reply, err
 	}
-	encodedReply, err := json.Marshal(reply)
+	encodedReply, err := lockjson.Append(nil, reply)
 	s.txn.PutOutcome(key, state.Outcome{Fingerprint: fingerprint, Reply: encodedReply})
 	return reply, err
 }

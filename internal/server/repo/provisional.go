@@ -71,9 +71,8 @@ func (s *Service) reportProvisionalPush(ctx context.Context, request Request, pu
 
 // readLocally calls read on the local state, for a caller who may write.
 func (s *Service) readLocally(ctx context.Context, request Request, read func(*session) error) error {
-	return s.database.Read(func(view *state.View) (err error) {
-		current := s.newSession(ctx, request, view)
-		if current.role, err = checkRole(view, request, state.RoleWrite); err != nil {
+	return s.readWithNeeds(ctx, request, func(current *session) (err error) {
+		if current.role, err = checkRole(current.view, request, state.RoleWrite); err != nil {
 			return err
 		}
 		return read(current)
@@ -144,7 +143,7 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 	}
 	push.bases = added.boundary
 	push.LFSObjects, err = objects.confirmLFSObjects(added.ids, attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
-		return s.objects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
+		return s.localObjects.ConfirmLocalLFS(s.ctx, s.request.Repository, needed)
 	})
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/pushjournal"
-	"causal.example/causal/internal/storage/state"
 )
 
 // submitProvisionally handles a submit without a majority as a push to the tip
@@ -43,10 +42,9 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 	var provisionalTip oid.ID
 	provisionalTip, next.isJournaled = s.listJournaledSubmits(next.request.Repository, next.refName)
 	command := gitproto.Command{Ref: next.refName}
-	attempt = &pushAttempt{options: next.options, incoming: next.incoming}
-	err = s.database.Read(func(view *state.View) error {
-		attempt.startSequence = view.GetSequence()
-		_, objects, err := s.newSession(ctx, next.request, view).openRules(next.incoming)
+	next.rebasedCommits = nil
+	err = s.readWithNeeds(ctx, next.request, func(current *session) error {
+		rules, objects, err := current.openRules(next.incoming)
 		if err != nil {
 			return err
 		}
@@ -55,15 +53,19 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 			return cmp.Or(err, cause)
 		}
 		command.Old = visibleTip
-		if command.New, err = next.rebuild(objects, command.Old, next.incoming); err == nil {
-			attempt.submittedCommits, err = next.listUnlandedCommits(objects, command.Old)
+		if command.New, err = next.rebuild(objects, rules, command.Old, next.incoming); err != nil {
+			return next.explainRebuildError(err)
 		}
-		if isCommitted = command.New == committedTip; err == nil {
-			next.revision, err = next.findRevision(objects, command.Old, command.New)
+		if attempt, err = next.newAttempt(command, next.incoming); err != nil {
+			return err
 		}
-		return next.explainRebuildError(err)
+		attempt.startSequence, isCommitted = current.view.GetSequence(), command.New == committedTip
+		if attempt.submittedCommits, err = next.listUnlandedCommits(objects, command.Old); err != nil {
+			return err
+		}
+		next.revision, err = next.findRevision(objects, command.Old, command.New)
+		return err
 	})
-	attempt.commands = []gitproto.Command{command}
 	return attempt, isCommitted, err
 }
 

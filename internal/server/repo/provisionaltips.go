@@ -24,10 +24,10 @@ func collectTips(entries []*pushjournal.Entry) map[string]oid.ID {
 // replica was cut off before it had the objects. It contacts no peer.
 func (h *history) findServableTip(refName string) (oid.ID, error) {
 	committed, _ := h.keys.Ref(refName).Get(h.view)
-	if isReceived, err := h.objects.HasReceivedObject(h.ctx, h.request.Repository, committed.Tip); isReceived || err != nil {
+	if isReceived, err := h.localObjects.HasReceivedObject(h.ctx, h.request.Repository, committed.Tip); isReceived || err != nil {
 		return committed.Tip, err
 	}
-	refs, err := h.objects.ListLocalRefs(h.ctx, h.request.Repository)
+	refs, err := h.localObjects.ListLocalRefs(h.ctx, h.request.Repository)
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -34,6 +34,8 @@ type pushOptions struct {
 	unlock    bool
 	overwrite bool
 	isBulk    bool
+	// reportsVersion is api.PushOptionVersion.
+	reportsVersion bool
 	// isServerRetry marks a submit that this replica repeats, because the leader did not answer.
 	isServerRetry bool
 	// The rest is for "causald import".
@@ -49,6 +51,8 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.unlock = true
 		case name == api.PushOptionOverwrite && argument == "":
 			options.overwrite = true
+		case name == api.PushOptionVersion && argument == "":
+			options.reportsVersion = true
 		case name == api.PushOptionBulk && argument == "":
 			options.isBulk = true
 		case name == api.PushOptionScope && argument != "":
@@ -182,20 +186,26 @@ func (s *Service) receiveSmallPack(ctx context.Context, name string, repository 
 		if !isMissing || attempt == maxAttempts {
 			return incoming, err
 		}
-		if err := s.ensurePackBase(ctx, name, missing.ID); err != nil {
+		if err := s.ensurePackBase(ctx, name, missing.ID, attempt > 1); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// ensurePackBase waits for an object that a pack builds on. No ref that this replica
-// advertised reaches it, so without a majority the refusal need not wait for a backlog of other packs.
-func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID) error {
+// ensurePackBase waits for an object that a pack builds on. Without a majority, no ref that this replica
+// advertises reaches it, so the refusal need not wait for a backlog of other packs. With isRepeated, it also waits for
+// all tips: a pack on a tip that is still on its way can lack more objects than it has attempts.
+func (s *Service) ensurePackBase(ctx context.Context, name string, id oid.ID, isRepeated bool) error {
 	if isReceived, err := s.objects.HasReceivedObject(ctx, name, id); isReceived || err != nil {
 		return err
 	}
 	if !s.getStatus().HasQuorum {
 		return state.RefuseWithoutQuorum(consensus.ErrNoQuorum)
+	}
+	if isRepeated {
+		if err := s.catchUpObjects(ctx, name); err != nil {
+			return err
+		}
 	}
 	return s.objects.EnsureObjects(ctx, name, id)
 }

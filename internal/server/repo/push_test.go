@@ -50,6 +50,16 @@ func TestEditReachableFromATagIsStillCheckedOnABranch(t *testing.T) {
 	requireChain(t, repository.NewClient("bob", "c"), harborMap, edit)
 }
 
+// Git can delete a file in a squash without a conflict, so the user may not know what the lock would publish.
+func TestRefusalOfAnUnlockedDeleteNamesTheDelete(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	clone := repository.Clone("alice", "a")
+	clone.RunGit("rm", harborMap)
+	clone.RunGit("commit", "-m", "Squash")
+	clone.RunExpectingFailure(harborMap+" was deleted or moved without holding its lock", "git", "push")
+}
+
 func TestNewBranchAtALaggingReplicaInheritsTheScopeOfItsForkPoint(t *testing.T) {
 	t.Parallel()
 	cluster, leader, follower := startClusterWithFollower(t)

@@ -89,7 +89,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 			return err
 		}
 	}
-	if err := s.writeRefs(objects.git, commands); err != nil {
+	if err := s.writeRefs(objects.git, commands, p.plan); err != nil {
 		return err
 	}
 	if p.options.unlock {
@@ -129,9 +129,10 @@ func (s *session) compareTips(commands []gitproto.Command) ([]gitproto.Command, 
 	return changing, nil
 }
 
+// refuseMovedRef has the words "cannot lock ref" of stock Git, on which editor plugins pull and push again.
 func refuseMovedRef(refName string) error {
-	return api.Refusef(api.CodeRefMoved, "%s has moved since this push began (fetch first).\n"+
-		"Bring in the new work, then push again:  git pull", state.GetBranchName(refName))
+	return api.Refusef(api.CodeRefMoved, "%s has moved since this push began (fetch first), so the server cannot lock ref %s.\n"+
+		"Bring in the new work, then push again:  git pull", state.GetBranchName(refName), refName)
 }
 
 // planBranches applies the chain rule to the commands that name branches.
@@ -222,7 +223,7 @@ func (s *session) writePlan(plan *chain.Plan) {
 	for _, anchor := range plan.Anchors {
 		s.getFileID(anchor.File).Anchor(anchor.LinkIndex, anchor.Commit).Put(s.txn, anchor.Commit)
 	}
-	for _, file := range plan.MergeableTrunkChanges {
+	for _, file := range plan.TrunkChanges {
 		s.keys.TrunkChange(file.Scope, file.Key).Put(s.txn, state.Marker{})
 	}
 	if len(plan.Files) > 0 {
@@ -254,16 +255,22 @@ func (s *session) writeBranch(branch chain.BranchPlan) {
 	}
 }
 
-func (s *session) writeRefs(git *gitstore.Reader, commands []gitproto.Command) error {
+func (s *session) writeRefs(git *gitstore.Reader, commands []gitproto.Command, plan *chain.Plan) error {
+	isTrunk := map[string]bool{}
+	for _, branch := range plan.Branches {
+		if branch.IsTrunk {
+			isTrunk[state.BranchPrefix+branch.Branch] = true
+		}
+	}
 	for _, command := range commands {
-		if err := s.writeRef(git, command); err != nil {
+		if err := s.writeRef(git, command, isTrunk[command.Ref]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *session) writeRef(git *gitstore.Reader, command gitproto.Command) error {
+func (s *session) writeRef(git *gitstore.Reader, command gitproto.Command, isTrunk bool) error {
 	if !command.Old.IsZero() && (command.New.IsZero() || !isBranchRef(command.Ref)) {
 		s.keys.RetiredTip(command.Old).Put(s.txn, command.Old)
 	}
@@ -275,6 +282,9 @@ func (s *session) writeRef(git *gitstore.Reader, command gitproto.Command) error
 		return nil
 	}
 	ref := state.Ref{Name: command.Ref, Tip: command.New, Pusher: s.request.Caller.Name}
+	if isTrunk && !command.Old.IsZero() {
+		ref.MarkedSince = s.getMarkedSince(command.Ref)
+	}
 	peeled, _, err := git.PeelTag(command.New)
 	if peeled != command.New {
 		ref.Peeled = peeled

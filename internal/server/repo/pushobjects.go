@@ -50,8 +50,14 @@ type newObjects struct {
 func (p *pushAttempt) attachObjects(objects *history, rules chain.Rules) error {
 	gcEpoch, tips := objects.keys.GCEpoch().GetVersion(objects.txn), listNewTips(p.commands)
 	if p.prepared == nil || p.prepared.gcEpoch != gcEpoch {
-		p.prepared = objects.listPushedObjects(rules, tips, gcEpoch)
-		p.prepared.confirmLFSObjects(objects.session, p.options)
+		prepared := objects.listPushedObjects(rules, tips, gcEpoch)
+		prepared.confirmLFSObjects(p.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
+			return objects.requireConfirmedLFS(gcEpoch, needed)
+		})
+		if isNeedError(prepared.err) {
+			return prepared.err
+		}
+		p.prepared = prepared
 	}
 	if p.prepared.err != nil {
 		return p.prepared.err
@@ -69,18 +75,28 @@ func (p *pushAttempt) attachObjects(objects *history, rules chain.Rules) error {
 	for _, missing := range p.prepared.missingLFSObjects {
 		objects.keys.AwaitedLFSObject(missing.ID).Put(objects.txn, state.LFSObject{OID: missing.ID, Size: missing.Size})
 	}
-	prepared, packed := p.prepared, p.packed
-	objects.txn.PrecedeCommit(func() error {
+	objects.replicator.scheduleReplication(objects.session, p)
+	return nil
+}
+
+// replicator is the one way in which an evaluation causes traffic to the peers, and that is after it has ended.
+type replicator interface {
+	// scheduleReplication has the objects of attempt that do not fit in the command made durable before its proposal.
+	scheduleReplication(current *session, attempt *pushAttempt)
+}
+
+func (s *Service) scheduleReplication(current *session, attempt *pushAttempt) {
+	ctx, request := current.ctx, current.request
+	prepared, packed, tips := attempt.prepared, attempt.packed, listNewTips(attempt.commands)
+	current.txn.PrecedeCommit(func() error {
 		if packed.needsReplication {
-			err := objects.objects.ReplicateGit(objects.ctx, objects.request.Repository, tips, packed.boundary)
-			if err != nil {
+			if err := s.objects.ReplicateGit(ctx, request.Repository, tips, packed.boundary); err != nil {
 				return err
 			}
 			packed.needsReplication = false
 		}
-		return prepared.commitExcessLFSRecords(objects.session)
+		return s.commitExcessLFSRecords(ctx, request.getKeys(), prepared)
 	})
-	return nil
 }
 
 // packObjects sets p.packed.
@@ -91,7 +107,7 @@ func (p *pushAttempt) packObjects(objects *history, rules chain.Rules, gcEpoch u
 	}
 	packed := &packedObjects{gcEpoch: gcEpoch, boundary: added.boundary}
 	known := p.prepared.replicated
-	packed.inlinePack, err = objects.git.BuildThinPackWithout(objects.ctx, added.ids, known, inlinePackSize)
+	packed.inlinePack, err = objects.git.BuildInlinePack(objects.ctx, added.ids, known, inlinePackSize)
 	if errors.Is(err, gitstore.ErrPackTooLarge) {
 		packed.needsReplication = true
 		packed.boundary = append(packed.boundary, p.prepared.replicatedTips...)

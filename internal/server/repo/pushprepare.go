@@ -2,8 +2,6 @@ package repo
 
 import (
 	"context"
-	"errors"
-	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -11,11 +9,9 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/panics"
-	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -70,8 +66,8 @@ func (s *Service) preparePush(
 	}
 	var prepared *preparedObjects
 	var isFirstPush bool
-	err := s.database.Read(func(view *state.View) error {
-		current := s.newSession(ctx, request, view)
+	err := s.readWithNeeds(ctx, request, func(current *session) error {
+		view := current.view
 		rules, objects, err := current.openRules(attempt.incoming)
 		if err != nil {
 			return err
@@ -88,11 +84,14 @@ func (s *Service) preparePush(
 	if err != nil {
 		return nil
 	}
-	current := s.newSession(ctx, request, nil)
-	prepared.confirmLFSObjects(current, attempt.options)
-	// The first push is checked against no chain, and can have millions of objects.
-	if prepared.err == nil && !isFirstPush {
-		prepared.readSmallLFSObjects(current)
+	prepared.confirmLFSObjects(attempt.options, func(needed []blobstore.Object) ([]blobstore.Object, error) {
+		knownMissing, unanswered := request.answers.splitObjects(prepared.gcEpoch, needed)
+		missing, err := s.objects.ConfirmLFS(ctx, request.Repository, prepared.gcEpoch, unanswered)
+		return append(missing, knownMissing...), err
+	})
+	// The first push and an import can have millions of objects, of which few are checked against a chain.
+	if prepared.err == nil && !isFirstPush && !attempt.options.isImport {
+		s.readSmallLFSObjects(ctx, request.Repository, prepared)
 	}
 	return prepared
 }
@@ -108,33 +107,33 @@ func (h *history) listPushedObjects(rules chain.Rules, tips []oid.ID, gcEpoch ui
 	return prepared
 }
 
-// confirmLFSObjects makes the LFS objects durable on a majority. It does not use the view of s.
-func (p *preparedObjects) confirmLFSObjects(s *session, options pushOptions) {
+// confirmLFSObjects sets lfsObjects and missingLFSObjects, or err.
+func (p *preparedObjects) confirmLFSObjects(options pushOptions, confirm lfsConfirmer) {
 	if p.err != nil {
 		return
 	}
 	p.lfsObjects, p.err = p.pointers.confirm(options, func(needed []blobstore.Object) (_ []blobstore.Object, err error) {
-		p.missingLFSObjects, err = s.objects.ConfirmLFS(s.ctx, s.request.Repository, p.gcEpoch, needed)
+		p.missingLFSObjects, err = confirm(needed)
 		return p.missingLFSObjects, err
 	})
 }
 
 // readSmallLFSObjects fills hasConflictMarkers and redirectorTargets. After an error they stay empty, and the
 // evaluation reads those objects that it needs.
-func (p *preparedObjects) readSmallLFSObjects(s *session) {
+func (s *Service) readSmallLFSObjects(ctx context.Context, repository string, p *preparedObjects) {
 	ids := p.pointers.smallObjects
 	results, targets := make([]bool, len(ids)), make([]string, len(ids))
-	group, ctx := errgroup.WithContext(s.ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLFSReadCount)
-	for index := 0; index < len(ids) && ctx.Err() == nil; index++ {
+	for index := 0; index < len(ids) && groupCtx.Err() == nil; index++ {
 		group.Go(panics.Wrap(func() error {
-			text, err := s.readLFSObject(ids[index], lfspointer.MaxConflictSize)
+			text, err := s.fetchLFSContent(ctx, repository, lfsContent{ids[index], lfspointer.MaxConflictSize})
 			results[index] = lfspointer.HasConflictMarkers(text)
 			targets[index], _ = evidence.ParseRedirector(text)
 			return err
 		}))
 	}
-	if group.Wait() != nil || s.ctx.Err() != nil {
+	if group.Wait() != nil || ctx.Err() != nil {
 		return
 	}
 	p.hasConflictMarkers = make(map[string]bool, len(ids))
@@ -143,36 +142,15 @@ func (p *preparedObjects) readSmallLFSObjects(s *session) {
 	}
 }
 
-// readLFSObject returns up to maxSize+1 bytes of an LFS object, or nil if it was never uploaded or every
-// replica has lost it. An object that may be elsewhere is an error, because a move is stored from these bytes.
-func (s *session) readLFSObject(id blobstore.ID, maxSize int64) ([]byte, error) {
-	content, _, err := s.objects.OpenLFS(s.ctx, s.request.Repository, id)
-	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, objectsync.ErrNoLFSCopy) && s.reachesAllReplicas() {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer content.Close()
-	return io.ReadAll(io.LimitReader(content, maxSize+1))
-}
-
-func (s *Service) reachesAllReplicas() bool {
-	status := s.getStatus()
-	return !slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
-		return member.Name != status.Name && !member.IsReachable
-	})
-}
-
 // commitExcessLFSRecords commits records ahead of the push until only the first batch of
 // lfsObjects remains. If the push then fails, those objects are only kept needlessly.
-func (p *preparedObjects) commitExcessLFSRecords(s *session) error {
+func (s *Service) commitExcessLFSRecords(ctx context.Context, keys state.RepositoryKeys, p *preparedObjects) error {
 	for len(p.lfsObjects) > lfsRecordBatchSize {
 		start := max(lfsRecordBatchSize, len(p.lfsObjects)-lfsRecordBatchSize)
-		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error {
+		_, err := s.database.Update(ctx, func(txn *state.Txn) error {
 			// After a garbage collection the push fails its own comparison and starts again.
-			if s.keys.GCEpoch().GetVersion(txn) == p.gcEpoch {
-				writeLFSRecords(txn, s.keys, p.lfsObjects[start:])
+			if keys.GCEpoch().GetVersion(txn) == p.gcEpoch {
+				writeLFSRecords(txn, keys, p.lfsObjects[start:])
 			}
 			return nil
 		})

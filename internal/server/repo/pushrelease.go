@@ -46,6 +46,9 @@ func (s *Service) finishUnlock(ctx context.Context, request Request, attempt *pu
 		return nil
 	})
 	if err == nil && len(missed) == 0 {
+		if attempt.options.reportsVersion {
+			attempt.messages = append(attempt.messages, fmt.Sprint(api.VersionPrefix, s.database.GetSequence()))
+		}
 		return
 	}
 	count := 0

@@ -25,6 +25,8 @@ const (
 	queuePollTime = 4 * time.Second
 	// queueLapseInterval is how often a poll looks for entries that have lapsed.
 	queueLapseInterval = 500 * time.Millisecond
+	// maxMatchedChangeCount is the size of an event above which all polls may be woken.
+	maxMatchedChangeCount = 2000
 )
 
 // WaitInQueue joins or renews the caller's entries in the queues of body.Paths,
@@ -112,7 +114,10 @@ func (s *session) shortenLease(id state.FileID, now time.Time, pollID uint64) {
 // leaveQueue removes the caller's entry and any that have lapsed. It adds the queue to the read
 // set even if it writes nothing, so that a grant cannot overtake a waiter whom its view lacks.
 func (s *session) leaveQueue(id state.FileID, now time.Time) {
-	queue, _ := id.Queue().Get(s.txn)
+	queue, exists := id.Queue().Get(s.txn)
+	if !exists {
+		return
+	}
 	waiters := slices.DeleteFunc(s.listLiveWaiters(id, now), s.isCaller)
 	if len(waiters) == len(queue.Waiters) {
 		return
@@ -200,6 +205,13 @@ func (w *fileWatchers) notify(event *state.Event) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.channels) == 0 {
+		return
+	}
+	// Apply waits for this call, and a poll that is woken in vain only reads its files again.
+	if changeCount := len(event.Files) + len(event.Queues); changeCount > max(maxMatchedChangeCount, len(w.channels)) {
+		for id := range w.channels {
+			w.wake(id)
+		}
 		return
 	}
 	for _, file := range event.Files {

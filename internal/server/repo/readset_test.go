@@ -35,7 +35,7 @@ func TestLargeRequestConflictsOnlyWithTrunkChangesOfItsOwnFiles(t *testing.T) {
 			}
 		})
 		require.True(t, store.applyCommand(store.evaluateWrites(func(current *session) {
-			current.writePlan(&chain.Plan{MergeableTrunkChanges: []chain.FileID{getFile(changedIndex)}})
+			current.writePlan(&chain.Plan{TrunkChanges: []chain.FileID{getFile(changedIndex)}})
 		})))
 		require.Equal(t, isAccepted, store.applyCommand(large), "after a change of file %d", changedIndex)
 	}
@@ -64,4 +64,41 @@ func TestAcceptanceOfACommitAsksOnlyTheScopesWithoutAnIndex(t *testing.T) {
 		require.False(t, isAccepted)
 		require.Len(t, candidates, 2)
 	})
+}
+
+func TestCheckIsReusedOnlyWhileItsPartOfTheReadSetIsUnchanged(t *testing.T) {
+	file := chain.FileID{Scope: chain.DefaultScope, Key: "map"}
+	grantable := chain.LockCheck{File: file, TipContainsHead: true, BaseContainsHead: true}
+	putMarker := func(key state.Key[state.Marker]) func(*session) {
+		return func(s *session) { key.Put(s.txn, state.Marker{}) }
+	}
+	keys := state.RepositoryKeys("game")
+	changeOtherFile := putMarker(keys.TrunkChange(file.Scope, "other"))
+	for name, test := range map[string]struct {
+		check      chain.LockCheck
+		write      func(*session)
+		isReusable bool
+	}{
+		"another file":   {grantable, changeOtherFile, true},
+		"tip":            {grantable, func(s *session) { keys.Ref(defaultBranchRef).Put(s.txn, state.Ref{}) }, true},
+		"record":         {grantable, func(s *session) { s.getFileID(file).Record().Put(s.txn, state.File{}) }, false},
+		"trunk's change": {grantable, putMarker(keys.TrunkChange(file.Scope, file.Key)), false},
+		"attributes":     {grantable, putMarker(keys.AttributesEpoch()), false},
+		"retract":        {grantable, putMarker(keys.RetractEpoch(file.Scope)), false},
+		"forced update":  {grantable, func(s *session) { keys.Branch(defaultBranchRef).Put(s.txn, state.Branch{}) }, false},
+		"scope":          {grantable, func(s *session) { keys.Scope(file.Scope).Put(s.txn, state.Scope{}) }, false},
+		"branch behind":  {chain.LockCheck{File: file, BaseContainsHead: true}, changeOtherFile, false},
+		"base behind":    {chain.LockCheck{File: file, TipContainsHead: true}, changeOtherFile, false},
+		"absent path": {
+			chain.LockCheck{File: file, TipContainsHead: true, BaseContainsHead: true, CanBecomeMergeable: true}, changeOtherFile, false,
+		},
+	} {
+		store := openRefStore(t, "main")
+		earlier := versionedCheck{LockCheck: test.check, sequence: store.GetSequence()}
+		require.True(t, store.applyCommand(store.evaluateWrites(test.write)))
+		store.evaluateWrites(func(current *session) {
+			origin := &workingCopy{session: current, branch: "main", scope: file.Scope}
+			require.Equal(t, test.isReusable, current.isReusable(&earlier, origin.getScopeVersion()), name)
+		})
+	}
 }

@@ -37,9 +37,11 @@ func (s *Service) Release(ctx context.Context, request Request, body api.Release
 	if err := cmp.Or(checkBatchSize(len(body.LockIDs), "lock ids"), checkReason(body.Reason)); err != nil {
 		return api.ReleaseReply{}, err
 	}
-	lockIDs := slices.Compact(slices.Sorted(slices.Values(body.LockIDs)))
+	lockIDs := removeDuplicates(body.LockIDs)
 	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.ReleaseReply, error) {
-		reply := api.ReleaseReply{Released: []api.Lock{}, Gone: []api.GoneLock{}}
+		const keysPerFile = 2 // The record and the state.LastRelease.
+		current.txn.ExpectKeys(keysPerFile * len(lockIDs))
+		reply := api.ReleaseReply{Released: make([]api.Lock, 0, len(lockIDs)), Gone: []api.GoneLock{}}
 		for _, lockID := range lockIDs {
 			held := current.view.FindLock(request.Repository, lockID)
 			switch {
@@ -60,6 +62,17 @@ func (s *Service) Release(ctx context.Context, request Request, body api.Release
 	return reply, err
 }
 
+// removeDuplicates keeps the order of lockIDs. That is usually the order of their paths,
+// in which a large command compresses much better than in the order of the ids.
+func removeDuplicates(lockIDs []string) []string {
+	isSeen := make(map[string]bool, len(lockIDs))
+	return slices.DeleteFunc(slices.Clone(lockIDs), func(lockID string) bool {
+		wasSeen := isSeen[lockID]
+		isSeen[lockID] = true
+		return wasSeen
+	})
+}
+
 func checkReason(reason string) error {
 	if len(reason) > MaxReasonLength {
 		return api.Refusef(api.CodeTooLarge, "The reason has %d bytes; the limit is %d.", len(reason), MaxReasonLength)
@@ -73,7 +86,7 @@ func isVisible(character rune) bool {
 
 func (s *session) releaseLock(held *state.VersionedFile, body api.ReleaseRequest) error {
 	if s.isHeldElsewhere(held.Lock) && !body.Force {
-		return explain.RefuseReleaseElsewhere(held.RenderLock(held.Scope))
+		return explain.RefuseReleaseByID(held.RenderLock(held.Scope))
 	}
 	if held.Lock.Holder != s.request.Caller.Name {
 		if !body.Force || s.role < state.RoleAdmin {

@@ -45,7 +45,7 @@ func (s *Service) commitOnce(
 		return err
 	}
 	request := newReplayRequest(entry)
-	_, err = s.database.Update(ctx, func(txn *state.Txn) error {
+	attempt := func(txn *state.Txn) error {
 		marker := request.getKeys().ReplayedPush(entry.ID)
 		if _, isReplayed := marker.Get(txn); isReplayed {
 			return nil
@@ -58,8 +58,11 @@ func (s *Service) commitOnce(
 		defer workspace.Discard()
 		_, err := evaluate(s.newWriteSession(ctx, request, txn), workspace)
 		return err
+	}
+	return s.supplyNeeds(ctx, &request, func() error {
+		_, err := s.database.Update(ctx, attempt)
+		return err
 	})
-	return err
 }
 
 func newReplayRequest(entry *pushjournal.Entry) Request {
@@ -124,6 +127,10 @@ func (h *history) isRewritten(update pushjournal.Update) bool {
 func (h *history) buildReplayedTip(
 	update pushjournal.Update, tip oid.ID, workspace *gitstore.Incoming,
 ) (newTip oid.ID, isCopy bool, err error) {
+	// A repeated submit adds no commit. Its tips are those of an earlier push, which may have diverged.
+	if update.NewTip == update.OldTip && len(update.SubmittedCommits) == 0 {
+		return tip, false, nil
+	}
 	isRewritten := h.isRewritten(update)
 	// A rewritten branch at the old tip may have been reset to discard this very push, if that was in doubt.
 	if tip == update.OldTip && !isRewritten {

@@ -216,8 +216,8 @@ func (s *Service) waitForForkPoints(ctx context.Context, request Request, comman
 		return
 	}
 	isIndependent := true
-	err := s.database.Read(func(view *state.View) error {
-		rules, objects, err := s.newSession(ctx, request, view).openRules(incoming)
+	err := s.readWithNeeds(ctx, request, func(current *session) error {
+		rules, objects, err := current.openRules(incoming)
 		if err != nil {
 			return err
 		}

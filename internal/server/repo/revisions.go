@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/state"
 )
 
 // ListMissingRevisions tells a clone which of its pushed commits a majority does not have.
@@ -20,7 +21,15 @@ func (s *Service) ListMissingRevisions(
 	s.waitForShortReplay(ctx, request.Repository)
 	// Reading the journal before the state cannot miss a push that is replayed in between.
 	hasUnreplayedPushes := len(s.listServableEntries(request.Repository)) > 0
-	missing, isStale, err = query(ctx, s, request, func(current *session) (api.RevisionList, error) {
+	readView := func(ctx context.Context, read func(*state.View) error) (isStale bool, err error) {
+		isStale = s.database.ReadBarrier(ctx) != nil
+		// The store then has every tip as of the barrier, so a commit that it has not received was not accepted.
+		if _, err := s.objects.ListServableRefs(ctx, request.Repository); err != nil {
+			return isStale, err
+		}
+		return isStale, s.database.Read(read)
+	}
+	missing, isStale, err = queryView(ctx, s, request, readView, func(current *session) (api.RevisionList, error) {
 		return current.listMissingRevisions(body.Revisions)
 	})
 	return missing, isStale || hasUnreplayedPushes, err
@@ -28,10 +37,6 @@ func (s *Service) ListMissingRevisions(
 
 func (s *session) listMissingRevisions(revisions []api.BranchRevision) (api.RevisionList, error) {
 	missing := api.RevisionList{Revisions: []api.BranchRevision{}}
-	// The store then has every commit of s.view, so an absent commit was never accepted.
-	if _, err := s.objects.ListServableRefs(s.ctx, s.request.Repository); err != nil {
-		return missing, err
-	}
 	rules, objects, err := s.openRules(nil)
 	if err != nil {
 		return missing, err
@@ -68,8 +73,9 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision)
 		}
 		trunkTip = h.findTipIfTrunk(refName)
 	}
-	if !h.git.HasObject(commit) {
-		return false, nil
+	isReceived, err := h.localObjects.HasReceivedObject(h.ctx, h.request.Repository, commit)
+	if !isReceived || commit.IsZero() {
+		return false, err
 	}
 	if objectType, err := h.git.GetType(commit); err != nil || objectType != object.TypeCommit {
 		return false, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/state"
 )
@@ -119,7 +120,8 @@ func (s *Service) commitBatch(batch []*queuedSubmit) {
 	results := slices.Repeat([]error{errNotInBatch}, len(batch))
 	// This goroutine serves many requests, and no handler recovers its panics.
 	err := panics.Catch(func() error {
-		_, err := s.database.Update(s.ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, results) })
+		ctx := consensus.WithBatchSize(s.ctx, len(batch))
+		_, err := s.database.Update(ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, results) })
 		return err
 	})
 	// The first submit owns the workspace, so it is answered last.
@@ -146,6 +148,9 @@ func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, results [
 			if err != nil {
 				return err
 			}
+			if queued.staged != nil {
+				return queued.commitStage(current)
+			}
 			return queued.evaluate(current, batch[0].incoming)
 		}))
 		if _, isPanic := errors.AsType[*panics.Error](err); isPanic {
@@ -157,6 +162,8 @@ func (s *Service) evaluateBatch(txn *state.Txn, batch []*queuedSubmit, results [
 		switch {
 		case queued.turn == turnFinal:
 			return err
+		case isNeedError(err):
+			results[index] = err
 		case err != nil:
 			results[index] = errNotInBatch
 		default:

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,15 @@ func limitLinksFrom(cluster *testcluster.Cluster, sender string, bytesPerSecond 
 			link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = bytesPerSecond })
 		}
 	}
+}
+
+func countBytesSentBy(cluster *testcluster.Cluster, sender string) (byteCount int64) {
+	for _, other := range cluster.Replicas {
+		if other.Name != sender {
+			byteCount += cluster.GetLink(sender, other.Name).GetSentBytes()
+		}
+	}
+	return byteCount
 }
 
 // hasPackOfSize reports whether a Git pack under directory has at least minSize bytes.
@@ -51,13 +61,15 @@ func TestSmallSubmitLandsWhileALargeOneIsReplicated(t *testing.T) {
 	bob.CommitFile("bob.txt", "bob\n")
 
 	limitLinksFrom(cluster, leader, slowBytesPerSecond)
+	initialSentBytes := countBytesSentBy(cluster, leader)
 	largeResult := make(chan error, 1)
 	go func() {
 		_, err := alice.TryRun("git", "push", "origin", "HEAD:refs/for/main")
 		largeResult <- err
 	}()
-	testcluster.WaitUntil(t, "the leader has the large pack", func() bool {
-		return hasPackOfSize(cluster.GetReplica(leader).DataDirectory, randomByteCount)
+	// If the leadership has moved, the replica forwards the pack, and stores it only after the submit has landed.
+	testcluster.WaitUntil(t, "the large pack is crossing the links", func() bool {
+		return countBytesSentBy(cluster, leader)-initialSentBytes > 1<<20
 	})
 	require.Equal(t, bob.GetRevision("HEAD"), submitHead(t, bob), "the small submit lands first, as a fast-forward")
 	limitLinksFrom(cluster, leader, 0)
@@ -69,6 +81,49 @@ func TestSmallSubmitLandsWhileALargeOneIsReplicated(t *testing.T) {
 		requireContent(t, clone, "bob.txt", "bob\n")
 		require.True(t, clone.ReadFile("Data/table.txt") == text, "the large file at replica %s", replica.Name)
 	}
+}
+
+func TestLocksOnTheTrunkDoNotWaitForTheObjectsOfOtherFiles(t *testing.T) {
+	t.Parallel()
+	const randomByteCount, slowBytesPerSecond = 12 << 20, 256 << 10
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	near := cluster.WaitForLeader("a")
+	far := map[bool]string{true: "b", false: "c"}[near == "c"]
+	alice, bob := repository.Clone("alice", near), repository.NewClient("bob", far)
+	releaseLocks(t, bob, lockPaths(t, bob, harborMap)...)
+	limitLinksTo := func(bytesPerSecond int64) {
+		for _, sender := range cluster.Replicas {
+			if sender.Name != far {
+				link := cluster.GetLink(sender.Name, far)
+				link.Update(func(conditions *netem.Conditions) { conditions.BytesPerSecond = bytesPerSecond })
+			}
+		}
+	}
+
+	// The trunk gains a landed edit of harborMap and a large file.
+	alice.RunGit("switch", "-c", "props")
+	locks := lockPaths(t, repository.NewClient("alice", near), harborMap)
+	edit := alice.CommitFile(harborMap, "harbor 1")
+	alice.RunGit("push", "origin", "props")
+	releaseLocks(t, repository.NewClient("alice", near), locks...)
+	random := make([]byte, randomByteCount)
+	_, _ = rand.Read(random)
+	alice.CommitFile("Data/table.txt", base64.StdEncoding.EncodeToString(random))
+	limitLinksTo(slowBytesPerSecond)
+	alice.RunGit("push", "origin", "props:main")
+
+	query := api.CheckRequest{Branch: "main", Paths: []string{castleMap, script}}
+	reply, _, err := bob.CheckFiles(t.Context(), query)
+	require.NoError(t, err)
+	require.True(t, !reply.Files[0].IsBranchBehind && reply.Files[1].IsMergeable, "files = %+v", reply.Files)
+	lockPaths(t, bob, castleMap)
+	require.False(t, hasPackOfSize(cluster.GetReplica(far).DataDirectory, randomByteCount), "the large pack has arrived")
+
+	// The stored tip lacks this edit, so a lock that read it there would be refused.
+	time.AfterFunc(300*time.Millisecond, func() { limitLinksTo(0) })
+	lockPaths(t, bob, harborMap)
+	requireChain(t, bob, harborMap, edit)
 }
 
 // A link whose blob the server already had is searched for in the history, and is repeated if that takes too long.

@@ -3,7 +3,8 @@
 //
 // A request is evaluated on the replica that received it, against a view of
 // the replicated state and the local Git objects, and commits as one
-// compare-and-swap. pushprepare.go describes the steps of a push.
+// compare-and-swap. needs.go describes how it gets objects from peers, and
+// pushprepare.go the steps of a push.
 //
 // Invariants:
 //
@@ -53,34 +54,42 @@ type Config struct {
 
 // Service serves all repositories of one replica. It is safe for concurrent use.
 type Service struct {
-	database  *state.Database
-	objects   *objectsync.Service
-	getStatus func() consensus.Status
-	network   *peer.Network
-	budget    *budget.Budget
-	logger    *slog.Logger
+	replicaData
+	database *state.Database
+	objects  *objectsync.Service
+	network  *peer.Network
+	budget   *budget.Budget
 
-	attributes sync.Map // repository name -> cachedAttributes
-	storedTips sync.Map // scopeID -> storedTip
 	watchers   fileWatchers
 	sequencers sequencers
 	refusals   refusalCounter
-	// migratedSequences maps a repository's name to a sequence number from which its moves are recorded.
-	migratedSequences sync.Map
-	unlanded          sync.Map // repository name -> *unlandedIndex
+	unlanded   sync.Map // repository name -> *unlandedIndex
 
-	abandoned *abandonedGrants
-
-	journal *pushjournal.Journal
 	// journalMutex orders provisional pushes and the removal of replayed ones.
-	journalMutex     sync.Mutex
-	replay           replayProgress
-	provisionalPlans sync.Map // repository name -> *provisionalPlans
+	journalMutex sync.Mutex
+	replay       replayProgress
 
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
 	unsubscribe func()
 	background  sync.WaitGroup
+}
+
+// replicaData is the part of a Service that an evaluation may use. Nothing in it reaches a peer or the log.
+type replicaData struct {
+	localObjects localObjects
+	replicator   replicator
+	getStatus    func() consensus.Status
+	logger       *slog.Logger
+
+	attributes sync.Map // repository name -> cachedAttributes
+	storedTips sync.Map // branchID -> storedTip
+	// migratedSequences maps a repository's name to a sequence number from which its moves are recorded.
+	migratedSequences sync.Map
+
+	abandoned        *abandonedGrants
+	journal          *pushjournal.Journal
+	provisionalPlans sync.Map // repository name -> *provisionalPlans
 }
 
 // Request identifies who asks, and of which repository.
@@ -95,6 +104,9 @@ type Request struct {
 	Arrival outage.Arrival
 	// Sender is zero unless the client named its working copy.
 	Sender api.Sender
+
+	// answers is nil until an evaluation has needed objects from a peer.
+	answers *peerAnswers
 }
 
 func (r Request) getKeys() state.RepositoryKeys { return state.RepositoryKeys(r.Repository) }
@@ -106,9 +118,12 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	service := &Service{
-		database: config.Database, objects: config.Objects, getStatus: config.GetStatus,
-		network: config.Network, budget: config.Budget, logger: config.Logger, journal: journal,
+		replicaData: replicaData{
+			localObjects: config.Objects, getStatus: config.GetStatus, logger: config.Logger, journal: journal,
+		},
+		database: config.Database, objects: config.Objects, network: config.Network, budget: config.Budget,
 	}
+	service.replicator = service
 	service.abandoned, err = openAbandonedGrants(filepath.Join(config.JournalDirectory, abandonedGrantsName))
 	if err != nil {
 		config.Logger.Error("cannot read the abandoned grants; their locks stay held", "error", err)
@@ -120,7 +135,7 @@ func New(config Config) (*Service, error) {
 	peer.HandleCall(service.network, contentionPath, service.handleContentionCall)
 	service.background.Go(service.runReplayLoop)
 	service.background.Go(service.runOutcomeExpiry)
-	service.background.Go(service.runStageExpiry)
+	service.background.Go(service.runExpiry)
 	service.background.Go(service.runMoveMigration)
 	service.background.Go(service.runReplicaFencing)
 	service.background.Go(service.runWithdrawals)
@@ -136,7 +151,7 @@ func (s *Service) Close() {
 
 // session is one evaluation of one request.
 type session struct {
-	*Service
+	*replicaData
 	ctx     context.Context
 	request Request
 	keys    state.RepositoryKeys
@@ -154,14 +169,22 @@ type session struct {
 	hasIndexedScopes bool
 	// pendingTips has the refs that earlier entries of a replayBatch have written to txn. No scan of view finds them.
 	pendingTips map[string]oid.ID
+	// staged is set if txn commits that stage. No scan of view finds its writes either.
+	staged *stagedSubmit
+	// recordReadCount counts the calls of ledger.GetRecord.
+	recordReadCount int
 	// mayReadLinks caches requireRecordedMoves.
 	mayReadLinks bool
+	// trunks are those of the scopes that ledger.GetScope has returned.
+	trunks []trunk
 	// moves is nil until openMoveFinder has run.
 	moves *chain.MoveFinder
 }
 
 func (s *Service) newSession(ctx context.Context, request Request, view *state.View) *session {
-	return &session{Service: s, ctx: ctx, request: request, keys: request.getKeys(), view: view, reader: view}
+	return &session{
+		replicaData: &s.replicaData, ctx: ctx, request: request, keys: request.getKeys(), view: view, reader: view,
+	}
 }
 
 // newWriteSession returns a session without a role whose writes go to txn.
@@ -193,7 +216,7 @@ func (s *Service) update(ctx context.Context, request Request, required state.Ro
 		}
 		return budget.Compute(ctx, func() error { return evaluate(current) })
 	}
-	return convertError(s.retryAfterMigration(ctx, request.Repository, func() error {
+	return convertError(s.supplyNeeds(ctx, &request, func() error {
 		_, err := s.database.Update(ctx, attempt)
 		return err
 	}))
@@ -220,7 +243,7 @@ func queryView[Reply any](
 			return err
 		})
 	}
-	err = s.retryAfterMigration(ctx, request.Repository, func() (err error) {
+	err = s.supplyNeeds(ctx, &request, func() (err error) {
 		isStale, err = readView(ctx, attempt)
 		return err
 	})

@@ -7,7 +7,6 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
-	"causal.example/causal/internal/storage/state"
 )
 
 // describeStrandedEdits names the edits that the deletions and forced updates in a committed plan leave
@@ -17,8 +16,9 @@ func (s *Service) describeStrandedEdits(ctx context.Context, request Request, pl
 	if !slices.ContainsFunc(plan.Branches, isRewrite) {
 		return nil
 	}
-	err := s.database.Read(func(view *state.View) error {
-		rules, _, err := s.newSession(ctx, request, view).openRules(nil)
+	err := s.readWithNeeds(ctx, request, func(current *session) error {
+		notices = nil
+		rules, _, err := current.openRules(nil)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
@@ -23,6 +24,8 @@ type submit struct {
 	options  pushOptions
 	incoming *gitstore.Incoming
 	prepared *preparedObjects
+	// staged is set while a large submit waits for its final command.
+	staged *stagedSubmit
 
 	// attempt is the push that the latest evaluation made of the submit.
 	attempt *pushAttempt
@@ -30,10 +33,10 @@ type submit struct {
 	revision oid.ID
 	// rebasedCommits are those that it rebased, under their original ids.
 	rebasedCommits []oid.ID
-	// rebasedFrom is the parent of the first of rebasedCommits, or oid.Zero.
-	rebasedFrom oid.ID
 	// originals maps the copies of rebasedCommits to them.
 	originals map[oid.ID]oid.ID
+	// needsMerge reports that the latest rebuild found a merge or an accepted commit, which the user must not rebase.
+	needsMerge bool
 	// isJournaled has, for a provisional submit, the commits of earlier ones to the branch.
 	isJournaled map[oid.ID]bool
 }
@@ -59,11 +62,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 		request: request, refName: getTargetRef(command),
 		tip: command.New, options: options, incoming: incoming,
 	}
-	canShareBatch, err := s.prepareSubmit(ctx, next)
-	if err == nil {
-		err = s.landSubmit(ctx, next, isSmall && canShareBatch)
-	}
-	err = convertError(err)
+	err = convertError(s.landSubmit(ctx, next, isSmall))
 	if isFromOffice && api.GetCode(err) == api.CodeNoQuorum {
 		return s.submitProvisionally(ctx, next, err)
 	}
@@ -74,21 +73,32 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 	return append(next.attempt.messages, api.SubmittedPrefix+next.revision.String()), nil
 }
 
-// landSubmit commits a prepared submit. It always does so through the sequencer, because
+// landSubmit prepares and commits a submit. It always commits through the sequencer, because
 // beside a busy one it would lose every comparison of the tip.
-func (s *Service) landSubmit(ctx context.Context, next *submit, canShareBatch bool) error {
-	turn := turnAlone
-	if canShareBatch {
-		turn = turnShared
+func (s *Service) landSubmit(ctx context.Context, next *submit, hasSmallPack bool) error {
+	shape := s.prepareSubmit(ctx, next)
+	if shape.changeCount >= minLargeChangeCount {
+		if err := s.landLargeSubmit(ctx, next); !errors.Is(err, errNotInBatch) {
+			return err
+		}
 	}
-	err := s.sequenceSubmit(next, turn)
+	turn := turnShared
+	if !shape.canRebase || shape.isLarge || !hasSmallPack || shape.changeCount >= minLargeChangeCount {
+		turn = turnAlone
+		if err := s.replicateSubmit(ctx, next, shape); err != nil {
+			return err
+		}
+	}
+	sequence := func() error { return s.sequenceSubmit(next, turn) }
+	err := s.supplyNeeds(ctx, &next.request, sequence)
 	if !errors.Is(err, errNotInBatch) {
 		return err
 	}
 	if err := s.checkSubmit(ctx, next); err != nil {
 		return err
 	}
-	return s.sequenceSubmit(next, turnFinal)
+	turn = turnFinal
+	return s.supplyNeeds(ctx, &next.request, sequence)
 }
 
 // evaluate rebuilds the submit on the branch's tip in s, in workspace, and
@@ -96,13 +106,13 @@ func (s *Service) landSubmit(ctx context.Context, next *submit, canShareBatch bo
 func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
 	newTip := u.tip
-	u.rebasedCommits, u.rebasedFrom, u.revision = nil, oid.Zero, newTip
+	u.rebasedCommits, u.revision = nil, newTip
 	if exists {
-		_, objects, err := s.openRules(workspace)
+		rules, objects, err := s.openRules(workspace)
 		if err != nil {
 			return err
 		}
-		if newTip, err = u.rebuild(objects, ref.Tip, workspace); err != nil {
+		if newTip, err = u.rebuild(objects, rules, ref.Tip, workspace); err != nil {
 			return u.explainRebuildError(err)
 		}
 		if u.revision, err = u.findRevision(objects, ref.Tip, newTip); err != nil {
@@ -113,15 +123,36 @@ func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	}
 	command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: newTip}
 	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
-		u.attempt = &pushAttempt{commands: []gitproto.Command{command}, options: u.options, incoming: workspace}
-		u.attempt.prepared, u.attempt.originals, u.attempt.rebasedFrom = u.prepared, u.originals, u.rebasedFrom
+		attempt, err := u.newAttempt(command, workspace)
+		if err != nil {
+			return err
+		}
+		u.attempt = attempt
 	}
 	if command.New != command.Old && command.New != u.tip {
-		for _, commit := range u.rebasedCommits {
+		// A merge has no rebasedCommits, and findRevision needs its record too.
+		for _, commit := range append([]oid.ID{u.tip}, u.rebasedCommits...) {
 			s.keys.SubmittedCommit(u.refName, commit).Put(s.txn, command.New)
 		}
 	}
 	return u.attempt.evaluate(s)
+}
+
+// newAttempt returns the push of command, whose new tip the latest rebuild has made in workspace.
+func (u *submit) newAttempt(command gitproto.Command, workspace *gitstore.Incoming) (*pushAttempt, error) {
+	attempt := &pushAttempt{
+		commands: []gitproto.Command{command}, options: u.options, incoming: workspace,
+		prepared: u.prepared, originals: u.originals,
+	}
+	if len(u.rebasedCommits) == 0 {
+		return attempt, nil
+	}
+	parents, err := u.incoming.GetParents(u.rebasedCommits[0])
+	if err != nil {
+		return nil, err
+	}
+	attempt.rebasedFrom = parents[0]
+	return attempt, nil
 }
 
 // findRevision returns newTip, unless a retry of which the client knows nothing finds that the
@@ -161,7 +192,7 @@ func (u *submit) listUnlandedCommits(objects *history, tip oid.ID) ([]oid.ID, er
 	})
 }
 
-func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
+func (u *submit) rebuild(objects *history, rules chain.Rules, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
 	if err := objects.ensureObjects(tip); err != nil {
 		return oid.Zero, err
 	}
@@ -181,25 +212,58 @@ func (u *submit) rebuild(objects *history, tip oid.ID, workspace *gitstore.Incom
 		return oid.Zero, err
 	}
 	merger := treemerge.Merger{Workspace: workspace, Source: u.incoming.Reader}
-	switch isLinear, err := isLinearHistory(u.incoming.Reader, commits); {
+	switch canRebase, err := u.canRebase(objects, rules, tip, commits); {
 	case err != nil:
 		return oid.Zero, err
-	case isLinear:
+	case canRebase:
 		u.rebasedCommits, u.originals = commits, make(map[oid.ID]oid.ID, len(commits))
 		merger.Originals = u.originals
-		if len(commits) > 0 {
-			parents, err := u.incoming.GetParents(commits[0])
-			if err != nil {
-				return oid.Zero, err
-			}
-			u.rebasedFrom = parents[0]
-		}
 		return merger.Rebase(objects.ctx, tip, commits)
 	case workspace != u.incoming:
 		return oid.Zero, errNotInBatch
 	default:
-		return merger.Merge(objects.ctx, tip, u.tip, "Merge a submit into "+state.GetBranchName(u.refName)+"\n")
+		return merger.Merge(objects.ctx, tip, u.tip, u.formatMergeMessage())
 	}
+}
+
+func (u *submit) formatMergeMessage() string {
+	return "Merge a submit into " + state.GetBranchName(u.refName) + "\n"
+}
+
+// canRebase reports whether commits are linear, and their rebase onto tip copies no accepted commit except carries.
+// Such a copy would repeat the commit's edits as the submitter's own, even retracted ones. It sets u.needsMerge.
+func (u *submit) canRebase(objects *history, rules chain.Rules, tip oid.ID, commits []oid.ID) (bool, error) {
+	if isLinear, err := isLinearHistory(u.incoming.Reader, commits); !isLinear || tip.IsZero() {
+		u.needsMerge = !isLinear
+		return isLinear, err
+	}
+	var accepted []oid.ID
+	for index, id := range commits {
+		commit, err := u.incoming.ReadCommit(id)
+		if err != nil {
+			return false, err
+		}
+		if len(parseCarryTrailers(commit.Message)) > 0 {
+			continue
+		}
+		isAccepted, err := rules.IsAccepted(id)
+		if err != nil {
+			return false, err
+		}
+		if !isAccepted {
+			break
+		}
+		accepted = commits[:index+1]
+	}
+	if u.needsMerge = len(accepted) > 0; !u.needsMerge {
+		return true, nil
+	}
+	merger := treemerge.Merger{Workspace: u.incoming, Source: u.incoming.Reader}
+	isLanded, err := merger.IsLanded(objects.ctx, tip, accepted)
+	if _, isOverlap := errors.AsType[*treemerge.OverlapError](err); isOverlap {
+		return false, nil
+	}
+	return isLanded, err
 }
 
 func isLinearHistory(git *gitstore.Reader, commits []oid.ID) (bool, error) {
@@ -214,7 +278,7 @@ func isLinearHistory(git *gitstore.Reader, commits []oid.ID) (bool, error) {
 func (u *submit) explainRebuildError(err error) error {
 	branch := state.GetBranchName(u.refName)
 	if overlap, ok := errors.AsType[*treemerge.OverlapError](err); ok {
-		return explain.RefuseOverlap(overlap.Path, branch)
+		return explain.RefuseOverlap(overlap.Path, branch, u.needsMerge)
 	}
 	if errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
 		return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  git pull", branch, err)

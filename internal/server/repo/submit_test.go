@@ -242,8 +242,15 @@ func TestSubmitDoesNotLandAgainIfItsProvisionalCommitWasPushedElsewhere(t *testi
 	require.Equal(t, revert, submitHead(t, carol)) // It waits for the replay.
 }
 
-// The leader lands a forwarded submit and a later push, and dies before its reply gets through.
 func TestSubmitThatAReplicaRetriesNamesTheRevisionThatLanded(t *testing.T) {
+	t.Parallel()
+	t.Run("rebase", func(t *testing.T) { testRetriedSubmit(t, false) })
+	t.Run("merge", func(t *testing.T) { testRetriedSubmit(t, true) })
+}
+
+// The leader lands a forwarded submit and a later push, and dies before its reply gets through.
+func testRetriedSubmit(t *testing.T, hasMerge bool) {
+	t.Helper()
 	t.Parallel()
 	cluster, leader, follower := startClusterWithFollower(t)
 	repository, _ := seedRepository(cluster)
@@ -251,6 +258,9 @@ func TestSubmitThatAReplicaRetriesNamesTheRevisionThatLanded(t *testing.T) {
 	bob.CommitFile("bob.txt", "bob\n")
 	before := submitHead(t, bob) // It opens the connection that the next submit is forwarded on.
 	carol.CommitFile("carol.txt", "carol\n")
+	if hasMerge {
+		carol.RunGit("reset", "--hard", carol.RunGit("commit-tree", "-m", "Merge", "-p", "HEAD~", "-p", "HEAD", "HEAD^{tree}"))
+	}
 	carol.WriteFile(".git/hooks/pre-push", "#!/bin/sh\ntouch advertised\nwhile [ ! -e cut ]; do sleep 0.01; done\n")
 	carol.Run("chmod", "+x", ".git/hooks/pre-push")
 	alice.CommitFile("alice.txt", "alice\n")
@@ -274,4 +284,28 @@ func TestSubmitThatAReplicaRetriesNamesTheRevisionThatLanded(t *testing.T) {
 	if text := <-output; !strings.Contains(text, "provisional") && !strings.Contains(text, "may or may not") {
 		require.Contains(t, text, api.SubmittedPrefix+landed.Tip)
 	}
+}
+
+// The rebase of the carry is a create that needs no lock, and would undo the delete.
+func TestCutOffReplicaRefusesASubmittedCarryOfADeletedFileAsBehind(t *testing.T) {
+	t.Parallel()
+	const dockMap = "Maps/Dock.umap"
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "c"), repository.Clone("carol", "c")
+	alice.CommitFile(dockMap, "dock 1")
+	alice.RunGit("push")
+	alice.RunGit("lfs", "lock", dockMap)
+	alice.RunGit("rm", dockMap)
+	alice.RunGit("commit", "-m", "Delete the dock")
+	alice.RunGit("push", "-o", "unlock")
+	carol.CommitFile(dockMap, "dock 1")
+	cutOffReplicaC(cluster)
+
+	output, err := carol.TryRun("git", "push", "--no-verify", "origin", "HEAD:refs/for/main")
+	require.Error(t, err)
+	healAndReplay(cluster, carol)
+	require.Equal(t, alice.GetRevision("HEAD")+"\trefs/heads/main", carol.RunGit("ls-remote", "--refs", "origin"))
+	require.Contains(t, output, "cannot reach a majority")
+	require.Contains(t, output, "git causal rescue "+dockMap)
 }

@@ -18,7 +18,9 @@ const maxSharedPackSize = inlinePackSize * 3 / 4
 
 // submitShape is what the preparation of a submit finds out about its commits.
 type submitShape struct {
-	isLinear bool
+	canRebase bool
+	// changeCount is the number of files that the rebuild changes, or at least minLargeChangeCount.
+	changeCount int
 	// isLarge is set if the commits' objects do not fit in the log. The other fields are set only then.
 	isLarge    bool
 	introduced gitstore.ObjectSet
@@ -26,51 +28,59 @@ type submitShape struct {
 	newBlobs   map[oid.ID]bool
 }
 
-// prepareSubmit does all that waits for a store or a peer before the submit can delay others,
-// so the sequencer only rebuilds and checks it. It reports whether the submit can share a batch.
-func (s *Service) prepareSubmit(ctx context.Context, next *submit) (canShareBatch bool, err error) {
-	original := &pushAttempt{
-		commands: []gitproto.Command{{Ref: next.refName, New: next.tip}}, options: next.options, incoming: next.incoming,
-	}
-	var shape submitShape
-	next.prepared = s.preparePush(ctx, next.request, original, func(objects *history, rules chain.Rules) (err error) {
-		shape, err = next.inspectCommits(objects, rules)
-		return err
-	})
+// prepareSubmit sets next.prepared. It returns the zero shape if the submit will be refused, or is unprepared.
+func (s *Service) prepareSubmit(ctx context.Context, next *submit) (shape submitShape) {
+	next.prepared = s.preparePush(ctx, next.request, next.getOriginalPush(),
+		func(objects *history, rules chain.Rules) (err error) {
+			shape, err = next.inspectCommits(objects, rules)
+			return err
+		})
 	if next.prepared == nil || next.prepared.err != nil {
-		return false, s.checkSubmit(ctx, next)
+		return submitShape{}
 	}
-	if !shape.isLarge {
-		return shape.isLinear, nil
-	}
+	next.prepared.newBlobs = shape.newBlobs
+	return shape
+}
+
+func (u *submit) getOriginalPush() *pushAttempt {
+	return &pushAttempt{commands: []gitproto.Command{{Ref: u.refName, New: u.tip}}, options: u.options, incoming: u.incoming}
+}
+
+// replicateSubmit does all that waits for the budget or a peer before a submit takes
+// a turn of its own, so the sequencer only rebuilds and checks it.
+func (s *Service) replicateSubmit(ctx context.Context, next *submit, shape submitShape) error {
 	prepared := next.prepared
-	prepared.replicated, prepared.replicatedTips = shape.introduced, []oid.ID{next.tip}
-	prepared.newBlobs = shape.newBlobs
-	// A refusal must come before the transfer, which can take minutes.
-	if err := s.checkSubmit(ctx, next); err != nil {
-		return false, err
+	if shape.isLarge {
+		prepared.replicated, prepared.replicatedTips = shape.introduced, []oid.ID{next.tip}
+	}
+	// A refusal must come before the transfer, which can take minutes. The check also
+	// reserves the memory for the evaluation in the sequencer, which cannot wait for it.
+	next.attempt = nil
+	if err := s.checkSubmit(ctx, next); err != nil || !shape.isLarge {
+		return err
 	}
 	if len(shape.added.ids) > 0 {
-		if err := original.storeObjects(); err != nil {
-			return false, err
+		if err := next.getOriginalPush().storeObjects(); err != nil {
+			return err
 		}
 		err := s.objects.ReplicateGit(ctx, next.request.Repository, prepared.replicatedTips, shape.added.boundary)
 		if err != nil {
-			return false, err
+			return err
 		}
 	}
-	return false, prepared.commitExcessLFSRecords(s.newSession(ctx, next.request, nil))
+	return s.commitExcessLFSRecords(ctx, next.request.getKeys(), prepared)
 }
 
 // checkSubmit evaluates the submit outside the sequencer, and commits nothing. Its refusal is final.
 func (s *Service) checkSubmit(ctx context.Context, next *submit) error {
-	return s.database.Check(ctx, func(txn *state.Txn) error {
+	check := func(txn *state.Txn) error {
 		current, err := s.beginWrite(ctx, next.request, txn, state.RoleWrite)
 		if err != nil {
 			return err
 		}
 		return budget.Compute(ctx, func() error { return next.evaluate(current, next.incoming) })
-	})
+	}
+	return s.supplyNeeds(ctx, &next.request, func() error { return s.database.Check(ctx, check) })
 }
 
 // inspectCommits describes the commits that the submit adds to its branch. Some of them
@@ -83,15 +93,19 @@ func (u *submit) inspectCommits(objects *history, rules chain.Rules) (shape subm
 		return shape, err
 	}
 	commits := shape.added.ids
-	if ref, exists := objects.keys.Ref(u.refName).Get(objects.view); exists {
+	ref, exists := objects.keys.Ref(u.refName).Get(objects.view)
+	if exists {
 		if commits, err = u.listUnlandedCommits(objects, ref.Tip); err != nil {
 			return shape, err
 		}
 	}
-	if shape.isLinear, err = isLinearHistory(objects.git, commits); err != nil {
+	if shape.canRebase, err = u.canRebase(objects, rules, ref.Tip, commits); err != nil {
 		return shape, err
 	}
-	if !shape.isLinear {
+	if shape.changeCount, err = u.countChanges(objects, ref.Tip, commits, shape.canRebase); err != nil {
+		return shape, err
+	}
+	if !shape.canRebase {
 		commits = shape.added.ids // A merge copies no commit.
 	}
 	_, err = objects.git.BuildThinPack(objects.ctx, commits, maxSharedPackSize)
@@ -106,4 +120,36 @@ func (u *submit) inspectCommits(objects *history, rules chain.Rules) (shape subm
 		shape.newBlobs[file.ID] = !objects.repository.HasObject(file.ID)
 		return nil
 	})
+}
+
+var errCountReached = errors.New("the count has reached its limit")
+
+// countChanges returns submitShape.changeCount for the commits that the submit adds to tip.
+func (u *submit) countChanges(objects *history, tip oid.ID, commits []oid.ID, canRebase bool) (count int, err error) {
+	addChanges := func(bases []oid.ID, commit oid.ID) error {
+		if len(bases) == 0 {
+			return nil
+		}
+		return objects.git.DiffCommits(objects.ctx, bases[0], commit, func(gitstore.Change) error {
+			if count++; count == minLargeChangeCount {
+				return errCountReached
+			}
+			return nil
+		})
+	}
+	var bases []oid.ID
+	for index := 0; canRebase && index < len(commits) && err == nil; index++ {
+		if bases, err = objects.git.GetParents(commits[index]); err == nil {
+			err = addChanges(bases, commits[index])
+		}
+	}
+	if !canRebase && !tip.IsZero() {
+		if bases, err = objects.FindMergeBases(tip, u.tip); err == nil {
+			err = addChanges(bases, u.tip)
+		}
+	}
+	if errors.Is(err, errCountReached) {
+		return count, nil
+	}
+	return count, err
 }

@@ -17,6 +17,7 @@ import (
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/timing"
 )
@@ -32,6 +33,8 @@ type forwardedSubmit struct {
 	Caller     state.Caller     `json:"caller"`
 	Command    gitproto.Command `json:"command"`
 	Options    []string         `json:"options"`
+	// Uploads is empty beside a large pack, during whose transfer a replica could lose its disk and rejoin.
+	Uploads objectsync.Confirmation `json:"uploads"`
 }
 
 type submitReply struct {
@@ -76,7 +79,14 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 }
 
 func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push, isSmall bool) (submitReply, error) {
-	header, err := json.Marshal(forwardedSubmit{Repository: request.Repository, Caller: request.Caller, Command: push.Commands[0], Options: push.Options})
+	forwarded := forwardedSubmit{
+		Repository: request.Repository, Caller: request.Caller, Command: push.Commands[0], Options: push.Options,
+	}
+	if isSmall {
+		// After an error the leader asks the stores itself.
+		forwarded.Uploads, _ = s.objects.ConfirmRecentUploads(request.Repository, request.Caller.Name)
+	}
+	header, err := json.Marshal(forwarded)
 	if err != nil {
 		return submitReply{}, err
 	}
@@ -123,6 +133,7 @@ func (s *Service) newSubmitHandler() http.Handler {
 			return
 		}
 		request := Request{Repository: forwarded.Repository, Caller: forwarded.Caller}
+		request.openAnswers().addConfirmation(forwarded.Uploads.GCEpoch, forwarded.Uploads.Objects, nil)
 		push := Push{Commands: []gitproto.Command{forwarded.Command}, Pack: io.MultiReader(decoder.Buffered(), httpRequest.Body)}
 		ctx := s.budget.OpenAccount(httpRequest.Context(), request.Caller.Name, forwardedSubmitTimeout)
 		defer budget.ReleaseMemory(ctx)

@@ -1,82 +1,108 @@
 package repo
 
 import (
-	"causal.example/causal/internal/chain"
+	"cmp"
+	"slices"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
 
-// storedTip is a tip of a trunk whose objects this replica has, and the state in which it was the tip.
+// The objects of a trunk's tip arrive after the state names it: from the outbox, or from a peer after a large
+// push. Nearly every request reads a file there, and must not wait for other users' packs. Each update of a
+// trunk rewrites the TrunkChange marker of every file that it changes. So if a file's marker is no newer
+// than an earlier tip, that tip has the same entries for the file as the current one.
+
+// storedTip is a tip of a trunk whose objects this replica has.
 type storedTip struct {
-	tip             oid.ID
-	epoch, sequence uint64
+	tip oid.ID
+	// version is that of the ref's record in the state's epoch.
+	epoch, version uint64
 }
 
-type scopeID struct{ repository, scope string }
-
-// lockLedger is the chain.Ledger of lock checks. Unlike ledger, it does not wait for the objects of the trunk's tip.
-//
-// The newest tip's pack is stored after all earlier ones in the log, or pulled from a peer, so waiting for it
-// would delay every lock behind other users' pushes. A check reads only its own file from the trunk, and an
-// earlier tip serves as well if the trunk cannot have changed that file since.
-type lockLedger struct {
-	ledger
-	// scope is the working copy's, and its TrunkTip is chosen for the file that is being checked.
-	scope chain.Scope
-	// currentTip is the trunk's tip. earlier is zero unless that lacks objects and an earlier tip may stand for it.
-	currentTip oid.ID
-	earlier    storedTip
+// trunk is the trunk of a scope in a session's view.
+type trunk struct {
+	scope string
+	// ref has the last tip of a deleted trunk.
+	ref state.Ref
+	// isStored is set once the session has found the objects of ref.Tip.
+	isStored bool
 }
 
-// openLockLedger returns nil if the scope does not exist. hasObject is that of the Git store.
-func (s *session) openLockLedger(scopeName string, hasObject func(oid.ID) bool) *lockLedger {
-	scope, exists := s.keys.Scope(scopeName).Get(s.reader)
-	if !exists {
-		return nil
-	}
-	opened := &lockLedger{ledger: ledger{session: s}}
-	opened.scope = opened.convertScope(scope)
-	opened.currentTip = opened.scope.TrunkTip
-
-	id := scopeID{s.request.Repository, scopeName}
-	value, _ := s.storedTips.Load(id)
-	known, _ := value.(storedTip)
-	current := storedTip{s.getTrunkTip(s.view, scope), s.view.GetEpoch(), s.view.GetSequence()}
-	switch {
-	case current.tip != opened.currentTip: // This transaction moves the trunk.
-	case hasObject(current.tip):
-		if known.tip != current.tip || known.epoch != current.epoch {
-			s.storedTips.Store(id, current)
-		}
-	case known.epoch == current.epoch && known.sequence <= current.sequence && hasObject(known.tip):
-		// These change with the attributes, and with each import, deletion or forced update of the trunk.
-		lastChange := max(s.keys.AttributesEpoch().GetVersion(s.view), s.keys.Scope(scopeName).GetVersion(s.view),
-			s.keys.Branch(scope.Trunk).GetVersion(s.view), s.keys.TrunkLanding(scopeName).GetVersion(s.view))
-		if lastChange <= known.sequence {
-			opened.earlier = known
-		}
-	}
-	return opened
-}
-
-// selectFile chooses the trunk's tip for the check of one file. An ordinary
-// update of the trunk changes a file only with a link or with a TrunkChange marker.
-func (l *lockLedger) selectFile(path string) {
-	l.scope.TrunkTip = l.currentTip
-	if l.earlier.tip.IsZero() {
+func (s *session) addTrunk(scope state.Scope) {
+	if slices.ContainsFunc(s.trunks, func(known trunk) bool { return known.scope == scope.Name }) {
 		return
 	}
-	key := filekey.FromPath(path)
-	file, _ := state.FileID{Repository: l.request.Repository, Scope: l.scope.Name, Key: key}.Record().Get(l.reader)
-	if file.LinkCount <= 1 && l.keys.TrunkChange(l.scope.Name, key).GetVersion(l.reader) <= l.earlier.sequence {
-		l.scope.TrunkTip = l.earlier.tip
+	ref, _ := s.keys.Ref(scope.Trunk).Get(s.view)
+	ref.Name, ref.Tip = scope.Trunk, cmp.Or(ref.Tip, scope.DeletedTip)
+	s.trunks = append(s.trunks, trunk{scope: scope.Name, ref: ref})
+}
+
+// findStoredCommit returns a commit that this replica has, and whose entries for key equal those of commit.
+func (h *history) findStoredCommit(commit oid.ID, key filekey.Key) (oid.ID, error) {
+	index := slices.IndexFunc(h.trunks, func(known trunk) bool { return known.ref.Tip == commit })
+	if index < 0 {
+		return commit, h.ensureObjects(commit)
+	}
+	current := &h.trunks[index]
+	if !current.isStored && !h.repository.HasObject(commit) {
+		if earlier, isFound := h.findEquivalentTip(current, key); isFound && h.repository.HasObject(earlier) {
+			return earlier, nil
+		}
+	}
+	return commit, h.ensureTrunk(current)
+}
+
+// findEquivalentTip returns the latest stored tip of current, unless the trunk may have changed key since.
+func (s *session) findEquivalentTip(current *trunk, key filekey.Key) (tip oid.ID, isFound bool) {
+	stored, markedSince := s.getStoredTip(current), current.ref.MarkedSince
+	isMarked := stored.epoch == s.view.GetEpoch() && markedSince != 0 && markedSince <= stored.version
+	// A request with a newer view may have stored its tip, and markers of that view are not in this one.
+	isEarlier := stored.version <= s.keys.Ref(current.ref.Name).GetVersion(s.view)
+	isUnchanged := s.keys.TrunkChange(current.scope, key).GetVersion(s.view) <= stored.version
+	return stored.tip, isMarked && isEarlier && isUnchanged
+}
+
+func (s *session) getStoredTip(current *trunk) storedTip {
+	value, _ := s.storedTips.Load(branchID{s.request.Repository, current.ref.Name})
+	stored, _ := value.(storedTip)
+	return stored
+}
+
+// ensureTrunk waits for the objects of current, and records its tip as stored.
+func (h *history) ensureTrunk(current *trunk) error {
+	if current.isStored {
+		return nil
+	}
+	if err := h.ensureObjects(current.ref.Tip); err != nil {
+		return err
+	}
+	current.isStored = true
+	h.recordStoredTip(current)
+	return nil
+}
+
+func (h *history) ensureTrunks() error {
+	for index := range h.trunks {
+		if err := h.ensureTrunk(&h.trunks[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordStoredTip may lose a race against a session with an older view. Any stored tip is correct.
+func (s *session) recordStoredTip(current *trunk) {
+	next := storedTip{current.ref.Tip, s.view.GetEpoch(), s.keys.Ref(current.ref.Name).GetVersion(s.view)}
+	if stored := s.getStoredTip(current); stored.epoch != next.epoch || stored.version < next.version {
+		s.storedTips.Store(branchID{s.request.Repository, current.ref.Name}, next)
 	}
 }
 
-func (l *lockLedger) GetScope(name string) (chain.Scope, bool, error) {
-	if name == l.scope.Name {
-		return l.scope, true, nil
-	}
-	return l.ledger.GetScope(name)
+// getMarkedSince returns state.Ref.MarkedSince for an update of an existing trunk that writes its markers.
+func (s *session) getMarkedSince(refName string) uint64 {
+	key := s.keys.Ref(refName)
+	previous, _ := key.Get(s.txn)
+	return cmp.Or(previous.MarkedSince, key.GetVersion(s.txn))
 }

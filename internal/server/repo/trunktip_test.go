@@ -6,66 +6,66 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/state"
 )
 
-func TestLockReadsAnEarlierTrunkTipOnlyIfItsFileCannotHaveChanged(t *testing.T) {
-	storedCommit, pendingCommit := oid.ID{1}, oid.ID{2}
-	file := state.FileID{Repository: "game", Scope: chain.DefaultScope, Key: "maps/harbor.umap"}
-	putMarker := func(getKey func(state.RepositoryKeys) state.Key[state.Marker]) func(*session) {
-		return func(s *session) { getKey(s.keys).Put(s.txn, state.Marker{}) }
+func TestEarlierTrunkTipServesOnlyFilesThatCannotHaveChanged(t *testing.T) {
+	const key filekey.Key = "maps/harbor.umap"
+	type update struct {
+		changedKey filekey.Key
+		// isUnmarked stands for the creation of the ref, and for a command of an earlier release.
+		isUnmarked bool
 	}
 	for name, test := range map[string]struct {
-		// change goes with the push of pendingCommit to the trunk.
-		change   func(*session)
-		expected oid.ID
+		earlier, later []update
+		isEquivalent   bool
 	}{
-		"change of another file": {
-			putMarker(func(keys state.RepositoryKeys) state.Key[state.Marker] { return keys.TrunkChange(file.Scope, "other") }),
-			storedCommit,
-		},
-		"lock without an edit": {func(s *session) { file.Record().Put(s.txn, state.File{LinkCount: 1}) }, storedCommit},
-		"edit":                 {func(s *session) { file.Record().Put(s.txn, state.File{LinkCount: 2}) }, pendingCommit},
-		"change as a mergeable file": {
-			putMarker(func(keys state.RepositoryKeys) state.Key[state.Marker] { return keys.TrunkChange(file.Scope, file.Key) }),
-			pendingCommit,
-		},
-		"new attributes": {putMarker(state.RepositoryKeys.AttributesEpoch), pendingCommit},
-		"import": {func(s *session) {
-			s.writePlan(&chain.Plan{Branches: []chain.BranchPlan{
-				{Branch: "main", Scope: file.Scope, OldTip: storedCommit, NewTip: pendingCommit, LandsEdits: true},
-			}})
-		}, pendingCommit},
-		"forced update": {func(s *session) {
-			s.writeBranch(chain.BranchPlan{
-				Branch: "main", Scope: file.Scope, OldTip: storedCommit, NewTip: pendingCommit, IsForced: true,
-			})
-		}, pendingCommit},
+		"change of another file":       {later: []update{{changedKey: "other"}, {changedKey: "other"}}, isEquivalent: true},
+		"change before the stored tip": {earlier: []update{{changedKey: key}}, later: []update{{}}, isEquivalent: true},
+		"change after the stored tip":  {later: []update{{changedKey: key}, {changedKey: "other"}}},
+		"update without markers":       {later: []update{{isUnmarked: true}}},
+		"markers after a gap in them":  {later: []update{{isUnmarked: true}, {changedKey: "other"}}},
+		"gap before the stored tip":    {earlier: []update{{isUnmarked: true}}, later: []update{{}}, isEquivalent: true},
 	} {
 		store, service := openRefStore(t, "main"), new(Service)
-		moveTrunk := func(tip oid.ID, change func(*session)) {
-			require.True(t, store.applyCommand(store.evaluateWrites(func(s *session) {
-				s.keys.Ref(defaultBranchRef).Put(s.txn, state.Ref{Name: defaultBranchRef, Tip: tip})
-				change(s)
-			})))
+		tipCount := byte(1)
+		moveTrunk := func(updates []update) {
+			for _, next := range updates {
+				tipCount++
+				require.True(t, store.applyCommand(store.evaluateWrites(func(s *session) {
+					ref := state.Ref{Name: defaultBranchRef, Tip: oid.ID{tipCount}}
+					if !next.isUnmarked {
+						ref.MarkedSince = s.getMarkedSince(defaultBranchRef)
+						s.writePlan(&chain.Plan{TrunkChanges: []chain.FileID{{Scope: chain.DefaultScope, Key: next.changedKey}}})
+					}
+					s.keys.Ref(defaultBranchRef).Put(s.txn, ref)
+				})))
+			}
 		}
-		selectTip := func() (tip oid.ID) {
+		readTrunk := func(read func(*session, *trunk)) {
 			require.NoError(t, store.Read(func(view *state.View) error {
-				current := service.newSession(t.Context(), Request{Repository: file.Repository}, view)
-				opened := current.openLockLedger(file.Scope, func(id oid.ID) bool { return id == storedCommit })
-				opened.selectFile("Maps/Harbor.umap")
-				scope, _, err := opened.GetScope(file.Scope)
-				tip = scope.TrunkTip
-				return err
+				current := service.newSession(t.Context(), Request{Repository: "game"}, view)
+				current.addTrunk(state.Scope{Name: chain.DefaultScope, Trunk: defaultBranchRef})
+				read(current, &current.trunks[0])
+				return nil
 			}))
-			return tip
 		}
-		moveTrunk(storedCommit, func(s *session) {
-			s.keys.Scope(file.Scope).Put(s.txn, state.Scope{Name: file.Scope, Trunk: defaultBranchRef, RecordsMoves: true})
+		moveTrunk(test.earlier)
+		readTrunk((*session).recordStoredTip)
+		expectedTip := oid.ID{tipCount}
+		moveTrunk(test.later)
+		readTrunk(func(s *session, current *trunk) {
+			tip, isFound := s.findEquivalentTip(current, key)
+			require.Equal(t, test.isEquivalent, isFound, name)
+			require.Equal(t, expectedTip, tip, name)
+
+			// A view must not use a tip from its future.
+			moveTrunk([]update{{changedKey: key}})
+			readTrunk((*session).recordStoredTip)
+			_, isFound = s.findEquivalentTip(current, key)
+			require.False(t, isFound, name)
 		})
-		require.Equal(t, storedCommit, selectTip(), name)
-		moveTrunk(pendingCommit, test.change)
-		require.Equal(t, test.expected, selectTip(), name)
 	}
 }

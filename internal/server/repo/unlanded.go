@@ -43,12 +43,12 @@ func (s *Service) ListUnlandedHeads(ctx context.Context, request Request) (heads
 	defer index.mutex.Unlock()
 	// Taking the view under the mutex keeps the index from seeing an older state.
 	var sequence uint64
-	err = s.database.Read(func(view *state.View) (err error) {
-		for id := range view.ScanEditedFiles(request.Repository, index.sequence) {
+	err = s.readWithNeeds(ctx, request, func(current *session) (err error) {
+		for id := range current.view.ScanEditedFiles(request.Repository, index.sequence) {
 			index.candidates[id] = struct{}{}
 		}
-		sequence = view.GetSequence()
-		heads, err = s.newSession(ctx, request, view).checkCandidates(index.candidates)
+		sequence = current.view.GetSequence()
+		heads, err = current.checkCandidates(index.candidates)
 		return err
 	})
 	if err != nil {

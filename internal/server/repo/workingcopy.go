@@ -19,18 +19,16 @@ import (
 // workingCopy is the branch and base revision from which a user asks for locks.
 type workingCopy struct {
 	*session
-	rules  chain.Rules
-	git    *gitstore.Reader
-	branch string
-	scope  string
-	tip    oid.ID
+	rules   chain.Rules
+	history *history
+	branch  string
+	scope   string
+	tip     oid.ID
 	// base is oid.Zero if the client did not supply it.
 	base oid.ID
 	// movesLocks is api.LockRequest.Move.
 	movesLocks bool
 	late       lateCheck
-	// lockLedger is nil until checkFile has found the scope.
-	lockLedger *lockLedger
 }
 
 // getBranchRef accepts a branch name or its full ref name. A client that sends
@@ -71,7 +69,7 @@ func (s *session) openWorkingCopy(branchName, baseRevision string) (*workingCopy
 	}
 	ref, _ := s.keys.Ref(refName).Get(s.reader)
 	return &workingCopy{
-		session: s, rules: rules, git: objects.git, branch: state.GetBranchName(refName), scope: branch.Scope,
+		session: s, rules: rules, history: objects, branch: state.GetBranchName(refName), scope: branch.Scope,
 		tip: cmp.Or(ref.Tip, base, branch.Base), base: base,
 	}, nil
 }
@@ -85,7 +83,7 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 	if err != nil {
 		return oid.Zero, api.Refusef(api.CodeInvalid, "The base revision is invalid: %v.", err)
 	}
-	isReceived, err := h.objects.HasReceivedObject(h.ctx, h.request.Repository, base)
+	isReceived, err := h.localObjects.HasReceivedObject(h.ctx, h.request.Repository, base)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -108,15 +106,7 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 }
 
 func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
-	if w.lockLedger == nil {
-		w.lockLedger = w.openLockLedger(w.scope, w.git.HasObject)
-	}
-	rules := w.rules
-	if w.lockLedger != nil {
-		w.lockLedger.selectFile(cleanPath)
-		rules.Ledger = w.lockLedger
-	}
-	check, err := rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
+	check, err := w.rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
 	// A working copy at the tip of its private branch asks from that branch.
 	if !check.TipContainsHead && check.BaseContainsHead && !w.base.IsZero() {
 		check.TipContainsHead = w.isPrivateTip(w.base, w.scope)

@@ -40,8 +40,11 @@ type Merger struct {
 // top of tip, and returns the new tip. It drops a commit whose changes tip
 // already has, so repeating a rebase adds nothing.
 func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.ID, error) {
-	if isLanded, err := m.isLanded(ctx, tip, commits); isLanded || err != nil {
-		return tip, err
+	// Several commits would overlap their own earlier rebase if they were applied one by one.
+	if len(commits) > 1 {
+		if isLanded, err := m.IsLanded(ctx, tip, commits); isLanded || err != nil {
+			return tip, err
+		}
 	}
 	for _, id := range commits {
 		commit, err := m.Source.ReadCommit(id)
@@ -57,7 +60,7 @@ func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.I
 		}
 		rebuilt := *commit
 		rebuilt.Parents = []oid.ID{tip}
-		if tip, err = m.writeCommit(&rebuilt, changes.files); err != nil {
+		if tip, err = m.writeCommit(&rebuilt, tip, changes.files); err != nil {
 			return oid.Zero, err
 		}
 		if m.Originals != nil {
@@ -67,12 +70,8 @@ func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.I
 	return tip, nil
 }
 
-// isLanded reports whether tip has the net effect of several commits, which
-// would overlap their own earlier rebase if they were applied one by one.
-func (m Merger) isLanded(ctx context.Context, tip oid.ID, commits []oid.ID) (bool, error) {
-	if len(commits) < 2 {
-		return false, nil
-	}
+// IsLanded reports whether tip has the net effect of commits, a linear series that is not empty.
+func (m Merger) IsLanded(ctx context.Context, tip oid.ID, commits []oid.ID) (bool, error) {
 	parents, err := m.Source.GetParents(commits[0])
 	if err != nil {
 		return false, err
@@ -83,23 +82,33 @@ func (m Merger) isLanded(ctx context.Context, tip oid.ID, commits []oid.ID) (boo
 
 // Merge returns a new commit whose parents are tip and other.
 func (m Merger) Merge(ctx context.Context, tip, other oid.ID, message string) (oid.ID, error) {
-	bases, err := m.Workspace.FindMergeBases(tip, other)
+	return m.merge(ctx, []oid.ID{tip, other}, tip, other, message)
+}
+
+// MergeLarge is Merge at the cost of what tip has changed, however much other has.
+func (m Merger) MergeLarge(ctx context.Context, tip, other oid.ID, message string) (oid.ID, error) {
+	return m.merge(ctx, []oid.ID{tip, other}, other, tip, message)
+}
+
+// merge applies the changes of source to target, which are the two parents. The second one gives the author.
+func (m Merger) merge(ctx context.Context, parents []oid.ID, target, source oid.ID, message string) (oid.ID, error) {
+	bases, err := m.Workspace.FindMergeBases(target, source)
 	if err != nil {
 		return oid.Zero, err
 	}
 	if len(bases) != 1 {
 		return oid.Zero, ErrNoMergeBase
 	}
-	changes, err := m.resolveChanges(ctx, tip, bases[0], other)
+	changes, err := m.resolveChanges(ctx, target, bases[0], source)
 	if err != nil {
 		return oid.Zero, err
 	}
-	commit, err := m.Source.ReadCommit(other)
+	commit, err := m.Source.ReadCommit(parents[1])
 	if err != nil {
 		return oid.Zero, err
 	}
-	merge := &object.Commit{Parents: []oid.ID{tip, other}, Author: commit.Committer, Committer: commit.Committer, Message: message}
-	return m.writeCommit(merge, changes.files)
+	merge := &object.Commit{Parents: parents, Author: commit.Committer, Committer: commit.Committer, Message: message}
+	return m.writeCommit(merge, target, changes.files)
 }
 
 // resolvedChanges is what remains of a diff once it is applied to a tip.
@@ -154,10 +163,13 @@ func (m Merger) copyBlob(entry gitstore.Entry) error {
 	return err
 }
 
-// writeCommit stores commit with the tree of its first parent plus files.
-func (m Merger) writeCommit(commit *object.Commit, files []gitstore.File) (oid.ID, error) {
-	tree, err := m.Workspace.GetTree(commit.Parents[0])
+// writeCommit stores commit with the tree of parent plus files.
+func (m Merger) writeCommit(commit *object.Commit, parent oid.ID, files []gitstore.File) (oid.ID, error) {
+	tree, err := m.Workspace.GetTree(parent)
 	if err != nil {
+		return oid.Zero, err
+	}
+	if err := commit.AdvanceCommitTime(m.Workspace.ReadCommit); err != nil {
 		return oid.Zero, err
 	}
 	if commit.Tree, err = m.Workspace.EditTree(tree, files); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/memcache"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -26,7 +27,7 @@ type credentials struct{ userName, token string }
 // because a browser sends cookies to every port of a host.
 type sessionStore struct {
 	cookieName string
-	byID       *otter.Cache[string, credentials]
+	byID       memcache.Cache[string, credentials]
 }
 
 func newSessionStore(replicaName string) *sessionStore {

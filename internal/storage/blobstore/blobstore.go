@@ -91,9 +91,9 @@ type Store interface {
 	// finish; otherwise it leaves the rest of body unread.
 	Put(ctx context.Context, namespace string, spool *Spool, body io.Reader) error
 
-	// PutBytes stores a small object under the hash of content. It may leave the sync of
-	// the object's name to the next Stat, so that many objects share it.
-	PutBytes(ctx context.Context, namespace string, content []byte) error
+	// PutGroup stores small objects, each under the hash of its content. It may leave the sync of
+	// their names to the next Stat, so that many objects share it. After an error, some may be stored.
+	PutGroup(ctx context.Context, namespace string, contents [][]byte) error
 
 	// Stat describes an object, which is then durable, or returns ErrNotFound.
 	Stat(ctx context.Context, namespace string, id ID) (Info, error)

@@ -2,7 +2,6 @@ package blobstore
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,7 +16,6 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
-	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/durable"
 )
 
@@ -108,38 +106,6 @@ func (d *Directory) Put(ctx context.Context, namespace string, spool *Spool, bod
 		return err
 	}
 	return runGated(ctx, func() error { return d.renameDurably(spool.file.Name(), namespace, spool.object.ID) })
-}
-
-// PutBytes implements Store.
-func (d *Directory) PutBytes(ctx context.Context, namespace string, content []byte) error {
-	if err := checkNamespaces(namespace); err != nil {
-		return err
-	}
-	directory := filepath.Join(d.root, spoolsName)
-	if err := diskspace.Check(directory, diskspace.Bulk, int64(len(content))); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(directory, "upload-")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err == nil {
-		err = runGated(ctx, file.Sync)
-	}
-	err = errors.Join(err, file.Close())
-	if err == nil {
-		id := ID(sha256.Sum256(content))
-		shard := &d.shards[id[0]]
-		shard.mu.Lock()
-		shard.isSynced[namespace] = false
-		err = d.renameIntoShard(file.Name(), namespace, id)
-		shard.mu.Unlock()
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return nil
 }
 
 func (d *Directory) renameDurably(sourcePath, namespace string, id ID) error {

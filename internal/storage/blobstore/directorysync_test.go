@@ -64,14 +64,14 @@ func TestPutSyncsOnlyInsideItsGateAndSyncsTheRootOncePerNamespace(t *testing.T) 
 	require.ErrorIs(t, err, context.Canceled)
 }
 
-func TestAnObjectFromPutBytesCountsAsStoredOnlyAfterItsDirectoryIsSynced(t *testing.T) {
+func TestAnObjectFromPutGroupCountsAsStoredOnlyAfterItsDirectoryIsSynced(t *testing.T) {
 	store, err := OpenDirectory(t.TempDir())
 	require.NoError(t, err)
 	content := make([]byte, 100)
 	_, err = putZeros(t.Context(), store, len(content)) // It leaves the shard synced.
 	require.NoError(t, err)
 	store.syncPaths = func(...string) error { return syscall.EIO }
-	require.NoError(t, store.PutBytes(t.Context(), "game", content))
+	require.NoError(t, store.PutGroup(t.Context(), "game", [][]byte{content}))
 	_, err = store.Stat(t.Context(), "game", sha256.Sum256(content))
 	require.ErrorIs(t, err, syscall.EIO)
 }

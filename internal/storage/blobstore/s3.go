@@ -18,6 +18,9 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/panics"
 )
 
 const (
@@ -175,10 +178,18 @@ func (s *S3) annotateError(err error, id ID) error {
 	return fmt.Errorf("object %s in bucket %q: %w", id, s.bucket, err)
 }
 
-// PutBytes implements Store.
-func (s *S3) PutBytes(ctx context.Context, namespace string, content []byte) error {
-	object := Object{ID: sha256.Sum256(content), Size: int64(len(content))}
-	return PutObject(ctx, s, namespace, object, bytes.NewReader(content))
+// PutGroup implements Store.
+func (s *S3) PutGroup(ctx context.Context, namespace string, contents [][]byte) error {
+	const maxRequestCount = 16
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(maxRequestCount)
+	for _, content := range contents {
+		puts.Go(panics.Wrap(func() error {
+			object := Object{ID: sha256.Sum256(content), Size: int64(len(content))}
+			return PutObject(ctx, s, namespace, object, bytes.NewReader(content))
+		}))
+	}
+	return puts.Wait()
 }
 
 // Stat implements Store.

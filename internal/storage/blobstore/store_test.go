@@ -56,6 +56,7 @@ func listObjects(t *testing.T, store blobstore.Store, namespace string) (objects
 func runStoreTests(t *testing.T, store blobstore.Store) {
 	for name, check := range map[string]func(*testing.T, blobstore.Store){
 		"objects of every size are read back":      checkRoundTrip,
+		"a group stores each of its objects":       checkGroup,
 		"seeks read ranges":                        checkRanges,
 		"invalid content never becomes visible":    checkInvalidContent,
 		"a spool is readable before it is stored":  checkSpoolReaders,
@@ -153,6 +154,20 @@ func checkListing(t *testing.T, store blobstore.Store) {
 	}
 	if actual := listObjects(t, store, "lis"); len(actual) != 0 {
 		t.Fatalf("an unused namespace lists %v", actual)
+	}
+}
+
+func checkGroup(t *testing.T, store blobstore.Store) {
+	objects, contents := make([]blobstore.Object, 70), make([][]byte, 70)
+	for index := range objects {
+		objects[index], contents[index] = generateObject(20 * index)
+	}
+
+	require.NoError(t, store.PutGroup(t.Context(), "group", slices.Concat(contents, contents[69:])))
+
+	require.ElementsMatch(t, objects, listObjects(t, store, "group"))
+	for _, object := range objects {
+		requireContent(t, store, "group", object)
 	}
 }
 

@@ -36,6 +36,20 @@ func SyncPathsConcurrently(paths ...string) error {
 	return syncs.Wait()
 }
 
+// SyncFiles makes the content of new files durable. All their writes start before the first sync,
+// so that one commit of the file system's journal covers them.
+func SyncFiles(files []*os.File) error {
+	for _, file := range files {
+		startWriteback(file)
+	}
+	for _, file := range files {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CreateDirectory is os.MkdirAll, and makes the directories that it creates durable.
 func CreateDirectory(path string, mode fs.FileMode) error {
 	changedPaths := listParentsOfMissing(path)

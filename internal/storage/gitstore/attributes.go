@@ -108,18 +108,19 @@ func (s *attributeSearch) listFiles(tree oid.ID, directoryLength int) ([]File, e
 
 // listSources searches each subtree of tree on a free worker, or else itself. It stops at a failure that it sees.
 func (s *attributeSearch) listSources(tree oid.ID, directoryLength int) (sources []*attributeSource, err error) {
-	content, err := s.reader.peekTree(tree)
+	content, err := s.reader.readTree(tree)
 	if err = errors.Join(err, s.ctx.Err()); err != nil {
 		return nil, err
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for len(content) > 0 {
-		entry, length, err := object.ParseTreeEntry(content)
+	for offset := 0; offset < content.Len(); {
+		entry, encoded, err := object.ReadTreeEntry(content, offset)
 		if err != nil {
 			return nil, newCorruptionError(tree, err)
 		}
-		if content = content[length:]; entry.Mode.IsRegular() && string(entry.Name) == attributesFileName {
+		offset += len(encoded)
+		if entry.Mode.IsRegular() && string(entry.Name) == attributesFileName {
 			sources = append(sources, &attributeSource{files: []File{{Path: attributesFileName, Entry: newEntry(entry)}}})
 		}
 		if entry.Mode != object.ModeTree {

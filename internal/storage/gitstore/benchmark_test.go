@@ -3,6 +3,7 @@ package gitstore
 import (
 	"bytes"
 	"crypto/sha1"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -88,6 +89,7 @@ func BenchmarkScale(b *testing.B) {
 			tip := scale.commits[len(scale.commits)-1:]
 			b.Run("lookup-tip", func(b *testing.B) { scale.measureLookups(b, tip) })
 			b.Run("lookup-stale", func(b *testing.B) { scale.measureLookups(b, scale.commits) })
+			b.Run("lookup-neighbours", scale.measureNeighbourLookups)
 			b.Run("lookup-cold", scale.measureColdLookups)
 			b.Run("push-cold", func(b *testing.B) { scale.measurePushes(b, true) })
 			b.Run("push", func(b *testing.B) { scale.measurePushes(b, false) })
@@ -117,12 +119,32 @@ func (s *scaleBenchmark) measureLookups(b *testing.B, commits []oid.ID) {
 	b.ReportMetric(measureLiveHeap()-heapBefore, "heap-MB")
 }
 
+// measureNeighbourLookups times one file of a request for 100 consecutive ones.
+func (s *scaleBenchmark) measureNeighbourLookups(b *testing.B) {
+	const requestFileCount = 100
+	_, repository := openTestStore(b, s.directory)
+	tip, keys := s.commits[len(s.commits)-1], make([]filekey.Key, 50_000)
+	for index := range keys {
+		keys[index] = filekey.FromPath(s.getPath(index))
+		expectOneFile(b, repository, tip, keys[index])
+	}
+	var finder Finder
+	var buffer [1]File
+	for index := 0; b.Loop(); index++ {
+		if index%requestFileCount == 0 {
+			finder, index = Finder{}, requestFileCount*s.random.IntN(len(keys)/requestFileCount)
+		}
+		if files := must(finder.AppendEntries(buffer[:0], repository.Reader, tip, keys[index])); len(files) != 1 {
+			b.Fatalf("%q has %d files", keys[index], len(files))
+		}
+	}
+}
+
 // clearCaches leaves only the operating system's page cache warm.
 func clearCaches(b *testing.B, repository *Repository) {
 	b.StopTimer()
 	defer b.StartTimer()
-	repository.caches.treeIndexes.InvalidateAll()
-	repository.caches.treeContents.InvalidateAll()
+	repository.caches.trees.entries.InvalidateAll()
 	repository.caches.commits.InvalidateAll()
 	*repository.caches.deltaBases = *newCaches(DefaultCacheBytes).deltaBases
 }
@@ -159,6 +181,46 @@ func (s *scaleBenchmark) measurePushes(b *testing.B, isCold bool) {
 		}))
 		must(incoming.BuildThinPack(ctx, []oid.ID{tip}, 1<<20))
 		mustSucceed(incoming.Commit())
+	}
+}
+
+// BenchmarkBulkPush measures the Git work of a push of scattered files, at the receiving replica and for a peer.
+func BenchmarkBulkPush(b *testing.B) {
+	bulk, directory := shape{fileCount: 1_000_000, wideCount: 20_000, commitCount: 1}, b.TempDir()
+	parent, ctx := bulk.buildRepository(b, directory)[0], b.Context()
+	_, repository := openTestStore(b, directory)
+	for _, fileCount := range []int{1000, 20_000} {
+		var files []string
+		for index := range fileCount {
+			pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%x\nsize 4096\n", sha256.Sum256(fmt.Append(nil, fileCount, index)))
+			files = append(files, bulk.getPath(index*(bulk.fileCount/fileCount)), pointer)
+		}
+		client := repository.NewIncoming()
+		tips := []oid.ID{writeFiles(client, parent, files...)}
+		data := must(client.BuildThinPack(ctx, tips, 1<<30))
+		b.Run(fmt.Sprint("receive/", fileCount), func(b *testing.B) {
+			for b.Loop() {
+				must(repository.Receive(ctx, bytes.NewReader(data))).Discard()
+			}
+		})
+		incoming := must(repository.Receive(ctx, bytes.NewReader(data)))
+		b.Run(fmt.Sprint("classify/", fileCount), func(b *testing.B) {
+			for b.Loop() {
+				mustSucceed(incoming.ListIntroduced(ctx, tips, func(file File) error {
+					_, err := incoming.ClassifyBlob(file.ID)
+					return err
+				}))
+			}
+		})
+		mustSucceed(incoming.Commit())
+		b.Run(fmt.Sprint("send/", fileCount), func(b *testing.B) {
+			for b.Loop() {
+				repository.caches.batches.InvalidateAll()
+				var output bytes.Buffer
+				mustSucceed(repository.WritePack(ctx, tips, []oid.ID{parent}, &output))
+				b.ReportMetric(float64(output.Len()), "pack-bytes")
+			}
+		})
 	}
 }
 

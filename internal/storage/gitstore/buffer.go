@@ -85,12 +85,9 @@ func (r *Repository) flushLocked() error {
 	}
 	stem := r.newTemporaryStem()
 	defer r.removePackFiles(stem)
-	if err := r.writeBufferedObjects(stem, objects); err != nil {
-		return wrapStorageError(err)
-	}
-	file, err := pack.Open(stem, r.caches.deltaBases)
-	if err = errors.Join(err, syncPackFiles(stem)); err != nil {
-		return wrapStorageError(err)
+	_, file, err := r.openTemporaryPack(stem, r.writeBufferedObjects(stem, objects))
+	if err != nil {
+		return err
 	}
 	return r.appendPack(stem, file, len(objects))
 }
@@ -101,7 +98,7 @@ func (r *Repository) writeBufferedObjects(pathStem string, objects []*bufferedOb
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	encoder := flushEncoder{reader: r.Reader, depths: make(map[oid.ID]int, len(objects))}
+	encoder := flushEncoder{treeEncoder: treeEncoder{reader: r.Reader}, depths: make(map[oid.ID]int, len(objects))}
 	for _, buffered := range objects {
 		entry, err := encoder.encodeObject(buffered)
 		if err != nil {
@@ -117,9 +114,8 @@ func (r *Repository) writeBufferedObjects(pathStem string, objects []*bufferedOb
 // flushEncoder chooses how each object of a pack is stored. A stored pack must
 // contain the bases of its deltas, and those of buffered deltas are often older.
 type flushEncoder struct {
-	reader    *Reader
-	depths    map[oid.ID]int // delta depth of the objects encoded so far
-	wideTrees treeindex.SimilarityIndex
+	treeEncoder
+	depths map[oid.ID]int // delta depth of the objects encoded so far
 }
 
 func (e *flushEncoder) encodeObject(buffered *bufferedObject) (pack.Entry, error) {
@@ -128,21 +124,38 @@ func (e *flushEncoder) encodeObject(buffered *bufferedObject) (pack.Entry, error
 		return buffered.Entry, nil
 	}
 	e.depths[buffered.id] = 0
-	content, err := e.reader.readBuffered(buffered)
-	if err != nil || buffered.Type != object.TypeTree || len(content) < treeindex.MinWideSize {
-		return pack.Entry{Type: buffered.Type, Data: content}, err
+	if buffered.Type == object.TypeTree && buffered.size >= treeindex.MinWideSize {
+		if entry, err := e.encodeTree(buffered.id); err != nil || !entry.BaseID.IsZero() {
+			e.depths[buffered.id] = 1
+			return entry, err
+		}
 	}
-	// Many branches edit one wide directory. One version is compressed, and the others are deltas on it.
-	for _, baseID := range e.wideTrees.FindSimilar(content) {
+	content, err := e.reader.readBuffered(buffered)
+	return pack.Entry{Type: buffered.Type, Data: content.Bytes()}, err
+}
+
+// treeEncoder finds the deltas between the wide trees of one pack. Many branches
+// edit one wide directory. One version is compressed, and the others are deltas on it.
+type treeEncoder struct {
+	reader     *Reader
+	wholeTrees treeindex.SimilarityIndex
+}
+
+// encodeTree returns the zero Entry if the pack must have the whole tree.
+func (e *treeEncoder) encodeTree(id oid.ID) (pack.Entry, error) {
+	content, err := e.reader.readTree(id)
+	if err != nil {
+		return pack.Entry{}, err
+	}
+	for _, baseID := range e.wholeTrees.FindSimilar(content) {
 		base, err := e.reader.readTree(baseID)
 		if err != nil {
 			return pack.Entry{}, err
 		}
-		if encoded := object.EncodeTreeDelta(base, content, len(content)/maxDeltaShare); encoded != nil {
-			e.depths[buffered.id] = 1
+		if encoded := object.EncodeTreeDelta(base, content, content.Len()/maxDeltaShare); encoded != nil {
 			return pack.Entry{Data: encoded, BaseID: baseID}, nil
 		}
 	}
-	e.wideTrees.Add(buffered.id, content)
-	return pack.Entry{Type: object.TypeTree, Data: content}, nil
+	e.wholeTrees.Add(id, content)
+	return pack.Entry{}, nil
 }

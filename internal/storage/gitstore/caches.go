@@ -5,6 +5,7 @@ import (
 
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
+	"causal.example/causal/internal/memcache"
 	"causal.example/causal/internal/storage/gitstore/treeindex"
 )
 
@@ -15,33 +16,11 @@ const cacheEntryOverhead = 160
 // come from another repository or from a discarded quarantine, so it is used only
 // for an object that is known to be present, such as a tree that a present commit reaches.
 type caches struct {
-	treeIndexes    *otter.Cache[oid.ID, indexedTree] // trees on the paths of lookups
-	overlayBases   treeindex.SimilarityIndex         // wide trees that were given a whole index
-	treeContents   *otter.Cache[oid.ID, []byte]      // trees recently received or compared
-	attributeFiles *otter.Cache[oid.ID, []File]      // by tree, with paths relative to it
-	commits        *otter.Cache[commitKey, commitLinks]
-	batches        *otter.Cache[batchKey, *sharedBatch] // what fetches copy
+	trees          treeCache
+	attributeFiles memcache.Cache[oid.ID, []File] // by tree, with paths relative to it
+	commits        memcache.Cache[commitKey, commitLinks]
+	batches        memcache.Cache[batchKey, *sharedBatch] // what fetches copy
 	deltaBases     *pack.BaseCache
-}
-
-// indexedTree is either a whole index, or an overlay on the whole index of the tree baseID.
-type indexedTree struct {
-	index   *treeindex.Index
-	overlay *treeindex.Overlay
-	baseID  oid.ID
-}
-
-func (t indexedTree) getByteCount() int {
-	if t.overlay != nil {
-		return t.overlay.GetByteCount()
-	}
-	return t.index.GetByteCount()
-}
-
-// findWholeIndex returns nil if the tree is not cached, or is cached as an overlay.
-func (c *caches) findWholeIndex(id oid.ID) *treeindex.Index {
-	cached, _ := c.treeIndexes.GetIfPresent(id)
-	return cached.index
 }
 
 // commitKey names a commit that is present in one history or one quarantine.
@@ -58,8 +37,7 @@ type commitLinks struct {
 func newCaches(byteLimit int64) *caches {
 	percent := byteLimit / 100
 	return &caches{
-		treeIndexes:  newCache[oid.ID](48*percent, indexedTree.getByteCount),
-		treeContents: newCache[oid.ID](15*percent, func(content []byte) int { return cap(content) }),
+		trees: treeCache{entries: newCache[oid.ID](63*percent, func(tree treeindex.Tree) int { return tree.GetByteCount() })},
 		attributeFiles: newCache[oid.ID](6*percent, func(files []File) (byteCount int) {
 			for _, file := range files {
 				byteCount += len(file.Path) + 2*oid.Size
@@ -72,7 +50,7 @@ func newCaches(byteLimit int64) *caches {
 	}
 }
 
-func newCache[Key comparable, Value any](byteLimit int64, getByteCount func(Value) int) *otter.Cache[Key, Value] {
+func newCache[Key comparable, Value any](byteLimit int64, getByteCount func(Value) int) memcache.Cache[Key, Value] {
 	return otter.Must(&otter.Options[Key, Value]{
 		MaximumWeight: uint64(max(byteLimit, 1)),
 		Executor:      func(task func()) { task() }, // Evicting inline is cheaper than waking a goroutine.

@@ -32,7 +32,7 @@ type clonePack struct {
 	expiry     time.Time
 	index      *pack.File
 	// data is read instead of index's mapping, which would add the whole pack to the resident set.
-	data *os.File
+	data, indexData *os.File
 }
 
 // cloneCache holds a repository's clonePacks.
@@ -163,6 +163,9 @@ func (r *Repository) generateClonePack(ctx context.Context, base *clonePack, wan
 	}
 	defer r.removePackFiles(stem)
 	base.index, base.expiry = index, time.Now().Add(clonePackLifetime)
-	base.data, err = os.Open(stem + pack.DataExtension) // The runtime closes it once it is unreachable.
+	// The runtime closes the files once they are unreachable.
+	if base.data, err = os.Open(stem + pack.DataExtension); err == nil {
+		base.indexData, err = os.Open(stem + pack.IndexExtension)
+	}
 	return wrapStorageError(err)
 }

@@ -27,7 +27,7 @@ func (r *Reader) readCommitLinks(id oid.ID) (links commitLinks, isQuarantined bo
 	if err != nil {
 		return links, false, err
 	}
-	if links.tree, links.parents, err = object.ParseCommitLinks(content); err != nil {
+	if links.tree, links.parents, err = object.ParseCommitLinks(content.Bytes()); err != nil {
 		return links, false, newCorruptionError(id, err)
 	}
 	return links, found.isQuarantined, nil

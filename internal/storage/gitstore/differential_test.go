@@ -29,6 +29,9 @@ func runWithHistories(t *testing.T, test func(*testing.T, *fixture)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			f := &fixture{repository: newTestRepository(t), random: rand.New(rand.NewPCG(seed, 1))}
+			if seed == 0 {
+				f.repository.caches.trees.entries.SetMaximum(50_000) // Bases are evicted before their patches.
+			}
 			f.source, f.commits = generateHistory(t, seed, 90, 300)
 			// The last packs stay in the buffer, as deltas on packed objects.
 			for start := 0; start < len(f.commits); start += 10 {
@@ -38,7 +41,7 @@ func runWithHistories(t *testing.T, test func(*testing.T, *fixture)) {
 					mustSucceed(f.repository.Flush())
 				}
 			}
-			f.repository.caches.treeContents.InvalidateAll()
+			f.repository.caches.trees.entries.InvalidateAll()
 			test(t, f)
 		})
 	}

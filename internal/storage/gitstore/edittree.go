@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
@@ -42,7 +43,7 @@ func (in *Incoming) editSubtree(tree oid.ID, files []File, directoryLength int) 
 	if err != nil {
 		return oid.Zero, err
 	}
-	editor := treeEditor{remaining: base, content: make([]byte, 0, len(base))}
+	editor := treeEditor{base: base}
 	var added []File
 	for len(files) > 0 {
 		entry, count := getFirstEdit(files, directoryLength)
@@ -59,18 +60,25 @@ func (in *Incoming) editSubtree(tree oid.ID, files []File, directoryLength int) 
 		if files = files[count:]; entry.ID.IsZero() {
 			continue
 		}
-		if editor.content = object.AppendTreeEntry(editor.content, entry); previous.IsZero() {
+		editor.appendEntry(entry)
+		if previous.IsZero() {
 			added = append(added, File{Path: path, Entry: newEntry(entry)})
 		}
 	}
-	content := append(editor.content, editor.remaining...) //nolint:gocritic // The editor is finished.
-	if err := checkPathConflicts(content, added, directoryLength); err != nil || len(content) == 0 {
+	encoded := editor.finishDelta()
+	content, err := base.Apply(object.MaxBlobSize, encoded)
+	if err != nil {
+		return oid.Zero, newInvalidError("%w", err)
+	}
+	if err := checkPathConflicts(content, added, directoryLength); err != nil || content.Len() == 0 {
 		return oid.Zero, err
 	}
 	written := pack.Object{Type: object.TypeTree, Content: content}
-	if len(base) > 0 {
+	if base.Len() > 0 {
 		written.BaseID, written.BaseContent = tree, base
-		written.Delta = object.EncodeTreeDelta(base, content, len(content)/2)
+		if len(encoded) <= content.Len()/2 {
+			written.Delta = encoded
+		}
 	}
 	return in.writeObject(written)
 }
@@ -92,43 +100,65 @@ func getFirstEdit(files []File, directoryLength int) (entry object.TreeEntry, co
 	return object.TreeEntry{Mode: cmp.Or(last.Mode, object.ModeFile), Name: []byte(name), ID: last.ID}, count
 }
 
-// treeEditor copies the entries of a tree in order, leaving out those that are edited.
-type treeEditor struct{ remaining, content []byte }
+// treeEditor encodes edits of a tree, which come in tree order, as a delta.
+type treeEditor struct {
+	base delta.Rope
+	// instructions produce size bytes, and account for base up to baseOffset.
+	instructions     []byte
+	size, baseOffset int
+	scratch          []byte
+}
+
+func (e *treeEditor) copyUpTo(offset int) {
+	e.instructions = delta.AppendCopy(e.instructions, e.baseOffset, offset-e.baseOffset)
+	e.size, e.baseOffset = e.size+offset-e.baseOffset, offset
+}
 
 // takeEntry copies the entries before target, then drops the one in its position, if any, and returns its ID.
 func (e *treeEditor) takeEntry(target object.TreeEntry) (previous oid.ID, err error) {
-	var offset, droppedLength int
-	for offset < len(e.remaining) {
-		entry, length, err := object.ParseTreeEntry(e.remaining[offset:])
-		if err != nil {
-			return oid.Zero, err
-		}
-		order := object.CompareTreeEntries(entry, target)
-		if order == 0 {
-			previous, droppedLength = entry.ID, length
-		}
-		if order >= 0 {
-			break
-		}
-		offset += length
+	offset, previous, length, err := object.SeekTreeEntry(e.base, e.baseOffset, target)
+	if err != nil {
+		return oid.Zero, err
 	}
-	e.content, e.remaining = append(e.content, e.remaining[:offset]...), e.remaining[offset+droppedLength:]
+	e.copyUpTo(offset)
+	e.baseOffset += length
 	return previous, nil
 }
 
+func (e *treeEditor) appendEntry(entry object.TreeEntry) {
+	e.scratch = object.AppendTreeEntry(e.scratch[:0], entry)
+	e.instructions, e.size = delta.AppendInsert(e.instructions, e.scratch), e.size+len(e.scratch)
+}
+
+// finishDelta copies the remaining entries and returns the delta.
+func (e *treeEditor) finishDelta() []byte {
+	e.copyUpTo(e.base.Len())
+	return append(delta.AppendHeader(nil, e.base.Len(), e.size), e.instructions...)
+}
+
 // checkPathConflicts fails if content has a file and a subtree with the name of one of the added entries.
-func checkPathConflicts(content []byte, added []File, directoryLength int) error {
+func checkPathConflicts(content delta.Rope, added []File, directoryLength int) error {
 	if len(added) == 0 {
 		return nil
 	}
-	addedByName := make(map[string]File, len(added))
-	for _, file := range added {
-		addedByName[file.Path[directoryLength:]] = file
-	}
-	return object.DiffTreeEntries(nil, content, func(change object.TreeChange) error {
-		if file, isAdded := addedByName[string(change.New.Name)]; isAdded && file.Mode != change.New.Mode {
-			return fmt.Errorf("%w: %.200q", ErrPathConflict, file.Path)
+	conflicts := make([]object.TreeEntry, len(added))
+	for index, file := range added {
+		conflicts[index] = object.TreeEntry{Mode: object.ModeTree, Name: []byte(file.Path[directoryLength:])}
+		if file.Mode == object.ModeTree {
+			conflicts[index].Mode = object.ModeFile
 		}
-		return nil
-	})
+	}
+	slices.SortFunc(conflicts, object.CompareTreeEntries)
+	start := 0
+	for _, conflict := range conflicts {
+		offset, _, length, err := object.SeekTreeEntry(content, start, conflict)
+		if err != nil {
+			return newInvalidError("%w", err)
+		}
+		if length > 0 {
+			return fmt.Errorf("%w: %.200q", ErrPathConflict, added[0].Path[:directoryLength]+string(conflict.Name))
+		}
+		start = offset
+	}
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"iter"
-	"sync"
 
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
@@ -16,10 +15,6 @@ const (
 	// start at different commits need the same few whole objects.
 	maxFetchDeltaDepth = 2 * maxThinDeltaDepth
 	anchorInterval     = 32
-
-	// maxPooledObjectCount keeps small fetches from clearing the table of a large one.
-	maxPooledObjectCount = 32_768
-	minPooledObjectCount = 512
 )
 
 // FetchPack is a pack that is ready to be sent. The caller must call Close.
@@ -58,11 +53,6 @@ type packContent struct {
 	byteLimit  int
 }
 
-// plannedObject is an object that a pack has at position, or that the receiver has if that is pack.NoBase.
-type plannedObject struct{ position, deltaDepth int32 }
-
-var plannedObjectTables = sync.Pool{New: func() any { return map[oid.ID]plannedObject{} }}
-
 // packPlanner joins batches into a pack. Batches overlap, because each assumes only its commit's parents.
 //
 // Invariant: an object that is in objects is not added. So the pack has no object twice, which Git refuses
@@ -71,7 +61,7 @@ type packPlanner struct {
 	packContent
 	repository *Repository
 	planned    *FetchPack
-	objects    map[oid.ID]plannedObject
+	objects    *planTable
 }
 
 // planPack returns ErrPackTooLarge if content exceeds its byteLimit or the memory that is left for fetches.
@@ -81,24 +71,13 @@ func (r *Repository) planPack(ctx context.Context, content packContent) (*FetchP
 	planner := &packPlanner{packContent: content, repository: r, planned: planned}
 	expectedCount := usualObjectsPerCommit * len(content.commits)
 	planned.assembly.Grow(expectedCount)
-	if expectedCount < minPooledObjectCount {
-		planner.objects = make(map[oid.ID]plannedObject, 2*expectedCount)
-	} else {
-		planner.objects = plannedObjectTables.Get().(map[oid.ID]plannedObject)
-		defer planner.recycleTable()
-	}
+	planner.objects = newPlanTable(expectedCount)
+	defer planner.objects.release()
 	if err := planner.addContent(ctx); err != nil {
 		planned.Close()
 		return nil, err
 	}
 	return planned, nil
-}
-
-func (p *packPlanner) recycleTable() {
-	if len(p.objects) <= maxPooledObjectCount {
-		clear(p.objects)
-		plannedObjectTables.Put(p.objects)
-	}
 }
 
 func (p *packPlanner) addContent(ctx context.Context) error {
@@ -120,7 +99,7 @@ func (p *packPlanner) addContent(ctx context.Context) error {
 	}
 	var tags []oid.ID
 	for tag, target := range p.tags {
-		if found, isKnown := p.objects[target]; isKnown && found.position != pack.NoBase || p.isInBase(target) {
+		if found, isKnown := p.objects.findObject(&target); isKnown && found.position != pack.NoBase || p.isInBase(target) {
 			tags = append(tags, tag)
 		}
 	}
@@ -160,7 +139,7 @@ func (p *packPlanner) addBatch(ctx context.Context, batch *sharedBatch) error {
 	}
 	for index := range batch.Entries {
 		entry := &batch.Entries[index]
-		if _, isKnown := p.objects[entry.ID]; isKnown || p.isInBase(entry.ID) {
+		if _, isKnown := p.objects.findObject(&entry.ID); isKnown || p.isInBase(entry.ID) {
 			continue
 		}
 		if err := p.addEntry(ctx, batch, index); err != nil {
@@ -174,12 +153,12 @@ func (p *packPlanner) addBatch(ctx context.Context, batch *sharedBatch) error {
 // named by ID and not resolved yet, with all its subtrees.
 func (p *packPlanner) addEntry(ctx context.Context, batch *sharedBatch, index int) error {
 	entry := &batch.Entries[index]
-	base, deltaDepth := plannedObject{position: pack.NoBase}, int32(0)
+	base, deltaDepth := plannedObject{id: entry.BaseID, position: pack.NoBase}, int32(0)
 	if !entry.BaseID.IsZero() {
-		if found, isKnown := p.objects[entry.BaseID]; isKnown {
+		if found, isKnown := p.objects.findObject(&entry.BaseID); isKnown {
 			base = found
 		} else {
-			p.objects[entry.BaseID] = base
+			p.objects.addObject(base)
 		}
 		deltaDepth = base.deltaDepth + 1
 	}
@@ -191,6 +170,6 @@ func (p *packPlanner) addEntry(ctx context.Context, batch *sharedBatch, index in
 		return p.addBatch(ctx, whole)
 	}
 	position := p.planned.assembly.Add(&batch.Batch, index, int(base.position))
-	p.objects[entry.ID] = plannedObject{int32(position), deltaDepth}
+	p.objects.addObject(plannedObject{entry.ID, int32(position), deltaDepth})
 	return nil
 }

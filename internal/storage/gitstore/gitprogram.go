@@ -3,12 +3,14 @@ package gitstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -131,10 +133,19 @@ func (r *Repository) WritePack(ctx context.Context, wants, haves []oid.ID, outpu
 		}
 		fmt.Fprintf(&revisions, "%s\n", want)
 	}
-	for _, have := range haves {
-		if r.HasObject(have) {
-			fmt.Fprintf(&revisions, "^%s\n", have)
+	if haves = slices.DeleteFunc(slices.Clone(haves), func(have oid.ID) bool { return !r.HasObject(have) }); len(haves) > 0 {
+		// For 20,000 scattered files, git takes ten times as long and sends most trees whole.
+		reply, err := r.AnswerSmallFetch(ctx, Fetch{Wants: wants, Haves: haves, IsDone: true})
+		if err == nil {
+			defer reply.Pack.Close()
+			return reply.Pack.Write(output)
 		}
+		if !errors.Is(err, ErrPackTooLarge) {
+			return err
+		}
+	}
+	for _, have := range haves {
+		fmt.Fprintf(&revisions, "^%s\n", have)
 	}
 	return r.generatePack(ctx, gitCommand{
 		arguments: []string{"pack-objects", "--revs", "--thin", "--delta-base-offset", "--stdout", "--quiet"},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
@@ -50,6 +51,19 @@ func (in *Incoming) locate(id oid.ID) (location, bool) {
 	return location{file: in.file, offset: offset, isQuarantined: true}, isFound
 }
 
+// VisitIDs calls visit for each object in the quarantine. Call it before Commit.
+func (in *Incoming) VisitIDs(visit func(oid.ID) error) error {
+	for _, buffered := range in.buffer.order {
+		if err := visit(buffered.id); err != nil {
+			return err
+		}
+	}
+	if in.file == nil {
+		return nil
+	}
+	return in.file.VisitIDs(visit)
+}
+
 // isRefreshed reports whether the repository stores a second copy when it receives
 // entry again. The new copy restarts Prune's grace period for all that it reaches.
 // A delta is never stored again, because its base could be a delta on it.
@@ -59,9 +73,9 @@ func isRefreshed(entry pack.Entry) bool {
 
 // addObject adds an object to the buffer, as a delta if it has one. It does not check it.
 func (in *Incoming) addObject(added pack.Object) {
-	entry := pack.Entry{Type: added.Type, Data: added.Content}
-	if added.Delta != nil {
-		entry.Data, entry.BaseID = added.Delta, added.BaseID
+	entry := pack.Entry{Type: added.Type, Data: added.Delta, BaseID: added.BaseID}
+	if added.Delta == nil {
+		entry.Data, entry.BaseID = added.Content.Bytes(), oid.Zero
 	}
 	if in.repository.HasObject(added.ID) {
 		if in.dependencies.add(added.ID); !isRefreshed(entry) {
@@ -69,9 +83,9 @@ func (in *Incoming) addObject(added pack.Object) {
 		}
 	}
 	if added.Delta != nil && added.Type == object.TypeTree {
-		in.caches.treeContents.Set(added.ID, added.Content)
+		_, _ = in.caches.trees.addTree(added.ID, added.Content, added.BaseID) // A checked tree parses.
 	}
-	in.buffer.add(&bufferedObject{Entry: entry, id: added.ID, size: int64(len(added.Content))})
+	in.buffer.add(&bufferedObject{Entry: entry, id: added.ID, size: int64(added.Content.Len())})
 	in.isCommitted = false
 }
 
@@ -96,20 +110,20 @@ func (in *Incoming) RefreshObject(id oid.ID) error {
 
 // WriteObject checks an object as Receive would, and adds a copy to the quarantine.
 func (in *Incoming) WriteObject(objectType object.Type, content []byte) (oid.ID, error) {
-	return in.writeObject(pack.Object{Type: objectType, Content: bytes.Clone(content)})
+	return in.writeObject(pack.Object{Type: objectType, Content: delta.NewRope(bytes.Clone(content))})
 }
 
 // WriteCommit encodes a commit and adds it to the quarantine.
 func (in *Incoming) WriteCommit(commit *object.Commit) (oid.ID, error) {
-	return in.writeObject(pack.Object{Type: object.TypeCommit, Content: commit.Encode()})
+	return in.writeObject(pack.Object{Type: object.TypeCommit, Content: delta.NewRope(commit.Encode())})
 }
 
 // writeObject computes the ID of written. For a tree, written may name a present tree as its base.
 func (in *Incoming) writeObject(written pack.Object) (_ oid.ID, err error) {
-	if err := object.CheckSize(written.Type, int64(len(written.Content))); err != nil {
+	if err := object.CheckSize(written.Type, int64(written.Content.Len())); err != nil {
 		return oid.Zero, newInvalidError("%w", err)
 	}
-	if written.ID, err = object.ComputeID(written.Type, written.Content); err != nil {
+	if written.ID, err = object.ComputeRopeID(written.Type, written.Content); err != nil {
 		return oid.Zero, newInvalidError("%w", err)
 	}
 	checker := newObjectChecker(in, nil)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
@@ -25,7 +26,7 @@ type introducedObject struct {
 	path       []byte      // of a blob; valid during the visit only
 	previous   oid.ID      // what the nearest parent has at the path, if it has the same type
 	// content and previousContent are set for a tree.
-	content, previousContent []byte
+	content, previousContent delta.Rope
 }
 
 // introductionWalk visits what a set of new objects introduces. A commit
@@ -184,7 +185,7 @@ func getPreviousID(change object.TreeChange) oid.ID {
 // diffOtherParents returns, for each parent, what it has under each name where
 // content differs both from it and from firstParent.
 func (w *introductionWalk) diffOtherParents(
-	content, firstParent []byte, parentTrees []oid.ID,
+	content, firstParent delta.Rope, parentTrees []oid.ID,
 ) ([]map[string]oid.ID, error) {
 	if len(parentTrees) == 0 {
 		return nil, nil

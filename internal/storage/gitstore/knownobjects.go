@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -24,11 +25,11 @@ var errFartherParent = errors.New("the parent differs in more entries than anoth
 // moveNearestFirst returns parentTrees, starting with the one that differs least from content. A merge
 // of the trunk is then a delta on the trunk's tree, which omits all that the trunk changed.
 // A later parent wins a tie: it is the merged one, and tends to be newer.
-func (w *introductionWalk) moveNearestFirst(content []byte, parentTrees []oid.ID) ([]oid.ID, error) {
+func (w *introductionWalk) moveNearestFirst(content delta.Rope, parentTrees []oid.ID) ([]oid.ID, error) {
 	if len(parentTrees) == 1 {
 		return parentTrees, nil
 	}
-	nearestIndex, nearestCount := 0, len(content)+1
+	nearestIndex, nearestCount := 0, content.Len()+1
 	for index, parentTree := range slices.Backward(parentTrees) {
 		parent, err := w.reader.readTree(parentTree)
 		if err != nil {

@@ -43,7 +43,7 @@ func TestThinPackOfARebasedCommitOmitsKnownObjects(t *testing.T) {
 	rebased := commitFiles(repository, trunk, files...)
 	receivePack(t, replica, must(repository.BuildThinPack(t.Context(), []oid.ID{root, original, trunk}, 1<<24)))
 	known := must(repository.CollectIntroduced(t.Context(), []oid.ID{original}))
-	require.Nil(t, must(repository.BuildThinPackWithout(t.Context(), []oid.ID{original}, known, maxPackSize)))
-	receivePack(t, replica, must(repository.BuildThinPackWithout(t.Context(), []oid.ID{rebased}, known, maxPackSize)))
+	require.Nil(t, must(repository.BuildInlinePack(t.Context(), []oid.ID{original}, known, maxPackSize)))
+	receivePack(t, replica, must(repository.BuildInlinePack(t.Context(), []oid.ID{rebased}, known, maxPackSize)))
 	require.Equal(t, listFiles(t, repository.Reader, rebased), listFiles(t, replica.Reader, rebased))
 }

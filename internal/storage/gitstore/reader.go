@@ -129,12 +129,18 @@ func (r *Reader) GetSize(id oid.ID) (int64, error) {
 
 // ReadObject returns the type and the content of an object.
 func (r *Reader) ReadObject(id oid.ID) (object.Type, []byte, error) {
+	objectType, content, err := r.readRope(id)
+	return objectType, content.Bytes(), err
+}
+
+// readRope is ReadObject without the copy that makes the content contiguous.
+func (r *Reader) readRope(id oid.ID) (object.Type, delta.Rope, error) {
 	found, err := r.getLocation(id)
 	if err != nil {
-		return 0, nil, err
+		return 0, delta.Rope{}, err
 	}
-	if content, isCached := r.findCachedTree(id); isCached {
-		return object.TypeTree, content, nil
+	if cached, isCached := r.caches.trees.findTree(id); isCached {
+		return object.TypeTree, cached.getContent(), nil
 	}
 	return r.readLocation(found, wholeContent)
 }
@@ -147,24 +153,24 @@ func (r *Reader) ReadBlob(id oid.ID) ([]byte, error) {
 // readTyped returns at least the first length bytes of an object of expectedType.
 func (r *Reader) readTyped(id oid.ID, expectedType object.Type, length int64) ([]byte, error) {
 	content, _, err := r.readTypedLocation(id, expectedType, length)
-	return content, err
+	return content.Bytes(), err
 }
 
 // readTypedLocation is readTyped that also tells where the object is. It checks the
 // type afterwards, because finding the type of a delta takes a walk of its chain.
-func (r *Reader) readTypedLocation(id oid.ID, expectedType object.Type, length int64) ([]byte, location, error) {
+func (r *Reader) readTypedLocation(id oid.ID, expectedType object.Type, length int64) (delta.Rope, location, error) {
 	found, err := r.getLocation(id)
 	if err != nil {
-		return nil, found, err
+		return delta.Rope{}, found, err
 	}
 	actualType, content, err := r.readLocation(found, length)
 	if err != nil {
-		return nil, found, err
+		return delta.Rope{}, found, err
 	}
 	return content, found, checkType(id, actualType, expectedType)
 }
 
-func (r *Reader) readLocation(found location, length int64) (object.Type, []byte, error) {
+func (r *Reader) readLocation(found location, length int64) (object.Type, delta.Rope, error) {
 	if found.buffered != nil {
 		content, err := r.readBuffered(found.buffered)
 		return found.buffered.Type, content, err
@@ -174,33 +180,36 @@ func (r *Reader) readLocation(found location, length int64) (object.Type, []byte
 }
 
 // readBuffered follows a chain of buffered deltas to a cached, whole or packed object.
-func (r *Reader) readBuffered(buffered *bufferedObject) (content []byte, err error) {
-	id := buffered.id
+func (r *Reader) readBuffered(buffered *bufferedObject) (content delta.Rope, err error) {
+	if buffered.Type == object.TypeTree && !buffered.BaseID.IsZero() {
+		if cached, isCached := r.caches.trees.findTree(buffered.id); isCached {
+			return cached.getContent(), nil
+		}
+	}
 	var deltas [][]byte
 	for found := (location{buffered: buffered}); ; {
-		if found.buffered == nil || found.buffered.BaseID.IsZero() {
-			if found.buffered != nil {
-				content = found.buffered.Data
-			} else if _, content, err = r.readLocation(found, wholeContent); err != nil {
-				return nil, err
+		if found.buffered == nil {
+			if _, content, err = r.readLocation(found, wholeContent); err != nil {
+				return delta.Rope{}, err
 			}
 			break
 		}
+		if found.buffered.BaseID.IsZero() {
+			content = delta.NewRope(found.buffered.Data)
+			break
+		}
 		deltas = append(deltas, found.buffered.Data)
-		var isCached bool
-		if content, isCached = r.findCachedTree(found.buffered.BaseID); isCached {
+		if cached, isCached := r.caches.trees.findTree(found.buffered.BaseID); isCached {
+			content = cached.getContent()
 			break
 		}
 		if found, err = r.getLocation(found.buffered.BaseID); err != nil {
-			return nil, err
+			return delta.Rope{}, err
 		}
 	}
-	if len(deltas) == 0 {
-		return content, nil
-	}
 	slices.Reverse(deltas)
-	if content, err = delta.Apply(content, object.MaxBlobSize, deltas...); err != nil {
-		return nil, newCorruptionError(id, err)
+	if content, err = content.Apply(object.MaxBlobSize, deltas...); err != nil {
+		return delta.Rope{}, newCorruptionError(buffered.id, err)
 	}
 	return content, nil
 }

@@ -1,6 +1,7 @@
 package gitstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -31,28 +32,32 @@ const (
 //
 // The caller must call Discard on the result.
 func (r *Repository) Receive(ctx context.Context, stream io.Reader) (*Incoming, error) {
-	return r.receive(ctx, stream, true)
+	return r.receive(ctx, stream, pack.ResolveOptions{})
 }
 
 // ReceiveAccepted is Receive for objects that a replica has accepted before. It does
 // not judge the content of .gitmodules and .gitattributes again: Git tightens
-// those rules, and stored history must remain replicable and restorable.
+// those rules, and stored history must remain replicable and restorable. It hashes
+// every object, but does not search the results of deltas for SHA-1 collisions again.
 func (r *Repository) ReceiveAccepted(ctx context.Context, stream io.Reader) (*Incoming, error) {
-	return r.receive(ctx, stream, false)
+	return r.receive(ctx, stream, pack.ResolveOptions{IsAccepted: true})
 }
 
-func (r *Repository) receive(ctx context.Context, stream io.Reader, isFromClient bool) (*Incoming, error) {
+// ReceiveInlinePack is ReceiveAccepted for a result of BuildInlinePack, whose IDs it trusts.
+func (r *Repository) ReceiveInlinePack(ctx context.Context, data []byte) (*Incoming, error) {
+	return r.receive(ctx, bytes.NewReader(data), pack.ResolveOptions{IsAccepted: true, KnownIDs: pack.ParseKnownIDs(data)})
+}
+
+// receive takes IsAccepted and KnownIDs from options, and sets the rest.
+func (r *Repository) receive(ctx context.Context, stream io.Reader, options pack.ResolveOptions) (*Incoming, error) {
 	incoming := r.NewIncoming()
 	if stream == nil {
 		return incoming, nil
 	}
 	stem := r.newTemporaryStem()
-	meter := &diskspace.Meter{Directory: r.getPath(packDirectory), AdmitsSmall: !isFromClient}
-	err := incoming.receivePack(ctx, io.TeeReader(stream, meter), stem, isFromClient)
-	if err != nil || incoming.file == nil {
+	meter := &diskspace.Meter{Directory: r.getPath(packDirectory), AdmitsSmall: options.IsAccepted}
+	if err := incoming.receivePack(ctx, io.TeeReader(stream, meter), stem, options); err != nil {
 		r.removePackFiles(stem)
-	}
-	if err != nil {
 		return nil, classifyReceiveError(ctx, err)
 	}
 	return incoming, nil
@@ -77,7 +82,7 @@ func classifyReceiveError(ctx context.Context, err error) error {
 	return wrapStorageError(err)
 }
 
-func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem string, checksSpecialBlobs bool) error {
+func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem string, options pack.ResolveOptions) error {
 	received, err := pack.Scan(ctx, stream, pathStem)
 	if err != nil {
 		return err
@@ -86,14 +91,17 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 	if err := budget.Reserve(ctx, int64(received.GetObjectCount())*bytesPerReceivedObject); err != nil {
 		return err
 	}
-	return budget.Compute(ctx, func() error { return in.resolvePack(ctx, received, pathStem, checksSpecialBlobs) })
+	return budget.Compute(ctx, func() error { return in.resolvePack(ctx, received, pathStem, options) })
 }
 
-func (in *Incoming) resolvePack(ctx context.Context, received *pack.Received, pathStem string, checksSpecialBlobs bool) error {
+func (in *Incoming) resolvePack(ctx context.Context, received *pack.Received, pathStem string, options pack.ResolveOptions) error {
 	checker := newObjectChecker(in, received)
-	options := pack.ResolveOptions{FindBaseSize: in.repository.findBaseSize, ReadBase: in.repository.ReadObject, Visit: checker.checkObject}
+	options.FindBaseSize, options.ReadBase, options.Visit = in.repository.findBaseSize, in.repository.readRope, checker.checkObject
 	isSmall := received.GetObjectCount() <= maxSmallPackObjectCount && received.GetInflatedByteCount() <= maxSmallPackInflatedBytes
 	if isSmall {
+		if received.IsOnDisk() {
+			defer in.repository.removePackFiles(pathStem)
+		}
 		options.Visit = func(resolved pack.Object) error {
 			err := checker.checkObject(resolved)
 			if err == nil {
@@ -111,7 +119,7 @@ func (in *Incoming) resolvePack(ctx context.Context, received *pack.Received, pa
 		return err
 	}
 	if !isSmall {
-		if err := received.WriteFiles(options.ReadBase); err != nil {
+		if err := received.WriteFiles(options); err != nil {
 			return err
 		}
 		file, err := pack.Open(pathStem, in.caches.deltaBases)
@@ -120,7 +128,7 @@ func (in *Incoming) resolvePack(ctx context.Context, received *pack.Received, pa
 		}
 		in.file, in.pathStem = file, pathStem
 	}
-	if !checksSpecialBlobs {
+	if options.IsAccepted {
 		return nil
 	}
 	return checker.checkSpecialBlobs(ctx)

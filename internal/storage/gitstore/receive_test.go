@@ -405,7 +405,7 @@ func FuzzReceive(f *testing.F) {
 			if err != nil || must(object.ComputeID(objectType, content)) != id {
 				t.Fatalf("object %s does not read back: %v", id, err)
 			}
-			mustSucceed(object.Validate(objectType, content, nil, func(link object.Link) {
+			mustSucceed(object.Validate(objectType, delta.NewRope(content), delta.Rope{}, func(link object.Link) {
 				must(incoming.getTypedLocation(link.ID, link.Type))
 			}))
 		}

@@ -17,13 +17,20 @@ import (
 	"causal.example/causal/internal/git/pack"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/diskspace"
+	"causal.example/causal/internal/storage/gitstore/treeindex"
 )
 
 const (
-	// minMergeCount is the number of packs from which a merge is worth a git process.
+	// minMergeCount is the number of packs from which a merge is worth its syncs.
 	minMergeCount = 8
 	// geometricFactor is how many times larger than all newer packs together a pack must be to stay as it is.
 	geometricFactor = 2
+	// maxCopiedObjectCount bounds the heap of a merge to about 64 MB. The git program does a larger one.
+	maxCopiedObjectCount = 1 << 20
+	// maxMergedDeltaDepth leaves room for the chains of a flush on a base that becomes a delta.
+	maxMergedDeltaDepth = 2 * maxFlushedDeltaDepth
+	// minSearchedBlobSize is the size from which the git program searches a delta for a blob. LFS pointers are smaller.
+	minSearchedBlobSize = 1024
 )
 
 // Repack merges the newest packs so that sizes fall geometrically, which keeps the
@@ -43,7 +50,7 @@ func (r *Repository) Repack(ctx context.Context) error {
 	if err := r.checkSpaceForCopy(inputs); err != nil {
 		return err
 	}
-	stem, file, err := r.runPackObjects(ctx, nil, streamIDs(nil, inputs))
+	stem, file, err := r.mergePacks(ctx, inputs)
 	if err != nil {
 		return err
 	}
@@ -61,6 +68,56 @@ func (r *Repository) Repack(ctx context.Context) error {
 		r.removeMergeInputs(inputs)
 	}
 	return wrapStorageError(err)
+}
+
+// mergePacks writes a synced temporary pack of all objects of inputs. It keeps their deltas, and searches
+// for new ones only among wide trees and large blobs; see journal/wide-trees.md.
+func (r *Repository) mergePacks(ctx context.Context, inputs []*storedPack) (string, *pack.File, error) {
+	var files []*pack.File
+	objectCount := 0
+	for _, input := range inputs {
+		files, objectCount = append(files, input.File), objectCount+input.GetObjectCount()
+	}
+	if objectCount > maxCopiedObjectCount {
+		return r.runPackObjects(ctx, nil, streamIDs(nil, inputs))
+	}
+	var blobs []oid.ID
+	for _, file := range files {
+		if err := file.VisitWholeBlobs(minSearchedBlobSize, func(id oid.ID) { blobs = append(blobs, id) }); err != nil {
+			return "", nil, r.noteReadError(wrapStorageError(err))
+		}
+	}
+	if len(blobs) > 1 {
+		blobStem, blobFile, err := r.runPackObjects(ctx, nil, streamIDs(blobs, nil))
+		if err != nil {
+			return "", nil, err
+		}
+		defer r.removePackFiles(blobStem)
+		files = slices.Insert(files, 0, blobFile)
+	}
+	stem, encoder := r.newTemporaryStem(), treeEncoder{reader: r.Reader}
+	err := pack.Merge(ctx, stem, files, pack.MergeOptions{
+		MaxDepth: maxMergedDeltaDepth, EncodeTree: encoder.encodeTree, MinTreeSize: treeindex.MinWideSize,
+	})
+	if _, isCorrupt := errors.AsType[*pack.FormatError](err); isCorrupt {
+		err = r.noteReadError(err)
+	}
+	return r.openTemporaryPack(stem, err)
+}
+
+// openTemporaryPack opens and syncs a pack, unless writing it failed with writeErr. It removes the files on any error.
+func (r *Repository) openTemporaryPack(stem string, writeErr error) (_ string, file *pack.File, err error) {
+	if err = writeErr; err == nil {
+		file, err = pack.Open(stem, r.caches.deltaBases)
+	}
+	if err == nil {
+		err = syncPackFiles(stem)
+	}
+	if err != nil {
+		r.removePackFiles(stem)
+		return "", nil, wrapStorageError(err)
+	}
+	return stem, file, nil
 }
 
 // checkSpaceForCopy fails unless the disk has room for a temporary pack as large as packs together.
@@ -129,15 +186,7 @@ func (r *Repository) runPackObjects(ctx context.Context, options []string, write
 	if err != nil {
 		return "", nil, err
 	}
-	var file *pack.File
-	if err = renamePackFiles(filepath.Join(stem, "pack-"+strings.TrimSpace(checksum.String())), stem); err == nil {
-		file, err = pack.Open(stem, r.caches.deltaBases)
-	}
-	if err = errors.Join(err, syncPackFiles(stem)); err != nil {
-		r.removePackFiles(stem)
-		return "", nil, wrapStorageError(err)
-	}
-	return stem, file, nil
+	return r.openTemporaryPack(stem, renamePackFiles(filepath.Join(stem, "pack-"+strings.TrimSpace(checksum.String())), stem))
 }
 
 // getWriteTime returns a time at or after which none of the pack's objects was committed.

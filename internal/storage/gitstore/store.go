@@ -13,8 +13,8 @@
 //  4. Only Prune and Scrub remove objects. Readers take no part in maintenance: a
 //     pack stays mapped for as long as one of them uses it.
 //
-// The git program runs only for large or unusual fetches and to repack. Refs are not
-// kept here; the refs in the directory are a mirror for that program.
+// The git program runs only for large or unusual fetches, to prune, and to search deltas of large blobs.
+// Refs are not kept here; the refs in the directory are a mirror for that program.
 package gitstore
 
 import (
@@ -25,11 +25,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"causal.example/causal/internal/budget"
 )
 
 // DefaultCacheBytes holds the trees of a commit with 2.5 million files, with room to spare.
@@ -46,7 +47,7 @@ const (
 var repositoryNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-][A-Za-z0-9._-]{0,199}$`)
 
 // getBulkWorkerCount returns the parallelism of one large task. Half of the cores stay free for lock requests.
-func getBulkWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxBulkWorkerCount) }
+func getBulkWorkerCount() int { return min(max(budget.CountCores()/2, 1), maxBulkWorkerCount) }
 
 // Config configures a Store. Zero values select defaults.
 type Config struct {
@@ -83,7 +84,7 @@ func Open(config Config) (*Store, error) {
 		directory:      directory,
 		logger:         cmp.Or(config.Logger, slog.Default()),
 		caches:         newCaches(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
-		gitSlots:       semaphore.NewWeighted(int64(max(minGitPrograms, runtime.GOMAXPROCS(0)))),
+		gitSlots:       semaphore.NewWeighted(int64(max(minGitPrograms, budget.CountCores()))),
 		packBuildSlots: semaphore.NewWeighted(int64(max(2, getBulkWorkerCount()))),
 		repositories:   make(map[string]func() (*Repository, error)),
 	}, nil

@@ -17,44 +17,50 @@ const (
 	minSplicedBlobSize = 1024
 	// maxThinDeltaDepth bounds the cost of reading an object for a client that stores the pack as it is.
 	maxThinDeltaDepth = 200
+	// minKnownTreeSize is the size from which hashing a tree on each replica costs more than sending its ID.
+	minKnownTreeSize = 32 << 10
 )
 
 // BuildThinPack returns a pack of what objects introduce (see ListIntroduced), or
 // nil if objects is empty. A repository that has the parents outside objects can
 // receive it. It returns ErrPackTooLarge as soon as the pack would exceed byteLimit.
 func (r *Reader) BuildThinPack(ctx context.Context, objects []oid.ID, byteLimit int) ([]byte, error) {
-	return r.BuildThinPackWithout(ctx, objects, ObjectSet{}, byteLimit)
+	return r.newThinPackBuilder(ctx, byteLimit).buildPack(objects)
 }
 
-// BuildThinPackWithout is BuildThinPack for a receiver that also has known.
-func (r *Reader) BuildThinPackWithout(
-	ctx context.Context, objects []oid.ID, known ObjectSet, byteLimit int,
-) ([]byte, error) {
-	if objects = slices.DeleteFunc(slices.Clone(objects), known.ids.has); len(objects) == 0 {
+// BuildInlinePack is BuildThinPack for a replica that also has known, and that calls
+// ReceiveInlinePack. The pack is followed by the IDs of its widest trees, which replicas then need not hash.
+func (r *Reader) BuildInlinePack(ctx context.Context, objects []oid.ID, known ObjectSet, byteLimit int) ([]byte, error) {
+	builder := r.newThinPackBuilder(ctx, byteLimit)
+	builder.walk.known, builder.addsKnownIDs = known, true
+	return builder.buildPack(objects)
+}
+
+func (b *thinPackBuilder) buildPack(objects []oid.ID) ([]byte, error) {
+	if objects = slices.DeleteFunc(slices.Clone(objects), b.walk.known.ids.has); len(objects) == 0 {
 		return nil, nil
 	}
-	if len(objects) > byteLimit/oid.Size {
+	if len(objects) > b.byteLimit/oid.Size {
 		return nil, ErrPackTooLarge // Each commit or tag contains an ID, which does not compress.
 	}
-	commits, others, err := r.sortNewObjects(ctx, objects)
+	commits, others, err := b.reader.sortNewObjects(b.walk.ctx, objects)
 	if err != nil {
 		return nil, err
 	}
-	builder := r.newThinPackBuilder(ctx, byteLimit)
-	builder.walk.known = known
-	if err := builder.walk.walkObjects(commits, others); err != nil {
+	if err := b.walk.walkObjects(commits, others); err != nil {
 		return nil, err
 	}
-	return builder.Finish(), nil
+	return b.Finish(), nil
 }
 
 // thinPackBuilder stores each object of its walk as a delta on the previous version, where that is cheap.
 type thinPackBuilder struct {
 	pack.Builder
-	walk      *introductionWalk
-	reader    *Reader
-	byteLimit int
-	depths    map[oid.ID]int // of the deltas added so far
+	walk         *introductionWalk
+	reader       *Reader
+	byteLimit    int
+	addsKnownIDs bool
+	depths       map[oid.ID]int // of the deltas added so far
 	// offsets lets a delta name a base in this pack by offset. A partial clone
 	// fetches every base that is named by ID and not resolved yet, with all its subtrees.
 	offsets map[oid.ID]int64
@@ -77,7 +83,12 @@ func (b *thinPackBuilder) addObject(introduced introducedObject) error {
 	if !entry.BaseID.IsZero() {
 		b.depths[introduced.id] = b.depths[entry.BaseID] + 1
 	}
-	if b.offsets[introduced.id] = b.AddOnBase(entry, b.offsets[entry.BaseID]); b.GetByteCount() > b.byteLimit {
+	offset := b.AddOnBase(entry, b.offsets[entry.BaseID])
+	b.offsets[introduced.id] = offset
+	if b.addsKnownIDs && !entry.BaseID.IsZero() && introduced.content.Len() >= minKnownTreeSize {
+		b.AddKnownID(offset, introduced.id, introduced.content)
+	}
+	if b.GetByteCount() > b.byteLimit {
 		return ErrPackTooLarge
 	}
 	return nil
@@ -97,12 +108,15 @@ func (r *Reader) encodeEntry(introduced introducedObject, byteLimit int) (pack.E
 	return entry, err
 }
 
-// encodeObject returns the content of an object, and a delta if one is at most half
-// as long. It reads no object that is longer than sizeLimit.
+// encodeObject returns a delta if one is at most half as long as the object, and else its
+// content. It reads no object that is longer than sizeLimit.
 func (r *Reader) encodeObject(introduced introducedObject, sizeLimit int64) (content, encoded []byte, err error) {
 	if introduced.objectType == object.TypeTree {
-		if content = introduced.content; !introduced.previous.IsZero() {
-			encoded = object.EncodeTreeDelta(introduced.previousContent, content, len(content)/2)
+		if !introduced.previous.IsZero() {
+			encoded = object.EncodeTreeDelta(introduced.previousContent, introduced.content, introduced.content.Len()/2)
+		}
+		if encoded == nil {
+			content = introduced.content.Bytes()
 		}
 		return content, encoded, nil
 	}

@@ -3,10 +3,12 @@ package state
 import (
 	"bytes"
 	"context"
-	"runtime"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"causal.example/causal/internal/budget"
 )
 
 // ResultConflict is the result of a command whose expected versions did not
@@ -72,22 +74,18 @@ func (r *applyRun) applyCommand(encoded []byte) (uint64, error) {
 		return ResultConflict, r.view.getError(nil)
 	}
 	var staged *preparedCommand
+	firstIndex := 0
 	if last := len(next.operations) - 1; last >= 0 && next.operations[last].kind == operationStage {
 		var err error
 		if staged, err = r.compareStage(stageID(next.operations[last].key)); staged == nil {
 			return ResultConflict, err
 		}
-		next.operations = next.operations[:last]
+		// The appends of the final command follow those of the stage.
+		next.operations, firstIndex = next.operations[:last], len(staged.operations)
 	}
 	r.store.meta.Sequence++
-	writes, err := buildWrites(next.operations, r.store.meta.Sequence)
-	if err != nil {
+	if err := r.addWrites(next.operations, firstIndex); err != nil {
 		return 0, err
-	}
-	for _, added := range writes {
-		if added != nil {
-			r.addWrite(added)
-		}
 	}
 	if staged != nil {
 		if err := r.addPreparedWrites(staged); err != nil {
@@ -101,10 +99,33 @@ func (r *applyRun) applyCommand(encoded []byte) (uint64, error) {
 	return r.store.meta.Sequence, nil
 }
 
+func (r *applyRun) addWrites(operations []operation, firstIndex int) error {
+	if len(operations) > decodingChunkSize && firstIndex == 0 {
+		writes, err := buildWrites(operations, r.store.meta.Sequence)
+		for _, added := range writes {
+			if added != nil && err == nil {
+				r.addWrite(added)
+			}
+		}
+		return err
+	}
+	for index := range operations {
+		added, err := buildWrite(&operations[index], firstIndex+index, r.store.meta.Sequence)
+		if err != nil {
+			return err
+		}
+		if added != nil {
+			r.addWrite(added)
+		}
+	}
+	return nil
+}
+
 func (r *applyRun) compareVersions(next *command) bool {
 	versions := r.getVersionReader()
 	for index := range next.operations {
-		if !versions.matches(&next.operations[index], next.readSequence) {
+		expected := &next.operations[index]
+		if !versions.matches(expected, next.readSequence) && !versions.isFreeAgain(expected, next.readSequence) {
 			return false
 		}
 	}
@@ -152,31 +173,29 @@ func buildWrites(operations []operation, sequence uint64) ([]*write, error) {
 	writes := make([]*write, len(operations))
 	buildChunk := func(start int) (err error) {
 		for index := start; index < min(start+decodingChunkSize, len(operations)) && err == nil; index++ {
-			writes[index], err = buildWrite(operations[index], index, sequence)
+			writes[index], err = buildWrite(&operations[index], index, sequence)
 		}
 		return err
 	}
-	if len(operations) <= decodingChunkSize {
-		return writes, buildChunk(0)
-	}
 	var chunks errgroup.Group
-	chunks.SetLimit(runtime.GOMAXPROCS(0))
+	chunks.SetLimit(budget.CountCores())
 	for start := 0; start < len(operations); start += decodingChunkSize {
 		chunks.Go(func() error { return buildChunk(start) })
 	}
 	return writes, chunks.Wait()
 }
 
-func buildWrite(next operation, index int, sequence uint64) (built *write, err error) {
-	if next.kind == operationNone {
+func buildWrite(next *operation, index int, sequence uint64) (built *write, err error) {
+	switch next.kind {
+	case operationNone:
 		return nil, nil
+	case operationAppend:
+		built = newWrite(next.key+encodeNumber(sequence)+encodeNumber(uint64(index)), sequence)
+	default:
+		built = newWrite(strings.Clone(next.key), sequence) // An index that keeps the key must not keep the command.
 	}
-	if next.kind == operationAppend {
-		next.key += encodeNumber(sequence) + encodeNumber(uint64(index))
-	}
-	built = newWrite(next.key, sequence)
 	if built.replacedVersion = next.version; next.kind != operationDelete {
-		built.item, err = decodeIndexed(next.key, item{version: sequence, encoded: next.value})
+		built.item, err = decodeIndexed(built.key, item{version: sequence, encoded: next.value})
 	}
 	return built, err
 }

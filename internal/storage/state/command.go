@@ -3,6 +3,8 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"unsafe"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -23,8 +25,8 @@ const (
 	// MaxCommandSize is the limit on a command in bytes, before compression.
 	MaxCommandSize = 256 << 20
 	// compressionThreshold is the size from which a command is compressed. Its
-	// keys repeat each path, and the log's size delays every other command.
-	compressionThreshold = 64 << 10
+	// keys repeat each path, and a command of over 24 KiB takes a second round trip.
+	compressionThreshold = 1 << 10
 )
 
 func compressCommand(encoded []byte) []byte {
@@ -43,9 +45,10 @@ const (
 	operationAppend // puts at key + sequence number + index of the operation
 	operationStage  // comes last, and stands for the command whose stageID is the key
 
-	kindMask      = 0x0f
-	predictedFlag = 0x40
-	requiredFlag  = 0x80
+	kindMask       = 0x0f
+	releaseKeyFlag = 0x20
+	predictedFlag  = 0x40
+	requiredFlag   = 0x80
 )
 
 // operation is one key's expected version and write.
@@ -57,6 +60,8 @@ type operation struct {
 	value      []byte
 	// predicted, if set, is compared with the stored value instead of a version.
 	predicted []byte
+	// releaseKey, if set, marks a grant that tolerates finished locks. See Txn.TolerateFinishedLocks.
+	releaseKey string
 }
 
 // command is a compare-and-swap over several keys.
@@ -68,12 +73,13 @@ type command struct {
 }
 
 // encode returns the format byte, readSequence and isCheckpoint, then for each
-// operation its kind and flags, version, key, value and any predicted value.
+// operation its kind and flags, version, key, value, and any predicted value and release key.
 func (c *command) encode() []byte {
 	const framingSize = 16
 	size := framingSize
-	for _, next := range c.operations {
-		size += framingSize + len(next.key) + len(next.value) + len(next.predicted)
+	for index := range c.operations {
+		next := &c.operations[index]
+		size += framingSize + len(next.key) + len(next.value) + len(next.predicted) + len(next.releaseKey)
 	}
 	encoded := append(make([]byte, 0, size), commandFormat)
 	encoded = protowire.AppendVarint(encoded, c.readSequence)
@@ -86,6 +92,9 @@ func (c *command) encode() []byte {
 		if next.predicted != nil {
 			header |= predictedFlag
 		}
+		if next.releaseKey != "" {
+			header |= releaseKeyFlag
+		}
 		encoded = protowire.AppendVarint(encoded, header)
 		encoded = protowire.AppendVarint(encoded, next.version)
 		encoded = protowire.AppendString(encoded, next.key)
@@ -93,13 +102,16 @@ func (c *command) encode() []byte {
 		if next.predicted != nil {
 			encoded = protowire.AppendBytes(encoded, next.predicted)
 		}
+		if next.releaseKey != "" {
+			encoded = protowire.AppendString(encoded, next.releaseKey)
+		}
 	}
 	return encoded
 }
 
 var errMalformedCommand = errors.New("malformed command in the replicated log")
 
-// decode replaces c, reusing its slice. The values alias encoded.
+// decode replaces c, reusing its slice. The keys and values alias encoded, which must never change.
 func (c *command) decode(encoded []byte) error {
 	if len(encoded) > 0 && encoded[0] == compressedFormat {
 		size, err := s2.DecodedLen(encoded[1:])
@@ -117,20 +129,24 @@ func (c *command) decode(encoded []byte) error {
 		return fmt.Errorf("%w: the log has command format %d, and this causald reads up to %d", ErrNewerFormat, encoded[0], commandFormat)
 	}
 	fields := fieldReader{remaining: encoded[1:]}
-	c.readSequence = readField(&fields, protowire.ConsumeVarint)
-	c.isCheckpoint = protowire.DecodeBool(readField(&fields, protowire.ConsumeVarint))
-	c.operations = c.operations[:0]
+	c.readSequence = fields.readNumber()
+	c.isCheckpoint = protowire.DecodeBool(fields.readNumber())
+	const usualOperationSize = 128
+	c.operations = slices.Grow(c.operations[:0], min(len(encoded)/usualOperationSize, 1<<16))
 	for len(fields.remaining) > 0 {
-		header := readField(&fields, protowire.ConsumeVarint)
+		header := fields.readNumber()
 		next := operation{
 			kind:       operationKind(header & kindMask),
 			isRequired: header&requiredFlag != 0,
-			version:    readField(&fields, protowire.ConsumeVarint),
-			key:        readField(&fields, protowire.ConsumeString),
-			value:      readField(&fields, protowire.ConsumeBytes),
+			version:    fields.readNumber(),
+			key:        aliasString(fields.readBytes()),
+			value:      fields.readBytes(),
 		}
 		if header&predictedFlag != 0 {
-			next.predicted = readField(&fields, protowire.ConsumeBytes)
+			next.predicted = fields.readBytes()
+		}
+		if header&releaseKeyFlag != 0 {
+			next.releaseKey = aliasString(fields.readBytes())
 		}
 		if next.key == "" || next.kind > operationStage {
 			return errMalformedCommand
@@ -148,12 +164,26 @@ type fieldReader struct {
 	isTruncated bool
 }
 
-func readField[T any](reader *fieldReader, consume func([]byte) (T, int)) T {
-	value, length := consume(reader.remaining)
-	if length < 0 {
-		reader.remaining, reader.isTruncated = nil, true
-		return value
-	}
-	reader.remaining = reader.remaining[length:]
+func (r *fieldReader) readNumber() uint64 {
+	number, length := protowire.ConsumeVarint(r.remaining)
+	r.advance(length)
+	return number
+}
+
+func (r *fieldReader) readBytes() []byte {
+	value, length := protowire.ConsumeBytes(r.remaining)
+	r.advance(length)
 	return value
 }
+
+// advance takes a negative length for an error.
+func (r *fieldReader) advance(length int) {
+	if length < 0 {
+		r.remaining, r.isTruncated = nil, true
+		return
+	}
+	r.remaining = r.remaining[length:]
+}
+
+// aliasString spares a copy of the keys that a command only compares, which are two thirds of a grant's.
+func aliasString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }

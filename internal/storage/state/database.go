@@ -64,10 +64,8 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 		})
 		switch {
 		case encoded != nil:
-			for _, step := range commitSteps {
-				if err := step(); err != nil {
-					return 0, err
-				}
+			if err := runSteps(commitSteps); err != nil {
+				return 0, err
 			}
 			// A conflict is ordered after the request began, so it serves as a barrier.
 			if result, err := d.propose(ctx, encoded); err != nil || result != ResultConflict {
@@ -90,7 +88,11 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 // tentative, because it may come from a view that is not current.
 func (d *Database) Check(ctx context.Context, evaluate func(*Txn) error) error {
 	check := func(isCurrent bool) error {
-		return d.Read(func(view *View) error { return evaluate(newTxn(view, isCurrent)) })
+		return d.Read(func(view *View) error {
+			txn := newTxn(view, isCurrent)
+			defer txn.close()
+			return evaluate(txn)
+		})
 	}
 	if d.log.GetStatus().HasQuorum && check(false) == nil {
 		return nil
@@ -101,16 +103,34 @@ func (d *Database) Check(ctx context.Context, evaluate func(*Txn) error) error {
 	return check(true)
 }
 
-func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) {
+func runSteps(steps []func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func compressWithinLimit(encoded []byte) ([]byte, error) {
 	compressed := compressCommand(encoded)
 	if len(encoded) > MaxCommandSize || len(compressed) > consensus.MaxCommandBytes {
-		return 0, api.Refusef(api.CodeTooLarge,
+		return nil, api.Refusef(api.CodeTooLarge,
 			"The request changes %d MiB of lock state (%d MiB compressed); the limit is %d MiB (%d MiB). Split it into smaller ones.",
 			len(encoded)>>20, len(compressed)>>20, MaxCommandSize>>20, consensus.MaxCommandBytes>>20)
 	}
+	return compressed, nil
+}
+
+func (d *Database) propose(ctx context.Context, encoded []byte) (uint64, error) {
+	compressed, err := compressWithinLimit(encoded)
+	if err != nil {
+		return 0, err
+	}
 	defer budget.Pause(ctx)()
 	if len(encoded) >= minStagedSize || len(compressed) >= minStagedCompressedSize {
-		return d.proposeStaged(ctx, compressed)
+		// Pieces are bulk, however many requests the command combines.
+		return d.proposeStaged(consensus.WithBatchSize(ctx, 1), compressed)
 	}
 	return d.proposeEntry(ctx, compressed)
 }
@@ -124,6 +144,11 @@ func (d *Database) proposeEntry(ctx context.Context, command []byte) (uint64, er
 		return result, nil
 	case errors.Is(err, consensus.ErrNoQuorum):
 		return 0, RefuseWithoutQuorum(err)
+	case errors.Is(err, consensus.ErrCongested):
+		refusal := api.Refusef(api.CodeUnavailable,
+			"The links between offices are busy with earlier large requests. Nothing was changed. Retry after 1 s.")
+		refusal.RetryAfterSeconds = 1
+		return 0, refusal
 	default:
 		return 0, api.Refusef(api.CodeOutcomeUnknown,
 			"The request may or may not take effect: this office's replica did not get a confirmation (%v).\n"+

@@ -2,8 +2,10 @@ package state
 
 import (
 	"context"
+	"strconv"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
@@ -36,4 +38,29 @@ func TestUpdateWithoutAMajorityEvaluatesOnlyAfterABarrier(t *testing.T) {
 	_, err = NewDatabase(store, quorumlessLog{}).Update(t.Context(), evaluate)
 	require.NoError(t, err)
 	require.Equal(t, []bool{true}, wasCurrent)
+}
+
+func TestOnlyQueuesThatNobodyHasRenewedAreDropped(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	join := func(start, end int) {
+		applyCommands(t, store, buildTestCommand(t, store, func(txn *Txn) {
+			for index := start; index < end; index++ {
+				getTestFile(strconv.Itoa(index)).Queue().Put(txn, Queue{Waiters: []Waiter{{User: "alice"}}})
+			}
+		}))
+	}
+	join(0, 2*queueDeletionBatchSize)
+	expiredSequence := store.GetSequence()
+	join(0, 1)
+	log := &localLog{store: store}
+	log.intercept = func([]byte) error { // A renewal overtakes the first deletion.
+		log.intercept = nil
+		join(1, 2)
+		return nil
+	}
+	require.NoError(t, NewDatabase(store, log).DropQueues(t.Context(), expiredSequence))
+	require.Equal(t, 2, readValue(t, store, (*View).ComputeDigest).RecordCount)
+	for _, name := range []string{"0", "1"} {
+		require.NotZero(t, readValue(t, store, func(view *View) uint64 { return getTestFile(name).Queue().GetVersion(view) }))
+	}
 }

@@ -53,6 +53,12 @@ func (e *Event) addWrite(added *write) {
 	}
 }
 
+func (e *Event) addEvent(later *Event) {
+	e.Files, e.Refs = append(e.Files, later.Files...), append(e.Refs, later.Refs...)
+	e.Queues, e.LFSObjects = append(e.Queues, later.Queues...), append(e.LFSObjects, later.LFSObjects...)
+	e.HasPacks = e.HasPacks || later.HasPacks
+}
+
 // Subscribe calls listener after each batch that changes the state, in order,
 // until the returned function is called. listener runs on the applying
 // goroutine: it must not block, flush, subscribe or unsubscribe.

@@ -3,6 +3,8 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"causal.example/causal/internal/chain"
@@ -17,9 +19,41 @@ import (
 var errTruncatedRecord = errors.New("record is truncated")
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (f File) MarshalBinary() ([]byte, error) {
-	const usualSize = 256
-	fields := make(recordWriter, 0, usualSize)
+func (f File) MarshalBinary() ([]byte, error) { return f.appendFields(nil), nil }
+
+// A File is stored as a CBOR byte string. These are its first bytes if the length takes one more byte, or two.
+const shortBytesHeader, longBytesHeader = 0x58, 0x59
+
+// appendEncoded appends what recordEncoder returns for f, without reflection in the usual case.
+func (f *File) appendEncoded(encoded []byte) []byte {
+	start := len(encoded)
+	encoded = f.appendFields(append(encoded, shortBytesHeader, 0))
+	switch length := len(encoded) - start - 2; {
+	case length < 24 || length > math.MaxUint16:
+		return append(encoded[:start], must(recordEncoder.Marshal(encoded[start+2:]))...)
+	case length <= math.MaxUint8:
+		encoded[start+1] = byte(length)
+		return encoded
+	default:
+		encoded[start], encoded[start+1] = longBytesHeader, byte(length)
+		return slices.Insert(encoded, start+1, byte(length>>8))
+	}
+}
+
+// decode is the inverse of appendEncoded.
+func (f *File) decode(encoded []byte) error {
+	switch {
+	case len(encoded) > 2 && encoded[0] == shortBytesHeader && int(encoded[1]) == len(encoded)-2:
+		return f.UnmarshalBinary(encoded[2:])
+	case len(encoded) > 3 && encoded[0] == longBytesHeader && int(binary.BigEndian.Uint16(encoded[1:])) == len(encoded)-3:
+		return f.UnmarshalBinary(encoded[3:])
+	default:
+		return recordDecoder.Unmarshal(encoded, f)
+	}
+}
+
+func (f *File) appendFields(encoded []byte) []byte {
+	fields := recordWriter(encoded)
 	fields.writeString(f.Path)
 	fields.writeNumber(int64(f.LinkCount))
 	fields.writeString(f.ReleasedLockID)
@@ -28,7 +62,7 @@ func (f File) MarshalBinary() ([]byte, error) {
 	if f.HasMoves {
 		fields.writeBool(true)
 	}
-	return fields, nil
+	return fields
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
@@ -45,6 +79,9 @@ func (f *File) UnmarshalBinary(encoded []byte) error {
 func (l Link) MarshalBinary() ([]byte, error) {
 	var fields recordWriter
 	fields.writeLink(l, "")
+	if l.RetractedBy != "" { // A File omits this field, because a head is never void.
+		fields.writeString(l.RetractedBy)
+	}
 	return fields, nil
 }
 
@@ -52,6 +89,9 @@ func (l Link) MarshalBinary() ([]byte, error) {
 func (l *Link) UnmarshalBinary(encoded []byte) error {
 	fields := recordReader{encoded: encoded, text: string(encoded)}
 	*l = fields.readLink("")
+	if fields.offset < len(encoded) {
+		l.RetractedBy = fields.readString()
+	}
 	return fields.err
 }
 

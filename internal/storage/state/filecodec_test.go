@@ -3,8 +3,12 @@ package state
 import (
 	"encoding/hex"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -64,4 +68,21 @@ func BenchmarkDecodeFile(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func TestFileEncodingWithoutReflectionEqualsCBOR(t *testing.T) {
+	for _, pathLength := range slices.Concat(listIntegers(0, 300), listIntegers(65_500, 65_540)) {
+		file, decoded := File{Path: strings.Repeat("p", pathLength)}, File{}
+		encoded := file.appendEncoded(nil)
+		require.Equal(t, must(recordEncoder.Marshal(file)), encoded)
+		require.NoError(t, decoded.decode(encoded))
+		require.Equal(t, file, decoded)
+	}
+}
+
+func listIntegers(start, end int) (integers []int) {
+	for integer := start; integer < end; integer++ {
+		integers = append(integers, integer)
+	}
+	return integers
 }

@@ -50,10 +50,18 @@ func (k Key[T]) Put(txn *Txn, record T) { txn.write(k.raw, operationPut, &record
 func (k Key[T]) Delete(txn *Txn) { txn.write(k.raw, operationDelete, nil) }
 
 // Range names the records of type T whose keys are in [start, end).
-type Range[T any] struct{ start, end string }
+type Range[T any] struct {
+	start, end string
+	// isGroup means that start is the getKeyGroup of every key in the range.
+	isGroup bool
+}
 
 func newRange[T any](prefix string) Range[T] {
 	return Range[T]{start: prefix, end: getPrefixEnd(prefix)}
+}
+
+func newGroupRange[T any](prefix string) Range[T] {
+	return Range[T]{start: prefix, end: getPrefixEnd(prefix), isGroup: true}
 }
 
 func (r Range[T]) hasKey(key string) bool { return r.start <= key && key < r.end }
@@ -66,7 +74,11 @@ func (r Range[T]) After(key Key[T]) Range[T] {
 // Scan yields the records in key order. A scan is not part of any read set.
 func (r Range[T]) Scan(view *View) iter.Seq[T] {
 	return func(yield func(T) bool) {
-		for key, found := range view.scan(r.start, r.end) {
+		scan := view.scan
+		if r.isGroup {
+			scan = view.scanGroup
+		}
+		for key, found := range scan(r.start, r.end) {
 			if record, ok := decodeItem[T](view, key, found); !ok || !yield(record) {
 				return
 			}
@@ -89,11 +101,12 @@ func decodeItem[T any](reader Reader, key string, found item) (record T, ok bool
 	if found.encoded == nil {
 		return record, false
 	}
-	if err := recordDecoder.Unmarshal(found.encoded, &record); err != nil {
+	decoded := new(T) // A pointer to record would put it on the heap in every call.
+	if err := recordDecoder.Unmarshal(found.encoded, decoded); err != nil {
 		reader.fail(fmt.Errorf("%w: decode record %q: %w", ErrCorrupt, key, err))
 		return record, false
 	}
-	return record, true
+	return *decoded, true
 }
 
 // Git allows any bytes in paths and ref names, so strings need not be UTF-8.
@@ -134,8 +147,24 @@ func splitKey(key string, count int) []string {
 	return strings.SplitN(key[1:], "\x00", count+1)[:count]
 }
 
+// measureComponents returns the length of a key from joinKey up to the end of its first count components.
+func measureComponents(key string, count int) int {
+	length := 1
+	for range count {
+		length += strings.IndexByte(key[length:], 0) + 1
+	}
+	return length
+}
+
+// replaceTable requires a table below 0x80.
+func replaceTable(key string, table byte) string { return string(rune(table)) + key[1:] }
+
 // encodeNumber returns a string that sorts as number does.
-func encodeNumber(number uint64) string { return string(binary.BigEndian.AppendUint64(nil, number)) }
+func encodeNumber(number uint64) string {
+	var encoded [numberSize]byte
+	binary.BigEndian.PutUint64(encoded[:], number)
+	return string(encoded[:])
+}
 
 func decodeNumber(encoded string) uint64 { return binary.BigEndian.Uint64([]byte(encoded[:8])) }
 

@@ -3,7 +3,8 @@ package state
 import (
 	"fmt"
 	"iter"
-	"maps"
+	"sync"
+	"sync/atomic"
 
 	"github.com/google/btree"
 )
@@ -37,13 +38,21 @@ type memoryIndex struct {
 	records    [tableResidentEnd]*btree.BTreeG[treeEntry[item]]
 	locksByKey *btree.BTreeG[treeEntry[VersionedFile]] // by key in tableFile
 	locksByID  *btree.BTreeG[treeEntry[VersionedFile]]
-	outcomes   *outcomeFilters
+	newest     *residentMap
+}
+
+// residentMap has the resident records of the newest base, or of the one that a merge is
+// building. All bases share it, because a search of a tree takes several times as long.
+type residentMap struct {
+	items sync.Map // key -> *item
+	// deletionSequences has, for each table, the sequence of the last base that lost a record.
+	deletionSequences [tableResidentEnd]atomic.Uint64
 }
 
 func newMemoryIndex() memoryIndex {
 	created := memoryIndex{
 		locksByKey: newTree[VersionedFile](), locksByID: newTree[VersionedFile](),
-		outcomes: &outcomeFilters{byPrefix: map[string]*outcomeFilter{}},
+		newest: &residentMap{},
 	}
 	for table := range created.records {
 		created.records[table] = newTree[item]()
@@ -55,7 +64,7 @@ func newMemoryIndex() memoryIndex {
 func (m *memoryIndex) clone() memoryIndex {
 	cloned := memoryIndex{
 		locksByKey: m.locksByKey.Clone(), locksByID: m.locksByID.Clone(),
-		outcomes: &outcomeFilters{byPrefix: maps.Clone(m.outcomes.byPrefix)},
+		newest: m.newest,
 	}
 	for table, tree := range m.records {
 		cloned.records[table] = tree.Clone()
@@ -69,14 +78,17 @@ func decodeIndexed(key string, stored item) (_ item, err error) {
 	case key[0] == tableFile || key[0] == tableHeld:
 		stored.file = &VersionedFile{FileID: parseFileID(key), Version: stored.version}
 		stored.decoded = &stored.file.File
+		err = stored.file.decode(stored.encoded)
 	case key[0] == tableLFSObject:
 		stored.decoded = new(LFSObject)
+		err = recordDecoder.Unmarshal(stored.encoded, stored.decoded)
+	case key[0] == tableEpoch:
+		stored.decoded = &Marker{}
 	case isResident(key[0]):
 		stored.decoded = residentRecords[key[0]]()
-	default:
-		return stored, nil
+		err = recordDecoder.Unmarshal(stored.encoded, stored.decoded)
 	}
-	if err := recordDecoder.Unmarshal(stored.encoded, stored.decoded); err != nil {
+	if err != nil {
 		return item{}, fmt.Errorf("%w: decode record %q: %w", ErrCorrupt, key, err)
 	}
 	return stored, nil
@@ -84,44 +96,54 @@ func decodeIndexed(key string, stored item) (_ item, err error) {
 
 // loadStored adds a key from Pebble or a snapshot, if its table belongs in memory.
 func (m *memoryIndex) loadStored(key string, stored item) (err error) {
-	switch {
-	case key[0] == tableRequest:
-		m.outcomes.loadKey(key)
-	case key[0] < tableResidentEnd:
+	if key[0] < tableResidentEnd {
 		if stored, err = decodeIndexed(key, stored); err == nil {
-			m.applyRow(row{key: key, item: stored})
+			m.applyRow(row{key: key, item: stored}, 0)
 		}
 	}
 	return err
 }
 
-// applyRow takes a row that decodeIndexed has decoded.
-func (m *memoryIndex) applyRow(next row) {
+// applyRow takes a row that decodeIndexed has decoded, for the base with this sequence.
+func (m *memoryIndex) applyRow(next row, sequence uint64) {
 	switch table := next.key[0]; {
 	case table == tableHeld:
-		m.replaceLock(joinKey(tableFile)+next.key[1:], next.file)
-	case table == tableRequest:
-		m.outcomes.addKey(next.key)
+		m.replaceLock(replaceTable(next.key, tableFile), next.file)
 	case !isResident(table):
 	case next.exists():
-		m.records[table].ReplaceOrInsert(treeEntry[item]{next.key, &item{version: next.version, decoded: next.decoded}})
+		stored := &item{version: next.version, decoded: next.decoded}
+		m.records[table].ReplaceOrInsert(treeEntry[item]{next.key, stored})
+		m.newest.items.Store(next.key, stored)
 	default:
 		m.records[table].Delete(treeEntry[item]{key: next.key})
+		m.newest.deletionSequences[table].Store(sequence)
+		m.newest.items.Delete(next.key)
 	}
 }
 
 // replaceLock stores a held file, or removes it if file is nil.
 func (m *memoryIndex) replaceLock(key string, file *VersionedFile) {
-	if previous, wasHeld := m.locksByKey.Delete(treeEntry[VersionedFile]{key: key}); wasHeld {
+	change := m.locksByKey.ReplaceOrInsert
+	if file == nil {
+		change = m.locksByKey.Delete
+	}
+	if previous, wasHeld := change(treeEntry[VersionedFile]{key, file}); wasHeld {
 		m.locksByID.Delete(treeEntry[VersionedFile]{key: previous.value.Lock.ID})
 	}
 	if file != nil {
-		m.locksByKey.ReplaceOrInsert(treeEntry[VersionedFile]{key, file})
 		m.locksByID.ReplaceOrInsert(treeEntry[VersionedFile]{file.Lock.ID, file})
 	}
 }
 
-func (m *memoryIndex) getRecord(key string) item {
+// getRecord returns a resident record of the base with this sequence.
+func (m *memoryIndex) getRecord(key string, sequence uint64) item {
+	value, exists := m.newest.items.Load(key)
+	switch {
+	case exists && value.(*item).version <= sequence:
+		return *value.(*item)
+	case !exists && m.newest.deletionSequences[key[0]].Load() <= sequence:
+		return item{}
+	}
 	if found := findInTree(m.records[key[0]], key); found != nil {
 		return *found
 	}

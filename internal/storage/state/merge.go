@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,9 +13,11 @@ import (
 
 const (
 	// maxSealedCount is the number of overlays that may wait for their merge before Apply does.
-	maxSealedCount = 8
+	maxSealedCount = 4
 	// recentOverlayCount is the number of overlays, merged or not, against which Apply compares versions.
-	recentOverlayCount = 3
+	recentOverlayCount = 2
+	// yieldInterval is the number of rows after which a merge lets waiting requests have its core.
+	yieldInterval = 512
 )
 
 func (s *Store) getOpenOverlay() *overlay { return s.recent[len(s.recent)-1] }
@@ -60,18 +63,23 @@ func (s *Store) mergeOverlay(sealed *overlay, sealedMeta meta) error {
 	previous := *s.current.Load() // Only a merge or an installation replaces its base, and they never overlap.
 	previous.overlays, previous.meta = []*overlay{sealed}, sealedMeta
 	view := &View{revision: &previous}
-	memory, batch := previous.memory.clone(), s.db.NewBatchWithSize(2*sealed.byteCount)
+	memory, batch := previous.memory.clone(), s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2*maxOverlayBytes))
 	defer batch.Close()
-	for table := tableMeta; table <= tableOutbox; table++ {
-		for _, next := range view.listTableRows(table) {
-			memory.applyRow(next)
+	s.cache.mutex.Lock()
+	defer s.cache.mutex.Unlock()
+	for _, rows := range view.listRowsByTable(tableMeta, tableOutbox+1) {
+		for index, next := range rows {
+			if index%yieldInterval == 0 {
+				runtime.Gosched()
+			}
+			memory.applyRow(next, sealedMeta.Sequence)
+			s.cache.applyRow(next)
 			if err := writeRow(batch, next); err != nil {
 				return err
 			}
 		}
 	}
 	if expired := view.getExpiredRanges(); sealed.tables[tableOutcomePeriod].newest.Load() != nil {
-		memory.outcomes.dropExpired(expired)
 		for _, keys := range expired {
 			if err := batch.DeleteRange([]byte(keys.start), []byte(keys.end), nil); err != nil {
 				return err
@@ -84,7 +92,9 @@ func (s *Store) mergeOverlay(sealed *overlay, sealedMeta meta) error {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	merged := s.newBase(memory)
+	merged := s.newBase(memory, sealedMeta.Sequence)
+	merged.deletedPackSequence = min(previous.trimmedSequence, sealedMeta.Sequence)
+	s.cache.newestSequence = sealedMeta.Sequence
 	s.publish(func(next *revision) { next.base, next.overlays = merged, slices.Clone(next.overlays[1:]) })
 	return nil
 }

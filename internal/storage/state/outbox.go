@@ -30,8 +30,12 @@ type storedPack struct {
 // ScanOutbox yields the untrimmed packs of commands after afterSequence, in order.
 func (v *View) ScanOutbox(afterSequence uint64) iter.Seq[InlinePack] {
 	return func(yield func(InlinePack) bool) {
-		prefix := joinKey(tableOutbox)
-		for key, found := range v.scan(prefix+encodeNumber(max(afterSequence, v.revision.trimmedSequence)+1), getPrefixEnd(prefix)) {
+		prefix, scan := joinKey(tableOutbox), v.scan
+		afterSequence := max(afterSequence, v.revision.trimmedSequence)
+		if afterSequence >= v.revision.sequence {
+			scan = v.scanOverlays
+		}
+		for key, found := range scan(prefix+encodeNumber(afterSequence+1), getPrefixEnd(prefix)) {
 			pack, ok := decodeItem[storedPack](v, key, found)
 			if !ok || !yield(InlinePack{Sequence: decodeNumber(key[len(prefix):]), Repository: pack.Repository, Data: pack.Data}) {
 				return
@@ -50,8 +54,11 @@ func (s *Store) TrimOutbox(sequence uint64) {
 
 // deleteTrimmedPacks completes TrimOutbox in the batch of a merge.
 func (v *View) deleteTrimmedPacks(batch *pebble.Batch) error {
-	prefix := joinKey(tableOutbox)
-	for key := range v.scan(prefix, prefix+encodeNumber(v.revision.trimmedSequence+1)) {
+	prefix, first, last := joinKey(tableOutbox), v.revision.deletedPackSequence+1, v.revision.trimmedSequence
+	if first > last {
+		return nil
+	}
+	for key := range v.scan(prefix+encodeNumber(first), prefix+encodeNumber(last+1)) {
 		if err := batch.Delete([]byte(key), nil); err != nil {
 			return fmt.Errorf("trim outbox: %w", err)
 		}

@@ -3,8 +3,6 @@ package state
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
-	"sync/atomic"
 )
 
 // Outcomes are stored by period. Requests read the current period and the one
@@ -14,16 +12,8 @@ import (
 // names only a marker with that version. Keys in random order are rewritten by
 // every compaction, and keys in ascending order hardly ever.
 
-const (
-	// outcomeHashSize is the length of the hash of a user and a request id in a key.
-	outcomeHashSize = 16
-	// outcomePrefixSize is the length of the table and the period in a key.
-	outcomePrefixSize = 1 + 8
-	// outcomeFilterWords makes 8 MiB. After 30 minutes of 7,000 writes a second, a tenth of the lookups pass it.
-	outcomeFilterWords = 1 << 20
-	// maxLoadedOutcomes bounds the time that building the filters adds to a start.
-	maxLoadedOutcomes = 1 << 20
-)
+// outcomeHashSize is the length of the hash of a user and a request id in a key.
+const outcomeHashSize = 16
 
 // Outcome is the reply to an accepted request, kept for retries of it.
 type Outcome struct {
@@ -50,12 +40,14 @@ type RequestKey [outcomeHashSize]byte
 
 // NewRequestKey returns the key of a user's request id.
 func NewRequestKey(user, requestID string) RequestKey {
-	hash := sha256.Sum256([]byte(user + "\x00" + requestID))
+	var buffer [256]byte
+	hash := sha256.Sum256(append(append(append(buffer[:0], user...), 0), requestID...))
 	return RequestKey(hash[:])
 }
 
 func (r RequestKey) getMarker(period uint64) Key[Marker] {
-	return Key[Marker]{getPeriodPrefix(tableRequest, period) + string(r[:])}
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+numberSize+len(r)), tableRequest), period)
+	return Key[Marker]{string(append(key, r[:]...))}
 }
 
 // FindOutcome returns the stored outcome of a request.
@@ -104,70 +96,3 @@ func (v *View) getExpiredRanges() (expired expiredRanges) {
 }
 
 func (e expiredRanges) hasKey(key string) bool { return e[0].hasKey(key) || e[1].hasKey(key) }
-
-// outcomeFilters has a Bloom filter of each period's request markers. Nearly every
-// request id is new, and the filter spares it a search of Pebble.
-//
-// Bases share the filters, which only gain bits. A period without an entry is
-// empty, and one with a nil entry has no filter.
-type outcomeFilters struct {
-	byPrefix    map[string]*outcomeFilter
-	loadedCount int
-}
-
-type outcomeFilter [outcomeFilterWords]atomic.Uint64
-
-func (f *outcomeFilter) locateBits(key string) (word *atomic.Uint64, mask uint64) {
-	hash := binary.BigEndian.Uint64([]byte(key[len(key)-8:]))
-	return &f[hash%outcomeFilterWords], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)
-}
-
-func (f *outcomeFilters) mayContain(key string) bool {
-	filter, exists := f.byPrefix[key[:outcomePrefixSize]]
-	if filter == nil {
-		return exists
-	}
-	word, mask := filter.locateBits(key)
-	return word.Load()&mask == mask
-}
-
-func (f *outcomeFilters) addKey(key string) {
-	filter, exists := f.byPrefix[key[:outcomePrefixSize]]
-	if !exists {
-		filter = new(outcomeFilter)
-		f.byPrefix[key[:outcomePrefixSize]] = filter
-	}
-	if filter != nil {
-		word, mask := filter.locateBits(key)
-		word.Or(mask)
-	}
-}
-
-// loadKey is addKey at a start. It returns false if the key's period is too
-// large to load, and then stays without a filter.
-func (f *outcomeFilters) loadKey(key string) bool {
-	if f.loadedCount++; f.loadedCount > maxLoadedOutcomes {
-		f.byPrefix[key[:outcomePrefixSize]] = nil
-		return false
-	}
-	f.addKey(key)
-	return true
-}
-
-func (f *outcomeFilters) dropExpired(expired expiredRanges) {
-	maps.DeleteFunc(f.byPrefix, func(prefix string, _ *outcomeFilter) bool { return expired.hasKey(prefix) })
-}
-
-// loadOutcomeFilters fills the filters of the view's base.
-func (v *View) loadOutcomeFilters() {
-	for start := joinKey(tableRequest); start != ""; {
-		keys := v.scanPebble(start, joinKey(tableRequest+1), ascending)
-		start = ""
-		for key := range keys {
-			if !v.revision.memory.outcomes.loadKey(key) {
-				start = getPrefixEnd(key[:outcomePrefixSize])
-				break
-			}
-		}
-	}
-}

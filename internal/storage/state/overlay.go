@@ -12,8 +12,8 @@ import (
 const (
 	// defaultOverlaySize and maxOverlayBytes are the number and the size of the
 	// writes at which an overlay is sealed.
-	defaultOverlaySize = 1 << 14
-	maxOverlayBytes    = 8 << 20
+	defaultOverlaySize = 48 << 10
+	maxOverlayBytes    = 12 << 20
 	// maxUnsortedCount bounds the writes that a scan compares one by one.
 	maxUnsortedCount = 256
 )
@@ -44,11 +44,12 @@ func newWrite(key string, sequence uint64) *write {
 // writes after its own sequence number, so all views share one overlay.
 type overlay struct {
 	// start is the sequence number before the first command.
-	start   uint64
+	start uint64
+	// buckets has a length that shardCount divides.
 	buckets []atomic.Pointer[write]
 	tables  [math.MaxUint8 + 1]overlayTable
 
-	writeCount, byteCount int
+	writeCount, maxWriteCount, byteCount int
 	// merged is closed once the overlay is part of the base, or the store has failed.
 	merged chan struct{}
 }
@@ -65,21 +66,28 @@ type sortedWrites struct {
 }
 
 func newOverlay(start uint64, size int) *overlay {
-	return &overlay{start: start, buckets: make([]atomic.Pointer[write], 2*size), merged: make(chan struct{})}
+	buckets := make([]atomic.Pointer[write], (2*size/shardCount+1)*shardCount)
+	return &overlay{start: start, buckets: buckets, maxWriteCount: size, merged: make(chan struct{})}
 }
 
 func (o *overlay) isFull() bool {
-	return 2*o.writeCount >= len(o.buckets) || o.byteCount >= maxOverlayBytes
+	return o.writeCount >= o.maxWriteCount || o.byteCount >= maxOverlayBytes
 }
 
 func (o *overlay) getBucket(hash uint64) *atomic.Pointer[write] {
 	return &o.buckets[hash%uint64(len(o.buckets))]
 }
 
-func (o *overlay) addWrite(added *write) {
-	bucket, table := o.getBucket(added.hash), &o.tables[added.key[0]].newest
-	added.nextInBucket, added.nextInTable = bucket.Load(), table.Load()
+func (o *overlay) addToBucket(added *write) {
+	bucket := o.getBucket(added.hash)
+	added.nextInBucket = bucket.Load()
 	bucket.Store(added)
+}
+
+func (o *overlay) addWrite(added *write) {
+	table := &o.tables[added.key[0]].newest
+	added.nextInTable = table.Load()
+	o.addToBucket(added)
 	table.Store(added)
 	o.writeCount++
 	o.byteCount += len(added.key) + len(added.encoded)
@@ -87,6 +95,9 @@ func (o *overlay) addWrite(added *write) {
 
 // findWrite returns the last write of key up to sequence, or nil.
 func (o *overlay) findWrite(key string, hash, sequence uint64) *write {
+	if o.tables[key[0]].newest.Load() == nil {
+		return nil // This spares the tables that rarely change a cache miss.
+	}
 	for next := o.getBucket(hash).Load(); next != nil; next = next.nextInBucket {
 		if next.hash == hash && next.sequence <= sequence && next.key == key {
 			return next
@@ -131,8 +142,21 @@ func (t *overlayTable) listWrites() (sorted, unsorted []*write) {
 	if len(unsorted) <= maxUnsortedCount {
 		return known.writes, unsorted
 	}
-	sorted = slices.Concat(known.writes, unsorted)
-	slices.SortFunc(sorted, compareWrites)
+	slices.SortFunc(unsorted, compareWrites)
+	sorted = mergeWrites(known.writes, unsorted)
 	t.sorted.Store(&sortedWrites{newest: newest, writes: sorted})
 	return sorted, nil
+}
+
+// mergeWrites merges two sorted lists. It compares only a few of many writes for each of few.
+func mergeWrites(many, few []*write) []*write {
+	if len(many) == 0 {
+		return few
+	}
+	merged := make([]*write, 0, len(many)+len(few))
+	for _, next := range few {
+		index, _ := slices.BinarySearchFunc(many, next, compareWrites)
+		merged, many = append(append(merged, many[:index]...), next), many[index:]
+	}
+	return append(merged, many...)
 }

@@ -22,6 +22,9 @@ type Ref struct {
 	Peeled oid.ID `cbor:"3,keyasint,omitzero"`
 	// Pusher is the user who set Tip. It is empty in a record of the first release.
 	Pusher string `cbor:"4,keyasint,omitempty"`
+	// MarkedSince, unless it is 0, is a version of this record after which every update
+	// has rewritten the TrunkChange marker of each file that it changed.
+	MarkedSince uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Branch records a branch's scope. Its version is the branch's epoch: it is

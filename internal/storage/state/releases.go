@@ -11,7 +11,7 @@ type LastRelease struct {
 // LastRelease names user's last release of this file, or of another with the
 // same hash. The hash bounds both the state and the size of a batch's command.
 func (f FileID) LastRelease(user string) Key[LastRelease] {
-	return Key[LastRelease]{joinKey(tableLastRelease, f.Repository, user) + getBucket(f.Scope+"\x00"+string(f.Key))}
+	return Key[LastRelease]{f.getBucketKey(tableLastRelease, user)}
 }
 
 // LastCancellation names user's last cancellation of all their lock requests in scope.
@@ -36,5 +36,5 @@ func (r RepositoryKeys) LastListing(user string) Key[Marker] { return r.epoch("l
 // LastReport is rewritten when a lock request returns user's existing lock of this file, or of another
 // with the same hash.
 func (f FileID) LastReport(user string) Key[Marker] {
-	return Key[Marker]{joinKey(tableLastReport, f.Repository, user) + getBucket(f.Scope+"\x00"+string(f.Key))}
+	return Key[Marker]{f.getBucketKey(tableLastReport, user)}
 }

@@ -42,7 +42,7 @@ func (l Link) Render() *api.Link {
 	link := &api.Link{
 		Index: l.Index, Revision: l.Revision.String(), Path: l.Path,
 		Author: l.Author, Branch: l.Branch, Time: l.Time.UTC(), Void: l.IsVoid,
-		IsSymlink: l.IsSymlink, IsBase: l.IsBase(),
+		IsSymlink: l.IsSymlink, IsBase: l.IsBase(), RetractedBy: l.RetractedBy,
 	}
 	if !l.Content.IsZero() {
 		link.Content = l.Content.String()

@@ -11,14 +11,19 @@ import (
 // by reference counting.
 type base struct {
 	snapshot *pebble.Snapshot
-	memory   memoryIndex
-	refCount atomic.Int64
-	onClose  func()
+	// sequence is that of the last command in the base.
+	sequence uint64
+	// deletedPackSequence is a sequence up to which the outbox has only tombstones, which no scan should cross.
+	deletedPackSequence uint64
+	memory              memoryIndex
+	cache               *readCache
+	refCount            atomic.Int64
+	onClose             func()
 }
 
 // newBase pairs memory with what Pebble holds now.
-func (s *Store) newBase(memory memoryIndex) *base {
-	created := &base{snapshot: s.db.NewSnapshot(), memory: memory, onClose: s.openBases.Done}
+func (s *Store) newBase(memory memoryIndex, sequence uint64) *base {
+	created := &base{snapshot: s.db.NewSnapshot(), sequence: sequence, memory: memory, cache: &s.cache, onClose: s.openBases.Done}
 	created.refCount.Store(1)
 	s.openBases.Add(1)
 	return created

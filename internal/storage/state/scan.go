@@ -24,9 +24,9 @@ func (v *View) listOverlayRows(start, end string) (rows []row) {
 	case tableMeta:
 		rows = []row{{key: metaKey, item: item{encoded: v.revision.meta.encode()}}}
 	case tableHeld:
-		rows = v.deriveHeldRows()
+		rows = v.deriveHeldRows(v.listTableRows(tableFile))
 	case tableChange:
-		rows = v.deriveChangeRows()
+		rows = deriveChangeRows(v.listTableRows(tableFile))
 	case tableLockID:
 	default:
 		return v.coalesceWrites(start, end)
@@ -36,6 +36,24 @@ func (v *View) listOverlayRows(start, end string) (rows []row) {
 
 func (v *View) listTableRows(table byte) []row {
 	return v.listOverlayRows(joinKey(table), joinKey(table+1))
+}
+
+// listRowsByTable returns listTableRows of each table in [first, end). It sorts the files only once.
+func (v *View) listRowsByTable(first, end byte) (tables [][]row) {
+	files := v.listTableRows(tableFile)
+	for table := first; table < end; table++ {
+		switch table {
+		case tableHeld:
+			tables = append(tables, v.deriveHeldRows(files))
+		case tableFile:
+			tables = append(tables, files)
+		case tableChange:
+			tables = append(tables, deriveChangeRows(files))
+		default:
+			tables = append(tables, v.listTableRows(table))
+		}
+	}
+	return tables
 }
 
 // coalesceWrites returns the last write of each key.
@@ -56,21 +74,23 @@ func (v *View) coalesceWrites(start, end string) (rows []row) {
 }
 
 // deriveHeldRows has no row for a lock that was granted and released since the base.
-func (v *View) deriveHeldRows() (rows []row) {
-	for _, written := range v.listTableRows(tableFile) {
+func (v *View) deriveHeldRows(files []row) []row {
+	rows := make([]row, 0, len(files))
+	for _, written := range files {
 		switch {
 		case written.file.Lock != nil:
-			rows = append(rows, row{key: written.file.join(tableHeld), item: written.item})
+			rows = append(rows, row{key: replaceTable(written.key, tableHeld), item: written.item})
 		case written.replacedVersion != 0 && v.revision.memory.getHeldFile(written.key) != nil:
-			rows = append(rows, row{key: written.file.join(tableHeld)})
+			rows = append(rows, row{key: replaceTable(written.key, tableHeld)})
 		}
 	}
 	return rows
 }
 
 // deriveChangeRows moves each written file to the end of the change index.
-func (v *View) deriveChangeRows() (rows []row) {
-	for _, written := range v.listTableRows(tableFile) {
+func deriveChangeRows(files []row) []row {
+	rows := make([]row, 0, 2*len(files))
+	for _, written := range files {
 		if written.replacedVersion != 0 {
 			rows = append(rows, row{key: getChangeKey(written.file.FileID, written.replacedVersion)})
 		}
@@ -124,6 +144,20 @@ func (v *View) scan(start, end string) iter.Seq2[string, item] {
 	return overlayRows(stored, v.listOverlayRows(start, end), ascending)
 }
 
+// scanGroup is scan for the keys of one getKeyGroup.
+func (v *View) scanGroup(start, end string) iter.Seq2[string, item] {
+	if !v.revision.cache.mayContain(v, start) {
+		return v.scanOverlays(start, end)
+	}
+	v.revision.cache.noteMiss(start[0])
+	return v.scan(start, end)
+}
+
+// scanOverlays is scan for a range in which the base has no key.
+func (v *View) scanOverlays(start, end string) iter.Seq2[string, item] {
+	return overlayRows(func(func(string, item) bool) {}, v.listOverlayRows(start, end), ascending)
+}
+
 // scanBackward is scan in descending order.
 func (v *View) scanBackward(start, end string) iter.Seq2[string, item] {
 	rows := v.listOverlayRows(start, end)
@@ -133,10 +167,7 @@ func (v *View) scanBackward(start, end string) iter.Seq2[string, item] {
 
 // scanTables yields the tables in [first, end) as Pebble would hold them after a merge.
 func (v *View) scanTables(first, end byte) iter.Seq2[string, item] {
-	var rows []row
-	for table := first; table < end; table++ {
-		rows = append(rows, v.listTableRows(table)...)
-	}
+	rows := slices.Concat(v.listRowsByTable(first, end)...)
 	expired := v.getExpiredRanges()
 	return func(yield func(string, item) bool) {
 		for key, found := range overlayRows(v.scanPebble(joinKey(first), joinKey(end), ascending), rows, ascending) {

@@ -146,7 +146,7 @@ func (r RepositoryKeys) Reuse(scope string, revision oid.ID, key filekey.Key) Ke
 
 // Reuses is the range of the files that have a chain.Reuse at revision.
 func (r RepositoryKeys) Reuses(scope string, revision oid.ID) Range[filekey.Key] {
-	return newRange[filekey.Key](joinKey(tableReuse, string(r), scope) + string(revision[:]))
+	return newGroupRange[filekey.Key](joinKey(tableReuse, string(r), scope) + string(revision[:]))
 }
 
 // ScopeLinks is the range of the links of all files in scope, in key order.
@@ -239,19 +239,22 @@ func (r RepositoryKeys) LastContact(user string) Key[Marker] { return r.epoch("c
 // bucketCount bounds the state behind LastRelease.
 const bucketCount = 4096
 
-func getBucket(key string) string {
-	return encodeNumber(uint64(crc32.ChecksumIEEE([]byte(key)) % bucketCount))
+// getBucketKey returns the key in table of user's record for all files with the hash of this one.
+func (f FileID) getBucketKey(table byte, user string) string {
+	hash := crc32.ChecksumIEEE([]byte(f.Scope + "\x00" + string(f.Key)))
+	return joinKey(table, f.Repository, user) + encodeNumber(uint64(hash%bucketCount))
 }
 
-// TrunkChange is rewritten when a scope's trunk changes the mergeable file with this key. It guards
-// a new link 0, which is read from the trunk's tip, without making locks depend on that tip.
+// TrunkChange is rewritten when a scope's trunk changes the file with this key. It guards a new link 0, which
+// is read from the trunk's tip, without making locks depend on that tip or wait for its objects.
 // Files do not share markers, or a request for many files would conflict with every commit.
 func (r RepositoryKeys) TrunkChange(scope string, key filekey.Key) Key[Marker] {
 	return Key[Marker]{joinKey(tableGuard, string(r), scope, string(key))}
 }
 
 func (r RepositoryKeys) epoch(components ...string) Key[Marker] {
-	return Key[Marker]{joinKey(tableEpoch, append([]string{string(r)}, components...)...)}
+	all := [4]string{string(r)}
+	return Key[Marker]{joinKey(tableEpoch, append(all[:1], components...)...)}
 }
 
 // FileID identifies a file within a scope, and builds the keys of its chain.
@@ -296,5 +299,5 @@ func (f FileID) Anchor(index int, commit oid.ID) Key[oid.ID] {
 
 // Anchors is the range of a link's anchors, other than its revision.
 func (f FileID) Anchors(index int) Range[oid.ID] {
-	return newRange[oid.ID](f.join(tableAnchor) + encodeNumber(uint64(index)))
+	return newGroupRange[oid.ID](f.join(tableAnchor) + encodeNumber(uint64(index)))
 }

@@ -237,11 +237,14 @@ func (s *stagedSnapshot) Install() error {
 	if err := store.waitForMerge(store.sealOverlay()); err != nil {
 		return err
 	}
+	store.cache.mutex.Lock()
+	defer store.cache.mutex.Unlock()
 	if err := store.db.Ingest(context.Background(), []string{s.path}); err != nil {
 		return fmt.Errorf("install snapshot: %w", err)
 	}
 	store.meta = s.meta
-	store.resetOverlays(store.newBase(s.memory))
+	store.cache.reset(s.meta.Sequence)
+	store.resetOverlays(store.newBase(s.memory, s.meta.Sequence))
 	store.notifyListeners(&Event{IsReset: true, HasPacks: true})
 	return nil
 }

@@ -25,9 +25,9 @@ const (
 
 	stagePieceSize = 32 << 10
 	// stagePieceInterval and maxPiecesInFlight apply to all stages of one replica together. The interval
-	// spreads pieces to 16 MB/s. The count bounds the queue before other entries on a slower link.
+	// spreads pieces to 16 MB/s. On a slower link, the log gives them only the capacity that other commands leave.
 	stagePieceInterval = 2 * time.Millisecond
-	maxPiecesInFlight  = 32
+	maxPiecesInFlight  = 64
 
 	numberSize = 8
 )
@@ -61,12 +61,17 @@ func (id stageID) deletePieces(txn *Txn) (isComplete bool) {
 	return isComplete
 }
 
+// addFinalOperations makes txn a final command, and reports whether all pieces exist.
+func (id stageID) addFinalOperations(txn *Txn) (isComplete bool) {
+	txn.appends = append(txn.appends, operation{kind: operationStage, key: string(id)})
+	return id.deletePieces(txn)
+}
+
 // buildFinalCommand returns nil if a piece has been dropped.
 func (s *Store) buildFinalCommand(id stageID) ([]byte, error) {
 	isComplete := false
 	final, err := s.Evaluate(func(txn *Txn) error {
-		isComplete = id.deletePieces(txn)
-		txn.appends = append(txn.appends, operation{kind: operationStage, key: string(id)})
+		isComplete = id.addFinalOperations(txn)
 		return nil
 	})
 	if !isComplete {
@@ -96,18 +101,27 @@ func (p *piecePacer) acquireSlot(ctx context.Context) bool {
 	}
 }
 
-// proposeStaged has the result of proposeEntry for a command of any size.
-func (d *Database) proposeStaged(ctx context.Context, command []byte) (uint64, error) {
+// stageCommand commits the pieces of command, and returns when its final command would not pause Apply.
+func (d *Database) stageCommand(ctx context.Context, command []byte) (stageID, error) {
 	id := newStageID((len(command) + stagePieceSize - 1) / stagePieceSize)
 	if err := d.proposePieces(ctx, id, command); err != nil {
-		return 0, err
+		return "", err
 	}
 	// A replica that is still preparing the stage at the final command pauses its Apply. The others began
 	// at about the same time as this one, and get half as long again.
 	startTime := time.Now()
 	d.waitForStage(id)
 	if !timing.Sleep(ctx, time.Since(startTime)/2) {
-		return 0, errEndedBeforeCommit
+		return "", errEndedBeforeCommit
+	}
+	return id, nil
+}
+
+// proposeStaged has the result of proposeEntry for a command of any size.
+func (d *Database) proposeStaged(ctx context.Context, command []byte) (uint64, error) {
+	id, err := d.stageCommand(ctx, command)
+	if err != nil {
+		return 0, err
 	}
 	final, err := d.buildFinalCommand(id)
 	if err != nil {
@@ -119,11 +133,7 @@ func (d *Database) proposeStaged(ctx context.Context, command []byte) (uint64, e
 			return result, err
 		}
 	}
-	// A rejected command writes nothing. If this fails too, DropStages removes the pieces.
-	_, _ = d.Update(ctx, func(txn *Txn) error {
-		id.deletePieces(txn)
-		return nil
-	})
+	d.DropStage(ctx, &Stage{id: id}) // A rejected command writes nothing.
 	return result, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -240,6 +241,71 @@ func TestAbandonedStageChangesNothingAndIsDropped(t *testing.T) {
 	require.NoError(t, database.DropStages(t.Context(), 3))
 	require.False(t, readValue(t, store, hasStages))
 	require.Empty(t, store.stages.byID)
+}
+
+func TestStageCommitsWithTheWritesOfALaterTxnOrNotAtAll(t *testing.T) {
+	ref, file := testKeys.Ref("main"), getTestFile("staged").Record()
+	for name, test := range map[string]struct {
+		between, final func(*Txn)
+		expectedError  error
+	}{
+		"forgotten key changes": {between: func(txn *Txn) { ref.Put(txn, Ref{Name: "moved"}) }},
+		"both write a marker":   {final: func(txn *Txn) { testKeys.LastEdit().Put(txn, Marker{}) }},
+		"read key changes": {
+			between: func(txn *Txn) { file.Put(txn, File{Path: "other"}) }, expectedError: ErrAbandoned,
+		},
+		"both write a record": {final: func(txn *Txn) { file.Put(txn, File{}) }, expectedError: ErrStageUnusable},
+	} {
+		store := openTestStore(t, vfs.NewMem())
+		database := NewDatabase(store, &localLog{store: store})
+		stage, err := database.Stage(t.Context(), func(txn *Txn) error {
+			ref.Require(txn)
+			ref.Put(txn, Ref{Name: "staged"})
+			ref.Forget(txn)
+			file.Put(txn, File{Path: "staged"})
+			testKeys.LastEdit().Put(txn, Marker{})
+			txn.AttachPack("game", []byte("first"))
+			return nil
+		})
+		require.NoError(t, err, name)
+		if test.between != nil {
+			applyCommands(t, store, must(store.Evaluate(func(txn *Txn) error { test.between(txn); return nil })))
+		}
+		_, err = database.Update(t.Context(), func(txn *Txn) error {
+			if txn.IsCurrent() {
+				return ErrAbandoned // The first evaluation has conflicted or failed.
+			}
+			err := txn.CommitStage(stage, func() error {
+				staged, _ := file.Get(txn.Untracked())
+				require.Equal(t, "staged", staged.Path, name)
+				txn.AttachPack("game", []byte("second"))
+				if test.final != nil {
+					test.final(txn)
+				}
+				return nil
+			})
+			if err != nil {
+				return errors.Join(err, ErrAbandoned)
+			}
+			return nil
+		})
+		require.ErrorIs(t, err, test.expectedError, name)
+		packs := readValue(t, store, func(view *View) (packs []string) {
+			for pack := range view.ScanOutbox(0) {
+				packs = append(packs, string(pack.Data))
+			}
+			return packs
+		})
+		stored := readValue(t, store, func(view *View) File { stored, _ := file.Get(view); return stored })
+		require.Equal(t, err == nil, stored.Path == "staged", name)
+		if err == nil {
+			require.Equal(t, []string{"first", "second"}, packs, name)
+		} else {
+			require.Empty(t, packs, name)
+			database.DropStage(t.Context(), stage)
+		}
+		require.False(t, readValue(t, store, hasStages), name)
+	}
 }
 
 // BenchmarkLargeLock reports the longest Apply of a lock of many files, which pauses all other commands.

@@ -41,9 +41,9 @@ func (c *stageCache) removeStage(id stageID) {
 // preparedCommand is a staged command that was compared with one view.
 type preparedCommand struct {
 	command
-	// writes lack their sequence number. They omit the operations of lateIndexes.
-	writes []*write
-	// lateIndexes are the operations whose write depends on the moment of the commit.
+	// writes omits the operations of lateIndexes.
+	writes writeGroup
+	// lateIndexes are the operations whose write depends on the moment of the commit, or affects stageCache.
 	lateIndexes []int
 	// requiredIndexes maps each key of the read set to its operation.
 	requiredIndexes map[string]int
@@ -51,14 +51,19 @@ type preparedCommand struct {
 	doubtfulIndexes []int
 }
 
-// noteWrite is called for each write of Apply.
-func (c *stageCache) noteWrite(added *write) {
-	if len(c.writtenKeys) == maxLaterKeyCount {
+// noteKeys is called for all keys that Apply writes.
+func (c *stageCache) noteKeys(keys ...string) {
+	if len(c.writtenKeys) >= maxLaterKeyCount {
 		*c = stageCache{}
 	}
 	if len(c.byID) > 0 {
-		c.writtenKeys = append(c.writtenKeys, added.key)
+		c.writtenKeys = append(c.writtenKeys, keys...)
 	}
+}
+
+// noteWrite is noteKeys for a write that may be of a piece.
+func (c *stageCache) noteWrite(added *write) {
+	c.noteKeys(added.key)
 	if added.key[0] != tableStage {
 		return
 	}
@@ -132,7 +137,7 @@ func prepareStage(id stageID, versions versionReader) (_ *preparedCommand, err e
 		return nil, err
 	}
 	prepared.requiredIndexes = make(map[string]int, len(prepared.operations))
-	prepared.writes = make([]*write, 0, len(writes))
+	prepared.writes = writeGroup{tables: map[byte]*writeList{}, keys: make([]string, 0, len(writes))}
 	for index, next := range prepared.operations {
 		if next.isRequired {
 			prepared.requiredIndexes[next.key] = index
@@ -142,12 +147,13 @@ func prepareStage(id stageID, versions versionReader) (_ *preparedCommand, err e
 		}
 		switch built := writes[index]; {
 		case built == nil:
-		case next.predicted != nil || next.kind == operationAppend:
+		case next.predicted != nil || next.kind == operationAppend || next.key[0] == tableStage:
 			prepared.lateIndexes = append(prepared.lateIndexes, index)
 		case built.file != nil && built.file.Lock != nil:
-			prepared.writes = append(prepared.writes, built, newLockIndexWrite(built))
+			prepared.writes.addWrite(built)
+			prepared.writes.addWrite(newLockIndexWrite(built))
 		default:
-			prepared.writes = append(prepared.writes, built)
+			prepared.writes.addWrite(built)
 		}
 	}
 	return prepared, versions.view.getError(nil)
@@ -183,19 +189,11 @@ func (r *applyRun) compareStage(id stageID) (prepared *preparedCommand, err erro
 // addPreparedWrites gives the writes of an accepted stage the current sequence number, and adds them.
 func (r *applyRun) addPreparedWrites(prepared *preparedCommand) error {
 	sequence := r.store.meta.Sequence
-	r.event.Files = slices.Grow(r.event.Files, len(prepared.writes)/2)
-	for _, added := range prepared.writes {
-		added.sequence = sequence
-		if added.exists() {
-			added.version = sequence
-		}
-		if added.file != nil {
-			added.file.Version = sequence
-		}
-		r.addBareWrite(added)
-	}
+	r.store.getOpenOverlay().addGroup(&prepared.writes, sequence)
+	r.event.addEvent(&prepared.writes.event)
+	r.store.stages.noteKeys(prepared.writes.keys...)
 	for _, index := range prepared.lateIndexes {
-		added, err := buildWrite(prepared.operations[index], index, sequence)
+		added, err := buildWrite(&prepared.operations[index], index, sequence)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/VictoriaMetrics/fastcache"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,6 +72,11 @@ type Options struct {
 	OnCorruption func(error)
 }
 
+// recordCacheDivisor gives a quarter of Options.CacheSize to readCache, and the rest to Pebble.
+const recordCacheDivisor = 4
+
+func (o Options) getCacheSize() int64 { return cmp.Or(o.CacheSize, 128<<20) }
+
 // Store is one replica's copy of the state. Apply, OpenSnapshot and the
 // installation of a snapshot run on one goroutine; the other methods are safe
 // for concurrent use.
@@ -97,6 +103,7 @@ type Store struct {
 	merges       sync.WaitGroup
 	openBases    sync.WaitGroup
 	checkpoints  checkpoints
+	cache        readCache
 
 	listenersMutex sync.Mutex
 	listeners      []*func(*Event)
@@ -113,7 +120,9 @@ func Open(directory string, options Options) (*Store, error) {
 	if store.db, err = pebble.Open(directory, store.options); err != nil {
 		return nil, fmt.Errorf("open state in %s: %w", directory, classifyOpenError(err))
 	}
-	store.current.Store(&revision{base: store.newBase(newMemoryIndex())})
+	store.cache.store, store.cache.filterThreshold = store, defaultFilterThreshold
+	store.cache.records = fastcache.New(int(options.getCacheSize() / recordCacheDivisor))
+	store.current.Store(&revision{base: store.newBase(newMemoryIndex(), 0)})
 	if err := errors.Join(store.removeStagedFiles(), store.Read(store.loadMemory)); err != nil {
 		return nil, errors.Join(fmt.Errorf("load state from %s: %w", directory, err), store.Close())
 	}
@@ -133,21 +142,22 @@ func classifyOpenError(err error) error {
 
 func buildPebbleOptions(options Options) *pebble.Options {
 	const (
-		defaultCacheSize    = 128 << 20
 		defaultMemTableSize = 32 << 20
 		filterBitsPerKey    = 10
 	)
 	logger := cmp.Or(options.Logger, slog.Default())
 	built := &pebble.Options{
 		FS:                          options.FS,
-		CacheSize:                   cmp.Or(options.CacheSize, defaultCacheSize),
+		CacheSize:                   options.getCacheSize() - options.getCacheSize()/recordCacheDivisor,
 		MemTableSize:                cmp.Or(options.MemTableSize, defaultMemTableSize),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       8,
-		L0StopWritesThreshold:       32,
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatColumnarBlocks,
-		Logger:                      pebbleLogger{logger},
+		// The log asks for a flush every few seconds, and readCache spares most reads the many levels.
+		L0CompactionThreshold: 24,
+		L0StopWritesThreshold: 96,
+		LBaseMaxBytes:         512 << 20,
+		DisableWAL:            true,
+		FormatMajorVersion:    pebble.FormatColumnarBlocks,
+		Logger:                pebbleLogger{logger},
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			logger.Error("state is corrupt", "path", info.Path, "error", info.Details)
 			if options.OnCorruption != nil {
@@ -158,6 +168,8 @@ func buildPebbleOptions(options Options) *pebble.Options {
 	built.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	// Otherwise Ingest leaves a snapshot's durability to the disabled write-ahead log.
 	built.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Every release leaves tombstones, so these compactions would double the bytes written. See journal/lock-path.md.
+	built.Experimental.TombstoneDenseCompactionThreshold = -1
 	built.Experimental.SpanPolicyFunc = splitFilesAtLargeTables
 	built.EnsureDefaults()
 	return built
@@ -187,7 +199,7 @@ func (s *Store) loadMemory(view *View) (err error) {
 			return err
 		}
 	}
-	view.loadOutcomeFilters()
+	view.revision.sequence, s.cache.newestSequence = s.meta.Sequence, s.meta.Sequence
 	return nil
 }
 
@@ -220,6 +232,7 @@ func (s *Store) evaluate(isCurrent bool, evaluate func(*Txn) error) ([]byte, err
 	var encoded []byte
 	err := s.Read(func(view *View) error {
 		txn := newTxn(view, isCurrent)
+		defer txn.close()
 		if err := evaluate(txn); err != nil {
 			return err
 		}
@@ -239,7 +252,7 @@ func (s *Store) evaluate(isCurrent bool, evaluate func(*Txn) error) ([]byte, err
 // unchanged. A long evaluation outlasts the recent overlays, and every replica would
 // otherwise read each of its keys from Pebble while all other commands wait.
 func (s *Store) advanceReadSequence(built *command) {
-	const minOperationCount, minAge = 1000, defaultOverlaySize / 4
+	const minOperationCount, minAge = 1000, defaultOverlaySize / 8
 	if len(built.operations) < minOperationCount || s.GetSequence()-built.readSequence < minAge {
 		return
 	}
@@ -281,6 +294,7 @@ func (s *Store) Close() error {
 	current.release()
 	s.checkpoints.releaseAll()
 	s.openBases.Wait()
+	s.cache.close()
 	return s.db.Close()
 }
 

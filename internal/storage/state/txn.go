@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // Txn evaluates one command. Reads see its own writes, and every key that it
@@ -10,16 +11,21 @@ import (
 // concurrent use.
 type Txn struct {
 	view    *View
+	buffers *txnBuffers
 	indexes map[string]int // key -> index in slots, or nil while there are at most usualKeyCount
 	slots   []slot
 	appends []operation
 	undoLog []undoEntry // non-nil during Try
 
+	// stagedRecords is Stage.records during CommitStage.
+	stagedRecords map[string]any
+
 	// commitSteps run between the evaluation and the proposal.
 	commitSteps []func() error
 
-	isCheckpoint bool
-	isCurrent    bool
+	tolerantGrant tolerantGrant
+	isCheckpoint  bool
+	isCurrent     bool
 }
 
 // slot is what a Txn knows of one key.
@@ -41,10 +47,44 @@ type undoEntry struct {
 }
 
 // usualKeyCount covers the keys of a grant. A linear search of that many is cheaper than a map.
-const usualKeyCount = 12
+const usualKeyCount = 24
 
+// txnBuffers is the memory that a Txn needs for usualKeyCount keys.
+type txnBuffers struct {
+	slots      [usualKeyCount]slot
+	operations [usualKeyCount]operation
+	values     [1 << 10]byte
+}
+
+var txnBufferPool = sync.Pool{New: func() any { return new(txnBuffers) }}
+
+// newTxn returns a Txn that the caller closes.
 func newTxn(view *View, isCurrent bool) *Txn {
-	return &Txn{view: view, isCurrent: isCurrent, slots: make([]slot, 0, usualKeyCount)}
+	buffers := txnBufferPool.Get().(*txnBuffers)
+	return &Txn{view: view, isCurrent: isCurrent, buffers: buffers, slots: buffers.slots[:0]}
+}
+
+// close invalidates the result of buildCommand.
+func (t *Txn) close() {
+	clear(t.buffers.slots[:])
+	clear(t.buffers.operations[:])
+	txnBufferPool.Put(t.buffers)
+	t.buffers, t.slots, t.indexes = nil, nil, nil
+}
+
+// ExpectKeys prepares t for about keyCount further keys.
+func (t *Txn) ExpectKeys(keyCount int) {
+	if keyCount += len(t.slots); keyCount > usualKeyCount && t.indexes == nil {
+		t.slots = slices.Grow(t.slots, keyCount-len(t.slots))
+		t.indexSlots(keyCount)
+	}
+}
+
+func (t *Txn) indexSlots(capacity int) {
+	t.indexes = make(map[string]int, capacity)
+	for index := range t.slots {
+		t.indexes[t.slots[index].key] = index
+	}
 }
 
 // GetView returns the state that t reads, without t's writes.
@@ -61,7 +101,7 @@ func (t *Txn) Untracked() Reader { return untrackedReader{t} }
 type untrackedReader struct{ *Txn }
 
 func (r untrackedReader) load(key string) item {
-	if isResident(key[0]) && r.findSlot(key) < 0 {
+	if isResident(key[0]) && r.stagedRecords == nil && r.findSlot(key) < 0 {
 		return r.view.load(key)
 	}
 	return r.read(r.getSlot(key))
@@ -94,7 +134,8 @@ func (t *Txn) PredictRelease(id FileID) {
 	key := id.Record()
 	file, _ := key.Get(t)
 	known := &t.slots[t.getSlot(key.raw)]
-	known.stored, known.isPredicted = item{encoded: t.encode(file.BuildReleaseMarker())}, true
+	marker := file.BuildReleaseMarker()
+	known.stored, known.isPredicted = item{encoded: marker.appendEncoded(make([]byte, 0, usualValueSize)), decoded: &marker}, true
 }
 
 func (t *Txn) fail(err error) { t.view.fail(err) }
@@ -116,13 +157,11 @@ func (t *Txn) getSlot(key string) int {
 	if index := t.findSlot(key); index >= 0 {
 		return index
 	}
-	if t.slots = append(t.slots, slot{key: key}); len(t.slots) > usualKeyCount {
-		if t.indexes == nil {
-			t.indexes = map[string]int{}
-		}
-		for index := len(t.indexes); index < len(t.slots); index++ {
-			t.indexes[t.slots[index].key] = index
-		}
+	t.slots = append(t.slots, slot{key: key})
+	if t.indexes != nil {
+		t.indexes[key] = len(t.slots) - 1
+	} else if len(t.slots) > usualKeyCount {
+		t.indexSlots(2 * usualKeyCount)
 	}
 	return len(t.slots) - 1
 }
@@ -142,20 +181,25 @@ func (t *Txn) read(index int) item {
 	if !known.isLoaded {
 		known.stored, known.isLoaded = t.view.load(known.key), true
 	}
-	if known.kind == operationNone {
-		return known.stored
+	if known.kind != operationNone {
+		return item{version: known.stored.version, decoded: known.record}
 	}
-	return item{version: known.stored.version, decoded: known.record}
+	if record, isStaged := t.stagedRecords[known.key]; isStaged {
+		return item{version: known.stored.version, decoded: record}
+	}
+	return known.stored
 }
 
 func (t *Txn) write(key string, kind operationKind, record any) {
+	index := t.getSlot(key)
 	if key[0] == tableFile {
 		if kind == operationDelete {
 			t.fail(fmt.Errorf("file record %q must not be deleted", key))
 		}
-		t.require(key) // Apply needs the replaced version to maintain the change index.
+		// Apply needs the replaced version to maintain the change index.
+		t.slots[index].isRequired = true
+		t.read(index)
 	}
-	index := t.getSlot(key)
 	if t.undoLog != nil {
 		t.undoLog = append(t.undoLog, undoEntry{index, t.slots[index].kind, t.slots[index].record})
 	}
@@ -170,19 +214,41 @@ func (t *Txn) encode(record any) []byte {
 	return encoded
 }
 
+// appendRecord is encode without reflection for the records that every grant writes.
+func (t *Txn) appendRecord(encoded []byte, record any) []byte {
+	switch record := record.(type) {
+	case *File:
+		return record.appendEncoded(encoded)
+	case *Marker:
+		return append(encoded, encodedMarker...)
+	default:
+		return append(encoded, t.encode(record)...)
+	}
+}
+
+var encodedMarker = must(recordEncoder.Marshal(Marker{}))
+
 // HasWrites reports whether committing t would change anything.
 func (t *Txn) HasWrites() bool {
-	isWrite := func(known slot) bool { return known.kind != operationNone }
-	return len(t.appends) > 0 || t.isCheckpoint || slices.ContainsFunc(t.slots, isWrite)
+	for index := range t.slots {
+		if t.slots[index].kind != operationNone {
+			return true
+		}
+	}
+	return len(t.appends) > 0 || t.isCheckpoint
 }
+
+// The values of a command share chunks of memory. These are sizes in bytes.
+const usualValueSize, maxValueChunkSize = 384, 64 << 10
 
 // buildCommand returns nil if t writes nothing.
 func (t *Txn) buildCommand() *command {
 	if !t.HasWrites() {
 		return nil
 	}
-	operations := make([]operation, 0, len(t.slots)+len(t.appends))
-	for _, known := range t.slots {
+	operations, values := slices.Grow(t.buffers.operations[:0], len(t.slots)+len(t.appends)), t.buffers.values[:0]
+	for index := range t.slots {
+		known := &t.slots[index]
 		if !known.isRequired && known.kind == operationNone {
 			continue
 		}
@@ -190,8 +256,15 @@ func (t *Txn) buildCommand() *command {
 		if known.isPredicted {
 			next.predicted = known.stored.encoded
 		}
+		if known.key == t.tolerantGrant.recordKey {
+			next.releaseKey = t.tolerantGrant.releaseKey
+		}
 		if known.kind == operationPut {
-			next.value = t.encode(known.record)
+			if cap(values) < usualValueSize {
+				values = make([]byte, 0, min(usualValueSize*(len(t.slots)-index), maxValueChunkSize))
+			}
+			next.value = t.appendRecord(values, known.record)
+			values = next.value[len(next.value):]
 		}
 		operations = append(operations, next)
 	}

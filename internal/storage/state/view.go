@@ -42,15 +42,15 @@ func (v *View) load(key string) item {
 	if found := v.revision.findWrite(key); found != nil {
 		return found.item
 	}
-	switch memory := &v.revision.memory; {
-	case isResident(key[0]):
-		return memory.getRecord(key)
-	case key[0] == tableRequest && !memory.outcomes.mayContain(key):
-		return item{}
+	if isResident(key[0]) {
+		return v.revision.memory.getRecord(key, v.revision.sequence)
 	}
-	found, err := readItem(v.revision.snapshot, key)
-	if err != nil {
-		v.fail(err)
+	found := v.revision.cache.load(v, key)
+	if key[0] == tableFile && found.exists() { // A request reads its file several times.
+		var err error
+		if found, err = decodeIndexed(key, found); err != nil {
+			v.fail(err)
+		}
 	}
 	return found
 }

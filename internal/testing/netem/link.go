@@ -12,6 +12,7 @@
 package netem
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -32,14 +33,42 @@ type Conditions struct {
 	Jitter time.Duration
 	// BytesPerSecond is shared by all connections on the link. 0 is unlimited.
 	BytesPerSecond int64
+	// AlternateBytesPerSecond, unless it is 0, replaces BytesPerSecond in every second AlternationPeriod.
+	AlternateBytesPerSecond int64
+	// MaxQueueDelay is the size of the buffer: a packet that would wait longer is dropped. 0 means 100 ms.
+	MaxQueueDelay time.Duration
+	// IsPoliced drops the same packets, but delays none. That is a token bucket of the buffer's size.
+	IsPoliced bool
+	// MTU, unless it is 0, drops larger IP packets without an ICMP message.
+	MTU int
 	// LossRate is the fraction of packets that is lost, from 0 to 1.
 	LossRate float64
 	// LossBurstLength is the number of consecutive packets in each loss. 0 means 1.
 	LossBurstLength int
 	// BlocksUDP drops all datagrams, as a firewall may.
 	BlocksUDP bool
+	// UDPLossRate is the fraction of datagrams that is lost before LossRate applies.
+	UDPLossRate float64
+	// UDPPacketsPerSecond, unless it is 0, drops the datagrams above this rate.
+	UDPPacketsPerSecond float64
 	// IsCut stops all delivery.
 	IsCut bool
+}
+
+// AlternationPeriod is how long each of a link's two rates lasts.
+const AlternationPeriod = 5 * time.Second
+
+const defaultMaxQueueDelay = 100 * time.Millisecond
+
+func (c *Conditions) getMaxQueueDelay() time.Duration {
+	return cmp.Or(c.MaxQueueDelay, defaultMaxQueueDelay)
+}
+
+func (c *Conditions) getRate(now time.Time) int64 {
+	if c.AlternateBytesPerSecond > 0 && now.UnixNano()/int64(AlternationPeriod)%2 == 1 {
+		return c.AlternateBytesPerSecond
+	}
+	return c.BytesPerSecond
 }
 
 // Link is one direction of a network path, which several proxies may share.
@@ -50,6 +79,8 @@ type Link struct {
 	busyUntil  time.Time     // when the last reserved byte has been transmitted
 	healed     chan struct{} // non-nil during a cut, and closed at its end
 
+	udpBusyUntil       time.Time // busyUntil of Conditions.UDPPacketsPerSecond
+	sentBytes          int64
 	remainingLossCount int // of the current burst
 	// inFlight is in order of arrival. A goroutine delivers it while it is not empty.
 	inFlight []packet
@@ -74,6 +105,13 @@ func (l *Link) SetCut(isCut bool) {
 	l.Update(func(conditions *Conditions) { conditions.IsCut = isCut })
 }
 
+// GetSentBytes returns the bytes that have entered the link, with the IP and transport headers of packets.
+func (l *Link) GetSentBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.sentBytes
+}
+
 // reserve schedules byteCount bytes, and returns when the last of them has left
 // the sender and when it reaches the receiver.
 func (l *Link) reserve(byteCount int) (departure, arrival time.Time) {
@@ -83,13 +121,18 @@ func (l *Link) reserve(byteCount int) (departure, arrival time.Time) {
 }
 
 func (l *Link) reserveLocked(byteCount int) (departure, arrival time.Time) {
-	departure = time.Now()
-	if rate := l.conditions.BytesPerSecond; rate > 0 {
+	l.sentBytes += int64(byteCount)
+	now := time.Now()
+	departure = now
+	if rate := l.conditions.getRate(departure); rate > 0 {
 		if l.busyUntil.After(departure) {
 			departure = l.busyUntil
 		}
 		departure = departure.Add(time.Duration(int64(byteCount) * int64(time.Second) / rate))
 		l.busyUntil = departure
+	}
+	if l.conditions.IsPoliced {
+		departure = now
 	}
 	return departure, departure.Add(l.conditions.Delay + rand.N(l.conditions.Jitter+1))
 }

@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// maxQueueDelay is the size of a rate-limited link's buffer. A packet that would wait longer is dropped.
-const maxQueueDelay = 100 * time.Millisecond
-
 type packet struct {
 	arrival time.Time
 	deliver func()
@@ -18,7 +15,9 @@ type packet struct {
 func (l *Link) sendPacket(byteCount int, isUDP bool, deliver func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.conditions.IsCut || isUDP && l.conditions.BlocksUDP || time.Until(l.busyUntil) > maxQueueDelay {
+	c := &l.conditions
+	isTooLarge := c.MTU > 0 && byteCount > c.MTU
+	if c.IsCut || isTooLarge || isUDP && !l.admitDatagram() || time.Until(l.busyUntil) > c.getMaxQueueDelay() {
 		return
 	}
 	_, arrival := l.reserveLocked(byteCount)
@@ -29,6 +28,23 @@ func (l *Link) sendPacket(byteCount int, isUDP bool, deliver func()) {
 	if len(l.inFlight) == 1 {
 		go l.deliverPackets(l.inFlight[0])
 	}
+}
+
+// admitDatagram applies the conditions that only UDP meets.
+func (l *Link) admitDatagram() bool {
+	c := &l.conditions
+	if c.BlocksUDP || rand.Float64() < c.UDPLossRate {
+		return false
+	}
+	if c.UDPPacketsPerSecond == 0 {
+		return true
+	}
+	backlog := max(time.Until(l.udpBusyUntil), 0)
+	if backlog > c.getMaxQueueDelay() {
+		return false
+	}
+	l.udpBusyUntil = time.Now().Add(backlog + time.Duration(float64(time.Second)/c.UDPPacketsPerSecond))
+	return true
 }
 
 // drawLoss reports whether the next packet is lost.

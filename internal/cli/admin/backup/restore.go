@@ -77,7 +77,7 @@ func Restore(
 func fillDataDirectory(
 	ctx context.Context, snapshotPath string, backup stores, settings *config.Config, keepsTokens bool, summary *Summary,
 ) (err error) {
-	directory, err := datadir.Open(settings.DataDirectory)
+	directory, err := datadir.Open(settings.DataDirectory, settings.LogDirectory)
 	if err != nil {
 		return err
 	}

@@ -162,12 +162,15 @@ func (c *Cluster) startNetwork(replicaCount int) error {
 	return c.startProxies()
 }
 
+// memoryLimit is each replica's. The default would assume that the replica has the machine to itself.
+const memoryLimit = 1536 << 20
+
 // configureReplica writes the files of the replica with this index. Its seeds
 // are the first seedCount replicas.
 func (c *Cluster) configureReplica(index, seedCount int) (*Replica, error) {
 	name := getReplicaName(index)
 	settings := config.NewDefault()
-	settings.Name = name
+	settings.Name, settings.MemoryLimit = name, memoryLimit
 	settings.DataDirectory = filepath.Join(c.Directory, name)
 	settings.HTTP.Listen = c.ports.GetHTTPAddress(index)
 	settings.Peer.Listen = c.ports.GetPeerAddress(index)
@@ -192,6 +195,9 @@ func (c *Cluster) configureReplica(index, seedCount int) (*Replica, error) {
 		ConfigPath:    configPath,
 		LogPath:       filepath.Join(c.Directory, "logs", name+".log"),
 		Command:       []string{c.options.Executable, "serve", "--config", configPath},
+	}
+	if c.options.WrapCommand != nil {
+		replica.Command = c.options.WrapCommand(index, replica.Command)
 	}
 	if c.options.GetEnvironment != nil {
 		replica.Environment = c.options.GetEnvironment(name)

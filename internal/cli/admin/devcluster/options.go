@@ -43,6 +43,8 @@ type Options struct {
 	Router *netem.Router
 	// GetEnvironment returns NAME=value entries to add to a replica's environment.
 	GetEnvironment func(name string) []string
+	// WrapCommand, if set, returns the command line that runs command as the replica at index.
+	WrapCommand func(index int, command []string) []string
 	// EditConfig changes a replica's configuration before it is written.
 	EditConfig func(*config.Config)
 	// MayBeOtherRelease lets Executable create the cluster and its admin, with the

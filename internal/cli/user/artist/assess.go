@@ -68,6 +68,10 @@ type FileReport struct {
 
 	// takenLink is the head, if the trunk lacks it and the change brings it to the branch.
 	takenLink *api.Link
+	// retractedLinks are the void links after the head, if the change is an edit of that head.
+	retractedLinks []api.Link
+	// discardsEdit reports a merge that only the option overwrite can push.
+	discardsEdit bool
 	// needsRescue reports a conflict that only a rescue resolves.
 	needsRescue bool
 	// hasStaleCommit reports that HEAD has the conflicting edit, so a rescue must rewrite the branch.
@@ -308,6 +312,9 @@ func (s *Session) assessFile(file assessedFile) FileReport {
 	} else if status.IsBaseBehind && status.Head.IsUnlanded {
 		report.takenLink = status.Head
 	}
+	if file.isEdited && !file.lacksHead && file.refusal == nil {
+		report.retractedLinks = status.RetractedLinks
+	}
 	report.IsSafeToPush = !file.isEdited && (!file.lacksHead || file.change != ChangeUncommitted)
 	lockOption := ""
 	if status.IsBaseBehind || status.IsBranchBehind {
@@ -320,6 +327,7 @@ func (s *Session) assessFile(file assessedFile) FileReport {
 	case file.refusal != nil:
 		report.State, report.MissingLink = StateConflict, file.refusal.MissingLink
 		report.Problem, _, _ = strings.Cut(file.refusal.Message, "\n")
+		report.discardsEdit = file.refusal.Code == api.CodeDiscardsEdit
 		if report.MissingLink != nil {
 			report.NextCommand = "git causal merge"
 		}

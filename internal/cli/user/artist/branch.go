@@ -46,11 +46,30 @@ func describeUnfinished(operation string) string {
 // that it does not know, the result is the branch whose scope it would join.
 func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
 	name := cmp.Or(s.workingCopy.Branch, api.DefaultBranch)
-	branch, isStale, err = s.server.GetBranch(ctx, name)
+	branch, isStale, err = s.early.getBranch(ctx, name)
 	if api.GetCode(err) != api.CodeUnknownBranch {
 		return branch, isStale, err
 	}
 	return s.findPushedParent(ctx, name)
+}
+
+// findRememberedTrunk returns the trunk of the scope that name had before its deletion on the server, or "".
+// The fork point would give another scope, if only that one has merged the branch.
+func (s *Session) findRememberedTrunk(ctx context.Context, name string) (string, error) {
+	if s.workingCopy.GetUpstream(name) != name {
+		return "", nil
+	}
+	ledger, err := s.store.ReadLedger()
+	if err != nil || ledger.Scopes[name] == "" {
+		return "", err
+	}
+	list, _, err := s.server.ListScopes(ctx)
+	for _, scope := range list.Scopes {
+		if scope.Name == ledger.Scopes[name] {
+			return scope.Trunk, err
+		}
+	}
+	return "", err
 }
 
 // maxParentDepth bounds the search through branches that were created from
@@ -58,8 +77,17 @@ func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bo
 const maxParentDepth = 8
 
 // findPushedParent returns the nearest branch that name descends from and that
-// the server knows, or else the default branch.
+// the server knows, or else the default branch. For a deleted branch, it is the trunk of its former scope.
 func (s *Session) findPushedParent(ctx context.Context, name string) (branch api.Branch, isStale bool, err error) {
+	trunk, err := s.findRememberedTrunk(ctx, name)
+	if err != nil {
+		return branch, false, err
+	}
+	if trunk != "" {
+		if branch, isStale, err = s.server.GetBranch(ctx, trunk); api.GetCode(err) != api.CodeUnknownBranch {
+			return branch, isStale, err
+		}
+	}
 	for range maxParentDepth {
 		if name, err = s.workingCopy.FindParentBranch(ctx, name); err != nil {
 			return branch, false, err
@@ -108,6 +136,24 @@ func (s *Session) fetchBranch(ctx context.Context, branch api.Branch) (oid.ID, e
 	return s.workingCopy.ResolveCommit(ctx, trackingRef)
 }
 
+// fetchTip is fetchBranch without a round trip, for a revision of branch that the replica has just given.
+// fetchBranch also finds the provisional pushes of a cut-off replica.
+func (s *Session) fetchTip(ctx context.Context, branch, revision string) (trackingTip oid.ID, err error) {
+	s.followReplica()
+	if revision == "" {
+		return oid.Zero, nil
+	}
+	tip, err := oid.Parse(revision)
+	if err != nil {
+		return oid.Zero, err
+	}
+	err = s.runWithFailover(ctx, func() (err error) {
+		trackingTip, err = s.workingCopy.FetchTip(ctx, branch, tip)
+		return err
+	})
+	return trackingTip, err
+}
+
 // moveBranch updates the working copy to target, and with it the base revision.
 func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
 	err := s.moveBranchOnto(ctx, target, s.base)
@@ -120,6 +166,7 @@ func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
 // moveBranchOnto is moveBranch for a caller who knows base, the newest ancestor of target on a shared branch.
 func (s *Session) moveBranchOnto(ctx context.Context, target, base oid.ID) error {
 	// A checkout downloads file contents.
+	s.downloadWithProgress(ctx, s.workingCopy.Head, target)
 	err := s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranch(ctx, target) })
 	if err == nil {
 		s.base, s.workingCopy.SharedBase = base, base

@@ -28,7 +28,7 @@ func (s *Session) planCarry(
 ) (carryPlan, error) {
 	defer s.reporter.StartSpinner("Checking", len(paths))()
 	request := api.CarryRequest{Branch: branch.Name, Revision: formatID(parent), Paths: paths, References: references}
-	reply, isStale, err := s.server.PlanCarry(ctx, request)
+	reply, isStale, err := s.early.planCarry(ctx, request)
 	return carryPlan{CarryReply: reply, parent: parent}, requireCurrent(isStale, err)
 }
 
@@ -60,6 +60,9 @@ func (s *Session) requireConfirmation(
 	}
 	if len(replacing) > 0 {
 		isMerged, err := s.containsRevision(ctx, parent, replacing[0].Revision)
+		if err == nil && !isMerged {
+			isMerged, err = s.containsRevision(ctx, s.workingCopy.Head, replacing[0].Revision)
+		}
 		if err != nil {
 			return err
 		}
@@ -72,22 +75,27 @@ func (s *Session) requireConfirmation(
 }
 
 // listReplacingLinks returns the links of files that would replace an edit which parent has from outside the chain:
-// from a time when the file needed no lock, or before an import. It omits those that an unpushed merge has decided.
+// from a time when the file needed no lock, or before an import. It omits the edits that an unpushed merge has replaced.
 func (s *Session) listReplacingLinks(ctx context.Context, parent oid.ID, files []api.CarriedFile) ([]api.Link, error) {
 	var links []api.Link
-	isDecided := map[string]bool{}
+	isMerged := map[string]bool{}
 	for _, file := range files {
 		if !file.ReplacesUnknown {
 			continue
 		}
-		if _, isKnown := isDecided[file.Link.Revision]; !isKnown {
+		if _, isKnown := isMerged[file.Link.Revision]; !isKnown {
 			var err error
-			isDecided[file.Link.Revision], err = s.hasUnpushedMerge(ctx, parent, file.Link.Revision)
+			isMerged[file.Link.Revision], err = s.hasUnpushedMerge(ctx, parent, file.Link.Revision)
 			if err != nil {
 				return nil, err
 			}
 		}
-		if !isDecided[file.Link.Revision] {
+		// If HEAD has the version of parent, its merge with the carry takes the carried version.
+		versions, err := s.workingCopy.LookUpVersions(file.Link.Path, parent, s.workingCopy.Head)
+		if err != nil {
+			return nil, err
+		}
+		if !isMerged[file.Link.Revision] || hasSameContent(versions[0], versions[1]) {
 			links = append(links, file.Link)
 		}
 	}
@@ -126,6 +134,10 @@ func (s *Session) loadCarriedFiles(ctx context.Context, plan carryPlan) (files, 
 		if !isMerged {
 			conflicts = append(conflicts, files[index])
 		}
+	}
+	files, err = merge.moveOrphanedSidecars(ctx, files)
+	if err != nil {
+		return nil, nil, err
 	}
 	files = slices.DeleteFunc(files, func(file carry.File) bool {
 		return file.IsMergeable && file.ID == file.PreviousID

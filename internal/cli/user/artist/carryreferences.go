@@ -39,19 +39,19 @@ type referenceSearch struct {
 
 // planCompleteCarry is planCarry with the files that the carried ones refer to, and so on.
 func (s *Session) planCompleteCarry(
-	ctx context.Context, branch api.Branch, parent oid.ID, paths []string,
+	ctx context.Context, branch api.Branch, parent oid.ID, paths []string, references ...api.CarryReference,
 ) (carryPlan, error) {
 	search := referenceSearch{
 		workingCopy: s.workingCopy, parent: parent,
 		isSearched: map[string]bool{}, referred: map[filekey.Key][]filekey.Key{},
 	}
-	var references []api.CarryReference
+	references = slices.Clip(references)
 	for {
 		plan, err := s.planCarry(ctx, branch, parent, paths, references...)
 		if err != nil {
 			return plan, err
 		}
-		plan.revisions, err = s.fetchRevisions(ctx, mapSlice(plan.Files, getCarriedLink))
+		plan.revisions, err = s.fetchRevisions(ctx, mapSlice(plan.listAllFiles(), getCarriedLink))
 		if err != nil {
 			return plan, err
 		}

@@ -2,7 +2,9 @@ package artist
 
 import (
 	"context"
+	"maps"
 	"path"
+	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
@@ -79,4 +81,62 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 		file.File = theirs
 	}
 	return isSuperseded, err
+}
+
+// moveOrphanedSidecars appends the move of each mergeable GUID sidecar that files would leave at the old path of its
+// owner. The move's author has not pushed the sidecar's move, or the branch that had it is gone.
+func (m sidecarMerge) moveOrphanedSidecars(ctx context.Context, files []carry.File) ([]carry.File, error) {
+	isPlanned := m.plan.findKeys()
+	var orphans []workcopy.File
+	destinations := map[string]carry.File{}
+	for _, key := range slices.Sorted(maps.Keys(m.sources)) {
+		source, destination := m.owners[filekey.FromPath(m.sources[key])], m.owners[key]
+		if !source.IsAbsent() || source.IsOnBranch || destination.IsAbsent() {
+			continue
+		}
+		sidecars, err := m.workingCopy.ListSidecars(m.plan.parent, source.Path)
+		if err != nil {
+			return nil, err
+		}
+		for _, sidecar := range sidecars {
+			newPath := destination.Path + path.Ext(sidecar.Path)
+			if isPlanned[filekey.FromPath(sidecar.Path)] || isPlanned[filekey.FromPath(newPath)] {
+				continue
+			}
+			existing, err := m.workingCopy.LookUpFile(m.plan.parent, newPath)
+			if err != nil {
+				return nil, err
+			}
+			if existing.IsAbsent() && m.workingCopy.ReadGUID(ctx, sidecar) != "" {
+				orphans, destinations[sidecar.Path] = append(orphans, sidecar), destination
+			}
+		}
+	}
+	if len(orphans) == 0 {
+		return files, nil
+	}
+	isUnmergeable, err := m.workingCopy.FindUnmergeable(ctx, slices.Collect(maps.Keys(destinations)))
+	if err != nil {
+		return nil, err
+	}
+	needs := map[filekey.Key][]filekey.Key{}
+	for _, sidecar := range orphans {
+		if isUnmergeable[sidecar.Path] {
+			continue
+		}
+		owner := destinations[sidecar.Path]
+		created := carry.File{
+			File: sidecar, Revision: owner.Revision, Author: owner.Author, Branch: owner.Branch,
+			IsMergeable: true, Needs: []filekey.Key{owner.GetKey()},
+		}
+		deleted := created
+		created.Path = owner.Path + path.Ext(sidecar.Path)
+		deleted.File, deleted.PreviousID = workcopy.File{Path: sidecar.Path}, sidecar.ID
+		files = append(files, created, deleted)
+		needs[owner.GetKey()] = append(needs[owner.GetKey()], created.GetKey(), deleted.GetKey())
+	}
+	for index, file := range files {
+		files[index].Needs = append(files[index].Needs, needs[file.GetKey()]...)
+	}
+	return files, nil
 }

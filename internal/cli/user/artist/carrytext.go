@@ -205,7 +205,29 @@ func (p carryPlan) refuseUnconfirmed(job *lockJob, carried map[filekey.Key]carry
 	}
 	confirmed := job.options
 	confirmed.Take = true
+	cause = describeReference(files, link) + cause
 	return refuseBehind(job.behind, files, cause+" Nothing was taken or locked.", link, confirmed)
+}
+
+// describeReference returns a sentence that names the reference for which files has link, or "" if there is none.
+func describeReference(files []api.CarriedFile, link *api.Link) string {
+	index := slices.IndexFunc(files, func(file api.CarriedFile) bool { return file.Link.Path == link.Path })
+	if index < 0 {
+		return ""
+	}
+	sentence := ""
+	for _, file := range files {
+		if file.Group != files[index].Group {
+			continue
+		}
+		if file.Reason == api.CarryRequested {
+			return ""
+		}
+		if file.Reason == api.CarryReferenced && sentence == "" {
+			sentence = explain.FormatName(file.RequestedPath) + " needs " + explain.FormatName(file.Link.Path) + ". "
+		}
+	}
+	return sentence
 }
 
 // findConfirmationCause returns a nil link if files can be taken without asking.
@@ -229,7 +251,7 @@ func findConfirmationCause(files []api.CarriedFile) (cause string, link *api.Lin
 }
 
 // refuseReplacedEdits offers the choice between the edits of parent, the branch's tip, and links, which lack them.
-// isMerged reports that parent descends from the first of links, so that a merge would change nothing.
+// isMerged reports that parent or HEAD descends from the first of links, so that a merge would change nothing.
 func refuseReplacedEdits(job *lockJob, links []api.Link, parent oid.ID, isMerged bool) *api.Refusal {
 	confirmed := job.options
 	confirmed.Take = true

@@ -1,7 +1,9 @@
 package artist
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"causal.example/causal/api"
@@ -9,6 +11,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
 
 // ChainResult is the result of GetLog. Offline, Links has at most
@@ -16,7 +19,12 @@ import (
 type ChainResult struct {
 	api.Chain
 	Freshness
+	// Earlier are the commits from before the chain, newest first: imported ones, and those at the file's earlier paths.
+	Earlier []workcopy.FileCommit `json:"earlier"`
 }
+
+// MaxEarlierCommits is the limit on the length of ChainResult.Earlier.
+const MaxEarlierCommits = 20
 
 func (s *Session) parseFile(argument string) (string, error) {
 	selectors, err := s.parseSelectors([]string{argument})
@@ -38,15 +46,58 @@ func (s *Session) fetchChain(ctx context.Context, scope, path string) (chain api
 		}
 		scope = branch.Scope
 	}
-	return s.server.GetChain(ctx, client.ChainQuery{Scope: scope, Path: path})
+	return s.early.getChain(ctx, client.ChainQuery{Scope: scope, Path: path})
 }
 
-// GetLog returns the chain of one file, across the branches of a scope.
+// GetLog returns the chain of one file, across the branches of a scope, and the commits before it.
 func (s *Session) GetLog(ctx context.Context, argument, scope string) (ChainResult, error) {
 	path, err := s.parseFile(argument)
 	if err != nil {
 		return ChainResult{}, err
 	}
+	result, err := s.readChain(ctx, scope, path)
+	if err != nil {
+		return result, err
+	}
+	result.Earlier, err = s.listEarlierCommits(ctx, result)
+	return result, err
+}
+
+// listEarlierCommits returns the commits that changed the file before its first link.
+func (s *Session) listEarlierCommits(ctx context.Context, chain ChainResult) ([]workcopy.FileCommit, error) {
+	tip, path := s.workingCopy.SharedBase, chain.Path
+	isLink, sourcePaths := map[oid.ID]bool{}, map[oid.ID]string{}
+	// The server sends only valid ids, and the zero id has no history.
+	for _, link := range slices.Backward(chain.Links) {
+		tip, _ = oid.Parse(link.Revision)
+		isLink[tip], path = true, cmp.Or(link.Path, path)
+		if link.Move != nil && len(link.Move.From) > 0 {
+			sourcePaths[tip] = link.Move.From[0]
+		}
+	}
+	if base := chain.Base; base != nil && base.Content != "" {
+		tip, _ = oid.Parse(base.Revision)
+		path = cmp.Or(base.Path, path)
+	}
+	if tip.IsZero() {
+		return []workcopy.FileCommit{}, nil
+	}
+	missing, err := s.workingCopy.ListMissingCommits(ctx, tip)
+	if err == nil && len(missing) > 0 && chain.IsOffline {
+		return []workcopy.FileCommit{}, nil
+	}
+	if err == nil {
+		err = s.fetchCommits(ctx, nil, missing)
+	}
+	if err != nil {
+		return nil, err
+	}
+	commits, err := s.workingCopy.ListFileCommits(ctx, tip, path, sourcePaths, MaxEarlierCommits+1)
+	commits = slices.DeleteFunc(commits, func(commit workcopy.FileCommit) bool { return isLink[commit.Revision] })
+	return append([]workcopy.FileCommit{}, commits[:min(len(commits), MaxEarlierCommits)]...), err
+}
+
+func (s *Session) readChain(ctx context.Context, scope, path string) (_ ChainResult, err error) {
 	result := ChainResult{Freshness: newFreshness(time.Now(), false)}
 	isStale := false
 	if _, err = s.connect(ctx); err == nil || api.GetCode(err) == api.CodeNoQuorum {

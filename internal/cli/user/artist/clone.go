@@ -8,15 +8,21 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
 )
 
 // MaxDefaultCheckout is the number of files up to which a clone that names no
 // directories checks out everything.
 const MaxDefaultCheckout = 10_000
+
+// MaxClonedBranches is the number of branches up to which a clone has all of them. Git's time for
+// a fetch or a push grows with the remote-tracking refs, by about a second for 12,000.
+const MaxClonedBranches = 500
 
 // CloneOptions are the arguments of Clone.
 type CloneOptions struct {
@@ -30,6 +36,8 @@ type CloneOptions struct {
 	Directories []string
 	// IsFull checks out every directory, whatever their size.
 	IsFull bool
+	// IsSingleBranch fetches other branches only on demand, however few there are.
+	IsSingleBranch bool
 }
 
 // Clone makes a partial, sparse clone and sets it up. It resumes a clone of the
@@ -62,8 +70,15 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 		return SetupResult{}, err
 	}
 	if len(entries) == 0 {
-		git = origin.ConfigureGit(git, "origin", replicaURL, options.Credentials)
-		if err := workcopy.Clone(ctx, git, gitURL, destination, options.Branch, reporter.GetTerminal()); err != nil {
+		server, err := origin.NewClient(ctx, options.Credentials)
+		if err != nil {
+			return SetupResult{}, err
+		}
+		source := workcopy.CloneSource{
+			Git: origin.ConfigureGit(git, "origin", replicaURL, options.Credentials), Post: newPostFunc(server, replicaURL),
+			URL: gitURL, Branch: options.Branch, Progress: reporter.GetTerminal(),
+		}
+		if err := cloneHistory(ctx, source, destination, options.IsSingleBranch, reporter); err != nil {
 			return SetupResult{}, err
 		}
 	}
@@ -78,19 +93,50 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	}
 	defer s.Close()
 	s.useReplica(replicaURL)
-	result.OmittedDirectories, err = checkOutDirectories(ctx, s.workingCopy, options, reporter)
+	result.OmittedDirectories, err = s.checkOutDirectories(ctx, options)
 	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
-		err = refuse(CodeLocalEdits, "Resuming the clone would overwrite "+explain.QuotePaths(blocked.Paths...)+", which differ from the server's versions.",
+		err = refuse(CodeLocalEdits, "Resuming the clone would overwrite "+summarizePaths(blocked.Paths)+", which differ from the server's versions.",
 			"Move or delete them, then run the command again.")
 	}
 	if err != nil {
 		return result, err
 	}
+	s.UpdateFileModes(ctx)
+	s.prefetchContents(ctx, nil)
+	return result, nil
+}
+
+func (s *Session) checkOutHead(ctx context.Context) error {
 	// The session's configuration is from before the sparse checkout.
-	if s.workingCopy.Config, err = (gitcli.Runner{Directory: s.workingCopy.Root}).ReadConfig(ctx); err == nil {
-		s.prefetchContents(ctx, nil)
+	config, err := (gitcli.Runner{Directory: s.workingCopy.Root}).ReadConfig(ctx)
+	if err != nil {
+		return err
 	}
-	return result, err
+	s.workingCopy.Config = config
+	s.downloadWithProgress(ctx, oid.Zero, s.workingCopy.Head)
+	return s.workingCopy.CheckOutHead(ctx)
+}
+
+// cloneHistory makes a clone without a checkout.
+func cloneHistory(
+	ctx context.Context, source workcopy.CloneSource, destination string, isSingleBranch bool, reporter Reporter,
+) error {
+	branches, err := source.ListBranches(ctx)
+	if err != nil {
+		return err
+	}
+	// Git explains a branch that does not exist, and accepts a tag.
+	hasBranches := slices.Contains(branches, api.DefaultBranch) &&
+		slices.Contains(branches, cmp.Or(source.Branch, api.DefaultBranch))
+	if !hasBranches || (!isSingleBranch && len(branches) <= MaxClonedBranches) {
+		return source.CloneAll(ctx, destination)
+	}
+	if err := source.CloneBranch(ctx, destination, remote.FollowedRefspec); err != nil {
+		return err
+	}
+	reporter.Notify(Notice{Kind: NoticeInfo, Message: "This clone follows only the branches that you use.\n" +
+		"Get another:  git fetch origin BRANCH"})
+	return nil
 }
 
 func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
@@ -104,7 +150,8 @@ func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
 }
 
 // checkOutDirectories returns the top-level directories that it left out.
-func checkOutDirectories(ctx context.Context, workingCopy *workcopy.Copy, options CloneOptions, reporter Reporter) ([]string, error) {
+func (s *Session) checkOutDirectories(ctx context.Context, options CloneOptions) ([]string, error) {
+	workingCopy := s.workingCopy
 	if workingCopy.Head.IsZero() {
 		return nil, nil
 	}
@@ -113,13 +160,13 @@ func checkOutDirectories(ctx context.Context, workingCopy *workcopy.Copy, option
 		return nil, err
 	}
 	if options.IsFull || (isSmall && len(options.Directories) == 0) {
-		return nil, workingCopy.CheckOutHead(ctx)
+		return nil, s.checkOutHead(ctx)
 	}
 	var directories []string
 	for _, argument := range options.Directories {
 		selectors, err := workingCopy.ParseSelectors([]string{strings.TrimLeft(argument, `/\`)})
 		if err != nil || selectors[0].Kind != workcopy.KindDirectory || selectors[0].Path == "" {
-			reporter.Notify(Notice{Kind: NoticeInfo, Message: "The repository has no directory " + explain.FormatName(argument) + "."})
+			s.notifyInfo("The repository has no directory " + explain.FormatName(argument) + ".")
 			continue
 		}
 		directories = append(directories, selectors[0].Path)
@@ -127,7 +174,7 @@ func checkOutDirectories(ctx context.Context, workingCopy *workcopy.Copy, option
 	if err := workingCopy.SetSparseDirectories(ctx, directories); err != nil {
 		return nil, err
 	}
-	if err := workingCopy.CheckOutHead(ctx); err != nil {
+	if err := s.checkOutHead(ctx); err != nil {
 		return nil, err
 	}
 	omitted, err := workingCopy.ListTopDirectories(ctx)

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Session) getCache() lfscache.Cache {
-	return lfscache.Cache{WorkingCopy: s.workingCopy, Server: s.server}
+	return lfscache.Cache{WorkingCopy: s.workingCopy, Server: s.server, StartTransfer: s.reporter.StartTransfer}
 }
 
 // Download replaces placeholders, and downloads what a switch to a followed branch needs.

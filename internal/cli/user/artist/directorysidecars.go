@@ -38,8 +38,8 @@ func (s *Session) addDirectorySidecars(ctx context.Context, plan carryPlan, file
 	}
 	for _, directory := range slices.Sorted(maps.Keys(createdIndexes)) {
 		indexes := createdIndexes[directory]
-		first := files[indexes[0]]
-		sidecars, err := s.listMissingSidecars(plan.parent, plan.revisions[first.Revision], directory)
+		created := mapSlice(indexes, func(index int) carry.File { return files[index] })
+		first, sidecars, err := s.findDirectorySidecars(plan, created, directory)
 		if err != nil {
 			return nil, err
 		}
@@ -58,6 +58,21 @@ func (s *Session) addDirectorySidecars(ctx context.Context, plan carryPlan, file
 		}
 	}
 	return files, nil
+}
+
+// findDirectorySidecars returns the first of created whose revision has missing sidecars of directory, and those.
+// They can be in a later commit than the directory's first asset, as that asset's own can.
+func (s *Session) findDirectorySidecars(
+	plan carryPlan, created []carry.File, directory string,
+) (carry.File, []workcopy.File, error) {
+	hasSameRevision := func(left, right carry.File) bool { return left.Revision == right.Revision }
+	for _, file := range slices.CompactFunc(created, hasSameRevision) {
+		sidecars, err := s.listMissingSidecars(plan.parent, plan.revisions[file.Revision], directory)
+		if err != nil || len(sidecars) > 0 {
+			return file, sidecars, err
+		}
+	}
+	return carry.File{}, nil, nil
 }
 
 // listMissingSidecars returns the sidecars of directory that revision has and parent lacks, except those whose

@@ -3,9 +3,11 @@ package artist
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
 
 // AnswerCredentialRequest serves Git's credential helper protocol. The password
@@ -52,8 +54,44 @@ func getCredentialReply(
 	if _, err := selectReplica(ctx, origin, workingCopy.Remote, credentials); err != nil {
 		return "", err
 	}
+	updateModesForLFS(ctx, workingCopy, origin.WorkingCopy, base)
 	sender, err := describeSender(ctx, workingCopy, origin)
 	return origin.FormatCredentialsWithSender(credentials, formatID(base), sender), err
+}
+
+// UploadBeforePush uploads the LFS objects of a stock push. updates is the input of the pre-push hook.
+func UploadBeforePush(ctx context.Context, updates string, reporter Reporter) error {
+	var tips []oid.ID
+	for line := range strings.Lines(updates) {
+		// A line is the source as typed, which may have spaces, its id, the server's ref and its id.
+		fields := strings.Fields(line)
+		if len(fields) < 4 {
+			continue
+		}
+		tip, err := oid.Parse(fields[len(fields)-3])
+		if err != nil {
+			return err
+		}
+		if !tip.IsZero() {
+			tips = append(tips, tip)
+		}
+	}
+	if len(tips) == 0 {
+		return nil
+	}
+	s, err := Open(ctx, "", reporter)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	// The remote helper has selected the push's replica in the same way.
+	replicaURL, err := s.remote.SelectReplica(ctx, s.credentials)
+	if err != nil {
+		return err
+	}
+	s.useReplica(replicaURL)
+	s.server.PreferReplica(replicaURL)
+	return s.getCache().Upload(ctx, tips...)
 }
 
 func selectReplica(ctx context.Context, origin *remote.Remote, remoteName string, credentials remote.Credentials) (string, error) {

@@ -40,6 +40,11 @@ func (s *Session) readCarries(ctx context.Context, branch api.Branch, tip oid.ID
 	if err != nil || len(local.Files) == 0 {
 		return local, err
 	}
+	if history, err := local.OmitAccepted(ctx, s.listRewritable); err == nil {
+		local.History = history
+	} else if !isOffline(err) {
+		return local, err
+	}
 	ledger, err := s.store.ReadLedger()
 	for _, lock := range ledger.Held {
 		// A cut-off replica cannot tell the scope of an unpushed branch.
@@ -165,7 +170,7 @@ func (s *Session) dropBranchCarries(ctx context.Context, branch api.Branch, retr
 		delete(local.isHeld, key)
 	}
 	isKept := local.FindNeeded(local.isInUse)
-	remaining, err := local.Remove(ctx, isKept, s.newResolver(ctx, branch.Scope))
+	remaining, err := local.RemoveSeparable(ctx, isKept, s.newResolver(ctx, branch.Scope))
 	if err != nil {
 		return err
 	}

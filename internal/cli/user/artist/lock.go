@@ -50,6 +50,9 @@ type LockOptions struct {
 
 // formatCommand returns the command that repeats a sync with these options.
 func (o LockOptions) formatCommand() string {
+	if o.Wait {
+		return o.formatWaitCommand()
+	}
 	command := "git causal lock --sync "
 	if o.Take {
 		command = "git causal lock --take "
@@ -60,10 +63,22 @@ func (o LockOptions) formatCommand() string {
 	return command + explain.QuotePaths(o.Paths...)
 }
 
+// formatWaitCommand returns the command that queues for the files, with the choices that the user has made.
+func (o LockOptions) formatWaitCommand() string {
+	command := "git causal lock --wait "
+	if o.Take {
+		command += "--take "
+	}
+	if o.Move {
+		command += "--move "
+	}
+	return command + explain.QuotePaths(o.Paths...)
+}
+
 // LockResult is the result of Lock.
 type LockResult struct {
 	Locks []api.Lock `json:"locks"`
-	// Synced lists the files whose heads were brought in.
+	// Synced lists the files whose heads were brought in, and that no unpushed commit replaces.
 	Synced []string `json:"synced"`
 	// SkippedCount is the number of mergeable files in directories and globs.
 	SkippedCount int `json:"skipped_count"`
@@ -93,10 +108,13 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if err != nil {
 		return result, err
 	}
+	defer s.early.discard()
 	result.Locks, err = s.lockAndReconcile(ctx, request, ledger)
 	job := &lockJob{options: options, request: request, result: &result, hasOnlyFiles: hasOnlyFiles}
 	if options.Sync {
 		err = s.syncAndLock(ctx, job, err)
+	} else if s.advanceBase(ctx, err) {
+		result.Locks, err = s.requestLocks(ctx, request)
 	}
 	if options.Wait {
 		err = s.waitAndLock(ctx, job, err)
@@ -118,7 +136,41 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if options.isForRestore {
 		return result, nil
 	}
+	if err := s.reportNewPaths(ctx, job); err != nil {
+		return result, err
+	}
+	if err := s.reportKeptVersions(ctx, job); err != nil {
+		return result, err
+	}
 	return result, s.prepareEditing(ctx, result)
+}
+
+// advanceBase fetches the branch if HEAD has every revision that refusal reports as missing, because the branch may
+// have gained them since the last fetch. It reports whether the base revision has changed. After an error it has not.
+func (s *Session) advanceBase(ctx context.Context, refusal error) bool {
+	if s.workingCopy.Head == s.base || !isRefusedOnlyAs(refusal, api.CodeBehind) {
+		return false
+	}
+	revisions := mapSlice(listRefusedFiles(refusal), func(file *api.Refusal) string { return file.MissingRevision })
+	slices.Sort(revisions)
+	for _, revision := range slices.Compact(revisions) {
+		if isInHead, _ := s.containsRevision(ctx, s.workingCopy.Head, revision); !isInHead {
+			return false
+		}
+	}
+	branch, _, err := s.findBranch(ctx)
+	if err != nil || branch.Name != s.workingCopy.Branch {
+		return false
+	}
+	if _, err := s.fetchTip(ctx, branch.Name, branch.Tip); err != nil {
+		return false
+	}
+	base, err := s.workingCopy.FindBaseRevision(ctx)
+	if err != nil || base == s.base {
+		return false
+	}
+	s.base = base
+	return true
 }
 
 // buildLockRequest expands directories and globs to the files of the base
@@ -144,7 +196,7 @@ func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) 
 			return nil
 		}
 		if selector.IsSingleFile() {
-			err = addFile(workcopy.File{Path: selector.Path})
+			err = cmp.Or(addFile(workcopy.File{Path: selector.Path}), s.reserveIfAbsent(&request, selector.Path))
 		} else {
 			request.SkipMergeable = true
 			err = s.workingCopy.ExpandSelector(s.base, selector, addFile)
@@ -157,6 +209,15 @@ func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) 
 		}
 	}
 	return request, nil
+}
+
+// reserveIfAbsent exempts a path that the user has named from request.SkipMergeable, if the base revision lacks it.
+func (s *Session) reserveIfAbsent(request *api.LockRequest, namedPath string) error {
+	pushed, err := s.workingCopy.LookUpFile(s.base, namedPath)
+	if pushed.IsAbsent() {
+		request.ReservedPaths = append(request.ReservedPaths, namedPath)
+	}
+	return err
 }
 
 // addUnmergeableSidecars extends request to the sidecars of its files that need a lock themselves.
@@ -203,6 +264,7 @@ func (s *Session) lockAndReconcile(
 	var own contact
 	var background errgroup.Group
 	background.Go(func() (err error) { own, err = s.reconcile(ctx); return err })
+	s.early.startCatchUp(ctx, request)
 	waitForView := s.startViewRefresh(ctx, ledger.Scopes[s.workingCopy.Branch])
 	locks, err := s.requestLocks(ctx, request)
 	waitForView()
@@ -250,6 +312,7 @@ func (s *Session) requestLocks(ctx context.Context, request api.LockRequest) ([]
 	}
 	if api.GetCode(err) == api.CodeUnknownBranch && !s.base.IsZero() {
 		if _, err = s.registerBranch(ctx); err == nil {
+			s.early.discard()
 			locks, err = s.sendLockRequest(ctx, request)
 		}
 	}
@@ -270,16 +333,11 @@ func (s *Session) prepareEditing(ctx context.Context, result LockResult) error {
 	if err := s.replaceLockedPlaceholders(ctx, result.Locks); err != nil {
 		return err
 	}
-	var absentPaths []string
-	for _, lock := range result.Locks {
-		isOnDisk, err := s.workingCopy.MakeWritable(lock.Path)
-		if err != nil {
-			return err
-		}
-		if !isOnDisk {
-			absentPaths = append(absentPaths, lock.Path)
-		}
+	paths := mapSlice(result.Locks, func(lock api.Lock) string { return lock.Path })
+	if err := s.workingCopy.MakeWritable(paths); err != nil {
+		return err
 	}
+	absentPaths := slices.DeleteFunc(paths, s.workingCopy.IsOnDisk)
 	s.reportRedirectors(result.Locks[:min(len(result.Locks), maxListedLocks)])
 	return s.reportAbsentFiles(ctx, absentPaths[:min(len(absentPaths), maxListedLocks)], result.Synced)
 }

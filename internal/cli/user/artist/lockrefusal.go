@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -46,14 +47,35 @@ func (s *Session) finishRefusedLock(ctx context.Context, job *lockJob, err error
 		// The refusal is the answer. After a failure, the next sync, submit or unlock drops the carry.
 		_ = s.dropUnusedCarries(ctx, job.carriedScope, nil)
 	}
-	return s.explainRefusedLock(ctx, job, err)
+	err = s.explainRefusedLock(ctx, job, err)
+	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal && refusal.Path != "" {
+		refusal.Message = job.options.addChoicesToAdvice(refusal.Message)
+	}
+	return err
+}
+
+// lockAdvicePattern matches a line that advises a lock command, up to its first path.
+var lockAdvicePattern = regexp.MustCompile(`(?m)^[^:\n]*:  git causal lock (--\w+ )*`)
+
+// addChoicesToAdvice adds Take and Move to each lock command that message advises. The server
+// writes those without the user's options, so each would ask for the choice that it lacks.
+func (o LockOptions) addChoicesToAdvice(message string) string {
+	return lockAdvicePattern.ReplaceAllStringFunc(message, func(advice string) string {
+		if o.Take && !strings.Contains(advice, "--take ") {
+			advice = strings.Replace(advice, "--sync ", "", 1) + "--take "
+		}
+		if o.Move && !strings.Contains(advice, "--move ") {
+			advice += "--move "
+		}
+		return advice
+	})
 }
 
 // explainRefusedLock replaces a refusal whose command would not cure it.
 func (s *Session) explainRefusedLock(ctx context.Context, job *lockJob, err error) error {
 	arguments := job.options.Paths
 	if isOffline(err) && api.GetCode(err) != api.CodeOutcomeUnknown {
-		return s.refuseOfflineLock(ctx, job.request.Paths, s.recordOffline(err))
+		return s.refuseOfflineLock(ctx, job, s.recordOffline(err))
 	}
 	if isRefusedOnlyAs(err, api.CodeBehind) {
 		if job.options.Sync {
@@ -70,7 +92,7 @@ func (s *Session) explainRefusedLock(ctx context.Context, job *lockJob, err erro
 	}
 	if isRefusedOnlyAs(err, api.CodeHeld, api.CodeQueued, api.CodeBehind) {
 		shortenRefusal(err)
-		return addCommonCure(err, "Wait for them all:  git causal lock --wait "+explain.QuotePaths(arguments...))
+		return addCommonCure(err, "Wait for them all:  "+job.options.formatWaitCommand())
 	}
 	return err
 }
@@ -113,7 +135,7 @@ func (s *Session) explainBehind(ctx context.Context, job *lockJob) error {
 	if branch.Tip == "" {
 		parent = s.workingCopy.SharedBase
 	}
-	plan, err := s.planCarry(ctx, branch, parent, local.listRetakenPaths(job))
+	plan, err := s.planCarry(ctx, branch, parent, local.listRetakenPaths(job), local.listKeptVersions()...)
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}
@@ -128,16 +150,20 @@ func (s *Session) explainBehind(ctx context.Context, job *lockJob) error {
 	return refuseBehind(job.behind, plan.listNewFiles(local.Files), firstLine, first.MissingLink, job.options)
 }
 
-func (s *Session) refuseOfflineLock(ctx context.Context, paths []string, cause error) error {
+func (s *Session) refuseOfflineLock(ctx context.Context, job *lockJob, cause error) error {
 	view, err := s.readLocalView(ctx, "")
 	if err != nil {
 		return err
 	}
 	lines := []string{"Nothing was locked: only the server grants locks.", "  " + cause.Error(), newFreshness(view.UpdatedAt, true).Describe()}
-	for _, path := range paths {
-		if lock, isLocked := view.locks[filekey.FromPath(path)]; isLocked && len(lines) < maxListedLocks {
+	for _, path := range job.request.Paths {
+		if lock, isLocked := view.locks[filekey.FromPath(path)]; isLocked && len(lines) < 3+explain.MaxListedFiles {
 			lines = append(lines, fmt.Sprintf("  %s was locked by %s.", explain.FormatName(lock.Path), lock.Owner.Name))
 		}
 	}
-	return refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), append(lines, "Run the command again once you are connected.")...)
+	lines = append(lines, "Run the command again once you are connected.")
+	if s.modes.isEnabled() {
+		lines = append(lines, "Or edit without a lock, and risk a conflict:  git causal edit "+explain.QuotePaths(job.options.Paths...))
+	}
+	return refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), lines...)
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"causal.example/causal/api"
@@ -30,6 +32,8 @@ type LocksResult struct {
 	Scope string `json:"scope"`
 	Freshness
 	Locks []api.Lock `json:"locks"`
+	// Waiters are the queues of the user's own locks in Locks.
+	Waiters Waiters `json:"waiters"`
 
 	cursor string
 }
@@ -42,7 +46,8 @@ func (s *Session) ListLocks(ctx context.Context, options LocksOptions) (LocksRes
 	}
 	scope := options.Scope
 	// A replica without a majority still has newer records than the view.
-	if _, err = s.connect(ctx); err == nil || errors.Is(err, errStale) {
+	own, err := s.connect(ctx)
+	if err == nil || errors.Is(err, errStale) {
 		if scope == "" {
 			scope, err = s.refreshBranchView(ctx, s.refreshView)
 		} else {
@@ -54,6 +59,9 @@ func (s *Session) ListLocks(ctx context.Context, options LocksOptions) (LocksRes
 	}
 	wasOffline := err != nil
 	view, err := s.readLocalView(ctx, scope)
+	if !wasOffline {
+		view.locks = view.listRecordedLocks()
+	}
 	result := LocksResult{Scope: view.scope, Freshness: newFreshness(view.UpdatedAt, wasOffline), Locks: []api.Lock{}, cursor: view.Cursor}
 	for _, lock := range view.locks {
 		if matcher.Match(lock.Path) && (!options.OnlyMine || s.isUsersLock(&lock)) {
@@ -61,7 +69,22 @@ func (s *Session) ListLocks(ctx context.Context, options LocksOptions) (LocksRes
 		}
 	}
 	slices.SortFunc(result.Locks, compareLocks)
+	result.Waiters = own.waiters.selectLocks(result.Locks)
 	return result, err
+}
+
+// listRecordedLocks returns the locks at the view's cursor. The ledger, which may be older, only adds details.
+func (v localView) listRecordedLocks() map[filekey.Key]api.Lock {
+	locks := map[filekey.Key]api.Lock{}
+	for key, record := range v.Records {
+		if record.State != api.StateHeld {
+			continue
+		}
+		if locks[key] = v.locks[key]; locks[key].ID != record.LockID {
+			locks[key] = convertRecord(record)
+		}
+	}
+	return locks
 }
 
 // WatchEvent is one update from WatchLocks. Exactly one field is set.
@@ -71,9 +94,11 @@ type WatchEvent struct {
 	View *LocksResult `json:"view,omitempty"`
 	// Records are the grants and releases since the previous event.
 	Records []api.Record `json:"records,omitempty"`
+	// Waiters replaces those of the view. It is empty, and not nil, when the last waiter has left.
+	Waiters Waiters `json:"waiters,omitzero"`
 }
 
-// WatchLocks reports the view and its changes until ctx ends.
+// WatchLocks reports the view and its changes until ctx ends. It may call report concurrently.
 func (s *Session) WatchLocks(ctx context.Context, options LocksOptions, report func(WatchEvent) error) error {
 	wasOffline := false
 	for {
@@ -106,10 +131,21 @@ func (s *Session) followFeed(ctx context.Context, view LocksResult, options Lock
 	}
 	defer stream.Close()
 	stream.IdleTimeout = watchIdleTimeout
-	isShown := map[filekey.Key]bool{}
+	isShown, isOwn := map[filekey.Key]bool{}, map[filekey.Key]bool{}
 	for _, lock := range view.Locks {
 		isShown[filekey.FromPath(lock.Path)] = true
+		if s.isUsersLock(&lock) {
+			isOwn[filekey.FromPath(lock.Path)] = true
+		}
 	}
+	var holdsLock atomic.Bool
+	holdsLock.Store(len(isOwn) > 0)
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	pollContext, stopPolling := context.WithCancel(ctx)
+	defer stopPolling()
+	// If report fails there, it also fails for the next record.
+	polling.Go(func() { _ = s.watchWaiters(pollContext, view, matcher.Match, holdsLock.Load, report) })
 	for {
 		changes, err := stream.ReadEvent()
 		if err != nil || changes.Reset {
@@ -123,12 +159,17 @@ func (s *Session) followFeed(ctx context.Context, view LocksResult, options Lock
 			key := filekey.FromPath(record.Path)
 			wasShown := isShown[key]
 			delete(isShown, key)
+			delete(isOwn, key)
+			if record.State == api.StateHeld && record.Owner == s.credentials.GetAccountName() {
+				isOwn[key] = true
+			}
 			if record.State == api.StateHeld && (!options.OnlyMine || record.Owner == s.credentials.GetAccountName()) && matcher.Match(record.Path) {
 				isShown[key] = true
 			}
 			// Coalescing can hide the grant before a release, which is still news.
 			return !wasShown && !isShown[key] && (options.OnlyMine || !matcher.Match(record.Path))
 		})
+		holdsLock.Store(len(isOwn) > 0)
 		if len(records) > 0 {
 			if err := report(WatchEvent{Records: records}); err != nil {
 				return err

@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
@@ -78,7 +79,14 @@ func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult,
 	if job.plan.isOverwrite() {
 		result.NextCommand += " --overwrite"
 	}
+	previousHead := s.workingCopy.Head
 	err = s.applyMerge(ctx, job, &result)
+	if job.carries != nil && s.workingCopy.Head != previousHead {
+		err = cmp.Or(err, s.updatePrivateBranch(ctx, *job.carries, job.ours))
+	}
+	if err == nil && job.plan.isOverwrite() {
+		err = s.recordConfirmedMerge(ctx)
+	}
 	if (result.Revision == "" || name == s.workingCopy.Branch) && s.workingCopy.Head == s.base {
 		result.NextCommand = ""
 	}
@@ -98,6 +106,8 @@ type mergeJob struct {
 	// ours is HEAD with its merges corrected. merged has conflict markers if plan has textConflicts.
 	ours, merged oid.ID
 	plan         mergePlan
+	// carries is set if ours omits carried files, because a squash brings them.
+	carries *localCarries
 }
 
 // refuseConflicts returns nil if the plan leaves the user nothing to decide.
@@ -208,6 +218,11 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 		job.merged = job.theirs
 		return nil
 	}
+	if job.isSquash && !job.isForeign {
+		if err := s.removeSquashedCarries(ctx, job); err != nil {
+			return err
+		}
+	}
 	merge, err := s.workingCopy.MergeCommits(ctx, job.ours, job.theirs)
 	if err != nil {
 		return err
@@ -230,12 +245,52 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 	return err
 }
 
+// removeSquashedCarries removes from job.ours the carried versions that job.theirs has. The squash would otherwise
+// not change those files, and a submit would withhold them as unedited carries.
+func (s *Session) removeSquashedCarries(ctx context.Context, job *mergeJob) error {
+	local, err := s.readCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: job.scope}, job.ours)
+	if err != nil {
+		return err
+	}
+	isKept, isInSource := map[filekey.Key]bool{}, map[string]bool{}
+	for key, file := range local.Files {
+		isKept[key] = local.IsEdited[key]
+		if file.IsMergeable || isKept[key] {
+			continue
+		}
+		if _, isKnown := isInSource[file.Revision]; !isKnown {
+			if isInSource[file.Revision], err = s.containsRevision(ctx, job.theirs, file.Revision); err != nil {
+				return err
+			}
+		}
+		theirs, err := s.workingCopy.LookUpFile(job.theirs, file.Path)
+		if err != nil {
+			return err
+		}
+		isKept[key] = !isInSource[file.Revision] || theirs.ID != file.ID
+	}
+	isNeeded := local.FindNeeded(func(key filekey.Key) bool { return isKept[key] })
+	remaining, err := local.Remove(ctx, isNeeded, s.newResolver(ctx, job.scope))
+	if isUnmerged(err) {
+		return nil // The user's commits depend on the carry, which the submit explains.
+	}
+	if err == nil && remaining != local.Tip {
+		job.ours, job.carries = remaining, &local
+	}
+	return err
+}
+
 // applyMerge takes the locks and updates the working copy, in an order that
 // leaves nothing changed if either is refused.
 func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeResult) error {
 	textConflicts := job.plan.textConflicts
 	if len(textConflicts) > 0 {
-		if err := s.workingCopy.CheckStartMerge(ctx, result.Corrected); err != nil {
+		// PrepareUpdate would stage a file that already has the merged content, and Git starts no merge then.
+		changedPaths, err := s.workingCopy.ListDifferentPaths(ctx, job.ours, job.merged)
+		if err != nil {
+			return err
+		}
+		if err := s.workingCopy.CheckStartMerge(ctx, append(changedPaths, result.Corrected...)); err != nil {
 			return err
 		}
 	}
@@ -263,7 +318,7 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	}
 	commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
 	return refuse(CodeMergeConflict,
-		"The assets are merged, but these text files have conflicts: "+explain.QuotePaths(textConflicts...),
+		"The assets are merged, but these text files have conflicts: "+explain.FormatList(textConflicts),
 		"Resolve them in a text editor, then finish:  "+commit+" && "+result.NextCommand)
 }
 
@@ -287,8 +342,36 @@ func (s *Session) lockForMerge(ctx context.Context, needed []api.PlannedLock, re
 			return err
 		}
 		result.Locks = append(result.Locks, locks...)
+		if len(locks) == len(request.Paths) {
+			continue
+		}
+		if locks, err = s.lockAbsentPaths(ctx, request); err != nil {
+			return err
+		}
+		result.Locks = append(result.Locks, locks...)
 	}
 	return nil
+}
+
+// lockAbsentPaths locks the absent paths that SkipMergeable left out of request.
+// The merge creates them with unmergeable content, which needs a lock even without an attribute.
+func (s *Session) lockAbsentPaths(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
+	baseRevision := cmp.Or(request.BaseRevision, s.getBaseRevision())
+	statuses, _, err := s.checkFiles(ctx, api.Branch{Name: request.Branch}, baseRevision, request.Paths)
+	if err != nil {
+		return nil, err
+	}
+	var absentPaths []string
+	for index, status := range statuses {
+		if !status.IsMergeable && status.Lock == nil {
+			absentPaths = append(absentPaths, request.Paths[index])
+		}
+	}
+	if len(absentPaths) == 0 {
+		return nil, nil
+	}
+	request.Paths, request.SkipMergeable = absentPaths, false
+	return s.requestLocks(ctx, request)
 }
 
 // explainBlockedMerge advises a commit of the blocking changes, with both halves of each move.

@@ -85,6 +85,9 @@ func (s *Session) buildMergeRequest(
 		ConflictPaths: mapSlice(merge.Conflicts, api.EncodePath),
 		BaseRevision:  s.getBaseRevision(), SourceBranch: shared.sourceBranch,
 	}
+	if s.base == s.workingCopy.SharedBase {
+		request.LockBranch = s.workingCopy.Branch
+	}
 	switch {
 	case merge.IsCherryPick:
 		request.Kind, request.OldTip, request.BaseRevision = api.MergeKindCherryPick, "", ""
@@ -216,7 +219,7 @@ func (p *mergePlan) getConflictError(merge workcopy.Merge) error {
 // integrate returns the local commits on top of target, a commit of scope. It returns a
 // *workcopy.ConflictError for the files that the user must decide.
 func (s *Session) integrate(ctx context.Context, scope string, local, target oid.ID) (oid.ID, error) {
-	return s.workingCopy.Integrate(ctx, local, target, s.newResolver(ctx, scope))
+	return s.workingCopy.Integrate(ctx, local, target, s.listRewritable, s.newResolver(ctx, scope))
 }
 
 // newResolver decides merges by the chains of scope, for commands that cannot ask the user.

@@ -15,8 +15,8 @@ type repair struct {
 	tip oid.ID
 	// mergePlan has the lists of all merges.
 	mergePlan
-	// squashedSources are the second parents of the merges that became squashes.
-	squashedSources []oid.ID
+	// squashedSources are the second parents of the merges that became squashes, and squashedBases their bases.
+	squashedSources, squashedBases []oid.ID
 }
 
 // repairBranch corrects the unpushed merges of HEAD, and leaves out the changes that its commits make to
@@ -24,6 +24,13 @@ type repair struct {
 // record the other side's edit as merged. It returns a *workcopy.ConflictError
 // for changes that build on a version which it replaces.
 func (s *Session) repairBranch(ctx context.Context, shared mergeContext, droppedPaths []string) (repair, error) {
+	return s.repairBranchOnto(ctx, shared, droppedPaths, oid.Zero)
+}
+
+// repairBranchOnto is repairBranch on top of the pushed commit onto, unless that is zero.
+func (s *Session) repairBranchOnto(
+	ctx context.Context, shared mergeContext, droppedPaths []string, onto oid.ID,
+) (repair, error) {
 	var result repair
 	isDropped := workcopy.MatchFiles(droppedPaths)
 	resolve := func(merge workcopy.Merge) (workcopy.Resolution, error) {
@@ -31,10 +38,14 @@ func (s *Session) repairBranch(ctx context.Context, shared mergeContext, dropped
 		if err != nil || merge.IsCherryPick {
 			return plan.Resolution, cmp.Or(err, plan.getConflictError(merge))
 		}
+		if err := s.checkResolutionsOnto(merge, plan, onto, isDropped); err != nil {
+			return workcopy.Resolution{}, err
+		}
 		editedPaths := mapSlice(plan.locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) })
 		conflicts := slices.Concat(plan.undecidedPaths, plan.stalePaths, plan.textConflicts)
 		if slices.ContainsFunc(slices.Concat(editedPaths, conflicts), isDropped) {
 			result.squashedSources = append(result.squashedSources, merge.Theirs)
+			result.squashedBases = append(result.squashedBases, merge.Base)
 			squash := mergeContext{scope: shared.scope, isSquash: true}
 			squash.omittedPaths = slices.Concat(droppedPaths, conflicts)
 			plan, err = s.planMerge(ctx, merge, squash)
@@ -49,23 +60,65 @@ func (s *Session) repairBranch(ctx context.Context, shared mergeContext, dropped
 		plan.undecidedPaths = nil
 		return plan.Resolution, plan.getConflictError(merge)
 	}
-	replacements, err := s.repairFastForward(ctx, resolve)
+	commits, err := s.listRewritable(ctx, s.workingCopy.Head)
+	if err != nil {
+		return result, err
+	}
+	replacements, err := s.repairFastForward(ctx, commits, resolve)
 	if err != nil {
 		return result, err
 	}
 	result.tip, err = s.workingCopy.Rewrite(ctx, s.workingCopy.Head, workcopy.Rewriting{
-		Replacements: replacements, DroppedPaths: droppedPaths, Resolve: resolve, RepairsMerges: true,
+		Commits: commits, Onto: onto, Replacements: replacements,
+		DroppedPaths: droppedPaths, Resolve: resolve, RepairsMerges: true,
 	})
 	return result, err
 }
 
+// checkResolutionsOnto returns a *workcopy.ConflictError if merge has a text conflict, or if onto has changed a file
+// that conflicts or that a resolution replaces. The user resolved the merge without that change.
+func (s *Session) checkResolutionsOnto(
+	merge workcopy.Merge, plan mergePlan, onto oid.ID, isDropped func(string) bool,
+) error {
+	if onto.IsZero() {
+		return nil
+	}
+	isConflict, isTextConflict := workcopy.MatchFiles(merge.Conflicts), workcopy.MatchFiles(plan.textConflicts)
+	for _, path := range slices.DeleteFunc(slices.Concat(merge.Conflicts, merge.Resolved), isDropped) {
+		versions, err := s.workingCopy.LookUpVersions(path, s.workingCopy.SharedBase, onto, merge.Ours)
+		if err != nil {
+			return err
+		}
+		resolved, err := s.workingCopy.LookUpInTree(merge.Tree, path)
+		if err != nil {
+			return err
+		}
+		if isTextConflict(path) || (versions[0] != versions[1] && (isConflict(path) || resolved != versions[2])) {
+			return &workcopy.ConflictError{Paths: []string{path}}
+		}
+	}
+	return nil
+}
+
 // repairFastForward treats an unpushed fast-forward to another branch's commit as the merge
 // that the server takes it for. It maps that commit to its replacement, if it needs one.
-func (s *Session) repairFastForward(ctx context.Context, resolve workcopy.Resolver) (map[oid.ID]oid.ID, error) {
-	base := s.workingCopy.SharedBase
-	forkPoint, err := s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head)
-	if err != nil || forkPoint == base || base.IsZero() || forkPoint.IsZero() {
-		return nil, err
+// rewritable is the result of listRewritable for HEAD.
+func (s *Session) repairFastForward(
+	ctx context.Context, rewritable []oid.ID, resolve workcopy.Resolver,
+) (map[oid.ID]oid.ID, error) {
+	base, forkPoint := s.workingCopy.SharedBase, s.workingCopy.Head
+	for _, id := range slices.Backward(rewritable) {
+		if id != forkPoint {
+			continue
+		}
+		commit, err := s.workingCopy.ReadCommit(id)
+		if err != nil || len(commit.Parents) == 0 {
+			return nil, err
+		}
+		forkPoint = commit.Parents[0]
+	}
+	if forkPoint == base || base.IsZero() {
+		return nil, nil
 	}
 	if isForward, err := s.workingCopy.IsAncestor(ctx, base, forkPoint); !isForward {
 		return nil, err

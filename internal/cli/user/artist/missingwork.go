@@ -120,11 +120,11 @@ func (s *Session) reportLocksLostInRestore(lost map[string]api.Lock) {
 // the server. isRewound reports that the remote-tracking refs or their reflogs had missing commits.
 func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, isRewound bool, err error) {
 	epoch := s.remote.GetEpoch()
-	if epoch == "" {
+	isRestored := isEpochNew(s.workingCopy.Config, epoch)
+	if epoch == "" || (!isRestored && !s.workingCopy.MayHaveKeptRefs()) {
 		return nil, false, nil
 	}
 	kept, err := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
-	isRestored := isEpochNew(s.workingCopy.Config, epoch)
 	if err != nil || (len(kept) == 0 && !isRestored) {
 		return nil, false, err
 	}

@@ -27,7 +27,7 @@ func ExplainError(err error) error { return explainObstruction(err) }
 func explainObstruction(err error) error {
 	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
 		paths := explain.QuotePaths(blocked.Paths...)
-		return refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+paths+".",
+		return refuse(CodeLocalEdits, "Updating the working copy would overwrite your uncommitted changes to "+summarizePaths(blocked.Paths)+".",
 			"Save them to a branch of their own, then try again:  git causal rescue "+paths)
 	}
 	if conflict, ok := errors.AsType[*workcopy.ConflictError](err); ok {
@@ -35,7 +35,7 @@ func explainObstruction(err error) error {
 			return refuse(CodeMergeConflict, "Your unpushed change to "+summarizePaths(paths)+" cannot land.",
 				"Save your version, then try again:  git causal rescue "+explain.QuotePaths(paths...))
 		}
-		return refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+explain.QuotePaths(conflict.Paths...)+".",
+		return refuse(CodeMergeConflict, "Your commits conflict with newer ones on the branch in "+summarizePaths(conflict.Paths)+".",
 			"Merge them, which shows how to resolve each conflict:  git causal merge")
 	}
 	if unmerged, ok := errors.AsType[*workcopy.UnmergedError](err); ok {

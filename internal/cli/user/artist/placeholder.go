@@ -11,17 +11,6 @@ import (
 	"causal.example/causal/internal/cli/user/workcopy"
 )
 
-// listHeadFiles returns HEAD's versions of paths, without those that it lacks.
-func (s *Session) listHeadFiles(paths []string) []workcopy.File {
-	var files []workcopy.File
-	for _, path := range paths {
-		if file, err := s.workingCopy.LookUpFile(s.workingCopy.Head, path); err == nil && !file.IsAbsent() {
-			files = append(files, file)
-		}
-	}
-	return files
-}
-
 // replaceLockedPlaceholders gives an editor the contents of locks' files. The locks are held even if it fails.
 func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Lock) error {
 	if !s.workingCopy.AllowsPlaceholders() {
@@ -31,7 +20,11 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 	for index, lock := range locks {
 		paths[index] = lock.Path
 	}
-	result, err := s.getCache().ReplacePlaceholders(ctx, s.listHeadFiles(paths))
+	files, err := s.workingCopy.LookUpFiles(s.workingCopy.Head, paths)
+	if err != nil {
+		return err
+	}
+	result, err := s.getCache().ReplacePlaceholders(ctx, files)
 	if err == nil && result.PlaceholderCount > 0 {
 		err = errors.New("the server lacks its LFS object")
 	}
@@ -74,7 +67,11 @@ func (s *Session) markPlaceholders(ctx context.Context, reports []FileReport) er
 			editedPaths = append(editedPaths, report.Path)
 		}
 	}
-	placeholders, err := s.workingCopy.SelectPlaceholders(ctx, s.listHeadFiles(paths))
+	files, err := s.workingCopy.LookUpFiles(s.workingCopy.Head, paths)
+	if err != nil {
+		return err
+	}
+	placeholders, err := s.workingCopy.SelectPlaceholders(ctx, files)
 	if err != nil {
 		return err
 	}

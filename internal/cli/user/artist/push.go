@@ -30,9 +30,10 @@ func refuseFailedUpload(cause error) *api.Refusal {
 func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
 	s.followReplica()
 	if !request.IsCarry {
-		if err := s.workingCopy.UploadLFSObjects(ctx, request.Commit); err != nil {
+		if err := s.getCache().Upload(ctx, request.Commit); err != nil {
 			return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuseFailedUpload(err))
 		}
+		s.followReplica()
 	}
 	result, err := s.pushUntilAdmitted(ctx, request)
 	if err != nil {
@@ -47,7 +48,10 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 	}
 	revision := request.Commit
 	// The command's own result names the released locks, and a scope that it asked for.
-	reportedPrefixes := append(slices.Clone(request.ReportedPrefixes), api.ReleasedPrefix)
+	reportedPrefixes := append(slices.Clone(request.ReportedPrefixes), api.ReleasedPrefix, api.VersionPrefix)
+	if slices.Contains(request.Options, api.PushOptionUnlock) {
+		s.pushRelease = parsePushRelease(result.Messages)
+	}
 	if slices.ContainsFunc(request.Options, func(option string) bool { return strings.HasPrefix(option, api.PushOptionScope+"=") }) {
 		reportedPrefixes = append(reportedPrefixes, api.CreatedScopePrefix)
 	}
@@ -118,7 +122,7 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 		return oid.Zero, err
 	}
 	if revision != request.Commit {
-		if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
+		if _, err := s.fetchTip(ctx, branch.Name, revision.String()); err != nil {
 			return revision, explainFailedUpdate(revision, err)
 		}
 		return revision, nil

@@ -28,7 +28,8 @@ func requireCurrent(isStale bool, err error) error {
 // contact is the result of a reconciliation with the server.
 type contact struct {
 	// locks are the user's live locks in all scopes.
-	locks []api.Lock
+	locks   []api.Lock
+	waiters Waiters
 	// isReconnected reports that the clone was offline or has lost a lock.
 	isReconnected bool
 }
@@ -43,7 +44,9 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	if err := s.sendQueuedReleases(ctx, ledger); err != nil {
 		return contact{}, s.recordOffline(err)
 	}
-	locks, isStale, err := s.server.ListLocks(ctx, client.LockFilter{Owner: s.credentials.GetAccountName()})
+	lfsLocks := s.modes.readLFSLocks()
+	list, isStale, err := s.early.listOwnLocks(ctx, s.credentials.GetAccountName(), knownLocks{ledger, lfsLocks})
+	locks := list.Locks
 	if err := requireCurrent(isStale, err); err != nil {
 		return contact{locks: locks}, s.recordOffline(err)
 	}
@@ -68,9 +71,10 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 			delete(current.Releasing, lockID)
 		}
 		addLocks(current, locks)
+		s.modes.adoptLFSLocks(current, lfsLocks)
 		current.WasOffline = false
 	})
-	return contact{locks: locks, isReconnected: ledger.WasOffline || forcedCount > 0}, err
+	return contact{locks: locks, waiters: list.Waiters, isReconnected: ledger.WasOffline || forcedCount > 0}, err
 }
 
 // addLocks records live locks, and forgets the earlier locks of their files.

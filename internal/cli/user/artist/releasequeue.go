@@ -80,7 +80,7 @@ func (s *Session) cancelReleases(locks []api.Lock) error {
 		return nil
 	}
 	slices.SortFunc(locks, compareLocks)
-	for _, lock := range locks[:min(len(locks), maxListedLocks)] {
+	for _, lock := range locks {
 		name := explain.FormatName(lock.Path)
 		message := "The queued release of " + name + " was canceled, because you have edited it since."
 		s.reporter.Notify(Notice{Kind: NoticeInfo, Path: lock.Path, Message: message})

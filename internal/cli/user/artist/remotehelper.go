@@ -10,7 +10,6 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/oid"
 )
 
 // RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
@@ -65,9 +64,11 @@ func runTransfer(ctx context.Context, remoteName, url string, reporter Reporter)
 			}
 		}
 	}
-	result, err := origin.RunTransport(remoteName, replicaURL)
-	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
-		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)
+	result, err := origin.RunTransport(ctx, remoteName, replicaURL)
+	needsPrefetch := len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true"
+	needsModes := len(result.FetchedTips)+len(result.PushedRevisions) > 0 && config.Get(readOnlyKey) == "true"
+	if err == nil && (needsPrefetch || needsModes) {
+		finishTransfer(ctx, remoteName, replicaURL, credentials, result, reporter)
 	}
 	for _, refspec := range result.ProvisionalRefspecs {
 		source, refName, _ := strings.Cut(refspec, ":")
@@ -76,20 +77,24 @@ func runTransfer(ctx context.Context, remoteName, url string, reporter Reporter)
 	return err
 }
 
-// prefetchAfterTransfer runs when Git has stored the fetched commits, and may not have updated its refs.
-func prefetchAfterTransfer(
+// finishTransfer runs when Git has transferred the commits, and may not have updated its refs.
+func finishTransfer(
 	ctx context.Context, remoteName, replicaURL string, credentials remote.Credentials,
-	fetchedTips map[string]oid.ID, reporter Reporter,
+	result remote.TransportResult, reporter Reporter,
 ) {
 	s, err := openAs(ctx, "", credentials, reporter)
 	if err != nil {
 		return // A bare repository has no checkout.
 	}
 	defer s.Close()
-	if s.workingCopy.Remote == remoteName {
-		s.useReplica(replicaURL)
-		s.prefetchContents(ctx, fetchedTips)
+	if s.workingCopy.Remote != remoteName {
+		return
 	}
+	s.useReplica(replicaURL)
+	if len(result.FetchedTips) > 0 {
+		s.prefetchContents(ctx, result.FetchedTips)
+	}
+	s.followTransfer(ctx, result)
 }
 
 // checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.

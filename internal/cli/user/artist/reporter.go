@@ -10,8 +10,9 @@ import (
 type Reporter interface {
 	// Notify reports an event that the user should know of.
 	Notify(Notice)
-	// StartProgress shows a progress bar for total steps until finish is called.
-	StartProgress(label string, total int) (advance, finish func())
+	// StartTransfer shows how much of totalSize bytes was written to counter, until finish is called.
+	// A short transfer shows nothing.
+	StartTransfer(label string, totalSize int64) (counter io.Writer, finish func())
 	// StartSpinner shows that one request for fileCount files is running, until finish is called.
 	StartSpinner(label string, fileCount int) (finish func())
 	// GetTerminal returns where Git may draw its progress meters, or nil.

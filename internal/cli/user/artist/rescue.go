@@ -192,11 +192,7 @@ func (s *Session) rescueByRewriting(
 		return err
 	}
 	planner.dropFiles(selection.committed.listPaths())
-	rebuilt, err := planner.rebuildUntilAccepted(ctx)
-	if err != nil {
-		return err
-	}
-	rescued, err := s.listRescuedFiles(ctx, planner.dropped, rebuilt, selection.uncommitted)
+	rebuilt, rescued, err := planner.planRescue(ctx, selection.uncommitted)
 	if err != nil || len(rescued) == 0 {
 		return cmp.Or(err, refuseConflicts(rebuilt.mergePlan, MergeOptions{}, "git causal merge"))
 	}

@@ -37,6 +37,9 @@ func (s *Session) rescueInPlace(
 	if err := s.addMergedMoveHalves(ctx, plan, selected); err != nil {
 		return err
 	}
+	if err := s.addRelocatedSources(ctx, selected); err != nil {
+		return err
+	}
 	if err := s.addMoveHalves(ctx, selected); err != nil {
 		return err
 	}
@@ -119,6 +122,42 @@ func (s *Session) addMergedMoveHalves(ctx context.Context, plan mergePlan, selec
 	moves, err := s.workingCopy.ListMoves(ctx, differences)
 	for _, path := range moves.ListConnected(selected.hasPath) {
 		selected.add(path)
+	}
+	return err
+}
+
+// addRelocatedSources adds to selected each file of HEAD that Git has moved into a selected conflict, as when it
+// follows a renamed directory onto an incoming file. Otherwise the delete of that source would stay staged.
+func (s *Session) addRelocatedSources(ctx context.Context, selected localFiles) error {
+	if !s.workingCopy.GetMergeHead().IsZero() {
+		return nil
+	}
+	unmerged, err := s.workingCopy.ListUnmerged(ctx)
+	if err != nil {
+		return err
+	}
+	isRelocated := map[oid.ID]bool{}
+	for path, conflict := range unmerged {
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, path)
+		if err != nil {
+			return err
+		}
+		if selected.hasPath(path) && committed.IsAbsent() && !conflict.Ours.IsAbsent() {
+			isRelocated[conflict.Ours.ID] = true
+		}
+	}
+	if len(isRelocated) == 0 {
+		return nil
+	}
+	changes, err := s.workingCopy.ListChanges(ctx)
+	for _, change := range changes {
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, change.Path)
+		if err != nil {
+			return err
+		}
+		if isRelocated[committed.ID] && !s.workingCopy.IsOnDisk(change.Path) {
+			selected.add(change.Path)
+		}
 	}
 	return err
 }

@@ -91,6 +91,69 @@ func (p *rescuePlanner) dropFiles(paths []string) bool {
 	return len(p.dropped) > oldCount
 }
 
+// planRescue returns the rebuilt branch and the files to set aside, among which every move is whole.
+// uncommitted has the selected uncommitted changes, and gains the other ends of their moves.
+func (p *rescuePlanner) planRescue(ctx context.Context, uncommitted localFiles) (rebuiltBranch, localFiles, error) {
+	workingCopy, changed := p.session.workingCopy, localFiles{}
+	if err := changed.addUncommitted(ctx, workingCopy); err != nil {
+		return rebuiltBranch{}, nil, err
+	}
+	// p.groups lacks a move that a merge brought in, and one whose ends are not in one commit.
+	moves, err := workingCopy.ListNetMoves(ctx, workingCopy.SharedBase, workingCopy.Head, changed.listPaths())
+	if err != nil {
+		return rebuiltBranch{}, nil, err
+	}
+	for {
+		rebuilt, err := p.rebuildUntilAccepted(ctx)
+		if err != nil {
+			return rebuilt, nil, err
+		}
+		rescued, err := p.session.listRescuedFiles(ctx, p.dropped, rebuilt, uncommitted)
+		if err != nil {
+			return rebuilt, nil, err
+		}
+		ends, err := p.listSeparatedEnds(ctx, moves, rebuilt.tip, rescued)
+		if err != nil {
+			return rebuilt, nil, err
+		}
+		var committedEnds []string
+		for _, path := range ends {
+			if changed.hasPath(path) {
+				uncommitted.add(path)
+			}
+			if !changed.hasPath(path) || p.isCreatedOrDeleted[path] {
+				committedEnds = append(committedEnds, path)
+			}
+		}
+		if len(ends) == 0 || (!p.dropFiles(committedEnds) && !slices.ContainsFunc(ends, changed.hasPath)) {
+			return rebuilt, rescued, nil
+		}
+	}
+}
+
+// listSeparatedEnds returns the paths of moves that would stay changed, while a rescued end returns to its pushed
+// version in tip. It omits the paths that are in a whole move at tip.
+func (p *rescuePlanner) listSeparatedEnds(
+	ctx context.Context, moves workcopy.Moves, tip oid.ID, rescued localFiles,
+) ([]string, error) {
+	workingCopy, reverted := p.session.workingCopy, localFiles{}
+	for _, path := range moves.ListConnected(rescued.hasPath) {
+		versions, err := workingCopy.LookUpVersions(path, workingCopy.SharedBase, tip)
+		if err != nil {
+			return nil, err
+		}
+		if rescued.hasPath(path) && hasSameContent(versions[0], versions[1]) {
+			reverted.add(path)
+		}
+	}
+	ends := slices.DeleteFunc(moves.ListConnected(reverted.hasPath), rescued.hasPath)
+	if len(ends) == 0 {
+		return nil, nil
+	}
+	keptMoves, err := workingCopy.ListNetMoves(ctx, workingCopy.SharedBase, tip, nil)
+	return slices.DeleteFunc(ends, workcopy.MatchFiles(slices.Concat(keptMoves...))), err
+}
+
 // rebuildUntilAccepted returns a branch that the server accepts once the user holds the free locks.
 func (p *rescuePlanner) rebuildUntilAccepted(ctx context.Context) (rebuiltBranch, error) {
 	for {
@@ -126,7 +189,7 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 	}
 	oldTip, newTip := s.workingCopy.SharedBase, rebuilt.tip
 	if !p.tip.IsZero() {
-		rebuilt.integrated, err = s.integrate(ctx, p.scope, rebuilt.tip, p.tip)
+		rebuilt.integrated, err = p.integrateRepair(ctx, rebuilt.repair)
 	}
 	if conflict, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
 		rebuilt.refusedPaths = conflict.StalePaths
@@ -148,6 +211,36 @@ func (p *rescuePlanner) rebuildBranch(ctx context.Context) (rebuilt rebuiltBranc
 		}
 	}
 	return rebuilt, err
+}
+
+// integrateRepair returns repaired on top of the server's tip. If that tip has merged part of a squashed source, the
+// squash is repeated on the tip: without their merge base, an asset that one of them moved would keep both paths.
+func (p *rescuePlanner) integrateRepair(ctx context.Context, repaired repair) (oid.ID, error) {
+	s := p.session
+	isShared, err := p.hasOtherMergeBase(ctx, repaired)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if isShared {
+		repeated, err := s.repairBranchOnto(ctx, mergeContext{scope: p.scope}, p.dropped.listPaths(), p.tip)
+		if err == nil {
+			repaired = repeated
+		} else if _, isConflict := errors.AsType[*workcopy.ConflictError](err); !isConflict {
+			return oid.Zero, err
+		}
+	}
+	return s.integrate(ctx, p.scope, repaired.tip, p.tip)
+}
+
+// hasOtherMergeBase reports whether a squash of repaired would have another merge base on the server's tip.
+func (p *rescuePlanner) hasOtherMergeBase(ctx context.Context, repaired repair) (bool, error) {
+	for index, source := range repaired.squashedSources {
+		base, err := p.session.workingCopy.FindMergeBase(ctx, p.tip, source)
+		if err != nil || base != repaired.squashedBases[index] {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // squashBranch returns one commit on the pushed base with the changes of HEAD that are not dropped, or that base.

@@ -27,6 +27,19 @@ type RestoreOptions struct {
 	Paths []string
 	// Overwrite allows a version to replace edits that it does not descend from.
 	Overwrite bool
+	// Destination, if set, gets the version in place of the asset's current path. Paths must then name one asset.
+	Destination string
+}
+
+func (o RestoreOptions) formatCommand() string {
+	command := explain.FormatRestoreCommand(o.Revision, o.Paths...)
+	if o.Destination != "" {
+		command += " --to " + explain.QuotePaths(o.Destination)
+	}
+	if o.Overwrite {
+		command += " --overwrite"
+	}
+	return command
 }
 
 // RestoreResult is the result of Restore.
@@ -50,7 +63,7 @@ type RestoredFile struct {
 // uncommitted changes. It changes no file unless it can change all.
 func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreResult, error) {
 	result := RestoreResult{Files: []RestoredFile{}, Locks: []api.Lock{}}
-	if err := s.requireBranch(ctx, explain.FormatRestoreCommand(options.Revision, options.Paths...)); err != nil {
+	if err := s.requireBranch(ctx, options.formatCommand()); err != nil {
 		return result, err
 	}
 	if _, err := s.connect(ctx); err != nil {
@@ -70,6 +83,10 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 	if err != nil {
 		return result, err
 	}
+	tracer.destination, err = s.parseRestoreDestination(options.Destination, len(paths))
+	if err != nil {
+		return result, err
+	}
 	// Only the lock stops the chains from growing, so the plan is repeated until it is made under the lock.
 	var lockedPaths []string
 	for range maxAttempts {
@@ -78,7 +95,7 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 			return result, err
 		}
 		if slices.Equal(plan.listPaths(), lockedPaths) {
-			result.Files, err = s.applyRestore(ctx, tracer.revision, plan, options.Overwrite)
+			result.Files, err = s.applyRestore(ctx, plan, options.Overwrite)
 			return result, err
 		}
 		lockedPaths = plan.listPaths()
@@ -90,6 +107,7 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 			return result, err
 		}
 		result.Locks = locked.Locks
+		tracer.lockedPaths = append(tracer.lockedPaths, lockedPaths...)
 	}
 	return result, refuse(api.CodeConflict, "The files kept moving. Nothing was restored. Run the command again.")
 }
@@ -140,6 +158,21 @@ func (s *Session) parseRestoredPaths(arguments []string, revision oid.ID) ([]str
 	}), nil
 }
 
+// parseRestoreDestination returns "" for an empty argument.
+func (s *Session) parseRestoreDestination(argument string, assetCount int) (string, error) {
+	if argument == "" {
+		return "", nil
+	}
+	if assetCount != 1 {
+		return "", refuse(CodeUsage, "--to takes the version of one file. Restore each file with its own command.")
+	}
+	paths, err := s.parseRestoredPaths([]string{argument}, s.workingCopy.Head)
+	if err != nil {
+		return "", err
+	}
+	return paths[0], nil
+}
+
 // restorePlan has one trace for each unmergeable file that a restore writes, sidecars included.
 type restorePlan []assetTrace
 
@@ -147,14 +180,20 @@ func (p restorePlan) listPaths() []string {
 	return mapSlice(p, func(trace assetTrace) string { return trace.path })
 }
 
-// planRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite.
+// planRestore refuses a plan that would replace an uncommitted change, or an edit without options.Overwrite, or
+// that may copy an asset without options.Destination.
 func (s *Session) planRestore(
 	ctx context.Context, tracer assetTracer, paths []string, options RestoreOptions,
 ) (restorePlan, error) {
 	var plan restorePlan
+	var namedPaths []string
 	versionPaths := map[filekey.Key]string{}
 	for index, namedCount := 0, len(paths); index < len(paths); index++ {
-		trace, err := tracer.traceAsset(ctx, paths[index])
+		destination := tracer.destination
+		if destination != "" && index >= namedCount {
+			destination += path.Ext(paths[index])
+		}
+		trace, err := tracer.traceAsset(ctx, paths[index], destination)
 		if api.GetCode(err) == api.CodeMergeable && index >= namedCount {
 			continue
 		}
@@ -176,14 +215,18 @@ func (s *Session) planRestore(
 		}
 		versionPaths[filekey.FromPath(trace.path)] = trace.version.Path
 		plan = append(plan, trace)
-		sidecars, err := s.workingCopy.ListSidecars(tracer.revision, trace.version.Path)
-		if err != nil {
+		if index < namedCount {
+			namedPaths = append(namedPaths, paths[index])
+		}
+		paths = append(slices.Clip(paths), mapSlice(trace.sidecars, func(file workcopy.File) string { return file.Path })...)
+	}
+	if _, _, err := s.listRestoredFiles(ctx, plan, options.Overwrite); err != nil {
+		return nil, err
+	}
+	if tracer.destination == "" {
+		if err := tracer.refuseSecondCopies(ctx, plan, namedPaths, options); err != nil {
 			return nil, err
 		}
-		paths = append(slices.Clip(paths), mapSlice(sidecars, func(file workcopy.File) string { return file.Path })...)
-	}
-	if _, _, err := s.listRestoredFiles(ctx, tracer.revision, plan, options.Overwrite); err != nil {
-		return nil, err
 	}
 	if options.Overwrite {
 		return plan, nil
@@ -238,10 +281,9 @@ func (s *Session) refuseConflictMarkers(
 	return refuse(CodeMergeConflict, lines...)
 }
 
-// refuseReplacedVersions names the latest edit that plan replaces, and counts the others.
-func refuseReplacedVersions(plan restorePlan, options RestoreOptions) error {
-	var paths, authors []string
-	var latest *api.Link
+// describeReplacedVersions names the latest edit that plan replaces, and counts the others. paths have those edits.
+func describeReplacedVersions(plan restorePlan) (lines, paths []string, latest *api.Link) {
+	var authors []string
 	for _, trace := range plan {
 		if links := trace.listReplacedLinks(); len(links) > 0 || trace.replacesLocalEdit {
 			paths = append(paths, trace.path)
@@ -251,19 +293,28 @@ func refuseReplacedVersions(plan restorePlan, options RestoreOptions) error {
 		}
 	}
 	if len(paths) == 0 {
-		return nil
+		return nil, nil, nil
 	}
-	lines := []string{"That version of " + describePaths(paths) + " lacks your unpushed edit. Nothing was restored."}
+	lines = []string{"That version of " + describePaths(paths) + " lacks your unpushed edit."}
 	if latest != nil {
 		editCount := english.Plural(len(authors), "later edit", "")
 		authors = slices.Compact(slices.Sorted(slices.Values(authors)))
 		lines = []string{
-			"That version of " + describePaths(paths) + " lacks " + editCount + " by " + explain.FormatList(authors) +
-				". Nothing was restored.",
+			"That version of " + describePaths(paths) + " lacks " + editCount + " by " + explain.FormatList(authors) + ".",
 			explain.DescribeLink(latest),
 		}
 	}
-	command := explain.FormatRestoreCommand(options.Revision, options.Paths...) + " --overwrite"
+	return lines, paths, latest
+}
+
+func refuseReplacedVersions(plan restorePlan, options RestoreOptions) error {
+	lines, paths, latest := describeReplacedVersions(plan)
+	if len(paths) == 0 {
+		return nil
+	}
+	lines[0] += " Nothing was restored."
+	options.Overwrite = true
+	command := options.formatCommand()
 	refusal := refuse(api.CodeDiscardsEdit, append(lines, "To discard that work, and replace it:  "+command)...)
 	refusal.Path, refusal.MissingLink = paths[0], latest
 	return refusal
@@ -272,12 +323,12 @@ func refuseReplacedVersions(plan restorePlan, options RestoreOptions) error {
 // listRestoredFiles returns the entries that plan writes, and the mergeable sidecars that keep their content because
 // they conflict. It refuses if one of the files has another uncommitted change.
 func (s *Session) listRestoredFiles(
-	ctx context.Context, revision oid.ID, plan restorePlan, overwrites bool,
+	ctx context.Context, plan restorePlan, overwrites bool,
 ) (files []workcopy.File, conflicts []string, err error) {
 	isUnmergeable := workcopy.MatchFiles(plan.listPaths())
 	for _, trace := range plan {
 		files = append(files, workcopy.File{Path: trace.path, Mode: trace.version.Mode, ID: trace.version.ID})
-		sidecars, err := s.workingCopy.ListSidecars(revision, trace.version.Path)
+		sidecars := trace.sidecars
 		if trace.version.IsAbsent() {
 			sidecars, err = s.workingCopy.ListSidecars(s.workingCopy.Head, trace.path)
 		}
@@ -373,10 +424,8 @@ func (s *Session) refuseUncommitted(ctx context.Context, files []workcopy.File) 
 	return explainObstruction(&blocked)
 }
 
-func (s *Session) applyRestore(
-	ctx context.Context, revision oid.ID, plan restorePlan, overwrites bool,
-) ([]RestoredFile, error) {
-	files, conflicts, err := s.listRestoredFiles(ctx, revision, plan, overwrites)
+func (s *Session) applyRestore(ctx context.Context, plan restorePlan, overwrites bool) ([]RestoredFile, error) {
+	files, conflicts, err := s.listRestoredFiles(ctx, plan, overwrites)
 	if err != nil {
 		return nil, err
 	}

@@ -27,18 +27,22 @@ type assetTrace struct {
 	originCommit oid.ID
 	originPath   string
 	originIndex  int
-	// hasUnknownBase reports a version that may lack the origin too: it is from a conflict, or took
-	// another asset's path.
+	// hasUnknownBase reports a version that may lack the origin too: it is from a conflict or an ambiguous
+	// move, or took another asset's path.
 	hasUnknownBase bool
 	// isAncestor has the contents from version back to the origin.
 	isAncestor map[oid.ID]bool
 	// isOwnContent has the contents that chains record for the asset, up to the link that the trace has reached.
 	isOwnContent map[string]bool
+	// sidecars are those of version at the restored revision.
+	sidecars []workcopy.File
 	// fallbackSidecars are those of an earlier version, if a conflict has saved this one without any.
 	fallbackSidecars []workcopy.File
 
 	// path is where the asset is now.
 	path string
+	// isPathAmbiguous reports that a move on the way to path had another equally likely destination.
+	isPathAmbiguous bool
 	// replaced are the links after the origin that change the asset's content, oldest first.
 	replaced []api.Link
 	// replacesLocalEdit reports an unpushed edit that version does not descend from.
@@ -59,10 +63,15 @@ type assetTracer struct {
 	session  *Session
 	scope    string
 	revision oid.ID
+	// destination is the path that the user has chosen for the version, or "".
+	destination string
+	// lockedPaths are the files that the restore has locked. No further sync changes their versions in HEAD.
+	lockedPaths []string
 }
 
 // traceAsset accepts the path that the asset has at the revision, or had before, or has now.
-func (t assetTracer) traceAsset(ctx context.Context, filePath string) (assetTrace, error) {
+// A destination other than "" overrides the path that the trace ends at.
+func (t assetTracer) traceAsset(ctx context.Context, filePath, destination string) (assetTrace, error) {
 	trace := assetTrace{isAncestor: map[oid.ID]bool{}, isOwnContent: map[string]bool{}}
 	var err error
 	trace.version, err = t.findVersion(ctx, filePath)
@@ -72,7 +81,7 @@ func (t assetTracer) traceAsset(ctx context.Context, filePath string) (assetTrac
 	if err := t.findOrigin(ctx, &trace); err != nil {
 		return trace, err
 	}
-	if err := t.findFallbackSidecars(ctx, &trace); err != nil {
+	if err := t.findSidecars(ctx, &trace); err != nil {
 		return trace, err
 	}
 	if err := t.followLinks(ctx, &trace, filePath); err != nil {
@@ -81,7 +90,46 @@ func (t assetTracer) traceAsset(ctx context.Context, filePath string) (assetTrac
 	if err := t.followLocalChanges(ctx, &trace); err != nil {
 		return trace, err
 	}
+	if destination != "" && filekey.FromPath(destination) != filekey.FromPath(trace.path) {
+		if err := t.setDestination(ctx, &trace, destination); err != nil {
+			return trace, err
+		}
+	}
+	if err := t.dropForeignSidecars(ctx, &trace); err != nil {
+		return trace, err
+	}
 	return trace, t.addReplacedHead(ctx, &trace)
+}
+
+// dropForeignSidecars keeps the GUID at trace.path if that of the version still belongs to the file at its old path.
+// A conflict can leave a version beside the sidecars of another asset.
+func (t assetTracer) dropForeignSidecars(ctx context.Context, trace *assetTrace) error {
+	head := t.session.workingCopy.Head
+	if trace.path == trace.version.Path {
+		return nil
+	}
+	oldPathGUID, err := t.readFileGUID(ctx, head, trace.version.Path)
+	if err != nil || oldPathGUID == "" || oldPathGUID != t.readVersionGUID(ctx, trace) {
+		return err
+	}
+	guid, err := t.readFileGUID(ctx, head, trace.path)
+	if guid != "" && guid != oldPathGUID {
+		trace.sidecars, trace.fallbackSidecars = nil, nil
+	}
+	return err
+}
+
+// setDestination ends trace at destination, and forgets the edits on the way to its previous path.
+func (t assetTracer) setDestination(ctx context.Context, trace *assetTrace, destination string) error {
+	workingCopy := t.session.workingCopy
+	positions, err := t.findPosition(ctx, workingCopy.Head, destination)
+	if err != nil {
+		return err
+	}
+	current, err := workingCopy.LookUpFile(workingCopy.Head, destination)
+	trace.path, trace.replaced = current.Path, nil
+	trace.replacesLocalEdit = positions.Positions[0].IsEdit && !current.IsAbsent() && !trace.isAncestor[current.ID]
+	return err
 }
 
 // addReplacedHead is the postcondition of a trace, whichever way it went: a head that has content counts as replaced
@@ -139,6 +187,9 @@ func (t assetTracer) followCommits(ctx context.Context, tip oid.ID, filePath str
 			return file, lastChange, err
 		}
 		destination, err := t.session.workingCopy.FindMovedPath(ctx, lastChange, file.Path, true)
+		if err == nil && destination == "" && !file.IsAbsent() {
+			destination, err = t.findStoredDestination(ctx, file)
+		}
 		if err != nil || destination == "" {
 			return file, lastChange, err
 		}
@@ -181,15 +232,37 @@ func (t assetTracer) findOrigin(ctx context.Context, trace *assetTrace) error {
 			trace.originIndex = position.Index
 			return nil
 		}
-		isShared, err := workingCopy.IsAncestor(ctx, trace.originCommit, workingCopy.SharedBase)
-		if err != nil || (isShared && !position.IsVoid) {
-			return err // The version is older than the chain.
+		isOlder, err := t.isOlderThanChain(ctx, trace.originCommit, file.Path)
+		if err != nil || (isOlder && !position.IsVoid) {
+			return err
 		}
 		if hasParent, err := t.stepBack(ctx, trace, file.Path); err != nil || !hasParent {
 			return err
 		}
 	}
 	return nil
+}
+
+// isOlderThanChain reports whether commit is pushed and link 0 descends from its version of filePath. An edit of
+// another scope that a merge has discarded is an ancestor of the branch too, but may be based on a link.
+func (t assetTracer) isOlderThanChain(ctx context.Context, commit oid.ID, filePath string) (bool, error) {
+	workingCopy := t.session.workingCopy
+	if isShared, err := workingCopy.IsAncestor(ctx, commit, workingCopy.SharedBase); err != nil || !isShared {
+		return false, err
+	}
+	lastChange, err := workingCopy.FindLastChange(ctx, commit, filePath)
+	if err != nil || lastChange.IsZero() {
+		return true, err
+	}
+	links, err := t.listLiveLinks(ctx, filePath)
+	if err != nil || links[0].Revision == "" {
+		return true, err
+	}
+	revisions, err := t.session.fetchRevisions(ctx, links[:1])
+	if err != nil {
+		return false, err
+	}
+	return workingCopy.IsAncestor(ctx, lastChange, revisions[links[0].Revision])
 }
 
 // stepBack moves the origin to the commit before the last change of filePath.
@@ -203,10 +276,25 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 		return false, err
 	}
 	source, err := t.session.workingCopy.FindMovedPath(ctx, lastChange, filePath, false)
+	if err == nil && source == "" {
+		source, err = t.findStoredSource(ctx, commit.Parents[0], lastChange, filePath)
+	}
 	trace.originCommit, trace.originPath = commit.Parents[0], cmp.Or(source, filePath)
 	isFromConflict := strings.HasPrefix(commit.Message, conflictRescueSubject)
-	if err != nil || (source != "" && !isFromConflict) {
+	if err != nil {
 		return true, err
+	}
+	if source != "" && !isFromConflict {
+		isAmbiguous, err := t.session.workingCopy.IsAmbiguousMove(ctx, lastChange, source, filePath)
+		if err != nil || !isAmbiguous {
+			return true, err
+		}
+		return true, t.resolveAmbiguousOrigin(ctx, trace, lastChange, filePath)
+	}
+	if len(commit.Parents) > 1 {
+		if isFound, err := t.stepBackToMergedParent(ctx, trace, lastChange, commit.Parents); err != nil || isFound {
+			return true, err
+		}
 	}
 	if !isFromConflict {
 		// If the previous asset has moved away, this one is not based on it.
@@ -227,19 +315,72 @@ func (t assetTracer) stepBack(ctx context.Context, trace *assetTrace, filePath s
 	return true, err
 }
 
-// findFallbackSidecars reads the link that has the version's content or, if its base is unknown, the last one that has
-// any. When an edit conflicts with a delete or a move, Git removes the unchanged sidecars, so no rescue saves them.
-func (t assetTracer) findFallbackSidecars(ctx context.Context, trace *assetTrace) error {
-	if trace.version.IsAbsent() {
-		return nil
-	}
-	sidecars, err := t.session.workingCopy.ListSidecars(t.revision, trace.version.Path)
-	if err != nil || len(sidecars) > 0 {
+// resolveAmbiguousOrigin moves the origin to the earlier live link of filePath that has the content of commit, as
+// after a revert. Without such a link the source of the move is a guess, so the base is unknown.
+func (t assetTracer) resolveAmbiguousOrigin(
+	ctx context.Context, trace *assetTrace, commit oid.ID, filePath string,
+) error {
+	file, err := t.session.workingCopy.LookUpFile(commit, filePath)
+	if err != nil {
 		return err
 	}
-	links, err := t.listLiveLinks(ctx, trace.version.Path)
+	links, err := t.listLiveLinks(ctx, filePath)
+	index := findContentIndex(links, file.ID)
+	if index < 0 || links[index].Revision == "" || links[index].Revision == commit.String() {
+		trace.hasUnknownBase = true
+		return err
+	}
+	revisions, err := t.session.fetchRevisions(ctx, links[index:index+1])
+	trace.originCommit, trace.originPath = revisions[links[index].Revision], filePath
+	return err
+}
+
+// stepBackToMergedParent moves the origin to the parent of merge that has the asset, if no parent has trace.originPath.
+// Git has then followed a renamed directory.
+func (t assetTracer) stepBackToMergedParent(
+	ctx context.Context, trace *assetTrace, merge oid.ID, parents []oid.ID,
+) (isFound bool, err error) {
+	workingCopy := t.session.workingCopy
+	versions, err := workingCopy.LookUpVersions(trace.originPath, parents...)
+	if err != nil || slices.ContainsFunc(versions, func(file workcopy.File) bool { return !file.IsAbsent() }) {
+		return false, err
+	}
+	source, err := workingCopy.FindEarlierPath(ctx, merge, trace.originPath)
+	if err != nil || source == "" {
+		return false, err
+	}
+	for _, parent := range parents {
+		origin, err := workingCopy.LookUpFile(parent, source)
+		// A redirector is no version of its target.
+		if err == nil && (origin.IsAbsent() || origin.ID != trace.version.ID) {
+			origin, _, err = t.followCommits(ctx, parent, source)
+		}
+		if err != nil {
+			return false, err
+		}
+		if !origin.IsAbsent() {
+			trace.originCommit, trace.originPath = parent, origin.Path
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// findSidecars sets trace.sidecars or, without any, trace.fallbackSidecars. When an edit conflicts with a delete or a move,
+// Git removes the unchanged sidecars, so no rescue saves them. The last fallback is the link that has the version's
+// content or, if its base is unknown, the last one that has any.
+func (t assetTracer) findSidecars(ctx context.Context, trace *assetTrace) (err error) {
+	trace.sidecars, err = t.session.workingCopy.ListSidecars(t.revision, trace.version.Path)
+	if err != nil || len(trace.sidecars) > 0 || trace.version.IsAbsent() {
+		return err
+	}
+	trace.fallbackSidecars, err = t.listEarlierSidecars(ctx, trace.version)
+	if err != nil || len(trace.fallbackSidecars) > 0 {
+		return err
+	}
+	links, err := t.listLinks(ctx, trace.version.Path)
 	links = slices.DeleteFunc(links, func(link api.Link) bool {
-		return link.Content == "" || (!trace.hasUnknownBase && link.Content != formatID(trace.version.ID))
+		return link.Content == "" || ((link.Void || !trace.hasUnknownBase) && link.Content != formatID(trace.version.ID))
 	})
 	if err != nil || len(links) == 0 {
 		return err
@@ -252,6 +393,39 @@ func (t assetTracer) findFallbackSidecars(ctx context.Context, trace *assetTrace
 	}
 	trace.fallbackSidecars, err = t.fetchSidecars(ctx, source)
 	return err
+}
+
+// listEarlierSidecars returns the sidecars from another commit that has version at the same path: the parent
+// of a conflict's rescue, the stash that a conflicted pop has kept, or the commit that wrote the version.
+func (t assetTracer) listEarlierSidecars(ctx context.Context, version workcopy.File) ([]workcopy.File, error) {
+	workingCopy := t.session.workingCopy
+	commit, err := workingCopy.ReadCommit(t.revision)
+	if err != nil || len(commit.Parents) == 0 {
+		return nil, err
+	}
+	lastChange, err := workingCopy.FindLastChange(ctx, t.revision, version.Path)
+	if err != nil {
+		return nil, err
+	}
+	candidates := []oid.ID{lastChange}
+	if strings.HasPrefix(commit.Message, conflictRescueSubject) {
+		stash, err := workingCopy.ResolveCommit(ctx, "refs/stash")
+		if err != nil {
+			return nil, err
+		}
+		candidates = []oid.ID{commit.Parents[0], stash, lastChange}
+	}
+	for _, candidate := range slices.DeleteFunc(candidates, oid.ID.IsZero) {
+		file, err := workingCopy.LookUpFile(candidate, version.Path)
+		if err != nil {
+			return nil, err
+		}
+		sidecars, err := workingCopy.ListSidecars(candidate, version.Path)
+		if err != nil || (file.ID == version.ID && len(sidecars) > 0) {
+			return sidecars, err
+		}
+	}
+	return nil, nil
 }
 
 // followLinks visits the live links of the asset after the origin. namedPath is the user's argument.
@@ -295,6 +469,7 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace, namedPa
 		}
 		link := links[departure]
 		trace.path, isAtArrival = choosePath(link.Move.To, link.Path), true
+		trace.isPathAmbiguous = trace.isPathAmbiguous || len(listLikeliestPaths(link.Move.To, link.Path)) > 1
 		isFirst = func(other api.Link) bool { return other.Revision == link.Revision && !other.IsBase }
 		if trace.version.Path != trace.originPath {
 			content = formatID(trace.version.ID) // Two moves of one asset conflict, like two edits.
@@ -303,8 +478,14 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace, namedPa
 	return nil
 }
 
-// listLiveLinks starts with link 0, for which the shared base stands while the file has no record.
+// listLiveLinks is listLinks without the void links.
 func (t assetTracer) listLiveLinks(ctx context.Context, filePath string) ([]api.Link, error) {
+	links, err := t.listLinks(ctx, filePath)
+	return slices.DeleteFunc(links, func(link api.Link) bool { return link.Void }), err
+}
+
+// listLinks starts with link 0, for which the shared base stands while the file has no record.
+func (t assetTracer) listLinks(ctx context.Context, filePath string) ([]api.Link, error) {
 	chain, _, err := t.session.fetchChain(ctx, t.scope, filePath)
 	if err != nil {
 		return nil, err
@@ -316,8 +497,7 @@ func (t assetTracer) listLiveLinks(ctx context.Context, filePath string) ([]api.
 			Path: file.Path, Content: formatID(file.ID), IsBase: true,
 		}}, err
 	}
-	links := append([]api.Link{*chain.Base}, chain.Links...)
-	return slices.DeleteFunc(links, func(link api.Link) bool { return link.Void }), nil
+	return append([]api.Link{*chain.Base}, chain.Links...), nil
 }
 
 // clearAmbiguousMoves turns into edits the links whose old content went to another path while their own got a new
@@ -373,17 +553,28 @@ func (t assetTracer) findDeparture(
 
 // hasSameGUID reports whether the file of link has a GUID, which the version of trace has too.
 func (t assetTracer) hasSameGUID(ctx context.Context, trace *assetTrace, link api.Link) (bool, error) {
+	guid := t.readVersionGUID(ctx, trace)
+	if guid == "" {
+		return false, nil
+	}
+	sidecars, err := t.fetchSidecars(ctx, link)
+	return t.readGUID(ctx, sidecars) == guid, err
+}
+
+func (t assetTracer) readVersionGUID(ctx context.Context, trace *assetTrace) string {
+	return t.readGUID(ctx, slices.Concat(trace.sidecars, trace.fallbackSidecars))
+}
+
+// readFileGUID returns the GUID of the asset at filePath in commit, or "".
+func (t assetTracer) readFileGUID(ctx context.Context, commit oid.ID, filePath string) (string, error) {
+	sidecars, err := t.session.workingCopy.ListSidecars(commit, filePath)
+	return t.readGUID(ctx, sidecars), err
+}
+
+// readGUID returns the first GUID in sidecars, or "".
+func (t assetTracer) readGUID(ctx context.Context, sidecars []workcopy.File) string {
 	workingCopy := t.session.workingCopy
-	readGUID := func(sidecars []workcopy.File) string {
-		return cmp.Or(mapSlice(sidecars, func(file workcopy.File) string { return workingCopy.ReadGUID(ctx, file) })...)
-	}
-	sidecars, err := workingCopy.ListSidecars(t.revision, trace.version.Path)
-	guid := readGUID(slices.Concat(sidecars, trace.fallbackSidecars))
-	if err != nil || guid == "" {
-		return false, err
-	}
-	sidecars, err = t.fetchSidecars(ctx, link)
-	return readGUID(sidecars) == guid, err
+	return cmp.Or(mapSlice(sidecars, func(file workcopy.File) string { return workingCopy.ReadGUID(ctx, file) })...)
 }
 
 func (t assetTracer) fetchSidecars(ctx context.Context, link api.Link) ([]workcopy.File, error) {
@@ -402,24 +593,37 @@ func (t assetTracer) followLocalChanges(ctx context.Context, trace *assetTrace) 
 		return err
 	}
 	position := positions.Positions[0]
-	if !position.IsEdit && position.Index < positions.HeadIndex || position.IsVoid {
+	switch {
+	case position.IsVoid:
+		// The lock replaces a void version with the head, unless an unpushed commit has it.
+		if !slices.Contains(t.lockedPaths, trace.path) {
+			return nil
+		}
+	case position.IsEdit:
+	case position.Index < positions.HeadIndex:
 		return nil // The lock replaces this version with the head.
-	}
-	// A pushed move that followLinks has not followed is that of another asset.
-	if !position.IsEdit && (positions.HasEdits || trace.originIndex != api.OffChain) {
-		return nil
+	case positions.HasEdits || trace.originIndex != api.OffChain:
+		return nil // A pushed move that followLinks has not followed is that of another asset.
 	}
 	current, _, err := t.followCommits(ctx, s.workingCopy.Head, trace.path)
 	if err != nil {
 		return err
 	}
 	trace.path = current.Path
-	trace.replacesLocalEdit = position.IsEdit && !trace.isAncestor[current.ID]
+	trace.replacesLocalEdit = position.IsEdit && !position.IsVoid && !trace.isAncestor[current.ID]
 	return nil
 }
 
 // choosePath picks among the ends of a move of several equal files.
 func choosePath(paths []string, otherEnd string) string {
-	index := slices.IndexFunc(paths, func(other string) bool { return path.Base(other) == path.Base(otherEnd) })
-	return paths[max(0, index)]
+	return listLikeliestPaths(paths, otherEnd)[0]
+}
+
+// listLikeliestPaths returns those of paths that have the file name of otherEnd, or all if none has.
+func listLikeliestPaths(paths []string, otherEnd string) []string {
+	hasOtherName := func(other string) bool { return path.Base(other) != path.Base(otherEnd) }
+	if matches := slices.DeleteFunc(slices.Clone(paths), hasOtherName); len(matches) > 0 {
+		return matches
+	}
+	return paths
 }

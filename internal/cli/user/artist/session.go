@@ -14,12 +14,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
@@ -32,8 +34,10 @@ type Session struct {
 	remote      *remote.Remote
 	credentials remote.Credentials
 	server      *client.Client
+	early       earlyReads
 	store       *lockview.Store
 	reporter    Reporter
+	modes       fileModes
 
 	// localGit is the working copy's runner without the settings of one replica.
 	localGit gitcli.Runner
@@ -41,6 +45,8 @@ type Session struct {
 	gitReplicaURL string
 	// base is the newest pushed ancestor of HEAD, or zero.
 	base oid.ID
+	// pushRelease is what the last push with api.PushOptionUnlock has released.
+	pushRelease pushRelease
 	// hasCheckedMissingWork reports that the command has told the user of missing work itself.
 	hasCheckedMissingWork bool
 }
@@ -65,7 +71,10 @@ func openAs(ctx context.Context, directory string, given remote.Credentials, rep
 		workingCopy: workingCopy, remote: origin, credentials: credentials, reporter: reporter,
 		store: lockview.NewStore(workingCopy.CommonDirectory), localGit: workingCopy.Git, base: base,
 	}
-	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lfsSettings...) {
+	s.modes = fileModes{workingCopy: workingCopy, store: s.store, identity: origin.WorkingCopy, checkedHead: workingCopy.Head}
+	// A command updates the file modes once, at its end.
+	s.localGit = s.localGit.WithEnvironment(readonly.SkipVariable+"=1").WithSetting(lfsReadOnlyKey, "false")
+	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lockVerifySetting) {
 		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
 	}
 	// These commands undo or resume a failed checkout themselves.
@@ -75,6 +84,7 @@ func openAs(ctx context.Context, directory string, given remote.Credentials, rep
 		workingCopy.Close()
 		return nil, err
 	}
+	s.early.server = s.server
 	s.followReplica()
 	return s, nil
 }
@@ -148,6 +158,16 @@ func (s *Session) fetchCommits(ctx context.Context, branches []string, revisions
 func (s *Session) useReplica(replicaURL string) {
 	s.gitReplicaURL = replicaURL
 	s.workingCopy.Git = s.remote.ConfigureGit(s.localGit, s.workingCopy.Remote, replicaURL, s.credentials)
+	// Without the credential helper, the server judges "git lfs lock" by the user's last listing of refs.
+	if s.remote.HasOwnHelper() {
+		s.workingCopy.Post = newPostFunc(s.server, replicaURL)
+	}
+}
+
+func newPostFunc(server *client.Client, replicaURL string) workcopy.PostFunc {
+	return func(ctx context.Context, service string, body io.Reader, consume func(io.Reader) error) error {
+		return server.PostGit(ctx, replicaURL, service, body, consume)
+	}
 }
 
 func (s *Session) getBaseRevision() string { return formatID(s.base) }

@@ -18,6 +18,7 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
 )
 
 // Subcommands that Git calls, besides remote.CredentialSubcommand.
@@ -26,10 +27,8 @@ const (
 	RemoteHelperSubcommand = "remote-helper"
 )
 
-// lfsSettings turn off two features of git-lfs. Its lock verification blocks
-// valid carries, and its read-only files make rebases fail. The server enforces
-// the locks.
-var lfsSettings = []gitcli.Setting{{Key: "lfs.locksverify", Value: "false"}, {Key: "lfs.setlockablereadonly", Value: "false"}}
+// lockVerifySetting turns off the lock verification of git-lfs, which blocks valid carries. The server enforces the locks.
+var lockVerifySetting = gitcli.Setting{Key: "lfs.locksverify", Value: "false"}
 
 // listMissingIdentity returns the settings without which Git refuses to commit.
 func listMissingIdentity(config gitcli.Config, user string) []gitcli.Setting {
@@ -43,6 +42,9 @@ type SetupOptions struct {
 	Credentials remote.Credentials
 	// ReplicaURLs replace the list that the server gives.
 	ReplicaURLs []string
+	// ReplacesPushHook saves a stock push 3 s in a repository of 2.5M files. It is off by default, because
+	// "git lfs install" then fails. Turn it on for users who push with Git. See journal/artist-cycle.md.
+	ReplacesPushHook bool
 }
 
 // SetupResult is the result of Setup and Clone.
@@ -78,6 +80,12 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := installLFS(ctx, workingCopy.Git, reporter); err != nil {
 		return SetupResult{}, err
 	}
+	if err := installPushHook(workingCopy, options); err != nil {
+		return SetupResult{}, err
+	}
+	if err := configureFileModes(ctx, workingCopy, reporter); err != nil {
+		return SetupResult{}, err
+	}
 	s, err := openAs(ctx, directory, credentials, reporter)
 	if err != nil {
 		return SetupResult{}, err
@@ -93,6 +101,8 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if isOffline(err) || api.GetCode(err) == api.CodeUnknownBranch {
 		err = nil
 	}
+	s.modes.checkedHead = oid.Zero
+	s.UpdateFileModes(ctx)
 	return SetupResult{Directory: workingCopy.Root, User: credentials.GetAccountName(), ReplicaURLs: origin.ReplicaURLs}, err
 }
 
@@ -151,7 +161,7 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
 		remoteKey + ".vcs":                  {remote.HelperName},
 	}
-	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
+	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lockVerifySetting) {
 		values[setting.Key] = []string{setting.Value}
 	}
 	if err := origin.InstallOwnHelper(ctx, program); err != nil {
@@ -200,11 +210,27 @@ func installLFS(ctx context.Context, git gitcli.Runner, reporter Reporter) error
 	if err := git.Run(ctx, "lfs", "install", "--local", "--skip-repo"); err != nil {
 		return err
 	}
-	if git.Run(ctx, "lfs", "update") != nil {
+	if git.Run(ctx, "lfs", "update") == nil {
+		return nil
+	}
+	// Of its hooks only pre-push is needed, which it installs first.
+	hookPath, err := git.Read(ctx, "rev-parse", "--path-format=absolute", "--git-path", "hooks/pre-push")
+	if hook, _ := os.ReadFile(hookPath); !strings.Contains(string(hook), "lfs pre-push") {
 		reporter.Notify(Notice{Kind: NoticeInfo, Message: "The Git LFS hooks were not installed, because other hooks are in the way.\n" +
 			"See what to add to them:  git lfs update --manual"})
 	}
-	return nil
+	return err
+}
+
+func installPushHook(workingCopy *workcopy.Copy, options SetupOptions) error {
+	if !options.ReplacesPushHook {
+		return nil
+	}
+	program, err := findProgram()
+	if err != nil {
+		return err
+	}
+	return workingCopy.InstallPushHook(program)
 }
 
 // findProgram returns this program as a shell word. It is an absolute path,

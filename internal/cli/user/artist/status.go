@@ -23,6 +23,8 @@ type StatusResult struct {
 	Files []FileReport `json:"files"`
 	// Taken are the files with work from other branches that this branch does not have on the server.
 	Taken []TakenFile `json:"taken"`
+	// Waiters are the queues of the user's locks in Files.
+	Waiters Waiters `json:"waiters"`
 }
 
 // Status reports on the changed files and the user's locks that arguments
@@ -64,7 +66,17 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err != nil {
 		return result, err
 	}
+	var shownLocks []api.Lock
+	for _, file := range result.Files {
+		if file.Lock != nil {
+			shownLocks = append(shownLocks, *file.Lock)
+		}
+	}
+	result.Waiters = own.waiters.selectLocks(shownLocks)
 	if err := s.markEditsOnOtherBranches(ctx, result.Files); err != nil {
+		return result, err
+	}
+	if err := s.markConfirmedDiscards(ctx, result.Files); err != nil {
 		return result, err
 	}
 	if err := s.reportMissingFiles(ctx, result.Files); err != nil {
@@ -80,7 +92,19 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err := s.markLostContents(ctx, result); err != nil {
 		return result, err
 	}
-	return result, s.adviseDuringOperation(ctx, result)
+	err = s.adviseDuringOperation(ctx, result)
+	s.markReadOnlyFiles(result.Files)
+	return result, err
+}
+
+// markReadOnlyFiles corrects the reports of files that only their mode keeps from being edited, such as a copy of an asset.
+func (s *Session) markReadOnlyFiles(reports []FileReport) {
+	for index := range reports {
+		if report := &reports[index]; report.IsSafeToEdit && report.NextCommand == "" && s.workingCopy.IsReadOnly(report.Path) {
+			report.IsSafeToEdit, report.Problem = false, cmp.Or(report.Problem, "The file is read-only.")
+			report.NextCommand = "git causal edit " + explain.QuotePaths(report.Path)
+		}
+	}
 }
 
 // adviseDuringOperation replaces the commands in result that an unfinished Git operation would make fail.

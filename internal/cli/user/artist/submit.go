@@ -45,6 +45,8 @@ type SubmitResult struct {
 	Queued []api.Lock `json:"queued"`
 	// Kept are the user's remaining locks in the branch's scope.
 	Kept []api.Lock `json:"kept"`
+	// Waiters are the queues of Released, Queued and Kept when the submit began.
+	Waiters Waiters `json:"waiters"`
 }
 
 // Submit pushes the current branch and releases the locks of the pushed files,
@@ -53,6 +55,12 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	result := SubmitResult{
 		Branch: s.workingCopy.Branch, Deleted: []string{}, Added: []string{},
 		Released: []api.Lock{}, Queued: []api.Lock{}, Kept: []api.Lock{},
+	}
+	defer s.early.discard()
+	// connect reports an unreadable ledger, after the commit.
+	if ledger, err := s.store.ReadLedger(); err == nil && s.workingCopy.Branch != "" {
+		s.early.startOwnLocks(ctx, s.credentials.GetAccountName(), knownLocks{ledger, s.modes.readLFSLocks()})
+		s.early.startBranch(ctx, s.workingCopy.Branch)
 	}
 	if err := s.commitForSubmit(ctx, options); err != nil {
 		return result, err
@@ -63,15 +71,12 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	if err != nil && !isCutOff {
 		return result, explainOfflineSubmit(err)
 	}
-	branch, err := s.registerBranch(ctx)
-	// The first branch of a repository or of a scope can only be created by a push.
-	if code := api.GetCode(err); code == api.CodeUnknownBranch || code == api.CodeNoQuorum || (code == api.CodeInvalid && s.base.IsZero()) {
-		branch, err = api.Branch{Name: s.workingCopy.Branch}, nil
-	}
+	branch, err := s.registerBranchForSubmit(ctx)
 	if err != nil {
 		return result, explainOfflineSubmit(err)
 	}
 	locks := slices.DeleteFunc(own.locks, func(lock api.Lock) bool { return lock.Scope != branch.Scope })
+	result.Waiters = own.waiters.selectLocks(locks)
 	// A carry is pushed only to the private branch, so for a submit it is unpushed work.
 	s.base = s.workingCopy.SharedBase
 	local, err := s.readLocalCarries(ctx, branch)
@@ -95,11 +100,19 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if err != nil {
 			return result, err
 		}
-		revision, err := s.landCommit(ctx, branch, submitted.buildPushRequest(plan.listPushOptions(options.Overwrite)))
+		request := submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
+		if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
+			return result, explainOfflineSubmit(err)
+		}
+		if !isCutOff && branch.Tip == formatID(s.base) {
+			request.KnownTip = s.base
+		}
+		revision, err := s.landCommit(ctx, branch, request)
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
 		}
 		result.Revision, result.Deleted, result.Added = revision.String(), deleted, added
+		s.modes.pushedCommits = append(s.modes.pushedCommits, revision)
 		s.notifyInfo(submitted.describeCarries()...)
 		// What the server has left to do overlaps the checkout and the release.
 		var background sync.WaitGroup
@@ -122,6 +135,16 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		return result, nil
 	}
 	return result, s.finishRelease(ctx, locks, plan, &result)
+}
+
+// registerBranchForSubmit is registerBranch, except that it returns only the name of a branch that it cannot register.
+func (s *Session) registerBranchForSubmit(ctx context.Context) (api.Branch, error) {
+	branch, err := s.registerBranch(ctx)
+	// The first branch of a repository or of a scope can only be created by a push.
+	if code := api.GetCode(err); code == api.CodeUnknownBranch || code == api.CodeNoQuorum || (code == api.CodeInvalid && s.base.IsZero()) {
+		return api.Branch{Name: s.workingCopy.Branch}, nil
+	}
+	return branch, err
 }
 
 // listDeletesAndCreates compares commit with the base revision, if there is one. It ignores letter case.
@@ -199,7 +222,7 @@ func (s *Session) landCommit(
 		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL:
 			return oid.Zero, failure
 		}
-		branch, request.Commit = current, rebuilt
+		branch, request.Commit, request.KnownTip = current, rebuilt, oid.Zero
 	}
 }
 
@@ -244,7 +267,9 @@ func (s *Session) listUnpushableFiles(ctx context.Context, submitted submission,
 	var paths []string
 	hasUnpushableEdit := false
 	for _, report := range reports {
-		if report.IsSafeToPush || !isUnpushed[filekey.FromPath(report.Path)] {
+		// No lock makes a merge that discards an edit pushable, and --overwrite may have allowed it already.
+		isOnlyDiscarding := report.discardsEdit && !report.isUnpushableEdit() && s.isOwnLock(report.Lock)
+		if report.IsSafeToPush || isOnlyDiscarding || !isUnpushed[filekey.FromPath(report.Path)] {
 			continue
 		}
 		file := &api.Refusal{Code: api.CodeNoLock, Path: report.Path, Message: explain.FormatName(report.Path) + " is not locked."}
@@ -297,7 +322,7 @@ func (s *Session) followSubmit(
 	}
 	if blocked, ok := errors.AsType[*workcopy.BlockedError](err); ok {
 		s.notifyInfo("The working copy was not updated, because the branch has newer changes to files that you are editing: " +
-			explain.QuotePaths(blocked.Paths...) + ".")
+			summarizePaths(blocked.Paths) + ".")
 		return nil
 	}
 	if err != nil {

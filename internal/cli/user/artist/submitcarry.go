@@ -46,12 +46,53 @@ func (s *Session) planSubmission(ctx context.Context, local localCarries, option
 	if err != nil {
 		return result, err
 	}
+	isRepeated, err := s.findRepeatedDeletes(ctx, result)
+	if err != nil {
+		return result, err
+	}
+	if len(isRepeated) > 0 {
+		result.isPublished = local.FindNeeded(func(key filekey.Key) bool { return isSubmitted(key) || isRepeated[key] })
+		result.commit, err = local.Remove(ctx, result.isPublished, s.newResolver(ctx, local.branch.Scope))
+		if err != nil {
+			return result, err
+		}
+	}
 	isPending := func(key filekey.Key) bool { return local.isInUse(key) && !result.isPublished[key] }
 	result.isWithheld = local.FindNeeded(isPending)
 	for key := range result.isPublished {
 		delete(result.isWithheld, key)
 	}
 	return result, nil
+}
+
+// findRepeatedDeletes returns the omitted deletes that submitted.commit makes anyway, through a merge that lacks their
+// links, as one of another scope does. Without its carry, the server refuses such a delete as not based on the head.
+func (s *Session) findRepeatedDeletes(ctx context.Context, submitted submission) (map[filekey.Key]bool, error) {
+	isRepeated := map[filekey.Key]bool{}
+	for _, file := range submitted.local.ListFiles(submitted.isOmitted) {
+		if !file.IsAbsent() || file.IsMergeable {
+			continue
+		}
+		versions, err := s.workingCopy.LookUpVersions(file.Path, s.base, submitted.commit)
+		if err != nil {
+			return nil, err
+		}
+		if versions[0].IsAbsent() || !versions[1].IsAbsent() {
+			continue
+		}
+		revision, err := oid.Parse(file.Revision)
+		if err != nil {
+			return nil, err
+		}
+		hasLink, err := s.workingCopy.IsAncestor(ctx, revision, submitted.commit)
+		if err != nil {
+			return nil, err
+		}
+		if !hasLink {
+			isRepeated[file.GetKey()] = true
+		}
+	}
+	return isRepeated, nil
 }
 
 // listMovedDeletes returns the files that evidence connects to the user's own changes, if a carry has deleted any.
@@ -139,7 +180,7 @@ func (s *Session) planWithheldFiles(ctx context.Context, submitted submission, r
 	if !slices.ContainsFunc(withheld, func(file carry.File) bool { return !file.IsMergeable }) {
 		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
 	}
-	plan, err := s.planCompleteCarry(ctx, local.branch, revision, paths)
+	plan, err := s.planReplacingCarry(ctx, local, revision, paths)
 	if isOffline(err) { // A cut-off replica accepts a submit of mergeable files, and plans no carry.
 		return s.rebaseCarriedFiles(ctx, local, withheld, revision)
 	}

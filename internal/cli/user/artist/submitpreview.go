@@ -15,7 +15,9 @@ func (s *Session) previewSubmit(ctx context.Context, scope string) ([]*api.Refus
 		return nil, err
 	}
 	submitted, err := s.planSubmission(ctx, local, SubmitOptions{})
-	if err != nil {
+	if isObstructed(err) {
+		submitted.commit = local.Tip // Commits depend on a carry, so only "submit --land" publishes them.
+	} else if err != nil {
 		return nil, err
 	}
 	preview, err := s.previewPush(ctx, scope, s.workingCopy.SharedBase, submitted.commit)

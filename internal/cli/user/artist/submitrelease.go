@@ -3,10 +3,13 @@ package artist
 import (
 	"context"
 	"slices"
+	"strconv"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/workcopy"
 )
 
@@ -120,10 +123,41 @@ func (p releasePlan) listPushOptions(overwrites bool) []string {
 	return options
 }
 
-// finishRelease releases the planned locks, and sorts locks into result. The
-// push may have released them already, which makes the request change nothing.
+// pushRelease is the server's report of a push's releases. version is 0 if there was none.
+type pushRelease struct {
+	lockCount, version uint64
+}
+
+func parsePushRelease(messages []string) (release pushRelease) {
+	for _, message := range messages {
+		// A malformed number gives 0.
+		if text, isCount := strings.CutPrefix(message, api.ReleasedPrefix); isCount {
+			release.lockCount, _ = strconv.ParseUint(text, 10, 64)
+		} else if text, isVersion := strings.CutPrefix(message, api.VersionPrefix); isVersion {
+			release.version, _ = strconv.ParseUint(text, 10, 64)
+		}
+	}
+	return release
+}
+
+// releasePlanned sends no request if the push has released exactly as many locks as plan has.
+func (s *Session) releasePlanned(ctx context.Context, plan releasePlan) error {
+	release := s.pushRelease
+	s.pushRelease = pushRelease{}
+	if !plan.isInPush || release.version == 0 || release.lockCount != uint64(len(plan.locks)) {
+		return s.releaseOwnLocks(ctx, plan.locks)
+	}
+	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		ledger.SeenVersion = release.version
+		for _, lock := range plan.locks {
+			delete(ledger.Held, lock.ID)
+		}
+	})
+}
+
+// finishRelease releases the planned locks, and sorts locks into result.
 func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
-	switch err := s.releaseOwnLocks(ctx, plan.locks); {
+	switch err := s.releasePlanned(ctx, plan); {
 	case err != nil && !isOffline(err):
 		return err
 	case err != nil && !plan.isInPush:

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
@@ -26,6 +27,8 @@ type lockJob struct {
 	behind []*api.Refusal
 	// carriedScope is set once the command may have made a carry.
 	carriedScope string
+	// previousTip is HEAD before the first sync. It is zero until one succeeds.
+	previousTip oid.ID
 }
 
 // syncAndLock continues after a lock request that returned err.
@@ -38,6 +41,12 @@ func (s *Session) syncAndLock(ctx context.Context, job *lockJob, err error) erro
 		synced := slices.Concat(job.result.Synced, listRefusedPaths(err))
 		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
 		job.addDestinations()
+		if err := s.removeVanishedPaths(job); err != nil || len(job.request.Paths) == 0 {
+			return err
+		}
+		if len(job.result.Synced) == 1 { // reportNewPaths may need its chain.
+			s.early.startChain(ctx, client.ChainQuery{Scope: job.carriedScope, Path: job.result.Synced[0]})
+		}
 		job.result.Locks, err = s.requestLocks(ctx, job.request)
 	}
 	return err
@@ -53,6 +62,24 @@ func (j *lockJob) addDestinations() {
 	}
 }
 
+// removeVanishedPaths drops from the request the files that the sync has removed, that have no edit in a chain, and that
+// the user did not name. They may be mergeable, and a lock on an absent path would make them unmergeable.
+func (s *Session) removeVanishedPaths(job *lockJob) error {
+	selectors, err := s.parseLockSelectors(job.options.Paths)
+	if err != nil {
+		return err
+	}
+	isNamed := workcopy.MatchFiles(mapSlice(selectors, func(selector workcopy.Selector) string { return selector.Path }))
+	var vanished []string
+	for _, file := range job.behind {
+		if head := file.MissingLink; head != nil && head.Index == 0 && head.Content == "" && !isNamed(file.Path) {
+			vanished = append(vanished, file.Path)
+		}
+	}
+	job.request.Paths = slices.DeleteFunc(job.request.Paths, workcopy.MatchFiles(vanished))
+	return nil
+}
+
 // syncFiles gives the working copy the heads of job.behind. It changes no shared branch.
 //
 // The server grants a lock on a pushed base revision that contains the head. If the branch
@@ -64,42 +91,53 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
+	if err := s.refuseSyncOfRewrittenBranch(ctx, branch, job.options); err != nil {
+		return err
+	}
 	local, err := s.readLocalCarries(ctx, branch)
 	if err != nil {
 		return err
 	}
 	if err := s.refuseStrandedEdits(ctx, local, job.behind); err != nil {
-		return err
+		return s.explainBlockedSync(ctx, err, job.options)
 	}
-	tip, err := s.fetchBranch(ctx, branch)
+	tip, err := s.fetchTip(ctx, branch.Name, branch.Tip)
 	if err != nil {
 		return err
 	}
 	tip = cmp.Or(tip, s.workingCopy.SharedBase)
 	paths := local.listRetakenPaths(job)
-	plan, err := s.planCompleteCarry(ctx, branch, tip, paths)
+	plan, err := s.planReplacingCarry(ctx, local, tip, paths)
 	if err != nil {
 		return err
 	}
 	if err := s.requireConfirmation(ctx, job, plan, local.Files); err != nil {
 		return err
 	}
+	if err := s.refuseDiscardingMerges(ctx, job, branch.Scope); err != nil {
+		return err
+	}
 	// The new carry takes the unedited files again, as far as they are still needed.
 	isKept := local.FindNeeded(local.isEdited)
-	ownCommits, err := local.Remove(ctx, isKept, s.newResolver(ctx, branch.Scope))
+	ownCommits, err := local.RemoveSeparable(ctx, isKept, s.newResolver(ctx, branch.Scope))
 	if err != nil {
 		return err
 	}
+	isFirstSync := job.carriedScope == ""
 	job.carriedScope = branch.Scope
 	err = s.applyCarry(ctx, branch, plan, ownCommits)
 	if isObstructed(err) && tip != s.workingCopy.SharedBase {
 		// Other local changes prevent the pull, so the carry starts from what the working copy has.
-		partial, planError := s.planCompleteCarry(ctx, branch, s.workingCopy.SharedBase, paths)
+		partial, planError := s.planReplacingCarry(ctx, local, s.workingCopy.SharedBase, paths)
 		if planError != nil {
 			return planError
 		}
-		// After a forced update, the working copy can have heads that the tip lacks. Only the pull helps then.
-		if len(partial.Files) > 0 || len(plan.Files) == 0 {
+		needsPull, lookupError := s.hasUnplannedChange(partial, tip, job.behind)
+		if lookupError != nil {
+			return lookupError
+		}
+		// After a forced update, the working copy can have heads that the tip lacks. Only the pull helps then too.
+		if !needsPull && (len(partial.Files) > 0 || len(plan.Files) == 0) {
 			partial.tipPlan = &plan
 			err = s.applyCarry(ctx, branch, partial, ownCommits)
 		}
@@ -109,7 +147,56 @@ func (s *Session) syncFiles(ctx context.Context, job *lockJob) error {
 	}
 	s.notifyInfo(plan.describeTaken(local.Files, !job.options.isForRestore)...)
 	s.notifyInfo(plan.describeMergeableReferences()...)
-	return nil
+	if !isFirstSync {
+		return nil // The user has not seen the carry that this sync replaced.
+	}
+	job.previousTip = local.Tip
+	return s.reportDroppedCarries(local, plan)
+}
+
+// hasUnplannedChange reports whether tip changes a file in behind that plan omits, as it does a mergeable one.
+func (s *Session) hasUnplannedChange(plan carryPlan, tip oid.ID, behind []*api.Refusal) (bool, error) {
+	isPlanned := plan.findKeys()
+	for _, file := range behind {
+		if isPlanned[filekey.FromPath(file.Path)] {
+			continue
+		}
+		versions, err := s.workingCopy.LookUpVersions(file.Path, plan.parent, tip)
+		if err != nil || versions[0].ID != versions[1].ID {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// planReplacingCarry is planCompleteCarry for a carry that replaces those of local.
+func (s *Session) planReplacingCarry(
+	ctx context.Context, local localCarries, parent oid.ID, paths []string,
+) (carryPlan, error) {
+	kept := local.listKeptVersions()
+	plan, err := s.planCompleteCarry(ctx, local.branch, parent, paths, kept...)
+	// A restore from a backup can drop a carried revision.
+	if len(kept) > 0 && api.GetCode(err) == api.CodeInvalid {
+		return s.planCompleteCarry(ctx, local.branch, parent, paths)
+	}
+	// A kept file may have become mergeable, and no requested file refers to it.
+	plan.MergeableReferences = slices.DeleteFunc(plan.MergeableReferences, func(reference api.CarryReference) bool {
+		return reference.RequestedPath == ""
+	})
+	return plan, err
+}
+
+// listKeptVersions returns the carried versions that held files need. A plan for the held files alone takes the lowest
+// link that each move requires, which would undo a later move of the same asset.
+func (l localCarries) listKeptVersions() []api.CarryReference {
+	isNeeded := l.FindNeeded(func(key filekey.Key) bool { return l.isHeld[key] })
+	var versions []api.CarryReference
+	for _, file := range l.ListFiles(func(key filekey.Key) bool { return isNeeded[key] && !l.isHeld[key] }) {
+		if !file.IsMergeable {
+			versions = append(versions, api.CarryReference{Path: file.Path, Revision: file.Revision})
+		}
+	}
+	return versions
 }
 
 // listRetakenPaths returns the files that are behind, and the carried ones that the user holds or requests.
@@ -147,8 +234,69 @@ func (s *Session) refuseStrandedEdits(ctx context.Context, local localCarries, b
 	if err != nil {
 		return err
 	}
-	reports = slices.DeleteFunc(reports, func(report FileReport) bool { return report.State != StateConflict })
-	return refuseUnpushableEdits(reports, "Nothing was changed.")
+	isSafe := func(report FileReport) bool { return report.State != StateConflict }
+	if err := refuseUnpushableEdits(slices.DeleteFunc(slices.Clone(reports), isSafe), "Nothing was changed."); err != nil {
+		return err
+	}
+	return s.refuseSupersededVersions(local.changes, reports)
+}
+
+// refuseDiscardingMerges refuses if an unpushed merge has a wrong version of a file in job.behind. The sync would
+// keep that version as the user's edit, and report that it took the head.
+func (s *Session) refuseDiscardingMerges(ctx context.Context, job *lockJob, scope string) error {
+	if s.workingCopy.Head == s.base || job.options.isForRestore {
+		return nil
+	}
+	repaired, err := s.repairBranch(ctx, mergeContext{scope: scope}, nil)
+	if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
+		return nil // Later commits build on the merge, and the user needs the lock to submit them with --overwrite.
+	}
+	if err != nil || repaired.tip == s.workingCopy.Head {
+		return err
+	}
+	var paths []string
+	for _, file := range job.behind {
+		versions, err := s.workingCopy.LookUpVersions(file.Path, s.workingCopy.Head, repaired.tip)
+		if err != nil {
+			return err
+		}
+		if versions[0].ID != versions[1].ID {
+			paths = append(paths, file.Path)
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return refuse(CodeLocalEdits,
+		"Your unpushed merge discards a newer edit of "+describePaths(paths)+". Nothing was changed.",
+		"Correct the merge, and lock again:  git causal merge && "+job.options.formatCommand())
+}
+
+// refuseSupersededVersions returns a *workcopy.BlockedError for each uncommitted version of an older link, if the
+// head has restored the content in HEAD. The update would not touch such a file, which would then undo the head.
+func (s *Session) refuseSupersededVersions(changes localFiles, reports []FileReport) error {
+	var blocked workcopy.BlockedError
+	for _, report := range reports {
+		if report.Change != ChangeUncommitted || report.MissingLink == nil {
+			continue
+		}
+		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, report.Path)
+		if err != nil {
+			return err
+		}
+		headContent, _ := oid.Parse(report.MissingLink.Content) // A delete gives zero.
+		if committed.ID != headContent {
+			continue
+		}
+		blocked.Paths = append(blocked.Paths, report.Path)
+		if changes[filekey.FromPath(report.Path)].isMissing {
+			blocked.DeletedPaths = append(blocked.DeletedPaths, report.Path)
+		}
+	}
+	if len(blocked.Paths) == 0 {
+		return nil
+	}
+	return &blocked
 }
 
 // refuseUnpushableEdits returns nil if no report is of a stranded edit.
@@ -241,10 +389,36 @@ func (s *Session) explainBlockedSync(ctx context.Context, err error, options Loc
 			"Commit them, so that they can be merged:  git add --force -- "+pathspecs+
 				` && git commit -m "Describe the change" -- `+pathspecs+" && "+options.formatCommand())
 	}
+	sidecars, err := s.listDeletedSidecars(ctx, blocked.Paths)
+	if err != nil {
+		return err
+	}
 	return refuse(CodeLocalEdits,
 		"You have deleted "+describePaths(blocked.Paths)+", which has a newer edit. Nothing was changed.",
 		"Take that edit first, and then delete it again:  git restore -- "+
-			explain.QuotePathspecs(blocked.Paths...)+" && "+options.formatCommand())
+			explain.QuotePathspecs(slices.Concat(blocked.Paths, sidecars)...)+" && "+options.formatCommand())
+}
+
+// listDeletedSidecars returns the committed sidecars of owners that are not on disk, and not themselves in owners.
+func (s *Session) listDeletedSidecars(ctx context.Context, owners []string) ([]string, error) {
+	var paths []string
+	for _, owner := range owners {
+		sidecars, err := s.workingCopy.ListSidecars(s.workingCopy.Head, owner)
+		if err != nil {
+			return nil, err
+		}
+		for _, sidecar := range sidecars {
+			paths = append(paths, sidecar.Path)
+		}
+	}
+	working, err := s.workingCopy.ReadWorkingFiles(ctx, slices.DeleteFunc(paths, workcopy.MatchFiles(owners)), false)
+	var deleted []string
+	for _, file := range working {
+		if file.IsAbsent() {
+			deleted = append(deleted, file.Path)
+		}
+	}
+	return deleted, err
 }
 
 // fetchRevisions downloads the links' commits, and returns their ids by revision.

@@ -1,11 +1,15 @@
 package artist
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // TakenFile is a file whose local version includes an edit from another branch.
@@ -18,10 +22,13 @@ type TakenFile struct {
 	IsDeleted bool `json:"is_deleted,omitempty"`
 	// IsPublished reports that a submit of all local changes would publish the edit.
 	IsPublished bool `json:"is_published"`
+	// IsRetracted reports a void edit. RetractedBy is then the user who voided it, if the server has recorded that.
+	IsRetracted bool   `json:"is_retracted,omitempty"`
+	RetractedBy string `json:"retracted_by,omitempty"`
 }
 
-// listTakenFiles returns the carried files that arguments select, and the unlanded edits of other users that any
-// other change in status brings.
+// listTakenFiles returns the carried files that arguments select, and the retracted edits and other users' unlanded
+// edits that any other change in status brings.
 func (s *Session) listTakenFiles(ctx context.Context, status StatusResult, arguments []string) ([]TakenFile, error) {
 	local, err := s.readCarries(ctx, api.Branch{Name: status.Branch, Scope: status.Scope}, s.workingCopy.Head)
 	if err != nil {
@@ -39,7 +46,8 @@ func (s *Session) listTakenFiles(ctx context.Context, status StatusResult, argum
 	for _, file := range local.ListFiles(func(filekey.Key) bool { return true }) {
 		if file.Revision != "" && !file.IsOnBranch && filter.Match(file.Path) {
 			taken = append(taken, TakenFile{
-				file.Path, file.Revision, file.Author, file.Branch, file.IsAbsent(), isPublished[file.GetKey()],
+				Path: file.Path, Revision: file.Revision, Author: file.Author, Branch: file.Branch,
+				IsDeleted: file.IsAbsent(), IsPublished: isPublished[file.GetKey()],
 			})
 		}
 	}
@@ -47,26 +55,73 @@ func (s *Session) listTakenFiles(ctx context.Context, status StatusResult, argum
 		link := report.takenLink
 		_, isCarried := local.Files[filekey.FromPath(report.Path)]
 		if link != nil && !isCarried && link.Branch != status.Branch && link.Author != s.credentials.GetAccountName() {
-			taken = append(taken, TakenFile{
-				report.Path, link.Revision, link.Author, link.Branch, link.Content == "", true,
-			})
+			taken = append(taken, newPublishedFile(report.Path, *link))
 		}
 	}
-	return taken, err
+	republished, listError := s.listRepublishedFiles(ctx, status.Files)
+	return append(taken, republished...), cmp.Or(err, listError)
+}
+
+func newPublishedFile(path string, link api.Link) TakenFile {
+	return TakenFile{
+		Path: path, Revision: link.Revision, Author: link.Author, Branch: link.Branch,
+		IsDeleted: link.Content == "", IsPublished: true, IsRetracted: link.Void, RetractedBy: link.RetractedBy,
+	}
+}
+
+// listRepublishedFiles returns the files to which an unpushed commit or the working tree gives a retracted content.
+func (s *Session) listRepublishedFiles(ctx context.Context, reports []FileReport) ([]TakenFile, error) {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report FileReport) bool { return len(report.retractedLinks) == 0 })
+	if len(reports) == 0 || s.workingCopy.Head.IsZero() {
+		return nil, nil
+	}
+	commits, err := s.workingCopy.ListUnpushed(ctx, s.workingCopy.Head)
+	if err != nil {
+		return nil, err
+	}
+	working, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(reports, func(report FileReport) string { return report.Path }), false)
+	if err != nil {
+		return nil, err
+	}
+	commits = slices.Insert(commits, 0, s.base)
+	var republished []TakenFile
+	for index, report := range reports {
+		versions, err := s.workingCopy.LookUpVersions(report.Path, commits...)
+		if err != nil {
+			return nil, err
+		}
+		contents := mapSlice(append(versions, working[index]), func(file workcopy.File) string { return formatID(getBlob(file)) })
+		// The content at index 0 is that of the base revision, which is published already.
+		isRepublished := func(link api.Link) bool { return slices.Index(contents, link.Content) > 0 }
+		if linkIndex := slices.IndexFunc(report.retractedLinks, isRepublished); linkIndex >= 0 {
+			republished = append(republished, newPublishedFile(report.Path, report.retractedLinks[linkIndex]))
+		}
+	}
+	return republished, nil
 }
 
 // DescribeTaken returns a few lines that say whose work a submit would publish, and whose it would not.
 func (r StatusResult) DescribeTaken() []string {
 	published, withheld := sourcePaths{}, sourcePaths{}
+	byRetractor := map[string]sourcePaths{}
 	for _, file := range r.Taken {
 		group := withheld
-		if file.IsPublished {
+		switch {
+		case file.IsRetracted:
+			if byRetractor[file.RetractedBy] == nil {
+				byRetractor[file.RetractedBy] = sourcePaths{}
+			}
+			group = byRetractor[file.RetractedBy]
+		case file.IsPublished:
 			group = published
 		}
 		group.add(file.Author, file.Branch, labelDelete(file.Path, file.IsDeleted))
 	}
-	return slices.Concat(published.describe("A submit would also publish work from other branches:"),
-		withheld.describe("Taken from other branches, and published only with your edit of it:"))
+	lines := published.describe("A submit would also publish work from other branches:")
+	for _, user := range slices.Sorted(maps.Keys(byRetractor)) {
+		lines = append(lines, byRetractor[user].describe("A submit would publish work that was "+explain.DescribeRetractor(user)+":")...)
+	}
+	return append(lines, withheld.describe("Taken from other branches, and published only with your edit of it:")...)
 }
 
 // labelDelete returns path as a listing shows it.

@@ -121,7 +121,13 @@ func refuseLockedEdits(locks []api.Lock, edits lockedEdits) error {
 			refusals = append(refusals, refusal)
 		}
 	}
-	return explain.CombineFiles(refusals, "Nothing was unlocked.")
+	combined := explain.CombineFiles(refusals, "Nothing was unlocked.")
+	if len(refusals) > explain.MaxListedFiles {
+		paths := mapSlice(refusals, func(refusal *api.Refusal) string { return refusal.Path })
+		combined.Message += "\nPush this branch's edits:  git causal submit -m \"Describe the change\" " + explain.QuotePaths(paths...) +
+			"\nOr release them all anyway:  git causal unlock --force " + explain.QuotePaths(paths...)
+	}
+	return combined
 }
 
 // findUnpushedEdits includes the uncommitted changes of the worktree, if any, that is on branch.

@@ -3,6 +3,8 @@ package artist
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"causal.example/causal/api"
@@ -17,12 +19,14 @@ const (
 	// turnRenewalInterval keeps a turn reserved during a long sync. It must be
 	// well below the lease of a queue entry.
 	turnRenewalInterval = 3 * time.Second
+	// prefetchInterval is how often a waiter looks for new commits of its branch.
+	prefetchInterval = 5 * time.Second
 	// leaveTimeout limits the attempt to leave the queue, whose entries also lapse.
 	leaveTimeout = 2 * time.Second
 )
 
 // waitAndLock continues after a lock request that returned err. If the timeout
-// ends the wait, it returns the last refusal.
+// ends the wait, it returns the last refusal, or one for the lock that has replaced that refusal's.
 func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) error {
 	isWaitable := func() bool {
 		if s.isRefusedAsHeldElsewhere(err) {
@@ -42,13 +46,21 @@ func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) erro
 		defer cancel()
 	}
 	for isWaitable() {
-		if waitError := s.waitForTurn(waitContext, queue); waitError != nil {
+		stopPrefetch := s.startPrefetch(ctx)
+		blockingLock, waitError := s.waitForTurn(waitContext, queue)
+		if waitError != nil {
+			stopPrefetch()
 			if ctx.Err() != nil || waitContext.Err() == nil {
 				err = waitError
+			} else {
+				s.notifyInfo(fmt.Sprintf("Leaving the queue, because --timeout %s has expired.", job.options.Timeout))
+				err = updateHeldRefusal(err, blockingLock, queue.Branch)
 			}
 			break
 		}
 		stopRenewal := s.startTurnRenewal(ctx, queue)
+		stopPrefetch()
+		s.early.startCatchUp(ctx, job.request)
 		job.result.Locks, err = s.requestLocks(ctx, job.request)
 		err = s.syncAndLock(ctx, job, err)
 		// A renewal that raced with the grant has queued the user again.
@@ -63,16 +75,56 @@ func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) erro
 	return err
 }
 
+// updateHeldRefusal returns err, unless blockingLock was granted after it.
+func updateHeldRefusal(err error, blockingLock *api.Lock, branch string) error {
+	if blockingLock == nil || slices.ContainsFunc(listRefusedFiles(err), func(file *api.Refusal) bool {
+		return file.Lock != nil && file.Lock.ID == blockingLock.ID
+	}) {
+		return err
+	}
+	return explain.RefuseHeldLock(blockingLock, branch, nil)
+}
+
+// startPrefetch downloads the branch's new commits and files until stop is called, so that the
+// sync after a wait has only the holder's edit left. The caller must not use the working copy meanwhile.
+func (s *Session) startPrefetch(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	progress := s.workingCopy.Progress
+	s.workingCopy.Progress = nil
+	var prefetch sync.WaitGroup
+	prefetch.Go(func() {
+		// The sync repeats whatever fails here.
+		for source := s.workingCopy.SharedBase; ctx.Err() == nil; timing.Sleep(ctx, prefetchInterval) {
+			branch, isStale, err := s.server.GetBranch(ctx, s.workingCopy.Branch)
+			if err != nil || isStale || branch.Tip == formatID(source) || isEpochNew(s.workingCopy.Config, s.remote.GetEpoch()) {
+				continue
+			}
+			tip, err := s.fetchTip(ctx, branch.Name, branch.Tip)
+			if err == nil && !tip.IsZero() && s.getCache().PrefetchUpdate(ctx, source, tip) == nil {
+				source = tip
+			}
+		}
+	})
+	return func() {
+		cancel()
+		prefetch.Wait()
+		s.workingCopy.Progress = progress
+	}
+}
+
 // waitForTurn repeats the server's long poll, across failovers and outages.
-func (s *Session) waitForTurn(ctx context.Context, queue api.QueueRequest) error {
+// blockingLock is the lock of the last reply, if that had one.
+func (s *Session) waitForTurn(ctx context.Context, queue api.QueueRequest) (blockingLock *api.Lock, _ error) {
 	lastMessage := ""
 	for ctx.Err() == nil {
 		reply, err := s.server.WaitInQueue(ctx, queue)
 		if reply.IsTurn || (err != nil && !client.IsRetryable(err)) {
-			return err
+			return blockingLock, err
 		}
 		message := describeWait(reply)
-		if err != nil {
+		if err == nil {
+			blockingLock = reply.Lock
+		} else {
 			message = "Waiting for the server to come back."
 			timing.Sleep(ctx, reconnectDelay)
 		}
@@ -81,7 +133,7 @@ func (s *Session) waitForTurn(ctx context.Context, queue api.QueueRequest) error
 			lastMessage = message
 		}
 	}
-	return ctx.Err()
+	return blockingLock, ctx.Err()
 }
 
 func describeWait(reply api.QueueReply) string {

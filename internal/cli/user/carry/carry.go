@@ -31,6 +31,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -109,6 +110,11 @@ func formatMessage(files []File, recordID string) string {
 	}
 	slices.Sort(trailers)
 	return subject + "\n\n" + strings.Join(slices.Compact(trailers), "") + recordTrailer + recordID + "\n"
+}
+
+// IsCarryCommit reports whether commit was made by Store.Create, in any clone, or is a copy of such a commit.
+func IsCarryCommit(commit *object.Commit) bool {
+	return len(commit.Parents) == 1 && parseRecordID(commit.Message) != ""
 }
 
 // parseRecordID returns the record that a commit message names, or "".

@@ -39,14 +39,42 @@ type History struct {
 
 // ReadHistory returns the history of tip. base is its newest ancestor on a shared branch.
 func (s Store) ReadHistory(ctx context.Context, tip, base oid.ID) (*History, error) {
-	history := &History{
-		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
-		store: s, filesByCommit: map[oid.ID][]File{}, needs: map[filekey.Key][]filekey.Key{},
-	}
-	var err error
-	history.commits, err = s.listCandidates(ctx, tip, base)
+	commits, err := s.listCandidates(ctx, tip, base)
 	if err != nil {
 		return nil, err
+	}
+	return s.buildHistory(tip, commits)
+}
+
+// OmitAccepted returns the history without the commits that the server has accepted, as those of a deleted branch.
+// The carries below them are published. It does not call listRewritable if the private branch has the only carry.
+func (h *History) OmitAccepted(
+	ctx context.Context, listRewritable func(ctx context.Context, tip oid.ID) ([]oid.ID, error),
+) (*History, error) {
+	_, hasPrivateCarry := h.filesByCommit[h.store.workingCopy.ReadPrivateBranch().Tip]
+	if hasPrivateCarry && len(h.filesByCommit) == 1 {
+		return h, nil
+	}
+	rewritable, err := listRewritable(ctx, h.Tip)
+	if err != nil {
+		return nil, err
+	}
+	isRewritable := make(map[oid.ID]bool, len(rewritable))
+	for _, id := range rewritable {
+		isRewritable[id] = true
+	}
+	for _, id := range h.commits {
+		if _, isCarry := h.filesByCommit[id]; !isCarry && !isRewritable[id] {
+			return h.store.buildHistory(h.Tip, rewritable)
+		}
+	}
+	return h, nil
+}
+
+func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
+	history := &History{
+		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
+		store: s, commits: commits, filesByCommit: map[oid.ID][]File{}, needs: map[filekey.Key][]filekey.Key{},
 	}
 	for _, id := range history.commits {
 		if err := history.addCarry(id); err != nil {

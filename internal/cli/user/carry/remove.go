@@ -3,6 +3,7 @@ package carry
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
@@ -16,6 +17,8 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 	isRemoved := func(file File) bool { return !isKept[file.GetKey()] && !h.IsEdited[file.GetKey()] }
 	rewriting := workcopy.Rewriting{
 		Commits: h.commits, IsOmitted: map[oid.ID]bool{}, Messages: map[oid.ID]string{}, Resolve: resolve,
+		// A repeated merge can decide unrelated files differently, as after a retract. The push check judges those.
+		KeepsMergeResults: true,
 	}
 	for _, file := range h.Files {
 		if isRemoved(file) {
@@ -43,13 +46,25 @@ func (h *History) Remove(ctx context.Context, isKept map[filekey.Key]bool, resol
 			return oid.Zero, err
 		}
 	}
-	tip, err := workingCopy.Rewrite(ctx, h.Tip, rewriting)
-	if _, isConflict := errors.AsType[*workcopy.ConflictError](err); !isConflict {
-		return tip, err
-	}
-	// A repeated merge can decide unrelated files differently, as after a retract. The push check judges those.
-	rewriting.KeepsMergeResults = true
 	return workingCopy.Rewrite(ctx, h.Tip, rewriting)
+}
+
+// RemoveSeparable is Remove, but also keeps the files without which a later commit would conflict, and adds them to isKept.
+func (h *History) RemoveSeparable(
+	ctx context.Context, isKept map[filekey.Key]bool, resolve workcopy.Resolver,
+) (oid.ID, error) {
+	for {
+		remaining, err := h.Remove(ctx, isKept, resolve)
+		conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
+		if !isConflict {
+			return remaining, err
+		}
+		keptCount, isConflicted := len(isKept), workcopy.MatchFiles(conflict.Paths)
+		maps.Copy(isKept, h.FindNeeded(func(key filekey.Key) bool { return isConflicted(h.Files[key].Path) }))
+		if len(isKept) == keptCount {
+			return remaining, err
+		}
+	}
 }
 
 // replaceMessage returns the message of a carry commit that keeps only remaining.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
@@ -33,6 +34,8 @@ const (
 type Cache struct {
 	WorkingCopy *workcopy.Copy
 	Server      *client.Client
+	// StartTransfer shows how much of totalSize bytes was written to counter, until finish is called.
+	StartTransfer func(label string, totalSize int64) (counter io.Writer, finish func())
 }
 
 type pointerSet map[lfspointer.Pointer]bool
@@ -56,7 +59,7 @@ func (c Cache) listTips(ctx context.Context, fetchedTips map[string]oid.ID) (all
 	}
 	maps.Copy(serverTips, fetchedTips)
 	all = slices.AppendSeq(slices.Clone(followed), maps.Values(serverTips))
-	if len(serverTips) <= MaxFollowedBranches {
+	if len(serverTips) <= MaxFollowedBranches && !remote.IsFollowingSome(c.WorkingCopy.Config, c.WorkingCopy.Remote) {
 		followed = slices.Clone(all)
 	}
 	return all, followed, nil
@@ -109,10 +112,18 @@ func (c Cache) downloadObjects(ctx context.Context, pointers pointerSet) (int, e
 	if err != nil {
 		return 0, err
 	}
+	var totalSize int64
+	for pointer := range available {
+		totalSize += pointer.Size
+	}
+	counter, finish := c.StartTransfer("Downloading", totalSize)
+	defer finish()
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(downloadConcurrency)
 	for pointer := range available {
-		download := func(file io.Writer) error { return c.Server.DownloadObject(ctx, client.Object(pointer), file) }
+		download := func(file io.Writer) error {
+			return c.Server.DownloadObject(ctx, client.Object(pointer), io.MultiWriter(file, counter))
+		}
 		downloads.Go(func() error { return store.AddObject(pointer, download) })
 	}
 	return len(available), downloads.Wait()

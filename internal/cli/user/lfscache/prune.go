@@ -85,12 +85,13 @@ func (c Cache) listReplacedFiles(ctx context.Context) ([]workcopy.PointerFile, e
 	if err != nil {
 		return nil, err
 	}
-	files := make([]workcopy.File, len(changes))
+	paths := make([]string, len(changes))
 	for index, change := range changes {
-		files[index], err = c.WorkingCopy.LookUpFile(c.WorkingCopy.Head, change.Path)
-		if err != nil {
-			return nil, err
-		}
+		paths[index] = change.Path
+	}
+	files, err := c.WorkingCopy.LookUpFiles(c.WorkingCopy.Head, paths)
+	if err != nil {
+		return nil, err
 	}
 	return c.WorkingCopy.SelectPointerFiles(ctx, files)
 }

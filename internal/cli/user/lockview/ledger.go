@@ -29,6 +29,13 @@ type Ledger struct {
 	SeenVersion uint64 `json:"seen_version,omitempty"`
 	// WasOffline reports that the last command did not reach a majority.
 	WasOffline bool `json:"was_offline"`
+	// ConfirmedMerge is the last merge commit in which the user chose to discard an edit.
+	ConfirmedMerge string `json:"confirmed_merge,omitempty"`
+	// AdoptedLFSLocks has the ids in the cache of git-lfs as of the last contact. Held says which of them are live.
+	AdoptedLFSLocks map[string]bool `json:"adopted_lfs_locks,omitempty"`
+	// EndedLocks has the ids that a stock fetch or push found released. They stay in
+	// Held until a command can tell the user whether they were forced.
+	EndedLocks map[string]bool `json:"ended_locks,omitempty"`
 }
 
 // QueuedRelease is a lock that the user has unlocked.
@@ -46,13 +53,17 @@ func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledg
 func (l Ledger) clone() Ledger {
 	l.Held, l.Releasing, l.Scopes = maps.Clone(l.Held), maps.Clone(l.Releasing), maps.Clone(l.Scopes)
 	l.Retracting = maps.Clone(l.Retracting)
+	l.AdoptedLFSLocks, l.EndedLocks = maps.Clone(l.AdoptedLFSLocks), maps.Clone(l.EndedLocks)
 	return l
 }
 
-func (l Ledger) isEqual(other Ledger) bool {
+// IsEqual compares locks by id and path.
+func (l Ledger) IsEqual(other Ledger) bool {
 	isSameLock := func(left, right api.Lock) bool { return left.ID == right.ID && left.Path == right.Path }
-	return l.WasOffline == other.WasOffline && l.SeenVersion == other.SeenVersion &&
+	return l.WasOffline == other.WasOffline &&
+		l.ConfirmedMerge == other.ConfirmedMerge && l.SeenVersion == other.SeenVersion &&
 		maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
+		maps.Equal(l.AdoptedLFSLocks, other.AdoptedLFSLocks) && maps.Equal(l.EndedLocks, other.EndedLocks) &&
 		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.Equal(l.Releasing, other.Releasing)
 }
 
@@ -98,7 +109,7 @@ func (s *Store) UpdateLedger(modify func(*Ledger)) error {
 			return err
 		}
 		ledger := original.clone()
-		if modify(&ledger); ledger.isEqual(original) {
+		if modify(&ledger); ledger.IsEqual(original) {
 			return nil
 		}
 		encoded, err := json.Marshal(ledger)

@@ -3,6 +3,7 @@ package remote
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"regexp"
@@ -17,21 +18,32 @@ import (
 type TransportResult struct {
 	// ProvisionalRefspecs are those, as "SOURCE:REF", of a push that the replica accepted as provisional.
 	ProvisionalRefspecs []string
-	// FetchedTips are the tips, by branch, that the replica listed for anything but a push.
+	// FetchedTips are the tips, by branch, that the replica listed for a fetch. Outside a
+	// partial clone, "git ls-remote" counts as one.
 	FetchedTips map[string]oid.ID
+	// PushedRevisions are the sources of a push that a majority accepted.
+	PushedRevisions []string
+	// IsUnlocking reports a push with api.PushOptionUnlock.
+	IsUnlocking bool
 }
 
 // RunTransport serves Git's remote helper protocol on the standard streams, by
 // running Git's HTTP helper against a replica.
-func (r *Remote) RunTransport(remoteName, replicaURL string) (TransportResult, error) {
+func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string) (TransportResult, error) {
 	gitURL := r.configuredURL
 	if replicaURL != r.ReplicaURLs[0] {
 		gitURL = r.GetGitURL(replicaURL)
 	}
-	var observer pushObserver
+	observer := pushObserver{mayBeFetch: r.config.Get("remote."+remoteName+".partialclonefilter") == ""}
 	command := r.git.WithEnvironment(transportVariable+"=1").NewCommand("remote-http", remoteName, gitURL)
 	listing := tipObserver{tips: map[string]oid.ID{}}
 	command.Stdout, command.Stderr = io.MultiWriter(os.Stdout, &listing), io.MultiWriter(os.Stderr, &observer)
+	commands := io.Reader(os.Stdin)
+	if IsFollowingSome(r.config, remoteName) {
+		commands, command.Stdout = filterRefs(commands, command.Stdout, func() ([]string, error) {
+			return r.listFollowedBranches(ctx, remoteName)
+		})
+	}
 	// With Cmd.Stdin, Wait would wait for Git to close its end, while Git waits for the helper to exit.
 	input, err := command.StdinPipe()
 	if err != nil {
@@ -39,10 +51,10 @@ func (r *Remote) RunTransport(remoteName, replicaURL string) (TransportResult, e
 	}
 	go func() {
 		defer input.Close()
-		observer.forwardCommands(os.Stdin, input)
+		observer.forwardCommands(commands, input)
 	}()
 	err = command.Run()
-	return observer.getResult(listing.tips), err
+	return observer.getResult(&listing), err
 }
 
 // maxTipLineLength is above the length of any line in a list of refs.
@@ -56,6 +68,9 @@ type tipObserver struct {
 	tips           map[string]oid.ID
 	incompleteLine []byte
 	isDone         bool
+	hasPack        bool
+	// isPushAccepted reports an "ok" line. A push is atomic, so it stands for all refs.
+	isPushAccepted bool
 }
 
 // Write implements io.Writer.
@@ -66,13 +81,15 @@ func (o *tipObserver) Write(data []byte) (int, error) {
 		}
 		o.incompleteLine = append(o.incompleteLine, part...)
 		line := o.incompleteLine
-		o.isDone = len(line) > maxTipLineLength || bytes.HasSuffix(line, []byte("000dpackfile\n"))
+		o.hasPack = bytes.HasSuffix(line, []byte("000dpackfile\n"))
+		o.isDone = len(line) > maxTipLineLength || o.hasPack
 		if !bytes.HasSuffix(line, []byte("\n")) {
 			continue
 		}
 		if match := tipPattern.FindSubmatch(line); match != nil {
 			o.tips[string(match[2])], _ = oid.Parse(string(match[1])) // The pattern admits only valid ids.
 		}
+		o.isPushAccepted = o.isPushAccepted || bytes.HasPrefix(line, []byte("ok refs/"))
 		o.incompleteLine = line[:0]
 	}
 	return len(data), nil
@@ -80,9 +97,12 @@ func (o *tipObserver) Write(data []byte) (int, error) {
 
 // pushObserver reads Git's commands to the helper, and the helper's standard error.
 type pushObserver struct {
-	mutex    sync.Mutex
-	refspecs []string
-	isPush   bool
+	mutex       sync.Mutex
+	refspecs    []string
+	isPush      bool
+	isUnlocking bool
+	// mayBeFetch stays false for "git ls-remote" in a partial clone, where a fetch names its filter.
+	mayBeFetch bool
 	// outputTail is the end of the output so far, since a write may split api.ProvisionalPrefix.
 	outputTail    []byte
 	isProvisional bool
@@ -98,7 +118,9 @@ func (o *pushObserver) forwardCommands(source io.Reader, destination io.Writer) 
 			return
 		}
 		o.mutex.Lock()
+		o.mayBeFetch = o.mayBeFetch || strings.HasPrefix(line, "option filter ")
 		o.isPush = o.isPush || line == "list for-push\n"
+		o.isUnlocking = o.isUnlocking || line == "option push-option "+api.PushOptionUnlock+"\n"
 		if refspec, isPush := strings.CutPrefix(line, "push "); isPush {
 			o.refspecs = append(o.refspecs, strings.TrimPrefix(strings.TrimSuffix(refspec, "\n"), "+"))
 		}
@@ -116,14 +138,22 @@ func (o *pushObserver) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (o *pushObserver) getResult(listedTips map[string]oid.ID) TransportResult {
+func (o *pushObserver) getResult(listing *tipObserver) TransportResult {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	switch {
 	case o.isProvisional:
 		return TransportResult{ProvisionalRefspecs: o.refspecs}
-	case o.isPush:
+	case listing.isPushAccepted:
+		result := TransportResult{IsUnlocking: o.isUnlocking}
+		for _, refspec := range o.refspecs {
+			if source, _, _ := strings.Cut(refspec, ":"); source != "" {
+				result.PushedRevisions = append(result.PushedRevisions, source)
+			}
+		}
+		return result
+	case o.isPush || (!o.mayBeFetch && !listing.hasPack):
 		return TransportResult{}
 	}
-	return TransportResult{FetchedTips: listedTips}
+	return TransportResult{FetchedTips: listing.tips}
 }

@@ -1,28 +1,105 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
-// Clone downloads a repository's commits and trees, without file contents and
-// without a checkout. progress may be nil.
-func Clone(ctx context.Context, git gitcli.Runner, url, destination, branch string, progress io.Writer) error {
-	c := &Copy{Git: git, Progress: progress}
+// CloneSource is a repository whose commits and trees can be downloaded, without file contents and without a checkout.
+type CloneSource struct {
+	// Git and Post reach the server as the remote "origin".
+	Git  gitcli.Runner
+	Post PostFunc
+	URL  string
+	// Branch defaults to the server's default branch.
+	Branch string
+	// Progress may be nil.
+	Progress io.Writer
+}
+
+// ListBranches returns the names of the repository's branches.
+func (s CloneSource) ListBranches(ctx context.Context) ([]string, error) {
+	tips, err := readServerTips(ctx, s.Git, s.URL)
+	return slices.Collect(maps.Keys(tips)), err
+}
+
+// CloneAll downloads every branch.
+func (s CloneSource) CloneAll(ctx context.Context, destination string) error {
+	c := &Copy{Git: s.Git, Progress: s.Progress}
 	arguments := []string{"clone", c.getProgressOption(), "--filter=blob:none", "--no-checkout", "--origin=origin"}
-	if branch != "" {
-		arguments = append(arguments, "--branch="+branch)
+	if s.Branch != "" {
+		arguments = append(arguments, "--branch="+s.Branch)
 	}
-	return c.withProgress().Run(ctx, append(arguments, "--", url, destination)...)
+	return c.withProgress().Run(ctx, append(arguments, "--", s.URL, destination)...)
+}
+
+// CloneBranch downloads s.Branch and the default branch, and configures extraRefspec after the
+// refspec for all branches. Like "git clone", it leaves nothing in destination if it fails.
+func (s CloneSource) CloneBranch(ctx context.Context, destination, extraRefspec string) (err error) {
+	c := &Copy{
+		Git: s.Git, Post: s.Post, Progress: s.Progress, Remote: "origin", Branch: cmp.Or(s.Branch, api.DefaultBranch),
+		CommonDirectory: filepath.Join(destination, ".git"),
+	}
+	_, statError := os.Stat(destination)
+	defer func() {
+		if err != nil {
+			_ = os.RemoveAll(c.CommonDirectory)
+		}
+		if err != nil && errors.Is(statError, fs.ErrNotExist) {
+			_ = os.Remove(destination)
+		}
+	}()
+	if err := s.Git.Run(ctx, "init", "--object-format=sha1", "--initial-branch="+c.Branch, "--", destination); err != nil {
+		return err
+	}
+	c.Git.Directory = destination
+	for _, setting := range [][]string{
+		{"core.repositoryformatversion", "1"},
+		{"remote.origin.url", s.URL},
+		{"remote.origin.fetch", "+refs/heads/*:" + c.GetTrackingRef("*"), extraRefspec},
+		{"remote.origin.promisor", "true"},
+		{"remote.origin.partialclonefilter", "blob:none"},
+		{"branch." + c.Branch + ".remote", c.Remote},
+		{"branch." + c.Branch + ".merge", api.BranchRefPrefix + c.Branch},
+	} {
+		if err := c.Git.WriteConfig(ctx, setting[0], setting[1:]...); err != nil {
+			return err
+		}
+	}
+	return c.fetchFirstBranches(ctx)
+}
+
+// fetchFirstBranches gives a new repository the default branch and c.Branch.
+func (c *Copy) fetchFirstBranches(ctx context.Context) error {
+	defaultRef := c.GetTrackingRef(api.DefaultBranch)
+	// If the server has no such pack, the fetch downloads everything.
+	if tip, err := c.downloadHistory(ctx); err == nil {
+		if err := c.Git.Run(ctx, "update-ref", "-m", "clone", defaultRef, tip.String()); err != nil {
+			return err
+		}
+	}
+	err := c.withProgress().Run(ctx, "fetch", c.getProgressOption(), "--no-write-fetch-head", "--no-auto-maintenance", c.Remote,
+		"+"+api.BranchRefPrefix+api.DefaultBranch+":"+defaultRef, "+"+api.BranchRefPrefix+c.Branch+":"+c.GetTrackingRef(c.Branch))
+	if err != nil {
+		return err
+	}
+	if err := c.Git.Run(ctx, "symbolic-ref", c.GetTrackingRef("HEAD"), defaultRef); err != nil {
+		return err
+	}
+	return c.Git.Run(ctx, "update-ref", "-m", "clone", "HEAD", c.GetTrackingRef(c.Branch))
 }
 
 // SetSparseDirectories limits the working tree and the index to directories and
@@ -70,7 +147,11 @@ func (c *Copy) CheckOutHead(ctx context.Context) error {
 	if len(blockedPaths) > 0 {
 		return &BlockedError{Paths: blockedPaths}
 	}
-	return c.withProgress().Run(ctx, "checkout", "--force", c.getProgressOption())
+	if err := c.withProgress().Run(ctx, "checkout", "--force", c.getProgressOption()); err != nil {
+		return err
+	}
+	// libgit2 hashes a file that is as new as the index. It has no LFS filter, so it would list the file as edited.
+	return os.Chtimes(filepath.Join(c.gitDirectory, "index"), time.Time{}, time.Now())
 }
 
 // ListTopDirectories returns the directories at the root of HEAD.

@@ -57,6 +57,9 @@ func (c *Copy) CopyCommit(
 ) (oid.ID, error) {
 	copied := *original
 	copied.Tree, copied.Parents = tree, parents
+	if err := copied.AdvanceCommitTime(c.ReadCommit); err != nil {
+		return oid.Zero, err
+	}
 	ids, err := c.writeObjects(ctx, object.TypeCommit, copied.Encode())
 	if err != nil {
 		return oid.Zero, err

@@ -70,6 +70,22 @@ func (c *Copy) ListCheckoutFiles(cone Cone, source oid.ID, targets ...oid.ID) ([
 	return walk.files, nil
 }
 
+// ListCheckoutPointers returns the LFS files that a checkout of target over source writes, and fetches its blobs.
+func (c *Copy) ListCheckoutPointers(ctx context.Context, source, target oid.ID) ([]PointerFile, error) {
+	cone, err := c.ReadCone(ctx)
+	if err != nil {
+		return nil, err
+	}
+	files, err := c.ListCheckoutFiles(cone, source, target)
+	if err != nil || len(files) == 0 {
+		return nil, err
+	}
+	if err := c.fetchMissingBlobs(ctx, files); err != nil {
+		return nil, err
+	}
+	return c.SelectPointerFiles(ctx, files)
+}
+
 // checkoutWalk is the state of ListCheckoutFiles.
 type checkoutWalk struct {
 	workingCopy *Copy

@@ -81,19 +81,23 @@ func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, paths []string) er
 			return err
 		}
 	}
-	for _, path := range absentPaths {
+	if err := c.removeFromDisk(absentPaths); err != nil || len(presentPaths) == 0 {
+		return err
+	}
+	arguments := []string{"checkout", "--quiet", "--ignore-skip-worktree-bits", tree.String()}
+	git, arguments := withPathspecs(c.Git, arguments, presentPaths)
+	return git.Run(context.WithoutCancel(ctx), arguments...)
+}
+
+func (c *Copy) removeFromDisk(paths []string) error {
+	for _, path := range paths {
 		if c.IsOnDisk(path) {
 			if err := os.Remove(c.GetAbsolutePath(path)); err != nil {
 				return err
 			}
 		}
 	}
-	if len(presentPaths) == 0 {
-		return nil
-	}
-	arguments := []string{"checkout", "--quiet", "--ignore-skip-worktree-bits", tree.String()}
-	git, arguments := withPathspecs(c.Git, arguments, presentPaths)
-	return git.Run(context.WithoutCancel(ctx), arguments...)
+	return nil
 }
 
 // RestoreConflicts overwrites each of paths, an unmerged file that only one side has, with that side's version.

@@ -2,6 +2,8 @@ package workcopy
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -34,34 +36,37 @@ func (c *Copy) findSharedBase(ctx context.Context) (oid.ID, error) {
 	if c.Head.IsZero() {
 		return oid.Zero, nil
 	}
-	if base, err := c.findCommonAncestor(ctx, c.Branch); err != nil || !base.IsZero() {
+	base, tip, err := c.findCommonAncestor(ctx, c.Branch)
+	c.TrackingTip = tip
+	if err != nil || !base.IsZero() {
 		return base, err
 	}
 	origin, err := c.readBranchOrigin(ctx, c.Branch)
 	if err != nil {
 		return oid.Zero, err
 	}
-	base, err := c.findCommonAncestor(ctx, origin.parent)
+	base, _, err = c.findCommonAncestor(ctx, origin.parent)
 	if err != nil || base == c.Head || (origin.hasOnlyOwnCommits && base.String() == origin.startCommit) {
 		return base, err
 	}
 	return c.FindForkPoint(ctx, c.Head)
 }
 
-// findCommonAncestor returns the merge base of HEAD and a branch of the server,
-// or zero if the clone knows no such branch.
-func (c *Copy) findCommonAncestor(ctx context.Context, branch string) (oid.ID, error) {
+// findCommonAncestor returns the merge base of HEAD and a branch of the server, and that branch's tip.
+// Both are zero if the clone knows no such branch.
+func (c *Copy) findCommonAncestor(ctx context.Context, branch string) (base, tip oid.ID, err error) {
 	if branch == "" {
-		return oid.Zero, nil
+		return oid.Zero, oid.Zero, nil
 	}
-	tip, err := c.ResolveCommit(ctx, c.GetTrackingRef(branch))
+	tip, err = c.ResolveCommit(ctx, c.GetTrackingRef(branch))
 	if err != nil || tip.IsZero() || tip == c.Head {
-		return tip, err
+		return tip, tip, err
 	}
 	if private := c.ReadPrivateBranch(); private.Tip == c.Head && private.Parent == tip {
-		return tip, nil
+		return tip, tip, nil
 	}
-	return c.FindMergeBase(ctx, c.Head, tip)
+	base, err = c.FindMergeBase(ctx, c.Head, tip)
+	return base, tip, err
 }
 
 // FindForkPoint returns the nearest first-parent ancestor of tip that is on
@@ -82,6 +87,18 @@ func (c *Copy) FindForkPoint(ctx context.Context, tip oid.ID) (oid.ID, error) {
 // branches, parents first. options are further options of "git rev-list".
 func (c *Copy) ListUnpushed(ctx context.Context, tip oid.ID, options ...string) ([]oid.ID, error) {
 	return c.listCommits(ctx, slices.Concat(options, []string{tip.String(), "--not", "--remotes=" + c.Remote})...)
+}
+
+// ReadFetchHead returns the commit that the last fetch got for a merge, or zero if that was not from the server.
+func (c *Copy) ReadFetchHead() oid.ID {
+	content, _ := os.ReadFile(filepath.Join(c.gitDirectory, "FETCH_HEAD")) // It is absent before the first fetch.
+	line, _, _ := strings.Cut(string(content), "\n")
+	revision, source, _ := strings.Cut(line, "\t\t")
+	isServer := strings.HasSuffix(source, strings.TrimSuffix(c.Config.Get("remote."+c.Remote+".url"), ".git"))
+	if commit, err := oid.Parse(revision); err == nil && isServer && !strings.HasPrefix(source, "tag ") {
+		return commit
+	}
+	return oid.Zero
 }
 
 func (c *Copy) listCommits(ctx context.Context, arguments ...string) ([]oid.ID, error) {

@@ -1,7 +1,12 @@
 package workcopy
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +27,9 @@ const (
 	// KeptArchived marks commits that need no further action, and of which the clone may have the only copy.
 	KeptArchived KeptKind = "refs/causal/archived/"
 )
+
+// keptPrefix starts every KeptKind.
+const keptPrefix = "refs/causal/"
 
 // keptIDLength is the number of hexadecimal digits of the commit in the name of a KeptRef.
 const keptIDLength = 12
@@ -67,6 +75,14 @@ func ListKeptRefs(ctx context.Context, git gitcli.Runner) ([]KeptRef, error) {
 		}
 	}
 	return refs, nil
+}
+
+// MayHaveKeptRefs starts no process. If it reports false, ListKeptRefs would return none.
+func (c *Copy) MayHaveKeptRefs() bool {
+	_, looseError := os.Stat(filepath.Join(c.CommonDirectory, filepath.FromSlash(keptPrefix)))
+	packed, packedError := os.ReadFile(filepath.Join(c.CommonDirectory, "packed-refs"))
+	return c.Config.Get("extensions.refstorage") != "" || !errors.Is(looseError, fs.ErrNotExist) ||
+		(packedError != nil && !errors.Is(packedError, fs.ErrNotExist)) || bytes.Contains(packed, []byte(keptPrefix))
 }
 
 // WriteRefs sets each ref to its commit, or deletes it if that is zero, in one transaction.

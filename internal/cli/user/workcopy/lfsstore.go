@@ -39,6 +39,11 @@ func (s LFSStore) HasObject(pointer lfspointer.Pointer) bool {
 	return err == nil
 }
 
+// OpenObject opens pointer's object for reading.
+func (s LFSStore) OpenObject(pointer lfspointer.Pointer) (*os.File, error) {
+	return os.Open(s.getPath(pointer))
+}
+
 // ListObjects returns all objects in the store.
 func (s LFSStore) ListObjects() ([]lfspointer.Pointer, error) {
 	var pointers []lfspointer.Pointer
@@ -144,10 +149,10 @@ func formatIDLines(ids []oid.ID) string {
 }
 
 // listCommittedFiles returns the versions that the commits of revisions add, with the oldest commit's first.
-func (c *Copy) listCommittedFiles(ctx context.Context, revisions ...string) ([]File, error) {
+func listCommittedFiles(ctx context.Context, git gitcli.Runner, revisions ...string) ([]File, error) {
 	arguments := append([]string{"log", "--format=", "--topo-order", "--reverse", "--no-show-signature",
 		"--diff-merges=first-parent"}, rawDiffOptions...)
-	return listNewFiles(ctx, c.Git.WithSetting("log.showRoot", "true"), append(append(arguments, revisions...), "--"))
+	return listNewFiles(ctx, git.WithSetting("log.showRoot", "true"), append(append(arguments, revisions...), "--"))
 }
 
 var rawDiffOptions = []string{"--raw", "-z", "--no-abbrev", "--no-renames"}
@@ -182,7 +187,7 @@ func (c *Copy) ListPendingPointerFiles(ctx context.Context, base oid.ID) ([]Poin
 		if !base.IsZero() {
 			revisions = append(revisions, "^"+base.String())
 		}
-		committed, err := c.listCommittedFiles(ctx, revisions...)
+		committed, err := listCommittedFiles(ctx, c.Git, revisions...)
 		if err != nil {
 			return nil, err
 		}
@@ -194,7 +199,7 @@ func (c *Copy) ListPendingPointerFiles(ctx context.Context, base oid.ID) ([]Poin
 // ListUnpushedPointerFiles returns the versions in every worktree's index, and in every commit that
 // the remote's branches lack and that a ref, a worktree's HEAD, a reflog or a stash entry reaches.
 func (c *Copy) ListUnpushedPointerFiles(ctx context.Context) ([]PointerFile, error) {
-	files, err := c.listCommittedFiles(ctx, "--all", "--reflog", "--not", "--remotes="+c.Remote)
+	files, err := listCommittedFiles(ctx, c.Git, "--all", "--reflog", "--not", "--remotes="+c.Remote)
 	if err != nil {
 		return nil, err
 	}

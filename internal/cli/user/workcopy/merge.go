@@ -21,6 +21,10 @@ import (
 // keeps this result for a mergeable file, and replaces it for any other.
 const lineDriver = "git merge-file --quiet -L ours -L base -L theirs %A %O %B || exit 1"
 
+// maxMergeAttempts allows one retry. In a partial clone, Git's cached list of objects can lack a merged blob that it has
+// just written. It then asks the server for that blob, and fails without a change. The next attempt finds it.
+const maxMergeAttempts = 2
+
 func (c *Copy) withLineDriver() gitcli.Runner {
 	return c.Git.WithSetting("merge.lfs.driver", lineDriver).WithSetting("merge.directoryRenames", "false")
 }
@@ -42,8 +46,11 @@ type Merge struct {
 
 // mergeTrees returns Git's merge of two commits and the paths with conflicts.
 func (c *Copy) mergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
-	output, err := c.withLineDriver().Read(ctx,
-		"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
+	var output string
+	for attempt := 0; attempt < maxMergeAttempts && output == ""; attempt++ {
+		output, err = c.withLineDriver().Read(ctx,
+			"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
+	}
 	fields := gitcli.SplitFields(output)
 	if len(fields) == 0 || (err != nil && !gitcli.HasExitCode(err, 1)) {
 		return oid.Zero, nil, fmt.Errorf("merge %s into %s: %w", theirs, ours, err)
@@ -119,15 +126,17 @@ func (c *Copy) CheckStartMerge(ctx context.Context, resolvedPaths []string) erro
 
 // StartMerge repeats draft, a merge or squash of theirs whose first parent is HEAD, in the working tree and
 // leaves textConflicts to the user. It overwrites resolvedPaths and Git's other conflicts
-// with draft's content, so CheckStartMerge must have accepted resolvedPaths.
+// with draft's content, so CheckStartMerge must have accepted resolvedPaths. Uncommitted deletes stay deleted.
 func (c *Copy) StartMerge(ctx context.Context, draft, theirs oid.ID, resolvedPaths, textConflicts []string) error {
 	commit, err := c.ReadCommit(draft)
 	if err != nil {
 		return err
 	}
-	// In a partial clone, Git's cached list of objects can lack a merged blob that it has just written.
-	// It then asks the server for that blob, and fails without a change. The next attempt finds it.
-	for attempt := 0; attempt < 2 && c.GetOperationInProgress() != "merge"; attempt++ {
+	deletedPaths, err := c.listKeptDeletes(ctx, draft)
+	if err != nil {
+		return err
+	}
+	for attempt := 0; attempt < maxMergeAttempts && c.GetOperationInProgress() != "merge"; attempt++ {
 		err = c.withLineDriver().Run(ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore",
 			"--message="+commit.Message, theirs.String())
 	}
@@ -151,7 +160,22 @@ func (c *Copy) StartMerge(ctx context.Context, draft, theirs oid.ID, resolvedPat
 		return err
 	}
 	otherConflicts := slices.DeleteFunc(slices.Collect(maps.Keys(unmerged)), MatchFiles(textConflicts))
-	return c.RestoreFiles(ctx, commit.Tree, slices.Concat(resolvedPaths, otherConflicts))
+	if err := c.RestoreFiles(ctx, commit.Tree, slices.Concat(resolvedPaths, otherConflicts)); err != nil {
+		return err
+	}
+	return c.removeFromDisk(deletedPaths)
+}
+
+// listKeptDeletes returns the paths that are deleted without staging and that target does not change.
+// Git writes such a file again if its own merge result differs from target.
+func (c *Copy) listKeptDeletes(ctx context.Context, target oid.ID) ([]string, error) {
+	changes, err := c.ListChanges(ctx)
+	if err != nil {
+		return nil, err
+	}
+	differentPaths, err := c.ListDifferentPaths(ctx, c.Head, target)
+	isDifferent := MatchFiles(differentPaths)
+	return listChangedPaths(changes, func(change Change) bool { return change.IsMissing && !isDifferent(change.Path) }), err
 }
 
 // ConflictError reports paths that both local and pushed commits change.
@@ -179,8 +203,11 @@ type Resolution struct {
 
 // Integrate returns a commit that has the changes of local and descends from
 // the pushed commit target, without moving any ref. It rebases a linear series of
-// unpushed commits and merges anything else. resolve decides each step.
-func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Resolver) (oid.ID, error) {
+// commits from listRewritable and merges anything else. resolve decides each step.
+func (c *Copy) Integrate(
+	ctx context.Context, local, target oid.ID,
+	listRewritable func(ctx context.Context, tip oid.ID) ([]oid.ID, error), resolve Resolver,
+) (oid.ID, error) {
 	base, err := c.FindMergeBase(ctx, local, target)
 	switch {
 	case err != nil:
@@ -198,13 +225,22 @@ func (c *Copy) Integrate(ctx context.Context, local, target oid.ID, resolve Reso
 	if err != nil {
 		return oid.Zero, err
 	}
-	if len(unpushed) == len(commits) {
+	// Under clock skew either list can have pushed commits, so equal lengths would not exclude a merge.
+	if slices.Equal(unpushed, commits) {
 		isSubmitted, err := c.findSubmitted(ctx, local, target)
 		if err != nil {
 			return oid.Zero, err
 		}
-		rewriting := Rewriting{Commits: commits, Onto: target, IsOmitted: isSubmitted, Resolve: resolve}
-		return c.Rewrite(ctx, local, rewriting)
+		rewritable, err := listRewritable(ctx, local)
+		if err != nil {
+			return oid.Zero, err
+		}
+		// The descendants of a rewritable commit are rewritable too.
+		firstCopied := slices.IndexFunc(commits, func(id oid.ID) bool { return !isSubmitted[id] })
+		if firstCopied < 0 || slices.Contains(rewritable, commits[firstCopied]) {
+			rewriting := Rewriting{Commits: commits, Onto: target, IsOmitted: isSubmitted, Resolve: resolve}
+			return c.Rewrite(ctx, local, rewriting)
+		}
 	}
 	merge, err := c.MergeCommits(ctx, local, target)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -74,10 +75,31 @@ func (d Difference) toChange() chain.Change {
 // FindMovedPath returns the path from which commit moved the asset at path or, with isForward, to which it moved the
 // asset that was there. It returns "" if commit has no such move.
 func (c *Copy) FindMovedPath(ctx context.Context, commit oid.ID, path string, isForward bool) (string, error) {
-	differences, err := c.DiffWithParent(ctx, commit)
-	if err != nil {
+	paths, err := c.listMovedPaths(ctx, commit, path, isForward)
+	if len(paths) == 0 {
 		return "", err
 	}
+	return paths[0], nil
+}
+
+// IsAmbiguousMove reports whether the evidence in commit connects source to several destinations, or destination to
+// several sources.
+func (c *Copy) IsAmbiguousMove(ctx context.Context, commit oid.ID, source, destination string) (bool, error) {
+	destinations, err := c.listMovedPaths(ctx, commit, source, true)
+	if err != nil {
+		return false, err
+	}
+	sources, err := c.listMovedPaths(ctx, commit, destination, false)
+	return len(destinations) > 1 || len(sources) > 1, err
+}
+
+// listMovedPaths returns all the candidates of FindMovedPath.
+func (c *Copy) listMovedPaths(ctx context.Context, commit oid.ID, path string, isForward bool) ([]string, error) {
+	differences, err := c.DiffWithParent(ctx, commit)
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
 	changes := make([]chain.Change, len(differences))
 	for index, difference := range differences {
 		changes[index] = difference.toChange()
@@ -96,18 +118,18 @@ func (c *Copy) FindMovedPath(ctx context.Context, commit oid.ID, path string, is
 				source, destination = destination, source
 			}
 			if source.IsSource() && source.OldAsset == destination.NewAsset {
-				return changes[other.Index].Path, nil
+				paths = append(paths, changes[other.Index].Path)
 			}
 		}
 	}
-	return "", err
+	return paths, err
 }
 
-// maxSearchedCommits bounds the diffs of FindEarlierPath.
+// maxSearchedCommits bounds the diffs of FindEarlierPath and FindBlobSources.
 const maxSearchedCommits = 5000
 
 // FindEarlierPath returns the last path at which an ancestor of commit has its asset at filePath, or "". The evidence
-// is the file name, with the blob of the sidecar that has a GUID or else of the asset.
+// is the blob of the sidecar that has a GUID, or else the file name with the blob of the asset.
 // It searches the newest maxSearchedCommits ancestors.
 func (c *Copy) FindEarlierPath(ctx context.Context, commit oid.ID, filePath string) (string, error) {
 	identifier, err := c.LookUpFile(commit, filePath)
@@ -124,7 +146,7 @@ func (c *Copy) FindEarlierPath(ctx context.Context, commit oid.ID, filePath stri
 			identifier, suffix = sidecar, path.Ext(sidecar.Path)
 		}
 	}
-	ancestors, err := c.Git.Read(ctx, "rev-list", "-n", strconv.Itoa(maxSearchedCommits), commit.String()+"^", "--")
+	ancestors, err := c.Git.Read(ctx, "rev-list", "-n", strconv.Itoa(maxSearchedCommits), commit.String()+"^@", "--")
 	if err != nil {
 		return "", err
 	}
@@ -134,11 +156,73 @@ func (c *Copy) FindEarlierPath(ctx context.Context, commit oid.ID, filePath stri
 		return "", err
 	}
 	for candidate := range strings.SplitSeq(output, "\x00") {
-		if path.Base(candidate) == path.Base(identifier.Path) {
+		if path.Base(candidate) == path.Base(identifier.Path) || (suffix != "" && path.Ext(candidate) == suffix) {
 			return strings.TrimSuffix(candidate, suffix), nil
 		}
 	}
 	return "", nil
+}
+
+// BlobSource is a commit, and the path at which it has a blob.
+type BlobSource struct {
+	Commit oid.ID
+	Path   string
+}
+
+// FindBlobSources returns, for each of blobs, the oldest commit that has it directly before or after a change. It
+// searches the newest maxSearchedCommits single-parent commits of the local and remote-tracking branches, except those
+// whose message contains excludedText.
+func (c *Copy) FindBlobSources(ctx context.Context, blobs []oid.ID, excludedText string) (map[oid.ID]BlobSource, error) {
+	const maxBlobsPerCommand = 500
+	sources := map[oid.ID]BlobSource{}
+	for batch := range slices.Chunk(blobs, maxBlobsPerCommand) {
+		commits, err := c.Git.Read(ctx, "rev-list", "-n", strconv.Itoa(maxSearchedCommits), "--reverse",
+			"--min-parents=1", "--max-parents=1", "--fixed-strings", "--invert-grep", "--grep="+excludedText,
+			"--branches", "--remotes", "--")
+		if err != nil {
+			return nil, err
+		}
+		arguments := []string{"diff-tree", "--stdin", "-r", "--no-renames", "--raw", "-z"}
+		for _, blob := range batch {
+			arguments = append(arguments, "--find-object="+blob.String())
+		}
+		output, err := c.Git.WithInput(commits+"\n").Read(ctx, arguments...)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.addBlobSources(sources, batch, gitcli.SplitFields(output)); err != nil {
+			return nil, err
+		}
+	}
+	return sources, nil
+}
+
+// addBlobSources parses fields, which are commit ids, each followed by pairs of a raw diff record and a path.
+func (c *Copy) addBlobSources(sources map[oid.ID]BlobSource, blobs []oid.ID, fields []string) error {
+	// oldAndNewCommits is in the order of the blob ids in ":OLD_MODE NEW_MODE OLD_BLOB NEW_BLOB STATUS".
+	var oldAndNewCommits []oid.ID
+	for index := 0; index+1 < len(fields); index++ {
+		if id, err := oid.Parse(fields[index]); err == nil {
+			commit, err := c.ReadCommit(id)
+			if err != nil {
+				return err
+			}
+			oldAndNewCommits = []oid.ID{commit.Parents[0], id}
+			continue
+		}
+		record := strings.Fields(fields[index])
+		index++
+		for side, commit := range oldAndNewCommits {
+			blob, err := oid.Parse(record[2+side])
+			if err != nil {
+				return err
+			}
+			if _, isFound := sources[blob]; !isFound && slices.Contains(blobs, blob) {
+				sources[blob] = BlobSource{commit, fields[index]}
+			}
+		}
+	}
+	return nil
 }
 
 // Moves has the paths of each move of unmergeable files, followed by their changed sidecars.
@@ -185,14 +269,26 @@ func (c *Copy) ListUncommittedMoves(ctx context.Context) (Moves, error) {
 		}
 		differences[index], pathsOnDisk[file.ID] = Difference{Old: committed, New: file}, file.Path
 		conflict := unmerged[file.Path]
-		// Git leaves a file that both sides have on disk, so its absence is the user's own change.
-		isRemoved := file.IsAbsent() && !conflict.Ours.IsAbsent() && !conflict.Theirs.IsAbsent()
-		if !isRemoved && (!conflict.Base.IsAbsent() || !conflict.Theirs.IsAbsent()) {
+		if !c.isRemovedSinceConflict(file, conflict.Ours, conflict.Theirs) &&
+			(!conflict.Base.IsAbsent() || !conflict.Theirs.IsAbsent()) {
 			differences[index] = Difference{Old: conflict.Base, New: conflict.Theirs}
 			differences[index].New.Path = file.Path
 		}
 	}
 	return c.detectMoves(ctx, differences, pathsOnDisk)
+}
+
+// isRemovedSinceConflict reports whether the user has deleted working, or replaced it with a redirector.
+// Git leaves a file that both sides have on disk, and writes no redirector that neither has.
+func (c *Copy) isRemovedSinceConflict(working, ours, theirs File) bool {
+	if ours.IsAbsent() || theirs.IsAbsent() || working.ID == ours.ID || working.ID == theirs.ID {
+		return false
+	}
+	if working.IsAbsent() || !evidence.CanBeRedirector(working.Path) {
+		return working.IsAbsent()
+	}
+	target, _ := evidence.ParseRedirector(c.ReadSmallWorkingFile(working.Path, evidence.MaxRedirectorSize))
+	return target != ""
 }
 
 // detectMoves takes a file for unmergeable by the clone's attributes or by its content.

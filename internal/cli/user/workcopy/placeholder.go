@@ -80,7 +80,19 @@ func (c *Copy) SelectOverwrittenPlaceholders(ctx context.Context, paths []string
 	if len(paths) == 0 || !c.AllowsPlaceholders() {
 		return nil, nil
 	}
-	arguments := []string{"--literal-pathspecs", "ls-files", "-z", "--debug", "--modified", "--sparse", "--"}
+	// With --modified Git may hash each file, so the sizes first exclude nearly all of them.
+	if len(paths) <= maxPathArguments {
+		var err error
+		if paths, err = c.selectPointerSized(ctx, paths, "--cached"); len(paths) == 0 {
+			return nil, err
+		}
+	}
+	return c.selectPointerSized(ctx, paths, "--modified")
+}
+
+// selectPointerSized returns those of paths that "git ls-files" lists with option, and that had the size of HEAD's pointer.
+func (c *Copy) selectPointerSized(ctx context.Context, paths []string, option string) ([]string, error) {
+	arguments := []string{"--literal-pathspecs", "ls-files", "-z", "--debug", option, "--sparse", "--"}
 	if len(paths) <= maxPathArguments {
 		arguments = append(arguments, paths...)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,9 +28,9 @@ func (c *Copy) ListLocalTips(ctx context.Context) ([]oid.ID, error) {
 // PrefetchBlobs fetches the blobs that a checkout of any of tips needs, since Git looks for them only after it has
 // deleted the files that the checkout removes. It returns the tips that are in the clone, and ignores the others.
 func (c *Copy) PrefetchBlobs(ctx context.Context, cone Cone, tips []oid.ID) (isPrefetched map[oid.ID]bool, err error) {
-	path, header := filepath.Join(c.gitDirectory, prefetchedFileName), strings.Join(cone, "\x00")+"\x00\n"
+	recordPath, header := filepath.Join(c.gitDirectory, prefetchedFileName), strings.Join(cone, "\x00")+"\x00\n"
 	isPrefetched, newTips := map[oid.ID]bool{}, []oid.ID{}
-	wasPrefetched := readPrefetchedTips(path, header)
+	wasPrefetched := readPrefetchedTips(recordPath, header)
 	for _, tip := range tips {
 		if wasPrefetched[tip] {
 			isPrefetched[tip] = true
@@ -41,7 +42,18 @@ func (c *Copy) PrefetchBlobs(ctx context.Context, cone Cone, tips []oid.ID) (isP
 	if err != nil || len(isLocal) == 0 {
 		return isPrefetched, err
 	}
-	files, err := c.ListCheckoutFiles(cone, c.Head, slices.Collect(maps.Keys(isLocal))...)
+	targets := slices.Collect(maps.Keys(isLocal))
+	// libgit2 opens only whole checkouts. It cannot fetch a blob, and its users show the last commit's diff.
+	if slices.Equal(cone, Cone{""}) {
+		for tip := range isLocal {
+			commit, err := c.ReadCommit(tip)
+			if err != nil {
+				return nil, err
+			}
+			targets = append(targets, commit.Parents...)
+		}
+	}
+	files, err := c.ListCheckoutFiles(cone, c.Head, targets...)
 	if err != nil {
 		return nil, err
 	}
@@ -51,12 +63,12 @@ func (c *Copy) PrefetchBlobs(ctx context.Context, cone Cone, tips []oid.ID) (isP
 	maps.Copy(isPrefetched, isLocal)
 	// A torn write only repeats work.
 	content := header + formatIDLines(slices.Collect(maps.Keys(isPrefetched)))
-	return isPrefetched, os.WriteFile(path, []byte(content), 0o666)
+	return isPrefetched, os.WriteFile(recordPath, []byte(content), 0o666)
 }
 
 // readPrefetchedTips returns none if the file is absent, malformed or for another cone.
-func readPrefetchedTips(path, header string) map[oid.ID]bool {
-	content, _ := os.ReadFile(path)
+func readPrefetchedTips(recordPath, header string) map[oid.ID]bool {
+	content, _ := os.ReadFile(recordPath)
 	isPrefetched := map[oid.ID]bool{}
 	if lines, hasHeader := strings.CutPrefix(string(content), header); hasHeader {
 		tips, _ := parseIDs(lines)
@@ -78,6 +90,48 @@ func (c *Copy) fetchMissingBlobs(ctx context.Context, files []File) error {
 	}
 	blobs = slices.DeleteFunc(blobs, func(blob oid.ID) bool { return isLocal[blob] })
 	// Without negotiation the server cannot take a blob for present because a commit is.
-	git := c.Git.WithSetting("fetch.negotiationAlgorithm", "noop")
-	return (&Copy{Git: git, Remote: c.Remote, Progress: c.Progress}).Fetch(ctx, nil, blobs)
+	if len(blobs) == 0 || (c.canFetchDirectly() && c.fetchPack(ctx, blobs, nil) == nil) {
+		return nil
+	}
+	return c.runFetch(ctx, c.withProgress().WithSetting("fetch.negotiationAlgorithm", "noop"), nil, blobs)
+}
+
+// prefetchDifferences fetches the blobs that a checkout of differences writes. Git would start five processes for it.
+func (c *Copy) prefetchDifferences(ctx context.Context, differences []Difference) {
+	if !c.canFetchDirectly() {
+		return
+	}
+	// After any failure the checkout fetches them.
+	if files, err := c.selectCheckedOut(ctx, differences); err == nil {
+		_ = c.fetchMissingBlobs(ctx, files)
+	}
+}
+
+// selectCheckedOut returns the new versions in differences that are in the cone.
+func (c *Copy) selectCheckedOut(ctx context.Context, differences []Difference) ([]File, error) {
+	cone, err := c.ReadCone(ctx)
+	var files []File
+	for _, difference := range differences {
+		directory, _ := path.Split(difference.New.Path)
+		if difference.New.Mode.IsBlob() && (directory == "" || cone.HasDirectory(strings.TrimSuffix(directory, "/"))) {
+			files = append(files, difference.New)
+		}
+	}
+	return files, err
+}
+
+// PrefetchUpdate fetches the blobs that an update from source to target writes, and returns the LFS files among them.
+func (c *Copy) PrefetchUpdate(ctx context.Context, source, target oid.ID) ([]PointerFile, error) {
+	differences, err := c.Diff(ctx, source, target)
+	if err != nil {
+		return nil, err
+	}
+	files, err := c.selectCheckedOut(ctx, differences)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.fetchMissingBlobs(ctx, files); err != nil {
+		return nil, err
+	}
+	return c.SelectPointerFiles(ctx, files)
 }

@@ -6,23 +6,26 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
 )
 
+// ListPushedBoundary returns tip if it is on one of the server's branches,
+// and otherwise the pushed parents of its unpushed ancestors.
+func (c *Copy) ListPushedBoundary(ctx context.Context, tip oid.ID) ([]oid.ID, error) {
+	output, err := c.Git.Read(ctx, "rev-list", "--boundary", tip.String(), "--not", "--remotes="+c.Remote, "--")
+	if err != nil || output == "" {
+		return []oid.ID{tip}, err
+	}
+	// Git prints the boundary last, with a "-" before each commit.
+	_, boundary, _ := strings.Cut(output, "-")
+	return parseIDs(strings.ReplaceAll(boundary, "-", ""))
+}
+
 // addPushHint lets the server advertise one ref instead of all branches, which are 300 KB for 12,000.
-func (c *Copy) addPushHint(ctx context.Context, git gitcli.Runner, request PushRequest) gitcli.Runner {
-	output, err := c.Git.Read(ctx, "rev-list", "--boundary", request.Commit.String(), "--not", "--remotes="+c.Remote, "--")
-	hint := api.PushHint{Ref: request.Ref}
-	if output == "" {
-		hint.Bases = []string{request.Commit.String()}
-	}
-	for line := range strings.FieldsSeq(output) {
-		if base, isBoundary := strings.CutPrefix(line, "-"); isBoundary {
-			hint.Bases = append(hint.Bases, base)
-		}
-	}
-	// The push works without a hint, and reports any failure that matters.
-	if err != nil || len(hint.Bases) > api.MaxPushHintBaseCount {
+func addPushHint(git gitcli.Runner, ref string, bases []oid.ID) gitcli.Runner {
+	if len(bases) > api.MaxPushHintBaseCount {
 		return git
 	}
+	hint := api.PushHint{Ref: ref, Bases: strings.Fields(formatIDLines(bases))}
 	return git.WithHeader(api.PushHintHeader, hint.Encode())
 }

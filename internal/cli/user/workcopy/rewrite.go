@@ -31,7 +31,8 @@ type Rewriting struct {
 	Resolve Resolver
 	// RepairsMerges also repeats the merges whose parents stay.
 	RepairsMerges bool
-	// KeepsMergeResults limits the repetition of a merge to DroppedPaths. Other files keep their committed versions.
+	// KeepsMergeResults limits the repetition of a merge to DroppedPaths and the files that depend on them.
+	// Other files keep their committed versions.
 	KeepsMergeResults bool
 }
 
@@ -190,7 +191,7 @@ func (r rewriter) repeatMerge(ctx context.Context, original, copied *object.Comm
 	}
 	resolution, err := r.Resolve(merge)
 	if r.KeepsMergeResults {
-		resolution, err = r.limitResolution(ctx, original.Tree, resolution, err)
+		resolution, err = r.limitResolution(ctx, original, resolution, err)
 	}
 	copied.Tree, copied.Message = resolution.Tree, AddCarryTrailers(copied.Message, resolution.CarriedRevisions)
 	switch {
@@ -204,22 +205,48 @@ func (r rewriter) repeatMerge(ctx context.Context, original, copied *object.Comm
 	return oid.Zero, err
 }
 
-// limitResolution returns committedTree with the DroppedPaths of resolution. It ignores conflicts in other paths.
+// limitResolution returns the tree of the merge original with the files of resolution that its new parents decide:
+// DroppedPaths, and those that the old parents resolve differently, such as their sidecars and the other paths of
+// their moves. It ignores conflicts outside DroppedPaths.
 func (r rewriter) limitResolution(
-	ctx context.Context, committedTree oid.ID, resolution Resolution, err error,
+	ctx context.Context, original *object.Commit, resolution Resolution, err error,
 ) (Resolution, error) {
-	conflict, isConflict := errors.AsType[*ConflictError](err)
-	if err != nil && (!isConflict || slices.ContainsFunc(conflict.Paths, MatchFiles(r.DroppedPaths))) {
+	c, isDropped := r.workingCopy, MatchFiles(r.DroppedPaths)
+	conflicts, otherError := splitConflictError(err)
+	if otherError != nil || slices.ContainsFunc(conflicts, isDropped) {
 		return resolution, err
 	}
-	files := make([]File, len(r.DroppedPaths))
-	for index, path := range r.DroppedPaths {
-		if files[index], err = r.workingCopy.LookUpInTree(resolution.Tree, path); err != nil {
+	oldMerge, err := c.repeatResolutions(ctx, original, original.Parents, MatchFiles(nil))
+	if err != nil {
+		return resolution, err
+	}
+	oldResolution, err := r.Resolve(oldMerge)
+	oldConflicts, err := splitConflictError(err)
+	if err != nil {
+		return resolution, err
+	}
+	paths, err := c.ListDifferentPaths(ctx, oldResolution.Tree, resolution.Tree)
+	if err != nil {
+		return resolution, err
+	}
+	paths = slices.DeleteFunc(paths, MatchFiles(slices.Concat(conflicts, oldConflicts, r.DroppedPaths)))
+	paths = append(paths, r.DroppedPaths...)
+	files := make([]File, len(paths))
+	for index, path := range paths {
+		if files[index], err = c.LookUpInTree(resolution.Tree, path); err != nil {
 			return resolution, err
 		}
 	}
-	tree, err := r.workingCopy.ReplaceFiles(ctx, committedTree, files)
+	tree, err := c.ReplaceFiles(ctx, original.Tree, files)
 	return Resolution{Tree: tree}, err
+}
+
+// splitConflictError returns the paths of err if it is a *ConflictError, and otherwise err.
+func splitConflictError(err error) ([]string, error) {
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
+		return conflict.Paths, nil
+	}
+	return nil, err
 }
 
 // findCommitWithTree returns commit if it has tree, and otherwise zero.
@@ -250,6 +277,10 @@ func (c *Copy) repeatResolutions(
 	if err != nil {
 		return Merge{}, err
 	}
+	isDroppedBlob, err := c.findDroppedBlobs(ctx, original.Parents, parents, isDropped)
+	if err != nil {
+		return Merge{}, err
+	}
 	var files []File
 	var appliedPaths, conflicts []string
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(paths, old.Conflicts)))) {
@@ -259,6 +290,8 @@ func (c *Copy) repeatResolutions(
 			return Merge{}, err
 		case isDropped(path) && !file.IsAbsent():
 			// A dropped delete is applied, though not as Resolved, because it may be half of a move.
+		case isDroppedBlob[file.ID]:
+			// Git followed a rename, and the user resolved path to the dropped edit of the rename's source.
 		case isApplied:
 			files, appliedPaths = append(files, file), append(appliedPaths, path)
 		default:
@@ -272,6 +305,28 @@ func (c *Copy) repeatResolutions(
 		merge.Tree = original.Tree // This also keeps a change of letter case.
 	}
 	return merge, err
+}
+
+// findDroppedBlobs returns the blobs that oldParents have at dropped paths and that newParents do not have there.
+func (c *Copy) findDroppedBlobs(
+	ctx context.Context, oldParents, newParents []oid.ID, isDropped func(string) bool,
+) (map[oid.ID]bool, error) {
+	isDroppedBlob := map[oid.ID]bool{}
+	for index, oldParent := range oldParents {
+		if oldParent == newParents[index] {
+			continue
+		}
+		differences, err := c.Diff(ctx, oldParent, newParents[index])
+		if err != nil {
+			return nil, err
+		}
+		for _, difference := range differences {
+			if old := difference.Old; !old.IsAbsent() && isDropped(old.Path) {
+				isDroppedBlob[old.ID] = true
+			}
+		}
+	}
+	return isDroppedBlob, nil
 }
 
 // repeatResolution returns the version of path in merge that corresponds to its version in committedTree,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -19,6 +20,32 @@ func (c *Copy) getProgressOption() string {
 
 // Fetch updates the remote-tracking refs of branches and downloads revisions.
 func (c *Copy) Fetch(ctx context.Context, branches []string, revisions []oid.ID) error {
+	if len(branches) == 0 && len(revisions) > 0 && c.fetchCommitsDirectly(ctx, revisions) {
+		return nil
+	}
+	return c.runFetch(ctx, c.withProgress(), branches, revisions)
+}
+
+// FetchTip makes the remote-tracking ref of branch contain tip, which the server has just given as that branch's.
+func (c *Copy) FetchTip(ctx context.Context, branch string, tip oid.ID) (trackingTip oid.ID, err error) {
+	trackingRef := c.GetTrackingRef(branch)
+	oldTip, err := c.ResolveCommit(ctx, trackingRef)
+	if err != nil || oldTip == tip {
+		return oldTip, err
+	}
+	// Only Git's own listing of the branch may move the ref backward: tip may be older than another process's fetch.
+	if c.fetchCommitsDirectly(ctx, []oid.ID{tip}) &&
+		(oldTip.IsZero() || c.Git.Run(ctx, "merge-base", "--is-ancestor", oldTip.String(), tip.String()) == nil) &&
+		c.Git.Run(ctx, "update-ref", "-m", "fetch: fast-forward", trackingRef, tip.String(), oldTip.String()) == nil {
+		return tip, nil
+	}
+	if err := c.Fetch(ctx, []string{branch}, nil); err != nil {
+		return oid.Zero, err
+	}
+	return c.ResolveCommit(ctx, trackingRef)
+}
+
+func (c *Copy) runFetch(ctx context.Context, git gitcli.Runner, branches []string, revisions []oid.ID) error {
 	var refspecs strings.Builder
 	for _, branch := range branches {
 		refspecs.WriteString("+refs/heads/" + branch + ":" + c.GetTrackingRef(branch) + "\n")
@@ -30,7 +57,7 @@ func (c *Copy) Fetch(ctx context.Context, branches []string, revisions []oid.ID)
 		return nil
 	}
 	// Only protocol version 2 can fetch a revision that is not a branch's tip.
-	git := c.withProgress().WithSetting("protocol.version", "2").WithInput(refspecs.String())
+	git = git.WithSetting("protocol.version", "2").WithInput(refspecs.String())
 	return git.Run(ctx, "fetch", c.getProgressOption(), "--stdin", "--no-tags", "--no-write-fetch-head",
 		"--no-recurse-submodules", "--no-auto-maintenance", "--", c.Remote)
 }
@@ -41,6 +68,8 @@ type PushRequest struct {
 	// Ref is the full name of the ref on the server.
 	Ref     string
 	Options []string
+	// KnownTip, if set, is the tip that a majority has just given for the branch that Ref submits to.
+	KnownTip oid.ID
 	// IsCarry marks a commit with nothing of the user's: it has no LFS objects to
 	// upload, and skips the pre-push hook.
 	IsCarry bool
@@ -56,9 +85,31 @@ type PushResult struct {
 	Messages []string
 }
 
+// getCode returns the code with which the server starts Reason.
+func (r PushResult) getCode() api.Code {
+	code, _, _ := strings.Cut(r.Reason, ": ")
+	return api.Code(code)
+}
+
 // Push sends one commit, after UploadLFSObjects. An error means that no decision
 // arrived, so the ref may or may not have been updated.
 func (c *Copy) Push(ctx context.Context, request PushRequest) (PushResult, error) {
+	bases, err := c.ListPushedBoundary(ctx, request.Commit)
+	if err != nil {
+		return PushResult{}, err
+	}
+	if c.canPushDirectly(request) {
+		// After a restore the server may lack one of bases, and an older one knows no api.PushOptionVersion.
+		result, err := c.submitDirectly(ctx, request, bases)
+		needsGit := result.getCode() == api.CodeInvalid || result.getCode() == api.CodeMissingObject
+		if (err == nil && !needsGit) || api.GetCode(err) == api.CodeOutcomeUnknown {
+			return result, err
+		}
+	}
+	return c.runPush(ctx, request, bases)
+}
+
+func (c *Copy) runPush(ctx context.Context, request PushRequest, bases []oid.ID) (PushResult, error) {
 	arguments := []string{"push", "--porcelain", c.getProgressOption(), "--no-follow-tags", "--no-recurse-submodules"}
 	for _, option := range request.Options {
 		arguments = append(arguments, "--push-option="+option)
@@ -67,7 +118,7 @@ func (c *Copy) Push(ctx context.Context, request PushRequest) (PushResult, error
 		arguments = append(arguments, "--no-verify")
 	}
 	refspec := request.Commit.String() + ":" + request.Ref
-	git := c.addPushHint(ctx, c.withProgress().WithEnvironment("GIT_LFS_SKIP_PUSH=1"), request)
+	git := addPushHint(c.withProgress().WithEnvironment("GIT_LFS_SKIP_PUSH=1"), request.Ref, bases)
 	stdout, stderr, err := git.Capture(ctx, append(arguments, "--", c.Remote, refspec)...)
 	var result PushResult
 	for line := range strings.Lines(stderr) {

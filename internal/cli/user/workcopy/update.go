@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
@@ -77,15 +79,20 @@ func (c *Copy) isCheckoutInterrupted() bool {
 // to target. Otherwise it stages the files that already have target's content,
 // which is what an interrupted update leaves, so that Git accepts them.
 func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
+	var differences []Difference
+	var download errgroup.Group
+	download.Go(func() (err error) {
+		differences, err = c.Diff(ctx, c.Head, target)
+		if len(differences) > 0 {
+			c.prefetchDifferences(ctx, differences)
+		}
+		return err
+	})
 	changes, err := c.ListChanges(ctx)
-	if err != nil {
+	if err := cmp.Or(download.Wait(), err); err != nil {
 		return err
 	}
 	if err := c.refuseUnmerged(ctx, changes); err != nil && target != c.Head {
-		return err
-	}
-	differences, err := c.Diff(ctx, c.Head, target)
-	if err != nil {
 		return err
 	}
 	overlap, err := c.findOverlap(ctx, append(changes, c.listIgnoredObstacles(changes, differences)...), differences)

@@ -32,6 +32,8 @@ var ErrNoWorkingCopy = errors.New("not inside a Git working copy")
 type Copy struct {
 	// Git runs in Root. Callers add the settings that reach the server.
 	Git gitcli.Runner
+	// Post, if set, reaches the same replica as Git, for transfers that need no git transport.
+	Post PostFunc
 	// Root is the absolute path of the working tree.
 	Root string
 	// CommonDirectory is the Git directory that all worktrees share.
@@ -43,6 +45,8 @@ type Copy struct {
 	Head oid.ID
 	// SharedBase is the newest ancestor of Head on a shared branch, as of the last FindBaseRevision.
 	SharedBase oid.ID
+	// TrackingTip is the tip of the remote-tracking ref of Branch, or zero, as of the last FindBaseRevision.
+	TrackingTip oid.ID
 	// Remote is the name of the remote that the server is configured as.
 	Remote string
 	// Progress receives the progress meters of transfers and checkouts, if set.
@@ -118,6 +122,9 @@ func (c *Copy) GetOperationInProgress() string {
 	}
 	return ""
 }
+
+// GetGitDirectory returns the Git directory of this worktree alone.
+func (c *Copy) GetGitDirectory() string { return c.gitDirectory }
 
 // GetAbsolutePath converts a path in the repository to one on disk.
 func (c *Copy) GetAbsolutePath(path string) string {

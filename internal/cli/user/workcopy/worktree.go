@@ -5,15 +5,20 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
 
+	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
+
+// TrustCtimeKey is false in a clone with read-only files.
+const TrustCtimeKey = "core.trustctime"
 
 // Change is an uncommitted change of a path.
 type Change struct {
@@ -29,6 +34,9 @@ type Change struct {
 
 // ListChanges returns the uncommitted changes, including untracked files.
 func (c *Copy) ListChanges(ctx context.Context) ([]Change, error) {
+	if err := c.RevealEdits(ctx); err != nil {
+		return nil, err
+	}
 	output, err := c.Git.Read(ctx, "status", "--porcelain=v1", "-z", "--no-renames", "--untracked-files=all", "--ignore-submodules=all")
 	var changes []Change
 	for _, record := range gitcli.SplitFields(output) {
@@ -71,18 +79,32 @@ func listChangedPaths(changes []Change, isSelected func(Change) bool) []string {
 	return paths
 }
 
-// MakeWritable undoes the read-only mode that git-lfs gives to lockable files.
-// It reports whether path is on disk.
-func (c *Copy) MakeWritable(path string) (bool, error) {
-	const ownerWrite = 0o200
+// IsReadOnly reports whether path is a regular file that its owner may not write.
+func (c *Copy) IsReadOnly(path string) bool {
 	info, err := os.Lstat(c.GetAbsolutePath(path))
-	if err != nil {
-		return false, nil //nolint:nilerr // A path that cannot be examined is not checked out.
+	return err == nil && info.Mode().IsRegular() && info.Mode()&0o200 == 0
+}
+
+// GetWorktree returns the directories that package readonly needs.
+func (c *Copy) GetWorktree() readonly.Worktree {
+	return readonly.Worktree{Root: c.Root, GitDirectory: c.gitDirectory}
+}
+
+// MakeWritable undoes the read-only mode of those of paths that are on disk.
+func (c *Copy) MakeWritable(paths []string) error {
+	return c.GetWorktree().MakeWritable(paths, c.listLFSLockPaths())
+}
+
+// RevealEdits makes Git notice the edits that it misses because core.trustctime is off.
+func (c *Copy) RevealEdits(ctx context.Context) error {
+	if c.Config.Get(TrustCtimeKey) != "false" {
+		return nil
 	}
-	if !info.Mode().IsRegular() || info.Mode()&ownerWrite != 0 {
-		return true, nil
-	}
-	return true, os.Chmod(c.GetAbsolutePath(path), info.Mode()|ownerWrite)
+	return c.GetWorktree().RevealEdits(c.listLFSLockPaths(), func(paths []string) ([]oid.ID, error) { return c.HashFiles(ctx, paths) })
+}
+
+func (c *Copy) listLFSLockPaths() []string {
+	return slices.Collect(maps.Values(readonly.ReadLFSLocks(c.GetLFSStore().Directory)))
 }
 
 // WriteFiles gives the index and the working tree the entries of files, and makes them writable.
@@ -102,12 +124,7 @@ func (c *Copy) WriteFiles(ctx context.Context, files []File) error {
 	if err := c.RestoreFiles(ctx, tree, paths); err != nil {
 		return err
 	}
-	for _, path := range paths {
-		if _, err := c.MakeWritable(path); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.MakeWritable(paths)
 }
 
 // FindUnmergeable returns the paths that the local attributes mark as

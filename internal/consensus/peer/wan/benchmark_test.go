@@ -35,6 +35,7 @@ const (
 	officeRoundTrip = 81 * time.Millisecond
 	gigabit         = 125_000_000
 	messageBytes    = 500
+	messageInterval = 500 * time.Microsecond
 )
 
 // connectFunc opens a connection of one design.
@@ -46,19 +47,7 @@ func runDesigns(b *testing.B, name string, conditions netem.Conditions, measure 
 	conditions.Delay = officeRoundTrip / 2
 	b.Run(name+"/one-tcp", func(b *testing.B) {
 		link := newTestLink(b, conditions)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(b, err)
-		defer listener.Close()
-		address, err := router.AddRoute(listener.Addr().String(), &link.forward, &link.backward)
-		require.NoError(b, err)
-		measure(b, func(wan.Class) (net.Conn, net.Conn) {
-			dialed, err := net.Dial("tcp", address)
-			require.NoError(b, err)
-			accepted, err := listener.Accept()
-			require.NoError(b, err)
-			b.Cleanup(func() { dialed.Close(); accepted.Close() })
-			return dialed, accepted
-		})
+		measure(b, func(wan.Class) (net.Conn, net.Conn) { return link.connectTCP() })
 	})
 	for _, design := range []string{"tcp-lanes", "udp"} {
 		conditions.BlocksUDP = design == "tcp-lanes"
@@ -73,10 +62,9 @@ func startEcho(connect connectFunc) net.Conn {
 	return dialed
 }
 
-// measureEchoes sends 2,000 messages a second, and returns the p99 of their round trips in milliseconds. A message
+// measureEchoes sends a message each interval, and returns the p99 of their round trips in milliseconds. A message
 // without an echo two seconds after the end counts with its age.
-func measureEchoes(conn net.Conn, duration time.Duration) float64 {
-	const interval = 500 * time.Microsecond
+func measureEchoes(conn net.Conn, interval, duration time.Duration) float64 {
 	start, messageCount := time.Now(), int(duration/interval)
 	_ = conn.SetDeadline(start.Add(duration + 2*time.Second))
 	go func() {
@@ -97,8 +85,8 @@ func measureEchoes(conn net.Conn, duration time.Duration) float64 {
 
 func reportEchoes(b *testing.B, connect connectFunc) {
 	conn := startEcho(connect)
-	measureEchoes(conn, 2*time.Second)
-	b.ReportMetric(measureEchoes(conn, 12*time.Second), "p99-ms")
+	measureEchoes(conn, messageInterval, 2*time.Second)
+	b.ReportMetric(measureEchoes(conn, messageInterval, 12*time.Second), "p99-ms")
 }
 
 // BenchmarkEcho measures the p99 round trip of 1 MB/s in small messages. Run it with -benchtime 1x.
@@ -113,8 +101,8 @@ func BenchmarkEcho(b *testing.B) {
 	// The link carries the messages once, but not twice.
 	runDesigns(b, "congested", netem.Conditions{BytesPerSecond: 1_500_000}, func(b *testing.B, connect connectFunc) {
 		conn := startEcho(connect)
-		measureEchoes(conn, 8*time.Second)
-		b.ReportMetric(measureEchoes(conn, 12*time.Second), "p99-ms")
+		measureEchoes(conn, messageInterval, 8*time.Second)
+		b.ReportMetric(measureEchoes(conn, messageInterval, 12*time.Second), "p99-ms")
 	})
 }
 
@@ -131,31 +119,4 @@ func BenchmarkBurstAfterQuietMinute(b *testing.B) {
 		requireTransfer(b, dialed, accepted, make([]byte, 256<<10))
 		b.ReportMetric(time.Since(start).Seconds()*1000, "ms")
 	})
-}
-
-// BenchmarkBulk measures the first 24 MiB, and then the rate of an endless transfer and the echoes beside it.
-func BenchmarkBulk(b *testing.B) {
-	runDesigns(b, "200Mbit", netem.Conditions{BytesPerSecond: gigabit / 5, LossRate: 0.001}, reportBulk)
-	runDesigns(b, "1Gbit", lossyGigabit, reportBulk)
-}
-
-func reportBulk(b *testing.B, connect connectFunc) {
-	const duration = 12 * time.Second
-	echo, content := startEcho(connect), make([]byte, 24<<20)
-	measureEchoes(echo, time.Second)
-	start := time.Now()
-	source, destination := connect(wan.Bulk)
-	requireTransfer(b, source, destination, content)
-	b.ReportMetric(time.Since(start).Seconds(), "first-24MiB-s")
-	go func() {
-		for err := error(nil); err == nil; {
-			_, err = source.Write(content)
-		}
-	}()
-	echoP99 := make(chan float64)
-	go func() { echoP99 <- measureEchoes(echo, duration) }()
-	require.NoError(b, destination.SetReadDeadline(time.Now().Add(duration)))
-	byteCount, _ := io.Copy(io.Discard, destination) // The deadline ends it.
-	b.ReportMetric(float64(byteCount)/1e6/duration.Seconds(), "bulk-MB/s")
-	b.ReportMetric(<-echoP99, "p99-ms")
 }

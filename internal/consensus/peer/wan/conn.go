@@ -3,7 +3,6 @@ package wan
 import (
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -29,10 +28,8 @@ type conn struct {
 	// onEnd is called once, without mutex.
 	onEnd func()
 
-	// sendMutex orders calls of sendPackets, and guards packetBuffer. It is taken before mutex, and lets
-	// packets arrive during a system call.
-	sendMutex    sync.Mutex
-	packetBuffer [maxDatagramBytes]byte
+	// sendMutex orders calls of sendPackets. It is taken before mutex, and lets packets arrive during a system call.
+	sendMutex sync.Mutex
 
 	mutex         sync.Mutex
 	stream        *stream
@@ -122,8 +119,8 @@ func (c *conn) queueBytes(data []byte) error {
 			return io.ErrClosedPipe
 		case c.writable.isExpired():
 			return os.ErrDeadlineExceeded
-		case len(sender.unsent) < maxUnsentBytes:
-			sender.unsent = append(sender.unsent, data...)
+		case sender.getUnsentBytes() < maxUnsentBytes:
+			sender.writeBytes(readClock(), data)
 			c.stream.path.countWritten(c.stream.class, len(data))
 			return nil
 		}
@@ -177,15 +174,23 @@ func (c *conn) openPacket(data []byte, isOnPrimary bool) []byte {
 	return packet
 }
 
-// isUDPUsable reports whether the next packet is a datagram.
-func (c *conn) isUDPUsable(now time.Duration) bool {
-	return c.doesPeerHaveKeys && c.udp.isUsable(now, c.stream)
+// selectCarrier decides whether the next packets are datagrams, and returns the flags that tell the peer why.
+func (c *conn) selectCarrier(now time.Duration) (isUDP bool, flags byte) {
+	switch {
+	case !c.doesPeerHaveKeys || !c.udp.isUsable(now, c.stream):
+		return false, 0
+	case c.stream.prefersTCP():
+		return false, flagUDPPasses | flagPrefersTCP
+	default:
+		return true, flagUDPPasses
+	}
 }
 
 // receivePacket never blocks for long, because one goroutine reads the datagrams of all accepted connections.
 // It reports whether data is a valid packet. The caller holds mutex.
 func (c *conn) receivePacket(data []byte) bool {
 	now := readClock()
+	c.stream.isUntagged = !c.doesPeerHaveKeys
 	if !c.stream.receivePacket(now, data) {
 		return false
 	}
@@ -204,9 +209,9 @@ func (c *conn) receivePacket(data []byte) bool {
 
 // scheduleSend makes the timer fire no later than the next packet is due.
 func (c *conn) scheduleSend(now time.Duration) {
-	dueAt := c.udp.getPingTime()
+	dueAt := c.udp.getPingTime(c.stream)
 	// A lane that becomes idle calls sendPackets itself.
-	if c.isUDPUsable(now) || c.lanes.hasIdleLane() {
+	if isUDP, _ := c.selectCarrier(now); isUDP || c.lanes.hasIdleLane() {
 		dueAt = min(dueAt, c.stream.getSendTime(now))
 	}
 	if dueAt < c.timerAt && !c.hasEnded {
@@ -221,24 +226,24 @@ func (c *conn) sendPackets() {
 	defer c.sendMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	batch := batchPool.Get().(*datagramBatch)
+	defer batchPool.Put(batch)
 	for hasSent := true; hasSent && !c.hasEnded; {
 		now := readClock()
-		c.stream.isOverTCP = !c.isUDPUsable(now)
+		isUDP, flags := c.selectCarrier(now)
+		c.stream.isOverTCP = !isUDP
 		switch {
-		case now >= c.udp.getPingTime():
-			c.sendDatagram(c.udp.buildPing(now, c.stream, c.packetBuffer[:]), c.udp.address)
-		case c.stream.isOverTCP:
-			hasSent = c.fillLane(now)
+		case now >= c.udp.getPingTime(c.stream):
+			batch.addDatagram(c.authenticator.appendTag(c.udp.buildPing(now, c.stream, batch.getFreeBuffer())))
+			c.sendBatch(batch)
+		case isUDP:
+			hasSent = c.fillBatch(now, batch, flags)
+			c.sendBatch(batch)
 		default:
-			datagram := c.stream.buildPacket(now, c.packetBuffer[:], flagPrefersUDP)
-			hasSent = datagram != nil
-			if hasSent {
-				c.udp.recordActivity(now)
-				c.sendDatagram(datagram, c.udp.address)
-			}
+			hasSent = c.fillLane(now, batch.getFreeBuffer(), flags)
 		}
 	}
-	if len(c.stream.sender.unsent) <= maxUnsentBytes/2 {
+	if c.stream.sender.getUnsentBytes() <= maxUnsentBytes/2 {
 		c.writable.Broadcast()
 	}
 	if c.stream.receiver.getReadyBytes() > 0 {
@@ -251,12 +256,28 @@ func (c *conn) sendPackets() {
 	c.scheduleSend(now)
 }
 
-// sendDatagram tags packet and sends it. It releases mutex during the system call.
-func (c *conn) sendDatagram(packet []byte, address netip.AddrPort) {
-	socket, datagram := c.udp.socket, c.authenticator.appendTag(packet)
+// fillBatch adds the packets that are due to batch, and reports whether there were any.
+func (c *conn) fillBatch(now time.Duration, batch *datagramBatch, flags byte) bool {
+	for !batch.isFull() {
+		packet := c.stream.buildPacket(now, batch.getFreeBuffer(), flags)
+		if packet == nil {
+			break
+		}
+		batch.addDatagram(c.authenticator.appendTag(packet))
+		c.udp.recordActivity(now)
+	}
+	return len(batch.lengths) > 0
+}
+
+// sendBatch releases mutex during the system calls.
+func (c *conn) sendBatch(batch *datagramBatch) {
+	if len(batch.lengths) == 0 {
+		return
+	}
+	socket, address := c.udp.socket, c.udp.address
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
-	_, _ = socket.WriteToUDPAddrPort(datagram, address) // A failure is a loss.
+	batch.writeTo(socket, address)
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.primary.LocalAddr() }

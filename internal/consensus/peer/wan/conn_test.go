@@ -39,8 +39,12 @@ func listen(t testing.TB) *wan.Endpoint {
 
 // newTestLink carries the link through the router if there is one, and through a proxy otherwise.
 func newTestLink(t testing.TB, conditions netem.Conditions) *testLink {
+	return linkEndpoints(t, listen(t), listen(t), conditions)
+}
+
+func linkEndpoints(t testing.TB, dialer, acceptor *wan.Endpoint, conditions netem.Conditions) *testLink {
 	l := &testLink{
-		t: t, dialer: listen(t), acceptor: listen(t), dialerPath: wan.NewPath(), acceptorPath: wan.NewPath(),
+		t: t, dialer: dialer, acceptor: acceptor, dialerPath: wan.NewPath(), acceptorPath: wan.NewPath(),
 		accepted: make(chan net.Conn, 1),
 	}
 	l.updateLink(func(current *netem.Conditions) { *current = conditions })
@@ -155,6 +159,39 @@ func TestAcceptingEndReachesAnIdleDialerAfterUDPStops(t *testing.T) {
 	time.Sleep(1500 * time.Millisecond) // The dialer's pings end after a second.
 	link.updateLink(func(conditions *netem.Conditions) { conditions.BlocksUDP = true })
 	requireTransfer(t, accepted, dialed, generateBytes(2<<20))
+}
+
+func TestEndpointWithoutUDPUsesTCPInBothRoles(t *testing.T) {
+	for _, isDialer := range []bool{true, false} {
+		tcpOnly, err := wan.ListenTCP("127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { tcpOnly.Close() })
+		dialer, acceptor := tcpOnly, listen(t)
+		if !isDialer {
+			dialer, acceptor = acceptor, dialer
+		}
+		link := linkEndpoints(t, dialer, acceptor, longLink)
+		dialed, accepted := link.connect(wan.Urgent)
+		transferUntil(t, dialed, accepted, func() bool { return link.acceptorPath.GetStatistics().TCPBytes > 1e6 })
+		require.Zero(t, link.dialerPath.GetStatistics().UDPBytes+link.acceptorPath.GetStatistics().UDPBytes)
+	}
+}
+
+func TestConnMovesToTCPWhileUDPIsThrottledOrLossy(t *testing.T) {
+	for name, conditions := range map[string]netem.Conditions{
+		"throttled": {Delay: 20 * time.Millisecond, UDPPacketsPerSecond: 300},
+		"lossy":     {Delay: 20 * time.Millisecond, UDPLossRate: 0.3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			link := newTestLink(t, conditions)
+			dialed, accepted := link.connect(wan.Bulk)
+			transferUntil(t, dialed, accepted, func() bool { return link.dialerPath.GetStatistics().UDPBytes > 0 })
+			requireTransfer(t, dialed, accepted, generateBytes(8<<20))
+			statistics := link.dialerPath.GetStatistics()
+			require.Greater(t, statistics.TCPBytes, statistics.UDPBytes)
+		})
+	}
 }
 
 func TestCloseDeliversWhatWasWrittenAndThenEOF(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -24,13 +25,18 @@ const (
 	// greetingEcho is as long as a TLS record header, so a replica that expects TLS refuses it at once.
 	greetingEcho = "ECHO4"
 
-	// minLongRoundTrip is where packets of this package begin to pay. Below it, TCP repairs a loss about as
-	// fast as a repeat would, and costs less CPU.
-	minLongRoundTrip = 5 * time.Millisecond
-	// maxEchoCount slow echoes in a row make a link long. A busy machine delays single ones on a short link too.
-	maxEchoCount    = 3
-	laneDialTimeout = 5 * time.Second
+	dialTimeout = 5 * time.Second
+	// maxTCPSegmentBytes fits IPv6's minimum MTU, so TCP passes a tunnel that sends no ICMP. The dialing end
+	// announces it, which limits both directions.
+	maxTCPSegmentBytes = 1220
 )
+
+var dialer = net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(descriptor uintptr) {
+		// A system that refuses the option discovers the MTU as usual.
+		_ = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, maxTCPSegmentBytes)
+	})
+}}
 
 // ErrOtherProtocol reports a peer that does not begin its connections with this package's greetings.
 var ErrOtherProtocol = errors.New("the peer uses another version of the peer protocol; run the same release on all replicas")
@@ -39,8 +45,9 @@ var ErrOtherProtocol = errors.New("the peer uses another version of the peer pro
 type Endpoint struct {
 	// Listener yields TCP connections for Negotiate.
 	net.Listener
+	// socket is nil if the endpoint uses only TCP.
 	socket *net.UDPConn
-	done   chan struct{}
+	reader sync.WaitGroup
 
 	mutex sync.RWMutex
 	// conns is nil after Close.
@@ -59,12 +66,20 @@ func Listen(address string) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{Listener: listener, socket: socket, done: make(chan struct{}), conns: map[connKey]*conn{}}
-	go func() {
-		defer close(e.done)
+	e := &Endpoint{Listener: listener, socket: socket, conns: map[connKey]*conn{}}
+	e.reader.Go(func() {
 		readDatagrams(socket, func(id connectionID) *conn { return e.findConn(connKey{id, false}) })
-	}()
+	})
 	return e, nil
+}
+
+// ListenTCP returns an endpoint that neither sends nor receives datagrams.
+func ListenTCP(address string) (*Endpoint, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &Endpoint{Listener: listener, conns: map[connKey]*conn{}}, nil
 }
 
 // Close closes the port and ends the connections that use packets.
@@ -76,8 +91,11 @@ func (e *Endpoint) Close() error {
 	for _, c := range conns {
 		c.end()
 	}
-	err := errors.Join(e.Listener.Close(), e.socket.Close())
-	<-e.done
+	err := e.Listener.Close()
+	if e.socket != nil {
+		err = errors.Join(err, e.socket.Close())
+	}
+	e.reader.Wait()
 	return err
 }
 
@@ -94,7 +112,7 @@ func (e *Endpoint) startConn(c *conn) error {
 		e.mutex.Lock()
 		delete(e.conns, key)
 		e.mutex.Unlock()
-		if key.isDialer {
+		if key.isDialer && c.udp.socket != nil {
 			c.udp.socket.Close()
 		}
 	}
@@ -115,7 +133,7 @@ func (e *Endpoint) startConn(c *conn) error {
 // Dial opens a connection to the endpoint at hostPort. All connections to one peer must share path. The
 // caller passes the connection to Authenticate once it has authenticated the peer.
 func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class Class) (_ net.Conn, err error) {
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+	tcp, err := dialer.DialContext(ctx, "tcp", hostPort)
 	if err != nil {
 		return nil, err
 	}
@@ -126,41 +144,17 @@ func (e *Endpoint) Dial(ctx context.Context, hostPort string, path *Path, class 
 		}
 	}()
 	if !path.IsLong() {
-		if err := measureRoundTrip(tcp, hostPort, path); err != nil {
+		roundTrip, err := measureRoundTrip(tcp)
+		if err != nil {
 			return nil, errors.Join(ctx.Err(), err)
 		}
+		path.recordEchoes(hostPort, roundTrip)
 	}
 	if path.IsLong() {
 		return e.dialPackets(tcp, path, class)
 	}
 	_, err = tcp.Write([]byte{greetingDirect, byte(class)})
-	return &directConn{Conn: tcp, class: class, path: path}, err
-}
-
-// measureRoundTrip sets the round trip of path to that of the fastest echo. An address that was once measured
-// as near stays so: most connections are dialed under load, which is when a machine delays its echoes.
-func measureRoundTrip(tcp net.Conn, hostPort string, path *Path) error {
-	roundTrip := never
-	for echoCount := 0; echoCount < maxEchoCount && roundTrip >= minLongRoundTrip; echoCount++ {
-		sentAt := readClock()
-		if _, err := io.WriteString(tcp, greetingEcho); err != nil {
-			return err
-		}
-		var reply [len(greetingEcho)]byte
-		if _, err := io.ReadFull(tcp, reply[:]); err != nil || string(reply[:]) != greetingEcho {
-			return errors.Join(errors.New("no answer to the greeting; the peer may be stopping or run another release"), err)
-		}
-		roundTrip = min(roundTrip, readClock()-sentAt)
-	}
-	path.mutex.Lock()
-	defer path.mutex.Unlock()
-	if roundTrip < minLongRoundTrip {
-		path.nearAddress = hostPort
-	} else if path.nearAddress == hostPort {
-		return nil
-	}
-	path.baseRoundTrip.Store(int64(roundTrip))
-	return nil
+	return &directConn{Conn: tcp, class: class, path: path, hostPort: hostPort}, err
 }
 
 func (e *Endpoint) dialPackets(tcp net.Conn, path *Path, class Class) (net.Conn, error) {
@@ -169,20 +163,24 @@ func (e *Endpoint) dialPackets(tcp net.Conn, path *Path, class Class) (net.Conn,
 	if _, err := tcp.Write(append([]byte{greetingPackets, byte(class)}, id[:]...)); err != nil {
 		return nil, err
 	}
-	// The socket is not connected, because a peer with several addresses may answer from another one.
 	local, remote := tcp.LocalAddr().(*net.TCPAddr), tcp.RemoteAddr().(*net.TCPAddr)
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
-	if err != nil {
-		return nil, err
-	}
 	c := newConn(tcp, newStream(id, class, path))
 	c.stream.bindPath(path)
-	c.udp = udpCarrier{socket: socket, address: remote.AddrPort(), isDialer: true, pingAt: never}
+	c.udp = udpCarrier{address: remote.AddrPort(), isDialer: true, isBlocked: e.socket == nil, pingAt: never}
 	c.lanes.dialMore = func() {
 		for range maxLaneCount - 1 {
 			go dialLane(c, append([]byte{greetingLane, byte(class)}, id[:]...))
 		}
 	}
+	if e.socket == nil {
+		return c, e.startConn(c)
+	}
+	// The socket is not connected, because a peer with several addresses may answer from another one.
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
+	if err != nil {
+		return nil, err
+	}
+	c.udp.socket = socket
 	if err := e.startConn(c); err != nil {
 		socket.Close()
 		return nil, err
@@ -198,7 +196,9 @@ func (e *Endpoint) dialPackets(tcp net.Conn, path *Path, class Class) (net.Conn,
 
 // dialLane adds a lane to c. If that fails, c works with fewer.
 func dialLane(c *conn, greeting []byte) {
-	tcp, err := net.DialTimeout("tcp", c.RemoteAddr().String(), laneDialTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	tcp, err := dialer.DialContext(ctx, "tcp", c.RemoteAddr().String())
 	if err != nil {
 		return
 	}
@@ -281,16 +281,4 @@ func Authenticate(connection net.Conn, path *Path, secret [SecretBytes]byte) {
 		c.udp.recordActivity(now)
 		c.scheduleSend(now)
 	}
-}
-
-// directConn is plain TCP on a short link. It only counts bytes.
-type directConn struct {
-	net.Conn
-	class Class
-	path  *Path
-}
-
-func (c *directConn) Write(data []byte) (int, error) {
-	c.path.countWritten(c.class, len(data))
-	return c.Conn.Write(data)
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,6 +49,20 @@ func TestShortLinkStaysShortWhileItsEchoesAreSlow(t *testing.T) {
 	require.True(t, moved.dialerPath.IsLong())
 }
 
+func TestShortLinkThatStaysSlowBecomesLong(t *testing.T) {
+	link := newTestLink(t, netem.Conditions{})
+	var dialed net.Conn
+	require.Eventually(t, func() bool {
+		link.dialerPath = wan.NewPath()
+		dialed, _ = link.connect(wan.Urgent)
+		return !link.dialerPath.IsLong()
+	}, testTimeout, time.Millisecond)
+	link.updateLink(func(conditions *netem.Conditions) { *conditions = longLink })
+	require.True(t, wan.WaitUntilLong(t.Context(), dialed, time.Millisecond))
+	dialed, accepted := link.connect(wan.Urgent)
+	transferUntil(t, dialed, accepted, func() bool { return link.dialerPath.GetStatistics().UDPBytes > 0 })
+}
+
 func TestEndlessEchoesAreRefused(t *testing.T) {
 	endpoint := listen(t)
 	dialed, err := net.Dial("tcp", endpoint.Addr().String())
@@ -59,4 +74,25 @@ func TestEndlessEchoesAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = endpoint.Negotiate(t.Context(), tcp)
 	require.ErrorIs(t, err, wan.ErrOtherProtocol)
+}
+
+func TestTCPSegmentsOfTheAcceptingEndFitTheMinimumMTU(t *testing.T) {
+	const minMTU, headerBytes = 1280, 60
+	dialer, acceptor := listen(t), listen(t)
+	go func() {
+		if dialed, err := dialer.Dial(t.Context(), acceptor.Addr().String(), wan.NewPath(), wan.Urgent); err == nil {
+			dialed.Close()
+		}
+	}()
+	tcp, err := acceptor.Accept()
+	require.NoError(t, err)
+	defer tcp.Close()
+	raw, err := tcp.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	var segmentBytes int
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		segmentBytes, err = syscall.GetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
+	}))
+	require.NoError(t, err)
+	require.LessOrEqual(t, segmentBytes, minMTU-headerBytes)
 }

@@ -78,14 +78,14 @@ func limitUnsentBytes(tcp net.Conn) {
 }
 
 // fillLane gives the packets that are due to the next idle lane, and reports whether there were any.
-func (c *conn) fillLane(now time.Duration) bool {
+func (c *conn) fillLane(now time.Duration, buffer []byte, flags byte) bool {
 	if !c.lanes.hasIdleLane() {
 		return false
 	}
 	l := c.lanes.idle[0]
 	l.batch = l.batch[:0]
 	for len(l.batch) < laneBatchBytes {
-		next := c.stream.buildPacket(now, c.packetBuffer[:], 0)
+		next := c.stream.buildPacket(now, buffer, flags)
 		if next == nil {
 			break
 		}
@@ -146,16 +146,25 @@ func (c *conn) receiveOnLane(l *lane, data []byte) bool {
 	if packet == nil {
 		return true
 	}
+	if !c.receivePacket(packet) {
+		return false
+	}
 	c.dialLanesIfNeeded()
-	return c.receivePacket(packet)
+	c.udp.recordTCPPacket(c.stream)
+	c.scheduleSend(readClock())
+	return true
 }
 
 // dialLanesIfNeeded follows a packet over TCP, which tells a link that blocks UDP from one that is down.
 // Only the primary lane carries packets without a valid tag, so the others wait until both ends have keys.
 func (c *conn) dialLanesIfNeeded() {
 	s := c.stream
-	isWorthIt := s.class == Urgent || s.sender.offset+s.receiver.offset >= minStripedBytes
-	if c.lanes.dialMore != nil && c.doesPeerHaveKeys && c.udp.isBlocked && isWorthIt {
+	// A transfer that avoids lossy UDP keeps one lane: at a policer, more would take the share of other traffic.
+	needsLanes := c.udp.isBlocked && s.sender.offset+s.receiver.offset >= minStripedBytes
+	if s.class == Urgent {
+		needsLanes = c.udp.isBlocked || s.prefersTCP() || s.peerFlags&flagPrefersTCP != 0
+	}
+	if c.lanes.dialMore != nil && c.doesPeerHaveKeys && needsLanes {
 		c.lanes.dialMore()
 		c.lanes.dialMore = nil
 	}

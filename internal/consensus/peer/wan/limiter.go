@@ -10,15 +10,14 @@ const (
 	backoffFactor = 0.9
 	// maxMeasuredReduction is the most that one reduction divides the rate of traffic that was limited.
 	maxMeasuredReduction = 8
-	// maxQueueReductionCount reductions in a row drain any queue that this traffic has built. One that outlasts
-	// them belongs to other traffic, and yielding further would only starve this.
-	maxQueueReductionCount = 3
 
 	// A rate grows fast while it is far below the last capacity, by approachGain of the distance per round trip.
 	// It passes the capacity at minGain, which builds only a short queue before the news of it returns. Beyond
 	// departureMargin the capacity has evidently grown, and the gain rises by departureGain of the distance.
 	approachGain, departureGain = 0.15, 0.3
 	departureMargin             = 0.05
+	// An older capacity may be that of a busy machine, so minGain grows by each capacityLifetime of its age.
+	capacityLifetime, maxAgeFactor = 2 * time.Second, 8
 )
 
 // limiterSettings describe one kind of traffic. Rates are bytes per second.
@@ -28,8 +27,6 @@ type limiterSettings struct {
 	minGain, maxGain float64
 	// maxGuessedReduction replaces maxMeasuredReduction for traffic below its rate, which has not measured the capacity.
 	maxGuessedReduction float64
-	// minPeakShare of the link's recent peak rate is kept whatever the delay, which may be that of a busy machine.
-	minPeakShare float64
 	// maxQueueDelay is the queueing delay above which this traffic yields.
 	maxQueueDelay time.Duration
 	// minBurstBytes may be sent at once after a pause.
@@ -42,21 +39,22 @@ type limiter struct {
 	rate float64
 	// capacity is what the link left for this traffic when it last was both limited and congested.
 	capacity float64
+	// capacityAt is when that was, or 0 while capacity is only a guess.
+	capacityAt time.Duration
 	// episodeCapacity is the highest capacity seen in the current run of congested intervals, or 0. It counts from
 	// the second of them: a real queue lasts for a round trip after the reduction, and the pause of a process does not.
 	episodeCapacity float64
 	// busyUntil is when the bytes charged so far have left at rate.
 	busyUntil time.Duration
 	// holdUntil is when the effect of the last reduction can be seen.
-	holdUntil      time.Duration
-	reductionCount int
+	holdUntil time.Duration
 	// sentBytes and wasLimited describe the current interval.
 	sentBytes  float64
 	wasLimited bool
 }
 
 func newLimiter(settings limiterSettings) limiter {
-	return limiter{limiterSettings: settings, rate: settings.initialRate, capacity: settings.initialRate / 2, busyUntil: -time.Hour}
+	return limiter{limiterSettings: settings, rate: settings.initialRate, capacity: settings.initialRate, busyUntil: -time.Hour}
 }
 
 func (l *limiter) getDuration(byteCount float64) time.Duration {
@@ -82,40 +80,50 @@ type congestion struct {
 	availableRate float64
 	// drainRate is the unused capacity that empties the queue in two feedback delays.
 	drainRate float64
-	// peakRate is the highest recent delivery rate.
-	peakRate float64
-	isLossy  bool
+	isLossy   bool
 }
 
 // reduceRate reacts to congestion once per feedback delay.
 func (l *limiter) reduceRate(now time.Duration, c congestion) {
 	if l.episodeCapacity > 0 {
 		l.episodeCapacity = max(l.episodeCapacity, c.availableRate)
-		l.capacity = l.episodeCapacity
+		l.capacity, l.capacityAt = l.episodeCapacity, now
 	}
-	if now < l.holdUntil || l.sentBytes == 0 || !c.isLossy && l.reductionCount >= maxQueueReductionCount {
+	// Heavy loss at twice the available rate needs no confirmation.
+	isOverflowing := c.isLossy && l.wasLimited && l.rate > 2*c.availableRate
+	if now < l.holdUntil && !isOverflowing || l.sentBytes == 0 {
 		return
 	}
 	lowestRate := l.rate / l.maxGuessedReduction
 	if l.wasLimited {
 		lowestRate = l.rate / maxMeasuredReduction
 		l.episodeCapacity = max(l.episodeCapacity, c.availableRate, l.minRate)
-		l.reductionCount++
-	}
-	if !c.isLossy && l.minPeakShare > 0 {
-		lowestRate = max(lowestRate, min(l.rate, l.minPeakShare*c.peakRate))
 	}
 	l.rate = max(min(backoffFactor*min(c.availableRate, l.rate), c.availableRate-c.drainRate), lowestRate, l.minRate)
 	l.holdUntil = now + c.feedbackDelay
 }
 
-// raiseRate reacts to roundTripCount round trips without congestion. A rate that is not used only recovers.
-func (l *limiter) raiseRate(roundTripCount float64) {
-	l.reductionCount, l.episodeCapacity = 0, 0
+// hasYielded reports whether the limiter has no traffic, or none that a reduction would remove.
+func (l *limiter) hasYielded(fairRate float64) bool {
+	const tolerance = 1.15
+	return l.sentBytes == 0 || l.rate <= tolerance*max(fairRate, l.minRate)
+}
+
+// raiseRate reacts to an interval of duration, which is roundTripCount round trips, without congestion.
+// A rate that is not used only recovers.
+func (l *limiter) raiseRate(now, duration time.Duration, roundTripCount float64) {
+	l.episodeCapacity = 0
 	ratio := l.rate / l.capacity
-	if !l.wasLimited && ratio >= backoffFactor {
+	// Bursts are limited at any rate, and would raise it without bound.
+	const minUtilization = 0.75
+	isUsed := l.wasLimited && l.sentBytes >= minUtilization*l.rate*duration.Seconds()
+	if !isUsed && ratio >= backoffFactor {
 		return
 	}
-	gain := l.minGain + max(approachGain*(1-ratio), departureGain*(ratio-1-departureMargin), 0)
+	ageFactor := min(max(float64(now-l.capacityAt)/float64(capacityLifetime), 1), maxAgeFactor)
+	gain := ageFactor*l.minGain + max(approachGain*(1-ratio), departureGain*(ratio-1-departureMargin), 0)
+	if l.capacityAt == 0 {
+		gain = l.maxGain
+	}
 	l.rate = min(l.rate*math.Pow(1+min(gain, l.maxGain), roundTripCount), l.maxRate)
 }

@@ -34,10 +34,14 @@ const (
 	flagHasAck byte = 1 << iota
 	// flagWantsAck marks a packet that has segments or is a probe.
 	flagWantsAck
-	// flagPrefersUDP tells the accepting end that datagrams pass in both directions.
-	flagPrefersUDP
+	// flagUDPPasses tells the accepting end that datagrams pass in both directions.
+	flagUDPPasses
 	// flagPing marks a ping, and the accepting end's answer to it.
 	flagPing
+	// flagPrefersTCP marks a packet whose sender has measured TCP as the better carrier.
+	flagPrefersTCP
+	// flagQuiet marks a packet of an idle path, whose ack may wait for quietAckDelay.
+	flagQuiet
 )
 
 // connectionID is random, so a packet never reaches another connection or a later process.
@@ -62,6 +66,8 @@ func (s segment) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
 
 // byteRange is the offsets from start up to, but not including, end.
 type byteRange struct{ start, end uint64 }
+
+func (r byteRange) getLength() int { return int(r.end - r.start) }
 
 // ack is a receiver's whole state, so a later ack replaces a lost one.
 type ack struct {
@@ -95,10 +101,6 @@ func appendAck(buffer []byte, a ack) []byte {
 		previousEnd = received.end
 	}
 	return buffer
-}
-
-func appendSegment(buffer []byte, s segment) []byte {
-	return append(appendFields(buffer, s.offset, uint64(len(s.data))), s.data...)
 }
 
 // fieldReader reads varints, and returns 0 once one is malformed.

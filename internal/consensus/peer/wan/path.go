@@ -1,7 +1,7 @@
 package wan
 
 import (
-	"math"
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,16 +12,22 @@ const (
 	// single late sample therefore cannot raise.
 	minIntervalDuration    = 20 * time.Millisecond
 	minIntervalSampleCount = 3
-	// baseWindow is the time in which a new route or another sender's standing queue comes to count as
-	// propagation delay. Traffic of this package drains its own queue sooner.
-	baseWindow   = 2 * time.Second
-	peakHalfLife = time.Minute
+	// baseWindow is the time in which a new route comes to count as propagation delay. While traffic is limited the
+	// queue may be its own, and busyBaseWindow applies.
+	baseWindow, busyBaseWindow = 2 * time.Second, time.Minute
+	// maxIdleJitter keeps a queue of other traffic from passing for jitter.
+	maxIdleJitter = 20 * time.Millisecond
 	// Loss above congestionLossRate means congestion, and so does loss above overflowLossRate beside a queue.
 	congestionLossRate, overflowLossRate = 0.05, 0.015
 	// turnDuration is how long one connection sends before the others of its class have a turn.
 	turnDuration = 250 * time.Microsecond
-	// secondRepeatHold is how long segments are repeated twice after one ack has reported several losses.
-	secondRepeatHold = 10 * time.Second
+	// Segments are repeated twice above secondRepeatLossRate, or once one ack has reported several losses.
+	secondRepeatLossRate, lossSmoothing = 0.005, 1000
+	// lossHold is how long that lasts, and how long any loss ends a quiet state.
+	lossHold = 10 * time.Second
+	// A path without losses is quiet while it stays below quietRate, apart from quietBurstBytes. Its heartbeats then
+	// get no repeats and fewer acks.
+	quietRate, quietBurstBytes = 8 * kibibyte, 2 * kibibyte
 	// initialRoundTrip applies before the first sample.
 	initialRoundTrip = 200 * time.Millisecond
 
@@ -49,7 +55,7 @@ var settingsByLimiter = [...]limiterSettings{
 	},
 	bulkLimiter: {
 		initialRate: 10 * megabyte, minRate: 0.1 * megabyte, maxRate: 1250 * megabyte, minGain: 0.004, maxGain: 0.25,
-		maxQueueDelay: 2 * time.Millisecond, minBurstBytes: 4 * kibibyte, maxGuessedReduction: 2, minPeakShare: 0.125,
+		maxQueueDelay: 2 * time.Millisecond, minBurstBytes: 4 * kibibyte, maxGuessedReduction: 2,
 	},
 }
 
@@ -60,6 +66,8 @@ type feedback struct {
 	// lostCount is negative if packets that counted as lost have arrived.
 	sentCount, lostCount int64
 	deliveredBytes       int64
+	// costSeconds divided by costBytes compares carriers: see carrierChooser.
+	costSeconds, costBytes float64
 }
 
 // interval accumulates feedback.
@@ -69,39 +77,60 @@ type interval struct {
 	minRoundTrip             time.Duration
 	roundTripSum             time.Duration
 	deliveredBytes           int64
+	sentCount, lostCount     int64
 }
 
 // Path is the congestion state of all connections to one peer. It is safe for concurrent use.
 type Path struct {
 	// baseRoundTrip is the round trip without queueing in nanoseconds, or 0. Only holders of mutex write it.
 	baseRoundTrip atomic.Int64
+	// recentRoundTrip is the mean of the last interval in nanoseconds, or 0.
+	recentRoundTrip atomic.Int64
 	// doesUDPPass is the last finding of a connection that this replica dialed.
 	doesUDPPass atomic.Bool
 
 	mutex    sync.Mutex
 	limiters [len(settingsByLimiter)]limiter
+	choosers [Bulk + 1]carrierChooser
+	share    share
 	current  interval
-	// windowMinRoundTrip is the lowest sample of the window that ends at windowEndsAt, or 0.
-	windowMinRoundTrip, windowEndsAt time.Duration
+	// otherShare and otherBulkLimiter belong to the carrier that bulk transfers are not using.
+	otherShare       share
+	otherBulkLimiter limiter
+	// lastMinRoundTrip and hasQueue describe the previous interval.
+	lastMinRoundTrip time.Duration
+	hasQueue         bool
+	// windowMinRoundTrip is the lowest sample since windowStartedAt, or 0.
+	windowMinRoundTrip, windowStartedAt time.Duration
+	// limitedAt is the end of the last interval in which a limiter held back traffic.
+	limitedAt time.Duration
 	// deliveryRate is the bytes per second that the peer has received in the last intervals.
 	deliveryRate float64
-	// peakRate is the highest deliveryRate, and halves in peakHalfLife.
-	peakRate float64
 	// jitter is the usual excess of a sample over its interval's lowest.
 	jitter time.Duration
+	// idleJitter is the usual excess of a sample over the base while no limiter holds back traffic. On a link that
+	// keeps packets in order, a transfer turns that much jitter into a steady delay.
+	idleJitter time.Duration
 	// recentSentCount and recentLostCount fade with each interval.
 	recentSentCount, recentLostCount float64
-	secondRepeatUntil                time.Duration
-	statistics                       Statistics
+	// lossRate is that of about the last lossSmoothing packets.
+	lossRate          float64
+	secondRepeatUntil time.Duration
+	// quietAt is when the path is quiet again if it sends nothing more.
+	quietAt    time.Duration
+	statistics Statistics
 	// nearAddress is the last HOST:PORT that answered an echo within minLongRoundTrip.
 	nearAddress string
 }
 
 // NewPath returns the state of a link about which nothing is known.
 func NewPath() *Path {
-	p := &Path{}
+	p := &Path{share: newShare(), otherShare: newShare(), otherBulkLimiter: newLimiter(settingsByLimiter[bulkLimiter])}
 	for index, settings := range settingsByLimiter {
 		p.limiters[index] = newLimiter(settings)
+	}
+	for class, settings := range chooserSettingsByClass {
+		p.choosers[class].chooserSettings = settings
 	}
 	return p
 }
@@ -116,13 +145,26 @@ func (p *Path) getRoundTrip() time.Duration {
 	return initialRoundTrip
 }
 
+// getRecentRoundTrip includes the queueing delay, for timeouts.
+func (p *Path) getRecentRoundTrip() time.Duration {
+	return max(p.getRoundTrip(), time.Duration(p.recentRoundTrip.Load()))
+}
+
 // chargeOriginals records a packet's bytes other than repeats, and returns when the connection may send more.
 // turnBytes counts what the connection has sent in its turn.
 func (p *Path) chargeOriginals(now time.Duration, class Class, byteCount, retransmittedBytes int, turnBytes *int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.statistics.RetransmittedBytes += uint64(retransmittedBytes)
+	const quietBurstDuration = quietBurstBytes * time.Second / quietRate
+	if p.quietAt < now+time.Second {
+		p.quietAt = max(p.quietAt, now-quietBurstDuration) + time.Duration(byteCount)*time.Second/quietRate
+	}
 	l := &p.limiters[limiterByClass[class]]
+	if roundTrip := p.getRecentRoundTrip(); now-l.busyUntil > roundTrip {
+		// After a pause, the delivery rate says nothing of the link until these bytes have been acknowledged.
+		l.holdUntil = now + roundTrip + minIntervalDuration
+	}
 	busyUntil := l.charge(now, byteCount)
 	if *turnBytes += byteCount; l.getDuration(float64(*turnBytes)) < turnDuration {
 		return now
@@ -131,12 +173,18 @@ func (p *Path) chargeOriginals(now time.Duration, class Class, byteCount, retran
 	return busyUntil
 }
 
+func (p *Path) isQuiet(now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now >= p.quietAt
+}
+
 // admitRepeat reports whether a segment may be repeated for the round with this index, and charges it if so.
 func (p *Path) admitRepeat(now time.Duration, round, byteCount int, isOverTCP bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// TCP does not tell its losses, and one of them stalls many segments.
-	if round > 0 && now >= p.secondRepeatUntil && !isOverTCP {
+	if now >= p.quietAt || round > 0 && now >= p.secondRepeatUntil && !isOverTCP {
 		return false
 	}
 	repeats := &p.limiters[repeatLimiter]
@@ -151,17 +199,24 @@ func (p *Path) admitRepeat(now time.Duration, round, byteCount int, isOverTCP bo
 	return true
 }
 
-func (p *Path) addFeedback(now time.Duration, report feedback) {
+func (p *Path) addFeedback(now time.Duration, class Class, report feedback) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.chooseCarrier(now, class, report)
 	p.statistics.addLosses(report.sentCount, report.lostCount)
 	p.recentSentCount += float64(report.sentCount)
 	p.recentLostCount += float64(report.lostCount)
-	if report.lostCount > 1 {
-		p.secondRepeatUntil = now + secondRepeatHold
+	if report.lostCount > 0 {
+		p.quietAt = now + lossHold
+	}
+	p.lossRate += (float64(report.lostCount) - p.lossRate*float64(report.sentCount)) / float64(lossSmoothing+max(report.sentCount, 0))
+	if report.lostCount > 1 || p.lossRate > secondRepeatLossRate {
+		p.secondRepeatUntil = now + lossHold
 	}
 	current := &p.current
 	current.deliveredBytes += report.deliveredBytes
+	current.sentCount += report.sentCount
+	current.lostCount += report.lostCount
 	if report.roundTrip <= 0 {
 		return
 	}
@@ -179,66 +234,123 @@ func (p *Path) addFeedback(now time.Duration, report feedback) {
 	}
 }
 
+func (p *Path) chooseCarrier(now time.Duration, class Class, report feedback) {
+	// TCP would suffer the same losses at a full queue. Those of urgent bytes may be the fault of a transfer.
+	bulk := &p.limiters[bulkLimiter]
+	if p.hasQueue || class == Urgent && bulk.wasLimited && !p.choosers[Bulk].prefersTCP.Load() {
+		report.lostCount = 0
+	}
+	if hasChanged := p.choosers[class].addFeedback(now, report); hasChanged && class == Bulk {
+		p.share, p.otherShare = p.otherShare, p.share
+		*bulk, p.otherBulkLimiter = p.otherBulkLimiter, *bulk
+	}
+}
+
 // finishInterval adjusts each rate, and starts the next interval.
 func (p *Path) finishInterval(now time.Duration) {
 	const jitterSmoothing, deliverySmoothing, lossRetention = 32, 2, 0.9
-	finished, base := p.current, p.getRoundTrip()
-	duration := now - finished.startedAt
-	queueDelay := max(finished.minRoundTrip-base, 0)
-	p.deliveryRate += (float64(finished.deliveredBytes)/duration.Seconds() - p.deliveryRate) / deliverySmoothing
-	p.peakRate = max(p.deliveryRate, p.peakRate*math.Exp2(-float64(duration)/float64(peakHalfLife)))
-	state := congestion{
-		peakRate:      p.peakRate,
-		feedbackDelay: finished.minRoundTrip + 2*minIntervalDuration,
-		availableRate: p.deliveryRate,
-		isLossy:       p.isLossAbove(congestionLossRate),
+	finished := p.current
+	queueDelay := max(finished.minRoundTrip-p.getRoundTrip(), 0)
+	p.hasQueue = queueDelay-2*p.jitter > p.limiters[bulkLimiter].maxQueueDelay
+	o := observation{
+		duration:        now - finished.startedAt,
+		roundTripGrowth: finished.minRoundTrip - cmp.Or(p.lastMinRoundTrip, finished.minRoundTrip),
+		deliveredBytes:  float64(finished.deliveredBytes),
+		lossRate:        min(max(float64(finished.lostCount)/float64(max(finished.sentCount, 1)), 0), 1),
+		feedbackDelay:   finished.minRoundTrip + 2*minIntervalDuration,
+		hasQueue:        p.hasQueue,
+		isLossy:         isLossAbove(congestionLossRate, p.recentLostCount, p.recentSentCount),
+		isBulkLimited:   p.limiters[bulkLimiter].wasLimited,
 	}
-	state.drainRate = state.availableRate * float64(queueDelay) / float64(2*state.feedbackDelay)
-	standingDelay := queueDelay - 2*p.jitter
-	for index := range p.limiters {
-		l := &p.limiters[index]
-		isQueued := standingDelay > l.maxQueueDelay
-		switch index {
-		case urgentLimiter:
-			// Below its rate it gains nothing by yielding to a queue that others have built.
-			isQueued = isQueued && l.wasLimited
-		case repeatLimiter:
-			// A small buffer overflows before its delay reaches maxQueueDelay.
-			isQueued = isQueued || standingDelay > p.limiters[bulkLimiter].maxQueueDelay && p.isLossAbove(overflowLossRate)
-		}
-		if isQueued || state.isLossy {
-			l.reduceRate(now, state)
-		} else {
-			l.raiseRate(min(float64(duration)/float64(max(base, minIntervalDuration)), 1))
-		}
-		state.availableRate -= l.sentBytes / duration.Seconds()
-		l.sentBytes, l.wasLimited = 0, false
+	p.deliveryRate += (o.deliveredBytes/o.duration.Seconds() - p.deliveryRate) / deliverySmoothing
+	fairRates := p.divideFairRate(o.duration)
+	repeats, bulk := &p.limiters[repeatLimiter], &p.limiters[bulkLimiter]
+	if repeats.wasLimited || bulk.wasLimited {
+		p.limitedAt = now
+		o.hasYielded = !p.limiters[urgentLimiter].wasLimited && (bulk.wasLimited && bulk.hasYielded(fairRates[bulkLimiter]) ||
+			!bulk.wasLimited && repeats.hasYielded(fairRates[repeatLimiter]))
 	}
+	p.share.addObservation(now, o)
+	p.adjustRates(now, o, queueDelay)
+
 	p.recentSentCount *= lossRetention
 	p.recentLostCount *= lossRetention
-	if state.isLossy {
+	if o.isLossy {
 		p.recentSentCount, p.recentLostCount = 0, 0
 	}
 	meanRoundTrip := finished.roundTripSum / time.Duration(finished.sampleCount)
+	p.recentRoundTrip.Store(int64(meanRoundTrip))
 	p.jitter += (meanRoundTrip - finished.minRoundTrip - p.jitter) / jitterSmoothing
+	if now-p.limitedAt > 2*o.feedbackDelay {
+		excess := min(meanRoundTrip-p.getRoundTrip(), maxIdleJitter)
+		p.idleJitter += time.Duration(float64(excess-p.idleJitter) * float64(o.duration) / float64(o.duration+longSmoothing))
+	}
 	p.advanceBase(now, finished.minRoundTrip)
 	p.statistics.QueueDelay = queueDelay
-	p.current = interval{startedAt: now}
+	p.current, p.lastMinRoundTrip = interval{startedAt: now}, finished.minRoundTrip
 }
 
-// isLossAbove reports whether the recent losses exceed lossRate by more than chance explains.
-func (p *Path) isLossAbove(lossRate float64) bool {
+// divideFairRate returns, for each limiter, what more important traffic has left of the fair rate in the last duration.
+func (p *Path) divideFairRate(duration time.Duration) (fairRates [len(settingsByLimiter)]float64) {
+	remainingRate := p.share.getFairRate()
+	for index := range p.limiters {
+		fairRates[index] = remainingRate
+		remainingRate -= p.limiters[index].sentBytes / duration.Seconds()
+	}
+	return fairRates
+}
+
+func (p *Path) adjustRates(now time.Duration, o observation, queueDelay time.Duration) {
+	state := congestion{feedbackDelay: o.feedbackDelay, availableRate: p.deliveryRate, isLossy: o.isLossy}
+	state.drainRate = state.availableRate * float64(queueDelay) / float64(2*state.feedbackDelay)
+	roundTripCount := min(float64(o.duration)/float64(max(p.getRoundTrip(), minIntervalDuration)), 1)
+	for index, fairRate := range p.divideFairRate(o.duration) {
+		l := &p.limiters[index]
+		isCongested := queueDelay-2*max(p.jitter, p.idleJitter) > l.maxQueueDelay
+		switch index {
+		case urgentLimiter:
+			// Below its rate it gains nothing by yielding to a queue or a loss that others have caused.
+			isCongested = (isCongested || o.isLossy) && l.wasLimited
+		case repeatLimiter:
+			// A small buffer overflows before its delay reaches maxQueueDelay.
+			isOverflowing := o.hasQueue && isLossAbove(overflowLossRate, p.recentLostCount, p.recentSentCount)
+			isCongested = (isCongested || isOverflowing || o.isLossy) && now >= p.share.contendedUntil
+		case bulkLimiter:
+			isCongested = isCongested || o.isLossy
+		}
+		switch {
+		case index == bulkLimiter && p.share.isSearching:
+			l.rate = max(l.rate, p.share.search.gain*p.share.deliveryRate)
+			if p.share.searchInterval == 0 {
+				// Before the first search, small transfers may have yielded to other traffic down to any rate.
+				l.rate = max(l.rate, l.initialRate/2)
+			}
+		case index == bulkLimiter && now < p.share.policedUntil:
+			l.rate = l.minRate
+		case isCongested:
+			l.reduceRate(now, state)
+		default:
+			l.raiseRate(now, o.duration, roundTripCount)
+		}
+		l.rate = min(max(l.rate, fairRate), l.maxRate)
+		state.availableRate -= l.sentBytes / o.duration.Seconds()
+		l.sentBytes, l.wasLimited = 0, false
+	}
+}
+
+// isLossAbove reports whether lostCount of sentCount packets exceed lossRate by more than chance explains.
+func isLossAbove(lossRate, lostCount, sentCount float64) bool {
 	const chanceWeight = 300 // In packets: a few bursts among so many are no evidence.
-	return p.recentLostCount > lossRate*(p.recentSentCount+chanceWeight)
+	return lostCount > lossRate*(sentCount+chanceWeight)
 }
 
-// advanceBase lets the base round trip rise to the lowest sample of the last baseWindow or two.
+// advanceBase lets the base round trip rise to the lowest sample of the last window or two.
 func (p *Path) advanceBase(now, minRoundTrip time.Duration) {
 	if p.windowMinRoundTrip == 0 || minRoundTrip < p.windowMinRoundTrip {
 		p.windowMinRoundTrip = minRoundTrip
 	}
-	if now >= p.windowEndsAt {
+	if age := now - p.windowStartedAt; age >= busyBaseWindow || age >= baseWindow && now-p.limitedAt >= baseWindow {
 		p.baseRoundTrip.Store(int64(p.windowMinRoundTrip))
-		p.windowMinRoundTrip, p.windowEndsAt = 0, now+baseWindow
+		p.windowMinRoundTrip, p.windowStartedAt = 0, now
 	}
 }

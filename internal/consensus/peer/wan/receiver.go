@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 )
 
@@ -16,21 +15,14 @@ const (
 	windowRoundTrips = 4
 	// maxRangeCount limits the gaps in the received bytes.
 	maxRangeCount = 4096
-	pageBytes     = 32 << 10
 )
-
-// page holds the bytes of a stream from a multiple of pageBytes on.
-type page [pageBytes]byte
-
-var pagePool = sync.Pool{New: func() any { return new(page) }}
 
 // receiver puts segments in order. It copies each one to its final position, because one goroutine delivers the
 // datagrams of many connections and must never wait for a large copy.
 type receiver struct {
 	// The bytes from readOffset to offset are ready, and offset is the first missing one.
 	readOffset, offset uint64
-	// pages begins with the page of readOffset. An element without received bytes is nil.
-	pages []*page
+	buffer             pageBuffer
 	// ranges arrived beyond offset, in order, with a gap before each.
 	ranges []byteRange
 	// limit is the end of the window. It never decreases.
@@ -65,34 +57,14 @@ func (r *receiver) addSegment(s segment) {
 	default:
 		return
 	}
-	r.storeSegment(s)
+	r.buffer.storeBytes(s.offset, s.data)
 }
 
-func (r *receiver) storeSegment(s segment) {
-	for len(s.data) > 0 {
-		index := int(s.offset/pageBytes - r.readOffset/pageBytes)
-		for len(r.pages) <= index {
-			r.pages = append(r.pages, nil)
-		}
-		if r.pages[index] == nil {
-			r.pages[index] = pagePool.Get().(*page)
-		}
-		byteCount := copy(r.pages[index][s.offset%pageBytes:], s.data)
-		s = segment{s.offset + uint64(byteCount), s.data[byteCount:]}
-	}
-}
-
-func (r *receiver) read(destination []byte) (readBytes int) {
-	destination = destination[:min(len(destination), r.getReadyBytes())]
-	for readBytes < len(destination) {
-		byteCount := copy(destination[readBytes:], r.pages[0][r.readOffset%pageBytes:])
-		readBytes += byteCount
-		r.readOffset += uint64(byteCount)
-		if r.readOffset%pageBytes == 0 {
-			pagePool.Put(r.pages[0])
-			r.pages[0], r.pages = nil, r.pages[1:]
-		}
-	}
+func (r *receiver) read(destination []byte) int {
+	readBytes := min(len(destination), r.getReadyBytes())
+	r.buffer.appendBytes(destination[:0], byteRange{r.readOffset, r.readOffset + uint64(readBytes)})
+	r.readOffset += uint64(readBytes)
+	r.buffer.releasePages(r.readOffset)
 	r.recentBytes += float64(readBytes)
 	return readBytes
 }

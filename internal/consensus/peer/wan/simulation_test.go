@@ -20,6 +20,8 @@ type linkModel struct {
 	lossRate, duplicateRate float64
 	burstLength             int
 	isCut                   bool
+	// isPoliced makes the buffer a token bucket, which delays nothing.
+	isPoliced bool
 	// foreignQueueDelay is the queue that other traffic keeps filled.
 	foreignQueueDelay time.Duration
 }
@@ -31,6 +33,15 @@ type simulatedLink struct {
 	busyUntil, lastArrival time.Duration
 	remainingLossCount     int
 	sentBytes              int
+}
+
+// renoFlow is an endless TCP transfer in the first direction of the link.
+type renoFlow struct {
+	window, threshold            float64
+	inFlightCount, receivedBytes int
+	recoveryUntil                time.Duration
+	// outcomes holds, by step, whether each packet that is reported then has arrived.
+	outcomes map[time.Duration][]bool
 }
 
 // flow is a connection whose first end writes a known byte sequence to its second.
@@ -63,6 +74,7 @@ type simulation struct {
 	links      [2]simulatedLink
 	paths      [2]*Path
 	flows      []*flow
+	reno       *renoFlow
 	readBuffer []byte
 	// deliveries is keyed by step.
 	deliveries map[time.Duration][]delivery
@@ -76,11 +88,16 @@ var pattern = func() []byte {
 }()
 
 func newSimulation(t *testing.T, seed uint64, model linkModel) *simulation {
-	return &simulation{
+	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, deliveries: map[time.Duration][]delivery{},
 		links: [2]simulatedLink{{linkModel: model}, {linkModel: model}}, paths: [2]*Path{NewPath(), NewPath()},
 		readBuffer: make([]byte, len(pattern)),
 	}
+	// The simulation has no TCP carrier.
+	for class := range s.paths[0].choosers {
+		s.paths[0].choosers[class].maxLossRate = 1
+	}
+	return s
 }
 
 func (s *simulation) addFlow(class Class, f *flow) *flow {
@@ -95,6 +112,11 @@ func (s *simulation) addFlow(class Class, f *flow) *flow {
 // addMessages adds the log of a busy cluster: 2,000 messages and 1 MB a second.
 func (s *simulation) addMessages() *flow {
 	return s.addFlow(Urgent, &flow{interval: 500 * time.Microsecond, messageBytes: 500})
+}
+
+// addHeartbeats adds the traffic of an idle cluster.
+func (s *simulation) addHeartbeats() *flow {
+	return s.addFlow(Urgent, &flow{interval: 50 * time.Millisecond, messageBytes: 80})
 }
 
 func (s *simulation) addTransfer(class Class, totalBytes int) *flow {
@@ -127,6 +149,9 @@ func (s *simulation) runStep() {
 		}
 	}
 	delete(s.deliveries, s.now)
+	if s.reno != nil {
+		s.runReno(s.reno)
+	}
 	var buffer [maxPacketBytes]byte
 	for _, f := range s.flows {
 		s.writeFlow(f)
@@ -141,7 +166,7 @@ func (s *simulation) runStep() {
 
 func (s *simulation) writeFlow(f *flow) {
 	sender := &f.ends[0].sender
-	end := min(f.totalBytes, f.writtenBytes+maxUnsentBytes-len(sender.unsent))
+	end := min(f.totalBytes, f.writtenBytes+maxUnsentBytes-sender.getUnsentBytes())
 	if f.interval > 0 && s.now >= f.nextWriteAt {
 		end, f.nextWriteAt = f.writtenBytes+f.messageBytes, f.nextWriteAt+f.interval
 		f.pending = append(f.pending, pendingMessage{end, s.now})
@@ -149,7 +174,8 @@ func (s *simulation) writeFlow(f *flow) {
 	for f.writtenBytes < end {
 		chunk := pattern[f.writtenBytes%len(pattern):]
 		chunk = chunk[:min(len(chunk), end-f.writtenBytes)]
-		sender.unsent, f.writtenBytes = append(sender.unsent, chunk...), f.writtenBytes+len(chunk)
+		sender.writeBytes(s.now, chunk)
+		f.writtenBytes += len(chunk)
 	}
 }
 
@@ -168,26 +194,67 @@ func (s *simulation) readFlow(f *flow) {
 }
 
 func (s *simulation) sendPacket(link *simulatedLink, sent delivery) {
-	const headerBytes = 28
+	const headerBytes = 28 + tagBytes
 	if len(sent.data) > maxPacketBytes {
 		s.t.Fatalf("a packet has %d bytes", len(sent.data))
 	}
-	link.sentBytes += headerBytes + len(sent.data)
-	if link.isCut || link.busyUntil-s.now > link.maxQueueDelay {
+	if !s.transmitBytes(link, headerBytes+len(sent.data)) {
 		return
 	}
-	link.busyUntil = max(link.busyUntil, s.now) + time.Duration(float64(headerBytes+len(sent.data))/link.rate*1e9)
+	for isCopied := true; isCopied; isCopied = s.random.Float64() < link.duplicateRate {
+		step := (link.lastArrival + s.drawDuration(link.reorderDelay)).Truncate(stepDuration) + stepDuration
+		s.deliveries[step] = append(s.deliveries[step], sent)
+	}
+}
+
+// transmitBytes reports whether a packet arrives, which it then does at link.lastArrival.
+func (s *simulation) transmitBytes(link *simulatedLink, byteCount int) bool {
+	link.sentBytes += byteCount
+	if link.isCut || link.busyUntil-s.now > link.maxQueueDelay {
+		return false
+	}
+	link.busyUntil = max(link.busyUntil, s.now) + time.Duration(float64(byteCount)/link.rate*1e9)
 	if s.random.Float64() < link.lossRate/float64(link.burstLength) {
 		link.remainingLossCount += link.burstLength
 	}
 	if link.remainingLossCount > 0 {
 		link.remainingLossCount--
-		return
+		return false
 	}
-	link.lastArrival = max(link.lastArrival, link.busyUntil+link.delay+link.foreignQueueDelay+s.drawDuration(link.jitter))
-	for isCopied := true; isCopied; isCopied = s.random.Float64() < link.duplicateRate {
-		step := (link.lastArrival + s.drawDuration(link.reorderDelay)).Truncate(stepDuration) + stepDuration
-		s.deliveries[step] = append(s.deliveries[step], sent)
+	departure := link.busyUntil
+	if link.isPoliced {
+		departure = s.now
+	}
+	link.lastArrival = max(link.lastArrival, departure+link.delay+link.foreignQueueDelay+s.drawDuration(link.jitter))
+	return true
+}
+
+func (s *simulation) addReno() {
+	s.reno = &renoFlow{window: 10, threshold: 1e9, outcomes: map[time.Duration][]bool{}}
+}
+
+func (s *simulation) runReno(f *renoFlow) {
+	const packetBytes = 1500
+	link := &s.links[0]
+	reportAt := func() time.Duration {
+		return (max(link.lastArrival, s.now+link.delay) + link.delay).Truncate(stepDuration) + stepDuration
+	}
+	for _, hasArrived := range f.outcomes[s.now] {
+		f.inFlightCount--
+		switch {
+		case hasArrived && f.window < f.threshold:
+			f.window, f.receivedBytes = f.window+1, f.receivedBytes+packetBytes
+		case hasArrived:
+			f.window, f.receivedBytes = f.window+1/f.window, f.receivedBytes+packetBytes
+		case s.now >= f.recoveryUntil:
+			f.window = max(f.window/2, 2)
+			f.threshold, f.recoveryUntil = f.window, reportAt()
+		}
+	}
+	delete(f.outcomes, s.now)
+	for ; f.inFlightCount < int(f.window); f.inFlightCount++ {
+		hasArrived := s.transmitBytes(link, packetBytes)
+		f.outcomes[reportAt()] = append(f.outcomes[reportAt()], hasArrived)
 	}
 }
 

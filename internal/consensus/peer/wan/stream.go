@@ -5,10 +5,12 @@ import "time"
 const (
 	// ackDelay is how long an ack waits for more packets, or for a packet to travel in.
 	ackDelay = 5 * time.Millisecond
+	// quietAckDelay replaces ackDelay for a packet with flagQuiet.
+	quietAckDelay = 250 * time.Millisecond
 	// repeatSlack is how long a repeat that is due waits for a packet to travel in.
 	repeatSlack = time.Millisecond
-	// probeInterval is the longest silence of a sender with unacknowledged bytes. The ack of a probe reveals
-	// the loss of the last segments, or a window that has opened.
+	// probeInterval is the longest silence of a sender with unacknowledged bytes, unless its path is quiet. The ack
+	// of a probe reveals the loss of the last segments, or a window that has opened.
 	probeInterval = 25 * time.Millisecond
 	// stallMargin and two round trips without any packet from the peer stop everything but probes.
 	stallMargin = 100 * time.Millisecond
@@ -37,6 +39,8 @@ type stream struct {
 	isBound bool
 	// isOverTCP is true while packets are delayed and reordered, but not lost.
 	isOverTCP bool
+	// isUntagged is true while the packets that arrive have no valid tag, and isLastAckUntagged if lastAck had none.
+	isUntagged, isLastAckUntagged bool
 
 	sender   sender
 	receiver receiver
@@ -46,6 +50,8 @@ type stream struct {
 	// pacedUntil is when the path has room for this stream's next original.
 	pacedUntil time.Duration
 	turnBytes  int
+	// precedence is nil unless SetPrecedence was called.
+	precedence *precedence
 	probeAt    time.Duration
 	// stallsAt is never unless a packet that wants an ack was sent after the last packet arrived.
 	stallsAt time.Duration
@@ -58,8 +64,8 @@ type stream struct {
 	nextAck       ack
 	echoArrivedAt time.Duration
 	ackAt         time.Duration
-	// doesPeerPreferUDP is flagPrefersUDP of the echoed packet.
-	doesPeerPreferUDP bool
+	// peerFlags are those of the echoed packet.
+	peerFlags byte
 
 	parsed  packet
 	replays replayFilter
@@ -93,6 +99,9 @@ func (s *stream) bindPath(path *Path) {
 
 func (s *stream) isStalled(now time.Duration) bool { return now >= s.stallsAt }
 
+// prefersTCP reports whether TCP has measured better than UDP for this stream's class.
+func (s *stream) prefersTCP() bool { return s.path.choosers[s.class].prefersTCP.Load() }
+
 // receivePacket processes data, unless it is a duplicate, and reports whether it is a valid packet.
 func (s *stream) receivePacket(now time.Duration, data []byte) bool {
 	p := &s.parsed
@@ -108,13 +117,15 @@ func (s *stream) receivePacket(now time.Duration, data []byte) bool {
 	s.nextAck.byteCount += uint64(len(data))
 	if p.number > s.nextAck.echoNumber {
 		s.nextAck.echoNumber, s.nextAck.echoSentAt, s.echoArrivedAt = p.number, p.sentAt, now
-		s.doesPeerPreferUDP = p.flags&flagPrefersUDP != 0
-	}
-	if p.flags&flagWantsAck != 0 {
-		s.ackAt = min(s.ackAt, now+ackDelay)
+		s.peerFlags = p.flags
 	}
 	for _, received := range p.segments {
 		s.receiver.addSegment(received)
+	}
+	if p.flags&flagQuiet != 0 && len(s.receiver.ranges) == 0 {
+		s.ackAt = min(s.ackAt, now+quietAckDelay)
+	} else if p.flags&flagWantsAck != 0 {
+		s.ackAt = min(s.ackAt, now+ackDelay)
 	}
 	if p.flags&flagHasAck != 0 && p.ack.packetCount > s.lastAck.packetCount {
 		s.applyAck(now, p.ack)
@@ -131,14 +142,22 @@ func (s *stream) applyAck(now time.Duration, a ack) {
 		report.sentCount = int64(a.echoNumber - s.lastAck.echoNumber)
 		report.lostCount = report.sentCount - int64(a.packetCount-s.lastAck.packetCount)
 	}
-	s.path.addFeedback(now, report)
 	reorderWindow := s.path.getRoundTrip() / 8
 	if s.isOverTCP {
 		// TCP repairs a loss in about one round trip.
-		reorderWindow = 2 * s.path.getRoundTrip()
+		reorderWindow = 2 * s.path.getRecentRoundTrip()
 	}
+	previousOffset, backlog := s.sender.ackedOffset, s.sender.takeBacklog(now)
 	s.sender.applyAck(a, a.echoSentAt-reorderWindow)
-	s.lastAck, s.hasStalled = a, false
+	report.costSeconds, report.costBytes = backlog.byteSeconds, float64(s.sender.ackedOffset-previousOffset)
+	if s.class == Bulk {
+		report.costSeconds, report.costBytes = backlog.seconds, float64(report.deliveredBytes)
+	}
+	// The report is the difference between two acks, and sets the rates of every connection on the path.
+	if !s.isUntagged && !s.isLastAckUntagged {
+		s.path.addFeedback(now, s.class, report)
+	}
+	s.lastAck, s.isLastAckUntagged, s.hasStalled = a, s.isUntagged, false
 	s.lastAck.ranges = nil
 }
 
@@ -167,7 +186,8 @@ func (s *stream) buildPacket(now time.Duration, buffer []byte, flags byte) []byt
 	}
 	buffer = append(append(buffer[:0], s.id[:]...), 0)
 	buffer = appendFields(buffer, s.sentCount+1, toMicroseconds(now))
-	if now >= s.ackAt-ackDelay/2 {
+	// An ack that may wait for long takes any packet that leaves sooner.
+	if now >= s.ackAt-ackDelay/2 || s.ackAt != never && s.ackAt > now+ackDelay {
 		buffer = s.appendAck(now, buffer)
 		flags |= flagHasAck
 	}
@@ -177,8 +197,18 @@ func (s *stream) buildPacket(now time.Duration, buffer []byte, flags byte) []byt
 	}
 	if len(buffer) > headerBytes || !s.sender.isEmpty() && now >= s.probeAt {
 		flags |= flagWantsAck
+		roundTrip := s.path.getRecentRoundTrip()
+		stallsAt := now + 2*roundTrip + stallMargin
 		s.probeAt = now + probeInterval
-		s.stallsAt = min(s.stallsAt, now+2*s.path.getRoundTrip()+stallMargin)
+		if len(buffer) > headerBytes && s.path.isQuiet(now) {
+			flags |= flagQuiet
+			s.probeAt += roundTrip + quietAckDelay
+			stallsAt += quietAckDelay
+		} else if len(buffer) > headerBytes && s.class == Urgent && s.sender.writtenOffset-s.sender.ackedOffset <= maxSegmentBytes {
+			// Repeats protect a single message, so it needs a probe only if its ack is late.
+			s.probeAt += roundTrip
+		}
+		s.stallsAt = min(s.stallsAt, stallsAt)
 	}
 	if flags&(flagHasAck|flagWantsAck) == 0 {
 		return nil
@@ -206,6 +236,9 @@ func (s *stream) appendSegments(now time.Duration, buffer []byte) []byte {
 		var retransmittedBytes int
 		buffer, retransmittedBytes = s.sender.appendOriginals(buffer, now)
 		s.pacedUntil = s.path.chargeOriginals(now, s.class, len(buffer), retransmittedBytes, &s.turnBytes)
+		if s.precedence != nil {
+			s.pacedUntil = s.precedence.chargePacket(now, s.pacedUntil, s.path, len(buffer))
+		}
 	}
 	if s.class != Urgent {
 		return buffer

@@ -148,7 +148,15 @@ func TestBulkDoesNotStarveBehindAQueueOfOtherTraffic(t *testing.T) {
 	s.runFor(2 * time.Second)
 	s.links[0].foreignQueueDelay = 50 * time.Millisecond
 	require.Greater(t, s.measureRate(transfer, 9*time.Second), 0.2*model.rate)
-	require.Greater(t, s.measureRate(transfer, 3*time.Second), 0.5*model.rate)
+	// The messages and their repeats take over a fifth of the link.
+	require.Greater(t, s.measureRate(transfer, 3*time.Second), 0.35*model.rate)
+
+	// During a pause, a steady delay becomes part of the base.
+	transfer.totalBytes = transfer.writtenBytes
+	s.runFor(6 * time.Second)
+	transfer.totalBytes = 1e12
+	s.runFor(2 * time.Second)
+	require.Greater(t, s.measureRate(transfer, 3*time.Second), 0.6*model.rate)
 }
 
 func TestCutLinkGetsOnlyProbesAndKeepsItsRate(t *testing.T) {
@@ -179,6 +187,10 @@ func TestReaderThatStopsBoundsTheBufferAndResumes(t *testing.T) {
 	s.runUntilRead(transfer)
 }
 
+func appendSegment(buffer []byte, s segment) []byte {
+	return append(appendFields(buffer, s.offset, uint64(len(s.data))), s.data...)
+}
+
 func FuzzStreamSurvivesAnyPackets(f *testing.F) {
 	header := appendFields(make([]byte, prefixBytes), 1, 1)
 	f.Add(appendSegment(header, segment{5, []byte("later")}), appendSegment(slices.Clip(header), segment{0, []byte("first")}))
@@ -186,7 +198,7 @@ func FuzzStreamSurvivesAnyPackets(f *testing.F) {
 	f.Add(header, appendAck(acked, ack{echoNumber: 2, echoSentAt: time.Second, packetCount: 1, ranges: []byteRange{{1200, 2000}}}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s := newStream(connectionID{}, Urgent, NewPath())
-		s.sender.unsent = pattern[:5000]
+		s.sender.writeBytes(0, pattern[:5000])
 		buffer := make([]byte, maxPacketBytes)
 		for index, data := range [][]byte{nil, first, second} {
 			now := time.Duration(index+1) * time.Second

@@ -5,10 +5,13 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"golang.org/x/net/ipv4"
 )
 
 const (
-	pingInterval = 100 * time.Millisecond
+	// pingInterval separates pings until one is answered or UDP counts as blocked. It then grows to maxPingInterval.
+	pingInterval, maxPingInterval = 100 * time.Millisecond, 10 * time.Second
 	// firstPingDelay lets the accepting end finish its handshake before the first ping arrives.
 	firstPingDelay = 10 * time.Millisecond
 	// UDP counts as blocked after maxLostPingCount pings in a row have had no answer.
@@ -20,11 +23,12 @@ const (
 )
 
 // udpCarrier decides whether a conn sends datagrams. The dialing end finds out with pings, and the accepting end
-// follows it.
+// follows it. Pings are sent only when in doubt: at the start, during a stall, and after a packet over TCP.
 //
 // No tag covers the source of a datagram, and a NAT may change it at any time. So the accepting end reports that
 // source in its answer to a ping, and uses it only once a later ping has named it.
 type udpCarrier struct {
+	// socket is nil if the endpoint uses only TCP.
 	socket *net.UDPConn
 	// address is invalid at the accepting end until a ping has named it.
 	address netip.AddrPort
@@ -37,14 +41,14 @@ type udpCarrier struct {
 	// isPassing is true if pings are answered. isBlocked is true if they are not. At first neither is known.
 	isPassing, isBlocked bool
 	unansweredCount      int
-	// pingAt is never until the conn has keys.
-	pingAt, activeUntil time.Duration
+	// pingAt is never until the conn has keys, and after an answer.
+	pingAt, lastPingAt, activeUntil time.Duration
 }
 
 func (u *udpCarrier) isUsable(now time.Duration, s *stream) bool {
 	if !u.isDialer {
 		// A stalled end probes over TCP, which makes an idle dialer ping again.
-		return u.address.IsValid() && s.doesPeerPreferUDP && !s.isStalled(now)
+		return u.address.IsValid() && s.peerFlags&flagUDPPasses != 0 && !s.isStalled(now)
 	}
 	// A new connection relies on earlier ones.
 	return u.isPassing || !u.isBlocked && s.path.doesUDPPass.Load()
@@ -52,21 +56,41 @@ func (u *udpCarrier) isUsable(now time.Duration, s *stream) bool {
 
 func (u *udpCarrier) recordActivity(now time.Duration) { u.activeUntil = now + activityTimeout }
 
-func (u *udpCarrier) getPingTime() time.Duration {
-	if !u.isDialer || u.pingAt >= u.activeUntil {
+func (u *udpCarrier) getPingTime(s *stream) time.Duration {
+	pingAt := u.pingAt
+	if u.isPassing && u.unansweredCount == 0 {
+		pingAt = min(pingAt, max(s.stallsAt, u.lastPingAt+pingInterval))
+	}
+	if !u.isDialer || u.socket == nil || pingAt >= u.activeUntil {
 		return never
 	}
-	return u.pingAt
+	return pingAt
+}
+
+// recordTCPPacket schedules a ping, because the accepting end may have stalled or may lack this end's address.
+func (u *udpCarrier) recordTCPPacket(s *stream) {
+	if !u.isPassing {
+		return // It pings already.
+	}
+	interval := pingInterval
+	if s.peerFlags&flagPrefersTCP != 0 {
+		interval = maxPingInterval
+	}
+	u.pingAt = min(u.pingAt, u.lastPingAt+interval)
 }
 
 // buildPing returns a ping in buffer, and gives up on UDP if too many have had no answer.
 func (u *udpCarrier) buildPing(now time.Duration, s *stream, buffer []byte) []byte {
-	if u.unansweredCount > maxLostPingCount+int(s.path.getRoundTrip()/pingInterval) {
+	if u.unansweredCount > maxLostPingCount+int(s.path.getRecentRoundTrip()/pingInterval) {
 		u.isPassing, u.isBlocked = false, true
 		s.path.doesUDPPass.Store(false)
 	}
 	u.unansweredCount++
-	u.pingAt = now + pingInterval
+	interval := pingInterval
+	if u.isBlocked {
+		interval = min(max(now-u.lastPingAt, pingInterval)*5/4, maxPingInterval)
+	}
+	u.pingAt, u.lastPingAt = now+interval, now
 	u.pingCount++
 	return ping{number: u.pingCount, address: u.lastReceived.address}.encode(s.id, buffer)
 }
@@ -74,17 +98,27 @@ func (u *udpCarrier) buildPing(now time.Duration, s *stream, buffer []byte) []by
 // readDatagrams passes each datagram of socket to the conn that findConn returns for its id, until socket is closed.
 func readDatagrams(socket *net.UDPConn, findConn func(connectionID) *conn) {
 	_ = socket.SetReadBuffer(socketBufferBytes) // A smaller buffer only limits the rate.
-	buffer := make([]byte, maxDatagramBytes)
+	_ = socket.SetWriteBuffer(socketBufferBytes)
+	messages := make([]ipv4.Message, maxBatchDatagramCount)
+	for index := range messages {
+		messages[index].Buffers = [][]byte{make([]byte, maxDatagramBytes)}
+	}
+	// ReadBatch does not depend on the address family.
+	reader := ipv4.NewPacketConn(socket)
 	for {
-		byteCount, source, err := socket.ReadFromUDPAddrPort(buffer)
+		messageCount, err := reader.ReadBatch(messages, 0)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil || byteCount < minDatagramBytes {
-			continue
-		}
-		if c := findConn(connectionID(buffer)); c != nil {
-			c.receiveDatagram(buffer[:byteCount], source)
+		for _, message := range messages[:max(messageCount, 0)] {
+			datagram := message.Buffers[0][:message.N]
+			source, isUDP := message.Addr.(*net.UDPAddr)
+			if !isUDP || len(datagram) < minDatagramBytes {
+				continue
+			}
+			if c := findConn(connectionID(datagram)); c != nil {
+				c.receiveDatagram(datagram, source.AddrPort())
+			}
 		}
 	}
 }
@@ -109,6 +143,7 @@ func (c *conn) receivePing(data []byte, source netip.AddrPort) {
 		return
 	}
 	if u.isDialer {
+		u.pingAt = never
 		if received.address != u.lastReceived.address {
 			u.pingAt = now
 		}
@@ -120,6 +155,7 @@ func (c *conn) receivePing(data []byte, source netip.AddrPort) {
 	u.lastReceived = received
 	c.scheduleSend(now)
 	if !u.isDialer {
-		c.sendDatagram(ping{number: received.number, address: source}.encode(c.stream.id, data), source)
+		answer := c.authenticator.appendTag(ping{number: received.number, address: source}.encode(c.stream.id, data))
+		_, _ = u.socket.WriteToUDPAddrPort(answer, source) // A failure is a loss.
 	}
 }

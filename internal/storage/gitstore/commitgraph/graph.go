@@ -12,6 +12,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/memcache"
 )
 
 const (
@@ -52,7 +53,7 @@ type Graph struct {
 	current snapshot
 
 	longLoadMutex sync.Mutex
-	ancestorSets  *otter.Cache[uint32, bitset]
+	ancestorSets  memcache.Cache[uint32, bitset]
 }
 
 // New returns an empty graph.

@@ -2,6 +2,7 @@ package commitgraph
 
 import (
 	"slices"
+	"sync"
 
 	"causal.example/causal/internal/git/oid"
 )
@@ -76,7 +77,12 @@ type painter struct {
 	graph       snapshot
 	flags       []uint8
 	activeCount int // unvisited nodes that have flags, but not flagExcluded
+	// No node outside lowest to highest has flags.
+	lowest, highest uint32
 }
+
+// painters have all flags cleared, so a query costs the range that it paints and not the whole graph.
+var painters = sync.Pool{New: func() any { return new(painter) }}
 
 const (
 	flagLeft uint8 = 1 << iota
@@ -84,14 +90,26 @@ const (
 	flagExcluded
 )
 
+// newPainter returns a painter that the caller must release.
 func (g *Graph) newPainter() *painter {
-	graph := g.getSnapshot()
-	return &painter{graph: graph, flags: make([]uint8, len(graph.nodes))}
+	p, graph := painters.Get().(*painter), g.getSnapshot()
+	nodeCount := len(graph.nodes)
+	*p = painter{graph: graph, flags: slices.Grow(p.flags[:0], nodeCount)[:nodeCount], lowest: uint32(nodeCount)}
+	return p
+}
+
+func (p *painter) release() {
+	if int(p.lowest) < len(p.flags) {
+		clear(p.flags[p.lowest : p.highest+1])
+	}
+	p.graph = snapshot{}
+	painters.Put(p)
 }
 
 func isActive(flags uint8) bool { return flags != 0 && flags&flagExcluded == 0 }
 
 func (p *painter) addFlags(index uint32, flags uint8) {
+	p.lowest, p.highest = min(p.lowest, index), max(p.highest, index)
 	if isActive(p.flags[index]) {
 		p.activeCount--
 	}
@@ -103,7 +121,7 @@ func (p *painter) addFlags(index uint32, flags uint8) {
 // paint calls visit for each node that has flags other than flagExcluded, once they
 // are final. visit returns the flags that the node's parents receive.
 func (p *painter) paint(visit func(index uint32, flags uint8) uint8) {
-	for index := uint32(len(p.flags)) - 1; p.activeCount > 0; index-- {
+	for index := p.highest; p.activeCount > 0; index-- {
 		flags := p.flags[index]
 		if flags == 0 {
 			continue
@@ -125,6 +143,7 @@ func (g *Graph) FindMergeBases(left, right oid.ID, load Loader) ([]oid.ID, error
 		return nil, err
 	}
 	painter := g.newPainter()
+	defer painter.release()
 	painter.addFlags(leftIndex, flagLeft)
 	painter.addFlags(rightIndex, flagRight)
 	var bases []oid.ID
@@ -149,6 +168,7 @@ func (g *Graph) ListExclusive(included, excluded []oid.ID, limit int, load Loade
 		indexes = append(indexes, index)
 	}
 	painter := g.newPainter()
+	defer painter.release()
 	for position, index := range indexes {
 		if position < len(included) {
 			painter.addFlags(index, flagLeft)

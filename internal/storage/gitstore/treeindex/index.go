@@ -1,72 +1,93 @@
-// Package treeindex finds the entries of a Git tree by file key, and finds trees that resemble each other.
 package treeindex
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 )
 
 const (
-	entriesPerBucket = 4
-	// typicalEntryLength only sizes a temporary slice.
-	typicalEntryLength = 40
+	entriesPerBucket   = 4
 	maxStackNameLength = 128
+	// maxStackEntryCount is the number of entries that newIndex handles without a temporary allocation.
+	maxStackEntryCount = 256
+
+	// A slot is the offset of an entry, which is below object.MaxTreeSize, and tagBitCount bits of its hash.
+	tagBitCount = 6
+	tagMask     = 1<<tagBitCount - 1
+	wordSize    = 4
 )
 
 var hashSeed = maphash.MakeSeed()
 
-// slot locates one entry.
-type slot struct{ hash, offset uint32 }
-
-// Index is an immutable hash table over the content of a tree.
+// index is encoded entries and an immutable hash table over them. Both are in one allocation
+// without pointers, because a lookup's time is that of the pages which it touches.
+//
+// The table follows the entries. It is bucketCount+1 words that are positions of words, and then
+// the slots: bucket b has those from word b's position up to word b+1's, in tree order.
 //
 // An entry is hashed by the key of its name up to the first backslash, which a
 // key treats as a separator: the name `a\b` matches two components of a key.
-type Index struct {
-	content []byte
-	slots   []slot   // grouped by bucket, in tree order within each
-	starts  []uint32 // bucket b is slots[starts[b]:starts[b+1]]
+type index struct {
+	data                       []byte
+	contentLength, bucketCount uint32
+	// hasCompoundName reports a name whose key has several components.
+	hasCompoundName bool
 }
 
-// New indexes the content of a tree, which it retains.
-func New(content []byte) (*Index, error) {
-	entries := make([]slot, 0, len(content)/typicalEntryLength)
-	for offset := 0; offset < len(content); {
-		entry, length, err := object.ParseTreeEntry(content[offset:])
+// newIndex copies content.
+func newIndex(content delta.Rope) (x index, err error) {
+	type hashedEntry struct{ hash, offset uint32 }
+	entries := make([]hashedEntry, 0, maxStackEntryCount)
+	for offset := 0; offset < content.Len(); {
+		entry, encoded, err := object.ReadTreeEntry(content, offset)
 		if err != nil {
-			return nil, err
+			return index{}, err
 		}
-		entries = append(entries, slot{hash: hashName(entry.Name), offset: uint32(offset)})
-		offset += length
+		hash, isCompound := hashName(entry.Name)
+		entries, x.hasCompoundName = append(entries, hashedEntry{hash, uint32(offset)}), x.hasCompoundName || isCompound
+		offset += len(encoded)
 	}
-	index := &Index{content: content, slots: make([]slot, len(entries)), starts: make([]uint32, len(entries)/entriesPerBucket+2)}
-	// Counting sort: starts[b] is first the end of bucket b, and moves down to its start.
+	x.contentLength, x.bucketCount = uint32(content.Len()), uint32(len(entries)/entriesPerBucket+1)
+	x.data = make([]byte, content.Len()+wordSize*(int(x.bucketCount)+1+len(entries)))
+	content.AppendRange(x.data[:0], 0, content.Len())
+	// Counting sort: word b is first the end of bucket b, and moves down to its start.
+	x.setWord(0, x.bucketCount+1)
 	for _, entry := range entries {
-		index.starts[index.getBucket(entry.hash)]++
+		bucket := x.getBucket(entry.hash)
+		x.setWord(bucket, x.getWord(bucket)+1)
 	}
-	for bucket := 1; bucket < len(index.starts); bucket++ {
-		index.starts[bucket] += index.starts[bucket-1]
+	for bucket := range x.bucketCount {
+		x.setWord(bucket+1, x.getWord(bucket+1)+x.getWord(bucket))
 	}
 	for _, entry := range slices.Backward(entries) {
-		start := &index.starts[index.getBucket(entry.hash)]
-		*start--
-		index.slots[*start] = entry
+		bucket := x.getBucket(entry.hash)
+		position := x.getWord(bucket) - 1
+		x.setWord(bucket, position)
+		x.setWord(position, entry.offset<<tagBitCount|entry.hash&tagMask)
 	}
-	return index, nil
+	return x, nil
 }
 
-func (x *Index) getBucket(hash uint32) uint64 { return uint64(hash) * uint64(len(x.starts)-1) >> 32 }
+func (x *index) getContent() []byte { return x.data[:x.contentLength:x.contentLength] }
 
-// GetContent returns the content of the tree.
-func (x *Index) GetContent() []byte { return x.content }
+func (x *index) getWord(position uint32) uint32 {
+	return binary.LittleEndian.Uint32(x.data[x.contentLength+wordSize*position:])
+}
 
-// GetByteCount returns the memory that the index retains.
-func (x *Index) GetByteCount() int { return cap(x.content) + 8*len(x.slots) + 4*len(x.starts) }
+func (x *index) setWord(position, value uint32) {
+	binary.LittleEndian.PutUint32(x.data[x.contentLength+wordSize*position:], value)
+}
+
+func (x *index) getBucket(hash uint32) uint32 {
+	return uint32(uint64(hash) * uint64(x.bucketCount) >> 32)
+}
 
 // appendKey appends the key of name, without allocating if name is ASCII.
 func appendKey(key, name []byte) []byte {
@@ -80,10 +101,10 @@ func appendKey(key, name []byte) []byte {
 	return key
 }
 
-func hashName(name []byte) uint32 {
+func hashName(name []byte) (hash uint32, isCompound bool) {
 	var buffer [maxStackNameLength]byte
-	component, _, _ := bytes.Cut(appendKey(buffer[:0], name), []byte{'/'})
-	return uint32(maphash.Bytes(hashSeed, component))
+	component, _, isCompound := bytes.Cut(appendKey(buffer[:0], name), []byte{'/'})
+	return uint32(maphash.Bytes(hashSeed, component)), isCompound
 }
 
 // Match is an entry whose name matches the leading components of a key.
@@ -93,24 +114,22 @@ type Match struct {
 	Rest filekey.Key
 }
 
-// AppendMatches appends the entries that key names or passes through.
-func (x *Index) AppendMatches(matches []Match, key filekey.Key) []Match {
-	return x.appendVisibleMatches(matches, key, nil)
-}
-
-func (x *Index) appendVisibleMatches(matches []Match, key filekey.Key, hiddenOffsets []uint32) []Match {
+// appendMatches appends the entries that key names or passes through, except those at hiddenOffsets.
+func (x *index) appendMatches(matches []Match, key filekey.Key, hiddenOffsets []uint32) []Match {
 	component, _, _ := strings.Cut(string(key), "/")
 	hash := uint32(maphash.String(hashSeed, component))
 	bucket := x.getBucket(hash)
 	var buffer [maxStackNameLength]byte
-	for _, candidate := range x.slots[x.starts[bucket]:x.starts[bucket+1]] {
-		if candidate.hash != hash {
+	for position, end := x.getWord(bucket), x.getWord(bucket+1); position < end; position++ {
+		slot := x.getWord(position)
+		if slot&tagMask != hash&tagMask {
 			continue
 		}
-		if _, isHidden := slices.BinarySearch(hiddenOffsets, candidate.offset); isHidden {
+		offset := slot >> tagBitCount
+		if _, isHidden := slices.BinarySearch(hiddenOffsets, offset); isHidden {
 			continue
 		}
-		entry, _, _ := object.ParseTreeEntry(x.content[candidate.offset:]) // New has parsed it.
+		entry, _, _ := object.ParseTreeEntry(x.data[offset:]) // newIndex has parsed it.
 		nameKey := appendKey(buffer[:0], entry.Name)
 		if len(nameKey) > len(key) || string(key[:len(nameKey)]) != string(nameKey) {
 			continue

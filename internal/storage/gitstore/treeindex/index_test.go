@@ -1,6 +1,7 @@
 package treeindex
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -19,6 +21,11 @@ func encodeTree(files map[string]byte) (content []byte) {
 		content = object.AppendTreeEntry(content, object.TreeEntry{Mode: object.ModeFile, Name: []byte(name), ID: oid.ID{files[name]}})
 	}
 	return content
+}
+
+func newTestTree(files map[string]byte) *Tree {
+	tree, _ := NewTree(delta.NewRope(encodeTree(files))) // It parses.
+	return &tree
 }
 
 func newWideDirectory(prefix string) map[string]byte {
@@ -36,19 +43,22 @@ func describeMatches(matches []Match) (descriptions []string) {
 	return slices.Sorted(slices.Values(descriptions))
 }
 
-func TestIndexAndOverlayMatchLinearSearch(t *testing.T) {
+func TestWholeTreeAndPatchMatchLinearSearch(t *testing.T) {
 	// U+212A, the Kelvin sign, folds to an ASCII letter.
 	names := rapid.StringMatching("(k|K|\u212a|\u00e9|e\u0301|\u00df|ss|\\\\k){1,2}")
 	rapid.Check(t, func(t *rapid.T) {
 		files := newWideDirectory("asset")
 		maps.Copy(files, rapid.MapOfN(names, rapid.Byte(), 0, 30).Draw(t, "base"))
-		base, _ := New(encodeTree(files))
+		base := newTestTree(files)
 		maps.Copy(files, rapid.MapOfN(names, rapid.Byte(), 0, 10).Draw(t, "set"))
 		for _, name := range rapid.SliceOfN(names, 0, 10).Draw(t, "deleted") {
 			delete(files, name)
 		}
-		index, _ := New(encodeTree(files))
-		overlay := NewOverlay(base, encodeTree(files))
+		whole := newTestTree(files)
+		patched, _ := NewPatch(oid.ID{1}, base, delta.NewRope(encodeTree(files)))
+		if !bytes.Equal(patched.GetContent(base).Bytes(), encodeTree(files)) {
+			t.Fatal("the patch has the wrong content")
+		}
 
 		for _, components := range rapid.SliceOfN(rapid.SliceOfN(names, 1, 2), 10, 10).Draw(t, "paths") {
 			key := filekey.FromPath(strings.Join(components, "/"))
@@ -59,7 +69,8 @@ func TestIndexAndOverlayMatchLinearSearch(t *testing.T) {
 				}
 			}
 			slices.Sort(expected)
-			for _, matches := range [][]Match{index.AppendMatches(nil, key), overlay.AppendMatches(nil, base, key)} {
+			for _, tree := range []*Tree{whole, &patched} {
+				matches := tree.AppendMatches(nil, base, key)
 				if actual := describeMatches(matches); !slices.Equal(actual, expected) {
 					t.Fatalf("key %q matches %q; expected %q", key, actual, expected)
 				}
@@ -71,15 +82,18 @@ func TestIndexAndOverlayMatchLinearSearch(t *testing.T) {
 func TestOnlyVersionsOfOneDirectoryAreSimilar(t *testing.T) {
 	var similarity SimilarityIndex
 	files := newWideDirectory("asset")
-	base, _ := New(encodeTree(files))
-	other := encodeTree(newWideDirectory("other"))
-	similarity.Add(oid.ID{1}, base.GetContent())
+	base := newTestTree(files)
+	other := delta.NewRope(encodeTree(newWideDirectory("other")))
+	similarity.Add(oid.ID{1}, base.GetContent(nil))
 	similarity.Add(oid.ID{2}, other)
 	files["asset0"], files["asset1"], files["asset99"] = 2, 2, 2
-	if similar := similarity.FindSimilar(encodeTree(files)); !slices.Equal(similar, []oid.ID{{1}}) {
+	edited := delta.NewRope(encodeTree(files))
+	if similar := similarity.FindSimilar(edited); !slices.Equal(similar, []oid.ID{{1}}) {
 		t.Errorf("FindSimilar returned %v", similar)
 	}
-	if NewOverlay(base, other) != nil || NewOverlay(base, encodeTree(files)).GetByteCount() > base.GetByteCount()/50 {
-		t.Error("an overlay of an unrelated tree exists, or one of three edits is large")
+	_, isOtherSimilar := NewPatch(oid.ID{1}, base, other)
+	patched, isEditSimilar := NewPatch(oid.ID{1}, base, edited)
+	if isOtherSimilar || !isEditSimilar || patched.GetByteCount() > base.GetByteCount()/20 {
+		t.Error("a patch of an unrelated tree exists, or one of three edits is large")
 	}
 }

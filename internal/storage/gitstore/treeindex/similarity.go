@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"causal.example/causal/internal/git/delta"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -30,23 +31,23 @@ type SimilarityIndex struct {
 	trees map[uint64][]oid.ID // by sample, newest first
 }
 
-func sampleEntries(content []byte) []uint64 {
+func sampleEntries(content delta.Rope) []uint64 {
 	samples := make([]uint64, 0, sampleCount)
-	for len(samples) < sampleCount {
-		_, length, err := object.ParseTreeEntry(content)
-		if err != nil {
-			break // The tree has ended.
+	for offset := 0; len(samples) < sampleCount; {
+		_, encoded, err := object.ReadTreeEntry(content, offset)
+		if err != nil || len(encoded) == 0 {
+			break
 		}
-		if hash := maphash.Bytes(hashSeed, content[:length]); hash%samplingPeriod == 0 {
+		if hash := maphash.Bytes(hashSeed, encoded); hash%samplingPeriod == 0 {
 			samples = append(samples, hash)
 		}
-		content = content[length:]
+		offset += len(encoded)
 	}
 	return samples
 }
 
 // Add records the tree id.
-func (s *SimilarityIndex) Add(id oid.ID, content []byte) {
+func (s *SimilarityIndex) Add(id oid.ID, content delta.Rope) {
 	samples := sampleEntries(content)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -61,7 +62,7 @@ func (s *SimilarityIndex) Add(id oid.ID, content []byte) {
 }
 
 // FindSimilar returns a few recorded trees that have entries in common with content, recent ones first.
-func (s *SimilarityIndex) FindSimilar(content []byte) []oid.ID {
+func (s *SimilarityIndex) FindSimilar(content delta.Rope) []oid.ID {
 	samples := sampleEntries(content)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

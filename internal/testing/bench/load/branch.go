@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ const bulkPackSize = 1 << 20
 type Commit struct {
 	ID   oid.ID
 	Tree *repogen.Tree
+	// commitTime is zero unless the driver built the commit.
+	commitTime time.Time
 }
 
 // NewCommit adds to pack a commit by user that applies edits to the first of parents.
@@ -43,7 +46,7 @@ func addCommit(pack *repogen.Pack, commit object.Commit, tree *repogen.Tree, par
 	for _, parent := range parents {
 		commit.Parents = append(commit.Parents, parent.ID)
 	}
-	return Commit{pack.AddCommit(&commit), tree}
+	return Commit{pack.AddCommit(&commit), tree, commit.Committer.Time}
 }
 
 // NewFileCommit returns a commit that gives one file new content, and its thin pack.
@@ -150,23 +153,31 @@ func (d *Driver) pushRef(office int, user *protocol.User, branch string, command
 	return nil
 }
 
-// sendPush repeats push until the server decides, and returns the server's messages.
+// sendPush repeats push until a majority decides, and returns the server's messages for each accepted attempt.
 func (d *Driver) sendPush(
 	office int, user *protocol.User, push protocol.Push, prepareRetry func(office int) error,
-) (messages string, isUncertain bool, err error) {
+) (replies []string, isUncertain bool, err error) {
 	isRetry := false
-	isUncertain, err = d.Retry(office, func(office int) (err error) {
+	isUncertain, err = d.Retry(office, func(office int) error {
 		if isRetry && prepareRetry != nil {
 			if err := prepareRetry(office); err != nil {
 				return err
 			}
 		}
 		isRetry = true
-		messages, err = d.Offices[office].Endpoint.Push(user, push)
-		return err
+		messages, err := d.Offices[office].Endpoint.Push(user, push)
+		if err != nil {
+			return err
+		}
+		if replies = append(replies, messages); isProvisional(messages) {
+			return api.Refusef(api.CodeOutcomeUnknown, "%s", messages)
+		}
+		return nil
 	})
-	return messages, isUncertain, err
+	return replies, isUncertain, err
 }
+
+func isProvisional(messages string) bool { return strings.Contains(messages, api.ProvisionalPrefix) }
 
 // hasTip reports whether the server has branch at expected, as it does if an earlier attempt of a push took effect.
 func (d *Driver) hasTip(office int, user *protocol.User, branch string, expected oid.ID) bool {

@@ -133,7 +133,7 @@ func (s *Session) Release(grant *record.LockRequest) error {
 // pickColdFile draws an asset that no benchmark has reserved.
 func (d *Driver) pickColdFile(random *rand.Rand) int {
 	for {
-		if file := d.Repository.PickAsset(random); d.fileUses[file] != useReserved {
+		if file := d.Repository.PickAsset(random); d.fileUses[file] != useReserved && d.fileUses[file] != useExternal {
 			return file
 		}
 	}

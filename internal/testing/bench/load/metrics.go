@@ -153,6 +153,9 @@ type Result struct {
 	GrantP99BySecond []float64 `json:"worst_office_grant_p99_by_second_ms"`
 	// DriverLateness is how long after its scheduled time each client started. Latencies include it.
 	DriverLateness latency.Summary `json:"driver_lateness"`
+	// DriverCollectionCount counts the driver's garbage collections, and DriverAllocatedMiB what it allocated.
+	DriverCollectionCount uint32 `json:"driver_collections"`
+	DriverAllocatedMiB    uint64 `json:"driver_allocated_mib"`
 	// DroppedCount counts clients that never started because too many others were still waiting.
 	DroppedCount int64             `json:"dropped_clients"`
 	Violations   record.Violations `json:"violations"`

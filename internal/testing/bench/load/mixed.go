@@ -90,7 +90,7 @@ func (m *mixedTraffic) createStaleBranches(ctx context.Context, count int) ([]*t
 			fork := driver.Repository.ForkPoints[random.IntN(len(driver.Repository.ForkPoints))]
 			file := m.pickTextFile(random)
 			edit := repogen.Edit{Path: driver.Repository.GetPath(file), Blob: pack.AddBlob(driver.NewText())}
-			branch := m.addBranch(NewCommit(&pack, driver.StandingUser, []repogen.Edit{edit}, Commit(fork)))
+			branch := m.addBranch(NewCommit(&pack, driver.StandingUser, []repogen.Edit{edit}, Commit{ID: fork.ID, Tree: fork.Tree}))
 			branch.ownFiles = []int{file}
 			branches = append(branches, branch)
 			push.Commands = append(
@@ -147,6 +147,11 @@ func (m *mixedTraffic) checkResults() {
 			submission.getTip().ID,
 			submission.revision,
 		)
+	}
+	for _, tip := range m.trunk.repliedTips {
+		if index, _ := m.trunk.branch.findRevision(tip); index < 0 {
+			m.driver.Record.AddViolation("a repeated submit was answered with revision %s, which was never the trunk's tip", tip)
+		}
 	}
 	m.checkFetchedTips()
 	for _, round := range m.bulkRounds {

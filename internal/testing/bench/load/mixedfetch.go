@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
@@ -62,6 +63,9 @@ func (m *mixedTraffic) planFetch(random *rand.Rand) task {
 func (m *mixedTraffic) checkFetchedTips() {
 	for _, fetch := range m.fetches {
 		index, _ := m.trunk.branch.findRevision(fetch.tip)
+		if index < 0 && fetch.isStale && slices.Contains(m.trunk.provisionalTips, fetch.tip) {
+			continue
+		}
 		if index < 0 || (index < fetch.acknowledgedIndex && !fetch.isStale) {
 			m.driver.Record.AddViolation("a fetch got the trunk's tip number %d (%s) after number %d was acknowledged",
 				index, fetch.tip, fetch.acknowledgedIndex)

@@ -18,6 +18,8 @@ type taskBranch struct {
 	pushMutex sync.Mutex
 	// ownFiles has every file in which the tip may be ahead of the trunk.
 	ownFiles []int
+	// landingMutex is held during a landing. Two concurrent ones would have two merge bases, which the server refuses.
+	landingMutex sync.Mutex
 }
 
 func (b *taskBranch) addOwnFile(file int) {
@@ -87,6 +89,11 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 	landingIndex := m.landingCount
 	artist, notePath := m.artists[landingIndex%len(m.artists)], m.driver.Repository.GetPath(m.pickTextFile(random))
 	return func(metrics *metrics, scheduled record.Time) error {
+		if !artist.branch.landingMutex.TryLock() {
+			metrics.addDropped()
+			return nil
+		}
+		defer artist.branch.landingMutex.Unlock()
 		artist.branch.pushMutex.Lock()
 		tip, ownFiles := artist.branch.GetTip(), artist.branch.ownFiles
 		artist.branch.pushMutex.Unlock()

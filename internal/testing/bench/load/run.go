@@ -1,11 +1,13 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +25,8 @@ type Workload struct {
 	Duration time.Duration `json:"-"`
 	// DrainTimeout, if set, bounds the wait for clients after the measured period. See Result.IsAbandoned.
 	DrainTimeout time.Duration `json:"-"`
+	// MaxClientCount, if set, replaces maxActiveClientCount. A low value makes the load slow down with the server.
+	MaxClientCount int64 `json:"-"`
 	// LockRate counts first lock requests, those of the PushRate editors included.
 	LockRate     float64 `json:"lock_rate"`
 	PushRate     float64 `json:"push_rate"`
@@ -107,8 +111,12 @@ type run struct {
 	measureFrom record.Time
 	end         atomic.Int64
 
-	clients     sync.WaitGroup
-	activeCount atomic.Int64
+	clients        sync.WaitGroup
+	activeCount    atomic.Int64
+	maxActiveCount int64
+	// idleWorkers passes a client to a goroutine whose stack has grown already. Those exit when ended is closed.
+	idleWorkers chan func()
+	ended       chan struct{}
 }
 
 // Run applies workload, waits for all its clients and checks their answers. Wrong answers are in the Result.
@@ -128,10 +136,20 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	}
 	defer feed.stop()
 
-	defer postponeCollection()()
-	run := &run{driver: d, metrics: newMetrics(len(d.Offices)), measureFrom: d.Record.GetTime() + workload.Warmup}
+	streams := traffic.listStreams(ctx)
+	defer postponeCollection(workload.estimateAllocation())()
+	// A goroutine in sleepPrecisely keeps one of Go's processors, so each stream and runBackground get their own.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(streams) + 1))
+	run := &run{
+		driver: d, metrics: newMetrics(len(d.Offices)), measureFrom: d.Record.GetTime() + workload.Warmup,
+		idleWorkers: make(chan func()), ended: make(chan struct{}),
+		maxActiveCount: cmp.Or(workload.MaxClientCount, maxActiveClientCount),
+	}
+	defer close(run.ended)
+	var heapBefore, heapAfter runtime.MemStats
+	runtime.ReadMemStats(&heapBefore)
 	run.end.Store(int64(record.Never))
-	for _, stream := range traffic.listStreams(ctx) {
+	for _, stream := range streams {
 		if random := d.newRandom(); stream.rate > 0 {
 			run.clients.Go(func() { run.scheduleArrivals(ctx, stream, random) })
 		}
@@ -153,7 +171,9 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	}
 
 	result := run.metrics.summarize(d.Offices, run.measureFrom, end)
-	result.Workload = workload
+	runtime.ReadMemStats(&heapAfter)
+	result.Workload, result.DriverCollectionCount = workload, heapAfter.NumGC-heapBefore.NumGC
+	result.DriverAllocatedMiB = (heapAfter.TotalAlloc - heapBefore.TotalAlloc) >> 20
 	if !isDrained {
 		result.IsAbandoned, result.Violations = true, d.Record.TakeViolations()
 		result.VoidReasons = []string{fmt.Sprintf(
@@ -252,12 +272,14 @@ func (r *run) startClient(client task, scheduled record.Time) {
 	if scheduled < r.measureFrom {
 		metrics = nil
 	}
-	if r.activeCount.Load() >= maxActiveClientCount {
+	if r.activeCount.Load() >= r.maxActiveCount {
 		metrics.addDropped()
 		return
 	}
 	r.activeCount.Add(1)
-	r.clients.Go(func() {
+	r.clients.Add(1)
+	runClient := func() {
+		defer r.clients.Done()
 		defer r.activeCount.Add(-1)
 		if metrics != nil {
 			metrics.lateness.Add(r.driver.Record.GetTime() - scheduled)
@@ -265,5 +287,21 @@ func (r *run) startClient(client task, scheduled record.Time) {
 		if err := client(metrics, scheduled); err != nil {
 			r.driver.Record.AddViolation("%v", err)
 		}
-	})
+	}
+	select {
+	case r.idleWorkers <- runClient:
+	default:
+		go r.runWorker(runClient)
+	}
+}
+
+func (r *run) runWorker(runClient func()) {
+	for {
+		runClient()
+		select {
+		case runClient = <-r.idleWorkers:
+		case <-r.ended:
+			return
+		}
+	}
 }

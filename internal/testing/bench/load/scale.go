@@ -26,6 +26,8 @@ type Scale struct {
 	Size              repogen.Size
 	UserCount         int
 	StandingLockCount int
+	// MemoryLimitBytes is the memory_limit that the targets give each replica.
+	MemoryLimitBytes int64
 	// Workload is "crunch", and MixedWorkload is "mixed".
 	Workload, MixedWorkload Workload
 }
@@ -39,7 +41,11 @@ func newScale(name string, size repogen.Size, userCount, standingLockCount int, 
 		CheckRate: 500 * mixedFactor, MergeRate: 15 * mixedFactor, LandingRate: max(mixedFactor, 0.5),
 		LargeEditRate: mixedFactor, LargeEditBytes: 24 << 20, BulkFileCount: min(20_000, size.FileCount/100),
 	}
-	return Scale{name, size, userCount, standingLockCount, crunch, mixed}
+	memoryLimitBytes := int64(8 << 30)
+	if size.FileCount < repogen.Studio.FileCount {
+		memoryLimitBytes = 1536 << 20
+	}
+	return Scale{name, size, userCount, standingLockCount, memoryLimitBytes, crunch, mixed}
 }
 
 var scales = []Scale{

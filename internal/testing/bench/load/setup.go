@@ -127,6 +127,8 @@ type fileUse uint8
 const (
 	useStanding fileUse = iota + 1
 	useReserved
+	// useExternal marks a file that other programs lock, so the record lacks its grants.
+	useExternal
 )
 
 // claimFiles marks count assets that are not editable and have no use yet. It takes its candidates from next.
@@ -155,6 +157,15 @@ func (d *Driver) ReserveFiles(count, stride int) ([]int, error) {
 		}
 		return file
 	})
+}
+
+// ReserveExternalFiles is ReserveFiles for neighboring assets that other programs lock during a run.
+func (d *Driver) ReserveExternalFiles(count int) ([]int, error) {
+	files, err := d.ReserveFiles(count, 1)
+	for _, file := range files {
+		d.fileUses[file] = useExternal
+	}
+	return files, err
 }
 
 // TakeStandingLocks makes StandingUser hold count locks until ReleaseStandingLocks.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/testing/bench/protocol"
 	"causal.example/causal/internal/testing/bench/repogen"
@@ -56,6 +57,37 @@ func TestTrunkRejectsASubmitThatLosesTheOneBeforeIt(t *testing.T) {
 		model.acknowledge(submissions[1])
 		require.Equal(t, submissions[1:], model.unplaced, name)
 	}
+}
+
+func TestTrunkChecksTheMergeThatReplayedAProvisionalSubmit(t *testing.T) {
+	for _, losesFirstSubmit := range []bool{false, true} {
+		model, submissions := newTestSubmissions("a", "b")
+		first, replayed := submissions[0], submissions[1]
+		first.revision = first.getTip().ID
+		tree := replayed.rebuild(first.getTip())[0].Tree
+		if losesFirstSubmit {
+			tree = replayed.getTip().Tree
+		}
+		merge := describeCommit(replayed.user, 1)
+		merge.Message, merge.Tree = "Merge a provisional push\n", tree.ID
+		merge.Parents = []oid.ID{first.revision, replayed.getTip().ID}
+		replayed.repliedRevision = new(repogen.Pack).AddCommit(&merge)
+		history := map[oid.ID]*object.Commit{replayed.repliedRevision: &merge}
+		require.ErrorContains(t, replayed.resolveRevision(history), "which lacks it")
+		history[replayed.getTip().ID] = &replayed.commits[0].description
+		require.NoError(t, replayed.resolveRevision(history))
+		model.acknowledge(first)
+		model.acknowledge(replayed)
+		require.Equal(t, losesFirstSubmit, len(model.unplaced) > 0)
+	}
+}
+
+func TestSubmissionsOfOneEditShareNoCommit(t *testing.T) {
+	_, submissions := newTestSubmissions("a")
+	first := submissions[0]
+	second := newSubmission(first.user, first.base)
+	second.addCommit(first.commits[0].edits...)
+	require.NotEqual(t, first.getTip().ID, second.getTip().ID)
 }
 
 func TestBurstsTripleTheQuietRateAndKeepTheAverage(t *testing.T) {

@@ -129,6 +129,9 @@ func (a *feedAudit) check(ctx context.Context) (latency.Summary, error) {
 		a.driver.Record.AddViolation("watchers missed %d releases for %v", report.UnseenCount, feedTimeout)
 	}
 	for _, change := range report.UnknownLocks {
+		if a.driver.fileUses[change.File.File] == useExternal {
+			continue
+		}
 		a.driver.Record.AddFileViolation(change.File, "the feed shows lock %s of %s on %s, which was never granted",
 			change.LockID, change.Owner, change.File.Path)
 	}

@@ -39,6 +39,33 @@ func Describe() string {
 	return description
 }
 
+// StartStealMeasurement returns a function that reports the time for which this virtual machine's processors have
+// since waited for the host's, in percent of the time for which they had work. It reports 0 if that is unknown.
+func StartStealMeasurement() (getStolenPercent func() float64) {
+	stolenBefore, busyBefore := readCPUSeconds()
+	return func() float64 {
+		stolen, busy := readCPUSeconds()
+		if busy <= busyBefore {
+			return 0
+		}
+		return 100 * (stolen - stolenBefore) / (busy - busyBefore)
+	}
+}
+
+// readCPUSeconds counts stolen time as busy.
+func readCPUSeconds() (stolen, busy float64) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, err := system.Stat()
+	if err != nil {
+		return 0, 0
+	}
+	total := stat.CPUTotal
+	return total.Steal, total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
+}
+
 // Cores is a set of processor numbers. The empty set imposes no affinity.
 type Cores []uint64
 
@@ -53,9 +80,8 @@ func ResolveCoreCount(serverCount, coreCount int) int {
 	return 0
 }
 
-// AllocateCores gives each of serverCount servers coreCount cores of its own,
-// and confines this process and driverPIDs to the rest. With a coreCount of 0, all share all cores.
-func AllocateCores(serverCount, coreCount int, driverPIDs ...int) ([]Cores, error) {
+// DivideCores gives each of serverCount servers coreCount cores of its own. With a coreCount of 0, all share all cores.
+func DivideCores(serverCount, coreCount int) ([]Cores, error) {
 	coreCount = ResolveCoreCount(serverCount, coreCount)
 	allocations := make([]Cores, serverCount)
 	if coreCount == 0 {
@@ -71,6 +97,17 @@ func AllocateCores(serverCount, coreCount int, driverPIDs ...int) ([]Cores, erro
 	for index := range allocations {
 		allocations[index], available = available[:coreCount], available[coreCount:]
 	}
+	return allocations, nil
+}
+
+// AllocateCores is DivideCores, and confines this process and driverPIDs to the cores that remain.
+func AllocateCores(serverCount, coreCount int, driverPIDs ...int) ([]Cores, error) {
+	allocations, err := DivideCores(serverCount, coreCount)
+	if err != nil || len(allocations[0]) == 0 {
+		return allocations, err
+	}
+	available, err := listInitialCores()
+	available = available[serverCount*len(allocations[0]):]
 	runtime.GOMAXPROCS(len(available))
 	for _, pid := range append(driverPIDs, os.Getpid()) {
 		err = errors.Join(err, available.Confine(pid))
@@ -99,14 +136,6 @@ func listOwnCores() (Cores, error) {
 	}
 	status, err := self.NewStatus()
 	return status.CpusAllowedList, err
-}
-
-// GetEnvironment returns the variables that size a Go program for the cores.
-func (c Cores) GetEnvironment() []string {
-	if len(c) == 0 {
-		return nil
-	}
-	return []string{"GOMAXPROCS=" + strconv.Itoa(len(c))}
 }
 
 func (c Cores) String() string {

@@ -27,8 +27,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-
 	"causal.example/causal/api"
 )
 
@@ -302,7 +300,7 @@ func decompressBody(response *http.Response) (io.Reader, error) {
 	if response.Header.Get("Content-Encoding") != "gzip" {
 		return response.Body, nil
 	}
-	return gzip.NewReader(response.Body)
+	return newSegmentReader(response.Body)
 }
 
 // parseRefusal decodes an error reply. Other Git LFS servers send no code, and Git routes send text.

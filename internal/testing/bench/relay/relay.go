@@ -26,10 +26,9 @@ type Route struct {
 }
 
 type service struct {
-	mutex sync.Mutex
-	// conditions are those of a new link, without its delay.
-	conditions netem.Conditions
-	links      map[[2]string]*netem.Link
+	mutex   sync.Mutex
+	options netem.Options
+	links   map[[2]string]*netem.Link
 	// router is nil if the links are proxies.
 	router  *netem.Router
 	closers []io.Closer
@@ -44,10 +43,10 @@ func (s *service) Close() (err error) {
 	return err
 }
 
-func (s *service) Configure(options Options, _ *struct{}) (err error) {
+func (s *service) Configure(options netem.Options, _ *struct{}) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.conditions = options.getConditions()
+	s.options = options
 	if options.CongestionControl == "" {
 		return nil
 	}
@@ -61,16 +60,22 @@ func (s *service) Listen(route Route, address *string) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	forward, backward := [2]string{route.From, route.To}, [2]string{route.To, route.From}
+	isNew := s.links[forward] == nil
 	for _, pair := range [][2]string{forward, backward} {
 		if s.links[pair] == nil {
 			s.links[pair] = &netem.Link{}
 		}
 		s.links[pair].Update(func(conditions *netem.Conditions) {
-			*conditions = s.conditions
+			*conditions = s.options.GetConditions()
 			conditions.Delay = route.RoundTrip / 2
 		})
 	}
 	if s.router != nil {
+		if isNew {
+			if err := s.router.StartFlows(s.options.CompetingFlowCount, s.links[forward], s.links[backward]); err != nil {
+				return err
+			}
+		}
 		*address, err = s.router.AddRoute(route.Target, s.links[forward], s.links[backward])
 		return err
 	}
@@ -86,8 +91,18 @@ func (s *service) SetBandwidth(bytesPerSecond int64, _ *struct{}) error {
 	defer s.mutex.Unlock()
 	for _, link := range s.links {
 		link.Update(func(conditions *netem.Conditions) {
-			conditions.BytesPerSecond = cmp.Or(bytesPerSecond, s.conditions.BytesPerSecond)
+			conditions.BytesPerSecond = cmp.Or(bytesPerSecond, s.options.GetConditions().BytesPerSecond)
 		})
+	}
+	return nil
+}
+
+func (s *service) GetSentBytes(_ struct{}, sentBytes *map[[2]string]int64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*sentBytes = map[[2]string]int64{}
+	for pair, link := range s.links {
+		(*sentBytes)[pair] = link.GetSentBytes()
 	}
 	return nil
 }
@@ -96,7 +111,7 @@ func (s *service) SetBandwidth(bytesPerSecond int64, _ *struct{}) error {
 type Relay struct{ *subprocess.Process }
 
 // Start starts a relay without links, after options.Prepare.
-func Start(options Options) (*Relay, error) {
+func Start(options netem.Options) (*Relay, error) {
 	process, err := Service.Start()
 	if err != nil {
 		return nil, err
@@ -112,6 +127,12 @@ func Start(options Options) (*Relay, error) {
 func (r *Relay) Listen(route Route) (address string, err error) {
 	err = r.Call("Listen", route, &address)
 	return address, err
+}
+
+// GetSentBytes returns the bytes that each link has carried, by the names of its sender and receiver.
+func (r *Relay) GetSentBytes() (sentBytes map[[2]string]int64, err error) {
+	err = r.Call("GetSentBytes", struct{}{}, &sentBytes)
+	return sentBytes, err
 }
 
 // SetBandwidth limits each direction of every link. 0 restores the limit of the options.

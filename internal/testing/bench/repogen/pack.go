@@ -51,10 +51,17 @@ type packEntry struct {
 	deltaDepth int
 }
 
-func computeID(objectType object.Type, content []byte) oid.ID {
+// computeID hashes an object whose content is the concatenation of parts.
+func computeID(objectType object.Type, parts ...[]byte) oid.ID {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(part)
+	}
 	hash := sha1.New()
-	_, _ = io.WriteString(hash, objectType.String()+" "+strconv.Itoa(len(content))+"\x00") // A hash never fails.
-	hash.Write(content)
+	_, _ = io.WriteString(hash, objectType.String()+" "+strconv.Itoa(byteCount)+"\x00") // A hash never fails.
+	for _, part := range parts {
+		hash.Write(part)
+	}
 	return oid.FromBytes(hash.Sum(nil))
 }
 
@@ -76,7 +83,7 @@ func (p *Pack) addObject(objectType object.Type, content []byte) oid.ID {
 
 // addTree sets the ID of tree and adds it, preferably as delta against base.
 func (p *Pack) addTree(tree, base *Tree, delta []byte) {
-	tree.ID = computeID(object.TypeTree, tree.content)
+	tree.ID = computeID(object.TypeTree, tree.listParts()...)
 	entry, isPresent := p.entries[tree.ID]
 	switch {
 	case tree.ID == base.ID:
@@ -84,7 +91,7 @@ func (p *Pack) addTree(tree, base *Tree, delta []byte) {
 	case isPresent:
 		tree.deltaDepth = entry.deltaDepth
 	case len(base.content) == 0 || (base.deltaDepth >= maxDeltaDepth && !p.IsUnlimitedDepth):
-		p.addEntry(tree.ID, 0, byte(object.TypeTree), nil, tree.content)
+		p.addEntry(tree.ID, 0, byte(object.TypeTree), nil, tree.encode())
 	default:
 		tree.deltaDepth = base.deltaDepth + 1
 		if baseEntry, isInPack := p.entries[base.ID]; isInPack {

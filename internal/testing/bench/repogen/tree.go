@@ -13,8 +13,11 @@ import (
 // Tree is an immutable Git tree with its subtrees. Versions share what they
 // have in common. The zero Tree is empty.
 type Tree struct {
-	ID      oid.ID
+	ID oid.ID
+	// content is the tree's encoding, except for the ids in replacedIDs.
 	content []byte
+	// replacedIDs is in order of index. It lets the versions of a wide tree share a megabyte of content.
+	replacedIDs []replacedID
 	// offsets holds the start of each entry in content.
 	offsets []uint32
 	// subtrees is parallel to offsets, or nil if every entry is a file.
@@ -22,6 +25,15 @@ type Tree struct {
 	// deltaDepth is the length of the delta chain that stores this tree.
 	deltaDepth int
 }
+
+// replacedID is the id of the entry at index.
+type replacedID struct {
+	index int
+	id    oid.ID
+}
+
+// entriesPerReplacedID bounds Tree.replacedIDs to this fraction of the entries.
+const entriesPerReplacedID = 128
 
 // Edit sets the file at Path to Blob, creating the file and its directories if needed.
 type Edit struct {
@@ -31,9 +43,40 @@ type Edit struct {
 	subtree *Tree
 }
 
-func (t *Tree) getEntry(index int) object.TreeEntry {
+// parseEntry ignores replacedIDs.
+func (t *Tree) parseEntry(index int) object.TreeEntry {
 	entry, _, _ := object.ParseTreeEntry(t.content[t.offsets[index]:]) // This package encoded the content.
 	return entry
+}
+
+func (t *Tree) findReplacedID(entryIndex int) (index int, isFound bool) {
+	return sort.Find(len(t.replacedIDs), func(index int) int { return entryIndex - t.replacedIDs[index].index })
+}
+
+func (t *Tree) getID(entryIndex int) oid.ID {
+	if index, isReplaced := t.findReplacedID(entryIndex); isReplaced {
+		return t.replacedIDs[index].id
+	}
+	return t.parseEntry(entryIndex).ID
+}
+
+// listParts returns the tree's encoding as consecutive slices.
+func (t *Tree) listParts() [][]byte {
+	parts, start := make([][]byte, 0, 2*len(t.replacedIDs)+1), 0
+	for index := range t.replacedIDs {
+		replaced := &t.replacedIDs[index]
+		end := t.getOffset(replaced.index + 1)
+		parts, start = append(parts, t.content[start:end-oid.Size], replaced.id[:]), end
+	}
+	return append(parts, t.content[start:])
+}
+
+// encode returns the tree's encoding, which the caller must not change.
+func (t *Tree) encode() []byte {
+	if len(t.replacedIDs) == 0 {
+		return t.content
+	}
+	return slices.Concat(t.listParts()...)
 }
 
 // getOffset returns the start of an entry, or the end of the content for the index after the last.
@@ -46,7 +89,8 @@ func (t *Tree) getOffset(index int) int {
 
 // findEntry returns the index that the entry has, or at which it belongs.
 func (t *Tree) findEntry(target object.TreeEntry) (index int, isFound bool) {
-	return sort.Find(len(t.offsets), func(index int) int { return object.CompareTreeEntries(target, t.getEntry(index)) })
+	compare := func(index int) int { return object.CompareTreeEntries(target, t.parseEntry(index)) }
+	return sort.Find(len(t.offsets), compare)
 }
 
 // FindBlob returns the blob at path, or oid.Zero.
@@ -59,7 +103,7 @@ func (t *Tree) FindBlob(path string) oid.ID {
 	case isDirectory:
 		return t.subtrees[index].FindBlob(rest)
 	}
-	return t.getEntry(index).ID
+	return t.getID(index)
 }
 
 func newEntry(name string, isDirectory bool) object.TreeEntry {
@@ -108,8 +152,8 @@ func (t *Tree) applySorted(edits []Edit, pack *Pack) *Tree {
 		}
 		changes, edits = append(changes, change), edits[editCount:]
 	}
-	tree, delta := t.spliceEntries(changes)
-	pack.addTree(tree, t, delta)
+	tree := t.applyChanges(changes)
+	pack.addTree(tree, t, t.encodeDelta(changes, len(tree.content)))
 	return tree
 }
 
@@ -125,21 +169,11 @@ func trimDirectory(edits []Edit, prefix string) int {
 	return len(edits)
 }
 
-// spliceEntries returns the tree after changes, still without its ID, and the delta from t to it.
-func (t *Tree) spliceEntries(changes []entryChange) (*Tree, []byte) {
-	tree := &Tree{content: make([]byte, 0, len(t.content)), offsets: t.offsets, subtrees: slices.Clone(t.subtrees)}
-	var instructions []byte
-	copiedOffset, insertionCount := 0, 0
-	copyUpTo := func(offset int) {
-		tree.content = append(tree.content, t.content[copiedOffset:offset]...)
-		instructions = appendCopy(instructions, copiedOffset, offset)
-		copiedOffset = offset
-	}
+// applyChanges returns the tree after changes, still without its ID.
+func (t *Tree) applyChanges(changes []entryChange) *Tree {
+	tree := &Tree{content: t.content, offsets: t.offsets, subtrees: slices.Clone(t.subtrees)}
+	insertionCount := 0
 	for _, change := range changes {
-		copyUpTo(t.getOffset(change.index))
-		entryOffset := len(tree.content)
-		tree.content = object.AppendTreeEntry(tree.content, change.entry)
-		instructions = appendLiteral(instructions, tree.content[entryOffset:])
 		if tree.subtrees == nil && change.subtree != nil {
 			tree.subtrees = make([]*Tree, len(t.offsets)+insertionCount)
 		}
@@ -151,16 +185,60 @@ func (t *Tree) spliceEntries(changes []entryChange) (*Tree, []byte) {
 		}
 		if change.isInsertion {
 			insertionCount++
-		} else {
-			copiedOffset = t.getOffset(change.index + 1)
 		}
 	}
-	copyUpTo(len(t.content))
+	if insertionCount == 0 && len(t.replacedIDs)+len(changes) <= len(t.offsets)/entriesPerReplacedID {
+		tree.replacedIDs = append(make([]replacedID, 0, len(t.replacedIDs)+len(changes)), t.replacedIDs...)
+		for _, change := range changes {
+			tree.replaceID(replacedID{change.index, change.entry.ID})
+		}
+		return tree
+	}
+	tree.content = t.spliceContent(changes)
 	if insertionCount > 0 {
 		tree.indexEntries(len(t.offsets) + insertionCount)
 	}
-	sizes := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(t.content))), uint64(len(tree.content)))
-	return tree, append(sizes, instructions...)
+	return tree
+}
+
+func (t *Tree) replaceID(replaced replacedID) {
+	index, isFound := t.findReplacedID(replaced.index)
+	if isFound {
+		t.replacedIDs[index] = replaced
+	} else {
+		t.replacedIDs = slices.Insert(t.replacedIDs, index, replaced)
+	}
+}
+
+// getResumeOffset returns the offset from which the content is unchanged after change.
+func (t *Tree) getResumeOffset(change entryChange) int {
+	if change.isInsertion {
+		return t.getOffset(change.index)
+	}
+	return t.getOffset(change.index + 1)
+}
+
+// spliceContent returns the encoding of the tree after changes.
+func (t *Tree) spliceContent(changes []entryChange) []byte {
+	base, content, start := t.encode(), make([]byte, 0, len(t.content)), 0
+	for _, change := range changes {
+		content = object.AppendTreeEntry(append(content, base[start:t.getOffset(change.index)]...), change.entry)
+		start = t.getResumeOffset(change)
+	}
+	return append(content, base[start:]...)
+}
+
+// encodeDelta returns the delta from t to the tree after changes, which has resultLength bytes.
+func (t *Tree) encodeDelta(changes []entryChange, resultLength int) []byte {
+	delta := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(t.content))), uint64(resultLength))
+	var entry []byte
+	start := 0
+	for _, change := range changes {
+		entry = object.AppendTreeEntry(entry[:0], change.entry)
+		delta = appendLiteral(appendCopy(delta, start, t.getOffset(change.index)), entry)
+		start = t.getResumeOffset(change)
+	}
+	return appendCopy(delta, start, len(t.content))
 }
 
 func (t *Tree) indexEntries(entryCount int) {

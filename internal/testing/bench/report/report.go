@@ -44,6 +44,7 @@ type Run struct {
 	Leader string `json:"leader,omitempty"`
 	*load.Result
 	Processes []machine.Usage `json:"processes,omitempty"`
+	Timelines []Timeline      `json:"timelines,omitempty"`
 }
 
 // Report is the result of one benchmark.
@@ -52,6 +53,8 @@ type Report struct {
 	Setup     Setup    `json:"setup"`
 	Figures   []Figure `json:"figures"`
 	Runs      []Run    `json:"runs,omitempty"`
+	// StolenCPUPercent is the share of this machine's busy CPU time that its host gave to others during the benchmark.
+	StolenCPUPercent float64 `json:"stolen_cpu_percent"`
 	// Violations has those of all runs and of the final comparison of the replicas.
 	Violations  record.Violations `json:"violations"`
 	VoidReasons []string          `json:"void_reasons,omitempty"`
@@ -123,6 +126,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, figure := range r.Figures {
 		fmt.Fprintf(table, "%s\t%.1f %s\n", figure.Name, figure.Value, figure.Unit)
 	}
+	fmt.Fprintf(table, "stolen CPU time\t%.1f %%\n", r.StolenCPUPercent)
 	fmt.Fprintf(table, "wrong answers\t%d\n", r.Violations.Count)
 	for _, example := range r.Violations.Examples {
 		fmt.Fprintf(table, "  %s\n", example)
@@ -176,6 +180,10 @@ func (r Run) writeText(table io.Writer) {
 	writeRow("release visible", r.ReleaseVisibility)
 	writeRow("driver lateness", r.DriverLateness)
 	fmt.Fprintf(table, "  worst office's grant p99 by second: %.0f\n", r.GrantP99BySecond)
+	for _, timeline := range r.Timelines {
+		timeline.writeText(table)
+	}
+	fmt.Fprintf(table, "  the driver allocated %d MiB and collected %d times\n", r.DriverAllocatedMiB, r.DriverCollectionCount)
 	for _, usage := range r.Processes {
 		if usage.PeakResidentMiB == 0 {
 			continue

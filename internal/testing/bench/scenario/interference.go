@@ -27,6 +27,7 @@ var slowPaths = []struct {
 	{"batch locks", prepareBatchLocks},
 	{"fresh clones", prepareFullClones},
 	{"repack", prepareRepack},
+	{"many pushes", prepareManyPushes},
 	{"large uploads", prepareCappedUploads},
 	{"slow follower", prepareSlowFollower},
 	{"snapshot", prepareSnapshot},

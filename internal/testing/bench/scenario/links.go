@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
@@ -20,8 +21,8 @@ type linkCounter struct{ name, member, kind string }
 // linkCounters holds one replica's counters, or their growth.
 type linkCounters map[linkCounter]float64
 
-// readLinkCounters returns the counters that have the labels member and kind, from one office's metrics.
-func (s *session) readLinkCounters(ctx context.Context, office int) (linkCounters, error) {
+// readMetrics returns one office's metrics by name.
+func (s *session) readMetrics(ctx context.Context, office int) (map[string]*dto.MetricFamily, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.Offices[office].URL+"/metrics", nil)
 	if err != nil {
 		return nil, err
@@ -36,6 +37,15 @@ func (s *session) readLinkCounters(ctx context.Context, office int) (linkCounter
 	families, err := parser.TextToMetricFamilies(response.Body)
 	if err != nil {
 		return nil, fmt.Errorf("read the metrics of replica %s, with status %d: %w", s.Offices[office].Name, response.StatusCode, err)
+	}
+	return families, nil
+}
+
+// readLinkCounters returns the counters that have the labels member and kind, from one office's metrics.
+func (s *session) readLinkCounters(ctx context.Context, office int) (linkCounters, error) {
+	families, err := s.readMetrics(ctx, office)
+	if err != nil {
+		return nil, err
 	}
 	counters := linkCounters{}
 	for name, family := range families {
@@ -94,14 +104,18 @@ func addLinkFigures(output *report.Report, growth linkCounters, offices []load.O
 	}
 }
 
-// waitForIdleLinks returns once an office has sent no bulk bytes for a second.
+// waitForIdleLinks returns once an office has sent no bulk bytes but keepalives for a second.
 func (s *session) waitForIdleLinks(ctx context.Context, office int) error {
+	// The bulk Raft stream has about 60 bytes of keepalives per second.
+	const maxKeepaliveBytes = 256
 	for isBusy := true; isBusy; {
 		growth, err := s.measureLinks(ctx, office, func() error { return load.Sleep(ctx, time.Second) })
 		if err != nil {
 			return err
 		}
-		isBusy = slices.ContainsFunc(s.Offices, func(peer load.Office) bool { return growth.getPayloadBytes(peer.Name, "bulk") > 0 })
+		isBusy = slices.ContainsFunc(s.Offices, func(peer load.Office) bool {
+			return growth.getPayloadBytes(peer.Name, "bulk") > maxKeepaliveBytes
+		})
 	}
 	return nil
 }

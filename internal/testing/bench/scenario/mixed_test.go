@@ -38,8 +38,19 @@ func TestMixedChecksEveryKindOfTraffic(t *testing.T) {
 	runBenchmark(t, bed, "crunch", Options{}) // It must find the branches that mixed left.
 }
 
-// replaceInReplies routes the driver through proxies that apply replacer to the replies of one route.
+// replaceInReplies applies replacer to the replies of one route.
 func replaceInReplies(t *testing.T, bed *testbed.Testbed, route string, replacer *strings.Replacer) {
+	t.Helper()
+	modifyReplies(t, bed, route, func(response *http.Response) error {
+		body, err := io.ReadAll(response.Body)
+		response.Body = io.NopCloser(strings.NewReader(replacer.Replace(string(body))))
+		response.Header.Del("Content-Length")
+		return err
+	})
+}
+
+// modifyReplies routes the driver through proxies that call modify on the replies of one route.
+func modifyReplies(t *testing.T, bed *testbed.Testbed, route string, modify func(*http.Response) error) {
 	t.Helper()
 	for index := range bed.Offices {
 		office := &bed.Offices[index]
@@ -50,10 +61,7 @@ func replaceInReplies(t *testing.T, bed *testbed.Testbed, route string, replacer
 			if !strings.HasSuffix(response.Request.URL.Path, route) {
 				return nil
 			}
-			body, err := io.ReadAll(response.Body)
-			response.Body = io.NopCloser(strings.NewReader(replacer.Replace(string(body))))
-			response.Header.Del("Content-Length")
-			return err
+			return modify(response)
 		}
 		server := httptest.NewServer(proxy)
 		t.Cleanup(server.Close)

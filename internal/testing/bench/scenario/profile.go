@@ -15,11 +15,13 @@ import (
 	"time"
 
 	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/report"
 )
 
 // addProfiling makes workload write a CPU profile of each replica and of the driver to Options.ProfileDirectory,
-// followed by each replica's allocations since its start. A replica that is killed gives none.
-func (s *session) addProfiling(workload load.Workload) load.Workload {
+// followed by each one's allocations since its start. A replica that is killed gives none.
+// It fills timelines, which has an element for each office.
+func (s *session) addProfiling(workload load.Workload, timelines []report.Timeline) load.Workload {
 	during := workload.During
 	workload.During = func(ctx context.Context) error {
 		var profiles sync.WaitGroup
@@ -31,11 +33,21 @@ func (s *session) addProfiling(workload load.Workload) load.Workload {
 				}
 			})
 		}
-		startProfile(
-			"driver.cpu",
-			func(output io.Writer) error { return profileDriver(ctx, output, workload.Duration) },
-		)
-		for _, office := range s.Offices {
+		startProfile("driver.cpu", func(output io.Writer) error {
+			writeAllocations := func(output io.Writer) error { return pprof.Lookup("allocs").WriteTo(output, 0) }
+			return errors.Join(profileDriver(ctx, output, workload.Duration), s.writeProfile("driver.allocs", writeAllocations))
+		})
+		for index, office := range s.Offices {
+			profiles.Go(func() { timelines[index] = s.recordTimeline(ctx, index, workload.Duration) })
+			if s.options.TraceDuration > 0 {
+				startProfile(office.Name+".trace", func(output io.Writer) error {
+					if err := load.Sleep(ctx, workload.GetFirstBurstPeak()-s.options.TraceDuration/2); err != nil {
+						return err
+					}
+					route := fmt.Sprintf("trace?seconds=%f", s.options.TraceDuration.Seconds())
+					return s.downloadProfile(ctx, office, route, output)
+				})
+			}
 			startProfile(office.Name+".cpu", func(output io.Writer) error {
 				route := fmt.Sprintf("profile?seconds=%.0f", math.Ceil(workload.Duration.Seconds()))
 				return errors.Join(s.downloadProfile(ctx, office, route, output),

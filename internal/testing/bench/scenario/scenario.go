@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/cli/admin/devcluster"
 	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/load"
+	"causal.example/causal/internal/testing/bench/machine"
 	"causal.example/causal/internal/testing/bench/report"
 	"causal.example/causal/internal/testing/bench/testbed"
 )
@@ -27,6 +28,8 @@ type Options struct {
 	ClientExecutable string
 	// ProfileDirectory, if set, receives profiles of the last run.
 	ProfileDirectory string
+	// TraceDuration, if set, adds an execution trace of each replica around the middle of the first burst.
+	TraceDuration time.Duration
 }
 
 // Benchmark is one benchmark.
@@ -48,7 +51,8 @@ var Benchmarks = []Benchmark{
 	{Name: "batch-lock", Summary: "Lock 10,000 files in one request during crunch", measure: measureBatchLock},
 	{Name: "push", Summary: "Time one-file pushes, and count them per second on separate branches", measure: measurePushes},
 	{Name: "asset-edit", Summary: "Time uploads of 24 MiB, and count the bytes that a partial edit sends to peers", measure: measureAssetEdits},
-	{Name: "submit", Summary: "Count one-file submits per second to main from all offices", measure: measureSubmits},
+	{Name: "submit", Summary: "Count one-file submits per second to main, and time them beside large ones", measure: measureSubmits},
+	{Name: "links", Summary: "Measure the traffic of idle links, and grants with and without uploads of 24 MiB", NeedsLocalCluster: true, measure: measureLinkUse},
 	{Name: "failover", Summary: "Kill the leader in a burst of mixed while 300 clones reconnect", NeedsLocalCluster: true, measure: measureFailover},
 	{Name: "state-size", Summary: "Measure the state per new branch and per new scope", NeedsLocalCluster: true, measure: measureStateSize},
 	{Name: "restart", Summary: "Time a replica's restart until it grants a lock", NeedsLocalCluster: true, measure: measureRestart},
@@ -79,7 +83,9 @@ type session struct {
 // Run measures, restarts any replica that the benchmark stopped, and compares every replica with the driver's record.
 func (b Benchmark) Run(ctx context.Context, bed *testbed.Testbed, options Options) (*report.Report, error) {
 	session := &session{Testbed: bed, Report: &report.Report{Benchmark: b.Name, Setup: bed.Setup}, options: options}
+	getStolenPercent := machine.StartStealMeasurement()
 	err := b.measure(ctx, session)
+	session.StolenCPUPercent = getStolenPercent()
 	if err == nil && session.IsAbandoned() {
 		return session.Report, nil
 	}
@@ -101,15 +107,17 @@ func (s *session) runLoad(ctx context.Context, name string, workload load.Worklo
 	if err != nil {
 		return nil, err
 	}
+	var timelines []report.Timeline
 	if s.options.ProfileDirectory != "" {
-		workload = s.addProfiling(workload)
+		timelines = make([]report.Timeline, len(s.Offices))
+		workload = s.addProfiling(workload, timelines)
 	}
 	slog.Info("running", "load", name)
 	run, err := report.MeasureRun(ctx, s.Driver, name, workload, s.ListProcesses())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	run.Leader = s.Offices[leader].Name
+	run.Leader, run.Timelines = s.Offices[leader].Name, timelines
 	s.AddRun(run)
 	return run.Result, nil
 }

@@ -105,8 +105,21 @@ func shrinkScale(scale *load.Scale) {
 func TestOtherBenchmarksGetRightAnswers(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t, "", shrinkScale)
+	for _, name := range []string{"push", "asset-edit", "links", "submit", "batch-lock", "failover", "state-size", "restart", "catch-up"} {
+		runBenchmark(t, bed, name, Options{LargeAssetBytes: mebibyte})
+	}
+}
+
+// The load of clients and interference lasts until their steps end, and a pull or a snapshot has to transfer
+// all that it has pushed. At a fixed rate, each would prolong the other on a slow machine.
+func TestBenchmarksWithBackgroundLoadGetRightAnswers(t *testing.T) {
+	t.Parallel()
+	bed := startTestbed(t, "", func(scale *load.Scale) {
+		shrinkScale(scale)
+		scale.Workload.MaxClientCount, scale.MixedWorkload.MaxClientCount = 8, 8
+	})
 	options := Options{LargeAssetBytes: mebibyte, ClientExecutable: testcluster.BuildProgram(t, "git-causal")}
-	for _, name := range []string{"push", "asset-edit", "submit", "batch-lock", "failover", "state-size", "restart", "catch-up", "clients", "interference"} {
+	for _, name := range []string{"catch-up", "clients", "interference"} {
 		runBenchmark(t, bed, name, options)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/load"
 	"causal.example/causal/internal/testing/bench/protocol"
@@ -68,7 +69,10 @@ func measureSubmits(ctx context.Context, s *session) error {
 	if err := forEachSubmitter(len(submitters), s.checkSubmittedChains); err != nil {
 		return err
 	}
-	return s.adoptSubmits(base, submitters)
+	if err := s.adoptSubmits(base, submitters); err != nil {
+		return err
+	}
+	return measureLandings(ctx, s)
 }
 
 func (s *session) submitAll(artist *submitter, base load.Commit, histogram *latency.Histogram) error {
@@ -108,8 +112,6 @@ func (s *session) checkSubmittedChains(ctx context.Context, artist *submitter) e
 	return nil
 }
 
-// adoptSubmits moves the driver's main to the server's. It then pushes a commit
-// whose deltas resolve only if the server's tree has every submitted edit.
 func (s *session) adoptSubmits(base load.Commit, submitters []submitter) error {
 	tip, _, err := s.Offices[0].Endpoint.FindTip(s.Users[0], "refs/heads/"+api.DefaultBranch, api.DefaultBranch)
 	if err != nil {
@@ -125,7 +127,13 @@ func (s *session) adoptSubmits(base load.Commit, submitters []submitter) error {
 			edits = append(edits, repogen.Edit{Path: path, Blob: unsent.AddBlob(artist.objects[index].Pointer.Encode())})
 		}
 	}
-	s.GetMain().Advance(load.Commit{ID: tip, Tree: base.Tree.Apply(edits, &unsent)})
+	return s.adoptTip(tip, base, edits)
+}
+
+// adoptTip moves the driver's main to tip, the server's. It then pushes a commit
+// whose deltas resolve only if the server's tree is that of base with edits.
+func (s *session) adoptTip(tip oid.ID, base load.Commit, edits []repogen.Edit) error {
+	s.GetMain().Advance(load.Commit{ID: tip, Tree: base.Tree.Apply(edits, new(repogen.Pack))})
 	commit, pack := s.newTextCommit(s.GetMain().GetTip(), s.Users[0])
 	return s.PushCommit(0, s.Users[0], s.GetMain(), commit, pack)
 }

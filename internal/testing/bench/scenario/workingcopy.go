@@ -3,23 +3,22 @@ package scenario
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 
 	"causal.example/causal/internal/testing/bench/protocol"
-	"causal.example/causal/internal/testing/bench/repogen"
 )
 
 const userConfigFormat = `[user]
 	name = %[1]s
 	email = %[1]s@studio.example
-[credential]
-	helper = store
 [filter "lfs"]
 	clean = git-lfs clean -- %%f
 	smudge = git-lfs smudge -- %%f
@@ -29,40 +28,46 @@ const userConfigFormat = `[user]
 	auto = 0
 `
 
-// workingCopy is a user's clone on a branch of their own, isolated from the machine's Git configuration.
+// workingCopy is the clone of a user whom no workload uses, isolated from the machine's Git configuration.
 type workingCopy struct {
 	user        *protocol.User
 	gitURL      string
-	branch      string
 	directory   string
 	environment []string
 }
 
-// newWorkingCopy creates the user's home and branch. The caller clones into directory.
-func (s *session) newWorkingCopy(scratchDirectory, programDirectory string, office int, user *protocol.User) (*workingCopy, error) {
-	home := filepath.Join(scratchDirectory, user.Name)
-	clone := &workingCopy{
-		user: user, gitURL: s.Offices[office].Endpoint.GetGitURL(),
-		branch: s.newName("artist"), directory: filepath.Join(home, "game"),
-		environment: []string{
-			"HOME=" + home, "PATH=" + programDirectory + string(os.PathListSeparator) + os.Getenv("PATH"),
-			"GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0",
-		},
-	}
-	credential, err := url.Parse(s.Offices[office].URL)
+// newWorkingCopy creates a user and a home. The caller clones into directory.
+func (s *session) newWorkingCopy(
+	ctx context.Context, scratchDirectory, programDirectory string, office int,
+) (*workingCopy, error) {
+	name := s.newName("client")
+	token, err := s.CreateWriter(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	credential.User = url.UserPassword(user.Name, user.Token)
+	home := filepath.Join(scratchDirectory, name)
+	clone := &workingCopy{
+		user: protocol.NewUser(name, token), gitURL: s.Offices[office].Endpoint.GetGitURL(),
+		directory: filepath.Join(home, "game"),
+		environment: []string{
+			"HOME=" + home, "PATH=" + programDirectory + string(os.PathListSeparator) + os.Getenv("PATH"),
+			"GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0",
+			"GORACE=atexit_sleep_ms=0", // A race-enabled git-causal would sleep for 1 s at exit.
+		},
+	}
 	if err := os.MkdirAll(clone.directory, 0o700); err != nil {
 		return nil, err
 	}
-	for name, content := range map[string]string{".gitconfig": fmt.Sprintf(userConfigFormat, user.Name), ".git-credentials": credential.String() + "\n"} {
-		if err := os.WriteFile(filepath.Join(home, name), []byte(content), 0o600); err != nil {
-			return nil, err
-		}
+	return clone, os.WriteFile(filepath.Join(home, ".gitconfig"), fmt.Appendf(nil, userConfigFormat, name), 0o600)
+}
+
+// cloneDirectories runs "git causal clone".
+func (w *workingCopy) cloneDirectories(ctx context.Context, branch string, directories ...string) error {
+	arguments := []string{"causal", "clone", w.gitURL, ".", "--branch", branch, "--user", w.user.Name, "--token-stdin"}
+	for _, directory := range directories {
+		arguments = append(arguments, "--dir", directory)
 	}
-	return clone, s.CreateBranch(office, user, clone.branch, s.GetMain().GetTip().ID, new(repogen.Pack).Encode())
+	return w.pipeGit(ctx, strings.NewReader(w.user.Token), nil, arguments...)
 }
 
 // pipeGit runs git with the given standard input and output. The error has its standard error.
@@ -104,11 +109,29 @@ func (w *workingCopy) expectRefusal(ctx context.Context, missingRevision string,
 	return nil
 }
 
-// writeFile replaces a file, which git-lfs may have made read-only.
-func (w *workingCopy) writeFile(path string, content []byte) error {
-	fullPath := filepath.Join(w.directory, path)
-	if err := os.Remove(fullPath); err != nil {
+// writeFile replaces the content of a file, which its lock has made writable.
+func (w *workingCopy) writeFile(path string, content io.Reader) error {
+	file, err := os.Create(filepath.Join(w.directory, path))
+	if err != nil {
 		return err
 	}
-	return os.WriteFile(fullPath, content, 0o666)
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Close())
+}
+
+// checkFile returns an error unless the file's content has the SHA-256 expectedOID.
+func (w *workingCopy) checkFile(path, expectedOID string) error {
+	file, err := os.Open(filepath.Join(w.directory, path))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, file); err != nil {
+		return err
+	}
+	if actual := hex.EncodeToString(hash.Sum(nil)); actual != expectedOID {
+		return fmt.Errorf("%s is locked with content %s; expected the latest edit, %s", path, actual, expectedOID)
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/bench/machine"
 	"causal.example/causal/internal/testing/bench/relay"
+	"causal.example/causal/internal/testing/netem"
 )
 
 const relayCoreCount = 2
@@ -27,7 +28,7 @@ type LocalOptions struct {
 	VoterCount, ReaderCount int
 	// Links is a list of round-trip times, as devcluster.ParseRoundTrips reads it.
 	Links       string
-	LinkOptions relay.Options
+	LinkOptions netem.Options
 	// CoreCount is the cores per replica, 0 or machine.AutomaticCores.
 	CoreCount int
 	// MemoryLimit is each replica's memory_limit, or 0 for the default.
@@ -98,13 +99,15 @@ func startLocalCluster(ctx context.Context, options LocalOptions, templateDirect
 		return nil, err
 	}
 	var linkErr error
-	coreCount := machine.ResolveCoreCount(options.VoterCount+options.ReaderCount, options.CoreCount)
+	if cluster.cores, err = machine.DivideCores(options.VoterCount+options.ReaderCount, options.CoreCount); err != nil {
+		return nil, err
+	}
 	cluster.Cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: options.Directory, Executable: options.Executable, VoterCount: options.VoterCount, ReaderCount: options.ReaderCount,
 		MayBeOtherRelease: options.ReaderCount == 0,
-		GetEnvironment:    func(string) []string { return make(machine.Cores, coreCount).GetEnvironment() },
+		WrapCommand:       func(index int, command []string) []string { return cluster.cores[index].WrapCommand(command...) },
 		EditConfig: func(settings *config.Config) {
-			settings.MemoryLimit = cmp.Or(options.MemoryLimit, config.DefaultMemoryLimit)
+			settings.MemoryLimit = cmp.Or(options.MemoryLimit, settings.MemoryLimit)
 			linkErr = errors.Join(linkErr, cluster.routeLinks(settings, roundTrips))
 		},
 	})
@@ -138,24 +141,16 @@ func (c *LocalCluster) routeLinks(settings *config.Config, roundTrips []devclust
 	return nil
 }
 
-// confineReplicas gives each replica its own cores, now and after restarts.
-func (c *LocalCluster) confineReplicas(coreCount int) (err error) {
-	if c.cores, err = machine.AllocateCores(len(c.Replicas), coreCount, c.Relay.GetPID()); err != nil {
+// confineDriver moves this process and the links off the replicas' cores.
+func (c *LocalCluster) confineDriver(coreCount int) error {
+	if _, err := machine.AllocateCores(len(c.Replicas), coreCount, c.Relay.GetPID()); err != nil {
 		return err
 	}
-	if c.hasLinks && len(c.cores[0]) > 0 {
-		// A real link does not wait for the driver's threads.
-		if err := machine.DedicateCores(c.Relay.GetPID(), relayCoreCount); err != nil {
-			return err
-		}
+	if !c.hasLinks || len(c.cores[0]) == 0 {
+		return nil
 	}
-	for index, replica := range c.Replicas {
-		replica.Command = c.cores[index].WrapCommand(replica.Command...)
-		if err := c.cores[index].Confine(replica.GetPID()); err != nil {
-			return err
-		}
-	}
-	return nil
+	// A real link does not wait for the driver's threads.
+	return machine.DedicateCores(c.Relay.GetPID(), relayCoreCount)
 }
 
 // StartStoppedReplicas starts every replica that is down and waits until all are ready.

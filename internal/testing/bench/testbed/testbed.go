@@ -94,7 +94,7 @@ func Start(ctx context.Context, options Options) (_ *Testbed, err error) {
 		return nil, err
 	}
 	if bed.Local != nil {
-		if err := bed.Local.confineReplicas(options.Local.CoreCount); err != nil {
+		if err := bed.Local.confineDriver(options.Local.CoreCount); err != nil {
 			return nil, err
 		}
 	}
@@ -229,18 +229,23 @@ func (t *Testbed) createAccounts(ctx context.Context, names *accounts) error {
 	}
 	names.Tokens = make([]string, 1+t.Scale.UserCount)
 	defer t.setUsers(names)
-	return load.RunConcurrently(ctx, len(names.Tokens), accountConcurrency, func(ctx context.Context, index int) error {
-		name := names.getUserName(index)
-		if _, err := admin.CreateUser(ctx, api.CreateUserRequest{Name: name}); err != nil {
-			return err
-		}
-		token, err := admin.CreateToken(ctx, name, api.CreateTokenRequest{Label: "benchmark"})
-		if err != nil {
-			return err
-		}
-		names.Tokens[index] = token.Secret
-		return admin.SetRole(ctx, name, api.RoleWrite)
+	return load.RunConcurrently(ctx, len(names.Tokens), accountConcurrency, func(ctx context.Context, index int) (err error) {
+		names.Tokens[index], err = t.CreateWriter(ctx, names.getUserName(index))
+		return err
 	})
+}
+
+// CreateWriter creates a user with the write role, and returns its token.
+func (t *Testbed) CreateWriter(ctx context.Context, name string) (string, error) {
+	admin := t.NewClient(0, t.Admin)
+	if _, err := admin.CreateUser(ctx, api.CreateUserRequest{Name: name}); err != nil {
+		return "", err
+	}
+	token, err := admin.CreateToken(ctx, name, api.CreateTokenRequest{Label: "benchmark"})
+	if err != nil {
+		return "", err
+	}
+	return token.Secret, admin.SetRole(ctx, name, api.RoleWrite)
 }
 
 // FindLeader returns the index of the leader's office.

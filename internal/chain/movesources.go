@@ -1,0 +1,72 @@
+package chain
+
+// findSource follows the asset of link id back through the moves of scope, breadth first, and returns the first source
+// that isMatch accepts, or nil. It neither tests nor passes a source that isFollowed rejects.
+func (e *evaluation) findSource(
+	scope Scope, id LinkID, isFollowed func(MoveMember) bool, isMatch func(MoveMember) (bool, error),
+) (*MoveMember, error) {
+	var queue orderedSet[LinkID]
+	queue.add(id)
+	for index := 0; index < len(queue.values); index++ { //nolint:intrange // The body appends to queue.
+		sources, err := e.listLatestSources(scope, queue.values[index])
+		if err != nil {
+			return nil, err
+		}
+		for _, source := range sources {
+			if !isFollowed(source) {
+				continue
+			}
+			isFound, err := isMatch(source)
+			if err != nil {
+				return nil, err
+			}
+			if isFound {
+				return &source, nil
+			}
+			queue.add(LinkID{source.Key, source.Index - 1})
+		}
+	}
+	return nil, nil
+}
+
+func isAnySource(MoveMember) bool { return true }
+
+// findTheirSource is findSource for the asset that Theirs has in file.
+func (p *mergePlanner) findTheirSource(
+	scope Scope, file *mergedFile, isFollowed func(MoveMember) bool, isMatch func(MoveMember) (bool, error),
+) (*MoveMember, error) {
+	chain, err := p.getChain(scope, file.key, file.theirs.at)
+	if err != nil || !chain.record.HasMoves {
+		return nil, err
+	}
+	position, err := chain.getPosition(file.theirs.at)
+	if err != nil {
+		return nil, err
+	}
+	return p.findSource(scope, LinkID{file.key, position}, isFollowed, isMatch)
+}
+
+// listLatestSources returns the sources of the move that put the asset of link id at its path, if a move did.
+func (e *evaluation) listLatestSources(scope Scope, id LinkID) ([]MoveMember, error) {
+	chain, err := e.getChain(scope, id.Key)
+	if err != nil || !chain.record.HasMoves {
+		return nil, err
+	}
+	for index := id.Index; index > chain.record.Head.BaseIndex; index-- {
+		link, err := chain.getLink(index)
+		switch {
+		case err != nil:
+			return nil, err
+		case link.IsVoid:
+		case link.Move.IsDestination():
+			move, err := e.readMove(chain, link)
+			if err != nil {
+				return nil, err
+			}
+			return move.ListSources(link.Move.MoveRole), nil
+		case link.Content.IsZero():
+			return nil, nil
+		}
+	}
+	return nil, nil
+}

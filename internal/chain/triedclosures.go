@@ -1,0 +1,39 @@
+package chain
+
+import "causal.example/causal/internal/chain/filekey"
+
+// triedClosures identifies the links whose closure equals one that an earlier trailer link computed, so that the
+// trailers of a large move take linear time.
+type triedClosures struct {
+	// moves has the moves that a closure passed. It applies only to links above a parent's floor.
+	moves map[*Move]bool
+	// floorKeys has the files whose void links a closure left for their floors.
+	floorKeys map[filekey.Key]bool
+}
+
+// addLink reports whether the closure of link is new. A link that is the floor of every parent does not pass its move,
+// so its closure depends only on the void links that file leaves.
+func (t triedClosures) addLink(c *commitClosure, file *closureFile, link Link) (isNew bool, err error) {
+	if link.Index <= file.lowestFloor {
+		return !t.floorKeys[file.chain.file.Key], nil
+	}
+	move, err := c.readMove(file.chain, link)
+	if err != nil || move == nil {
+		return true, err
+	}
+	isNew = !t.moves[move]
+	t.moves[move] = true
+	return isNew, nil
+}
+
+// addConnectedFloors adds the files whose void links are connected to that of origin, if c left origin at its floor.
+func (t triedClosures) addConnectedFloors(c *commitClosure, origin *closureFile) {
+	if origin.index > origin.lowestFloor {
+		return
+	}
+	for _, file := range c.raisedFiles {
+		if file.reason.isRetracted && file.reason.cause.Key == origin.chain.file.Key {
+			t.floorKeys[file.chain.file.Key] = true
+		}
+	}
+}

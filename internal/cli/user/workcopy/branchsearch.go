@@ -1,0 +1,77 @@
+package workcopy
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// readServerTips returns the tips, by branch, of repository, which is a URL or the name of a remote.
+func readServerTips(ctx context.Context, git gitcli.Runner, repository string) (map[string]oid.ID, error) {
+	output, err := git.Read(ctx, "ls-remote", "--heads", "--", repository)
+	tips := map[string]oid.ID{}
+	for line := range strings.Lines(output) {
+		revision, branch, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "\t"+api.BranchRefPrefix)
+		if tips[branch], err = oid.Parse(revision); err != nil {
+			return nil, err
+		}
+	}
+	return tips, err
+}
+
+// ListForeignUnpushed returns the unpushed ancestors of tips that have another committer than the user, newest first.
+func (c *Copy) ListForeignUnpushed(ctx context.Context, tips ...oid.ID) ([]oid.ID, error) {
+	output, err := c.Git.WithInput(formatIDLines(tips)).WithSetting("core.commitGraph", "false").Read(ctx,
+		"rev-list", "--topo-order", "--no-commit-header", "--format=%H <%ce>", "--stdin", "--not", "--remotes="+c.Remote)
+	if err != nil || output == "" {
+		return nil, err
+	}
+	ownEmail, err := c.GetCommitterEmail(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var foreign []string
+	for line := range strings.Lines(output) {
+		if revision, email, _ := strings.Cut(strings.TrimSpace(line), " "); email != "<"+ownEmail+">" {
+			foreign = append(foreign, revision)
+		}
+	}
+	return parseIDs(strings.Join(foreign, "\n"))
+}
+
+// FindServerBranch returns a branch of the server that contains commit, or "". Unless commit
+// is a tip, it downloads the commits and trees of every branch. It writes no ref.
+func (c *Copy) FindServerBranch(ctx context.Context, commit oid.ID) (string, error) {
+	tips, err := readServerTips(ctx, c.Git, c.Remote)
+	if err != nil {
+		return "", err
+	}
+	branchesByTip := map[oid.ID]string{}
+	for _, branch := range slices.Backward(slices.Sorted(maps.Keys(tips))) {
+		branchesByTip[tips[branch]] = branch
+	}
+	if branch, isTip := branchesByTip[commit]; isTip {
+		return branch, nil
+	}
+	allTips := slices.Collect(maps.Keys(branchesByTip))
+	missing, err := c.ListMissingCommits(ctx, allTips...)
+	if err != nil {
+		return "", err
+	}
+	if err := c.Fetch(ctx, nil, missing); err != nil {
+		return "", err
+	}
+	descendants, err := readIDs(ctx, c.Git.WithInput(formatIDLines(allTips)),
+		"rev-list", "--topo-order", "--reverse", "--ancestry-path", "--stdin", "^"+commit.String())
+	for _, descendant := range descendants {
+		if branch, isTip := branchesByTip[descendant]; isTip {
+			return branch, nil
+		}
+	}
+	return "", err
+}

@@ -1,0 +1,47 @@
+package workcopy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+	"github.com/google/renameio/v2/maybe"
+)
+
+const (
+	// UploadSubcommand is the subcommand that the pre-push hook runs, with the hook's input.
+	UploadSubcommand = "upload-objects"
+
+	pushHookHeader = "#!/bin/sh\n# Written by \"git causal setup\". Git LFS reads every directory of the repository to find what to upload.\n"
+	// pushHookFormat takes the remote's name and the program. Git LFS serves other remotes, and repeats a failed upload.
+	pushHookFormat = pushHookHeader + `updates=$(cat)
+test "$1" = %s && test -z "$GIT_LFS_SKIP_PUSH" && echo "$updates" | %s ` + UploadSubcommand + ` && exit 0
+echo "$updates" | git lfs pre-push "$@"
+`
+)
+
+func (c *Copy) getPushHookPath() string { return filepath.Join(c.CommonDirectory, "hooks", "pre-push") }
+
+// InstallPushHook replaces the pre-push hook of git-lfs by one that runs program, a shell word. It leaves any other.
+func (c *Copy) InstallPushHook(program string) error {
+	if _, err := os.Stat(c.getPushHookPath()); errors.Is(err, fs.ErrNotExist) || c.hasUserPushHook() {
+		return nil
+	}
+	return maybe.WriteFile(c.getPushHookPath(), fmt.Appendf(nil, pushHookFormat, shellescape.Quote(c.Remote), program), 0o777)
+}
+
+// hasUserPushHook reports whether "git push" may run a hook that does more than upload LFS objects.
+func (c *Copy) hasUserPushHook() bool {
+	if c.Config.Get("core.hookspath") != "" || c.Config.HasSection("hook") {
+		return true
+	}
+	content, err := os.ReadFile(c.getPushHookPath())
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	isLFSHook := len(lines) == 3 && strings.HasPrefix(lines[1], "command -v git-lfs ") && lines[2] == `git lfs pre-push "$@"`
+	isOwnHook := strings.HasPrefix(string(content), pushHookHeader) && len(lines) == strings.Count(pushHookFormat, "\n")
+	return !errors.Is(err, fs.ErrNotExist) && !isLFSHook && !isOwnHook
+}

@@ -1,0 +1,37 @@
+package wan
+
+import (
+	"net"
+	"time"
+)
+
+// Bulk connections take turns, so each of a hundred gets a hundredth of the rate. One with precedence may also send
+// out of turn, at up to precedenceShare of the rate. Its bytes count against the same limiter, so the others yield.
+const (
+	precedenceShare = 0.5
+	// precedenceBurst makes up for a timer that fires late.
+	precedenceBurst = 4 * time.Millisecond
+)
+
+// SetPrecedence lets a Bulk connection send ahead of the others on its path. A path should have only one such.
+func SetPrecedence(connection net.Conn) {
+	if c, isPaced := connection.(*conn); isPaced {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.stream.precedence = &precedence{}
+	}
+}
+
+// precedence paces what a stream sends out of turn.
+type precedence struct{ busyUntil time.Duration }
+
+// chargePacket records byteCount bytes, and returns when the stream may send more. nextTurnAt is that time without
+// precedence.
+func (p *precedence) chargePacket(now, nextTurnAt time.Duration, path *Path, byteCount int) time.Duration {
+	path.mutex.Lock()
+	defer path.mutex.Unlock()
+	duration := path.limiters[bulkLimiter].getDuration(float64(byteCount) / precedenceShare)
+	// Bytes that were sent in turn leave no debt.
+	p.busyUntil = min(max(p.busyUntil, now-precedenceBurst), now+precedenceBurst) + duration
+	return min(p.busyUntil, nextTurnAt)
+}

@@ -1,0 +1,165 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/treemerge"
+	"causal.example/causal/internal/storage/state"
+)
+
+// The check and the command of a submit take time in proportion to its files, and the branch cannot wait for
+// that. So a large submit is rebuilt, checked and staged outside the sequencer, as a push from the branch's tip of
+// that moment, but without the ref. In its turn, a small command commits the stage and moves the ref.
+//
+// If the branch has moved meanwhile, that command also adds a merge of the two tips. The chain rule checks it as
+// if the rebuilt commit had landed first and the other submits were merged into it, at the cost of their files.
+
+const (
+	// minLargeChangeCount is the number of changed files from which a submit is large.
+	minLargeChangeCount = 500
+	// maxStagingCount is how often a submit is staged before it holds its branch instead.
+	maxStagingCount = 2
+)
+
+// stagedSubmit is one staging of a large submit.
+type stagedSubmit struct {
+	stage *state.Stage
+	// oldTip is the branch's tip on which newTip was built.
+	oldTip, newTip oid.ID
+	isTrunk        bool
+	// unlandedCommits are the submitted commits that oldTip lacks, under their original ids.
+	unlandedCommits []oid.ID
+	anchors         map[stagedLink][]oid.ID
+	// refVersion is the version of the ref that the latest final command expected, or 0.
+	refVersion uint64
+}
+
+type stagedLink struct {
+	file  chain.FileID
+	index int
+}
+
+// landLargeSubmit returns errNotInBatch if the submit has to be evaluated as a whole in the sequencer.
+func (s *Service) landLargeSubmit(ctx context.Context, next *submit) error {
+	defer func() { next.staged = nil }()
+	for range maxStagingCount {
+		if err := s.supplyNeeds(ctx, &next.request, func() error { return s.stageSubmit(ctx, next) }); err != nil {
+			return err
+		}
+		err := s.supplyNeeds(ctx, &next.request, func() error { return s.sequenceSubmit(next, turnAlone) })
+		if !errors.Is(err, errNotInBatch) {
+			return err
+		}
+		s.database.DropStage(ctx, next.staged.stage)
+	}
+	return errNotInBatch
+}
+
+// stageSubmit sets next.staged, or returns an error.
+func (s *Service) stageSubmit(ctx context.Context, next *submit) (err error) {
+	staged := &stagedSubmit{anchors: map[stagedLink][]oid.ID{}}
+	staged.stage, err = s.database.Stage(ctx, func(txn *state.Txn) error {
+		current, err := s.beginWrite(ctx, next.request, txn, state.RoleWrite)
+		if err != nil {
+			return err
+		}
+		if err := budget.Compute(ctx, func() error { return next.evaluate(current, next.incoming) }); err != nil {
+			return err
+		}
+		command, plan := next.attempt.commands[0], next.attempt.plan
+		// The merge would be checked against the attributes from before the submit.
+		if command.Old.IsZero() || command.Old == command.New || plan.ChangesAttributes {
+			return errNotInBatch
+		}
+		current.keys.Ref(next.refName).Forget(txn)
+		staged.oldTip, staged.newTip, staged.isTrunk = command.Old, command.New, plan.Branches[0].IsTrunk
+		for _, anchor := range plan.Anchors {
+			link := stagedLink{anchor.File, anchor.LinkIndex}
+			staged.anchors[link] = append(staged.anchors[link], anchor.Commit)
+		}
+		_, objects, err := current.openRules(next.incoming)
+		if err != nil {
+			return err
+		}
+		staged.unlandedCommits, err = next.listUnlandedCommits(objects, command.Old)
+		return err
+	})
+	next.staged = staged
+	return err
+}
+
+// commitStage writes the final command of u.staged. The stage requires the branch's epoch,
+// so the command commits only if the branch has moved by fast-forwards.
+func (u *submit) commitStage(s *session) error {
+	staged, key := u.staged, s.keys.Ref(u.refName)
+	ref, exists := key.Get(s.txn)
+	// If the previous final command conflicted although the ref is unchanged, the stage is out of date.
+	if !exists || key.GetVersion(s.txn) == staged.refVersion {
+		return errNotInBatch
+	}
+	if ref.Tip != staged.oldTip {
+		if err := u.requireUnlanded(s, ref.Tip); err != nil {
+			return err
+		}
+	}
+	s.staged = staged
+	err := s.txn.CommitStage(staged.stage, func() error {
+		command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: staged.newTip}
+		if err := s.writeRefs(u.incoming.Reader, []gitproto.Command{command}, u.attempt.plan); err != nil {
+			return err
+		}
+		if ref.Tip == staged.oldTip {
+			return nil
+		}
+		return u.mergeStage(s, ref.Tip)
+	})
+	if err == nil {
+		staged.refVersion = key.GetVersion(s.txn)
+	}
+	return err
+}
+
+// requireUnlanded returns errNotInBatch if another submit has landed a commit of u.staged in tip, since the merge would
+// apply that commit again. It must precede Txn.CommitStage, in which the stage's SubmittedCommit records hide the stored ones.
+func (u *submit) requireUnlanded(s *session, tip oid.ID) error {
+	_, objects, err := s.openRules(u.incoming)
+	if err != nil {
+		return err
+	}
+	if err := objects.ensureObjects(tip); err != nil {
+		return err
+	}
+	for _, commit := range u.staged.unlandedCommits {
+		if hasLanded, err := objects.hasLanded(u.refName, commit, tip); hasLanded || err != nil {
+			return cmp.Or(err, errNotInBatch)
+		}
+	}
+	return nil
+}
+
+// mergeStage pushes a merge of tip, the branch's real one, onto the staged tip. It must follow requireUnlanded.
+func (u *submit) mergeStage(s *session, tip oid.ID) error {
+	merger := treemerge.Merger{Workspace: u.incoming, Source: u.incoming.Reader}
+	merge, err := merger.MergeLarge(s.ctx, tip, u.staged.newTip, u.formatMergeMessage())
+	if err != nil {
+		return err
+	}
+	attempt := &pushAttempt{
+		commands: []gitproto.Command{{Ref: u.refName, Old: u.staged.newTip, New: merge}},
+		incoming: u.incoming, isServerMade: true,
+	}
+	if err := attempt.evaluate(s); err != nil {
+		return err
+	}
+	// Only a carry is what both sides were checked for.
+	if len(attempt.plan.Files) > 0 || attempt.plan.ChangesAttributes {
+		return errNotInBatch
+	}
+	return nil
+}

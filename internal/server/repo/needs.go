@@ -1,0 +1,220 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// An evaluation holds a view, and may hold a branch's sequencer, so it never waits for a peer: a session has
+// only localObjects. It ends with a *needError instead. supplyNeeds then asks the peers, and evaluates again.
+
+// localObjects are the methods of objectsync.Service that contact no peer.
+type localObjects interface {
+	GetRepository(name string) (*gitstore.Repository, error)
+	HasReceivedObject(ctx context.Context, name string, id oid.ID) (bool, error)
+	ListLocalRefs(ctx context.Context, name string) (*objectsync.RefList, error)
+	OpenStoredLFS(ctx context.Context, repository string, id blobstore.ID) (io.ReadSeekCloser, int64, error)
+	ConfirmLocalLFS(ctx context.Context, repository string, objects []blobstore.Object) ([]blobstore.Object, error)
+	ListUnconfirmedLFS(repository string, gcEpoch uint64, objects []blobstore.Object) ([]blobstore.Object, error)
+}
+
+// needError is what an evaluation needs from the peers. Exactly one of gitObject, content and unconfirmed is set.
+type needError struct {
+	gitObject oid.ID
+	content   lfsContent
+	// unconfirmed are LFS objects that a majority must confirm in gcEpoch.
+	unconfirmed []blobstore.Object
+	gcEpoch     uint64
+}
+
+func (*needError) Error() string { return "the evaluation needs objects from a peer" }
+
+// Unwrap spares the barrier that Database.Update takes before a refusal.
+func (*needError) Unwrap() error { return state.ErrAbandoned }
+
+func isNeedError(err error) bool {
+	_, isNeed := errors.AsType[*needError](err)
+	return isNeed
+}
+
+// lfsContent names the first maxSize+1 bytes of an LFS object.
+type lfsContent struct {
+	id      blobstore.ID
+	maxSize int64
+}
+
+type confirmationKey struct {
+	object  blobstore.Object
+	gcEpoch uint64
+}
+
+// peerAnswers has the answer to each need of one request, so no need is raised twice. The zero value has none.
+type peerAnswers struct {
+	// gitErrors has the result of each pull. The evaluation decides whose fault an absent object is.
+	gitErrors map[oid.ID]error
+	contents  map[lfsContent][]byte
+	isMissing map[confirmationKey]bool
+}
+
+// supplyNeeds calls attempt, which evaluates request, until it needs neither objects nor the migration of moves.
+func (s *Service) supplyNeeds(ctx context.Context, request *Request, attempt func() error) error {
+	for hasAwaitedMoves := false; ; {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, errMovesNotRecorded) && !hasAwaitedMoves {
+			s.waitForRecordedMoves(ctx, request.Repository)
+			hasAwaitedMoves = true
+			continue
+		}
+		need, isNeed := errors.AsType[*needError](err)
+		if !isNeed {
+			return err
+		}
+		if err := s.askPeers(ctx, request, need); err != nil {
+			return err
+		}
+	}
+}
+
+// readWithNeeds calls read with a session on the local state, under supplyNeeds.
+func (s *Service) readWithNeeds(ctx context.Context, request Request, read func(*session) error) error {
+	return s.supplyNeeds(ctx, &request, func() error {
+		return s.database.Read(func(view *state.View) error { return read(s.newSession(ctx, request, view)) })
+	})
+}
+
+func (r *Request) openAnswers() *peerAnswers {
+	if r.answers == nil {
+		r.answers = &peerAnswers{map[oid.ID]error{}, map[lfsContent][]byte{}, map[confirmationKey]bool{}}
+	}
+	return r.answers
+}
+
+// addConfirmation records that all of objects are durable in gcEpoch, except those in missing.
+func (a *peerAnswers) addConfirmation(gcEpoch uint64, objects, missing []blobstore.Object) {
+	for _, object := range objects {
+		a.isMissing[confirmationKey{object, gcEpoch}] = false
+	}
+	for _, object := range missing {
+		a.isMissing[confirmationKey{object, gcEpoch}] = true
+	}
+}
+
+// splitObjects returns those of objects that are known to be missing, and those without an answer. a may be nil.
+func (a *peerAnswers) splitObjects(gcEpoch uint64, objects []blobstore.Object) (missing, unanswered []blobstore.Object) {
+	if a == nil {
+		return nil, objects
+	}
+	for _, object := range objects {
+		if isMissing, isAnswered := a.isMissing[confirmationKey{object, gcEpoch}]; isMissing {
+			missing = append(missing, object)
+		} else if !isAnswered {
+			unanswered = append(unanswered, object)
+		}
+	}
+	return missing, unanswered
+}
+
+func (s *Service) askPeers(ctx context.Context, request *Request, need *needError) error {
+	answers := request.openAnswers()
+	switch {
+	case !need.gitObject.IsZero():
+		answers.gitErrors[need.gitObject] = s.objects.EnsureObjects(ctx, request.Repository, need.gitObject)
+		return nil
+	case need.unconfirmed != nil:
+		missing, err := s.objects.ConfirmLFS(ctx, request.Repository, need.gcEpoch, need.unconfirmed)
+		if err == nil {
+			answers.addConfirmation(need.gcEpoch, need.unconfirmed, missing)
+		}
+		return err
+	default:
+		content, err := s.fetchLFSContent(ctx, request.Repository, need.content)
+		if err == nil {
+			answers.contents[need.content] = content
+		}
+		return err
+	}
+}
+
+// fetchLFSContent returns nil for an object that was never uploaded, or that every replica has
+// lost. An object that may be elsewhere is an error, because a move is stored from these bytes.
+func (s *Service) fetchLFSContent(ctx context.Context, repository string, needed lfsContent) ([]byte, error) {
+	content, _, err := s.objects.OpenLFS(ctx, repository, needed.id)
+	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, objectsync.ErrNoLFSCopy) && s.reachesAllReplicas() {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return needed.readAndClose(content)
+}
+
+func (c lfsContent) readAndClose(content io.ReadCloser) ([]byte, error) {
+	defer content.Close()
+	return io.ReadAll(io.LimitReader(content, c.maxSize+1))
+}
+
+func (s *Service) reachesAllReplicas() bool {
+	status := s.getStatus()
+	return !slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
+		return member.Name != status.Name && !member.IsReachable
+	})
+}
+
+func (s *session) getPeerAnswers() peerAnswers {
+	if s.request.answers == nil {
+		return peerAnswers{}
+	}
+	return *s.request.answers
+}
+
+// requireGitObject waits for an object that is in the outbox, which takes only this replica's CPU.
+func (s *session) requireGitObject(id oid.ID) error {
+	if isReceived, err := s.localObjects.HasReceivedObject(s.ctx, s.request.Repository, id); isReceived || err != nil {
+		return err
+	}
+	err, isAnswered := s.getPeerAnswers().gitErrors[id]
+	switch {
+	case !isAnswered:
+		return &needError{gitObject: id}
+	case err == nil:
+		return fmt.Errorf("%w: Git object %s was removed after its pull", objectsync.ErrUnavailable, id)
+	}
+	return err
+}
+
+// readLFSContent has the result of fetchLFSContent.
+func (s *session) readLFSContent(needed lfsContent) ([]byte, error) {
+	if content, isAnswered := s.getPeerAnswers().contents[needed]; isAnswered {
+		return content, nil
+	}
+	content, _, err := s.localObjects.OpenStoredLFS(s.ctx, s.request.Repository, needed.id)
+	if err != nil {
+		return nil, &needError{content: needed}
+	}
+	return needed.readAndClose(content)
+}
+
+// requireConfirmedLFS has the result of objectsync.Service.ConfirmLFS.
+func (s *session) requireConfirmedLFS(
+	gcEpoch uint64, objects []blobstore.Object,
+) (missing []blobstore.Object, err error) {
+	missing, unanswered := s.request.answers.splitObjects(gcEpoch, objects)
+	unconfirmed, err := s.localObjects.ListUnconfirmedLFS(s.request.Repository, gcEpoch, unanswered)
+	if err != nil || len(unconfirmed) == 0 {
+		return missing, err
+	}
+	return nil, &needError{unconfirmed: unanswered, gcEpoch: gcEpoch}
+}

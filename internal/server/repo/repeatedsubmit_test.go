@@ -1,0 +1,26 @@
+package repo_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The repetition is journaled with bob's commit as both its old and its new tip.
+func TestRepeatedProvisionalSubmitDoesNotMarkADivergedPushAsLanded(t *testing.T) {
+	t.Parallel()
+	cluster, repository, carol, _ := startProvisionalSubmit(t)
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	alice.CommitFile("bob.txt", "alice's edit\n")
+	alice.RunGit("push")
+	bob.CommitFile("bob.txt", "bob's edit\n")
+	pushProvisionally(t, bob, "main")
+	pushProvisionally(t, carol, "HEAD:refs/for/main")
+
+	cluster.Heal()
+	cluster.WaitForReplicas("c")
+	// The submit waits for the replay.
+	bob.RunExpectingFailure("bob.txt also changed on branch main", "git", "push", "origin", "HEAD:refs/for/main")
+	require.Len(t, listDiverged(t, repository, "bob"), 1)
+	require.Empty(t, listDiverged(t, repository, "carol"))
+}

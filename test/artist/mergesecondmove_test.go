@@ -1,0 +1,28 @@
+package artist_test
+
+import (
+	"strings"
+	"testing"
+)
+
+// The first move is a link of both scopes, and main lacks it. Completing it would copy the asset.
+func TestMergeOfAnotherScopesSecondMoveMakesNoCopy(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"merge release", "merge --squash release"} {
+		t.Run(command, func(t *testing.T) {
+			studio := newStudio(t)
+			studio.startBranch("carol", "props", "main").submitMove(harbor, movedHarbor)
+			bob := studio.join("bob", "a")
+			bob.runCausal("scope", "create", "release", "--from", "origin/props")
+			bob.RunGit("switch", "release")
+			bob.submitMove(movedHarbor, port)
+			alice := studio.join("alice", "a")
+
+			alice.runCure(alice.expectRefusal(exitBehind, strings.Fields(command)...))
+			alice.runCausal(strings.Fields(command)...)
+			alice.runCausal("submit")
+
+			studio.expectPushedPaths("main", "*.umap", docks, port)
+		})
+	}
+}

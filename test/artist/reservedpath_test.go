@@ -1,0 +1,20 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLockReservesAnAbsentPathBesideADirectory(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.joinWithClone("alice", "a"), studio.joinWithClone("bob", "a")
+	// The directory's mergeable file is then absent too, and must still be skipped.
+	bob.RunGit("rm", "Maps/readme.txt")
+	bob.runCausal("submit", "-m", "Delete the readme")
+
+	require.Contains(t, alice.runCausal("lock", "Maps/", "new.bin"), "new.bin does not exist, so the lock only reserves its name")
+	studio.expectLocks(harbor+":alice", docks+":alice", "new.bin:alice")
+	bob.expectRefusal(exitHeld, "lock", "Props/", "NEW.bin")
+	studio.expectLocks(harbor+":alice", docks+":alice", "new.bin:alice")
+}

@@ -1,0 +1,210 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const junkPath = "junk.txt"
+
+// submitJunkAndEdit returns alice on props, where she has submitted junkPath and then an edit of harbor. main has advanced.
+func submitJunkAndEdit(s *studio) artist {
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("switch", "--create", "props")
+	alice.CommitFile(junkPath, "junk\n")
+	alice.edit(harbor, "harbor v1")
+	s.join("bob", "b").edit(docks, "docks v1")
+	alice.RunGit("fetch")
+	return alice
+}
+
+// expectRewriteRefusal returns the commands that a refused submit prints, and checks that it moves no branch.
+func (a artist) expectRewriteRefusal() []string {
+	a.t.Helper()
+	head, pushedRefs := a.GetRevision("HEAD"), a.RunGit("ls-remote", "--heads", "origin")
+	refusal := a.expectRefusal(exitLocalEdits, "submit")
+	require.Contains(a.t, refusal, "rewritten or dropped pushed commits")
+	require.Equal(a.t, head, a.GetRevision("HEAD"))
+	require.Equal(a.t, pushedRefs, a.RunGit("ls-remote", "--heads", "origin"))
+	return listCures(refusal)
+}
+
+func TestSubmitRefusesARewrittenBranchWithWorkingCommands(t *testing.T) {
+	t.Parallel()
+	for name, rewrite := range map[string]string{
+		"drop":   "git rebase --onto origin/main HEAD~",
+		"rebase": "git rebase origin/main",
+		"reword": "git commit --amend --message Reword",
+		"reset":  "git reset --hard origin/main",
+		"squash": "git reset --soft HEAD~2 && git commit --message Squash",
+		"pull":   "git pull --rebase origin main",
+	} {
+		for cureIndex, cureName := range []string{"keep", "replace"} {
+			t.Run(name+"/"+cureName, func(t *testing.T) {
+				s := newStudio(t)
+				alice := submitJunkAndEdit(s)
+				pushed := alice.GetRevision("HEAD")
+				alice.Run("sh", "-c", rewrite)
+				alice.runCausal("lock", crate)
+				rewritten := alice.CommitFile(crate, "crate v1")
+
+				alice.Run("sh", "-c", alice.expectRewriteRefusal()[cureIndex])
+
+				if cureName == "keep" {
+					require.Equal(t, rewritten+"\n"+pushed, alice.RunGit("rev-parse", "HEAD^@"))
+				} else {
+					require.Equal(t, rewritten, alice.GetRevision("HEAD"))
+				}
+				require.Contains(t, alice.RunGit("ls-remote", "origin", "props"), alice.GetRevision("HEAD"))
+				s.expectLocks()
+			})
+		}
+	}
+}
+
+func TestRewriteRefusalLandsAnAmendedAssetAsANewCommit(t *testing.T) {
+	t.Parallel()
+	for _, branch := range []string{"main", "props"} {
+		t.Run(branch, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.RunGit("checkout", "-B", branch)
+			pushed := alice.edit(harbor, "harbor v1")
+			alice.runCausal("edit", harbor)
+			alice.WriteFile(harbor, "harbor v2")
+			alice.RunGit("commit", "--all", "--amend", "--no-edit")
+
+			cures := alice.expectRewriteRefusal()
+
+			require.Len(t, cures, 1)
+			alice.Run("sh", "-c", cures[0])
+			require.Equal(t, pushed, alice.RunGit("rev-parse", "HEAD^@"))
+			s.expectPushed(branch, harbor, "harbor v2")
+			s.expectLocks()
+		})
+	}
+}
+
+func TestReplacingARewrittenBranchPublishesNoWithheldCarry(t *testing.T) {
+	s := newStudio(t)
+	alice := submitJunkAndEdit(s)
+	s.startBranch("bob", "crates", "main").edit(crate, "crate v1")
+	alice.runCausal("lock", "--sync", crate)
+	alice.CommitFile(notes, "new\n")
+	alice.RunGit("rebase", "origin/main")
+
+	alice.Run("sh", "-c", alice.expectRewriteRefusal()[1])
+
+	s.expectPushed("props", crate, "crate v0")
+	s.expectPushed("props", notes, "new\n")
+	alice.expectFile(crate, "crate v1")
+	s.expectLocks(crate + ":alice")
+}
+
+func TestRewriteRefusalOffersNoForcedPushOverNewerCommits(t *testing.T) {
+	s := newStudio(t)
+	alice := submitJunkAndEdit(s)
+	artist{s.Clone("bob", "a", "--branch", "props"), t}.edit(crate, "crate v1")
+	alice.RunGit("rebase", "origin/main")
+
+	refusal := alice.expectRefusal(exitLocalEdits, "submit")
+
+	require.Contains(t, refusal, "newer commits that your branch never had")
+	require.Len(t, listCures(refusal), 1)
+	alice.runCure(refusal)
+	s.expectPushed("props", crate, "crate v1")
+}
+
+func TestRewriteRefusalNamesTheFilesThatAReplacementDrops(t *testing.T) {
+	t.Parallel()
+	const warning = ", which drops or overwrites its changes to "
+	for name, test := range map[string]struct{ rewrite, expectedWarning string }{
+		"rebase": {"git rebase origin/main", ""},
+		"drop":   {"git rebase --onto origin/main HEAD~", warning + junkPath},
+		"amend":  {"echo new > junk.txt && git commit --all --amend --no-edit", ""},
+		"squash": {"git reset --soft HEAD~2 && echo new > junk.txt && git commit --all -m Squash", warning + junkPath},
+		"dropped delete": {
+			"git rm junk.txt && git causal submit -m Delete && git reset --hard HEAD~ && git rebase origin/main",
+			warning + junkPath,
+		},
+		"many files": {
+			"touch 1.txt 2.txt 3.txt 4.txt && git add . && git causal submit -m Add && git rm ?.txt && " +
+				"git commit --amend --allow-empty --no-edit",
+			warning + "1.txt 2.txt and 2 more files",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			alice := submitJunkAndEdit(newStudio(t))
+			alice.Run("sh", "-c", test.rewrite)
+
+			refusal := alice.expectRefusal(exitLocalEdits, "submit")
+
+			require.Contains(t, refusal, "Or replace the pushed branch"+test.expectedWarning+":  git push")
+		})
+	}
+}
+
+func TestRewriteRefusalOffersNoForcedPushOfATrunk(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.edit(harbor, "harbor v1")
+	alice.WriteFile(notes, "new\n")
+	alice.RunGit("commit", "--all", "--amend", "--no-edit")
+
+	cures := alice.expectRewriteRefusal()
+
+	require.Len(t, cures, 1)
+	alice.Run("sh", "-c", cures[0])
+	s.expectPushed("main", notes, "new\n")
+}
+
+func TestSubmitAcceptsNewWorkAfterAResetOfTheTrunk(t *testing.T) {
+	alice := newStudio(t).joinWithClone("alice", "a")
+	alice.edit(harbor, "harbor v1")
+	alice.RunGit("reset", "--hard", "HEAD~")
+	alice.CommitFile(notes, "new\n")
+
+	require.Contains(t, alice.runCausal("submit"), "keeps the pushed commits that your reset dropped")
+
+	alice.expectFile(harbor, "harbor v1")
+}
+
+func TestSubmitAcceptsNewWorkAfterAResetToTheSquashedBranch(t *testing.T) {
+	s := newStudio(t)
+	alice := submitJunkAndEdit(s)
+	bob := s.join("bob", "a")
+	bob.runCausal("merge", "--squash", "props")
+	bob.runCausal("submit")
+	alice.RunGit("fetch")
+	alice.RunGit("reset", "--hard", "origin/main")
+
+	alice.edit(crate, "crate v1")
+
+	s.expectPushed("props", crate, "crate v1")
+}
+
+func TestSubmitThatTheServerRebasesReadsNoBranchReflog(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	s.join("bob", "b").edit(docks, "docks v1")
+	alice.CommitFile(notes, "new\n")
+	alice.RunGit("commit", "--amend", "--message", "Reword")
+
+	alice.Run("sh", "-c", `GIT_TRACE="$PWD/.git/trace" git causal submit`)
+
+	require.NotRegexp(t, "walk-reflogs.*refs/heads/", alice.ReadFile(".git/trace"))
+}
+
+func TestSyncRefusesARewrittenBranch(t *testing.T) {
+	s := newStudio(t)
+	alice := submitJunkAndEdit(s)
+	s.startBranch("bob", "crates", "main").edit(crate, "crate v1")
+	alice.RunGit("rebase", "--onto", "origin/main", "HEAD~")
+
+	refusal := alice.expectRefusal(exitLocalEdits, "lock", "--sync", crate)
+
+	require.Empty(t, alice.RunGit("ls-files", junkPath))
+	alice.runCure(refusal)
+	alice.expectFile(crate, "crate v1")
+}
