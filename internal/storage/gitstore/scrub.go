@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/pack"
@@ -158,8 +159,8 @@ func (r *Repository) attachPack(ctx context.Context, pathStem string) error {
 	}
 	defer func() { _ = file.Close() }() // The file is read-only.
 	incoming, err := r.ReceiveAccepted(ctx, file)
-	if streamError := (*pack.StreamError)(nil); errors.As(err, &streamError) {
-		return newInvalidError("%w", err) // An unreadable sector is corruption too.
+	if streamError := (*pack.StreamError)(nil); errors.As(err, &streamError) && errors.Is(err, syscall.EIO) {
+		return newInvalidError("%w", err) // An unreadable sector is corruption too. A full disk is not.
 	} else if err != nil {
 		return err
 	}

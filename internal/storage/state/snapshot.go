@@ -150,12 +150,25 @@ func (s *Store) stage(source io.Reader, onTips tipsHandler) (*stagedSnapshot, er
 		return nil, fmt.Errorf("stage snapshot: %w", err)
 	}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	err = staged.copyFrames(bufio.NewReader(s2.NewReader(source)), table, onTips)
+	err = staged.copyFrames(bufio.NewReader(newSnapshotReader(source)), table, onTips)
 	if err := errors.Join(err, table.Close()); err != nil {
 		staged.Discard()
 		return nil, fmt.Errorf("stage snapshot: %w", err)
 	}
 	return staged, nil
+}
+
+// newSnapshotReader decompresses source. It refuses the chunk types that S2 skips without
+// a checksum: a snapshot has none, and one flipped bit turns a data chunk into one.
+func newSnapshotReader(source io.Reader) io.Reader {
+	const firstSkippableType, lastSkippableType uint8 = 0x80, 0xfd
+	var options []s2.ReaderOption
+	for chunkType := firstSkippableType; chunkType <= lastSkippableType; chunkType++ {
+		options = append(options, s2.ReaderSkippableCB(chunkType, func(io.Reader) error {
+			return fmt.Errorf("chunk type %#x is invalid", chunkType)
+		}))
+	}
+	return s2.NewReader(source, options...)
 }
 
 func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer, onTips tipsHandler) error {
@@ -166,8 +179,11 @@ func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer,
 	var key, value []byte
 	for {
 		var err error
-		if key, err = readFrameField(source, key); err != nil || len(key) == 0 {
+		if key, err = readFrameField(source, key); err != nil {
 			return err
+		}
+		if len(key) == 0 {
+			return s.finishTable(source, table)
 		}
 		if key[0] > tableRef && onTips != nil {
 			onTips(s.cloneRoots())
@@ -183,6 +199,16 @@ func (s *stagedSnapshot) copyFrames(source *bufio.Reader, table *sstable.Writer,
 			return err
 		}
 	}
+}
+
+// finishTable checks that source ends after its last frame. It also deletes the local packs of commands after
+// the snapshot: they are from another history, and would hide the packs that reuse their sequence numbers.
+func (s *stagedSnapshot) finishTable(source *bufio.Reader, table *sstable.Writer) error {
+	if _, err := source.ReadByte(); !errors.Is(err, io.EOF) {
+		return errors.Join(errors.New("snapshot is damaged: it does not end after its last frame"), err)
+	}
+	prefix := joinKey(tableOutbox)
+	return table.DeleteRange([]byte(prefix+encodeNumber(s.meta.Sequence+1)), []byte(getPrefixEnd(prefix)))
 }
 
 func (s *stagedSnapshot) cloneRoots() map[string][]oid.ID {

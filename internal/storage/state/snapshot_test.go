@@ -82,6 +82,33 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 	}
 }
 
+func TestSnapshotWithASkippedChunkOrTrailingDataIsRefused(t *testing.T) {
+	source, target := openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem())
+	applyCommands(t, source, buildLockCommand(t, source, "f", "id"))
+	encoded := writeTestSnapshot(t, source)
+	const streamHeaderSize = 10
+	chunk := encoded[streamHeaderSize:]
+	skippedChunk := slices.Concat([]byte{chunk[0] ^ 0x80}, chunk[1:])
+	for expected, damaged := range map[string][]byte{
+		"is invalid":   slices.Concat(encoded[:streamHeaderSize], skippedChunk, chunk),
+		"does not end": slices.Concat(encoded, chunk),
+	} {
+		require.ErrorContains(t, target.Restore(bytes.NewReader(damaged), 0), expected)
+	}
+}
+
+func TestSnapshotDeletesThePacksOfLaterCommands(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	attachPack := func(txn *Txn) { txn.AttachPack("game", []byte("pack")) }
+	applyCommands(t, store, buildTestCommand(t, store, attachPack))
+	older := writeTestSnapshot(t, store)
+	applyCommands(t, store, buildTestCommand(t, store, attachPack))
+
+	require.NoError(t, store.Restore(bytes.NewReader(older), 0))
+	packs := readValue(t, store, func(view *View) []InlinePack { return slices.Collect(view.ScanOutbox(0)) })
+	require.Equal(t, []InlinePack{{Sequence: 1, Repository: "game", Data: []byte("pack")}}, packs)
+}
+
 func TestRestoreRaisesTheEpoch(t *testing.T) {
 	source := openTestStore(t, vfs.NewMem())
 	applyCommands(t, source, buildLockCommand(t, source, "f", "id"))
