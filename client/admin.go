@@ -105,8 +105,18 @@ func (c *Client) AddMember(ctx context.Context, member api.Member) ([]api.Member
 	return reply.Members, err
 }
 
-// RemoveMember removes the replica name from the cluster.
+// RemoveMember removes the replica name from the cluster, once a majority of the remaining voters has every
+// object. That can take hours, so use a client without an AttemptTimeout.
 func (c *Client) RemoveMember(ctx context.Context, name string) ([]api.MemberStatus, error) {
-	reply, err := write[api.MemberList](ctx, c, http.MethodDelete, membersPath+"/"+url.PathEscape(name), nil)
+	return c.removeMember(ctx, name, "")
+}
+
+// RemoveMemberSkippingLost is RemoveMember that gives up the objects that only unreachable members can have.
+func (c *Client) RemoveMemberSkippingLost(ctx context.Context, name string) ([]api.MemberStatus, error) {
+	return c.removeMember(ctx, name, "?skip_lost=true")
+}
+
+func (c *Client) removeMember(ctx context.Context, name, query string) ([]api.MemberStatus, error) {
+	reply, err := write[api.MemberList](ctx, c, http.MethodDelete, membersPath+"/"+url.PathEscape(name)+query, nil)
 	return reply.Members, err
 }

@@ -133,6 +133,8 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 		return "this replica is catching up"
 	case status.IsStalled:
 		return "this replica's storage has stalled"
+	case r.objects.IsFillingStore(ctx):
+		return "this replica is filling its new LFS store"
 	}
 	if needsQuorum {
 		ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)

@@ -141,10 +141,15 @@ func (r *replica) isMember(name string) bool {
 
 // joinCluster starts object replication and consensus, each of which needs the other.
 func (r *replica) joinCluster() (err error) {
+	previousLFS, err := r.directory.OpenPreviousLFSStore(r.settings.S3)
+	if err != nil {
+		r.logger.Warn("cannot copy LFS objects from the data directory to the bucket", "error", err)
+		previousLFS = nil
+	}
 	r.objects, err = objectsync.New(objectsync.Config{
 		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartObjectSync),
 		State: r.store, Git: r.git, LFS: r.lfs, Network: r.network, Logger: r.logger,
-		UploadQuota: int64(r.settings.UploadQuota),
+		PreviousLFS: previousLFS, UploadQuota: int64(r.settings.UploadQuota),
 	})
 	if err != nil {
 		return err

@@ -18,13 +18,20 @@ func setFreeBytes(t *testing.T, sizePath string, freeBytes int) {
 	require.NoError(t, os.Rename(sizePath+".tmp", sizePath))
 }
 
+// restartOnSmallDisk restarts a replica on a disk with room, and returns the sizePath for setFreeBytes.
+func restartOnSmallDisk(t *testing.T, cluster *testcluster.Cluster, replicaName string) string {
+	t.Helper()
+	replica, sizePath := cluster.GetReplica(replicaName), filepath.Join(t.TempDir(), "size")
+	setFreeBytes(t, sizePath, 120<<20)
+	replica.Command = append([]string{"env", "CAUSAL_TEST_DISK_SIZE_FILE=" + sizePath}, replica.Command...)
+	cluster.Restart(replicaName)
+	return sizePath
+}
+
 func TestObjectsLeaveRoomForTheLogAndAFullDiskGivesAClearError(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
-	replica, sizePath := cluster.GetReplica("a"), filepath.Join(t.TempDir(), "size")
-	setFreeBytes(t, sizePath, 120<<20)
-	replica.Command = append([]string{"env", "CAUSAL_TEST_DISK_SIZE_FILE=" + sizePath}, replica.Command...)
-	cluster.Restart("a")
+	replica, sizePath := cluster.GetReplica("a"), restartOnSmallDisk(t, cluster, "a")
 	w := startWorkload(t, cluster, "a")
 	bob := w.Clone("bob", "a")
 	bob.RunGit("config", "lfs.transfer.maxretries", "1")

@@ -16,7 +16,7 @@ func newMemberCommand() *cobra.Command {
 	var remote connection
 	command := newGroupCommand("member", "Add, remove and list replicas",
 		newMemberAddCommand(&remote),
-		remote.newCommand("remove NAME", "Remove a replica from the cluster", removeMember),
+		newMemberRemoveCommand(&remote),
 		remote.newCommand("list", "List the replicas as the answering one sees them", listMembers),
 	)
 	remote.addFlags(command)
@@ -74,12 +74,23 @@ func addMember(command *cobra.Command, server *client.Client, template *replicaT
 	return nil
 }
 
-func removeMember(command *cobra.Command, server *client.Client, arguments []string) error {
-	if _, err := server.RemoveMember(command.Context(), arguments[0]); err != nil {
-		return err
-	}
-	command.PrintErrf("Removed %s. Stop its process, delete its peer key, and remove it from [peer.seeds] on the other replicas.\n", arguments[0])
-	return nil
+func newMemberRemoveCommand(remote *connection) *cobra.Command {
+	var skipsLost bool
+	command := remote.newCommand("remove NAME", "Remove a replica from the cluster",
+		func(command *cobra.Command, server *client.Client, arguments []string) error {
+			removeMember := server.RemoveMember
+			if skipsLost {
+				removeMember = server.RemoveMemberSkippingLost
+			}
+			command.PrintErrln("Waiting until a majority of the remaining voters has every object.")
+			if _, err := removeMember(command.Context(), arguments[0]); err != nil {
+				return err
+			}
+			command.PrintErrf("Removed %s. Stop its process, delete its peer key, and remove it from [peer.seeds] on the other replicas.\n", arguments[0])
+			return nil
+		})
+	command.Flags().BoolVar(&skipsLost, "skip-lost", false, "give up the objects that only a replica that does not answer can have")
+	return command
 }
 
 func listMembers(command *cobra.Command, server *client.Client, _ []string) error {

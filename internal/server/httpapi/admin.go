@@ -34,7 +34,7 @@ func (h *Handler) listAdminRoutes() []route {
 
 		{"GET " + apiRoot + "/members", accessClusterAdmin, small, serveQuery(h.listMembers)},
 		{"POST " + apiRoot + "/members", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.addMember)},
-		{"DELETE " + apiRoot + "/members/{name}", accessClusterAdmin, small, serveJSON(h, maxSmallBodySize, h.removeMember)},
+		{"DELETE " + apiRoot + "/members/{name}", accessClusterAdmin, h.gates.idle, serveJSON(h, maxSmallBodySize, h.removeMember)},
 		{"GET " + apiRoot + "/replicas", accessUser, small, serveQuery(h.listReplicas)},
 
 		{metricsPattern, accessUser, small, h.serveMetrics},

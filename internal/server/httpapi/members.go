@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/server/config"
+	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -35,17 +36,31 @@ func (h *Handler) addMember(call *exchange, member api.Member) (api.MemberList, 
 
 func (h *Handler) removeMember(call *exchange, _ struct{}) (api.MemberList, error) {
 	name := call.request.PathValue("name")
+	if err := h.authorizeMembershipChange(call.ctx, call); err != nil {
+		return api.MemberList{}, err
+	}
+	removal := objectsync.Removal{Name: name, SkipsLost: call.request.URL.Query().Get("skip_lost") == "true"}
+	if err := h.config.Objects.PrepareRemoval(call.ctx, removal); err != nil {
+		return api.MemberList{}, api.Refusef(api.CodeConflict,
+			"Without %s, acknowledged objects might lack a majority. Nothing was changed.\n%v\n"+
+				"Fix that and repeat the removal. If an object can only be at a replica that is gone for good, add --skip-lost.", name, err)
+	}
 	return h.changeMembership(call, "member removed", name, func(ctx context.Context) error {
 		return h.config.Node.RemoveMember(ctx, name)
 	})
 }
 
-// changeMembership runs change and logs event. The member table is outside the
-// state's transactions, so the caller's rights are checked after a barrier.
+// authorizeMembershipChange checks the caller's rights after a barrier, since the member table is outside the
+// state's transactions.
+func (h *Handler) authorizeMembershipChange(ctx context.Context, call *exchange) error {
+	return h.config.Database.ReadCurrent(ctx, func(view *state.View) error { return call.caller.AuthorizeClusterAdmin(view) })
+}
+
+// changeMembership runs change and logs event.
 func (h *Handler) changeMembership(call *exchange, event, name string, change func(context.Context) error) (api.MemberList, error) {
 	ctx, cancel := context.WithTimeout(call.ctx, membershipTimeout)
 	defer cancel()
-	if err := h.config.Database.ReadCurrent(ctx, func(view *state.View) error { return call.caller.AuthorizeClusterAdmin(view) }); err != nil {
+	if err := h.authorizeMembershipChange(ctx, call); err != nil {
 		return api.MemberList{}, err
 	}
 	switch err := change(ctx); {

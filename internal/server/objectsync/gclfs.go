@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"causal.example/causal/internal/storage/blobstore"
@@ -17,18 +16,23 @@ import (
 func formatTrashNamespace(repository, replica string) string { return repository + "@trash-" + replica }
 
 // restoreFromTrash copies back an object that a running or interrupted garbage
-// collection has set aside in the local store, and reports whether there was one.
+// collection has set aside in the local store, or returns errNoSource.
 // The trash keeps its copy: a move in S3 is a copy and a delete, and the
 // collector's delete of the original may be yet to come.
-func (s *Service) restoreFromTrash(ctx context.Context, repository string, id blobstore.ID) bool {
-	return slices.ContainsFunc(s.storeIDs.listSharing(s.config.Name), func(replica string) bool {
-		content, size, err := s.config.LFS.Open(ctx, formatTrashNamespace(repository, replica), id)
-		if err != nil {
-			return false
+func (s *Service) restoreFromTrash(ctx context.Context, repository string, id blobstore.ID) error {
+	for _, replica := range s.storeIDs.listSharing(s.config.Name) {
+		if err := s.copyIntoStore(ctx, s.config.LFS, formatTrashNamespace(repository, replica), repository, id); !errors.Is(err, errNoSource) {
+			return err
 		}
-		defer content.Close()
-		return blobstore.PutObject(ctx, s.config.LFS, repository, blobstore.Object{ID: id, Size: size}, content) == nil
-	})
+	}
+	return errNoSource
+}
+
+// mayHavePendingDelete reports whether the store may still delete the original of an object that a failed or
+// crashed collection left in the trash. Until then the trash keeps it, since a push may refer to it first.
+func (s *Service) mayHavePendingDelete(trashed blobstore.Info) bool {
+	delay := s.config.LFS.GetMaxDeleteDelay()
+	return delay > 0 && time.Since(trashed.ModifiedAt) < delay
 }
 
 // restoreAbandonedTrash undoes the moves of a collection of this replica's that
@@ -38,12 +42,17 @@ func (s *Service) restoreAbandonedTrash(ctx context.Context, repository string) 
 		return nil
 	}
 	defer s.collectMutex.Unlock()
-	trash := formatTrashNamespace(repository, s.config.Name)
-	for info, err := range s.config.LFS.List(ctx, trash) {
-		if err == nil {
-			err = s.config.LFS.Move(ctx, trash, repository, info.ID)
+	store, trash := s.config.LFS, formatTrashNamespace(repository, s.config.Name)
+	for info, err := range store.List(ctx, trash) {
+		if err != nil {
+			return err
 		}
-		if err != nil && !errors.Is(err, blobstore.ErrNotFound) {
+		if !s.mayHavePendingDelete(info) {
+			err = store.Move(ctx, trash, repository, info.ID)
+		} else if _, err = store.Stat(ctx, repository, info.ID); errors.Is(err, blobstore.ErrNotFound) {
+			err = s.copyIntoStore(ctx, store, trash, repository, info.ID)
+		}
+		if err != nil && !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, errNoSource) {
 			return err
 		}
 	}
@@ -59,17 +68,31 @@ func (c collection) collectLFS(ctx context.Context) error {
 		return err
 	}
 	store, trash := c.service.config.LFS, formatTrashNamespace(c.repository, c.service.config.Name)
+	hasPendingDelete := map[blobstore.ID]bool{}
+	for info, err := range store.List(ctx, trash) {
+		if err != nil {
+			return err
+		}
+		hasPendingDelete[info.ID] = c.service.mayHavePendingDelete(info)
+	}
 	moveErr := c.visitListing(ctx, store.List(ctx, c.repository), time.Now().Add(-c.gracePeriod), func(object blobstore.Object, isReferenced bool) error {
-		if isReferenced {
+		if isReferenced || hasPendingDelete[object.ID] {
 			return nil
 		}
-		return store.Move(ctx, c.repository, trash, object.ID)
+		err := store.Move(ctx, c.repository, trash, object.ID)
+		if err != nil {
+			hasPendingDelete[object.ID] = true
+		}
+		return err
 	})
 	// The trash may also hold what an interrupted collection left.
 	if err := c.raiseEpoch(ctx); err != nil {
 		return errors.Join(moveErr, err)
 	}
 	deleteErr := c.visitListing(ctx, store.List(ctx, trash), time.Time{}, func(object blobstore.Object, isReferenced bool) error {
+		if hasPendingDelete[object.ID] {
+			return nil
+		}
 		if isReferenced {
 			return store.Move(ctx, trash, c.repository, object.ID)
 		}

@@ -119,9 +119,10 @@ func (s *Service) runPull(ctx context.Context, repository *gitRepository, slotCo
 	return s.newUnavailableError(ctx, nil, "this replica is still fetching Git objects")
 }
 
-// pullFromPeers fetches those of wants that are absent, nearest peer first. The
-// error is a *gitstore.MissingObjectError only if the leader lacks one too.
-func (s *Service) pullFromPeers(ctx context.Context, repository *gitRepository, wants []oid.ID) error {
+// pullFromPeers fetches those of wants that are absent, nearest peer first. The error is a
+// *gitstore.MissingObjectError only if the leader and a voter of every majority lack one too, or with
+// needsEveryMember, if all members do.
+func (s *Service) pullFromPeers(ctx context.Context, repository *gitRepository, wants []oid.ID, needsEveryMember bool) error {
 	if wants = repository.listAbsent(wants); len(wants) == 0 {
 		return nil
 	}
@@ -134,12 +135,10 @@ func (s *Service) pullFromPeers(ctx context.Context, repository *gitRepository, 
 	})
 	var pullErr error
 	var timeout <-chan time.Time
-	hasLeaderAnswered := current.Leader == s.config.Name
+	answers := answerSet{s.config.Name: nil}
+	isConclusive := func() bool { return answers.hasAnswered(current.Leader) && answers.coversEveryMajority(current) }
 	for found, ok := receiveBefore(ctx, replies, timeout); ok; found, ok = receiveBefore(ctx, replies, timeout) {
-		if found.err != nil {
-			continue
-		}
-		if len(found.output) > 0 {
+		if answers[found.address.Name] = found.err; found.err == nil && len(found.output) > 0 {
 			pullErr = errors.Join(pullErr, s.runPull(ctx, repository, pullSlotCount, func(ctx context.Context) error {
 				// A pull that has just ended may have unblocked the packs with these objects.
 				if absent, err := s.listUnreceived(ctx, repository, found.output, false); len(absent) == 0 {
@@ -151,14 +150,17 @@ func (s *Service) pullFromPeers(ctx context.Context, repository *gitRepository, 
 		if wants = repository.listAbsent(wants); len(wants) == 0 {
 			return nil
 		}
-		if hasLeaderAnswered = hasLeaderAnswered || found.address.Name == current.Leader; hasLeaderAnswered {
+		if isConclusive() && (!needsEveryMember || !answers.awaitsReachable(s.getStatus())) {
 			timeout = time.After(stragglerTimeout)
 		}
 	}
-	if hasLeaderAnswered && pullErr == nil && ctx.Err() == nil {
-		return &gitstore.MissingObjectError{ID: wants[0]}
+	if !isConclusive() || pullErr != nil || ctx.Err() != nil {
+		return s.newUnavailableError(ctx, pullErr, "no reachable replica supplied Git object %s", wants[0])
 	}
-	return s.newUnavailableError(ctx, pullErr, "no reachable replica supplied Git object %s", wants[0])
+	if silentNames := answers.listSilent(current.Status); needsEveryMember && len(silentNames) > 0 {
+		return &silentHolderError{"Git object " + wants[0].String(), silentNames}
+	}
+	return &gitstore.MissingObjectError{ID: wants[0]}
 }
 
 // handleFindGit returns those of the wants that this replica has.

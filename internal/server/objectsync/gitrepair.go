@@ -101,7 +101,7 @@ func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID)
 			}
 		}
 	})
-	err = s.pullFromPeers(ctx, repository, ids)
+	err = s.pullFromPeers(ctx, repository, ids, false)
 	if len(repository.listAbsent(ids)) == 0 {
 		return nil
 	}
@@ -206,7 +206,7 @@ func (s *Service) fetchRoots(ctx context.Context, repository *gitRepository, roo
 	if err := s.ingestOutbox(ctx); err != nil {
 		return err
 	}
-	pullErr := s.pullFromPeers(ctx, repository, roots)
+	pullErr := s.pullFromPeers(ctx, repository, roots, true)
 	if err := repository.Flush(); err != nil {
 		return err
 	}
@@ -233,7 +233,8 @@ func (s *Service) fetchSnapshotObjects(ctx context.Context, rootsByRepository ma
 		if err == nil {
 			roots = removeDuplicates(roots)
 			s.copyPacksIfEmpty(ctx, repository, roots)
-			err = s.tolerateLoss(s.fetchRoots(ctx, repository, roots))
+			// A voter may be needed for a majority while the holder is down. A learner asks again in CatchUp.
+			err = s.tolerateLoss(s.fetchRoots(ctx, repository, roots), true)
 		}
 		if err != nil {
 			return fmt.Errorf("repository %s: %w", name, err)
@@ -242,12 +243,12 @@ func (s *Service) fetchSnapshotObjects(ctx context.Context, rootsByRepository ma
 	return nil
 }
 
-// tolerateLoss lets a replica join although an object is absent even from the
-// leader. Waiting would not bring it back, and if it is in an inline pack, that
+// tolerateLoss lets a replica go on although every member lacks an object, or with ignoresSilent, every member
+// that answered. Waiting would not bring it back, and if it is in an inline pack, that
 // is still in the leader's outbox, which is part of a snapshot.
-func (s *Service) tolerateLoss(err error) error {
-	if errors.Is(err, gitstore.ErrMissingObject) {
-		s.logger.Warn("joining without a Git object that no reachable replica has", "error", err)
+func (s *Service) tolerateLoss(err error, ignoresSilent bool) error {
+	if _, isSilent := errors.AsType[*silentHolderError](err); errors.Is(err, gitstore.ErrMissingObject) || isSilent && ignoresSilent {
+		s.logger.Warn("going on without a Git object that no reachable replica has", "error", err)
 		return nil
 	}
 	return err

@@ -55,9 +55,9 @@ type testReplica struct {
 	name    string
 	store   *faultyStore
 	// inbound carries the bytes that peers send to this replica.
-	inbound  *netem.Link
-	address  string
-	isCutOff atomic.Bool
+	inbound             *netem.Link
+	address             string
+	isCutOff, isLearner atomic.Bool
 	// beforePropose, if set, runs once before this replica's next command.
 	beforePropose atomic.Pointer[func()]
 }
@@ -67,6 +67,14 @@ type faultyStore struct {
 	*blobstore.Directory
 	isDown    atomic.Bool
 	statCount atomic.Int64
+	// statDelay is the time.Duration that each Stat takes.
+	statDelay atomic.Int64
+	// isUnreadable fails each read of an open object, as S3 does for a damaged one.
+	isUnreadable atomic.Bool
+	// postponesDeletes makes a Move copy the object and fail, as S3 does if its DELETE times out.
+	postponesDeletes atomic.Bool
+	// maxDeleteDelay is the result of GetMaxDeleteDelay.
+	maxDeleteDelay atomic.Int64
 }
 
 var errStoreDown = errors.New("the store is down")
@@ -75,7 +83,32 @@ func (s *faultyStore) Stat(ctx context.Context, namespace string, id blobstore.I
 	if s.statCount.Add(1); s.isDown.Load() {
 		return blobstore.Info{}, errStoreDown
 	}
+	time.Sleep(time.Duration(s.statDelay.Load()))
 	return s.Directory.Stat(ctx, namespace, id)
+}
+
+func (s *faultyStore) Open(ctx context.Context, namespace string, id blobstore.ID) (io.ReadSeekCloser, int64, error) {
+	content, size, err := s.Directory.Open(ctx, namespace, id)
+	if err != nil || !s.isUnreadable.Load() {
+		return content, size, err
+	}
+	return blobstore.NewRangeReader(size, func(int64) (io.ReadCloser, error) { return nil, blobstore.ErrUnavailable }), size, content.Close()
+}
+
+func (s *faultyStore) Move(ctx context.Context, source, destination string, id blobstore.ID) error {
+	if !s.postponesDeletes.Load() {
+		return s.Directory.Move(ctx, source, destination, id)
+	}
+	content, size, err := s.Directory.Open(ctx, source, id)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return errors.Join(errStoreDown, blobstore.PutObject(ctx, s.Directory, destination, blobstore.Object{ID: id, Size: size}, content))
+}
+
+func (s *faultyStore) GetMaxDeleteDelay() time.Duration {
+	return time.Duration(s.maxDeleteDelay.Load())
 }
 
 func (s *faultyStore) Put(ctx context.Context, namespace string, spool *blobstore.Spool, body io.Reader) error {
@@ -157,7 +190,7 @@ func (r *testReplica) GetStatus() consensus.Status {
 		if !isReachable {
 			member.Address = "" // Dialing fails at once.
 		}
-		status.Members = append(status.Members, consensus.MemberStatus{Member: member, IsReachable: isReachable})
+		status.Members = append(status.Members, consensus.MemberStatus{Member: member, IsReachable: isReachable, IsLearner: replica.isLearner.Load()})
 	}
 	return status
 }

@@ -229,10 +229,12 @@ func TestCatchUpCopiesObjectsWithTooFewCopiesBeforeItReturns(t *testing.T) {
 	for _, object := range objects {
 		require.NoError(t, cluster.c.store.Delete(t.Context(), testRepository, object.ID))
 	}
-	require.NoError(t, cluster.c.CatchUp(t.Context()))
+	require.ErrorContains(t, cluster.c.CatchUp(t.Context()), "can only be at replica b")
 	for _, object := range objects {
 		require.True(t, cluster.c.hasValidCopy(object), "copy at c")
 	}
+	cluster.b.isCutOff.Store(false)
+	require.NoError(t, cluster.c.CatchUp(t.Context()))
 }
 
 func TestScanFindsAbsentObjectsAcrossBatches(t *testing.T) {

@@ -116,17 +116,20 @@ func (s *Service) confirmBatch(ctx context.Context, repository string, gcEpoch u
 	current := s.getCluster()
 	isDurable := func(copies []lfsCopy) bool { return s.isDurable(current, copies) }
 	for _, shouldFetch := range []bool{false, true} {
-		request := findLFSRequest{Repository: repository, Objects: objects, ShouldFetch: shouldFetch, awaitsStragglers: true}
-		copies, err := s.locateLFS(ctx, request, isDurable)
+		request := findLFSRequest{Repository: repository, Objects: objects, ShouldFetch: shouldFetch}
+		search, err := s.locateLFS(ctx, request, isDurable)
 		if err != nil {
 			return nil, err
 		}
 		var underReplicated []blobstore.Object
 		for index, object := range objects {
-			switch {
-			case isDurable(copies[index]):
-				s.recordConfirmation(objectKey{repository, object.ID}, gcEpoch, copies[index])
-			case !shouldFetch && len(copies[index]) == 0:
+			switch copies := search.copies[index]; {
+			case isDurable(copies):
+				s.recordConfirmation(objectKey{repository, object.ID}, gcEpoch, copies)
+			case len(copies) == 0 && slices.Contains(search.silentNames, s.config.Name):
+				// An upload at a cut-off replica is only in its own store.
+				return nil, &silentHolderError{"LFS object " + object.ID.String(), search.silentNames}
+			case !shouldFetch && len(copies) == 0:
 				missing = append(missing, object)
 			default:
 				underReplicated = append(underReplicated, object)

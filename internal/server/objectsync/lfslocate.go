@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/budget"
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
@@ -24,6 +23,8 @@ const (
 	lfsBatchSize = 2048
 	// parallelStatCount hides the latency of an S3 store or a cold disk.
 	parallelStatCount = 16
+	// slowStatDuration is what a search allows for one lookup in a store, in addition to queryTimeout.
+	slowStatDuration = time.Second
 )
 
 // lfsCopy is a replica's statement that it has an object durably.
@@ -38,8 +39,6 @@ type findLFSRequest struct {
 	Objects    []blobstore.Object `json:"objects"`
 	// ShouldFetch makes the replica first copy the objects that it lacks.
 	ShouldFetch bool `json:"should_fetch"`
-	// awaitsStragglers gives a reachable peer the whole queryTimeout. It may have the only copy of a bulk upload.
-	awaitsStragglers bool
 }
 
 type findLFSReply struct {
@@ -138,55 +137,72 @@ func (s *Service) findLFSAt(ctx context.Context, address peer.Address, request f
 	return found, nil
 }
 
-// locateLFS returns the copies of each object in order of reply, so the nearest
-// first. It stops as soon as isEnough holds for every object. The error is
-// ErrUnavailable if that is not so and fewer than a majority answered; without
-// an error, an object with no copy was never acknowledged by a majority.
-func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnough func([]lfsCopy) bool) ([][]lfsCopy, error) {
-	copies := make([][]lfsCopy, len(request.Objects))
-	if len(copies) == 0 {
-		return nil, nil
+// lfsSearch is the result of locateLFS.
+type lfsSearch struct {
+	// copies has the copies of each object in order of reply, so the nearest first.
+	copies [][]lfsCopy
+	// silentNames are the members that may have further copies. An object without a copy is lost only if it is empty.
+	silentNames []string
+}
+
+func (l lfsSearch) holdsForAll(condition func([]lfsCopy) bool) bool {
+	return !slices.ContainsFunc(l.copies, func(known []lfsCopy) bool { return !condition(known) })
+}
+
+// locateLFS asks the members for their copies until isEnough holds for every object, or each reachable one has
+// replied. In the second case, the error is ErrUnavailable if fewer than a majority answered. The result is valid
+// with an error too.
+func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnough func([]lfsCopy) bool) (lfsSearch, error) {
+	search := lfsSearch{copies: make([][]lfsCopy, len(request.Objects))}
+	if len(request.Objects) == 0 {
+		return search, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	current := s.getCluster()
-	peers, timeout := current.peers, time.After(queryTimeout)
-	switch {
-	case request.ShouldFetch:
-		peers, timeout = current.listVotingPeers(), nil
-	case current.IsCaughtUp && !current.HasQuorum:
-		timeout = time.After(stragglerTimeout)
+	current, startTime := s.getCluster(), time.Now()
+	peers := current.peers
+	if request.ShouldFetch {
+		peers = current.listVotingPeers()
 	}
-	replies := s.broadcastFindLFS(ctx, peers, request)
-	var failures error
-	voterCount := 0
-	hasReplied := map[string]bool{}
-	isAwaited := func(member consensus.MemberStatus) bool {
-		return request.awaitsStragglers && member.IsReachable && !hasReplied[member.Name]
+	replies, answers, voterCount := s.broadcastFindLFS(ctx, peers, request), answerSet{}, 0
+	shouldWait := func() bool {
+		timeout := queryTimeout
+		switch {
+		case request.ShouldFetch:
+			return true
+		case current.IsCaughtUp && !current.HasQuorum:
+			return false
+		case !search.holdsForAll(hasAnyCopy):
+			timeout += time.Duration(len(request.Objects)/parallelStatCount) * slowStatDuration
+		}
+		return time.Since(startTime) < timeout && (voterCount < current.getMajoritySize() || answers.awaitsReachable(s.getStatus()))
 	}
-	for found, ok := receiveBefore(ctx, replies, timeout); ok; found, ok = receiveBefore(ctx, replies, timeout) {
-		hasReplied[found.address.Name] = true
-		if found.err != nil {
-			failures = errors.Join(failures, found.err)
+	for len(answers) <= len(peers) && ctx.Err() == nil {
+		found, ok := receiveBefore(ctx, replies, time.After(stragglerTimeout))
+		if !ok && !shouldWait() {
+			break
+		}
+		if !ok {
+			continue
+		}
+		if answers[found.address.Name] = found.err; found.err != nil {
 			continue
 		}
 		for index, size := range found.output.Sizes {
 			if size != unknownSize {
-				copies[index] = append(copies[index], lfsCopy{found.address, found.output.StoreID, size})
+				search.copies[index] = append(search.copies[index], lfsCopy{found.address, found.output.StoreID, size})
 			}
 		}
-		if !slices.ContainsFunc(copies, func(known []lfsCopy) bool { return !isEnough(known) }) {
-			return copies, nil
+		if search.holdsForAll(isEnough) {
+			return search, nil
 		}
 		voterCount += current.countVoters(found.address.Name)
-		if voterCount >= current.getMajoritySize() && timeout != nil && !slices.ContainsFunc(current.Members, isAwaited) {
-			timeout = time.After(stragglerTimeout)
-		}
 	}
+	search.silentNames = answers.listSilent(current.Status)
 	if voterCount < current.getMajoritySize() || ctx.Err() != nil {
-		return copies, s.newUnavailableError(ctx, failures, "%d of %d voters answered a search for LFS objects", voterCount, len(current.voters))
+		return search, s.newUnavailableError(ctx, answers.joinErrors(), "%d of %d voters answered a search for LFS objects", voterCount, len(current.voters))
 	}
-	return copies, nil
+	return search, nil
 }
 
 func hasAnyCopy(copies []lfsCopy) bool { return len(copies) > 0 }

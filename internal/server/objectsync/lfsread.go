@@ -28,7 +28,7 @@ func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstor
 		if err != nil && s.getStatus().HasQuorum {
 			return nil, err
 		}
-		copies = append(copies, located...)
+		copies = append(copies, located.copies...)
 	}
 	sizes = make([]int64, len(ids))
 	for index, object := range objects {
@@ -42,7 +42,7 @@ func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstor
 	return sizes, nil
 }
 
-// ErrNoLFSCopy accompanies ErrUnavailable if a majority answered, and none of them has a referenced object.
+// ErrNoLFSCopy accompanies ErrUnavailable if every member answered, and none has a referenced object.
 var ErrNoLFSCopy = errors.New("no reachable replica has LFS object")
 
 // OpenLFS returns an object's content and size, or blobstore.ErrNotFound. If the
@@ -58,8 +58,8 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 	}
 	object := recorded[0]
 	isRecorded := object.Size != unknownSize
-	copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: recorded}, hasAnyCopy)
-	switch {
+	search, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: recorded}, hasAnyCopy)
+	switch copies := search.copies; {
 	case hasAnyCopy(copies[0]) && copies[0][0].address.Name != s.config.Name:
 		if isRecorded {
 			s.enqueueLFSRepair(repository, object)
@@ -69,10 +69,12 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 			return s.openPeerLFS(ctx, source.address, repository, id, offset)
 		})
 		return peerContent{content, s.logger, id}, source.size, nil
-	case hasAnyCopy(copies[0]), isRecorded && s.restoreFromTrash(ctx, repository, id):
+	case hasAnyCopy(copies[0]), isRecorded && s.restoreLocalCopy(ctx, repository, id) == nil:
 		return s.openLocalLFS(ctx, repository, id)
 	case err != nil:
 		return nil, 0, err
+	case isRecorded && len(search.silentNames) > 0:
+		return nil, 0, &silentHolderError{"LFS object " + id.String(), search.silentNames}
 	case isRecorded:
 		return nil, 0, fmt.Errorf("%w: %w %s", ErrUnavailable, ErrNoLFSCopy, id)
 	default:
@@ -124,10 +126,8 @@ func (s *Service) openLocalLFS(ctx context.Context, repository string, id blobst
 	}
 	object := blobstore.Object{ID: id, Size: size}
 	return blobstore.NewVerifyingReader(object, content, func() {
-		s.spawn(func() {
-			if _, err := s.scrubLFSObject(s.ctx, repository, object, nil); err != nil {
-				s.logger.Error("cannot replace a corrupt LFS object", "repository", repository, "oid", id, "error", err)
-			}
-		})
+		if ctx.Err() == nil {
+			s.startScrub(repository, object)
+		}
 	}), size, nil
 }

@@ -83,23 +83,6 @@ func (s *Service) sweepLFS(ctx context.Context) error {
 	return err
 }
 
-// fetchUnderReplicatedLFS fetches the absent objects that are not durable
-// without this replica.
-func (s *Service) fetchUnderReplicatedLFS(ctx context.Context, repository string) error {
-	return s.scanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
-		current := s.getCluster()
-		isDurable := func(copies []lfsCopy) bool { return s.isDurable(current, copies) }
-		copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: absent}, isDurable)
-		if err != nil {
-			return err
-		}
-		// An object that nobody has must not keep the cluster from regaining a voter.
-		return s.fetchLFS(ctx, repository, selectByIndex(absent, func(index int) bool {
-			return hasAnyCopy(copies[index]) && !isDurable(copies[index])
-		}))
-	})
-}
-
 // scanLFSRecords yields the objects that a repository's accepted commits refer
 // to and whose ids are above after, in id order and in batches. Each batch comes from the state of its moment,
 // so that a slow caller does not hold a view.
@@ -159,7 +142,23 @@ func (s *Service) fetchLFS(ctx context.Context, repository string, objects []blo
 		return err
 	}
 	// If too few replicas answer, the objects that were not found fail below.
-	copies, _ := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: absent}, hasAnyCopy)
+	search, _ := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: absent}, hasAnyCopy)
+	unlocated, err := s.fetchLocatedLFS(ctx, repository, absent, search.copies)
+	if err == nil && len(unlocated) > 0 {
+		return fmt.Errorf("fetch %d of %d LFS objects: %w: no reachable replica has LFS object %s",
+			len(unlocated), len(absent), ErrUnavailable, unlocated[0].ID)
+	}
+	return err
+}
+
+// errNoSource is the result of fetchObject for an object that it has nowhere to copy from.
+var errNoSource = errors.New("the LFS object has no known copy")
+
+// fetchLocatedLFS fetches each of absent, given its copies. It returns the objects that have no source, and the
+// first failure among the others.
+func (s *Service) fetchLocatedLFS(
+	ctx context.Context, repository string, absent []blobstore.Object, copies [][]lfsCopy,
+) (unlocated []blobstore.Object, _ error) {
 	failures := make([]error, len(absent))
 	var fetches sync.WaitGroup
 	for index, object := range absent {
@@ -173,10 +172,11 @@ func (s *Service) fetchLFS(ctx context.Context, repository string, objects []blo
 		})
 	}
 	fetches.Wait()
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
-		return fmt.Errorf("fetch %d of %d LFS objects: %w", len(failures), len(absent), failures[0])
+	unlocated = selectByIndex(absent, func(index int) bool { return errors.Is(failures[index], errNoSource) })
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil || errors.Is(err, errNoSource) }); len(failures) > 0 {
+		return unlocated, fmt.Errorf("fetch %d of %d LFS objects: %w", len(failures), len(absent), failures[0])
 	}
-	return nil
+	return unlocated, nil
 }
 
 func (s *Service) fetchObject(ctx context.Context, repository string, object blobstore.Object, copies []lfsCopy) error {
@@ -188,13 +188,38 @@ func (s *Service) fetchObject(ctx context.Context, repository string, object blo
 	if info, err := s.config.LFS.Stat(ctx, repository, object.ID); err == nil && info.Object == object {
 		return nil
 	}
-	if hasAnyCopy(copies) {
-		return s.downloadLFS(ctx, repository, object, copies[0].address)
+	if !hasAnyCopy(copies) {
+		return s.restoreLocalCopy(ctx, repository, object.ID)
 	}
-	if s.restoreFromTrash(ctx, repository, object.ID) {
+	if s.copyFromPreviousStore(ctx, repository, object.ID) == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: no reachable replica has LFS object %s", ErrUnavailable, object.ID)
+	return s.downloadLFS(ctx, repository, object, copies[0].address)
+}
+
+// restoreLocalCopy puts an object into the local store without a peer, or returns errNoSource.
+func (s *Service) restoreLocalCopy(ctx context.Context, repository string, id blobstore.ID) error {
+	if s.damageFilter.recheckCopy(ctx, repository, id) {
+		return nil
+	}
+	if err := s.restoreFromTrash(ctx, repository, id); !errors.Is(err, errNoSource) {
+		return err
+	}
+	return s.copyFromPreviousStore(ctx, repository, id)
+}
+
+// copyIntoStore copies an object of repository from a namespace of source. The error is errNoSource if it is
+// absent or corrupt there.
+func (s *Service) copyIntoStore(ctx context.Context, source blobstore.Store, namespace, repository string, id blobstore.ID) error {
+	content, size, err := source.Open(ctx, namespace, id)
+	if err == nil {
+		defer content.Close()
+		err = blobstore.PutObject(ctx, s.config.LFS, repository, blobstore.Object{ID: id, Size: size}, content)
+	}
+	if errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, blobstore.ErrInvalidContent) {
+		return errNoSource
+	}
+	return err
 }
 
 // downloadLFS replaces the local copy with the first valid one from preferred or

@@ -51,9 +51,9 @@ func (s *Service) ListNeededUploads(ctx context.Context, repository string, obje
 			isNeeded[index] = true
 		}
 	}
-	if copies, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: remote}, hasAnyCopy); err == nil {
+	if search, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: remote}, hasAnyCopy); err == nil {
 		for remoteIndex, index := range remoteIndexes {
-			isNeeded[index] = !hasAnyCopy(copies[remoteIndex])
+			isNeeded[index] = !hasAnyCopy(search.copies[remoteIndex])
 		}
 	}
 	return isNeeded, nil

@@ -135,11 +135,35 @@ func TestRecoveryFromTheTrashSurvivesTheCollectorsLateDelete(t *testing.T) {
 	a, object := cluster.a, cluster.storeObject(cluster.a)
 	a.collectMutex.Lock()
 	require.NoError(t, a.store.Move(t.Context(), testRepository, formatTrashNamespace(testRepository, "a"), object.ID))
-	require.True(t, cluster.b.restoreFromTrash(t.Context(), testRepository, object.ID), "b restores the object")
+	require.NoError(t, cluster.b.restoreFromTrash(t.Context(), testRepository, object.ID))
 	require.NoError(t, a.store.Delete(t.Context(), testRepository, object.ID))
 	a.collectMutex.Unlock()
 	a.recordObjects(object)
 	a.collect(0)
+	require.True(t, a.hasValidCopy(object), "the object is in place")
+}
+
+func TestObjectSurvivesADeleteThatArrivesAfterItsCollectionFailed(t *testing.T) {
+	cluster := startTestCluster(t, "xxx")
+	a, object, trash := cluster.a, cluster.storeObject(cluster.a), formatTrashNamespace(testRepository, "a")
+	a.store.maxDeleteDelay.Store(int64(time.Hour))
+	a.store.postponesDeletes.Store(true)
+	_, err := a.CollectGarbage(t.Context(), 0)
+	require.ErrorIs(t, err, errStoreDown)
+	a.store.postponesDeletes.Store(false)
+	require.NoError(t, a.sweepLFS(t.Context()))
+	require.Equal(t, 0, a.collect(0).LFSObjectCount, "deleted count")
+	a.recordObjects(object)
+	a.collect(0)
+
+	require.NoError(t, a.store.Delete(t.Context(), testRepository, object.ID))
+	content, err := cluster.b.download(object.ID, 0)
+	require.NoError(t, err)
+	require.Equal(t, object.content, content)
+
+	a.store.maxDeleteDelay.Store(0)
+	a.collect(0)
+	require.NoFileExists(t, a.store.GetPath(trash, object.ID))
 	require.True(t, a.hasValidCopy(object), "the object is in place")
 }
 

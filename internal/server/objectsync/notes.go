@@ -23,13 +23,17 @@ const (
 	notesVersion  = 1
 )
 
-// notes is what the service remembers across restarts. Losing it costs only time.
+// notes is what the service remembers across restarts. Losing it costs time, and hides a change of the LFS store.
 type notes struct {
 	Version int `json:"version"`
 	// StoreIDs maps a replica's name to the id of its LFS store.
 	StoreIDs       map[string]string `json:"store_ids"`
 	NextCollection time.Time         `json:"next_collection"`
 	NextScrub      time.Time         `json:"next_scrub"`
+	// StoreLocation is the location of the local LFS store at the last start.
+	StoreLocation string `json:"store_location"`
+	// ReplacedStoreID is the id of the store that the local one has replaced, until that one is filled.
+	ReplacedStoreID string `json:"replaced_store_id"`
 	// ScrubRepository and ScrubbedID are how far an unfinished scrub has come.
 	ScrubRepository string       `json:"scrub_repository"`
 	ScrubbedID      blobstore.ID `json:"scrubbed_id"`

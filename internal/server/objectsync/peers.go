@@ -29,8 +29,7 @@ const (
 const (
 	// queryTimeout bounds a call that moves no object.
 	queryTimeout = 20 * time.Second
-	// stragglerTimeout is how long a search waits for the other replicas after
-	// a majority has answered without success.
+	// stragglerTimeout is how long a search waits for the replicas whose answers it can do without.
 	stragglerTimeout = time.Second
 	// A transfer has no deadline, because its size has no useful bound. It ends
 	// when the peer does not answer a ping within pingTimeout.
@@ -63,6 +62,7 @@ func (s *Service) registerHandlers() {
 	peer.HandleCall(network, pathFindLFS, s.handleFindLFS)
 	peer.HandleCall(network, pathFindPinned, s.handleFindPinned)
 	peer.HandleCall(network, pathRejoin, s.handleRejoin)
+	peer.HandleCall(network, pathPrepareRemoval, s.handlePrepareRemoval)
 	peer.HandleCall(network, pathListPacks, s.handleListPacks)
 	network.Handle("GET "+pathPackFile+"{repository}/{file}", http.HandlerFunc(s.handlePackFile))
 	network.Handle("POST "+pathPack, http.HandlerFunc(s.handlePack))
@@ -186,14 +186,19 @@ func (s *Service) cancelOnQuorumLoss(ctx context.Context) (context.Context, cont
 	})
 }
 
-// transfer sends a bulk request and returns the body of a successful response.
-// Both fail if the peer stops answering pings.
-func (s *Service) transfer(address peer.Address, request *http.Request) (*transferBody, error) {
-	ctx, cancel := s.cancelOnFailure(request.Context(), pingInterval, func(ctx context.Context) error {
+// cancelOnPingFailure returns a context that ends when the peer at address does not answer a ping.
+func (s *Service) cancelOnPingFailure(ctx context.Context, address peer.Address) (context.Context, context.CancelFunc) {
+	return s.cancelOnFailure(ctx, pingInterval, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 		defer cancel()
 		return s.config.Network.Call(ctx, address, pathPing, struct{}{}, nil)
 	})
+}
+
+// transfer sends a bulk request and returns the body of a successful response.
+// Both fail if the peer stops answering pings.
+func (s *Service) transfer(address peer.Address, request *http.Request) (*transferBody, error) {
+	ctx, cancel := s.cancelOnPingFailure(request.Context(), address)
 	response, err := s.config.Network.DoRequest(address, request.WithContext(ctx))
 	if err == nil {
 		if err = peer.CheckResponse(response); err == nil {

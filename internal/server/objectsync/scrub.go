@@ -3,9 +3,7 @@ package objectsync
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"syscall"
 	"time"
 
 	"causal.example/causal/internal/storage/blobstore"
@@ -95,34 +93,6 @@ func (s *Service) scrubGit(ctx context.Context, name string) (corruptCount int, 
 		err = errors.Join(err, s.recheckGit(ctx, repository))
 	}
 	return len(report.CorruptPacks), err
-}
-
-func formatCorruptNamespace(repository string) string { return repository + "@corrupt" }
-
-// scrubLFSObject hashes the local copy. A corrupt one is set aside, so that it no
-// longer counts as a copy, and is deleted once a peer has supplied a valid one.
-// throttle may be nil. The error is blobstore.ErrNotFound if there is no copy.
-func (s *Service) scrubLFSObject(ctx context.Context, repository string, object blobstore.Object, throttle *throttle) (isCorrupt bool, err error) {
-	store := s.config.LFS
-	content, _, err := store.Open(ctx, repository, object.ID)
-	if err != nil {
-		return false, err
-	}
-	defer content.Close()
-	err = blobstore.VerifyContent(object, &throttledReader{ctx: ctx, source: content, throttle: throttle})
-	if !errors.Is(err, blobstore.ErrInvalidContent) && !errors.Is(err, syscall.EIO) {
-		return false, err
-	}
-	s.counters.corruptCount.Add(1)
-	s.logger.Error("found a corrupt LFS object", "repository", repository, "oid", object.ID, "error", err)
-	if err := store.Move(ctx, repository, formatCorruptNamespace(repository), object.ID); err != nil && !errors.Is(err, blobstore.ErrNotFound) {
-		return true, err
-	}
-	if err := s.fetchLFS(ctx, repository, []blobstore.Object{object}); err != nil {
-		s.lfsSweeps.notify()
-		return true, fmt.Errorf("the copy is corrupt: %w", err)
-	}
-	return true, store.Delete(ctx, formatCorruptNamespace(repository), object.ID)
 }
 
 // throttle limits one goroutine's rate of work.

@@ -60,6 +60,8 @@ type Config struct {
 	Git       *gitstore.Store
 	LFS       blobstore.Store
 	Network   *peer.Network
+	// PreviousLFS is the directory that held the LFS objects before LFS became a bucket, or nil. It is only read.
+	PreviousLFS blobstore.Store
 	// UploadQuota is the number of bytes of unreferenced LFS objects that ChargeUpload allows each user.
 	UploadQuota int64
 	// Logger defaults to slog.Default().
@@ -97,6 +99,8 @@ type Service struct {
 	notes        *notesFile
 	collectMutex sync.Mutex // one garbage collection at a time
 
+	damageFilter  *damageFilter // config.LFS
+	runningScrubs sync.Map      // objectKey -> struct{}
 	storeIDs      storeIDTable
 	confirmations memcache.Cache[objectKey, confirmation]
 	recentUploads recentUploads
@@ -128,7 +132,10 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	filter := &damageFilter{Store: config.LFS}
+	config.LFS = filter
 	s := &Service{
+		damageFilter:     filter,
 		config:           config,
 		logger:           cmp.Or(config.Logger, slog.Default()),
 		started:          make(chan struct{}),
@@ -148,6 +155,7 @@ func New(config Config) (*Service, error) {
 		lfsSweeps:        newSignal(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.recordStoreLocation()
 	s.registerHandlers()
 	s.unsubscribe = config.State.Subscribe(s.observeEvent)
 	config.State.SetSnapshotHook(s.awaitSnapshotObjects)
@@ -169,6 +177,7 @@ func (s *Service) Start(node state.Log) {
 	s.startJob("load histories", refMirrorInterval, nil, s.loadHistories)
 	s.startJob("learn store ids", storeIDInterval, nil, s.refreshStoreIDs)
 	s.startJob("mark the LFS store as used", storeIDInterval, nil, s.markStoreUsed)
+	s.startJob("fill a new LFS store", storeCheckInterval, nil, s.fillNewStore)
 	s.startJob("repair LFS objects", sweepInterval, s.lfsRepairs.arrivals, s.repairQueuedLFS)
 	s.startJob("sweep LFS objects", sweepInterval, s.lfsSweeps, s.sweepLFS)
 	s.startJob("collect garbage", scheduleCheckInterval, nil, s.collectGarbageIfDue)
@@ -197,25 +206,6 @@ func (s *Service) cancelOnClose(parent context.Context) (context.Context, contex
 // SetExtraRoots registers the source of each repository's Roots.
 func (s *Service) SetExtraRoots(list func(repository string) (Roots, error)) {
 	s.extraRoots.Store(&list)
-}
-
-// CatchUp copies what a learner must have before it votes: all Git objects, and
-// each LFS object that has too few copies without this replica. The remaining
-// LFS objects follow in the background.
-func (s *Service) CatchUp(ctx context.Context) error {
-	database, err := s.waitForDatabase(ctx)
-	if err != nil {
-		return err
-	}
-	if err := database.ReadBarrier(ctx); err != nil {
-		return err
-	}
-	s.announceRejoin(ctx)
-	err = s.forEachRepository(func(name string) error {
-		return errors.Join(s.tolerateLoss(s.repairGit(ctx, name)), s.fetchUnderReplicatedLFS(ctx, name))
-	})
-	s.lfsSweeps.notify()
-	return err
 }
 
 // observeEvent runs on the goroutine that applies the log, so it only takes notes.

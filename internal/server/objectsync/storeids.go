@@ -29,7 +29,12 @@ func (t storeIDTable) listSharing(replica string) []string {
 
 func (s *Service) recordStoreID(replica, storeID string) {
 	if s.storeIDs.get(replica) != storeID {
-		s.updateNotes(func(next *notes) { next.StoreIDs[replica] = storeID })
+		s.updateNotes(func(next *notes) {
+			if replica == s.config.Name && next.StoreIDs[replica] != storeID {
+				next.ReplacedStoreID = cmp.Or(next.ReplacedStoreID, next.StoreIDs[replica])
+			}
+			next.StoreIDs[replica] = storeID
+		})
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *Service) checkStoreIsExclusive(ctx context.Context) error {
 	status := s.getStatus()
 	clusterIDs := []uint64{status.ClusterID}
 	// A replaced cluster may still use a bucket, but not this replica's own directory.
-	if _, isLocal := s.config.LFS.(*blobstore.Directory); isLocal {
+	if s.config.LFS.GetLocation() == blobstore.DirectoryLocation {
 		clusterIDs = append(clusterIDs, status.ReplacedClusterIDs...)
 	}
 	ownMarkerIDs := map[blobstore.ID]bool{}

@@ -82,6 +82,9 @@ type Store interface {
 	// GetID returns the store's persistent id.
 	GetID(ctx context.Context) (string, error)
 
+	// GetLocation identifies the configured store without contacting it.
+	GetLocation() string
+
 	// CreateSpool returns an empty spool for one Put of object. The caller closes it.
 	CreateSpool(object Object) (*Spool, error)
 
@@ -104,6 +107,10 @@ type Store interface {
 	// Move transfers an object to another namespace, or returns ErrNotFound.
 	// After a crash at any point, at least one of the two has the object.
 	Move(ctx context.Context, source, destination string, id ID) error
+
+	// GetMaxDeleteDelay returns how long after its copy a Move that failed or was interrupted may still delete
+	// the source, even if that has been stored again.
+	GetMaxDeleteDelay() time.Duration
 
 	// Delete removes an object. An absent object is not an error.
 	Delete(ctx context.Context, namespace string, id ID) error

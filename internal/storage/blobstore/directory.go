@@ -81,6 +81,15 @@ func OpenDirectory(root string) (*Directory, error) {
 // GetID implements Store.
 func (d *Directory) GetID(context.Context) (string, error) { return d.id, nil }
 
+// DirectoryLocation is the location of every Directory, because a data directory may be moved.
+const DirectoryLocation = "the data directory"
+
+// GetLocation implements Store.
+func (d *Directory) GetLocation() string { return DirectoryLocation }
+
+// GetMaxDeleteDelay implements Store.
+func (d *Directory) GetMaxDeleteDelay() time.Duration { return 0 }
+
 // GetPath returns the name of the file that holds an object.
 func (d *Directory) GetPath(namespace string, id ID) string {
 	return filepath.Join(d.root, formatObjectKey(namespace, id))

@@ -115,6 +115,9 @@ func (s *S3) GetID(ctx context.Context) (string, error) {
 	return "", fmt.Errorf("open bucket %q: %w", s.bucket, cmp.Or(err, fmt.Errorf("%w: %s is absent after it was written", ErrUnavailable, manifestName)))
 }
 
+// GetLocation implements Store.
+func (s *S3) GetLocation() string { return s.client.EndpointURL().JoinPath(s.bucket, s.prefix).String() }
+
 // loadID reads the manifest into s.id. A bucket that has been emptied loses its
 // id, so that all replicas that share it agree on the next one.
 func (s *S3) loadID(ctx context.Context) error {
@@ -257,16 +260,29 @@ func (s *S3) Move(ctx context.Context, source, destination string, id ID) error 
 	if err != nil {
 		return s.annotateError(err, id)
 	}
-	return s.Delete(ctx, source, id)
+	// A copy can fail after its status line of 200.
+	if copied, err := s.Stat(ctx, destination, id); err != nil || copied.Size != info.Size {
+		return s.annotateError(fmt.Errorf("%w: its copy in namespace %q is not confirmed", ErrUnavailable, destination), id)
+	}
+	// A successful retry would hide an attempt that the server may still execute.
+	return s.deleteObject(ctx, s.probeClient, source, id)
 }
+
+// GetMaxDeleteDelay implements Store. It allows for the longest copy, for the kernel's retransmissions of a
+// canceled request, and for the server's clock.
+func (s *S3) GetMaxDeleteDelay() time.Duration { return assemblyLimits.timeout + 2*time.Hour }
 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, namespace string, id ID) error {
+	return s.deleteObject(ctx, s.client, namespace, id)
+}
+
+func (s *S3) deleteObject(ctx context.Context, client *minio.Core, namespace string, id ID) error {
 	if err := s.checkAccess(ctx, namespace); err != nil {
 		return err
 	}
 	return s.annotateError(s.monitor.runRequest(ctx, transferLimits, func(w *watchdog) error {
-		return s.client.RemoveObject(w.ctx, s.bucket, s.formatKey(namespace, id), minio.RemoveObjectOptions{})
+		return client.RemoveObject(w.ctx, s.bucket, s.formatKey(namespace, id), minio.RemoveObjectOptions{})
 	}), id)
 }
 

@@ -61,6 +61,9 @@ func createSpool(directory string, object Object) (*Spool, error) {
 	return &Spool{object: object, file: file, changed: make(chan struct{}), referenceCount: 1}, nil
 }
 
+// GetObject returns the object that the spool is for.
+func (s *Spool) GetObject() Object { return s.object }
+
 // GetError returns the reason why the spool did not receive the whole, valid
 // object. After Put, nil means that any error was the store's. A spool without
 // readers may also report the store's error, which stopped the copy.

@@ -7,23 +7,27 @@ import (
 )
 
 // NewVerifyingReader hashes content as it is read. If a read from offset 0 to
-// the end does not match object, it calls onMismatch and returns
+// the end does not match object, it calls onFailure and returns
 // ErrInvalidContent in place of the last bytes, so that no consumer receives a
 // complete corrupt object. Reads that start at another offset are not checked.
-func NewVerifyingReader(object Object, content io.ReadSeekCloser, onMismatch func()) io.ReadSeekCloser {
-	return &verifyingReader{content: content, object: object, onMismatch: onMismatch}
+// It also calls onFailure after an error of content.
+func NewVerifyingReader(object Object, content io.ReadSeekCloser, onFailure func()) io.ReadSeekCloser {
+	return &verifyingReader{content: content, object: object, onFailure: onFailure}
 }
 
 type verifyingReader struct {
 	content    io.ReadSeekCloser
 	object     Object
-	onMismatch func()
+	onFailure func()
 	offset     int64
 	hasher     *backgroundHasher // has the bytes before offset, or is nil
 }
 
 func (r *verifyingReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.content.Read(buffer[:min(len(buffer), copyBufferSize)])
+	if err != nil && err != io.EOF { //nolint:errorlint // An error that wraps io.EOF is a broken connection.
+		r.onFailure()
+	}
 	if byteCount == 0 {
 		return 0, err
 	}
@@ -35,7 +39,7 @@ func (r *verifyingReader) Read(buffer []byte) (int, error) {
 	}
 	r.hasher.add(buffer[:byteCount])
 	if r.offset >= r.object.Size && r.stopHasher() != r.object.ID {
-		r.onMismatch()
+		r.onFailure()
 		return 0, fmt.Errorf("%w: the stored copy of %s is corrupt", ErrInvalidContent, r.object.ID)
 	}
 	return byteCount, err

@@ -1,0 +1,71 @@
+package objectsync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+func TestCatchUpWaitsForASlowHolder(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object := cluster.storeObject(cluster.a)
+	cluster.a.store.statDelay.Store(int64(3 * stragglerTimeout))
+	cluster.b.isLearner.Store(true)
+	cluster.a.recordObjects(object)
+	require.NoError(t, cluster.b.CatchUp(t.Context()))
+	require.True(t, cluster.b.hasValidCopy(object), "copy at b")
+	waitUntil(t, "c repairs its store", func() bool { return cluster.c.hasValidCopy(object) })
+}
+
+func TestHolderWhoseStoreFailsIsNotTakenForALoss(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object, unrecorded := cluster.storeObject(cluster.a), cluster.storeObject(cluster.a)
+	cluster.a.store.isDown.Store(true)
+	cluster.b.isLearner.Store(true)
+	cluster.c.isLearner.Store(true)
+	cluster.a.recordObjects(object)
+	require.ErrorContains(t, cluster.b.CatchUp(t.Context()), "can only be at replica a")
+	_, err := cluster.b.download(object.ID, 0)
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.NotErrorIs(t, err, ErrNoLFSCopy)
+	_, err = cluster.a.confirm(unrecorded.Object)
+	require.ErrorIs(t, err, ErrUnavailable)
+
+	cluster.a.store.isDown.Store(false)
+	require.NoError(t, cluster.b.CatchUp(t.Context()))
+	require.True(t, cluster.b.hasValidCopy(object), "copy at b")
+}
+
+// The leader, a, lacks a large push that b and c stored, and b has lost its disk.
+func TestCatchUpWaitsForTheHolderOfAGitObjectThatTheLeaderLacks(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	tip, _ := cluster.c.createCommit(oid.Zero)
+	cluster.c.isCutOff.Store(true)
+	cluster.b.isLearner.Store(true)
+	cluster.a.setRef(mainRef, tip, nil)
+	require.ErrorIs(t, cluster.b.CatchUp(t.Context()), ErrUnavailable)
+	require.NotErrorIs(t, cluster.a.EnsureObjects(t.Context(), testRepository, tip), gitstore.ErrMissingObject)
+
+	cluster.c.inbound.SetCut(true)
+	cluster.c.isCutOff.Store(false)
+	time.AfterFunc(2*stragglerTimeout, func() { cluster.c.inbound.SetCut(false) })
+	waitUntil(t, "b catches up", func() bool { return cluster.b.CatchUp(t.Context()) == nil })
+	require.True(t, cluster.b.getGit().HasObject(tip), "b has the commit")
+}
+
+func TestRemovalNeedsAMajorityOfTheRemainingVoters(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	object := cluster.storeObject(cluster.a, cluster.b)
+	cluster.c.store.isDown.Store(true)
+	cluster.a.recordObjects(object)
+	require.ErrorContains(t, cluster.a.PrepareRemoval(t.Context(), Removal{Name: "a", SkipsLost: true}), "voter c")
+	require.NoError(t, cluster.a.PrepareRemoval(t.Context(), Removal{Name: "c"}))
+
+	cluster.c.store.isDown.Store(false)
+	require.NoError(t, cluster.a.PrepareRemoval(t.Context(), Removal{Name: "a"}))
+	require.True(t, cluster.c.hasValidCopy(object), "copy at c")
+}
