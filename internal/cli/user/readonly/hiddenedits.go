@@ -78,7 +78,7 @@ func (w Worktree) MakeWritable(paths, heldPaths []string) error {
 			return err
 		}
 		for _, filePath := range paths {
-			info, err := os.Lstat(w.getFilePath(filePath))
+			info, err := w.Lstat(filePath)
 			if err != nil || !info.Mode().IsRegular() || info.Mode()&ownerWrite != 0 {
 				continue
 			}
@@ -157,7 +157,9 @@ func (w Worktree) listCandidates(isEditable map[string]bool) ([]candidate, error
 
 // verifyFiles hashes the candidates that changed since times. It reveals and returns the edited ones, and adds the others to times.
 func (w Worktree) verifyFiles(candidates []candidate, times verifiedTimes, hashFiles HashFunc) (map[string]bool, error) {
-	candidates = slices.DeleteFunc(candidates, func(file candidate) bool { return times[file.Path] == file.changedAt.UnixNano() })
+	candidates = slices.DeleteFunc(candidates, func(file candidate) bool {
+		return times[file.Path] == file.changedAt.UnixNano() || w.FindNonDirectoryParent(file.Path) != ""
+	})
 	isEdited := map[string]bool{}
 	if len(candidates) == 0 {
 		return isEdited, nil

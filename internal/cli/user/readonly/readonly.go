@@ -155,7 +155,7 @@ func (u *update) protectFiles(index []byte, isUnlocked map[string]bool, policy P
 		if !isLockable && !changes.hasNewAttributes {
 			continue
 		}
-		info, err := os.Lstat(u.getFilePath(entry.Path))
+		info, err := u.Lstat(entry.Path)
 		switch {
 		case err != nil || !info.Mode().IsRegular():
 		case !isLockable:
@@ -197,7 +197,10 @@ func (u *update) readAttributes(entries []indexEntry) (*gitattr.Matcher, error) 
 		for directory := path.Dir(entry.Path); !isVisited[directory]; directory = path.Dir(directory) {
 			isVisited[directory] = true
 			filePath := strings.TrimPrefix(directory+"/"+gitattr.FileName, "./")
-			// Like Git, this takes an unreadable file for an absent one.
+			// Like Git, this takes a symbolic link or an unreadable file for an absent one.
+			if info, err := u.Lstat(filePath); err != nil || !info.Mode().IsRegular() {
+				continue
+			}
 			if content, err := os.ReadFile(u.getFilePath(filePath)); err == nil {
 				files = append(files, gitattr.File{Path: filePath, Content: content})
 			}

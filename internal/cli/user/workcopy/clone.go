@@ -127,7 +127,7 @@ func (c *Copy) CheckOutHead(ctx context.Context) error {
 		return err
 	}
 	paths := slices.DeleteFunc(gitcli.SplitFields(output), func(path string) bool {
-		info, err := os.Lstat(c.GetAbsolutePath(path))
+		info, err := c.GetWorktree().Lstat(path)
 		return err == nil && (!info.Mode().IsRegular() || info.Size() == 0)
 	})
 	contents, err := c.HashFiles(ctx, paths)

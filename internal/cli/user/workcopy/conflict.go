@@ -124,7 +124,7 @@ func (c *Copy) ReadWorkingFiles(ctx context.Context, paths []string, isStored bo
 	var regularPaths []string
 	for index, path := range paths {
 		files[index].Path = path
-		info, err := os.Lstat(c.GetAbsolutePath(path))
+		info, err := c.GetWorktree().Lstat(path)
 		switch {
 		case err != nil || info.IsDir():
 		case info.Mode().IsRegular():
@@ -163,7 +163,7 @@ func (c *Copy) HasWorkingMarkers(path string) bool {
 
 // testWorkingFile returns false unless path is a readable regular file.
 func (c *Copy) testWorkingFile(path string, isMatch func(content io.Reader) bool) bool {
-	if info, err := os.Lstat(c.GetAbsolutePath(path)); err != nil || !info.Mode().IsRegular() {
+	if info, err := c.GetWorktree().Lstat(path); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
 	file, err := os.Open(c.GetAbsolutePath(path))
@@ -239,13 +239,13 @@ func (c Change) IsUnmerged() bool { return c.isUnmerged }
 
 // IsOnDisk reports whether path is a file or a symbolic link in the working tree.
 func (c *Copy) IsOnDisk(path string) bool {
-	info, err := os.Lstat(c.GetAbsolutePath(path))
+	info, err := c.GetWorktree().Lstat(path)
 	return err == nil && !info.IsDir()
 }
 
 // ReadSmallWorkingFile returns nil unless path is a readable regular file of at most maxSize bytes.
 func (c *Copy) ReadSmallWorkingFile(path string, maxSize int64) []byte {
-	if info, err := os.Lstat(c.GetAbsolutePath(path)); err != nil || !info.Mode().IsRegular() || info.Size() > maxSize {
+	if info, err := c.GetWorktree().Lstat(path); err != nil || !info.Mode().IsRegular() || info.Size() > maxSize {
 		return nil
 	}
 	content, _ := os.ReadFile(c.GetAbsolutePath(path))

@@ -224,7 +224,7 @@ func (c *Copy) FindSubmodule(filePath string) (string, error) {
 		case err != nil || entry.Mode != 0:
 			return "", err
 		}
-		if _, err := os.Lstat(c.GetAbsolutePath(filePath + "/.git")); err == nil {
+		if _, err := c.GetWorktree().Lstat(filePath + "/.git"); err == nil {
 			return filePath, nil
 		}
 	}
@@ -232,7 +232,7 @@ func (c *Copy) FindSubmodule(filePath string) (string, error) {
 }
 
 func (c *Copy) findOnDisk(filePath string) Selector {
-	if info, err := os.Lstat(c.GetAbsolutePath(filePath)); err == nil && info.IsDir() {
+	if info, err := c.GetWorktree().Lstat(filePath); err == nil && info.IsDir() {
 		return Selector{Path: filePath, Kind: KindDirectory}
 	} else if err == nil {
 		return Selector{Path: filePath, Kind: KindFile}

@@ -41,7 +41,7 @@ func (c *Copy) SelectPlaceholders(ctx context.Context, files []File) ([]PointerF
 
 // isPlaceholder reports whether the file on disk is small and has exactly the bytes of file's blob.
 func (c *Copy) isPlaceholder(file File) bool {
-	info, err := os.Lstat(c.GetAbsolutePath(file.Path))
+	info, err := c.GetWorktree().Lstat(file.Path)
 	if err != nil || !info.Mode().IsRegular() || info.Size() > lfspointer.MaxSize {
 		return false
 	}
@@ -74,7 +74,7 @@ func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]
 // The index then still has the size of HEAD's pointer, not that of its object.
 func (c *Copy) SelectOverwrittenPlaceholders(ctx context.Context, paths []string) ([]string, error) {
 	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
-		_, err := os.Lstat(c.GetAbsolutePath(path))
+		_, err := c.GetWorktree().Lstat(path)
 		return err != nil
 	})
 	if len(paths) == 0 || !c.AllowsPlaceholders() {

@@ -53,7 +53,7 @@ func (c *Copy) ListChanges(ctx context.Context) ([]Change, error) {
 // HashWorkingFile returns the blob that committing path would store, or zero if
 // it is not a file on disk.
 func (c *Copy) HashWorkingFile(ctx context.Context, path string) (oid.ID, error) {
-	info, err := os.Lstat(c.GetAbsolutePath(path))
+	info, err := c.GetWorktree().Lstat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || (err == nil && info.IsDir()):
 		return oid.Zero, nil
@@ -81,7 +81,7 @@ func listChangedPaths(changes []Change, isSelected func(Change) bool) []string {
 
 // IsReadOnly reports whether path is a regular file that its owner may not write.
 func (c *Copy) IsReadOnly(path string) bool {
-	info, err := os.Lstat(c.GetAbsolutePath(path))
+	info, err := c.GetWorktree().Lstat(path)
 	return err == nil && info.Mode().IsRegular() && info.Mode()&0o200 == 0
 }
 

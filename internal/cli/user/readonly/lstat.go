@@ -1,0 +1,32 @@
+package readonly
+
+import (
+	"io/fs"
+	"os"
+)
+
+// Lstat is os.Lstat for a path in the repository, and must precede every access to a working file. As in Git, a path
+// below a symbolic link or a file does not exist: any writer can push a link to a directory outside the working tree.
+func (w Worktree) Lstat(filePath string) (fs.FileInfo, error) {
+	if w.FindNonDirectoryParent(filePath) != "" {
+		return nil, &fs.PathError{Op: "lstat", Path: w.getFilePath(filePath), Err: fs.ErrNotExist}
+	}
+	return os.Lstat(w.getFilePath(filePath))
+}
+
+// FindNonDirectoryParent returns the first ancestor of filePath that is a symbolic link or a regular file, or "".
+func (w Worktree) FindNonDirectoryParent(filePath string) string {
+	for index := range len(filePath) {
+		if filePath[index] != '/' && !os.IsPathSeparator(filePath[index]) {
+			continue
+		}
+		info, err := os.Lstat(w.getFilePath(filePath[:index]))
+		if err != nil {
+			break // An access to filePath fails in the same way.
+		}
+		if info.Mode().IsRegular() || info.Mode()&fs.ModeSymlink != 0 {
+			return filePath[:index]
+		}
+	}
+	return ""
+}
