@@ -49,9 +49,7 @@ func TestRestoreSkipsAndNamesTheLFSObjectsThatTheBackupHasLost(t *testing.T) {
 	content[len(content)/2] ^= 1
 	admin.WriteFile(paths[0], string(content))
 	require.NoError(t, os.Remove(paths[1]))
-	for _, replica := range cluster.Replicas {
-		require.NoError(t, replica.Wipe())
-	}
+	wipeReplicas(t, cluster)
 
 	restore := []string{"restore", "--keep-tokens", "--config", cluster.GetReplica("b").ConfigPath, directory}
 	output := admin.RunExpectingFailure("--skip-lost", "causald", restore...)

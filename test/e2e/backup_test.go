@@ -46,9 +46,7 @@ func runPushLoad(t *testing.T, repository *testcluster.Repository, user, replica
 // restoreCluster destroys all replicas and restores them from a backup.
 func restoreCluster(t *testing.T, cluster *testcluster.Cluster, arguments ...string) {
 	t.Helper()
-	for _, replica := range cluster.Replicas {
-		require.NoError(t, replica.Wipe())
-	}
+	wipeReplicas(t, cluster)
 	testcluster.NewShell(t).Run("causald", append([]string{"restore", "--config", cluster.GetReplica("b").ConfigPath}, arguments...)...)
 	cluster.Restart("a", "b", "c")
 }

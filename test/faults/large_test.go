@@ -65,7 +65,7 @@ func TestLargeLockIsAtomicAcrossFaultsBetweenItsPieces(t *testing.T) {
 	readerRoundCount := round.run("reader", func() { cluster.Restart(readerName) })
 	round.run("backup", func() {
 		config := cluster.NewClientConfig(round.leader, "", devcluster.AdminName)
-		summary, err := backup.Create(t.Context(), config, backupDirectory)
+		summary, err := backup.Create(t.Context(), config, backupDirectory, backup.CreateOptions{})
 		require.NoError(t, err)
 		snapshot = summary.Snapshot
 	})

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/admin/backup"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/config"
@@ -17,6 +19,7 @@ const suspendedTokensAdvice = `All tokens are suspended, as later revocations ma
 
 func newBackupCommand() *cobra.Command {
 	var remote connection
+	var options backup.CreateOptions
 	command := &cobra.Command{
 		Use:   "backup DIR",
 		Short: "Add a consistent backup of a running cluster to a directory",
@@ -24,19 +27,42 @@ func newBackupCommand() *cobra.Command {
 			"Only objects that DIR does not have are copied, so an interrupted backup resumes.",
 		Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			server, err := remote.getClientConfig("")
-			if err != nil {
-				return err
-			}
-			summary, err := backup.Create(command.Context(), server, arguments[0])
-			if err != nil {
-				return err
-			}
-			return printSummary(command, "Backed up", summary)
+			return remote.callServer(command, "", func(server client.Config) error {
+				summary, err := backup.Create(command.Context(), server, arguments[0], options)
+				if err != nil && !errors.Is(err, backup.ErrIncompleteSnapshot) {
+					return err
+				}
+				printLosses(command, summary)
+				printUploadAdvice(command, summary)
+				return errors.Join(err, printSummary(command, "Backed up", summary))
+			})
 		},
 	}
+	command.Flags().BoolVar(&options.VerifiesAll, "verify-all", false, "read every LFS object in DIR now, and replace the corrupt ones")
+	command.Flags().BoolVar(&options.SkipsLost, "skip-lost", false, "exit with 0 although no replica supplied some objects")
 	remote.addFlags(command)
 	return command
+}
+
+func printLosses(command *cobra.Command, summary backup.Summary) {
+	for _, object := range summary.LostLFSObjects {
+		command.PrintErrf("Absent or corrupt: LFS object %s of repository %s\n", object.ID, object.Repository)
+	}
+	for _, ref := range summary.LostRefs {
+		command.PrintErrf("Absent or corrupt: Git objects of %s at %s of repository %s\n", ref.Name, ref.ID, ref.Repository)
+	}
+	for _, failure := range summary.GitFailures {
+		command.PrintErrln("Cause:", failure)
+	}
+}
+
+func printUploadAdvice(command *cobra.Command, summary backup.Summary) {
+	if len(summary.LostLFSObjects) > 0 {
+		command.PrintErrln("Upload each lost object from a clone that has it:  git lfs push --object-id origin ID")
+	}
+	if len(summary.LostRefs) > 0 {
+		command.PrintErrln("Upload each lost tip from a clone that has it:  git push origin ID:refs/restored/ID")
+	}
 }
 
 func printSummary(command *cobra.Command, action string, summary backup.Summary) error {
@@ -71,9 +97,7 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			summary, err := backup.Restore(command.Context(), arguments[0], settings, members, options)
-			for _, object := range summary.LostLFSObjects {
-				command.PrintErrf("Absent or corrupt: LFS object %s of repository %s\n", object.ID, object.Repository)
-			}
+			printLosses(command, summary)
 			if err != nil {
 				return err
 			}
@@ -85,15 +109,13 @@ func newRestoreCommand() *cobra.Command {
 			if !options.KeepsTokens {
 				command.PrintErrln(suspendedTokensAdvice)
 			}
-			if len(summary.LostLFSObjects) > 0 {
-				command.PrintErrln("Upload each lost object from a clone that has it:  git lfs push --object-id origin ID")
-			}
+			printUploadAdvice(command, summary)
 			return err
 		},
 	}
 	addConfigFlag(command, &configPath)
 	command.Flags().StringVar(&options.Snapshot, "snapshot", "", "`NAME` of a file in DIR/snapshots (default: the newest)")
-	command.Flags().BoolVar(&options.SkipsLost, "skip-lost", false, "restore without the LFS objects that DIR lacks or has corrupt")
+	command.Flags().BoolVar(&options.SkipsLost, "skip-lost", false, "restore without the objects that DIR lacks or has corrupt")
 	command.Flags().BoolVar(&options.KeepsTokens, "keep-tokens", false,
 		"leave tokens valid; use it only if none was revoked, and nobody lost a right, since the backup")
 	return command

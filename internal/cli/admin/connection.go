@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -71,12 +72,17 @@ func (c *connection) getClientConfig(repository string) (client.Config, error) {
 	}, nil
 }
 
-func (c *connection) newClient(repository string) (*client.Client, error) {
+// callServer calls run with the result of getClientConfig. The command's context ends if the replica stops answering.
+func (c *connection) callServer(command *cobra.Command, repository string, run func(client.Config) error) error {
 	settings, err := c.getClientConfig(repository)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return client.New(settings)
+	probe := func(ctx context.Context) bool { return probeReplica(ctx, settings.ReplicaURLs[0]) }
+	return runWithWatchdog(command.Context(), probe, func(ctx context.Context) error {
+		command.SetContext(ctx)
+		return run(settings)
+	})
 }
 
 // clientAction is the body of a command that calls the server.
@@ -96,11 +102,13 @@ func (c *connection) newCommand(usage, description string, action clientAction) 
 			if len(arguments) > 0 && argumentNames[0] == "REPO" {
 				repository = arguments[0]
 			}
-			server, err := c.newClient(repository)
-			if err != nil {
-				return err
-			}
-			return action(command, server, arguments)
+			return c.callServer(command, repository, func(settings client.Config) error {
+				server, err := client.New(settings)
+				if err != nil {
+					return err
+				}
+				return action(command, server, arguments)
+			})
 		},
 	}
 }

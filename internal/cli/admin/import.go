@@ -3,6 +3,7 @@ package admin
 import (
 	"github.com/spf13/cobra"
 
+	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/admin/importer"
 )
 
@@ -17,12 +18,12 @@ func newImportCommand() *cobra.Command {
 Prepare SOURCE with "git clone --mirror" and "git lfs fetch --all", and REPO with
 "causald repo create". If the import is interrupted, run it again to resume.`,
 		Args: requireArguments(2),
-		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.Server, err = remote.getClientConfig(arguments[0]); err != nil {
-				return err
-			}
+		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Source, options.Report, options.Progress = arguments[1], command.OutOrStdout(), command.ErrOrStderr()
-			return importer.Run(command.Context(), options)
+			return remote.callServer(command, arguments[0], func(server client.Config) error {
+				options.Server = server
+				return importer.Run(command.Context(), options)
+			})
 		},
 	}
 	flags := command.Flags()

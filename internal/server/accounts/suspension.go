@@ -11,22 +11,12 @@ import (
 // SuspendTokens durably suspends every token in store, which is the initial state of a restored or recovered
 // cluster. That state cannot tell which of its tokens were revoked after it.
 func SuspendTokens(store *state.Store) error {
-	command, err := store.Evaluate(func(txn *state.Txn) error {
+	return store.EditInitialState(func(txn *state.Txn) {
 		for user := range state.Users.Scan(txn.GetView()) {
 			setSuspended(&user, true)
 			state.UserKey(user.Name).Put(txn, user)
 		}
-		return nil
 	})
-	if err != nil || command == nil {
-		return err
-	}
-	// The index stays, since a recovery keeps the state within the range of its log.
-	if _, err := store.Apply(store.GetAppliedIndex(), [][]byte{command}); err != nil {
-		return err
-	}
-	_, err = store.Flush()
-	return err
 }
 
 // ResumeTokens makes a user's suspended tokens valid again.

@@ -1,7 +1,13 @@
 package httpapi
 
 import (
+	"errors"
+	"slices"
+
 	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -32,8 +38,10 @@ func (h *Handler) writeBackupState(call *exchange) error {
 	})
 }
 
+// writeBackupPack leaves out the wants that no replica supplies, so that one lost tip does not block the others.
 func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error {
-	if err := h.config.Objects.EnsureObjects(call.ctx, call.repository, request.Wants...); err != nil {
+	err := h.config.Objects.EnsureObjects(call.ctx, call.repository, request.Wants...)
+	if err != nil && !errors.Is(err, gitstore.ErrMissingObject) && !errors.Is(err, objectsync.ErrUnavailable) {
 		return err
 	}
 	repository, err := h.config.Objects.GetRepository(call.repository)
@@ -41,5 +49,6 @@ func (h *Handler) writeBackupPack(call *exchange, request api.PackRequest) error
 		return err
 	}
 	call.setContentType("application/x-git-packed-objects")
-	return repository.WritePack(call.ctx, request.Wants, request.Haves, call)
+	wants := slices.DeleteFunc(request.Wants, func(want oid.ID) bool { return !repository.HasObject(want) })
+	return repository.WritePack(call.ctx, wants, request.Haves, call)
 }

@@ -133,4 +133,6 @@ type LFSObject struct {
 	// OID is the SHA-256 of the content.
 	OID  [32]byte `cbor:"1,keyasint"`
 	Size int64    `cbor:"2,keyasint"`
+	// WasCorruptInBackup is set by a restore that skipped the object. Every backup then verifies its copy.
+	WasCorruptInBackup bool `cbor:"3,keyasint,omitempty"`
 }

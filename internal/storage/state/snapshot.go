@@ -137,6 +137,23 @@ func (s *Store) RaiseEpoch(minimumEpoch uint64) {
 	s.publish(func(next *revision) { next.meta = s.meta })
 }
 
+// EditInitialState durably applies the writes of edit. Like RaiseEpoch, it bypasses the log.
+func (s *Store) EditInitialState(edit func(*Txn)) error {
+	command, err := s.Evaluate(func(txn *Txn) error {
+		edit(txn)
+		return nil
+	})
+	if err != nil || command == nil {
+		return err
+	}
+	// The index stays, since a recovery keeps the state within the range of its log.
+	if _, err := s.Apply(s.GetAppliedIndex(), [][]byte{command}); err != nil {
+		return err
+	}
+	_, err = s.Flush()
+	return err
+}
+
 // tipsHandler receives the tips of a snapshot's refs, by repository, as soon as all are read. It may be nil.
 type tipsHandler func(tips map[string][]oid.ID)
 

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
@@ -18,18 +18,23 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-const parallelCopyCount = 16
+const (
+	parallelCopyCount = 16
+	// maxWantCount and maxHaveCount keep one request for a pack within the server's limit on a body.
+	maxWantCount = 200_000
+	maxHaveCount = 200_000
+)
 
-// source supplies one repository's objects.
+// source supplies one repository's objects. Its handlers are for transfer.handleFailure.
 type source interface {
-	// writePack writes a thin pack of what wants reach and haves do not.
+	// writePack writes a thin pack of what wants reach and haves do not. It leaves out the wants that the source lacks.
 	writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error
+	handlePackFailure(ctx context.Context, cause error) error
 	writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error
-	// isPermanentLoss reports whether err, from the copy of an LFS object, means that the source will never supply it.
-	isPermanentLoss(err error) bool
+	handleLFSFailure(ctx context.Context, cause error) error
 }
 
-// copyObjects makes every object that the state refers to durable in destination.
+// copyObjects makes every object that the state refers to durable in destination, or lists it in summary as lost.
 // Both stores verify what they receive.
 func copyObjects(ctx context.Context, store *state.Store, openSource func(repository string) (source, error), destination stores, summary *Summary) error {
 	return store.Read(func(view *state.View) error {
@@ -38,8 +43,7 @@ func copyObjects(ctx context.Context, store *state.Store, openSource func(reposi
 			summary.RepositoryCount++
 			objects, err := openSource(repository.Name)
 			if err == nil {
-				job := copyJob{view, repository.Name, objects, destination, summary}
-				err = errors.Join(job.copyGit(ctx), job.copyLFS(ctx))
+				err = copyJob{view, repository.Name, objects, destination, summary}.copyRepository(ctx)
 			}
 			if err != nil {
 				return fmt.Errorf("repository %s: %w", repository.Name, err)
@@ -58,32 +62,12 @@ type copyJob struct {
 	summary     *Summary
 }
 
-// runPipe runs write and read on the two ends of a pipe. An error from write
-// takes precedence, unless read caused it by giving up.
-func runPipe(write func(io.Writer) error, read func(io.Reader) error) error {
-	reader, writer := io.Pipe()
-	written := make(chan error, 1)
-	go func() {
-		err := write(writer)
-		writer.CloseWithError(err)
-		written <- err
-	}()
-	readErr := read(reader)
-	_ = reader.Close()
-	if writeErr := <-written; writeErr != nil && !errors.Is(writeErr, io.ErrClosedPipe) {
-		return writeErr
+// copyRepository copies the LFS objects first, so that an interrupted backup leaves no ref that names an absent one.
+func (j copyJob) copyRepository(ctx context.Context) error {
+	if err := j.copyLFS(ctx); err != nil {
+		return err
 	}
-	return readErr
-}
-
-type countingWriter struct {
-	destination io.Writer
-	byteCount   *int64
-}
-
-func (w countingWriter) Write(data []byte) (int, error) {
-	*w.byteCount += int64(len(data))
-	return w.destination.Write(data)
+	return j.copyGit(ctx)
 }
 
 func (j copyJob) copyGit(ctx context.Context) error {
@@ -92,40 +76,56 @@ func (j copyJob) copyGit(ctx context.Context) error {
 		return err
 	}
 	// A corrupt pack is set aside, so the copy below fetches its objects again.
-	if j.destination.scrub.isDue(0) {
-		if _, err := repository.Scrub(ctx); err != nil {
-			return fmt.Errorf("verify Git objects: %w", err)
-		}
+	if _, err := repository.Scrub(ctx); err != nil {
+		return fmt.Errorf("verify Git objects: %w", err)
 	}
-	earlierRefs, err := repository.ReadRefs()
-	if err != nil {
-		return err
-	}
-	var haves []oid.ID
-	for _, ref := range earlierRefs {
-		if repository.HasObject(ref.ID) {
-			haves = append(haves, ref.ID)
-		}
-	}
-	wants := slices.DeleteFunc(objectsync.ListRoots(j.view, j.repository), repository.HasObject)
-	if len(wants) > 0 {
-		err := runPipe(
-			func(pack io.Writer) error {
-				return j.source.writePack(ctx, wants, haves, countingWriter{pack, &j.summary.CopiedGitByteCount})
-			},
-			func(pack io.Reader) error { return objectsync.ReceivePack(ctx, repository, pack) })
-		if err != nil {
-			return fmt.Errorf("copy Git objects: %w", err)
-		}
-	}
-	if absent := slices.DeleteFunc(wants, repository.HasObject); len(absent) > 0 {
-		return &gitstore.MissingObjectError{ID: absent[0]}
+	if err := j.copyRoots(ctx, repository, objectsync.ListRoots(j.view, j.repository)); err != nil {
+		return fmt.Errorf("copy Git objects: %w", err)
 	}
 	refs := objectsync.ListRetiredRefs(j.view, j.repository)
 	for ref := range state.RepositoryKeys(j.repository).Refs("").Scan(j.view) {
 		refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.Tip})
 	}
+	for _, ref := range refs {
+		if !repository.HasObject(ref.ID) {
+			j.summary.LostRefs = append(j.summary.LostRefs, LostRef{j.repository, ref})
+		}
+	}
 	return repository.WriteRefs(refs) // It flushes the objects first.
+}
+
+// copyRoots adds to repository those of roots that the source supplies.
+func (j copyJob) copyRoots(ctx context.Context, repository *gitstore.Repository, roots []oid.ID) error {
+	earlierRefs, err := repository.ReadRefs()
+	if err != nil {
+		return err
+	}
+	var haves []oid.ID
+	addHave := func(id oid.ID) {
+		if objectType, err := repository.GetType(id); err == nil && objectType != object.TypeBlob && len(haves) < maxHaveCount {
+			haves = append(haves, id)
+		}
+	}
+	for _, ref := range earlierRefs {
+		addHave(ref.ID)
+	}
+	for wants := range slices.Chunk(slices.DeleteFunc(roots, repository.HasObject), maxWantCount) {
+		byteCount, err := transfer{
+			write:         func(pack io.Writer) error { return j.source.writePack(ctx, wants, haves, pack) },
+			read:          func(pack io.Reader) error { return objectsync.ReceivePack(ctx, repository, pack) },
+			handleFailure: j.source.handlePackFailure,
+		}.run(ctx)
+		if isSourceError(err) {
+			j.summary.GitFailures = append(j.summary.GitFailures, fmt.Errorf("repository %s: %w", j.repository, err))
+		} else if err != nil {
+			return err
+		}
+		j.summary.CopiedGitByteCount += byteCount
+		for _, want := range wants {
+			addHave(want)
+		}
+	}
+	return nil
 }
 
 func (j copyJob) copyLFS(ctx context.Context) error {
@@ -139,22 +139,24 @@ func (j copyJob) copyLFS(ctx context.Context) error {
 		j.summary.LFSObjectCount++
 		object := blobstore.Object{ID: record.OID, Size: record.Size}
 		copies.Go(func() error {
-			if isValid, err := j.hasValidCopy(copyCtx, object); isValid || err != nil {
+			if isValid, err := j.hasValidCopy(copyCtx, object, record.WasCorruptInBackup); isValid || err != nil {
 				return err
 			}
-			err := runPipe(
-				func(content io.Writer) error { return j.source.writeLFSObject(copyCtx, object, content) },
-				func(content io.Reader) error {
+			_, err := transfer{
+				write: func(content io.Writer) error { return j.source.writeLFSObject(copyCtx, object, content) },
+				read: func(content io.Reader) error {
 					return blobstore.PutObject(copyCtx, j.destination.lfs, j.repository, object, content)
-				})
+				},
+				handleFailure: j.source.handleLFSFailure,
+			}.run(copyCtx)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
 			case err == nil:
 				j.summary.CopiedLFSObjectCount++
 				j.summary.CopiedLFSByteCount += object.Size
-			case j.source.isPermanentLoss(err):
-				j.summary.LostLFSObjects = append(j.summary.LostLFSObjects, LostObject{j.repository, object.ID})
+			case isSourceError(err):
+				j.summary.LostLFSObjects = append(j.summary.LostLFSObjects, LostObject{j.repository, object, err})
 			default:
 				return fmt.Errorf("copy LFS object %s: %w", object.ID, err)
 			}

@@ -11,26 +11,39 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/durable"
 	"causal.example/causal/internal/storage/state"
 )
 
+// ErrIncompleteSnapshot reports a snapshot that was written despite Summary.HasLosses.
+var ErrIncompleteSnapshot = errors.New("the snapshot lacks the listed objects, which no replica supplied, and has everything else; " +
+	`repeat the backup once "causald verify" passes, or with --skip-lost if they are lost for good`)
+
+// CreateOptions are the choices of Create.
+type CreateOptions struct {
+	// VerifiesAll reads every LFS object of the snapshot that the directory has, not only those that are due.
+	VerifiesAll bool
+	// SkipsLost suppresses ErrIncompleteSnapshot.
+	SkipsLost bool
+}
+
 // Create adds a snapshot of a running cluster to the backup directory root, which
-// it creates if necessary. server must log in as a cluster admin.
+// it creates if necessary. server must log in as a cluster admin. The Summary lists
+// the objects that the cluster did not supply; the snapshot has everything else.
 //
 // The state is taken first. A cluster never deletes an object that it has
 // accepted, so the objects can follow at any later time.
-func Create(ctx context.Context, server client.Config, root string) (Summary, error) {
+func Create(ctx context.Context, server client.Config, root string, options CreateOptions) (Summary, error) {
 	summary := Summary{Snapshot: time.Now().UTC().Format(snapshotTimeLayout) + snapshotSuffix}
 	if err := prepareDirectory(root); err != nil {
 		return summary, err
 	}
 	err := useDirectory(root, func(destination stores) error {
 		destination.scrub = newScrubWindow(root, time.Now())
+		if options.VerifiesAll {
+			destination.scrub = scrubWindow{end: time.Now()}
+		}
 		scratch := filepath.Join(root, "scratch")
 		if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
 			return err
@@ -68,6 +81,9 @@ func Create(ctx context.Context, server client.Config, root string) (Summary, er
 		}
 		return durable.SyncPaths(filepath.Dir(snapshotPath))
 	})
+	if err == nil && summary.HasLosses() && !options.SkipsLost {
+		err = ErrIncompleteSnapshot
+	}
 	return summary, err
 }
 
@@ -98,23 +114,3 @@ func downloadState(ctx context.Context, server client.Config, file *os.File, sto
 	}
 	return store.Restore(io.NewSectionReader(file, 0, size), 0)
 }
-
-// clusterSource reads objects through a replica's client port.
-type clusterSource struct{ server *client.Client }
-
-func (s clusterSource) writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error {
-	pack, err := s.server.OpenBackupPack(ctx, api.PackRequest{Wants: wants, Haves: haves})
-	if err != nil {
-		return err
-	}
-	defer pack.Close()
-	_, err = io.Copy(output, pack)
-	return err
-}
-
-func (s clusterSource) writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error {
-	return s.server.DownloadObject(ctx, client.Object{OID: object.ID.String(), Size: object.Size}, output)
-}
-
-// isPermanentLoss is false because another replica may have the object. A snapshot must not lack it.
-func (clusterSource) isPermanentLoss(error) bool { return false }

@@ -8,9 +8,10 @@
 //	lfs/                         the LFS objects
 //
 // All snapshots share the objects, so a backup copies only new ones. A snapshot
-// gets its final name only after every object that it refers to is durable;
-// an interrupted backup therefore leaves the earlier ones valid, and the next
-// one reuses what it copied. Each part carries its own format version.
+// gets its final name only after every object that it refers to is durable or
+// reported as lost; an interrupted backup therefore leaves the earlier ones valid,
+// and the next one reuses what it copied. A restore only reads the directory.
+// Each part carries its own format version.
 package backup
 
 import (
@@ -18,6 +19,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -26,6 +29,9 @@ import (
 )
 
 const (
+	lockName       = "LOCK"
+	gitName        = "git"
+	lfsName        = "lfs"
 	snapshotsName  = "snapshots"
 	snapshotSuffix = ".state"
 	// snapshotTimeLayout makes names sort by time.
@@ -43,40 +49,74 @@ type Summary struct {
 	CopiedGitByteCount   int64
 	CopiedLFSObjectCount int
 	CopiedLFSByteCount   int64
-	// LostLFSObjects are those that a restore skipped, because the backup has no valid copy.
+	// LostLFSObjects and LostRefs are those of which neither the source nor the destination has a valid copy.
 	LostLFSObjects []LostObject
+	LostRefs       []LostRef
+	// GitFailures are the known causes of LostRefs.
+	GitFailures []error
 }
+
+// HasLosses reports whether the destination lacks an object that the snapshot refers to.
+func (s Summary) HasLosses() bool { return len(s.LostLFSObjects)+len(s.LostRefs) > 0 }
 
 // LostObject names an LFS object of a repository.
 type LostObject struct {
 	Repository string
-	ID         blobstore.ID
+	blobstore.Object
+	Cause error
+}
+
+// LostRef is a ref or retired tip of a repository that lacks Git objects.
+type LostRef struct {
+	Repository string
+	gitstore.Ref
 }
 
 // stores are the objects of a backup directory or of a replica.
 type stores struct {
 	git *gitstore.Store
 	lfs blobstore.Store
-	// scrub selects the stored objects that a copy to these stores verifies, and replaces if they are corrupt.
+	// scrub selects the stored LFS objects that a copy to these stores verifies, and replaces if they are corrupt.
 	scrub scrubWindow
 }
 
 // useDirectory locks a backup directory and calls use with its objects.
 func useDirectory(root string, use func(stores) error) error {
-	lock := flock.New(filepath.Join(root, "LOCK"))
+	lock := flock.New(filepath.Join(root, lockName))
 	if isLocked, err := lock.TryLock(); err != nil || !isLocked {
 		return errors.Join(fmt.Errorf("cannot lock %s: another backup or restore may be using it", root), err)
 	}
 	defer lock.Close()
-	lfs, err := blobstore.OpenDirectory(filepath.Join(root, "lfs"))
+	lfs, err := blobstore.OpenDirectory(filepath.Join(root, lfsName))
 	if err != nil {
 		return err
 	}
-	git, err := gitstore.Open(gitstore.Config{Directory: filepath.Join(root, "git")})
+	git, err := gitstore.Open(gitstore.Config{Directory: filepath.Join(root, gitName)})
 	if err != nil {
 		return err
 	}
 	return errors.Join(use(stores{git: git, lfs: lfs}), git.Close())
+}
+
+// readDirectory calls read while no backup writes to root, which may be on a read-only file system.
+func readDirectory(root string, read func() error) error {
+	lock := flock.New(filepath.Join(root, lockName), flock.SetFlag(os.O_RDONLY))
+	// A backup creates the file, so a copy of the directory that lacks it is not in use.
+	if isLocked, err := lock.TryRLock(); !isLocked && !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(fmt.Errorf("cannot lock %s: a backup may be writing to it", root), err)
+	}
+	defer lock.Close()
+	return read()
+}
+
+// getNewestSnapshotTime returns the zero time for a name that is not a time.
+func getNewestSnapshotTime(root string) (newest time.Time, hasSnapshot bool) {
+	names, _ := listSnapshots(root)
+	if len(names) == 0 {
+		return time.Time{}, false
+	}
+	newest, _ = time.Parse(snapshotTimeLayout, strings.TrimSuffix(names[len(names)-1], snapshotSuffix))
+	return newest, true
 }
 
 // listSnapshots returns the names of the complete snapshots, oldest first.

@@ -4,32 +4,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"causal.example/causal/internal/consensus"
-	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/server/provision"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/datadir"
+	"causal.example/causal/internal/storage/durable"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
 
-// ErrLostObjects reports a restore that has stopped because of Summary.LostLFSObjects.
-var ErrLostObjects = errors.New("the backup lacks these LFS objects, and everything else is copied; " +
-	"repeat the command once it is repaired, or with --skip-lost to restore without them")
+// ErrLostObjects reports a restore that has stopped because of Summary.HasLosses.
+var ErrLostObjects = errors.New("the backup lacks these objects; repeat the command once it is repaired, " +
+	"with an older --snapshot, or with --skip-lost to restore without them\n" +
+	"If the original cluster still runs, this repairs the backup:  causald backup --verify-all DIR")
+
+// stagingName is the subdirectory of a data directory in which a restore works.
+const stagingName = "restoring"
 
 // RestoreOptions are the choices of Restore.
 type RestoreOptions struct {
 	// Snapshot is the name of a snapshot, or empty for the newest.
 	Snapshot string
-	// SkipsLost completes the restore despite Summary.LostLFSObjects.
+	// SkipsLost completes the restore despite Summary.HasLosses.
 	SkipsLost bool
 	// KeepsTokens leaves the snapshot's tokens valid, even those that were revoked since.
 	KeepsTokens bool
@@ -38,7 +42,7 @@ type RestoreOptions struct {
 // Restore creates a new cluster of members from a snapshot in the backup directory
 // root, with every token suspended. It fills the data directory of
 // the voter that settings describe, and the other members join with empty ones.
-// The Summary lists the LFS objects that are absent or corrupt in the backup. Unless SkipsLost is set,
+// The Summary lists the objects that are absent or corrupt in the backup. Unless SkipsLost is set,
 // they cause ErrLostObjects once all else is copied, and the restore can be repeated.
 //
 // The epoch becomes at least the current Unix time, so it is above that of every
@@ -60,23 +64,26 @@ func Restore(
 		return Summary{}, fmt.Errorf("replica %s is not among the voters of the new cluster", settings.Name)
 	}
 	summary := Summary{Snapshot: snapshot}
-	err = useDirectory(root, func(backup stores) error {
-		snapshotPath := filepath.Join(root, snapshotsName, snapshot)
-		return fillDataDirectory(ctx, snapshotPath, backup, settings, options.KeepsTokens, &summary)
-	})
+	err = readDirectory(root, func() error { return restoreJob{root, settings, options, &summary}.fillDataDirectory(ctx) })
 	if err != nil {
 		return summary, err
-	}
-	if len(summary.LostLFSObjects) > 0 && !options.SkipsLost {
-		return summary, ErrLostObjects
 	}
 	// The log comes last: without one, a partly restored replica cannot start a cluster.
 	return summary, provision.Bootstrap(settings, members)
 }
 
-func fillDataDirectory(
-	ctx context.Context, snapshotPath string, backup stores, settings *config.Config, keepsTokens bool, summary *Summary,
-) (err error) {
+// restoreJob is the restore of summary.Snapshot from the backup directory root.
+type restoreJob struct {
+	root     string
+	settings *config.Config
+	options  RestoreOptions
+	summary  *Summary
+}
+
+// fillDataDirectory stages the state, and moves it into place only if the restore is complete.
+// Of an unfinished restore it reuses only the LFS objects, which were verified.
+func (j restoreJob) fillDataDirectory(ctx context.Context) (err error) {
+	settings := j.settings
 	directory, err := datadir.Open(settings.DataDirectory, settings.LogDirectory)
 	if err != nil {
 		return err
@@ -86,59 +93,114 @@ func fillDataDirectory(
 		return fmt.Errorf("the data directory %s belongs to a cluster, which a restore never overwrites: stop all replicas and empty their data directories first",
 			settings.DataDirectory)
 	}
-	store, err := state.Open(directory.GetPath(datadir.PartState), state.Options{})
+	lfs, err := directory.OpenLFSStore(settings.S3)
+	if err != nil {
+		return err
+	}
+	for _, part := range []datadir.Part{datadir.PartState, datadir.PartGit} {
+		if _, err := os.Lstat(directory.GetPath(part)); err == nil {
+			if _, err := directory.SetAside(part); err != nil {
+				return err
+			}
+		}
+	}
+	if err := os.RemoveAll(j.getStagingPath("")); err != nil {
+		return err
+	}
+	defer os.RemoveAll(j.getStagingPath(""))
+	gitDirectory, stagedState := directory.GetPath(datadir.PartGit), j.getStagingPath("state")
+	if err := j.copySnapshot(ctx, stagedState, gitDirectory, lfs); err != nil {
+		return errors.Join(err, os.RemoveAll(gitDirectory))
+	}
+	if err := os.Rename(stagedState, directory.GetPath(datadir.PartState)); err != nil {
+		return err
+	}
+	return durable.SyncPaths(settings.DataDirectory)
+}
+
+func (j restoreJob) getStagingPath(name string) string {
+	return filepath.Join(j.settings.DataDirectory, stagingName, name)
+}
+
+// copySnapshot creates stateDirectory and gitDirectory, and adds the LFS objects to lfs.
+func (j restoreJob) copySnapshot(ctx context.Context, stateDirectory, gitDirectory string, lfs blobstore.Store) (err error) {
+	store, err := state.Open(stateDirectory, state.Options{})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	file, err := os.Open(snapshotPath)
+	file, err := os.Open(filepath.Join(j.root, snapshotsName, j.summary.Snapshot))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	if err := store.Restore(file, uint64(time.Now().Unix())); err != nil {
-		return fmt.Errorf("restore %s: %w", snapshotPath, err)
+		return fmt.Errorf("restore %s: %w\nIf that file is damaged, choose another with --snapshot", file.Name(), err)
 	}
-
-	var replica stores
-	if replica.lfs, err = directory.OpenLFSStore(settings.S3); err != nil {
+	if err := j.restoreObjects(ctx, store, gitDirectory, lfs); err != nil {
 		return err
 	}
-	if replica.git, err = gitstore.Open(gitstore.Config{Directory: directory.GetPath(datadir.PartGit)}); err != nil {
-		return err
+	if j.summary.HasLosses() && !j.options.SkipsLost {
+		return ErrLostObjects
 	}
-	openSource := func(name string) (source, error) {
-		repository, err := backup.git.OpenRepository(name)
-		return directorySource{name, repository, backup.lfs}, err
-	}
-	err = errors.Join(copyObjects(ctx, store, openSource, replica, summary), replica.git.Close())
-	if err != nil || keepsTokens {
+	if err := markCorruptObjects(store, j.summary.LostLFSObjects); err != nil || j.options.KeepsTokens {
 		return err
 	}
 	return accounts.SuspendTokens(store)
 }
 
-// directorySource reads objects from a backup directory.
-type directorySource struct {
-	name string
-	git  *gitstore.Repository
-	lfs  blobstore.Store
-}
-
-func (s directorySource) writePack(ctx context.Context, wants, haves []oid.ID, output io.Writer) error {
-	return s.git.WritePack(ctx, wants, haves, output)
-}
-
-func (s directorySource) writeLFSObject(ctx context.Context, object blobstore.Object, output io.Writer) error {
-	content, _, err := s.lfs.Open(ctx, s.name, object.ID)
+func (j restoreJob) restoreObjects(ctx context.Context, store *state.Store, gitDirectory string, lfs blobstore.Store) (err error) {
+	backupLFS, err := blobstore.OpenDirectoryReader(filepath.Join(j.root, lfsName))
 	if err != nil {
 		return err
 	}
-	defer content.Close()
-	_, err = io.Copy(output, content)
-	return err
+	// Its log would name the links, not the backup's files.
+	backupGit, err := gitstore.Open(gitstore.Config{Directory: j.getStagingPath("git"), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, backupGit.Close()) }()
+	git, err := gitstore.Open(gitstore.Config{Directory: gitDirectory})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, git.Close()) }()
+	var repositories []*gitstore.Repository
+	openSource := func(name string) (source, error) {
+		repository, err := backupGit.OpenLinkedRepository(filepath.Join(j.root, gitName), name)
+		repositories = append(repositories, repository)
+		return directorySource{name, repository, backupLFS}, err
+	}
+	if err := copyObjects(ctx, store, openSource, stores{git: git, lfs: lfs}, j.summary); err != nil || len(j.summary.LostRefs) == 0 {
+		return err
+	}
+	for _, repository := range repositories {
+		paths, err := repository.ListCorruptPacks()
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			j.summary.GitFailures = append(j.summary.GitFailures, fmt.Errorf("pack %s is corrupt", path))
+		}
+	}
+	return nil
 }
 
-func (directorySource) isPermanentLoss(err error) bool {
-	return errors.Is(err, blobstore.ErrNotFound) || errors.Is(err, blobstore.ErrInvalidContent)
+// markCorruptObjects sets state.LFSObject.WasCorruptInBackup for those of lost whose file exists.
+func markCorruptObjects(store *state.Store, lost []LostObject) error {
+	const batchSize = 10_000
+	for batch := range slices.Chunk(lost, batchSize) {
+		err := store.EditInitialState(func(txn *state.Txn) {
+			for _, object := range batch {
+				if isCorruption(object.Cause) {
+					record := state.LFSObject{OID: object.ID, Size: object.Size, WasCorruptInBackup: true}
+					state.RepositoryKeys(object.Repository).LFSObject(object.ID).Put(txn, record)
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -33,7 +33,7 @@ func (s *session) takeBackups(ctx context.Context) (backups []*history.Operation
 	for load.Sleep(ctx, s.options.Duration/backupCount) == nil {
 		s.replicaIndex = s.random.IntN(len(s.replicas))
 		operation := s.attempt(ctx, request{history.Operation{Kind: history.KindBackup}, func(ctx context.Context, operation *history.Operation) error {
-			summary, err := backup.Create(ctx, s.newClientConfig(s.replicaIndex, s.user.User), s.options.BackupDirectory)
+			summary, err := backup.Create(ctx, s.newClientConfig(s.replicaIndex, s.user.User), s.options.BackupDirectory, backup.CreateOptions{})
 			if err != nil {
 				return api.Refusef(api.CodeUnavailable, "%v", err)
 			}
