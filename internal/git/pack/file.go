@@ -213,8 +213,7 @@ func (f *File) cacheObject(offset int64, value baseValue) {
 	}
 }
 
-// Verify checks the pack and the index against their checksums. Object IDs were
-// computed from the same bytes when the pack was written.
+// Verify checks the pack and the index against their checksums.
 func (f *File) Verify(ctx context.Context) (err error) {
 	defer endAccess(f, beginAccess(), &err)
 	if err := verifyChecksum(ctx, f.indexMapping.data); err != nil {

@@ -34,6 +34,7 @@ type Received struct {
 	source            *mapping
 	data              []byte // the pack, within source
 	isOnDisk          bool
+	isAccepted        bool // see ScanAccepted
 	inflatedByteCount int64
 	entries           []indexEntry
 	states            []entryState

@@ -171,7 +171,7 @@ func (r *resolver) runWorkers(ctx context.Context, taskCount int, runTask func(w
 
 // reserveBytes accounts for size bytes that the entry at offset is about to produce.
 func (w *worker) reserveBytes(offset, size int64) error {
-	if packLength := int64(len(w.data)); w.expandedByteCount.Add(size) > getExpansionLimit(packLength) {
+	if packLength := int64(len(w.data)); w.expandedByteCount.Add(size) > getExpansionLimit(packLength) && !w.isAccepted {
 		return newExpansionError(offset, packLength)
 	}
 	if size > largeObjectSize && !w.holdsLargeLock {

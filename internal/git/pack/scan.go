@@ -38,6 +38,7 @@ func (e *StreamError) Unwrap() error { return e.Err }
 type spool struct {
 	ctx    context.Context
 	source io.Reader
+	// path is empty if no copy is kept.
 	path   string
 	memory []byte
 	file   *os.File
@@ -51,7 +52,7 @@ func (s *spool) Read(buffer []byte) (int, error) {
 		return 0, s.err
 	}
 	length, err := s.source.Read(buffer)
-	if s.length += int64(length); s.length > MaxPackSize {
+	if s.length += int64(length); s.length > MaxPackSize && s.path != "" {
 		s.err = newFormatError(s.length, "pack exceeds the limit of %d bytes", int64(MaxPackSize))
 	} else {
 		s.err = s.write(buffer[:length])
@@ -66,6 +67,9 @@ func (s *spool) Read(buffer []byte) (int, error) {
 }
 
 func (s *spool) write(data []byte) (err error) {
+	if s.path == "" {
+		return nil
+	}
 	if s.file == nil {
 		if s.memory = append(s.memory, data...); len(s.memory) <= maxMemorySpoolSize {
 			return nil
@@ -95,20 +99,35 @@ var scanners = sync.Pool{New: func() any {
 // hashes the objects that are not deltas. An empty stream is an empty pack.
 //
 // A large pack is copied to the file pathStem+DataExtension, which the caller removes.
-func Scan(ctx context.Context, stream io.Reader, pathStem string) (_ *Received, err error) {
-	copied := &spool{ctx: ctx, source: stream, path: pathStem + DataExtension}
+func Scan(ctx context.Context, stream io.Reader, pathStem string) (*Received, error) {
+	return scanStream(ctx, stream, &Received{pathStem: pathStem})
+}
+
+// ScanAccepted is Scan for objects that a replica has accepted before. The pack may expand without limit, also in
+// Resolve: a replica joins many pushes, and may encode them more compactly than their authors did.
+func ScanAccepted(ctx context.Context, stream io.Reader, pathStem string) (*Received, error) {
+	return scanStream(ctx, stream, &Received{pathStem: pathStem, isAccepted: true})
+}
+
+// scanEntries returns the length of the pack that source yields.
+func (r *Received) scanEntries(source *spool) (int64, error) {
 	scanner := scanners.Get().(*scanner)
-	scanner.spool = copied
-	scanner.buffered.Reset(copied)
-	received := &Received{pathStem: pathStem, refChildren: make(map[oid.ID]entryNumber)}
-	length, err := scanner.scanPack(received)
+	scanner.spool = source
+	scanner.buffered.Reset(source)
+	r.refChildren = make(map[oid.ID]entryNumber)
+	length, err := scanner.scanPack(r)
 	scanner.spool = nil
 	scanner.buffered.Reset(nil)
 	scanners.Put(scanner)
-
 	if err != nil {
-		err = cmp.Or(copied.err, err)
+		return 0, cmp.Or(source.err, err)
 	}
+	return length, nil
+}
+
+func scanStream(ctx context.Context, stream io.Reader, received *Received) (_ *Received, err error) {
+	copied := &spool{ctx: ctx, source: stream, path: received.pathStem + DataExtension}
+	length, err := received.scanEntries(copied)
 	received.source, received.isOnDisk = &mapping{data: copied.memory}, copied.file != nil
 	if received.isOnDisk {
 		if err = cmp.Or(err, copied.file.Close()); err == nil {
@@ -138,7 +157,7 @@ func (s *scanner) scanPack(received *Received) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if objectCount > MaxObjectCount {
+	if objectCount > MaxObjectCount && !received.isAccepted {
 		return 0, newFormatError(0, "pack has %d objects; the limit is %d", objectCount, MaxObjectCount)
 	}
 	_, _ = s.buffered.Discard(packHeaderLength) // The bytes are buffered.
@@ -191,7 +210,7 @@ func (s *scanner) scanEntry(received *Received) error {
 	received.entries = append(received.entries, indexEntry{id: id, offset: offset})
 	received.states = append(received.states, state)
 	received.inflatedByteCount += header.size
-	if received.inflatedByteCount > getExpansionLimit(s.getOffset()) {
+	if !received.isAccepted && received.inflatedByteCount > getExpansionLimit(s.getOffset()) {
 		return newExpansionError(offset, s.getOffset())
 	}
 	return nil

@@ -10,6 +10,8 @@ import (
 
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/diskspace"
+	"causal.example/causal/internal/storage/gitstore"
 )
 
 const (
@@ -46,7 +48,11 @@ func (s *Service) CheckObjects(ctx context.Context, repository string, shouldHas
 		report.addProblem("Git objects: %v", err)
 	}
 	err := s.scanAbsentLFS(ctx, repository, func(absent []blobstore.Object) error {
-		_ = s.fetchLFS(ctx, repository, absent) // What it could not fetch is listed below.
+		// What it could not fetch is listed below.
+		if err := s.fetchLFS(ctx, repository, absent); diskspace.IsFull(err) {
+			report.addProblem("the disk is too full for its absent LFS objects")
+			return nil
+		}
 		remaining, err := s.listAbsentLFS(ctx, repository, absent)
 		report.FetchedCount += len(absent) - len(remaining)
 		for _, object := range remaining {
@@ -65,10 +71,12 @@ func (s *Service) checkGit(ctx context.Context, name string, shouldHash bool, re
 	if err != nil {
 		return err
 	}
+	depth := gitstore.ScrubFiles
 	if shouldHash {
-		if report.CorruptCount, err = s.scrubGit(ctx, name); err != nil {
-			return err
-		}
+		depth = gitstore.ScrubIDs
+	}
+	if report.CorruptCount, err = s.scrubGit(ctx, name, depth); err != nil {
+		return err
 	}
 	roots, _, err := s.readRoots(name)
 	if err := errors.Join(err, s.ingestOutbox(ctx)); err != nil {

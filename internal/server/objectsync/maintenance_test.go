@@ -3,6 +3,7 @@ package objectsync
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -245,6 +246,22 @@ func TestCheckReplacesCorruptObjectsAndReportsLostOnes(t *testing.T) {
 	require.NoError(t, err)
 	_, err = os.Stat(c.store.GetPath(formatCorruptNamespace(testRepository), lost.ID))
 	require.NoError(t, err)
+}
+
+func TestQuickCheckReplacesDeletedPacks(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	c, tip := cluster.c, cluster.a.pushSmall(mainRef, oid.Zero)
+	require.Equal(t, tip, c.getServedTip(mainRef), "tip")
+	require.NoError(t, c.getGit().Flush())
+	pattern := filepath.Join(c.getGit().GetDirectory(), "objects", "pack", "*.pack")
+	paths, _ := filepath.Glob(pattern)
+	require.NoError(t, os.Remove(paths[0]))
+
+	report, err := c.CheckObjects(t.Context(), testRepository, false)
+	require.NoError(t, err)
+	require.Empty(t, report.Problems)
+	require.Equal(t, 1, report.CorruptCount, "corrupt count")
+	require.NoError(t, exec.CommandContext(t.Context(), "git", "--git-dir", c.getGit().GetDirectory(), "rev-list", "--objects", tip.String()).Run())
 }
 
 func TestBackgroundScrubResumesWhereItStopped(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/gitstore"
 )
 
 const (
@@ -34,7 +35,7 @@ func (s *Service) scrubIfDue(ctx context.Context) error {
 		case name == position.ScrubRepository:
 			return s.scrubLFSSlowly(ctx, name, position.ScrubbedID, throttle)
 		default:
-			_, err := s.scrubGit(ctx, name)
+			_, err := s.scrubGit(ctx, name, gitstore.ScrubIDs)
 			return errors.Join(err, s.scrubLFSSlowly(ctx, name, blobstore.ID{}, throttle))
 		}
 	})
@@ -71,7 +72,10 @@ func (s *Service) scrubAfterFailedReads(ctx context.Context) error {
 		if err != nil || !repository.TakeFailedRead() {
 			return err
 		}
-		corruptCount, err := s.scrubGit(ctx, name)
+		corruptCount, err := s.scrubGit(ctx, name, gitstore.ScrubChecksums)
+		if err == nil && corruptCount == 0 {
+			corruptCount, err = s.scrubGit(ctx, name, gitstore.ScrubIDs)
+		}
 		if err == nil && corruptCount == 0 {
 			return errors.New("a read failed, but no pack is corrupt")
 		}
@@ -81,12 +85,12 @@ func (s *Service) scrubAfterFailedReads(ctx context.Context) error {
 
 // scrubGit verifies a repository's packs, and returns how many were corrupt.
 // Their damaged objects are dropped, so that repair fetches them again.
-func (s *Service) scrubGit(ctx context.Context, name string) (corruptCount int, err error) {
+func (s *Service) scrubGit(ctx context.Context, name string, depth gitstore.ScrubDepth) (corruptCount int, err error) {
 	repository, err := s.openGitRepository(name)
 	if err != nil {
 		return 0, err
 	}
-	report, err := repository.Scrub(ctx)
+	report, err := repository.ScrubToDepth(ctx, depth)
 	if len(report.CorruptPacks) > 0 {
 		s.counters.corruptCount.Add(uint64(len(report.CorruptPacks)))
 		s.logger.Error("found corrupt Git packs", "repository", name, "packs", report.CorruptPacks, "dropped_objects", report.DroppedObjectCount)

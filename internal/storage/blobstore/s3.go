@@ -116,7 +116,9 @@ func (s *S3) GetID(ctx context.Context) (string, error) {
 }
 
 // GetLocation implements Store.
-func (s *S3) GetLocation() string { return s.client.EndpointURL().JoinPath(s.bucket, s.prefix).String() }
+func (s *S3) GetLocation() string {
+	return s.client.EndpointURL().JoinPath(s.bucket, s.prefix).String()
+}
 
 // loadID reads the manifest into s.id. A bucket that has been emptied loses its
 // id, so that all replicas that share it agree on the next one.

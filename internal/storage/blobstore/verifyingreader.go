@@ -16,11 +16,11 @@ func NewVerifyingReader(object Object, content io.ReadSeekCloser, onFailure func
 }
 
 type verifyingReader struct {
-	content    io.ReadSeekCloser
-	object     Object
+	content   io.ReadSeekCloser
+	object    Object
 	onFailure func()
-	offset     int64
-	hasher     *backgroundHasher // has the bytes before offset, or is nil
+	offset    int64
+	hasher    *backgroundHasher // has the bytes before offset, or is nil
 }
 
 func (r *verifyingReader) Read(buffer []byte) (int, error) {

@@ -5,6 +5,7 @@
 package diskspace
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"syscall"
@@ -70,6 +71,9 @@ func Check(path string, class Class, byteCount int64) error {
 	return fmt.Errorf("%w: %d more bytes do not fit in %s, where %d MiB are free and %d MiB are reserved",
 		syscall.ENOSPC, byteCount, path, usage.FreeBytes>>20, keptBytes>>20)
 }
+
+// IsFull reports whether err comes from Check, from a full file system or from a quota.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Meter is a Writer that stores nothing. It calls Check for each write of one pack to Directory, as Small up to
 // smallStreamBytes and then as Bulk.

@@ -2,6 +2,7 @@ package gitstore
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 
@@ -89,6 +90,9 @@ func (p *packPlanner) addContent(ctx context.Context) error {
 		batch, err := p.repository.getBatch(ctx, batchKey{id: commit, snapshotBase: p.snapshotBase, kind: kind})
 		if err == nil {
 			err = p.addBatch(ctx, batch)
+		}
+		if errors.Is(err, ErrMissingObject) { // A stored commit references it.
+			return p.repository.noteReadError(err)
 		}
 		if err != nil {
 			return err

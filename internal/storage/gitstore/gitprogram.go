@@ -40,6 +40,9 @@ var gitSettings = []string{
 // requestErrorPattern matches the messages with which git upload-pack rejects a client's arguments.
 var requestErrorPattern = regexp.MustCompile(`(?im)^fatal: (.*(?:deepen|shallow|filter|unexpected line|protocol error).*)`)
 
+// corruptionPattern matches git's messages about a damaged pack. A wrong ID in an index shows as a missing object.
+var corruptionPattern = regexp.MustCompile(`corrupt|unable to read|(missing|bad) (blob |tree )?object`)
+
 // gitCommand is one run of the git program in a repository.
 type gitCommand struct {
 	arguments   []string
@@ -91,7 +94,7 @@ func (r *Repository) runGit(ctx context.Context, command gitCommand) error {
 			return newInvalidError("%.200q", cause[1])
 		}
 		err = fmt.Errorf("git %s: %w: %q", command.arguments[0], err, strings.TrimSpace(string(stderr.data)))
-		if bytes.Contains(stderr.data, []byte("corrupt")) {
+		if corruptionPattern.Match(stderr.data) {
 			return r.noteReadError(err)
 		}
 		return err

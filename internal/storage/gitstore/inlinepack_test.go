@@ -2,6 +2,7 @@ package gitstore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -53,4 +54,24 @@ func TestKnownIDCountsOnlyForItsContentAndOnlyFromAReplica(t *testing.T) {
 		require.False(t, incoming.HasObject(claimedID))
 		require.True(t, incoming.HasObject(computeID(result)))
 	}
+}
+
+func TestInlinePackHasNoExpansionLimit(t *testing.T) {
+	t.Parallel()
+	const baseSize, deltaCount = 8 << 20, 640
+	repository, base := newTestRepository(t), newBlob(string(make([]byte, baseSize)))
+	receivePack(t, repository, buildTestPack(base))
+	baseID, result := computeID(base), pack.Entry{Type: object.TypeBlob, Data: append(slices.Clone(base.Data), 1, 1)}
+	encoded := delta.EncodeSplice(base.Data, result.Data, object.MaxBlobSize)
+	var builder pack.Builder
+	for index := range deltaCount {
+		// The delta ends with the bytes that it inserts.
+		binary.BigEndian.PutUint16(encoded[len(encoded)-2:], uint16(index))
+		builder.Add(pack.Entry{BaseID: baseID, Data: encoded})
+	}
+	data := builder.Finish()
+	require.Greater(t, baseSize*deltaCount, pack.ExpansionAllowance+pack.MaxExpansionRatio*len(data))
+	incoming, err := repository.ReceiveInlinePack(t.Context(), data)
+	require.NoError(t, err)
+	require.True(t, incoming.HasObject(computeID(result)))
 }

@@ -96,7 +96,7 @@ func (r *Repository) OpenPackFile(fileName string) (io.ReadSeeker, error) {
 type PackDownloader func(fileName string, output io.Writer) error
 
 // CopyPacks durably adds the packs that ExportPacks of another replica returned, up to the first failure.
-// Only checksums are verified, since that replica has checked the objects.
+// Only checksums and object IDs are verified, since that replica has checked the objects.
 func (r *Repository) CopyPacks(ctx context.Context, names []string, download PackDownloader) error {
 	// A later pack may need any object of an earlier one, so nothing may remove objects meanwhile.
 	r.maintenanceMutex.Lock()
@@ -122,11 +122,8 @@ func (r *Repository) copyPack(ctx context.Context, name string, download PackDow
 			return err
 		}
 	}
-	file, err := pack.Open(stem, r.caches.deltaBases)
+	file, err := r.openVerifiedPack(ctx, stem, ScrubIDs)
 	if err != nil {
-		return err
-	}
-	if err := file.Verify(ctx); err != nil {
 		return err
 	}
 	incoming := r.NewIncoming()

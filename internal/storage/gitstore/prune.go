@@ -40,7 +40,7 @@ func (r *Repository) Prune(ctx context.Context, roots []oid.ID, gracePeriod time
 	if err := r.abandonDetachedPacks(); err != nil { // The roots are complete without them.
 		return 0, wrapStorageError(err)
 	}
-	stem, file, err := r.runPackObjects(ctx, []string{"--revs"}, streamIDs(roots, youngPacks))
+	stem, file, err := r.rewritePacks(ctx, inputs, []string{"--revs"}, streamIDs(roots, youngPacks))
 	if err != nil {
 		return 0, err
 	}

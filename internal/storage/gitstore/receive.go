@@ -83,7 +83,11 @@ func classifyReceiveError(ctx context.Context, err error) error {
 }
 
 func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem string, options pack.ResolveOptions) error {
-	received, err := pack.Scan(ctx, stream, pathStem)
+	scanPack := pack.Scan
+	if options.IsAccepted {
+		scanPack = pack.ScanAccepted
+	}
+	received, err := scanPack(ctx, stream, pathStem)
 	if err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func (r *Repository) mergePacks(ctx context.Context, inputs []*storedPack) (stri
 		files, objectCount = append(files, input.File), objectCount+input.GetObjectCount()
 	}
 	if objectCount > maxCopiedObjectCount {
-		return r.runPackObjects(ctx, nil, streamIDs(nil, inputs))
+		return r.rewritePacks(ctx, inputs, nil, streamIDs(nil, inputs))
 	}
 	var blobs []oid.ID
 	for _, file := range files {
@@ -187,6 +187,27 @@ func (r *Repository) runPackObjects(ctx context.Context, options []string, write
 		return "", nil, err
 	}
 	return r.openTemporaryPack(stem, renamePackFiles(filepath.Join(stem, "pack-"+strings.TrimSpace(checksum.String())), stem))
+}
+
+// rewritePacks is runPackObjects for a pack that replaces inputs. git trusts their indexes and writes new checksums,
+// which would hide corruption, so they are verified after it has read them.
+func (r *Repository) rewritePacks(
+	ctx context.Context, inputs []*storedPack, options []string, writeInput func(io.Writer) error,
+) (string, *pack.File, error) {
+	stem, file, err := r.runPackObjects(ctx, options, writeInput)
+	if err != nil {
+		return "", nil, err
+	}
+	for _, input := range inputs {
+		if err := input.Verify(ctx); err != nil {
+			r.removePackFiles(stem)
+			if ctx.Err() == nil {
+				err = r.noteReadError(wrapStorageError(err))
+			}
+			return "", nil, err
+		}
+	}
+	return stem, file, nil
 }
 
 // getWriteTime returns a time at or after which none of the pack's objects was committed.

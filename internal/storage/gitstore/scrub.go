@@ -23,13 +23,42 @@ type ScrubReport struct {
 	DroppedObjectCount int
 }
 
-// Scrub verifies every pack on disk against its checksums.
+// ScrubDepth says how much of a pack is verified. Each depth includes the lower ones.
+type ScrubDepth int
+
+const (
+	// ScrubFiles checks that the pack and its index exist, and belong together.
+	ScrubFiles ScrubDepth = iota
+	// ScrubChecksums reads both.
+	ScrubChecksums
+	// ScrubIDs hashes every object.
+	ScrubIDs
+)
+
+// openVerifiedPack opens the files at pathStem, also if they are open already, to notice one that was replaced or removed.
+func (r *Repository) openVerifiedPack(ctx context.Context, pathStem string, depth ScrubDepth) (*pack.File, error) {
+	file, err := pack.Open(pathStem, r.caches.deltaBases)
+	if err == nil && depth >= ScrubChecksums {
+		err = file.Verify(ctx)
+	}
+	if err == nil && depth >= ScrubIDs {
+		err = file.VerifyIDs(ctx, getBulkWorkerCount())
+	}
+	return file, err
+}
+
+// Scrub is ScrubToDepth with ScrubIDs.
+func (r *Repository) Scrub(ctx context.Context) (ScrubReport, error) {
+	return r.ScrubToDepth(ctx, ScrubIDs)
+}
+
+// ScrubToDepth verifies every pack on disk.
 //
 // A corrupt pack is detached with all newer ones, so closure holds and HasObject
 // turns false for every tip that needed it. Detached packs are received again:
 // those that are intact and complete return at once, those that lack an object
 // return once it is fetched, and corrupt ones stay in the "corrupt" directory.
-func (r *Repository) Scrub(ctx context.Context) (report ScrubReport, err error) {
+func (r *Repository) ScrubToDepth(ctx context.Context, depth ScrubDepth) (report ScrubReport, err error) {
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
 	packs := r.getPacks()
@@ -37,11 +66,7 @@ func (r *Repository) Scrub(ctx context.Context) (report ScrubReport, err error) 
 	for index, stored := range packs {
 		report.PackCount++
 		report.ObjectCount += stored.GetObjectCount()
-		// Open it again, to notice a file that was replaced or removed.
-		file, err := pack.Open(stored.pathStem, r.caches.deltaBases)
-		if err == nil {
-			err = file.Verify(ctx)
-		}
+		_, err := r.openVerifiedPack(ctx, stored.pathStem, depth)
 		var pathError *os.PathError
 		switch {
 		case ctx.Err() != nil:
