@@ -24,7 +24,7 @@ func TestPreambleOfAnotherVersionIsRefused(t *testing.T) {
 	preamble := buildPreamble()
 	preamble[preambleBytes-1]++
 	err := readPreamble(bytes.NewReader(preamble))
-	if !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 5, expected 4") {
+	if !errors.Is(err, errProtocol) || !strings.Contains(err.Error(), "version 6, expected 5") {
 		t.Fatalf("got error %v, expected one that names both versions", err)
 	}
 }

@@ -18,7 +18,9 @@ const (
 	compressedFormat = 2
 	// secondCommandFormat has the layout of commandFormat, with records of state format 2.
 	secondCommandFormat = 3
-	commandFormat       = 4
+	// thirdCommandFormat has the layout of commandFormat without release keys, and records of state format 3.
+	thirdCommandFormat = 4
+	commandFormat      = 5
 )
 
 const (
@@ -125,7 +127,9 @@ func (c *command) decode(encoded []byte) error {
 	if len(encoded) == 0 {
 		return errMalformedCommand
 	}
-	if format := encoded[0]; format != commandFormat && format != secondCommandFormat && format != firstCommandFormat {
+	switch encoded[0] {
+	case firstCommandFormat, secondCommandFormat, thirdCommandFormat, commandFormat:
+	default:
 		return fmt.Errorf("%w: the log has command format %d, and this causald reads up to %d", ErrNewerFormat, encoded[0], commandFormat)
 	}
 	fields := fieldReader{remaining: encoded[1:]}

@@ -21,7 +21,8 @@ import (
 // diskFormat is the version of the keys and records on disk and in snapshots.
 // Format 2 adds optional fields, so data of format 1 needs no migration. Format 3 stores moves
 // with their links, and Scope.RecordsMoves marks the scopes that need no migration.
-const diskFormat = 3
+// Format 4 adds optional fields and records.
+const diskFormat = 4
 
 var (
 	// ErrCorrupt reports stored state that cannot be decoded. See IsCorrupt.
