@@ -317,3 +317,12 @@ func TestAdviceKeepsAnUncommittedMoveOfABinaryFileWhole(t *testing.T) {
 	bob.expectAbsent(destination)
 	require.Equal(t, "\x00bob", bob.readRescued(destination))
 }
+
+func TestContentReadThroughFiltersHasNoDownloadProgress(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "b")
+	revision := alice.edit(harbor, "harbor v1")
+	bob.RunGit("fetch")
+
+	require.Equal(t, "harbor v1", bob.RunGit("cat-file", "--filters", revision+":"+harbor))
+}

@@ -41,6 +41,11 @@ var failurePattern = regexp.MustCompile(failureSeparator + `(.*)\n`)
 
 // run returns the exit code -1 for a command that timed out.
 func (s shell) run(commandLine string, environment ...string) result {
+	return s.runCommandLine(commandLine, environment, false)
+}
+
+// runCommandLine is run. With separatesStreams, the output of a successful command is its standard output alone.
+func (s shell) runCommandLine(commandLine string, environment []string, separatesStreams bool) result {
 	ctx, cancel := context.WithTimeout(context.Background(), testcluster.Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "sh", "-c", gitWrapper+commandLine)
@@ -48,22 +53,27 @@ func (s shell) run(commandLine string, environment ...string) result {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = 10 * time.Second
-	output, err := command.CombinedOutput()
+	captured, err := testcluster.CaptureOutput(command, separatesStreams)
 	if command.ProcessState == nil {
 		abortOnError(err)
 	}
+	output := captured.Combined
+	if separatesStreams && err == nil {
+		output = captured.Stdout
+	}
 	finished := result{
 		exitCode: command.ProcessState.ExitCode(),
-		output:   strings.TrimSpace(failurePattern.ReplaceAllString(string(output), "")),
+		output:   strings.TrimSpace(failurePattern.ReplaceAllString(output, "")),
 	}
-	if failures := failurePattern.FindAllSubmatch(output, -1); failures != nil && finished.exitCode != 0 {
-		finished.failedCommand = string(failures[len(failures)-1][1])
+	if failures := failurePattern.FindAllStringSubmatch(output, -1); failures != nil && finished.exitCode != 0 {
+		finished.failedCommand = failures[len(failures)-1][1]
 	}
 	return finished
 }
 
+// mustRun returns the standard output of a command line that must succeed.
 func (s shell) mustRun(commandLine string, environment ...string) string {
-	finished := s.run(commandLine, environment...)
+	finished := s.runCommandLine(commandLine, environment, true)
 	if finished.exitCode != 0 {
 		abortOnError(fmt.Errorf("%s: exit code %d: %s", commandLine, finished.exitCode, finished.output))
 	}

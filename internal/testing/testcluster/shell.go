@@ -67,20 +67,30 @@ func (s *Shell) NewCommand(ctx context.Context, program string, arguments ...str
 	return command
 }
 
-// TryRun returns a command's standard output and standard error together,
-// without outer white space, and an error if it failed.
+// TryRun returns a command's output, without outer white space, and an error if it failed.
+// For a command that prints data (see isDataCommand) that is its standard output alone. For any
+// other it is both streams, as a user sees them. The error always has both.
 func (s *Shell) TryRun(program string, arguments ...string) (string, error) {
+	s.t.Helper()
+	output, err := s.captureOutput(program, arguments)
+	if isDataCommand(program, arguments) {
+		return strings.TrimSpace(output.Stdout), err
+	}
+	return strings.TrimSpace(output.Combined), err
+}
+
+func (s *Shell) captureOutput(program string, arguments []string) (Output, error) {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), Timeout)
 	defer cancel()
-	output, err := s.NewCommand(ctx, program, arguments...).CombinedOutput()
+	output, err := CaptureOutput(s.NewCommand(ctx, program, arguments...), isDataCommand(program, arguments))
 	if err != nil {
-		err = fmt.Errorf("%s %s: %w\n%s", program, strings.Join(arguments, " "), err, output)
+		err = fmt.Errorf("%s %s: %w\n%s", program, strings.Join(arguments, " "), err, output.Combined)
 	}
 	if ctx.Err() != nil {
 		s.t.Fatalf("timed out after %v: %v", Timeout, err)
 	}
-	return strings.TrimSpace(string(output)), err
+	return output, err
 }
 
 // Run is TryRun for a command that must succeed.
@@ -96,7 +106,8 @@ func (s *Shell) Run(program string, arguments ...string) string {
 // RunExpectingFailure is TryRun for a command that must fail and print expectedText.
 func (s *Shell) RunExpectingFailure(expectedText, program string, arguments ...string) string {
 	s.t.Helper()
-	output, err := s.TryRun(program, arguments...)
+	captured, err := s.captureOutput(program, arguments)
+	output := strings.TrimSpace(captured.Combined)
 	if err == nil || !strings.Contains(output, expectedText) {
 		s.t.Fatalf("%s %s: expected a failure with %q, got success=%t and:\n%s", program, strings.Join(arguments, " "), expectedText, err == nil, output)
 	}
