@@ -46,6 +46,8 @@ type replica struct {
 
 	// startedNode is node for the peer port, which opens before node is set.
 	startedNode atomic.Pointer[consensus.Node]
+	// started is closed when all parts run, and so have registered their handlers on the peer port.
+	started chan struct{}
 
 	// failures holds the first error that ends the replica.
 	failures chan error
@@ -55,7 +57,7 @@ type replica struct {
 
 // runReplica starts all parts, waits for ctx or a failure, and stops them.
 func runReplica(ctx context.Context, settings *config.Config, directory *datadir.Directory, logger *slog.Logger) (err error) {
-	r := &replica{settings: settings, directory: directory, logger: logger, failures: make(chan error, 1)}
+	r := &replica{settings: settings, directory: directory, logger: logger, started: make(chan struct{}), failures: make(chan error, 1)}
 	defer func() {
 		for _, stop := range slices.Backward(r.stops) {
 			err = errors.Join(err, stop())
@@ -66,6 +68,7 @@ func runReplica(ctx context.Context, settings *config.Config, directory *datadir
 			return err
 		}
 	}
+	close(r.started)
 	select {
 	case <-ctx.Done():
 		logger.Info("stopping")
@@ -121,7 +124,7 @@ func (r *replica) listenToPeers() error {
 	}
 	r.network, err = peer.Listen(peer.Config{
 		ListenAddress: r.settings.Peer.Listen, Credentials: credentials, AddressOverrides: r.settings.Peer.AddressOverrides,
-		IsTCPOnly: r.settings.Peer.IsTCPOnly, IsMember: r.isMember, Logger: r.logger,
+		IsTCPOnly: r.settings.Peer.IsTCPOnly, IsMember: r.isMember, Started: r.started, Logger: r.logger,
 	})
 	if err != nil {
 		return err

@@ -2,7 +2,10 @@ package e2e_test
 
 import (
 	"net/http"
+	"os"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -123,4 +126,25 @@ func TestInvalidCommandLinesNameTheirCause(t *testing.T) {
 	} {
 		shell.RunExpectingFailure(expected, "causald", arguments...)
 	}
+}
+
+func TestBootstrapWaitsForAStartingReplica(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.replicas["seattle"].Kill()
+	// A replica reads this file just after it opens its peer port, so a pipe in its place pauses the start there.
+	notesPath := d.GetPath("seattle/data/objectsync/objectsync.json")
+	d.Run("sh", "-c", `touch "$0" && mv "$0" "$0.saved" && mkfifo "$0"`, notesPath)
+	d.startReplica("seattle", "seattle/causald.toml")
+	var pipe *os.File
+	testcluster.WaitUntil(t, "the replica opens the pipe", func() bool {
+		pipe, _ = os.OpenFile(notesPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return pipe != nil
+	})
+	require.NoError(t, os.Rename(notesPath+".saved", notesPath))
+	_, err := pipe.WriteString(d.ReadFile(notesPath))
+	require.NoError(t, err)
+	time.AfterFunc(time.Second, func() { pipe.Close() })
+
+	d.Run("causald", "user", "bootstrap", "root", "--config", "seattle/causald.toml")
 }

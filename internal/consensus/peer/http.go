@@ -139,6 +139,13 @@ func HandleCall[Input, Output any](n *Network, path string, handler func(ctx con
 func (n *Network) serveMember(writer http.ResponseWriter, request *http.Request) {
 	n.handlerMutex.RLock()
 	defer n.handlerMutex.RUnlock()
+	if n.started != nil {
+		select {
+		case <-n.started:
+		case <-request.Context().Done():
+			panic(http.ErrAbortHandler)
+		}
+	}
 	if n.ctx.Err() != nil {
 		panic(http.ErrAbortHandler)
 	}

@@ -73,6 +73,8 @@ type Config struct {
 	// IsMember, if set, selects the other replicas whose calls and bulk requests are
 	// served. A removed replica still has a valid certificate.
 	IsMember func(name string) bool
+	// Started, if set, is closed when all handlers are registered. Calls and bulk requests wait for that.
+	Started <-chan struct{}
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -82,6 +84,7 @@ type Network struct {
 	identity  *identity
 	overrides map[string]string
 	isMember  func(name string) bool
+	started   <-chan struct{}
 	logger    *slog.Logger
 	// otherProtocolLog limits the log lines about a peer of another release, which redials many times a second.
 	otherProtocolLog rate.Sometimes
@@ -104,8 +107,8 @@ type Network struct {
 	paths map[string]*wan.Path
 }
 
-// Listen binds the peer port and starts to accept connections. A request for a
-// path with no handler yet gets 404.
+// Listen binds the peer port and starts to accept connections. Without
+// config.Started, a request for a path with no handler yet gets 404.
 func Listen(config Config) (*Network, error) {
 	identity, err := config.Credentials.parse()
 	if err != nil {
@@ -123,6 +126,7 @@ func Listen(config Config) (*Network, error) {
 		identity:         identity,
 		overrides:        config.AddressOverrides,
 		isMember:         config.IsMember,
+		started:          config.Started,
 		logger:           config.Logger,
 		otherProtocolLog: rate.Sometimes{Interval: 5 * time.Second},
 		endpoint:         endpoint,
