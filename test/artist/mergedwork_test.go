@@ -78,7 +78,7 @@ func TestTheAdvisedAbortOfAMergeSavesAnEditThatGitWouldOverwrite(t *testing.T) {
 	bob.expectFile(harbor, "bob's uncommitted edit")
 
 	for _, output := range []string{bob.runCausal("status"), bob.expectRefusal(exitUsage, "submit")} {
-		require.Contains(t, listCures(output)[0], "git causal rescue "+harbor+" && git merge --abort && ")
+		require.Contains(t, listCures(output)[0], "git causal rescue "+harbor+" && git causal abort && ")
 	}
 	bob.runCure(bob.runCausal("status"))
 

@@ -128,7 +128,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newCloneCommand(), a.newSetupCommand(),
 		a.newLockCommand(), a.newSubmitCommand(), a.newUnlockCommand(), a.newEditCommand(),
 		a.newStatusCommand(), a.newLocksCommand(), a.newLogCommand(),
-		a.newMergeCommand(), a.newRescueCommand(), a.newRestoreCommand(), a.newResendCommand(),
+		a.newMergeCommand(), a.newAbortCommand(), a.newRescueCommand(), a.newRestoreCommand(), a.newResendCommand(),
 		a.newRetractCommand(), a.newScopeCommand(), a.newDownloadCommand(), a.newPruneCommand(), newCompletionCommand(),
 	)
 	root.AddCommand(a.listHelperCommands()...)

@@ -8,9 +8,31 @@ import (
 	"causal.example/causal/internal/chain/explain"
 )
 
+// AbortResult is the result of Abort.
+type AbortResult struct {
+	// Operation is the canceled Git subcommand, or empty if none was unfinished.
+	Operation string `json:"operation,omitempty"`
+	// StashedPaths were edited on top of a version that only the operation had. Stash has those edits.
+	StashedPaths []string `json:"stashed_paths,omitempty"`
+	Stash        string   `json:"stash,omitempty"`
+}
+
+// Abort cancels the unfinished Git operation, and keeps the uncommitted edits. It needs no server.
+func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
+	result := AbortResult{Operation: s.workingCopy.GetOperationInProgress()}
+	if result.Operation == "" {
+		return result, nil
+	}
+	stashed, err := s.workingCopy.AbortOperation(ctx)
+	if len(stashed.Paths) > 0 {
+		result.StashedPaths, result.Stash = stashed.Paths, stashed.Stash.String()
+	}
+	return result, err
+}
+
 // formatAbortCommand returns the command that cancels the unfinished Git operation and loses no edit.
-func (s *Session) formatAbortCommand(ctx context.Context, operation string) (string, error) {
-	command := "git " + operation + " --abort"
+func (s *Session) formatAbortCommand(ctx context.Context) (string, error) {
+	command := "git causal abort"
 	paths, err := s.listEditsInConflicts(ctx)
 	if len(paths) > 0 {
 		command = "git causal rescue " + explain.QuotePaths(paths...) + " && " + command

@@ -12,7 +12,7 @@ import (
 // retryCommand is the command that the user is running.
 func (s *Session) requireBranch(ctx context.Context, retryCommand string) error {
 	if operation := s.workingCopy.GetOperationInProgress(); operation != "" {
-		abortCommand, err := s.formatAbortCommand(ctx, operation)
+		abortCommand, err := s.formatAbortCommand(ctx)
 		if err != nil {
 			return err
 		}

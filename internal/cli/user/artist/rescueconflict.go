@@ -189,7 +189,7 @@ func (s *Session) planUnfinishedOperation(ctx context.Context, scope string) (me
 
 // refuseUndecidedMerge refuses to choose between the pushed versions of paths in an unfinished merge.
 func (s *Session) refuseUndecidedMerge(ctx context.Context, paths []string) error {
-	command, err := s.formatAbortCommand(ctx, "merge")
+	command, err := s.formatAbortCommand(ctx)
 	if err != nil {
 		return err
 	}

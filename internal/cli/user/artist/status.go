@@ -118,7 +118,7 @@ func (s *Session) adviseDuringOperation(ctx context.Context, result StatusResult
 		return err
 	}
 	isResolved := !slices.ContainsFunc(changes, workcopy.Change.IsUnmerged)
-	abortCommand, err := s.formatAbortCommand(ctx, operation)
+	abortCommand, err := s.formatAbortCommand(ctx)
 	if err != nil {
 		return err
 	}

@@ -163,6 +163,9 @@ func (c *Copy) StartMerge(ctx context.Context, draft, theirs oid.ID, resolvedPat
 	if err := c.RestoreFiles(ctx, commit.Tree, slices.Concat(resolvedPaths, otherConflicts)); err != nil {
 		return err
 	}
+	if err := c.Git.Run(ctx, "update-ref", operationResultRef, commit.Tree.String()); err != nil {
+		return err
+	}
 	return c.removeFromDisk(deletedPaths)
 }
 

@@ -1,0 +1,32 @@
+package user
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"causal.example/causal/internal/cli/user/artist"
+)
+
+func (a *application) newAbortCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "abort",
+		Short: "Cancel an unfinished merge, rebase, cherry-pick or revert, and keep your uncommitted edits",
+		Args:  cobra.NoArgs,
+		RunE: withResult(a, renderAbort, func(ctx context.Context, session *artist.Session, _ []string) (artist.AbortResult, error) {
+			return session.Abort(ctx)
+		}),
+	}
+}
+
+func renderAbort(w *textWriter, result artist.AbortResult) {
+	if result.Operation == "" {
+		w.printf("No merge, rebase, cherry-pick or revert is unfinished.")
+		return
+	}
+	w.printf("Canceled the git %s.", result.Operation)
+	if result.Stash != "" {
+		w.printPaths("Stashed", result.StashedPaths)
+		w.printf("You edited a version that this branch does not have. Once it does, \"git stash pop\" brings your edit back.")
+	}
+}

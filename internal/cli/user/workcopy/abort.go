@@ -1,0 +1,298 @@
+package workcopy
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// operationResultRef names the tree that the unfinished operation wrote, with its conflict markers. Git maintains it.
+const operationResultRef = "AUTO_MERGE"
+
+// uncommittedEdit is a change that the user made, as opposed to the unfinished operation.
+type uncommittedEdit struct {
+	// base is the version that the operation left on disk.
+	base, staged, working File
+}
+
+// StashedEdits are the edits that AbortOperation could not leave in the working tree.
+type StashedEdits struct {
+	Stash oid.ID
+	Paths []string
+}
+
+// AbortOperation cancels the unfinished Git operation, and keeps the uncommitted edits that Git's own abort
+// would reset. An edit of a version that the abort removes goes to a new stash. Only the resolutions of
+// conflicts in text files are discarded. If it is interrupted, all edits are in the stash.
+func (c *Copy) AbortOperation(ctx context.Context) (StashedEdits, error) {
+	operation, head := c.GetOperationInProgress(), c.Head
+	isUnstaged, err := c.listPathsResetByAbort(ctx, operation)
+	if err != nil {
+		return StashedEdits{}, err
+	}
+	edits, err := c.listUncommittedEdits(ctx, isUnstaged)
+	if err != nil {
+		return StashedEdits{}, err
+	}
+	ctx = context.WithoutCancel(ctx)
+	backup, err := c.stashEdits(ctx, head, edits, "All uncommitted edits during a git "+operation)
+	if err != nil {
+		return StashedEdits{}, err
+	}
+	displaced, err := c.abortAndRestoreEdits(ctx, operation, isUnstaged, edits)
+	if err != nil && len(edits) > 0 {
+		err = fmt.Errorf("%w\nYour uncommitted edits are saved. Get them back:  git stash apply %s", err, backup.Stash)
+	}
+	if err != nil {
+		return StashedEdits{}, err
+	}
+	stashed, err := c.stashEdits(ctx, head, displaced, "Edits of versions from a canceled git "+operation)
+	if err != nil {
+		return StashedEdits{}, err
+	}
+	return stashed, c.dropStash(ctx, backup.Stash)
+}
+
+// listPathsResetByAbort returns the changed paths that Git's abort of operation may overwrite or stop at,
+// and for each whether the file differs from the index.
+func (c *Copy) listPathsResetByAbort(ctx context.Context, operation string) (map[string]bool, error) {
+	changes, err := c.ListChanges(ctx)
+	if err != nil {
+		return nil, err
+	}
+	target, err := c.ResolveCommit(ctx, "refs/heads/"+c.GetOperationBranch())
+	if err != nil {
+		return nil, err
+	}
+	staged, err := c.diffIndexWithHead(ctx) // Unlike changes, it has the entries of "git add --intent-to-add".
+	if err != nil {
+		return nil, err
+	}
+	isUnstaged := map[string]bool{}
+	for _, change := range changes {
+		versions, err := c.LookUpVersions(change.Path, c.Head, cmp.Or(target, c.Head))
+		if err != nil {
+			return nil, err
+		}
+		isUntracked := versions[0].IsAbsent() && versions[1].IsAbsent()
+		if _, isStaged := staged[change.Path]; isStaged || (operation != "merge" && !isUntracked) {
+			isUnstaged[change.Path] = isUnstaged[change.Path] || change.isUnstaged
+		}
+	}
+	return isUnstaged, nil
+}
+
+// listUncommittedEdits returns the edits among the keys of isUnstaged, and stores their content.
+func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]bool) ([]uncommittedEdit, error) {
+	paths := slices.Sorted(maps.Keys(isUnstaged))
+	result, err := c.readOperationResult(ctx)
+	if err != nil {
+		return nil, err
+	}
+	unmerged, err := c.ListUnmerged(ctx)
+	if err != nil {
+		return nil, err
+	}
+	staged, err := c.readStagedFiles(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	working, err := c.ReadWorkingFiles(ctx, paths, true)
+	if err != nil {
+		return nil, err
+	}
+	isUnmergeable, err := c.FindUnmergeable(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	var edits []uncommittedEdit
+	for index, path := range paths {
+		edit := uncommittedEdit{staged: staged[index], working: working[index]}
+		if !isUnstaged[path] {
+			edit.working = edit.staged // Outside a sparse checkout, it is not on disk.
+		}
+		if edit.base, err = c.LookUpInTree(result, path); err != nil {
+			return nil, err
+		}
+		if edit.base.Path != path {
+			edit.base = File{Path: path}
+		}
+		if conflict, isUnmerged := unmerged[path]; isUnmerged {
+			if edit.working.ID == conflict.Ours.ID || edit.working.ID == conflict.Theirs.ID || c.HasWorkingMarkers(path) {
+				continue
+			}
+			edit.staged = edit.base
+		}
+		if edit.staged.Mode.IsRegular() && edit.working.Mode.IsRegular() {
+			edit.working.Mode = edit.staged.Mode
+		}
+		if edit.staged.ID == edit.base.ID && edit.working.ID == edit.base.ID {
+			continue
+		}
+		if isUnmergeable[path] || c.IsBinaryOnDisk(path) || !c.isTextConflict(edit.base) {
+			edits = append(edits, edit)
+		}
+	}
+	return edits, nil
+}
+
+// readOperationResult returns the tree of operationResultRef. A merge strategy other than the default writes none.
+// The result is then HEAD's tree with those staged files that are versions of the incoming commit.
+func (c *Copy) readOperationResult(ctx context.Context) (oid.ID, error) {
+	result, err := readID(ctx, c.Git, "rev-parse", "--verify", "--quiet", operationResultRef+"^{tree}")
+	if err != nil || !result.IsZero() {
+		return result, err
+	}
+	tree, err := c.GetTreeID(c.Head)
+	if err != nil {
+		return oid.Zero, err
+	}
+	differences, err := c.Diff(ctx, c.Head, cmp.Or(c.GetIncomingCommit(), c.Head))
+	if err != nil {
+		return oid.Zero, err
+	}
+	stagedDifferences, err := c.diffIndexWithHead(ctx)
+	if err != nil {
+		return oid.Zero, err
+	}
+	var files []File
+	for _, difference := range differences {
+		if stagedDifferences[difference.New.Path] == difference.New {
+			files = append(files, difference.New)
+		}
+	}
+	return c.ReplaceFiles(ctx, tree, files)
+}
+
+// isTextConflict reports whether result, a file that the operation wrote, has conflict markers and is not HEAD's version.
+func (c *Copy) isTextConflict(result File) bool {
+	if committed, err := c.LookUpFile(c.Head, result.Path); err != nil || committed == result || !result.Mode.IsRegular() {
+		return false
+	}
+	content, _ := c.objects.read(c.Git, result.ID, object.TypeBlob) // Without content, the file counts as an edit.
+	return hasConflictMarkers(bytes.NewReader(content))
+}
+
+// diffIndexWithHead returns, by path, the index entries that differ from HEAD. An unmerged one is absent.
+func (c *Copy) diffIndexWithHead(ctx context.Context) (map[string]File, error) {
+	output, err := c.Git.Read(ctx, "diff-index", "--cached", "-z", "--no-renames", "--no-abbrev", c.Head.String(), "--")
+	if err != nil {
+		return nil, err
+	}
+	differences, err := parseRawDiff(output)
+	files := make(map[string]File, len(differences))
+	for _, difference := range differences {
+		files[difference.New.Path] = difference.New
+	}
+	return files, err
+}
+
+// readStagedFiles returns the index entry of each of paths.
+func (c *Copy) readStagedFiles(ctx context.Context, paths []string) ([]File, error) {
+	staged, err := c.diffIndexWithHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	files, err := c.LookUpFiles(c.Head, paths)
+	for index := range files {
+		if file, isStaged := staged[paths[index]]; isStaged {
+			files[index] = file
+		}
+	}
+	return files, err
+}
+
+// abortAndRestoreEdits runs Git's abort, and writes each edit back whose base is then on disk. It returns the others.
+func (c *Copy) abortAndRestoreEdits(
+	ctx context.Context, operation string, isUnstaged map[string]bool, edits []uncommittedEdit,
+) (displaced []uncommittedEdit, err error) {
+	// Git refuses to abort while a file that it must reset differs from the index.
+	unstagedPaths := slices.DeleteFunc(slices.Sorted(maps.Keys(isUnstaged)), func(path string) bool { return !isUnstaged[path] })
+	if err := c.StageFiles(ctx, unstagedPaths); err != nil {
+		return nil, err
+	}
+	branch := c.GetOperationBranch()
+	if err := c.Git.Run(ctx, operation, "--abort"); err != nil {
+		return nil, err
+	}
+	c.Branch = branch
+	if c.Head, err = c.ResolveCommit(ctx, "HEAD"); err != nil {
+		return nil, err
+	}
+	current, err := c.ReadWorkingFiles(ctx, listEditPaths(edits), false)
+	if err != nil {
+		return nil, err
+	}
+	var working []File
+	var indexEntries []string
+	for index, edit := range edits {
+		if current[index].ID != edit.base.ID {
+			displaced = append(displaced, edit)
+			continue
+		}
+		working = append(working, edit.working)
+		indexEntries = append(indexEntries, fmt.Sprintf("%o %s\t%s", uint32(edit.staged.Mode), edit.staged.ID, edit.working.Path))
+	}
+	if len(working) == 0 {
+		return displaced, nil
+	}
+	if err := c.WriteFiles(ctx, working); err != nil {
+		return nil, err
+	}
+	return displaced, c.Git.WithInput(gitcli.JoinFields(indexEntries)).Run(ctx, "update-index", "-z", "--index-info")
+}
+
+func listEditPaths(edits []uncommittedEdit) []string {
+	paths := make([]string, len(edits))
+	for index, edit := range edits {
+		paths[index] = edit.working.Path
+	}
+	return paths
+}
+
+// stashEdits adds a stash of edits, if there are any, without changing a file. Its first parent is
+// head with the edits' bases, so that applying it over another version is a conflict.
+func (c *Copy) stashEdits(ctx context.Context, head oid.ID, edits []uncommittedEdit, message string) (StashedEdits, error) {
+	if len(edits) == 0 {
+		return StashedEdits{}, nil
+	}
+	var bases, staged, working []File
+	for _, edit := range edits {
+		bases, staged, working = append(bases, edit.base), append(staged, edit.staged), append(working, edit.working)
+	}
+	headTree, err := c.GetTreeID(head)
+	commitFiles := func(files []File, parents ...oid.ID) (commit oid.ID) {
+		var tree oid.ID
+		if err == nil {
+			tree, err = c.ReplaceFiles(ctx, headTree, files)
+		}
+		if err == nil {
+			commit, err = c.CreateCommit(ctx, tree, message, parents...)
+		}
+		return commit
+	}
+	base := commitFiles(bases, head)
+	stash := commitFiles(working, base, commitFiles(staged, base))
+	if err != nil {
+		return StashedEdits{}, err
+	}
+	return StashedEdits{Stash: stash, Paths: listEditPaths(edits)}, c.Git.Run(ctx, "stash", "store", "--message", message, stash.String())
+}
+
+// dropStash removes the entry for stash, if there is one.
+func (c *Copy) dropStash(ctx context.Context, stash oid.ID) error {
+	output, err := c.Git.Read(ctx, "stash", "list", "--no-show-signature", "--format=%H")
+	index := slices.Index(strings.Fields(output), stash.String())
+	if err != nil || index < 0 {
+		return err
+	}
+	return c.Git.Run(ctx, "stash", "drop", "--quiet", fmt.Sprintf("stash@{%d}", index))
+}

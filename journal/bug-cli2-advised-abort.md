@@ -1,0 +1,20 @@
+# CLI2: the advised abort destroyed an uncommitted edit
+
+**Found by** a model tester of working copies.
+
+**Symptom.** `git pull --rebase` stopped at a text conflict. The artist saved a locked map, ran `submit`, and then the advised
+`git rebase --abort`. The map's bytes were in no file of the clone. `git merge --abort` did the same to staged files.
+
+**Cause.** The advice looked only at unmerged paths. A rebase's abort is `reset --hard`, and the others reset whatever is staged.
+
+**Rejected.** Naming more files in the `rescue` that precedes the abort: it needs the server, moves a valid edit off its branch, and
+misses a save between the advice and its use. Only a command that looks when it runs covers that.
+
+**Fix.** All advice names the new `git causal abort`. A file is the user's edit if it differs from `AUTO_MERGE`, the tree that Git wrote;
+`git causal merge` updates that ref with its corrections. The command stashes the edits without touching them, aborts, and writes back
+each one whose base is on disk again, with its staged version. An edit of the incoming version stays in a stash, because on
+the older version it would look like an edit of that one.
+
+**Cost.** One more command. A file added with `--intent-to-add` comes back staged as empty, with its content on disk.
+
+**Tests.** `TestAdvisedAbortKeepsUncommittedEdits` and `TestAbortStashesAnEditOfTheIncomingVersion` in `test/artist`.

@@ -1,0 +1,82 @@
+package artist_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// stopAtTextConflict returns a clone in which command has stopped at a conflict in notes. The
+// incoming commit also edits docks. The clone holds the lock of harbor.
+func stopAtTextConflict(s *studio, command string) artist {
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "b")
+	bob.runCausal("lock", harbor)
+	bob.CommitFile(notes, "by bob\n")
+	alice.runCausal("lock", docks)
+	alice.WriteFile(docks, "docks v1")
+	alice.WriteFile(notes, "by alice\n")
+	alice.runCausal("submit", "-m", "Edit", docks, notes)
+	bob.RunGit("fetch")
+	_, err := bob.TryRun("git", strings.Fields(command)...)
+	require.Error(s.t, err)
+	require.NotEmpty(s.t, bob.RunGit("ls-files", "--unmerged"))
+	return bob
+}
+
+func TestAdvisedAbortKeepsUncommittedEdits(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"pull --rebase", "rebase --apply origin/main", "pull --no-rebase", "causal merge", "cherry-pick origin/main"} {
+		t.Run(command, func(t *testing.T) {
+			const stagedMap, intendedMap, untrackedMap = "Maps/Staged.umap", "Maps/Intended.umap", "Maps/Untracked.umap"
+			bob := stopAtTextConflict(newStudio(t), command)
+			advice, _, _ := strings.Cut(listCures(bob.expectRefusal(exitUsage, "submit", "-m", "Light"))[0], " && ")
+			// The user goes on working after the advice was printed.
+			for _, path := range []string{harbor, stagedMap, intendedMap, untrackedMap} {
+				bob.WriteFile(path, "first save of "+path)
+			}
+			bob.RunGit("add", harbor, stagedMap)
+			bob.RunGit("add", "--intent-to-add", intendedMap)
+			bob.RunGit("rm", "--quiet", crate)
+			bob.WriteFile(harbor, "second save")
+			bob.WriteFile("Maps/readme.txt", "edited\n")
+			bob.goOffline()
+
+			bob.Run("sh", "-c", advice)
+
+			bob.expectFile(harbor, "second save")
+			require.Equal(t, "first save of "+harbor, bob.RunGit("cat-file", "--filters", ":"+harbor))
+			for _, path := range []string{stagedMap, intendedMap, untrackedMap} {
+				bob.expectFile(path, "first save of "+path)
+			}
+			bob.expectFile("Maps/readme.txt", "edited\n")
+			bob.expectFile(notes, "by bob\n")
+			bob.expectFile(docks, "docks v0")
+			bob.expectChanges("MM "+harbor, "AM "+intendedMap, "A  "+stagedMap, " M Maps/readme.txt", "D  "+crate, "?? "+untrackedMap)
+			require.Equal(t, "main", bob.RunGit("branch", "--show-current"))
+			require.Empty(t, bob.RunGit("stash", "list"))
+		})
+	}
+}
+
+func TestAbortStashesAnEditOfTheIncomingVersion(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"pull --rebase", "causal merge"} {
+		t.Run(command, func(t *testing.T) {
+			s := newStudio(t)
+			bob := stopAtTextConflict(s, command)
+			bob.expectFile(docks, "docks v1")
+			bob.WriteFile(docks, "docks v2")
+
+			require.Contains(t, bob.runCausal("abort"), "git stash pop")
+
+			bob.expectFile(docks, "docks v0")
+			bob.expectChanges()
+			bob.RunGit("pull", "--rebase", "--strategy-option=theirs")
+			bob.runCausal("lock", docks)
+			bob.RunGit("stash", "pop")
+			bob.runCausal("submit", "-m", "Edit the docks", docks)
+			s.expectPushed("main", docks, "docks v2")
+		})
+	}
+}
