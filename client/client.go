@@ -15,6 +15,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/http"
@@ -94,9 +95,7 @@ func New(config Config) (*Client, error) {
 		replicaURLs[index] = strings.TrimRight(parsed.String(), "/")
 	}
 	config.ReplicaURLs = replicaURLs
-	if config.HTTPClient == nil {
-		config.HTTPClient = defaultHTTPClient
-	}
+	config.HTTPClient = withRedirectPolicy(cmp.Or(config.HTTPClient, defaultHTTPClient))
 	return &Client{config: config}, nil
 }
 

@@ -268,6 +268,9 @@ func (c *Client) send(request *http.Request, isWrite bool, headerTimeout time.Du
 // convertStatus classifies an error reply that is not a refusal, such as a
 // proxy's. A proxy may fail after it forwarded the request.
 func convertStatus(response *http.Response, isWrite bool) error {
+	if err := refuseRedirect(response); err != nil {
+		return err
+	}
 	cause := fmt.Errorf("%s replied with HTTP status %d", response.Request.URL.Redacted(), response.StatusCode)
 	code := api.CodeInvalid
 	switch status := response.StatusCode; {

@@ -3,9 +3,11 @@ package artist
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
 )
 
@@ -22,7 +24,7 @@ func (s *Session) sendLockRequest(ctx context.Context, request api.LockRequest) 
 	}
 	request.SeenVersion = max(ledger.SeenVersion, 1)
 	sentAt := time.Now()
-	locks, err := s.server.Lock(ctx, request)
+	locks, err := s.requestVerifiedGrant(ctx, request)
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
 	if !isRefusal || refusal.Code != api.CodeReleased {
 		return locks, err
@@ -36,5 +38,35 @@ func (s *Session) sendLockRequest(ctx context.Context, request api.LockRequest) 
 		return nil, refusal
 	}
 	request.SeenVersion = refusal.Version
-	return s.server.Lock(ctx, request)
+	return s.requestVerifiedGrant(ctx, request)
+}
+
+// requestVerifiedGrant sends request, and fails unless the reply is a grant of that request to the user.
+func (s *Session) requestVerifiedGrant(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
+	locks, err := s.server.Lock(ctx, request)
+	if err == nil && !isGrantOf(locks, request, s.server.GetUser()) {
+		return nil, refuse(api.CodeOutcomeUnknown,
+			"The reply from "+s.server.GetReplicaURL()+" is not a grant of these files to you, so do not edit them.",
+			"Ask an admin whether a proxy changes or caches the requests to that server.")
+	}
+	return locks, err
+}
+
+// isGrantOf reports whether user owns all of locks, request names each one's file, and no required file lacks a lock.
+func isGrantOf(locks []api.Lock, request api.LockRequest, user string) bool {
+	getKey := func(path string) filekey.Key {
+		cleanPath, _ := filekey.CleanPath(api.DecodePath(path)) // The server refuses an invalid path.
+		return filekey.FromPath(cleanPath)
+	}
+	isUngranted := make(map[filekey.Key]bool, len(request.Paths))
+	for _, path := range request.Paths {
+		isUngranted[getKey(path)] = true
+	}
+	for _, lock := range locks {
+		if !strings.EqualFold(lock.Owner.Name, user) || !isUngranted[getKey(lock.Path)] {
+			return false
+		}
+		delete(isUngranted, getKey(lock.Path))
+	}
+	return request.SkipMergeable || len(isUngranted) == 0
 }
