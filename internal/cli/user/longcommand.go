@@ -61,6 +61,9 @@ func abbreviateCommand(words []string) string {
 	if len(command) <= maxCommandLength || len(words) <= keptWordCount || !strings.HasPrefix(command, "git causal ") {
 		return command
 	}
+	if strings.HasPrefix(command, "git causal retract ") {
+		return command // Often another user runs it, who lacks the stored arguments.
+	}
 	id, err := storeArguments(strings.Join(words[keptWordCount:], " "))
 	if err != nil {
 		return command

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -22,8 +21,6 @@ const (
 	maxUnconfirmedFiles = 100
 	// maxListedSources bounds the authors and branches that one message names.
 	maxListedSources = 5
-	// maxRetractedPaths is the number of files from which a printed retract names their directory.
-	maxRetractedPaths = 4
 )
 
 // source is an author's work on one branch.
@@ -61,31 +58,14 @@ func (p sourcePaths) describe(heading string) []string {
 	return lines
 }
 
-// listRetractCommands returns, for each source, the advice that voids its edits.
+// listRetractCommands returns, for each source, the advice that voids its edits of exactly these files.
 func (p sourcePaths) listRetractCommands() []string {
 	var lines []string
 	for _, source := range p.listSources() {
 		command := explain.RetractCommand{Branch: source.branch, Paths: p[source]}
-		if len(command.Paths) >= maxRetractedPaths {
-			command.Paths = listCommonDirectory(command.Paths)
-		}
 		lines = append(lines, "  "+source.author+" or an admin runs:  "+explain.FormatRetractCommand(command))
 	}
 	return lines
-}
-
-// listCommonDirectory returns the deepest directory that has all of paths, or nothing for the root.
-func listCommonDirectory(paths []string) []string {
-	directory := path.Dir(paths[0])
-	for _, filePath := range paths {
-		for directory != "." && !strings.HasPrefix(filePath, directory+"/") {
-			directory = path.Dir(directory)
-		}
-	}
-	if directory == "." {
-		return nil
-	}
-	return []string{directory}
 }
 
 // describePaths names the first of paths and counts the others.
