@@ -67,6 +67,18 @@ func (c *Client) RequestBatch(ctx context.Context, operation Operation, objects 
 	return reply.Objects, err
 }
 
+// SelectDurableObjects returns those of objects that an accepted commit references and a majority has in its
+// stores now. A download batch does not check the stores.
+func (c *Client) SelectDurableObjects(ctx context.Context, objects []Object) ([]Object, error) {
+	type objectList struct {
+		Objects []Object `json:"objects"`
+	}
+	reply, _, err := exchange[objectList](ctx, c, call{
+		method: http.MethodPost, path: c.formatAPIPath("/objects/durable"), input: objectList{objects},
+	})
+	return reply.Objects, err
+}
+
 // UploadObject stores an object unless the server has it. Only its batch
 // request fails over; an upload is idempotent, so callers may repeat the call.
 func (c *Client) UploadObject(ctx context.Context, object Object, content io.Reader) error {

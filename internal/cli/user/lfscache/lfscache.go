@@ -2,7 +2,7 @@
 // a switch of branches needs offline, and deletes what the server can supply again.
 //
 // Invariants:
-//   - An LFS object is deleted only if no unpushed work refers to it, and the server has it.
+//   - An LFS object is deleted only if no unpushed work refers to it, and a majority of the replicas has it.
 //   - Prune keeps what Prefetch downloads.
 package lfscache
 
@@ -84,25 +84,38 @@ func (c Cache) listSwitchObjects(ctx context.Context, cone workcopy.Cone, tips [
 	return pointers, err
 }
 
-// findOnServer returns those of pointers whose objects the server has.
+// findOnServer returns those of pointers whose objects the server offers for download.
 func (c Cache) findOnServer(ctx context.Context, pointers []lfspointer.Pointer) (pointerSet, error) {
-	isOnServer := pointerSet{}
+	return selectInBatches(ctx, pointers, func(ctx context.Context, objects []client.Object) (offered []client.Object, err error) {
+		results, err := c.Server.RequestBatch(ctx, client.OperationDownload, objects)
+		for _, result := range results {
+			if result.Error == nil {
+				offered = append(offered, result.Object)
+			}
+		}
+		return offered, err
+	})
+}
+
+// selectInBatches returns those of pointers that selectObjects returns.
+func selectInBatches(
+	ctx context.Context, pointers []lfspointer.Pointer, selectObjects func(context.Context, []client.Object) ([]client.Object, error),
+) (pointerSet, error) {
+	isSelected := pointerSet{}
 	for batch := range slices.Chunk(pointers, batchSize) {
 		objects := make([]client.Object, len(batch))
 		for index, pointer := range batch {
 			objects[index] = client.Object(pointer)
 		}
-		results, err := c.Server.RequestBatch(ctx, client.OperationDownload, objects)
+		selected, err := selectObjects(ctx, objects)
 		if err != nil {
 			return nil, err
 		}
-		for _, result := range results {
-			if result.Error == nil {
-				isOnServer[lfspointer.Pointer(result.Object)] = true
-			}
+		for _, object := range selected {
+			isSelected[lfspointer.Pointer(object)] = true
 		}
 	}
-	return isOnServer, nil
+	return isSelected, nil
 }
 
 // downloadObjects stores those of pointers that the clone lacks and the server has, and returns their number.

@@ -17,7 +17,7 @@ type PruneResult struct {
 	KeptByteCount int64 `json:"kept_byte_count"`
 }
 
-// Prune deletes the LFS objects that the server has, except those of unpushed work
+// Prune deletes the LFS objects that a majority of the replicas has, except those of unpushed work
 // and those that a switch between the followed branches needs.
 func (c Cache) Prune(ctx context.Context) (PruneResult, error) {
 	var result PruneResult
@@ -34,7 +34,7 @@ func (c Cache) Prune(ctx context.Context) (PruneResult, error) {
 	unneeded := slices.DeleteFunc(slices.Clone(stored), func(pointer lfspointer.Pointer) bool {
 		return isNeeded[pointer]
 	})
-	isOnServer, err := c.findOnServer(ctx, unneeded)
+	isOnServer, err := selectInBatches(ctx, unneeded, c.Server.SelectDurableObjects)
 	if err != nil {
 		return result, err
 	}
