@@ -27,7 +27,7 @@ func (r *replica) listenToClients() error {
 	metrics := newMetrics()
 	observer := newClusterObserver(r.network, r.node.GetStatus)
 	handler := httpapi.New(httpapi.Config{
-		Outages: r.startOutageMonitor(), Budget: r.budget,
+		Outages: r.startOutageMonitor(), Budget: r.budget, Network: r.network,
 		Database: r.database, Accounts: r.accounts, Objects: r.objects, Repo: r.repo, Node: r.node, Logger: r.logger,
 		Maintenance:      maintenance.New(maintenance.Config{Database: r.database, Objects: r.objects, Network: r.network, GetStatus: r.node.GetStatus}),
 		ListReplicas:     newURLDirectory(r.network, observer, r.settings.HTTP.PublicURL).listReplicas,

@@ -7,12 +7,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 )
 
@@ -52,7 +52,7 @@ func (h *Handler) convertError(call *exchange, err error) *api.Refusal {
 			"method", call.request.Method, "path", call.request.URL.Path, "user", call.caller.Name, "error", err)
 	}
 	replicaName := h.config.Node.GetStatus().Name
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if diskspace.IsFull(err) {
 		return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full. Tell an admin, and use another replica meanwhile.", replicaName)
 	}
 	if errors.Is(err, blobstore.ErrUnavailable) {

@@ -21,6 +21,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/server/accounts"
 	"causal.example/causal/internal/server/feed"
@@ -44,6 +45,7 @@ type Config struct {
 	Repo     *repo.Service
 	Objects  *objectsync.Service
 	Node     *consensus.Node
+	Network  *peer.Network
 	Logger   *slog.Logger
 	// Budget limits all requests but locks, releases and the feed.
 	Budget *budget.Budget
@@ -88,6 +90,7 @@ func New(config Config) *Handler {
 	for _, row := range append(handler.listAPIRoutes(), handler.listPageRoutes()...) {
 		handler.addRoute(row)
 	}
+	config.Network.Handle(forwardedPrefix+"/", http.HandlerFunc(handler.serveForwarded))
 	return handler
 }
 
@@ -171,6 +174,9 @@ func (h *Handler) serveRoute(call *exchange, row route) error {
 		return h.refuseAdmission(call, err)
 	}
 	defer h.dismiss(call, row.gate)
+	if substitute, isFound := h.findSubstitute(call, row); isFound {
+		return h.forwardRequest(call, substitute)
+	}
 	h.announceEpoch(call)
 	return row.handle(call)
 }

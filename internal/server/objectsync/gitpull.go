@@ -13,6 +13,7 @@ import (
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 )
 
@@ -48,11 +49,16 @@ func (s *Service) ReplicateGit(ctx context.Context, name string, wants, haves []
 	ctx, cancel := s.cancelOnQuorumLoss(ctx)
 	defer cancel()
 	request := gitRequest{Repository: name, Wants: wants, Haves: haves}
+	return s.callMajority(ctx, current, current.countVoters(s.config.Name), pathReplicateGit, request)
+}
+
+// callMajority calls path on the voting peers until their successes and voterCount add up to a majority.
+func (s *Service) callMajority(ctx context.Context, current cluster, voterCount int, path string, request gitRequest) error {
 	replies := broadcast(s, current.listVotingPeers(), func(address peer.Address) (struct{}, error) {
-		return callPeer[struct{}](ctx, s, address, pathReplicateGit, request)
+		return callPeer[struct{}](ctx, s, address, path, request)
 	})
 	var failures error
-	for voterCount := current.countVoters(s.config.Name); voterCount < current.getMajoritySize(); {
+	for voterCount < current.getMajoritySize() {
 		answer, ok := <-replies
 		if !ok {
 			return s.newUnavailableError(ctx, failures, "%d of %d voters stored the Git objects", voterCount, len(current.voters))
@@ -150,9 +156,19 @@ func (s *Service) pullFromPeers(ctx context.Context, repository *gitRepository, 
 		if wants = repository.listAbsent(wants); len(wants) == 0 {
 			return nil
 		}
+		if diskspace.IsFull(pullErr) && len(repository.listAbsent(found.output)) == len(wants) {
+			repository.substitute.Store(new(found.address))
+			return pullErr
+		}
 		if isConclusive() && (!needsEveryMember || !answers.awaitsReachable(s.getStatus())) {
 			timeout = time.After(stragglerTimeout)
 		}
+	}
+	if diskspace.IsFull(pullErr) {
+		return pullErr
+	}
+	if s.outbox.lacksSpace(repository.name) {
+		return errOutboxDiskFull
 	}
 	if !isConclusive() || pullErr != nil || ctx.Err() != nil {
 		return s.newUnavailableError(ctx, pullErr, "no reachable replica supplied Git object %s", wants[0])
@@ -172,7 +188,11 @@ func (s *Service) handleFindGit(ctx context.Context, _ string, request gitReques
 	if _, err := s.listUnreceived(ctx, repository, request.Wants, false); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(request.Wants, func(id oid.ID) bool { return !repository.HasObject(id) }), nil
+	present := slices.DeleteFunc(request.Wants, func(id oid.ID) bool { return !repository.HasObject(id) })
+	if len(present) == 0 && s.outbox.lacksSpace(request.Repository) {
+		return nil, errOutboxDiskFull // The outbox may have them.
+	}
+	return present, nil
 }
 
 // listHaves returns tips that the local store has. They only make a pack smaller.

@@ -13,7 +13,9 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/timing"
@@ -31,10 +33,12 @@ type gitRepository struct {
 	pruneSlot *semaphore.Weighted // held during garbage collection
 	// completeAt is when the store last had every root, or nil if it may not.
 	completeAt atomic.Pointer[time.Time]
-	// isRepaired is set if the latest repair found every root, and no object was removed since.
+	// isRepaired is set if the latest repair found every root or lacked only space, and no object was removed since.
 	isRepaired atomic.Bool
 	// lostRoots are the roots that the latest repair could not fetch, or nil.
 	lostRoots atomic.Pointer[[]oid.ID]
+	// substitute is the peer whose objects did not fit on the disk, until a repair has room for them.
+	substitute atomic.Pointer[peer.Address]
 	// lastPulled are the wants of the latest pull, which no ref may name yet.
 	lastPulled atomic.Pointer[[]oid.ID]
 }
@@ -172,7 +176,8 @@ func (s *Service) repairGitRepositories(ctx context.Context) error {
 			return err
 		}
 		completeAt := repository.completeAt.Load()
-		if len(absent) == 0 && !s.outbox.hasFailedPacks(name) && completeAt != nil && time.Since(*completeAt) < sweepInterval {
+		hasGap := len(absent) > 0 || s.outbox.hasFailedPacks(name) || repository.substitute.Load() != nil
+		if !hasGap && completeAt != nil && time.Since(*completeAt) < sweepInterval {
 			return nil
 		}
 		return s.repairGit(ctx, name)
@@ -191,7 +196,10 @@ func (s *Service) repairGit(ctx context.Context, name string) error {
 	if err == nil {
 		err = s.fetchRoots(ctx, repository, roots)
 	}
-	repository.isRepaired.Store(err == nil)
+	if !diskspace.IsFull(err) {
+		repository.substitute.Store(nil)
+	}
+	repository.isRepaired.Store(err == nil || diskspace.IsFull(err))
 	if err == nil {
 		repository.lostRoots.Store(nil)
 	} else {
@@ -233,10 +241,10 @@ func (s *Service) fetchSnapshotObjects(ctx context.Context, rootsByRepository ma
 		if err == nil {
 			roots = removeDuplicates(roots)
 			s.copyPacksIfEmpty(ctx, repository, roots)
-			// A voter may be needed for a majority while the holder is down. A learner asks again in CatchUp.
+			// A voter may be needed for a majority while the holder is down or its own disk is full. A learner asks again in CatchUp.
 			err = s.tolerateLoss(s.fetchRoots(ctx, repository, roots), true)
 		}
-		if err != nil {
+		if err != nil && !diskspace.IsFull(err) {
 			return fmt.Errorf("repository %s: %w", name, err)
 		}
 	}

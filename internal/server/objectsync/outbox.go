@@ -13,6 +13,7 @@ import (
 
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -66,7 +67,8 @@ type ingestionTask struct {
 type packFailure struct {
 	repositoryName string
 	// missing is zero if the cause is not an absent object. Only a repair retries such a pack.
-	missing gitObject
+	missing    gitObject
+	isDiskFull bool
 }
 
 // gitObject is an object of a repository. The zero value is never present.
@@ -240,6 +242,8 @@ func (s *Service) ingestPacks(task *ingestionTask) (added []gitObject, _ *packFa
 	// If the store lists an object that it cannot read, a retry whenever it is present would never end.
 	case isMissing && (missing.ID != task.lastMissing || !repository.HasObject(missing.ID)):
 		failure.missing, task.lastMissing = gitObject{repository, missing.ID}, missing.ID
+	case diskspace.IsFull(err):
+		failure.isDiskFull = true // The repair logs it.
 	case s.ctx.Err() == nil:
 		s.logger.Error("cannot ingest a pack from the log",
 			"repository", failure.repositoryName, "sequence", task.sequence, "error", err)

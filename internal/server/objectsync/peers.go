@@ -59,6 +59,7 @@ func (s *Service) registerHandlers() {
 	peer.HandleCall(network, pathPing, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	peer.HandleCall(network, pathFindGit, s.handleFindGit)
 	peer.HandleCall(network, pathReplicateGit, s.handleReplicateGit)
+	peer.HandleCall(network, pathConfirmGit, s.handleConfirmGit)
 	peer.HandleCall(network, pathFindLFS, s.handleFindLFS)
 	peer.HandleCall(network, pathFindPinned, s.handleFindPinned)
 	peer.HandleCall(network, pathRejoin, s.handleRejoin)
@@ -195,18 +196,27 @@ func (s *Service) cancelOnPingFailure(ctx context.Context, address peer.Address)
 	})
 }
 
-// transfer sends a bulk request and returns the body of a successful response.
-// Both fail if the peer stops answering pings.
-func (s *Service) transfer(address peer.Address, request *http.Request) (*transferBody, error) {
+// SendPeerRequest sends a bulk request. It and the body of its response fail if the peer stops answering pings.
+func (s *Service) SendPeerRequest(address peer.Address, request *http.Request) (*http.Response, error) {
 	ctx, cancel := s.cancelOnPingFailure(request.Context(), address)
 	response, err := s.config.Network.DoRequest(address, request.WithContext(ctx))
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	response.Body = &transferBody{ReadCloser: response.Body, header: response.Header, cancel: cancel}
+	return response, nil
+}
+
+// transfer is SendPeerRequest that returns the body of a successful response.
+func (s *Service) transfer(address peer.Address, request *http.Request) (*transferBody, error) {
+	response, err := s.SendPeerRequest(address, request)
 	if err == nil {
 		if err = peer.CheckResponse(response); err == nil {
-			return &transferBody{ReadCloser: response.Body, header: response.Header, cancel: cancel}, nil
+			return response.Body.(*transferBody), nil
 		}
 		_ = response.Body.Close()
 	}
-	cancel()
 	return nil, fmt.Errorf("replica %s: %w", address.Name, err)
 }
 

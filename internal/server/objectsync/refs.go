@@ -2,10 +2,10 @@ package objectsync
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +27,8 @@ const (
 // RefList is an immutable set of refs whose objects this replica has.
 type RefList struct {
 	reflist.List
+	// IsStale reports that a requested ref is older than in the state, although its objects may exist.
+	IsStale bool
 	// tagVersion is equal in two lists of one refTracker only if their annotated tags are.
 	tagVersion uint64
 }
@@ -56,6 +58,7 @@ type refTracker struct {
 
 	mirrorMutex  sync.Mutex
 	mirroredList *RefList
+	mirroredTips map[string]oid.ID // see Roots.Tips
 }
 
 func (t *refTracker) markChanged(name string) {
@@ -82,7 +85,8 @@ func (t *refTracker) takeChanges() (names []string, isAll bool) {
 
 // ListServableRefs returns a repository's refs as of local state at the call or
 // later. It waits for the objects of a tip while there is a majority.
-// Otherwise that ref has the last tip that this replica can serve, if any.
+// Otherwise that ref has the last tip that this replica can serve, if any,
+// and the list is stale unless the newer tip is lost.
 func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, error) {
 	return s.ListSelectedRefs(ctx, name, func(string) bool { return true })
 }
@@ -95,24 +99,32 @@ func (s *Service) ListSelectedRefs(
 	if err != nil {
 		return nil, err
 	}
-	for {
+	isLost := map[oid.ID]bool{}
+	for hasFailed := false; ; {
 		list, absent, err := s.refreshRefs(ctx, repository)
 		var needed []oid.ID
 		for _, ref := range absent {
-			if isSelected(ref.Name) {
+			if isSelected(ref.Name) && !isLost[ref.ID] {
 				needed = append(needed, ref.ID)
 			}
 		}
-		if err != nil || len(needed) == 0 || !s.getStatus().HasQuorum {
+		if err != nil || len(needed) == 0 {
 			return list, err
 		}
-		if err := s.EnsureObjects(ctx, name, needed...); err != nil {
-			if ctx.Err() != nil {
-				return nil, err
+		if hasFailed || !s.getStatus().HasQuorum {
+			return &RefList{List: list.List, IsStale: true}, nil
+		}
+		switch err := s.EnsureObjects(ctx, name, needed...); {
+		case err == nil:
+		case ctx.Err() != nil:
+			return nil, err
+		case errors.Is(err, gitstore.ErrMissingObject):
+			for _, id := range repository.listAbsent(needed) {
+				isLost[id] = true
 			}
+		default:
 			s.logger.Debug("serving older refs", "repository", name, "error", err)
-			list, _, err = s.refreshRefs(ctx, repository)
-			return list, err
+			hasFailed = true
 		}
 	}
 }
@@ -232,78 +244,19 @@ func (s *Service) readRefs(repository string, names []string, isAll bool) (refs 
 	return refs, err
 }
 
-// readRefMirror returns the refs that were servable before a restart.
-func (s *Service) readRefMirror(repository *gitRepository) *RefList {
-	var refs []reflist.Ref
-	mirrored, err := repository.ReadRefs()
-	if err != nil {
-		s.logger.Warn("cannot read the ref mirror", "repository", repository.name, "error", err)
-	}
-	for _, stored := range mirrored {
-		ref := reflist.Ref{Name: stored.Name, ID: stored.ID}
-		if strings.HasPrefix(ref.Name, tagPrefix) {
-			if peeled, _, err := repository.PeelTag(ref.ID); err == nil && peeled != ref.ID {
-				ref.Peeled = peeled
+// AddProvisionalTips returns committed with the tips that their branch does not contain yet.
+func AddProvisionalTips(repository *gitstore.Repository, committed reflist.List, tips map[string]oid.ID) (_ reflist.List, err error) {
+	var added []reflist.Ref
+	for refName, tip := range tips {
+		isCommitted := false
+		if ref, exists := committed.Get(refName); exists {
+			if isCommitted, err = repository.IsAncestor(tip, ref.ID); err != nil {
+				return committed, err
 			}
 		}
-		refs = append(refs, ref)
-	}
-	return &RefList{List: reflist.List{}.Update(refs...)}
-}
-
-// SyncRefMirror writes the servable refs and the retired tips to the bare
-// repository, for the git program, unless they have not changed.
-func (s *Service) SyncRefMirror(ctx context.Context, name string) error {
-	return s.syncRefMirror(ctx, name, func(current, mirrored *RefList) bool { return current == mirrored })
-}
-
-// SyncMirroredTags is SyncRefMirror for a caller that needs only the annotated
-// tags, which change far less often than the branches.
-func (s *Service) SyncMirroredTags(ctx context.Context, name string) error {
-	return s.syncRefMirror(ctx, name, func(current, mirrored *RefList) bool { return current.tagVersion == mirrored.tagVersion })
-}
-
-func (s *Service) syncRefMirror(ctx context.Context, name string, isUpToDate func(current, mirrored *RefList) bool) error {
-	repository, err := s.openGitRepository(name)
-	if err != nil {
-		return err
-	}
-	tracker := &repository.refs
-	tracker.mirrorMutex.Lock()
-	defer tracker.mirrorMutex.Unlock()
-	list, _, err := s.refreshRefs(ctx, repository)
-	if err != nil || tracker.mirroredList != nil && isUpToDate(list, tracker.mirroredList) {
-		return err
-	}
-	var refs []gitstore.Ref
-	for ref := range list.All() {
-		if !strings.HasPrefix(ref.Name, RetiredPrefix) {
-			refs = append(refs, gitstore.Ref{Name: ref.Name, ID: ref.ID})
+		if !isCommitted {
+			added = append(added, reflist.Ref{Name: refName, ID: tip})
 		}
 	}
-	err = s.config.State.Read(func(view *state.View) error {
-		refs = append(refs, ListRetiredRefs(view, name)...)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if err := repository.WriteRefs(refs); err != nil {
-		return err
-	}
-	tracker.mirroredList = list
-	return nil
-}
-
-func (s *Service) syncRefMirrors(ctx context.Context) error {
-	return s.forEachRepository(func(name string) error { return s.SyncRefMirror(ctx, name) })
-}
-
-// ListRetiredRefs returns the refs that keep a repository's retired tips
-// reachable in a bare repository.
-func ListRetiredRefs(view *state.View, repository string) (refs []gitstore.Ref) {
-	for tip := range state.RepositoryKeys(repository).RetiredTips().Scan(view) {
-		refs = append(refs, gitstore.Ref{Name: RetiredPrefix + tip.String(), ID: tip})
-	}
-	return refs
+	return committed.Update(added...), nil
 }

@@ -73,6 +73,8 @@ type Config struct {
 type Roots struct {
 	Git []oid.ID
 	LFS []blobstore.ID
+	// Tips has the newest provisional tip of each branch, by ref name.
+	Tips map[string]oid.ID
 }
 
 // Service replicates, repairs and collects one replica's objects. Its methods
@@ -172,6 +174,7 @@ func (s *Service) Start(node state.Log) {
 	})
 	s.startJob("trim outbox", outboxFlushInterval, nil, s.trimOutbox)
 	s.startJob("repair Git objects", gitRepairInterval, nil, s.repairGitRepositories)
+	s.startJob("drop packs that do not fit", packDropInterval, nil, s.dropUnstorablePacks)
 	s.startJob("write ref mirrors", refMirrorInterval, nil, s.syncRefMirrors)
 	s.startJob("combine retired tips", retiredTipInterval, nil, s.combineRetiredTips)
 	s.startJob("load histories", refMirrorInterval, nil, s.loadHistories)

@@ -205,6 +205,9 @@ func (a Arrival) MayPrecedeSequence(sequence uint64) bool {
 	return !a.time.IsZero() && sequence > a.sequence
 }
 
+// MayHaveWaited reports whether the request may have been sent before or during an outage.
+func (a Arrival) MayHaveWaited() bool { return !a.outageEnd.IsZero() }
+
 // IsAfter reports whether the command that has sequence was applied here before the request was read.
 func (a Arrival) IsAfter(sequence uint64) bool { return sequence <= a.appliedSequence }
 

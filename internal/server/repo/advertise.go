@@ -36,9 +36,24 @@ func (s *Service) AdvertiseRefs(
 	// Reading the journal first cannot miss a push that is replayed in between.
 	provisional := collectTips(s.listServableEntries(request.Repository))
 	advertisement := &Advertisement{IsStale: len(provisional) > 0}
+	listRefs := func() (*objectsync.RefList, error) {
+		return s.objects.ListSelectedRefs(ctx, request.Repository, func(refName string) bool {
+			isListed := isSelected == nil || isSelected(refName) || refName == defaultBranchRef && isSelected("HEAD")
+			return isListed && !isPrivateRef(refName)
+		})
+	}
+	// The reply must have every edit before the contact, so it is listed afterwards. This tells whether it will.
+	isContact := service == gitproto.UploadPack && !advertisement.IsStale
+	if isContact {
+		earlier, err := listRefs()
+		if err != nil {
+			return nil, convertError(err)
+		}
+		isContact = !earlier.IsStale
+	}
 	// Update is a read barrier, or else a write that serves as one.
 	err := s.update(ctx, request, required, func(current *session) error {
-		if service == gitproto.UploadPack && !advertisement.IsStale {
+		if isContact {
 			current.recordFetch()
 		}
 		return nil
@@ -54,14 +69,17 @@ func (s *Service) AdvertiseRefs(
 	if service == gitproto.ReceivePack && !advertisement.IsStale {
 		committed, err = s.objects.ListRefsForPush(ctx, request.Repository)
 	} else {
-		committed, err = s.objects.ListSelectedRefs(ctx, request.Repository, func(refName string) bool {
-			isListed := isSelected == nil || isSelected(refName) || refName == defaultBranchRef && isSelected("HEAD")
-			return isListed && !isPrivateRef(refName)
-		})
+		committed, err = listRefs()
 	}
-	if err == nil {
-		advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
+	if err != nil {
+		return nil, convertError(err)
 	}
+	if committed.IsStale && isContact && !advertisement.IsStale {
+		return nil, api.Refusef(api.CodeUnavailable,
+			"Replica %s could not get the commits of the latest push, so nothing was fetched. Fetch again.", s.getStatus().Name)
+	}
+	advertisement.IsStale = advertisement.IsStale || committed.IsStale
+	advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
 	advertisement.Refs = advertisement.Refs.RemovePrefix(privateRefPrefix)
 	head, _ := advertisement.Refs.Get(defaultBranchRef)
 	advertisement.Head = gitproto.Ref{Name: defaultBranchRef, ID: head.ID}
@@ -84,17 +102,5 @@ func (s *Service) addProvisionalTips(name string, committed reflist.List, tips m
 	if err != nil {
 		return committed, err
 	}
-	var added []reflist.Ref
-	for refName, tip := range tips {
-		isCommitted := false
-		if ref, exists := committed.Get(refName); exists {
-			if isCommitted, err = repository.IsAncestor(tip, ref.ID); err != nil {
-				return committed, err
-			}
-		}
-		if !isCommitted {
-			added = append(added, reflist.Ref{Name: refName, ID: tip})
-		}
-	}
-	return committed.Update(added...), nil
+	return objectsync.AddProvisionalTips(repository, committed, tips)
 }

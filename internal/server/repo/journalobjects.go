@@ -170,7 +170,7 @@ func (s *replicaData) selectServable(entries []*pushjournal.Entry, repository st
 // It must not take journalMutex, whose holder may be waiting for the collection.
 // A push that it misses for that reason is restored from the journal.
 func (s *Service) listProvisionalRoots(repository string) (objectsync.Roots, error) {
-	var roots objectsync.Roots
+	roots := objectsync.Roots{Tips: collectTips(s.listServableEntries(repository))}
 	for _, entry := range s.listOrderedEntries(repository) {
 		for _, update := range entry.Updates {
 			roots.Git = append(roots.Git, update.NewTip)

@@ -24,10 +24,11 @@ func (s *Service) ListMissingRevisions(
 	readView := func(ctx context.Context, read func(*state.View) error) (isStale bool, err error) {
 		isStale = s.database.ReadBarrier(ctx) != nil
 		// The store then has every tip as of the barrier, so a commit that it has not received was not accepted.
-		if _, err := s.objects.ListServableRefs(ctx, request.Repository); err != nil {
+		refs, err := s.objects.ListServableRefs(ctx, request.Repository)
+		if err != nil {
 			return isStale, err
 		}
-		return isStale, s.database.Read(read)
+		return isStale || refs.IsStale, s.database.Read(read)
 	}
 	missing, isStale, err = queryView(ctx, s, request, readView, func(current *session) (api.RevisionList, error) {
 		return current.listMissingRevisions(body.Revisions)

@@ -23,6 +23,8 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
@@ -73,6 +75,8 @@ type Service struct {
 	cancel      context.CancelFunc
 	unsubscribe func()
 	background  sync.WaitGroup
+	// submitDiskFullAt is when a forwarded submit last failed for lack of space, or nil.
+	submitDiskFullAt atomic.Pointer[time.Time]
 }
 
 // replicaData is the part of a Service that an evaluation may use. Nothing in it reaches a peer or the log.
@@ -132,6 +136,7 @@ func New(config Config) (*Service, error) {
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
 	service.objects.SetExtraRoots(service.listProvisionalRoots)
 	service.network.Handle("POST "+submitPath, service.newSubmitHandler())
+	peer.HandleCall(service.network, submitSpacePath, service.handleSubmitSpaceCall)
 	peer.HandleCall(service.network, contentionPath, service.handleContentionCall)
 	service.background.Go(service.runReplayLoop)
 	service.background.Go(service.runOutcomeExpiry)

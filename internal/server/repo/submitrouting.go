@@ -18,12 +18,19 @@ import (
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/timing"
 )
 
 // submitPath is the peer route whose body is a forwardedSubmit and then the pack.
 const submitPath = "/v1/submit"
+
+// submitSpacePath is the peer route that answers hasSpaceForSubmits for a repository.
+const submitSpacePath = "/v1/submit-space"
+
+// fullDiskBackoff is how long a leader declines submits after one did not fit on its disk.
+const fullDiskBackoff = 10 * time.Minute
 
 // forwardedSubmitTimeout bounds each wait of a forwarded submit for the budget.
 const forwardedSubmitTimeout = 30 * time.Minute
@@ -35,15 +42,19 @@ type forwardedSubmit struct {
 	Options    []string         `json:"options"`
 	// Uploads is empty beside a large pack, during whose transfer a replica could lose its disk and rejoin.
 	Uploads objectsync.Confirmation `json:"uploads"`
+	// MayDecline is set if the sender still has the pack.
+	MayDecline bool `json:"may_decline"`
 }
 
 type submitReply struct {
 	Messages []string     `json:"messages"`
 	Refusal  *api.Refusal `json:"refusal,omitempty"`
+	// IsDeclined reports that the leader lacks disk space, and has not begun the submit.
+	IsDeclined bool `json:"is_declined,omitempty"`
 }
 
 // routeSubmit sends a submit to the leader, so that all offices share one
-// sequencer. If the leader is unknown or does not answer, it runs here.
+// sequencer. If the leader is unknown, does not answer or lacks disk space, it runs here.
 func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, options pushOptions) ([]string, error) {
 	status := s.getStatus()
 	index := slices.IndexFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Name == status.Leader })
@@ -57,6 +68,12 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 	push.Pack = io.MultiReader(bytes.NewReader(start), push.Pack)
 	leader := peer.Address{Name: status.Leader, HostPort: status.Members[index].Address}
 	if reply, err := s.forwardSubmit(ctx, leader, request, push, isSmall); err == nil {
+		if reply.IsDeclined {
+			if isSmall {
+				push.Pack = bytes.NewReader(start)
+			}
+			return s.runSubmit(ctx, request, push, options, true)
+		}
 		if reply.Refusal == nil {
 			return reply.Messages, nil
 		}
@@ -80,7 +97,7 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 
 func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push, isSmall bool) (submitReply, error) {
 	forwarded := forwardedSubmit{
-		Repository: request.Repository, Caller: request.Caller, Command: push.Commands[0], Options: push.Options,
+		Repository: request.Repository, Caller: request.Caller, Command: push.Commands[0], Options: push.Options, MayDecline: isSmall,
 	}
 	if isSmall {
 		// After an error the leader asks the stores itself.
@@ -96,6 +113,12 @@ func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, reques
 	send := s.network.Do
 	if isSmall {
 		send = s.network.DoUrgent
+	} else {
+		// A large pack can be read only once.
+		var hasSpace bool
+		if err := s.network.Call(ctx, leader, submitSpacePath, request.Repository, &hasSpace); err == nil && !hasSpace {
+			return submitReply{IsDeclined: true}, nil
+		}
 	}
 	response, err := send(ctx, leader, http.MethodPost, submitPath, io.MultiReader(bytes.NewReader(header), push.Pack))
 	if err != nil {
@@ -122,6 +145,16 @@ func (s *Service) cancelWhenUnreachable(ctx context.Context, cancel context.Canc
 	cancel()
 }
 
+// hasSpaceForSubmits reports whether this replica should run other offices' submits to repository.
+func (s *Service) hasSpaceForSubmits(repository string) bool {
+	failedAt := s.submitDiskFullAt.Load()
+	return (failedAt == nil || time.Since(*failedAt) > fullDiskBackoff) && s.objects.HasSpaceForPacks(repository)
+}
+
+func (s *Service) handleSubmitSpaceCall(_ context.Context, _, repository string) (bool, error) {
+	return s.hasSpaceForSubmits(repository), nil
+}
+
 func (s *Service) newSubmitHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var forwarded forwardedSubmit
@@ -130,6 +163,10 @@ func (s *Service) newSubmitHandler() http.Handler {
 		options, optionsErr := parsePushOptions(forwarded.Options)
 		if err = cmp.Or(err, optionsErr); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		if forwarded.MayDecline && !s.hasSpaceForSubmits(forwarded.Repository) {
+			_ = json.NewEncoder(writer).Encode(submitReply{IsDeclined: true}) // After a lost reply, the caller runs it too.
 			return
 		}
 		request := Request{Repository: forwarded.Repository, Caller: forwarded.Caller}
@@ -142,6 +179,9 @@ func (s *Service) newSubmitHandler() http.Handler {
 			reply.Messages, err = s.runSubmit(ctx, request, push, options, false)
 			return err
 		})
+		if diskspace.IsFull(err) {
+			s.submitDiskFullAt.Store(new(time.Now()))
+		}
 		if err = convertError(err); err != nil && !errors.As(err, &reply.Refusal) {
 			s.logger.Error("forwarded submit failed", "repository", request.Repository, "error", err)
 			http.Error(writer, err.Error(), http.StatusInternalServerError)

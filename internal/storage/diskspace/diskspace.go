@@ -1,7 +1,7 @@
 // Package diskspace keeps part of a file system free for the log and the state, without which a replica can
 // neither vote nor collect garbage.
 //
-// Invariant: no write of objects begins unless the reserve, or for a Small one three quarters of it, stays free.
+// Invariant: no write of objects begins unless its Class's part of the reserve stays free.
 package diskspace
 
 import (
@@ -32,6 +32,8 @@ const (
 	Bulk Class = 4
 	// Small is for small pushes and for temporary packs, which go on after Bulk writes have used up their space.
 	Small Class = 3
+	// Committed is for the small pushes that the log has already committed.
+	Committed Class = 2
 )
 
 // Usage describes a file system.
@@ -79,8 +81,8 @@ func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 // smallStreamBytes and then as Bulk.
 type Meter struct {
 	Directory string
-	// AdmitsSmall skips the check up to smallStreamBytes, for a pack that the log has already committed.
-	AdmitsSmall bool
+	// IsCommitted selects Committed in place of Small.
+	IsCommitted bool
 	totalBytes  int64
 }
 
@@ -89,13 +91,13 @@ var _ io.Writer = (*Meter)(nil)
 func (m *Meter) Write(data []byte) (int, error) {
 	m.totalBytes += int64(len(data))
 	unwrittenBytes := max(int64(len(data)), min(m.totalBytes, maxBufferedBytes))
-	var err error
+	class := Small
 	if m.totalBytes > smallStreamBytes {
-		err = Check(m.Directory, Bulk, unwrittenBytes)
-	} else if !m.AdmitsSmall {
-		err = Check(m.Directory, Small, unwrittenBytes)
+		class = Bulk
+	} else if m.IsCommitted {
+		class = Committed
 	}
-	if err != nil {
+	if err := Check(m.Directory, class, unwrittenBytes); err != nil {
 		return 0, err
 	}
 	return len(data), nil

@@ -55,7 +55,7 @@ func (r *Repository) receive(ctx context.Context, stream io.Reader, options pack
 		return incoming, nil
 	}
 	stem := r.newTemporaryStem()
-	meter := &diskspace.Meter{Directory: r.getPath(packDirectory), AdmitsSmall: options.IsAccepted}
+	meter := &diskspace.Meter{Directory: r.getPath(packDirectory), IsCommitted: options.IsAccepted}
 	if err := incoming.receivePack(ctx, io.TeeReader(stream, meter), stem, options); err != nil {
 		r.removePackFiles(stem)
 		return nil, classifyReceiveError(ctx, err)

@@ -1,0 +1,96 @@
+package objectsync
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"causal.example/causal/internal/consensus"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/storage/diskspace"
+)
+
+// The other offices go on pushing while this replica's disk has no room for their Git objects. It then leaves those
+// objects to its peers, and names a peer that can answer the requests that need them.
+
+const (
+	pathConfirmGit = "/objects/v1/git/confirm"
+	// packDropInterval is the time between attempts to drop the packs of the log that did not fit.
+	packDropInterval = time.Second
+)
+
+var errOutboxDiskFull = fmt.Errorf("store the packs of recent pushes: %w", syscall.ENOSPC)
+
+// lacksSpace reports whether a pack of repository is blocked by a full disk.
+func (o *outbox) lacksSpace(repository string) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.ContainsFunc(o.tasks, func(task *ingestionTask) bool {
+		return task.failure != nil && task.failure.isDiskFull && task.failure.concerns(repository)
+	})
+}
+
+// FindSubstitute returns a reachable peer that has Git objects of a repository for which the local disk has no room.
+func (s *Service) FindSubstitute(name string) (_ peer.Address, isFound bool) {
+	repository, isOpen := s.repositories.Load(name)
+	if !isOpen {
+		return peer.Address{}, false
+	}
+	substitute := repository.(*gitRepository).substitute.Load()
+	if substitute == nil {
+		return peer.Address{}, false
+	}
+	status := s.getStatus()
+	return *substitute, status.HasQuorum && slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
+		return member.Name == substitute.Name && member.IsReachable
+	})
+}
+
+// HasSpaceForPacks reports whether this replica has had room for a repository's pushes, and has room for another large one.
+func (s *Service) HasSpaceForPacks(name string) bool {
+	const largePackBytes = 16 << 20
+	_, hasSubstitute := s.FindSubstitute(name)
+	return !hasSubstitute && !diskspace.IsFull(diskspace.Check(s.config.Directory, diskspace.Bulk, largePackBytes))
+}
+
+// dropUnstorablePacks keeps blocked packs from filling the disk through the outbox. It drops them once a majority
+// has their objects without this replica. A repair fetches those when there is room.
+func (s *Service) dropUnstorablePacks(ctx context.Context) error {
+	return s.forEachRepository(func(name string) error {
+		if _, hasSubstitute := s.FindSubstitute(name); !hasSubstitute || !s.outbox.hasFailedPacks(name) {
+			return nil
+		}
+		repository, err := s.openGitRepository(name)
+		if err != nil {
+			return err
+		}
+		roots, sequence, err := s.readRoots(name)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		request := gitRequest{Repository: name, Wants: repository.listAbsent(roots)}
+		if err := s.callMajority(ctx, s.getCluster(), 0, pathConfirmGit, request); err != nil {
+			return err
+		}
+		if err := s.retryFailedPacks(ctx, name, sequence); err != nil {
+			return err
+		}
+		return s.trimOutbox(ctx)
+	})
+}
+
+// handleConfirmGit succeeds if this replica has the wants, which are committed, durably.
+func (s *Service) handleConfirmGit(ctx context.Context, _ string, request gitRequest) (struct{}, error) {
+	repository, err := s.openGitRepository(request.Repository)
+	if err == nil {
+		err = s.EnsureObjects(ctx, request.Repository, request.Wants...)
+	}
+	if err == nil {
+		err = repository.confirmObjects(ctx, request.Wants)
+	}
+	return struct{}{}, err
+}
