@@ -31,6 +31,9 @@ func (h *Handler) collectGarbage(call *exchange, request api.GCRequest) (api.GCR
 }
 
 func (h *Handler) writeBackupState(call *exchange) error {
+	if err := h.config.Maintenance.RecordAwaitedLFS(call.ctx); err != nil {
+		return err
+	}
 	return h.config.Database.ReadCurrent(call.ctx, func(view *state.View) error {
 		call.setContentType("application/octet-stream")
 		_, err := view.WriteTo(call)

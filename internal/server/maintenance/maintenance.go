@@ -20,8 +20,9 @@ import (
 
 // Paths on the peer port. v1 is the version of the protocol.
 const (
-	pathVerify  = "/maintenance/v1/verify"
-	pathCollect = "/maintenance/v1/collect"
+	pathVerify        = "/maintenance/v1/verify"
+	pathCollect       = "/maintenance/v1/collect"
+	pathRecordAwaited = "/maintenance/v1/record-awaited"
 )
 
 // Config holds the parts of a replica that a Service uses.
@@ -41,6 +42,7 @@ func New(config Config) *Service {
 	s := &Service{config: config}
 	peer.HandleCall(config.Network, pathVerify, s.verifyReplica)
 	peer.HandleCall(config.Network, pathCollect, s.collectReplica)
+	peer.HandleCall(config.Network, pathRecordAwaited, s.recordReplicaLFS)
 	return s
 }
 

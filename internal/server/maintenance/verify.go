@@ -24,6 +24,7 @@ type verifyRequest struct {
 // Verify commits a checkpoint, has every replica check its own copy of the state
 // as of that command and the objects that it names, and compares their digests.
 func (s *Service) Verify(ctx context.Context, request api.VerifyRequest) (api.VerifyReport, error) {
+	recordErr := s.RecordAwaitedLFS(ctx)
 	sequence, err := s.config.Database.Update(ctx, func(txn *state.Txn) error {
 		txn.RequestCheckpoint()
 		return nil
@@ -34,7 +35,11 @@ func (s *Service) Verify(ctx context.Context, request api.VerifyRequest) (api.Ve
 	replicas := callMembers(ctx, s, pathVerify, verifyRequest{request, sequence}, s.verifyReplica, func(name string, err error) api.ReplicaVerification {
 		return api.ReplicaVerification{Name: name, Problems: []string{"not verified: " + err.Error()}}
 	})
-	return api.VerifyReport{Sequence: sequence, Replicas: replicas, Problems: listProblems(replicas)}, nil
+	problems := listProblems(replicas)
+	if recordErr != nil {
+		problems = append(problems, recordErr.Error())
+	}
+	return api.VerifyReport{Sequence: sequence, Replicas: replicas, Problems: problems}, nil
 }
 
 func listProblems(replicas []api.ReplicaVerification) []string {

@@ -47,6 +47,8 @@ func (s *Service) ListNeededUploads(ctx context.Context, repository string, obje
 			remoteIndexes, remote = append(remoteIndexes, index), append(remote, object)
 		case !isRecorded && isLocal:
 			s.leaseLFS(repository, objects[index:index+1])
+			awaited, err := s.selectAwaitedLFS(repository, object)
+			isNeeded[index] = err != nil || len(awaited) > 0
 		case !isRecorded:
 			isNeeded[index] = true
 		}
@@ -61,13 +63,14 @@ func (s *Service) ListNeededUploads(ctx context.Context, repository string, obje
 
 // UploadLFS streams body to the local store and to the other voters at once. It
 // returns when a majority has the object, which need not include this replica,
-// or, while this replica is cut off, when the local store has it. Bytes that do
+// or, while this replica is cut off, when the local store has it, unless it is awaited. Bytes that do
 // not match object give blobstore.ErrInvalidContent. user is the uploader, whose
 // locks suggest the base of a delta, or empty.
 func (s *Service) UploadLFS(ctx context.Context, repository, user string, object blobstore.Object, body io.Reader) (err error) {
 	defer func() {
 		if err == nil {
 			s.counters.uploadedBytes.Add(uint64(object.Size))
+			err = s.recordRecoveredLFS(ctx, repository, object)
 		}
 	}()
 	gcEpoch, err := s.readGCEpoch(repository)
@@ -100,7 +103,6 @@ func (s *Service) UploadLFS(ctx context.Context, repository, user string, object
 	case err == nil:
 		s.recordConfirmation(key, gcEpoch, copies)
 		s.recentUploads.addObject(repository, user, object)
-		return s.recordRecoveredLFS(ctx, repository, object)
 	case localErr == nil && !s.getStatus().HasQuorum:
 		return nil
 	}

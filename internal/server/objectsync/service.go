@@ -183,6 +183,7 @@ func (s *Service) Start(node state.Log) {
 	s.startJob("fill a new LFS store", storeCheckInterval, nil, s.fillNewStore)
 	s.startJob("repair LFS objects", sweepInterval, s.lfsRepairs.arrivals, s.repairQueuedLFS)
 	s.startJob("sweep LFS objects", sweepInterval, s.lfsSweeps, s.sweepLFS)
+	s.startJob("record awaited LFS objects", sweepInterval, nil, s.RecordAwaitedLFS)
 	s.startJob("collect garbage", scheduleCheckInterval, nil, s.collectGarbageIfDue)
 	s.startJob("scrub", scheduleCheckInterval, nil, s.scrubIfDue)
 	s.startJob("scrub after failed reads", failedReadCheckInterval, nil, s.scrubAfterFailedReads)

@@ -104,3 +104,8 @@ func (v *View) ListOldestAudit(repository string, limit int) (entries []api.Audi
 	slices.Reverse(entries)
 	return entries
 }
+
+// AwaitedLFSObjects is the range of RepositoryKeys.AwaitedLFSObject.
+func (r RepositoryKeys) AwaitedLFSObjects() Range[LFSObject] {
+	return newRange[LFSObject](joinKey(tableAwaitedLFS, string(r)))
+}
