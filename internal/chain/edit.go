@@ -48,13 +48,17 @@ func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
 // restored the old content, so the rebase saw no overlap, and the edit would undo links that its author never had.
 func (e *evaluation) isRebasedCarry(file *pendingFile) (bool, error) {
 	chain, change := file.chain, file.change
-	if e.push.RebasedFrom.IsZero() || !chain.record.Head.IsRepeated || e.chains[chain.file] != nil {
+	if e.push.FindRebaseSource == nil || !chain.record.Head.IsRepeated || e.chains[chain.file] != nil {
 		return false, nil
 	}
-	if isAccepted, err := e.isAccepted(e.push.RebasedFrom); err != nil || !isAccepted {
+	source, err := e.push.FindRebaseSource(change.key)
+	if err != nil || source.IsZero() {
 		return false, err
 	}
-	base, err := e.readSnapshot(e.push.RebasedFrom, change.key)
+	if isAccepted, err := e.isAccepted(source); err != nil || !isAccepted {
+		return false, err
+	}
+	base, err := e.readSnapshot(source, change.key)
 	if err != nil || !base.hasSameContent(change.parents[0]) {
 		return false, err
 	}

@@ -19,8 +19,9 @@ type Push struct {
 	Scope string
 	// Overwrite is the push option "overwrite".
 	Overwrite bool
-	// RebasedFrom is the commit that the new commits were made on, if the server has rebased them. It may be oid.Zero.
-	RebasedFrom oid.ID
+	// FindRebaseSource is set if the server has rebased the new commits. It returns the
+	// commit from which their author had the file with key, or oid.Zero if that is unknown.
+	FindRebaseSource func(key filekey.Key) (oid.ID, error)
 	// SkipsTrunkChanges makes a merge cost what its author changed: files that it only takes from
 	// the trunk are not read. Plan.ChangesUnmergeable then ignores them.
 	SkipsTrunkChanges bool

@@ -238,13 +238,9 @@ func RefuseMissingLFSObject(path, objectID string) *api.Refusal {
 // RefuseOverlap refuses a submit that changes a file which also changed on the branch.
 // With needsMerge it advises a merge, because a rebase would copy accepted commits or drop a merge.
 func RefuseOverlap(path, branch string, needsMerge bool) *api.Refusal {
-	command := "git pull --rebase origin "
-	if needsMerge {
-		command = "git causal merge "
-	}
 	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
 		fmt.Sprintf("%s also changed on branch %s since your work began.", FormatName(path), branch),
-		"Bring in that change, then submit again:  "+command+shellescape.Quote(branch))
+		"Bring in that change, then submit again:  "+formatUpdateCommand(branch, needsMerge))
 }
 
 // DescribeRetractor returns "retracted by USER", or "retracted" for an empty user.

@@ -31,6 +31,8 @@ type history struct {
 	changedFileCount int64
 	// prepared is nil unless a push was prepared.
 	prepared *preparedObjects
+	// journaledCopies has, for a provisional push, the copies that earlier ones made of each submitted commit.
+	journaledCopies map[oid.ID][]oid.ID
 }
 
 func (h *history) ensureObjects(ids ...oid.ID) error {

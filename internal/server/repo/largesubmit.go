@@ -35,6 +35,7 @@ type stagedSubmit struct {
 	isTrunk        bool
 	// unlandedCommits are the submitted commits that oldTip lacks, under their original ids.
 	unlandedCommits []oid.ID
+	changeCounts    treemerge.ChangeCounts
 	anchors         map[stagedLink][]oid.ID
 	// refVersion is the version of the ref that the latest final command expected, or 0.
 	refVersion uint64
@@ -83,11 +84,10 @@ func (s *Service) stageSubmit(ctx context.Context, next *submit) (err error) {
 			link := stagedLink{anchor.File, anchor.LinkIndex}
 			staged.anchors[link] = append(staged.anchors[link], anchor.Commit)
 		}
-		_, objects, err := current.openRules(next.incoming)
-		if err != nil {
-			return err
+		staged.unlandedCommits, staged.changeCounts = next.rebuilt.unlanded, next.rebuilt.changeCounts
+		if staged.changeCounts == nil {
+			staged.changeCounts, err = treemerge.CountChanges(ctx, next.incoming.Reader, staged.unlandedCommits)
 		}
-		staged.unlandedCommits, err = next.listUnlandedCommits(objects, command.Old)
 		return err
 	})
 	next.staged = staged
@@ -126,7 +126,7 @@ func (u *submit) commitStage(s *session) error {
 }
 
 // requireUnlanded returns errNotInBatch if another submit has landed a commit of u.staged in tip, since the merge would
-// apply that commit again. It must precede Txn.CommitStage, in which the stage's SubmittedCommit records hide the stored ones.
+// apply that commit again. It must precede Txn.CommitStage, in which the stage's records of copies hide the stored ones.
 func (u *submit) requireUnlanded(s *session, tip oid.ID) error {
 	_, objects, err := s.openRules(u.incoming)
 	if err != nil {
@@ -146,7 +146,8 @@ func (u *submit) requireUnlanded(s *session, tip oid.ID) error {
 // mergeStage pushes a merge of tip, the branch's real one, onto the staged tip. It must follow requireUnlanded.
 func (u *submit) mergeStage(s *session, tip oid.ID) error {
 	merger := treemerge.Merger{Workspace: u.incoming, Source: u.incoming.Reader}
-	merge, err := merger.MergeLarge(s.ctx, tip, u.staged.newTip, u.formatMergeMessage())
+	side := treemerge.Side{Tip: u.staged.newTip, ChangeCounts: u.staged.changeCounts}
+	merge, err := merger.MergeLarge(s.ctx, tip, side, u.formatMergeMessage())
 	if err != nil {
 		return err
 	}

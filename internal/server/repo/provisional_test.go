@@ -94,10 +94,16 @@ func TestRepeatedSubmitThatHasLandedIsNotProvisional(t *testing.T) {
 	clone.CommitFile(harborMap, "harbor 1")
 	landed := submitHead(t, clone)
 	requireChain(t, repository.NewClient("carol", "c"), harborMap, landed)
+	bob := repository.Clone("bob", "c")
 	cutOffReplicaC(cluster)
 
-	if output := clone.RunGit("push", "origin", "HEAD:refs/for/main"); !strings.Contains(output, landed) || strings.Contains(output, "provisional") {
-		t.Fatalf("expected the repeated submit to name %s and not to be provisional:\n%s", landed, output)
+	// The second repetition follows another user's provisional push to the branch.
+	for index := range 2 {
+		if output := clone.RunGit("push", "origin", "HEAD:refs/for/main"); !strings.Contains(output, landed) || strings.Contains(output, "provisional") {
+			t.Fatalf("expected repetition %d to name %s and not to be provisional:\n%s", index, landed, output)
+		}
+		bob.CommitFile("bob.txt", fmt.Sprintln(index))
+		pushProvisionally(t, bob, "main")
 	}
 }
 

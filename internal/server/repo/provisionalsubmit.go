@@ -13,20 +13,25 @@ import (
 // submitProvisionally handles a submit without a majority as a push to the tip
 // that this office sees.
 func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause error) ([]string, error) {
+	next.isProvisional = true
 	for previousTip := oid.Zero; ; {
-		attempt, isCommitted, err := s.rebuildProvisionally(ctx, next, cause)
+		attempt, err := s.rebuildProvisionally(ctx, next, cause)
 		if err != nil {
 			return nil, err
 		}
-		command := attempt.commands[0]
-		submitted := api.SubmittedPrefix + next.revision.String()
-		if isCommitted {
+		submitted := api.SubmittedPrefix + next.rebuilt.revision.String()
+		if attempt == nil {
 			// An earlier attempt committed just before the majority was lost.
 			return []string{submitted}, nil
 		}
-		pushID, err := s.journalPush(ctx, next.request, attempt)
-		if api.GetCode(err) == api.CodeRefMoved && command.Old != previousTip {
-			previousTip = command.Old
+		var pushID string
+		if command := attempt.commands[0]; command.New == command.Old {
+			pushID, err = s.waitForJournaledUpdate(ctx, next.request.Repository, command)
+		} else {
+			pushID, err = s.journalPush(ctx, next.request, attempt)
+		}
+		if api.GetCode(err) == api.CodeRefMoved && next.rebuilt.oldTip != previousTip {
+			previousTip = next.rebuilt.oldTip
 			continue // A concurrent push was journaled first.
 		}
 		messages, err := s.reportProvisionalPush(ctx, next.request, pushID, err, cause)
@@ -37,76 +42,56 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 	}
 }
 
-// rebuildProvisionally turns a submit into a push. isCommitted reports that its new tip is the committed one.
-func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, isCommitted bool, err error) {
-	var provisionalTip oid.ID
-	provisionalTip, next.isJournaled = s.listJournaledSubmits(next.request.Repository, next.refName)
-	command := gitproto.Command{Ref: next.refName}
-	next.rebasedCommits = nil
+// rebuildProvisionally sets next.rebuilt and returns its push, or nil if all its commits have landed on the committed tip.
+func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, err error) {
+	entries := s.listOrderedEntries(next.request.Repository)
 	err = s.readWithNeeds(ctx, next.request, func(current *session) error {
 		rules, objects, err := current.openRules(next.incoming)
 		if err != nil {
 			return err
 		}
-		committedTip, visibleTip, err := objects.findOfficeTips(next.refName, provisionalTip)
+		objects.journaledCopies = collectJournaledCopies(entries)
+		committedTip, visibleTip, err := objects.findOfficeTips(next.refName, collectTips(entries)[next.refName])
 		if err != nil || visibleTip.IsZero() {
 			return cmp.Or(err, cause)
 		}
-		command.Old = visibleTip
-		if command.New, err = next.rebuild(objects, rules, command.Old, next.incoming); err != nil {
-			return next.explainRebuildError(err)
-		}
-		if attempt, err = next.newAttempt(command, next.incoming); err != nil {
+		if revision, err := next.findCommittedRevision(objects, committedTip); err != nil || !revision.IsZero() {
+			next.rebuilt = rebuiltSubmit{revision: revision}
 			return err
 		}
-		attempt.startSequence, isCommitted = current.view.GetSequence(), command.New == committedTip
-		if attempt.submittedCommits, err = next.listUnlandedCommits(objects, command.Old); err != nil {
+		if next.rebuilt, err = next.rebuild(objects, rules, visibleTip, next.incoming); err != nil {
 			return err
 		}
-		next.revision, err = next.findRevision(objects, command.Old, command.New)
-		return err
+		attempt = next.newAttempt(next.incoming)
+		attempt.startSequence, attempt.submittedCommits = current.view.GetSequence(), next.rebuilt.unlanded
+		return nil
 	})
-	return attempt, isCommitted, err
+	return attempt, err
 }
 
-// listJournaledSubmits returns a branch's provisional tip, or oid.Zero, and the submitted commits that it has.
-func (s *Service) listJournaledSubmits(repository, refName string) (tip oid.ID, commits map[oid.ID]bool) {
-	commits = map[oid.ID]bool{}
-	for _, entry := range s.listOrderedEntries(repository) {
+// findCommittedRevision returns the revision that the submit became, or oid.Zero unless all its commits have landed on committedTip.
+func (u *submit) findCommittedRevision(objects *history, committedTip oid.ID) (oid.ID, error) {
+	if committedTip.IsZero() || !u.incoming.HasObject(u.tip) {
+		return oid.Zero, nil
+	}
+	if err := objects.checkBranchTip(gitproto.Command{Ref: u.refName, New: u.tip}); err != nil {
+		return oid.Zero, err
+	}
+	if partition, err := u.partitionCommits(objects, committedTip); err != nil || len(partition.unlanded) > 0 {
+		return oid.Zero, err
+	}
+	return objects.findLandedRevision(u.refName, u.tip, committedTip)
+}
+
+// collectJournaledCopies maps each commit that entries have submitted to the tips that it became.
+func collectJournaledCopies(entries []*pushjournal.Entry) map[oid.ID][]oid.ID {
+	copies := map[oid.ID][]oid.ID{}
+	for _, entry := range entries {
 		for _, update := range entry.Updates {
-			if string(update.Ref) != refName {
-				continue
-			}
-			tip = update.NewTip
 			for _, commit := range update.SubmittedCommits {
-				commits[commit] = true
+				copies[commit] = append(copies[commit], update.NewTip)
 			}
 		}
 	}
-	return tip, commits
-}
-
-// recordReplayedSubmit makes a later repetition of a provisional submit add nothing. It refuses
-// the replay if a repetition has landed on tip first, as other commits than those of update.
-// newTip equals tip if the branch has update already, because someone pushed it at another replica.
-func (h *history) recordReplayedSubmit(update pushjournal.Update, tip, newTip oid.ID) error {
-	refName := string(update.Ref)
-	for _, commit := range update.SubmittedCommits {
-		hasLanded, err := h.hasLanded(refName, commit, tip)
-		if err != nil {
-			return err
-		}
-		if !hasLanded || newTip == tip {
-			h.keys.SubmittedCommit(refName, commit).Put(h.txn, newTip)
-			continue
-		}
-		isShared, err := h.IsAncestor(commit, update.NewTip)
-		if isShared {
-			isShared, err = h.IsAncestor(commit, tip)
-		}
-		if !isShared {
-			return cmp.Or(err, error(api.Refusef(api.CodeRefMoved, "Its commit %s has already landed through another replica.", commit)))
-		}
-	}
-	return nil
+	return copies
 }

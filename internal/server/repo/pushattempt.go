@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -32,8 +33,8 @@ type pushAttempt struct {
 	submittedCommits []oid.ID
 	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
 	originals map[oid.ID]oid.ID
-	// rebasedFrom is the value of chain.Push.RebasedFrom.
-	rebasedFrom oid.ID
+	// findRebaseSource implements chain.Push.FindRebaseSource. It is nil unless originals has commits.
+	findRebaseSource func(*history, filekey.Key) (oid.ID, error)
 	// startSequence is set for a push that may become provisional. It is the local sequence number before the first evaluation.
 	startSequence uint64
 
@@ -143,9 +144,11 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	push := chain.Push{
 		Pusher: objects.request.Caller.Name, IsAdmin: objects.role == state.RoleAdmin, Time: time.Now(),
 		Scope: p.options.scope, Overwrite: p.options.overwrite,
-		RebasedFrom: p.rebasedFrom,
 		// The check of a provisional push, which has no txn, must see every unmergeable file that changes.
 		SkipsTrunkChanges: objects.txn != nil && !p.options.isImport,
+	}
+	if p.findRebaseSource != nil {
+		push.FindRebaseSource = func(key filekey.Key) (oid.ID, error) { return p.findRebaseSource(objects, key) }
 	}
 	for _, command := range commands {
 		if !isBranchRef(command.Ref) {
@@ -252,6 +255,8 @@ func (s *session) writeBranch(branch chain.BranchPlan) {
 	}
 	if branch.IsForced {
 		s.keys.RetiredTip(branch.OldTip).Put(s.txn, branch.OldTip)
+		// The epoch does not show a forced update to the replay of a push whose branch was created provisionally.
+		s.keys.BranchDeletion(state.BranchPrefix+branch.Branch).Put(s.txn, state.Marker{})
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The repetition is journaled with bob's commit as both its old and its new tip.
+// The repetition finds bob's commit as the office's tip.
 func TestRepeatedProvisionalSubmitDoesNotMarkADivergedPushAsLanded(t *testing.T) {
 	t.Parallel()
 	cluster, repository, carol, _ := startProvisionalSubmit(t)

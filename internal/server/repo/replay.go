@@ -95,7 +95,9 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		}
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: string(update.Ref), Old: ref.Tip, New: newTip})
 		if isCopy {
-			s.keys.SubmittedCommit(string(update.Ref), update.NewTip).Put(s.txn, newTip)
+			if err := objects.recordRevision(string(update.Ref), update.NewTip, ref.Tip, newTip); err != nil {
+				return nil, err
+			}
 			attempt.commands = append(
 				attempt.commands,
 				gitproto.Command{Ref: s.formatKeptRef(ReplayedPrefix, entry, index), New: update.NewTip},
@@ -127,8 +129,8 @@ func (h *history) isRewritten(update pushjournal.Update) bool {
 func (h *history) buildReplayedTip(
 	update pushjournal.Update, tip oid.ID, workspace *gitstore.Incoming,
 ) (newTip oid.ID, isCopy bool, err error) {
-	// A repeated submit adds no commit. Its tips are those of an earlier push, which may have diverged.
-	if update.NewTip == update.OldTip && len(update.SubmittedCommits) == 0 {
+	// The tips of an empty update are those of an earlier push, which may have diverged.
+	if update.NewTip == update.OldTip {
 		return tip, false, nil
 	}
 	isRewritten := h.isRewritten(update)
@@ -144,30 +146,81 @@ func (h *history) buildReplayedTip(
 	if isLanded, err := h.IsAncestor(update.NewTip, tip); isLanded || err != nil {
 		return tip, false, err
 	}
-	if isCopy, err := h.hasLandedAsCopy(update, tip); isCopy || err != nil {
+	commits, err := h.listExclusiveCommits(h.git, update.NewTip, cmp.Or(update.OldTip, tip))
+	if err != nil {
+		return oid.Zero, false, err
+	}
+	if err := h.recordRepeatedSubmit(update, commits, tip); err != nil {
+		return oid.Zero, false, err
+	}
+	partition, err := h.partitionCommits(string(update.Ref), commits, tip)
+	if err != nil || len(partition.unlanded) == 0 {
 		return tip, true, err
 	}
 	if update.OldTip.IsZero() || isRewritten {
 		return oid.Zero, false, rewritten
 	}
-	hasOldTip, oldTipError := h.IsAncestor(update.OldTip, tip)
-	isFastForward, newTipError := h.IsAncestor(tip, update.NewTip)
-	merger := treemerge.Merger{Workspace: workspace, Source: workspace.Reader, MergesText: true}
-	switch err = cmp.Or(oldTipError, newTipError); {
-	case err != nil:
-	case !hasOldTip:
-		newTip, err = h.copyUpdate(update, tip, merger)
-	case isFastForward:
-		newTip = update.NewTip
-	default:
-		message := fmt.Sprintf("Merge a provisional push to %s from replica %s\n", branch, h.getStatus().Name)
-		newTip, err = merger.Merge(h.ctx, tip, update.NewTip, message)
+	replay := updateReplay{
+		history: h, commitPartition: partition, update: update, tip: tip,
+		hasPulledCommits: len(partition.unlanded)+len(partition.copied) < len(commits),
+		merger:           treemerge.Merger{Workspace: workspace, Source: workspace.Reader, MergesText: true},
 	}
+	newTip, isCopy, err = replay.applyCommits()
 	_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
 	if isOverlap || errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
 		err = api.Refusef(api.CodeRefMoved, "It conflicts with work from another office: %v.", err)
 	}
-	return newTip, !hasOldTip, err
+	return newTip, isCopy, err
+}
+
+// updateReplay applies an update that has unlanded commits to a branch that has moved to tip.
+type updateReplay struct {
+	*history
+	commitPartition
+	update pushjournal.Update
+	tip    oid.ID
+	// hasPulledCommits reports that update also adds ancestors of tip to its OldTip.
+	hasPulledCommits bool
+	merger           treemerge.Merger
+}
+
+// applyCommits has the results of buildReplayedTip.
+func (r updateReplay) applyCommits() (newTip oid.ID, isCopy bool, err error) {
+	hasOldTip, oldTipError := r.IsAncestor(r.update.OldTip, r.tip)
+	isFastForward, newTipError := r.IsAncestor(r.tip, r.update.NewTip)
+	isLinear, linearError := isLinearHistory(r.git, r.unlanded)
+	duplicates, copiesError := r.omitSharedCopies(string(r.update.Ref), r.copied, r.tip, r.update.NewTip)
+	switch err = cmp.Or(oldTipError, newTipError, linearError, copiesError); {
+	case err != nil:
+		return oid.Zero, false, err
+	case hasOldTip && isFastForward:
+		return r.update.NewTip, false, nil
+	case hasOldTip && len(duplicates) == 0:
+		newTip, err = r.mergeCommits(isLinear && len(r.copied) == 0)
+		return newTip, false, err
+	}
+	if err := r.checkIndependence(r.update, r.tip); err != nil {
+		return oid.Zero, false, err
+	}
+	if isLinear {
+		newTip, err = r.copyCommits()
+	} else {
+		newTip, err = r.squashCommits()
+	}
+	return newTip, true, err
+}
+
+// mergeCommits returns a merge of update into tip. isSeries reports that the unlanded commits are linear and end at update.NewTip.
+func (r updateReplay) mergeCommits(isSeries bool) (oid.ID, error) {
+	message := fmt.Sprintf("Merge a provisional push to %s from replica %s\n", state.GetBranchName(string(r.update.Ref)), r.getStatus().Name)
+	if isSeries {
+		return r.merger.MergeSeries(r.ctx, r.tip, r.unlanded, message)
+	}
+	changeCounts, err := treemerge.CountChanges(r.ctx, r.git, r.unlanded)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return r.merger.Merge(r.ctx, r.tip, treemerge.Side{Tip: r.update.NewTip, ChangeCounts: changeCounts}, message)
 }
 
 // keepDiverged stores the commits of entry, unchecked, under DivergedPrefix.

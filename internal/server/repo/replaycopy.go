@@ -16,75 +16,128 @@ import (
 // push whose changes are on its branch as other commits.
 const ReplayedPrefix = "refs/replayed/"
 
-// hasLandedAsCopy reports whether a submit at another replica has rebuilt all of update on tip.
-func (h *history) hasLandedAsCopy(update pushjournal.Update, tip oid.ID) (bool, error) {
-	refName := string(update.Ref)
-	if hasLanded, err := h.hasLanded(refName, update.NewTip, tip); hasLanded || err != nil {
-		return hasLanded, err
+// recordRevision records the revision that commit became in a replay from tip to newTip, or before it.
+func (h *history) recordRevision(refName string, commit, tip, newTip oid.ID) (err error) {
+	var earlier oid.ID
+	if !tip.IsZero() {
+		earlier, err = h.findLandedRevision(refName, commit, tip)
 	}
-	for _, commit := range update.SubmittedCommits {
-		if hasLanded, err := h.hasLanded(refName, commit, tip); !hasLanded || err != nil {
-			return false, err
-		}
-	}
-	return len(update.SubmittedCommits) > 0, nil
+	h.keys.SubmittedCommit(refName, commit).Put(h.txn, cmp.Or(earlier, newTip))
+	return err
 }
 
-// copyUpdate applies the commits of update to tip, which lacks the push that update builds on.
-// A merge would make that push an ancestor of the branch, and its author could no longer merge it.
-func (h *history) copyUpdate(update pushjournal.Update, tip oid.ID, merger treemerge.Merger) (oid.ID, error) {
-	if err := h.checkIndependence(update, tip); err != nil {
-		return oid.Zero, err
-	}
-	refName := string(update.Ref)
-	commits, err := h.git.ListCommits(h.ctx, []oid.ID{update.NewTip}, func(commit oid.ID) (bool, error) {
-		if isEarlier, err := h.IsAncestor(commit, update.OldTip); isEarlier || err != nil {
-			return isEarlier, err
+// recordRepeatedSubmit handles a provisional submit whose commits have also landed on tip through another
+// replica. It records those as the copies of commits, which update adds, so that the replay omits them.
+func (h *history) recordRepeatedSubmit(update pushjournal.Update, commits []oid.ID, tip oid.ID) error {
+	// A rebase or fast-forward has one commit for each submitted one. A merge has the submitted commits themselves.
+	if len(commits) != len(update.SubmittedCommits) {
+		partition, err := h.partitionCommits(string(update.Ref), update.SubmittedCommits, tip)
+		if err == nil && len(update.SubmittedCommits) > 0 && len(partition.unlanded) == 0 {
+			h.recordCopy(update.NewTip, tip)
 		}
-		return h.hasLanded(refName, commit, tip)
-	})
-	if err != nil {
-		return oid.Zero, err
+		return err
 	}
-	series, err := h.linearize(update, commits, merger.Workspace)
-	if err != nil {
-		return oid.Zero, err
+	for index, submitted := range update.SubmittedCommits {
+		landed, err := h.findLandedCommit(string(update.Ref), submitted, tip)
+		if err != nil {
+			return err
+		}
+		if !landed.IsZero() {
+			h.recordCopy(commits[index], landed)
+		}
 	}
-	newTip, err := merger.Rebase(h.ctx, tip, series)
-	for _, commit := range commits {
-		h.keys.SubmittedCommit(refName, commit).Put(h.txn, newTip)
-	}
-	return newTip, err
+	return nil
 }
 
-// linearize returns commits, or if they include a merge, one commit that makes all changes of update.
-func (h *history) linearize(
-	update pushjournal.Update,
-	commits []oid.ID,
-	workspace *gitstore.Incoming,
-) ([]oid.ID, error) {
-	if isLinear, err := isLinearHistory(h.git, commits); isLinear || err != nil {
-		return commits, err
+// recordReplayedSubmit makes a later repetition of a provisional submit add nothing. All of update has landed on newTip.
+func (h *history) recordReplayedSubmit(update pushjournal.Update, tip, newTip oid.ID) error {
+	if len(update.SubmittedCommits) == 0 {
+		return nil
 	}
-	original, err := h.git.ReadCommit(update.NewTip)
+	refName := string(update.Ref)
+	commits, err := h.listExclusiveCommits(h.git, update.NewTip, update.OldTip)
+	// An entry with fewer commits lacks some submitted one, and does not tell which.
+	if err != nil || len(commits) < len(update.SubmittedCommits) {
+		return err
+	}
+	for index, submitted := range update.SubmittedCommits {
+		if len(commits) == len(update.SubmittedCommits) && commits[index] != submitted {
+			landed, err := h.findLandedCommit(refName, commits[index], newTip)
+			if err != nil {
+				return err
+			}
+			h.recordCopy(submitted, commits[index])
+			h.recordCopy(submitted, landed)
+		}
+		if err := h.recordRevision(refName, submitted, tip, newTip); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyCommits rebases the unlanded commits. A merge would repeat the copied ones, or make the
+// diverged push that update builds on an ancestor of the branch, so that its author could no longer merge it.
+func (r updateReplay) copyCommits() (oid.ID, error) {
+	merger := r.merger
+	merger.Originals = map[oid.ID]oid.ID{}
+	newTip, err := merger.Rebase(r.ctx, r.tip, r.unlanded)
 	if err != nil {
-		return nil, err
+		return oid.Zero, err
+	}
+	for copied, original := range merger.Originals {
+		r.recordCopy(original, copied)
+		r.keys.SubmittedCommit(string(r.update.Ref), original).Put(r.txn, newTip)
+	}
+	return newTip, nil
+}
+
+// squashCommits is copyCommits for commits with a merge. It applies the net diff of update as one commit.
+func (r updateReplay) squashCommits() (oid.ID, error) {
+	refName, oldTip := string(r.update.Ref), r.update.OldTip
+	// The net diff has the changes of each landed commit, unless oldTip has a copy of it.
+	repeated, err := r.partitionCommits(refName, r.copied, oldTip)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if r.hasPulledCommits || len(repeated.unlanded) > 0 {
+		return oid.Zero, api.Refusef(api.CodeRefMoved, "It has a merge, and a commit that has already landed through another replica.")
+	}
+	changeCounts, err := treemerge.CountChanges(r.ctx, r.git, r.unlanded)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if err := r.merger.CheckRepeatedChanges(r.tip, oldTip, changeCounts); err != nil {
+		return oid.Zero, err
+	}
+	original, err := r.git.ReadCommit(r.update.NewTip)
+	if err != nil {
+		return oid.Zero, err
 	}
 	squashed := *original
-	squashed.Parents = []oid.ID{update.OldTip}
+	squashed.Parents = []oid.ID{oldTip}
 	squashed.Message = fmt.Sprintf("Apply a provisional push from replica %s\n\nIts commits are %s..%s.\n",
-		h.getStatus().Name, update.OldTip, update.NewTip)
-	id, err := workspace.WriteCommit(&squashed)
-	return []oid.ID{id}, err
+		r.getStatus().Name, oldTip, r.update.NewTip)
+	squashID, err := r.merger.Workspace.WriteCommit(&squashed)
+	if err != nil {
+		return oid.Zero, err
+	}
+	newTip, err := r.merger.Rebase(r.ctx, r.tip, []oid.ID{squashID})
+	if err != nil {
+		return oid.Zero, err
+	}
+	for _, commit := range r.unlanded {
+		r.recordCopy(commit, newTip)
+		r.keys.SubmittedCommit(refName, commit).Put(r.txn, newTip)
+	}
+	return newTip, nil
 }
 
 // checkIndependence refuses an update that may need a commit which it builds on and tip lacks:
 // one of a diverged push of the same user, or one that changed a file which update changes.
 func (h *history) checkIndependence(update pushjournal.Update, tip oid.ID) error {
 	refName := string(update.Ref)
-	earlierCommits, err := h.git.ListCommits(h.ctx, []oid.ID{update.OldTip}, func(commit oid.ID) (bool, error) {
-		return h.IsAncestor(commit, tip)
-	})
+	earlierCommits, err := h.listExclusiveCommits(h.git, update.OldTip, tip)
 	if err != nil {
 		return err
 	}

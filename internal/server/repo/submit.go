@@ -1,19 +1,16 @@
 package repo
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
-	"causal.example/causal/internal/chain"
-	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/server/treemerge"
 	"causal.example/causal/internal/storage/gitstore"
-	"causal.example/causal/internal/storage/state"
 )
 
 // submit is a request to land a commit on a branch, wherever its tip is by then.
@@ -29,16 +26,10 @@ type submit struct {
 
 	// attempt is the push that the latest evaluation made of the submit.
 	attempt *pushAttempt
-	// revision is what the reply names.
-	revision oid.ID
-	// rebasedCommits are those that it rebased, under their original ids.
-	rebasedCommits []oid.ID
-	// originals maps the copies of rebasedCommits to them.
-	originals map[oid.ID]oid.ID
-	// needsMerge reports that the latest rebuild found a merge or an accepted commit, which the user must not rebase.
-	needsMerge bool
-	// isJournaled has, for a provisional submit, the commits of earlier ones to the branch.
-	isJournaled map[oid.ID]bool
+	// rebuilt is from the latest evaluation.
+	rebuilt rebuiltSubmit
+	// isProvisional is set once the submit has found no majority.
+	isProvisional bool
 }
 
 // getTargetRef returns the ref that command moves, which for a submit is a branch.
@@ -70,7 +61,7 @@ func (s *Service) runSubmit(ctx context.Context, request Request, push Push, opt
 		return nil, err
 	}
 	s.finishUnlock(ctx, request, next.attempt)
-	return append(next.attempt.messages, api.SubmittedPrefix+next.revision.String()), nil
+	return append(next.attempt.messages, api.SubmittedPrefix+next.rebuilt.revision.String()), nil
 }
 
 // landSubmit prepares and commits a submit. It always commits through the sequencer, because
@@ -105,183 +96,66 @@ func (s *Service) landSubmit(ctx context.Context, next *submit, hasSmallPack boo
 // pushes the result.
 func (u *submit) evaluate(s *session, workspace *gitstore.Incoming) error {
 	ref, exists := s.keys.Ref(u.refName).Get(s.txn)
-	newTip := u.tip
-	u.rebasedCommits, u.revision = nil, newTip
-	if exists {
-		rules, objects, err := s.openRules(workspace)
-		if err != nil {
-			return err
-		}
-		if newTip, err = u.rebuild(objects, rules, ref.Tip, workspace); err != nil {
-			return u.explainRebuildError(err)
-		}
-		if u.revision, err = u.findRevision(objects, ref.Tip, newTip); err != nil {
-			return err
-		}
-	} else if _, err := s.findBranch(u.refName); err != nil {
+	rules, objects, err := s.openRules(workspace)
+	if err != nil {
 		return err
 	}
-	command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: newTip}
-	if u.attempt == nil || u.attempt.commands[0] != command || u.attempt.incoming != workspace {
-		attempt, err := u.newAttempt(command, workspace)
+	if exists {
+		u.rebuilt, err = u.rebuild(objects, rules, ref.Tip, workspace)
+	} else {
+		u.rebuilt = rebuiltSubmit{newTip: u.tip, revision: u.tip}
+		_, err = s.findBranch(u.refName)
+	}
+	if err != nil {
+		return err
+	}
+	if attempt := u.newAttempt(workspace); u.attempt == nil || u.attempt.commands[0] != attempt.commands[0] || u.attempt.incoming != workspace {
+		u.attempt = attempt
+	}
+	if err := u.attempt.evaluate(s); err != nil {
+		return err
+	}
+	if u.rebuilt.newTip != ref.Tip {
+		return u.recordLanding(s)
+	}
+	if u.options.unlock {
+		return u.unlockLandedSubmit(objects)
+	}
+	return nil
+}
+
+// recordLanding writes the records by which later requests recognize u.rebuilt.
+func (u *submit) recordLanding(s *session) error {
+	if !u.options.unlock && !u.rebuilt.oldTip.IsZero() && slices.ContainsFunc(u.attempt.plan.PushedFiles, s.isHeldByCaller) {
+		s.keys.SubmitBase(u.refName, u.tip).Put(s.txn, u.rebuilt.oldTip)
+	}
+	if u.rebuilt.newTip == u.tip {
+		return nil
+	}
+	s.keys.SubmittedCommit(u.refName, u.tip).Put(s.txn, u.rebuilt.newTip)
+	for copied, original := range u.rebuilt.originals {
+		s.keys.SubmittedCommit(u.refName, original).Put(s.txn, u.rebuilt.newTip)
+		s.recordCopy(original, copied)
+		key, err := u.getAuthorshipKey(original)
 		if err != nil {
 			return err
 		}
-		u.attempt = attempt
+		key.Put(s.txn, u.tip)
 	}
-	if command.New != command.Old && command.New != u.tip {
-		// A merge has no rebasedCommits, and findRevision needs its record too.
-		for _, commit := range append([]oid.ID{u.tip}, u.rebasedCommits...) {
-			s.keys.SubmittedCommit(u.refName, commit).Put(s.txn, command.New)
-		}
-	}
-	return u.attempt.evaluate(s)
+	return nil
 }
 
-// newAttempt returns the push of command, whose new tip the latest rebuild has made in workspace.
-func (u *submit) newAttempt(command gitproto.Command, workspace *gitstore.Incoming) (*pushAttempt, error) {
+// newAttempt returns the push of u.rebuilt, whose commits are in workspace.
+func (u *submit) newAttempt(workspace *gitstore.Incoming) *pushAttempt {
+	rebuilt := u.rebuilt
 	attempt := &pushAttempt{
-		commands: []gitproto.Command{command}, options: u.options, incoming: workspace,
-		prepared: u.prepared, originals: u.originals,
+		commands: []gitproto.Command{{Ref: u.refName, Old: rebuilt.oldTip, New: rebuilt.newTip}},
+		options:  u.options, incoming: workspace, prepared: u.prepared, originals: rebuilt.originals,
 	}
-	if len(u.rebasedCommits) == 0 {
-		return attempt, nil
-	}
-	parents, err := u.incoming.GetParents(u.rebasedCommits[0])
-	if err != nil {
-		return nil, err
-	}
-	attempt.rebasedFrom = parents[0]
-	return attempt, nil
-}
-
-// findRevision returns newTip, unless a retry of which the client knows nothing finds that the
-// submit has landed. The client then gets the first attempt's revision, not someone's later one.
-func (u *submit) findRevision(objects *history, oldTip, newTip oid.ID) (oid.ID, error) {
-	if !u.options.isServerRetry || newTip != oldTip {
-		return newTip, nil
-	}
-	rebuilt, _ := objects.keys.SubmittedCommit(u.refName, u.tip).Get(objects.reader)
-	revision := cmp.Or(rebuilt, u.tip)
-	if isOnBranch, err := objects.IsAncestor(revision, oldTip); !isOnBranch || err != nil {
-		return newTip, err
-	}
-	return revision, nil
-}
-
-// hasLanded reports whether tip has commit, or a copy that a submit to refName rebuilt.
-// Contents cannot tell, once others have edited or reverted the commit's files.
-func (h *history) hasLanded(refName string, commit, tip oid.ID) (bool, error) {
-	if isAncestor, err := h.IsAncestor(commit, tip); isAncestor || err != nil {
-		return isAncestor, err
-	}
-	rebuilt, exists := h.keys.SubmittedCommit(refName, commit).Get(h.reader)
-	if !exists {
-		return false, nil
-	}
-	return h.IsAncestor(rebuilt, tip)
-}
-
-// listUnlandedCommits returns the commits that the submit adds to tip, oldest first.
-func (u *submit) listUnlandedCommits(objects *history, tip oid.ID) ([]oid.ID, error) {
-	return u.incoming.ListCommits(objects.ctx, []oid.ID{u.tip}, func(commit oid.ID) (bool, error) {
-		if u.isJournaled[commit] {
-			return true, nil
-		}
-		return objects.hasLanded(u.refName, commit, tip)
-	})
-}
-
-func (u *submit) rebuild(objects *history, rules chain.Rules, tip oid.ID, workspace *gitstore.Incoming) (oid.ID, error) {
-	if err := objects.ensureObjects(tip); err != nil {
-		return oid.Zero, err
-	}
-	if workspace == u.incoming {
-		if err := objects.ensureObjects(u.tip); err != nil {
-			return oid.Zero, refuseMissingObject(err)
-		}
-		if err := objects.checkBranchTip(gitproto.Command{Ref: u.refName, New: u.tip}); err != nil {
-			return oid.Zero, err
-		}
-		if isFastForward, err := objects.IsAncestor(tip, u.tip); isFastForward || err != nil {
-			return u.tip, err
+	if len(rebuilt.originals) > 0 {
+		attempt.findRebaseSource = func(objects *history, key filekey.Key) (oid.ID, error) {
+			return u.findRebaseSource(objects, rebuilt, key)
 		}
 	}
-	commits, err := u.listUnlandedCommits(objects, tip)
-	if err != nil {
-		return oid.Zero, err
-	}
-	merger := treemerge.Merger{Workspace: workspace, Source: u.incoming.Reader}
-	switch canRebase, err := u.canRebase(objects, rules, tip, commits); {
-	case err != nil:
-		return oid.Zero, err
-	case canRebase:
-		u.rebasedCommits, u.originals = commits, make(map[oid.ID]oid.ID, len(commits))
-		merger.Originals = u.originals
-		return merger.Rebase(objects.ctx, tip, commits)
-	case workspace != u.incoming:
-		return oid.Zero, errNotInBatch
-	default:
-		return merger.Merge(objects.ctx, tip, u.tip, u.formatMergeMessage())
-	}
-}
-
-func (u *submit) formatMergeMessage() string {
-	return "Merge a submit into " + state.GetBranchName(u.refName) + "\n"
-}
-
-// canRebase reports whether commits are linear, and their rebase onto tip copies no accepted commit except carries.
-// Such a copy would repeat the commit's edits as the submitter's own, even retracted ones. It sets u.needsMerge.
-func (u *submit) canRebase(objects *history, rules chain.Rules, tip oid.ID, commits []oid.ID) (bool, error) {
-	if isLinear, err := isLinearHistory(u.incoming.Reader, commits); !isLinear || tip.IsZero() {
-		u.needsMerge = !isLinear
-		return isLinear, err
-	}
-	var accepted []oid.ID
-	for index, id := range commits {
-		commit, err := u.incoming.ReadCommit(id)
-		if err != nil {
-			return false, err
-		}
-		if len(parseCarryTrailers(commit.Message)) > 0 {
-			continue
-		}
-		isAccepted, err := rules.IsAccepted(id)
-		if err != nil {
-			return false, err
-		}
-		if !isAccepted {
-			break
-		}
-		accepted = commits[:index+1]
-	}
-	if u.needsMerge = len(accepted) > 0; !u.needsMerge {
-		return true, nil
-	}
-	merger := treemerge.Merger{Workspace: u.incoming, Source: u.incoming.Reader}
-	isLanded, err := merger.IsLanded(objects.ctx, tip, accepted)
-	if _, isOverlap := errors.AsType[*treemerge.OverlapError](err); isOverlap {
-		return false, nil
-	}
-	return isLanded, err
-}
-
-func isLinearHistory(git *gitstore.Reader, commits []oid.ID) (bool, error) {
-	for _, commit := range commits {
-		if parents, err := git.GetParents(commit); err != nil || len(parents) != 1 {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-func (u *submit) explainRebuildError(err error) error {
-	branch := state.GetBranchName(u.refName)
-	if overlap, ok := errors.AsType[*treemerge.OverlapError](err); ok {
-		return explain.RefuseOverlap(overlap.Path, branch, u.needsMerge)
-	}
-	if errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
-		return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  git pull", branch, err)
-	}
-	return err
+	return attempt
 }

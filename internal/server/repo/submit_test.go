@@ -222,12 +222,21 @@ func TestProvisionalSubmitDoesNotLandAgainBeforeOrAfterItsReplay(t *testing.T) {
 	bob := repository.Clone("bob", "c")
 	revert := bob.CommitFile(script, original)
 	pushProvisionally(t, bob, "main")
-	require.Equal(t, revert, submitHead(t, carol))
+	landed := bob.GetRevision("HEAD~")
+	require.Equal(t, landed, submitHead(t, carol))
+	requireMainAt(t, carol, revert)
 
 	cluster.Heal()
 	waitForCommitOnMain(t, repository.Clone("alice", "a"), revert)
 	carol.RunGit("remote", "set-url", "origin", repository.GetURL("a"))
-	require.Equal(t, revert, submitHead(t, carol))
+	require.Equal(t, landed, submitHead(t, carol))
+	requireMainAt(t, carol, revert)
+}
+
+func requireMainAt(t *testing.T, clone *testcluster.Shell, expected string) {
+	t.Helper()
+	clone.RunGit("fetch")
+	require.Equal(t, expected, clone.GetRevision("origin/main"))
 }
 
 func TestSubmitDoesNotLandAgainIfItsProvisionalCommitWasPushedElsewhere(t *testing.T) {
@@ -239,7 +248,8 @@ func TestSubmitDoesNotLandAgainIfItsProvisionalCommitWasPushedElsewhere(t *testi
 
 	cluster.Heal()
 	cluster.WaitForReplicas("c")
-	require.Equal(t, revert, submitHead(t, carol)) // It waits for the replay.
+	require.Equal(t, bob.GetRevision("HEAD~"), submitHead(t, carol)) // It waits for the replay.
+	requireMainAt(t, carol, revert)
 }
 
 func TestSubmitThatAReplicaRetriesNamesTheRevisionThatLanded(t *testing.T) {

@@ -95,11 +95,13 @@ func (u *submit) inspectCommits(objects *history, rules chain.Rules) (shape subm
 	commits := shape.added.ids
 	ref, exists := objects.keys.Ref(u.refName).Get(objects.view)
 	if exists {
-		if commits, err = u.listUnlandedCommits(objects, ref.Tip); err != nil {
+		partition, err := u.partitionCommits(objects, ref.Tip)
+		if err != nil {
 			return shape, err
 		}
+		commits = partition.unlanded
 	}
-	if shape.canRebase, err = u.canRebase(objects, rules, ref.Tip, commits); err != nil {
+	if shape.canRebase, err = u.canRebase(rules, commits); err != nil {
 		return shape, err
 	}
 	if shape.changeCount, err = u.countChanges(objects, ref.Tip, commits, shape.canRebase); err != nil {

@@ -2,8 +2,7 @@
 // merges a provisional push.
 //
 // It never chooses between two versions of a file. A path that both sides
-// changed is an *OverlapError, unless the caller allows text merges and Git
-// merges the lines cleanly.
+// changed, even identically, is an *OverlapError, except as Merger.MergesText allows.
 package treemerge
 
 import (
@@ -16,8 +15,12 @@ import (
 	"causal.example/causal/internal/storage/gitstore"
 )
 
-// OverlapError reports a path that both sides changed in different ways.
-type OverlapError struct{ Path string }
+// OverlapError reports a path that both sides changed.
+type OverlapError struct {
+	Path string
+	// IsIdentical reports that both gave it the same version.
+	IsIdentical bool
+}
 
 func (e *OverlapError) Error() string { return fmt.Sprintf("both sides changed %q", e.Path) }
 
@@ -30,37 +33,33 @@ type Merger struct {
 	// Source has the commits to bring in. Rebase copies the blobs that it needs;
 	// for Merge, Workspace must already have all of them.
 	Source *gitstore.Reader
-	// MergesText allows a line merge of text files that both sides changed.
+	// MergesText allows a clean line merge of a text file that both sides changed, and an identical write.
+	// An identical delete stays an overlap, because it may be half of a move.
 	MergesText bool
 	// Originals, if not nil, receives from Rebase the original of each commit that it writes.
 	Originals map[oid.ID]oid.ID
 }
 
-// Rebase applies commits, which have one parent each and are oldest first, on
-// top of tip, and returns the new tip. It drops a commit whose changes tip
-// already has, so repeating a rebase adds nothing.
+// Side is the second parent of a merge.
+type Side struct {
+	Tip oid.ID
+	// ChangeCounts is of its commits that have not landed on the first parent.
+	ChangeCounts ChangeCounts
+	// CopiedCommits are its commits of which only the first parent has copies, oldest first.
+	CopiedCommits []oid.ID
+}
+
+// Rebase writes a copy of each of commits, which have one parent each and are
+// oldest first, on top of tip, and returns the new tip.
 func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.ID, error) {
-	// Several commits would overlap their own earlier rebase if they were applied one by one.
-	if len(commits) > 1 {
-		if isLanded, err := m.IsLanded(ctx, tip, commits); isLanded || err != nil {
-			return tip, err
-		}
-	}
 	for _, id := range commits {
 		commit, err := m.Source.ReadCommit(id)
 		if err != nil {
 			return oid.Zero, err
 		}
-		changes, err := m.resolveChanges(ctx, tip, commit.Parents[0], id)
-		if err != nil {
-			return oid.Zero, err
-		}
-		if changes.isLanded() {
-			continue
-		}
 		rebuilt := *commit
 		rebuilt.Parents = []oid.ID{tip}
-		if tip, err = m.writeCommit(&rebuilt, tip, changes.files); err != nil {
+		if tip, err = m.applyDiff(ctx, &rebuilt, tip, commit.Parents[0], id); err != nil {
 			return oid.Zero, err
 		}
 		if m.Originals != nil {
@@ -70,86 +69,108 @@ func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.I
 	return tip, nil
 }
 
-// IsLanded reports whether tip has the net effect of commits, a linear series that is not empty.
-func (m Merger) IsLanded(ctx context.Context, tip oid.ID, commits []oid.ID) (bool, error) {
-	parents, err := m.Source.GetParents(commits[0])
-	if err != nil {
-		return false, err
-	}
-	changes, err := m.resolveChanges(ctx, tip, parents[0], commits[len(commits)-1])
-	return changes.isLanded(), err
-}
-
-// Merge returns a new commit whose parents are tip and other.
-func (m Merger) Merge(ctx context.Context, tip, other oid.ID, message string) (oid.ID, error) {
-	return m.merge(ctx, []oid.ID{tip, other}, tip, other, message)
-}
-
-// MergeLarge is Merge at the cost of what tip has changed, however much other has.
-func (m Merger) MergeLarge(ctx context.Context, tip, other oid.ID, message string) (oid.ID, error) {
-	return m.merge(ctx, []oid.ID{tip, other}, other, tip, message)
-}
-
-// merge applies the changes of source to target, which are the two parents. The second one gives the author.
-func (m Merger) merge(ctx context.Context, parents []oid.ID, target, source oid.ID, message string) (oid.ID, error) {
-	bases, err := m.Workspace.FindMergeBases(target, source)
+// Merge returns a new commit whose parents are tip and side.Tip. The merge base
+// includes side.CopiedCommits, so either parent can undo their changes.
+func (m Merger) Merge(ctx context.Context, tip oid.ID, side Side, message string) (oid.ID, error) {
+	merge, base, err := m.prepareMerge(tip, side.Tip, message)
 	if err != nil {
 		return oid.Zero, err
+	}
+	if base, err = m.addCopiedChanges(ctx, base, side.CopiedCommits); err != nil {
+		return oid.Zero, err
+	}
+	if err := m.CheckRepeatedChanges(tip, base, side.ChangeCounts); err != nil {
+		return oid.Zero, err
+	}
+	return m.applyDiff(ctx, merge, tip, base, side.Tip)
+}
+
+// MergeSeries returns a new commit whose parents are tip and the last of commits. Its tree is that of their Rebase.
+func (m Merger) MergeSeries(ctx context.Context, tip oid.ID, commits []oid.ID, message string) (oid.ID, error) {
+	merge, _, err := m.prepareMerge(tip, commits[len(commits)-1], message)
+	if err != nil {
+		return oid.Zero, err
+	}
+	// Each step writes the merge with one more commit applied, and only the last one becomes reachable.
+	for _, commit := range commits {
+		parents, err := m.Source.GetParents(commit)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if tip, err = m.applyDiff(ctx, new(*merge), tip, parents[0], commit); err != nil {
+			return oid.Zero, err
+		}
+	}
+	return tip, nil
+}
+
+// MergeLarge is Merge at the cost of what tip has changed, however much side has. It ignores
+// side.CopiedCommits. Any path of side.ChangeCounts that tip has changed is an overlap.
+func (m Merger) MergeLarge(ctx context.Context, tip oid.ID, side Side, message string) (oid.ID, error) {
+	merge, base, err := m.prepareMerge(tip, side.Tip, message)
+	if err != nil {
+		return oid.Zero, err
+	}
+	err = m.Source.DiffCommits(ctx, base, tip, func(change gitstore.Change) error {
+		if side.ChangeCounts[change.Path] > 0 {
+			return &OverlapError{Path: change.Path}
+		}
+		return nil
+	})
+	if err != nil {
+		return oid.Zero, err
+	}
+	return m.applyDiff(ctx, merge, side.Tip, base, tip)
+}
+
+// prepareMerge returns a merge commit without a tree, and the merge base of its parents. other gives the author.
+func (m Merger) prepareMerge(tip, other oid.ID, message string) (*object.Commit, oid.ID, error) {
+	bases, err := m.Workspace.FindMergeBases(tip, other)
+	if err != nil {
+		return nil, oid.Zero, err
 	}
 	if len(bases) != 1 {
-		return oid.Zero, ErrNoMergeBase
+		return nil, oid.Zero, ErrNoMergeBase
 	}
-	changes, err := m.resolveChanges(ctx, target, bases[0], source)
+	commit, err := m.Source.ReadCommit(other)
 	if err != nil {
-		return oid.Zero, err
+		return nil, oid.Zero, err
 	}
-	commit, err := m.Source.ReadCommit(parents[1])
-	if err != nil {
-		return oid.Zero, err
-	}
-	merge := &object.Commit{Parents: parents, Author: commit.Committer, Committer: commit.Committer, Message: message}
-	return m.writeCommit(merge, target, changes.files)
+	parents := []oid.ID{tip, other}
+	return &object.Commit{Parents: parents, Author: commit.Committer, Committer: commit.Committer, Message: message}, bases[0], nil
 }
 
-// resolvedChanges is what remains of a diff once it is applied to a tip.
-type resolvedChanges struct {
-	files       []gitstore.File
-	changeCount int
+// applyDiff stores commit with the tree of target plus the changes from base to source.
+func (m Merger) applyDiff(ctx context.Context, commit *object.Commit, target, base, source oid.ID) (oid.ID, error) {
+	var files []gitstore.File
+	if err := m.Source.DiffCommits(ctx, base, source, m.newChangeResolver(ctx, target, &files)); err != nil {
+		return oid.Zero, err
+	}
+	return m.writeCommit(commit, target, files)
 }
 
-func (r resolvedChanges) isLanded() bool { return r.changeCount > 0 && len(r.files) == 0 }
-
-func (m Merger) resolveChanges(ctx context.Context, tip, base, other oid.ID) (resolvedChanges, error) {
-	var resolved resolvedChanges
-	sharedPath := ""
-	err := m.Source.DiffCommits(ctx, base, other, func(change gitstore.Change) error {
-		resolved.changeCount++
-		current, err := m.Workspace.FindEntry(tip, change.Path)
+// newChangeResolver returns a function that appends to files the result of a change on target.
+func (m Merger) newChangeResolver(ctx context.Context, target oid.ID, files *[]gitstore.File) func(gitstore.Change) error {
+	return func(change gitstore.Change) error {
+		// If the path is a directory that stays, EditTree reports the clash.
+		current, err := findFile(m.Workspace.Reader, target, change.Path)
 		if err != nil {
 			return err
 		}
-		if current.Mode == object.ModeTree {
-			current = gitstore.Entry{} // EditTree reports the clash if the directory stays.
-		}
 		result := change.New
 		switch current {
-		case change.New:
-			sharedPath = change.Path
-			return nil
 		case change.Old:
 			err = m.copyBlob(result)
+		case change.New:
+			if !m.MergesText || current == (gitstore.Entry{}) {
+				err = &OverlapError{Path: change.Path, IsIdentical: true}
+			}
 		default:
 			result, err = m.mergeText(ctx, change, current)
 		}
-		resolved.files = append(resolved.files, gitstore.File{Path: change.Path, Entry: result})
+		*files = append(*files, gitstore.File{Path: change.Path, Entry: result})
 		return err
-	})
-	// A change that tip already has may be half of a move, whose other half would land as
-	// a second copy of the file. Only the planner can tell, so the client rebuilds the commit.
-	if err == nil && sharedPath != "" && len(resolved.files) > 0 && !m.MergesText {
-		err = &OverlapError{Path: sharedPath}
 	}
-	return resolved, err
 }
 
 func (m Merger) copyBlob(entry gitstore.Entry) error {

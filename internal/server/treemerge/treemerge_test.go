@@ -77,17 +77,22 @@ func changeTree(random *rand.Rand, base tree, changeCount int) tree {
 	return changed
 }
 
-func TestMergeAgreesWithGit(t *testing.T) {
+func TestMergeAgreesWithGitUnlessBothSidesDeleteAFile(t *testing.T) {
 	t.Parallel()
 	merger, repository := newMerger(t)
 	merger.MergesText = true
 	workspace, outcomeCounts := merger.Workspace, map[string]int{}
 	var sides [][2]oid.ID
+	var hasSharedDelete []bool
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		files := changeTree(random, tree{"seed": fmt.Sprint(seed)}, 8)
 		base := writeCommit(workspace, files)
-		sides = append(sides, [2]oid.ID{writeCommit(workspace, changeTree(random, files, 3), base), writeCommit(workspace, changeTree(random, files, 3), base)})
+		left, right := changeTree(random, files, 3), changeTree(random, files, 3)
+		sides = append(sides, [2]oid.ID{writeCommit(workspace, left, base), writeCommit(workspace, right, base)})
+		hasSharedDelete = append(hasSharedDelete, slices.ContainsFunc(slices.Collect(maps.Keys(files)), func(path string) bool {
+			return left[path] == "" && right[path] == ""
+		}))
 	}
 	require.NoError(t, errors.Join(workspace.Commit(), repository.Flush()))
 	for seed, side := range sides {
@@ -95,14 +100,14 @@ func TestMergeAgreesWithGit(t *testing.T) {
 		git.Env = []string{"GIT_CONFIG_NOSYSTEM=1", "PATH=" + os.Getenv("PATH")}
 		output, err := git.Output()
 		expected := strings.TrimSpace(string(output))
-		if git.ProcessState.ExitCode() == 1 {
+		if git.ProcessState.ExitCode() == 1 || (err == nil && hasSharedDelete[seed]) {
 			expected = "conflict"
 		} else if err != nil {
 			t.Fatal(err)
 		}
 
 		actual := "conflict"
-		merge, err := merger.Merge(t.Context(), side[0], side[1], "Merge\n")
+		merge, err := merger.Merge(t.Context(), side[0], treemerge.Side{Tip: side[1]}, "Merge\n")
 		_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
 		switch {
 		case isOverlap:
@@ -126,12 +131,12 @@ func TestMergeRefusesUnrelatedHistories(t *testing.T) {
 	t.Parallel()
 	merger, _ := newMerger(t)
 	left, right := writeCommit(merger.Workspace, tree{"a": "1"}), writeCommit(merger.Workspace, tree{"b": "1"})
-	if _, err := merger.Merge(t.Context(), left, right, "Merge\n"); !errors.Is(err, treemerge.ErrNoMergeBase) {
+	if _, err := merger.Merge(t.Context(), left, treemerge.Side{Tip: right}, "Merge\n"); !errors.Is(err, treemerge.ErrNoMergeBase) {
 		t.Errorf("error = %v; expected %v", err, treemerge.ErrNoMergeBase)
 	}
 }
 
-func TestRebaseKeepsEachCommitOnceAndNeverMergesLines(t *testing.T) {
+func TestRebaseCopiesEachCommitAndRefusesAnyOverlap(t *testing.T) {
 	t.Parallel()
 	merger, _ := newMerger(t)
 	workspace := merger.Workspace
@@ -141,13 +146,9 @@ func TestRebaseKeepsEachCommitOnceAndNeverMergesLines(t *testing.T) {
 	tip := writeCommit(workspace, tree{"a": "1\n2\n3\n4\n5\n", "old": "0", "b": "1"}, base)
 
 	expected := writeCommit(workspace, tree{"a": "ONE\n2\n3\n4\n5\n", "b": "1"}, writeCommit(workspace, tree{"a": "one\n2\n3\n4\n5\n", "b": "1"}, tip))
-	for _, onto := range []oid.ID{tip, expected} {
-		if rebased, err := merger.Rebase(t.Context(), onto, slices.Clone(commits)); err != nil || rebased != expected {
-			t.Errorf("Rebase on %s = %s, %v; expected %s", onto, rebased, err, expected)
-		}
-	}
-	_, err := merger.Rebase(t.Context(), writeCommit(workspace, tree{"a": "1\n2\n3\n4\nfive\n"}, base), commits)
-	if overlap, ok := errors.AsType[*treemerge.OverlapError](err); !ok || overlap.Path != "a" {
-		t.Errorf("error = %v; expected an overlap in a", err)
+	require.Equal(t, expected, must(merger.Rebase(t.Context(), tip, commits)))
+	for _, onto := range []oid.ID{expected, first, writeCommit(workspace, tree{"a": "1\n2\n3\n4\nfive\n"}, base)} {
+		_, err := merger.Rebase(t.Context(), onto, commits)
+		require.Equal(t, &treemerge.OverlapError{Path: "a", IsIdentical: onto == first}, err)
 	}
 }

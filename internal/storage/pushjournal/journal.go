@@ -59,7 +59,7 @@ type Update struct {
 	NewTip oid.ID `json:"new_tip"`
 	// BranchEpoch is 0 if the replicated state did not have the branch.
 	BranchEpoch uint64 `json:"branch_epoch"`
-	// DeletionVersion is the version of the branch's last deletion that the replica knew of, or 0.
+	// DeletionVersion is the version of the branch's last deletion or forced update that the replica knew of, or 0.
 	DeletionVersion uint64 `json:"deletion_version,omitempty"`
 	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
 	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`

@@ -213,7 +213,7 @@ func (r RepositoryKeys) AttributeFiles() Key[[]AttributeFile] {
 // RetractEpoch is rewritten by each retract in a scope.
 func (r RepositoryKeys) RetractEpoch(scope string) Key[Marker] { return r.epoch("retract", scope) }
 
-// BranchDeletion is rewritten when the branch with this ref name is deleted, and outlives it.
+// BranchDeletion is rewritten when the branch with this ref name is deleted or forced, and outlives it.
 func (r RepositoryKeys) BranchDeletion(refName string) Key[Marker] {
 	return r.epoch("deletion", refName)
 }

@@ -223,7 +223,7 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 			return err
 		}
 	}
-	merge, err := s.workingCopy.MergeCommits(ctx, job.ours, job.theirs)
+	merge, err := s.workingCopy.MergeLandedWork(ctx, job.ours, job.theirs, s.newOwnCommitFilter(ctx, job.ours, job.sourceBranch))
 	if err != nil {
 		return err
 	}

@@ -162,6 +162,7 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 	plan.correctedPaths = mapSlice(files, func(file workcopy.File) string { return file.Path })
 	isDecided := workcopy.MatchFiles(slices.Concat(plan.correctedPaths, plan.stalePaths, plan.undecidedPaths))
 	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
+	plan.correctedPaths = append(plan.correctedPaths, slices.DeleteFunc(slices.Clone(merge.Corrected), isDecided)...)
 	plan.Tree, err = s.workingCopy.ReplaceFiles(ctx, merge.Tree, files)
 	if errors.Is(err, workcopy.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
 		// A cherry-pick's plan covers only its own files, and not the directory that one of them meets.

@@ -21,17 +21,19 @@ func (s *Session) refuseRewrittenBranch(
 	ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions,
 ) error {
 	dropped, tip, err := s.findDroppedCommits(ctx, branch)
-	if err != nil || dropped.Tip.IsZero() {
+	if err != nil {
 		return err
 	}
-	list, _, err := s.server.ListScopes(ctx)
+	if dropped.Tip.IsZero() {
+		return s.refuseRewrittenSubmit(ctx, branch, request.Commit, options)
+	}
+	isTrunk, err := s.isTrunk(ctx, branch.Name)
 	if err != nil {
 		return err
 	}
 	name := explain.FormatName(branch.Name)
 	summary := describeDroppedCommits(branch, dropped) + " Nothing was pushed."
 	mergeCure := mergeDroppedCure + options.formatCommand()
-	isTrunk := slices.ContainsFunc(list.Scopes, func(scope api.Scope) bool { return scope.Trunk == branch.Name })
 	if dropped.IsReset && isTrunk {
 		s.notifyInfo(fmt.Sprintf("%s is a trunk, so it keeps the pushed commits that your reset dropped, up to %.12s.", name, dropped.Tip))
 		return nil

@@ -203,13 +203,17 @@ func (s *Session) landCommit(
 		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !isOffline(failure) && !mayBeMisbuilt) {
 			return revision, failure
 		}
-		current, _, err := s.server.GetBranch(ctx, branch.Name)
+		current, isStale, err := s.server.GetBranch(ctx, branch.Name)
 		if err != nil {
 			return oid.Zero, failure
 		}
 		tip, err := s.fetchBranch(ctx, current)
 		rebuilt := commit
-		if err == nil && !tip.IsZero() {
+		switch {
+		case err != nil || tip.IsZero():
+		case isStale:
+			rebuilt, err = s.integrateOnStaleTip(ctx, current, commit, tip)
+		default:
 			rebuilt, err = s.integrate(ctx, current.Scope, commit, tip)
 		}
 		switch {

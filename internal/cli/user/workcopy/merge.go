@@ -42,6 +42,11 @@ type Merge struct {
 	// IsCommitted reports that Tree is the user's result. Resolved are the paths that the user resolved or changed.
 	IsCommitted bool
 	Resolved    []string
+
+	// Corrected are the paths whose result is not Git's, because Base lacks a change that both sides have had.
+	Corrected []string
+	// copiesBase is Base with the commits that both sides have as copies, or zero if there are none.
+	copiesBase oid.ID
 }
 
 // mergeTrees returns Git's merge of two commits and the paths with conflicts.
@@ -230,9 +235,13 @@ func (c *Copy) Integrate(
 	}
 	// Under clock skew either list can have pushed commits, so equal lengths would not exclude a merge.
 	if slices.Equal(unpushed, commits) {
-		isSubmitted, err := c.findSubmitted(ctx, local, target)
+		pairs, err := c.findCopies(ctx, local, target)
 		if err != nil {
 			return oid.Zero, err
+		}
+		isSubmitted := map[oid.ID]bool{}
+		for _, pair := range pairs {
+			isSubmitted[pair.left] = true
 		}
 		rewritable, err := listRewritable(ctx, local)
 		if err != nil {
@@ -245,7 +254,7 @@ func (c *Copy) Integrate(
 			return c.Rewrite(ctx, local, rewriting)
 		}
 	}
-	merge, err := c.MergeCommits(ctx, local, target)
+	merge, err := c.MergeLandedWork(ctx, local, target, MatchAllCommits)
 	if err != nil {
 		return oid.Zero, err
 	}
@@ -254,38 +263,6 @@ func (c *Copy) Integrate(
 		return oid.Zero, err
 	}
 	return c.CommitResolution(ctx, merge, resolution, "Merge the pushed commits of "+c.Branch+"\n")
-}
-
-// findSubmitted returns the local commits of which target has a rebuilt copy:
-// one with the same patch, author, date and subject.
-func (c *Copy) findSubmitted(ctx context.Context, local, target oid.ID) (map[oid.ID]bool, error) {
-	output, err := c.Git.Read(
-		ctx, "rev-list", "--no-commit-header", "--cherry-mark", "--format=%m %H %at %ae %s",
-		local.String()+"..."+target.String(),
-	)
-	if err != nil {
-		return nil, err
-	}
-	// The mark "=" does not tell the sides apart, so a match is an identity
-	// with two commits. The pushed one is harmless in the result.
-	commitsByIdentity := map[string][]oid.ID{}
-	for line := range strings.Lines(output + "\n") {
-		if rest, isEquivalent := strings.CutPrefix(line, "= "); isEquivalent {
-			idText, identity, _ := strings.Cut(rest, " ")
-			id, err := oid.Parse(idText)
-			if err != nil {
-				return nil, err
-			}
-			commitsByIdentity[identity] = append(commitsByIdentity[identity], id)
-		}
-	}
-	isSubmitted := map[oid.ID]bool{}
-	for _, ids := range commitsByIdentity {
-		for _, id := range ids {
-			isSubmitted[id] = len(ids) == 2
-		}
-	}
-	return isSubmitted, nil
 }
 
 // AddLocalAttribute appends line to the clone's own attributes file, unless that has it.

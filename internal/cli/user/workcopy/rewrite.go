@@ -186,6 +186,9 @@ func (r rewriter) repeatMerge(ctx context.Context, original, copied *object.Comm
 		return oid.Zero, nil
 	}
 	merge, err := c.repeatResolutions(ctx, original, copied.Parents, MatchFiles(r.DroppedPaths))
+	if err == nil && r.RepairsMerges {
+		err = c.correctCommittedMerge(ctx, &merge, func(commit oid.ID) (bool, error) { return slices.Contains(r.Commits, commit), nil })
+	}
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -1,0 +1,45 @@
+package explain
+
+import (
+	"fmt"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+)
+
+// formatUpdateCommand never returns a merge by stock Git, whose merge base lacks the commits that landed as copies.
+func formatUpdateCommand(branch string, needsMerge bool) string {
+	if needsMerge {
+		return "git causal merge " + shellescape.Quote(branch)
+	}
+	return "git pull --rebase origin " + shellescape.Quote(branch)
+}
+
+// RefuseRebuild refuses a submit that cannot be rebuilt on branch for another cause than an overlap.
+func RefuseRebuild(cause error, branch string, needsMerge bool) *api.Refusal {
+	return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  %s",
+		branch, cause, formatUpdateCommand(branch, needsMerge))
+}
+
+// RefuseAmendedSubmit is RefuseOverlap for commits that amend an earlier submit, whose last commit is submittedRevision.
+func RefuseAmendedSubmit(path, branch, submittedRevision string) *api.Refusal {
+	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
+		fmt.Sprintf("%s also changed on branch %s, which already has the commit that you amended.", FormatName(path), branch),
+		"Add your result as a new commit, then submit again:  "+FormatFollowUpCommand(submittedRevision),
+		"Or keep the changes of both versions, then submit again:  "+formatUpdateCommand(branch, true))
+}
+
+// FormatFollowUpCommand returns the command that commits the tree of HEAD as a child of revision.
+func FormatFollowUpCommand(revision string) string {
+	return fmt.Sprintf(`git reset --soft %.12s && git commit --allow-empty -m "Describe the change"`, revision)
+}
+
+// RefuseUnconfirmedChange is RefuseOverlap at a replica without a majority, whose tip has the submitted version of path.
+// It advises no pull: that would drop the user's change, although the majority may lack the equal one.
+func RefuseUnconfirmedChange(path, branch string) *api.Refusal {
+	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
+		fmt.Sprintf("This office's branch %s already has the same change to %s. "+
+			"The replica cannot reach a majority, so it cannot tell whether that change will stay.", branch, FormatName(path)),
+		"Your commits are kept. Submit them again once the replica has reconnected.")
+}

@@ -1,0 +1,87 @@
+package artist
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// integrateOnStaleTip is integrate for a tip that the majority may have changed or may never accept. It
+// refuses to drop a change because tip has an equal one, and returns commit if tip has copies of all its commits.
+func (s *Session) integrateOnStaleTip(ctx context.Context, branch api.Branch, commit, tip oid.ID) (oid.ID, error) {
+	resolve := s.newResolver(ctx, branch.Scope)
+	rebuilt, err := s.workingCopy.Integrate(ctx, commit, tip, s.listRewritable, func(merge workcopy.Merge) (workcopy.Resolution, error) {
+		resolution, err := resolve(merge)
+		if err != nil {
+			return resolution, err
+		}
+		path, err := s.workingCopy.FindSharedChange(ctx, merge)
+		if err == nil && path != "" {
+			err = explain.RefuseUnconfirmedChange(path, branch.Name)
+		}
+		return resolution, err
+	})
+	if rebuilt == tip {
+		return commit, err
+	}
+	return rebuilt, err
+}
+
+// newOwnCommitFilter selects, in a merge of sourceBranch into tip, the unpushed commits and those submitted to that branch.
+func (s *Session) newOwnCommitFilter(ctx context.Context, tip oid.ID, sourceBranch string) workcopy.CommitFilter {
+	if sourceBranch == s.workingCopy.Branch {
+		return workcopy.MatchAllCommits
+	}
+	listUnpushed := sync.OnceValues(func() ([]oid.ID, error) { return s.workingCopy.ListUnpushed(ctx, tip) })
+	isSourceTrunk := sync.OnceValues(func() (bool, error) { return s.isTrunk(ctx, sourceBranch) })
+	return func(commit oid.ID) (bool, error) {
+		if unpushed, err := listUnpushed(); err != nil || slices.Contains(unpushed, commit) {
+			return true, err
+		}
+		if isOurs, err := s.workingCopy.IsAncestor(ctx, commit, tip); !isOurs {
+			return false, err
+		}
+		// Only for a trunk does the server tell a commit that it rebuilt there from one that another branch has.
+		if isTrunk, err := isSourceTrunk(); !isTrunk {
+			return false, err
+		}
+		missing, _, err := s.server.ListMissingRevisions(ctx, []api.BranchRevision{{Revision: commit.String(), Branch: sourceBranch}})
+		return len(missing) == 0, err
+	}
+}
+
+func (s *Session) isTrunk(ctx context.Context, branch string) (bool, error) {
+	list, _, err := s.server.ListScopes(ctx)
+	return slices.ContainsFunc(list.Scopes, func(scope api.Scope) bool { return scope.Trunk == branch }), err
+}
+
+// refuseRewrittenSubmit is refuseRewrittenBranch for commits that landed as copies, which the working copy never had.
+func (s *Session) refuseRewrittenSubmit(ctx context.Context, branch api.Branch, commit oid.ID, options SubmitOptions) error {
+	if branch.Tip == "" || s.base.IsZero() || branch.Tip == formatID(s.base) {
+		return nil
+	}
+	rewrittenTips, err := s.workingCopy.ListRewrittenTips(ctx)
+	if err != nil || len(rewrittenTips) == 0 {
+		return err
+	}
+	tip, err := s.fetchBranch(ctx, branch)
+	if err != nil || tip.IsZero() {
+		return err
+	}
+	submitted, err := s.workingCopy.FindRewrittenSubmit(ctx, rewrittenTips, tip)
+	if err != nil || submitted.IsZero() {
+		return err
+	}
+	lines := []string{describeDroppedCommits(branch, workcopy.DroppedCommits{Tip: submitted}) + " Nothing was pushed."}
+	// A squash of HEAD would publish a withheld carry.
+	if commit == s.workingCopy.Head {
+		lines = append(lines, "Keep the pushed commits, and add your result as a new one:  "+
+			explain.FormatFollowUpCommand(submitted.String())+" && "+options.formatCommand())
+	}
+	return refuse(CodeLocalEdits, append(lines, mergeDroppedCure+options.formatCommand())...)
+}

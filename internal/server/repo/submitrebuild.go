@@ -1,0 +1,203 @@
+package repo
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/server/treemerge"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/state"
+)
+
+// rebuiltSubmit is a submit on one tip of its branch.
+type rebuiltSubmit struct {
+	commitPartition
+	oldTip, newTip oid.ID
+	// revision is what the reply names: newTip, or for a repetition the revision that landed first.
+	revision oid.ID
+	// changeCounts is of the unlanded commits. It is nil for a fast-forward.
+	changeCounts treemerge.ChangeCounts
+	// originals maps the commits that a rebase wrote to the submitted ones.
+	originals map[oid.ID]oid.ID
+}
+
+func (u *submit) partitionCommits(objects *history, tip oid.ID) (commitPartition, error) {
+	commits, err := objects.listExclusiveCommits(u.incoming.Reader, u.tip, tip)
+	if err != nil {
+		return commitPartition{}, err
+	}
+	return objects.partitionCommits(u.refName, commits, tip)
+}
+
+// rebuild applies every unlanded commit of the submit to tip, in workspace, or refuses it.
+func (u *submit) rebuild(objects *history, rules chain.Rules, tip oid.ID, workspace *gitstore.Incoming) (rebuilt rebuiltSubmit, err error) {
+	rebuilt = rebuiltSubmit{oldTip: tip, newTip: u.tip, revision: u.tip}
+	if err := objects.ensureObjects(tip); err != nil {
+		return rebuilt, err
+	}
+	isFastForward := false
+	if workspace == u.incoming {
+		if err := objects.ensureObjects(u.tip); err != nil {
+			return rebuilt, refuseMissingObject(err)
+		}
+		if err := objects.checkBranchTip(gitproto.Command{Ref: u.refName, New: u.tip}); err != nil {
+			return rebuilt, err
+		}
+		if isFastForward, err = objects.IsAncestor(tip, u.tip); err != nil {
+			return rebuilt, err
+		}
+	}
+	if rebuilt.commitPartition, err = u.partitionCommits(objects, tip); isFastForward || err != nil {
+		return rebuilt, err
+	}
+	if len(rebuilt.unlanded) == 0 {
+		rebuilt.newTip = tip
+		rebuilt.revision, err = objects.findLandedRevision(u.refName, u.tip, tip)
+		return rebuilt, err
+	}
+	canRebase, err := u.canRebase(rules, rebuilt.unlanded)
+	if err != nil {
+		return rebuilt, err
+	}
+	if !canRebase && workspace != u.incoming {
+		return rebuilt, errNotInBatch
+	}
+	if err := u.applyCommits(objects, &rebuilt, workspace, canRebase); err != nil {
+		return rebuilt, u.explainRebuildError(objects, rebuilt, canRebase, err)
+	}
+	rebuilt.revision = rebuilt.newTip
+	return rebuilt, nil
+}
+
+// applyCommits sets rebuilt.newTip, which has the submitter's final version of every path that an unlanded commit changes.
+func (u *submit) applyCommits(objects *history, rebuilt *rebuiltSubmit, workspace *gitstore.Incoming, canRebase bool) (err error) {
+	if rebuilt.changeCounts, err = treemerge.CountChanges(objects.ctx, u.incoming.Reader, rebuilt.unlanded); err != nil {
+		return err
+	}
+	rebuilt.originals = map[oid.ID]oid.ID{}
+	merger := treemerge.Merger{Workspace: workspace, Source: u.incoming.Reader, Originals: rebuilt.originals}
+	if canRebase {
+		rebuilt.newTip, err = merger.Rebase(objects.ctx, rebuilt.oldTip, rebuilt.unlanded)
+	} else {
+		side := treemerge.Side{Tip: u.tip, ChangeCounts: rebuilt.changeCounts}
+		if side.CopiedCommits, err = objects.omitSharedCopies(u.refName, rebuilt.copied, rebuilt.oldTip, u.tip); err != nil {
+			return err
+		}
+		rebuilt.newTip, err = merger.Merge(objects.ctx, rebuilt.oldTip, side, u.formatMergeMessage())
+	}
+	if err != nil {
+		return err
+	}
+	return merger.CheckFinalVersions(rebuilt.newTip, u.tip, rebuilt.changeCounts)
+}
+
+func (u *submit) formatMergeMessage() string {
+	return "Merge a submit into " + state.GetBranchName(u.refName) + "\n"
+}
+
+// canRebase reports whether commits are linear, and include no accepted commit except carries.
+// A copy of one would repeat its edits as the submitter's own, even retracted ones.
+func (u *submit) canRebase(rules chain.Rules, commits []oid.ID) (bool, error) {
+	if isLinear, err := isLinearHistory(u.incoming.Reader, commits); !isLinear {
+		return false, err
+	}
+	for _, id := range commits {
+		commit, err := u.incoming.ReadCommit(id)
+		if err != nil {
+			return false, err
+		}
+		// The ancestors of an accepted commit are accepted, so the first one that is no carry decides.
+		if len(parseCarryTrailers(commit.Message)) == 0 {
+			isAccepted, err := rules.IsAccepted(id)
+			return !isAccepted, err
+		}
+	}
+	return true, nil
+}
+
+func isLinearHistory(git *gitstore.Reader, commits []oid.ID) (bool, error) {
+	for _, commit := range commits {
+		if parents, err := git.GetParents(commit); err != nil || len(parents) != 1 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// findRebaseSource is chain.Push.FindRebaseSource. The chain rule knows only accepted commits, so it returns
+// the copy of the last copied commit that changed the file, or else the ancestor of all submitted commits.
+func (u *submit) findRebaseSource(objects *history, rebuilt rebuiltSubmit, key filekey.Key) (oid.ID, error) {
+	for commit := rebuilt.unlanded[0]; ; {
+		parents, err := u.incoming.GetParents(commit)
+		if err != nil || len(parents) == 0 {
+			return oid.Zero, err
+		}
+		if commit != rebuilt.unlanded[0] {
+			oldFiles, oldError := u.incoming.FindFiles(parents[0], key)
+			newFiles, newError := u.incoming.FindFiles(commit, key)
+			if err := cmp.Or(oldError, newError); err != nil {
+				return oid.Zero, err
+			}
+			if !slices.Equal(oldFiles, newFiles) {
+				return objects.findLandedCommit(u.refName, commit, rebuilt.oldTip)
+			}
+		}
+		if commit = parents[0]; !slices.Contains(rebuilt.copied, commit) {
+			return commit, nil
+		}
+	}
+}
+
+// getAuthorshipKey returns a key that commit shares with its amended versions.
+func (u *submit) getAuthorshipKey(commit oid.ID) (state.Key[oid.ID], error) {
+	fields, err := u.incoming.ReadCommit(commit)
+	if err != nil {
+		return state.Key[oid.ID]{}, err
+	}
+	authorship := fmt.Sprintln(u.request.Caller.Name, fields.Parents, fields.Author.Email, fields.Author.Time.Unix())
+	return u.request.getKeys().CopiedAuthorship(authorship), nil
+}
+
+// findAmendedSubmit returns the last commit of a landed submit that an unlanded commit amends, or oid.Zero.
+func (u *submit) findAmendedSubmit(objects *history, rebuilt rebuiltSubmit) (oid.ID, error) {
+	for _, commit := range rebuilt.unlanded {
+		key, err := u.getAuthorshipKey(commit)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if submitted, exists := key.Get(objects.reader); exists && !slices.Contains(rebuilt.copied, submitted) {
+			if hasLanded, err := objects.hasLanded(u.refName, submitted, rebuilt.oldTip); hasLanded || err != nil {
+				return submitted, err
+			}
+		}
+	}
+	return oid.Zero, nil
+}
+
+func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, canRebase bool, cause error) error {
+	branch := state.GetBranchName(u.refName)
+	if errors.Is(cause, treemerge.ErrNoMergeBase) || errors.Is(cause, gitstore.ErrPathConflict) {
+		return explain.RefuseRebuild(cause, branch, !canRebase)
+	}
+	overlap, isOverlap := errors.AsType[*treemerge.OverlapError](cause)
+	if !isOverlap {
+		return cause
+	}
+	switch amended, err := u.findAmendedSubmit(objects, rebuilt); {
+	case err != nil:
+		return err
+	case !amended.IsZero() && canRebase:
+		return explain.RefuseAmendedSubmit(overlap.Path, branch, amended.String())
+	case overlap.IsIdentical && u.isProvisional:
+		return explain.RefuseUnconfirmedChange(overlap.Path, branch)
+	default:
+		return explain.RefuseOverlap(overlap.Path, branch, !canRebase)
+	}
+}

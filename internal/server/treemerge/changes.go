@@ -1,0 +1,106 @@
+package treemerge
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+// ChangeCounts has, by path, the number of commits that change it. Unlike
+// the net diff of those commits, it includes a path that they change and restore.
+type ChangeCounts map[string]int
+
+// CountChanges returns the ChangeCounts of commits.
+func CountChanges(ctx context.Context, git *gitstore.Reader, commits []oid.ID) (ChangeCounts, error) {
+	counts := ChangeCounts{}
+	for _, commit := range commits {
+		err := visitOwnChanges(ctx, git, commit, func(change gitstore.Change) error {
+			counts[change.Path]++
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return counts, nil
+}
+
+// visitOwnChanges visits the files in which commit differs from every parent. Change.Old is that of the first parent.
+func visitOwnChanges(ctx context.Context, git *gitstore.Reader, commit oid.ID, visit func(gitstore.Change) error) error {
+	parents, err := git.GetParents(commit)
+	if err != nil {
+		return err
+	}
+	if len(parents) == 0 {
+		parents = []oid.ID{oid.Zero}
+	}
+	return git.DiffCommits(ctx, parents[0], commit, func(change gitstore.Change) error {
+		for _, parent := range parents[1:] {
+			if entry, err := findFile(git, parent, change.Path); err != nil || entry == change.New {
+				return err
+			}
+		}
+		return visit(change)
+	})
+}
+
+// findFile returns the entry of path in commit, or the zero Entry for a directory.
+func findFile(git *gitstore.Reader, commit oid.ID, path string) (gitstore.Entry, error) {
+	entry, err := git.FindEntry(commit, path)
+	if entry.Mode == object.ModeTree {
+		return gitstore.Entry{}, err
+	}
+	return entry, err
+}
+
+// CheckFinalVersions returns an *OverlapError unless result has the version of other in every path of counts.
+func (m Merger) CheckFinalVersions(result, other oid.ID, counts ChangeCounts) error {
+	return m.requireEqualFiles(result, other, counts, 1)
+}
+
+// CheckRepeatedChanges returns an *OverlapError if tip differs from base in a path that has several changes in counts.
+// tip may have an intermediate version of that path, which a net diff would leave in place.
+func (m Merger) CheckRepeatedChanges(tip, base oid.ID, counts ChangeCounts) error {
+	return m.requireEqualFiles(tip, base, counts, 2)
+}
+
+func (m Merger) requireEqualFiles(workspaceCommit, sourceCommit oid.ID, counts ChangeCounts, minCount int) error {
+	for _, path := range slices.Sorted(maps.Keys(counts)) {
+		if counts[path] < minCount {
+			continue
+		}
+		actual, actualError := findFile(m.Workspace.Reader, workspaceCommit, path)
+		expected, expectedError := findFile(m.Source, sourceCommit, path)
+		if err := cmp.Or(actualError, expectedError); err != nil {
+			return err
+		}
+		if actual != expected {
+			return &OverlapError{Path: path}
+		}
+	}
+	return nil
+}
+
+// addCopiedChanges returns a child of base with the changes of commits, or base if there are none.
+func (m Merger) addCopiedChanges(ctx context.Context, base oid.ID, commits []oid.ID) (oid.ID, error) {
+	for _, id := range commits {
+		commit, err := m.Source.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		var files []gitstore.File
+		if err := visitOwnChanges(ctx, m.Source, id, m.newChangeResolver(ctx, base, &files)); err != nil {
+			return oid.Zero, err
+		}
+		child := &object.Commit{Parents: []oid.ID{base}, Author: commit.Author, Committer: commit.Committer, Message: "Merge base\n"}
+		if base, err = m.writeCommit(child, base, files); err != nil {
+			return oid.Zero, err
+		}
+	}
+	return base, nil
+}
