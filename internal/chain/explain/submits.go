@@ -22,10 +22,14 @@ func RefuseRebuild(cause error, branch string, needsMerge bool) *api.Refusal {
 		branch, cause, formatUpdateCommand(branch, needsMerge))
 }
 
-// RefuseAmendedSubmit is RefuseOverlap for commits that amend an earlier submit, whose last commit is submittedRevision.
+// RefuseAmendedSubmit refuses commits that amend an earlier submit, whose last commit
+// is submittedRevision. path is a file that also changed on branch, or "" if there is none.
 func RefuseAmendedSubmit(path, branch, submittedRevision string) *api.Refusal {
-	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
-		fmt.Sprintf("%s also changed on branch %s, which already has the commit that you amended.", FormatName(path), branch),
+	summary := fmt.Sprintf("Branch %s already has the commit that you amended.", branch)
+	if path != "" {
+		summary = fmt.Sprintf("%s also changed on branch %s, which already has the commit that you amended.", FormatName(path), branch)
+	}
+	return newFileRefusal(api.CodeRefMoved, path, branch, nil, summary,
 		"Add your result as a new commit, then submit again:  "+FormatFollowUpCommand(submittedRevision),
 		"Or keep the changes of both versions, then submit again:  "+formatUpdateCommand(branch, true))
 }

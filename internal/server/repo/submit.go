@@ -136,11 +136,11 @@ func (u *submit) recordLanding(s *session) error {
 	for copied, original := range u.rebuilt.originals {
 		s.keys.SubmittedCommit(u.refName, original).Put(s.txn, u.rebuilt.newTip)
 		s.recordCopy(original, copied)
-		key, err := u.getAuthorshipKey(original)
+		commit, err := u.incoming.ReadCommit(original)
 		if err != nil {
 			return err
 		}
-		key.Put(s.txn, u.tip)
+		u.getAuthorshipKey(commit).Put(s.txn, u.tip)
 	}
 	return nil
 }

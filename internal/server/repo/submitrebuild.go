@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/treemerge"
 	"causal.example/causal/internal/storage/gitstore"
@@ -73,7 +74,10 @@ func (u *submit) rebuild(objects *history, rules chain.Rules, tip oid.ID, worksp
 		return rebuilt, u.explainRebuildError(objects, rebuilt, canRebase, err)
 	}
 	rebuilt.revision = rebuilt.newTip
-	return rebuilt, nil
+	if !canRebase {
+		return rebuilt, nil // A merge with the copy is how a user keeps both versions.
+	}
+	return rebuilt, u.refuseAmendedSubmit(objects, rebuilt, "")
 }
 
 // applyCommits sets rebuilt.newTip, which has the submitter's final version of every path that an unlanded commit changes.
@@ -156,29 +160,34 @@ func (u *submit) findRebaseSource(objects *history, rebuilt rebuiltSubmit, key f
 }
 
 // getAuthorshipKey returns a key that commit shares with its amended versions.
-func (u *submit) getAuthorshipKey(commit oid.ID) (state.Key[oid.ID], error) {
-	fields, err := u.incoming.ReadCommit(commit)
-	if err != nil {
-		return state.Key[oid.ID]{}, err
-	}
-	authorship := fmt.Sprintln(u.request.Caller.Name, fields.Parents, fields.Author.Email, fields.Author.Time.Unix())
-	return u.request.getKeys().CopiedAuthorship(authorship), nil
+func (u *submit) getAuthorshipKey(commit *object.Commit) state.Key[oid.ID] {
+	return u.request.getKeys().CopiedAuthorship(fmt.Sprintln(u.request.Caller.Name, commit.Parents, commit.Author.Email, commit.Author.Time.Unix()))
 }
 
-// findAmendedSubmit returns the last commit of a landed submit that an unlanded commit amends, or oid.Zero.
-func (u *submit) findAmendedSubmit(objects *history, rebuilt rebuiltSubmit) (oid.ID, error) {
-	for _, commit := range rebuilt.unlanded {
-		key, err := u.getAuthorshipKey(commit)
+// refuseAmendedSubmit returns nil unless an unlanded commit amends one that has landed as a copy. The branch would keep
+// what the amend removed. overlapPath is a path that the branch has changed too, or "" if there is none.
+func (u *submit) refuseAmendedSubmit(objects *history, rebuilt rebuiltSubmit, overlapPath string) error {
+	for _, id := range rebuilt.unlanded {
+		commit, err := u.incoming.ReadCommit(id)
 		if err != nil {
-			return oid.Zero, err
+			return err
 		}
-		if submitted, exists := key.Get(objects.reader); exists && !slices.Contains(rebuilt.copied, submitted) {
-			if hasLanded, err := objects.hasLanded(u.refName, submitted, rebuilt.oldTip); hasLanded || err != nil {
-				return submitted, err
-			}
+		// A script can make independent commits on one parent within a second, and those have equal times.
+		if overlapPath == "" && !commit.Committer.Time.After(commit.Author.Time) {
+			continue
+		}
+		submitted, exists := u.getAuthorshipKey(commit).Get(objects.reader)
+		if !exists || slices.Contains(rebuilt.copied, submitted) {
+			continue
+		}
+		switch hasLanded, err := objects.hasLanded(u.refName, submitted, rebuilt.oldTip); {
+		case err != nil:
+			return err
+		case hasLanded:
+			return explain.RefuseAmendedSubmit(overlapPath, state.GetBranchName(u.refName), submitted.String())
 		}
 	}
-	return oid.Zero, nil
+	return nil
 }
 
 func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, canRebase bool, cause error) error {
@@ -190,14 +199,11 @@ func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, ca
 	if !isOverlap {
 		return cause
 	}
-	switch amended, err := u.findAmendedSubmit(objects, rebuilt); {
-	case err != nil:
+	if err := u.refuseAmendedSubmit(objects, rebuilt, overlap.Path); err != nil && canRebase {
 		return err
-	case !amended.IsZero() && canRebase:
-		return explain.RefuseAmendedSubmit(overlap.Path, branch, amended.String())
-	case overlap.IsIdentical && u.isProvisional:
-		return explain.RefuseUnconfirmedChange(overlap.Path, branch)
-	default:
-		return explain.RefuseOverlap(overlap.Path, branch, !canRebase)
 	}
+	if overlap.IsIdentical && u.isProvisional {
+		return explain.RefuseUnconfirmedChange(overlap.Path, branch)
+	}
+	return explain.RefuseOverlap(overlap.Path, branch, !canRebase)
 }

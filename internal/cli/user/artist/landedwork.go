@@ -61,19 +61,8 @@ func (s *Session) isTrunk(ctx context.Context, branch string) (bool, error) {
 }
 
 // refuseRewrittenSubmit is refuseRewrittenBranch for commits that landed as copies, which the working copy never had.
-func (s *Session) refuseRewrittenSubmit(ctx context.Context, branch api.Branch, commit oid.ID, options SubmitOptions) error {
-	if branch.Tip == "" || s.base.IsZero() || branch.Tip == formatID(s.base) {
-		return nil
-	}
-	rewrittenTips, err := s.workingCopy.ListRewrittenTips(ctx)
-	if err != nil || len(rewrittenTips) == 0 {
-		return err
-	}
-	tip, err := s.fetchBranch(ctx, branch)
-	if err != nil || tip.IsZero() {
-		return err
-	}
-	submitted, err := s.workingCopy.FindRewrittenSubmit(ctx, rewrittenTips, tip)
+func (s *Session) refuseRewrittenSubmit(ctx context.Context, branch api.Branch, commit, tip oid.ID, options SubmitOptions) error {
+	submitted, err := s.workingCopy.FindRewrittenSubmit(ctx, tip)
 	if err != nil || submitted.IsZero() {
 		return err
 	}

@@ -21,11 +21,8 @@ func (s *Session) refuseRewrittenBranch(
 	ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions,
 ) error {
 	dropped, tip, err := s.findDroppedCommits(ctx, branch)
-	if err != nil {
+	if err != nil || dropped.Tip.IsZero() {
 		return err
-	}
-	if dropped.Tip.IsZero() {
-		return s.refuseRewrittenSubmit(ctx, branch, request.Commit, options)
 	}
 	isTrunk, err := s.isTrunk(ctx, branch.Name)
 	if err != nil {

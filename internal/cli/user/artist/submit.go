@@ -107,7 +107,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if !isCutOff && branch.Tip == formatID(s.base) {
 			request.KnownTip = s.base
 		}
-		revision, err := s.landCommit(ctx, branch, request)
+		revision, err := s.landCommit(ctx, branch, request, options)
 		if err != nil {
 			return result, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
 		}
@@ -183,7 +183,7 @@ func explainOfflineSubmit(err error) error {
 // attempt has already landed, landCommit rebuilds it here. It does so too if only the server's
 // result is refused, since the server combines trees without their chains.
 func (s *Session) landCommit(
-	ctx context.Context, branch api.Branch, request workcopy.PushRequest,
+	ctx context.Context, branch api.Branch, request workcopy.PushRequest, options SubmitOptions,
 ) (_ oid.ID, err error) {
 	// Only a decision of the server settles an earlier attempt's unknown outcome.
 	var unknownOutcome error
@@ -208,6 +208,9 @@ func (s *Session) landCommit(
 			return oid.Zero, failure
 		}
 		tip, err := s.fetchBranch(ctx, current)
+		if err == nil && !tip.IsZero() && attempt == 1 {
+			err = s.refuseRewrittenSubmit(ctx, branch, commit, tip, options)
+		}
 		rebuilt := commit
 		switch {
 		case err != nil || tip.IsZero():

@@ -81,8 +81,8 @@ func (c *Copy) compareCommits(ctx context.Context, left, right oid.ID) (pair com
 	return pair, len(merge.Conflicts) == 0 && merge.Tree == rightCommit.Tree, err
 }
 
-// ListRewrittenTips returns the tips of the current branch that an amend or a rebase has replaced since it got SharedBase.
-func (c *Copy) ListRewrittenTips(ctx context.Context) (tips []oid.ID, _ error) {
+// listRewrittenTips returns the tips of the current branch that an amend or a rebase has replaced since it got SharedBase.
+func (c *Copy) listRewrittenTips(ctx context.Context) (tips []oid.ID, _ error) {
 	entries, err := c.readReflog(ctx, "refs/heads/"+c.Branch)
 	for index := 1; index < len(entries); index++ {
 		if _, subject, _ := strings.Cut(entries[index-1], " "); !rewritePattern.MatchString(subject) {
@@ -103,7 +103,11 @@ func (c *Copy) ListRewrittenTips(ctx context.Context) (tips []oid.ID, _ error) {
 
 // FindRewrittenSubmit returns the newest ancestor of rewrittenTips that the user has
 // landed on pushedTip as a copy, and of which HEAD has no version, or zero if there is none.
-func (c *Copy) FindRewrittenSubmit(ctx context.Context, rewrittenTips []oid.ID, pushedTip oid.ID) (oid.ID, error) {
+func (c *Copy) FindRewrittenSubmit(ctx context.Context, pushedTip oid.ID) (oid.ID, error) {
+	rewrittenTips, err := c.listRewrittenTips(ctx)
+	if err != nil || len(rewrittenTips) == 0 {
+		return oid.Zero, err
+	}
 	keptPairs, err := c.findCopies(ctx, c.Head, pushedTip)
 	if err != nil {
 		return oid.Zero, err
