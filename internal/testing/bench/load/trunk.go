@@ -282,7 +282,7 @@ func (s *Session) sendSubmission(next *submission, office int) error {
 	if next.isUncertain = next.isUncertain || isUncertain; err != nil || !next.isUncertain {
 		return err
 	}
-	// If an earlier attempt has landed, the reply names the trunk's tip.
+	// An earlier attempt may have landed through a replay, whose commit only the history shows.
 	_, err = s.driver.Retry(office, func(office int) error {
 		history, err := s.driver.Offices[office].Endpoint.FetchCommits(s.User, next.repliedRevision, next.base.ID)
 		if err != nil {

@@ -16,7 +16,7 @@ import (
 	"causal.example/causal/internal/testing/bench/load"
 )
 
-// The reply to a repeated submit names the trunk's tip, which by then is another submit's revision.
+// The reply to a repeated submit names the same revision, although the trunk has moved by then.
 func TestMixedFollowsTheTrunkWhenRepliesToSubmitsAreLost(t *testing.T) {
 	t.Parallel()
 	bed := startTestbed(t, "", func(scale *load.Scale) {
@@ -26,23 +26,26 @@ func TestMixedFollowsTheTrunkWhenRepliesToSubmitsAreLost(t *testing.T) {
 	})
 	const replyDelay = 300 * time.Millisecond
 	var firstRevisions sync.Map
-	var laterTipCount atomic.Int64
+	var repetitionCount, laterTipCount atomic.Int64
 	modifyReplies(t, bed, "git-receive-pack", func(response *http.Response) error {
 		body, readErr := io.ReadAll(response.Body)
 		response.Body = io.NopCloser(bytes.NewReader(body))
-		if revision, err := load.ParseSubmittedRevision(string(body)); err == nil {
+		if revision, err := load.ParseSubmittedRevision(string(body)); err == nil && !bytes.Contains(body, []byte(api.ProvisionalPrefix)) {
 			firstRevision, isRepeated := firstRevisions.LoadOrStore(response.Request.Header.Get(api.RequestIDHeader), revision)
 			if !isRepeated {
 				time.Sleep(replyDelay)
 				response.StatusCode = http.StatusServiceUnavailable
 			} else if revision != firstRevision {
 				laterTipCount.Add(1)
+			} else {
+				repetitionCount.Add(1)
 			}
 		}
 		return readErr
 	})
 	require.False(t, runBenchmark(t, bed, "mixed", Options{}).IsAbandoned())
-	require.Positive(t, laterTipCount.Load())
+	require.Positive(t, repetitionCount.Load())
+	require.Zero(t, laterTipCount.Load())
 }
 
 // Without a majority, the far office answers checks from its local state and takes landings of text files provisionally.
