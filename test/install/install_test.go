@@ -55,7 +55,10 @@ func startDev(t *testing.T, shell *testcluster.Shell, command *exec.Cmd) *devclu
 		_ = command.Wait() // The callers judge the effects of an exit.
 	}()
 	t.Cleanup(func() {
-		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The group may be gone.
+		// After an orderly exit, the id may already belong to another test's process group.
+		if running.Err() == nil || t.Failed() {
+			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+		}
 		<-running.Done()
 	})
 	var manifest *devcluster.Manifest
