@@ -6,11 +6,14 @@ import (
 	"context"
 	"io"
 	"os"
+	"os/signal"
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -54,7 +57,25 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 		observer.forwardCommands(commands, input)
 	}()
 	err = command.Run()
+	if err == nil && listing.hasPack {
+		waitUntilPackIsStored()
+	}
 	return observer.getResult(&listing), err
+}
+
+// waitUntilPackIsStored returns when Git has closed this process's standard output. Git closes the standard input
+// when the pack begins, which ends the HTTP helper, and the output only after index-pack. It reads nothing after the
+// reply, so the flush packets fill the pipe, and the blocked write fails at that moment.
+func waitUntilPackIsStored() {
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE) // Otherwise the failed write ends the process.
+	defer signal.Stop(brokenPipes)
+	padding := strings.Repeat(gitproto.FlushPacket, 4<<10)
+	for {
+		if _, err := os.Stdout.WriteString(padding); err != nil {
+			return
+		}
+	}
 }
 
 // maxTipLineLength is above the length of any line in a list of refs.
