@@ -8,10 +8,13 @@ type Branch struct {
 	Scope string `json:"scope"`
 	// Tip is empty for a branch that is registered but not pushed.
 	Tip string `json:"tip"`
+	// Parent and BaseRevision are those of the registration, if Tip is empty.
+	Parent       string `json:"parent,omitempty"`
+	BaseRevision string `json:"base_revision,omitempty"`
 }
 
-// RegisterBranchRequest is the body of POST {R}/branches. It lets an unpushed
-// branch take locks, by fixing its scope. An existing branch is returned as it is.
+// RegisterBranchRequest is the body of POST {R}/branches. It lets the caller's unpushed
+// branch take locks, and replaces their earlier registration of Name. A pushed branch is returned as it is.
 type RegisterBranchRequest struct {
 	Name string `json:"name"`
 	// Parent is the branch whose scope to join, unless a name pattern gives

@@ -124,7 +124,7 @@ type Ledger interface {
 	FindAcceptance(commit oid.ID) (isAccepted bool, candidates []Scope, err error)
 	// ListScopePatterns returns the name patterns. The first match applies.
 	ListScopePatterns() ([]ScopePattern, error)
-	// GetBranch returns a branch that has a tip or is registered in a scope.
+	// GetBranch returns a branch that has a tip, or that the caller has registered in a scope.
 	// It returns false for an unknown or deleted branch.
 	GetBranch(name string) (Branch, bool, error)
 	// ListBranchTips returns the tips of the existing branches of scope. It is
@@ -179,6 +179,8 @@ type ScopePattern struct {
 type Branch struct {
 	Scope string
 	Tip   oid.ID
+	// Base is the revision with which an unpushed branch was registered.
+	Base oid.ID
 }
 
 // Membership records that a branch of Scope had Commit in its history.

@@ -84,6 +84,12 @@ func (e *evaluation) isInScope(commit oid.ID, scope Scope) (bool, error) {
 	return isInScope, err
 }
 
+// isCheckedInScope reports whether commit is in scope with StandingChecked.
+func (e *evaluation) isCheckedInScope(commit oid.ID, scope Scope) (bool, error) {
+	standing, isInScope, err := e.getStanding(commit, scope)
+	return isInScope && standing == StandingChecked, err
+}
+
 // getStanding returns the standing of commit, and whether it is in scope.
 func (e *evaluation) getStanding(commit oid.ID, scope Scope) (Standing, bool, error) {
 	if commit == scope.TrunkTip {

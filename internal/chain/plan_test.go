@@ -111,7 +111,7 @@ func TestContentBeyondTheSearchLimitCountsAsRepeated(t *testing.T) {
 func TestScopeOfANewBranch(t *testing.T) {
 	driver := runScript(t, "start")
 	driver.ledger.patterns = []chain.ScopePattern{{Pattern: "release/*"}, {Pattern: "demo-*", Scope: "demos"}}
-	driver.ledger.branches["release/registered"] = chain.Branch{Scope: chain.DefaultScope}
+	driver.ledger.branches["release/registered"] = chain.Branch{Scope: chain.DefaultScope, Base: driver.resolve("main")}
 	for _, test := range []struct{ branch, option, expected string }{
 		{"release/1.0", "", "release/1.0"},
 		{"release/1.0/fix", "", chain.DefaultScope},

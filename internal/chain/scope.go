@@ -56,6 +56,12 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 	if err != nil {
 		return plan, err
 	}
+	isRegistered := false
+	if exists {
+		if isRegistered, err = e.matchesRegistration(branch, update.NewTip); err != nil {
+			return plan, err
+		}
+	}
 	switch {
 	case update.Branch == DefaultBranch:
 		plan.Scope = DefaultScope
@@ -63,7 +69,7 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		plan.Scope = trunkScope
 	case e.push.Scope != "":
 		plan.Scope = e.push.Scope
-	case exists:
+	case isRegistered:
 		plan.Scope = branch.Scope
 	default:
 		if plan.Scope, err = e.matchScopePattern(update.Branch); err != nil || plan.Scope == "" {
@@ -94,16 +100,9 @@ func (e *evaluation) inheritScope(branch string, tip oid.ID) (string, error) {
 	if err != nil || forkPoint.IsZero() {
 		return DefaultScope, err
 	}
-	choices, err := e.listForkScopes(forkPoint)
+	choices, err := e.listScopeChoices(forkPoint)
 	if err != nil {
 		return "", err
-	}
-	if len(choices) == 0 || slices.Contains(choices, DefaultScope) {
-		rivals, err := e.listScopesCutAt(forkPoint)
-		if err != nil {
-			return "", err
-		}
-		choices = append([]string{DefaultScope}, rivals...)
 	}
 	if len(choices) > 1 && !e.isImport {
 		return "", newRefusal(Violation{
@@ -111,6 +110,16 @@ func (e *evaluation) inheritScope(branch string, tip oid.ID) (string, error) {
 		})
 	}
 	return choices[0], nil
+}
+
+// listScopeChoices returns the scopes that a branch from forkPoint could join. There is at least one.
+func (e *evaluation) listScopeChoices(forkPoint oid.ID) ([]string, error) {
+	choices, err := e.listForkScopes(forkPoint)
+	if err != nil || len(choices) > 0 && !slices.Contains(choices, DefaultScope) {
+		return choices, err
+	}
+	rivals, err := e.listScopesCutAt(forkPoint)
+	return append([]string{DefaultScope}, rivals...), err
 }
 
 // listScopesCutAt returns the open scopes whose trunk is at forkPoint, unless DefaultBranch is there too.

@@ -10,7 +10,7 @@ import (
 	"causal.example/causal/internal/storage/state"
 )
 
-// GetBranch returns a pushed or registered branch.
+// GetBranch returns a pushed branch, or one that the caller has registered.
 func (s *Service) GetBranch(ctx context.Context, request Request, name string) (branch api.Branch, isStale bool, err error) {
 	return query(ctx, s, request, func(current *session) (api.Branch, error) { return current.readBranch(getBranchRef(name)) })
 }
@@ -20,18 +20,32 @@ func (s *session) readBranch(refName string) (api.Branch, error) {
 	reply := api.Branch{Name: state.GetBranchName(refName), Scope: branch.Scope}
 	if ref, exists := s.keys.Ref(refName).Get(s.reader); exists {
 		reply.Tip = ref.Tip.String()
+	} else if !branch.Base.IsZero() {
+		reply.Parent, reply.BaseRevision = branch.Parent, branch.Base.String()
 	}
 	return reply, err
 }
 
-// RegisterBranch fixes the scope of an unpushed branch, so that it can take locks.
+// readBranchRecord returns a pushed branch, or else user's registration of refName.
+func (s *session) readBranchRecord(reader state.Reader, refName, user string) (state.Branch, bool) {
+	branch, exists := s.keys.Branch(refName).Get(reader)
+	if exists && branch.Base.IsZero() {
+		return branch, true
+	}
+	if registration, isRegistered := s.keys.Registration(refName, user).Get(reader); isRegistered {
+		return registration, true
+	}
+	return branch, exists
+}
+
+// RegisterBranch sets the scope of the caller's unpushed branch, so that it can take locks.
 func (s *Service) RegisterBranch(ctx context.Context, request Request, body api.RegisterBranchRequest) (api.Branch, error) {
 	refName := getBranchRef(body.Name)
 	if err := validateRefName(refName); err != nil {
 		return api.Branch{}, err
 	}
 	return updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.Branch, error) {
-		if _, exists := current.keys.Branch(refName).Get(current.txn); !exists {
+		if branch, exists := current.keys.Branch(refName).Get(current.txn); !exists || !branch.Base.IsZero() {
 			if err := current.registerBranch(refName, body); err != nil {
 				return api.Branch{}, err
 			}
@@ -73,8 +87,16 @@ func (s *session) registerBranch(refName string, body api.RegisterBranchRequest)
 	case scope.IsArchived:
 		return explain.RefuseArchivedScope(scopeName)
 	}
-	s.keys.Branch(refName).Put(s.txn, state.Branch{Scope: scopeName, Base: base})
+	s.keys.Registration(refName, s.request.Caller.Name).Put(s.txn, state.Branch{Scope: scopeName, Base: base, Parent: body.Parent})
 	return nil
+}
+
+// deleteRegistration removes the caller's registration of a branch that they create, and adds it to the read set.
+func (s *session) deleteRegistration(refName string) {
+	key := s.keys.Registration(refName, s.request.Caller.Name)
+	if _, exists := key.Get(s.txn); exists {
+		key.Delete(s.txn)
+	}
 }
 
 func (s *session) matchesPattern(branch string) bool {

@@ -57,6 +57,9 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 
 // requireLockable adds what all grants in the scope depend on to the read set.
 func (w *workingCopy) requireLockable() error {
+	if err := w.checkRegistration(); err != nil {
+		return err
+	}
 	if scope := w.requireScope(w.scope); scope.IsArchived {
 		return explain.RefuseArchivedScope(w.scope)
 	}

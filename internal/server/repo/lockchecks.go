@@ -15,7 +15,12 @@ type versionedCheck struct {
 
 // getScopeVersion returns the newest version in the part of a grant's read set that all its checks depend on.
 func (w *workingCopy) getScopeVersion() uint64 {
-	return max(w.keys.Branch(getBranchRef(w.branch)).GetVersion(w.reader), w.keys.Scope(w.scope).GetVersion(w.reader),
+	refName := getBranchRef(w.branch)
+	branchVersion := w.keys.Branch(refName).GetVersion(w.reader)
+	if !w.registeredBase.IsZero() {
+		branchVersion = max(branchVersion, w.keys.Registration(refName, w.request.Caller.Name).GetVersion(w.reader))
+	}
+	return max(branchVersion, w.keys.Scope(w.scope).GetVersion(w.reader),
 		w.keys.RetractEpoch(w.scope).GetVersion(w.reader), w.keys.AttributesEpoch().GetVersion(w.reader))
 }
 

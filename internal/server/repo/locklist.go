@@ -55,7 +55,7 @@ func (s *Service) ListLocks(ctx context.Context, request Request, filter api.Loc
 	}
 	_, isStale, err = queryLocks(ctx, s, request, func(current *session) (struct{}, error) {
 		if filter.Scope == "" && filter.Branch != "" {
-			branch, _ := current.keys.Branch(getBranchRef(filter.Branch)).Get(current.reader)
+			branch, _ := current.readBranchRecord(current.reader, getBranchRef(filter.Branch), request.Caller.Name)
 			filter.Scope = branch.Scope
 		}
 		listing := LockListing{Scope: filter.Scope, Sequence: current.view.GetSequence(), Files: current.filterLocks(filter, key)}

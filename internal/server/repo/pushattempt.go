@@ -249,6 +249,7 @@ func (s *session) writeBranch(branch chain.BranchPlan) {
 		}
 	case branch.OldTip.IsZero():
 		s.keys.Patterns().Require(s.txn)
+		s.deleteRegistration(state.BranchPrefix + branch.Branch)
 		fallthrough
 	case branch.IsForced:
 		key.Put(s.txn, state.Branch{Scope: branch.Scope})

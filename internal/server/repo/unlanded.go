@@ -134,12 +134,16 @@ func (s *session) locateBranches(id state.FileID, names []string) (positions []B
 	if err != nil {
 		return nil, err
 	}
+	holder := ""
+	if file, _ := id.Record().Get(s.view); file.Lock != nil {
+		holder = file.Lock.Holder
+	}
 	scope, _ := s.keys.Scope(id.Scope).Get(s.view)
 	for _, name := range slices.Insert(names, 0, state.GetBranchName(scope.Trunk)) {
 		if slices.ContainsFunc(positions, func(known BranchPosition) bool { return known.Branch == name }) {
 			continue
 		}
-		branch, _ := s.keys.Branch(state.BranchPrefix + name).Get(s.view)
+		branch, _ := s.readBranchRecord(s.view, state.BranchPrefix+name, holder)
 		ref, _ := s.keys.Ref(state.BranchPrefix + name).Get(s.view)
 		located := BranchPosition{Branch: name, Position: chain.OffChain, IsDeleted: branch.Scope != id.Scope}
 		if tip := cmp.Or(ref.Tip, branch.Base); !located.IsDeleted && tip != oid.Zero {

@@ -26,6 +26,8 @@ type workingCopy struct {
 	tip     oid.ID
 	// base is oid.Zero if the client did not supply it.
 	base oid.ID
+	// registeredBase is state.Branch.Base.
+	registeredBase oid.ID
 	// movesLocks is api.LockRequest.Move.
 	movesLocks bool
 	late       lateCheck
@@ -42,11 +44,11 @@ func getBranchRef(name string) string {
 
 // findBranch adds the branch to the read set of a write, since a re-created branch may be in another scope.
 func (s *session) findBranch(refName string) (state.Branch, error) {
-	key := s.keys.Branch(refName)
+	reader := s.reader
 	if s.txn != nil {
-		key.Require(s.txn)
+		reader = s.txn
 	}
-	branch, exists := key.Get(s.reader)
+	branch, exists := s.readBranchRecord(reader, refName, s.request.Caller.Name)
 	if !exists {
 		return branch, explain.RefuseUnknownBranch(state.GetBranchName(refName))
 	}
@@ -70,8 +72,20 @@ func (s *session) openWorkingCopy(branchName, baseRevision string) (*workingCopy
 	ref, _ := s.keys.Ref(refName).Get(s.reader)
 	return &workingCopy{
 		session: s, rules: rules, history: objects, branch: state.GetBranchName(refName), scope: branch.Scope,
-		tip: cmp.Or(ref.Tip, base, branch.Base), base: base,
+		tip: cmp.Or(ref.Tip, base, branch.Base), base: base, registeredBase: branch.Base,
 	}, nil
+}
+
+// checkRegistration refuses a working copy whose unpushed branch only has the name of the registered one.
+func (w *workingCopy) checkRegistration() error {
+	if w.registeredBase.IsZero() {
+		return nil
+	}
+	isMatch, err := w.rules.MatchesRegistration(chain.Branch{Scope: w.scope, Base: w.registeredBase}, w.tip)
+	if err == nil && !isMatch {
+		return explain.RefuseUnknownBranch(w.branch)
+	}
+	return err
 }
 
 // resolveBase returns the commit that a client named, or oid.Zero for "".

@@ -31,8 +31,11 @@ type Ref struct {
 // rewritten by creation and by a forced update, and not by a fast-forward.
 type Branch struct {
 	Scope string `cbor:"1,keyasint"`
-	// Base stands for the tip of a branch that is registered but not pushed.
+	// Base stands for the tip of a branch that is registered but not pushed. State formats up to 3
+	// stored a registration for all users, under the key of a pushed branch.
 	Base oid.ID `cbor:"2,keyasint,omitzero"`
+	// Parent is api.RegisterBranchRequest.Parent of a registration.
+	Parent string `cbor:"3,keyasint,omitempty"`
 }
 
 // Scope is a set of branches that share locks and chains.

@@ -45,6 +45,7 @@ const (
 	tableGuard         byte = 0x30
 	tableStage         byte = 0x31
 	tableAcceptance    byte = 0x32
+	tableRegistration  byte = 0x3c
 	tableLastReport    byte = 0x3d
 	tableLastRelease   byte = 0x3e
 	tableAttributes    byte = 0x3f
@@ -102,6 +103,11 @@ func (r RepositoryKeys) Refs(prefix string) Range[Ref] {
 // Branch names a branch's record by its full ref name.
 func (r RepositoryKeys) Branch(name string) Key[Branch] {
 	return Key[Branch]{joinKey(tableBranch, string(r), name)}
+}
+
+// Registration names the record of user's unpushed branch with this ref name. It counts only while no Branch exists.
+func (r RepositoryKeys) Registration(refName, user string) Key[Branch] {
+	return Key[Branch]{joinKey(tableRegistration, string(r), refName, user)}
 }
 
 // RetiredTip names a commit that a forced update or a deletion abandoned.

@@ -47,10 +47,42 @@ func describeUnfinished(operation string) string {
 func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
 	name := cmp.Or(s.workingCopy.Branch, api.DefaultBranch)
 	branch, isStale, err = s.early.getBranch(ctx, name)
-	if api.GetCode(err) != api.CodeUnknownBranch {
-		return branch, isStale, err
+	switch {
+	case api.GetCode(err) == api.CodeUnknownBranch:
+		return s.findPushedParent(ctx, name)
+	case err == nil && branch.Tip == "" && !s.workingCopy.SharedBase.IsZero():
+		branch, err = s.updateRegistration(ctx, branch, isStale)
 	}
-	return s.findPushedParent(ctx, name)
+	return branch, isStale, err
+}
+
+// updateRegistration registers the current branch again if its parent or base revision differs from those of
+// registered, which may describe a deleted branch of the same name. If the replica cannot store that, the
+// result is registered or the parent, whichever has the parent's scope.
+func (s *Session) updateRegistration(ctx context.Context, registered api.Branch, isStale bool) (api.Branch, error) {
+	parent, _, err := s.findPushedParent(ctx, registered.Name)
+	request := s.newRegistration(parent)
+	if err != nil || request.Parent == registered.Parent && request.BaseRevision == registered.BaseRevision {
+		return registered, err
+	}
+	if !isStale {
+		branch, err := s.server.RegisterBranch(ctx, request)
+		if err == nil && branch.Scope != registered.Scope {
+			s.reportScope(branch)
+		}
+		if api.GetCode(err) == "" {
+			return branch, err
+		}
+	}
+	if parent.Scope == registered.Scope {
+		return registered, nil
+	}
+	return parent, nil
+}
+
+// newRegistration omits a private carry from the base revision, because the branch may be pushed without it.
+func (s *Session) newRegistration(parent api.Branch) api.RegisterBranchRequest {
+	return api.RegisterBranchRequest{Name: s.workingCopy.Branch, Parent: parent.Name, BaseRevision: formatID(s.workingCopy.SharedBase)}
 }
 
 // findRememberedTrunk returns the trunk of the scope that name had before its deletion on the server, or "".
@@ -77,7 +109,7 @@ func (s *Session) findRememberedTrunk(ctx context.Context, name string) (string,
 const maxParentDepth = 8
 
 // findPushedParent returns the nearest branch that name descends from and that
-// the server knows, or else the default branch. For a deleted branch, it is the trunk of its former scope.
+// is pushed, or else the default branch. For a deleted branch, it is the trunk of its former scope.
 func (s *Session) findPushedParent(ctx context.Context, name string) (branch api.Branch, isStale bool, err error) {
 	trunk, err := s.findRememberedTrunk(ctx, name)
 	if err != nil {
@@ -95,7 +127,7 @@ func (s *Session) findPushedParent(ctx context.Context, name string) (branch api
 		if name == "" {
 			break
 		}
-		if branch, isStale, err = s.server.GetBranch(ctx, name); api.GetCode(err) != api.CodeUnknownBranch {
+		if branch, isStale, err = s.server.GetBranch(ctx, name); !isUnpushedBranch(branch, err) {
 			return branch, isStale, err
 		}
 	}
@@ -105,17 +137,25 @@ func (s *Session) findPushedParent(ctx context.Context, name string) (branch api
 	return branch, isStale, err
 }
 
+// isUnpushedBranch reports whether the result of GetBranch is an unknown branch or only a registration.
+func isUnpushedBranch(branch api.Branch, err error) bool {
+	return api.GetCode(err) == api.CodeUnknownBranch || err == nil && branch.Tip == ""
+}
+
 // registerBranch makes the server know the current branch, and returns it.
 func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
 	branch, _, err := s.findBranch(ctx)
 	if err != nil || branch.Name == s.workingCopy.Branch {
 		return branch, err
 	}
-	request := api.RegisterBranchRequest{Name: s.workingCopy.Branch, Parent: branch.Name, BaseRevision: s.getBaseRevision()}
-	if branch, err = s.server.RegisterBranch(ctx, request); err == nil {
-		s.notifyInfo("Branch " + branch.Name + " shares the locks of scope " + branch.Scope + ".")
+	if branch, err = s.server.RegisterBranch(ctx, s.newRegistration(branch)); err == nil {
+		s.reportScope(branch)
 	}
 	return branch, err
+}
+
+func (s *Session) reportScope(branch api.Branch) {
+	s.notifyInfo("Branch " + branch.Name + " shares the locks of scope " + branch.Scope + ".")
 }
 
 // fetchBranch makes a pushed branch's tip available, and returns it. The result

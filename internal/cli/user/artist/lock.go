@@ -253,6 +253,12 @@ func (s *Session) addUnmergeableSidecars(ctx context.Context, request *api.LockR
 func (s *Session) lockAndReconcile(
 	ctx context.Context, request api.LockRequest, ledger lockview.Ledger,
 ) ([]api.Lock, error) {
+	// The server cannot tell two unpushed branches of one name apart if they have the same base revision.
+	if s.workingCopy.TrackingTip.IsZero() && !s.base.IsZero() {
+		if _, err := s.registerBranch(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// A queued release must not arrive after the new grant, which may have the same id.
 	// Nor may a list from before a move restore the lock that the move replaced.
 	if ledger.WasOffline || len(ledger.Releasing) > 0 || request.Move {

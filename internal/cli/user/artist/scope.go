@@ -39,7 +39,7 @@ func (s *Session) CreateScope(ctx context.Context, name, trunk, startPoint strin
 	if slices.ContainsFunc(scopes.Scopes, func(other api.Scope) bool { return other.Name == name }) {
 		return scope, refuse(api.CodeConflict, "Scope "+explain.FormatName(name)+" already exists.", "List the scopes:  git causal scope list")
 	}
-	if existing, _, err := s.server.GetBranch(ctx, scope.Trunk); api.GetCode(err) != api.CodeUnknownBranch {
+	if existing, _, err := s.server.GetBranch(ctx, scope.Trunk); !isUnpushedBranch(existing, err) {
 		return scope, cmp.Or(err, error(refuse(api.CodeConflict,
 			"Branch "+existing.Name+" is already in scope "+existing.Scope+", and a branch never changes scope.",
 			"Name a new branch as the trunk:  git causal scope create "+explain.QuotePaths(name)+" --trunk BRANCH")))

@@ -217,8 +217,14 @@ func (c *Copy) readBranchOrigin(ctx context.Context, branch string) (branchOrigi
 }
 
 // findCheckoutSource returns the branch that HEAD was on when branch was created at startCommit.
+// Checkouts from before that time were of a deleted branch with the same name.
 func (c *Copy) findCheckoutSource(ctx context.Context, branch, startCommit string) (string, error) {
-	entries, err := c.readReflog(ctx, "HEAD")
+	selectors, err := c.readReflog(ctx, "refs/heads/"+branch, "--date=unix", "--format=%gd")
+	if err != nil || len(selectors) == 0 {
+		return "", err
+	}
+	_, creationTime, _ := strings.Cut(strings.TrimSuffix(selectors[len(selectors)-1], "}"), "@{")
+	entries, err := c.readReflog(ctx, "HEAD", "--max-age="+creationTime)
 	for _, entry := range slices.Backward(entries) {
 		move, isCheckout := strings.CutPrefix(entry, startCommit+" checkout: moving from ")
 		if source, isMatch := strings.CutSuffix(move, " to "+branch); isCheckout && isMatch {
@@ -228,9 +234,10 @@ func (c *Copy) findCheckoutSource(ctx context.Context, branch, startCommit strin
 	return "", err
 }
 
-// readReflog returns the commit and subject of each entry, newest first.
-func (c *Copy) readReflog(ctx context.Context, ref string) ([]string, error) {
-	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--walk-reflogs", "--no-show-signature", "-z", "--format=%H %gs", ref, "--")
+// readReflog returns the commit and subject of each entry, newest first. flags are further options of git log.
+func (c *Copy) readReflog(ctx context.Context, ref string, flags ...string) ([]string, error) {
+	arguments := []string{"log", "--ignore-missing", "--walk-reflogs", "--no-show-signature", "-z", "--format=%H %gs"}
+	output, err := c.Git.Read(ctx, slices.Concat(arguments, flags, []string{ref, "--"})...)
 	return gitcli.SplitFields(output), err
 }
 
