@@ -29,6 +29,8 @@ type evaluation struct {
 	incomingStandings map[oid.ID]Standing
 	// origins caches findOrigin while one branch is checked.
 	origins map[oid.ID]origin
+	// mergeBases caches findMergeBases.
+	mergeBases map[[2]oid.ID][]oid.ID
 
 	// chains holds only the files with new links or anchors.
 	chains      map[FileID]*fileChain
@@ -59,6 +61,7 @@ func newEvaluation(rules Rules, push Push) *evaluation {
 		scopes:     map[string]Scope{},
 		standings:  map[scopedCommit]Standing{},
 		origins:    map[oid.ID]origin{},
+		mergeBases: map[[2]oid.ID][]oid.ID{},
 		chains:     map[FileID]*fileChain{},
 		moves:      map[scopedLink]*Move{},
 		reusedKeys: map[scopedCommit][]filekey.Key{},

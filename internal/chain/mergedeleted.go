@@ -68,11 +68,6 @@ func (p *mergePlanner) isDeletedByOurs(scope Scope, file *mergedFile, moveIndex 
 	if err != nil {
 		return false, err
 	}
-	if file.stored.record.Head.Content.IsZero() {
-		if hasDelete, err := file.stored.isContinuedBy(source, moveIndex); err != nil || hasDelete {
-			return false, err
-		}
-	}
 	baseLink, err := source.getLink(source.record.Head.BaseIndex)
 	if err != nil {
 		return false, err
@@ -81,5 +76,14 @@ func (p *mergePlanner) isDeletedByOurs(scope Scope, file *mergedFile, moveIndex 
 	if err != nil {
 		return false, err
 	}
-	return file.stored.isVersionMoved(slices.Insert(links, 0, baseLink))
+	links = slices.Insert(links, 0, baseLink)
+	if file.stored.record.Head.Content.IsZero() {
+		hasDelete, err := containsMatch(links[:len(links)-1], func(link Link) (bool, error) {
+			return p.isSameEditAsHead(file.stored, sourceChain{source, scope}, link)
+		})
+		if err != nil || hasDelete {
+			return false, err
+		}
+	}
+	return file.stored.isVersionMoved(links)
 }

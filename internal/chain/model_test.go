@@ -47,8 +47,7 @@ type modelScope struct {
 	// seenContents has each content that the file ever had in the scope.
 	seenContents map[string]bool
 	// hasRepeats is set once content alone stops identifying a link.
-	hasRepeats    bool
-	hasOverwrites bool
+	hasRepeats bool
 }
 
 func (s *modelScope) getHead() modelLink { return s.links[len(s.links)-1] }
@@ -231,9 +230,7 @@ func (w *walk) pushCommit(branch string, tip oid.ID, isHolder, overwrites bool) 
 	w.require(isHolder || head.content == scenario.Absent, "a link was appended without the lock")
 	w.require(record.Head.Revision == tip, "the new head has revision %s; expected the new tip", record.Head.Revision)
 	dropsEdits := !overwrites && head.edits&^scope.waivedEdits&^result.edits != 0
-	w.require(!dropsEdits || w.isExcused(scope, tip), "link %v drops edits of the head %v", result, head.version)
-	w.countIf(dropsEdits, "excused links from another scope")
-	scope.hasOverwrites = scope.hasOverwrites || overwrites
+	w.require(!dropsEdits, "link %v drops edits of the head %v", result, head.version)
 	// The edits that another scope made on the way to this version are not edits of this scope.
 	scope.waivedEdits |= result.edits &^ head.edits &^ (1 << w.step)
 	_, isInTrunkHistory := w.ancestorEdits[w.ledger.links[file][0].Revision][result.content]
@@ -257,16 +254,6 @@ func (w *walk) markEdit(revision oid.ID) {
 			w.versions[commit] = version{current.content, w.ancestorEdits[commit][current.content]}
 		}
 	}
-}
-
-// isExcused reports whether tip may drop edits of the head without the overwrite
-// option. It must have a version from the other scope, whose holder has either
-// overwritten those edits or made the same delete or revert there.
-func (w *walk) isExcused(scope *modelScope, tip oid.ID) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(w.scopes)), func(other *modelScope) bool {
-		isForeign := other != scope && other.getRank(w.versions[tip].content) > 0
-		return isForeign && (other.hasOverwrites || scope.hasRepeats && other.getRank(scope.getHead().content) > 0)
-	})
 }
 
 // editAsHolder makes a new edit, a revert or a delete if the lock is granted.

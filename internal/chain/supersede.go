@@ -18,45 +18,14 @@ type origin struct {
 // supersedesHead reports whether parent brings in content from outside the scope of step
 // that was derived from the head, so that taking it discards nothing.
 func (e *evaluation) supersedesHead(step *step, chain *fileChain, parent snapshot) (bool, error) {
-	scope := step.scope
-	source, err := e.findOrigin(parent.commit, scope)
+	source, err := e.findOrigin(parent.commit, step.scope)
 	if err != nil || !source.isExternal {
 		return false, err
 	}
 	if isForked, err := e.forksMovedAsset(step, chain, parent); err != nil || isForked {
 		return false, err
 	}
-	isOnAnyChain := false
-	for _, sourceScope := range source.scopes {
-		sourceChain, err := e.getChain(sourceScope, chain.file.Key, parent)
-		if err != nil {
-			return false, err
-		}
-		position, err := sourceChain.getPosition(parent)
-		if err != nil {
-			return false, err
-		}
-		if position == OffChain {
-			continue
-		}
-		isOnAnyChain = true
-		if isContinued, err := chain.isContinuedBy(sourceChain, position); err != nil || isContinued {
-			return isContinued, err
-		}
-		// Edits that precede the other scope's base link, as after an import, are only in its history.
-		base, err := sourceChain.getLink(sourceChain.record.Head.BaseIndex)
-		if err != nil {
-			return false, err
-		}
-		isDerived, err := e.isDerivedFromHead(scope, chain, getLinkSnapshot(base), base.Revision == sourceScope.TrunkTip)
-		if err != nil || isDerived {
-			return isDerived, err
-		}
-	}
-	if isOnAnyChain {
-		return false, nil
-	}
-	return e.isDerivedFromHead(scope, chain, parent, true)
+	return e.isDerivedFromHead(step, chain, parent, source.scopes)
 }
 
 // forksMovedAsset reports whether parent has a file at a path whose asset was moved away, and lacks the destination
@@ -171,80 +140,6 @@ func (e *evaluation) findOrigin(parent oid.ID, scope Scope) (origin, error) {
 	})
 	e.origins[parent] = source
 	return source, err
-}
-
-// isContinuedBy reports whether source, the chain of the file in another scope,
-// reaches the head of c below position.
-func (c *fileChain) isContinuedBy(source *fileChain, position int) (bool, error) {
-	head := c.record.Head
-	first, err := source.findLinkAbove(OffChain, getLinkSnapshot(head), oid.Zero)
-	if err != nil || first == OffChain || first >= position {
-		return false, err
-	}
-	if !head.IsRepeated {
-		return true, nil
-	}
-	// Equal bytes would also match the version before an edit and its revert.
-	reached := OffChain
-	for index := source.record.Head.BaseIndex; index < position && reached < head.Index; index++ {
-		link, err := source.getLink(index)
-		if err != nil {
-			return false, err
-		}
-		if reached, err = c.advancePosition(reached, link); err != nil {
-			return false, err
-		}
-	}
-	return reached == head.Index, nil
-}
-
-// advancePosition returns the position in c of another scope's link, given that
-// the links before it have reached the index reached. An edit matches a link of c
-// by content alone if that link is the next one, or the first with that content.
-// The source of a move matches no plain delete, because its asset still exists.
-func (c *fileChain) advancePosition(reached int, foreign Link) (int, error) {
-	if foreign.IsVoid {
-		return reached, nil
-	}
-	at := getLinkSnapshot(foreign)
-	position, err := c.getPosition(at)
-	if reached = max(reached, position); err != nil || foreign.IsBase() {
-		return reached, err
-	}
-	next, err := c.findLinkAbove(reached, at, oid.Zero)
-	if err != nil || next == OffChain {
-		return reached, err
-	}
-	if foreign.Move.IsSource() && at.isAbsent() {
-		if link, err := c.getLink(next); err != nil || !link.Move.IsSource() {
-			return reached, err
-		}
-	}
-	first, err := c.findLinkAbove(OffChain, at, oid.Zero)
-	if err != nil || first == next {
-		return next, err
-	}
-	skipped, err := c.listEdits(reached, next-1)
-	if len(skipped) == 0 {
-		return next, err
-	}
-	return reached, nil
-}
-
-// isDerivedFromHead reports whether the file's history leads from tip to the head.
-// If many files share tip, its fork points are worth listing: they settle most without that walk.
-func (e *evaluation) isDerivedFromHead(scope Scope, chain *fileChain, tip snapshot, isTipShared bool) (bool, error) {
-	if isTipShared {
-		if isForkedAtHead, err := e.isForkedAtHead(scope, chain, tip.commit); err != nil || isForkedAtHead {
-			return isForkedAtHead, err
-		}
-	}
-	return e.traceFile(scope, chain.file.Key, []snapshot{tip}, func(at snapshot) (verdict, error) {
-		if containsHead, err := chain.containsHead(at); err != nil || containsHead {
-			return verdictFound, err
-		}
-		return verdictContinue, nil
-	})
 }
 
 // isForkedAtHead reports whether all fork points of tip contain the head.
