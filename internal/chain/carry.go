@@ -45,7 +45,7 @@ func (e *evaluation) classifyChange(step *step, chain *fileChain, change fileCha
 	if isKept, err := e.keepsUnlinkedContent(step, file); err != nil || isKept {
 		return nil, err
 	}
-	if file.carriedIndex, err = findCarriedIndex(step, file); err != nil {
+	if file.carriedIndex, err = e.findCarriedIndex(step, file); err != nil {
 		return nil, err
 	}
 	switch {
@@ -82,15 +82,15 @@ func (e *evaluation) keepsUnlinkedContent(step *step, file *pendingFile) (bool, 
 }
 
 // findCarriedIndex returns the link at or above the floor that a change takes, or OffChain.
-func findCarriedIndex(step *step, file *pendingFile) (int, error) {
+func (e *evaluation) findCarriedIndex(step *step, file *pendingFile) (int, error) {
 	if !step.isMerge {
 		return file.chain.findLinkAbove(file.parents.floor-1, file.change.result, oid.Zero)
 	}
 	position, err := file.chain.getPosition(file.change.result)
-	if position < file.parents.floor {
-		return OffChain, err
+	if err != nil || position != OffChain && position >= file.parents.floor {
+		return position, err
 	}
-	return position, err
+	return e.findForeignCarry(step, file)
 }
 
 // carryLink makes the commit an anchor of the link at index, unless its

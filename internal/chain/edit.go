@@ -3,16 +3,7 @@ package chain
 import (
 	"slices"
 
-	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
-)
-
-// Limits on searching the history of a commit for a blob. Every caller has a
-// safe answer for a search that ends early, so the cost of a push does not grow
-// with the age of the repository.
-const (
-	maxSearchedCommitsPerFile = 2_000
-	maxSearchedCommitsPerPush = 20_000
 )
 
 // classifyEdit returns file, a change that is no carry, unless it is mergeable.
@@ -153,16 +144,32 @@ func (e *evaluation) isLockWaived(step *step, chain *fileChain, firstParent snap
 	return !wasLockable, err
 }
 
-// includesTrunkContent reports whether parent, where the file is still
-// mergeable, was derived from link 0. Edits of a mergeable file are not links,
-// so such a parent lacks nothing although it is off-chain.
+// includesTrunkContent reports whether parent, where the file is still mergeable, was derived from link 0: it forked
+// from that content, or one of its own commits took it. Edits of a mergeable file are not links, so such a
+// parent lacks nothing although it is off-chain.
 func (e *evaluation) includesTrunkContent(chain *fileChain, parent snapshot) (bool, error) {
-	trunkContent := chain.record.Head.Content
-	if trunkContent.IsZero() {
-		return true, nil
+	base := chain.record.Head
+	if base.Content.IsZero() || parent.commit.IsZero() {
+		return base.Content.IsZero(), nil
 	}
-	result, err := e.searchHistory(parent.commit, chain.file.Key, trunkContent)
-	return result == blobFound, err
+	hasTrunkContent := func(commit oid.ID) (bool, error) {
+		at, err := e.readSnapshot(commit, chain.file.Key)
+		return at.getContent() == base.Content, err
+	}
+	forkPoints, err := e.findMergeBases(parent.commit, base.Revision)
+	if err != nil {
+		return false, err
+	}
+	if isFound, err := containsMatch(forkPoints, hasTrunkContent); err != nil || isFound {
+		return isFound, err
+	}
+	ownCommits, err := e.listCommits(parent.commit, func(commit oid.ID) (bool, error) {
+		return e.History.IsAncestor(commit, base.Revision)
+	})
+	if err != nil {
+		return false, err
+	}
+	return containsMatch(ownCommits, hasTrunkContent)
 }
 
 // findLockViolation returns the zero Violation if pusher may append a link.
@@ -251,65 +258,4 @@ func (e *evaluation) appendEdit(step *step, chain *fileChain, change fileChange)
 		e.addReuse(chain.file, step.commit)
 	}
 	return err
-}
-
-// isRepeated reports whether the file may have had content before. Marking a
-// link as repeated is always safe: it only adds the requirement of an anchor.
-func (e *evaluation) isRepeated(chain *fileChain, content oid.ID) (bool, error) {
-	if content.IsZero() {
-		return true, nil
-	}
-	if indexes, err := chain.listIndexes(content); err != nil || len(indexes) > 0 {
-		return true, err
-	}
-	isNew, err := e.History.IsNew(content)
-	if err != nil || isNew && chain.record.Head.BaseIndex < chain.storedLinkCount {
-		return false, err
-	}
-	first, err := chain.getLink(chain.record.Head.BaseIndex)
-	// A new blob can be in the history of link 0 only if this push brings that too.
-	if err != nil || isNew && !e.newCommits.contains(first.Revision) {
-		return false, err
-	}
-	result, err := e.searchHistory(first.Revision, chain.file.Key, content)
-	return result != blobNotFound, err
-}
-
-type searchResult int
-
-const (
-	blobNotFound searchResult = iota
-	blobFound
-	searchLimitReached
-)
-
-// searchHistory looks for blob as the content of key in tip and its ancestors,
-// nearest first.
-func (e *evaluation) searchHistory(tip oid.ID, key filekey.Key, blob oid.ID) (searchResult, error) {
-	if tip.IsZero() {
-		return blobNotFound, nil
-	}
-	if e.searchedCommitCount >= maxSearchedCommitsPerPush {
-		return searchLimitReached, nil
-	}
-	var queue orderedSet[oid.ID]
-	queue.add(tip)
-	for index := range maxSearchedCommitsPerFile {
-		if index == len(queue.values) {
-			return blobNotFound, nil
-		}
-		e.searchedCommitCount++
-		at, err := e.readSnapshot(queue.values[index], key)
-		if err != nil || at.getContent() == blob {
-			return blobFound, err
-		}
-		commit, err := e.History.ReadCommit(at.commit)
-		if err != nil {
-			return blobNotFound, err
-		}
-		for _, parent := range commit.Parents {
-			queue.add(parent)
-		}
-	}
-	return searchLimitReached, nil
 }

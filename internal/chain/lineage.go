@@ -80,7 +80,7 @@ func (s *lineageSearch) followHistory(version snapshot) (bool, error) {
 }
 
 // findSourceEdit returns the edit of source that supplied at. A scope that took the same bytes later has none.
-func (s *lineageSearch) findSourceEdit(source sourceChain, at snapshot) (link Link, exists bool, err error) {
+func (e *evaluation) findSourceEdit(source sourceChain, at snapshot) (link Link, exists bool, err error) {
 	position, err := source.getPosition(at)
 	if err != nil || position <= source.record.Head.BaseIndex {
 		return link, false, err
@@ -90,12 +90,12 @@ func (s *lineageSearch) findSourceEdit(source sourceChain, at snapshot) (link Li
 	}
 	if !link.OldTip.IsZero() {
 		// A fast-forward takes the version from its own revision.
-		if isTaken, err := s.History.IsAncestor(at.commit, link.Revision); err != nil || isTaken {
+		if isTaken, err := e.History.IsAncestor(at.commit, link.Revision); err != nil || isTaken {
 			return link, false, err
 		}
 	}
-	if exists, err = s.isCheckedInScope(at.commit, source.scope); err == nil && !exists {
-		exists, err = s.History.IsAncestor(link.Revision, at.commit)
+	if exists, err = e.isCheckedInScope(at.commit, source.scope); err == nil && !exists {
+		exists, err = e.History.IsAncestor(link.Revision, at.commit)
 	}
 	return link, exists, err
 }
@@ -232,7 +232,14 @@ func (e *evaluation) isSameEditAsHead(chain *fileChain, source sourceChain, link
 		return true, err
 	}
 	if head.IsRepeated {
-		return chain.containsHead(at)
+		// The mark may only mean that isRepeated reached its limit, which an edit with new content disproves.
+		first, err := chain.findLinkAbove(OffChain, at, oid.Zero)
+		if err != nil {
+			return false, err
+		}
+		if first != head.Index || link.IsRepeated || link.IsBase() {
+			return chain.containsHead(at)
+		}
 	}
 	// A head that follows a later version from source is a revert too.
 	edits, err := chain.listEdits(OffChain, head.Index-1)

@@ -108,6 +108,61 @@ func TestContentBeyondTheSearchLimitCountsAsRepeated(t *testing.T) {
 	scenario.Run(t, driver, "push admin main B\nedit alice main f u0\nlockable B f => behind")
 }
 
+// runAfterLongHistory runs script on a main that has more commits than a search of a file's history reads.
+func runAfterLongHistory(t *testing.T, script string) {
+	t.Parallel()
+	driver := runScript(t, "commit main f=v0")
+	for index := range 2_100 {
+		driver.Commit("main", []scenario.Change{{Path: "code.txt", Content: fmt.Sprint(index)}}, "")
+	}
+	scenario.Run(t, driver, script)
+}
+
+func TestTwoBranchesTakeOneReleaseFixAfterALongHistory(t *testing.T) {
+	for _, command := range []string{"merge A R", "pick A R"} {
+		t.Run(command, func(t *testing.T) {
+			runAfterLongHistory(t, `
+				push admin main
+				fork A
+				release R
+				edit bob R f r1
+				commit A a.txt=t
+				commit main b.txt=t
+				lock alice A f
+				`+command+`
+				push alice A
+				unlock alice A f
+				merge main R
+				push bob main
+				edit bob R f r2
+				lock bob main f
+				merge main R
+				push bob main
+				chain main f r1 r2`)
+		})
+	}
+}
+
+func TestTextFileBecomesBinaryBesideMovesAfterALongHistory(t *testing.T) {
+	var creates, moves, locks string
+	for index := range 11 {
+		creates += fmt.Sprintf(" old%d=c%[1]d", index)
+		moves += fmt.Sprintf(" old%d=- new%[1]d=c%[1]d", index)
+		locks += fmt.Sprintf("lock alice A old%d\n", index)
+	}
+	runAfterLongHistory(t, `
+		commit main s.txt=t0`+creates+`
+		push admin main
+		fork A
+		commit A s.txt=t1
+		push alice A
+		`+locks+`
+		commit A`+moves+`
+		commit A s.txt=binary1
+		push alice A
+		chain A s.txt binary1`)
+}
+
 func TestScopeOfANewBranch(t *testing.T) {
 	driver := runScript(t, "start")
 	driver.ledger.patterns = []chain.ScopePattern{{Pattern: "release/*"}, {Pattern: "demo-*", Scope: "demos"}}
