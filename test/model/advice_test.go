@@ -12,6 +12,8 @@ const maxCommandCount = 40
 
 const lacksRevisionCondition = "if you lack that revision"
 
+const confirmChangesLabel = "Or, if you made these changes on purpose, confirm them"
+
 // advice is a command to run. label and refusal are empty if no message advised it.
 type advice struct {
 	label   string
@@ -23,8 +25,9 @@ type advice struct {
 }
 
 var (
-	advicePattern  = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next|.* runs): +(git .*?) *$`)
-	productPattern = regexp.MustCompile(`git (?:-C \S+ )?causal `)
+	advicePattern      = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next|.* runs): +(git .*?) *$`)
+	productPattern     = regexp.MustCompile(`git (?:-C \S+ )?causal `)
+	submitStartPattern = regexp.MustCompile(productPattern.String() + "submit")
 	// updatePattern matches the stock commands that can stop at a conflict.
 	updatePattern      = regexp.MustCompile(`git (pull|merge|switch)`)
 	productVerbPattern = regexp.MustCompile(`git (?:-C \S+ )?causal (\w+)[^&]*$`)
@@ -52,6 +55,21 @@ func parseAdvice(finished result) []advice {
 		}
 	}
 	return options
+}
+
+// runConfirmingChanges runs command, and answers once if a submit asks whether the uncommitted changes are the
+// user's own. They always are, because no step interrupts a checkout. The rules then judge the repeated submit.
+func (c *workingCopy) runConfirmingChanges(command string, environment ...string) result {
+	finished := c.run(command, environment...)
+	if finished.exitCode == 0 || getProductVerb(finished.failedCommand) != "submit" {
+		return finished
+	}
+	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
+		if match[1] == confirmChangesLabel {
+			return c.run(match[2]+" && "+command[submitStartPattern.FindStringIndex(command)[0]:], environment...)
+		}
+	}
+	return finished
 }
 
 // getProductVerb returns the git-causal subcommand that a command line ends with, or "".

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -29,7 +30,7 @@ func (s *Session) requireBranch(ctx context.Context, retryCommand string) error 
 			"Cancel it, which discards what you have resolved, and try again:  "+abortCommand+" && "+retryCommand,
 			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")
 	}
-	if s.workingCopy.IsCheckoutUnfinished() {
+	if s.workingCopy.IsCheckoutUnfinished(ctx) {
 		return refuse(CodeUsage, "This clone's files were never checked out completely.", "Repeat your git causal clone command, which resumes it.")
 	}
 	if s.workingCopy.Branch == "" {
@@ -196,7 +197,12 @@ func (s *Session) fetchTip(ctx context.Context, branch, revision string) (tracki
 
 // moveBranch updates the working copy to target, and with it the base revision.
 func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
-	err := s.moveBranchOnto(ctx, target, s.base)
+	return s.moveBranchDiscarding(ctx, target, workcopy.Inventory{})
+}
+
+// moveBranchDiscarding is moveBranch, except that it also replaces the versions in discarded.
+func (s *Session) moveBranchDiscarding(ctx context.Context, target oid.ID, discarded workcopy.Inventory) error {
+	err := s.updateWorkingCopy(ctx, target, discarded)
 	if err == nil {
 		s.base, err = s.workingCopy.FindBaseRevision(ctx)
 	}
@@ -205,11 +211,15 @@ func (s *Session) moveBranch(ctx context.Context, target oid.ID) error {
 
 // moveBranchOnto is moveBranch for a caller who knows base, the newest ancestor of target on a shared branch.
 func (s *Session) moveBranchOnto(ctx context.Context, target, base oid.ID) error {
-	// A checkout downloads file contents.
-	s.downloadWithProgress(ctx, s.workingCopy.Head, target)
-	err := s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranch(ctx, target) })
+	err := s.updateWorkingCopy(ctx, target, workcopy.Inventory{})
 	if err == nil {
 		s.base, s.workingCopy.SharedBase = base, base
 	}
 	return err
+}
+
+func (s *Session) updateWorkingCopy(ctx context.Context, target oid.ID, discarded workcopy.Inventory) error {
+	// A checkout downloads file contents.
+	s.downloadWithProgress(ctx, s.workingCopy.Head, target)
+	return s.runWithFailover(ctx, func() error { return s.workingCopy.MoveBranchDiscarding(ctx, target, discarded) })
 }

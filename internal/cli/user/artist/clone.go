@@ -82,6 +82,9 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 			return SetupResult{}, err
 		}
 	}
+	if err := markCloneUnfinished(context.WithoutCancel(ctx), destination); err != nil {
+		return SetupResult{}, err
+	}
 	options.ReplicaURLs = origin.ReplicaURLs
 	result, err := Setup(ctx, destination, options.SetupOptions, reporter)
 	if err != nil {
@@ -113,7 +116,8 @@ func (s *Session) checkOutHead(ctx context.Context) error {
 		return err
 	}
 	s.workingCopy.Config = config
-	s.downloadWithProgress(ctx, oid.Zero, s.workingCopy.Head)
+	// The download precedes the check for local files. After a failure, the checkout downloads the rest.
+	_ = s.getCache().DownloadCheckout(ctx, oid.Zero, s.workingCopy.Head)
 	return s.workingCopy.CheckOutHead(ctx)
 }
 
@@ -139,6 +143,18 @@ func cloneHistory(
 	return nil
 }
 
+func markCloneUnfinished(ctx context.Context, directory string) error {
+	workingCopy, err := workcopy.Open(ctx, directory)
+	if err != nil {
+		return err
+	}
+	defer workingCopy.Close()
+	if workingCopy.Head.IsZero() {
+		return nil
+	}
+	return workingCopy.MarkCheckoutUnfinished()
+}
+
 func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
 	workingCopy, err := workcopy.Open(ctx, directory)
 	if err != nil {
@@ -146,7 +162,7 @@ func isUnfinishedClone(ctx context.Context, directory, gitURL string) bool {
 	}
 	defer workingCopy.Close()
 	isRoot := workingCopy.GetRelativePath("") == ""
-	return isRoot && workingCopy.IsCheckoutUnfinished() && workingCopy.Config.Get("remote.origin.url") == gitURL
+	return isRoot && workingCopy.IsCheckoutUnfinished(ctx) && workingCopy.Config.Get("remote.origin.url") == gitURL
 }
 
 // checkOutDirectories returns the top-level directories that it left out.

@@ -51,7 +51,7 @@ func (s *Session) Prune(ctx context.Context) (lfscache.PruneResult, error) {
 
 // prefetchContents is lfscache.Cache.Prefetch after a clone or a fetch, which has succeeded whatever happens here.
 func (s *Session) prefetchContents(ctx context.Context, fetchedTips map[string]oid.ID) {
-	if !s.workingCopy.IsBlobless() || s.workingCopy.Head.IsZero() || s.workingCopy.IsCheckoutUnfinished() {
+	if !s.workingCopy.IsBlobless() || s.workingCopy.Head.IsZero() || s.workingCopy.IsCheckoutUnfinished(ctx) {
 		return
 	}
 	_, err := s.getCache().Prefetch(ctx, fetchedTips)

@@ -129,10 +129,6 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if err := s.reportEditsOnOtherBranches(ctx, result.Locks, ledger.Held); err != nil {
 		return result, err
 	}
-	// A delete under this lock must not be taken for the result of an older failure.
-	if _, err := s.listMissingAfterFailedCheckout(ctx); err != nil {
-		return result, err
-	}
 	if options.isForRestore {
 		return result, nil
 	}

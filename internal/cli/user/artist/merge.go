@@ -309,7 +309,7 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	if err := s.moveBranch(ctx, job.ours); err != nil {
 		return err
 	}
-	if err := s.workingCopy.StartMerge(ctx, job.merged, job.theirs, result.Corrected, textConflicts); err != nil {
+	if err := s.workingCopy.StartMerge(ctx, job.merged, job.theirs, textConflicts); err != nil {
 		return err
 	}
 	commit := "git commit --no-edit "

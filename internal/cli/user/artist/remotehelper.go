@@ -15,15 +15,6 @@ import (
 // RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
 // for missing work before the transfer, and keeps a provisional push or prefetches file contents after it.
 func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Reporter) error {
-	clearMarker := workcopy.MarkCheckoutDownload(os.Getenv("GIT_DIR"))
-	if err := runTransfer(ctx, remoteName, url, reporter); err != nil {
-		return err
-	}
-	clearMarker()
-	return nil
-}
-
-func runTransfer(ctx context.Context, remoteName, url string, reporter Reporter) error {
 	var git gitcli.Runner
 	config, err := git.ReadConfig(ctx)
 	if err != nil {

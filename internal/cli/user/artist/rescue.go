@@ -182,8 +182,27 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string) (rescue
 	return selection, err
 }
 
-// rescueByRewriting commits the uncommitted changes that it takes, saves a copy of HEAD, and then moves
-// to the rebuilt branch. The copy depends only on HEAD, so a repeated attempt reuses the rescue branch.
+// commitRescuedFiles returns the uncommitted versions of rescued, and a copy of HEAD with them on top. It moves no
+// branch, since a submit would publish that commit after an interrupted rescue.
+func (s *Session) commitRescuedFiles(ctx context.Context, rescued localFiles) (inventory workcopy.Inventory, saved oid.ID, err error) {
+	changes, err := s.workingCopy.ListChanges(ctx)
+	if err != nil {
+		return inventory, saved, err
+	}
+	isRescued := workcopy.MatchFiles(rescued.listPaths())
+	// Git lists a nested repository as a directory.
+	paths := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool { return !isRescued(path) || strings.HasSuffix(path, "/") })
+	if inventory, err = s.workingCopy.ReadInventory(ctx, slices.Compact(slices.Sorted(slices.Values(paths))), true); err != nil {
+		return inventory, saved, err
+	}
+	if saved, err = s.workingCopy.CommitInventory(ctx, inventory, rescueSubject+"\n"); err == nil {
+		saved, err = s.annotateCommits(ctx, saved)
+	}
+	return inventory, saved, err
+}
+
+// rescueByRewriting saves a copy of HEAD with the uncommitted changes that it takes, and then moves
+// to the rebuilt branch. The copy depends only on those, so a repeated attempt reuses the rescue branch.
 func (s *Session) rescueByRewriting(
 	ctx context.Context, branch api.Branch, selection rescueSelection, result *RescueResult,
 ) error {
@@ -196,18 +215,14 @@ func (s *Session) rescueByRewriting(
 	if err != nil || len(rescued) == 0 {
 		return cmp.Or(err, refuseConflicts(rebuilt.mergePlan, MergeOptions{}, "git causal merge"))
 	}
-	err = s.workingCopy.CommitFiles(ctx, rescueSubject, workcopy.MatchFiles(rescued.listPaths()), "--no-verify")
-	if err != nil {
-		return explainObstruction(err)
-	}
-	saved, err := s.annotateHead(ctx)
+	inventory, saved, err := s.commitRescuedFiles(ctx, rescued)
 	if err != nil {
 		return err
 	}
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {
 		return err
 	}
-	if err := s.moveToRebuiltBranch(ctx, rebuilt); err != nil {
+	if err := s.moveToRebuiltBranch(ctx, rebuilt, inventory); err != nil {
 		return explainUnfinishedRescue(result.Branch, err)
 	}
 	if planner.isSquashed && rebuilt.tip != s.workingCopy.SharedBase {
@@ -281,19 +296,19 @@ func (s *Session) addRecreatedFiles(ctx context.Context, rescued, dropped localF
 }
 
 // moveToRebuiltBranch also brings the branch up to date if it can, so that a plain push works.
-func (s *Session) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch) error {
-	err := s.moveBranch(ctx, cmp.Or(rebuilt.integrated, rebuilt.tip))
+func (s *Session) moveToRebuiltBranch(ctx context.Context, rebuilt rebuiltBranch, saved workcopy.Inventory) error {
+	err := s.moveBranchDiscarding(ctx, cmp.Or(rebuilt.integrated, rebuilt.tip), saved)
 	if isObstructed(err) && !rebuilt.integrated.IsZero() {
 		s.notifyInfo("The branch has newer changes to other files that you changed, so it was not pulled.")
-		err = s.moveBranch(ctx, rebuilt.tip)
+		err = s.moveBranchDiscarding(ctx, rebuilt.tip, saved)
 	}
 	return err
 }
 
-// annotateHead returns a copy of HEAD that shares no unpushed commit with it. The commits that stay on the
+// annotateCommits returns a copy of tip that shares no unpushed commit with it. The commits that stay on the
 // working branch must not become another scope's, or the server would take their push for a cross-scope merge.
-func (s *Session) annotateHead(ctx context.Context) (oid.ID, error) {
-	return s.workingCopy.Rewrite(ctx, s.workingCopy.Head, workcopy.Rewriting{
+func (s *Session) annotateCommits(ctx context.Context, tip oid.ID) (oid.ID, error) {
+	return s.workingCopy.Rewrite(ctx, tip, workcopy.Rewriting{
 		Note: "\nRescued from branch " + s.workingCopy.GetOperationBranch() + ".\n",
 	})
 }

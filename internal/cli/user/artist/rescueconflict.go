@@ -23,6 +23,8 @@ type conflictRescue struct {
 	saved []workcopy.File
 	// superseded are further versions, which precede saved in the rescue branch's history.
 	superseded []workcopy.File
+	// staged are the versions that only the index has. They precede superseded.
+	staged []workcopy.File
 }
 
 // rescueInPlace saves the uncommitted versions of paths and resolves their conflicts, without
@@ -57,16 +59,23 @@ func (s *Session) rescueInPlace(
 	if len(paths) == 0 {
 		return s.refuseUndecidedMerge(ctx, plan.undecidedPaths)
 	}
-	rescue, err := s.divideVersions(ctx, plan, paths)
+	inventory, err := s.workingCopy.ReadInventory(ctx, paths, true)
 	if err != nil {
 		return err
 	}
-	saved, err := s.annotateHead(ctx)
+	rescue, err := s.divideVersions(ctx, plan, inventory)
 	if err != nil {
 		return err
 	}
-	if len(rescue.superseded) > 0 {
-		if saved, err = s.commitEntries(ctx, saved, rescue.superseded, conflictRescueSubject); err != nil {
+	saved, err := s.annotateCommits(ctx, s.workingCopy.Head)
+	if err != nil {
+		return err
+	}
+	for _, files := range [][]workcopy.File{rescue.staged, rescue.superseded} {
+		if len(files) == 0 {
+			continue
+		}
+		if saved, err = s.commitEntries(ctx, saved, files, conflictRescueSubject); err != nil {
 			return err
 		}
 	}
@@ -77,11 +86,11 @@ func (s *Session) rescueInPlace(
 		return err
 	}
 	result.addFiles(paths)
-	tree, err := s.replaceInCommit(ctx, s.workingCopy.Head, rescue.kept)
+	tree, err := s.workingCopy.ReplaceInCommit(ctx, s.workingCopy.Head, rescue.kept)
 	if err == nil && isChoice {
-		err = s.workingCopy.RestoreConflicts(ctx, paths)
+		err = s.workingCopy.RestoreConflicts(ctx, inventory)
 	} else if err == nil {
-		err = s.workingCopy.RestoreFiles(ctx, tree, paths)
+		err = s.workingCopy.RestoreFiles(ctx, tree, inventory)
 	}
 	if err != nil {
 		return explainUnfinishedRescue(result.Branch, err)
@@ -207,24 +216,19 @@ func (s *Session) refuseUndecidedMerge(ctx context.Context, paths []string) erro
 }
 
 // divideVersions keeps the planned version, or that of HEAD where there is none.
-func (s *Session) divideVersions(ctx context.Context, plan mergePlan, paths []string) (conflictRescue, error) {
+func (s *Session) divideVersions(ctx context.Context, plan mergePlan, inventory workcopy.Inventory) (conflictRescue, error) {
 	var rescue conflictRescue
 	unmerged, err := s.workingCopy.ListUnmerged(ctx)
 	if err != nil {
 		return rescue, err
 	}
-	working, err := s.workingCopy.ReadWorkingFiles(ctx, paths, true)
-	if err != nil {
-		return rescue, err
-	}
-	committed, err := s.workingCopy.LookUpFiles(s.workingCopy.Head, paths)
-	if err != nil {
-		return rescue, err
-	}
 	isPlanned := workcopy.MatchFiles(plan.correctedPaths)
 	isConflict := workcopy.MatchFiles(slices.Concat(plan.stalePaths, plan.undecidedPaths, plan.textConflicts))
-	for index, path := range paths {
-		kept, saved := committed[index], working[index]
+	for _, local := range inventory.Files {
+		path, kept, saved := local.Working.Path, local.Committed, local.Working
+		if local.HasStagedOnlyEdit() {
+			rescue.staged = append(rescue.staged, local.Staged)
+		}
 		if conflict, isUnmerged := unmerged[path]; isUnmerged {
 			saved = conflict.Theirs
 		}
@@ -236,7 +240,7 @@ func (s *Session) divideVersions(ctx context.Context, plan mergePlan, paths []st
 		if (isPlanned(path) || isMerged) && !hasSameContent(planned, kept) {
 			kept, saved = planned, kept
 		}
-		rescue.add(kept, saved, working[index], s.workingCopy.HasWorkingMarkers(path))
+		rescue.add(kept, saved, local.Working, s.workingCopy.HasWorkingMarkers(path))
 	}
 	return rescue, nil
 }
@@ -254,17 +258,10 @@ func (r *conflictRescue) add(kept, saved, working workcopy.File, hasMarkers bool
 	r.kept, r.saved = append(r.kept, kept), append(r.saved, saved)
 }
 
-func (s *Session) replaceInCommit(ctx context.Context, commit oid.ID, files []workcopy.File) (tree oid.ID, err error) {
-	if tree, err = s.workingCopy.GetTreeID(commit); err != nil {
-		return oid.Zero, err
-	}
-	return s.workingCopy.ReplaceFiles(ctx, tree, files)
-}
-
 func (s *Session) commitEntries(
 	ctx context.Context, parent oid.ID, files []workcopy.File, subject string,
 ) (oid.ID, error) {
-	tree, err := s.replaceInCommit(ctx, parent, files)
+	tree, err := s.workingCopy.ReplaceInCommit(ctx, parent, files)
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -220,7 +220,11 @@ func (s *Session) planRestore(
 		}
 		paths = append(slices.Clip(paths), mapSlice(trace.sidecars, func(file workcopy.File) string { return file.Path })...)
 	}
-	if _, _, err := s.listRestoredFiles(ctx, plan, options.Overwrite); err != nil {
+	files, _, err := s.listRestoredFiles(ctx, plan, options.Overwrite)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.readReplacedVersions(ctx, files); err != nil {
 		return nil, err
 	}
 	if tracer.destination == "" {
@@ -321,7 +325,7 @@ func refuseReplacedVersions(plan restorePlan, options RestoreOptions) error {
 }
 
 // listRestoredFiles returns the entries that plan writes, and the mergeable sidecars that keep their content because
-// they conflict. It refuses if one of the files has another uncommitted change.
+// they conflict.
 func (s *Session) listRestoredFiles(
 	ctx context.Context, plan restorePlan, overwrites bool,
 ) (files []workcopy.File, conflicts []string, err error) {
@@ -360,7 +364,7 @@ func (s *Session) listRestoredFiles(
 			}
 		}
 	}
-	return files, conflicts, s.refuseUncommitted(ctx, files)
+	return files, conflicts, nil
 }
 
 // listFallbackSidecars returns the fallback sidecars of trace, at their new paths, where HEAD has none of that asset.
@@ -394,34 +398,22 @@ func (s *Session) mergeRestoredSidecar(
 	return s.workingCopy.MergeFile(ctx, ancestor.ID, ours, theirs)
 }
 
-// refuseUncommitted refuses if the working tree has a change that writing files would lose.
-func (s *Session) refuseUncommitted(ctx context.Context, files []workcopy.File) error {
-	changes := localFiles{}
-	if err := changes.addUncommitted(ctx, s.workingCopy); err != nil {
-		return err
-	}
+// readReplacedVersions returns what writing files would replace. It refuses if that includes an uncommitted change.
+func (s *Session) readReplacedVersions(ctx context.Context, files []workcopy.File) (workcopy.Inventory, error) {
+	inventory, err := s.workingCopy.ReadInventory(ctx, mapSlice(files, func(file workcopy.File) string { return file.Path }), false)
 	var blocked workcopy.BlockedError
-	for _, file := range files {
-		committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, file.Path)
-		if err != nil {
-			return err
+	for index, local := range inventory.Files {
+		isLost := func(version workcopy.File) bool {
+			return version.ID != files[index].ID && version.ID != local.Committed.ID
 		}
-		// An ignored file is in no list of changes.
-		if !changes.hasPath(file.Path) && !committed.IsAbsent() {
-			continue
-		}
-		content, err := s.workingCopy.HashWorkingFile(ctx, file.Path)
-		if err != nil {
-			return err
-		}
-		if content != file.ID && content != committed.ID {
-			blocked.Paths = append(blocked.Paths, file.Path)
+		if isLost(local.Working) || (local.HasStagedOnlyEdit() && isLost(local.Staged)) {
+			blocked.Paths = append(blocked.Paths, files[index].Path)
 		}
 	}
-	if len(blocked.Paths) == 0 {
-		return nil
+	if err != nil || len(blocked.Paths) == 0 {
+		return inventory, err
 	}
-	return explainObstruction(&blocked)
+	return inventory, explainObstruction(&blocked)
 }
 
 func (s *Session) applyRestore(ctx context.Context, plan restorePlan, overwrites bool) ([]RestoredFile, error) {
@@ -429,7 +421,11 @@ func (s *Session) applyRestore(ctx context.Context, plan restorePlan, overwrites
 	if err != nil {
 		return nil, err
 	}
-	if err := s.workingCopy.WriteFiles(ctx, files); err != nil {
+	replaced, err := s.readReplacedVersions(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.workingCopy.WriteFiles(ctx, files, replaced); err != nil {
 		return nil, err
 	}
 	if len(conflicts) > 0 {

@@ -79,7 +79,7 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err := s.markConfirmedDiscards(ctx, result.Files); err != nil {
 		return result, err
 	}
-	if err := s.reportMissingFiles(ctx, result.Files); err != nil {
+	if err := s.markUnchosenChanges(ctx, result.Files); err != nil {
 		return result, err
 	}
 	result.Taken, err = s.listTakenFiles(ctx, result, arguments)

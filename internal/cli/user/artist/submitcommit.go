@@ -2,6 +2,7 @@ package artist
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -29,12 +30,15 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err != nil {
 		return err
 	}
-	if err := s.refuseAccidentalDeletes(ctx, selectors); err != nil {
-		return err
-	}
 	isSelected := newFilter(selectors).Match
 	changes, err := s.workingCopy.ListChanges(ctx)
 	if err != nil {
+		return err
+	}
+	if changes, err = s.removeUnchosenFlaggedEdits(changes, selectors); err != nil {
+		return err
+	}
+	if err := s.refuseUnchosenChanges(ctx, changes, selectors); err != nil {
 		return err
 	}
 	if err := s.refuseHalfMove(ctx, options, changes, isSelected); err != nil {
@@ -47,6 +51,18 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 		return err
 	}
 	return explainObstruction(s.workingCopy.CommitChanges(ctx, changes, options.Message, isSelected))
+}
+
+// removeUnchosenFlaggedEdits removes the edits that the user has hidden from Git, unless the file is named or locked.
+func (s *Session) removeUnchosenFlaggedEdits(changes []workcopy.Change, selectors []workcopy.Selector) ([]workcopy.Change, error) {
+	if !slices.ContainsFunc(changes, func(change workcopy.Change) bool { return change.IsFlagged }) {
+		return changes, nil
+	}
+	held, err := s.modes.readHeldLocks()
+	isNamed, isHeld := s.matchNamedFiles(selectors), workcopy.MatchFiles(slices.Collect(maps.Values(held)))
+	return slices.DeleteFunc(changes, func(change workcopy.Change) bool {
+		return change.IsFlagged && !isNamed(change.Path) && !isHeld(change.Path)
+	}), err
 }
 
 // refuseHalfMove refuses paths that select one half of an uncommitted move. Alone,

@@ -112,23 +112,49 @@ func (c *Copy) SetSparseDirectories(ctx context.Context, directories []string) e
 	return c.Git.WithInput(input.String()).Run(ctx, "sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--stdin")
 }
 
-// IsCheckoutUnfinished reports a clone whose first checkout has not ended. Git
-// writes the index last, and until then takes every file for deleted.
-func (c *Copy) IsCheckoutUnfinished() bool {
-	_, err := os.Stat(filepath.Join(c.gitDirectory, "index"))
-	return !c.Head.IsZero() && errors.Is(err, fs.ErrNotExist)
+// getCloneMarkerPath names a file that exists from the start of a clone's first checkout until its success.
+func (c *Copy) getCloneMarkerPath() string {
+	return filepath.Join(c.gitDirectory, "causal-clone.unfinished")
+}
+
+// MarkCheckoutUnfinished precedes CheckOutHead and its download.
+func (c *Copy) MarkCheckoutUnfinished() error {
+	return os.WriteFile(c.getCloneMarkerPath(), nil, 0o666)
+}
+
+// IsCheckoutUnfinished reports a clone whose first checkout has not ended. Git writes the index
+// last, and takes every file that it lacks for deleted, also after a "git add" has created it.
+func (c *Copy) IsCheckoutUnfinished(ctx context.Context) bool {
+	if _, err := os.Stat(c.getIndexPath()); errors.Is(err, fs.ErrNotExist) {
+		return !c.Head.IsZero()
+	}
+	if _, err := os.Stat(c.getCloneMarkerPath()); err != nil {
+		return false
+	}
+	// The user may have finished it with stock Git.
+	staged, err := c.listStagedFiles(ctx, c.gitDirectory)
+	if err != nil || slices.ContainsFunc(staged, File.IsAbsent) {
+		return true
+	}
+	_ = os.Remove(c.getCloneMarkerPath()) // The next call repeats it.
+	return false
 }
 
 // CheckOutHead fills the working tree of a clone whose checkout is unfinished. It
 // returns a *BlockedError if a file that an earlier attempt left has other content.
 func (c *Copy) CheckOutHead(ctx context.Context) error {
-	output, err := c.Git.Read(ctx, "ls-files", "--others", "-z")
+	staged, err := c.listStagedFiles(ctx, c.gitDirectory)
+	if err != nil {
+		return err
+	}
+	staged = slices.DeleteFunc(staged, File.IsAbsent)
+	output, err := c.Git.Read(ctx, "ls-files", "--others", "--cached", "-z")
 	if err != nil {
 		return err
 	}
 	paths := slices.DeleteFunc(gitcli.SplitFields(output), func(path string) bool {
 		info, err := c.GetWorktree().Lstat(path)
-		return err == nil && (!info.Mode().IsRegular() || info.Size() == 0)
+		return err != nil || !info.Mode().IsRegular() || info.Size() == 0
 	})
 	contents, err := c.HashFiles(ctx, paths)
 	if err != nil {
@@ -147,7 +173,15 @@ func (c *Copy) CheckOutHead(ctx context.Context) error {
 	if len(blockedPaths) > 0 {
 		return &BlockedError{Paths: blockedPaths}
 	}
-	if err := c.withProgress().Run(ctx, "checkout", "--force", c.getProgressOption()); err != nil {
+	// Git would delete the files that the user has staged meanwhile.
+	if err := ignoreAbsence(os.Remove(c.getIndexPath())); err != nil {
+		return err
+	}
+	err = c.runReadTree(ctx, c.withProgress(), "--reset", c.Head.String())
+	if err := errors.Join(err, setIndexEntries(context.WithoutCancel(ctx), c.Git, staged)); err != nil {
+		return err
+	}
+	if err := errors.Join(ignoreAbsence(os.Remove(c.getCloneMarkerPath())), c.runCheckoutHook(ctx, oid.Zero)); err != nil {
 		return err
 	}
 	// libgit2 hashes a file that is as new as the index. It has no LFS filter, so it would list the file as edited.

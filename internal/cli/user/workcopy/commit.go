@@ -39,21 +39,13 @@ func (e *UnmergedError) Error() string {
 	return "unresolved conflicts in " + strings.Join(e.Paths, ", ")
 }
 
-// CommitFiles commits the changes that isSelected accepts, if there are any, or
-// returns an *UnmergedError. options are further options of "git commit".
-func (c *Copy) CommitFiles(ctx context.Context, message string, isSelected func(path string) bool, options ...string) error {
-	changes, err := c.ListChanges(ctx)
-	if err != nil {
+// CommitChanges commits those of changes that isSelected accepts, if there are any, or returns an *UnmergedError.
+func (c *Copy) CommitChanges(ctx context.Context, changes []Change, message string, isSelected func(path string) bool) error {
+	if err := c.refuseUnmerged(ctx, changes); err != nil {
 		return err
 	}
-	return c.CommitChanges(ctx, changes, message, isSelected, options...)
-}
-
-// CommitChanges is CommitFiles for a caller who has the result of ListChanges.
-func (c *Copy) CommitChanges(
-	ctx context.Context, changes []Change, message string, isSelected func(path string) bool, options ...string,
-) error {
-	if err := c.refuseUnmerged(ctx, changes); err != nil {
+	flagged := listChangedPaths(changes, func(change Change) bool { return change.IsFlagged && isSelected(change.Path) })
+	if err := clearIndexFlags(ctx, c.Git, flagged); err != nil {
 		return err
 	}
 	// Git lists a nested repository as a directory, and it is never added.
@@ -64,18 +56,33 @@ func (c *Copy) CommitChanges(
 		return err
 	}
 	// Staging a file can also undo its change.
-	output, err := c.Git.Read(ctx, "diff", "--cached", "--name-only", "--no-renames", "--ignore-submodules=none", "-z")
-	staged := gitcli.SplitFields(output)
-	paths = slices.DeleteFunc(slices.Clone(staged), func(path string) bool { return !isSelected(path) })
-	if err != nil || len(paths) == 0 {
+	output, err := c.Git.Read(ctx, append([]string{"diff", "--cached", "--ignore-submodules=none"}, rawDiffOptions...)...)
+	if err != nil {
 		return err
 	}
-	git, arguments := c.Git, append([]string{"commit", "--quiet", "--message=" + message}, options...)
-	if len(paths) < len(staged) {
-		// With paths, Git reads all of HEAD into a second index, so they are given only when needed.
-		git, arguments = withPathspecs(git, arguments, paths)
+	staged, err := parseRawDiff(output)
+	var unselected []File
+	for _, difference := range staged {
+		if !isSelected(difference.Old.Path) {
+			unselected = append(unselected, difference.Old)
+		}
 	}
-	if err := git.Run(ctx, arguments...); err != nil {
+	if err != nil || len(unselected) == len(staged) {
+		return err
+	}
+	commit := func(git gitcli.Runner) error {
+		if err := setIndexEntries(ctx, git, unselected); err != nil {
+			return err
+		}
+		return git.Run(ctx, "commit", "--quiet", "--message="+message)
+	}
+	if len(unselected) == 0 {
+		err = commit(c.Git)
+	} else {
+		// "git commit PATHS" would take the working files, even one that the user has removed from the index.
+		err = c.withTemporaryIndex(commit)
+	}
+	if err != nil {
 		return err
 	}
 	c.Head, err = c.ResolveCommit(ctx, "HEAD")

@@ -47,6 +47,11 @@ func (c Cone) HasDirectory(directory string) bool {
 	})
 }
 
+// HasFile reports whether a checkout writes the file at path.
+func (c Cone) HasFile(path string) bool {
+	return c.HasDirectory(getParent(path)) || !strings.Contains(path, "/")
+}
+
 // ListCheckoutFiles returns the files in cone that a checkout of any of targets writes over one of source.
 // It reads each version of a directory once, however many targets have it.
 func (c *Copy) ListCheckoutFiles(cone Cone, source oid.ID, targets ...oid.ID) ([]File, error) {
@@ -109,10 +114,10 @@ func (w *checkoutWalk) visitEntry(entry File) error {
 	}
 	source := File{Path: entry.Path, ID: w.sourceTrees[entry.Path]}
 	delete(w.sourceTrees, entry.Path)
-	if err := w.visitChildren(source, w.skipSourceEntry); err != nil {
+	if err := w.workingCopy.visitChildren(source, w.skipSourceEntry); err != nil {
 		return err
 	}
-	return w.visitChildren(entry, w.visitEntry)
+	return w.workingCopy.visitChildren(entry, w.visitEntry)
 }
 
 func (w *checkoutWalk) skipSourceEntry(entry File) error {
@@ -124,11 +129,11 @@ func (w *checkoutWalk) skipSourceEntry(entry File) error {
 }
 
 // visitChildren bypasses the cache of readTree, which would keep every version of a wide directory.
-func (w *checkoutWalk) visitChildren(directory File, visit func(File) error) error {
+func (c *Copy) visitChildren(directory File, visit func(File) error) error {
 	if directory.ID.IsZero() {
 		return nil
 	}
-	content, err := w.workingCopy.objects.read(w.workingCopy.Git, directory.ID, object.TypeTree)
+	content, err := c.objects.read(c.Git, directory.ID, object.TypeTree)
 	for err == nil && len(content) > 0 {
 		entry, length, parseError := object.ParseTreeEntry(content)
 		if parseError != nil {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,59 +60,61 @@ func (c *Copy) ListUnmerged(ctx context.Context) (map[string]UnmergedFile, error
 	return unmerged, nil
 }
 
-// RestoreFiles gives the index and the working tree the entries that tree has for paths, and
-// removes the paths that it lacks. It overwrites their changes and clears their conflicts.
-func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, paths []string) error {
-	var presentPaths, absentPaths []string
-	for _, path := range paths {
+// RestoreFiles gives the index and the working tree the entries that tree has for the paths of
+// replaced, and removes the paths that it lacks. It clears their conflicts.
+func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, replaced Inventory) error {
+	var absent []File
+	present := map[string]File{}
+	for _, path := range listFilePaths(replaced.ListWorkingFiles()) {
 		file, err := c.LookUpInTree(tree, path)
 		if err != nil {
 			return err
 		}
 		if file.IsAbsent() || file.Path != path {
-			absentPaths = append(absentPaths, path)
+			absent = append(absent, File{Path: path})
 		}
 		if !file.IsAbsent() {
-			presentPaths = append(presentPaths, file.Path)
+			present[file.Path] = file
+			c.addToSnapshot(replaced.snapshot, file.Path)
 		}
 	}
-	if len(absentPaths) > 0 {
-		git := c.Git.WithInput(gitcli.JoinFields(absentPaths))
-		if err := git.Run(ctx, "update-index", "--force-remove", "-z", "--stdin"); err != nil {
-			return err
+	return c.applyWrite(ctx, treeWrite{tree: tree, snapshot: replaced.snapshot, checkOut: func(git gitcli.Runner) ([]File, error) {
+		if err := setIndexEntries(ctx, git, absent); err != nil {
+			return nil, err
 		}
+		return slices.AppendSeq(absent, maps.Values(present)), checkOutPaths(ctx, git, tree, slices.Collect(maps.Keys(present)))
+	}})
+}
+
+// checkOutPaths also writes the files outside a sparse checkout.
+func checkOutPaths(ctx context.Context, git gitcli.Runner, tree oid.ID, paths []string) error {
+	if len(paths) == 0 {
+		return nil
 	}
-	if err := c.removeFromDisk(absentPaths); err != nil || len(presentPaths) == 0 {
+	git, arguments := withPathspecs(git, []string{"checkout", "--quiet", "--ignore-skip-worktree-bits", tree.String()}, paths)
+	return git.Run(ctx, arguments...)
+}
+
+// RestoreConflicts gives each unmerged file of replaced this branch's version, or the other side's if only that has one.
+// The conflicts stay in the index.
+func (c *Copy) RestoreConflicts(ctx context.Context, replaced Inventory) error {
+	unmerged, err := c.ListUnmerged(ctx)
+	if err != nil {
 		return err
 	}
-	arguments := []string{"checkout", "--quiet", "--ignore-skip-worktree-bits", tree.String()}
-	git, arguments := withPathspecs(c.Git, arguments, presentPaths)
-	return git.Run(context.WithoutCancel(ctx), arguments...)
-}
-
-func (c *Copy) removeFromDisk(paths []string) error {
-	for _, path := range paths {
-		if c.IsOnDisk(path) {
-			if err := os.Remove(c.GetAbsolutePath(path)); err != nil {
-				return err
+	return c.applyWrite(ctx, treeWrite{snapshot: replaced.snapshot, checkOut: func(git gitcli.Runner) (files []File, _ error) {
+		for _, path := range listFilePaths(replaced.ListWorkingFiles()) {
+			side, file := "--ours", unmerged[path].Ours
+			if file.IsAbsent() {
+				side, file = "--theirs", unmerged[path].Theirs
 			}
+			if err := git.Run(ctx, "checkout", "--quiet", side, "--", ":(literal)"+path); err != nil {
+				return nil, err
+			}
+			files = append(files, file)
 		}
-	}
-	return nil
-}
-
-// RestoreConflicts overwrites each of paths, an unmerged file that only one side has, with that side's version.
-// The conflicts stay in the index.
-func (c *Copy) RestoreConflicts(ctx context.Context, paths []string) error {
-	unmerged, err := c.ListUnmerged(ctx)
-	for index := 0; err == nil && index < len(paths); index++ {
-		side := "--ours"
-		if unmerged[paths[index]].Ours.IsAbsent() {
-			side = "--theirs"
-		}
-		err = c.Git.Run(ctx, "checkout", "--quiet", side, "--", ":(literal)"+paths[index])
-	}
-	return err
+		return files, nil
+	}})
 }
 
 // ReadWorkingFiles returns the entries that committing paths would store. With isStored it also stores their blobs.

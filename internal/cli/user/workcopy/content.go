@@ -59,7 +59,7 @@ func (c *Copy) downloadLFSObject(ctx context.Context, pointer lfspointer.Pointer
 	if c.GetLFSStore().HasObject(pointer) || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	command := c.withSmudge().NewCommand("lfs", "smudge")
+	command := withSmudge(c.Git).NewCommand("lfs", "smudge")
 	var output strings.Builder
 	command.Stdin, command.Stderr = bytes.NewReader(pointer.Encode()), &output
 	if err := command.Run(); err != nil {

@@ -37,7 +37,7 @@ func (c *Copy) FindDroppedCommits(ctx context.Context, pushedTip oid.ID) (Droppe
 	for index := 1; index < len(entries); index++ {
 		oldRevision, _, _ := strings.Cut(entries[index], " ")
 		newRevision, subject, _ := strings.Cut(entries[index-1], " ")
-		isMoveBranch := subject == "branch: Reset to "+newRevision
+		isMoveBranch := subject == moveSubjectPrefix+newRevision
 		if isMoveBranch || (!resetPattern.MatchString(subject) && !rewritePattern.MatchString(subject)) {
 			continue
 		}

@@ -4,6 +4,7 @@ package workcopy
 
 import (
 	"io/fs"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,3 +29,6 @@ func getChangeTime(path string) int64 {
 	}
 	return status.Ctim.Nano() / int64(time.Microsecond)
 }
+
+// errCrossDevice is the error of a rename to another file system.
+const errCrossDevice = syscall.EXDEV

@@ -2,6 +2,7 @@ package workcopy
 
 import (
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/windows"
 )
@@ -20,3 +21,6 @@ func getFileID(path string) (uint64, error) {
 
 // getChangeTime returns 0 for unknown, because a copy on Windows can keep all of a file's times.
 func getChangeTime(string) int64 { return 0 }
+
+// errCrossDevice is ERROR_NOT_SAME_DEVICE, the error of a rename to another volume.
+const errCrossDevice = syscall.Errno(17)

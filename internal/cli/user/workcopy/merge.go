@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,6 +35,8 @@ type Merge struct {
 	// Tree has conflict markers in Conflicts. Where a file meets a directory, it has only the directory.
 	Tree      oid.ID
 	Conflicts []string
+	// stages are the records "mode id stage<tab>path" of Git's conflicts.
+	stages []string
 
 	// IsCherryPick reports that Base is the parent of Theirs, and that the result has only the parent Ours.
 	IsCherryPick bool
@@ -49,12 +50,12 @@ type Merge struct {
 	copiesBase oid.ID
 }
 
-// mergeTrees returns Git's merge of two commits and the paths with conflicts.
-func (c *Copy) mergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, conflicts []string, err error) {
+// mergeTrees returns Git's merge of two commits and the index records of its conflicts.
+func (c *Copy) mergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID, stages []string, err error) {
 	var output string
 	for attempt := 0; attempt < maxMergeAttempts && output == ""; attempt++ {
 		output, err = c.withLineDriver().Read(ctx,
-			"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.String(), theirs.String())
+			"merge-tree", "--write-tree", "-z", "--no-messages", ours.String(), theirs.String())
 	}
 	fields := gitcli.SplitFields(output)
 	if len(fields) == 0 || (err != nil && !gitcli.HasExitCode(err, 1)) {
@@ -67,9 +68,14 @@ func (c *Copy) mergeTrees(ctx context.Context, ours, theirs oid.ID) (tree oid.ID
 // MergeCommits merges theirs into ours without changing the working tree.
 func (c *Copy) MergeCommits(ctx context.Context, ours, theirs oid.ID) (merge Merge, err error) {
 	merge.Ours, merge.Theirs = ours, theirs
-	if merge.Tree, merge.Conflicts, err = c.mergeTrees(ctx, ours, theirs); err != nil {
+	if merge.Tree, merge.stages, err = c.mergeTrees(ctx, ours, theirs); err != nil {
 		return merge, err
 	}
+	for _, record := range merge.stages {
+		_, path, _ := strings.Cut(record, "\t")
+		merge.Conflicts = append(merge.Conflicts, path)
+	}
+	merge.Conflicts = slices.Compact(merge.Conflicts)
 	if merge.Base, err = c.FindMergeBase(ctx, ours, theirs); err != nil {
 		return merge, err
 	}
@@ -127,63 +133,6 @@ func (c *Copy) CheckStartMerge(ctx context.Context, resolvedPaths []string) erro
 		return &BlockedError{Paths: blockedPaths}
 	}
 	return err
-}
-
-// StartMerge repeats draft, a merge or squash of theirs whose first parent is HEAD, in the working tree and
-// leaves textConflicts to the user. It overwrites resolvedPaths and Git's other conflicts
-// with draft's content, so CheckStartMerge must have accepted resolvedPaths. Uncommitted deletes stay deleted.
-func (c *Copy) StartMerge(ctx context.Context, draft, theirs oid.ID, resolvedPaths, textConflicts []string) error {
-	commit, err := c.ReadCommit(draft)
-	if err != nil {
-		return err
-	}
-	deletedPaths, err := c.listKeptDeletes(ctx, draft)
-	if err != nil {
-		return err
-	}
-	for attempt := 0; attempt < maxMergeAttempts && c.GetOperationInProgress() != "merge"; attempt++ {
-		err = c.withLineDriver().Run(ctx, "merge", "--no-ff", "--no-commit", "--no-autostash", "--no-overwrite-ignore",
-			"--message="+commit.Message, theirs.String())
-	}
-	if c.GetOperationInProgress() != "merge" {
-		return err
-	}
-	ctx = context.WithoutCancel(ctx)
-	if len(commit.Parents) == 1 {
-		// "git merge --squash" ignores --message, so a merge becomes a squash by forgetting its second parent.
-		err = c.Git.Run(ctx, "merge", "--quit")
-		if err != nil {
-			return err
-		}
-		err = os.WriteFile(filepath.Join(c.gitDirectory, "SQUASH_MSG"), []byte(commit.Message), 0o666)
-		if err != nil {
-			return err
-		}
-	}
-	unmerged, err := c.ListUnmerged(ctx)
-	if err != nil {
-		return err
-	}
-	otherConflicts := slices.DeleteFunc(slices.Collect(maps.Keys(unmerged)), MatchFiles(textConflicts))
-	if err := c.RestoreFiles(ctx, commit.Tree, slices.Concat(resolvedPaths, otherConflicts)); err != nil {
-		return err
-	}
-	if err := c.Git.Run(ctx, "update-ref", operationResultRef, commit.Tree.String()); err != nil {
-		return err
-	}
-	return c.removeFromDisk(deletedPaths)
-}
-
-// listKeptDeletes returns the paths that are deleted without staging and that target does not change.
-// Git writes such a file again if its own merge result differs from target.
-func (c *Copy) listKeptDeletes(ctx context.Context, target oid.ID) ([]string, error) {
-	changes, err := c.ListChanges(ctx)
-	if err != nil {
-		return nil, err
-	}
-	differentPaths, err := c.ListDifferentPaths(ctx, c.Head, target)
-	isDifferent := MatchFiles(differentPaths)
-	return listChangedPaths(changes, func(change Change) bool { return change.IsMissing && !isDifferent(change.Path) }), err
 }
 
 // ConflictError reports paths that both local and pushed commits change.

@@ -3,11 +3,12 @@ package workcopy
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
 
+	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
@@ -29,8 +30,8 @@ var indexEntryPattern = regexp.MustCompile(`([^\x00]+)\x00[^\x00]*?  size: (\d+)
 func (c *Copy) AllowsPlaceholders() bool { return c.Config.Get(PlaceholderKey) == "true" }
 
 // withSmudge returns a runner whose Git LFS filter writes an object's content or fails, whatever the user's settings.
-func (c *Copy) withSmudge() gitcli.Runner {
-	git := c.Git.WithEnvironment("GIT_LFS_SKIP_SMUDGE=0").WithSetting(PlaceholderKey, "false")
+func withSmudge(git gitcli.Runner) gitcli.Runner {
+	git = git.WithEnvironment("GIT_LFS_SKIP_SMUDGE=0").WithSetting(PlaceholderKey, "false")
 	return git.WithSetting("lfs.fetchinclude", "").WithSetting("lfs.fetchexclude", "")
 }
 
@@ -40,34 +41,35 @@ func (c *Copy) SelectPlaceholders(ctx context.Context, files []File) ([]PointerF
 }
 
 // isPlaceholder reports whether the file on disk is small and has exactly the bytes of file's blob.
-func (c *Copy) isPlaceholder(file File) bool {
-	info, err := c.GetWorktree().Lstat(file.Path)
+func (c *Copy) isPlaceholder(file File) bool { return isPlaceholderIn(c.GetWorktree(), file) }
+
+func isPlaceholderIn(worktree readonly.Worktree, file File) bool {
+	info, err := worktree.Lstat(file.Path)
 	if err != nil || !info.Mode().IsRegular() || info.Size() > lfspointer.MaxSize {
 		return false
 	}
-	content, readError := os.ReadFile(c.GetAbsolutePath(file.Path))
+	content, readError := os.ReadFile(filepath.Join(worktree.Root, filepath.FromSlash(file.Path)))
 	id, hashError := object.ComputeID(object.TypeBlob, content)
 	return readError == nil && hashError == nil && id == file.ID
 }
 
 // ReplacePlaceholders checks those of files out again whose objects the clone has now, and returns their paths.
 func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]string, error) {
-	var paths []string
+	var replaced []File
+	snapshot := fileSnapshot{}
 	for _, file := range files {
-		if !c.GetLFSStore().HasObject(file.Pointer) || !c.isPlaceholder(file.File) {
-			continue
+		c.addToSnapshot(snapshot, file.Path)
+		if c.GetLFSStore().HasObject(file.Pointer) && c.isPlaceholder(file.File) {
+			replaced = append(replaced, file.File)
 		}
-		// Git skips a file that matches the index, even with --force, unless its time differs.
-		if err := os.Chtimes(c.GetAbsolutePath(file.Path), time.Time{}, time.Unix(1, 0)); err != nil {
-			return nil, err
-		}
-		paths = append(paths, file.Path)
 	}
-	if len(paths) == 0 {
+	if len(replaced) == 0 {
 		return nil, nil
 	}
-	git := c.withSmudge().WithInput(gitcli.JoinFields(paths))
-	return paths, git.Run(ctx, "checkout-index", "--force", "--index", "-z", "--stdin")
+	paths := listFilePaths(replaced)
+	return paths, c.applyWrite(ctx, treeWrite{snapshot: snapshot, checkOut: func(git gitcli.Runner) ([]File, error) {
+		return replaced, withSmudge(git).WithInput(gitcli.JoinFields(paths)).Run(ctx, "checkout-index", "--index", "-z", "--stdin")
+	}})
 }
 
 // SelectOverwrittenPlaceholders returns those of paths with an unstaged edit that replaced a placeholder.

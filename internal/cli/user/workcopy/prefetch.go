@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -112,8 +111,7 @@ func (c *Copy) selectCheckedOut(ctx context.Context, differences []Difference) (
 	cone, err := c.ReadCone(ctx)
 	var files []File
 	for _, difference := range differences {
-		directory, _ := path.Split(difference.New.Path)
-		if difference.New.Mode.IsBlob() && (directory == "" || cone.HasDirectory(strings.TrimSuffix(directory, "/"))) {
+		if difference.New.Mode.IsBlob() && cone.HasFile(difference.New.Path) {
 			files = append(files, difference.New)
 		}
 	}

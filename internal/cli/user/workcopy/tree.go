@@ -306,3 +306,12 @@ func (c *Copy) ReplaceFiles(ctx context.Context, root oid.ID, files []File) (oid
 	}
 	return c.editTree(ctx, root, additions)
 }
+
+// ReplaceInCommit is ReplaceFiles for the tree of commit.
+func (c *Copy) ReplaceInCommit(ctx context.Context, commit oid.ID, files []File) (oid.ID, error) {
+	tree, err := c.GetTreeID(commit)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.ReplaceFiles(ctx, tree, files)
+}

@@ -3,15 +3,13 @@ package workcopy
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
+	"maps"
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -31,91 +29,113 @@ func (e *BlockedError) Error() string {
 // uncommitted changes. It returns a *BlockedError, having changed no file, if
 // target changes a file that has any.
 func (c *Copy) MoveBranch(ctx context.Context, target oid.ID) error {
-	if target == c.Head {
+	return c.MoveBranchDiscarding(ctx, target, Inventory{})
+}
+
+// MoveBranchDiscarding is MoveBranch, except that it also replaces the versions in discarded, whose blobs must be stored.
+func (c *Copy) MoveBranchDiscarding(ctx context.Context, target oid.ID, discarded Inventory) error {
+	oldHead := c.Head
+	if target == oldHead && len(discarded.Files) == 0 {
 		return nil
 	}
-	// Git itself accepts a new file outside a sparse checkout, which would then
-	// pass for an edit of the file that target adds.
-	if err := c.PrepareUpdate(ctx, target); err != nil {
-		return err
-	}
-	if err := c.checkOut(ctx, target); err != nil {
-		return err
-	}
-	c.Head = target
-	return nil
-}
-
-func (c *Copy) checkOut(ctx context.Context, target oid.ID) error {
-	current, err := c.Git.Read(ctx, "rev-parse", "HEAD", "--symbolic-full-name", "HEAD")
+	tree, err := c.GetTreeID(target)
 	if err != nil {
 		return err
 	}
-	if current != c.Head.String()+"\nrefs/heads/"+c.Branch {
-		return fmt.Errorf("another program moved HEAD away from %s on branch %s; repeat the command", c.Head, c.Branch)
-	}
-	if err := os.WriteFile(c.getCheckoutMarkerPath(), []byte(c.Head.String()), 0o666); err != nil {
-		return err
-	}
-	err = c.withProgress().Run(ctx,
-		"checkout", c.getProgressOption(), "--no-overwrite-ignore", "-B", c.Branch, target.String(), "--")
+	write, err := c.planUpdate(ctx, tree, discarded)
 	if err != nil {
 		return err
 	}
-	return os.Remove(c.getCheckoutMarkerPath())
+	write.newHead = target
+	if err := c.applyWrite(ctx, write); err != nil {
+		return err
+	}
+	return c.runCheckoutHook(ctx, oldHead)
 }
 
-// getCheckoutMarkerPath names a file that has the old HEAD from the start of a checkout until its success.
-func (c *Copy) getCheckoutMarkerPath() string {
-	return filepath.Join(c.gitDirectory, "causal-checkout")
-}
-
-func (c *Copy) isCheckoutInterrupted() bool {
-	oldHead, err := os.ReadFile(c.getCheckoutMarkerPath())
-	return err == nil && string(oldHead) == c.Head.String()
-}
-
-// PrepareUpdate returns a *BlockedError if uncommitted changes block an update
-// to target. Otherwise it stages the files that already have target's content,
-// which is what an interrupted update leaves, so that Git accepts them.
+// PrepareUpdate returns a *BlockedError if uncommitted changes block an update to target.
 func (c *Copy) PrepareUpdate(ctx context.Context, target oid.ID) error {
-	var differences []Difference
-	var download errgroup.Group
-	download.Go(func() (err error) {
-		differences, err = c.Diff(ctx, c.Head, target)
-		if len(differences) > 0 {
-			c.prefetchDifferences(ctx, differences)
+	tree, err := c.GetTreeID(target)
+	if err == nil && target != c.Head {
+		_, err = c.planUpdate(ctx, tree, Inventory{})
+	}
+	return err
+}
+
+// planUpdate returns the write that gives the working tree the differences from HEAD with discarded to tree.
+func (c *Copy) planUpdate(ctx context.Context, tree oid.ID, discarded Inventory) (treeWrite, error) {
+	write, discardedFiles := treeWrite{tree: tree, snapshot: fileSnapshot{}}, discarded.ListWorkingFiles()
+	source, err := c.ReplaceInCommit(ctx, c.Head, discardedFiles)
+	if err != nil {
+		return write, err
+	}
+	differences, err := c.Diff(ctx, source, tree)
+	if err != nil {
+		return write, err
+	}
+	c.prefetchDifferences(ctx, differences)
+	maps.Copy(write.snapshot, discarded.snapshot)
+	for _, difference := range differences {
+		c.addToSnapshot(write.snapshot, difference.New.Path)
+	}
+	updatedFiles, err := c.checkLocalChanges(ctx, differences, indexByPath(discardedFiles))
+	write.checkOut = func(git gitcli.Runner) ([]File, error) {
+		if err := setIndexEntries(ctx, git, slices.Concat(discardedFiles, updatedFiles)); err != nil {
+			return nil, err
 		}
-		return err
-	})
+		// Git writes no file whose entry in the index is already that of tree.
+		arguments := append([]string{"diff", "--cached", "-R", "--ignore-submodules=none"}, rawDiffOptions...)
+		files, err := listNewFiles(ctx, git, append(arguments, tree.String(), "--"))
+		if err != nil {
+			return nil, err
+		}
+		files = slices.DeleteFunc(files, func(file File) bool { _, isUpdated := write.snapshot[file.Path]; return !isUpdated })
+		return files, c.runReadTree(ctx, git, "-m", cmp.Or(source, object.EmptyTreeID).String(), tree.String())
+	}
+	return write, err
+}
+
+// runReadTree checks files out. Unlike "git checkout", it fails if it cannot write one.
+func (c *Copy) runReadTree(ctx context.Context, git gitcli.Runner, arguments ...string) error {
+	options := []string{"read-tree", "-u", "--no-recurse-submodules"}
+	if c.Progress != nil {
+		options = append(options, "-v")
+	}
+	return git.Run(ctx, append(options, arguments...)...)
+}
+
+// checkLocalChanges returns a *BlockedError if differences overlap uncommitted changes other than discarded.
+// Otherwise it returns the files that already have their new content, as an interrupted update leaves them.
+func (c *Copy) checkLocalChanges(ctx context.Context, differences []Difference, discarded map[string]File) ([]File, error) {
 	changes, err := c.ListChanges(ctx)
-	if err := cmp.Or(download.Wait(), err); err != nil {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	if err := c.refuseUnmerged(ctx, changes); err != nil && target != c.Head {
-		return err
+	if err := c.refuseUnmerged(ctx, changes); err != nil {
+		return nil, err
 	}
+	changes = slices.DeleteFunc(changes, func(change Change) bool { return discarded[change.Path].Path != "" })
 	overlap, err := c.findOverlap(ctx, append(changes, c.listIgnoredObstacles(changes, differences)...), differences)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	blocked, err := c.findBlockingDeletes(ctx, overlap)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	blocked.Paths = append(overlap.editedPaths, blocked.Paths...)
 	if len(blocked.Paths) > 0 {
-		return &blocked
+		return nil, &blocked
 	}
-	return c.StageFiles(ctx, overlap.unstagedPaths)
+	return overlap.unstagedFiles, nil
 }
 
 // overlap sorts uncommitted changes by what an update does to their files.
 type overlap struct {
 	// editedPaths have other content than the update gives them.
 	editedPaths []string
-	// unstagedPaths already have that content, but not in the index.
-	unstagedPaths  []string
+	// unstagedFiles already have that content, but not in the index.
+	unstagedFiles  []File
 	hasUpdatedFile bool
 	// missingPaths are deleted without staging, and the update has a new version of them.
 	missingPaths []string
@@ -126,36 +146,38 @@ type overlap struct {
 }
 
 func (c *Copy) findOverlap(ctx context.Context, changes []Change, differences []Difference) (overlap, error) {
-	newContents := make(map[filekey.Key]oid.ID, len(differences))
+	newFiles := make(map[filekey.Key]File, len(differences))
 	for _, difference := range differences {
-		key := filekey.FromPath(difference.New.Path)
-		newContents[key] = cmp.Or(difference.New.ID, newContents[key])
-	}
-	var result overlap
-	for _, change := range changes {
-		newContent, isUpdated := newContents[filekey.FromPath(change.Path)]
-		if !isUpdated {
-			result.otherPaths = append(result.otherPaths, change.Path)
-			continue
+		if key := filekey.FromPath(difference.New.Path); newFiles[key].IsAbsent() {
+			newFiles[key] = difference.New
 		}
-		content, err := c.HashWorkingFile(ctx, change.Path)
+	}
+	isOther := func(change Change) bool { return newFiles[filekey.FromPath(change.Path)].Path == "" }
+	result := overlap{otherPaths: listChangedPaths(changes, isOther)}
+	if changes = slices.DeleteFunc(changes, isOther); len(changes) == 0 {
+		return result, nil
+	}
+	inventory, err := c.ReadInventory(ctx, listChangedPaths(changes, func(Change) bool { return true }), false)
+	for index, local := range inventory.Files {
+		change := changes[index]
+		newFile := newFiles[filekey.FromPath(change.Path)]
 		switch {
-		case err != nil:
-			return result, err
-		case content.IsZero() && newContent.IsZero():
+		case local.HasStagedOnlyEdit() && local.Staged.ID != newFile.ID:
+			result.editedPaths = append(result.editedPaths, change.Path)
+		case local.Working.IsAbsent() && newFile.IsAbsent():
 			result.deletedPaths = append(result.deletedPaths, change.Path)
 		case change.IsMissing:
 			result.missingPaths = append(result.missingPaths, change.Path)
-		case content != newContent:
+		case local.Working.ID != newFile.ID:
 			result.editedPaths = append(result.editedPaths, change.Path)
 		default:
 			result.hasUpdatedFile = true
 		}
-		if content == newContent && !change.IsStaged && !change.IsMissing {
-			result.unstagedPaths = append(result.unstagedPaths, change.Path)
+		if local.Working.ID == newFile.ID && local.Staged.ID != newFile.ID && !change.IsMissing {
+			result.unstagedFiles = append(result.unstagedFiles, File{Path: change.Path, Mode: newFile.Mode, ID: newFile.ID})
 		}
 	}
-	return result, nil
+	return result, err
 }
 
 // findBlockingDeletes returns the user's deletes that an update would undo. It must not
@@ -163,7 +185,7 @@ func (c *Copy) findOverlap(ctx context.Context, changes []Change, differences []
 func (c *Copy) findBlockingDeletes(ctx context.Context, overlap overlap) (BlockedError, error) {
 	// Git removes files first, so an interrupted update leaves some missing. An
 	// interrupted "git pull" writes no marker, and shows only in the files that it has updated.
-	if len(overlap.missingPaths)+len(overlap.deletedPaths) == 0 || overlap.hasUpdatedFile || c.isCheckoutInterrupted() {
+	if len(overlap.missingPaths)+len(overlap.deletedPaths) == 0 || overlap.hasUpdatedFile || c.HasUnfinishedWrite() {
 		return BlockedError{}, nil
 	}
 	moves, err := c.ListUncommittedMoves(ctx)

@@ -2,7 +2,7 @@
 // It knows nothing about locks or the server's API.
 //
 // New history is built in the object database, without the index or the working
-// tree. MoveBranch then applies it in one checkout, which refuses to overwrite
+// tree. MoveBranch then applies it in one write, which refuses to overwrite
 // uncommitted changes. An interrupted operation therefore leaves the branch at
 // its old commit or at its new one, and can be repeated.
 package workcopy

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
@@ -27,6 +29,10 @@ type Change struct {
 	// IsMissing reports a tracked file that is not on disk, with nothing staged.
 	IsMissing bool
 
+	// IsUntracked reports a file that is not in the index.
+	IsUntracked bool
+	// IsFlagged reports an edit that Git ignores, because of the bit assume-unchanged or skip-worktree.
+	IsFlagged bool
 	// isUnstaged reports a file that differs from the index.
 	isUnstaged bool
 	isUnmerged bool
@@ -37,13 +43,26 @@ func (c *Copy) ListChanges(ctx context.Context) ([]Change, error) {
 	if err := c.RevealEdits(ctx); err != nil {
 		return nil, err
 	}
-	output, err := c.Git.Read(ctx, "status", "--porcelain=v1", "-z", "--no-renames", "--untracked-files=all", "--ignore-submodules=all")
+	var flaggedPaths []string
+	var scan errgroup.Group
+	scan.Go(func() (err error) { flaggedPaths, err = c.listFlaggedEdits(ctx); return err })
+	changes, err := readStatus(ctx, c.Git, "all")
+	err = cmp.Or(scan.Wait(), err)
+	for _, path := range flaggedPaths {
+		changes = append(changes, Change{Path: path, IsFlagged: true, isUnstaged: true})
+	}
+	return changes, err
+}
+
+// readStatus takes the value of the option --untracked-files.
+func readStatus(ctx context.Context, git gitcli.Runner, untrackedMode string) ([]Change, error) {
+	output, err := git.Read(ctx, "status", "--porcelain=v1", "-z", "--no-renames", "--untracked-files="+untrackedMode, "--ignore-submodules=all")
 	var changes []Change
 	for _, record := range gitcli.SplitFields(output) {
 		// A record is "XY path": X is the state of the index and Y that of the file.
 		state := record[:2]
 		changes = append(changes, Change{
-			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D",
+			Path: record[3:], IsStaged: state[0] != ' ' && state[0] != '?', IsMissing: state == " D", IsUntracked: state == "??",
 			isUnstaged: state[1] != ' ', isUnmerged: strings.Contains(state, "U") || state == "AA" || state == "DD",
 		})
 	}
@@ -107,24 +126,16 @@ func (c *Copy) listLFSLockPaths() []string {
 	return slices.Collect(maps.Values(readonly.ReadLFSLocks(c.GetLFSStore().Directory)))
 }
 
-// WriteFiles gives the index and the working tree the entries of files, and makes them writable.
-func (c *Copy) WriteFiles(ctx context.Context, files []File) error {
-	tree, err := c.GetTreeID(c.Head)
+// WriteFiles gives the index and the working tree the entries of files in place of replaced, and makes them writable.
+func (c *Copy) WriteFiles(ctx context.Context, files []File, replaced Inventory) error {
+	tree, err := c.ReplaceInCommit(ctx, c.Head, files)
 	if err != nil {
 		return err
 	}
-	tree, err = c.ReplaceFiles(ctx, tree, files)
-	if err != nil {
+	if err := c.RestoreFiles(ctx, tree, replaced); err != nil {
 		return err
 	}
-	paths := make([]string, len(files))
-	for index, file := range files {
-		paths[index] = file.Path
-	}
-	if err := c.RestoreFiles(ctx, tree, paths); err != nil {
-		return err
-	}
-	return c.MakeWritable(paths)
+	return c.MakeWritable(listFilePaths(files))
 }
 
 // FindUnmergeable returns the paths that the local attributes mark as

@@ -1,0 +1,115 @@
+package artist
+
+import (
+	"context"
+	"slices"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+// maxCommandPaths is the number of paths up to which a printed command names each.
+const maxCommandPaths = 5
+
+// listUnchosenChanges returns the changes that an unfinished checkout may have made, other than those that isNamed accepts.
+// The user has also chosen a delete that is half of a move of theirs, and the sidecar of a file that they have changed.
+func (s *Session) listUnchosenChanges(
+	ctx context.Context, changes []workcopy.Change, isNamed func(path string) bool,
+) ([]workcopy.Change, error) {
+	leftovers, err := s.workingCopy.ListLeftovers(ctx, changes)
+	leftovers = slices.DeleteFunc(leftovers, func(change workcopy.Change) bool { return isNamed(change.Path) })
+	if err != nil || !slices.ContainsFunc(leftovers, func(change workcopy.Change) bool { return change.IsMissing }) {
+		return leftovers, err
+	}
+	isLeftover := workcopy.MatchFiles(mapSlice(leftovers, getChangedPath))
+	chosenPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), isLeftover)
+	moves, err := s.workingCopy.ListUncommittedMoves(ctx)
+	isMoved := workcopy.MatchFiles(moves.ListConnected(workcopy.MatchFiles(chosenPaths)))
+	isDeleted := workcopy.MatchFiles(slices.DeleteFunc(chosenPaths, s.workingCopy.IsOnDisk))
+	return slices.DeleteFunc(leftovers, func(change workcopy.Change) bool {
+		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
+		return change.IsMissing && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
+	}), err
+}
+
+func getChangedPath(change workcopy.Change) string { return change.Path }
+
+// matchNamedFiles accepts the files that selectors name one by one, and those of a named directory that is not on disk.
+func (s *Session) matchNamedFiles(selectors []workcopy.Selector) func(path string) bool {
+	return workcopy.NewMatcher(slices.DeleteFunc(slices.Clone(selectors), func(selector workcopy.Selector) bool {
+		_, err := s.workingCopy.GetWorktree().Lstat(selector.Path)
+		return selector.Kind == workcopy.KindGlob || (selector.Kind == workcopy.KindDirectory && err == nil)
+	})).Match
+}
+
+// formatPathspecs returns the arguments that make a Git command take exactly paths, however many they are.
+func (s *Session) formatPathspecs(paths []string) string {
+	if len(paths) > maxCommandPaths {
+		if file, err := s.workingCopy.StorePathspecs(paths); err == nil {
+			return "--pathspec-file-nul --pathspec-from-file=" + shellescape.Quote(file)
+		}
+	}
+	return "-- " + explain.QuotePathspecs(paths...)
+}
+
+// describeUnchosenChanges returns the possible cause of changes, and both choices.
+func (s *Session) describeUnchosenChanges(changes []workcopy.Change) []string {
+	var untracked []string
+	for _, change := range changes {
+		if change.IsUntracked {
+			untracked = append(untracked, change.Path)
+		}
+	}
+	paths := mapSlice(changes, getChangedPath)
+	undoCommand := "git restore --staged --worktree " + s.formatPathspecs(paths)
+	if len(untracked) > 0 {
+		undoCommand = "git add --sparse " + s.formatPathspecs(untracked) + " && " + undoCommand
+	}
+	confirmCommand := "git add --sparse " + s.formatPathspecs(paths)
+	if s.workingCopy.HasUnfinishedWrite() { // That write may have staged its files itself.
+		confirmCommand = `git causal submit -m "Describe the change" ` + explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...)
+	}
+	return []string{
+		"An interrupted switch, pull or update can leave changes such as those to " + describePaths(paths) +
+			": a file is missing, or has another commit's version.",
+		"Get this branch's files back:  " + undoCommand,
+		"Or, if you made these changes on purpose, confirm them:  " + confirmCommand,
+	}
+}
+
+// refuseUnchosenChanges refuses to commit what an unfinished checkout may have left, unless selectors name it.
+func (s *Session) refuseUnchosenChanges(ctx context.Context, changes []workcopy.Change, selectors []workcopy.Selector) error {
+	unchosen, err := s.listUnchosenChanges(ctx, changes, s.matchNamedFiles(selectors))
+	if err != nil || !slices.ContainsFunc(mapSlice(unchosen, getChangedPath), newFilter(selectors).Match) {
+		return err
+	}
+	lines := s.describeUnchosenChanges(unchosen)
+	lines[0] += " Nothing was committed."
+	return refuse(CodeLocalEdits, lines...)
+}
+
+// markUnchosenChanges corrects the reports of the files that an unfinished checkout may have changed.
+func (s *Session) markUnchosenChanges(ctx context.Context, reports []FileReport) error {
+	if !slices.ContainsFunc(reports, func(report FileReport) bool { return report.Change == ChangeUncommitted }) {
+		return nil
+	}
+	changes, err := s.workingCopy.ListChanges(ctx)
+	if err != nil {
+		return err
+	}
+	unchosen, err := s.listUnchosenChanges(ctx, changes, s.matchNamedFiles(nil))
+	if err != nil || len(unchosen) == 0 {
+		return err
+	}
+	isUnchosen := workcopy.MatchFiles(mapSlice(unchosen, getChangedPath))
+	for index := range reports {
+		if report := &reports[index]; isUnchosen(report.Path) && report.State != StateBehind {
+			report.IsSafeToEdit, report.IsSafeToPush = false, false
+		}
+	}
+	s.notifyInfo(s.describeUnchosenChanges(unchosen)...)
+	return nil
+}

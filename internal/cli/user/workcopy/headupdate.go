@@ -1,0 +1,80 @@
+package workcopy
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+// moveSubjectPrefix precedes the new commit in the reflog entry of MoveBranch.
+const moveSubjectPrefix = "branch: Reset to "
+
+// headUpdate is a prepared transaction of "git update-ref", which holds the locks of HEAD and its branch.
+type headUpdate struct {
+	workingCopy *Copy
+	target      oid.ID
+	command     *exec.Cmd
+	requests    io.WriteCloser
+	responses   *bufio.Reader
+}
+
+// prepareHeadUpdate fails unless HEAD is still c.Head on c.Branch. The caller must close the result.
+func (c *Copy) prepareHeadUpdate(ctx context.Context, target oid.ID) (*headUpdate, error) {
+	var output strings.Builder
+	command := c.Git.NewCommand("update-ref", "-m", moveSubjectPrefix+target.String(), "--stdin")
+	command.Stderr = &output
+	requests, requestError := command.StdinPipe()
+	responses, responseError := command.StdoutPipe()
+	if err := cmp.Or(requestError, responseError); err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	update := &headUpdate{c, target, command, requests, bufio.NewReader(responses)}
+	isPrepared := update.sendRequest(fmt.Sprintf("start\nupdate HEAD %s %s\nprepare\n", target, c.Head), "prepare: ok\n")
+	branch, err := c.Git.Read(ctx, "branch", "--show-current")
+	if err == nil && isPrepared && branch == c.Branch {
+		return update, nil
+	}
+	update.close()
+	return nil, cmp.Or(err, fmt.Errorf("another program moved HEAD away from %s on branch %s, or is moving it; repeat the command\n%s",
+		c.Head, c.Branch, strings.TrimSpace(output.String())))
+}
+
+// sendRequest reports whether Git answered with expectedLine.
+func (u *headUpdate) sendRequest(request, expectedLine string) bool {
+	var line string
+	_, err := io.WriteString(u.requests, request)
+	for err == nil && line != expectedLine {
+		line, err = u.responses.ReadString('\n')
+	}
+	return err == nil
+}
+
+func (u *headUpdate) commit(ctx context.Context) error {
+	c := u.workingCopy
+	if !u.sendRequest("commit\n", "commit: ok\n") {
+		// A terminal's interrupt has ended the process, but the files are already installed.
+		u.close()
+		err := c.Git.Run(ctx, "update-ref", "-m", moveSubjectPrefix+u.target.String(), "refs/heads/"+c.Branch, u.target.String(), c.Head.String())
+		if err != nil {
+			return err
+		}
+	}
+	c.Head = u.target
+	return nil
+}
+
+// close aborts the transaction, unless it is committed.
+func (u *headUpdate) close() {
+	// Every reply was checked when it was read, so the exit status adds nothing.
+	_ = u.requests.Close()
+	_ = u.command.Wait()
+}

@@ -1,0 +1,214 @@
+package workcopy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/git/object"
+)
+
+// fileSnapshot has the metadata of working files at one moment, by path. It is nil for a path without a file.
+type fileSnapshot map[string]fs.FileInfo
+
+// addToSnapshot keeps the entries that snapshot already has.
+func (c *Copy) addToSnapshot(snapshot fileSnapshot, paths ...string) {
+	for _, path := range paths {
+		if _, isKnown := snapshot[path]; !isKnown {
+			snapshot[path], _ = c.GetWorktree().Lstat(path) // After an error, any file at path counts as changed.
+		}
+	}
+}
+
+func isSameVersion(old, current fs.FileInfo) bool {
+	return old != nil && old.Mode().Type() == current.Mode().Type() && old.Size() == current.Size() && old.ModTime().Equal(current.ModTime())
+}
+
+// fileInstaller moves files from a temporary tree into the working tree, and can undo that.
+type fileInstaller struct {
+	workingCopy     *Copy
+	snapshot        fileSnapshot
+	source          readonly.Worktree
+	backupDirectory string
+	// removedPaths were moved to backupDirectory, each with its index as the name.
+	removedPaths []string
+	installed    fileSnapshot
+}
+
+// installFiles removes each of files that source lacks: it is deleted, or outside the sparse checkout.
+func (i *fileInstaller) installFiles(files []File) error {
+	i.installed = fileSnapshot{}
+	var written []File
+	// Removals come first, so that a file can replace a directory or another spelling.
+	for _, file := range files {
+		if _, err := i.source.Lstat(file.Path); err == nil && !file.IsAbsent() {
+			written = append(written, file)
+			continue
+		}
+		if err := i.moveToBackup(file.Path); err != nil {
+			return err
+		}
+		i.removeEmptyDirectories(file.Path)
+	}
+	for _, file := range written {
+		if err := i.installFile(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *fileInstaller) getBackupPath(index int) string {
+	return filepath.Join(i.backupDirectory, strconv.Itoa(index))
+}
+
+// moveToBackup returns a *BlockedError if the file at path differs from the snapshot. It leaves a directory.
+func (i *fileInstaller) moveToBackup(path string) error {
+	info, err := i.workingCopy.GetWorktree().Lstat(path)
+	if err != nil || info.IsDir() {
+		return ignoreAbsence(err)
+	}
+	if isSameVersion(i.snapshot[path], info) {
+		if info, err = moveFile(i.workingCopy.GetAbsolutePath(path), i.getBackupPath(len(i.removedPaths))); err != nil {
+			return fmt.Errorf("cannot replace %q, which another program may have open: %w", path, err)
+		}
+		i.removedPaths = append(i.removedPaths, path)
+	}
+	// A save can also fall between the first comparison and the move.
+	if !isSameVersion(i.snapshot[path], info) {
+		return &BlockedError{Paths: []string{path}}
+	}
+	return nil
+}
+
+func (i *fileInstaller) installFile(file File) error {
+	worktree, destination := i.workingCopy.GetWorktree(), i.workingCopy.GetAbsolutePath(file.Path)
+	if err := i.moveToBackup(file.Path); err != nil {
+		return err
+	}
+	if info, err := worktree.Lstat(file.Path); err == nil && info.IsDir() {
+		if file.Mode == object.ModeGitlink {
+			return nil
+		}
+		removeEmptyTree(destination)
+	}
+	info, err := i.moveIntoWorkingTree(filepath.Join(i.source.Root, filepath.FromSlash(file.Path)), file.Path)
+	if err == nil {
+		i.installed[file.Path] = info
+	}
+	return err
+}
+
+// moveIntoWorkingTree returns a *BlockedError if path exists, or if one of its parents is no directory.
+func (i *fileInstaller) moveIntoWorkingTree(source, path string) (fs.FileInfo, error) {
+	if parent := i.workingCopy.GetWorktree().FindNonDirectoryParent(path); parent != "" {
+		return nil, &BlockedError{Paths: []string{parent}}
+	}
+	destination := i.workingCopy.GetAbsolutePath(path)
+	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
+		return nil, err
+	}
+	info, err := os.Lstat(source)
+	// Unlike a rename, a link never replaces a file. Some file systems have none.
+	if err != nil || (info.Mode().IsRegular() && os.Link(source, destination) == nil) {
+		return info, err
+	}
+	if _, err := os.Lstat(destination); err == nil {
+		return nil, &BlockedError{Paths: []string{path}}
+	}
+	return moveFile(source, destination)
+}
+
+// rollBack keeps a file that was saved after its installation.
+func (i *fileInstaller) rollBack() (err error) {
+	for path := range i.installed {
+		if info, statError := i.workingCopy.GetWorktree().Lstat(path); statError == nil && isSameVersion(i.installed[path], info) {
+			err = errors.Join(err, os.Remove(i.workingCopy.GetAbsolutePath(path)))
+			i.removeEmptyDirectories(path)
+		}
+	}
+	for index, path := range i.removedPaths {
+		_, moveError := i.moveIntoWorkingTree(i.getBackupPath(index), path)
+		err = errors.Join(err, moveError)
+	}
+	return err
+}
+
+// removeEmptyDirectories removes path and its ancestors while they are empty directories. Like Git, it keeps the current one.
+func (i *fileInstaller) removeEmptyDirectories(path string) {
+	for ; path != "" && path+"/" != i.workingCopy.prefix; path = getParent(path) {
+		info, err := i.workingCopy.GetWorktree().Lstat(path)
+		if err == nil && (!info.IsDir() || os.Remove(i.workingCopy.GetAbsolutePath(path)) != nil) {
+			return
+		}
+	}
+}
+
+// removeEmptyTree removes directory if it contains only directories.
+func removeEmptyTree(directory string) {
+	entries, _ := os.ReadDir(directory) // The caller notices a directory that remains.
+	for _, entry := range entries {
+		if entry.IsDir() {
+			removeEmptyTree(filepath.Join(directory, entry.Name()))
+		}
+	}
+	_ = os.Remove(directory)
+}
+
+// moveFile returns the metadata of what it has moved. It also works between file systems, as for a worktree on another disk.
+func moveFile(source, destination string) (fs.FileInfo, error) {
+	err := os.Rename(source, destination)
+	if err == nil {
+		return os.Lstat(destination)
+	}
+	if !errors.Is(err, errCrossDevice) {
+		return nil, err
+	}
+	temporaryPath := filepath.Join(filepath.Dir(destination), "."+writeDirectoryName)
+	_ = os.Remove(temporaryPath) // Only a killed command leaves it.
+	defer os.Remove(temporaryPath)
+	original, err := os.Lstat(source)
+	if err := cmp.Or(err, copyFile(source, temporaryPath)); err != nil {
+		return nil, err
+	}
+	info, err := os.Lstat(source)
+	if _, statError := os.Lstat(destination); err != nil || statError == nil || !isSameVersion(original, info) {
+		return nil, errors.Join(err, fmt.Errorf("%s or %s changed during the copy", source, destination))
+	}
+	if err := os.Rename(temporaryPath, destination); err != nil {
+		return nil, err
+	}
+	return info, os.Remove(source)
+}
+
+// copyFile copies a regular file with its mode and modification time, a symbolic link or an empty directory.
+func copyFile(source, destination string) error {
+	if target, err := os.Readlink(source); err == nil {
+		return os.Symlink(target, destination)
+	}
+	input, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	info, err := input.Stat()
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return os.Mkdir(destination, 0o777)
+	}
+	output, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, input)
+	return errors.Join(err, output.Close(), os.Chtimes(destination, time.Time{}, info.ModTime()))
+}
