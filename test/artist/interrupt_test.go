@@ -16,7 +16,7 @@ import (
 // is $KILL_AFTER among those that change the clone or the server.
 const killingGit = `#!/bin/sh
 case $1 in
-update-index | commit | push | fetch | update-ref | checkout) echo >>"$CALL_LOG" ;;
+update-index | commit | push | fetch | update-ref | checkout | read-tree) echo >>"$CALL_LOG" ;;
 *) exec "$REAL_GIT" "$@" ;;
 esac
 "$REAL_GIT" "$@"
@@ -25,16 +25,20 @@ status=$?
 exit $status
 `
 
+// withGitWrapper makes git-causal run script as git. The script finds the real one in $REAL_GIT.
+func (a artist) withGitWrapper(script string) artist {
+	a.t.Helper()
+	directory := a.t.TempDir()
+	require.NoError(a.t, os.WriteFile(filepath.Join(directory, "git"), []byte(script), 0o700))
+	return a.withEnvironment("PATH="+directory+string(os.PathListSeparator)+a.Run("printenv", "PATH"),
+		"REAL_GIT="+testcluster.RequireProgram(a.t, "git", "apt-get install git"))
+}
+
 // runKilledAfter runs git-causal with killingGit, and reports whether it was killed.
 func (a artist) runKilledAfter(callCount int, arguments ...string) bool {
 	a.t.Helper()
-	directory := a.t.TempDir()
-	require.NoError(a.t, os.WriteFile(filepath.Join(directory, "git"), []byte(killingGit), 0o700))
-	shell := a.ChangeDirectory(".")
-	shell.Environment = append(shell.Environment,
-		"PATH="+directory+string(os.PathListSeparator)+a.Run("printenv", "PATH"),
-		"REAL_GIT="+testcluster.RequireProgram(a.t, "git", "apt-get install git"),
-		"CALL_LOG="+filepath.Join(directory, "calls"), fmt.Sprint("KILL_AFTER=", callCount))
+	shell := a.withGitWrapper(killingGit).
+		withEnvironment("CALL_LOG="+filepath.Join(a.t.TempDir(), "calls"), fmt.Sprint("KILL_AFTER=", callCount))
 	_, err := shell.TryRun("git-causal", arguments...)
 	if err != nil && !strings.Contains(err.Error(), "signal: killed") {
 		a.t.Fatal(err)

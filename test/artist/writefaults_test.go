@@ -1,14 +1,11 @@
 package artist_test
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 // faultyGit runs the real git, with $BEFORE_WRITE and $AFTER_WRITE around each call that checks files out. With
@@ -44,12 +41,8 @@ var largeHarbor = strings.Repeat("harbor v1", 10_000)
 // runWithFault runs git-causal with faultyGit and the variable fault. The command must not report success.
 func (a artist) runWithFault(fault string, arguments ...string) {
 	a.t.Helper()
-	directory := a.t.TempDir()
-	a.WriteFile(filepath.Join(directory, "source"), faultyGit)
-	a.Run("install", filepath.Join(directory, "source"), filepath.Join(directory, "git"))
-	output, err := a.withEnvironment(fault, "HARBOR="+a.GetPath(harbor), "SAVED="+savedContent,
-		"PATH="+directory+string(os.PathListSeparator)+a.Run("printenv", "PATH"),
-		"REAL_GIT="+testcluster.RequireProgram(a.t, "git", "apt-get install git")).TryRun("git-causal", arguments...)
+	output, err := a.withGitWrapper(faultyGit).withEnvironment(fault, "HARBOR="+a.GetPath(harbor), "SAVED="+savedContent).
+		TryRun("git-causal", arguments...)
 	if err == nil {
 		require.Contains(a.t, output, "The working copy was not updated")
 	}

@@ -88,7 +88,7 @@ func (m *fileModes) update(ctx context.Context) error {
 		return nil
 	}
 	held, err := m.readHeldLocks()
-	if err != nil {
+	if err := cmp.Or(err, m.workingCopy.RecordOverwrittenPlaceholders(ctx)); err != nil {
 		return err
 	}
 	endedPaths := m.endedPaths

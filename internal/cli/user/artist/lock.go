@@ -173,12 +173,20 @@ func (s *Session) advanceBase(ctx context.Context, refusal error) bool {
 // revision. A file that was never pushed needs no lock, and locking a new text
 // file would make it unmergeable for good.
 func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) {
-	request := api.LockRequest{Branch: s.workingCopy.Branch}
+	return s.expandLockRequest(arguments, api.LockRequest{Branch: s.workingCopy.Branch})
+}
+
+// expandLockRequest adds the files of arguments to request. If that has none yet, each argument must match a file.
+func (s *Session) expandLockRequest(arguments []string, request api.LockRequest) (api.LockRequest, error) {
+	isFirstExpansion := len(request.Paths) == 0
 	selectors, err := s.parseLockSelectors(arguments)
 	if err != nil {
 		return request, err
 	}
 	isListed := map[filekey.Key]bool{}
+	for _, listedPath := range request.Paths {
+		isListed[filekey.FromPath(listedPath)] = true
+	}
 	for index, selector := range selectors {
 		matchCount := 0
 		addFile := func(file workcopy.File) error {
@@ -200,7 +208,7 @@ func (s *Session) buildLockRequest(arguments []string) (api.LockRequest, error) 
 		if err != nil {
 			return request, err
 		}
-		if matchCount == 0 {
+		if matchCount == 0 && isFirstExpansion {
 			return request, refuse(CodeUsage, explain.FormatName(arguments[index])+" matches no pushed file. A new file needs no lock.")
 		}
 	}
@@ -258,6 +266,9 @@ func (s *Session) lockAndReconcile(
 	// A queued release must not arrive after the new grant, which may have the same id.
 	// Nor may a list from before a move restore the lock that the move replaced.
 	if ledger.WasOffline || len(ledger.Releasing) > 0 || request.Move {
+		if err := s.keepRequestedLocks(ctx, ledger, request.Paths); err != nil {
+			return nil, err
+		}
 		if _, err := s.connect(ctx); err != nil {
 			return nil, err
 		}

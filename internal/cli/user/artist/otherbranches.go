@@ -23,20 +23,29 @@ type branchEdit struct {
 	mergeBase oid.ID
 	// The contents are those of HEAD, the branch, its fork point and mergeBase.
 	current, edited, forked, common oid.ID
+	// isOlderThanLock reports that the branch has no commit since the file was locked.
+	isOlderThanLock bool
 }
+
+func (e branchEdit) isBasedOn(content oid.ID) bool { return content == e.forked || content == e.common }
 
 // branchEditFilter selects the edits that matter to one command.
 type branchEditFilter func(context.Context, branchEdit) (bool, error)
 
 // isEditOfCurrentVersion accepts an edit that can still land.
 func isEditOfCurrentVersion(_ context.Context, edit branchEdit) (bool, error) {
-	return edit.current == edit.forked || edit.current == edit.common, nil
+	return edit.isBasedOn(edit.current), nil
 }
 
 // isDivergentEdit accepts an edit that the version of HEAD does not build on.
 func (s *Session) isDivergentEdit(ctx context.Context, edit branchEdit) (bool, error) {
 	if edit.edited == edit.common {
 		return false, nil
+	}
+	// An abandoned edit, which a pushed one has superseded, would keep every later lock.
+	pushed, err := s.workingCopy.LookUpFile(s.base, edit.path)
+	if err != nil || (edit.isOlderThanLock && !edit.isBasedOn(pushed.ID)) {
+		return false, err
 	}
 	// The lock does not cover the branch of another working copy.
 	worktree, err := s.workingCopy.OpenWorktree(ctx, edit.branch)
@@ -66,7 +75,7 @@ func (s *Session) findBranchesWithEdits(
 		if tips[branch] == s.workingCopy.Head || strings.HasPrefix(branch, chain.RescuePrefix) {
 			continue
 		}
-		edits, err := s.listEditsOfBranch(ctx, branch, tips[branch], locks)
+		edits, err := s.listEditsOfBranch(ctx, s.workingCopy.Head, branch, tips[branch], locks)
 		if err != nil {
 			return nil, err
 		}
@@ -83,9 +92,9 @@ func (s *Session) findBranchesWithEdits(
 	return branches, nil
 }
 
-// listEditsOfBranch returns the edits that branch has of the files of locks.
+// listEditsOfBranch returns the edits that branch has of the files of locks. It takes the commit head for HEAD.
 func (s *Session) listEditsOfBranch(
-	ctx context.Context, branch string, tip oid.ID, locks []api.Lock,
+	ctx context.Context, head oid.ID, branch string, tip oid.ID, locks []api.Lock,
 ) ([]branchEdit, error) {
 	isCommitted, err := s.findUnpushedFiles(ctx, branch)
 	hasCommit := func(lock api.Lock) bool { return isCommitted[filekey.FromPath(lock.Path)] }
@@ -99,8 +108,12 @@ func (s *Session) listEditsOfBranch(
 	if err != nil {
 		return nil, err
 	}
-	mergeBase, err := s.workingCopy.FindMergeBase(ctx, s.workingCopy.Head, tip)
+	mergeBase, err := s.workingCopy.FindMergeBase(ctx, head, tip)
 	if err != nil || mergeBase.IsZero() || forkPoint.IsZero() {
+		return nil, err
+	}
+	tipCommit, err := s.workingCopy.ReadCommit(tip)
+	if err != nil {
 		return nil, err
 	}
 	var edits []branchEdit
@@ -108,12 +121,13 @@ func (s *Session) listEditsOfBranch(
 		if !hasCommit(lock) {
 			continue
 		}
-		versions, err := s.workingCopy.LookUpVersions(lock.Path, s.workingCopy.Head, tip, forkPoint, mergeBase)
+		versions, err := s.workingCopy.LookUpVersions(lock.Path, head, tip, forkPoint, mergeBase)
 		if err != nil {
 			return nil, err
 		}
 		edit := branchEdit{
 			lock.Path, branch, mergeBase, versions[0].ID, versions[1].ID, versions[2].ID, versions[3].ID,
+			tipCommit.Committer.Time.Before(lock.LockedAt.Add(-clockTolerance)),
 		}
 		if edit.current != edit.edited {
 			edits = append(edits, edit)

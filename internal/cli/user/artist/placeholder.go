@@ -9,13 +9,13 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
+
+const unseenCause = "you saved over a placeholder, or outside the directories that you checked out"
 
 // replaceLockedPlaceholders gives an editor the contents of locks' files. The locks are held even if it fails.
 func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Lock) error {
-	if !s.workingCopy.AllowsPlaceholders() {
-		return nil
-	}
 	paths := make([]string, len(locks))
 	for index, lock := range locks {
 		paths[index] = lock.Path
@@ -34,32 +34,24 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 	return nil
 }
 
-// refuseOverwrittenPlaceholders refuses to commit an edit whose author never had the asset that it replaces.
-func (s *Session) refuseOverwrittenPlaceholders(
-	ctx context.Context, changes []workcopy.Change, isSelected func(path string) bool,
-) error {
-	var paths []string
-	for _, change := range changes {
-		if isSelected(change.Path) && !change.IsStaged {
-			paths = append(paths, change.Path)
-		}
+// refuseUnseenEdits refuses an edit in changedPaths or up to the commit tip whose author never had the version that it replaces.
+func (s *Session) refuseUnseenEdits(ctx context.Context, options SubmitOptions, changedPaths []string, tip oid.ID) error {
+	if options.Overwrite {
+		return nil
 	}
-	paths, err := s.workingCopy.SelectOverwrittenPlaceholders(ctx, paths)
+	paths, err := s.workingCopy.ListUnseenEdits(ctx, changedPaths, tip)
 	if len(paths) == 0 {
 		return err
 	}
-	pathspecs := explain.QuotePathspecs(paths[:min(len(paths), maxListedLocks)]...)
+	options.Overwrite = true
 	return refuse(CodeLocalEdits,
-		"You saved over a placeholder, so your edit lacks the content of "+describePaths(paths)+". Nothing was committed.",
-		"Discard the edit and get the content:  git restore -- "+pathspecs,
-		"Or, to replace that content on purpose, confirm that:  git add -- "+pathspecs)
+		"Your edit lacks the content of "+describePaths(paths)+": "+unseenCause+". Nothing was pushed.",
+		"Save your version, and return to the branch's:  git causal rescue "+explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...),
+		"Or, to replace that content on purpose:  "+options.formatCommitCommand())
 }
 
-// markPlaceholders corrects the reports of placeholders, and of the edits that replaced one.
+// markPlaceholders corrects the reports of placeholders, and of the edits of a version that was never on disk.
 func (s *Session) markPlaceholders(ctx context.Context, reports []FileReport) error {
-	if !s.workingCopy.AllowsPlaceholders() {
-		return nil
-	}
 	var paths, editedPaths, placeholderPaths []string
 	for _, report := range reports {
 		paths = append(paths, report.Path)
@@ -78,7 +70,7 @@ func (s *Session) markPlaceholders(ctx context.Context, reports []FileReport) er
 	for _, file := range placeholders {
 		placeholderPaths = append(placeholderPaths, file.Path)
 	}
-	overwrittenPaths, err := s.workingCopy.SelectOverwrittenPlaceholders(ctx, editedPaths)
+	overwrittenPaths, err := s.workingCopy.ListUnseenEdits(ctx, editedPaths, s.workingCopy.Head)
 	isPlaceholder, isOverwritten := workcopy.MatchFiles(placeholderPaths), workcopy.MatchFiles(overwrittenPaths)
 	for index := range reports {
 		switch report := &reports[index]; {
@@ -88,8 +80,8 @@ func (s *Session) markPlaceholders(ctx context.Context, reports []FileReport) er
 			report.NextCommand = cmp.Or(report.NextCommand, "git causal download")
 		case isOverwritten(report.Path):
 			report.IsSafeToEdit, report.IsSafeToPush = false, false
-			report.Problem = "You saved over a placeholder, so your edit lacks the file's content. " +
-				"Discard it with git restore, or confirm it with git add."
+			report.Problem = "Your edit lacks the file's content: " + unseenCause + "."
+			report.NextCommand = "git causal rescue " + explain.QuotePaths(s.workingCopy.GetRelativePath(report.Path))
 		}
 	}
 	return err

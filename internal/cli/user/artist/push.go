@@ -25,16 +25,27 @@ func refuseFailedUpload(cause error) *api.Refusal {
 	return refuse(api.CodeUnavailable, summary, cause.Error(), "Run the command again to resume.")
 }
 
+// uploadObjects uploads the LFS objects that the next push, of commit, needs.
+func (s *Session) uploadObjects(ctx context.Context, commit oid.ID) error {
+	s.followReplica()
+	defer s.followReplica()
+	if err := s.getCache().Upload(ctx, commit); err != nil {
+		return cmp.Or(s.refuseReadOnlyUser(ctx), refuseFailedUpload(err))
+	}
+	s.uploadedCommit = commit
+	return nil
+}
+
 // push sends request to the replica that answered last, and returns the revision
 // that the commit became.
 func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.ID, error) {
 	s.followReplica()
-	if !request.IsCarry {
-		if err := s.getCache().Upload(ctx, request.Commit); err != nil {
-			return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuseFailedUpload(err))
+	if !request.IsCarry && request.Commit != s.uploadedCommit {
+		if err := s.uploadObjects(ctx, request.Commit); err != nil {
+			return oid.Zero, err
 		}
-		s.followReplica()
 	}
+	s.uploadedCommit = oid.Zero // A repeated push may reach another replica.
 	result, err := s.pushUntilAdmitted(ctx, request)
 	if err != nil {
 		return oid.Zero, cmp.Or(s.refuseReadOnlyUser(ctx), refuse(api.CodeOutcomeUnknown, "The push did not finish, so it may or may not have arrived.",

@@ -7,6 +7,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // A release is queued in the ledger before it is sent, so that the next command
@@ -14,7 +15,7 @@ import (
 
 // releaseOwnLocks releases locks whose files have no unpushed edits.
 func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) error {
-	if err := s.queueReleases(locks, nil); err != nil {
+	if err := s.queueReleases(locks, nil, false); err != nil {
 		return err
 	}
 	_, err := s.sendReleases(ctx, locks)
@@ -22,12 +23,14 @@ func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) error {
 }
 
 // queueReleases queues locks. edits are those in spite of which the user releases them.
-func (s *Session) queueReleases(locks []api.Lock, edits lockedEdits) error {
+// isUnsent promises that the command sends no request for them.
+func (s *Session) queueReleases(locks []api.Lock, edits lockedEdits, isUnsent bool) error {
 	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
 		for _, lock := range locks {
 			_, isEdited := edits[lock.ID]
+			earlier, wasQueued := ledger.Releasing[lock.ID]
 			ledger.Releasing[lock.ID] = lockview.QueuedRelease{
-				Lock: lock, QueuedBy: s.remote.WorkingCopy.ID, IgnoresEdits: isEdited,
+				Lock: lock, QueuedBy: s.remote.WorkingCopy.ID, IgnoresEdits: isEdited, IsUnsent: isUnsent && (!wasQueued || earlier.IsUnsent),
 			}
 			delete(ledger.Held, lock.ID)
 		}
@@ -42,14 +45,58 @@ func listQueuedLocks(ledger lockview.Ledger) []api.Lock {
 	return locks
 }
 
-// sendQueuedReleases sends what this working copy has queued, except for the
-// files that were edited since. Their locks are kept.
-func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger) error {
-	locks := slices.DeleteFunc(listQueuedLocks(ledger), func(lock api.Lock) bool {
+// listOwnReleases returns the locks whose release this working copy has queued.
+func (s *Session) listOwnReleases(ledger lockview.Ledger) []api.Lock {
+	return slices.DeleteFunc(listQueuedLocks(ledger), func(lock api.Lock) bool {
 		// The ledger is shared with other worktrees, and with other users who sign in to the clone.
 		queuedBy := api.WorkingCopy{ID: ledger.Releasing[lock.ID].QueuedBy}
 		return !s.isUsersLock(&lock) || queuedBy.IsOtherThan(s.remote.WorkingCopy)
 	})
+}
+
+// keepRequestedLocks cancels the unsent releases of paths. One that may be in flight must be repeated
+// instead: it could arrive after the new grant, which would have the same id.
+func (s *Session) keepRequestedLocks(ctx context.Context, ledger lockview.Ledger, paths []string) error {
+	isRequested := workcopy.MatchFiles(paths)
+	locks := slices.DeleteFunc(s.listOwnReleases(ledger), func(lock api.Lock) bool {
+		return !ledger.Releasing[lock.ID].IsUnsent || !isRequested(lock.Path)
+	})
+	if len(locks) == 0 {
+		return nil
+	}
+	scope, err := s.guessScope(ctx, ledger)
+	if err != nil {
+		return err
+	}
+	return s.cancelReleases(slices.DeleteFunc(locks, func(lock api.Lock) bool { return lock.Scope != scope }), "you are locking it again")
+}
+
+// markReleasesSent precedes the request for locks, and returns those that no other command has canceled
+// meanwhile. While the clone is offline it fails, and leaves them unsent.
+func (s *Session) markReleasesSent(ctx context.Context, ledger lockview.Ledger, locks []api.Lock) ([]api.Lock, error) {
+	if !slices.ContainsFunc(locks, func(lock api.Lock) bool { return ledger.Releasing[lock.ID].IsUnsent }) {
+		return locks, nil
+	}
+	_, isStale, err := s.server.ListScopes(ctx)
+	if err := requireCurrent(isStale, err); err != nil {
+		return nil, err
+	}
+	var remaining []api.Lock
+	err = s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		for _, lock := range locks {
+			if queued, isQueued := ledger.Releasing[lock.ID]; isQueued {
+				queued.IsUnsent = false
+				ledger.Releasing[lock.ID], remaining = queued, append(remaining, lock)
+			}
+		}
+	})
+	return remaining, err
+}
+
+// sendQueuedReleases sends what this working copy has queued, except for the
+// files that were edited since. Their locks are kept.
+func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger) error {
+	locks := s.listOwnReleases(ledger)
 	edits, err := s.findLockedEdits(ctx, locks)
 	if err != nil {
 		return err
@@ -62,7 +109,10 @@ func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger
 			unedited = append(unedited, lock)
 		}
 	}
-	if err := s.cancelReleases(kept); err != nil {
+	if err := s.cancelReleases(kept, "you have edited it since"); err != nil {
+		return err
+	}
+	if unedited, err = s.markReleasesSent(ctx, ledger, unedited); err != nil {
 		return err
 	}
 	released, err := s.sendReleases(ctx, unedited)
@@ -75,14 +125,14 @@ func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger
 
 // cancelReleases takes locks out of the queue. One that an earlier attempt did
 // release is found to be lost by the next reconciliation.
-func (s *Session) cancelReleases(locks []api.Lock) error {
+func (s *Session) cancelReleases(locks []api.Lock, reason string) error {
 	if len(locks) == 0 {
 		return nil
 	}
 	slices.SortFunc(locks, compareLocks)
 	for _, lock := range locks {
 		name := explain.FormatName(lock.Path)
-		message := "The queued release of " + name + " was canceled, because you have edited it since."
+		message := "The queued release of " + name + " was canceled, because " + reason + "."
 		s.reporter.Notify(Notice{Kind: NoticeInfo, Path: lock.Path, Message: message})
 	}
 	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {

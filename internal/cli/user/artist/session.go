@@ -45,6 +45,8 @@ type Session struct {
 	gitReplicaURL string
 	// base is the newest pushed ancestor of HEAD, or zero.
 	base oid.ID
+	// uploadedCommit is the last commit whose LFS objects were uploaded.
+	uploadedCommit oid.ID
 	// pushRelease is what the last push with api.PushOptionUnlock has released.
 	pushRelease pushRelease
 	// hasCheckedMissingWork reports that the command has told the user of missing work itself.

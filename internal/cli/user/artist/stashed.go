@@ -57,6 +57,8 @@ func (s *Session) addStashedEdits(
 		}
 		switch name := explain.QuotePaths(stash.Name); {
 		case change.New.ID == committed.ID:
+		case stash.Name == "":
+			edits[lock.ID] = "Git has stashed them until its unfinished operation ends. See how to finish that:  git status"
 		case change.Old.ID == committed.ID:
 			edits[lock.ID] = "They are stashed. Bring them back, then submit them:  git stash pop " + name
 		case !isFromThisBranch && stash.Time.After(lock.LockedAt.Add(-clockTolerance)):

@@ -25,7 +25,7 @@ type SubmitOptions struct {
 	Message   string
 	Paths     []string
 	KeepLocks bool
-	// Overwrite lets a merge discard an edit on purpose.
+	// Overwrite lets a merge discard an edit, and an edit replace a version that was never on disk.
 	Overwrite bool
 	// Land also publishes the unedited carries that Paths select, or without Paths those of all held files.
 	Land bool
@@ -104,6 +104,18 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
 			return result, explainOfflineSubmit(err)
 		}
+		if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
+			return result, err
+		}
+		// The push repeats an upload that another replica may accept.
+		if err := s.uploadObjects(ctx, submitted.commit); err != nil && !isOffline(err) {
+			return result, err
+		}
+		if err := s.keepEditedLocks(ctx, &plan, submitted.local.Tip); err != nil {
+			return result, err
+		}
+		plan.isInPush = plan.isInPush && s.uploadedCommit == submitted.commit
+		request = submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
 		if !isCutOff && branch.Tip == formatID(s.base) {
 			request.KnownTip = s.base
 		}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
 
 func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) error {
@@ -44,7 +46,8 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err := s.refuseHalfMove(ctx, options, changes, isSelected); err != nil {
 		return err
 	}
-	if err := s.refuseOverwrittenPlaceholders(ctx, changes, isSelected); err != nil {
+	selectedPaths := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool { return !isSelected(path) })
+	if err := s.refuseUnseenEdits(ctx, options, selectedPaths, oid.Zero); err != nil {
 		return err
 	}
 	if err := s.stageSubmodules(ctx, isSelected); err != nil {
@@ -82,16 +85,20 @@ func (s *Session) refuseHalfMove(
 	if len(omitted) == 0 {
 		return nil
 	}
-	command := "git causal submit -m " + shellescape.Quote(options.Message)
-	if options.KeepLocks {
-		command += " --keep-locks"
-	}
-	if options.Land {
-		command += " --land"
-	}
+	options.Paths = slices.Concat(options.Paths, omitted)
 	return refuse(CodeLocalEdits,
 		"These paths have half of a move, without "+describePaths(omitted)+". Nothing was committed.",
-		"Submit both halves:  "+command+" "+explain.QuotePaths(slices.Concat(options.Paths, omitted)...))
+		"Submit both halves:  "+options.formatCommitCommand())
+}
+
+// formatCommitCommand returns the command that repeats a submit that may not have committed yet.
+func (o SubmitOptions) formatCommitCommand() string {
+	if o.Message == "" {
+		return o.formatCommand()
+	}
+	paths := explain.QuotePaths(o.Paths...)
+	o.Paths = nil
+	return strings.TrimSpace(o.formatCommand() + " -m " + shellescape.Quote(o.Message) + " " + paths)
 }
 
 // stageSubmodules stages the selected submodules that the user has updated.

@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
 
 // releasePlan says which locks a submit releases.
@@ -70,6 +71,37 @@ func (s *Session) planRelease(
 	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
 }
 
+// keepEditedLocks removes from plan the locks of the files that were saved, stashed or committed
+// during a transfer. plannedHead is the commit that the command has last seen as HEAD.
+func (s *Session) keepEditedLocks(ctx context.Context, plan *releasePlan, plannedHead oid.ID) error {
+	if len(plan.locks) == 0 {
+		return nil
+	}
+	edited := localFiles{}
+	if err := edited.addUncommitted(ctx, s.workingCopy); err != nil {
+		return err
+	}
+	stashed, err := s.findStashedEdits(ctx, plan.locks)
+	if err != nil {
+		return err
+	}
+	tip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+s.workingCopy.Branch)
+	if err != nil {
+		return err
+	}
+	committedPaths, err := s.workingCopy.ListDifferentPaths(ctx, plannedHead, tip)
+	isCommitted := workcopy.MatchFiles(committedPaths)
+	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
+		isEdited := edited.hasPath(lock.Path) || stashed[lock.ID] != "" || isCommitted(lock.Path)
+		if isEdited {
+			plan.isInPush = false
+			plan.notices = append(plan.notices, explain.FormatName(lock.Path)+" was changed during the submit, so you keep its lock.")
+		}
+		return isEdited
+	})
+	return err
+}
+
 // addSidecars releases those of locks whose files are sidecars of released ones.
 func (p *releasePlan) addSidecars(locks []api.Lock) {
 	isReleased := workcopy.MatchFiles(mapSlice(p.locks, func(lock api.Lock) string { return lock.Path }))
@@ -87,12 +119,12 @@ func (s *Session) keepLocksOfOtherBranches(ctx context.Context, plan *releasePla
 	for _, lock := range plan.locks {
 		if branch := branches[filekey.FromPath(lock.Path)]; branch != "" {
 			plan.isInPush = false
-			plan.notices = []string{
-				"Your branch " + explain.FormatName(branch) + " has another unpushed edit of " +
-					explain.FormatName(lock.Path) + ", so you keep its lock.",
-				"If you still need that edit, continue there:  git switch " + explain.QuotePaths(branch) +
+			plan.notices = append(plan.notices,
+				"Your branch "+explain.FormatName(branch)+" has another unpushed edit of "+
+					explain.FormatName(lock.Path)+", so you keep its lock.",
+				"If you still need that edit, continue there:  git switch "+explain.QuotePaths(branch)+
 					" && git causal status",
-			}
+			)
 		}
 	}
 	plan.locks = slices.DeleteFunc(plan.locks, func(lock api.Lock) bool {
@@ -157,6 +189,11 @@ func (s *Session) releasePlanned(ctx context.Context, plan releasePlan) error {
 
 // finishRelease releases the planned locks, and sorts locks into result.
 func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan releasePlan, result *SubmitResult) error {
+	if !plan.isInPush {
+		if err := s.keepEditedLocks(ctx, &plan, s.workingCopy.Head); err != nil {
+			return err
+		}
+	}
 	switch err := s.releasePlanned(ctx, plan); {
 	case err != nil && !isOffline(err):
 		return err

@@ -41,6 +41,9 @@ func (s *Session) syncAndLock(ctx context.Context, job *lockJob, err error) erro
 		synced := slices.Concat(job.result.Synced, listRefusedPaths(err))
 		job.result.Synced = slices.Compact(slices.Sorted(slices.Values(synced)))
 		job.addDestinations()
+		if err := s.addPulledFiles(ctx, job); err != nil {
+			return err
+		}
 		if err := s.removeVanishedPaths(job); err != nil || len(job.request.Paths) == 0 {
 			return err
 		}
@@ -50,6 +53,16 @@ func (s *Session) syncAndLock(ctx context.Context, job *lockJob, err error) erro
 		job.result.Locks, err = s.requestLocks(ctx, job.request)
 	}
 	return err
+}
+
+// addPulledFiles extends the request to the files and sidecars that a sync has added to the selected paths.
+func (s *Session) addPulledFiles(ctx context.Context, job *lockJob) error {
+	expanded, err := s.expandLockRequest(job.options.Paths, job.request)
+	if err != nil {
+		return err
+	}
+	job.request.Paths = expanded.Paths
+	return s.addUnmergeableSidecars(ctx, &job.request)
 }
 
 // addDestinations extends the request to the new paths of the files that were moved.

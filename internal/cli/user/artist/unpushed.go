@@ -4,10 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -39,7 +40,7 @@ func (e unpushedEdits) getCure(path string) string {
 type lockedEdits map[string]string
 
 // findLockedEdits looks at the current branch, the one on which each lock was
-// taken, those that were committed to since, and the stash.
+// taken, those with unpushed or later commits, and the stash.
 func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (lockedEdits, error) {
 	if len(locks) == 0 {
 		return lockedEdits{}, nil
@@ -68,13 +69,13 @@ func (s *Session) findLockedEdits(ctx context.Context, locks []api.Lock) (locked
 	return edits, nil
 }
 
-// listBranchesChangedUnder returns the tips of the local branches committed to since the oldest of locks was taken.
+// listBranchesChangedUnder returns the tips of the local branches with unpushed commits, or committed to since the oldest of locks was taken.
 func (s *Session) listBranchesChangedUnder(ctx context.Context, locks []api.Lock) (map[string]oid.ID, error) {
 	oldest := slices.MinFunc(locks, func(left, right api.Lock) int { return left.LockedAt.Compare(right.LockedAt) })
-	return s.workingCopy.ListBranchesChangedSince(ctx, oldest.LockedAt.Add(-clockTolerance))
+	return s.workingCopy.ListActiveBranches(ctx, oldest.LockedAt.Add(-clockTolerance))
 }
 
-// addBranchEdits adds the unpushed edits of branch. recentTip is its tip, or zero if that is older than locks.
+// addBranchEdits adds the unpushed edits of branch. recentTip is its tip, or zero if listBranchesChangedUnder omits it.
 func (s *Session) addBranchEdits(
 	ctx context.Context, branch string, recentTip oid.ID, locks []api.Lock, edits lockedEdits,
 ) error {
@@ -85,24 +86,20 @@ func (s *Session) addBranchEdits(
 	if err := s.removeCarriedFiles(ctx, branch, &unpushed); err != nil {
 		return err
 	}
-	findForkPoint := sync.OnceValues(func() (oid.ID, error) {
-		return s.workingCopy.FindMergeBase(ctx, s.base, recentTip)
-	})
+	// On an unrelated branch, an edit that has landed or has been superseded does not count.
+	canLand := map[string]bool{}
+	if branch != s.workingCopy.Branch && !recentTip.IsZero() && !s.base.IsZero() && !strings.HasPrefix(branch, chain.RescuePrefix) {
+		branchEdits, err := s.listEditsOfBranch(ctx, s.base, branch, recentTip, locks)
+		if err != nil {
+			return err
+		}
+		for _, edit := range branchEdits {
+			canLand[edit.path] = edit.isBasedOn(edit.current)
+		}
+	}
 	for _, lock := range locks {
 		command := unpushed.getCure(lock.Path)
-		isEdited := command != "" && (branch == lock.Branch || branch == s.workingCopy.Branch)
-		if command != "" && !isEdited && !recentTip.IsZero() && !s.base.IsZero() {
-			// On an unrelated branch, an edit that has landed or has been superseded does not count.
-			forkPoint, err := findForkPoint()
-			if err != nil {
-				return err
-			}
-			versions, err := s.workingCopy.LookUpVersions(lock.Path, s.base, forkPoint, recentTip)
-			if err != nil {
-				return err
-			}
-			isEdited = versions[0].ID == versions[1].ID && versions[0].ID != versions[2].ID
-		}
+		isEdited := command != "" && (branch == lock.Branch || branch == s.workingCopy.Branch || canLand[lock.Path])
 		if isEdited {
 			edits[lock.ID] = "Push them and release the lock:  " + command
 		}

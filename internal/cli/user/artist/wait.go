@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/timing"
 )
 
@@ -60,9 +61,11 @@ func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) erro
 		}
 		stopRenewal := s.startTurnRenewal(ctx, queue)
 		stopPrefetch()
-		s.early.startCatchUp(ctx, job.request)
-		job.result.Locks, err = s.requestLocks(ctx, job.request)
-		err = s.syncAndLock(ctx, job, err)
+		if err = s.followHead(ctx, job.options); err == nil {
+			s.early.startCatchUp(ctx, job.request)
+			job.result.Locks, err = s.requestLocks(ctx, job.request)
+			err = s.syncAndLock(ctx, job, err)
+		}
 		// A renewal that raced with the grant has queued the user again.
 		if hasRenewed := stopRenewal(); hasRenewed && err == nil {
 			s.leaveQueue(ctx, queue)
@@ -72,6 +75,25 @@ func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) erro
 	if err != nil || len(job.result.Locks) < len(job.request.Paths) {
 		s.leaveQueue(ctx, queue)
 	}
+	return err
+}
+
+// followHead reads HEAD and the base revision again, because the user keeps working during a wait.
+func (s *Session) followHead(ctx context.Context, options LockOptions) error {
+	current, err := workcopy.Open(ctx, s.workingCopy.Root)
+	if err != nil {
+		return err
+	}
+	defer current.Close()
+	if current.Branch != s.workingCopy.Branch {
+		return refuse(CodeUsage, "The working copy left branch "+explain.FormatName(s.workingCopy.Branch)+" during the wait. Nothing was locked.",
+			"Lock the files on the current branch:  "+options.formatCommand())
+	}
+	if err := s.requireBranch(ctx, options.formatCommand()); err != nil || current.Head == s.workingCopy.Head {
+		return err
+	}
+	s.workingCopy.Head = current.Head
+	s.base, err = s.workingCopy.FindBaseRevision(ctx)
 	return err
 }
 

@@ -46,6 +46,8 @@ type QueuedRelease struct {
 	QueuedBy string `json:"queued_by,omitempty"`
 	// IgnoresEdits reports that the user forced the release of an edited file.
 	IgnoresEdits bool `json:"ignores_edits,omitempty"`
+	// IsUnsent reports that no request for this release can be in flight.
+	IsUnsent bool `json:"is_unsent,omitempty"`
 }
 
 func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledger.json") }

@@ -167,7 +167,7 @@ func (c *Copy) FindLastChange(ctx context.Context, tip oid.ID, path string) (oid
 // branch change, or nothing if there is no such branch.
 func (c *Copy) ListUnpushedPaths(ctx context.Context, branch string) ([]string, error) {
 	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
-		"refs/heads/"+branch, "--not", "--remotes="+c.Remote, "--")
+		"--diff-merges=combined", "refs/heads/"+branch, "--not", "--remotes="+c.Remote, "--")
 	return gitcli.SplitFields(output), err
 }
 

@@ -3,8 +3,10 @@ package workcopy
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"causal.example/causal/internal/git/oid"
@@ -12,7 +14,7 @@ import (
 
 // Stash is an entry of "git stash list".
 type Stash struct {
-	// Name is the entry's reflog selector, such as "stash@{0}".
+	// Name is the entry's reflog selector, such as "stash@{0}". It is empty for an autostash.
 	Name string
 	Time time.Time
 	// Parent is the commit that HEAD was at.
@@ -21,7 +23,7 @@ type Stash struct {
 	Changes []Difference
 }
 
-// ListStashes returns the stash, which all worktrees share, newest first.
+// ListStashes returns the stash, which all worktrees share, newest first, and then the autostash of an unfinished rebase or merge.
 func (c *Copy) ListStashes(ctx context.Context) ([]Stash, error) {
 	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--walk-reflogs", "--no-show-signature",
 		"--format=%ct %H", "refs/stash", "--")
@@ -39,6 +41,19 @@ func (c *Copy) ListStashes(ctx context.Context) ([]Stash, error) {
 			return nil, err
 		}
 		stashes = append(stashes, stash)
+	}
+	for _, name := range []string{"rebase-merge/autostash", "rebase-apply/autostash", "MERGE_AUTOSTASH"} {
+		id := c.readPseudoRef(name)
+		if c.Config.Get("extensions.refstorage") != "" && !strings.Contains(name, "/") {
+			id, err = c.ResolveCommit(ctx, name)
+		}
+		if err == nil && !id.IsZero() {
+			stashes = append(stashes, Stash{})
+			err = c.readStash(ctx, id, &stashes[len(stashes)-1])
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	return stashes, nil
 }
@@ -65,20 +80,31 @@ func (c *Copy) readStash(ctx context.Context, id oid.ID, stash *Stash) error {
 	return nil
 }
 
-// ListBranchesChangedSince returns the tips of the local branches that were committed to after since.
-func (c *Copy) ListBranchesChangedSince(ctx context.Context, since time.Time) (map[string]oid.ID, error) {
+// ListActiveBranches returns the tips of the local branches that were committed to after since, or have unpushed commits.
+func (c *Copy) ListActiveBranches(ctx context.Context, since time.Time) (map[string]oid.ID, error) {
 	output, err := c.Git.Read(ctx, "for-each-ref",
 		"--format=%(committerdate:unix) %(objectname) %(refname:lstrip=2)", "refs/heads/")
 	if err != nil {
 		return nil, err
 	}
+	listUnpushed := sync.OnceValues(func() ([]oid.ID, error) {
+		return readIDs(ctx, c.Git, "rev-list", "--branches", "--not", "--remotes="+c.Remote)
+	})
 	tips := map[string]oid.ID{}
 	for line := range strings.Lines(output) {
 		commitTime, tip, branch, err := parseDatedCommit(line)
 		if err != nil {
 			return nil, err
 		}
-		if commitTime.After(since) {
+		isActive := commitTime.After(since) || branch == c.Branch
+		if !isActive {
+			unpushed, err := listUnpushed()
+			if err != nil {
+				return nil, err
+			}
+			isActive = slices.Contains(unpushed, tip)
+		}
+		if isActive {
 			tips[branch] = tip
 		}
 	}

@@ -135,7 +135,8 @@ func (c *Copy) WriteFiles(ctx context.Context, files []File, replaced Inventory)
 	if err := c.RestoreFiles(ctx, tree, replaced); err != nil {
 		return err
 	}
-	return c.MakeWritable(listFilePaths(files))
+	committed, err := c.LookUpFiles(c.Head, listFilePaths(files))
+	return errors.Join(err, c.confirmReplacement(committed), c.MakeWritable(listFilePaths(files)))
 }
 
 // FindUnmergeable returns the paths that the local attributes mark as

@@ -1,0 +1,268 @@
+package workcopy
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2/maybe"
+
+	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// A version is unseen if its content was never on disk: the file was a placeholder, or outside the sparse checkout.
+// The index shows that only until the file is staged or stashed, so a save over such a version is recorded.
+
+const (
+	// unseenName is a file in the Git directory with the gob encoding of unseenVersions.
+	unseenName = "causal-unseen.1"
+	// The sizes of an LFS pointer without extensions are in this range.
+	minPointerSize, maxPointerSize = 126, 144
+)
+
+// unseenVersion is what is known of a version that the user has saved over.
+type unseenVersion struct {
+	// EditID is the newest known content of the edit that replaced it.
+	EditID oid.ID
+	// IsSeen reports that its content was on disk after that edit, so that only EditID itself lacks it.
+	IsSeen bool
+}
+
+type unseenVersions map[readonly.Version]unseenVersion
+
+func getVersion(file File) readonly.Version { return readonly.Version{Path: file.Path, ID: file.ID} }
+
+// updateUnseenVersions runs change under a lock, and stores its changes.
+func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
+	path := filepath.Join(c.gitDirectory, unseenName)
+	fileLock := flock.New(path+".lock", flock.SetPermissions(0o666))
+	if err := fileLock.Lock(); err != nil {
+		return err
+	}
+	defer fileLock.Close()
+	stored := unseenVersions{}
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(content)).Decode(&stored)
+	}
+	if ignoreAbsence(err) != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	versions := maps.Clone(stored)
+	if err := change(versions); err != nil || maps.Equal(versions, stored) {
+		return err
+	}
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(versions); err != nil {
+		return err
+	}
+	return maybe.WriteFile(path, encoded.Bytes(), 0o666)
+}
+
+// RecordOverwrittenPlaceholders must run before each readonly.Worktree.Update, whose snapshot shows what a staged edit replaced.
+func (c *Copy) RecordOverwrittenPlaceholders(ctx context.Context) error {
+	return c.updateUnseenVersions(func(versions unseenVersions) error {
+		if err := c.followUnseenVersions(ctx, versions); err != nil {
+			return err
+		}
+		return c.addOverwrittenPlaceholders(ctx, versions)
+	})
+}
+
+func isPointerSized(file readonly.IndexedFile) bool {
+	return file.GetSize() >= minPointerSize && file.GetSize() <= maxPointerSize
+}
+
+// followUnseenVersions notes which of versions Git has checked out since, and which have their edit on disk again.
+func (c *Copy) followUnseenVersions(ctx context.Context, versions unseenVersions) error {
+	if len(versions) == 0 {
+		return nil
+	}
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file readonly.IndexedFile) bool { _, isKnown := versions[file.Version]; return isKnown })
+	if err != nil {
+		return err
+	}
+	var changedPaths []string
+	for path, file := range indexed {
+		switch version := versions[file.Version]; {
+		case c.GetWorktree().IsStatusChanged(file):
+			changedPaths = append(changedPaths, path)
+		case version.EditID.IsZero():
+			delete(versions, file.Version)
+		case c.IsOnDisk(path):
+			versions[file.Version] = unseenVersion{EditID: version.EditID, IsSeen: !c.isPlaceholder(File{Path: path, ID: file.ID})}
+		}
+	}
+	working, err := c.ReadWorkingFiles(ctx, changedPaths, false)
+	for _, file := range working {
+		key := indexed[file.Path].Version
+		if version := versions[key]; file.ID != key.ID && (!version.IsSeen || version.EditID == file.ID) {
+			versions[key] = unseenVersion{EditID: file.ID}
+		}
+	}
+	return err
+}
+
+// addOverwrittenPlaceholders adds the changed files for which Git last recorded the size of their pointer.
+func (c *Copy) addOverwrittenPlaceholders(ctx context.Context, versions unseenVersions) error {
+	worktree := c.GetWorktree()
+	indexed, err := worktree.ListIndexedFiles(isPointerSized)
+	if err != nil {
+		return err
+	}
+	previous, err := worktree.ListPreviousFiles(func(file readonly.IndexedFile) bool {
+		_, isKnown := versions[file.Version]
+		return isPointerSized(file) && indexed[file.Path].Path == "" && !isKnown
+	})
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(indexed, func(_ string, file readonly.IndexedFile) bool { return !worktree.IsStatusChanged(file) })
+	var candidates []File
+	sizes := map[string]int64{}
+	for _, file := range slices.AppendSeq(slices.Collect(maps.Values(indexed)), maps.Values(previous)) {
+		candidates, sizes[file.Path] = append(candidates, File{Path: file.Path, Mode: object.ModeFile, ID: file.ID}), file.GetSize()
+	}
+	pointerFiles, err := c.SelectPointerFiles(ctx, candidates)
+	if err != nil {
+		return err
+	}
+	var placeholders []File
+	for _, file := range pointerFiles {
+		if sizes[file.Path] != int64(uint32(file.Pointer.Size)) {
+			placeholders = append(placeholders, file.File)
+		}
+	}
+	working, err := c.ReadWorkingFiles(ctx, listFilePaths(placeholders), false)
+	for index, file := range working {
+		if !file.IsAbsent() && file.ID != placeholders[index].ID {
+			versions[getVersion(placeholders[index])] = unseenVersion{EditID: file.ID}
+		}
+	}
+	return err
+}
+
+// confirmReplacement records that the user has chosen to replace files, whether or not they were on disk.
+func (c *Copy) confirmReplacement(files []File) error {
+	return c.updateUnseenVersions(func(versions unseenVersions) error {
+		for _, file := range files {
+			versions[getVersion(file)] = unseenVersion{IsSeen: true}
+		}
+		return nil
+	})
+}
+
+// ListUnseenEdits returns the paths at which a change in changedPaths, or an unpushed commit of the user up to tip, replaces an
+// unseen version. tip may be zero.
+func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip oid.ID) (paths []string, _ error) {
+	if err := c.RecordOverwrittenPlaceholders(ctx); err != nil {
+		return nil, err
+	}
+	var versions unseenVersions
+	if err := c.updateUnseenVersions(func(stored unseenVersions) error { versions = stored; return nil }); err != nil {
+		return nil, err
+	}
+	if len(versions) == 0 && !c.isSparse() {
+		return nil, nil
+	}
+	edits, err := c.listOwnEdits(ctx, changedPaths, tip)
+	if err != nil {
+		return nil, err
+	}
+	omitted, err := c.findOmittedVersions(ctx, edits)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(omitted, func(key readonly.Version, _ unseenVersion) bool { _, isKnown := versions[key]; return isKnown })
+	maps.Copy(versions, omitted)
+	for _, edit := range edits {
+		version, isKnown := versions[getVersion(edit.Old)]
+		if isKnown && (!version.IsSeen || (version.EditID == edit.New.ID && !version.EditID.IsZero())) {
+			paths = append(paths, edit.Old.Path)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(paths))),
+		c.updateUnseenVersions(func(stored unseenVersions) error { maps.Copy(stored, omitted); return nil })
+}
+
+// listOwnEdits returns the edits of existing files in changedPaths, with the staged content if there is
+// any, and those of the unpushed commits up to tip that are neither merges nor carries.
+func (c *Copy) listOwnEdits(ctx context.Context, changedPaths []string, tip oid.ID) ([]Difference, error) {
+	committed, err := c.LookUpFiles(c.Head, changedPaths)
+	if err != nil {
+		return nil, err
+	}
+	staged, err := c.listStagedFiles(ctx, c.gitDirectory)
+	stagedByPath := indexByPath(staged)
+	var edits []Difference
+	for _, file := range committed {
+		if file.Mode.IsRegular() && c.IsOnDisk(file.Path) {
+			edits = append(edits, Difference{Old: file, New: stagedByPath[file.Path]})
+		}
+	}
+	if err != nil || tip.IsZero() {
+		return edits, err
+	}
+	commits, err := c.ListUnpushed(ctx, tip, "--no-merges")
+	for _, id := range commits {
+		commit, err := c.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		differences, err := c.DiffWithParent(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		edits = append(edits, slices.DeleteFunc(differences, func(edit Difference) bool {
+			return !edit.Old.Mode.IsRegular() || edit.New.IsAbsent() || edit.Old.ID == edit.New.ID || hasCarryTrailer(commit.Message)
+		})...)
+	}
+	return edits, err
+}
+
+func (c *Copy) isSparse() bool { return c.Config.Get("core.sparsecheckout") == "true" }
+
+// findOmittedVersions returns the versions that edits replace and that the sparse checkout has omitted. Each of three signs
+// alone has other causes, so it requires two: a path outside the cone, no file status in the index, and no content in the clone.
+func (c *Copy) findOmittedVersions(ctx context.Context, edits []Difference) (unseenVersions, error) {
+	if !c.isSparse() || len(edits) == 0 {
+		return nil, nil
+	}
+	cone, err := c.ReadCone(ctx)
+	if errors.Is(err, ErrSparsePatterns) {
+		cone = Cone{""}
+	} else if err != nil {
+		return nil, err
+	}
+	replaced := make([]File, len(edits))
+	for index, edit := range edits {
+		replaced[index] = edit.Old
+	}
+	isReplaced := MatchFiles(listFilePaths(replaced))
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file readonly.IndexedFile) bool { return file.HasFileStatus() && isReplaced(file.Path) })
+	if err != nil {
+		return nil, err
+	}
+	local, pointers, err := c.selectLocalBlobs(ctx, replaced)
+	hasContent, omitted := map[oid.ID]bool{}, unseenVersions{}
+	for _, file := range local {
+		pointer, isPointer := pointers[file.ID]
+		hasContent[file.ID] = !isPointer || c.GetLFSStore().HasObject(pointer)
+	}
+	for _, edit := range edits {
+		isOutside, lacksStatus, lacksContent := !cone.HasFile(edit.Old.Path), indexed[edit.Old.Path].Path == "", !hasContent[edit.Old.ID]
+		if c.IsOnDisk(edit.Old.Path) && ((isOutside && lacksStatus) || (lacksContent && (isOutside || lacksStatus))) {
+			omitted[getVersion(edit.Old)] = unseenVersion{EditID: edit.New.ID}
+		}
+	}
+	return omitted, err
+}
