@@ -19,7 +19,7 @@ func TestStatusAndSubmitListDeletes(t *testing.T) {
 	alice.RunGit("commit", "-m", "Delete the notes")
 
 	testcluster.RequireContainsAll(t, alice.runCausal("status"), docks+": uncommitted delete", notes+": unpushed delete")
-	require.Contains(t, alice.runCausal("submit", "-m", "Clean up"), "Deleted 2 files: "+docks+", "+notes)
+	require.Contains(t, alice.runCausal("submit", "-m", "Clean up", docks), "Deleted 2 files: "+docks+", "+notes)
 }
 
 func TestStatusAndSubmitListUnlandedWorkOfOthers(t *testing.T) {
@@ -70,14 +70,14 @@ func TestDeleteAfterAFailedCheckoutIsQuestioned(t *testing.T) {
 			require.NoFileExists(t, bob.GetPath(harbor))
 			bob.WriteFile(notes, "bob's notes")
 
-			require.Contains(t, bob.runCausal("status"), "A checkout failed")
+			require.Contains(t, bob.runCausal("status"), "An interrupted switch")
 			bob.runCure(bob.expectRefusal(exitLocalEdits, "submit", "-m", "Add notes"))
 			bob.expectChanges(" M " + notes)
 			bob.runCausal("submit", "-m", "Add notes")
 			studio.expectPushed("main", harbor, "harbor v0")
 
 			require.NoError(t, os.Remove(bob.GetPath(crate)))
-			require.Contains(t, bob.runCausal("submit", "-m", "Delete the crate"), "Deleted 1 file: "+crate)
+			require.Contains(t, bob.runCausal("submit", "-m", "Delete the crate", crate), "Deleted 1 file: "+crate)
 		})
 	}
 }

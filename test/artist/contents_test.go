@@ -143,7 +143,8 @@ func TestPlaceholderIsNotLockedOrSubmittedAsTheAsset(t *testing.T) {
 	alice.expectFile(harbor, "asset")
 	require.True(t, readStatus(harbor).Files[0].IsSafeToEdit)
 	alice.WriteFile(harbor, "edited asset")
-	alice.runCausal("submit", "-m", "Edit")
+	require.Contains(t, alice.expectRefusal(exitLocalEdits, "submit", "-m", "Edit"), "content of "+crate+":")
+	alice.runCausal("submit", "--overwrite", "-m", "Edit")
 	alice.expectChanges()
 }
 

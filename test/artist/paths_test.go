@@ -56,7 +56,7 @@ func TestAbsentFileWithGlobCharactersSelectsNoOtherFile(t *testing.T) {
 
 	bob.runCausal("lock", plainCrate)
 	bob.Run("rm", bracketCrate)
-	bob.runCausal("submit", "--keep-locks", "-m", "Delete a crate")
+	bob.runCausal("submit", "--keep-locks", "-m", "Delete a crate", bracketCrate)
 	bob.runCausal("unlock", bracketCrate)
 	studio.expectLocks(plainCrate + ":bob")
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -227,27 +226,27 @@ func (c *Copy) abortAndRestoreEdits(
 	if c.Head, err = c.ResolveCommit(ctx, "HEAD"); err != nil {
 		return nil, err
 	}
-	current, err := c.ReadWorkingFiles(ctx, listEditPaths(edits), false)
+	current, err := c.ReadInventory(ctx, listEditPaths(edits), false)
 	if err != nil {
 		return nil, err
 	}
-	var working []File
-	var indexEntries []string
+	var working, staged []File
+	replaced := Inventory{snapshot: current.snapshot}
 	for index, edit := range edits {
-		if current[index].ID != edit.base.ID {
+		if current.Files[index].Working.ID != edit.base.ID {
 			displaced = append(displaced, edit)
 			continue
 		}
-		working = append(working, edit.working)
-		indexEntries = append(indexEntries, fmt.Sprintf("%o %s\t%s", uint32(edit.staged.Mode), edit.staged.ID, edit.working.Path))
+		working, replaced.Files = append(working, edit.working), append(replaced.Files, current.Files[index])
+		staged = append(staged, File{Path: edit.working.Path, Mode: edit.staged.Mode, ID: edit.staged.ID})
 	}
 	if len(working) == 0 {
 		return displaced, nil
 	}
-	if err := c.WriteFiles(ctx, working); err != nil {
+	if err := c.WriteFiles(ctx, working, replaced); err != nil {
 		return nil, err
 	}
-	return displaced, c.Git.WithInput(gitcli.JoinFields(indexEntries)).Run(ctx, "update-index", "-z", "--index-info")
+	return displaced, setIndexEntries(ctx, c.Git, staged)
 }
 
 func listEditPaths(edits []uncommittedEdit) []string {
