@@ -142,7 +142,7 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 		{ruleEditLost, "submit", `real "$@" && real lock Art/a.uasset && git checkout HEAD~ Art && real "$@"`, editA},
 		{ruleEditDestroyed, "submit", "git reset --hard", editA},
 		{ruleForked, "submit", `cp Art/b.uasset Art/z.uasset && real "$@"`, editA},
-		{ruleVanished, "submit", `real lock Art/c.bin && rm Art/c.bin && real "$@"`, editA},
+		{ruleVanished, "submit", `real lock Art/c.bin && git rm --quiet Art/c.bin && real "$@"`, editA},
 		{ruleCopiedUnasked, "lock", `real "$@" && cp Art/b.uasset Art/z.uasset`, lockA},
 		{ruleSidecarSeparated, "lock", `real "$@" && mv Tex/tree.png.meta Art`, lockA},
 		{ruleMoveUntold, "lock", `real "$@" && mv Art/a.uasset Art/z.uasset`, lockA},
