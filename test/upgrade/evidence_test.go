@@ -12,7 +12,7 @@ import (
 
 // startWithoutRedirectors starts the newest release's fixture, with no LFS object of a redirector at replicaNames.
 func startWithoutRedirectors(t *testing.T, replicaNames ...string) *fixture {
-	release := releases[len(releases)-1]
+	release := releases[1] // The last one whose moves need the migration.
 	shell := extractArchive(t, release)
 	for _, name := range replicaNames {
 		paths, err := filepath.Glob(shell.GetPath("cluster/" + name + "/lfs/objects/game/*/*"))

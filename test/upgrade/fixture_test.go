@@ -30,6 +30,7 @@ type release struct {
 var releases = []release{
 	{commit: "5ce105f"},
 	{commit: "33e25ab", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap"}},
+	{commit: "697aad8", hasIdentities: true, retractsWholeMoves: true, carriedPaths: []string{"Mast.umap"}},
 }
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
