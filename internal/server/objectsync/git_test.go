@@ -311,3 +311,25 @@ func BenchmarkListServableRefs(b *testing.B) {
 		require.Equal(b, tips[index%2], cluster.a.getServedTip(mainRef), "tip")
 	}
 }
+
+func TestRestartDoesNotTakeAMirroredProvisionalTipForCommitted(t *testing.T) {
+	const newRef = "refs/heads/new"
+	a := startTestCluster(t, "xyz").a
+	committed := a.pushSmall(mainRef, oid.Zero)
+	provisional, _ := a.createCommit(committed)
+	a.SetExtraRoots(func(string) (Roots, error) {
+		return Roots{Tips: map[string]oid.ID{mainRef: provisional, newRef: provisional}}, nil
+	})
+	require.NoError(t, a.SyncRefMirror(t.Context(), testRepository))
+	mirrored, err := a.getGit().ReadRefs()
+	require.NoError(t, err)
+	require.Contains(t, mirrored, gitstore.Ref{Name: mainRef, ID: provisional})
+
+	repository, err := a.openGitRepository(testRepository)
+	require.NoError(t, err)
+	restored := a.readRefMirror(repository)
+	ref, _ := restored.Get(mainRef)
+	require.Equal(t, committed, ref.ID)
+	_, exists := restored.Get(newRef)
+	require.False(t, exists, "the provisional branch exists")
+}

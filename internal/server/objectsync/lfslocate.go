@@ -150,8 +150,8 @@ func (l lfsSearch) holdsForAll(condition func([]lfsCopy) bool) bool {
 }
 
 // locateLFS asks the members for their copies until isEnough holds for every object, or each reachable one has
-// replied. In the second case, the error is ErrUnavailable if fewer than a majority answered. The result is valid
-// with an error too.
+// replied. In the second case, the error is ErrUnavailable if too few voters answered to show that an object without
+// a copy was never acknowledged. The result is valid with an error too.
 func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnough func([]lfsCopy) bool) (lfsSearch, error) {
 	search := lfsSearch{copies: make([][]lfsCopy, len(request.Objects))}
 	if len(request.Objects) == 0 {
@@ -199,7 +199,7 @@ func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnoug
 		voterCount += current.countVoters(found.address.Name)
 	}
 	search.silentNames = answers.listSilent(current.Status)
-	if voterCount < current.getMajoritySize() || ctx.Err() != nil {
+	if voterCount < current.getMajoritySize() || !answers.coversEveryMajority(current) || ctx.Err() != nil {
 		return search, s.newUnavailableError(ctx, answers.joinErrors(), "%d of %d voters answered a search for LFS objects", voterCount, len(current.voters))
 	}
 	return search, nil

@@ -73,7 +73,7 @@ func (s *Service) OpenLFS(ctx context.Context, repository string, id blobstore.I
 		return s.openLocalLFS(ctx, repository, id)
 	case err != nil:
 		return nil, 0, err
-	case isRecorded && len(search.silentNames) > 0:
+	case isRecorded && len(search.silentNames) > 0, slices.Contains(search.silentNames, s.config.Name):
 		return nil, 0, &silentHolderError{"LFS object " + id.String(), search.silentNames}
 	case isRecorded:
 		return nil, 0, fmt.Errorf("%w: %w %s", ErrUnavailable, ErrNoLFSCopy, id)

@@ -32,6 +32,12 @@ func TestHolderWhoseStoreFailsIsNotTakenForALoss(t *testing.T) {
 	_, err := cluster.b.download(object.ID, 0)
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotErrorIs(t, err, ErrNoLFSCopy)
+	_, err = cluster.b.confirm(unrecorded.Object)
+	require.ErrorIs(t, err, ErrUnavailable)
+	cluster.b.isLearner.Store(false)
+	cluster.c.isLearner.Store(false)
+	_, err = cluster.b.download(object.ID, 0)
+	require.ErrorContains(t, err, "can only be at replica a")
 	_, err = cluster.a.confirm(unrecorded.Object)
 	require.ErrorIs(t, err, ErrUnavailable)
 

@@ -131,7 +131,7 @@ func (s *Service) restorePack(ctx context.Context, entry *pushjournal.Entry) err
 		return api.Refusef(api.CodeMissingObject, "The journal's pack is unreadable: %v.", err)
 	}
 	defer file.Close()
-	incoming, _, err := s.receivePack(ctx, entry.Repository, Push{Pack: file})
+	incoming, _, err := s.receivePack(ctx, entry.Repository, Push{Pack: file, isJournaled: true})
 	if err != nil {
 		return err
 	}

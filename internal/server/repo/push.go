@@ -27,6 +27,8 @@ type Push struct {
 	Options []string
 	// Pack is nil if the push only deletes.
 	Pack io.Reader
+	// isJournaled is set if Pack is from the journal, and so has passed the checks of a client's pack.
+	isJournaled bool
 }
 
 type pushOptions struct {
@@ -162,10 +164,14 @@ func (s *Service) receivePack(ctx context.Context, name string, push Push) (inco
 	if err != nil {
 		return nil, false, err
 	}
+	receive := repository.Receive
+	if push.isJournaled {
+		receive = repository.ReceiveAccepted
+	}
 	if isSmall {
-		incoming, err = s.receiveSmallPack(ctx, name, repository, start)
+		incoming, err = s.receiveSmallPack(ctx, name, receive, start)
 	} else if err = s.catchUpObjects(ctx, name); err == nil {
-		incoming, err = repository.Receive(ctx, io.MultiReader(bytes.NewReader(start), push.Pack))
+		incoming, err = receive(ctx, io.MultiReader(bytes.NewReader(start), push.Pack))
 	}
 	return incoming, isSmall, refuseMissingObject(err)
 }
@@ -178,10 +184,12 @@ func readPackStart(pack io.Reader) (start []byte, isWhole bool, err error) {
 	return start, len(start) < smallPackSize, nil
 }
 
-func (s *Service) receiveSmallPack(ctx context.Context, name string, repository *gitstore.Repository, pack []byte) (*gitstore.Incoming, error) {
+func (s *Service) receiveSmallPack(
+	ctx context.Context, name string, receive func(context.Context, io.Reader) (*gitstore.Incoming, error), pack []byte,
+) (*gitstore.Incoming, error) {
 	const maxAttempts = 16
 	for attempt := 1; ; attempt++ {
-		incoming, err := repository.Receive(ctx, bytes.NewReader(pack))
+		incoming, err := receive(ctx, bytes.NewReader(pack))
 		missing, isMissing := errors.AsType[*gitstore.MissingObjectError](err)
 		if !isMissing || attempt == maxAttempts {
 			return incoming, err

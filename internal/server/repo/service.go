@@ -121,6 +121,9 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, damage := range journal.ListDamage() {
+		config.Logger.Error("a provisional push is damaged; its author must push it again", "error", damage)
+	}
 	service := &Service{
 		replicaData: replicaData{
 			localObjects: config.Objects, getStatus: config.GetStatus, logger: config.Logger, journal: journal,

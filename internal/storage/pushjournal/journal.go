@@ -12,7 +12,6 @@
 package pushjournal
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -27,12 +26,8 @@ import (
 	"causal.example/causal/internal/storage/durable"
 )
 
-const (
-	entryFormat     = 1
-	descriptionName = "push.json"
-	// temporarySuffix marks the directory of an unfinished Enqueue or Remove.
-	temporarySuffix = ".tmp"
-)
+// temporarySuffix marks the directory of an unfinished Enqueue or Remove.
+const temporarySuffix = ".tmp"
 
 // Entry is one provisional push.
 type Entry struct {
@@ -74,6 +69,8 @@ type Attachment struct {
 // Journal is safe for concurrent use.
 type Journal struct {
 	directory string
+	// damage has an error for each entry that Open skipped.
+	damage []error
 
 	// enqueueMutex serializes Enqueue, and syncMutex the syncs and Remove. List takes neither.
 	enqueueMutex, syncMutex sync.Mutex
@@ -112,20 +109,19 @@ func Open(directory string) (*Journal, error) {
 }
 
 func (j *Journal) loadEntry(path string) error {
-	var entry Entry
-	content, err := os.ReadFile(filepath.Join(path, descriptionName))
+	entry, err := j.readEntry(path)
+	if errors.Is(err, errDamaged) {
+		j.damage = append(j.damage, err)
+		return nil
+	}
 	if err == nil {
-		err = json.Unmarshal(content, &entry)
+		j.entries, j.lastIndex = append(j.entries, entry), entry.Index
 	}
-	if err != nil {
-		return fmt.Errorf("provisional push %s is unreadable; move it away to start without it: %w", path, err)
-	}
-	if entry.Format != entryFormat {
-		return fmt.Errorf("provisional push %s has format %d, and this causald reads %d; upgrade it", path, entry.Format, entryFormat)
-	}
-	j.entries, j.lastIndex = append(j.entries, &entry), entry.Index
-	return nil
+	return err
 }
+
+// ListDamage describes the entries without an intact description, which stay on disk and are otherwise ignored.
+func (j *Journal) ListDamage() []error { return j.damage }
 
 // removeDirectories deletes those of paths that exist, each atomically, with one sync for all.
 func (j *Journal) removeDirectories(paths ...string) error {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,17 +78,48 @@ func TestFailedOrInterruptedAppendLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestOpenRefusesADamagedOrNewerEntry(t *testing.T) {
-	for content, expectedText := range map[string]string{`{"format": 1, "id`: "is unreadable", `{"format": 2}`: "has format 2"} {
-		directory := t.TempDir()
-		require.NoError(t, appendEntry(openJournal(t, directory), pushjournal.Entry{ID: "a"}))
-		paths, err := filepath.Glob(filepath.Join(directory, "*", "*.json"))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(paths[0], []byte(content), 0o600))
-		if _, err := pushjournal.Open(directory); err == nil || !strings.Contains(err.Error(), filepath.Dir(paths[0])+" "+expectedText) {
-			t.Errorf("Open with %s = %v; expected the entry's path and %q", content, err, expectedText)
+func TestOpenSkipsADamagedEntryAndRefusesANewerOne(t *testing.T) {
+	directory := t.TempDir()
+	journal := openJournal(t, directory)
+	require.NoError(t, errors.Join(appendEntry(journal, pushjournal.Entry{ID: "a"}), appendEntry(journal, pushjournal.Entry{ID: "b"})))
+	paths, err := filepath.Glob(filepath.Join(directory, "*-a", "*.json"))
+	require.NoError(t, err)
+	replaceDescriptions := func(content string) {
+		for _, path := range paths {
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		}
 	}
+	replaceDescriptions(`{"format": 1, "id`)
+	require.ErrorContains(t, errors.Join(openJournal(t, directory, "b").ListDamage()...), filepath.Dir(paths[0]))
+	require.FileExists(t, paths[0])
+
+	replaceDescriptions(`{"format": 3}`)
+	_, err = pushjournal.Open(directory)
+	require.ErrorContains(t, err, filepath.Dir(paths[0])+": it has format 3")
+}
+
+func TestEntrySurvivesAFlippedBitInOneDescription(t *testing.T) {
+	directory := t.TempDir()
+	journal := openJournal(t, directory)
+	require.NoError(t, appendEntry(journal, pushjournal.Entry{ID: "a", Scope: "<ü>", Updates: []pushjournal.Update{{Ref: []byte("refs/heads/main")}}}))
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "push.json"))
+	require.NoError(t, err)
+	intact, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	for index := range intact {
+		damaged := slices.Clone(intact)
+		damaged[index] ^= 1 << (index % 8)
+		require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
+		require.Equal(t, journal.List(), openJournal(t, directory, "a").List(), "%s", damaged)
+	}
+}
+
+func TestOpenReadsAnEntryWithoutAChecksum(t *testing.T) {
+	directory := t.TempDir()
+	entryPath := filepath.Join(directory, "00000000000000000007-a")
+	require.NoError(t, os.Mkdir(entryPath, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(entryPath, "push.json"), []byte(`{"format":1,"index":7,"id":"a","user":"alice"}`), 0o600))
+	require.Equal(t, "alice", openJournal(t, directory, "a").List()[0].User)
 }
 
 func appendEntry(journal *pushjournal.Journal, entry pushjournal.Entry, attachments ...pushjournal.Attachment) error {

@@ -1,7 +1,6 @@
 package pushjournal
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -55,12 +54,12 @@ func (j *Journal) Enqueue(
 	defer j.enqueueMutex.Unlock()
 	j.lastIndex++
 	entry.Format, entry.Index = entryFormat, j.lastIndex
-	description := Attachment{
-		Name:  descriptionName,
-		Write: func(file io.Writer) error { return json.NewEncoder(file).Encode(entry) },
+	descriptions, err := encodeDescriptions(entry)
+	if err != nil {
+		return nil, err
 	}
 	queued, temporaryPath := &queuedEntry{entry: &entry}, j.getPath(&entry)+temporarySuffix
-	queued.paths, err = writeDirectory(temporaryPath, append([]Attachment{description}, attachments...))
+	queued.paths, err = writeDirectory(temporaryPath, append(descriptions, attachments...))
 	if err == nil {
 		err = j.addToQueue(queued, generation)
 	}
