@@ -8,119 +8,123 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// maxBranchSearches bounds the files for which ListStrandedEdits looks at every branch of the scope. It starts
-// with the oldest edits, and a branch that has merged one of those nearly always has the others that it merged.
-const maxBranchSearches = 4
+// maxTipLookups bounds the files that ListStrandedEdits reads at the tips of other branches.
+const maxTipLookups = 250_000
 
 // StrandedEdits are heads that no branch contains, so that they block the whole scope.
 type StrandedEdits struct {
 	// Branch is the branch to which the heads were pushed.
 	Branch string
 	Paths  []string
-	// IsWholeBranch is set if Branch is deleted, and none of its other unlanded heads was found on a branch.
-	IsWholeBranch bool
+	// FirstRevision is set for a single path if a branch has one of its earlier unlanded edits from Branch.
+	// It is the revision of the first edit that no branch has.
+	FirstRevision oid.ID
 }
 
-// strandSearch looks for the heads of one branch's old tip on the branches that remain.
+// strandSearch looks for the edits of one branch's old tip on the branches that remain.
 type strandSearch struct {
 	scope  Scope
 	oldTip oid.ID
-	// keptTips has the trunk's tip first, and then the tips that are known to have edits of oldTip.
-	keptTips    []oid.ID
-	searchCount int
-	// hasLiveEdits is keyed by the Branch of a head that a branch other than the trunk contains.
-	hasLiveEdits map[string]bool
+	// tips are those of all branches of the scope. It is nil until a file needs them.
+	tips        []oid.ID
+	lookupCount int
 }
 
 // ListStrandedEdits returns the heads that a committed deletion or forced update took off their last branch. It
 // reads only the commits that the branch lost, so its cost does not grow with the edited files of the scope.
-func (r Rules) ListStrandedEdits(branch BranchPlan) ([]StrandedEdits, error) {
+// If it reaches maxTipLookups, it omits the remaining files, and isComplete is false.
+func (r Rules) ListStrandedEdits(branch BranchPlan) (groups []StrandedEdits, isComplete bool, err error) {
 	scope, err := r.getExistingScope(branch.Scope)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	search := strandSearch{
-		scope: scope, oldTip: branch.OldTip, keptTips: []oid.ID{scope.TrunkTip}, hasLiveEdits: map[string]bool{},
-	}
+	keptTips := []oid.ID{scope.TrunkTip}
 	if !branch.NewTip.IsZero() {
-		search.keptTips = append(search.keptTips, branch.NewTip)
+		keptTips = append(keptTips, branch.NewTip)
 	}
-	keys, err := newEvaluation(r, Push{}).listKeysChangedOnlyIn(branch.OldTip, search.keptTips)
+	keys, err := newEvaluation(r, Push{}).listKeysChangedOnlyIn(branch.OldTip, keptTips)
+	if err != nil {
+		return nil, false, err
+	}
+	search := strandSearch{scope: scope, oldTip: branch.OldTip}
+	pathsByBranch := map[string][]string{}
+	var partialEdits []StrandedEdits
+	for ; len(keys) > 0 && search.lookupCount < maxTipLookups; keys = keys[1:] {
+		chain, err := r.openChain(scope, keys[0])
+		if err != nil {
+			return nil, false, err
+		}
+		edits, err := search.listLostEdits(chain)
+		if err != nil {
+			return nil, false, err
+		}
+		liveCount, err := search.countLiveEdits(chain, edits)
+		switch origin, path := chain.record.Head.Branch, chain.record.Path; {
+		case err != nil:
+			return nil, false, err
+		case liveCount == len(edits):
+		case liveCount == 0:
+			pathsByBranch[origin] = append(pathsByBranch[origin], path)
+		default:
+			partialEdits = append(partialEdits, StrandedEdits{origin, []string{path}, edits[liveCount].Revision})
+		}
+	}
+	for _, origin := range slices.Sorted(maps.Keys(pathsByBranch)) {
+		slices.Sort(pathsByBranch[origin])
+		groups = append(groups, StrandedEdits{Branch: origin, Paths: pathsByBranch[origin]})
+	}
+	return append(groups, partialEdits...), len(keys) == 0, nil
+}
+
+// listLostEdits returns the links that a retract of the head's branch would void, if the old tip contains the head.
+func (s *strandSearch) listLostEdits(chain *fileChain) ([]Link, error) {
+	head := chain.record.Head
+	if head.IsBase() {
+		return nil, nil
+	}
+	if position, err := chain.getCommitPosition(s.oldTip); err != nil || position != head.Index {
+		return nil, err
+	}
+	trunkPosition, err := chain.getCommitPosition(s.scope.TrunkTip)
 	if err != nil {
 		return nil, err
 	}
-	pathsByBranch := map[string][]string{}
-	for _, key := range keys {
-		chain, err := r.openChain(scope, key)
-		if err != nil {
-			return nil, err
-		}
-		isStranded, err := search.checkHead(chain)
-		if err != nil {
-			return nil, err
-		}
-		if origin := chain.record.Head.Branch; isStranded {
-			pathsByBranch[origin] = append(pathsByBranch[origin], chain.record.Path)
-		}
+	edits, err := chain.listEdits(trunkPosition, head.Index)
+	start := len(edits)
+	for start > 0 && edits[start-1].Branch == head.Branch {
+		start--
 	}
-	var groups []StrandedEdits
-	for _, origin := range slices.Sorted(maps.Keys(pathsByBranch)) {
-		_, exists, err := r.Ledger.GetBranch(origin)
-		if err != nil {
-			return nil, err
-		}
-		slices.Sort(pathsByBranch[origin])
-		isWhole := !exists && !search.hasLiveEdits[origin]
-		groups = append(groups, StrandedEdits{Branch: origin, Paths: pathsByBranch[origin], IsWholeBranch: isWhole})
-	}
-	return groups, nil
+	return edits[start:], err
 }
 
-// checkHead reports whether the old tip contains the head of chain, and no branch does.
-func (s *strandSearch) checkHead(chain *fileChain) (isStranded bool, err error) {
-	if chain.record.Head.IsBase() {
-		return false, nil
-	}
-	tip, err := chain.findTipWithHead([]oid.ID{s.oldTip})
-	if err != nil || tip.IsZero() {
-		return false, err
-	}
-	tip, err = chain.findTipWithHead(s.keptTips)
-	if err == nil && tip.IsZero() && s.searchCount < maxBranchSearches {
-		s.searchCount++
-		tip, err = chain.findBranchWithHead()
-		if !tip.IsZero() {
-			s.keptTips = append(s.keptTips, tip)
+// countLiveEdits returns the number of edits, which are in ascending order, that some branch contains.
+func (s *strandSearch) countLiveEdits(chain *fileChain, edits []Link) (count int, err error) {
+	if s.tips == nil && len(edits) > 0 {
+		if s.tips, err = chain.rules.Ledger.ListBranchTips(s.scope.Name); err != nil {
+			return 0, err
 		}
 	}
-	if !tip.IsZero() && tip != s.scope.TrunkTip {
-		s.hasLiveEdits[chain.record.Head.Branch] = true
-	}
-	return tip.IsZero(), err
-}
-
-// findBranchWithHead returns the tip of a branch of the scope that contains the head, or oid.Zero.
-func (c *fileChain) findBranchWithHead() (oid.ID, error) {
-	tips, err := c.rules.Ledger.ListBranchTips(c.file.Scope)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return c.findTipWithHead(tips)
-}
-
-// findTipWithHead returns the first of tips that contains the head, or oid.Zero.
-func (c *fileChain) findTipWithHead(tips []oid.ID) (oid.ID, error) {
-	for _, tip := range tips {
-		at, err := c.rules.readSnapshot(tip, c.file.Key)
+	for index := 0; index < len(s.tips) && count < len(edits); index++ {
+		s.lookupCount++
+		at, err := chain.rules.readSnapshot(s.tips[index], chain.file.Key)
 		if err != nil {
-			return oid.Zero, err
+			return 0, err
 		}
-		hasHead, err := c.containsHead(at)
-		if err != nil || hasHead {
-			return tip, err
+		for editIndex := count; editIndex < len(edits); editIndex++ {
+			isAtLink, err := chain.isAtLink(at, edits[editIndex])
+			if err != nil {
+				return 0, err
+			}
+			if isAtLink {
+				count = editIndex + 1
+			}
+		}
+		if count == len(edits) {
+			// A branch that has one of the edits is likely to have the next file's too.
+			s.tips[0], s.tips[index] = s.tips[index], s.tips[0]
 		}
 	}
-	return oid.Zero, nil
+	return count, nil
 }
 
 // ContainsHead reports whether commit contains the head of file. It reads no other link, unlike GetPosition.

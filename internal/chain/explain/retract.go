@@ -14,14 +14,14 @@ import (
 
 // RetractCommand selects the unlanded edits that a printed command voids. Empty fields are omitted.
 type RetractCommand struct {
-	Branch, User, Scope string
-	Paths               []string
+	Branch, User, Scope, Revision string
+	Paths                         []string
 }
 
 // FormatRetractCommand returns a command that runs as printed, for the edits' author and for an admin.
 func FormatRetractCommand(command RetractCommand) string {
 	words := []string{"git causal retract"}
-	options := [][2]string{{"--branch", command.Branch}, {"--user", command.User}, {"--scope", command.Scope}}
+	options := [][2]string{{"--branch", command.Branch}, {"--user", command.User}, {"--scope", command.Scope}, {"--revision", command.Revision}}
 	for _, option := range options {
 		if name, value := option[0], option[1]; value != "" {
 			words = append(words, name, shellescape.Quote(FormatName(value)))
@@ -112,14 +112,20 @@ func DescribeKeptEdits(cause KeptCause, paths, selectedPaths []string, ask func(
 	return kept
 }
 
+// CanNameAll reports whether a printed command lists all of paths.
+func CanNameAll(paths []string) bool { return len(paths) <= maxNamedItems }
+
 // DescribeStrandedEdits tells the pusher which edits a deletion or a forced update of branch left on no branch.
-func DescribeStrandedEdits(branch chain.BranchPlan, edits chain.StrandedEdits) string {
+func DescribeStrandedEdits(branch chain.BranchPlan, edits chain.StrandedEdits, isWholeBranch bool) string {
 	command, selection := RetractCommand{Branch: edits.Branch}, "them"
-	if !edits.IsWholeBranch {
+	if !isWholeBranch {
 		command.Paths = edits.Paths[:min(len(edits.Paths), maxNamedItems)]
 		if len(edits.Paths) > maxNamedItems {
 			selection = "the first of them"
 		}
+	}
+	if !edits.FirstRevision.IsZero() {
+		command.Branch, command.Scope, command.Revision = "", branch.Scope, edits.FirstRevision.String()
 	}
 	refspec := fmt.Sprintf("%s:%srestored/%.8s", branch.OldTip, api.BranchRefPrefix, branch.OldTip)
 	return strings.Join([]string{

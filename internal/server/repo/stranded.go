@@ -9,41 +9,66 @@ import (
 	"causal.example/causal/internal/chain/explain"
 )
 
+// strandedGroup is the edits that one update of a push left on no branch.
+type strandedGroup struct {
+	chain.StrandedEdits
+	update chain.BranchPlan
+}
+
 // describeStrandedEdits names the edits that the deletions and forced updates in a committed plan leave
 // blocking others. The push has succeeded, so a failure here only costs the notice.
 func (s *Service) describeStrandedEdits(ctx context.Context, request Request, plan *chain.Plan) (notices []string) {
-	isRewrite := func(branch chain.BranchPlan) bool { return branch.IsForced || branch.NewTip.IsZero() }
-	if !slices.ContainsFunc(plan.Branches, isRewrite) {
-		return nil
+	groups, isComplete, err := s.listStrandedGroups(ctx, request, plan)
+	for index := 0; err == nil && index < min(len(groups), maxNotices); index++ {
+		group, isWholeBranch := groups[index], false
+		if !explain.CanNameAll(group.Paths) {
+			isWholeBranch, err = s.isWholeBranch(ctx, request, group.StrandedEdits)
+		}
+		notices = append(notices, explain.DescribeStrandedEdits(group.update, group.StrandedEdits, isWholeBranch))
 	}
-	err := s.readWithNeeds(ctx, request, func(current *session) error {
-		notices = nil
-		rules, _, err := current.openRules(nil)
-		if err != nil {
-			return err
-		}
-		for _, branch := range plan.Branches {
-			if !isRewrite(branch) {
-				continue
-			}
-			groups, err := rules.ListStrandedEdits(branch)
-			if err != nil {
-				return err
-			}
-			for _, edits := range groups {
-				if len(notices) == maxNotices {
-					notices = append(notices, "More edits are left. The web page of unlanded heads lists them.")
-					return nil
-				}
-				notices = append(notices, explain.DescribeStrandedEdits(branch, edits))
-			}
-		}
-		return nil
-	})
 	if err != nil && ctx.Err() == nil {
 		s.logger.Warn("cannot list the edits that a push stranded", "repository", request.Repository, "error", err)
 	}
+	if !isComplete || len(groups) > len(notices) {
+		notices = append(notices, "More edits may be left. The web page of unlanded heads lists them.")
+	}
 	return notices
+}
+
+// listStrandedGroups stops once it has more than maxNotices groups.
+func (s *Service) listStrandedGroups(
+	ctx context.Context, request Request, plan *chain.Plan,
+) (groups []strandedGroup, isComplete bool, err error) {
+	isRewrite := func(branch chain.BranchPlan) bool { return branch.IsForced || branch.NewTip.IsZero() }
+	if !slices.ContainsFunc(plan.Branches, isRewrite) {
+		return nil, true, nil
+	}
+	err = s.readWithNeeds(ctx, request, func(current *session) error {
+		groups, isComplete = nil, true
+		rules, _, err := current.openRules(nil)
+		for _, update := range plan.Branches {
+			if err != nil || !isComplete || len(groups) > maxNotices {
+				break
+			}
+			if !isRewrite(update) {
+				continue
+			}
+			var found []chain.StrandedEdits
+			found, isComplete, err = rules.ListStrandedEdits(update)
+			for _, edits := range found {
+				groups = append(groups, strandedGroup{edits, update})
+			}
+		}
+		return err
+	})
+	return groups, isComplete && err == nil, err
+}
+
+// isWholeBranch reports whether edits has every unlanded head that was ever pushed to a branch of that name, in any scope.
+func (s *Service) isWholeBranch(ctx context.Context, request Request, edits chain.StrandedEdits) (bool, error) {
+	heads, _, err := s.ListUnlandedHeads(ctx, request)
+	heads = slices.DeleteFunc(heads, func(head UnlandedHead) bool { return head.Head.Branch != edits.Branch })
+	return err == nil && len(heads) == len(edits.Paths), err
 }
 
 // ListBlockingEdits returns the unlanded heads by author, by scope.
