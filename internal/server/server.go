@@ -28,7 +28,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) (err
 	logger.Info("starting", "memory_limit", memoryLimit)
 	divideMemory(memoryLimit).configureHeap(ctx)
 	budget.AddProcessors()
-	directory, err := datadir.Open(settings.DataDirectory, settings.LogDirectory)
+	directory, err := datadir.Open(settings.DataDirectory)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,6 @@ const (
 type Config struct {
 	Name          string   `toml:"name" comment:"The replica's name, as in its peer certificate."`
 	DataDirectory string   `toml:"data_dir" comment:"Relative paths start at this file's directory."`
-	LogDirectory  string   `toml:"raft_dir,omitempty" comment:"Keeps the Raft log outside data_dir, on a disk of its own."`
 	MemoryLimit   ByteSize `toml:"memory_limit,omitempty" comment:"Soft limit of the process. It also sizes the caches."`
 	UploadQuota   ByteSize `toml:"upload_quota" comment:"LFS uploads per user that no pushed commit refers to. Admins have no quota."`
 

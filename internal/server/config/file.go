@@ -39,7 +39,7 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	for _, setting := range []*string{
-		&config.DataDirectory, &config.LogDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile,
+		&config.DataDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile,
 		&config.Peer.AuthorityFile, &config.Peer.CertificateFile, &config.Peer.KeyFile,
 	} {
 		if *setting != "" && !filepath.IsAbs(*setting) {

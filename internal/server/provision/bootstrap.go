@@ -39,7 +39,7 @@ func CreateCluster(root string, configs []*config.Config, members []consensus.Me
 // one voter, with the state that is already there. The other members join with
 // empty data directories.
 func Bootstrap(settings *config.Config, members []consensus.Member) (err error) {
-	directory, err := datadir.Open(settings.DataDirectory, settings.LogDirectory)
+	directory, err := datadir.Open(settings.DataDirectory)
 	if err != nil {
 		return err
 	}

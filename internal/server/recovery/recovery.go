@@ -71,7 +71,7 @@ func Run(ctx context.Context, options Options) (_ Report, err error) {
 		return Report{}, err
 	}
 	defer j.network.Close()
-	if j.directory, err = datadir.Open(j.Settings.DataDirectory, j.Settings.LogDirectory); err != nil {
+	if j.directory, err = datadir.Open(j.Settings.DataDirectory); err != nil {
 		return Report{}, err
 	}
 	defer func() { err = errors.Join(err, j.directory.Close()) }()
@@ -105,9 +105,6 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 		return err
 	}
 	return survivor.StartSuccessor(j.Settings.Name, j.report.Members, func() error {
-		if err := j.directory.RecordRecovery(); err != nil {
-			return err
-		}
 		j.store.RaiseEpoch(uint64(time.Now().Unix()))
 		if err := j.findAbsentObjects(ctx); err != nil || j.KeepsTokens {
 			return err

@@ -51,14 +51,10 @@ const (
 type Directory struct {
 	root string
 	lock *flock.Flock
-	// logPath is the path of PartLog. logLock is nil unless that is outside root.
-	logPath string
-	logLock *flock.Flock
 }
 
 // Open creates root if it is missing, locks it, and checks its free space and its format version.
-// PartLog is below logRoot, or in root if that is "".
-func Open(root, logRoot string) (*Directory, error) {
+func Open(root string) (*Directory, error) {
 	if err := durable.CreateDirectory(root, 0o700); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
@@ -74,12 +70,6 @@ func Open(root, logRoot string) (*Directory, error) {
 		return nil, fmt.Errorf("the data directory %s is in use by another process: stop that replica first", root)
 	}
 	if err := d.checkFormat(); err != nil {
-		return nil, errors.Join(err, d.Close())
-	}
-	if err := d.locateLog(logRoot); err != nil {
-		return nil, errors.Join(err, d.Close())
-	}
-	if err := d.checkRecoveries(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
@@ -114,12 +104,7 @@ func (d *Directory) checkFormat() error {
 }
 
 // GetPath returns the path of part, which may not exist yet.
-func (d *Directory) GetPath(part Part) string {
-	if part == PartLog {
-		return d.logPath
-	}
-	return filepath.Join(d.root, string(part))
-}
+func (d *Directory) GetPath(part Part) string { return filepath.Join(d.root, string(part)) }
 
 // SetAside moves a corrupt part under PartCorrupt for inspection, replacing an
 // earlier copy of that part, and returns its new path.
@@ -137,10 +122,5 @@ func (d *Directory) GetFreeBytes() (uint64, error) {
 	return usage.FreeBytes, err
 }
 
-// Close releases the locks.
-func (d *Directory) Close() error {
-	if d.logLock == nil {
-		return d.lock.Unlock()
-	}
-	return errors.Join(d.logLock.Unlock(), d.lock.Unlock())
-}
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Unlock() }

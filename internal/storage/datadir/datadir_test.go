@@ -13,13 +13,13 @@ import (
 
 func TestDirectoryHasOneHolderAtATime(t *testing.T) {
 	root := t.TempDir()
-	first, err := datadir.Open(root, "")
+	first, err := datadir.Open(root)
 	require.NoError(t, err)
-	if _, err := datadir.Open(root, ""); err == nil || !strings.Contains(err.Error(), "in use") {
+	if _, err := datadir.Open(root); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("second Open = %v, expected an in-use error", err)
 	}
 	first.Close()
-	second, err := datadir.Open(root, "")
+	second, err := datadir.Open(root)
 	if err != nil {
 		t.Fatalf("Open after Close: %v", err)
 	}
@@ -29,7 +29,7 @@ func TestDirectoryHasOneHolderAtATime(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	root := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(root, "FORMAT"), []byte("2\n"), 0o600))
-	if _, err := datadir.Open(root, ""); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := datadir.Open(root); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("Open = %v, expected a version error", err)
 	}
 }

@@ -84,7 +84,7 @@ type restoreJob struct {
 // Of an unfinished restore it reuses only the LFS objects, which were verified.
 func (j restoreJob) fillDataDirectory(ctx context.Context) (err error) {
 	settings := j.settings
-	directory, err := datadir.Open(settings.DataDirectory, settings.LogDirectory)
+	directory, err := datadir.Open(settings.DataDirectory)
 	if err != nil {
 		return err
 	}
