@@ -47,3 +47,12 @@ func RefuseUnconfirmedChange(path, branch string) *api.Refusal {
 			"The replica cannot reach a majority, so it cannot tell whether that change will stay.", branch, FormatName(path)),
 		"Your commits are kept. Submit them again once the replica has reconnected.")
 }
+
+// RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.
+func RefuseLostRevert(path, branch, mergeRevision string) *api.Refusal {
+	return newFileRefusal(api.CodeConflict, path, branch, nil,
+		fmt.Sprintf("Merge %.12s brings back a change to %s that was undone, because Git did not know that your earlier submit had landed.",
+			mergeRevision, FormatName(path)),
+		"Correct the merge, then push again:  git causal merge",
+		"Or bring the change back on purpose:  "+OverwriteCommand)
+}

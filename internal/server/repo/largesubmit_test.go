@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -30,10 +32,10 @@ func listManyFiles(fileCount int) contentsByPath {
 func TestSubmitsLandWhileALargeOneIsStaged(t *testing.T) {
 	t.Parallel()
 	baseFiles := contentsByPath{
-		"harbor.bin": "\x00harbor 0", "castle.bin": "\x00castle 0", "old.bin": "\x00old", "a.txt": "a", "b.txt": "b",
+		"harbor.bin": "\x00harbor 0", "castle.bin": "\x00castle 0", "old.bin": "\x00old", "a.txt": "a", "b.txt": "b", "c.txt": "c",
 	}
 	largeFiles := listManyFiles(minLargeChangeCount)
-	maps.Copy(largeFiles, contentsByPath{"harbor.bin": "\x00harbor 1", "old.bin": "", "a.txt": "alice"})
+	maps.Copy(largeFiles, contentsByPath{"harbor.bin": "\x00harbor 1", "old.bin": "", "a.txt": "alice", "c.txt": "", "moved.txt": "c"})
 	for name, test := range map[string]struct {
 		small           contentsByPath
 		expectedRefusal string
@@ -42,6 +44,7 @@ func TestSubmitsLandWhileALargeOneIsStaged(t *testing.T) {
 		"move of another asset":     {small: contentsByPath{"castle.bin": "", "Props/castle.bin": "\x00castle 0"}},
 		"edit of another text file": {small: contentsByPath{"b.txt": "bob"}},
 		"edit of the same file":     {small: contentsByPath{"a.txt": "bob"}, expectedRefusal: "a.txt"},
+		"delete of the same file":   {small: contentsByPath{"c.txt": ""}, expectedRefusal: "c.txt"},
 		"the same new asset":        {small: contentsByPath{"Props/1.bin": "\x00bob"}, expectedRefusal: "Props/1.bin"},
 		"another spelling of it":    {small: contentsByPath{"Props/1.BIN": "\x00bob"}, expectedRefusal: "1.bin"},
 		"file at a new directory":   {small: contentsByPath{"Props": "bob"}, expectedRefusal: "Props"},
@@ -166,4 +169,29 @@ func TestSubmitOfManyFilesInASmallPackWaitsForTheMemoryBudget(t *testing.T) {
 	budget.ReleaseMemory(other)
 	_, err = replica.pushCommit(shared.OpenAccount(t.Context(), "alice", time.Minute), "alice", submitRef, tip)
 	require.NoError(t, err)
+}
+
+func TestLargeSubmitIsRefusedIfAFileThatItRestoresChangesWhileItIsStaged(t *testing.T) {
+	t.Parallel()
+	replica := startSingleReplica(t)
+	base := replica.buildCommit(oid.Zero, contentsByPath{"a.txt": "on"})
+	_, err := replica.pushCommit(t.Context(), "alice", defaultBranchRef, base)
+	require.NoError(t, err)
+	largeFiles := listManyFiles(minLargeChangeCount)
+	largeFiles["a.txt"] = "off"
+	large, small := replica.buildCommit(base, largeFiles), replica.buildCommit(base, contentsByPath{"a.txt": "off"})
+	revert := replica.buildCommit(large, contentsByPath{"a.txt": "on"})
+	pack, err := replica.client.BuildThinPack(t.Context(), []oid.ID{large, revert}, 1<<30)
+	require.NoError(t, err)
+	replica.beforePropose.Store(new(func() {
+		_, err := replica.pushCommit(t.Context(), "bob", submitRef, small)
+		assert.NoError(t, err, "the small submit")
+	}))
+
+	_, err = replica.Push(t.Context(), newSingleRequest("alice"), Push{
+		Commands: []gitproto.Command{{Ref: submitRef, New: revert}}, Pack: bytes.NewReader(pack),
+	})
+
+	require.ErrorContains(t, err, "a.txt also changed")
+	require.Equal(t, small, replica.getTip(defaultBranchRef))
 }

@@ -22,7 +22,17 @@ import (
 // unmergeable file. cause is the refusal of the ordinary path. A push in doubt
 // is journaled too: if it did commit, its replay finds nothing to do.
 func (s *Service) pushProvisionally(ctx context.Context, request Request, attempt *pushAttempt, cause error) ([]string, error) {
-	pushID, err := s.journalPush(ctx, request, attempt)
+	isCommitted, err := s.isPushCommitted(ctx, request, attempt)
+	if isCommitted {
+		return nil, nil
+	}
+	var pushID string
+	if err == nil {
+		pushID, err = s.findRepeatedPush(ctx, request, attempt.commands)
+	}
+	if err == nil && pushID == "" {
+		pushID, err = s.journalPush(ctx, request, attempt)
+	}
 	return s.reportProvisionalPush(ctx, request, pushID, err, cause)
 }
 
@@ -136,6 +146,10 @@ func (s *session) checkProvisionalPush(attempt *pushAttempt, push *provisionalPu
 	}
 	if push.plan.ChangesUnmergeable || len(push.plan.NewScopes) > 0 {
 		return api.Refusef(api.CodeNoQuorum, "This push changes an unmergeable file or creates a scope.")
+	}
+	objects.journaledCopies = collectJournaledCopies(s.listOrderedEntries(s.request.Repository))
+	if err := attempt.refuseLostReverts(objects, push.plan); err != nil {
+		return err
 	}
 	added, err := objects.listNewObjects(rules, listNewTips(attempt.commands))
 	if err != nil {

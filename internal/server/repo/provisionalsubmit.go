@@ -26,7 +26,7 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 		}
 		var pushID string
 		if command := attempt.commands[0]; command.New == command.Old {
-			pushID, err = s.waitForJournaledUpdate(ctx, next.request.Repository, command)
+			pushID, err = s.findRepeatedSubmit(ctx, next.request.Repository, command)
 		} else {
 			pushID, err = s.journalPush(ctx, next.request, attempt)
 		}

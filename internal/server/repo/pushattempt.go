@@ -50,7 +50,7 @@ type pushAttempt struct {
 // evaluate checks the push against s and writes its effects there.
 func (p *pushAttempt) evaluate(s *session) error {
 	p.plan, p.messages = &chain.Plan{}, nil
-	commands, err := s.compareTips(p.commands)
+	commands, err := p.compareTips(s)
 	if err != nil || len(commands) == 0 {
 		return err
 	}
@@ -70,6 +70,9 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return err
 	}
 	if err := protectRefs(objects, p.plan, commands, p.options); err != nil {
+		return err
+	}
+	if err := p.refuseLostReverts(objects, p.plan); err != nil {
 		return err
 	}
 	if p.options.isDryRun {
@@ -115,16 +118,15 @@ func isBranchCreation(command gitproto.Command) bool {
 }
 
 // compareTips checks each expected tip, and returns the commands that change a
-// ref. A ref that is already at its new tip makes a repeated push succeed.
-func (s *session) compareTips(commands []gitproto.Command) ([]gitproto.Command, error) {
-	changing := make([]gitproto.Command, 0, len(commands))
-	for _, command := range commands {
-		switch ref, _ := s.keys.Ref(command.Ref).Get(s.txn); ref.Tip {
-		case command.New:
-		case command.Old:
+// ref. A command that is already applied makes a repeated push succeed.
+func (p *pushAttempt) compareTips(s *session) ([]gitproto.Command, error) {
+	changing := make([]gitproto.Command, 0, len(p.commands))
+	for _, command := range p.commands {
+		ref, _ := s.keys.Ref(command.Ref).Get(s.txn)
+		if ref.Tip == command.Old && command.Old != command.New {
 			changing = append(changing, command)
-		default:
-			return nil, refuseMovedRef(command.Ref)
+		} else if isApplied, err := p.isCommandApplied(s, command, ref.Tip); !isApplied {
+			return nil, cmp.Or(err, refuseMovedRef(command.Ref))
 		}
 	}
 	return changing, nil

@@ -1,0 +1,167 @@
+package repo_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestRepeatedSubmitNamesItsRevisionAndReleasesOnlyTheLocksThatItKept(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob, observer := repository.Clone("alice", "a"), repository.Clone("bob", "b"), repository.NewClient("carol", "c")
+	for _, path := range []string{harborMap, castleMap} {
+		bob.RunGit("lfs", "lock", path)
+		bob.CommitFile(path, path+" 1")
+	}
+	landed := submitHead(t, bob)
+	alice.CommitFile(script, "later\n")
+	submitHead(t, alice)
+	bob.RunGit("lfs", "unlock", castleMap)
+	bob.RunGit("lfs", "lock", castleMap)
+
+	require.Equal(t, landed, submitHead(t, bob, "-o", "unlock"))
+
+	requireHolders(t, observer, "bob "+castleMap)
+}
+
+func TestCopyOnAnotherBranchHasLandedOnceThatBranchIsMerged(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	alice.CommitFile("cheats.txt", "on\n")
+	for _, branch := range []string{"first", "second"} {
+		bob.CommitFile("bob.txt", branch)
+		bob.RunGit("push", "origin", "HEAD:refs/heads/"+branch)
+		alice.RunGit("push", "origin", "HEAD:refs/for/"+branch)
+	}
+	bob.Run("sh", "-c", "git fetch && git reset --hard origin/first && git revert --no-edit HEAD && git push")
+	alice.CommitFile("later.txt", "later\n")
+
+	submitHead(t, alice)
+
+	bob.RunGit("pull")
+	requireContent(t, bob, "later.txt", "later\n")
+	require.NoFileExists(t, bob.GetPath("cheats.txt"))
+}
+
+func TestSecondSubmitWithoutAPullCannotBringBackADeletedAsset(t *testing.T) {
+	t.Parallel()
+	const pierMap = "Maps/Pier.umap"
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "b")
+	bob.CommitFile(pierMap, "pier 1")
+	bob.RunGit("push")
+	bob.RunGit("lfs", "lock", pierMap)
+	bob.Run("sh", "-c", "git rm "+pierMap+" && git commit -m Delete && git push -o unlock")
+	// Her own earlier versions are no carries.
+	alice.RunGit("lfs", "lock", harborMap)
+	for _, content := range []string{"harbor 1", "harbor 0", "harbor 1"} {
+		alice.CommitFile(harborMap, content)
+		submitHead(t, alice)
+	}
+	alice.CommitFile(pierMap, "pier 1")
+
+	alice.RunExpectingFailure("(behind: ", "git", "push", "origin", "HEAD:refs/for/main")
+}
+
+func TestSubmitIncludesADivergedAncestorOfAReplayedCopy(t *testing.T) {
+	t.Parallel()
+	cluster, repository, _, original := startProvisionalSubmit(t)
+	cluster.WaitForReplicas("a", "b")
+	alice, bob := repository.Clone("alice", "a"), repository.Clone("bob", "c")
+	bob.CommitFile("copied.txt", "copied\n")
+	pushProvisionally(t, bob, "main")
+	alice.CommitFile(script, "alice\n")
+	alice.RunGit("push")
+	healAndReplay(cluster, bob)
+	bob.CommitFile("caller.txt", "caller\n")
+
+	bob.RunExpectingFailure(script+" also changed", "git", "push", "origin", "HEAD:refs/for/main")
+
+	alice.RunGit("pull")
+	alice.CommitFile(script, original)
+	alice.RunGit("push")
+	submitHead(t, bob)
+	alice.RunGit("pull")
+	requireContent(t, alice, script, "carol\n")
+	requireContent(t, alice, "caller.txt", "caller\n")
+}
+
+func TestCutOffReplicaTakesNoEqualContentForALandedSubmit(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	bob, carol := repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	bob.CommitFile("committed.txt", "same\n")
+	bob.RunGit("push")
+	cutOffReplicaC(cluster)
+	bob.CommitFile("provisional.txt", "same\n")
+	pushProvisionally(t, bob, "main")
+
+	for _, path := range []string{"committed.txt", "provisional.txt"} {
+		carol.RunGit("reset", "--hard", base)
+		carol.CommitFile(path, "same\n")
+		carol.RunExpectingFailure("already has the same change to "+path, "git", "push", "origin", "HEAD:refs/for/main")
+	}
+}
+
+func TestReplayDivergesAfterAForcedUpdateOrAConflictingRename(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	carol, majorityURL := repository.Clone("carol", "c"), repository.GetURL("a")
+	cutOffReplicaC(cluster)
+	cluster.WaitForReplicas("a", "b")
+	for branch, rewrite := range map[string]string{"reset": "git reset --hard HEAD~", "amended": "git rm secret.txt && git commit --amend --allow-empty -m Clean"} {
+		carol.RunGit("switch", "--create", branch, base)
+		for _, path := range []string{"first.txt", "secret.txt"} {
+			carol.CommitFile(path, branch)
+			pushProvisionally(t, carol, branch)
+		}
+		carol.RunGit("push", majorityURL, branch)
+		carol.Run("sh", "-c", rewrite)
+		carol.RunGit("push", "--force", majorityURL, branch)
+	}
+	for remote, path := range map[string]string{"origin": "hero.txt", majorityURL: "avatar.txt"} {
+		carol.RunGit("switch", "--detach", base)
+		carol.RunGit("mv", script, path)
+		carol.RunGit("commit", "--message", "Rename")
+		carol.RunGit("push", remote, "HEAD:main")
+	}
+	expectedBranches := carol.RunGit("ls-remote", "--heads", majorityURL)
+
+	cluster.Heal()
+
+	testcluster.WaitUntil(t, "three diverged refs, or a moved branch", func() bool {
+		return len(listDiverged(t, repository, "carol")) == 3 || carol.RunGit("ls-remote", "--heads", majorityURL) != expectedBranches
+	})
+	require.Equal(t, expectedBranches, carol.RunGit("ls-remote", "--heads", majorityURL))
+}
+
+func TestReplayCopiesOnlyTheCommitsThatDidNotLandThroughAnotherReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	cluster.WaitForReplicas("a", "b")
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	carol.CommitFile("cheats.txt", "on\n")
+	carol.RunGit("push", repository.GetURL("a"), "HEAD:refs/for/main")
+	carol.RunGit("rm", "cheats.txt")
+	carol.CommitFile("later.txt", "later\n")
+	pushProvisionally(t, carol, "main")
+
+	cluster.Heal()
+
+	testcluster.WaitUntil(t, "the replay", func() bool {
+		alice.RunGit("pull")
+		return alice.RunGit("ls-files", "later.txt") != ""
+	})
+	require.NoFileExists(t, alice.GetPath("cheats.txt"))
+	require.Equal(t, "1", alice.RunGit("rev-list", "--count", "--grep", "Edit cheats.txt", "HEAD"))
+}
