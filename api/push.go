@@ -50,4 +50,7 @@ const (
 	ImportDryRun = "dry-run"
 	// ImportAllowMissingLFS accepts pointers to LFS objects that were not uploaded.
 	ImportAllowMissingLFS = "allow-missing-lfs"
+	// PushOptionImportScopes gives scopes to an import's new branches. Its argument is a list of
+	// PATTERN:SCOPE, separated by spaces, and it may be repeated. The first match decides.
+	PushOptionImportScopes = "import-scopes"
 )

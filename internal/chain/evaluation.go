@@ -14,7 +14,9 @@ type evaluation struct {
 	push Push
 	// isImport lets the pusher edit any file that nobody else holds.
 	isImport bool
-	plan     Plan
+	// landedEdits has, in an import, whether the trunk has had an edit. One that it has had cannot become a link.
+	landedEdits map[importedEdit]bool
+	plan        Plan
 
 	// scopes caches the scopes that were read, created or moved.
 	scopes map[string]Scope

@@ -1,11 +1,9 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
-	"causal.example/causal/internal/git/oid"
 )
 
 // importer is an evaluation that turns the violations of each branch into
@@ -33,50 +31,34 @@ type departure struct {
 	path string
 	// branches has that branch, and any whose stored link it lacks.
 	branches []string
-	// content, unless it is oid.Zero, makes this no fork if the trunk ever had it.
-	content oid.ID
+	// edit, if it is set and has landed, makes this no fork.
+	edit importedEdit
 }
 
-// fileContent is one version of a file.
-type fileContent struct {
-	file    FileID
-	content oid.ID
-}
+// importPusher is no user's login. The edits of an import are not those of the admin who runs it, so no lock permits them.
+const importPusher = "<import>"
 
 // PlanImport accepts all history of push.Updates, and adopts the unlanded edits
-// of each file as its chain if they form one line. Trunks go first, because
-// they define link 0. A branch whose fork point is in several scopes other than
-// DefaultScope joins the first by name.
+// of each file as its chain if they form one line. assignments give scopes to
+// new branches that no name pattern matches.
 //
 // It returns a *Refusal only for invalid attributes or for a cause that
-// concerns a branch.
-func (r Rules) PlanImport(push Push) (*ImportPlan, error) {
+// concerns a branch. One for CauseAmbiguousScope lists every such branch.
+func (r Rules) PlanImport(push Push, assignments ...ScopePattern) (*ImportPlan, error) {
 	push.IsAdmin, push.Overwrite = true, true
-	run := &importer{evaluation: newEvaluation(r, push)}
-	run.isImport = true
-	branches, err := run.startPush()
+	branches, err := r.assignImportScopes(push, assignments)
 	if err != nil {
 		return nil, err
 	}
-	if err := run.collectViolations(); err != nil {
+	push.Pusher = importPusher
+	run := &importer{evaluation: newEvaluation(r, push)}
+	run.isImport, run.landedEdits = true, map[importedEdit]bool{}
+	batches, err := run.groupBranches(branches)
+	if err != nil {
 		return nil, err
 	}
-	var ordinary []BranchPlan
-	for _, branch := range branches {
-		group := ordinaryGroup
-		if branch.Scope != "" {
-			if group, err = run.assignGroup(&branch); err != nil {
-				return nil, err
-			}
-		}
-		if group == ordinaryGroup {
-			ordinary = append(ordinary, branch)
-		} else if err := run.importBranch(branch); err != nil {
-			return nil, err
-		}
-	}
-	for _, branch := range ordinary {
-		if err := run.importBranch(branch); err != nil {
+	for _, batch := range batches {
+		if err := run.importBatch(batch); err != nil {
 			return nil, err
 		}
 	}
@@ -87,10 +69,51 @@ func (r Rules) PlanImport(push Push) (*ImportPlan, error) {
 	return &ImportPlan{Plan: *run.buildPlan(), Forks: forks, Clashes: run.clashes, OverriddenPaths: run.overriddenPaths}, nil
 }
 
-func (i *importer) importBranch(branch BranchPlan) error {
-	if _, err := i.assignGroup(&branch); err != nil {
-		return err
+// groupBranches returns, in the order of evaluation, batches of one trunk or of a scope's other branches. A trunk
+// precedes its branches, because it defines link 0. New scopes come last, because they accept their history unchecked.
+func (i *importer) groupBranches(branches []BranchPlan) ([][]BranchPlan, error) {
+	var names orderedSet[string]
+	names.add(DefaultScope)
+	trunks, others := map[string][]BranchPlan{}, map[string][]BranchPlan{}
+	for _, branch := range branches {
+		if names.add(branch.Scope); branch.IsTrunk {
+			trunks[branch.Scope] = []BranchPlan{branch}
+		} else {
+			others[branch.Scope] = append(others[branch.Scope], branch)
+		}
 	}
+	var trunkBatches, otherBatches, newScopeBatches [][]BranchPlan
+	for _, name := range names.values {
+		_, exists, err := i.getScope(name)
+		if err != nil {
+			return nil, err
+		}
+		if exists || name == DefaultScope {
+			trunkBatches, otherBatches = append(trunkBatches, trunks[name]), append(otherBatches, others[name])
+		} else {
+			newScopeBatches = append(newScopeBatches, trunks[name], others[name])
+		}
+	}
+	return slices.Concat(trunkBatches, otherBatches, newScopeBatches), nil
+}
+
+func (i *importer) importBatch(batch []BranchPlan) error {
+	if len(batch) > 0 && !batch[0].IsTrunk {
+		if scope, exists := i.scopes[batch[0].Scope]; exists {
+			if err := i.markLandedCommits(scope, batch); err != nil {
+				return err
+			}
+		}
+	}
+	for _, branch := range batch {
+		if err := i.importBranch(branch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *importer) importBranch(branch BranchPlan) error {
 	// Each branch gets the search limit that a push of it alone would have.
 	i.searchedCommitCount = 0
 	if err := i.checkBranch(branch); err != nil {
@@ -122,7 +145,7 @@ func (i *importer) collectViolations() error {
 	return nil
 }
 
-// noteBranchDeparture records found, unless the branch ends on the chain.
+// noteBranchDeparture records found, unless the branch ends on the chain or on a version that it has from the trunk.
 func (i *importer) noteBranchDeparture(found departure, branch BranchPlan) error {
 	tip, err := i.readSnapshot(branch.NewTip, found.file.Key)
 	if err != nil {
@@ -135,13 +158,16 @@ func (i *importer) noteBranchDeparture(found departure, branch BranchPlan) error
 	if position, err := chain.getPosition(tip); err != nil || position != OffChain {
 		return err
 	}
-	found.content = tip.getContent()
+	found.edit.fileContent = fileContent{found.file, tip.getContent()}
+	if found.edit.commit, err = i.findEditCommit(branch.NewTip, found.edit.fileContent); err != nil || found.edit.commit.IsZero() {
+		return err
+	}
 	i.departures = append(i.departures, found)
 	return nil
 }
 
 // noteTrunkDeparture records found if the trunk's edit, which became a link,
-// passed over another user's lock or an unlanded head.
+// passed over a lock or an unlanded head.
 func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 	oldTip, err := i.readSnapshot(trunk.OldTip, found.file.Key)
 	if err != nil {
@@ -152,7 +178,7 @@ func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 		return err
 	}
 	isLanded, err := stored.containsHead(oldTip)
-	if holder := stored.record.Holder; !isLanded || holder != "" && holder != i.push.Pusher {
+	if !isLanded || stored.record.Holder != "" {
 		found.branches = append(found.branches, stored.record.Head.Branch)
 		i.overriddenPaths = append(i.overriddenPaths, found.path)
 		i.departures = append(i.departures, found)
@@ -162,14 +188,21 @@ func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 
 // settleForks returns the forked files, and drops their unlanded new links.
 func (i *importer) settleForks() ([]Fork, error) {
-	unlanded, err := i.findUnlandedContents()
-	if err != nil {
-		return nil, err
+	editsByScope := map[string][]importedEdit{}
+	for _, found := range i.departures {
+		if !found.edit.commit.IsZero() {
+			editsByScope[found.file.Scope] = append(editsByScope[found.file.Scope], found.edit)
+		}
+	}
+	for scope, edits := range editsByScope {
+		if err := i.markLandedEdits(i.scopes[scope], edits); err != nil {
+			return nil, err
+		}
 	}
 	var forks []Fork
 	indexes := map[FileID]int{}
 	for _, found := range i.departures {
-		if !found.content.IsZero() && !unlanded[fileContent{found.file, found.content}] {
+		if i.landedEdits[found.edit] {
 			continue
 		}
 		if _, isListed := indexes[found.file]; !isListed {
@@ -209,42 +242,6 @@ func (i *importer) noteBrokenMoves(file FileID) error {
 		}
 	}
 	return nil
-}
-
-// findUnlandedContents returns the contents of the departures that their trunk
-// never had. It reads each trunk's history at most once, whatever their number.
-func (i *importer) findUnlandedContents() (map[fileContent]bool, error) {
-	unlanded, remainingCounts := map[fileContent]bool{}, map[string]int{}
-	for _, found := range i.departures {
-		if version := (fileContent{found.file, found.content}); !found.content.IsZero() && !unlanded[version] {
-			unlanded[version] = true
-			remainingCounts[found.file.Scope]++
-		}
-	}
-	for scope, remainingCount := range remainingCounts {
-		commits, err := i.listCommits(i.scopes[scope].TrunkTip, func(oid.ID) (bool, error) { return false, nil })
-		for index := len(commits) - 1; err == nil && index >= 0 && remainingCount > 0; index-- {
-			err = i.diffFirstParent(commits[index], func(change Change) error {
-				if version := (fileContent{FileID{scope, filekey.FromPath(change.Path)}, change.NewBlob}); unlanded[version] {
-					delete(unlanded, version)
-					remainingCount--
-				}
-				return nil
-			})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return unlanded, nil
-}
-
-func (i *importer) diffFirstParent(id oid.ID, visit func(Change) error) error {
-	commit, err := i.History.ReadCommit(id)
-	if err != nil {
-		return err
-	}
-	return i.History.Diff(cmp.Or(commit.Parents...), id, visit)
 }
 
 // dropUnlandedLinks keeps only the trunk's new links of file, which precede the

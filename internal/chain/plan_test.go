@@ -241,7 +241,11 @@ func TestImportCreatesScopesBeforeTheirBranchesAndToleratesClashes(t *testing.T)
 		branch fix release/1
 		commit fix f=r2`)
 	driver.ledger.patterns = []chain.ScopePattern{{Pattern: "release/*"}}
-	plan, err := driver.rules.PlanImport(driver.buildPush("admin", []string{"fix", "main", "old", "release/1"}, nil))
+	push := driver.buildPush("admin", []string{"fix", "main", "old", "release/1"}, nil)
+	if _, err := driver.rules.PlanImport(push); err == nil || driver.describeRefusal(err).Cause != string(chain.CauseAmbiguousScope) {
+		t.Fatalf("import without an assignment gave %v; expected an ambiguous scope", err)
+	}
+	plan, err := driver.rules.PlanImport(push, chain.ScopePattern{Pattern: "fix", Scope: "release/1"})
 	if err != nil || len(plan.Forks) != 0 || len(plan.Clashes) != 1 || plan.Clashes[0].Path != "G" || plan.Clashes[0].OtherPath != "g" {
 		t.Fatalf("plan is %+v, %v; expected only the clash of G and g", plan, err)
 	}

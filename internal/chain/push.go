@@ -47,9 +47,8 @@ func (r Rules) EvaluatePush(push Push) (*Plan, error) {
 	return e.buildPlan(), nil
 }
 
-// startPush creates DefaultScope if this is the first push of DefaultBranch,
-// and returns the other branches in name order.
-func (e *evaluation) startPush() ([]BranchPlan, error) {
+// resolveBranches returns the branches of the push in name order.
+func (e *evaluation) resolveBranches() ([]BranchPlan, error) {
 	var branches []BranchPlan
 	for _, update := range e.push.Updates {
 		branch, err := e.resolveBranch(update)
@@ -59,6 +58,16 @@ func (e *evaluation) startPush() ([]BranchPlan, error) {
 		branches = append(branches, branch)
 	}
 	slices.SortFunc(branches, func(left, right BranchPlan) int { return strings.Compare(left.Branch, right.Branch) })
+	return branches, nil
+}
+
+// startPush creates DefaultScope if this is the first push of DefaultBranch,
+// and returns the other branches in name order.
+func (e *evaluation) startPush() ([]BranchPlan, error) {
+	branches, err := e.resolveBranches()
+	if err != nil {
+		return nil, err
+	}
 	index := slices.IndexFunc(branches, func(branch BranchPlan) bool { return branch.Branch == DefaultBranch })
 	if index < 0 {
 		return branches, nil
@@ -66,7 +75,7 @@ func (e *evaluation) startPush() ([]BranchPlan, error) {
 	if _, exists, err := e.getScope(DefaultScope); err != nil || exists {
 		return branches, err
 	}
-	err := e.checkBranch(branches[index])
+	err = e.checkBranch(branches[index])
 	return slices.Delete(branches, index, index+1), err
 }
 

@@ -104,7 +104,7 @@ func (e *evaluation) inheritScope(branch string, tip oid.ID) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if len(choices) > 1 && !e.isImport {
+	if len(choices) > 1 {
 		return "", newRefusal(Violation{
 			Cause: CauseAmbiguousScope, Branch: branch, Commit: forkPoint, ScopeChoices: choices,
 		})

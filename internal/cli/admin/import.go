@@ -27,11 +27,13 @@ Prepare SOURCE with "git clone --mirror" and "git lfs fetch --all", and REPO wit
 		},
 	}
 	flags := command.Flags()
-	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list forked files and path clashes, and change nothing")
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list scopes, forked files and path clashes, and change nothing")
 	flags.BoolVar(&options.AllowsMissingLFS, "allow-missing-lfs", false, "accept pointers to LFS objects that SOURCE does not have")
 	flags.BoolVar(&options.Overwrites, "overwrite", false,
 		"let a trunk's new edits pass over locks and unlanded edits on the server")
 	flags.StringVar(&options.DefaultBranch, "default-branch", "", "source `BRANCH` that becomes main (default: main, or else the source's HEAD)")
+	flags.StringArrayVar(&options.Scopes, "scope", nil,
+		"`BRANCH:SCOPE` puts a new branch, or those that match a pattern, in a scope; may be repeated")
 	flags.IntVar(&options.UploadCount, "uploads", 16, "`NUMBER` of concurrent LFS uploads")
 	remote.addFlags(command)
 	return command

@@ -21,6 +21,9 @@ const (
 	ModeGitlink    Mode = 0o160000 // a submodule's commit, which is not in this repository
 )
 
+// modeGroupWritableFile was written by early versions of Git, which now reads it as ModeFile.
+const modeGroupWritableFile Mode = 0o100664
+
 // maxModeLength is the number of octal digits in the longest mode.
 const maxModeLength = 6
 
@@ -45,6 +48,9 @@ func ParseTreeEntry(content []byte) (entry TreeEntry, length int, err error) {
 	}
 	if index == 0 || index == len(content) || content[index] != ' ' {
 		return TreeEntry{}, 0, fmt.Errorf("tree entry %.20q does not start with an octal mode", content)
+	}
+	if entry.Mode == modeGroupWritableFile {
+		entry.Mode = ModeFile
 	}
 	nameStart := index + 1
 	nameEnd := nameStart + bytes.IndexByte(content[nameStart:], 0)

@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -48,6 +49,18 @@ type Link struct {
 	Role BlobRole
 }
 
+// ErrLegacyEncoding reports an object that Git reads and that old tools wrote, but that "git fsck --strict"
+// refuses. Validate returns it only if the object is otherwise valid, and after it has visited every link.
+var ErrLegacyEncoding = errors.New("only an import accepts this")
+
+// markLegacyEncoding wraps defect, which may be nil, in ErrLegacyEncoding.
+func markLegacyEncoding(defect error) error {
+	if defect == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; %w", defect, ErrLegacyEncoding)
+}
+
 // Validate checks an object and calls visit for each object that it references.
 //
 // validBase is empty or, for a tree, any other tree that is valid. Entries that it
@@ -80,21 +93,20 @@ func validateCommit(content []byte, visit func(Link)) error {
 	if len(parents) > MaxParentCount {
 		return fmt.Errorf("commit has %d parents; the limit is %d", len(parents), MaxParentCount)
 	}
+	var defect error
 	for _, key := range [...]string{"author", "committer"} {
 		var signature []byte
 		var isFound bool
 		if signature, rest, isFound = cutHeader(rest, key); !isFound {
 			return fmt.Errorf("expected the %s header at %.40q", key, rest)
 		}
-		if err := validateSignature(key, signature); err != nil {
-			return err
-		}
+		defect = cmp.Or(defect, validateSignature(key, signature))
 	}
 	visit(Link{ID: tree, Type: TypeTree})
 	for _, parent := range parents {
 		visit(Link{ID: parent, Type: TypeCommit})
 	}
-	return nil
+	return markLegacyEncoding(defect)
 }
 
 func validateTag(content []byte, visit func(Link)) error {
@@ -112,13 +124,11 @@ func validateTag(content []byte, visit func(Link)) error {
 	if !hasName {
 		return fmt.Errorf("expected the tag header at %.40q", rest)
 	}
+	visit(Link{ID: tag.Target, Type: tag.TargetType})
 	// Early versions of Git wrote tags without a tagger.
 	if signature, _, hasTagger := cutHeader(rest, "tagger"); hasTagger {
-		if err := validateSignature("tagger", signature); err != nil {
-			return err
-		}
+		return markLegacyEncoding(validateSignature("tagger", signature))
 	}
-	visit(Link{ID: tag.Target, Type: tag.TargetType})
 	return nil
 }
 
@@ -159,21 +169,24 @@ func validateSignature(key string, signature []byte) error {
 
 func validateTree(content, validBase delta.Rope, visit func(Link)) error {
 	hasNewName := false
+	var defect error
 	err := DiffTreeEntries(validBase, content, func(change TreeChange) error {
 		if len(change.NewBytes) == 0 {
 			return nil
 		}
 		if change.NewBytes[0] == '0' {
-			return fmt.Errorf("entry %.100q has a zero-padded mode", change.New.Name)
+			defect = fmt.Errorf("entry %.100q has a zero-padded mode", change.New.Name)
+		} else if bytes.HasPrefix(change.NewBytes, []byte("100664")) {
+			defect = fmt.Errorf("entry %.100q has the invalid mode %o", change.New.Name, uint32(modeGroupWritableFile))
 		}
 		hasNewName = hasNewName || len(change.OldBytes) == 0
 		return validateTreeEntry(change.New, visit)
 	})
 	// Without a new name, the names are a subsequence of those of validBase.
-	if err != nil || !hasNewName {
-		return err
+	if err == nil && hasNewName {
+		err = validateTreeOrder(content)
 	}
-	return validateTreeOrder(content)
+	return cmp.Or(err, markLegacyEncoding(defect))
 }
 
 func validateTreeEntry(entry TreeEntry, visit func(Link)) error {

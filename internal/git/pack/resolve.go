@@ -64,7 +64,9 @@ type ResolveOptions struct {
 	// KnownIDs may be nil.
 	KnownIDs KnownIDs
 	// IsAccepted skips the detection of SHA-1 collisions in the results of deltas, which passed it before.
-	IsAccepted  bool
+	IsAccepted bool
+	// IsImported is for the checks in Visit.
+	IsImported  bool
 	WorkerCount int
 }
 

@@ -3,10 +3,12 @@ package repo
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -22,11 +24,15 @@ func (s *Service) importRefs(ctx context.Context, request Request, push Push, op
 	if err := s.authorize(ctx, request, state.RoleAdmin); err != nil {
 		return nil, err
 	}
+	push.isImport = true
 	incoming, _, err := s.receivePack(ctx, request.Repository, push)
 	if err != nil {
 		return nil, err
 	}
 	defer incoming.Discard()
+	if err := s.objects.StoreLostObjects(request.Repository, incoming); err != nil {
+		return nil, err
+	}
 	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming}
 	if !options.isDryRun {
 		attempt.prepared = s.preparePush(ctx, request, attempt, nil)
@@ -41,11 +47,57 @@ func (s *Service) importRefs(ctx context.Context, request Request, push Push, op
 	if err != nil && api.GetCode(err) != api.CodeDryRun {
 		return nil, err
 	}
-	return attempt.messages, err
+	return append(attempt.messages, describeMissingLFS(attempt.prepared)...), err
+}
+
+// describeMissingLFS lists the pointers that an import has accepted without their objects. prepared may be nil.
+func describeMissingLFS(prepared *preparedObjects) (findings []string) {
+	const maxFindingCount = 10_000
+	if prepared == nil || len(prepared.missingLFSObjects) == 0 {
+		return nil
+	}
+	missing := prepared.missingLFSObjects
+	for _, absent := range missing[:min(len(missing), maxFindingCount)] {
+		path := explain.FormatName(prepared.pointers.unrecordedPaths[absent])
+		findings = append(findings, fmt.Sprintf("missing: %s points to LFS object %s", path, absent.ID))
+	}
+	slices.Sort(findings)
+	return append(findings, fmt.Sprintf("LFS objects accepted as missing: %d.", len(missing)))
+}
+
+// parseScopeAssignments parses the argument of api.PushOptionImportScopes.
+func parseScopeAssignments(text string) (assignments []chain.ScopePattern, err error) {
+	for field := range strings.FieldsSeq(text) {
+		pattern, scope, _ := strings.Cut(field, ":")
+		if pattern == "" || scope == "" {
+			return nil, api.Refusef(api.CodeInvalid, "The scope assignment %.200q does not have the form BRANCH:SCOPE.", field)
+		}
+		assignments = append(assignments, chain.ScopePattern{Pattern: pattern, Scope: scope})
+	}
+	return assignments, nil
+}
+
+// refuseAmbiguousImport lists the choices of every branch in violations.
+func refuseAmbiguousImport(violations []chain.Violation) error {
+	lines := []string{"The history does not show the scope of every branch."}
+	for _, violation := range violations {
+		lines = append(lines, fmt.Sprintf("ambiguous scope: %s could join %s", violation.Branch, strings.Join(violation.ScopeChoices, " or ")))
+	}
+	return api.Refusef(api.CodeAmbiguousScope, "%s\n"+
+		"Nothing was imported. Give each branch the scope in which its work will land, as in:  --scope %s\n"+
+		"A name may be a pattern such as 'hotfix/*'. A branch that you put in %s also settles the branches that fork from it.",
+		strings.Join(lines, "\n"), explain.QuotePaths(violations[0].Branch+":"+violations[0].ScopeChoices[0]), chain.DefaultScope)
 }
 
 func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain.Push) (*chain.Plan, error) {
-	plan, err := rules.PlanImport(push)
+	assignments, err := parseScopeAssignments(p.options.importScopes)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := rules.PlanImport(push, assignments...)
+	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal && refusal.Violations[0].Cause == chain.CauseAmbiguousScope {
+		return nil, refuseAmbiguousImport(refusal.Violations)
+	}
 	if err != nil {
 		return nil, objects.explainViolations(err)
 	}
@@ -60,6 +112,9 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 	}
 	for index, branch := range plan.Branches {
 		plan.Branches[index].LandsEdits = branch.IsTrunk
+		if branch.OldTip.IsZero() && branch.Scope != chain.DefaultScope {
+			p.messages = append(p.messages, fmt.Sprintf("scope: %s joins %s", branch.Branch, branch.Scope))
+		}
 	}
 	for _, fork := range plan.Forks {
 		p.messages = append(p.messages, fmt.Sprintf("forked: %s in scope %s, on branches %s",
@@ -93,6 +148,9 @@ func (h *history) creditCommitAuthors(updates []chain.FileUpdate) error {
 				return err
 			}
 			link.Author, link.Time = h.findLogin(commit.Author), commit.Author.Time.UTC()
+			if _, err := link.Time.MarshalJSON(); err != nil { // A malformed time may be in any year.
+				link.Time = time.Unix(0, 0).UTC()
+			}
 			if head := &update.Record.Head; head.Index == link.Index {
 				head.Author, head.Time = link.Author, link.Time
 			}

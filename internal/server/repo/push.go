@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -29,6 +30,8 @@ type Push struct {
 	Pack io.Reader
 	// isJournaled is set if Pack is from the journal, and so has passed the checks of a client's pack.
 	isJournaled bool
+	// isImport selects the checks of Pack.
+	isImport bool
 }
 
 type pushOptions struct {
@@ -42,6 +45,8 @@ type pushOptions struct {
 	isServerRetry bool
 	// The rest is for "causald import".
 	isImport, isDryRun, allowsMissingLFS bool
+	// importScopes joins the arguments of api.PushOptionImportScopes.
+	importScopes string
 }
 
 func parsePushOptions(values []string) (pushOptions, error) {
@@ -63,6 +68,8 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.isImport = true
 			options.isDryRun = options.isDryRun || argument == api.ImportDryRun
 			options.allowsMissingLFS = options.allowsMissingLFS || argument == api.ImportAllowMissingLFS
+		case name == api.PushOptionImportScopes && slices.Contains(values, api.PushOptionImport):
+			options.importScopes += " " + argument
 		default:
 			return options, api.Refusef(api.CodeInvalid,
 				"Push option %q is unknown. The options are unlock, overwrite, bulk and scope=NAME.", value)
@@ -167,6 +174,8 @@ func (s *Service) receivePack(ctx context.Context, name string, push Push) (inco
 	receive := repository.Receive
 	if push.isJournaled {
 		receive = repository.ReceiveAccepted
+	} else if push.isImport {
+		receive = repository.ReceiveImported
 	}
 	if isSmall {
 		incoming, err = s.receiveSmallPack(ctx, name, receive, start)

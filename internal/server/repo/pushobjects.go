@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -72,9 +73,8 @@ func (p *pushAttempt) attachObjects(objects *history, rules chain.Rules) error {
 	}
 	records := p.prepared.lfsObjects
 	writeLFSRecords(objects.txn, objects.keys, records[:min(len(records), lfsRecordBatchSize)])
-	for _, missing := range p.prepared.missingLFSObjects {
-		objects.keys.AwaitedLFSObject(missing.ID).Put(objects.txn, state.LFSObject{OID: missing.ID, Size: missing.Size})
-	}
+	missing := p.prepared.missingLFSObjects
+	writeAwaitedLFSRecords(objects.txn, objects.keys, missing[:min(len(missing), lfsRecordBatchSize)])
 	objects.replicator.scheduleReplication(objects.session, p)
 	return nil
 }
@@ -94,6 +94,9 @@ func (s *Service) scheduleReplication(current *session, attempt *pushAttempt) {
 				return err
 			}
 			packed.needsReplication = false
+		}
+		if err := s.commitExcessAwaitedRecords(ctx, request.getKeys(), prepared.missingLFSObjects); err != nil {
+			return err
 		}
 		return s.commitExcessLFSRecords(ctx, request.getKeys(), prepared)
 	})
@@ -211,6 +214,7 @@ func (l lfsPointers) confirm(options pushOptions, confirm lfsConfirmer) ([]blobs
 		return needed, err
 	}
 	if options.allowsMissingLFS {
+		paths = maps.Clone(paths)
 		for _, absent := range missing {
 			delete(paths, absent)
 		}
@@ -228,4 +232,24 @@ func writeLFSRecords(txn *state.Txn, keys state.RepositoryKeys, objects []blobst
 	for _, referenced := range objects {
 		keys.LFSObject(referenced.ID).Put(txn, state.LFSObject{OID: referenced.ID, Size: referenced.Size})
 	}
+}
+
+func writeAwaitedLFSRecords(txn *state.Txn, keys state.RepositoryKeys, objects []blobstore.Object) {
+	for _, missing := range objects {
+		keys.AwaitedLFSObject(missing.ID).Put(txn, state.LFSObject{OID: missing.ID, Size: missing.Size})
+	}
+}
+
+// commitExcessAwaitedRecords commits, ahead of the push, the records of all but the first batch of missing.
+func (s *Service) commitExcessAwaitedRecords(ctx context.Context, keys state.RepositoryKeys, missing []blobstore.Object) error {
+	for batch := range slices.Chunk(missing[min(len(missing), lfsRecordBatchSize):], lfsRecordBatchSize) {
+		_, err := s.database.Update(ctx, func(txn *state.Txn) error {
+			writeAwaitedLFSRecords(txn, keys, batch)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -85,6 +85,9 @@ func (d *differ) diffTrees(oldID, newID oid.ID, directory []byte) error {
 		if d.visitedCount++; d.visitedCount > MaxWalkLength {
 			return newInvalidError("two trees differ in more than %d entries", MaxWalkLength)
 		}
+		if change.Old.Mode == change.New.Mode && change.Old.ID == change.New.ID {
+			return nil // Only the encoding of the mode differs.
+		}
 		if entry.Mode == object.ModeTree {
 			return d.diffTrees(change.Old.ID, change.New.ID, append(path, '/'))
 		}

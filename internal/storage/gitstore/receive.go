@@ -35,6 +35,11 @@ func (r *Repository) Receive(ctx context.Context, stream io.Reader) (*Incoming, 
 	return r.receive(ctx, stream, pack.ResolveOptions{})
 }
 
+// ReceiveImported is Receive for existing history. It accepts objects with object.ErrLegacyEncoding.
+func (r *Repository) ReceiveImported(ctx context.Context, stream io.Reader) (*Incoming, error) {
+	return r.receive(ctx, stream, pack.ResolveOptions{IsImported: true})
+}
+
 // ReceiveAccepted is Receive for objects that a replica has accepted before. It does
 // not judge the content of .gitmodules and .gitattributes again: Git tightens
 // those rules, and stored history must remain replicable and restorable. It hashes
@@ -48,7 +53,7 @@ func (r *Repository) ReceiveInlinePack(ctx context.Context, data []byte) (*Incom
 	return r.receive(ctx, bytes.NewReader(data), pack.ResolveOptions{IsAccepted: true, KnownIDs: pack.ParseKnownIDs(data)})
 }
 
-// receive takes IsAccepted and KnownIDs from options, and sets the rest.
+// receive takes IsAccepted, IsImported and KnownIDs from options, and sets the rest.
 func (r *Repository) receive(ctx context.Context, stream io.Reader, options pack.ResolveOptions) (*Incoming, error) {
 	incoming := r.NewIncoming()
 	if stream == nil {
@@ -100,6 +105,7 @@ func (in *Incoming) receivePack(ctx context.Context, stream io.Reader, pathStem 
 
 func (in *Incoming) resolvePack(ctx context.Context, received *pack.Received, pathStem string, options pack.ResolveOptions) error {
 	checker := newObjectChecker(in, received)
+	checker.allowsLegacyEncoding = options.IsAccepted || options.IsImported
 	options.FindBaseSize, options.ReadBase, options.Visit = in.repository.findBaseSize, in.repository.readRope, checker.checkObject
 	isSmall := received.GetObjectCount() <= maxSmallPackObjectCount && received.GetInflatedByteCount() <= maxSmallPackInflatedBytes
 	if isSmall {
@@ -152,6 +158,8 @@ func (r *Repository) findBaseSize(id oid.ID) (size int64, isFound bool) {
 type objectChecker struct {
 	incoming *Incoming
 	received *pack.Received // nil for an object that the server writes
+	// allowsLegacyEncoding tolerates object.ErrLegacyEncoding in an object that is not stored yet.
+	allowsLegacyEncoding bool
 
 	mutex sync.Mutex // also guards incoming.dependencies
 	// deferredLinks could be the results of deltas that are not resolved yet.
@@ -179,7 +187,8 @@ func (c *objectChecker) checkObject(checked pack.Object) error {
 			linkErr = c.checkLink(link)
 		}
 	})
-	if err != nil {
+	isTolerated := errors.Is(err, object.ErrLegacyEncoding) && (c.allowsLegacyEncoding || c.incoming.repository.HasObject(checked.ID))
+	if err != nil && !isTolerated {
 		return newInvalidError("%s %s: %w", checked.Type, checked.ID, err)
 	}
 	if linkErr != nil {

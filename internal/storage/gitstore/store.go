@@ -4,7 +4,8 @@
 // Invariants:
 //
 //  1. Closure: every object that a stored object references is stored, with the
-//     expected type, and every stored object passes "git fsck --strict". New
+//     expected type, and every stored object passes "git fsck --strict", unless it was
+//     imported with object.ErrLegacyEncoding. New
 //     objects wait in a quarantine (Incoming) until they are checked and committed.
 //  2. Order: packs are numbered consecutively, and the packs up to any number
 //     satisfy closure by themselves. The memory buffer comes after all of them. So

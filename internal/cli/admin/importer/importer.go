@@ -12,14 +12,19 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/git/gitcli"
 )
+
+// scopesPerPushOption keeps a push option within one packet of the Git protocol.
+const scopesPerPushOption = 100
 
 // Options describes one import.
 type Options struct {
@@ -32,6 +37,8 @@ type Options struct {
 	AllowsMissingLFS bool
 	// Overwrites lets a trunk's new edits pass over locks and unlanded edits on the server.
 	Overwrites bool
+	// Scopes has elements of the form PATTERN:SCOPE. See api.PushOptionImportScopes.
+	Scopes []string
 	// UploadCount is the number of concurrent LFS uploads.
 	UploadCount int
 	Server      client.Config
@@ -52,16 +59,33 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if !options.IsDryRun {
-		gitDirectory, err := readGit(ctx, options.Source, "rev-parse", "--path-format=absolute", "--git-common-dir")
-		if err != nil {
+	if options.IsDryRun {
+		return pushRefs(ctx, server.GetGitURL(), refspecs, options)
+	}
+	upload, err := newLFSUpload(ctx, server, options)
+	if err != nil {
+		return err
+	}
+	sentCount, err := upload.sendAbsentObjects(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(options.Report, "LFS objects: %d (%s), of which %d were uploaded now.\n",
+		len(upload.objects), humanize.IBytes(uint64(upload.totalSize)), sentCount)
+	if err := pushRefs(ctx, server.GetGitURL(), refspecs, options); err != nil {
+		return err
+	}
+	// The push has not required any object, and a garbage collection may have deleted uploads before it referred to them.
+	if options.AllowsMissingLFS {
+		if sentCount, err = upload.sendAbsentObjects(ctx); err != nil {
 			return err
 		}
-		if err := uploadLFSObjects(ctx, server, gitDirectory, options); err != nil {
-			return err
+		if sentCount > 0 {
+			fmt.Fprintf(options.Report, "The server had lost %d of the uploaded LFS objects. They were uploaded again, and are not missing.\n", sentCount)
 		}
 	}
-	return pushRefs(ctx, server.GetGitURL(), refspecs, options)
+	_, err = fmt.Fprintln(options.Report, "The server has every branch and tag of the source.")
+	return err
 }
 
 func readGit(ctx context.Context, source string, arguments ...string) (string, error) {
@@ -75,37 +99,31 @@ func readGit(ctx context.Context, source string, arguments ...string) (string, e
 // listRefspecs maps the source's refs to the server's.
 func listRefspecs(ctx context.Context, options Options) ([]string, error) {
 	const prefix = api.BranchRefPrefix
-	listing, err := readGit(ctx, options.Source, "for-each-ref", "--format=%(refname)", prefix, "refs/remotes/")
+	listing, err := readGit(ctx, options.Source, "for-each-ref", "--format=%(objectname) %(refname)", prefix, remoteTrackingPrefix)
 	if err != nil {
 		return nil, err
 	}
-	isBare, err := readGit(ctx, options.Source, "rev-parse", "--is-bare-repository")
-	if err != nil {
+	tips := map[string]string{}
+	for line := range strings.Lines(listing) {
+		tip, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+		tips[name] = tip
+	}
+	if err := checkRemoteTrackingRefs(ctx, options.Source, tips); err != nil {
 		return nil, err
-	}
-	isListed := map[string]bool{}
-	for name := range strings.Lines(listing) {
-		isListed[strings.TrimSuffix(name, "\n")] = true
-	}
-	for name := range isListed {
-		branch, isRemote := strings.CutPrefix(name, "refs/remotes/origin/")
-		if isRemote && isBare != "true" && branch != "HEAD" && !isListed[prefix+branch] {
-			return nil, fmt.Errorf("%s has branch %q only as a remote-tracking ref, which would be left out; import from: git clone --mirror URL", options.Source, branch)
-		}
 	}
 	refspecs := []string{"refs/heads/*:refs/heads/*", "refs/tags/*:refs/tags/*", "refs/notes/*:refs/notes/*"}
 	target, source := prefix+api.DefaultBranch, prefix+options.DefaultBranch
 	if options.DefaultBranch == "" {
-		if source = target; !isListed[target] {
+		if source = target; tips[target] == "" {
 			source, _ = readGit(ctx, options.Source, "symbolic-ref", "HEAD") // A detached HEAD is reported below.
 		}
 	}
 	switch {
-	case !isListed[source]:
+	case tips[source] == "":
 		return nil, fmt.Errorf("%s has no default branch %q; name one with --default-branch", options.Source, strings.TrimPrefix(source, prefix))
 	case source == target:
 		return refspecs, nil
-	case isListed[target]:
+	case tips[target] != "":
 		return nil, fmt.Errorf("%s already has a branch %s; rename it there first", options.Source, api.DefaultBranch)
 	}
 	fmt.Fprintf(options.Progress, "Branch %s becomes %s.\n", strings.TrimPrefix(source, prefix), api.DefaultBranch)
@@ -125,6 +143,9 @@ func pushRefs(ctx context.Context, url string, refspecs []string, options Option
 	}
 	if options.AllowsMissingLFS {
 		arguments = append(arguments, "-o", api.PushOptionImport+"="+api.ImportAllowMissingLFS)
+	}
+	for assignments := range slices.Chunk(options.Scopes, scopesPerPushOption) {
+		arguments = append(arguments, "-o", api.PushOptionImportScopes+"="+strings.Join(assignments, " "))
 	}
 	git := gitcli.Runner{}.WithEnvironment("GIT_TERMINAL_PROMPT=0").WithBasicAuthorization(url, options.Server.User, options.Server.Token)
 	command := git.NewCommand(append(append(arguments, "--", url), refspecs...)...)
@@ -146,8 +167,10 @@ func pushRefs(ctx context.Context, url string, refspecs []string, options Option
 // interpretRefStatuses reads the output of "git push --porcelain".
 func interpretRefStatuses(refStatuses string, pushErr error, options Options) error {
 	if pushErr == nil {
-		_, err := fmt.Fprintln(options.Report, "The server has every branch and tag of the source.")
-		return err
+		if options.IsDryRun {
+			fmt.Fprintln(options.Report, "The import would change no ref.")
+		}
+		return nil
 	}
 	for line := range strings.Lines(refStatuses) {
 		rejection, isRejected := strings.CutPrefix(strings.TrimSpace(line), "!\t")
@@ -156,8 +179,8 @@ func interpretRefStatuses(refStatuses string, pushErr error, options Options) er
 		case strings.Contains(rejection, "("+string(api.CodeDryRun)+":"):
 			return nil
 		case strings.Contains(rejection, "("+string(api.CodeMissingObject)+":"):
-			return errors.New("no ref was imported, because objects are missing; run \"git lfs fetch --all\" in the source, " +
-				"or pass --allow-missing-lfs if they are lost")
+			return errors.New("no ref was imported, because objects are missing; run \"git lfs fetch --all\" in the source " +
+				"and import again, or pass --allow-missing-lfs if they are lost")
 		default:
 			return fmt.Errorf("no ref was imported: %s", strings.ReplaceAll(rejection, "\t", " "))
 		}

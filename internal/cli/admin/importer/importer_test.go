@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"strings"
@@ -102,7 +103,7 @@ func TestImportWithALostLFSObjectChangesNoRefUnlessAllowed(t *testing.T) {
 		t.Fatalf("import gave error %v; expected a refusal that names g.umap and changes no ref:\n%s", err, report)
 	}
 	report, err = runImport(t, cluster, repository, importer.Options{Source: source.Directory, AllowsMissingLFS: true})
-	requireReport(t, report, err, "of which 0 were uploaded now", "The server has every branch")
+	requireReport(t, report, err, "of which 0 were uploaded now", "missing: g.umap points to", "The server has every branch")
 
 	// The object turns up later. Only its upload tells the server to keep it.
 	admin := repository.NewClient("admin", "a")
@@ -139,6 +140,12 @@ func TestImportReportsAnLFSConfigThatNamesAnotherServer(t *testing.T) {
 
 func TestRepeatedImportPassesOverALockOnlyOnRequest(t *testing.T) {
 	t.Parallel()
+	for _, holder := range []string{"alice", "admin"} {
+		t.Run(holder, func(t *testing.T) { testImportOverLock(t, holder) })
+	}
+}
+
+func testImportOverLock(t *testing.T, holder string) {
 	cluster := testcluster.GetShared(t)
 	repository, source := cluster.NewRepository(), cluster.NewUserShell("admin")
 	source.RunGit("init")
@@ -147,7 +154,7 @@ func TestRepeatedImportPassesOverALockOnlyOnRequest(t *testing.T) {
 	_, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory})
 	require.NoError(t, err)
 	request := api.LockRequest{Branch: "main", Paths: []string{"f.umap"}}
-	_, err = repository.NewClient("alice", "a").Lock(t.Context(), request)
+	_, err = repository.NewClient(holder, "a").Lock(t.Context(), request)
 	require.NoError(t, err)
 	source.CommitFile("f.umap", "f1")
 
@@ -157,4 +164,96 @@ func TestRepeatedImportPassesOverALockOnlyOnRequest(t *testing.T) {
 
 	report, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory, Overwrites: true})
 	requireReport(t, report, err, "forked: f.umap")
+}
+
+func TestImportRefusesACloneWithFetchedCommitsThatItWouldOmit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	repository, origin, clone := cluster.NewRepository(), cluster.NewUserShell("admin"), cluster.NewUserShell("admin")
+	origin.RunGit("init")
+	origin.CommitFile("code.txt", "1")
+	clone.RunGit("clone", "--origin", "old/server", origin.Directory, ".")
+	tip := origin.CommitFile("code.txt", "2")
+	origin.RunGit("branch", "feature")
+	clone.RunGit("fetch")
+
+	_, err := runImport(t, cluster, repository, importer.Options{Source: clone.Directory})
+	require.ErrorContains(t, err, "refs/remotes/old/server/feature has no local branch")
+	clone.RunGit("branch", "feature", tip)
+	_, err = runImport(t, cluster, repository, importer.Options{Source: clone.Directory})
+	require.ErrorContains(t, err, "refs/remotes/old/server/main has commits that branch main lacks")
+
+	clone.RunGit("pull")
+	tip = clone.CommitFile("code.txt", "3")
+	_, err = runImport(t, cluster, repository, importer.Options{Source: clone.Directory})
+	require.NoError(t, err)
+	require.Contains(t, clone.RunGit("ls-remote", repository.GetURL("a"), "main"), tip)
+}
+
+// triggerWriter calls trigger for each write that starts with prefix.
+type triggerWriter struct {
+	prefix  string
+	trigger func()
+}
+
+func (w triggerWriter) Write(text []byte) (int, error) {
+	if strings.HasPrefix(string(text), w.prefix) {
+		w.trigger()
+	}
+	return len(text), nil
+}
+
+func TestImportUploadsAgainWhatWasCollectedBeforeItsPush(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	repository, source := cluster.NewRepository(), createSource(cluster)
+	source.Run("mv", ".git/lfs", ".git/assets")
+	source.RunGit("config", "lfs.storage", "assets")
+	collectedCount := 0
+	collectGarbage := func() {
+		report, err := repository.NewClient("admin", "a").CollectGarbage(t.Context(), api.GCRequest{GraceSeconds: new(uint32(0))})
+		require.NoError(t, err)
+		collectedCount += report.Replicas[0].LFSObjectCount
+	}
+
+	require.NoError(t, importer.Run(t.Context(), importer.Options{
+		Source: source.Directory, AllowsMissingLFS: true, Server: cluster.NewClientConfig("a", repository.Name, "admin"),
+		Report: triggerWriter{"LFS objects: ", collectGarbage}, Progress: io.Discard,
+	}))
+	require.Positive(t, collectedCount)
+	repository.Clone("alice", "a", "--mirror").RunGit("lfs", "fetch", "--all")
+}
+
+func TestImportAcceptsOldEncodingsThatAPushMayNotAdd(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t)
+	repository, source := cluster.NewRepository(), cluster.NewUserShell("admin")
+	source.RunGit("init")
+	source.CommitFile(".gitattributes", testcluster.Attributes)
+	source.CommitFile("docs/notes.txt", "notes")
+	source.CommitFile("f.umap", "f0")
+	writeObject := func(objectType, content string) string {
+		source.WriteFile(".git/object", content)
+		return source.RunGit("hash-object", "-w", "--literally", "--no-filters", "-t", objectType, ".git/object")
+	}
+	var tree strings.Builder
+	for _, entry := range [][2]string{{"100644", ".gitattributes"}, {"040000", "docs"}, {"100664", "f.umap"}} {
+		id, err := hex.DecodeString(source.GetRevision("HEAD:" + entry[1]))
+		require.NoError(t, err)
+		fmt.Fprintf(&tree, "%s %s\x00%s", entry[0], entry[1], id)
+	}
+	const signature = "Old <old@example.com> 1313584730 +051800"
+	source.RunGit("update-ref", "HEAD", writeObject("commit", fmt.Sprintf("tree %s\nparent %s\nauthor %[3]s\ncommitter %[3]s\n\nOld\n",
+		writeObject("tree", tree.String()), source.GetRevision("HEAD"), signature)))
+
+	source.RunExpectingFailure("only an import accepts this", "git", "push", "--no-verify", repository.GetURL("a"), "main")
+	_, err := runImport(t, cluster, repository, importer.Options{Source: source.Directory})
+	require.NoError(t, err)
+
+	// Git writes both modes in their usual form in the next commit, which is no edit of f.umap.
+	alice := repository.Clone("alice", "c")
+	tip := alice.CommitFile("code.txt", "new")
+	alice.RunGit("push")
+	bob := repository.Clone("bob", "a")
+	require.Equal(t, []string{tip, "notes", "f0"}, []string{bob.GetRevision("HEAD"), bob.ReadFile("docs/notes.txt"), bob.ReadFile("f.umap")})
 }

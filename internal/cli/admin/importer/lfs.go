@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/dustin/go-humanize"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/sync/errgroup"
@@ -42,32 +41,49 @@ func listLFSObjects(directory string) (objects []client.Object, totalSize int64,
 	return objects, totalSize, err
 }
 
-func uploadLFSObjects(ctx context.Context, server *client.Client, gitDirectory string, options Options) error {
-	directory := filepath.Join(gitDirectory, "lfs", "objects")
-	objects, totalSize, err := listLFSObjects(directory)
-	if err != nil {
-		return fmt.Errorf("list LFS objects: %w", err)
-	}
-	progress := mpb.NewWithContext(ctx, mpb.WithOutput(options.Progress))
-	upload := &lfsUpload{server: server, directory: directory, bar: progress.AddBar(totalSize,
-		mpb.PrependDecorators(decor.Name("LFS objects "), decor.CountersKibiByte("% .1f / % .1f")),
-		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))}
-	err = upload.sendAll(ctx, objects, options.UploadCount)
-	upload.bar.Abort(false)
-	progress.Wait()
-	if err != nil {
-		return fmt.Errorf("%w\nRun the import again to resume", err)
-	}
-	_, err = fmt.Fprintf(options.Report, "LFS objects: %d (%s), of which %d were uploaded now.\n",
-		len(objects), humanize.IBytes(uint64(totalSize)), upload.sentCount.Load())
-	return err
-}
-
+// lfsUpload sends the source's LFS objects.
 type lfsUpload struct {
 	server    *client.Client
+	options   Options
 	directory string
+	objects   []client.Object
+	totalSize int64
 	bar       *mpb.Bar
 	sentCount atomic.Int64
+}
+
+func newLFSUpload(ctx context.Context, server *client.Client, options Options) (*lfsUpload, error) {
+	gitDirectory, err := readGit(ctx, options.Source, "rev-parse", "--path-format=absolute", "--git-common-dir")
+	if err != nil {
+		return nil, err
+	}
+	storage, err := readGit(ctx, options.Source, "config", "--default=lfs", "--get", "lfs.storage")
+	if err != nil {
+		return nil, err
+	}
+	if !filepath.IsAbs(storage) {
+		storage = filepath.Join(gitDirectory, storage)
+	}
+	upload := &lfsUpload{server: server, options: options, directory: filepath.Join(storage, "objects")}
+	if upload.objects, upload.totalSize, err = listLFSObjects(upload.directory); err != nil {
+		return nil, fmt.Errorf("list LFS objects: %w", err)
+	}
+	return upload, nil
+}
+
+// sendAbsentObjects uploads the objects that the server lacks.
+func (u *lfsUpload) sendAbsentObjects(ctx context.Context) (sentCount int64, err error) {
+	progress := mpb.NewWithContext(ctx, mpb.WithOutput(u.options.Progress))
+	u.bar = progress.AddBar(u.totalSize,
+		mpb.PrependDecorators(decor.Name("LFS objects "), decor.CountersKibiByte("% .1f / % .1f")),
+		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))
+	err = u.sendAll(ctx, u.objects, u.options.UploadCount)
+	u.bar.Abort(false)
+	progress.Wait()
+	if err != nil {
+		return 0, fmt.Errorf("%w\nRun the import again to resume", err)
+	}
+	return u.sentCount.Swap(0), nil
 }
 
 func (u *lfsUpload) sendAll(ctx context.Context, objects []client.Object, concurrency int) error {

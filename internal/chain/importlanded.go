@@ -1,0 +1,153 @@
+package chain
+
+import (
+	"cmp"
+
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
+)
+
+// fileContent is one version of a file. The content of a delete is oid.Zero.
+type fileContent struct {
+	file    FileID
+	content oid.ID
+}
+
+// importedEdit is the commit, outside the trunk, that gave a file a content.
+type importedEdit struct {
+	fileContent
+	commit oid.ID
+}
+
+// markLandedCommits applies markLandedEdits to the changes that branches bring into scope, except those of merges.
+func (i *importer) markLandedCommits(scope Scope, branches []BranchPlan) error {
+	var edits []importedEdit
+	var visited orderedSet[oid.ID]
+	for _, branch := range branches {
+		commits, err := i.listCommits(branch.NewTip, func(commit oid.ID) (bool, error) {
+			if commit.IsZero() || !visited.add(commit) {
+				return true, nil
+			}
+			return i.isInScope(commit, scope)
+		})
+		if err != nil {
+			return err
+		}
+		for _, id := range commits {
+			commit, err := i.History.ReadCommit(id)
+			if err == nil && len(commit.Parents) == 1 {
+				err = i.History.Diff(commit.Parents[0], id, func(change Change) error {
+					edits = append(edits, importedEdit{fileContent{FileID{scope.Name, filekey.FromPath(change.Path)}, change.NewBlob}, id})
+					return nil
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return i.markLandedEdits(scope, edits)
+}
+
+// markLandedEdits records in landedEdits whether each of edits has reached the trunk by a squash, a rebase or a
+// cherry-pick. That takes a trunk commit that sets the same content and that the edit does not descend from:
+// an edit that descends from all of them is a rollback. It reads the trunk's history once, whatever the number of edits.
+func (i *importer) markLandedEdits(scope Scope, edits []importedEdit) error {
+	commitsByVersion := map[fileContent][]oid.ID{}
+	var editCommits orderedSet[oid.ID]
+	for _, edit := range edits {
+		if _, isKnown := i.landedEdits[edit]; !isKnown {
+			i.landedEdits[edit] = false
+			commitsByVersion[edit.fileContent] = append(commitsByVersion[edit.fileContent], edit.commit)
+			editCommits.add(edit.commit)
+		}
+	}
+	trunkCommits, err := i.listCommitsSinceFork(scope.TrunkTip, editCommits.values)
+	if err != nil {
+		return err
+	}
+	for _, id := range trunkCommits {
+		commit, err := i.History.ReadCommit(id)
+		if err != nil {
+			return err
+		}
+		err = i.History.Diff(cmp.Or(commit.Parents...), id, func(change Change) error {
+			version := fileContent{FileID{scope.Name, filekey.FromPath(change.Path)}, change.NewBlob}
+			return i.markLandedVersion(version, id, commitsByVersion[version])
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markLandedVersion marks the edits to version in editCommits that trunkCommit, which has version, lands.
+func (i *importer) markLandedVersion(version fileContent, trunkCommit oid.ID, editCommits []oid.ID) error {
+	if len(editCommits) == 0 {
+		return nil
+	}
+	// A merge that only passes the content on does not set it.
+	if parent, err := i.findParentWithVersion(trunkCommit, version); err != nil || !parent.IsZero() {
+		return err
+	}
+	for _, editCommit := range editCommits {
+		isRollback, err := i.History.IsAncestor(trunkCommit, editCommit)
+		if err != nil {
+			return err
+		}
+		if !isRollback {
+			i.landedEdits[importedEdit{version, editCommit}] = true
+		}
+	}
+	return nil
+}
+
+// listCommitsSinceFork returns the history of trunkTip without a part that all of commits have too.
+func (i *importer) listCommitsSinceFork(trunkTip oid.ID, commits []oid.ID) ([]oid.ID, error) {
+	base := trunkTip
+	for index := 0; index < len(commits) && !base.IsZero(); index++ {
+		isShared, err := i.History.IsAncestor(base, commits[index])
+		if err == nil && !isShared {
+			var bases []oid.ID
+			bases, err = i.History.FindMergeBases(base, commits[index])
+			base = cmp.Or(bases...)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return i.listCommits(trunkTip, func(commit oid.ID) (bool, error) {
+		if base.IsZero() {
+			return false, nil
+		}
+		return i.History.IsAncestor(commit, base)
+	})
+}
+
+// findParentWithVersion returns the first parent of id that has version, or oid.Zero.
+func (i *importer) findParentWithVersion(id oid.ID, version fileContent) (oid.ID, error) {
+	commit, err := i.History.ReadCommit(id)
+	if err != nil {
+		return oid.Zero, err
+	}
+	parents, err := selectMatches(commit.Parents, func(parent oid.ID) (bool, error) {
+		at, err := i.readSnapshot(parent, version.file.Key)
+		return at.getContent() == version.content, err
+	})
+	return cmp.Or(parents...), err
+}
+
+// findEditCommit returns the commit from which tip has version, or oid.Zero if it has it from the trunk.
+func (i *importer) findEditCommit(tip oid.ID, version fileContent) (oid.ID, error) {
+	for {
+		if isOnTrunk, err := i.History.IsAncestor(tip, i.scopes[version.file.Scope].TrunkTip); err != nil || isOnTrunk {
+			return oid.Zero, err
+		}
+		parent, err := i.findParentWithVersion(tip, version)
+		if err != nil || parent.IsZero() {
+			return tip, err
+		}
+		tip = parent
+	}
+}
