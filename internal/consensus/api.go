@@ -8,6 +8,7 @@
 //     when ReadBarrier was called.
 //   - A replica whose disk is empty, corrupt or older than its peers remember discards its member
 //     id and rejoins as a learner.
+//   - A voter whose log may be old, as after any reboot, takes no part until every other voter has checked it.
 //
 // All decisions are made in package core, which has no I/O, clock or goroutine. Node connects the
 // core to packages storage and transport.
@@ -85,6 +86,8 @@ type Config struct {
 	Name string
 	// Directory holds the log and nothing else. It is created if it is missing.
 	Directory string
+	// WitnessPath is a file outside the volume of Directory that holds the log's write count. Only Start uses it.
+	WitnessPath string
 	// FS is the file system of Directory. The default is vfs.Default.
 	FS vfs.FS
 	// StateMachine is the open state. If the state was corrupt, pass an empty one: the replica then

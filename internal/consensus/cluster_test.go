@@ -59,6 +59,7 @@ func newCluster(t testing.TB, names ...string) *cluster {
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	for name, r := range c.replicas {
 		r.config = consensus.Config{Name: name, Directory: filepath.Join(t.TempDir(), "log"), Seeds: seeds, Logger: logger.With("replica", name)}
+		r.config.WitnessPath = filepath.Join(t.TempDir(), "witness")
 		r.peerConfig.Logger = slog.New(slog.DiscardHandler)
 		for _, seed := range seeds {
 			proxy, err := netem.Listen("127.0.0.1:0", seed.HostPort, c.getLink(name, seed.Name), c.getLink(seed.Name, name))

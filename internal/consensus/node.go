@@ -49,8 +49,14 @@ func Bootstrap(config Config, members []Member) error {
 			return err
 		}
 	}
-	return storage.Bootstrap(config.getLogOptions(), config.StateMachine, config.Name, members, newRandom())
+	if err := storage.Bootstrap(config.getLogOptions(), config.StateMachine, config.Name, members, newRandom()); err != nil {
+		return err
+	}
+	return ConfirmLog(config)
 }
+
+// ConfirmLog declares that the log of a stopped replica is current. See [storage.ConfirmLog].
+func ConfirmLog(config Config) error { return storage.ConfirmLog(config.getLogOptions()) }
 
 // OpenSurvivor opens the log of a stopped replica, in order to start a new cluster from it.
 func OpenSurvivor(config Config) (*Survivor, error) {

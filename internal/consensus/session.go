@@ -77,6 +77,9 @@ func (n *Node) openEmptySession(reason error, knownTable *wire.MemberTable) (*se
 }
 
 func (n *Node) newSession(store *storage.Storage, recovered core.Recovered, knownTable *wire.MemberTable) (*session, error) {
+	if err := store.AttachWitness(n.config.WitnessPath, recovered); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the witness of the log: %w", err), store.Close())
+	}
 	replica, err := core.New(core.Config{
 		Name:             n.config.Name,
 		Recovered:        recovered,

@@ -158,8 +158,12 @@ func (r *replica) joinCluster() (err error) {
 		return err
 	}
 	r.addStop(r.objects.Close)
+	witnessPath, err := r.settings.PrepareWitnessPath()
+	if err != nil {
+		return err
+	}
 	r.node, err = consensus.Start(consensus.Config{
-		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartLog), StateMachine: r.store,
+		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartLog), WitnessPath: witnessPath, StateMachine: r.store,
 		Network: r.network, Seeds: r.settings.Peer.GetSeeds(), CatchUp: r.objects.CatchUp, Logger: r.logger,
 	})
 	if err != nil {

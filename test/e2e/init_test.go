@@ -54,7 +54,8 @@ func (d *deployment) startReplica(name, configPath string) {
 	d.t.Helper()
 	replica := &devcluster.Replica{
 		Name: name, LogPath: d.GetPath(name + ".log"),
-		Command: []string{testcluster.BuildProgram(d.t, "causald"), "serve", "--config", d.GetPath(configPath)},
+		Command:     []string{testcluster.BuildProgram(d.t, "causald"), "serve", "--config", d.GetPath(configPath)},
+		Environment: []string{"RUNTIME_DIRECTORY=" + d.GetPath("run")},
 	}
 	require.NoError(d.t, replica.Start())
 	d.t.Cleanup(func() {

@@ -12,6 +12,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -50,13 +51,31 @@ func TestCopyIntoTheExistingFilesCannotGrantALockTwice(t *testing.T) {
 	w.Clone("bob", "b").RunExpectingFailure("alice", "git", "lfs", "lock", skyPath)
 }
 
-// A volume rollback restores inode numbers and change times too. The test gets the same effect by renaming: b
+// clearRuntimeDirectories does to stopped replicas what a reboot would.
+func clearRuntimeDirectories(t *testing.T, cluster *testcluster.Cluster, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		settings, err := config.Load(cluster.GetReplica(name).ConfigPath)
+		require.NoError(t, err)
+		require.DirExists(t, settings.RuntimeDirectory)
+		require.NoError(t, os.RemoveAll(settings.RuntimeDirectory))
+	}
+}
+
+func confirmDisks(t *testing.T, cluster *testcluster.Cluster, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		cluster.GetReplica(name).KillAndWaitForGit()
+		testcluster.NewShell(t).Run("causald", "confirm-disk", "--config", cluster.GetReplica(name).ConfigPath)
+	}
+}
+
+// rollBackVolumes stops all replicas, and leaves only a with alice's lock of skyPath.
+//
+// A volume rollback restores inode numbers and change times too. Renaming has the same effect: a replica
 // goes on with a copy of its directory, and the original is moved back later.
-func TestReplicaStopsAnsweringAfterAVolumeRollbackHasForkedTheLog(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
-	w := startWorkload(t, cluster, "a")
-	a, b, c := cluster.GetReplica("a"), cluster.GetReplica("b"), cluster.GetReplica("c")
+func rollBackVolumes(t *testing.T, cluster *testcluster.Cluster, w *workload) {
+	t.Helper()
 	// A copy resumes only once every voter has answered. So c runs on a copy too, and both are rolled back.
 	for _, replica := range cluster.Replicas[1:] {
 		require.NoError(t, replica.Stop())
@@ -68,12 +87,85 @@ func TestReplicaStopsAnsweringAfterAVolumeRollbackHasForkedTheLog(t *testing.T) 
 	cluster.Restart("b", "c")
 	cluster.WaitForReplicas("a")
 	w.alice.RunGit("lfs", "lock", skyPath)
-	require.NoError(t, a.Stop())
+	require.NoError(t, cluster.GetReplica("a").Stop())
 	for _, replica := range cluster.Replicas[1:] {
 		require.NoError(t, replica.Wipe())
 		require.NoError(t, os.RemoveAll(replica.DataDirectory))
 		require.NoError(t, os.Rename(replica.DataDirectory+".snapshot", replica.DataDirectory))
 	}
+}
+
+func TestRolledBackVolumesWaitForTheVoterThatRemembers(t *testing.T) {
+	t.Parallel()
+	for name, isRebooted := range map[string]bool{"volume": false, "whole machine": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{})
+			w, b := startWorkload(t, cluster, "a"), cluster.GetReplica("b")
+			rollBackVolumes(t, cluster, w)
+			expectedReason := "the log of b was rolled back"
+			if isRebooted {
+				clearRuntimeDirectories(t, cluster, "b", "c")
+				expectedReason = "the log of b may be old"
+			}
+			startReplicas(t, cluster, "b", "c")
+			waitForLog(t, cluster, "b", expectedReason)
+			_, err := cluster.NewClient("admin", "b", "").CreateUser(t.Context(), api.CreateUserRequest{Name: "dave"})
+			testcluster.RequireCode(t, err, api.CodeNoQuorum)
+			if !isRebooted {
+				b.KillAndWaitForGit()
+				testcluster.NewShell(t).RunExpectingFailure("has lost writes", "causald", "confirm-disk", "--config", b.ConfigPath)
+				require.NoError(t, b.Start())
+			}
+
+			// Two of three disks are old, which is a lost majority.
+			runRecover(t, cluster, "a")
+			cluster.Restart("a")
+			cluster.WaitForReplicas("b", "c")
+			w.Clone("bob", "b").RunExpectingFailure("alice", "git", "lfs", "lock", skyPath)
+		})
+	}
+}
+
+func TestConfirmedDisksResumeBesideALostVoter(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w, b := startWorkload(t, cluster, "b"), cluster.GetReplica("b")
+	cluster.GetReplica("a").KillAndWaitForGit()
+	cluster.WaitForLeader("b")
+	cluster.WaitForReplicas("b", "c")
+	w.pushEdit("stored by b and c only")
+	changes, _, err := w.NewClient("bob", "b").GetChanges(t.Context(), client.FeedQuery{})
+	require.NoError(t, err)
+
+	// a reboots, b is moved to another disk, and c loses its disk.
+	require.NoError(t, cluster.GetReplica("c").Wipe())
+	b.KillAndWaitForGit()
+	clearRuntimeDirectories(t, cluster, "a")
+	require.NoError(t, os.Rename(b.DataDirectory, b.DataDirectory+".old"))
+	require.NoError(t, os.CopyFS(b.DataDirectory, os.DirFS(b.DataDirectory+".old")))
+	startReplicas(t, cluster, "a", "b", "c")
+	waitForLog(t, cluster, "a", "causald confirm-disk")
+	waitForLog(t, cluster, "b", "causald confirm-disk")
+	waitForLog(t, cluster, "c", "voter a waits for every other voter")
+
+	confirmDisks(t, cluster, "a", "b")
+	cluster.Restart("a", "b")
+	cluster.WaitForReplicas("c")
+	w.requireIntact("c")
+	changes, _, err = w.NewClient("bob", "a").GetChanges(t.Context(), client.FeedQuery{Cursor: changes.Cursor})
+	require.NoError(t, err)
+	require.False(t, changes.Reset, "the cluster was replaced")
+}
+
+func TestReplicaStopsAnsweringAfterAWronglyConfirmedRollbackHasForkedTheLog(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w := startWorkload(t, cluster, "a")
+	a, b, c := cluster.GetReplica("a"), cluster.GetReplica("b"), cluster.GetReplica("c")
+	rollBackVolumes(t, cluster, w)
+	clearRuntimeDirectories(t, cluster, "b", "c")
+	confirmDisks(t, cluster, "b", "c")
 	cluster.Restart("b", "c")
 	bob := w.Clone("bob", "b")
 	bob.RunGit("lfs", "lock", skyPath)

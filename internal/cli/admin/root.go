@@ -38,6 +38,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		newBackupCommand(),
 		newRestoreCommand(),
 		newRecoverCommand(),
+		newConfirmDiskCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

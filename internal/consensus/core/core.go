@@ -44,6 +44,11 @@ type Recovered struct {
 	ArchivedBytes int
 }
 
+// IsReader reports whether the log is a read replica's. A member id never changes its role.
+func (r Recovered) IsReader() bool {
+	return findMemberByID(r.Base.GetTable(), r.State.GetMemberId()).GetIsReader()
+}
+
 // Config holds the parameters of New.
 type Config struct {
 	Name      string
@@ -124,7 +129,8 @@ func New(config Config) (*Core, error) {
 	c.compaction = newCompactionState(config)
 	c.disk = newDiskState(state, c.isJoining())
 	if c.disk.isCopy {
-		c.logger.Warn("the log files are copies or were modified; waiting for the other voters to check them")
+		c.logger.Warn("the machine has rebooted, or the log files are copies or were modified; waiting for the other voters to check them",
+			"has_lost_writes", c.disk.hasLostWrites)
 	}
 	c.quorum = quorumState{confirmedAt: distantPast, electionSeenAt: distantPast, startupEndsAt: startupTimeout}
 	c.lag = lagState{isLagging: true}

@@ -28,8 +28,8 @@ const (
 // count of each member as a mark. A process that recovered fewer writes than an earlier process of
 // the same member reported has an old disk.
 //
-// Marks cannot help if all replicas that remember them are unreachable. So a log whose files are
-// known to be copies takes no part in Raft until every other voter has answered.
+// Marks cannot help if all replicas that remember them are unreachable. So a log that may be a copy, because
+// of its files or for lack of a current witness, takes no part in Raft until every other voter has answered.
 type diskState struct {
 	// recoveredWriteCount is the write count found at startup, or minWriteCount once that is durable.
 	recoveredWriteCount uint64
@@ -43,6 +43,8 @@ type diskState struct {
 	mayVote bool
 	// isCopy is true until a copied log has applied an entry of resumeTerm or later.
 	isCopy bool
+	// hasLostWrites is true if the copy is known to be old.
+	hasLostWrites bool
 	// isReplaced is true once another cluster has replaced this one. The replica halts when that is durable.
 	isReplaced bool
 	// resumeTerm is the term that skipTerms chose, until the replica has applied an entry of it or later.
@@ -58,6 +60,7 @@ func newDiskState(state *wire.ReplicaState, isEmpty bool) diskState {
 		isChecked:           isEmpty,
 		mayVote:             isEmpty,
 		isCopy:              state.IsCopy,
+		hasLostWrites:       state.HasLostWrites,
 		isReplaced:          state.IsReplaced,
 		voterLogs:           map[uint64]entryID{},
 	}
@@ -66,6 +69,8 @@ func newDiskState(state *wire.ReplicaState, isEmpty bool) diskState {
 	}
 	return disk
 }
+
+func (d *diskState) isUncheckedCopy() bool { return d.isCopy && !d.isChecked }
 
 func (c *Core) getOwnMark() *wire.DiskMark {
 	return &wire.DiskMark{MemberId: c.id, Incarnation: c.incarnation, WriteCount: c.writer.durableState.GetWriteCount()}
@@ -147,7 +152,7 @@ func (c *Core) checkDisk() {
 	}
 }
 
-// checkOriginal admits a log whose files show no sign of a rollback. If a voter stays away, the replica
+// checkOriginal admits a log whose files and witness show no sign of a rollback. If a voter stays away, the replica
 // goes on without its answer, or two crashes and one restart would stop the cluster.
 func (c *Core) checkOriginal(pings map[uint64]*wire.Ping, isLate bool) {
 	disk, voterIDs := &c.disk, getVoterIDs(c.knownTable)
@@ -190,14 +195,16 @@ func (c *Core) hasAllAnswers(voterPings map[uint64]*wire.Ping) bool {
 	}
 	// The table of a sole voter may date from before the cluster grew, so it asks whomever it can name.
 	c.addSeedPeers()
-	for _, peer := range c.peers {
-		if !c.isReachable(peer, quorumTimeout) && !findMemberByName(c.knownTable, peer.name).GetIsReader() {
-			return false
-		}
+	if slices.ContainsFunc(c.peers, c.isAwaitedBySoleVoter) {
+		return false
 	}
 	// Members that it cannot name ping it by themselves. A log that was just bootstrapped has none.
 	isNew := c.disk.recoveredWriteCount == 1 && !c.disk.isCopy
 	return isNew || len(c.peers) > 0 || c.now >= diskCheckTimeout
+}
+
+func (c *Core) isAwaitedBySoleVoter(peer *peerState) bool {
+	return !c.isReachable(peer, quorumTimeout) && !findMemberByName(c.knownTable, peer.name).GetIsReader()
 }
 
 // hasActiveLeader reports whether a voter has recent evidence of a leader with a majority.
@@ -215,7 +222,7 @@ func hasActiveLeader(pings map[uint64]*wire.Ping) bool {
 // lost entries.
 func (c *Core) resumeCopy(pings map[uint64]*wire.Ping) {
 	c.disk.isChecked, c.disk.mayVote = true, true
-	c.logger.Info("the log files are copies, and no voter remembers a later state")
+	c.logger.Info("no voter remembers a later state of this log")
 	if len(pings) > 0 {
 		c.skipTerms(pings, 1)
 	}

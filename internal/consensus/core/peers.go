@@ -168,6 +168,7 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		DurableCommit:       c.writer.durableState.GetCommit(),
 		LeaderCost:          int64(c.getLeaderCost()),
 		IsJoining:           c.isJoining(),
+		IsUncheckedCopy:     c.disk.isUncheckedCopy(),
 		IsPromotable:        c.membership.catchUp == catchUpFinished,
 	}
 	if c.leaderID != 0 && peer.memberID == c.leaderID && ping.LeaderCost > 0 {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -28,6 +29,9 @@ func (c *Core) findWaitReason() string {
 	}
 	var silentNames, causes []string
 	for _, member := range c.knownTable.GetMembers() {
+		if pings[member.Id].GetIsUncheckedCopy() {
+			causes = append(causes, "voter "+member.Name+" waits for every other voter to check its disk (its log says how to go on)")
+		}
 		if !isVoter(member) || member.Id == c.id || pings[member.Id] != nil {
 			continue
 		}
@@ -39,12 +43,28 @@ func (c *Core) findWaitReason() string {
 			causes = append(causes, "voter "+member.Name+" has lost its log")
 		}
 	}
-	if c.disk.isCopy && !c.disk.isChecked && len(silentNames) > 0 {
-		causes = append(causes, fmt.Sprintf("the log of %s is a copy that may be old, and only %s could confirm it",
-			c.name, strings.Join(silentNames, " and ")))
+	if c.disk.isUncheckedCopy() {
+		causes = append(causes, c.describeUncheckedLog(silentNames))
 	}
 	if len(causes) == 0 {
 		return ""
 	}
 	return strings.Join(causes, "; ") + ". " + waitRemedy
+}
+
+// describeUncheckedLog says why this replica's log takes no part. silentNames are the voters that do not answer.
+func (c *Core) describeUncheckedLog(silentNames []string) string {
+	if len(getVoterIDs(c.knownTable)) == 1 {
+		for _, peer := range c.peers {
+			if c.isAwaitedBySoleVoter(peer) {
+				silentNames = append(silentNames, peer.name+" (a member, or listed in peer.seeds)")
+			}
+		}
+	}
+	awaited := cmp.Or(strings.Join(silentNames, " and "), "the other voters")
+	if c.disk.hasLostWrites {
+		return fmt.Sprintf("the log of %s was rolled back, and only %s may have what it lost", c.name, awaited)
+	}
+	return fmt.Sprintf("after a reboot or a copy the log of %s may be old, and only %s could confirm it "+
+		`(if its disk was certainly not rolled back, stop %[1]s, run "causald confirm-disk" there, and start it)`, c.name, awaited)
 }

@@ -87,14 +87,15 @@ func (c *Core) startWrite() bool {
 	writer.running, writer.next, writer.lazyWriteAt = &task, writeTask{}, 0
 	task.startedAt = c.now
 	task.state = &wire.ReplicaState{
-		MemberId:   c.id,
-		WriteCount: max(writer.durableState.GetWriteCount(), c.disk.minWriteCount),
-		Term:       writer.term,
-		Vote:       writer.vote,
-		Commit:     writer.commit,
-		PeerMarks:  c.getPeerMarks(),
-		IsCopy:     c.disk.isCopy,
-		IsReplaced: c.disk.isReplaced,
+		MemberId:      c.id,
+		WriteCount:    max(writer.durableState.GetWriteCount(), c.disk.minWriteCount),
+		Term:          writer.term,
+		Vote:          writer.vote,
+		Commit:        writer.commit,
+		PeerMarks:     c.getPeerMarks(),
+		IsCopy:        c.disk.isCopy,
+		HasLostWrites: c.disk.isCopy && c.disk.hasLostWrites,
+		IsReplaced:    c.disk.isReplaced,
 	}
 	if task.isCounted {
 		task.state.WriteCount++

@@ -16,17 +16,24 @@ import (
 	"causal.example/causal/internal/consensus/core"
 	"causal.example/causal/internal/consensus/wal"
 	"causal.example/causal/internal/consensus/wire"
+	"causal.example/causal/internal/consensus/witness"
 )
 
 // ErrUnusable reports a log that is empty, corrupt or inconsistent with the state machine. The
 // replica can only continue through OpenEmpty.
 var ErrUnusable = errors.New("no usable log")
 
+var errEmptyLog = fmt.Errorf("%w: the log is empty", ErrUnusable)
+
 // Storage is a replica's open log and its state machine. Write, Read and Apply may run concurrently
 // with each other, but not with themselves.
 type Storage struct {
-	log     *wal.Log
-	machine StateMachine
+	log       *wal.Log
+	directory string
+	machine   StateMachine
+	// witness is nil before AttachWitness. writeCount is the durable count that it holds.
+	witness    *witness.File
+	writeCount uint64
 	// lastEntryWrittenAt is wal.Contents.LastEntryWrittenAt as of Open.
 	lastEntryWrittenAt int64
 }
@@ -73,13 +80,13 @@ func Open(options wal.Options, machine StateMachine) (*Storage, core.Recovered, 
 		State: contents.State, Base: contents.Base, Entries: contents.Entries, AppliedIndex: appliedIndex,
 		ArchivedCount: contents.ArchivedCount, ArchivedBytes: contents.ArchivedBytes,
 	}
-	return &Storage{log: log, machine: machine, lastEntryWrittenAt: contents.LastEntryWrittenAt}, recovered, nil
+	return &Storage{log: log, directory: options.Directory, machine: machine, lastEntryWrittenAt: contents.LastEntryWrittenAt}, recovered, nil
 }
 
 // reconcileLog establishes the package's invariant, or returns ErrUnusable.
 func reconcileLog(log *wal.Log, contents *wal.Contents, appliedIndex uint64) error {
 	if contents.Base == nil {
-		return fmt.Errorf("%w: the log is empty", ErrUnusable)
+		return errEmptyLog
 	}
 	pending := contents.PendingSnapshot
 	if pending.GetIndex() == appliedIndex && appliedIndex > contents.Base.Index && contents.GetTerm(appliedIndex) != pending.Term {
@@ -107,7 +114,7 @@ func OpenEmpty(options wal.Options, machine StateMachine) (*Storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Storage{log: log, machine: machine}, nil
+	return &Storage{log: log, directory: options.Directory, machine: machine}, nil
 }
 
 // Write performs core.Output.Write. If record.IsSnapshot, it consumes staged.
@@ -121,7 +128,7 @@ func (s *Storage) Write(record *wire.LogRecord, staged StagedSnapshot) error {
 			return fmt.Errorf("install the snapshot at index %d: %w", record.Base.Index, err)
 		}
 	}
-	return s.log.Append(record)
+	return s.appendRecord(record)
 }
 
 // Read performs core.Output.Read.
@@ -178,4 +185,9 @@ func (s *Storage) applyEntries(entries []*raftpb.Entry) ([]core.AppliedBatch, er
 }
 
 // Close closes the log. The state machine stays open.
-func (s *Storage) Close() error { return s.log.Close() }
+func (s *Storage) Close() error {
+	if s.witness == nil {
+		return s.log.Close()
+	}
+	return errors.Join(s.log.Close(), s.witness.Close())
+}

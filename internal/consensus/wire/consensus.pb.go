@@ -474,10 +474,12 @@ type ReplicaState struct {
 	Vote       uint64      `protobuf:"fixed64,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit     uint64      `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	PeerMarks  []*DiskMark `protobuf:"bytes,6,rep,name=peer_marks,json=peerMarks,proto3" json:"peer_marks,omitempty"`
-	// True from the discovery that the log files were copied until they are known to be current.
+	// True from the discovery that the log files were copied, or lack a current witness, until they are known to be current.
 	IsCopy bool `protobuf:"varint,7,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// True once another cluster has replaced this one. The member id never takes part again.
-	IsReplaced    bool `protobuf:"varint,8,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	IsReplaced bool `protobuf:"varint,8,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// True while is_copy, if a witness was ahead of the log.
+	HasLostWrites bool `protobuf:"varint,9,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +566,13 @@ func (x *ReplicaState) GetIsCopy() bool {
 func (x *ReplicaState) GetIsReplaced() bool {
 	if x != nil {
 		return x.IsReplaced
+	}
+	return false
+}
+
+func (x *ReplicaState) GetHasLostWrites() bool {
+	if x != nil {
+		return x.HasLostWrites
 	}
 	return false
 }
@@ -1487,9 +1496,11 @@ type Ping struct {
 	// The recipient's process, if its committed entries contradict the sender's.
 	ForkedIncarnation uint64 `protobuf:"fixed64,24,opt,name=forked_incarnation,json=forkedIncarnation,proto3" json:"forked_incarnation,omitempty"`
 	// Set in a ping to the leader.
-	Contacts      []*Contact `protobuf:"bytes,25,rep,name=contacts,proto3" json:"contacts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Contacts []*Contact `protobuf:"bytes,25,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	// True while the sender's log may be old and takes no part in Raft.
+	IsUncheckedCopy bool `protobuf:"varint,26,opt,name=is_unchecked_copy,json=isUncheckedCopy,proto3" json:"is_unchecked_copy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -1695,6 +1706,13 @@ func (x *Ping) GetContacts() []*Contact {
 		return x.Contacts
 	}
 	return nil
+}
+
+func (x *Ping) GetIsUncheckedCopy() bool {
+	if x != nil {
+		return x.IsUncheckedCopy
+	}
+	return false
 }
 
 // Envelope is the unit of peer traffic. The transport authenticates the sender's name.
@@ -2012,7 +2030,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vwrite_count\x18\x03 \x01(\x04R\n" +
-	"writeCount\"\x81\x02\n" +
+	"writeCount\"\xa9\x02\n" +
 	"\fReplicaState\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -2024,7 +2042,8 @@ const file_consensus_proto_rawDesc = "" +
 	"peer_marks\x18\x06 \x03(\v2\x1a.causal.consensus.DiskMarkR\tpeerMarks\x12\x17\n" +
 	"\ais_copy\x18\a \x01(\bR\x06isCopy\x12\x1f\n" +
 	"\vis_replaced\x18\b \x01(\bR\n" +
-	"isReplaced\"\xa5\x02\n" +
+	"isReplaced\x12&\n" +
+	"\x0fhas_lost_writes\x18\t \x01(\bR\rhasLostWrites\"\xa5\x02\n" +
 	"\tLogRecord\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.causal.consensus.ReplicaStateR\x05state\x12-\n" +
 	"\x04base\x18\x02 \x01(\v2\x19.causal.consensus.LogBaseR\x04base\x12\x1f\n" +
@@ -2091,7 +2110,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aContact\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x1a\n" +
-	"\bduration\x18\x03 \x01(\x03R\bduration\"\xa7\a\n" +
+	"\bduration\x18\x03 \x01(\x03R\bduration\"\xd3\a\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12)\n" +
 	"\x10echo_incarnation\x18\x02 \x01(\x06R\x0fechoIncarnation\x12 \n" +
@@ -2126,7 +2145,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fcommitted_index\x18\x16 \x01(\x04R\x0ecommittedIndex\x12%\n" +
 	"\x0ecommitted_term\x18\x17 \x01(\x04R\rcommittedTerm\x12-\n" +
 	"\x12forked_incarnation\x18\x18 \x01(\x06R\x11forkedIncarnation\x125\n" +
-	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\"\x8b\a\n" +
+	"\bcontacts\x18\x19 \x03(\v2\x19.causal.consensus.ContactR\bcontacts\x12*\n" +
+	"\x11is_unchecked_copy\x18\x1a \x01(\bR\x0fisUncheckedCopy\"\x8b\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\aR\asession\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

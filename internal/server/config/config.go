@@ -32,10 +32,11 @@ const (
 
 // Config is the configuration of one replica.
 type Config struct {
-	Name          string   `toml:"name" comment:"The replica's name, as in its peer certificate."`
-	DataDirectory string   `toml:"data_dir" comment:"Relative paths start at this file's directory."`
-	MemoryLimit   ByteSize `toml:"memory_limit,omitempty" comment:"Soft limit of the process. It also sizes the caches."`
-	UploadQuota   ByteSize `toml:"upload_quota" comment:"LFS uploads per user that no pushed commit refers to. Admins have no quota."`
+	Name             string   `toml:"name" comment:"The replica's name, as in its peer certificate."`
+	DataDirectory    string   `toml:"data_dir" comment:"Relative paths start at this file's directory."`
+	RuntimeDirectory string   `toml:"runtime_dir,omitempty" comment:"Holds the log's write count. It must outlast the process, and be outside the volume of data_dir."`
+	MemoryLimit      ByteSize `toml:"memory_limit,omitempty" comment:"Soft limit of the process. It also sizes the caches."`
+	UploadQuota      ByteSize `toml:"upload_quota" comment:"LFS uploads per user that no pushed commit refers to. Admins have no quota."`
 
 	Log  Log  `toml:"log"`
 	HTTP HTTP `toml:"http"`

@@ -39,12 +39,15 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	for _, setting := range []*string{
-		&config.DataDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile,
+		&config.DataDirectory, &config.RuntimeDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile,
 		&config.Peer.AuthorityFile, &config.Peer.CertificateFile, &config.Peer.KeyFile,
 	} {
 		if *setting != "" && !filepath.IsAbs(*setting) {
 			*setting = filepath.Join(baseDirectory, *setting)
 		}
+	}
+	if err := config.checkRuntimeDirectory(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, nil
 }

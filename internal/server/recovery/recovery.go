@@ -79,8 +79,10 @@ func Run(ctx context.Context, options Options) (_ Report, err error) {
 		return Report{}, err
 	}
 	defer func() { err = errors.Join(err, j.store.Close()) }()
-	err = j.replaceCluster(ctx)
-	return j.report, err
+	if err := j.replaceCluster(ctx); err != nil || j.IsDryRun {
+		return j.report, err
+	}
+	return j.report, consensus.ConfirmLog(consensus.Config{Directory: j.directory.GetPath(datadir.PartLog)})
 }
 
 func (j *job) replaceCluster(ctx context.Context) (err error) {

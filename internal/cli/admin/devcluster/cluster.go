@@ -172,6 +172,10 @@ func (c *Cluster) configureReplica(index, seedCount int) (*Replica, error) {
 	settings := config.NewDefault()
 	settings.Name, settings.MemoryLimit = name, memoryLimit
 	settings.DataDirectory = filepath.Join(c.Directory, name)
+	if !c.options.MayBeOtherRelease {
+		// The default would leave files behind when the cluster's directory is deleted.
+		settings.RuntimeDirectory = filepath.Join(c.Directory, "run", name)
+	}
 	settings.HTTP.Listen = c.ports.GetHTTPAddress(index)
 	settings.Peer.Listen = c.ports.GetPeerAddress(index)
 	settings.Peer.AddressOverrides = c.getAddressOverrides(index)
