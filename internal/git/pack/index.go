@@ -72,6 +72,7 @@ func writeIndex(output io.Writer, entries []indexEntry, packChecksum []byte) err
 type indexTables struct {
 	fanout       [257]uint32 // fanout[b] is the number of IDs whose first byte is less than b
 	ids          []byte
+	crcs         []byte
 	offsets      []byte
 	largeOffsets []byte
 	packChecksum []byte
@@ -91,7 +92,7 @@ func parseIndex(data []byte) (*indexTables, error) {
 	if !slices.IsSorted(index.fanout[:]) || len(tables) < count*(oid.Size+8) {
 		return nil, fmt.Errorf("index of %d bytes cannot hold the %d objects that it declares", len(data), count)
 	}
-	index.ids = tables[:count*oid.Size]
+	index.ids, index.crcs = tables[:count*oid.Size], tables[count*oid.Size:][:count*4]
 	index.offsets, index.largeOffsets = tables[count*(oid.Size+4):][:count*4], tables[count*(oid.Size+8):]
 	return index, nil
 }

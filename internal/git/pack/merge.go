@@ -43,13 +43,19 @@ type merger struct {
 
 // Merge writes a pack with the first copy of each object of files, and its index. It copies compressed
 // entries, and takes about 60 bytes of memory for each. It verifies files first, because new checksums would hide corruption.
-func Merge(ctx context.Context, pathStem string, files []*File, options MergeOptions) (err error) {
-	defer endAccess(files, beginAccess(), &err)
-	m := merger{MergeOptions: options}
+func Merge(ctx context.Context, pathStem string, files []*File, options MergeOptions) error {
 	for _, file := range files {
 		if err := file.Verify(ctx); err != nil {
 			return err
 		}
+	}
+	return mergeUnverified(ctx, pathStem, files, options)
+}
+
+func mergeUnverified(ctx context.Context, pathStem string, files []*File, options MergeOptions) (err error) {
+	defer endAccess(files, beginAccess(), &err)
+	m := merger{MergeOptions: options}
+	for _, file := range files {
 		m.inputs = append(m.inputs, newMergeInput(file))
 	}
 	if m.writer, err = NewWriter(pathStem); err != nil {

@@ -226,33 +226,6 @@ func TestRepairFetchesRetiredTipsInTheBackground(t *testing.T) {
 	require.Equal(t, oid.Zero, cluster.c.getServedTip(RetiredPrefix+retired.String()), "advertised retired tip")
 }
 
-func TestRetiredTipsStayFewAndKeepTheirCommitsThroughACollection(t *testing.T) {
-	const extraCount = 5
-	cluster := startTestCluster(t, "xyz")
-	base := cluster.a.pushSmall(mainRef, oid.Zero)
-	var retired []oid.ID
-	cluster.a.update(func(txn *state.Txn) {
-		for range 2*retiredTipsPerCommit + extraCount {
-			tip, pack := cluster.a.createCommit(base)
-			retired = append(retired, tip)
-			txn.AttachPack(testRepository, pack)
-			testKeys.RetiredTip(tip).Put(txn, tip)
-		}
-	})
-	require.NoError(t, cluster.a.combineRetiredTips(t.Context()))
-
-	roots, _, err := cluster.c.readRoots(testRepository)
-	require.NoError(t, err)
-	require.Len(t, roots, 1+2+extraCount, "main, two commits that replace 256 tips each, and the rest")
-	require.NoError(t, cluster.c.ingestOutbox(t.Context()))
-	require.NoError(t, cluster.c.trimOutbox(t.Context()))
-	garbage, _ := cluster.c.createCommit(base)
-	require.NoError(t, cluster.c.getGit().Flush())
-	_, err = cluster.c.CollectGarbage(t.Context(), -time.Hour)
-	require.NoError(t, err)
-	require.Equal(t, []oid.ID{garbage}, slices.DeleteFunc(append(retired, garbage), cluster.c.getGit().HasObject))
-}
-
 func TestEnsureObjectsTellsAnUnknownObjectFromUnreachablePeers(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	require.NoError(t, cluster.b.EnsureObjects(t.Context(), testRepository, oid.Zero))

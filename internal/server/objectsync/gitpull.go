@@ -21,6 +21,9 @@ import (
 // repository. A repair takes all slots: it is often after the same bytes.
 const pullSlotCount = 8
 
+// maxRequestIDCount keeps the wants and the haves of a repair within peer.MaxCallBytes.
+const maxRequestIDCount = 500_000
+
 // gitRequest asks for what Wants reach and Haves do not.
 type gitRequest struct {
 	Repository string   `json:"repository"`
@@ -206,7 +209,7 @@ func (s *Service) listHaves(ctx context.Context, repository *gitRepository) []oi
 	if pulled := repository.lastPulled.Load(); pulled != nil {
 		haves = append(haves, *pulled...)
 	}
-	return slices.DeleteFunc(removeDuplicates(haves), func(id oid.ID) bool { return !repository.HasObject(id) })
+	return slices.DeleteFunc(removeDuplicates(haves[:min(len(haves), maxRequestIDCount)]), func(id oid.ID) bool { return !repository.HasObject(id) })
 }
 
 // pullPack fetches the absent wants from source, which has them all.

@@ -1,6 +1,7 @@
 package objectsync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -214,11 +215,32 @@ func (s *Service) fetchRoots(ctx context.Context, repository *gitRepository, roo
 	if err := s.ingestOutbox(ctx); err != nil {
 		return err
 	}
-	pullErr := s.pullFromPeers(ctx, repository, roots, true)
+	pullErr := s.pullRoots(ctx, repository, roots)
+	if pullErr != nil && !diskspace.IsFull(pullErr) && s.patchCorruptPacks(ctx, repository) {
+		s.advanceOutbox()
+		pullErr = cmp.Or(s.ingestOutbox(ctx), s.pullRoots(ctx, repository, roots))
+	}
 	if err := repository.Flush(); err != nil {
 		return err
 	}
 	return pullErr
+}
+
+// pullRoots goes on after a lost root, and returns the error of a loss only if there is no other.
+func (s *Service) pullRoots(ctx context.Context, repository *gitRepository, roots []oid.ID) error {
+	var lossErr, silentErr error
+	for batch := range slices.Chunk(repository.listAbsent(roots), maxRequestIDCount) {
+		err := s.pullFromPeers(ctx, repository, batch, true)
+		switch _, isSilent := errors.AsType[*silentHolderError](err); {
+		case isSilent:
+			silentErr = err
+		case errors.Is(err, gitstore.ErrMissingObject):
+			lossErr = err
+		case err != nil:
+			return err
+		}
+	}
+	return cmp.Or(silentErr, lossErr)
 }
 
 // awaitSnapshotObjects is the state's SnapshotHook. An error discards the snapshot, so it waits out a failed link.

@@ -73,6 +73,10 @@ type faultyStore struct {
 	isUnreadable atomic.Bool
 	// postponesDeletes makes a Move copy the object and fail, as S3 does if its DELETE times out.
 	postponesDeletes atomic.Bool
+	// stalledContent makes the store a bucket, whose PutGroup of that content lasts until stallEnd is closed.
+	stalledContent atomic.Pointer[[]byte]
+	stallEnd       chan struct{}
+	stallCount     atomic.Int64
 	// maxDeleteDelay is the result of GetMaxDeleteDelay.
 	maxDeleteDelay atomic.Int64
 }
@@ -105,6 +109,13 @@ func (s *faultyStore) Move(ctx context.Context, source, destination string, id b
 	}
 	defer content.Close()
 	return errors.Join(errStoreDown, blobstore.PutObject(ctx, s.Directory, destination, blobstore.Object{ID: id, Size: size}, content))
+}
+
+func (s *faultyStore) GetLocation() string {
+	if s.stalledContent.Load() != nil {
+		return "a bucket"
+	}
+	return s.Directory.GetLocation()
 }
 
 func (s *faultyStore) GetMaxDeleteDelay() time.Duration {

@@ -255,3 +255,35 @@ func TestScanFindsAbsentObjectsAcrossBatches(t *testing.T) {
 	}))
 	require.Equal(t, 0, len(expected), "unreported count")
 }
+
+func TestStalledGroupsInABucketDoNotBlockAnotherUsersUpload(t *testing.T) {
+	a := startTestCluster(t, "xyz").a
+	stalled, other := generateObject(100), generateObject(100)
+	a.store.stallEnd = make(chan struct{})
+	defer close(a.store.stallEnd)
+	a.store.stalledContent.Store(&stalled.content)
+	for _, user := range []string{"alice", "carol"} {
+		require.NoError(t, a.UploadBulkLFS(t.Context(), testRepository, user, stalled.Object, bytes.NewReader(stalled.content)))
+	}
+	waitUntil(t, "both groups stall", func() bool { return a.store.stallCount.Load() == parallelGroupPutCount })
+	require.NoError(t, a.UploadBulkLFS(t.Context(), testRepository, "bob", other.Object, bytes.NewReader(other.content)))
+	waitUntil(t, "bob's object is stored", func() bool { return a.hasValidCopy(other) })
+}
+
+func TestConfirmWaitsForAMajorityWhoseBatchOfLookupsIsSlow(t *testing.T) {
+	const roundCount = 64
+	cluster := startTestCluster(t, "xxx")
+	var objects []blobstore.Object
+	var contents [][]byte
+	for range roundCount * parallelStatCount {
+		object := generateObject(20)
+		objects, contents = append(objects, object.Object), append(contents, object.content)
+	}
+	require.NoError(t, cluster.a.store.PutGroup(t.Context(), testRepository, contents))
+	for _, replica := range []*testReplica{cluster.b, cluster.c} {
+		replica.store.statDelay.Store(int64((queryTimeout + 3*stragglerTimeout) / roundCount))
+	}
+	missing, err := cluster.a.confirm(objects...)
+	require.NoError(t, err)
+	require.Empty(t, missing)
+}

@@ -38,7 +38,8 @@ const (
 	maxBacklogBytes     = 32 << 20
 	// lateGroupWeight is what a group that only a slow replica still lacks counts toward maxLateForwardCount.
 	lateGroupWeight = 8
-	// parallelGroupPutCount bounds the groups that are being stored, which share the disk with the log.
+	// parallelGroupPutCount bounds the groups that are being stored in a directory, which shares the disk with the
+	// log. In a bucket, a stalled request would hold its slot for minutes.
 	parallelGroupPutCount = 2
 )
 
@@ -263,10 +264,12 @@ func (s *Service) handlePutGroup(writer http.ResponseWriter, request *http.Reque
 
 // storeGroup stores each of contents under its own hash.
 func (s *Service) storeGroup(ctx context.Context, repository string, contents [][]byte) error {
-	if err := s.groupPutSlots.Acquire(ctx, 1); err != nil {
-		return err
+	if s.config.LFS.GetLocation() == blobstore.DirectoryLocation {
+		if err := s.groupPutSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.groupPutSlots.Release(1)
 	}
-	defer s.groupPutSlots.Release(1)
 	for _, content := range contents {
 		endTransfer, _ := s.beginTransfer(objectKey{repository, sha256.Sum256(content)})
 		defer endTransfer()

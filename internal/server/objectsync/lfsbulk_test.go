@@ -14,6 +14,10 @@ import (
 )
 
 func (s *faultyStore) PutGroup(ctx context.Context, namespace string, contents [][]byte) error {
+	if stalled := s.stalledContent.Load(); stalled != nil && bytes.Equal(contents[0], *stalled) {
+		s.stallCount.Add(1)
+		<-s.stallEnd
+	}
 	if s.isDown.Load() {
 		return errStoreDown
 	}

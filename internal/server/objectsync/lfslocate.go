@@ -172,7 +172,7 @@ func (s *Service) locateLFS(ctx context.Context, request findLFSRequest, isEnoug
 			return true
 		case current.IsCaughtUp && !current.HasQuorum:
 			return false
-		case !search.holdsForAll(hasAnyCopy):
+		case voterCount < current.getMajoritySize() || !search.holdsForAll(hasAnyCopy):
 			timeout += time.Duration(len(request.Objects)/parallelStatCount) * slowStatDuration
 		}
 		return time.Since(startTime) < timeout && (voterCount < current.getMajoritySize() || answers.awaitsReachable(s.getStatus()))

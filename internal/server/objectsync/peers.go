@@ -66,6 +66,7 @@ func (s *Service) registerHandlers() {
 	peer.HandleCall(network, pathPrepareRemoval, s.handlePrepareRemoval)
 	peer.HandleCall(network, pathListPacks, s.handleListPacks)
 	network.Handle("GET "+pathPackFile+"{repository}/{file}", http.HandlerFunc(s.handlePackFile))
+	network.Handle("GET "+pathGitObject+"{repository}/{id}", http.HandlerFunc(s.handleGitObject))
 	network.Handle("POST "+pathPack, http.HandlerFunc(s.handlePack))
 	network.Handle("GET "+pathLFSContent+"{repository}/{id}", http.HandlerFunc(s.handleGetLFS))
 	network.Handle("PUT "+pathLFSGroup+"{repository}", http.HandlerFunc(s.handlePutGroup))

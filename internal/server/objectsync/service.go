@@ -176,7 +176,6 @@ func (s *Service) Start(node state.Log) {
 	s.startJob("repair Git objects", gitRepairInterval, nil, s.repairGitRepositories)
 	s.startJob("drop packs that do not fit", packDropInterval, nil, s.dropUnstorablePacks)
 	s.startJob("write ref mirrors", refMirrorInterval, nil, s.syncRefMirrors)
-	s.startJob("combine retired tips", retiredTipInterval, nil, s.combineRetiredTips)
 	s.startJob("load histories", refMirrorInterval, nil, s.loadHistories)
 	s.startJob("learn store ids", storeIDInterval, nil, s.refreshStoreIDs)
 	s.startJob("mark the LFS store as used", storeIDInterval, nil, s.markStoreUsed)

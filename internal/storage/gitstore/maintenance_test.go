@@ -171,7 +171,7 @@ func TestScrubDetachesDependentsUntilRepair(t *testing.T) {
 	flipByte(repository.getPacks()[1].pathStem+pack.DataExtension, 40)
 
 	report := must(repository.Scrub(t.Context()))
-	if len(report.CorruptPacks) != 1 || report.DroppedObjectCount == 0 || len(must(os.ReadDir(repository.getPath(corruptDirectory)))) != 1 {
+	if len(report.CorruptPacks) != 1 || report.DroppedObjectCount == 0 || len(must(listPackStems(repository.getPath(corruptDirectory)))) != 1 {
 		t.Fatalf("Scrub reports %+v", report)
 	}
 	expectPresence(t, repository, commits, true, false, false, true, false)

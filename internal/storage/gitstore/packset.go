@@ -99,14 +99,14 @@ func parsePackRange(name string) (numbers packRange) {
 	return numbers
 }
 
-// setPackAside moves a pack out of Git's sight. Its index can be rebuilt, so it is deleted.
+// setPackAside moves a pack out of Git's sight. Its index follows, for ExportObject and PatchCorruptPacks.
 func (r *Repository) setPackAside(pathStem, directory string) error {
-	target := r.getPath(directory, filepath.Base(pathStem)+pack.DataExtension)
-	if err := os.Rename(pathStem+pack.DataExtension, target); err != nil && !errors.Is(err, os.ErrNotExist) {
+	targetStem := r.getPath(directory, filepath.Base(pathStem))
+	if err := renamePackFiles(pathStem, targetStem); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	r.removePackFiles(pathStem)
-	return durable.SyncPaths(filepath.Dir(target), filepath.Dir(pathStem))
+	return durable.SyncPaths(filepath.Dir(targetStem), filepath.Dir(pathStem))
 }
 
 // getNextPackNumber requires flushMutex, unless the repository is still being opened.
