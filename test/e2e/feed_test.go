@@ -119,6 +119,11 @@ func TestACutOffReplicaEndsWatchesRefusesLocksAndStillServesReads(t *testing.T) 
 	fixture.sendRequest("bob", http.MethodPost, url, formatLockBody("New.umap", "refs/heads/main")).expect(t, http.StatusServiceUnavailable, "no_quorum")
 	verified := fixture.sendRequest("bob", http.MethodPost, url+"/verify", "{}").expect(t, http.StatusOK, mapPath)
 	require.Equal(t, "true", verified.header.Get(api.StaleHeader), "stale header")
+	for _, route := range []string{"/branch?name=new", "/chain?scope=new&path=" + mapPath, "/changes?scope=new"} {
+		refusal := fixture.sendRequest("bob", http.MethodGet, fixture.getAPIURL("c")+route, "")
+		require.NotEqual(t, http.StatusOK, refusal.status, route)
+		require.Equal(t, "true", refusal.header.Get(api.StaleHeader), route)
+	}
 	require.Contains(t, clone.RunGit("lfs", "locks"), mapPath)
 	require.Contains(t, fixture.cluster.NewUserShell("carol").RunGit("clone", fixture.GetURL("c")), "cannot reach a majority")
 

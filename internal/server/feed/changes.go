@@ -62,7 +62,7 @@ func (f *Feed) GetChanges(ctx context.Context, query Query) (changes Changes, is
 	isStale = f.database.ReadBarrier(ctx) != nil
 	current, err := f.checkFilter(selection)
 	if err != nil {
-		return changes, false, err
+		return changes, isStale, err
 	}
 	if isStale && start.isAfter(current) {
 		return changes, false, api.Refusef(api.CodeNoQuorum,

@@ -152,10 +152,10 @@ func countJSONValues(text []byte) int {
 func serveQuery[Reply any](serve func(*exchange) (reply Reply, isStale bool, err error)) handlerFunc {
 	return func(call *exchange) error {
 		reply, isStale, err := serve(call)
+		call.markStale(isStale)
 		if err != nil {
 			return err
 		}
-		call.markStale(isStale)
 		return call.writeJSON(http.StatusOK, reply)
 	}
 }

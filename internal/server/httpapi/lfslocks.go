@@ -115,10 +115,10 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 		list, err = h.selectLocks(call, listing, page, filter.Path == "" && filter.ID == "")
 		return err
 	})
+	call.markStale(isStale)
 	if err != nil {
 		return err
 	}
-	call.markStale(isStale)
 	return h.writeLockList(call, list.nextCursor, lockArray{"locks", list.chunks})
 }
 
@@ -150,10 +150,10 @@ func (h *Handler) verifyLFSLocks(call *exchange, request lfsVerifyRequest) error
 		list, err = h.selectLocks(call, listing, page, true)
 		return err
 	})
+	call.markStale(isStale)
 	if err != nil {
 		return err
 	}
-	call.markStale(isStale)
 	ours, theirs := splitByHolder(list.chunks, call.caller.Name)
 	return h.writeLockList(call, list.nextCursor, lockArray{"ours", ours}, lockArray{"theirs", theirs})
 }
@@ -183,7 +183,7 @@ func parsePageQuery(cursor string, limit uint64) (pageQuery, error) {
 // selectLocks returns a page of listing. isUnfiltered reports that listing has
 // all locks of its scope.
 func (h *Handler) selectLocks(call *exchange, listing repo.LockListing, page pageQuery, isUnfiltered bool) (list lockList, err error) {
-	if isUnfiltered && page == (pageQuery{}) {
+	if isUnfiltered && page == (pageQuery{}) && !listing.MayOmitLocks {
 		list.chunks, err = h.lockCaches.getChunks(lockCacheKey{call.repository, listing.Scope}, listing.Sequence)
 		return list, err
 	}

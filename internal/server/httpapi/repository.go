@@ -70,13 +70,13 @@ func (h *Handler) listLocks(call *exchange) error {
 		}
 		return nil
 	})
+	call.markStale(isStale)
 	if err != nil {
 		return err
 	}
 	for _, chunk := range chunks {
 		chunk.hasExactPaths = true
 	}
-	call.markStale(isStale)
 	if len(waiters) == 0 {
 		return h.writeLockList(call, "", lockArray{"locks", chunks})
 	}

@@ -52,6 +52,10 @@ func (h *Handler) listChanges(call *exchange) error {
 		return err
 	}
 	changes, isStale, err := h.feed.GetChanges(call.ctx, query)
+	if err == nil && !isStale {
+		isStale = h.config.Repo.KeepShownLocks(call.ctx, call.getRepoRequest()) != nil
+	}
+	call.markStale(isStale)
 	if err != nil {
 		return err
 	}
@@ -59,7 +63,6 @@ func (h *Handler) listChanges(call *exchange) error {
 	if err != nil {
 		return err
 	}
-	call.markStale(isStale)
 	call.setJSONContentType()
 	beforeRecords, afterRecords, _ := strings.Cut(string(envelope), "[]")
 	isLong := slices.ContainsFunc(changes.Records, func(run *feed.Message) bool { return len(run.Text) >= minCompressedSize })
@@ -104,6 +107,9 @@ type eventStream struct {
 
 // SendMessage implements feed.Sink.
 func (s *eventStream) SendMessage(message *feed.Message) (err error) {
+	if err := s.handler.config.Repo.KeepShownLocks(s.call.ctx, s.call.getRepoRequest()); err != nil {
+		return err
+	}
 	if s.call.status == 0 {
 		s.writeHeader()
 	} else if err := s.checkAccess(); err != nil {

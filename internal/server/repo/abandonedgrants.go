@@ -38,6 +38,20 @@ type proposedGrant struct {
 	// ListedSequence is that of the newest view in which this replica had shown Owner their locks
 	// when it abandoned the grant.
 	ListedSequence uint64 `cbor:"5,keyasint,omitempty"`
+
+	// lockIDs indexes Locks for hasLock.
+	lockIDs     map[string]bool
+	lockIDsOnce sync.Once
+}
+
+func (g *proposedGrant) hasLock(lockID string) bool {
+	g.lockIDsOnce.Do(func() {
+		g.lockIDs = make(map[string]bool, len(g.Locks))
+		for _, lock := range g.Locks {
+			g.lockIDs[lock.ID] = true
+		}
+	})
+	return g.lockIDs[lockID]
 }
 
 type proposedLock struct {
@@ -112,6 +126,19 @@ func (a *abandonedGrants) listGrants() []*proposedGrant {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return slices.Concat(slices.Collect(maps.Values(a.grantsByOwner))...)
+}
+
+func (a *abandonedGrants) listGrantsOf(owner lockOwner) []*proposedGrant {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Clone(a.grantsByOwner[owner])
+}
+
+// recordStaleListing is recordListing for a reply that omits the locks of the grants that are abandoned already.
+func (a *abandonedGrants) recordStaleListing(owner lockOwner, sequence uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.listedSequences[owner] = max(a.listedSequences[owner], sequence)
 }
 
 // recordListing notes that owner is shown their locks as of sequence, for the grants that are

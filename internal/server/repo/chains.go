@@ -56,7 +56,7 @@ func (s *session) readChain(id state.FileID, typedPath string) (api.Chain, error
 	if !exists {
 		return api.Chain{Path: typedPath, Scope: id.Scope, Links: []api.Link{}}, nil
 	}
-	reply := api.Chain{Path: file.Path, Scope: id.Scope, Links: []api.Link{}, Base: file.Head.Render(), Lock: file.RenderLock(id.Scope)}
+	reply := api.Chain{Path: file.Path, Scope: id.Scope, Links: []api.Link{}, Base: file.Head.Render(), Lock: s.renderShownLock(id, file)}
 	for link := range id.Links().Scan(s.view) {
 		if link.Index == 0 {
 			reply.Base = link.Render()

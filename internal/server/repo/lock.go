@@ -49,7 +49,7 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		current.recordsOutcome = true
 		return origin.lockFiles(checks, body, grant)
 	})
-	err = s.abandonUnreportedGrant(ctx, grant, err)
+	err = s.keepLocksInRefusal(ctx, request, s.abandonUnreportedGrant(ctx, grant, err))
 	s.refusals.addRefusal(request.Repository, err, time.Now())
 	delayLateRefusal(ctx, request, err)
 	return reply, err
@@ -293,7 +293,7 @@ func (w *workingCopy) getFileStatus(path string) (api.FileStatus, error) {
 	status.IsBranchBehind, status.IsBaseBehind = !check.TipContainsHead, w.isBaseBehind(check)
 	if check.HasRecord {
 		file, _ := w.getFileID(check.File).Record().Get(w.reader)
-		status.Lock = file.RenderLock(w.scope)
+		status.Lock = w.renderShownLock(w.getFileID(check.File), file)
 		status.RetractedLinks = w.listRetractedLinks(check.File, check.Record)
 	}
 	status.Head, err = w.renderHead(check)

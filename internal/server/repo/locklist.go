@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,8 @@ type LockListing struct {
 	Sequence uint64
 	// Files yields the held files by scope and key, and may be used repeatedly.
 	Files iter.Seq[*state.VersionedFile]
+	// MayOmitLocks is set if Files can lack locks of the caller that other users are shown.
+	MayOmitLocks bool
 
 	current *session
 }
@@ -59,10 +62,19 @@ func (s *Service) ListLocks(ctx context.Context, request Request, filter api.Loc
 			filter.Scope = branch.Scope
 		}
 		listing := LockListing{Scope: filter.Scope, Sequence: current.view.GetSequence(), Files: current.filterLocks(filter, key)}
-		listing.current = current
+		listing.current, listing.MayOmitLocks = current, current.hasWithdrawableLock()
+		if listing.MayOmitLocks {
+			listing.Files = current.omitWithdrawableLocks(listing.Files)
+		}
 		return struct{}{}, read(listing)
 	})
 	return isStale, err
+}
+
+func (s *session) omitWithdrawableLocks(files iter.Seq[*state.VersionedFile]) iter.Seq[*state.VersionedFile] {
+	return slices.Values(slices.DeleteFunc(slices.Collect(files), func(file *state.VersionedFile) bool {
+		return s.isWithdrawable(file.FileID, file.Lock)
+	}))
 }
 
 func (s *session) filterLocks(filter api.LockFilter, key filekey.Key) iter.Seq[*state.VersionedFile] {

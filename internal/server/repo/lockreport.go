@@ -2,14 +2,17 @@ package repo
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/storage/state"
 )
 
-// A user can learn of a lock from a reply other than its grant's: a repeated request, or a read.
-// The lock must then outlast the withdrawal of that grant (withdraw.go).
+// A user can learn of a lock from a reply other than its grant's: a repeated request, a refusal, a read or the feed.
+// The lock must then outlast the withdrawal of that grant (withdraw.go). A replica without a
+// majority cannot ensure that, so it omits the lock.
 
 // reportLocks makes the existing locks that a lock request returns safe from withdrawal.
 func (s *session) reportLocks(locks ...api.Lock) {
@@ -50,6 +53,9 @@ func (s *Service) readAfterListing(
 			if needsMarker = !isStale && s.mayHoldUnreportedLock(request, view); needsMarker {
 				return nil
 			}
+			if isStale {
+				s.abandoned.recordStaleListing(request.getLockOwner(), view.GetSequence())
+			}
 			return read(view)
 		})
 		if !needsMarker {
@@ -73,4 +79,71 @@ func (s *Service) mayHoldUnreportedLock(request Request, view *state.View) bool 
 		}
 	}
 	return false
+}
+
+// KeepShownLocks makes the caller's locks in the local state safe from withdrawal. It precedes a reply
+// that was built from that state and may show them.
+func (s *Service) KeepShownLocks(ctx context.Context, request Request) error {
+	needsMarker := false
+	err := s.database.Read(func(view *state.View) error {
+		needsMarker = s.mayHoldUnreportedLock(request, view)
+		return nil
+	})
+	if err != nil || !needsMarker {
+		return err
+	}
+	return s.rewriteMarkers(ctx, request.getKeys().LastListing(request.Caller.Name))
+}
+
+// keepLocksInRefusal calls KeepShownLocks if err names a lock of the caller, and returns the error for the client.
+func (s *Service) keepLocksInRefusal(ctx context.Context, request Request, err error) error {
+	namesOwnLock := func(file *api.Refusal) bool { return file.Lock != nil && file.Lock.Owner.Name == request.Caller.Name }
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	if !isRefusal || !namesOwnLock(refusal) && !slices.ContainsFunc(refusal.Files, namesOwnLock) {
+		return err
+	}
+	if markerErr := s.KeepShownLocks(ctx, request); markerErr != nil {
+		return state.RefuseWithoutQuorum(markerErr)
+	}
+	return err
+}
+
+// getLastRemoteGrant returns the version of the caller's last grant at another replica.
+func (s *session) getLastRemoteGrant() (version uint64) {
+	status := s.getStatus()
+	for _, member := range status.Members {
+		if member.Name != status.Name {
+			version = max(version, s.keys.LastGrant(s.request.Caller.Name, member.Name).GetVersion(s.view))
+		}
+	}
+	return version
+}
+
+// hasWithdrawableLock reports whether isWithdrawable may be true for any file.
+func (s *session) hasWithdrawableLock() bool {
+	listingVersion := s.keys.LastListing(s.request.Caller.Name).GetVersion(s.view)
+	return s.getLastRemoteGrant() > listingVersion || len(s.abandoned.listGrantsOf(s.request.getLockOwner())) > 0
+}
+
+// isWithdrawable reports whether the caller has lock, the lock of file id, and could lose it although a query shows it.
+// In queryLocks that is true only for a stale view.
+func (s *session) isWithdrawable(id state.FileID, lock *state.Lock) bool {
+	user := s.request.Caller.Name
+	if s.txn != nil || lock == nil || lock.Holder != user {
+		return false
+	}
+	version := id.Record().GetVersion(s.view)
+	if version <= s.keys.LastListing(user).GetVersion(s.view) || version <= id.LastReport(user).GetVersion(s.view) {
+		return false
+	}
+	isAbandoned := func(grant *proposedGrant) bool { return version > grant.ListedSequence && grant.hasLock(lock.ID) }
+	return version <= s.getLastRemoteGrant() || slices.ContainsFunc(s.abandoned.listGrantsOf(s.request.getLockOwner()), isAbandoned)
+}
+
+// renderShownLock is state.File.RenderLock for a reply of queryLocks.
+func (s *session) renderShownLock(id state.FileID, file state.File) *api.Lock {
+	if s.isWithdrawable(id, file.Lock) {
+		return nil
+	}
+	return file.RenderLock(id.Scope)
 }

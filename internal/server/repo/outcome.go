@@ -101,7 +101,8 @@ func evaluateOnce[Reply any](
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok && refusal.IsFinal && !exists {
 		s.txn.PutOutcome(key, state.Outcome{Fingerprint: fingerprint, IsRefused: true})
 	}
-	if err != nil || (!s.txn.HasWrites() && !s.recordsOutcome) {
+	// A reply without writes is an outcome too. Database.Update evaluates it again if the view is not current.
+	if err != nil || (!s.txn.HasWrites() && !s.recordsOutcome && !s.isCurrent()) {
 		return reply, err
 	}
 	encodedReply, err := lockjson.Append(nil, reply)
@@ -122,7 +123,6 @@ func evaluateRepetition[Reply any](
 		}
 		return err
 	})
-	s.recordsOutcome = s.recordsOutcome || s.isCurrent()
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
 	if !isRefusal || !s.isCurrent() || refusal.Code.GetHTTPStatus() >= http.StatusInternalServerError {
 		return reply, err
@@ -185,4 +185,12 @@ func (s *Service) runPeriodically(interval time.Duration, name string, task func
 			s.logger.Warn("background task failed and will be retried", "task", name, "error", err)
 		}
 	}
+}
+
+// omitIDIf keeps a dry run, which a repetition cannot make harmful, from storing its reply.
+func (r Request) omitIDIf(isDryRun bool) Request {
+	if isDryRun {
+		r.RequestID = ""
+	}
+	return r
 }

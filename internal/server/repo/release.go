@@ -59,7 +59,7 @@ func (s *Service) Release(ctx context.Context, request Request, body api.Release
 		return reply, nil
 	})
 	reply.Version = s.database.GetSequence()
-	return reply, err
+	return reply, s.keepLocksInRefusal(ctx, request, err)
 }
 
 // removeDuplicates keeps the order of lockIDs. That is usually the order of their paths,

@@ -31,7 +31,7 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 			return api.Chain{}, api.Refusef(api.CodeInvalid, "The revision is invalid: %v.", err)
 		}
 	}
-	return updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.Chain, error) {
+	return updateOnce(ctx, s, request.omitIDIf(body.DryRun), state.RoleWrite, body, func(current *session) (api.Chain, error) {
 		id, err := current.resolveFile(ChainQuery{Scope: body.Scope, Branch: body.Branch, Path: body.Path})
 		if err != nil {
 			return api.Chain{}, err
@@ -67,7 +67,7 @@ func (s *Service) RetractUnlanded(
 	if err != nil {
 		return api.RetractReport{}, err
 	}
-	return updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.RetractReport, error) {
+	return updateOnce(ctx, s, request.omitIDIf(body.DryRun), state.RoleWrite, body, func(current *session) (api.RetractReport, error) {
 		run := retractor{session: current, reason: body.Reason, isDryRun: body.DryRun}
 		updates, violations, err := run.evaluateUnlanded(body, candidates)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/client"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -46,4 +47,23 @@ func TestOfARetractAndAConcurrentLandingOnlyOneSucceeds(t *testing.T) {
 		require.NotEqual(t, isLanded, isVoided, "round %d: the first commit must be either landed or void", round)
 		t.Logf("round %d: landed=%t", round, isLanded)
 	}
+}
+
+func TestRepeatedRetractThatFoundNothingVoidsNoLaterEdit(t *testing.T) {
+	t.Parallel()
+	repository, _ := seedRepository(testcluster.GetShared(t))
+	clone, alice := repository.Clone("alice", "a"), repository.NewClient("alice", "b")
+	ctx, request := client.WithRequestID(t.Context(), repository.Name), api.RetractUnlandedRequest{Branch: "props"}
+	_, err := alice.RetractUnlanded(ctx, request)
+	require.NoError(t, err)
+	clone.CommitFile("Props/New.uasset", "new")
+	clone.RunGit("push", "origin", "HEAD:refs/heads/props")
+
+	report, err := alice.RetractUnlanded(ctx, request)
+
+	require.NoError(t, err)
+	require.Empty(t, report.Voided)
+	report, err = alice.RetractUnlanded(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, report.Voided, 1)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,8 @@ type earlyReads struct {
 	carry    earlyRead[api.CarryRequest, api.CarryReply]
 	chain    earlyRead[client.ChainQuery, api.Chain]
 	ownLocks earlyRead[knownLocks, api.LockList]
+	// requestedKeys has the filekey.Key of each path of the command's lock requests, which a list of ownLocks can overtake.
+	requestedKeys sync.Map
 }
 
 func (e *earlyReads) discard() {

@@ -23,6 +23,9 @@ func (s *Session) sendLockRequest(ctx context.Context, request api.LockRequest) 
 		return nil, err
 	}
 	request.SeenVersion = max(ledger.SeenVersion, 1)
+	for _, path := range request.Paths {
+		s.early.requestedKeys.Store(filekey.FromPath(path), true)
+	}
 	sentAt := time.Now()
 	locks, err := s.requestVerifiedGrant(ctx, request)
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)

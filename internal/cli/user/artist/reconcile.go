@@ -50,6 +50,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	if err := requireCurrent(isStale, err); err != nil {
 		return contact{locks: locks}, s.recordOffline(err)
 	}
+	s.reportUnknownLocks(locks, ledger)
 	// ended has the releases that were sent, and those that a deleted working copy will never send.
 	lost, ended := ledger.Held, ledger.Releasing
 	maps.DeleteFunc(ended, func(_ string, queued lockview.QueuedRelease) bool { return !s.isUsersLock(&queued.Lock) })

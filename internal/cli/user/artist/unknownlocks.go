@@ -1,0 +1,35 @@
+package artist
+
+import (
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/readonly"
+)
+
+// reportUnknownLocks names those of the user's live locks that no reply to this working copy has granted.
+// The server keeps the lock of a failed request once it has listed it, so the user must hear of it.
+func (s *Session) reportUnknownLocks(locks []api.Lock, ledger lockview.Ledger) {
+	unknown := slices.DeleteFunc(slices.Clone(locks), func(lock api.Lock) bool {
+		_, isHeld := ledger.Held[lock.ID]
+		_, isReleasing := ledger.Releasing[lock.ID]
+		_, isRequested := s.early.requestedKeys.Load(filekey.FromPath(lock.Path))
+		return isHeld || isReleasing || isRequested || s.isHeldElsewhere(&lock)
+	})
+	if len(unknown) == 0 {
+		return
+	}
+	lfsLocks := readonly.ReadLFSLocks(s.workingCopy.GetLFSStore().Directory)
+	var paths []string
+	for _, lock := range unknown {
+		if _, isKnown := lfsLocks[lock.ID]; !isKnown {
+			paths = append(paths, s.workingCopy.GetRelativePath(lock.Path))
+		}
+	}
+	if len(paths) > 0 {
+		s.notifyInfo("You also hold " + explain.FormatList(paths) + ", from a failed request or another program.")
+	}
+}

@@ -1,0 +1,65 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestLockOfAFailedRequestStaysOnceItIsShownAndIsThenNamed(t *testing.T) {
+	s, leader, follower := startStudioWithFollower(t)
+	const untold = "New/Untold.umap"
+	carol := s.joinWithClone("carol", leader)
+	s.cutLinksTo(follower)
+	var expectations []func()
+	for user, path := range map[string]string{"alice": harbor, "bob": docks, "carol": crate} {
+		expectations = append(expectations, s.startLock(t.Context(), s.NewClient(user, follower), path))
+	}
+	for _, expectUnknownOutcome := range expectations {
+		expectUnknownOutcome()
+	}
+	testcluster.WaitUntil(t, "the grants have committed", func() bool { return len(s.listLockedPaths(leader)) == 3 })
+
+	changes, _, err := s.NewClient("alice", leader).GetChanges(t.Context(), client.FeedQuery{})
+	require.NoError(t, err)
+	require.Len(t, changes.Records, 3)
+	stream, err := s.NewClient("bob", leader).Watch(t.Context(), client.FeedQuery{})
+	require.NoError(t, err)
+	event, err := stream.ReadEvent()
+	require.NoError(t, err)
+	require.Len(t, event.Records, 3)
+	require.Contains(t, carol.runCausal("lock", "New/Other.umap"), "You also hold "+crate)
+
+	s.cluster.Heal()
+	s.cluster.WaitForReplicas(follower)
+	// A later withdrawal at the follower shows that it has dealt with the grants above.
+	s.cutLinksTo(follower)
+	s.startLock(t.Context(), s.NewClient("carol", follower), untold)()
+	s.cluster.Heal()
+	s.waitUntilUnlocked(leader, untold)
+	require.Subset(t, s.listLockedPaths(leader), []string{harbor, docks, crate})
+}
+
+func TestCutOffReplicaOmitsALockThatMayStillBeWithdrawn(t *testing.T) {
+	s, leader, follower := startStudioWithFollower(t)
+	alice := s.NewClient("alice", follower)
+	_, err := s.NewClient("alice", leader).Lock(t.Context(), api.LockRequest{Paths: []string{harbor}})
+	require.NoError(t, err)
+	_, err = alice.Lock(t.Context(), api.LockRequest{Paths: []string{docks}})
+	require.NoError(t, err)
+	s.cluster.Partition(follower)
+	s.cluster.WaitForQuorumLoss(follower)
+
+	listed, _, err := alice.ListLFSLocks(t.Context(), client.LFSLockFilter{})
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	require.Equal(t, docks, listed[0].Path)
+	chain, _, err := alice.GetChain(t.Context(), client.ChainQuery{Path: harbor})
+	require.NoError(t, err)
+	require.Nil(t, chain.Lock)
+	require.ElementsMatch(t, []string{harbor, docks}, s.listLockedPaths(follower))
+}
