@@ -17,6 +17,7 @@ merging side has in its history, since a head with older bytes has undone that l
 **Wrong guesses.** The first version took any merge for proof that the head came from the other scope. Seeds 407 and 592 of the
 model refuted it: a merge that keeps the version of a commit from before the cut is a revert. It also asked for a choice whenever the
 other scope reverted to a version that this one never had, which would have stopped a release with no edits of its own from following `main`.
+Requiring ancestry for every delete made a conflict of a squashed move that was then undone; two moves of one version to one path now count as the same.
 
 **Cost.** A revert of this scope's edit that was made in another scope now needs a choice when it is merged back.
 Bytes that a holder copies from a third scope in an ordinary commit still count as their edit of the previous version.

@@ -203,6 +203,47 @@ func (h *draftHistory) IsAncestor(ancestor, descendant oid.ID) (bool, error) {
 	return false, nil
 }
 
+// FindMergeBases replaces a draft with its parents, unless it is a common ancestor itself.
+func (h *draftHistory) FindMergeBases(left, right oid.ID) ([]oid.ID, error) {
+	if h.drafts[left] == nil {
+		if left, right = right, left; h.drafts[left] == nil {
+			return h.History.FindMergeBases(left, right)
+		}
+	}
+	var queue, candidates orderedSet[oid.ID]
+	queue.add(left)
+	for index := 0; index < len(queue.values); index++ { //nolint:intrange // The loop adds to queue.
+		commit := queue.values[index]
+		bases := []oid.ID{commit}
+		isCommon, err := h.IsAncestor(commit, right)
+		switch draft := h.drafts[commit]; {
+		case err != nil || isCommon:
+		case draft == nil:
+			bases, err = h.FindMergeBases(commit, right)
+		default:
+			bases = nil
+			for _, parent := range draft.Parents {
+				queue.add(parent)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, base := range bases {
+			candidates.add(base)
+		}
+	}
+	return selectMatches(candidates.values, func(candidate oid.ID) (bool, error) {
+		isRedundant, err := containsMatch(candidates.values, func(other oid.ID) (bool, error) {
+			if other == candidate {
+				return false, nil
+			}
+			return h.IsAncestor(candidate, other)
+		})
+		return !isRedundant, err
+	})
+}
+
 func (h *draftHistory) FindFiles(commit oid.ID, key filekey.Key) ([]Entry, error) {
 	if draft := h.drafts[commit]; draft != nil {
 		if supplier := h.findSupplier(draft, key); supplier != nil {

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -162,6 +163,9 @@ func (s *lineageSearch) findOriginLink(source sourceChain, link Link) (origin Li
 	if err != nil || link.Content.IsZero() || link.Move.IsSource() {
 		return previous, true, err
 	}
+	if undoesMove, err := s.isSameMoveAsHead(s.chain, source, previous); err != nil || undoesMove {
+		return previous, true, err
+	}
 	indexes, err := source.listIndexes(link.Content)
 	if err != nil {
 		return origin, false, err
@@ -231,6 +235,9 @@ func (e *evaluation) isSameEditAsHead(chain *fileChain, source sourceChain, link
 	if position, err := e.findSuppliedPosition(chain, head, source); err != nil || position == link.Index {
 		return true, err
 	}
+	if isSameMove, err := e.isSameMoveAsHead(chain, source, link); err != nil || isSameMove {
+		return isSameMove, err
+	}
 	if head.IsRepeated {
 		// The mark may only mean that isRepeated reached its limit, which an edit with new content disproves.
 		first, err := chain.findLinkAbove(OffChain, at, oid.Zero)
@@ -251,6 +258,35 @@ func (e *evaluation) isSameEditAsHead(chain *fileChain, source sourceChain, link
 		return position > link.Index, err
 	})
 	return !isRevert, err
+}
+
+// isSameMoveAsHead reports whether link, of source, and the head of chain move the same version to the same paths,
+// as after a squash. The asset's later edits are in the chains of those paths.
+func (e *evaluation) isSameMoveAsHead(chain *fileChain, source sourceChain, link Link) (bool, error) {
+	head := chain.record.Head
+	if !head.Move.IsSource() || !link.Move.IsSource() || head.Content != link.Content {
+		return false, nil
+	}
+	ownContent, ownKeys, err := e.describeMove(chain, head)
+	if err != nil {
+		return false, err
+	}
+	content, keys, err := e.describeMove(source.fileChain, link)
+	return content == ownContent && slices.Equal(keys, ownKeys), err
+}
+
+// describeMove returns the content that link, the source of a move, took away, and the sorted keys of its destinations.
+func (e *evaluation) describeMove(chain *fileChain, link Link) (content oid.ID, keys []filekey.Key, err error) {
+	move, err := e.readMove(chain, link)
+	if err != nil {
+		return oid.Zero, nil, err
+	}
+	for _, destination := range move.ListDestinations(link.Move.MoveRole) {
+		keys = append(keys, destination.Key)
+	}
+	slices.Sort(keys)
+	previous, err := chain.getPreviousLink(link)
+	return previous.Content, keys, err
 }
 
 // findSuppliedPosition returns the link of source that a merge or a fast-forward took to make link, or OffChain.
