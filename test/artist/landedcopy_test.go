@@ -132,6 +132,22 @@ func TestPullThatDropsARevertLandsWithOverwriteOrASecondRevert(t *testing.T) {
 	}, "git push -o overwrite", "git rm cheats.txt && git commit -m Again && git push")
 }
 
+func TestPullThatHidesTheConflictOfARevertIsRefusedUntilTheUserDecides(t *testing.T) {
+	const deleteCommand = "git rm cheats.txt && git commit -m Delete && git push"
+	runForEachCommand(t, func(s *studio, command string) {
+		alice, bob := submitAsCopy(s)
+		bob.Run("sh", "-c", deleteCommand)
+		alice.CommitFile(cheatsPath, "more\n")
+		alice.RunGit("pull", "--no-rebase")
+
+		alice.RunExpectingFailure("edited that change further", "git", "push")
+		alice.Run("sh", "-c", command)
+
+		bob.RunGit("pull")
+		require.Equal(s.t, command == deleteCommand, bob.RunGit("ls-files", cheatsPath) == "")
+	}, deleteCommand, "git causal submit --overwrite")
+}
+
 func TestMergeShowsTheConflictOfARevertWithALaterEditOfItsCopy(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := submitAsCopy(s)

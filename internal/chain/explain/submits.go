@@ -49,10 +49,15 @@ func RefuseUnconfirmedChange(path, branch string) *api.Refusal {
 }
 
 // RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.
-func RefuseLostRevert(path, branch, mergeRevision string) *api.Refusal {
+// isConflict reports that the other side built on that change.
+func RefuseLostRevert(path, branch, mergeRevision string, isConflict bool) *api.Refusal {
+	advice := "Correct the merge, then push again:  git causal merge"
+	if isConflict {
+		advice = "The other side edited that change further. To undo it all the same, edit or delete the file, commit, and push again."
+	}
 	return newFileRefusal(api.CodeConflict, path, branch, nil,
 		fmt.Sprintf("Merge %.12s brings back a change to %s that was undone, because Git did not know that your earlier submit had landed.",
 			mergeRevision, FormatName(path)),
-		"Correct the merge, then push again:  git causal merge",
+		advice,
 		"Or bring the change back on purpose:  "+OverwriteCommand)
 }

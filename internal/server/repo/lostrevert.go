@@ -38,14 +38,14 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 			return len(objects.listCopies(command.Ref, commit)) == 0
 		})
 		for index := 0; index < len(merges) && len(originals) > 0; index++ {
-			paths, err := p.listLostReverts(objects, command, merges[index], originals)
+			reverts, err := p.listLostReverts(objects, command, merges[index], originals)
 			if err != nil {
 				return err
 			}
-			for _, path := range paths {
+			for _, revert := range reverts {
 				// The chain rule has decided a file that has a record.
-				if key := filekey.FromPath(path); !slices.ContainsFunc(plan.PushedFiles, func(file chain.FileID) bool { return file.Key == key }) {
-					return explain.RefuseLostRevert(path, state.GetBranchName(command.Ref), merges[index].String())
+				if key := filekey.FromPath(revert.Path); !slices.ContainsFunc(plan.PushedFiles, func(file chain.FileID) bool { return file.Key == key }) {
+					return explain.RefuseLostRevert(revert.Path, state.GetBranchName(command.Ref), merges[index].String(), revert.IsConflict)
 				}
 			}
 		}
@@ -54,7 +54,9 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 }
 
 // listLostReverts checks merge, if command brings it. originals are the new commits that have copies on any branch.
-func (p *pushAttempt) listLostReverts(objects *history, command gitproto.Command, merge oid.ID, originals []oid.ID) ([]string, error) {
+func (p *pushAttempt) listLostReverts(
+	objects *history, command gitproto.Command, merge oid.ID, originals []oid.ID,
+) ([]treemerge.LostRevert, error) {
 	if isPushed, err := objects.IsAncestor(merge, command.New); !isPushed {
 		return nil, err
 	}

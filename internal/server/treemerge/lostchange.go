@@ -8,10 +8,17 @@ import (
 	"causal.example/causal/internal/storage/gitstore"
 )
 
-// ListLostReverts returns the paths in which merge, a commit with two parents, has Git's own result and so brings back a
+// LostRevert is a file in which a merge brings back a change that one parent had undone.
+type LostRevert struct {
+	Path string
+	// IsConflict reports that the other parent built on that change, so only a user can correct the merge.
+	IsConflict bool
+}
+
+// ListLostReverts returns the files in which merge, a commit with two parents, has Git's own result and so brings back a
 // change that one parent had undone. copiedCommits, oldest first, are the commits of one parent of which only the other has
-// copies. It omits a path that needs a user's resolution, and one that is corrected in tip, a descendant of merge.
-func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCommits []oid.ID) (paths []string, _ error) {
+// copies. It omits a file that is corrected in tip, a descendant of merge.
+func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCommits []oid.ID) (reverts []LostRevert, _ error) {
 	parents, err := m.Source.GetParents(merge)
 	if err != nil {
 		return nil, err
@@ -25,33 +32,38 @@ func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCo
 		return nil, ignoreConflict(err)
 	}
 	err = m.Workspace.DiffCommits(ctx, bases[0], exactBase, func(copied gitstore.Change) error {
-		isLost, err := m.isRevertLost(ctx, copied, [...]oid.ID{parents[0], parents[1], merge, tip})
-		if isLost {
-			paths = append(paths, copied.Path)
+		revert, err := m.findLostRevert(ctx, copied, [...]oid.ID{parents[0], parents[1], merge, tip})
+		if revert != nil {
+			reverts = append(reverts, *revert)
 		}
 		return ignoreConflict(err)
 	})
-	return paths, err
+	return reverts, err
 }
 
-// isRevertLost decides one path of ListLostReverts. commits are the two parents, the merge and the tip.
-func (m Merger) isRevertLost(ctx context.Context, copied gitstore.Change, commits [4]oid.ID) (_ bool, err error) {
+// findLostRevert decides one file of ListLostReverts, and may return nil. commits are the two parents, the merge and the tip.
+func (m Merger) findLostRevert(ctx context.Context, copied gitstore.Change, commits [4]oid.ID) (_ *LostRevert, err error) {
 	var entries [len(commits)]gitstore.Entry
 	for index, commit := range commits {
 		if entries[index], err = findFile(m.Source, commit, copied.Path); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
 	ours, theirs, committed, final := entries[0], entries[1], entries[2], entries[3]
 	if gitResult, err := m.mergeEntries(ctx, copied.Path, copied.Old, ours, theirs); err != nil || gitResult != committed {
-		return false, err
+		return nil, err
 	}
 	expected, err := m.mergeEntries(ctx, copied.Path, copied.New, ours, theirs)
-	if err != nil {
-		return false, err
+	if _, isOverlap := errors.AsType[*OverlapError](err); isOverlap && final == committed {
+		return &LostRevert{Path: copied.Path, IsConflict: true}, nil
 	}
-	corrected, err := m.mergeEntries(ctx, copied.Path, committed, final, expected)
-	return err == nil && corrected != final, err
+	if err != nil {
+		return nil, err
+	}
+	if corrected, err := m.mergeEntries(ctx, copied.Path, committed, final, expected); err != nil || corrected == final {
+		return nil, err
+	}
+	return &LostRevert{Path: copied.Path}, nil
 }
 
 func (m Merger) mergeEntries(ctx context.Context, path string, base, ours, theirs gitstore.Entry) (gitstore.Entry, error) {
