@@ -109,6 +109,7 @@ func (u *submit) commitStage(s *session) error {
 		}
 	}
 	s.staged = staged
+	s.txn.ReportSequence(&u.attempt.commitSequence)
 	err := s.txn.CommitStage(staged.stage, func() error {
 		command := gitproto.Command{Ref: u.refName, Old: ref.Tip, New: staged.newTip}
 		if err := s.writeRefs(u.incoming.Reader, []gitproto.Command{command}, u.attempt.plan); err != nil {

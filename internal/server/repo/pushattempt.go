@@ -45,6 +45,8 @@ type pushAttempt struct {
 	// plan and messages are the result of the latest evaluation.
 	plan     *chain.Plan
 	messages []string
+	// commitSequence is that of the command that committed a push with the option "unlock".
+	commitSequence uint64
 }
 
 // evaluate checks the push against s and writes its effects there.
@@ -97,6 +99,7 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return err
 	}
 	if p.options.unlock {
+		s.txn.ReportSequence(&p.commitSequence)
 		p.messages = append(p.messages, fmt.Sprintf(api.ReleasedPrefix+"%d", s.releaseHeldFiles(p.plan.PushedFiles)))
 	}
 	if p.options.overwrite {

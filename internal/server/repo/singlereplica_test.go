@@ -40,6 +40,8 @@ type singleReplica struct {
 	logMutex sync.Mutex
 	// beforePropose runs once, before the next command is applied.
 	beforePropose atomic.Pointer[func()]
+	// afterPropose runs once, between applying the next command and returning its result.
+	afterPropose atomic.Pointer[func()]
 }
 
 func startSingleReplica(t *testing.T) *singleReplica {
@@ -90,6 +92,9 @@ func (r *singleReplica) ReadBarrier(context.Context) error { return nil }
 func (r *singleReplica) Propose(_ context.Context, command []byte) (uint64, error) {
 	if hook := r.beforePropose.Swap(nil); hook != nil {
 		(*hook)()
+	}
+	if hook := r.afterPropose.Swap(nil); hook != nil {
+		defer (*hook)()
 	}
 	r.logMutex.Lock()
 	defer r.logMutex.Unlock()

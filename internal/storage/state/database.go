@@ -57,9 +57,10 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 	}
 	for isCurrent := needsBarrier; ; isCurrent = true {
 		var commitSteps []func() error
+		var sequenceOutputs []*uint64
 		encoded, err := d.evaluate(isCurrent, func(txn *Txn) error {
 			err := evaluate(txn)
-			commitSteps = txn.commitSteps
+			commitSteps, sequenceOutputs = txn.commitSteps, txn.sequenceOutputs
 			return err
 		})
 		switch {
@@ -69,6 +70,9 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 			}
 			// A conflict is ordered after the request began, so it serves as a barrier.
 			if result, err := d.propose(ctx, encoded); err != nil || result != ResultConflict {
+				for _, output := range sequenceOutputs {
+					*output = result
+				}
 				return result, err
 			}
 		case isCurrent || errors.Is(err, ErrAbandoned):

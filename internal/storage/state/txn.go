@@ -22,6 +22,8 @@ type Txn struct {
 
 	// commitSteps run between the evaluation and the proposal.
 	commitSteps []func() error
+	// sequenceOutputs receive the command's sequence number.
+	sequenceOutputs []*uint64
 
 	tolerantGrant tolerantGrant
 	isCheckpoint  bool
@@ -126,6 +128,9 @@ func (t *Txn) Try(step func() error) error {
 // PrecedeCommit makes Database.Update call step after the view is released and before the command
 // is proposed. If step fails, Update returns its error and commits nothing.
 func (t *Txn) PrecedeCommit(step func() error) { t.commitSteps = append(t.commitSteps, step) }
+
+// ReportSequence makes Database.Update store the command's sequence number in output, if it commits.
+func (t *Txn) ReportSequence(output *uint64) { t.sequenceOutputs = append(t.sequenceOutputs, output) }
 
 // PredictRelease makes t read a held file as its release marker, and commit only
 // if the file has exactly that marker by then. The marker names the released
