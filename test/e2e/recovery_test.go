@@ -149,7 +149,7 @@ func TestOldMajorityStopsWhenItReturnsToARecoveredCluster(t *testing.T) {
 	cluster.GetReplica("b").Kill()
 	cluster.GetReplica("c").Kill()
 
-	require.Contains(t, runRecover(t, cluster, "a", "a="+members[0].Address), "Replica b did not answer")
+	require.Contains(t, runRecover(t, cluster, "a", "a="+members[0].Address, "--lost", "b,c"), "Replica b did not answer")
 	cluster.Restart("a")
 	w.requireIntact("a")
 	w.Clone("bob", "a").RunGit("lfs", "lock", skyPath)
@@ -169,6 +169,33 @@ func TestOldMajorityStopsWhenItReturnsToARecoveredCluster(t *testing.T) {
 		replica.Kill()
 	}
 	requireStopped()
+}
+
+func TestUnusedRecoveryGivesWayToTheOldMajority(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	w, c := startWorkload(t, cluster, "a"), cluster.GetReplica("c")
+	w.requireIntact("c")
+	cluster.Partition("c")
+	c.KillAndWaitForGit()
+	cluster.WaitForLeader("a")
+	cluster.WaitForReplicas("a", "b")
+	w.pushEdit("while c is cut off")
+
+	voter := "c=" + c.PeerAddress
+	for _, arguments := range [][]string{{voter}, {voter, "--lost", "a"}} {
+		testcluster.NewShell(t).RunExpectingFailure("add --lost a,b", "causald", getRecoverArguments(cluster, "c", arguments...)...)
+	}
+	runRecover(t, cluster, "c", voter, "--lost", "a,b")
+	cluster.Restart("c")
+	cluster.Heal()
+	waitForLog(t, cluster, "c", "To keep the old cluster")
+	waitForStatus(t, c.URL+"/healthz", http.StatusServiceUnavailable)
+	w.pushEdit("beside the unused recovery")
+
+	require.NoError(t, c.Wipe())
+	cluster.Restart("c")
+	w.requireIntact("c")
 }
 
 func TestRecoverListsAbsentObjectsAndAClonePutsThemBack(t *testing.T) {

@@ -24,7 +24,7 @@ func newRecoverCommand() *cobra.Command {
 			"Stop one survivor, leave the others running, and run this on its machine. The command\n" +
 			"changes nothing if another has a later log, and names that one. Otherwise it lists what\n" +
 			"may be missing. Then start every replica: the others copy from this one.\n" +
-			"The voters are those listed, or else the same as before.",
+			"The voters are those listed, or else the same as before. Other voters need --lost.",
 		Example: "  causald recover --config /etc/causal/" + config.FileName,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if options.Settings, err = config.Load(configPath); err != nil {
@@ -53,6 +53,7 @@ func newRecoverCommand() *cobra.Command {
 		},
 	}
 	addConfigFlag(command, &configPath)
+	command.Flags().StringSliceVar(&options.LostNames, "lost", nil, "the `NAMES` of the voters that are gone for good, and not only cut off")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "only compare this replica's log with the others")
 	command.Flags().BoolVar(&options.KeepsTokens, "keep-tokens", false,
 		"leave tokens valid; use it only if none was revoked, and nobody lost a right, since this replica's last entry")

@@ -292,6 +292,8 @@ func (c *Core) getRefusal() error {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, c.haltReason)
 	case c.isDiverged():
 		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrDiverged)
+	case c.knownTable.GetIsContested():
+		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrContested)
 	case c.waitReason != "":
 		return fmt.Errorf("%w: %s", ErrNoQuorum, c.waitReason)
 	case c.quorum.isAvailable && c.lag.isLagging:

@@ -210,11 +210,15 @@ func (c *Core) isAwaitedBySoleVoter(peer *peerState) bool {
 // hasActiveLeader reports whether a voter has recent evidence of a leader with a majority.
 func hasActiveLeader(pings map[uint64]*wire.Ping) bool {
 	for _, ping := range pings {
-		if ping.LeaderId != 0 && time.Duration(ping.QuorumAge) < recentContactTimeout {
+		if isLeaderActive(ping) {
 			return true
 		}
 	}
 	return false
+}
+
+func isLeaderActive(ping *wire.Ping) bool {
+	return ping.LeaderId != 0 && time.Duration(ping.QuorumAge) < recentContactTimeout
 }
 
 // resumeCopy lets a copied log take part. Peers store marks lazily, so the log may still have lost

@@ -82,9 +82,11 @@ func (c *Core) getLastAcceptedBatch(incarnation uint64) *wire.BatchHeader {
 	return header
 }
 
-// appendInbox appends the accepted batches to the log. They wait during a leadership transfer.
+// appendInbox appends the accepted batches to the log. They wait during a leadership transfer, and
+// until a pending recovery is completed.
 func (c *Core) appendInbox() {
-	if len(c.inbox.entries) > 0 && c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.id), Entries: c.inbox.entries}) == nil {
+	if len(c.inbox.entries) > 0 && !isRecoveryPending(c.table) &&
+		c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.id), Entries: c.inbox.entries}) == nil {
 		c.inbox.entries = nil
 	}
 }

@@ -42,6 +42,8 @@ type membershipState struct {
 	catchUpIndex uint64
 	// isPromoted is true once the replica is active and would still know that after a crash.
 	isPromoted bool
+	// isContested is true once a member of a replaced cluster has contested a pending recovery.
+	isContested bool
 }
 
 // AddMember adds member to the table, and succeeds if an equal member is there already. The caller
@@ -196,6 +198,12 @@ func (c *Core) advanceMembership() {
 // planTable returns the next step toward a table in which every member is active under the id of its
 // current disk, or nil if there is none to take now.
 func (c *Core) planTable() *wire.MemberTable {
+	if c.table.IsContested {
+		return nil
+	}
+	if next := c.planRecoveryOutcome(); next != nil {
+		return next
+	}
 	if len(c.table.RetiredVoterIds) > 0 {
 		if next := proto.CloneOf(c.table); dropRetiredVoter(next) {
 			return next
@@ -268,6 +276,9 @@ func (c *Core) learnTable(table *wire.MemberTable) {
 		maps.DeleteFunc(c.disk.marks, func(memberID uint64, _ *wire.DiskMark) bool { return findMemberByID(table, memberID) == nil })
 		c.schedulePings()
 		c.finishMemberRequests()
+		if table.IsContested {
+			c.leaveContestedCluster()
+		}
 	}
 	c.checkOwnMembership()
 }

@@ -175,7 +175,7 @@ func (c *Core) buildPing(peer *peerState) *wire.Ping {
 		ping.Contacts = c.listContacts()
 	}
 	// Only a replica with a log tells a peer which cluster to join, so a cluster ends with its last log.
-	maySendTable := c.log.last.index > 0 || peer.ping.GetClusterId() != 0
+	maySendTable := c.log.last.index > 0 && !c.knownTable.GetIsContested() || peer.ping.GetClusterId() != 0
 	if peer.isForked {
 		ping.ForkedIncarnation = peer.incarnation
 	} else if maySendTable && peer.ping != nil && peer.ping.TableIndex < ping.TableIndex {

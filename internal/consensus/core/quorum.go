@@ -58,7 +58,7 @@ func (c *Core) updateQuorum() {
 	}
 	isElecting := c.now-quorum.electionSeenAt < quorumTimeout &&
 		c.now-max(quorum.electionStartedAt, quorum.confirmedAt) < maxElectionDuration
-	isAvailable := (isElecting || c.now-quorum.confirmedAt < quorumTimeout) && !c.isDiverged()
+	isAvailable := (isElecting || c.now-quorum.confirmedAt < quorumTimeout) && !c.isDiverged() && !c.knownTable.GetIsContested()
 	if isAvailable != quorum.isAvailable {
 		c.logger.Info("quorum changed", "is_reachable", isAvailable)
 	}

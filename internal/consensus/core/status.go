@@ -78,14 +78,14 @@ type Status struct {
 	WaitReason string
 	// Members is sorted by name. It is empty until a replica with an empty disk has reached a peer.
 	Members []MemberStatus
-	// Err is the reason why the replica takes no writes: a disk failure, ErrRemoved, ErrDiverged or ErrReplaced.
+	// Err is the reason why the replica takes no writes: a disk failure, ErrRemoved, ErrDiverged, ErrReplaced or ErrContested.
 	Err error
 }
 
 func (c *Core) isCaughtUp() bool {
 	return c.disk.isChecked && !c.writer.durableState.GetIsCopy() && c.membership.isPromoted &&
 		c.log.applied.index >= c.log.recoveredCommit.index && !c.isStarting() &&
-		!errors.Is(c.haltReason, ErrMustRejoin) && !c.isDiverged() && !c.disk.isReplaced
+		!errors.Is(c.haltReason, ErrMustRejoin) && !c.isDiverged() && !c.disk.isReplaced && !c.knownTable.GetIsContested()
 }
 
 // GetStatus describes the replica.
@@ -109,10 +109,13 @@ func (c *Core) GetStatus() Status {
 	}
 	if c.haltReason == nil {
 		status.Leader = c.getMemberName(c.leaderID)
-		if c.knownTable != nil && findMemberByName(c.knownTable, c.name) == nil {
+		switch {
+		case c.knownTable != nil && findMemberByName(c.knownTable, c.name) == nil:
 			status.Err = ErrRemoved
-		} else if c.isDiverged() {
+		case c.isDiverged():
 			status.Err = ErrDiverged
+		case c.knownTable.GetIsContested():
+			status.Err = ErrContested
 		}
 	}
 	for i, record := range c.knownTable.GetMembers() {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"causal.example/causal/internal/consensus/wire"
 )
@@ -14,11 +16,22 @@ import (
 // A cluster that has lost its majority is replaced by a successor, which starts from one survivor's log under a
 // new cluster id. Every member of the successor answers a ping of the replaced cluster with its table. The
 // sender then joins the successor if that has all of its entries, and otherwise stops and keeps its disk.
+//
+// A recovery may be a mistake, so it is pending until the successor's first command. The successor's log decides
+// between two tables: one that ends that state ahead of the command, and one that gives the successor up because an
+// old member has later entries or a leader. No old member stops for a pending successor.
 
 // ErrReplaced is the Status.Err of a replica that keeps the log of a cluster that another has replaced.
 var ErrReplaced = errors.New(`"causald recover" has replaced this replica's cluster. ` +
 	`If that command was interrupted on this replica, repeat it. Otherwise this replica has log entries that ` +
-	`the new cluster lacks: move its data directory aside and start it empty`)
+	`the new cluster lacks. To keep the new cluster, move this data directory aside and start the replica empty. ` +
+	`To keep these entries instead, move the new cluster's data directories aside and run "causald recover" here`)
+
+// ErrContested is the Status.Err of the members of a successor that was given up.
+var ErrContested = errors.New(`the cluster that "causald recover" created takes no request, because a member of the ` +
+	`old one has later log entries or a majority. To keep the old cluster, move this data directory aside and start ` +
+	`the replica with only its "provisional" subdirectory. To discard those entries, stop the old members for good ` +
+	`and repeat "causald recover"`)
 
 // FindReplacedCluster returns the record of clusterID among the clusters that table has replaced, or nil.
 func FindReplacedCluster(table *wire.MemberTable, clusterID uint64) *wire.ReplacedCluster {
@@ -43,6 +56,11 @@ func (c *Core) answerReplacedCluster(senderName string, ping *wire.Ping, replace
 		c.logger.Error("a member of the replaced cluster has later entries than this cluster, and does not join it",
 			"peer", senderName, "peer_last_index", ping.LastIndex, "recovered_index", replaced.LastIndex)
 	}
+	// A delayed ping that still echoes the survivor describes the leader from before the recovery.
+	hasOwnLeader := isLeaderActive(ping) && time.Duration(ping.EchoDelay) > quorumTimeout
+	if (isLater || hasOwnLeader) && slices.Contains(replaced.PendingMemberNames, senderName) {
+		c.membership.isContested = true
+	}
 	if ping.Address != "" {
 		destination := Destination{Name: senderName, Address: ping.Address}
 		envelope := &wire.Envelope{Body: &wire.Envelope_Successor{Successor: c.knownTable}}
@@ -55,16 +73,51 @@ func (c *Core) receiveSuccessor(senderName string, successor *wire.MemberTable) 
 	if replaced == nil || isRemoved(c.knownTable, senderName) {
 		return
 	}
+	isPending := len(replaced.PendingMemberNames) > 0
 	switch {
+	case successor.IsContested:
+	case isPending && c.leaderID != 0 && c.now-c.quorum.confirmedAt < recentContactTimeout:
+		// This replica's pings contest the successor.
 	case !getInheritedEntry(replaced).isBehind(c.log.last):
 		c.knownTable = successor
 		c.Halt(fmt.Errorf("%w: a recovered cluster that has all of its entries has replaced its own", ErrMustRejoin))
-	case successor.IsForming:
+	case isPending || successor.IsForming:
 		// The successor has taken no command, and this replica's cluster may still have its majority.
 	default:
 		c.disk.isReplaced = true
 		c.scheduleStateWrite()
 	}
+}
+
+// isRecoveryPending reports whether table is that of a successor that has taken no command.
+func isRecoveryPending(table *wire.MemberTable) bool {
+	return slices.ContainsFunc(table.GetReplacedClusters(), func(replaced *wire.ReplacedCluster) bool {
+		return len(replaced.PendingMemberNames) > 0
+	})
+}
+
+// planRecoveryOutcome returns the table that gives up or completes a pending recovery, or nil if neither is due.
+func (c *Core) planRecoveryOutcome() *wire.MemberTable {
+	if !isRecoveryPending(c.table) || !c.membership.isContested && len(c.inbox.entries) == 0 {
+		return nil
+	}
+	next := proto.CloneOf(c.table)
+	if next.IsContested = c.membership.isContested; !next.IsContested {
+		for _, replaced := range next.ReplacedClusters {
+			replaced.PendingMemberNames = nil
+		}
+	}
+	return next
+}
+
+// leaveContestedCluster lets a replica without a log look for another cluster. Any other waits for an admin.
+func (c *Core) leaveContestedCluster() {
+	if !c.isJoining() {
+		c.logger.Error("this replica answers no client", "error", ErrContested)
+		return
+	}
+	c.knownTable = nil
+	c.Halt(fmt.Errorf("%w: the cluster that it was joining was given up", ErrMustRejoin))
 }
 
 func (c *Core) haltAsReplaced() {
@@ -109,6 +162,7 @@ func BuildSuccessorRecord(
 	table.ReplacedClusters = append(slices.Clone(previous.ReplacedClusters), replaced)
 	table.RemovedNames = slices.Clone(previous.RemovedNames)
 	for _, member := range previous.Members {
+		replaced.PendingMemberNames = append(replaced.PendingMemberNames, member.Name)
 		if findMemberByName(table, member.Name) == nil {
 			removeMember(table, member.Name)
 		}

@@ -20,7 +20,7 @@ func (c *Core) updateWaitReason() {
 }
 
 func (c *Core) findWaitReason() string {
-	if c.quorum.isAvailable || c.now < startupTimeout {
+	if c.quorum.isAvailable || c.now < startupTimeout || c.knownTable.GetIsContested() {
 		return ""
 	}
 	pings := c.getVoterPings()

@@ -119,8 +119,10 @@ type MemberTable struct {
 	RemovedNames []string `protobuf:"bytes,7,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// The clusters that this one was recovered from, oldest first.
 	ReplacedClusters []*ReplacedCluster `protobuf:"bytes,8,rep,name=replaced_clusters,json=replacedClusters,proto3" json:"replaced_clusters,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// True if a replaced cluster turned out to have later entries, or a leader, before this one took a command. It never takes one.
+	IsContested   bool `protobuf:"varint,9,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberTable) Reset() {
@@ -209,14 +211,23 @@ func (x *MemberTable) GetReplacedClusters() []*ReplacedCluster {
 	return nil
 }
 
+func (x *MemberTable) GetIsContested() bool {
+	if x != nil {
+		return x.IsContested
+	}
+	return false
+}
+
 // ReplacedCluster is a cluster that lost its majority, and the last entry that its successor has from it.
 type ReplacedCluster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The members that may still contest the successor. Emptied before its first command.
+	PendingMemberNames []string `protobuf:"bytes,4,rep,name=pending_member_names,json=pendingMemberNames,proto3" json:"pending_member_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplacedCluster) Reset() {
@@ -268,6 +279,13 @@ func (x *ReplacedCluster) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *ReplacedCluster) GetPendingMemberNames() []string {
+	if x != nil {
+		return x.PendingMemberNames
+	}
+	return nil
 }
 
 // TermStart is the first known entry of a term.
@@ -1998,7 +2016,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_reader\x18\x03 \x01(\bR\bisReader\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tis_active\x18\x05 \x01(\bR\bisActive\"\xd0\x02\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\"\xf3\x02\n" +
 	"\vMemberTable\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -2009,13 +2027,15 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_forming\x18\x06 \x01(\bR\tisForming\x12#\n" +
 	"\rremoved_names\x18\a \x03(\tR\fremovedNames\x12N\n" +
-	"\x11replaced_clusters\x18\b \x03(\v2!.causal.consensus.ReplacedClusterR\x10replacedClusters\"l\n" +
+	"\x11replaced_clusters\x18\b \x03(\v2!.causal.consensus.ReplacedClusterR\x10replacedClusters\x12!\n" +
+	"\fis_contested\x18\t \x01(\bR\visContested\"\x9e\x01\n" +
 	"\x0fReplacedCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"5\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x120\n" +
+	"\x14pending_member_names\x18\x04 \x03(\tR\x12pendingMemberNames\"5\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcd\x01\n" +

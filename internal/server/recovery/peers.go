@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -121,4 +123,34 @@ func checkPeers(survivor *consensus.Survivor, reports []PeerReport) error {
 			"start this replica again, stop %[1]s, and run this command there", best.Name, best.LastIndex, best.LastTerm)
 	}
 	return nil
+}
+
+// checkLostVoters fails if the new cluster could work beside the old one, unless lostNames has every voter that did not
+// answer. With the same voters at the same addresses it cannot, since two majorities share a machine.
+func checkLostVoters(previous []consensus.Member, report Report, lostNames []string) error {
+	if maps.Equal(getVoterAddresses(previous), getVoterAddresses(report.Members)) {
+		return nil
+	}
+	var silentNames []string
+	for _, member := range report.Peers {
+		if member.Role == consensus.RoleVoter && member.Err != nil {
+			silentNames = append(silentNames, member.Name)
+		}
+	}
+	if !slices.ContainsFunc(silentNames, func(name string) bool { return !slices.Contains(lostNames, name) }) {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed, because the logs of these voters are unknown: %s. If they are only cut off, "+
+		"both clusters would grant the same locks, and one would lose its pushes: start this replica again and wait for the link. "+
+		"If their disks are gone, or their machines are off for good, add --lost %[1]s", strings.Join(silentNames, ","))
+}
+
+func getVoterAddresses(members []consensus.Member) map[string]string {
+	addresses := map[string]string{}
+	for _, member := range members {
+		if member.Role == consensus.RoleVoter {
+			addresses[member.Name] = member.Address
+		}
+	}
+	return addresses
 }

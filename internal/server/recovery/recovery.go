@@ -5,7 +5,8 @@
 //  1. The new cluster's state has every entry of that replica's log, and a higher epoch.
 //  2. No Git object, LFS object or provisional push is deleted.
 //  3. Nothing is changed if the members that answer have a majority, or one has a later log.
-//  4. An interrupted run can be repeated. See [consensus.Survivor.StartSuccessor].
+//  4. Nothing is changed if the voters change, unless the admin has declared every silent voter lost.
+//  5. An interrupted run can be repeated. See [consensus.Survivor.StartSuccessor].
 package recovery
 
 import (
@@ -30,6 +31,8 @@ type Options struct {
 	Settings *config.Config
 	// Voters replace the old cluster's voters, unless there are none. Its other read replicas stay.
 	Voters []consensus.Member
+	// LostNames are the voters that the admin declares gone for good.
+	LostNames []string
 	// KeepsTokens leaves the tokens valid, although the log may lack revocations.
 	KeepsTokens bool
 	// IsDryRun ends Run after the comparison with the peers.
@@ -104,6 +107,9 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 		Peers: askPeers(ctx, j.network, previous), Members: replaceVoters(previous, j.Voters),
 	}
 	if err := errors.Join(ctx.Err(), checkPeers(survivor, j.report.Peers)); err != nil || j.IsDryRun {
+		return err
+	}
+	if err := checkLostVoters(previous, j.report, j.LostNames); err != nil {
 		return err
 	}
 	return survivor.StartSuccessor(j.Settings.Name, j.report.Members, func() error {
