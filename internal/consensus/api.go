@@ -91,7 +91,7 @@ type Config struct {
 	// FS is the file system of Directory. The default is vfs.Default.
 	FS vfs.FS
 	// StateMachine is the open state. If the state was corrupt, pass an empty one: the replica then
-	// replays its log or rejoins.
+	// keeps its log and fetches the state of a peer.
 	StateMachine StateMachine
 	// Network carries peer traffic. Bootstrap does not use it.
 	Network *peer.Network

@@ -148,3 +148,40 @@ func TestDiskFailureStopsOneReplicaAndLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterWithoutStateKeepsItsLogAndItsVote(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a", "b", "c")
+	c.crashReplicas("a")
+	c.waitUntilReady("b", "c")
+	c.commitCommands("b", 20)
+	// Of the running voters only b has those commands, so it must lead before it has a state.
+	c.crashReplicas("b", "c")
+	c.replicas["b"].ledger = &ledger{}
+	c.startReplicas("b")
+	require.ErrorIs(t, c.getNode("b").ReadBarrier(c.newContext()), consensus.ErrNoQuorum)
+	c.startReplicas("a")
+	c.requireEqualLedgers()
+	c.commitCommands("b", 1)
+	c.startReplicas("c")
+	c.requireEqualLedgers()
+}
+
+func TestLostStateIsRebuiltUnderLoadAndCompaction(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b", "c")
+	for _, r := range c.replicas {
+		r.config.RetainedLogBytes, r.config.ArchiveBytes = 1024, 16<<10
+	}
+	c.formCluster("a", "b", "c")
+	for _, missedCount := range []int{0, 100} {
+		c.crashReplicas("c")
+		c.commitCommands("a", missedCount)
+		c.replicas["c"].ledger = &ledger{}
+		c.startReplicas("c")
+		c.runLoad([]string{"a", "b"}, func() {
+			c.waitUntil("c has a state", func() bool { return c.replicas["c"].ledger.getInstallCount() > 0 })
+		})
+		c.requireEqualLedgers()
+	}
+}

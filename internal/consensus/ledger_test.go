@@ -50,6 +50,8 @@ func (l *ledger) getInstallCount() int {
 
 func (l *ledger) GetAppliedIndex() uint64 { return l.getState().Index }
 
+func (l *ledger) GetEpoch() uint64 { return 1 }
+
 func (l *ledger) Apply(index uint64, commands [][]byte) ([]uint64, error) {
 	l.applyMutex.Lock()
 	defer l.applyMutex.Unlock()

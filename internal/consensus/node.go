@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,8 @@ type Node struct {
 	// snapshot transfer, and is nil before the first.
 	isStopRequested bool
 	abortStaging    context.CancelFunc
+	// abortStateFetch also belongs to the event loop, and ends the latest fetch of a lost state.
+	abortStateFetch context.CancelFunc
 	// stopped is closed when the event loop and everything else have ended.
 	stopped  chan struct{}
 	closeErr error
@@ -101,17 +104,19 @@ type Node struct {
 func Start(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	n := &Node{
-		config:      config,
-		eventLoop:   newEventLoop(),
-		admission:   newAdmission(),
-		stagingSlot: semaphore.NewWeighted(1),
-		stopped:     make(chan struct{}),
+		config:          config,
+		eventLoop:       newEventLoop(),
+		admission:       newAdmission(),
+		stagingSlot:     semaphore.NewWeighted(1),
+		abortStateFetch: func() {},
+		stopped:         make(chan struct{}),
 	}
-	first, err := n.openFirstSession()
+	first, err := n.openSession()
 	if err != nil {
 		return nil, err
 	}
 	n.transport = transport.Start(config.Network, peerHandler{n}, config.Logger)
+	config.Network.Handle("GET "+statePath+"{cluster}", http.HandlerFunc(n.serveState))
 	go n.runSessions(first)
 	return n, nil
 }

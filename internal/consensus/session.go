@@ -51,7 +51,7 @@ func (n *Node) getSeeds() []core.Destination {
 	return seeds
 }
 
-func (n *Node) openFirstSession() (*session, error) {
+func (n *Node) openSession() (*session, error) {
 	store, recovered, err := storage.Open(n.config.getLogOptions(), n.config.StateMachine)
 	switch {
 	case err == nil:
@@ -61,6 +61,12 @@ func (n *Node) openFirstSession() (*session, error) {
 	case len(n.getSeeds()) == 0:
 		return nil, fmt.Errorf("%w, and no peer to join is configured; "+
 			"initialize the cluster, restore a backup, or run \"causald recover\"", err)
+	case errors.Is(err, storage.ErrStateLost):
+		n.config.Logger.Warn("the state is missing or older than the log; keeping the log and fetching the state of a peer")
+		if store, recovered, err = storage.OpenWithoutState(n.config.getLogOptions(), n.config.StateMachine); err != nil {
+			return nil, err
+		}
+		return n.newSession(store, recovered, nil)
 	default:
 		return n.openEmptySession(err, nil)
 	}
@@ -97,6 +103,9 @@ func (n *Node) newSession(store *storage.Storage, recovered core.Recovered, know
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.clockTime = time.Now()
 	s.publishStatus()
+	if recovered.IsStateLost {
+		s.startStateFetch()
+	}
 	return s, nil
 }
 
@@ -104,23 +113,38 @@ func (n *Node) newSession(store *storage.Storage, recovered core.Recovered, know
 func (n *Node) runSessions(s *session) {
 	for {
 		n.runSession(s)
-		if s.staged != nil {
-			n.discardSnapshot(s.staged)
-		}
 		err := s.storage.Close()
-		reason := s.core.GetHaltReason()
-		if err == nil && errors.Is(reason, core.ErrMustRejoin) && !n.isStopRequested {
-			if s, err = n.openEmptySession(reason, s.core.GetKnownTable()); err == nil {
+		if err == nil && !n.isStopRequested && s.hasSuccessor() {
+			if s, err = n.openNextSession(s); err == nil {
 				continue
 			}
 			n.config.Logger.Error("cannot rejoin the cluster", "error", err)
 			n.published.Store(&publishedState{status: Status{Name: n.config.Name, Err: err}, refusal: fmt.Errorf("%w: %w", ErrNoQuorum, err)})
+		} else if s.staged != nil {
+			n.discardSnapshot(s.staged)
 		}
 		close(n.loopDone)
 		n.closeErr = errors.Join(err, n.transport.Close())
 		close(n.stopped)
 		return
 	}
+}
+
+// hasSuccessor reports whether another session follows this one, which has ended.
+func (s *session) hasSuccessor() bool {
+	reason := s.core.GetHaltReason()
+	return errors.Is(reason, core.ErrMustRejoin) || errors.Is(reason, errStateFetched)
+}
+
+func (n *Node) openNextSession(ended *session) (*session, error) {
+	reason := ended.core.GetHaltReason()
+	if errors.Is(reason, errStateFetched) {
+		return n.installState(ended.staged)
+	}
+	if ended.staged != nil {
+		n.discardSnapshot(ended.staged)
+	}
+	return n.openEmptySession(reason, ended.core.GetKnownTable())
 }
 
 func (s *session) advanceClock() {

@@ -85,6 +85,7 @@ func (h peerHandler) ReceiveSnapshot(ctx context.Context, abort context.CancelFu
 				n.abortStaging()
 			}
 			n.abortStaging = abort
+			n.abortStateFetch()
 		}
 	})
 	if !isAccepted || n.stagingSlot.Acquire(ctx, 1) != nil {

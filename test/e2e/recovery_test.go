@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -222,5 +223,36 @@ func TestRecoverListsAbsentObjectsAndAClonePutsThemBack(t *testing.T) {
 	w.alice.RunGit("lfs", "push", "--object-id", "origin", id)
 	w.requireIntact("c")
 	w.pushEdit("after the recovery")
+	runVerify(t, cluster)
+}
+
+func TestStateFromBeforeARecoveryIsNotUsedWithTheNewLog(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w, b := startWorkload(t, cluster, "a"), cluster.GetReplica("b")
+	stateDirectory, oldState := filepath.Join(b.DataDirectory, "state"), filepath.Join(t.TempDir(), "state")
+	cluster.GetReplica("a").KillAndWaitForGit()
+	cluster.WaitForLeader("b")
+	cluster.WaitForReplicas("b", "c")
+	w.Clone("bob", "b").RunGit("lfs", "lock", skyPath)
+	require.NoError(t, b.Stop())
+	require.NoError(t, os.CopyFS(oldState, os.DirFS(stateDirectory)))
+	require.NoError(t, b.Wipe())
+	require.NoError(t, cluster.GetReplica("c").Wipe())
+	runRecover(t, cluster, "a")
+	cluster.Restart("a", "b", "c")
+	w.alice.RunGit("lfs", "lock", skyPath)
+
+	// The log of a begins before the index of the old state, and ends after it.
+	a := cluster.GetReplica("a")
+	for index := range 10 {
+		w.alice.RunGit("lfs", "lock", fmt.Sprintf("Maps/New%d.umap", index))
+	}
+	require.NoError(t, a.Stop())
+	stateDirectory = filepath.Join(a.DataDirectory, "state")
+	require.NoError(t, os.RemoveAll(stateDirectory))
+	require.NoError(t, os.CopyFS(stateDirectory, os.DirFS(oldState)))
+	cluster.Restart("a")
+	w.Clone("carol", "a").RunExpectingFailure("alice", "git", "lfs", "lock", skyPath)
 	runVerify(t, cluster)
 }

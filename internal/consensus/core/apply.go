@@ -26,6 +26,8 @@ type applierState struct {
 	snapshotRecipients []uint64
 	// acceptedSnapshot is set from when Raft accepts a snapshot until it is installed.
 	acceptedSnapshot *wire.LogBase
+	// isStateLost is true from Recovered.IsStateLost until a snapshot is installed.
+	isStateLost bool
 }
 
 func (c *Core) queueApply(message *raftpb.Message) {
@@ -42,7 +44,7 @@ func (c *Core) startApply() {
 	output := ApplyTask{Entries: task.entries}
 	if !c.isLeader() {
 		applier.snapshotRecipients = nil
-	} else if len(applier.snapshotRecipients) > 0 {
+	} else if len(applier.snapshotRecipients) > 0 && !applier.isStateLost {
 		output.SnapshotRecipient, applier.snapshotRecipients = applier.snapshotRecipients[0], applier.snapshotRecipients[1:]
 	}
 	if len(task.entries) > 0 || output.SnapshotRecipient != 0 {
@@ -135,7 +137,7 @@ func (c *Core) ReceiveSnapshot(senderName string, envelope *wire.Envelope) bool 
 }
 
 func (c *Core) finishSnapshotInstall(base *wire.LogBase) {
-	c.applier.acceptedSnapshot = nil
+	c.applier.acceptedSnapshot, c.applier.isStateLost = nil, false
 	if err := c.log.resetToBase(base); err != nil {
 		c.Halt(fmt.Errorf("install the snapshot at index %d: %w", base.Index, err))
 		return

@@ -37,7 +37,7 @@ func newCompactionState(config Config) compactionState {
 // startCompaction shortens the archive, and asks for a flush if the log can be shortened afterwards.
 func (c *Core) startCompaction() {
 	state := &c.compaction
-	if state.isFlushing || c.now < state.nextCheckAt || c.applier.acceptedSnapshot != nil {
+	if state.isFlushing || c.now < state.nextCheckAt || c.applier.acceptedSnapshot != nil || c.applier.isStateLost {
 		return
 	}
 	state.nextCheckAt = c.now + compactionInterval

@@ -39,6 +39,8 @@ type Recovered struct {
 	Entries []*raftpb.Entry
 	// AppliedIndex is the state machine's index. It lies between Base and the last entry.
 	AppliedIndex uint64
+	// IsStateLost is true if the state cannot be used with this log. AppliedIndex is then that of Base.
+	IsStateLost bool
 	// ArchivedCount entries up to Base, of about ArchivedBytes, are on disk too.
 	ArchivedCount uint64
 	ArchivedBytes int
@@ -126,6 +128,7 @@ func New(config Config) (*Core, error) {
 	if err := c.restoreLog(config.Recovered, state); err != nil {
 		return nil, err
 	}
+	c.applier.isStateLost = config.Recovered.IsStateLost
 	c.compaction = newCompactionState(config)
 	c.disk = newDiskState(state, c.isJoining())
 	if c.disk.isCopy {
@@ -294,6 +297,8 @@ func (c *Core) getRefusal() error {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrDiverged)
 	case c.knownTable.GetIsContested():
 		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrContested)
+	case c.applier.isStateLost:
+		return errStateLost
 	case c.waitReason != "":
 		return fmt.Errorf("%w: %s", ErrNoQuorum, c.waitReason)
 	case c.quorum.isAvailable && c.lag.isLagging:

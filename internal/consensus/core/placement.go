@@ -90,7 +90,7 @@ func (c *Core) isStorageSlow() bool {
 
 func (c *Core) placeLeader() {
 	state := &c.placement
-	if c.isStorageSlow() {
+	if c.isStorageSlow() || c.applier.isStateLost {
 		state.stalledUntil = c.now + stallPenalty
 	}
 	if !c.isLeader() {

@@ -32,7 +32,9 @@ func (c *Core) hasQuorum() bool {
 }
 
 // isFollowingMajority reports whether the replica reaches a majority and keeps up with it.
-func (c *Core) isFollowingMajority() bool { return c.quorum.isAvailable && !c.lag.isLagging }
+func (c *Core) isFollowingMajority() bool {
+	return c.quorum.isAvailable && !c.lag.isLagging && !c.applier.isStateLost
+}
 
 // isStarting reports whether the replica has not had the time to find its peers and catch up.
 func (c *Core) isStarting() bool {
@@ -41,7 +43,7 @@ func (c *Core) isStarting() bool {
 
 // mayWaitForQuorum reports whether requests wait instead of failing at once.
 func (c *Core) mayWaitForQuorum() bool {
-	return c.haltReason == nil && (c.isFollowingMajority() || c.isStarting())
+	return c.haltReason == nil && !c.applier.isStateLost && (c.isFollowingMajority() || c.isStarting())
 }
 
 func (c *Core) updateQuorum() {

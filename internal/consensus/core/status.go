@@ -64,9 +64,11 @@ type Status struct {
 	// the replica is close enough behind the leader to answer requests.
 	HasQuorum bool
 	// IsCaughtUp is false while the replica must not answer clients: its disk has not been checked
-	// against its peers yet, it is a learner, or it has diverged. It stays true while the replica is cut
-	// off or lags.
+	// against its peers yet, it is a learner, it has lost its state, or it has diverged. It stays true while
+	// the replica is cut off or lags.
 	IsCaughtUp bool
+	// IsStateLost is true while the replica has its log but no state.
+	IsStateLost bool
 	// IsStalled is true while the replica refuses requests because its own apply or log write hangs.
 	IsStalled    bool
 	AppliedIndex uint64
@@ -84,7 +86,7 @@ type Status struct {
 
 func (c *Core) isCaughtUp() bool {
 	return c.disk.isChecked && !c.writer.durableState.GetIsCopy() && c.membership.isPromoted &&
-		c.log.applied.index >= c.log.recoveredCommit.index && !c.isStarting() &&
+		c.log.applied.index >= c.log.recoveredCommit.index && !c.isStarting() && !c.applier.isStateLost &&
 		!errors.Is(c.haltReason, ErrMustRejoin) && !c.isDiverged() && !c.disk.isReplaced && !c.knownTable.GetIsContested()
 }
 
@@ -95,6 +97,7 @@ func (c *Core) GetStatus() Status {
 		ClusterID:    c.knownTable.GetClusterId(),
 		HasQuorum:    c.hasQuorum(),
 		IsCaughtUp:   c.isCaughtUp(),
+		IsStateLost:  c.applier.isStateLost,
 		IsStalled:    c.lag.isLagging && c.getTaskDuration() > lagTimeout,
 		AppliedIndex: c.log.applied.index,
 		Term:         c.term,

@@ -11,6 +11,9 @@ type StateMachine interface {
 	// GetAppliedIndex returns the index of the last Apply or installed snapshot, or 0 if the state
 	// is empty. Replay starts after it.
 	GetAppliedIndex() uint64
+	// GetEpoch returns a number that no entry changes, and that rises when a recovery or a restore starts a new
+	// cluster from the state.
+	GetEpoch() uint64
 	// Apply atomically applies the commands of a run of committed entries that ends at index, and
 	// returns one result per command. commands may be empty. The state need not be durable.
 	Apply(index uint64, commands [][]byte) (results []uint64, err error)

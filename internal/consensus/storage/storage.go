@@ -2,13 +2,15 @@
 // and reconciles the two after a restart.
 //
 // Invariant: the state machine's durable index is at least the log's base index and at most its last
-// index. The only exception is a crash during a snapshot installation, which Open completes.
+// index. The exceptions are a crash during a snapshot installation, which Open completes, and a
+// lost state, to which nothing is applied.
 package storage
 
 import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -20,8 +22,11 @@ import (
 )
 
 // ErrUnusable reports a log that is empty, corrupt or inconsistent with the state machine. The
-// replica can only continue through OpenEmpty.
+// replica can continue through OpenEmpty.
 var ErrUnusable = errors.New("no usable log")
+
+// ErrStateLost is the ErrUnusable of an intact log whose state is missing or older. OpenWithoutState keeps that log.
+var ErrStateLost = fmt.Errorf("%w: the state is missing, or older than the log's first entry", ErrUnusable)
 
 var errEmptyLog = fmt.Errorf("%w: the log is empty", ErrUnusable)
 
@@ -31,6 +36,9 @@ type Storage struct {
 	log       *wal.Log
 	directory string
 	machine   StateMachine
+	// stateMutex is held while the state changes, and guards isStateLost.
+	stateMutex  sync.Mutex
+	isStateLost bool
 	// witness is nil before AttachWitness. writeCount is the durable count that it holds.
 	witness    *witness.File
 	writeCount uint64
@@ -60,11 +68,22 @@ func Bootstrap(options wal.Options, machine StateMachine, name string, members [
 	if _, err := machine.Flush(); err != nil {
 		return err
 	}
+	record.Base.Table.StateEpoch = machine.GetEpoch()
 	return log.Append(record)
 }
 
 // Open opens the log and checks it against machine.
 func Open(options wal.Options, machine StateMachine) (*Storage, core.Recovered, error) {
+	return openStorage(options, machine, false)
+}
+
+// OpenWithoutState opens a log for which Open has returned ErrStateLost. Apply skips the commands until a snapshot
+// is installed.
+func OpenWithoutState(options wal.Options, machine StateMachine) (*Storage, core.Recovered, error) {
+	return openStorage(options, machine, true)
+}
+
+func openStorage(options wal.Options, machine StateMachine, isStateLost bool) (*Storage, core.Recovered, error) {
 	log, contents, err := wal.Open(options)
 	if errors.Is(err, wal.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrUnusable, err)
@@ -73,20 +92,28 @@ func Open(options wal.Options, machine StateMachine) (*Storage, core.Recovered, 
 		return nil, core.Recovered{}, err
 	}
 	appliedIndex := machine.GetAppliedIndex()
-	if err := reconcileLog(log, contents, appliedIndex); err != nil {
+	if isStateLost {
+		appliedIndex = contents.Base.GetIndex()
+	} else if err := reconcileLog(log, contents, machine); err != nil {
 		return nil, core.Recovered{}, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), log.Close())
 	}
 	recovered := core.Recovered{
 		State: contents.State, Base: contents.Base, Entries: contents.Entries, AppliedIndex: appliedIndex,
-		ArchivedCount: contents.ArchivedCount, ArchivedBytes: contents.ArchivedBytes,
+		ArchivedCount: contents.ArchivedCount, ArchivedBytes: contents.ArchivedBytes, IsStateLost: isStateLost,
 	}
-	return &Storage{log: log, directory: options.Directory, machine: machine, lastEntryWrittenAt: contents.LastEntryWrittenAt}, recovered, nil
+	return &Storage{
+		log: log, directory: options.Directory, machine: machine, isStateLost: isStateLost, lastEntryWrittenAt: contents.LastEntryWrittenAt,
+	}, recovered, nil
 }
 
 // reconcileLog establishes the package's invariant, or returns ErrUnusable.
-func reconcileLog(log *wal.Log, contents *wal.Contents, appliedIndex uint64) error {
+func reconcileLog(log *wal.Log, contents *wal.Contents, machine StateMachine) error {
 	if contents.Base == nil {
 		return errEmptyLog
+	}
+	appliedIndex := machine.GetAppliedIndex()
+	if appliedIndex < contents.Base.Index || machine.GetEpoch() < contents.Base.Table.GetStateEpoch() {
+		return ErrStateLost
 	}
 	pending := contents.PendingSnapshot
 	if pending.GetIndex() == appliedIndex && appliedIndex > contents.Base.Index && contents.GetTerm(appliedIndex) != pending.Term {
@@ -124,11 +151,25 @@ func (s *Storage) Write(record *wire.LogRecord, staged StagedSnapshot) error {
 			staged.Discard()
 			return err
 		}
-		if err := staged.Install(); err != nil {
+		if err := s.installSnapshot(staged); err != nil {
 			return fmt.Errorf("install the snapshot at index %d: %w", record.Base.Index, err)
 		}
 	}
 	return s.appendRecord(record)
+}
+
+func (s *Storage) installSnapshot(staged StagedSnapshot) error {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	s.isStateLost = false
+	return staged.Install()
+}
+
+// OpenSnapshot returns the state as of the last Apply. It may run concurrently with any method.
+func (s *Storage) OpenSnapshot() (Snapshot, error) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.machine.OpenSnapshot()
 }
 
 // Read performs core.Output.Read.
@@ -138,7 +179,9 @@ func (s *Storage) Read(task *core.ReadTask) ([]*raftpb.Entry, error) {
 
 // Apply performs core.Output.Apply. It returns a snapshot if the task asks for one.
 func (s *Storage) Apply(task *core.ApplyTask) (batches []core.AppliedBatch, snapshot Snapshot, err error) {
-	if len(task.Entries) > 0 {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	if len(task.Entries) > 0 && !s.isStateLost {
 		if batches, err = s.applyEntries(task.Entries); err != nil {
 			return nil, nil, fmt.Errorf("apply the entries from index %d: %w", task.Entries[0].GetIndex(), err)
 		}

@@ -92,6 +92,7 @@ func (s *Survivor) StartSuccessor(name string, members []core.Member, prepareSta
 	if _, err := s.machine.Flush(); err != nil {
 		return err
 	}
+	record.Base.Table.StateEpoch = s.machine.GetEpoch()
 	return s.storage.log.Append(record)
 }
 

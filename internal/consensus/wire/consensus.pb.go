@@ -120,7 +120,9 @@ type MemberTable struct {
 	// The clusters that this one was recovered from, oldest first.
 	ReplacedClusters []*ReplacedCluster `protobuf:"bytes,8,rep,name=replaced_clusters,json=replacedClusters,proto3" json:"replaced_clusters,omitempty"`
 	// True if a replaced cluster turned out to have later entries, or a leader, before this one took a command. It never takes one.
-	IsContested   bool `protobuf:"varint,9,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
+	IsContested bool `protobuf:"varint,9,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
+	// The epoch of the cluster's initial state, or 0 if unknown. A state with a lower one is from before this log.
+	StateEpoch    uint64 `protobuf:"varint,10,opt,name=state_epoch,json=stateEpoch,proto3" json:"state_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *MemberTable) GetIsContested() bool {
 		return x.IsContested
 	}
 	return false
+}
+
+func (x *MemberTable) GetStateEpoch() uint64 {
+	if x != nil {
+		return x.StateEpoch
+	}
+	return 0
 }
 
 // ReplacedCluster is a cluster that lost its majority, and the last entry that its successor has from it.
@@ -2016,7 +2025,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_reader\x18\x03 \x01(\bR\bisReader\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tis_active\x18\x05 \x01(\bR\bisActive\"\xf3\x02\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\"\x94\x03\n" +
 	"\vMemberTable\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -2028,7 +2037,10 @@ const file_consensus_proto_rawDesc = "" +
 	"is_forming\x18\x06 \x01(\bR\tisForming\x12#\n" +
 	"\rremoved_names\x18\a \x03(\tR\fremovedNames\x12N\n" +
 	"\x11replaced_clusters\x18\b \x03(\v2!.causal.consensus.ReplacedClusterR\x10replacedClusters\x12!\n" +
-	"\fis_contested\x18\t \x01(\bR\visContested\"\x9e\x01\n" +
+	"\fis_contested\x18\t \x01(\bR\visContested\x12\x1f\n" +
+	"\vstate_epoch\x18\n" +
+	" \x01(\x04R\n" +
+	"stateEpoch\"\x9e\x01\n" +
 	"\x0fReplacedCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

@@ -49,6 +49,10 @@ func (r PeerReport) IsRefused() bool {
 func ServeLogStatus(network *peer.Network, getStatus func() consensus.Status) {
 	peer.HandleCall(network, logStatusPath, func(context.Context, string, struct{}) (LogStatus, error) {
 		status := getStatus()
+		if status.IsStateLost {
+			// No recovery can start from this replica.
+			return LogStatus{}, nil
+		}
 		return LogStatus{
 			ClusterID: status.ClusterID, LastIndex: status.LastIndex, LastTerm: status.LastTerm,
 			HasLeader: status.HasQuorum && status.Leader != "", IsCaughtUp: status.IsCaughtUp && status.Err == nil,

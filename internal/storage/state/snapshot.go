@@ -130,6 +130,9 @@ func (s *Store) Restore(source io.Reader, minimumEpoch uint64) error {
 	return err
 }
 
+// GetEpoch returns the epoch. It must not run concurrently with a change of the state.
+func (s *Store) GetEpoch() uint64 { return s.meta.Epoch }
+
 // RaiseEpoch raises the epoch, to at least minimumEpoch, as of the next Flush. It bypasses the log, so it is
 // only for the initial state of a new cluster.
 func (s *Store) RaiseEpoch(minimumEpoch uint64) {
