@@ -1,7 +1,9 @@
 package consensus_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -184,4 +186,32 @@ func TestLostStateIsRebuiltUnderLoadAndCompaction(t *testing.T) {
 		})
 		c.requireEqualLedgers()
 	}
+}
+
+func TestCorruptArchivedEntriesAreReplacedByASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b", "c")
+	for _, r := range c.replicas {
+		r.config.RetainedLogBytes = 1024
+	}
+	c.formCluster("a", "b", "c")
+	c.crashReplicas("c")
+	c.commitCommands("a", 100)
+	damagedIndex := c.getNode("a").GetStatus().AppliedIndex
+	for _, name := range []string{"a", "b"} {
+		c.waitUntil(name+" has archived the entries", func() bool {
+			c.commitCommands(name, 1)
+			return c.replicas[name].ledger.cloneDurable().current.Index > damagedIndex
+		})
+		// The log is open, so only one byte is rewritten.
+		file, err := os.OpenFile(filepath.Join(c.replicas[name].config.Directory, "0000000000000001.log"), os.O_RDWR, 0)
+		require.NoError(t, err)
+		data, err := io.ReadAll(file)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("C"), int64(bytes.Index(data, []byte("command "))))
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	c.startReplicas("c")
+	c.requireEqualLedgers()
+	require.Positive(t, c.replicas["c"].ledger.getInstallCount())
 }

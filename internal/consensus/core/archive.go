@@ -96,8 +96,8 @@ func (c *Core) FinishRead(entries []*raftpb.Entry) {
 	archive.runningRead, archive.missedIndex = nil, 0
 	if len(entries) > 0 {
 		archive.chunks = append(archive.chunks, &archiveChunk{entries: entries, expiresAt: c.now + chunkLifetime})
-	} else if firstIndex > archive.baseIndex {
-		// The disk lacks the entry, so the follower needs a snapshot.
-		archive.discardUpTo(c.log.baseIndex)
+	} else if firstIndex > archive.baseIndex && c.applier.acceptedSnapshot == nil {
+		// The disk lacks the entry, so the follower needs a snapshot. Storing that deletes a damaged segment.
+		c.storeLogBase(c.log.baseIndex)
 	}
 }

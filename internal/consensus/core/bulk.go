@@ -11,7 +11,8 @@ import (
 
 // Entries reach a follower in order, so a large one delays all later ones by its transfer time: 100 ms for 250 KB at
 // 20 Mbit/s. A bulk batch therefore crosses each link on BulkStream, before it has an entry. The leader appends it
-// once the voters have it in memory, and leaves its bytes out of their appends.
+// once the voters have it in memory, and leaves its bytes out of their appends. A voter that a majority would have
+// to wait for too long is bypassed, and gets the bytes in its appends.
 //
 // Safety does not depend on this file: a voter that lacks an omitted batch ignores the append, whose repetition is complete.
 
@@ -19,6 +20,9 @@ const (
 	// bulkStallTimeout without a receipt ends the transfers to a peer. The first one's duration at
 	// slowLinkBytesPerSecond is added.
 	bulkStallTimeout = 5 * time.Second
+	// A voter that lacks a batch maxBulkHold after its transfer began, while a majority has it, gets no transfer for bypassDuration.
+	maxBulkHold    = 3 * time.Second
+	bypassDuration = 10 * time.Second
 	// bulkRetention is how long a delivered batch waits for its entry.
 	bulkRetention = time.Minute
 )
@@ -40,6 +44,7 @@ type bulkLink struct {
 	transfers []bulkTransfer
 	// progressAt is the time of the last receipt of a batch, or of the first transfer after a pause.
 	progressAt, probeAt time.Duration
+	bypassedUntil       time.Duration
 	// delivered has the held batches, without payloads, that the peer has confirmed and no append has named yet.
 	delivered bulkCache
 }
@@ -94,8 +99,11 @@ func (c *Core) distributeBatch(id wire.BatchID, payload []byte) {
 	batch := heldBatch{id: id, payload: payload}
 	for _, memberID := range getVoterIDs(c.table) {
 		ping := c.getRecentPing(memberID, recentContactTimeout)
-		if ping != nil && ping.LastIndex >= c.log.baseIndex && ping.Sender.Incarnation != id.Incarnation {
-			c.startTransfer(c.getPeerByID(memberID), batch)
+		if ping == nil || ping.LastIndex < c.log.baseIndex || ping.Sender.Incarnation == id.Incarnation {
+			continue
+		}
+		if peer := c.getPeerByID(memberID); c.now >= peer.bulk.bypassedUntil {
+			c.startTransfer(peer, batch)
 		}
 	}
 	c.inbox.held = append(c.inbox.held, batch)
@@ -183,6 +191,19 @@ func (c *Core) releaseBatch(id wire.BatchID) {
 	}
 }
 
+// isOnMajority reports whether this leader, the proposer and the voters that have confirmed a held batch are a majority.
+func (c *Core) isOnMajority(id wire.BatchID) bool {
+	voterIDs, holderCount := getVoterIDs(c.table), 1
+	for _, memberID := range voterIDs {
+		if peer := c.getPeerByID(memberID); c.isReachable(peer, recentContactTimeout) {
+			if _, isDelivered := peer.bulk.delivered[id]; isDelivered || peer.incarnation == id.Incarnation {
+				holderCount++
+			}
+		}
+	}
+	return holderCount >= getMajority(len(voterIDs))
+}
+
 func (c *Core) runBulkTimers() {
 	c.bulkBatches.removeExpired(c.now)
 	for _, peer := range c.peers {
@@ -195,6 +216,9 @@ func (c *Core) runBulkTimers() {
 		switch {
 		case c.isLeader() && !c.isReachable(peer, recentContactTimeout):
 			link.transfers = nil
+		case c.isLeader() && c.now-link.transfers[0].sentAt > maxBulkHold && c.isOnMajority(link.transfers[0].id):
+			c.logger.Warn("a voter's link is too slow for the bulk commands; not waiting for it", "peer", peer.name)
+			link.transfers, link.bypassedUntil = nil, c.now+bypassDuration
 		case c.now-link.progressAt > timeout:
 			c.logger.Warn("a peer has confirmed no bulk command within the timeout", "peer", peer.name, "timeout", timeout)
 			link.transfers = nil

@@ -127,7 +127,11 @@ func (c *Core) sendMemberRequest() {
 func (c *Core) changeTable(table *wire.MemberTable, change *wire.MemberChange) (*wire.MemberTable, error) {
 	next := proto.CloneOf(table)
 	if !change.IsRemoval {
-		return next, addMember(next, change.Member)
+		if err := addMember(next, change.Member); err != nil {
+			return nil, err
+		}
+		findMemberByName(next, change.Member.GetName()).IsNew = true
+		return next, nil
 	}
 	name := change.Member.GetName()
 	removeMember(next, name)
@@ -227,7 +231,7 @@ func (c *Core) planTable() *wire.MemberTable {
 		if peer.ping.IsPromotable && peer.memberID == member.Id && !member.IsActive &&
 			c.getProgress(member.Id).State == tracker.StateReplicate {
 			next := proto.CloneOf(c.table)
-			next.Members[i].IsActive = true
+			next.Members[i].IsActive, next.Members[i].IsNew = true, false
 			return next
 		}
 	}

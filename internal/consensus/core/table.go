@@ -81,9 +81,15 @@ func countConfiguredVoters(table *wire.MemberTable) int {
 }
 
 // isQuorumSufficient reports whether a majority of voterCount voters is also a majority of the
-// configured voters.
+// configured voters, apart from added ones that have never voted.
 func isQuorumSufficient(table *wire.MemberTable, voterCount int) bool {
-	return getMajority(voterCount) >= getMajority(countConfiguredVoters(table))
+	configuredCount := 0
+	for _, member := range table.Members {
+		if !member.IsReader && !member.IsNew {
+			configuredCount++
+		}
+	}
+	return getMajority(voterCount) >= getMajority(configuredCount)
 }
 
 func buildConfState(table *wire.MemberTable) *raftpb.ConfState {

@@ -87,3 +87,14 @@ func TestBulkCommandsSurviveFailuresDuringTheirTransfer(t *testing.T) {
 		})
 	}
 }
+
+func TestBulkCommandsOfAMajorityDoNotWaitLongForASlowVoter(t *testing.T) {
+	t.Parallel()
+	for _, proposer := range []string{"a", "b"} {
+		runThreeVoters(t, 1, true, func(w *world) {
+			// This link needs 38 s for the packs.
+			w.getLink("a", "c").bytesPerSecond = slowLinkBytesPerSecond / 10
+			w.requireWithin(4*time.Second, "the packs are applied", w.proposePacks(proposer, (*core.Core).ProposeBulk, 40))
+		})
+	}
+}

@@ -222,3 +222,24 @@ func TestCopyOfAFormerSoleVoterDoesNotLeadAlone(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestRejoinBesideAVoterThatHasNotJoinedLeavesNoDeadVoter(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b", "c", "d")
+	if err := runWorld(w, func() {
+		a, c, d := w.replicas[0], w.replicas[2], w.replicas[3]
+		w.formCluster(w.replicas[:3])
+		a.addMember(d, core.RoleVoter)
+		d.cutPower()
+		c.cutPower()
+		c.disk = newDisk()
+		c.startProcess()
+		w.requireWithin(time.Minute, "c has rejoined", func() bool { return c.getStatus().IsCaughtUp })
+		w.runFor(time.Second)
+		c.cutPower()
+		w.runFor(5 * time.Second)
+		a.commitCommands(1)
+	}); err != nil {
+		t.Error(err)
+	}
+}

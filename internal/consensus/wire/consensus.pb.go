@@ -31,7 +31,9 @@ type MemberRecord struct {
 	// The Raft id of the member's current disk, or 0 until the member has joined.
 	Id uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
 	// False while the member is a learner that is catching up.
-	IsActive      bool `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	IsActive bool `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	// True from the member's addition to a running cluster until it is first active. No majority has counted it.
+	IsNew         bool `protobuf:"varint,6,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *MemberRecord) GetId() uint64 {
 func (x *MemberRecord) GetIsActive() bool {
 	if x != nil {
 		return x.IsActive
+	}
+	return false
+}
+
+func (x *MemberRecord) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
 	}
 	return false
 }
@@ -2019,13 +2028,14 @@ var File_consensus_proto protoreflect.FileDescriptor
 const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"\x0fconsensus.proto\x12\x10causal.consensus\x1a\n" +
-	"raft.proto\"\x86\x01\n" +
+	"raft.proto\"\x9d\x01\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_reader\x18\x03 \x01(\bR\bisReader\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tis_active\x18\x05 \x01(\bR\bisActive\"\x94\x03\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\x12\x15\n" +
+	"\x06is_new\x18\x06 \x01(\bR\x05isNew\"\x94\x03\n" +
 	"\vMemberTable\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
