@@ -17,3 +17,7 @@ push. Each rebased commit has three records in the state instead of one, and is 
 
 **Test.** `TestRevertOfACherryPickedFileLands` follows the advice and compares bytes.
 `TestRandomSubmitsLeaveTheContentThatUsersSent` failed for 7 of its 8 seeds on 697aad8.
+
+**Failed attempts and wrong guesses.** The client first kept Git's result wherever the merge by commits conflicted. One of 100 seeds
+then failed: a user had changed and restored a file that the branch deleted. That was the oracle's mistake, as nothing was lost. But the
+same path hid a real conflict, if the branch had taken the intermediate version and edited it further. `addHiddenConflicts` reports that one.

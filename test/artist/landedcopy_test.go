@@ -61,6 +61,23 @@ func TestRevertOfACherryPickedFileLands(t *testing.T) {
 	}, stockSubmit, causalSubmit)
 }
 
+func TestRevertOfACherryPickConflictsWithItsLaterEdit(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	alice.CommitFile(notes, strings.Replace(seededNotes, "one", "cheat", 1))
+	alice.Run("sh", "-c", "git push origin HEAD:refs/heads/review && git revert --no-edit HEAD")
+	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review")
+	bob.CommitFile(notes, strings.Replace(seededNotes, "one", "better cheat", 1))
+	bob.RunGit("push")
+
+	cures := listCures(alice.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit"))
+	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
+
+	alice.WriteFile(notes, seededNotes)
+	alice.runCure(refusal)
+	s.expectPushed("main", notes, seededNotes)
+}
+
 func TestSubmittedDeleteOfARenamedFileIsRefused(t *testing.T) {
 	runForEachCommand(t, func(s *studio, command string) {
 		alice := s.join("alice", "a")

@@ -213,12 +213,29 @@ func (w *submitWalk) readBranch() fileContents {
 	return actual
 }
 
+// computeSubmitResult gives each file of alice's unlanded changes her final version. If she
+// only changed and restored it, and the branch has none of her versions, the branch's stays.
+func (w *submitWalk) computeSubmitResult() fileContents {
+	unlanded, kept := w.changes[w.landedCount:], fileContents{}
+	result := w.branchFiles.applyChanges(unlanded...)
+	for path, line := range w.getUnlandedBase() {
+		hasOwnVersion := slices.ContainsFunc(unlanded, func(change fileContents) bool {
+			version, isChanged := change[path]
+			return isChanged && version == w.branchFiles[path]
+		})
+		if result[path] == line && !hasOwnVersion {
+			kept[path] = w.branchFiles[path]
+		}
+	}
+	return result.applyChanges(kept)
+}
+
 // submitToMajority runs a git command as alice, and checks the branch against its exit status.
 func (w *submitWalk) submitToMajority(arguments ...string) (output string, isAcknowledged bool) {
 	output, err := w.alice.TryRun("git", arguments...)
 	w.logStep(arguments, output)
 	if err == nil {
-		w.branchFiles = w.branchFiles.applyChanges(w.changes[w.landedCount:]...)
+		w.branchFiles = w.computeSubmitResult()
 		w.revertibleLines = w.getUnlandedBase()
 		w.landedCount, w.hasUnlandedPick = len(w.changes), false
 	}

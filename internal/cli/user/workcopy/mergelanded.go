@@ -99,6 +99,11 @@ func (c *Copy) mergeOverCopies(ctx context.Context, merge Merge, isOwn CommitFil
 	if base == merge.Base {
 		return Merge{}, nil
 	}
+	return c.mergeFromBase(ctx, merge, base)
+}
+
+// mergeFromBase repeats merge with another merge base.
+func (c *Copy) mergeFromBase(ctx context.Context, merge Merge, base oid.ID) (Merge, error) {
 	sides := []oid.ID{merge.Ours, merge.Theirs}
 	for index, side := range sides {
 		tree, err := c.GetTreeID(side)
@@ -160,7 +165,7 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, isOwn Com
 	if err != nil {
 		return err
 	}
-	var files []File
+	var files, sharedFiles []File
 	var paths []string
 	for path, changes := range changesByPath {
 		if len(changes) < 2 {
@@ -171,6 +176,13 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, isOwn Com
 			return err
 		}
 		if !isMerged {
+			shared, err := c.findSharedVersion(ctx, *merge, changes, isOwn)
+			if err != nil {
+				return err
+			}
+			if !shared.IsAbsent() {
+				sharedFiles = append(sharedFiles, shared)
+			}
 			continue
 		}
 		current, err := c.LookUpInTree(merge.Tree, path)
@@ -192,7 +204,53 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, isOwn Com
 	if err != nil {
 		return err
 	}
-	return c.takeResults(ctx, merge, Merge{Tree: tree}, paths)
+	if err := c.takeResults(ctx, merge, Merge{Tree: tree}, paths); err != nil || len(sharedFiles) == 0 {
+		return err
+	}
+	return c.addHiddenConflicts(ctx, merge, sharedFiles)
+}
+
+// findSharedVersion returns the newest intermediate version of changes that merge.Theirs
+// has had and changed further. It is absent if there is none, or if the file conflicts anyway.
+func (c *Copy) findSharedVersion(ctx context.Context, merge Merge, changes []fileChange, isOwn CommitFilter) (File, error) {
+	last := changes[len(changes)-1]
+	versions, err := c.LookUpVersions(last.New.Path, cmp.Or(merge.copiesBase, merge.Base), merge.Theirs)
+	if err != nil || versions[0] == versions[1] || slices.Contains(merge.Conflicts, last.New.Path) {
+		return File{}, err
+	}
+	if isOwnChange, err := isOwn(last.commit); err != nil || !isOwnChange {
+		return File{}, err
+	}
+	for _, change := range slices.Backward(changes) {
+		hadContent, err := c.HadContent(ctx, merge.Base, merge.Theirs, change.New.Path, change.New.ID)
+		if err != nil || (hadContent && change.New == last.New) {
+			return File{}, err
+		}
+		if hadContent {
+			return change.New, nil
+		}
+	}
+	return File{}, nil
+}
+
+// addHiddenConflicts adds to merge the conflicts that it has in sharedFiles with those as their base versions.
+func (c *Copy) addHiddenConflicts(ctx context.Context, merge *Merge, sharedFiles []File) error {
+	base := cmp.Or(merge.copiesBase, merge.Base)
+	tree, err := c.GetTreeID(base)
+	if err == nil {
+		tree, err = c.ReplaceFiles(ctx, tree, sharedFiles)
+	}
+	if err == nil {
+		base, err = c.createChild(ctx, base, tree)
+	}
+	if err != nil {
+		return err
+	}
+	exact, err := c.mergeFromBase(ctx, *merge, base)
+	if err != nil {
+		return err
+	}
+	return c.takeResults(ctx, merge, exact, slices.DeleteFunc(slices.Clone(exact.Conflicts), MatchFiles(merge.Conflicts)))
 }
 
 // listFileChanges returns by path, oldest first, the changes of the commits other than merges that tip has and excludedTip lacks.
