@@ -1,5 +1,7 @@
 # Read-only files, and editors
 
+Read-only files and the scan for hidden edits [were removed](bug-pull-overwrites-hidden-edit.md). Commit ca1eb86 has them.
+
 ## Problem
 
 `setup` turned `lfs.setlockablereadonly` off, because rebases failed with it, so nothing warned of an unlocked edit.

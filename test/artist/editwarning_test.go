@@ -16,3 +16,12 @@ func TestEditWarnsOnlyAboutUnlockedFiles(t *testing.T) {
 	alice.runCausal("unlock", harbor)
 	require.Contains(t, alice.runCausal("edit", harbor), "No lock was taken")
 }
+
+func TestEditCountsOnlyTheUsersOwnLocksInTheCacheOfGitLFS(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	studio.join("bob", "a").runCausal("lock", docks)
+	alice.RunGit("lfs", "locks", "--verify")
+	alice.RunGit("lfs", "lock", harbor)
+	require.Contains(t, alice.runCausal("edit", harbor, docks), "You have not locked "+docks+"\n")
+}

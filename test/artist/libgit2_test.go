@@ -62,5 +62,4 @@ func TestLibgit2OpensASparseCloneOnlyOnceItIsWhole(t *testing.T) {
 	alice.RunGit("sparse-checkout", "disable")
 	alice.runCausal("download")
 	testcluster.RequireContainsAll(t, alice.runLibgit2(python), "changed: []", "+++ b/"+crate)
-	alice.expectWritable()
 }

@@ -148,9 +148,6 @@ func TestCloneRestoredFromAnOldBackup(t *testing.T) {
 	restored := alice
 	restored.expectStatus(crate + " locked edit push")
 	restored.goOnline()
-	restored.expectStatus(harbor + " locked push")
-	restored.expectWritable() // The backup was made while the harbor was unlocked.
-	restored.runCure(restored.runCausal("status"))
 	restored.expectStatus(harbor + " locked edit push")
 	studio.expectLocks(harbor+":alice", docks+":bob")
 	restored.runCure(restored.expectRefusal(exitBehind, "lock", crate))

@@ -62,11 +62,9 @@ func TestProjectBorealisUnrealPlugin(t *testing.T) {
 	require.Contains(t, alice.runPluginCommand("ls-remote"), "\trefs/heads/main")
 	require.Equal(t, "origin/main", alice.runPluginCommand("rev-parse", "--abbrev-ref", "--symbolic-full-name", "@{u}"))
 
-	// Check out. The editor offers that for a read-only file.
-	alice.expectWritable()
+	// Check out.
 	alice.RunExpectingFailure("locked by bob", "git", "lfs", "lock", docks)
 	alice.runPluginCommand("lfs", "lock", harbor, crate)
-	alice.expectWritable(harbor, crate)
 	holders := map[string]string{harbor: "alice", crate: "alice", docks: "bob"}
 	require.Equal(t, holders, alice.readUnrealLocks())
 
@@ -74,7 +72,6 @@ func TestProjectBorealisUnrealPlugin(t *testing.T) {
 	alice.WriteFile(crate, "discarded")
 	alice.runPluginCommand("reset", crate)
 	alice.runPluginCommand("checkout", crate)
-	alice.expectWritable(harbor, crate)
 	alice.runPluginCommand("lfs", "unlock", crate)
 	delete(holders, crate)
 
@@ -106,10 +103,8 @@ func TestProjectBorealisUnrealPlugin(t *testing.T) {
 	alice.runPluginCommand("fetch", "--no-tags", "--prune")
 	alice.runPluginCommand("pull", "--rebase", "--autostash")
 	alice.runPluginCommand(push...)
-	alice.expectWritable(harbor)
 	alice.runPluginCommand("lfs", "unlock", harbor)
 	require.NotContains(t, alice.runPluginCommand("lfs", "locks"), harbor)
-	alice.expectWritable()
 	require.Empty(t, readStatus())
 	studio.expectLocks(docks + ":bob")
 
@@ -144,13 +139,11 @@ func TestSRombautsUnrealPlugin(t *testing.T) {
 	bob.edit(crate, "crate v1")
 	alice.runPluginCommand("commit", "--message=Light the harbor", harbor)
 	alice.runPluginCommand("pull", "--rebase", "--autostash", "origin", "HEAD")
-	alice.expectWritable(harbor)
 	// Push unlocks the files that this lists.
 	require.Regexp(t, `(?m)^push [0-9a-f]{64} => `+harbor+`$`, alice.runPluginCommand("lfs", "push", "--dry-run", "origin", "main"))
 	alice.runPluginCommand("push", "--set-upstream", "origin", "HEAD")
 	alice.runPluginCommand("lfs", "unlock", harbor)
 	require.NotContains(t, alice.runPluginCommand("lfs", "locks"), harbor)
-	alice.expectWritable()
 	studio.expectLocks()
 	studio.expectPushed("main", harbor, "harbor v1")
 }
@@ -195,11 +188,9 @@ func TestGitForUnityPlugin(t *testing.T) {
 	// The plugin's plain pull needs this setting once the branches have diverged.
 	alice.RunGit("config", "pull.rebase", "true")
 	alice.runPluginCommand("pull", "origin", "main")
-	alice.expectWritable(harbor)
 	alice.runPluginCommand("push", "origin", "main:main")
 	alice.runPluginCommand("lfs", "unlock", harbor)
 	require.NotContains(t, alice.runPluginCommand("lfs", "locks"), harbor)
-	alice.expectWritable()
 	testcluster.RequireContainsAll(t, alice.runPluginCommand("log", "--pretty=format:%aN", "--name-status"),
 		"alice\nM\t"+harbor, "bob\nM\t"+crate)
 }

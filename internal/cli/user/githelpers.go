@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"causal.example/causal/internal/cli/user/artist"
-	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/worktree"
 )
 
 // maxCredentialMessageSize is the limit in bytes on a credential message from Git.
@@ -53,8 +53,8 @@ func (a *application) listHelperCommands() []*cobra.Command {
 			})
 		}),
 	}, {
-		Use: readonly.HookSubcommand, Hidden: true, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return artist.RunFileModeHook(command.Context()) },
+		Use: worktree.HookSubcommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return artist.RunIndexHook(command.Context()) },
 	}, {
 		Use: artist.RefreshSubcommand + " SCOPE", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {

@@ -160,7 +160,7 @@ func withResult[Result any](a *application, render func(*textWriter, Result), ac
 			result, err = action(ctx, session, arguments)
 		}
 		session.ReportMissingWork(ctx)
-		session.UpdateFileModes(ctx)
+		session.RecordIndex(ctx)
 		if err != nil {
 			return err
 		}

@@ -171,7 +171,7 @@ func (a *application) newLocksCommand() *cobra.Command {
 				return session.WatchLocks(ctx, options, func(event artist.WatchEvent) error { return printResult(a.printer, event, renderer.renderWatchEvent) })
 			}
 			result, err := session.ListLocks(ctx, options)
-			session.UpdateFileModes(ctx)
+			session.RecordIndex(ctx)
 			if err != nil {
 				return err
 			}

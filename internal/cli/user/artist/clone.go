@@ -104,7 +104,7 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	if err != nil {
 		return result, err
 	}
-	s.UpdateFileModes(ctx)
+	s.RecordIndex(ctx)
 	s.prefetchContents(ctx, nil)
 	return result, nil
 }

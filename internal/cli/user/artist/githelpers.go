@@ -54,7 +54,6 @@ func getCredentialReply(
 	if _, err := selectReplica(ctx, origin, workingCopy.Remote, credentials); err != nil {
 		return "", err
 	}
-	updateModesForLFS(ctx, workingCopy, origin.WorkingCopy, base)
 	sender, err := describeSender(ctx, workingCopy, origin)
 	return origin.FormatCredentialsWithSender(credentials, formatID(base), sender), err
 }

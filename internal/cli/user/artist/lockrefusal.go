@@ -162,7 +162,7 @@ func (s *Session) refuseOfflineLock(ctx context.Context, job *lockJob, cause err
 		}
 	}
 	lines = append(lines, "Run the command again once you are connected.")
-	if s.modes.isEnabled() {
+	if slices.ContainsFunc(job.request.Paths, s.workingCopy.IsReadOnly) {
 		lines = append(lines, "Or edit without a lock, and risk a conflict:  git causal edit "+explain.QuotePaths(job.options.Paths...))
 	}
 	return refuse(cmp.Or(api.GetCode(cause), api.CodeUnavailable), lines...)

@@ -44,7 +44,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 	if err := s.sendQueuedReleases(ctx, ledger); err != nil {
 		return contact{}, s.recordOffline(err)
 	}
-	lfsLocks := s.modes.readLFSLocks()
+	lfsLocks := s.readLFSLocks()
 	list, isStale, err := s.early.listOwnLocks(ctx, s.credentials.GetAccountName(), knownLocks{ledger, lfsLocks})
 	locks := list.Locks
 	if err := requireCurrent(isStale, err); err != nil {
@@ -72,7 +72,7 @@ func (s *Session) reconcile(ctx context.Context) (contact, error) {
 			delete(current.Releasing, lockID)
 		}
 		addLocks(current, locks)
-		s.modes.adoptLFSLocks(current, lfsLocks)
+		adoptLFSLocks(current, lfsLocks)
 		current.WasOffline = false
 	})
 	return contact{locks: locks, waiters: list.Waiters, isReconnected: ledger.WasOffline || forcedCount > 0}, err

@@ -10,6 +10,7 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
 )
 
 // RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
@@ -56,10 +57,8 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		}
 	}
 	result, err := origin.RunTransport(ctx, remoteName, replicaURL)
-	needsPrefetch := len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true"
-	needsModes := len(result.FetchedTips)+len(result.PushedRevisions) > 0 && config.Get(readOnlyKey) == "true"
-	if err == nil && (needsPrefetch || needsModes) {
-		finishTransfer(ctx, remoteName, replicaURL, credentials, result, reporter)
+	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
+		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)
 	}
 	for _, refspec := range result.ProvisionalRefspecs {
 		source, refName, _ := strings.Cut(refspec, ":")
@@ -68,10 +67,10 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	return err
 }
 
-// finishTransfer runs when Git has transferred the commits, and may not have updated its refs.
-func finishTransfer(
+// prefetchAfterTransfer runs when Git has transferred the commits, and may not have updated its refs.
+func prefetchAfterTransfer(
 	ctx context.Context, remoteName, replicaURL string, credentials remote.Credentials,
-	result remote.TransportResult, reporter Reporter,
+	fetchedTips map[string]oid.ID, reporter Reporter,
 ) {
 	s, err := openAs(ctx, "", credentials, reporter)
 	if err != nil {
@@ -82,10 +81,7 @@ func finishTransfer(
 		return
 	}
 	s.useReplica(replicaURL)
-	if len(result.FetchedTips) > 0 {
-		s.prefetchContents(ctx, result.FetchedTips)
-	}
-	s.followTransfer(ctx, result)
+	s.prefetchContents(ctx, fetchedTips)
 }
 
 // checkBeforeTransfer reports missing work. It fails only to stop a pull that would drop it.

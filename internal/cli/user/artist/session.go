@@ -21,9 +21,9 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/client"
 	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -37,7 +37,6 @@ type Session struct {
 	early       earlyReads
 	store       *lockview.Store
 	reporter    Reporter
-	modes       fileModes
 
 	// localGit is the working copy's runner without the settings of one replica.
 	localGit gitcli.Runner
@@ -73,10 +72,9 @@ func openAs(ctx context.Context, directory string, given remote.Credentials, rep
 		workingCopy: workingCopy, remote: origin, credentials: credentials, reporter: reporter,
 		store: lockview.NewStore(workingCopy.CommonDirectory), localGit: workingCopy.Git, base: base,
 	}
-	s.modes = fileModes{workingCopy: workingCopy, store: s.store, identity: origin.WorkingCopy, checkedHead: workingCopy.Head}
-	// A command updates the file modes once, at its end.
-	s.localGit = s.localGit.WithEnvironment(readonly.SkipVariable+"=1").WithSetting(lfsReadOnlyKey, "false")
-	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lockVerifySetting) {
+	// A command calls RecordIndex once, at its end.
+	s.localGit = s.localGit.WithEnvironment(worktree.SkipVariable + "=1")
+	for _, setting := range append(listMissingIdentity(workingCopy.Config, credentials.User), lfsSettings...) {
 		s.localGit = s.localGit.WithSetting(setting.Key, setting.Value)
 	}
 	// These commands undo or resume a failed checkout themselves.

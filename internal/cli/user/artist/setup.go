@@ -18,7 +18,6 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
-	"causal.example/causal/internal/git/oid"
 )
 
 // Subcommands that Git calls, besides remote.CredentialSubcommand.
@@ -27,8 +26,9 @@ const (
 	RemoteHelperSubcommand = "remote-helper"
 )
 
-// lockVerifySetting turns off the lock verification of git-lfs, which blocks valid carries. The server enforces the locks.
-var lockVerifySetting = gitcli.Setting{Key: "lfs.locksverify", Value: "false"}
+// lfsSettings turn off two features of git-lfs. Its lock verification blocks valid carries, and its read-only files
+// make rebases fail. The server enforces the locks.
+var lfsSettings = []gitcli.Setting{{Key: "lfs.locksverify", Value: "false"}, {Key: "lfs.setlockablereadonly", Value: "false"}}
 
 // listMissingIdentity returns the settings without which Git refuses to commit.
 func listMissingIdentity(config gitcli.Config, user string) []gitcli.Setting {
@@ -83,7 +83,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if err := installPushHook(workingCopy, options); err != nil {
 		return SetupResult{}, err
 	}
-	if err := configureFileModes(ctx, workingCopy, reporter); err != nil {
+	if err := installIndexHook(ctx, workingCopy, reporter); err != nil {
 		return SetupResult{}, err
 	}
 	s, err := openAs(ctx, directory, credentials, reporter)
@@ -101,8 +101,7 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	if isOffline(err) || api.GetCode(err) == api.CodeUnknownBranch {
 		err = nil
 	}
-	s.modes.checkedHead = oid.Zero
-	s.UpdateFileModes(ctx)
+	s.RecordIndex(ctx)
 	return SetupResult{Directory: workingCopy.Root, User: credentials.GetAccountName(), ReplicaURLs: origin.ReplicaURLs}, err
 }
 
@@ -161,7 +160,7 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 		"alias.remote-" + remote.HelperName: {"!" + program + " " + RemoteHelperSubcommand + " --"},
 		remoteKey + ".vcs":                  {remote.HelperName},
 	}
-	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lockVerifySetting) {
+	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
 		values[setting.Key] = []string{setting.Value}
 	}
 	if err := origin.InstallOwnHelper(ctx, program); err != nil {

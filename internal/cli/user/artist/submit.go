@@ -59,7 +59,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	defer s.early.discard()
 	// connect reports an unreadable ledger, after the commit.
 	if ledger, err := s.store.ReadLedger(); err == nil && s.workingCopy.Branch != "" {
-		s.early.startOwnLocks(ctx, s.credentials.GetAccountName(), knownLocks{ledger, s.modes.readLFSLocks()})
+		s.early.startOwnLocks(ctx, s.credentials.GetAccountName(), knownLocks{ledger, s.readLFSLocks()})
 		s.early.startBranch(ctx, s.workingCopy.Branch)
 	}
 	if err := s.commitForSubmit(ctx, options); err != nil {
@@ -124,7 +124,6 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 			return result, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
 		}
 		result.Revision, result.Deleted, result.Added = revision.String(), deleted, added
-		s.modes.pushedCommits = append(s.modes.pushedCommits, revision)
 		s.notifyInfo(submitted.describeCarries()...)
 		// What the server has left to do overlaps the checkout and the release.
 		var background sync.WaitGroup

@@ -61,7 +61,7 @@ func (s *Session) removeUnchosenFlaggedEdits(changes []workcopy.Change, selector
 	if !slices.ContainsFunc(changes, func(change workcopy.Change) bool { return change.IsFlagged }) {
 		return changes, nil
 	}
-	held, err := s.modes.readHeldLocks()
+	held, err := s.readHeldLocks()
 	isNamed, isHeld := s.matchNamedFiles(selectors), workcopy.MatchFiles(slices.Collect(maps.Values(held)))
 	return slices.DeleteFunc(changes, func(change workcopy.Change) bool {
 		return change.IsFlagged && !isNamed(change.Path) && !isHeld(change.Path)

@@ -33,9 +33,6 @@ type Ledger struct {
 	ConfirmedMerge string `json:"confirmed_merge,omitempty"`
 	// AdoptedLFSLocks has the ids in the cache of git-lfs as of the last contact. Held says which of them are live.
 	AdoptedLFSLocks map[string]bool `json:"adopted_lfs_locks,omitempty"`
-	// EndedLocks has the ids that a stock fetch or push found released. They stay in
-	// Held until a command can tell the user whether they were forced.
-	EndedLocks map[string]bool `json:"ended_locks,omitempty"`
 }
 
 // QueuedRelease is a lock that the user has unlocked.
@@ -55,7 +52,7 @@ func (s *Store) getLedgerPath() string { return filepath.Join(s.directory, "ledg
 func (l Ledger) clone() Ledger {
 	l.Held, l.Releasing, l.Scopes = maps.Clone(l.Held), maps.Clone(l.Releasing), maps.Clone(l.Scopes)
 	l.Retracting = maps.Clone(l.Retracting)
-	l.AdoptedLFSLocks, l.EndedLocks = maps.Clone(l.AdoptedLFSLocks), maps.Clone(l.EndedLocks)
+	l.AdoptedLFSLocks = maps.Clone(l.AdoptedLFSLocks)
 	return l
 }
 
@@ -65,7 +62,7 @@ func (l Ledger) IsEqual(other Ledger) bool {
 	return l.WasOffline == other.WasOffline &&
 		l.ConfirmedMerge == other.ConfirmedMerge && l.SeenVersion == other.SeenVersion &&
 		maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
-		maps.Equal(l.AdoptedLFSLocks, other.AdoptedLFSLocks) && maps.Equal(l.EndedLocks, other.EndedLocks) &&
+		maps.Equal(l.AdoptedLFSLocks, other.AdoptedLFSLocks) &&
 		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.Equal(l.Releasing, other.Releasing)
 }
 

@@ -24,10 +24,6 @@ type TransportResult struct {
 	// FetchedTips are the tips, by branch, that the replica listed for a fetch. Outside a
 	// partial clone, "git ls-remote" counts as one.
 	FetchedTips map[string]oid.ID
-	// PushedRevisions are the sources of a push that a majority accepted.
-	PushedRevisions []string
-	// IsUnlocking reports a push with api.PushOptionUnlock.
-	IsUnlocking bool
 }
 
 // RunTransport serves Git's remote helper protocol on the standard streams, by
@@ -90,8 +86,6 @@ type tipObserver struct {
 	incompleteLine []byte
 	isDone         bool
 	hasPack        bool
-	// isPushAccepted reports an "ok" line. A push is atomic, so it stands for all refs.
-	isPushAccepted bool
 }
 
 // Write implements io.Writer.
@@ -110,7 +104,6 @@ func (o *tipObserver) Write(data []byte) (int, error) {
 		if match := tipPattern.FindSubmatch(line); match != nil {
 			o.tips[string(match[2])], _ = oid.Parse(string(match[1])) // The pattern admits only valid ids.
 		}
-		o.isPushAccepted = o.isPushAccepted || bytes.HasPrefix(line, []byte("ok refs/"))
 		o.incompleteLine = line[:0]
 	}
 	return len(data), nil
@@ -118,10 +111,9 @@ func (o *tipObserver) Write(data []byte) (int, error) {
 
 // pushObserver reads Git's commands to the helper, and the helper's standard error.
 type pushObserver struct {
-	mutex       sync.Mutex
-	refspecs    []string
-	isPush      bool
-	isUnlocking bool
+	mutex    sync.Mutex
+	refspecs []string
+	isPush   bool
 	// mayBeFetch stays false for "git ls-remote" in a partial clone, where a fetch names its filter.
 	mayBeFetch bool
 	// outputTail is the end of the output so far, since a write may split api.ProvisionalPrefix.
@@ -141,7 +133,6 @@ func (o *pushObserver) forwardCommands(source io.Reader, destination io.Writer) 
 		o.mutex.Lock()
 		o.mayBeFetch = o.mayBeFetch || strings.HasPrefix(line, "option filter ")
 		o.isPush = o.isPush || line == "list for-push\n"
-		o.isUnlocking = o.isUnlocking || line == "option push-option "+api.PushOptionUnlock+"\n"
 		if refspec, isPush := strings.CutPrefix(line, "push "); isPush {
 			o.refspecs = append(o.refspecs, strings.TrimPrefix(strings.TrimSuffix(refspec, "\n"), "+"))
 		}
@@ -165,14 +156,6 @@ func (o *pushObserver) getResult(listing *tipObserver) TransportResult {
 	switch {
 	case o.isProvisional:
 		return TransportResult{ProvisionalRefspecs: o.refspecs}
-	case listing.isPushAccepted:
-		result := TransportResult{IsUnlocking: o.isUnlocking}
-		for _, refspec := range o.refspecs {
-			if source, _, _ := strings.Cut(refspec, ":"); source != "" {
-				result.PushedRevisions = append(result.PushedRevisions, source)
-			}
-		}
-		return result
 	case o.isPush || (!o.mayBeFetch && !listing.hasPack):
 		return TransportResult{}
 	}

@@ -2,8 +2,6 @@ package workcopy
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -87,18 +85,6 @@ func (c *Copy) FindForkPoint(ctx context.Context, tip oid.ID) (oid.ID, error) {
 // branches, parents first. options are further options of "git rev-list".
 func (c *Copy) ListUnpushed(ctx context.Context, tip oid.ID, options ...string) ([]oid.ID, error) {
 	return c.listCommits(ctx, slices.Concat(options, []string{tip.String(), "--not", "--remotes=" + c.Remote})...)
-}
-
-// ReadFetchHead returns the commit that the last fetch got for a merge, or zero if that was not from the server.
-func (c *Copy) ReadFetchHead() oid.ID {
-	content, _ := os.ReadFile(filepath.Join(c.gitDirectory, "FETCH_HEAD")) // It is absent before the first fetch.
-	line, _, _ := strings.Cut(string(content), "\n")
-	revision, source, _ := strings.Cut(line, "\t\t")
-	isServer := strings.HasSuffix(source, strings.TrimSuffix(c.Config.Get("remote."+c.Remote+".url"), ".git"))
-	if commit, err := oid.Parse(revision); err == nil && isServer && !strings.HasPrefix(source, "tag ") {
-		return commit
-	}
-	return oid.Zero
 }
 
 func (c *Copy) listCommits(ctx context.Context, arguments ...string) ([]oid.ID, error) {

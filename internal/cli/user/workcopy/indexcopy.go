@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/timing"
 )
@@ -50,7 +50,7 @@ func (c *Copy) withTemporaryIndex(use func(git gitcli.Runner) error) error {
 	if err != nil {
 		return err
 	}
-	return use(c.Git.WithEnvironment("GIT_INDEX_FILE="+index.path, readonly.SkipVariable+"=1"))
+	return use(c.Git.WithEnvironment("GIT_INDEX_FILE="+index.path, worktree.SkipVariable+"=1"))
 }
 
 // configureGit returns a runner that uses the copy, and neither hooks nor a file system monitor.

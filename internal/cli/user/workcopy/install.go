@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/object"
 )
 
@@ -35,7 +35,7 @@ func isSameVersion(old, current fs.FileInfo) bool {
 type fileInstaller struct {
 	workingCopy     *Copy
 	snapshot        fileSnapshot
-	source          readonly.Worktree
+	source          worktree.Worktree
 	backupDirectory string
 	// removedPaths were moved to backupDirectory, each with its index as the name.
 	removedPaths []string

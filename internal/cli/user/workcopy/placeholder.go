@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
@@ -30,12 +30,12 @@ func (c *Copy) SelectPlaceholders(ctx context.Context, files []File) ([]PointerF
 // isPlaceholder reports whether the file on disk is small and has exactly the bytes of file's blob.
 func (c *Copy) isPlaceholder(file File) bool { return isPlaceholderIn(c.GetWorktree(), file) }
 
-func isPlaceholderIn(worktree readonly.Worktree, file File) bool {
-	info, err := worktree.Lstat(file.Path)
+func isPlaceholderIn(tree worktree.Worktree, file File) bool {
+	info, err := tree.Lstat(file.Path)
 	if err != nil || !info.Mode().IsRegular() || info.Size() > lfspointer.MaxSize {
 		return false
 	}
-	content, readError := os.ReadFile(filepath.Join(worktree.Root, filepath.FromSlash(file.Path)))
+	content, readError := os.ReadFile(filepath.Join(tree.Root, filepath.FromSlash(file.Path)))
 	id, hashError := object.ComputeID(object.TypeBlob, content)
 	return readError == nil && hashError == nil && id == file.ID
 }

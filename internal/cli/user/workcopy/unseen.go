@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2/maybe"
 
-	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -37,9 +37,9 @@ type unseenVersion struct {
 	IsSeen bool
 }
 
-type unseenVersions map[readonly.Version]unseenVersion
+type unseenVersions map[worktree.Version]unseenVersion
 
-func getVersion(file File) readonly.Version { return readonly.Version{Path: file.Path, ID: file.ID} }
+func getVersion(file File) worktree.Version { return worktree.Version{Path: file.Path, ID: file.ID} }
 
 // updateUnseenVersions runs change under a lock, and stores its changes.
 func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
@@ -68,8 +68,15 @@ func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
 	return maybe.WriteFile(path, encoded.Bytes(), 0o666)
 }
 
-// RecordOverwrittenPlaceholders must run before each readonly.Worktree.Update, whose snapshot shows what a staged edit replaced.
-func (c *Copy) RecordOverwrittenPlaceholders(ctx context.Context) error {
+// RecordIndex notes the saves over placeholders, and then takes the snapshot that shows what a later staged edit replaces.
+func (c *Copy) RecordIndex(ctx context.Context) error {
+	if err := c.recordOverwrittenPlaceholders(ctx); err != nil {
+		return err
+	}
+	return c.GetWorktree().SnapshotIndex()
+}
+
+func (c *Copy) recordOverwrittenPlaceholders(ctx context.Context) error {
 	return c.updateUnseenVersions(func(versions unseenVersions) error {
 		if err := c.followUnseenVersions(ctx, versions); err != nil {
 			return err
@@ -78,7 +85,7 @@ func (c *Copy) RecordOverwrittenPlaceholders(ctx context.Context) error {
 	})
 }
 
-func isPointerSized(file readonly.IndexedFile) bool {
+func isPointerSized(file worktree.IndexedFile) bool {
 	return file.GetSize() >= minPointerSize && file.GetSize() <= maxPointerSize
 }
 
@@ -87,7 +94,7 @@ func (c *Copy) followUnseenVersions(ctx context.Context, versions unseenVersions
 	if len(versions) == 0 {
 		return nil
 	}
-	indexed, err := c.GetWorktree().ListIndexedFiles(func(file readonly.IndexedFile) bool { _, isKnown := versions[file.Version]; return isKnown })
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool { _, isKnown := versions[file.Version]; return isKnown })
 	if err != nil {
 		return err
 	}
@@ -114,19 +121,19 @@ func (c *Copy) followUnseenVersions(ctx context.Context, versions unseenVersions
 
 // addOverwrittenPlaceholders adds the changed files for which Git last recorded the size of their pointer.
 func (c *Copy) addOverwrittenPlaceholders(ctx context.Context, versions unseenVersions) error {
-	worktree := c.GetWorktree()
-	indexed, err := worktree.ListIndexedFiles(isPointerSized)
+	tree := c.GetWorktree()
+	indexed, err := tree.ListIndexedFiles(isPointerSized)
 	if err != nil {
 		return err
 	}
-	previous, err := worktree.ListPreviousFiles(func(file readonly.IndexedFile) bool {
+	previous, err := tree.ListPreviousFiles(func(file worktree.IndexedFile) bool {
 		_, isKnown := versions[file.Version]
 		return isPointerSized(file) && indexed[file.Path].Path == "" && !isKnown
 	})
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(indexed, func(_ string, file readonly.IndexedFile) bool { return !worktree.IsStatusChanged(file) })
+	maps.DeleteFunc(indexed, func(_ string, file worktree.IndexedFile) bool { return !tree.IsStatusChanged(file) })
 	var candidates []File
 	sizes := map[string]int64{}
 	for _, file := range slices.AppendSeq(slices.Collect(maps.Values(indexed)), maps.Values(previous)) {
@@ -164,7 +171,7 @@ func (c *Copy) confirmReplacement(files []File) error {
 // ListUnseenEdits returns the paths at which a change in changedPaths, or an unpushed commit of the user up to tip, replaces an
 // unseen version. tip may be zero.
 func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip oid.ID) (paths []string, _ error) {
-	if err := c.RecordOverwrittenPlaceholders(ctx); err != nil {
+	if err := c.recordOverwrittenPlaceholders(ctx); err != nil {
 		return nil, err
 	}
 	var versions unseenVersions
@@ -182,7 +189,7 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(omitted, func(key readonly.Version, _ unseenVersion) bool { _, isKnown := versions[key]; return isKnown })
+	maps.DeleteFunc(omitted, func(key worktree.Version, _ unseenVersion) bool { _, isKnown := versions[key]; return isKnown })
 	maps.Copy(versions, omitted)
 	for _, edit := range edits {
 		version, isKnown := versions[getVersion(edit.Old)]
@@ -248,7 +255,7 @@ func (c *Copy) findOmittedVersions(ctx context.Context, edits []Difference) (uns
 		replaced[index] = edit.Old
 	}
 	isReplaced := MatchFiles(listFilePaths(replaced))
-	indexed, err := c.GetWorktree().ListIndexedFiles(func(file readonly.IndexedFile) bool { return file.HasFileStatus() && isReplaced(file.Path) })
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool { return file.HasFileStatus() && isReplaced(file.Path) })
 	if err != nil {
 		return nil, err
 	}

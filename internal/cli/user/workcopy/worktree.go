@@ -5,22 +5,18 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
-
-// TrustCtimeKey is false in a clone with read-only files.
-const TrustCtimeKey = "core.trustctime"
 
 // Change is an uncommitted change of a path.
 type Change struct {
@@ -40,9 +36,6 @@ type Change struct {
 
 // ListChanges returns the uncommitted changes, including untracked files.
 func (c *Copy) ListChanges(ctx context.Context) ([]Change, error) {
-	if err := c.RevealEdits(ctx); err != nil {
-		return nil, err
-	}
 	var flaggedPaths []string
 	var scan errgroup.Group
 	scan.Go(func() (err error) { flaggedPaths, err = c.listFlaggedEdits(ctx); return err })
@@ -104,26 +97,14 @@ func (c *Copy) IsReadOnly(path string) bool {
 	return err == nil && info.Mode().IsRegular() && info.Mode()&0o200 == 0
 }
 
-// GetWorktree returns the directories that package readonly needs.
-func (c *Copy) GetWorktree() readonly.Worktree {
-	return readonly.Worktree{Root: c.Root, GitDirectory: c.gitDirectory}
+// GetWorktree returns the directories that package worktree needs.
+func (c *Copy) GetWorktree() worktree.Worktree {
+	return worktree.Worktree{Root: c.Root, GitDirectory: c.gitDirectory}
 }
 
 // MakeWritable undoes the read-only mode of those of paths that are on disk.
 func (c *Copy) MakeWritable(paths []string) error {
-	return c.GetWorktree().MakeWritable(paths, c.listLFSLockPaths())
-}
-
-// RevealEdits makes Git notice the edits that it misses because core.trustctime is off.
-func (c *Copy) RevealEdits(ctx context.Context) error {
-	if c.Config.Get(TrustCtimeKey) != "false" {
-		return nil
-	}
-	return c.GetWorktree().RevealEdits(c.listLFSLockPaths(), func(paths []string) ([]oid.ID, error) { return c.HashFiles(ctx, paths) })
-}
-
-func (c *Copy) listLFSLockPaths() []string {
-	return slices.Collect(maps.Values(readonly.ReadLFSLocks(c.GetLFSStore().Directory)))
+	return c.GetWorktree().MakeWritable(paths)
 }
 
 // WriteFiles gives the index and the working tree the entries of files in place of replaced, and makes them writable.

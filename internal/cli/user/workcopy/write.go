@@ -13,7 +13,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2/maybe"
 
-	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/cli/user/worktree"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
@@ -56,7 +56,7 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 	directory := filepath.Join(c.gitDirectory, writeDirectoryName)
 	installer := fileInstaller{
 		workingCopy: c, snapshot: write.snapshot,
-		source: readonly.Worktree{Root: filepath.Join(directory, "new")}, backupDirectory: directory,
+		source: worktree.Worktree{Root: filepath.Join(directory, "new")}, backupDirectory: directory,
 	}
 	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(installer.source.Root, 0o777)); err != nil {
 		return err
@@ -75,7 +75,14 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 	if err := c.verifyCheckedOut(ctx, installer.source, files); err != nil {
 		return err
 	}
-	return c.installWrite(ctx, write, index, &installer, files)
+	if err := c.installWrite(ctx, write, index, &installer, files); err != nil || len(installer.installed) == 0 {
+		return err
+	}
+	// Adding or removing a link changes the ctime, and commands such as "git reset --merge" then take the file for
+	// edited. If another program holds the index, the next "git status" refreshes it.
+	_ = os.RemoveAll(directory)
+	_ = c.Git.Run(ctx, "update-index", "-q", "--unmerged", "--ignore-submodules", "--refresh")
+	return nil
 }
 
 func (c *Copy) newWriteLock() *flock.Flock {
@@ -83,7 +90,7 @@ func (c *Copy) newWriteLock() *flock.Flock {
 }
 
 // verifyCheckedOut checks that source has each of files that is in the cone, and all bytes of each LFS object.
-func (c *Copy) verifyCheckedOut(ctx context.Context, source readonly.Worktree, files []File) error {
+func (c *Copy) verifyCheckedOut(ctx context.Context, source worktree.Worktree, files []File) error {
 	cone, err := c.ReadCone(ctx)
 	hasCone := err == nil
 	if !hasCone && !errors.Is(err, ErrSparsePatterns) {

@@ -1,4 +1,4 @@
-package readonly
+package worktree
 
 import (
 	"io/fs"

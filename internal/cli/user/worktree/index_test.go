@@ -1,9 +1,11 @@
-package readonly
+package worktree
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,26 +29,18 @@ func buildIndex(t testing.TB, version int, digitsByPath map[string]string) []byt
 	return content
 }
 
-func TestOnlyChangedAndIncludedFilesAreListed(t *testing.T) {
+func TestOnlyCheckedOutAndSelectedFilesAreListed(t *testing.T) {
 	// In version 4, the entry after this one removes more bytes than one byte can count.
 	long := "a/" + strings.Repeat("é", 100)
 	for _, version := range []int{3, 4} {
-		previous := buildIndex(t, 3, map[string]string{
-			long: "1", "a/ü": "1", "b/.gitattributes": "1", "b/same": "1", "deleted": "1", "included": "1", "omitted": "1", "same": "1",
-		})
-		current := buildIndex(t, version, map[string]string{
-			long: "1", "a/ü": "2", "added": "1", "b/same": "1", "included": "1", "omitted": "2", "same": "1",
-		})
-		changes, err := compareIndexes(previous, current, map[string]bool{"included": true})
+		index := buildIndex(t, version, map[string]string{long: "1", "a/ü": "2", "excluded": "1", "omitted": "1", "same": "1"})
+		isSelected := func(file IndexedFile) bool { return file.Path != "excluded" }
+		files, err := parseIndexedFiles(index, isSelected)
 		require.NoError(t, err)
-		var paths []string
-		for _, entry := range changes.entries {
-			paths = append(paths, entry.Path)
-		}
-		require.Equal(t, []string{"a/ü", "added", "included", "b/same"}, paths)
-		require.Equal(t, strings.Repeat("2", 40), changes.entries[0].ID.String())
-		for length := range len(current) / 2 {
-			_, err := compareIndexes(current[:length], current[:length], nil)
+		require.Equal(t, []string{long, "a/ü", "same"}, slices.Sorted(maps.Keys(files)))
+		require.Equal(t, strings.Repeat("2", 40), files["a/ü"].ID.String())
+		for length := range len(index) / 2 {
+			_, err := parseIndexedFiles(index[:length], isSelected)
 			require.ErrorIs(t, err, errInvalidIndex)
 		}
 	}

@@ -1,6 +1,10 @@
-package readonly
+package worktree
 
-import "os"
+import (
+	"os"
+
+	"causal.example/causal/internal/git/oid"
+)
 
 // IndexedFile is a checked-out regular file, with what Git recorded when it last wrote or read it.
 type IndexedFile struct{ indexEntry }
@@ -22,7 +26,7 @@ func (w Worktree) ListIndexedFiles(isSelected func(IndexedFile) bool) (map[strin
 	return w.readIndexedFiles("index", isSelected)
 }
 
-// ListPreviousFiles is ListIndexedFiles for the index that the last Update saw.
+// ListPreviousFiles is ListIndexedFiles for the index of the last SnapshotIndex.
 func (w Worktree) ListPreviousFiles(isSelected func(IndexedFile) bool) (map[string]IndexedFile, error) {
 	return w.readIndexedFiles(snapshotName, isSelected)
 }
@@ -32,15 +36,18 @@ func (w Worktree) readIndexedFiles(name string, isSelected func(IndexedFile) boo
 	if err != nil || content == nil {
 		return nil, err
 	}
-	files, scanner := map[string]IndexedFile{}, newIndexScanner(content)
-	var current indexChanges
+	return parseIndexedFiles(content, isSelected)
+}
+
+func parseIndexedFiles(index []byte, isSelected func(IndexedFile) bool) (map[string]IndexedFile, error) {
+	files, scanner := map[string]IndexedFile{}, newIndexScanner(index)
 	for ; scanner.fields != nil; scanner.advance() {
-		current.entries = current.entries[:0]
-		current.addEntry(scanner)
-		for _, entry := range current.entries {
-			if file := (IndexedFile{entry}); isSelected(file) {
-				files[file.Path] = file
-			}
+		if !scanner.isCheckedOut() {
+			continue
+		}
+		version := Version{Path: string(scanner.name), ID: oid.ID(scanner.fields[idOffset:flagsOffset])}
+		if file := (IndexedFile{indexEntry{Version: version, fields: scanner.fields}}); isSelected(file) {
+			files[file.Path] = file
 		}
 	}
 	return files, scanner.err

@@ -1,0 +1,41 @@
+package worktree
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2/maybe"
+)
+
+const (
+	// HookName is the hook that runs HookSubcommand.
+	HookName = "post-index-change"
+	// HookSubcommand examines the new index.
+	HookSubcommand = "record-index"
+	// SkipVariable turns the hook off if it is set. A program that sets it examines the index itself.
+	SkipVariable = "GIT_CAUSAL_SKIP_HOOKS"
+
+	hookHeader = "#!/bin/sh\n# Written by \"git causal setup\", to detect an edit that was saved over a placeholder.\n"
+)
+
+// InstallHook makes Git run program, a shell word, after it has written the index. It leaves the
+// user's own hook in directory alone, and returns false if that does not run HookSubcommand.
+func InstallHook(directory, program string) (isInstalled bool, err error) {
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return false, err
+	}
+	hookPath := filepath.Join(directory, HookName)
+	content, err := readOptionalFile(hookPath)
+	if err != nil {
+		return false, err
+	}
+	body, hasHeader := strings.CutPrefix(string(content), hookHeader)
+	isOwnHook := hasHeader && !strings.Contains(strings.TrimSpace(body), "\n")
+	// The file behind a link may be versioned, or shared with other clones.
+	if _, linkError := os.Readlink(hookPath); linkError == nil || (len(content) > 0 && !isOwnHook) {
+		return strings.Contains(body, HookSubcommand), nil
+	}
+	script := hookHeader + `test -n "$` + SkipVariable + `" || ` + program + " " + HookSubcommand + " </dev/null || true\n"
+	return true, maybe.WriteFile(hookPath, []byte(script), 0o777)
+}

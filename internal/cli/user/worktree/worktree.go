@@ -1,0 +1,98 @@
+// Package worktree reads a working tree, its index and the lock cache of git-lfs, and starts no process.
+package worktree
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+// snapshotName, in the Git directory, is a hard link to an earlier index. Git never modifies an index in place.
+const snapshotName = "causal-snapshot.index"
+
+const ownerWrite fs.FileMode = 0o200
+
+// Version is a file's blob in the index.
+type Version struct {
+	Path string
+	ID   oid.ID
+}
+
+// Worktree is a working tree and its own Git directory.
+type Worktree struct {
+	Root, GitDirectory string
+}
+
+// SnapshotIndex makes the current index the one that ListPreviousFiles reads.
+func (w Worktree) SnapshotIndex() error {
+	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(snapshotName)
+	if isSameFile(indexPath, snapshotPath) {
+		return nil
+	}
+	fileLock := flock.New(snapshotPath+".lock", flock.SetPermissions(0o666))
+	if err := fileLock.Lock(); err != nil {
+		return err
+	}
+	defer fileLock.Close()
+	temporaryPath := snapshotPath + ".new"
+	defer os.Remove(temporaryPath)
+	if err := linkOrCopyFile(indexPath, temporaryPath); err != nil {
+		return ignoreAbsence(err) // The first checkout is unfinished.
+	}
+	return os.Rename(temporaryPath, snapshotPath)
+}
+
+// MakeWritable undoes the read-only mode, which git-lfs gives to lockable files, of those of paths that are on disk.
+func (w Worktree) MakeWritable(paths []string) error {
+	for _, filePath := range paths {
+		info, err := w.Lstat(filePath)
+		if err != nil || !info.Mode().IsRegular() || info.Mode()&ownerWrite != 0 {
+			continue
+		}
+		if err := os.Chmod(w.getFilePath(filePath), info.Mode()|ownerWrite); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w Worktree) getStatePath(name string) string { return filepath.Join(w.GitDirectory, name) }
+
+func (w Worktree) getFilePath(filePath string) string {
+	return filepath.Join(w.Root, filepath.FromSlash(filePath))
+}
+
+func linkOrCopyFile(source, destination string) error {
+	if err := ignoreAbsence(os.Remove(destination)); err != nil || os.Link(source, destination) == nil {
+		return err
+	}
+	// Some file systems, such as exFAT, have no hard links.
+	content, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(destination, content, 0o666)
+}
+
+func isSameFile(leftPath, rightPath string) bool {
+	left, leftError := os.Stat(leftPath)
+	right, rightError := os.Stat(rightPath)
+	return leftError == nil && rightError == nil && os.SameFile(left, right)
+}
+
+func readOptionalFile(filePath string) ([]byte, error) {
+	content, err := os.ReadFile(filePath)
+	return content, ignoreAbsence(err)
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
