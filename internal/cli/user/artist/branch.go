@@ -96,6 +96,9 @@ func (s *Session) findRememberedTrunk(ctx context.Context, name string) (string,
 	if err != nil || ledger.Scopes[name] == "" {
 		return "", err
 	}
+	if origin, err := s.workingCopy.ReadBranchOrigin(ctx, name); err != nil || origin.IsReset {
+		return "", err
+	}
 	list, _, err := s.server.ListScopes(ctx)
 	for _, scope := range list.Scopes {
 		if scope.Name == ledger.Scopes[name] {
@@ -146,8 +149,11 @@ func isUnpushedBranch(branch api.Branch, err error) bool {
 // registerBranch makes the server know the current branch, and returns it.
 func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
 	branch, _, err := s.findBranch(ctx)
-	if err != nil || branch.Name == s.workingCopy.Branch {
+	if err != nil {
 		return branch, err
+	}
+	if branch.Name == s.workingCopy.Branch {
+		return branch, s.refuseNameCollision(ctx, branch)
 	}
 	if branch, err = s.server.RegisterBranch(ctx, s.newRegistration(branch)); err == nil {
 		s.reportScope(branch)

@@ -6,12 +6,13 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/carry"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/git/oid"
 )
 
 // FollowMergedBranches starts a command in a clone that follows only some branches. It follows those whose commits
-// the user has fetched by id and merged. Without a remote-tracking ref they count as unpushed, and may be rewritten.
+// the user has fetched by id or tag. Without a remote-tracking ref they count as unpushed, and may be rewritten.
 func (s *Session) FollowMergedBranches(ctx context.Context) error {
 	if !remote.IsFollowingSome(s.workingCopy.Config, s.workingCopy.Remote) {
 		return nil
@@ -20,7 +21,7 @@ func (s *Session) FollowMergedBranches(ctx context.Context) error {
 		return tip.IsZero() || tip == s.base
 	})
 	for isSearched := map[oid.ID]bool{}; len(tips) > 0; {
-		commits, err := s.workingCopy.ListForeignUnpushed(ctx, tips...)
+		commits, err := s.listPossiblyFetched(ctx, tips)
 		if err != nil {
 			return err
 		}
@@ -35,7 +36,7 @@ func (s *Session) FollowMergedBranches(ctx context.Context) error {
 		}
 		if branch == "" {
 			// Its branch was deleted or rewound. The search is not repeated for each of its ancestors.
-			ancestors, err := s.workingCopy.ListForeignUnpushed(ctx, commit)
+			ancestors, err := s.workingCopy.ListUntrackedCommits(ctx, commit)
 			if err != nil {
 				return err
 			}
@@ -53,6 +54,30 @@ func (s *Session) FollowMergedBranches(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// listPossiblyFetched returns the ancestors of tips that no remote-tracking ref has, newest first. The user's own
+// commits may be from another clone. Their carries are omitted, since the server has those on a private branch.
+func (s *Session) listPossiblyFetched(ctx context.Context, tips []oid.ID) ([]oid.ID, error) {
+	untracked, err := s.workingCopy.ListUntrackedCommits(ctx, tips...)
+	var commits []oid.ID
+	for _, id := range untracked {
+		commit, err := s.workingCopy.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		if carry.IsCarryCommit(commit) {
+			ownEmail, err := s.workingCopy.GetCommitterEmail(ctx)
+			if err != nil {
+				return nil, err
+			}
+			if commit.Committer.Email == ownEmail {
+				continue
+			}
+		}
+		commits = append(commits, id)
+	}
+	return commits, err
 }
 
 // findStoredCommit returns the first of commits that a majority has. It returns zero

@@ -257,8 +257,9 @@ func (s *Session) addUnmergeableSidecars(ctx context.Context, request *api.LockR
 func (s *Session) lockAndReconcile(
 	ctx context.Context, request api.LockRequest, ledger lockview.Ledger,
 ) ([]api.Lock, error) {
-	// The server cannot tell two unpushed branches of one name apart if they have the same base revision.
-	if s.workingCopy.TrackingTip.IsZero() && !s.base.IsZero() {
+	// The server cannot tell two branches of one name apart if they have the same base revision.
+	isTracking := !s.workingCopy.TrackingTip.IsZero() && s.workingCopy.GetUpstream(request.Branch) == request.Branch
+	if !isTracking && !s.base.IsZero() {
 		if _, err := s.registerBranch(ctx); err != nil {
 			return nil, err
 		}

@@ -104,6 +104,11 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
 			return result, explainOfflineSubmit(err)
 		}
+		if !isCutOff {
+			if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
+				return result, explainOfflineSubmit(err)
+			}
+		}
 		if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
 			return result, err
 		}
@@ -219,6 +224,9 @@ func (s *Session) landCommit(
 			return oid.Zero, failure
 		}
 		tip, err := s.fetchBranch(ctx, current)
+		if err == nil && branch.Tip == "" {
+			err = s.refuseNameCollision(ctx, current) // Another user may have created it meanwhile.
+		}
 		if err == nil && !tip.IsZero() && attempt == 1 {
 			err = s.refuseRewrittenSubmit(ctx, branch, commit, tip, options)
 		}

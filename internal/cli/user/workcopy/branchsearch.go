@@ -24,24 +24,10 @@ func readServerTips(ctx context.Context, git gitcli.Runner, repository string) (
 	return tips, err
 }
 
-// ListForeignUnpushed returns the unpushed ancestors of tips that have another committer than the user, newest first.
-func (c *Copy) ListForeignUnpushed(ctx context.Context, tips ...oid.ID) ([]oid.ID, error) {
-	output, err := c.Git.WithInput(formatIDLines(tips)).WithSetting("core.commitGraph", "false").Read(ctx,
-		"rev-list", "--topo-order", "--no-commit-header", "--format=%H <%ce>", "--stdin", "--not", "--remotes="+c.Remote)
-	if err != nil || output == "" {
-		return nil, err
-	}
-	ownEmail, err := c.GetCommitterEmail(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var foreign []string
-	for line := range strings.Lines(output) {
-		if revision, email, _ := strings.Cut(strings.TrimSpace(line), " "); email != "<"+ownEmail+">" {
-			foreign = append(foreign, revision)
-		}
-	}
-	return parseIDs(strings.Join(foreign, "\n"))
+// ListUntrackedCommits returns the ancestors of tips that no remote-tracking ref has, newest first.
+func (c *Copy) ListUntrackedCommits(ctx context.Context, tips ...oid.ID) ([]oid.ID, error) {
+	return readIDs(ctx, c.Git.WithInput(formatIDLines(tips)).WithSetting("core.commitGraph", "false"),
+		"rev-list", "--topo-order", "--stdin", "--not", "--remotes="+c.Remote)
 }
 
 // FindServerBranch returns a branch of the server that contains commit, or "". Unless commit

@@ -83,16 +83,12 @@ func (c *Copy) compareCommits(ctx context.Context, left, right oid.ID) (pair com
 
 // listRewrittenTips returns the tips of the current branch that an amend or a rebase has replaced since it got SharedBase.
 func (c *Copy) listRewrittenTips(ctx context.Context) (tips []oid.ID, _ error) {
-	entries, err := c.readReflog(ctx, "refs/heads/"+c.Branch)
+	entries, err := readReflogEntries(ctx, c.Git, "refs/heads/"+c.Branch)
 	for index := 1; index < len(entries); index++ {
-		if _, subject, _ := strings.Cut(entries[index-1], " "); !rewritePattern.MatchString(subject) {
+		if !rewritePattern.MatchString(entries[index-1].subject) {
 			continue
 		}
-		revision, _, _ := strings.Cut(entries[index], " ")
-		tip, err := oid.Parse(revision)
-		if err != nil {
-			return nil, err
-		}
+		tip := entries[index].commit
 		if hasBase, err := c.IsAncestor(ctx, c.SharedBase, tip); !hasBase {
 			return tips, err
 		}

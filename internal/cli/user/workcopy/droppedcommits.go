@@ -28,24 +28,20 @@ func (c *Copy) FindDroppedCommits(ctx context.Context, pushedTip oid.ID) (Droppe
 	if pushedTip.IsZero() || pushedTip == c.SharedBase {
 		return DroppedCommits{}, nil
 	}
-	entries, err := c.readReflog(ctx, "refs/heads/"+c.Branch)
+	entries, err := readReflogEntries(ctx, c.Git, "refs/heads/"+c.Branch)
 	if err != nil {
 		return DroppedCommits{}, err
 	}
 	var oldTips, newTips []oid.ID
 	var subjects []string
 	for index := 1; index < len(entries); index++ {
-		oldRevision, _, _ := strings.Cut(entries[index], " ")
-		newRevision, subject, _ := strings.Cut(entries[index-1], " ")
-		isMoveBranch := subject == moveSubjectPrefix+newRevision
+		entry := entries[index-1]
+		subject := entry.subject
+		isMoveBranch := subject == moveSubjectPrefix+entry.commit.String()
 		if isMoveBranch || (!resetPattern.MatchString(subject) && !rewritePattern.MatchString(subject)) {
 			continue
 		}
-		tips, err := parseIDs(oldRevision + " " + newRevision)
-		if err != nil {
-			return DroppedCommits{}, err
-		}
-		oldTips, newTips, subjects = append(oldTips, tips[0]), append(newTips, tips[1]), append(subjects, subject)
+		oldTips, newTips, subjects = append(oldTips, entries[index].commit), append(newTips, entry.commit), append(subjects, subject)
 	}
 	tip, err := c.findNewestDropped(ctx, pushedTip, oldTips)
 	if err != nil || tip.IsZero() {

@@ -39,12 +39,12 @@ func (c *Copy) findSharedBase(ctx context.Context) (oid.ID, error) {
 	if err != nil || !base.IsZero() {
 		return base, err
 	}
-	origin, err := c.readBranchOrigin(ctx, c.Branch)
+	origin, err := c.ReadBranchOrigin(ctx, c.Branch)
 	if err != nil {
 		return oid.Zero, err
 	}
-	base, _, err = c.findCommonAncestor(ctx, origin.parent)
-	if err != nil || base == c.Head || (origin.hasOnlyOwnCommits && base.String() == origin.startCommit) {
+	base, _, err = c.findCommonAncestor(ctx, origin.Parent)
+	if err != nil || base == c.Head || (origin.hasOnlyOwnCommits && !base.IsZero() && base == origin.StartCommit) {
 		return base, err
 	}
 	return c.FindForkPoint(ctx, c.Head)
@@ -154,76 +154,6 @@ func (c *Copy) FindLastChange(ctx context.Context, tip oid.ID, path string) (oid
 func (c *Copy) ListUnpushedPaths(ctx context.Context, branch string) ([]string, error) {
 	output, err := c.Git.Read(ctx, "log", "--ignore-missing", "--format=", "--name-only", "--no-renames", "--no-show-signature", "-z",
 		"--diff-merges=combined", "refs/heads/"+branch, "--not", "--remotes="+c.Remote, "--")
-	return gitcli.SplitFields(output), err
-}
-
-// FindParentBranch returns the branch that branch was created from according to
-// its upstream or the reflogs, or "" if they do not say.
-func (c *Copy) FindParentBranch(ctx context.Context, branch string) (string, error) {
-	origin, err := c.readBranchOrigin(ctx, branch)
-	return origin.parent, err
-}
-
-// branchOrigin is what the clone remembers of a local branch's creation.
-type branchOrigin struct {
-	parent      string
-	startCommit string
-	// hasOnlyOwnCommits reports that nothing but "git commit" has moved the branch.
-	hasOnlyOwnCommits bool
-}
-
-func (c *Copy) readBranchOrigin(ctx context.Context, branch string) (branchOrigin, error) {
-	var origin branchOrigin
-	if branch == "" {
-		return origin, nil
-	}
-	if upstream := c.GetUpstream(branch); upstream != branch {
-		origin.parent = upstream
-	}
-	entries, err := c.readReflog(ctx, "refs/heads/"+branch)
-	if err != nil || len(entries) == 0 {
-		return origin, err
-	}
-	startCommit, startPoint, isCreation := strings.Cut(entries[len(entries)-1], " branch: Created from ")
-	if !isCreation {
-		return origin, nil
-	}
-	origin.startCommit = startCommit
-	origin.hasOnlyOwnCommits = !slices.ContainsFunc(entries[:len(entries)-1], func(entry string) bool {
-		_, subject, _ := strings.Cut(entry, " ")
-		return !strings.HasPrefix(subject, "commit: ")
-	})
-	if origin.parent == "" && startPoint != "HEAD" {
-		origin.parent = c.TrimBranchPrefix(startPoint)
-	}
-	if origin.parent == "" {
-		origin.parent, err = c.findCheckoutSource(ctx, branch, startCommit)
-	}
-	return origin, err
-}
-
-// findCheckoutSource returns the branch that HEAD was on when branch was created at startCommit.
-// Checkouts from before that time were of a deleted branch with the same name.
-func (c *Copy) findCheckoutSource(ctx context.Context, branch, startCommit string) (string, error) {
-	selectors, err := c.readReflog(ctx, "refs/heads/"+branch, "--date=unix", "--format=%gd")
-	if err != nil || len(selectors) == 0 {
-		return "", err
-	}
-	_, creationTime, _ := strings.Cut(strings.TrimSuffix(selectors[len(selectors)-1], "}"), "@{")
-	entries, err := c.readReflog(ctx, "HEAD", "--max-age="+creationTime)
-	for _, entry := range slices.Backward(entries) {
-		move, isCheckout := strings.CutPrefix(entry, startCommit+" checkout: moving from ")
-		if source, isMatch := strings.CutSuffix(move, " to "+branch); isCheckout && isMatch {
-			return source, nil
-		}
-	}
-	return "", err
-}
-
-// readReflog returns the commit and subject of each entry, newest first. flags are further options of git log.
-func (c *Copy) readReflog(ctx context.Context, ref string, flags ...string) ([]string, error) {
-	arguments := []string{"log", "--ignore-missing", "--walk-reflogs", "--no-show-signature", "-z", "--format=%H %gs"}
-	output, err := c.Git.Read(ctx, slices.Concat(arguments, flags, []string{ref, "--"})...)
 	return gitcli.SplitFields(output), err
 }
 

@@ -15,7 +15,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -140,13 +139,10 @@ func (c *Copy) GetRelativePath(path string) string {
 // OpenWorktree returns the clone's working tree that is on branch, or nil
 // if there is none. The caller must close it.
 func (c *Copy) OpenWorktree(ctx context.Context, branch string) (*Copy, error) {
-	output, err := c.Git.Read(ctx, "worktree", "list", "--porcelain", "-z")
-	for record := range strings.SplitSeq(output, "\x00\x00") {
-		fields := strings.Split(record, "\x00")
-		directory := strings.TrimPrefix(fields[0], "worktree ")
-		// Git also lists a working tree that was deleted, or whose disk is absent.
-		if _, statError := os.Stat(directory); statError == nil && slices.Contains(fields, "branch refs/heads/"+branch) {
-			return Open(ctx, directory)
+	worktrees, err := c.listWorktrees(ctx)
+	for _, listed := range worktrees {
+		if branch != "" && listed.branch == branch {
+			return Open(ctx, listed.directory)
 		}
 	}
 	return nil, err

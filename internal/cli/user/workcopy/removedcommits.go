@@ -1,0 +1,61 @@
+package workcopy
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+// ListRemovedCommits returns, parents first, the ancestors of commit that the remote-tracking ref of the current branch
+// once had, and that no remote-tracking ref has now. tip is the current value of that ref.
+func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID) ([]oid.ID, error) {
+	earlierTips, err := c.ListEarlierTips(ctx, c.Branch, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	// A clone writes no entry, so its tip is only the old value of the first. Git fails if that entry created the ref.
+	clonedTip, _ := c.ResolveCommit(ctx, fmt.Sprintf("%s@{%d}", c.GetTrackingRef(c.Branch), len(earlierTips)))
+	var exclusions strings.Builder
+	for _, earlierTip := range slices.DeleteFunc(append(earlierTips, clonedTip), oid.ID.IsZero) {
+		exclusions.WriteString("^" + earlierTip.String() + "\n")
+	}
+	revisionRange := tip.String() + ".." + commit.String()
+	newCommits, err := readIDs(ctx, c.Git.WithInput(exclusions.String()), "rev-list", revisionRange, "--stdin")
+	if err != nil {
+		return nil, err
+	}
+	// The comparison with every remote-tracking ref is slow, and rarely needed.
+	if added, err := c.listCommits(ctx, revisionRange); err != nil || len(added) == len(newCommits) {
+		return nil, err
+	}
+	isNew := make(map[oid.ID]bool, len(newCommits))
+	for _, id := range newCommits {
+		isNew[id] = true
+	}
+	unpushed, err := c.ListUnpushed(ctx, commit)
+	return slices.DeleteFunc(unpushed, func(id oid.ID) bool { return isNew[id] }), err
+}
+
+// JoinCommits creates a commit, on no branch, that descends from each of commits and has the tree of the first.
+func (c *Copy) JoinCommits(ctx context.Context, commits []oid.ID) (oid.ID, error) {
+	isParent := map[oid.ID]bool{}
+	for _, id := range commits {
+		commit, err := c.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		for _, parent := range commit.Parents {
+			isParent[parent] = true
+		}
+	}
+	tree, err := c.GetTreeID(commits[0])
+	if err != nil {
+		return oid.Zero, err
+	}
+	parents := slices.DeleteFunc(slices.Clone(commits), func(id oid.ID) bool { return isParent[id] })
+	return c.CreateCommit(ctx, tree, "Join the commits that a rebase omits\n", parents...)
+}

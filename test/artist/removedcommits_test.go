@@ -1,0 +1,45 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSubmitAsksBeforeItRepublishesCommitsThatAForcedPushRemoved(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		command   string
+		cureIndex int
+	}{
+		"drop":               {"git causal status", 0},
+		"drop after a fetch": {"git fetch", 0},
+		"drop after a merge": {"git pull --no-rebase --no-edit", 0},
+		"publish":            {"git fetch", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			studio := newStudio(t)
+			alice := studio.startBranch("alice", "props", "main")
+			alice.submitTextFile("private.txt")
+			bob := studio.joinWithCloneOptions("bob", "--branch", "props")
+			bob.runCausal("lock", harbor)
+			alice.RunGit("reset", "--hard", "HEAD^")
+			alice.CommitFile("public.txt", "public")
+			alice.RunGit("push", "--force-with-lease")
+			bob.Run("sh", "-c", testCase.command)
+
+			bob.WriteFile(harbor, "harbor v1")
+			bob.WriteFile(notes, "uncommitted")
+			refusal := bob.expectRefusal(exitLocalEdits, "submit", "-m", "Edit", harbor)
+			require.Contains(t, alice.RunGit("ls-remote", "origin", "props"), alice.GetRevision("HEAD"))
+
+			bob.Run("sh", "-c", listCures(refusal)[testCase.cureIndex])
+			bob.expectFile(notes, "uncommitted")
+			alice.RunGit("pull", "--ff-only")
+			alice.expectFile(harbor, "harbor v1")
+			alice.expectFile("public.txt", "public")
+			isRepublished := alice.RunGit("log", "--oneline", "--full-history", "--", "private.txt") != ""
+			require.Equal(t, testCase.cureIndex == 1, isRepublished)
+		})
+	}
+}
