@@ -147,3 +147,18 @@ func TestCloneResumesAFailedCheckout(t *testing.T) {
 		})
 	}
 }
+
+func TestKilledSingleBranchCloneResumes(t *testing.T) {
+	forEachKillPoint(t, func(studio *studio, callCount int) bool {
+		alice := artist{studio.cluster.NewUserShell("alice"), t}
+		arguments := []string{"clone", "--single-branch", studio.GetURL("a"), "game"}
+		wasKilled := alice.runKilledAfter(callCount, arguments...)
+		// A clone that was killed after its checkout is complete, and refuses the repetition.
+		output, _ := alice.TryRun("git-causal", arguments...)
+		t.Log(output)
+		alice = alice.enter("game")
+		alice.expectFile(harbor, "harbor v0")
+		alice.expectChanges()
+		return wasKilled
+	})
+}

@@ -209,3 +209,19 @@ func TestStatusLeavesALargeBacklogToTheBackground(t *testing.T) {
 		return err == nil && len(view.Records) == len(request.Paths)
 	})
 }
+
+func TestOnlyANewEditCancelsAQueuedForcedRelease(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.runCausal("lock", harbor, docks, crate)
+	for _, path := range []string{harbor, docks, crate} {
+		alice.WriteFile(path, "abandoned edit of "+path)
+	}
+	alice.goOffline()
+	alice.runCausal("unlock", "--force", harbor, docks, crate)
+	alice.WriteFile(harbor, "new edit")
+	alice.RunGit("stash", "push", crate)
+	alice.goOnline()
+	alice.runCausal("status")
+	studio.expectLocks(harbor + ":alice")
+}

@@ -38,7 +38,7 @@ func TestLockAndEditUndoTheReadOnlyModeOfGitLFS(t *testing.T) {
 func TestEditOutsideTheSparseCheckoutPrintsAdvice(t *testing.T) {
 	alice := newStudio(t).joinWithClone("alice", "a")
 	alice.RunGit("sparse-checkout", "set", "Props")
-	require.Contains(t, alice.expectRefusal(exitUsage, "edit", harbor), "git sparse-checkout add DIRECTORY")
+	require.Contains(t, alice.expectRefusal(exitUsage, "edit", harbor), "git causal download DIRECTORY")
 	alice.RunGit("sparse-checkout", "add", "Maps")
 	alice.runCausal("edit", harbor)
 	alice.expectFile(harbor, "harbor v0")

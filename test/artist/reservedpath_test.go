@@ -18,3 +18,13 @@ func TestLockReservesAnAbsentPathBesideADirectory(t *testing.T) {
 	bob.expectRefusal(exitHeld, "lock", "Props/", "NEW.bin")
 	studio.expectLocks(harbor+":alice", docks+":alice", "new.bin:alice")
 }
+
+func TestLockOfAShellGlobLeavesANewTextFileMergeable(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.WriteFile("new.txt", "text\n")
+	alice.WriteFile("Props/new.txt", "text\n")
+	alice.WriteFile(newAsset, "barrel v0")
+	alice.Run("sh", "-c", "git causal lock Props/* && git causal lock *")
+	studio.expectLocks(harbor+":alice", docks+":alice", crate+":alice", newAsset+":alice")
+}

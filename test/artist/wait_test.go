@@ -195,3 +195,15 @@ func TestWatchPrintsChangesAndFeedsTheView(t *testing.T) {
 	alice.goOffline()
 	testcluster.RequireContainsAll(t, alice.runCausal("locks"), "default: 2.", crate, harbor)
 }
+
+func TestExpiredWaitKeepsTheLeaseOfAForcedPush(t *testing.T) {
+	studio := newStudio(t)
+	bob := studio.startBranch("bob", "props", "main")
+	alice := studio.joinWithCloneOptions("alice", "--branch", "props")
+	bob.runCausal("lock", harbor)
+	bob.submitTextFile("bob.txt")
+
+	alice.expectRefusal(exitHeld, "lock", "--timeout", "3s", harbor)
+	alice.CommitFile(notes, "new notes")
+	alice.RunExpectingFailure("stale info", "git", "push", "--force-with-lease")
+}

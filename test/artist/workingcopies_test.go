@@ -123,3 +123,24 @@ func TestSubmitOfAMergeKeepsTheLockOfAnotherWorkingCopy(t *testing.T) {
 	s.expectPushed("main", harbor, "v1")
 	s.expectLocks(harbor + ":alice")
 }
+
+func TestCopyOfALinkedWorktreeIsRefused(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithClone("alice", "a")
+	alice.RunGit("worktree", "add", "../props")
+	alice.Run("cp", "-a", "../props", "../copy")
+	original, copied := alice.enter("../props"), alice.enter("../copy")
+	original.runCausal("lock", harbor)
+	original.WriteFile(harbor, "harbor v1")
+	original.runCausal("submit", "--keep-locks", "-m", "Edit")
+
+	copied.WriteFile(notes, "new notes")
+	require.Contains(t, copied.expectRefusal(exitUsage, "submit", "-m", "Edit the notes"), "is a copy of the worktree")
+	copied.runCure(copied.expectRefusal(exitUsage, "unlock", harbor))
+	alice.enter("../NAME").expectFile(harbor, "harbor v1")
+	studio.expectPushed("props", harbor, "harbor v1")
+
+	alice.Run("mv", "../props", "../renamed")
+	alice.enter("../renamed").runCausal("unlock", harbor)
+	studio.expectLocks()
+}

@@ -98,6 +98,6 @@ func renderSetup(w *textWriter, result artist.SetupResult) {
 			list += fmt.Sprintf(" and %d more", len(omitted)-maxListedItems)
 		}
 		w.printf("Not checked out: %s.", list)
-		w.printf("Add a directory:  git sparse-checkout add DIRECTORY")
+		w.printf("Add a directory:  git causal download DIRECTORY")
 	}
 }

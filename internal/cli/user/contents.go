@@ -11,13 +11,12 @@ import (
 )
 
 func (a *application) newDownloadCommand() *cobra.Command {
-	download := func(ctx context.Context, session *artist.Session, _ []string) (lfscache.DownloadResult, error) {
-		return session.Download(ctx)
+	download := func(ctx context.Context, session *artist.Session, directories []string) (lfscache.DownloadResult, error) {
+		return session.Download(ctx, directories)
 	}
 	return &cobra.Command{
-		Use:   "download",
-		Short: "Replace placeholders, and get the files of your branches for offline work",
-		Args:  cobra.NoArgs,
+		Use:   "download [DIRECTORY...]",
+		Short: "Check out more directories, replace placeholders, and get files for offline work",
 		RunE:  withResult(a, renderDownload, download),
 	}
 }

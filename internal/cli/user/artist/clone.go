@@ -57,6 +57,9 @@ func Clone(ctx context.Context, options CloneOptions, reporter Reporter) (SetupR
 	}
 	destination := cmp.Or(options.Destination, origin.Repository)
 	gitURL := origin.GetGitURL(origin.ReplicaURLs[0])
+	if err := workcopy.RemoveKilledClone(ctx, destination); err != nil {
+		return SetupResult{}, err
+	}
 	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
 	if len(entries) > 0 && !isUnfinishedClone(ctx, destination, gitURL) {
 		return SetupResult{}, refuse(CodeUsage, "Directory "+explain.FormatName(destination)+" already exists and is not empty.",

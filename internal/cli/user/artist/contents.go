@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/lfscache"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
@@ -15,12 +16,36 @@ func (s *Session) getCache() lfscache.Cache {
 	return lfscache.Cache{WorkingCopy: s.workingCopy, Server: s.server, StartTransfer: s.reporter.StartTransfer}
 }
 
-// Download replaces placeholders, and downloads what a switch to a followed branch needs.
-func (s *Session) Download(ctx context.Context) (lfscache.DownloadResult, error) {
+// Download checks out the directories that arguments name, replaces placeholders, and downloads what a switch to a followed branch needs.
+func (s *Session) Download(ctx context.Context, arguments []string) (lfscache.DownloadResult, error) {
 	if _, err := s.connect(ctx); err != nil {
 		return lfscache.DownloadResult{}, err
 	}
+	if err := s.addDirectories(ctx, arguments); err != nil {
+		return lfscache.DownloadResult{}, err
+	}
 	return s.getCache().Download(ctx)
+}
+
+func (s *Session) addDirectories(ctx context.Context, arguments []string) error {
+	if len(arguments) == 0 {
+		return nil
+	}
+	if s.workingCopy.GetOperationInProgress() != "" || s.workingCopy.IsCheckoutUnfinished(ctx) {
+		return s.requireBranch(ctx, "git causal download "+explain.QuotePaths(arguments...))
+	}
+	selectors, err := s.parseSelectors(arguments)
+	if err != nil {
+		return err
+	}
+	var directories []string
+	for index, selector := range selectors {
+		if selector.Kind != workcopy.KindDirectory || selector.Path == "" {
+			return refuse(CodeUsage, "The repository has no subdirectory "+explain.FormatName(arguments[index])+".")
+		}
+		directories = append(directories, selector.Path)
+	}
+	return explainObstruction(s.workingCopy.CheckOutDirectories(ctx, directories))
 }
 
 // Prune frees the disk space of LFS objects that the server can supply again.

@@ -34,7 +34,7 @@ func (s *Session) Edit(_ context.Context, arguments []string) (EditResult, error
 	}
 	if len(result.Paths) == 0 {
 		return result, refuse(CodeUsage, "This working copy has no file "+explain.QuotePaths(arguments...)+".",
-			"If its directory is not checked out, add that while you are online:  git sparse-checkout add DIRECTORY")
+			"If its directory is not checked out, add that while you are online:  git causal download DIRECTORY")
 	}
 	held, err := s.readHeldLocks()
 	result.UnlockedPaths = slices.DeleteFunc(slices.Clone(result.Paths), workcopy.MatchFiles(slices.Collect(maps.Values(held))))

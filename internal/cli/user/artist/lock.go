@@ -100,6 +100,9 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 		return result, err
 	}
 	hasOnlyFiles := !request.SkipMergeable
+	if len(options.Paths) > 1 && !options.isForRestore {
+		s.skipNewTextFiles(&request)
+	}
 	if err := s.addUnmergeableSidecars(ctx, &request); err != nil {
 		return result, err
 	}
@@ -222,6 +225,15 @@ func (s *Session) reserveIfAbsent(request *api.LockRequest, namedPath string) er
 		request.ReservedPaths = append(request.ReservedPaths, namedPath)
 	}
 	return err
+}
+
+// skipNewTextFiles leaves it to the server's attributes whether the unpushed text files of request are
+// locked. A shell's glob names them too, and a lock would make them unmergeable for good.
+func (s *Session) skipNewTextFiles(request *api.LockRequest) {
+	isText := func(path string) bool { return s.workingCopy.IsOnDisk(path) && !s.workingCopy.IsBinaryOnDisk(path) }
+	reservedCount := len(request.ReservedPaths)
+	request.ReservedPaths = slices.DeleteFunc(request.ReservedPaths, isText)
+	request.SkipMergeable = request.SkipMergeable || len(request.ReservedPaths) < reservedCount
 }
 
 // addUnmergeableSidecars extends request to the sidecars of its files that need a lock themselves.
@@ -399,7 +411,7 @@ func (s *Session) reportAbsentFiles(ctx context.Context, paths, synced []string)
 	omitted = slices.DeleteFunc(omitted, func(filePath string) bool { return cone.HasDirectory(path.Dir(filePath)) })
 	if len(omitted) > 0 {
 		s.notifyInfo(explain.FormatName(omitted[0])+" is outside the directories that you checked out.",
-			"Get it:  git sparse-checkout add --skip-checks "+explain.QuotePaths(s.workingCopy.GetRelativePath(path.Dir(omitted[0]))))
+			"Get it:  git causal download "+explain.QuotePaths(s.workingCopy.GetRelativePath(path.Dir(omitted[0]))))
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 
 // releaseOwnLocks releases locks whose files have no unpushed edits.
 func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) error {
-	if err := s.queueReleases(locks, nil, false); err != nil {
+	if err := s.queueReleases(ctx, locks, nil, false); err != nil {
 		return err
 	}
 	_, err := s.sendReleases(ctx, locks)
@@ -24,17 +24,58 @@ func (s *Session) releaseOwnLocks(ctx context.Context, locks []api.Lock) error {
 
 // queueReleases queues locks. edits are those in spite of which the user releases them.
 // isUnsent promises that the command sends no request for them.
-func (s *Session) queueReleases(locks []api.Lock, edits lockedEdits, isUnsent bool) error {
+func (s *Session) queueReleases(ctx context.Context, locks []api.Lock, edits lockedEdits, isUnsent bool) error {
+	contents, err := s.hashEditedFiles(ctx, locks, edits)
+	if err != nil {
+		return err
+	}
 	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
 		for _, lock := range locks {
 			_, isEdited := edits[lock.ID]
 			earlier, wasQueued := ledger.Releasing[lock.ID]
 			ledger.Releasing[lock.ID] = lockview.QueuedRelease{
 				Lock: lock, QueuedBy: s.remote.WorkingCopy.ID, IgnoresEdits: isEdited, IsUnsent: isUnsent && (!wasQueued || earlier.IsUnsent),
+				IgnoredContent: contents[lock.ID],
 			}
 			delete(ledger.Held, lock.ID)
 		}
 	})
+}
+
+// hashEditedFiles returns, by lock id, the blob id of the working file of each of locks that is in edits.
+func (s *Session) hashEditedFiles(ctx context.Context, locks []api.Lock, edits lockedEdits) (map[string]string, error) {
+	edited := slices.DeleteFunc(slices.Clone(locks), func(lock api.Lock) bool { _, isEdited := edits[lock.ID]; return !isEdited })
+	files, err := s.workingCopy.ReadWorkingFiles(ctx, mapSlice(edited, func(lock api.Lock) string { return lock.Path }), false)
+	contents := map[string]string{}
+	for index, file := range files {
+		contents[edited[index].ID] = file.ID.String()
+	}
+	return contents, err
+}
+
+// findEditsSinceUnlock is findLockedEdits without the edits in spite of which the user has queued the releases of locks.
+func (s *Session) findEditsSinceUnlock(ctx context.Context, ledger lockview.Ledger, locks []api.Lock) (lockedEdits, error) {
+	edits, err := s.findLockedEdits(ctx, locks)
+	if err != nil || len(edits) == 0 {
+		return edits, err
+	}
+	contents, err := s.hashEditedFiles(ctx, locks, edits)
+	if err != nil {
+		return nil, err
+	}
+	// A switch or a stash changes the content too, but leaves no edit on the current branch.
+	current, err := s.findUnpushedEdits(ctx, s.workingCopy.Branch)
+	if err != nil {
+		return nil, err
+	}
+	for _, lock := range locks {
+		queued := ledger.Releasing[lock.ID]
+		hasNewEdit := queued.IgnoredContent != "" && queued.IgnoredContent != contents[lock.ID] && current.getCure(lock.Path) != ""
+		if queued.IgnoresEdits && !hasNewEdit {
+			delete(edits, lock.ID)
+		}
+	}
+	return edits, nil
 }
 
 func listQueuedLocks(ledger lockview.Ledger) []api.Lock {
@@ -97,13 +138,13 @@ func (s *Session) markReleasesSent(ctx context.Context, ledger lockview.Ledger, 
 // files that were edited since. Their locks are kept.
 func (s *Session) sendQueuedReleases(ctx context.Context, ledger lockview.Ledger) error {
 	locks := s.listOwnReleases(ledger)
-	edits, err := s.findLockedEdits(ctx, locks)
+	edits, err := s.findEditsSinceUnlock(ctx, ledger, locks)
 	if err != nil {
 		return err
 	}
 	var unedited, kept []api.Lock
 	for _, lock := range locks {
-		if _, isEdited := edits[lock.ID]; isEdited && !ledger.Releasing[lock.ID].IgnoresEdits {
+		if _, isEdited := edits[lock.ID]; isEdited {
 			kept = append(kept, lock)
 		} else {
 			unedited = append(unedited, lock)

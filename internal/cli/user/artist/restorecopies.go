@@ -82,8 +82,8 @@ func (t assetTracer) listPossibleCopies(
 ) ([]string, error) {
 	workingCopy := t.session.workingCopy
 	replaced, err := workingCopy.LookUpFile(workingCopy.Head, trace.path)
-	isOwnContent := trace.isAncestor[replaced.ID] || (trace.isOwnContent[formatID(replaced.ID)] && !trace.isPathAmbiguous)
-	isOwnAsset := !trace.hasUnknownBase && isOwnContent && workingCopy.HasAsset(ctx, replaced)
+	isOwnContent := trace.isAncestor[replaced.ID] || trace.isOwnContent[formatID(replaced.ID)]
+	isOwnAsset := !trace.hasUnknownBase && !trace.isPathAmbiguous && isOwnContent && workingCopy.HasAsset(ctx, replaced)
 	if err != nil || isOwnAsset || !workingCopy.HasAsset(ctx, trace.version) {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package artist
 import (
 	"cmp"
 	"context"
-	"path"
 	"slices"
 	"strings"
 
@@ -163,9 +162,14 @@ func (t assetTracer) findVersion(ctx context.Context, filePath string) (workcopy
 		}
 		candidate = ""
 		for _, link := range chain.Links {
-			if candidate == "" && !link.Void && link.Move != nil && len(link.Move.From) > 0 {
-				candidate = choosePath(link.Move.From, link.Path)
+			if link.Void || link.Move == nil || len(link.Move.From) == 0 {
+				continue
 			}
+			if isAmbiguousEnd(link.Move.From, link) {
+				return workcopy.File{}, t.refuseAmbiguousSource(filePath, link)
+			}
+			candidate = choosePath(link.Move.From, link.Path)
+			break
 		}
 	}
 	return workcopy.File{}, refuse(CodeUsage,
@@ -469,7 +473,7 @@ func (t assetTracer) followLinks(ctx context.Context, trace *assetTrace, namedPa
 		}
 		link := links[departure]
 		trace.path, isAtArrival = choosePath(link.Move.To, link.Path), true
-		trace.isPathAmbiguous = trace.isPathAmbiguous || len(listLikeliestPaths(link.Move.To, link.Path)) > 1
+		trace.isPathAmbiguous = trace.isPathAmbiguous || isAmbiguousEnd(link.Move.To, link)
 		isFirst = func(other api.Link) bool { return other.Revision == link.Revision && !other.IsBase }
 		if trace.version.Path != trace.originPath {
 			content = formatID(trace.version.ID) // Two moves of one asset conflict, like two edits.
@@ -612,18 +616,4 @@ func (t assetTracer) followLocalChanges(ctx context.Context, trace *assetTrace) 
 	trace.path = current.Path
 	trace.replacesLocalEdit = position.IsEdit && !position.IsVoid && !trace.isAncestor[current.ID]
 	return nil
-}
-
-// choosePath picks among the ends of a move of several equal files.
-func choosePath(paths []string, otherEnd string) string {
-	return listLikeliestPaths(paths, otherEnd)[0]
-}
-
-// listLikeliestPaths returns those of paths that have the file name of otherEnd, or all if none has.
-func listLikeliestPaths(paths []string, otherEnd string) []string {
-	hasOtherName := func(other string) bool { return path.Base(other) != path.Base(otherEnd) }
-	if matches := slices.DeleteFunc(slices.Clone(paths), hasOtherName); len(matches) > 0 {
-		return matches
-	}
-	return paths
 }

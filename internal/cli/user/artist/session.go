@@ -20,6 +20,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -105,6 +106,11 @@ func openClone(ctx context.Context, directory string) (*workcopy.Copy, *remote.R
 	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if original := workingCopy.FindOriginalWorktree(); original != "" {
+		return nil, nil, refuse(CodeUsage,
+			"This directory is a copy of the worktree "+explain.FormatName(original)+". They share one branch and index, so a commit here can undo work done there.",
+			"Work there, or create a worktree and copy only your edited files into it:  git worktree add ../NAME")
 	}
 	origin, err := remote.New(ctx, workingCopy.Git, workingCopy.Config, workingCopy.Config.Get("remote."+workingCopy.Remote+".url"))
 	if errors.Is(err, remote.ErrInvalidURL) {

@@ -104,6 +104,9 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
 			return result, explainOfflineSubmit(err)
 		}
+		if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
+			return result, err
+		}
 		if !isCutOff {
 			if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
 				return result, explainOfflineSubmit(err)

@@ -78,7 +78,7 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 		}
 		result.Released = append(result.Released, reply.Released...)
 	}
-	if err := s.queueReleases(locks, edits, result.IsOffline); err != nil {
+	if err := s.queueReleases(ctx, locks, edits, result.IsOffline); err != nil {
 		return result, err
 	}
 	if result.IsOffline {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"causal.example/causal/api"
@@ -20,8 +19,6 @@ const (
 	// turnRenewalInterval keeps a turn reserved during a long sync. It must be
 	// well below the lease of a queue entry.
 	turnRenewalInterval = 3 * time.Second
-	// prefetchInterval is how often a waiter looks for new commits of its branch.
-	prefetchInterval = 5 * time.Second
 	// leaveTimeout limits the attempt to leave the queue, whose entries also lapse.
 	leaveTimeout = 2 * time.Second
 )
@@ -47,10 +44,8 @@ func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) erro
 		defer cancel()
 	}
 	for isWaitable() {
-		stopPrefetch := s.startPrefetch(ctx)
 		blockingLock, waitError := s.waitForTurn(waitContext, queue)
 		if waitError != nil {
-			stopPrefetch()
 			if ctx.Err() != nil || waitContext.Err() == nil {
 				err = waitError
 			} else {
@@ -60,7 +55,6 @@ func (s *Session) waitAndLock(ctx context.Context, job *lockJob, err error) erro
 			break
 		}
 		stopRenewal := s.startTurnRenewal(ctx, queue)
-		stopPrefetch()
 		if err = s.followHead(ctx, job.options); err == nil {
 			s.early.startCatchUp(ctx, job.request)
 			job.result.Locks, err = s.requestLocks(ctx, job.request)
@@ -105,33 +99,6 @@ func updateHeldRefusal(err error, blockingLock *api.Lock, branch string) error {
 		return err
 	}
 	return explain.RefuseHeldLock(blockingLock, branch, nil)
-}
-
-// startPrefetch downloads the branch's new commits and files until stop is called, so that the
-// sync after a wait has only the holder's edit left. The caller must not use the working copy meanwhile.
-func (s *Session) startPrefetch(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	progress := s.workingCopy.Progress
-	s.workingCopy.Progress = nil
-	var prefetch sync.WaitGroup
-	prefetch.Go(func() {
-		// The sync repeats whatever fails here.
-		for source := s.workingCopy.SharedBase; ctx.Err() == nil; timing.Sleep(ctx, prefetchInterval) {
-			branch, isStale, err := s.server.GetBranch(ctx, s.workingCopy.Branch)
-			if err != nil || isStale || branch.Tip == formatID(source) || isEpochNew(s.workingCopy.Config, s.remote.GetEpoch()) {
-				continue
-			}
-			tip, err := s.fetchTip(ctx, branch.Name, branch.Tip)
-			if err == nil && !tip.IsZero() && s.getCache().PrefetchUpdate(ctx, source, tip) == nil {
-				source = tip
-			}
-		}
-	})
-	return func() {
-		cancel()
-		prefetch.Wait()
-		s.workingCopy.Progress = progress
-	}
 }
 
 // waitForTurn repeats the server's long poll, across failovers and outages.

@@ -39,18 +39,6 @@ func (c Cache) Prefetch(ctx context.Context, fetchedTips map[string]oid.ID) (obj
 	return c.downloadObjects(ctx, pointers)
 }
 
-// PrefetchUpdate downloads what an update of the working copy from source to target writes.
-func (c Cache) PrefetchUpdate(ctx context.Context, source, target oid.ID) error {
-	files, err := c.WorkingCopy.PrefetchUpdate(ctx, source, target)
-	if err != nil || isSmudgeSkipped() {
-		return err
-	}
-	pointers := pointerSet{}
-	pointers.addFiles(files)
-	_, err = c.downloadObjects(ctx, pointers)
-	return err
-}
-
 func isSmudgeSkipped() bool {
 	isSkipped, _ := strconv.ParseBool(os.Getenv("GIT_LFS_SKIP_SMUDGE"))
 	return isSkipped

@@ -43,6 +43,8 @@ type QueuedRelease struct {
 	QueuedBy string `json:"queued_by,omitempty"`
 	// IgnoresEdits reports that the user forced the release of an edited file.
 	IgnoresEdits bool `json:"ignores_edits,omitempty"`
+	// IgnoredContent, if set, is the blob id that the working file had then. A later edit is not ignored.
+	IgnoredContent string `json:"ignored_content,omitempty"`
 	// IsUnsent reports that no request for this release can be in flight.
 	IsUnsent bool `json:"is_unsent,omitempty"`
 }

@@ -62,6 +62,10 @@ func (s CloneSource) CloneBranch(ctx context.Context, destination, extraRefspec 
 			_ = os.Remove(destination)
 		}
 	}()
+	markerPath := filepath.Join(c.CommonDirectory, historyMarkerName)
+	if err := errors.Join(os.MkdirAll(c.CommonDirectory, 0o777), os.WriteFile(markerPath, nil, 0o666)); err != nil {
+		return err
+	}
 	if err := s.Git.Run(ctx, "init", "--object-format=sha1", "--initial-branch="+c.Branch, "--", destination); err != nil {
 		return err
 	}
@@ -79,7 +83,28 @@ func (s CloneSource) CloneBranch(ctx context.Context, destination, extraRefspec 
 			return err
 		}
 	}
-	return c.fetchFirstBranches(ctx)
+	if err := c.fetchFirstBranches(ctx); err != nil {
+		return err
+	}
+	return os.Remove(markerPath)
+}
+
+// historyMarkerName is a file in the Git directory that exists while CloneBranch runs.
+const historyMarkerName = "causal-history.unfinished"
+
+// RemoveKilledClone empties destination if it has only what a killed CloneBranch left, and so no local branch.
+func RemoveKilledClone(ctx context.Context, destination string) error {
+	gitDirectory := filepath.Join(destination, ".git")
+	entries, _ := os.ReadDir(destination) // Git reports a destination that it cannot use.
+	_, statError := os.Stat(filepath.Join(gitDirectory, historyMarkerName))
+	if hasMarker := statError == nil; !hasMarker || len(entries) != 1 {
+		return nil
+	}
+	// This fails if "git init" did not finish.
+	if branches, _ := (gitcli.Runner{}).WithEnvironment("GIT_DIR="+gitDirectory).Read(ctx, "for-each-ref", "refs/heads/"); branches != "" {
+		return nil
+	}
+	return os.RemoveAll(gitDirectory)
 }
 
 // fetchFirstBranches gives a new repository the default branch and c.Branch.

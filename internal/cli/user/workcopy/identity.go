@@ -10,8 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
+
+	"causal.example/causal/internal/cli/user/worktree"
 )
 
 const (
@@ -69,6 +72,31 @@ func (c *Copy) GetIdentity() (Identity, error) {
 		return Identity{}, fmt.Errorf("identify the working copy: %w", err)
 	}
 	return Identity{ID: id, Description: host + ":" + c.Root}, nil
+}
+
+// FindOriginalWorktree returns the linked worktree of which the working copy is a copy, or "".
+// Such a copy has the HEAD, the index and the identity of the original.
+func (c *Copy) FindOriginalWorktree() string {
+	content, err := os.ReadFile(filepath.Join(c.gitDirectory, "gitdir"))
+	if err != nil || c.gitDirectory == c.CommonDirectory {
+		return ""
+	}
+	original := filepath.Dir(resolveGitLink(c.gitDirectory, string(content)))
+	link, err := os.ReadFile(filepath.Join(original, ".git"))
+	if err != nil || worktree.IsSameFile(original, c.Root) ||
+		!worktree.IsSameFile(resolveGitLink(original, strings.TrimPrefix(string(link), "gitdir: ")), c.gitDirectory) {
+		return ""
+	}
+	return original
+}
+
+// resolveGitLink returns the path in line, which may be relative to directory.
+func resolveGitLink(directory, line string) string {
+	target := filepath.FromSlash(strings.TrimRight(line, "\r\n"))
+	if filepath.IsAbs(target) {
+		return target
+	}
+	return filepath.Join(directory, target)
 }
 
 // resolveIdentity returns the id of the Git directory that current describes.

@@ -117,19 +117,3 @@ func (c *Copy) selectCheckedOut(ctx context.Context, differences []Difference) (
 	}
 	return files, err
 }
-
-// PrefetchUpdate fetches the blobs that an update from source to target writes, and returns the LFS files among them.
-func (c *Copy) PrefetchUpdate(ctx context.Context, source, target oid.ID) ([]PointerFile, error) {
-	differences, err := c.Diff(ctx, source, target)
-	if err != nil {
-		return nil, err
-	}
-	files, err := c.selectCheckedOut(ctx, differences)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.fetchMissingBlobs(ctx, files); err != nil {
-		return nil, err
-	}
-	return c.SelectPointerFiles(ctx, files)
-}

@@ -31,7 +31,7 @@ type Worktree struct {
 // SnapshotIndex makes the current index the one that ListPreviousFiles reads.
 func (w Worktree) SnapshotIndex() error {
 	indexPath, snapshotPath := w.getStatePath("index"), w.getStatePath(snapshotName)
-	if isSameFile(indexPath, snapshotPath) {
+	if IsSameFile(indexPath, snapshotPath) {
 		return nil
 	}
 	fileLock := flock.New(snapshotPath+".lock", flock.SetPermissions(0o666))
@@ -79,7 +79,8 @@ func linkOrCopyFile(source, destination string) error {
 	return os.WriteFile(destination, content, 0o666)
 }
 
-func isSameFile(leftPath, rightPath string) bool {
+// IsSameFile reports whether both paths exist and name one file or directory.
+func IsSameFile(leftPath, rightPath string) bool {
 	left, leftError := os.Stat(leftPath)
 	right, rightError := os.Stat(rightPath)
 	return leftError == nil && rightError == nil && os.SameFile(left, right)

@@ -1,0 +1,115 @@
+package workcopy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// "git sparse-checkout add" deletes every tracked directory outside the cone that has only ignored files.
+// So it runs here in a temporary tree, or without the index, in which case it changes only the patterns.
+
+func runSparseAdd(ctx context.Context, git gitcli.Runner, directories []string) error {
+	var input strings.Builder
+	for _, directory := range directories {
+		input.WriteString(quoteLine(directory))
+	}
+	return git.WithInput(input.String()).Run(ctx, "sparse-checkout", "add", "--skip-checks", "--stdin")
+}
+
+// CheckOutDirectories adds directories to a sparse checkout, and writes their files. If it fails, the cone is unchanged.
+func (c *Copy) CheckOutDirectories(ctx context.Context, directories []string) error {
+	if _, err := c.ReadCone(ctx); err != nil || !c.isSparse() || len(directories) == 0 {
+		return err
+	}
+	patternsPath := filepath.Join(c.gitDirectory, "info", "sparse-checkout")
+	oldPatterns, err := os.ReadFile(patternsPath)
+	if err != nil {
+		return err
+	}
+	err = c.applyWrite(ctx, treeWrite{checkOut: func(git gitcli.Runner) ([]File, error) {
+		oldFiles, err := listCheckedOutFiles(ctx, git)
+		if err := cmp.Or(err, runSparseAdd(ctx, git, directories)); err != nil {
+			return nil, err
+		}
+		files, err := listCheckedOutFiles(ctx, git)
+		oldByPath := indexByPath(oldFiles)
+		return slices.DeleteFunc(files, func(file File) bool { return oldByPath[file.Path] == file }), err
+	}})
+	if err != nil {
+		return errors.Join(err, maybe.WriteFile(patternsPath, oldPatterns, 0o666))
+	}
+	return nil
+}
+
+// listCheckedOutFiles returns the entries of the index that have neither a conflict nor the bit skip-worktree.
+func listCheckedOutFiles(ctx context.Context, git gitcli.Runner) ([]File, error) {
+	output, err := git.Read(ctx, "ls-files", "-t", "--stage", "--sparse", "-z")
+	var files []File
+	for _, record := range gitcli.SplitFields(output) {
+		// A record is "TAG MODE ID STAGE<tab>PATH".
+		fields, path, _ := strings.Cut(record, "\t")
+		file, blob := File{Path: path}, ""
+		if _, scanError := fmt.Sscanf(fields, "H %o %s 0", &file.Mode, &blob); scanError != nil {
+			continue
+		}
+		var parseError error
+		file.ID, parseError = oid.Parse(blob)
+		files, err = append(files, file), cmp.Or(err, parseError)
+	}
+	return files, err
+}
+
+// KeepNewDirectories adds to a sparse checkout the directories of addedPaths that are on disk and that base lacks.
+// Otherwise the next update would remove their files.
+func (c *Copy) KeepNewDirectories(ctx context.Context, base oid.ID, addedPaths []string) error {
+	if len(addedPaths) == 0 {
+		return nil
+	}
+	cone, err := c.ReadCone(ctx)
+	if errors.Is(err, ErrSparsePatterns) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	isOutside := map[string]bool{}
+	for _, path := range addedPaths {
+		if cone.HasFile(path) || !c.IsOnDisk(path) {
+			continue
+		}
+		for directory := getParent(path); directory != ""; directory = getParent(directory) {
+			isOutside[directory] = true
+		}
+	}
+	root, err := c.GetTreeID(base)
+	if err != nil {
+		return err
+	}
+	var newDirectories []string
+	for _, directory := range slices.Sorted(maps.Keys(isOutside)) {
+		entries, err := c.findEntries(root, directory)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(entries, func(entry File) bool { return entry.Mode == object.ModeTree }) {
+			newDirectories = append(newDirectories, directory)
+		}
+	}
+	if len(newDirectories) == 0 {
+		return nil
+	}
+	return runSparseAdd(ctx, c.Git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(c.gitDirectory, "causal-absent.index")), newDirectories)
+}

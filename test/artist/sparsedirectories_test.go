@@ -1,0 +1,55 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSubmitKeepsANewDirectoryInTheSparseCheckout(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithCloneOptions("alice", "--dir", "Maps")
+	alice.WriteFile(".git/info/exclude", "*.psd\n")
+	alice.WriteFile("Boats/Export/Boat.umap", "export")
+	alice.WriteFile("Boats/Source/Boat.psd", "source")
+	studio.join("bob", "a").edit(docks, "docks v1")
+	alice.runCausal("submit", "-m", "Add a boat", "Boats/Export/Boat.umap")
+
+	alice.RunGit("sparse-checkout", "add", "Props")
+	alice.expectFile("Boats/Export/Boat.umap", "export")
+	alice.expectFile("Boats/Source/Boat.psd", "source")
+}
+
+func TestAdvisedCheckoutOfADirectoryKeepsIgnoredFilesAndLocalChanges(t *testing.T) {
+	studio := newStudio(t)
+	studio.join("bob", "a").addFiles("Boats/Boat.umap")
+	alice := studio.joinWithCloneOptions("alice", "--dir", "Maps")
+	alice.WriteFile(".git/info/exclude", "*.psd\n")
+	alice.WriteFile("Boats/Boat.psd", "source")
+	alice.WriteFile(notes, "staged")
+	alice.RunGit("add", notes)
+	alice.WriteFile(harbor, "unstaged")
+	alice.Run("rm", docks)
+
+	alice.runCure(alice.runCausal("lock", crate))
+	alice.expectFile(crate, "crate v0")
+	alice.expectFile("Boats/Boat.psd", "source")
+	alice.expectFile(harbor, "unstaged")
+	alice.expectChanges(" D "+docks, " M "+harbor, "M  "+notes)
+	require.NoFileExists(t, alice.GetPath("Boats/Boat.umap"))
+	alice.edit(crate, "crate v1")
+}
+
+func TestCheckoutOfADirectoryReplacesNoFile(t *testing.T) {
+	alice := newStudio(t).joinWithCloneOptions("alice", "--dir", "Maps")
+	alice.expectRefusal(exitUsage, "download", "Absent")
+	alice.WriteFile(crate, "another crate")
+	refusal := alice.expectRefusal(exitLocalEdits, "download", "Props")
+	alice.expectFile(crate, "another crate")
+	require.Equal(t, "Maps", alice.RunGit("sparse-checkout", "list"))
+
+	alice.runCure(refusal)
+	alice.runCausal("download", "props")
+	alice.expectFile(crate, "crate v0")
+	alice.expectChanges()
+}
