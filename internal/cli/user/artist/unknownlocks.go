@@ -7,7 +7,6 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/lockview"
-	"causal.example/causal/internal/cli/user/readonly"
 )
 
 // reportUnknownLocks names those of the user's live locks that no reply to this working copy has granted.
@@ -22,7 +21,7 @@ func (s *Session) reportUnknownLocks(locks []api.Lock, ledger lockview.Ledger) {
 	if len(unknown) == 0 {
 		return
 	}
-	lfsLocks := readonly.ReadLFSLocks(s.workingCopy.GetLFSStore().Directory)
+	lfsLocks := s.readLFSLocks()
 	var paths []string
 	for _, lock := range unknown {
 		if _, isKnown := lfsLocks[lock.ID]; !isKnown {
