@@ -7,7 +7,8 @@
 **Cause.** A submit merges whatever the server's tip lacks, and looked only for the user's own rewrites.
 
 **Fix.** A submit asks if it would push commits that the remote-tracking ref once had, that no such ref has now, and that the server has accepted.
-The last condition exempts provisional pushes and commits that a restore lost.
+The last condition exempts provisional pushes and commits that a restore lost. The first version also asked after a plain rebase of the
+branch, which an existing test caught: nothing is asked if the tip has a copy of each commit.
 
 `git merge-base --fork-point` was the first idea. It needs a single merge base, so it was dropped: a pull that merges the new tip leaves two.
 For the same reason the advised rebase excludes a generated commit that joins the new tip and the removed commits.

@@ -24,7 +24,8 @@ func TestRescueDoesNotCopyTheAcceptedCommitsOfARewoundBranch(t *testing.T) {
 	bob.runCausal("rescue", harbor)
 
 	// A copy of the first commit would be a new edit of crate, and need its lock.
-	bob.runCausal("submit")
+	publishCommand := listCures(bob.expectRefusal(exitLocalEdits, "submit"))[1]
+	bob.Run("sh", "-c", publishCommand)
 	s.expectPushed("props", crate, "crate v0")
 	bob.expectFile(harbor, "harbor v1")
 	bob.expectFile(notes, "new\n")

@@ -11,7 +11,7 @@ import (
 )
 
 // ListRemovedCommits returns, parents first, the ancestors of commit that the remote-tracking ref of the current branch
-// once had, and that no remote-tracking ref has now. tip is the current value of that ref.
+// once had, and that no remote-tracking ref has now. It returns none if tip, the current value of that ref, has a copy of each.
 func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID) ([]oid.ID, error) {
 	earlierTips, err := c.ListEarlierTips(ctx, c.Branch, math.MaxInt32)
 	if err != nil {
@@ -37,7 +37,19 @@ func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID) ([]oi
 		isNew[id] = true
 	}
 	unpushed, err := c.ListUnpushed(ctx, commit)
-	return slices.DeleteFunc(unpushed, func(id oid.ID) bool { return isNew[id] }), err
+	removed := slices.DeleteFunc(unpushed, func(id oid.ID) bool { return isNew[id] })
+	if err != nil || len(removed) == 0 {
+		return nil, err
+	}
+	pairs, err := c.findCopies(ctx, commit, tip)
+	hasCopy := map[oid.ID]bool{}
+	for _, pair := range pairs {
+		hasCopy[pair.left] = true
+	}
+	if !slices.ContainsFunc(removed, func(id oid.ID) bool { return !hasCopy[id] }) {
+		return nil, err
+	}
+	return removed, err
 }
 
 // JoinCommits creates a commit, on no branch, that descends from each of commits and has the tree of the first.
