@@ -50,7 +50,7 @@ func (e *evaluation) classifyChange(step *step, chain *fileChain, change fileCha
 	}
 	switch {
 	case file.isEdit():
-		return e.classifyEdit(file)
+		return e.classifyEdit(step, file)
 	case canBeMoved:
 		return file, nil
 	default:

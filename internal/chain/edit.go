@@ -7,12 +7,31 @@ import (
 )
 
 // classifyEdit returns file, a change that is no carry, unless it is mergeable.
-func (e *evaluation) classifyEdit(file *pendingFile) (*pendingFile, error) {
+func (e *evaluation) classifyEdit(step *step, file *pendingFile) (*pendingFile, error) {
 	e.readSet.add(file.chain.file)
-	if isUnmergeable, err := file.chain.isUnmergeable(file.change.listSnapshots()...); err != nil || !isUnmergeable {
+	switch isUnmergeable, err := file.chain.isUnmergeable(file.change.listSnapshots()...); {
+	case err != nil:
 		return nil, err
+	case !isUnmergeable:
+		return nil, e.checkExemptContent(step, file.change)
 	}
 	return file, nil
+}
+
+// checkExemptContent refuses an unresolved conflict of LFS pointers in a "-lockable" file, unless the pushed tip has corrected it.
+func (e *evaluation) checkExemptContent(step *step, change fileChange) error {
+	matcher, err := e.loadAttributes()
+	if err != nil || e.isImport || change.result.isAbsent() || !matcher.Lookup(change.key).IsExempt() {
+		return err
+	}
+	if hasConflict, err := e.History.HasPointerConflict(change.result.getContent()); err != nil || !hasConflict {
+		return err
+	}
+	tip, err := e.readSnapshot(step.branch.NewTip, change.key, change.result)
+	if err == nil && tip.hasSameContent(change.result) {
+		e.addViolation(step.branch, change.key, Violation{Cause: CausePointerConflict, Commit: step.commit, Path: change.getPath(), IsMergeable: true})
+	}
+	return err
 }
 
 // isOnHead reports whether the edit of file lacks no link.
@@ -21,8 +40,12 @@ func (e *evaluation) isOnHead(step *step, file *pendingFile) (bool, error) {
 	if wasCarry, err := e.isRebasedCarry(file); err != nil || wasCarry {
 		return false, err
 	}
-	if isAtHead := file.parents.position == chain.record.Head.Index; isAtHead || step.isMerge {
-		return isAtHead, nil
+	if file.parents.position == chain.record.Head.Index {
+		return true, nil
+	}
+	isAhead, err := containsMatch(file.change.parents, func(at snapshot) (bool, error) { return e.isAheadOfBase(chain, at) })
+	if err != nil || isAhead || step.isMerge {
+		return isAhead, err
 	}
 	// A create carries the delete first, if the trunk has no file to lose.
 	if parent.isAbsent() && chain.record.Head.Content.IsZero() {
@@ -147,34 +170,6 @@ func (e *evaluation) isLockWaived(step *step, chain *fileChain, firstParent snap
 	return !wasLockable, err
 }
 
-// includesTrunkContent reports whether parent, where the file is still mergeable, was derived from link 0: it forked
-// from that content, or one of its own commits took it. Edits of a mergeable file are not links, so such a
-// parent lacks nothing although it is off-chain.
-func (e *evaluation) includesTrunkContent(chain *fileChain, parent snapshot) (bool, error) {
-	base := chain.record.Head
-	if base.Content.IsZero() || parent.commit.IsZero() {
-		return base.Content.IsZero(), nil
-	}
-	hasTrunkContent := func(commit oid.ID) (bool, error) {
-		at, err := e.readSnapshot(commit, chain.file.Key)
-		return at.getContent() == base.Content, err
-	}
-	forkPoints, err := e.findMergeBases(parent.commit, base.Revision)
-	if err != nil {
-		return false, err
-	}
-	if isFound, err := containsMatch(forkPoints, hasTrunkContent); err != nil || isFound {
-		return isFound, err
-	}
-	ownCommits, err := e.listCommits(parent.commit, func(commit oid.ID) (bool, error) {
-		return e.History.IsAncestor(commit, base.Revision)
-	})
-	if err != nil {
-		return false, err
-	}
-	return containsMatch(ownCommits, hasTrunkContent)
-}
-
 // findLockViolation returns the zero Violation if pusher may append a link.
 func findLockViolation(record Record, pusher string, isOnHead, isLockWaived bool) Violation {
 	var missing *Link
@@ -221,6 +216,9 @@ func (e *evaluation) findContentViolation(step *step, file *pendingFile) (Violat
 	for _, parent := range change.parents {
 		if !parent.hasSameContent(change.result) {
 			continue
+		}
+		if isAhead, err := e.isAheadOfBase(chain, parent); err != nil || isAhead {
+			return Violation{}, err
 		}
 		if supersedes, err := e.supersedesHead(step, chain, parent); err != nil || supersedes {
 			return Violation{}, err

@@ -20,7 +20,7 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 		File: chain.file, Record: chain.record, HasRecord: !chain.hasUnstoredHead(), BaseContainsHead: true,
 	}
 	check.Record.Path = cmp.Or(tip.getPath(), chain.record.Path, query.Path)
-	if check.TipContainsHead, err = chain.containsHead(tip); err != nil {
+	if check.TipContainsHead, err = r.canEditFrom(chain, tip); err != nil {
 		return LockCheck{}, err
 	}
 	if !query.Base.IsZero() {
@@ -28,7 +28,7 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 		if err != nil {
 			return LockCheck{}, err
 		}
-		if check.BaseContainsHead, err = chain.containsHead(base); err != nil {
+		if check.BaseContainsHead, err = r.canEditFrom(chain, base); err != nil {
 			return LockCheck{}, err
 		}
 	}

@@ -95,6 +95,8 @@ type Violation struct {
 	Link         *Link
 	ScopeChoices []string
 	Detail       string
+	// IsMergeable is set with CausePointerConflict for a file that needs no lock.
+	IsMergeable bool
 }
 
 // Refusal is the error that reports violations. It lists a file at most once

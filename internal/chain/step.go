@@ -310,6 +310,14 @@ func (e *evaluation) noteChangedFile(step *step, chain *fileChain, change fileCh
 		if err != nil || trunk.hasSameContent(change.result) {
 			return err
 		}
+		position, err := chain.getPosition(change.result)
+		if err != nil {
+			return err
+		}
+		// The trunk may have gone on since it was merged.
+		if trunkPosition, err := chain.getPosition(trunk); err != nil || position != OffChain && position <= trunkPosition {
+			return err
+		}
 	}
 	e.notePushedFile(chain)
 	return nil

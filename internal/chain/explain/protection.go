@@ -28,8 +28,12 @@ func FormatList(names []string) string {
 
 func refuseWindowsName(violation chain.Violation) *api.Refusal {
 	name, problem := filekey.FindWindowsProblem(violation.Path)
+	system := "Windows"
+	if len(name) > filekey.MaxNameLength {
+		system = "Linux"
+	}
 	return newFileRefusal(api.CodeInvalid, violation.Path, violation.Branch, nil,
-		fmt.Sprintf("%s cannot be checked out on Windows: %q %s.", FormatName(violation.Path), name, problem),
+		fmt.Sprintf("%s cannot be checked out on %s: %q %s.", FormatName(violation.Path), system, name, problem),
 		"  commit "+violation.Commit.String(),
 		"Rename it with git mv, commit, and push again.")
 }

@@ -68,6 +68,12 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 	case chain.CauseWindowsName:
 		return refuseWindowsName(violation)
 	case chain.CausePointerConflict:
+		if violation.IsMergeable {
+			return refuse(api.CodeConflictMarkers, nil,
+				name+" contains conflict markers from an unresolved merge, not an asset. Commit one version of it, and push again.",
+				"To restore the one from before that commit:  git restore --source "+violation.Commit.String()+"~ -- "+
+					shellescape.Quote(":(top,literal)"+violation.Path))
+		}
 		return refuse(api.CodeConflictMarkers, nil,
 			name+" contains conflict markers from an unresolved merge, not an asset.",
 			"  commit "+violation.Commit.String(),

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"unicode/utf16"
 )
 
-// maxWindowsNameLength is the limit of NTFS on one file or directory name, in UTF-16 code units.
-const maxWindowsNameLength = 255
+// MaxNameLength is the limit of Linux's file systems on one file or directory name, in bytes.
+// NTFS allows as many UTF-16 code units, which is never less.
+const MaxNameLength = 255
 
 // deviceNames holds the names that Windows or Git for Windows reserves with any extension, in upper case.
 var deviceNames = func() map[string]bool {
@@ -26,7 +26,7 @@ var deviceNames = func() map[string]bool {
 var shortNamePattern = regexp.MustCompile(`^[^. ]{1,6}~[1-9][0-9]*(\.[^. ]{1,3})?$`)
 
 // FindWindowsProblem returns the first file or directory name in path that Windows rejects or treats as
-// another name, and a clause that says why. Both are empty if Windows can check path out.
+// another name, or that is too long for Linux, and a clause that says why. Both are empty if there is none.
 func FindWindowsProblem(path string) (name, problem string) {
 	for name := range strings.SplitSeq(path, "/") {
 		if problem := describeWindowsProblem(name); problem != "" {
@@ -49,8 +49,8 @@ func describeWindowsProblem(name string) string {
 		return "is the reserved device name " + strings.ToUpper(device)
 	case len(stem) <= 8 && strings.Contains(stem, "~") && shortNamePattern.MatchString(name):
 		return "can be the short name of another file"
-	case len(name) > maxWindowsNameLength && len(utf16.Encode([]rune(name))) > maxWindowsNameLength:
-		return fmt.Sprintf("has more than %d characters", maxWindowsNameLength)
+	case len(name) > MaxNameLength:
+		return fmt.Sprintf("has more than %d bytes", MaxNameLength)
 	}
 	return ""
 }
