@@ -10,7 +10,8 @@ destination had been added since, and made the original script pass. The source 
 the trace read the hero's version, and `--to` would have given it to the villain.
 
 **Fix.** `restore` asks which old path is meant. A list of ends that the server may have truncated counts as ambiguous, and so does a guessed
-destination that has the version's bytes. The document now gives `git causal restore`.
+destination that has the version's bytes. The document now gives `git causal restore`, which therefore also
+finds an abbreviated id that only the server has.
 
 **Cost.** One more question, also for equal files.
 

@@ -71,10 +71,10 @@ func TestDocumentedRecoveryOfVoidedWorkAsksBeforeItReplacesALaterEdit(t *testing
 	alice := studio.startBranch("alice", "props", "main")
 	revision := alice.edit(harbor, "alice's harbor")
 	alice.runCausal("retract", "--branch", "props", "--reason", "Hotfix")
-	bob := studio.join("bob", "a")
+	bob := studio.joinWithCloneOptions("bob", "--single-branch")
 	bob.edit(harbor, "bob's harbor")
 
-	refusal, err := bob.TryRun("sh", "-c", strings.NewReplacer("PATH", harbor, "ID", revision).Replace(string(match[1])))
+	refusal, err := bob.TryRun("sh", "-c", strings.NewReplacer("PATH", harbor, "ID", revision[:12]).Replace(string(match[1])))
 	require.Error(t, err)
 	bob.expectFile(harbor, "bob's harbor")
 	bob.runCure(refusal)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"path"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -74,7 +76,11 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 		return result, err
 	}
 	tracer := assetTracer{session: s, scope: branch.Scope}
-	tracer.revision, err = s.resolveRestoredRevision(ctx, options.Revision)
+	revisionName, err := s.expandLoggedRevision(ctx, branch.Scope, options)
+	if err != nil {
+		return result, err
+	}
+	tracer.revision, err = s.resolveRestoredRevision(ctx, revisionName)
 	if err != nil {
 		return result, err
 	}
@@ -110,6 +116,30 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (RestoreR
 		tracer.lockedPaths = append(tracer.lockedPaths, lockedPaths...)
 	}
 	return result, refuse(api.CodeConflict, "The files kept moving. Nothing was restored. Run the command again.")
+}
+
+var abbreviatedIDPattern = regexp.MustCompile(`^[0-9a-f]{7,39}$`)
+
+// expandLoggedRevision completes an abbreviated id that the clone lacks from the chains of options.Paths. It returns any other name unchanged.
+func (s *Session) expandLoggedRevision(ctx context.Context, scope string, options RestoreOptions) (string, error) {
+	name := options.Revision
+	if !abbreviatedIDPattern.MatchString(name) {
+		return name, nil
+	}
+	if commit, err := s.workingCopy.ResolveCommit(ctx, name); err != nil || !commit.IsZero() {
+		return name, err
+	}
+	paths, err := s.parseRestoredPaths(options.Paths, s.workingCopy.Head)
+	for _, filePath := range paths {
+		links, err := assetTracer{session: s, scope: scope}.listLinks(ctx, filePath)
+		if err != nil {
+			return "", err
+		}
+		if index := slices.IndexFunc(links, func(link api.Link) bool { return strings.HasPrefix(link.Revision, name) }); index >= 0 {
+			return links[index].Revision, nil
+		}
+	}
+	return name, err
 }
 
 func (s *Session) resolveRestoredRevision(ctx context.Context, name string) (oid.ID, error) {
