@@ -135,6 +135,8 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 		return "this replica's storage has stalled"
 	case r.objects.IsFillingStore(ctx):
 		return "this replica is filling its new LFS store"
+	case needsQuorum && r.objects.HasOldObjectDirectory():
+		return "this replica is refilling an object directory that is older than its log"
 	}
 	if needsQuorum {
 		ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)

@@ -149,10 +149,14 @@ func (r *replica) joinCluster() (err error) {
 		r.logger.Warn("cannot copy LFS objects from the data directory to the bucket", "error", err)
 		previousLFS = nil
 	}
+	objectDirectories := []string{r.directory.GetPath(datadir.PartGit)}
+	if r.settings.S3 == nil {
+		objectDirectories = append(objectDirectories, r.directory.GetPath(datadir.PartLFS))
+	}
 	r.objects, err = objectsync.New(objectsync.Config{
 		Name: r.settings.Name, Directory: r.directory.GetPath(datadir.PartObjectSync),
 		State: r.store, Git: r.git, LFS: r.lfs, Network: r.network, Logger: r.logger,
-		PreviousLFS: previousLFS, UploadQuota: int64(r.settings.UploadQuota),
+		PreviousLFS: previousLFS, ObjectDirectories: objectDirectories, UploadQuota: int64(r.settings.UploadQuota),
 	})
 	if err != nil {
 		return err

@@ -62,6 +62,8 @@ type Config struct {
 	Network   *peer.Network
 	// PreviousLFS is the directory that held the LFS objects before LFS became a bucket, or nil. It is only read.
 	PreviousLFS blobstore.Store
+	// ObjectDirectories are the directories of Git and, unless it is a bucket, of LFS.
+	ObjectDirectories []string
 	// UploadQuota is the number of bytes of unreferenced LFS objects that ChargeUpload allows each user.
 	UploadQuota int64
 	// Logger defaults to slog.Default().
@@ -99,6 +101,7 @@ type Service struct {
 	outbox       *outbox
 
 	notes        *notesFile
+	generation   generationState
 	collectMutex sync.Mutex // one garbage collection at a time
 
 	damageFilter  *damageFilter // config.LFS
@@ -158,6 +161,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.recordStoreLocation()
+	s.checkGenerations()
 	s.registerHandlers()
 	s.unsubscribe = config.State.Subscribe(s.observeEvent)
 	config.State.SetSnapshotHook(s.awaitSnapshotObjects)
@@ -180,6 +184,7 @@ func (s *Service) Start(node state.Log) {
 	s.startJob("learn store ids", storeIDInterval, nil, s.refreshStoreIDs)
 	s.startJob("mark the LFS store as used", storeIDInterval, nil, s.markStoreUsed)
 	s.startJob("fill a new LFS store", storeCheckInterval, nil, s.fillNewStore)
+	s.startJob("refresh object directories", storeCheckInterval, nil, s.refreshObjectDirectories)
 	s.startJob("repair LFS objects", sweepInterval, s.lfsRepairs.arrivals, s.repairQueuedLFS)
 	s.startJob("sweep LFS objects", sweepInterval, s.lfsSweeps, s.sweepLFS)
 	s.startJob("record awaited LFS objects", sweepInterval, nil, s.RecordAwaitedLFS)
@@ -195,6 +200,9 @@ func (s *Service) Close() error {
 	s.cancel()
 	s.spawnMutex.Unlock()
 	s.goroutines.Wait()
+	if s.node.Load() != nil {
+		s.advanceGeneration()
+	}
 	return nil
 }
 

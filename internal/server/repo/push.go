@@ -188,7 +188,7 @@ func (s *Service) receivePack(ctx context.Context, name string, push Push) (inco
 // readPackStart reads up to smallPackSize bytes, and reports whether they are the whole pack.
 func readPackStart(pack io.Reader) (start []byte, isWhole bool, err error) {
 	if start, err = io.ReadAll(io.LimitReader(pack, smallPackSize)); err != nil {
-		return nil, false, api.Refusef(api.CodeInvalid, "The pack did not arrive whole: %v.", err)
+		return nil, false, refuseIncompletePack(err)
 	}
 	return start, len(start) < smallPackSize, nil
 }

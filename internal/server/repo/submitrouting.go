@@ -19,6 +19,7 @@ import (
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/diskspace"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/timing"
 )
@@ -65,34 +66,60 @@ func (s *Service) routeSubmit(ctx context.Context, request Request, push Push, o
 	if err != nil {
 		return nil, err
 	}
-	push.Pack = io.MultiReader(bytes.NewReader(start), push.Pack)
+	openPack, isRepeatable := func() io.Reader { return bytes.NewReader(start) }, true
+	if !isSmall {
+		spool, err := s.spoolPack(request.Repository, io.MultiReader(bytes.NewReader(start), push.Pack))
+		if err != nil {
+			return nil, err
+		}
+		defer spool.Close()
+		openPack, isRepeatable = spool.NewReader, spool.IsComplete()
+	}
+	push.Pack = openPack()
 	leader := peer.Address{Name: status.Leader, HostPort: status.Members[index].Address}
-	if reply, err := s.forwardSubmit(ctx, leader, request, push, isSmall); err == nil {
-		if reply.IsDeclined {
-			if isSmall {
-				push.Pack = bytes.NewReader(start)
-			}
-			return s.runSubmit(ctx, request, push, options, true)
-		}
-		if reply.Refusal == nil {
-			return reply.Messages, nil
-		}
-		if reply.Refusal.Code != api.CodeOutcomeUnknown {
-			return nil, reply.Refusal
-		}
+	reply, err := s.forwardSubmit(ctx, leader, request, push, isSmall)
+	push.Pack = openPack()
+	switch {
+	case err != nil:
+	case reply.IsDeclined:
+		return s.runSubmit(ctx, request, push, options, true)
+	case reply.Refusal == nil:
+		return reply.Messages, nil
+	case reply.Refusal.Code == api.CodeNoQuorum && isRepeatable:
+		// The leader is stopping or cut off, which says nothing about this replica.
+		return s.runSubmit(ctx, request, push, options, true)
+	case reply.Refusal.Code != api.CodeOutcomeUnknown:
+		return nil, reply.Refusal
 	}
 	unknown := api.Refusef(api.CodeOutcomeUnknown,
 		"The submit may or may not have landed: replica %s did not confirm it.\nIt is safe to submit again.", leader.Name)
-	if !isSmall {
+	if !isRepeatable {
 		return nil, unknown
 	}
 	// A repeated submit adds nothing, but the first may still land after a refusal of the second.
-	push.Pack, options.isServerRetry = bytes.NewReader(start), true
+	options.isServerRetry = true
 	messages, err := s.runSubmit(ctx, request, push, options, true)
 	if err != nil {
+		s.logger.Warn("a submit that the leader did not confirm failed here too", "repository", request.Repository, "error", err)
 		return nil, unknown
 	}
 	return messages, nil
+}
+
+func (s *Service) spoolPack(name string, pack io.Reader) (*gitstore.Spool, error) {
+	repository, err := s.objects.GetRepository(name)
+	if err != nil {
+		return nil, err
+	}
+	spool, err := repository.SpoolPack(pack)
+	if err != nil && !errors.Is(err, gitstore.ErrStorage) {
+		return nil, refuseIncompletePack(err)
+	}
+	return spool, err
+}
+
+func refuseIncompletePack(cause error) error {
+	return api.Refusef(api.CodeInvalid, "The pack did not arrive whole: %v.", cause)
 }
 
 func (s *Service) forwardSubmit(ctx context.Context, leader peer.Address, request Request, push Push, isSmall bool) (submitReply, error) {
@@ -181,6 +208,10 @@ func (s *Service) newSubmitHandler() http.Handler {
 		})
 		if diskspace.IsFull(err) {
 			s.submitDiskFullAt.Store(new(time.Now()))
+		}
+		if s.ctx.Err() != nil && api.GetCode(err) == api.CodeUnavailable {
+			// The stop has ended a wait, and the sender can run the submit itself.
+			err = state.RefuseWithoutQuorum(s.ctx.Err())
 		}
 		if err = convertError(err); err != nil && !errors.As(err, &reply.Refusal) {
 			s.logger.Error("forwarded submit failed", "repository", request.Repository, "error", err)

@@ -93,6 +93,10 @@ func (j restoreJob) fillDataDirectory(ctx context.Context) (err error) {
 		return fmt.Errorf("the data directory %s belongs to a cluster, which a restore never overwrites: stop all replicas and empty their data directories first",
 			settings.DataDirectory)
 	}
+	if hasServedState(directory) {
+		return fmt.Errorf("the data directory %s belongs to a cluster, and has lost only its log: start the replica, or run "+
+			`"causald recover" if no other has a log. To restore the backup instead, empty the data directory first`, settings.DataDirectory)
+	}
 	lfs, err := directory.OpenLFSStore(settings.S3)
 	if err != nil {
 		return err
@@ -116,6 +120,13 @@ func (j restoreJob) fillDataDirectory(ctx context.Context) (err error) {
 		return err
 	}
 	return durable.SyncPaths(settings.DataDirectory)
+}
+
+// hasServedState reports whether directory has a state that a replica has run on. No restore creates PartObjectSync.
+func hasServedState(directory *datadir.Directory) bool {
+	_, stateErr := os.Stat(directory.GetPath(datadir.PartState))
+	_, notesErr := os.Stat(directory.GetPath(datadir.PartObjectSync))
+	return stateErr == nil && notesErr == nil
 }
 
 func (j restoreJob) getStagingPath(name string) string {

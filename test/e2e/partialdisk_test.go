@@ -1,0 +1,55 @@
+package e2e_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestReplicaWithAnOlderLFSDirectoryReportsAQuorumOnlyWithItsObjects(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w, a := startWorkload(t, cluster, "a"), cluster.GetReplica("a")
+	storePath, olderCopy := filepath.Join(a.DataDirectory, "lfs"), filepath.Join(t.TempDir(), "lfs")
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(storePath)))
+	cluster.GetReplica("b").KillAndWaitForGit()
+	cluster.Restart("a")
+	cluster.WaitForReplicas("c")
+	w.pushEdit("only at a and c")
+	cluster.GetReplica("c").KillAndWaitForGit()
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.RemoveAll(storePath))
+	require.NoError(t, os.CopyFS(storePath, os.DirFS(olderCopy)))
+
+	startReplicas(t, cluster, "a", "b")
+	cluster.WaitForReplicas("b")
+	testcluster.WaitUntil(t, "replica a reports its older directory", func() bool {
+		status, body := sendGet(t, a.URL+"/readyz?quorum", "", "")
+		require.NotEqual(t, http.StatusOK, status)
+		return strings.Contains(body, "older than its log")
+	})
+	cluster.Restart("c")
+	cluster.WaitForReplicas("a")
+	require.True(t, hasContent(w.getObjectPath(cluster, "a", w.content), w.content), "copy at a")
+}
+
+func TestRestoreRefusesADataDirectoryThatHasLostOnlyItsLog(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, a, admin := startWorkload(t, cluster, "a"), cluster.GetReplica("a"), newAdminShell(t, cluster, "a")
+	admin.Run("causald", "backup", "backup")
+	w.pushEdit("after the backup")
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.RemoveAll(filepath.Join(a.DataDirectory, "raft")))
+	admin.RunExpectingFailure("causald recover", "causald", "restore", "backup", "--config", a.ConfigPath)
+	runRecover(t, cluster, "a")
+	cluster.Restart("a")
+	w.requireIntact("a")
+}
