@@ -53,3 +53,27 @@ func TestRestoreRefusesADataDirectoryThatHasLostOnlyItsLog(t *testing.T) {
 	cluster.Restart("a")
 	w.requireIntact("a")
 }
+
+// This is an expected failure: the README lists it as a known issue.
+func TestKnownIssueTrunkWithALostTipTakesNoPushAfterARecovery(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, a := startWorkload(t, cluster, "a"), cluster.GetReplica("a")
+	bob := w.Clone("bob", "a")
+	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
+	cluster.Restart("a")
+	// This pack is too large to ride in the log.
+	w.alice.CommitFile("Large.txt", generateText(1<<20))
+	w.alice.RunGit("push")
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.RemoveAll(gitPath))
+	require.NoError(t, os.CopyFS(gitPath, os.DirFS(olderCopy)))
+	require.Contains(t, runRecover(t, cluster, "a"), "the tip of refs/heads/main")
+	cluster.Restart("a")
+
+	bob.CommitFile("Notes.txt", "after the recovery\n")
+	_, err := bob.TryRun("git", "push")
+	require.Error(t, err, "the push now succeeds: require that here, and remove the known issue")
+}

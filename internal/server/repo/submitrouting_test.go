@@ -20,7 +20,7 @@ func TestSubmitThatAStoppingLeaderRefusesRunsAtItsOwnReplica(t *testing.T) {
 	// The follower shares the leader's stores and log, and reaches it through the peer port.
 	leader, status := replica.Service, replica.GetStatus()
 	leader.Close()
-	status.Name, status.Members[0].Address = "b", leader.network.GetListenAddress()
+	status.Name, status.Members[0].Address = "b", leader.network.GetAddress().HostPort
 	follower := &Service{
 		replicaData: replicaData{
 			localObjects: leader.objects, getStatus: func() consensus.Status { return status },
