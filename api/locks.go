@@ -38,6 +38,8 @@ type LockRequest struct {
 	// refusal with CodeReleased, or 1 if there was none. If the caller has released
 	// one of the files at a later version, the request is refused with CodeReleased.
 	SeenVersion uint64 `json:"seen_version,omitempty"`
+	// SeenEpoch, if set, is the epoch of SeenVersion. A version of another epoch than the server's counts as 1.
+	SeenEpoch string `json:"seen_epoch,omitempty"`
 }
 
 // LockFilter selects live locks. Empty fields select all.

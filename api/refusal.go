@@ -75,9 +75,10 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 	// copy is behind, with CodeHeld too.
 	MissingRevision string `json:"missing_revision,omitempty"`
 	MissingLink     *Link  `json:"missing_link,omitempty"`
-	// Version and ReleaseAgeMilliseconds are set with CodeReleased. They are the
-	// LockRequest.SeenVersion for a new request, and the time since the release.
+	// Version, Epoch and ReleaseAgeMilliseconds are set with CodeReleased. They are the
+	// LockRequest.SeenVersion and SeenEpoch for a new request, and the time since the release.
 	Version                uint64 `json:"version,omitempty"`
+	Epoch                  string `json:"epoch,omitempty"`
 	ReleaseAgeMilliseconds int64  `json:"release_age_ms,omitempty"`
 	// RetryAfterSeconds is set with CodeUnavailable if the replica is overloaded. The request
 	// may be repeated at another replica at once, and at this one after that time.

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -45,6 +47,9 @@ type Sender struct {
 	// NeedsPolicy voids the sender and the password's base revision in a request without
 	// SenderPolicyHeader, which is from another clone that replays a stored password.
 	NeedsPolicy bool
+	// UnixMicroseconds is the working copy's time when it made the request, or 0. It is compared only with
+	// that of the same working copy's releases, for a lock request without LockRequest.SeenVersion.
+	UnixMicroseconds int64
 }
 
 // Encode returns the sender as a URL query.
@@ -59,6 +64,9 @@ func (s Sender) Encode() string {
 	if s.NeedsPolicy {
 		values.Set("policy", "true")
 	}
+	if s.UnixMicroseconds != 0 {
+		values.Set("time", strconv.FormatInt(s.UnixMicroseconds, 10))
+	}
 	return values.Encode()
 }
 
@@ -72,9 +80,13 @@ func ParseSender(text string) (Sender, error) {
 		return Sender{}, Refusef(CodeInvalid,
 			"The working copy %.100q must be a URL query whose id has 1 to 64 letters, digits, - or _.", text)
 	}
+	unixMicroseconds, err := strconv.ParseInt(cmp.Or(values.Get("time"), "0"), 10, 64)
+	if err != nil {
+		return Sender{}, Refusef(CodeInvalid, "The working copy's time %.100q must be a number of microseconds.", values.Get("time"))
+	}
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
 	return Sender{
-		WorkingCopy: workingCopy, Branch: values.Get("branch"),
+		WorkingCopy: workingCopy, Branch: values.Get("branch"), UnixMicroseconds: unixMicroseconds,
 		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
 	}, nil
 }

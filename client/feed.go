@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -66,7 +65,7 @@ func (s *Stream) ReadEvent() (api.Changes, error) {
 	if err != nil {
 		return changes, err
 	}
-	if err := json.Unmarshal(data, &changes); err != nil {
+	if err := api.UnmarshalJSON(data, &changes); err != nil {
 		return changes, &TransportError{Cause: fmt.Errorf("decode feed event: %w", err)}
 	}
 	changes.Cursor = cmp.Or(cursor, changes.Cursor)

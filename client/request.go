@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -122,7 +121,7 @@ func decodeBody(body io.ReadCloser, maxSize int64, output any) error {
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(encoded, output)
+	return api.UnmarshalJSON(encoded, output)
 }
 
 // perform runs request with failover. consume receives each successful
@@ -131,7 +130,7 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 	var body []byte
 	if request.input != nil {
 		var err error
-		if body, err = json.Marshal(request.input); err != nil {
+		if body, err = api.MarshalJSON(request.input); err != nil {
 			return api.Refusef(api.CodeInvalid, "encode request: %v", err)
 		}
 	}
@@ -162,7 +161,8 @@ func (c *Client) perform(ctx context.Context, request call, consume func(*http.R
 			httpRequest.Header.Set(api.RepeatHeader, "true")
 		}
 		if c.config.WorkingCopy.ID != "" {
-			httpRequest.Header.Set(api.WorkingCopyHeader, api.Sender{WorkingCopy: c.config.WorkingCopy}.Encode())
+			sender := api.Sender{WorkingCopy: c.config.WorkingCopy, UnixMicroseconds: time.Now().UnixMicro()}
+			httpRequest.Header.Set(api.WorkingCopyHeader, sender.Encode())
 		}
 		httpRequest.SetBasicAuth(c.config.User, c.config.Token)
 		return c.sendOnce(replicaURL, httpRequest, request.isWrite, timeout, consume)

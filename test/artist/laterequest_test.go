@@ -238,3 +238,45 @@ func TestLockAfterTheClonesOwnReleaseTakesOneRequest(t *testing.T) {
 	alice.runCausal("lock", harbor)
 	require.EqualValues(t, 3, requestCount.Load())
 }
+
+func TestDelayedStockLockRequestTakesNoReleasedLockAfterSetup(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.RunGit("lfs", "locks")
+	for _, program := range []string{"causal", "lfs"} {
+		// The request below has the credentials that Git LFS would have got before the lock and the unlock.
+		credentials := alice.Run("sh", "-c", "echo url="+s.GetURL("a")+" | git credential fill 2>/dev/null | sed -n 's/^password=//p'")
+		alice.RunGit(program, "lock", harbor)
+		alice.RunGit(program, "unlock", harbor)
+
+		body := strings.NewReader(`{"path":"` + harbor + `"}`)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.GetURL("a")+"/info/lfs/locks", body)
+		require.NoError(t, err)
+		request.SetBasicAuth("alice", credentials)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+
+		require.Equal(t, http.StatusConflict, response.StatusCode)
+		s.expectLocks()
+	}
+	alice.RunGit("lfs", "lock", harbor)
+}
+
+func TestDelayedLockRequestTakesNoReleasedLockAfterARestore(t *testing.T) {
+	s, restore := startRestorableStudio(t)
+	alice, bob := s.join("alice", "a"), s.NewClient("bob", "a")
+	for range 100 {
+		_, err := bob.Lock(t.Context(), api.LockRequest{Paths: []string{crate}})
+		require.NoError(t, err)
+	}
+	alice.runCausal("lock", docks)
+	alice.runCausal("unlock", docks)
+	restore()
+	deliver := s.delayLockCommand(alice, harbor)
+	alice.runCausal("lock", harbor)
+	alice.runCausal("unlock", harbor)
+
+	require.Contains(t, deliver(), `"code":"released"`)
+	s.expectLocks()
+}

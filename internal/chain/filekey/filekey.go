@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/cases"
@@ -45,7 +46,24 @@ func FromPath(cleanPath string) Key {
 		return Key(strings.ToLower(slashed))
 	}
 	// Folding can denormalize a string, so normalization runs on both sides of it.
-	return Key(norm.NFC.String(cases.Fold().String(norm.NFD.String(slashed))))
+	return Key(lowerCherokee(norm.NFC.String(cases.Fold().String(norm.NFD.String(slashed)))))
+}
+
+// lowerCherokee completes cases.Fold, which swaps the two cases of Cherokee letters. It keeps bytes that are not UTF-8.
+func lowerCherokee(text string) string {
+	var lowered []byte
+	for offset, character := range text {
+		if unicode.Is(unicode.Cherokee, character) {
+			if lowered == nil {
+				lowered = []byte(text)
+			}
+			utf8.EncodeRune(lowered[offset:], unicode.ToLower(character)) // Both cases have three bytes.
+		}
+	}
+	if lowered == nil {
+		return text
+	}
+	return string(lowered)
 }
 
 // IsASCII reports whether text has only 7-bit bytes.

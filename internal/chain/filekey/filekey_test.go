@@ -19,6 +19,15 @@ func TestSpellingsOfOnePathShareAKey(t *testing.T) {
 	}
 }
 
+func TestBothCasesOfCherokeeLettersHaveTheStoredKeyOfTheUpperCase(t *testing.T) {
+	const expected = filekey.Key("\uab70\u13f8\xff")
+	for _, path := range []string{"\u13a0\u13f0\xff", "\uab70\u13f8\xff"} {
+		if actual := filekey.FromPath(path); actual != expected {
+			t.Errorf("key of %+q = %+q; expected %+q", path, actual, expected)
+		}
+	}
+}
+
 func TestPathsThatAreNotUTF8KeepDistinctKeys(t *testing.T) {
 	if first, second := filekey.FromPath("A\xfe"), filekey.FromPath("A\xff"); first == second {
 		t.Errorf("both paths have key %q", first)

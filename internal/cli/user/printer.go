@@ -3,7 +3,6 @@ package user
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -147,11 +146,11 @@ func (p *printer) StartSpinner(label string, fileCount int) (finish func()) {
 func (p *printer) printJSON(value any) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	encoded, err := json.Marshal(value)
+	encoded, err := api.MarshalJSON(value)
 	if err != nil {
 		return err
 	}
-	notices, err := json.Marshal(append([]artist.Notice{}, p.notices...))
+	notices, err := api.MarshalJSON(append([]artist.Notice{}, p.notices...))
 	if err != nil {
 		return err
 	}

@@ -31,9 +31,9 @@ func appendRecords(text []byte, files []*state.VersionedFile) []byte {
 	return text
 }
 
-// appendRecord appends what json.Marshal returns, without reflection and without allocating.
+// appendRecord appends what api.MarshalJSON returns, without reflection and without allocating.
 func appendRecord(text []byte, record api.Record) []byte {
-	text = appendString(append(text, `{"path":`...), record.Path)
+	text = appendString(append(text, `{"path":`...), api.EncodePath(record.Path))
 	text = strconv.AppendUint(append(text, `,"version":`...), record.Version, 10)
 	text = appendString(append(text, `,"state":`...), string(record.State))
 	text = appendString(append(text, `,"owner":`...), record.Owner)

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -31,7 +30,7 @@ func TestRecordsAreEncodedAsByTheStandardLibrary(t *testing.T) {
 				field.Set(reflect.ValueOf(time.Unix(random.Int64N(1<<32), random.Int64N(3)*1500).UTC()))
 			}
 		}
-		expected, err := json.Marshal(record)
+		expected, err := api.MarshalJSON(record)
 		require.NoError(t, err)
 		require.Equal(t, string(expected), string(appendRecord(nil, record)))
 	}

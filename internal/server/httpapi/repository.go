@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 
@@ -80,7 +79,7 @@ func (h *Handler) listLocks(call *exchange) error {
 	if len(waiters) == 0 {
 		return h.writeLockList(call, "", lockArray{"locks", chunks})
 	}
-	encoded, err := json.Marshal(waiters)
+	encoded, err := api.MarshalJSON(waiters)
 	if err != nil {
 		return err
 	}

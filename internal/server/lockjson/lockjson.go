@@ -1,7 +1,7 @@
 // Package lockjson encodes replies as JSON, and the locks in them without reflection, which
 // is ten times as fast. Each grant and release encodes its locks for the client and for the state.
 //
-// Invariant: the result is that of encoding/json without HTML escaping.
+// Invariant: the result is that of api.MarshalJSON without HTML escaping.
 package lockjson
 
 import (
@@ -46,11 +46,14 @@ func Append(text []byte, value any) ([]byte, error) {
 
 // appendByReflection leaves "&&" in a suggested command readable. No reply is ever interpreted as HTML.
 func appendByReflection(text []byte, value any) ([]byte, error) {
-	buffer := bytes.NewBuffer(text)
-	encoder := json.NewEncoder(buffer)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(value)
-	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n")), err
+	encoded, err := api.MarshalWith(func(value any) ([]byte, error) {
+		var buffer bytes.Buffer
+		encoder := json.NewEncoder(&buffer)
+		encoder.SetEscapeHTML(false)
+		err := encoder.Encode(value)
+		return bytes.TrimSuffix(buffer.Bytes(), []byte("\n")), err
+	}, value)
+	return append(text, encoded...), err
 }
 
 func appendRelease(text []byte, reply api.ReleaseReply) ([]byte, error) {
@@ -82,7 +85,7 @@ func appendLock(text []byte, lock *api.Lock) ([]byte, error) {
 		return appendByReflection(text, lock)
 	}
 	text = appendString(append(text, `{"id":`...), lock.ID)
-	text = appendString(append(text, `,"path":`...), lock.Path)
+	text = appendString(append(text, `,"path":`...), api.EncodePath(lock.Path))
 	text, err := lock.LockedAt.AppendText(append(text, `,"locked_at":"`...))
 	text = appendString(append(text, `","owner":{"name":`...), lock.Owner.Name)
 	text = appendString(append(text, `},"scope":`...), lock.Scope)

@@ -3,6 +3,7 @@ package repo
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"causal.example/causal/api"
@@ -13,7 +14,8 @@ import (
 
 // A released lock stays released: no request that the user sent before the
 // release takes the lock again. A client proves that its request is newer with
-// api.LockRequest.SeenVersion. For all clients, package outage bounds its age.
+// api.LockRequest.SeenVersion, or the credential helper does with api.Sender.UnixMicroseconds.
+// For all clients, package outage bounds its age.
 
 // errLateRequest is api.CodeUnavailable, because the cause is this replica's and a repetition succeeds.
 var errLateRequest = api.Refusef(api.CodeUnavailable,
@@ -27,7 +29,10 @@ func (s *session) endLock(id state.FileID, held state.File) {
 }
 
 func (s *session) newLastRelease() state.LastRelease {
-	return state.LastRelease{UnixMicroseconds: time.Now().UnixMicro(), Replica: s.getStatus().Name}
+	return state.LastRelease{
+		UnixMicroseconds: time.Now().UnixMicro(), Replica: s.getStatus().Name,
+		SenderID: s.request.Sender.ID, SenderMicroseconds: s.request.Sender.UnixMicroseconds,
+	}
 }
 
 // lateCheck compares one lock request with the caller's releases of the files that it would lock.
@@ -36,16 +41,27 @@ type lateCheck struct {
 	seenVersion uint64
 	// fenceVersion is at least that of the caller's last cancellation.
 	fenceVersion uint64
-	// unseenPath and unseenTime describe the newest release above seenVersion.
+	// unseenPath and unseenTime describe the newest release that the request does not follow.
 	unseenPath string
 	unseenTime time.Time
 	isLate     bool
 }
 
 // newLateCheck adds the caller's fence to the read set.
-func newLateCheck(current *session, seenVersion uint64) lateCheck {
+func newLateCheck(current *session, body api.LockRequest) lateCheck {
+	seenVersion := body.SeenVersion
+	if body.SeenEpoch != "" && body.SeenEpoch != current.formatEpoch() {
+		seenVersion = 1 // A restore starts again from lower versions.
+	}
 	fenceVersion := current.keys.UserFence(current.request.Caller.Name).GetVersion(current.txn)
 	return lateCheck{session: current, seenVersion: seenVersion, fenceVersion: fenceVersion}
+}
+
+func (s *session) formatEpoch() string { return strconv.FormatUint(s.view.GetEpoch(), 10) }
+
+// usesSenderTime reports whether only the working copy's clock orders the request among its releases.
+func (c *lateCheck) usesSenderTime() bool {
+	return c.seenVersion == 0 && c.request.Sender.UnixMicroseconds != 0
 }
 
 // addFile needs no read set: a release also rewrites the file's record, and a cancellation the
@@ -66,7 +82,7 @@ func (c *lateCheck) addFile(id state.FileID, record state.Key[state.File], path 
 
 // mayPrecede reports whether the request may be older than the command with version.
 func (c *lateCheck) mayPrecede(version uint64) bool {
-	return (c.seenVersion != 0 && version > c.seenVersion) || c.request.Arrival.MayPrecedeSequence(version)
+	return c.usesSenderTime() || (c.seenVersion != 0 && version > c.seenVersion) || c.request.Arrival.MayPrecedeSequence(version)
 }
 
 // addRelease compares the request with the release at key, whose version for path is at most maxVersion.
@@ -80,7 +96,10 @@ func (c *lateCheck) addRelease(key state.Key[state.LastRelease], maxVersion uint
 	// A request that waited here is read before this replica can complete a later unlock.
 	followsOwnRelease := release.Replica == c.getStatus().Name && c.request.Arrival.IsAfter(version)
 	c.isLate = c.isLate || (!followsOwnRelease && c.request.Arrival.MayPrecede(version, releaseTime))
-	if c.seenVersion != 0 && version > c.seenVersion && releaseTime.After(c.unseenTime) {
+	sender := c.request.Sender
+	isUnseen := c.seenVersion != 0 && version > c.seenVersion ||
+		c.usesSenderTime() && version != 0 && release.SenderID == sender.ID && release.SenderMicroseconds > sender.UnixMicroseconds
+	if isUnseen && releaseTime.After(c.unseenTime) {
 		c.unseenPath, c.unseenTime = path, releaseTime
 	}
 }
@@ -90,11 +109,15 @@ func (c *lateCheck) addRelease(key state.Key[state.LastRelease], maxVersion uint
 func (c *lateCheck) getRefusal() error {
 	switch {
 	case c.unseenPath != "":
+		advice := ", run the command again."
+		if c.usesSenderTime() { // That would not help if the clock has been set back.
+			advice = ":  git causal lock " + explain.QuotePaths(c.unseenPath)
+		}
 		return &api.Refusal{
 			Code: api.CodeReleased, Path: c.unseenPath,
-			Version: c.view.GetSequence(), ReleaseAgeMilliseconds: time.Since(c.unseenTime).Milliseconds(),
+			Version: c.view.GetSequence(), Epoch: c.formatEpoch(), ReleaseAgeMilliseconds: time.Since(c.unseenTime).Milliseconds(),
 			Message: "You may have unlocked " + explain.FormatName(c.unseenPath) +
-				" after this request was sent, so nothing was locked.\nIf you do want the lock, run the command again.",
+				" after this request was sent, so nothing was locked.\nIf you do want the lock" + advice,
 		}
 	case c.isLate && c.seenVersion == 0:
 		return errLateRequest

@@ -41,7 +41,7 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
-		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body.SeenVersion)
+		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body)
 		grant = &proposedGrant{
 			Owner: request.getLockOwner(), RequestID: request.RequestID, ReadSequence: current.view.GetSequence(),
 		}

@@ -88,7 +88,7 @@ func evaluateOnce[Reply any](
 			"Request id %q was already used for a different request.", s.request.RequestID)
 	case exists && !outcome.IsRefused:
 		stored := new(Reply)
-		err = json.Unmarshal(outcome.Reply, stored)
+		err = api.UnmarshalJSON(outcome.Reply, stored)
 		if granted, isGrant := any(stored).(*api.LockList); isGrant {
 			s.reportLocks(granted.Locks...)
 		}

@@ -6,6 +6,9 @@ type LastRelease struct {
 	// UnixMicroseconds is the time at Replica, which evaluated the release.
 	UnixMicroseconds int64  `cbor:"1,keyasint"`
 	Replica          string `cbor:"2,keyasint"`
+	// SenderID and SenderMicroseconds are from the api.Sender of the release.
+	SenderID           string `cbor:"3,keyasint,omitempty"`
+	SenderMicroseconds int64  `cbor:"4,keyasint,omitempty"`
 }
 
 // LastRelease names user's last release of this file, or of another with the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -17,7 +18,7 @@ import (
 func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *remote.Remote) (api.Sender, error) {
 	// A ledger that cannot be read sends no release either, and must not stop a fetch.
 	ledger, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadLedger()
-	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0}
+	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0, UnixMicroseconds: time.Now().UnixMicro()}
 	if workingCopy.Branch == "" || workingCopy.GetUpstream(workingCopy.Branch) == workingCopy.Branch {
 		return sender, nil // Git LFS names this branch itself.
 	}

@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -22,7 +23,7 @@ func (s *Session) sendLockRequest(ctx context.Context, request api.LockRequest) 
 	if err != nil {
 		return nil, err
 	}
-	request.SeenVersion = max(ledger.SeenVersion, 1)
+	request.SeenVersion, request.SeenEpoch = max(ledger.SeenVersion, 1), cmp.Or(ledger.SeenEpoch, api.FirstEpoch)
 	for _, path := range request.Paths {
 		s.early.requestedKeys.Store(filekey.FromPath(path), true)
 	}
@@ -34,13 +35,14 @@ func (s *Session) sendLockRequest(ctx context.Context, request api.LockRequest) 
 	}
 	releaseAge := time.Duration(refusal.ReleaseAgeMilliseconds) * time.Millisecond
 	isReleaseNewer := releaseAge+releaseAgeTolerance < time.Since(sentAt)
-	if err := s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.SeenVersion = refusal.Version }); err != nil {
+	err = s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.SeenVersion, ledger.SeenEpoch = refusal.Version, refusal.Epoch })
+	if err != nil {
 		return nil, err
 	}
 	if isReleaseNewer {
 		return nil, refusal
 	}
-	request.SeenVersion = refusal.Version
+	request.SeenVersion, request.SeenEpoch = refusal.Version, refusal.Epoch
 	return s.requestVerifiedGrant(ctx, request)
 }
 

@@ -16,7 +16,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,6 +27,7 @@ import (
 
 	"github.com/google/renameio/v2/maybe"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -135,7 +135,7 @@ func (s Store) getDirectory() string {
 
 // writeRecord stores files under their hash, and deletes the expired records.
 func (s Store) writeRecord(files []File) (recordID string, err error) {
-	encoded, err := json.Marshal(files)
+	encoded, err := api.MarshalJSON(files)
 	if err != nil {
 		return "", err
 	}
@@ -170,7 +170,7 @@ func (s Store) readRecord(recordID string) ([]File, error) {
 		return nil, err
 	}
 	var files []File
-	if err := json.Unmarshal(encoded, &files); err != nil {
+	if err := api.UnmarshalJSON(encoded, &files); err != nil {
 		return nil, fmt.Errorf("%s is corrupt; delete it: %w", path, err)
 	}
 	addMissingNeeds(files)

@@ -2,7 +2,6 @@ package lockview
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +26,8 @@ type Ledger struct {
 	Scopes map[string]string `json:"scopes"`
 	// SeenVersion is the server's version after this clone's last release. See api.LockRequest.
 	SeenVersion uint64 `json:"seen_version,omitempty"`
+	// SeenEpoch is at most the epoch of SeenVersion. Empty means api.FirstEpoch.
+	SeenEpoch string `json:"seen_epoch,omitempty"`
 	// WasOffline reports that the last command did not reach a majority.
 	WasOffline bool `json:"was_offline"`
 	// ConfirmedMerge is the last merge commit in which the user chose to discard an edit.
@@ -62,7 +63,7 @@ func (l Ledger) clone() Ledger {
 func (l Ledger) IsEqual(other Ledger) bool {
 	isSameLock := func(left, right api.Lock) bool { return left.ID == right.ID && left.Path == right.Path }
 	return l.WasOffline == other.WasOffline &&
-		l.ConfirmedMerge == other.ConfirmedMerge && l.SeenVersion == other.SeenVersion &&
+		l.ConfirmedMerge == other.ConfirmedMerge && l.SeenVersion == other.SeenVersion && l.SeenEpoch == other.SeenEpoch &&
 		maps.Equal(l.Scopes, other.Scopes) && maps.Equal(l.Retracting, other.Retracting) &&
 		maps.Equal(l.AdoptedLFSLocks, other.AdoptedLFSLocks) &&
 		maps.EqualFunc(l.Held, other.Held, isSameLock) && maps.Equal(l.Releasing, other.Releasing)
@@ -91,7 +92,7 @@ func (s *Store) ReadLedger() (Ledger, error) {
 	if last := s.lastLedger.Load(); last != nil && bytes.Equal(encoded, last.encoded) {
 		return last.ledger.clone(), nil
 	}
-	err = json.Unmarshal(encoded, &ledger)
+	err = api.UnmarshalJSON(encoded, &ledger)
 	if ledger.Version > formatVersion {
 		return ledger, fmt.Errorf("%s: %w", path, errNewerFormat)
 	}
@@ -113,7 +114,7 @@ func (s *Store) UpdateLedger(modify func(*Ledger)) error {
 		if modify(&ledger); ledger.IsEqual(original) {
 			return nil
 		}
-		encoded, err := json.Marshal(ledger)
+		encoded, err := api.MarshalJSON(ledger)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -81,7 +82,7 @@ func (s *Store) ReadView(scope string) (View, error) {
 		if checkpoint.Version > formatVersion {
 			return view, fmt.Errorf("%s: %w", s.getViewPath(scope), errNewerFormat)
 		}
-		if json.Unmarshal(batch[0], &records) != nil {
+		if api.UnmarshalJSON(batch[0], &records) != nil {
 			break
 		}
 		view.Merge(records)
@@ -172,12 +173,20 @@ func (s *Store) CompactView(scope string) error {
 func writeSnapshot(path string, records []api.Record, checkpoint Checkpoint) error {
 	var content bytes.Buffer
 	encoder := json.NewEncoder(&content)
-	recordsError := encoder.Encode(records)
+	recordsError := writeRecords(&content, records)
 	checkpoint.SnapshotSize = int64(content.Len())
 	if err := errors.Join(recordsError, encoder.Encode(checkpoint)); err != nil {
 		return err
 	}
 	return replaceFile(path, content.Bytes())
+}
+
+func writeRecords(writer io.Writer, records []api.Record) error {
+	encoded, err := api.MarshalJSON(records)
+	if err == nil {
+		_, err = writer.Write(append(encoded, '\n'))
+	}
+	return err
 }
 
 // appendBatch does not sync, because a lost batch is downloaded again.
@@ -187,7 +196,7 @@ func appendBatch(path string, records []api.Record, checkpoint Checkpoint) error
 		return err
 	}
 	encoder := json.NewEncoder(file)
-	if err := encoder.Encode(records); err != nil {
+	if err := writeRecords(file, records); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	return errors.Join(encoder.Encode(checkpoint), file.Close())
