@@ -10,7 +10,8 @@ submit merged `main` into the release fix.
 **Fix.** `lock`, `merge` and `submit` refuse if the reflog shows another origin, and no upstream, push or merge connects the two
 branches. They offer a rename or the upstream. A submit repeats the check if the name is taken while it creates the branch.
 
-**Cost.** A lock on a pushed branch without an upstream sends one more request.
+**Cost.** A lock on a pushed branch without an upstream sends one more request. Users who create one name separately in order to share
+it are asked once. Three scripts of the model test do that and failed, so its users now answer with the upstream.
 
 **Limits.** `status` and `git lfs lock` still go by the name. The edit then lands nowhere until the user has chosen.
 

@@ -160,7 +160,7 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 		actor: actor, advice: advised, oldState: actor.state, oldTips: w.tips, oldEdits: w.listKeptEdits(),
 	}
 	expected := w.findExpectation(actor, advised.command)
-	change.result = actor.runConfirmingChanges(advised.command, environment...)
+	change.result = actor.runJoiningBranch(advised.command, environment...)
 	w.transcript = append(w.transcript,
 		transcriptEntry{w.getStepID(), actor.name, actor.state.branch, advised.command, change.result})
 	w.tips, w.locks = w.observer.readTips(), w.observer.listLocks()
