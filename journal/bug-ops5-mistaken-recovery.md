@@ -10,12 +10,13 @@ only logged that.
 
 **Fix.** The successor's table lists the old members that may contest it. Its leader commits a table without that list before the first command,
 or a table with `is_contested` if one of them has later entries or a leader. Old members stop only after the first kind, and a contested cluster
-admits nobody. With other voters or addresses, `recover` needs `--lost` with every silent voter. With the same ones it does not, because the
+admits nobody. Expiry, fencing and garbage collection wait for the first command, so that none of them is it. With other voters or addresses, `recover` needs `--lost` with every silent voter. With the same ones it does not, because the
 two clusters cannot both have a majority.
 
 **Cost.** One more entry before the first command. A correct recovery needs the admin again if an old machine with later entries returns before that command.
 
 **Left.** If an admin names living voters as lost and uses the new cluster, both grant locks until they meet. No message can pass to prevent it.
+The replay of a provisional push counts as such a use.
 
 **Tests.** `TestReplacedDiskDoesNotCompleteAMistakenRecovery`, `TestSoleVoterSuccessorWithoutACommandDoesNotStopTheOldMajority`,
 `TestUnusedRecoveryGivesWayToTheOldMajority`.

@@ -58,6 +58,8 @@ type Status struct {
 	ClusterID uint64
 	// ReplacedClusterIDs are the clusters that this one was recovered from.
 	ReplacedClusterIDs []uint64
+	// IsRecoveryPending is true in a successor before its first command, which should therefore be a client's.
+	IsRecoveryPending bool
 	// Leader is the name of the leader, or "" if none is known.
 	Leader string
 	// HasQuorum is true while a majority is reachable, including during an ordinary election, and
@@ -107,6 +109,7 @@ func (c *Core) GetStatus() Status {
 		Members:      make([]MemberStatus, len(c.knownTable.GetMembers())),
 		Err:          c.haltReason,
 	}
+	status.IsRecoveryPending = isRecoveryPending(c.knownTable)
 	for _, replaced := range c.knownTable.GetReplacedClusters() {
 		status.ReplacedClusterIDs = append(status.ReplacedClusterIDs, replaced.ClusterId)
 	}

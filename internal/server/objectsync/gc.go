@@ -22,7 +22,7 @@ const (
 
 func (s *Service) collectGarbageIfDue(ctx context.Context) error {
 	status := s.getStatus()
-	if time.Now().Before(s.notes.get().NextCollection) || !status.HasQuorum || !status.IsCaughtUp {
+	if time.Now().Before(s.notes.get().NextCollection) || !status.HasQuorum || !status.IsCaughtUp || status.IsRecoveryPending {
 		return nil
 	}
 	s.updateNotes(func(next *notes) { next.NextCollection = time.Now().Add(collectionInterval) })

@@ -11,7 +11,7 @@ const expiryInterval = 2 * time.Minute
 // runExpiry drops what crashed, canceled or departed clients have left behind, while this replica leads.
 func (s *Service) runExpiry() {
 	var previousSequence uint64
-	s.runPeriodically(expiryInterval, "drop abandoned stages and wait queues", func() error {
+	s.runDeferrableTask(expiryInterval, "drop abandoned stages and wait queues", func() error {
 		expiredSequence := previousSequence
 		previousSequence = s.database.GetSequence()
 		if status := s.getStatus(); status.Leader != status.Name {

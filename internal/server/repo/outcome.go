@@ -154,7 +154,7 @@ func (t *periodTimer) isExpired(period uint64, uptime time.Duration) bool {
 func (s *Service) runOutcomeExpiry() {
 	var timer periodTimer
 	startTime := time.Now()
-	s.runPeriodically(outcomeExpiryInterval, "expire request outcomes", func() error {
+	s.runDeferrableTask(outcomeExpiryInterval, "expire request outcomes", func() error {
 		status := s.getStatus()
 		expire := func(txn *state.Txn) error {
 			if timer.isExpired(txn.GetOutcomePeriod(), time.Since(startTime)) && status.Leader == status.Name {
@@ -168,6 +168,16 @@ func (s *Service) runOutcomeExpiry() {
 		}
 		_, err := s.database.Update(s.ctx, expire)
 		return err
+	})
+}
+
+// runDeferrableTask is runPeriodically for a task whose command must not complete a recovery that may be a mistake.
+func (s *Service) runDeferrableTask(interval time.Duration, name string, task func() error) {
+	s.runPeriodically(interval, name, func() error {
+		if s.getStatus().IsRecoveryPending {
+			return nil
+		}
+		return task()
 	})
 }
 

@@ -59,7 +59,7 @@ func (s *Service) saveAbandonedGrants() {
 // runReplicaFencing fences each unreachable member once per outage and term, while this replica leads.
 func (s *Service) runReplicaFencing() {
 	fencedTerms := map[string]uint64{}
-	s.runPeriodically(withdrawalInterval, "fence unreachable replicas", func() error {
+	s.runDeferrableTask(withdrawalInterval, "fence unreachable replicas", func() error {
 		status := s.getStatus()
 		for _, member := range status.Members {
 			if member.IsReachable || member.IsLearner {
@@ -90,7 +90,7 @@ func (s *Service) rewriteMarkers(ctx context.Context, markers ...state.Key[state
 
 func (s *Service) runWithdrawals() {
 	defer s.saveAbandonedGrants()
-	s.runPeriodically(withdrawalInterval, "withdraw abandoned grants", func() error {
+	s.runDeferrableTask(withdrawalInterval, "withdraw abandoned grants", func() error {
 		s.saveAbandonedGrants()
 		grants := s.abandoned.listGrants()
 		if len(grants) == 0 || !s.canReplay() {
