@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 const (
@@ -207,4 +209,23 @@ func TestSubmitWithAMergeKeepsTheDeleteOfAnAssetThatLandedAsACopy(t *testing.T) 
 		bob.RunGit("pull")
 		require.NoFileExists(s.t, bob.GetPath(port))
 	}, stockSubmit, causalSubmit)
+}
+
+func TestSubmitInACutOffOfficeMergesLinesButDropsNoEqualChange(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice, bob := s.joinWithClone("alice", "c"), s.join("bob", "c")
+	alice.limitToReplica(s, "c")
+	s.cluster.Partition("c")
+	s.cluster.WaitForQuorumLoss("c")
+	bob.CommitFile(notes, strings.NewReplacer("one", "fix", "four", "bob").Replace(seededNotes))
+	bob.RunGit("push")
+
+	alice.CommitFile(notes, strings.NewReplacer("one", "fix", "seven", "alice").Replace(seededNotes))
+	require.Contains(t, alice.expectRefusal(exitRefused, "submit"), "already has the same change to "+notes)
+
+	alice.RunGit("reset", "--hard", "HEAD~")
+	alice.CommitFile(notes, strings.Replace(seededNotes, "seven", "alice", 1))
+	alice.runCausal("submit")
+	alice.expectFile(notes, "fix\ntwo\nthree\nbob\nfive\nsix\nalice\n")
 }

@@ -11,9 +11,24 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// fetchVisibleTip is fetchBranch after a stale reply. That names the committed tip, and
+// only a fetch shows the provisional one, on which the replica rebuilds a submit.
+func (s *Session) fetchVisibleTip(ctx context.Context, branch api.Branch) (oid.ID, error) {
+	if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
+		return oid.Zero, err
+	}
+	return s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(branch.Name))
+}
+
 // integrateOnStaleTip is integrate for a tip that the majority may have changed or may never accept. It
 // refuses to drop a change because tip has an equal one, and returns commit if tip has copies of all its commits.
 func (s *Session) integrateOnStaleTip(ctx context.Context, branch api.Branch, commit, tip oid.ID) (oid.ID, error) {
+	if tip.String() == branch.Tip {
+		var err error
+		if tip, err = s.fetchVisibleTip(ctx, branch); err != nil {
+			return oid.Zero, err
+		}
+	}
 	resolve := s.newResolver(ctx, branch.Scope)
 	rebuilt, err := s.workingCopy.Integrate(ctx, commit, tip, s.listRewritable, func(merge workcopy.Merge) (workcopy.Resolution, error) {
 		resolution, err := resolve(merge)
