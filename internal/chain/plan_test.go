@@ -182,6 +182,20 @@ func TestScopeOfANewBranch(t *testing.T) {
 	scenario.Run(t, driver, "branch X main\npush bob \"--scope=a b\" X => invalid_scope spaces")
 }
 
+func TestHotfixJoinsTheReleaseThatTheSamePushCreates(t *testing.T) {
+	driver := runScript(t, "start")
+	driver.ledger.patterns = []chain.ScopePattern{{Pattern: "release/*"}}
+	scenario.Run(t, driver, `
+		branch feature main
+		branch release/2 main
+		commit release/2 version.txt=2
+		branch hotfix release/2
+		commit hotfix fix.txt=t
+		push bob feature hotfix release/2
+		scope hotfix release/2
+		scope feature default`)
+}
+
 func TestArchivedScopeAcceptsOnlyDeletions(t *testing.T) {
 	driver := runScript(t, "start\nrelease R\ncommit R a.txt=t\npush bob R")
 	scope := driver.ledger.scopes["R"]

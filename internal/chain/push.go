@@ -18,6 +18,8 @@ const (
 	ordinaryGroup branchGroup = iota
 	trunkGroup
 	scopeCreatingGroup
+	// newScopeForkGroup has the branches whose scope depends on one that the push creates.
+	newScopeForkGroup
 	groupCount
 )
 
@@ -28,15 +30,24 @@ func (r Rules) EvaluatePush(push Push) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	newTrunkTips, err := e.listNewTrunkTips(branches)
+	if err != nil {
+		return nil, err
+	}
 	var groups [groupCount][]BranchPlan
 	for _, branch := range branches {
-		group, err := e.assignGroup(&branch)
+		group, err := e.assignGroup(&branch, newTrunkTips)
 		if err != nil {
 			return nil, err
 		}
 		groups[group] = append(groups[group], branch)
 	}
 	for _, branch := range slices.Concat(groups[:]...) {
+		if branch.Scope == "" {
+			if branch.Scope, err = e.inheritScope(branch.Branch, branch.NewTip); err != nil {
+				return nil, err
+			}
+		}
 		if err := e.checkBranch(branch); err != nil {
 			return nil, err
 		}
@@ -79,8 +90,32 @@ func (e *evaluation) startPush() ([]BranchPlan, error) {
 	return slices.Delete(branches, index, index+1), err
 }
 
-// assignGroup completes the scope of branch and returns its group.
-func (e *evaluation) assignGroup(branch *BranchPlan) (group branchGroup, err error) {
+// listNewTrunkTips returns the tips of those of branches that create a scope at a commit that no scope has.
+func (e *evaluation) listNewTrunkTips(branches []BranchPlan) (tips []oid.ID, _ error) {
+	trunks, err := selectMatches(branches, func(branch BranchPlan) (bool, error) {
+		if _, exists, err := e.getScope(branch.Scope); err != nil || exists || branch.Scope == "" || branch.NewTip.IsZero() {
+			return false, err
+		}
+		isAccepted, err := e.isAccepted(branch.NewTip)
+		return !isAccepted, err
+	})
+	for _, trunk := range trunks {
+		tips = append(tips, trunk.NewTip)
+	}
+	return tips, err
+}
+
+// assignGroup returns the group of branch, and completes its scope unless that is newScopeForkGroup.
+func (e *evaluation) assignGroup(branch *BranchPlan, newTrunkTips []oid.ID) (group branchGroup, err error) {
+	if branch.Scope == "" && len(newTrunkTips) > 0 {
+		forkPoint, err := e.findFirstParentAncestor(branch.NewTip, func(commit oid.ID) (bool, error) {
+			isAccepted, err := e.isAccepted(commit)
+			return isAccepted || slices.Contains(newTrunkTips, commit), err
+		})
+		if err != nil || slices.Contains(newTrunkTips, forkPoint) {
+			return newScopeForkGroup, err
+		}
+	}
 	if branch.Scope == "" {
 		if branch.Scope, err = e.inheritScope(branch.Branch, branch.NewTip); err != nil {
 			return 0, err
