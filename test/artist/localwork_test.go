@@ -151,3 +151,16 @@ func TestSyncOfADirectoryLocksThePulledFiles(t *testing.T) {
 
 	studio.expectLocks(harbor+":bob", docks+":bob", pier+":bob")
 }
+
+func TestSyncKeepsAMoveBesideAFileThatAlreadyHasThePulledContent(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "a")
+	alice.pushManyChanges()
+	bob.WriteFile(notes, alice.ReadFile(notes))
+	bob.Run("mv", docks, "Maps/Pier.umap")
+
+	bob.runCausal("lock", "--sync", harbor)
+
+	require.NoFileExists(t, bob.GetPath(docks))
+	bob.expectFile(harbor, largeHarbor)
+}

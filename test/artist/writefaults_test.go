@@ -233,6 +233,7 @@ func TestFilesOfAnInterruptedStockSwitchAreNotSubmitted(t *testing.T) {
 	_, err := alice.TryRun("sh", "-c", "trap '' XFSZ; ulimit -f 32; git read-tree -m -u main props")
 	require.Error(t, err)
 	alice.expectFile(docks, "docks v1")
+	require.Contains(t, alice.expectRefusal(exitLocalEdits, "merge", "props"), "An interrupted switch")
 	require.Less(t, len(alice.ReadFile(harbor)), len(largeHarbor))
 	alice.WriteFile("other.txt", "other")
 
@@ -249,6 +250,7 @@ func TestDeleteIsSubmittedOnceItIsNamedOrConfirmed(t *testing.T) {
 	alice.runCausal("lock", crate)
 	alice.Run("rm", "-r", notes, readme, "Props")
 
+	require.NotContains(t, alice.expectRefusal(exitLocalEdits, "unlock", crate), "git causal submit")
 	alice.expectRefusal(exitLocalEdits, "submit", "-m", "Clean up", "Maps")
 	require.Contains(t, alice.runCausal("submit", "-m", "Clean up", notes, "Props"), "Deleted 2 files")
 	alice.Run("sh", "-c", listCures(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Clean up"))[1])

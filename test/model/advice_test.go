@@ -25,9 +25,8 @@ type advice struct {
 }
 
 var (
-	advicePattern      = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next|.* runs): +(git .*?) *$`)
-	productPattern     = regexp.MustCompile(`git (?:-C \S+ )?causal `)
-	submitStartPattern = regexp.MustCompile(productPattern.String() + "submit")
+	advicePattern  = regexp.MustCompile(`(?m)^(?:remote:)? *([A-Z].*?|next|.* runs): +(git .*?) *$`)
+	productPattern = regexp.MustCompile(`git (?:-C \S+ )?causal `)
 	// updatePattern matches the stock commands that can stop at a conflict.
 	updatePattern      = regexp.MustCompile(`git (pull|merge|switch)`)
 	productVerbPattern = regexp.MustCompile(`git (?:-C \S+ )?causal (\w+)[^&]*$`)
@@ -57,16 +56,17 @@ func parseAdvice(finished result) []advice {
 	return options
 }
 
-// runConfirmingChanges runs command, and answers once if a submit asks whether the uncommitted changes are the
-// user's own. They always are, because no step interrupts a checkout. The rules then judge the repeated submit.
+// runConfirmingChanges runs command, and answers once if it asks whether the uncommitted changes are the
+// user's own. They always are, because no step interrupts a checkout. The rules then judge the repeated command.
 func (c *workingCopy) runConfirmingChanges(command string, environment ...string) result {
 	finished := c.run(command, environment...)
-	if finished.exitCode == 0 || getProductVerb(finished.failedCommand) != "submit" {
+	if finished.exitCode == 0 {
 		return finished
 	}
 	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
 		if match[1] == confirmChangesLabel {
-			return c.run(match[2]+" && "+command[submitStartPattern.FindStringIndex(command)[0]:], environment...)
+			start := regexp.MustCompile(productPattern.String() + getProductVerb(finished.failedCommand)).FindStringIndex(command)[0]
+			return c.run(match[2]+" && "+command[start:], environment...)
 		}
 	}
 	return finished

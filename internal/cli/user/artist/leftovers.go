@@ -91,16 +91,29 @@ func (s *Session) refuseUnchosenChanges(ctx context.Context, changes []workcopy.
 	return refuse(CodeLocalEdits, lines...)
 }
 
+// refuseUnchosenPaths precedes advice to commit paths, which would also commit what an unfinished checkout has left there.
+func (s *Session) refuseUnchosenPaths(ctx context.Context, paths []string, alternatives ...string) error {
+	unchosen, err := s.scanUnchosenChanges(ctx)
+	if err != nil || !slices.ContainsFunc(mapSlice(unchosen, getChangedPath), workcopy.MatchFiles(paths)) {
+		return err
+	}
+	return refuse(CodeLocalEdits, append(s.describeUnchosenChanges(unchosen), alternatives...)...)
+}
+
+func (s *Session) scanUnchosenChanges(ctx context.Context) ([]workcopy.Change, error) {
+	changes, err := s.workingCopy.ListChanges(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.listUnchosenChanges(ctx, changes, s.matchNamedFiles(nil))
+}
+
 // markUnchosenChanges corrects the reports of the files that an unfinished checkout may have changed.
 func (s *Session) markUnchosenChanges(ctx context.Context, reports []FileReport) error {
 	if !slices.ContainsFunc(reports, func(report FileReport) bool { return report.Change == ChangeUncommitted }) {
 		return nil
 	}
-	changes, err := s.workingCopy.ListChanges(ctx)
-	if err != nil {
-		return err
-	}
-	unchosen, err := s.listUnchosenChanges(ctx, changes, s.matchNamedFiles(nil))
+	unchosen, err := s.scanUnchosenChanges(ctx)
 	if err != nil || len(unchosen) == 0 {
 		return err
 	}

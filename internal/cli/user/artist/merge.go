@@ -380,6 +380,9 @@ func (s *Session) explainBlockedMerge(ctx context.Context, cause error, command 
 	if !isBlocked {
 		return explainObstruction(cause)
 	}
+	if err := s.refuseUnchosenPaths(ctx, blocked.Paths); err != nil {
+		return err
+	}
 	selected := localFiles{}
 	for _, path := range blocked.Paths {
 		selected.add(path)

@@ -56,7 +56,9 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 			}
 		}
 	}
-	result, err := origin.RunTransport(ctx, remoteName, replicaURL)
+	result, err := origin.RunTransport(ctx, remoteName, replicaURL, func(refspec string) error {
+		return checkStockPush(ctx, remoteName, refspec, credentials, reporter)
+	})
 	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
 		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)
 	}

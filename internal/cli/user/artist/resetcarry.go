@@ -12,16 +12,11 @@ import (
 // recommitResetCarry commits again the part of this branch's carry that "git reset" has turned into uncommitted
 // changes and that no edit needs. Otherwise those files would pass for the user's edits.
 func (s *Session) recommitResetCarry(ctx context.Context) error {
-	private, store := s.workingCopy.ReadPrivateBranch(), carry.NewStore(s.workingCopy)
-	isOnBranch := private.LocalBranch == s.workingCopy.Branch && s.workingCopy.GetOperationInProgress() == ""
-	if private.Tip.IsZero() || private.Tip == s.base || !isOnBranch {
+	if s.workingCopy.ReadPrivateBranch().Tip == s.base {
 		return nil
 	}
-	if missing, err := s.workingCopy.ListMissingCommits(ctx, private.Tip); err != nil || len(missing) > 0 {
-		return err
-	}
-	history, err := store.ReadHistory(ctx, private.Tip, private.Parent)
-	if err != nil {
+	history, err := s.readLastCarry(ctx)
+	if history == nil {
 		return err
 	}
 	files := history.ListFiles(func(filekey.Key) bool { return true })
@@ -44,7 +39,7 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 	if len(files) == 0 {
 		return nil
 	}
-	commit, err := store.Create(ctx, s.workingCopy.Head, files)
+	commit, err := carry.NewStore(s.workingCopy).Create(ctx, s.workingCopy.Head, files)
 	if err != nil {
 		return err
 	}
@@ -56,3 +51,19 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 }
 
 func getCarriedPath(file carry.File) string { return file.Path }
+
+// readLastCarry returns the carry on the private branch, or nil unless it was made for the current branch.
+func (s *Session) readLastCarry(ctx context.Context) (*carry.History, error) {
+	private := s.workingCopy.ReadPrivateBranch()
+	if private.Tip.IsZero() || private.LocalBranch != s.workingCopy.Branch || s.workingCopy.GetOperationInProgress() != "" {
+		return nil, nil
+	}
+	if missing, err := s.workingCopy.ListMissingCommits(ctx, private.Tip); err != nil || len(missing) > 0 {
+		return nil, err
+	}
+	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, private.Tip, private.Parent)
+	if err != nil {
+		return nil, err
+	}
+	return history, nil
+}

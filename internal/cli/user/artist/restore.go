@@ -458,6 +458,9 @@ func (s *Session) applyRestore(ctx context.Context, plan restorePlan, overwrites
 	if err := s.workingCopy.WriteFiles(ctx, files, replaced); err != nil {
 		return nil, err
 	}
+	if err := s.workingCopy.ConfirmReplacement(replaced); err != nil {
+		return nil, err
+	}
 	if len(conflicts) > 0 {
 		s.notifyInfo("Not restored, because it conflicts with later changes: " + describePaths(conflicts))
 	}

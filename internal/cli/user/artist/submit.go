@@ -115,6 +115,9 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
 			return result, err
 		}
+		if err := s.refuseRecommittedCarries(ctx, local, options); err != nil {
+			return result, err
+		}
 		// The push repeats an upload that another replica may accept.
 		if err := s.uploadObjects(ctx, submitted.commit); err != nil && !isOffline(err) {
 			return result, err

@@ -396,6 +396,9 @@ func (s *Session) explainBlockedSync(ctx context.Context, err error, options Loc
 		if findError != nil || slices.ContainsFunc(blocked.Paths, func(path string) bool { return isUnmergeable[path] }) {
 			return explainObstruction(err)
 		}
+		if err := s.refuseUnchosenPaths(ctx, blocked.Paths); err != nil {
+			return err
+		}
 		pathspecs := explain.QuotePathspecs(blocked.Paths...)
 		return refuse(CodeLocalEdits,
 			"The latest edit also changes "+describePaths(blocked.Paths)+", which you are editing. Nothing was changed.",

@@ -69,7 +69,9 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 		return result, err
 	}
 	if len(edits) > 0 && !options.Force {
-		return result, refuseLockedEdits(locks, edits)
+		paths := mapSlice(locks, func(lock api.Lock) string { return lock.Path })
+		force := "Or release the locks anyway:  git causal unlock --force " + explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...)
+		return result, cmp.Or(s.refuseUnchosenPaths(ctx, paths, force), refuseLockedEdits(locks, edits))
 	}
 	if len(foreign) > 0 {
 		reply, err := s.server.Release(ctx, api.ReleaseRequest{LockIDs: foreign, Force: true, Reason: options.Reason})

@@ -27,8 +27,8 @@ type TransportResult struct {
 }
 
 // RunTransport serves Git's remote helper protocol on the standard streams, by
-// running Git's HTTP helper against a replica.
-func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string) (TransportResult, error) {
+// running Git's HTTP helper against a replica. checkPush can refuse each "SOURCE:REF" of a push.
+func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string, checkPush func(refspec string) error) (TransportResult, error) {
 	gitURL := r.configuredURL
 	if replicaURL != r.ReplicaURLs[0] {
 		gitURL = r.GetGitURL(replicaURL)
@@ -37,7 +37,7 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 	command := r.git.WithEnvironment(transportVariable+"=1").NewCommand("remote-http", remoteName, gitURL)
 	listing := tipObserver{tips: map[string]oid.ID{}}
 	command.Stdout, command.Stderr = io.MultiWriter(os.Stdout, &listing), io.MultiWriter(os.Stderr, &observer)
-	commands := io.Reader(os.Stdin)
+	commands, getRefusal := checkPushes(os.Stdin, checkPush)
 	if IsFollowingSome(r.config, remoteName) {
 		commands, command.Stdout = filterRefs(commands, command.Stdout, func() ([]string, error) {
 			return r.listFollowedBranches(ctx, remoteName)
@@ -53,6 +53,9 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 		observer.forwardCommands(commands, input)
 	}()
 	err = command.Run()
+	if refusal := getRefusal(); refusal != nil {
+		return TransportResult{}, refusal
+	}
 	if err == nil && listing.hasPack {
 		waitUntilPackIsStored()
 	}

@@ -119,3 +119,23 @@ func parseDatedCommit(line string) (commitTime time.Time, id oid.ID, name string
 	id, err = oid.Parse(idText)
 	return time.Unix(seconds, 0), id, name, err
 }
+
+// ListOwnDifferences returns the changes of each unpushed ancestor of tip that is neither a merge nor a carry.
+func (c *Copy) ListOwnDifferences(ctx context.Context, tip oid.ID) (all []Difference, _ error) {
+	commits, err := c.ListUnpushed(ctx, tip, "--no-merges")
+	for _, id := range commits {
+		commit, err := c.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		if hasCarryTrailer(commit.Message) {
+			continue
+		}
+		differences, err := c.DiffWithParent(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, differences...)
+	}
+	return all, err
+}

@@ -158,11 +158,13 @@ func (c *Copy) addOverwrittenPlaceholders(ctx context.Context, versions unseenVe
 	return err
 }
 
-// confirmReplacement records that the user has chosen to replace files, whether or not they were on disk.
-func (c *Copy) confirmReplacement(files []File) error {
+// ConfirmReplacement records that the user has chosen to replace the committed versions of replaced, seen or not.
+func (c *Copy) ConfirmReplacement(replaced Inventory) error {
 	return c.updateUnseenVersions(func(versions unseenVersions) error {
-		for _, file := range files {
-			versions[getVersion(file)] = unseenVersion{IsSeen: true}
+		for _, file := range replaced.Files {
+			if !file.Committed.IsAbsent() {
+				versions[getVersion(file.Committed)] = unseenVersion{IsSeen: true}
+			}
 		}
 		return nil
 	})
@@ -202,7 +204,7 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 }
 
 // listOwnEdits returns the edits of existing files in changedPaths, with the staged content if there is
-// any, and those of the unpushed commits up to tip that are neither merges nor carries.
+// any, and those of ListOwnDifferences.
 func (c *Copy) listOwnEdits(ctx context.Context, changedPaths []string, tip oid.ID) ([]Difference, error) {
 	committed, err := c.LookUpFiles(c.Head, changedPaths)
 	if err != nil {
@@ -219,21 +221,10 @@ func (c *Copy) listOwnEdits(ctx context.Context, changedPaths []string, tip oid.
 	if err != nil || tip.IsZero() {
 		return edits, err
 	}
-	commits, err := c.ListUnpushed(ctx, tip, "--no-merges")
-	for _, id := range commits {
-		commit, err := c.ReadCommit(id)
-		if err != nil {
-			return nil, err
-		}
-		differences, err := c.DiffWithParent(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		edits = append(edits, slices.DeleteFunc(differences, func(edit Difference) bool {
-			return !edit.Old.Mode.IsRegular() || edit.New.IsAbsent() || edit.Old.ID == edit.New.ID || hasCarryTrailer(commit.Message)
-		})...)
-	}
-	return edits, err
+	differences, err := c.ListOwnDifferences(ctx, tip)
+	return append(edits, slices.DeleteFunc(differences, func(edit Difference) bool {
+		return !edit.Old.Mode.IsRegular() || edit.New.IsAbsent() || edit.Old.ID == edit.New.ID
+	})...), err
 }
 
 func (c *Copy) isSparse() bool { return c.Config.Get("core.sparsecheckout") == "true" }

@@ -135,8 +135,7 @@ type overlap struct {
 	// editedPaths have other content than the update gives them.
 	editedPaths []string
 	// unstagedFiles already have that content, but not in the index.
-	unstagedFiles  []File
-	hasUpdatedFile bool
+	unstagedFiles []File
 	// missingPaths are deleted without staging, and the update has a new version of them.
 	missingPaths []string
 	// deletedPaths are deleted both in the working tree and by the update.
@@ -170,8 +169,6 @@ func (c *Copy) findOverlap(ctx context.Context, changes []Change, differences []
 			result.missingPaths = append(result.missingPaths, change.Path)
 		case local.Working.ID != newFile.ID:
 			result.editedPaths = append(result.editedPaths, change.Path)
-		default:
-			result.hasUpdatedFile = true
 		}
 		if local.Working.ID == newFile.ID && local.Staged.ID != newFile.ID && !change.IsMissing {
 			result.unstagedFiles = append(result.unstagedFiles, File{Path: change.Path, Mode: newFile.Mode, ID: newFile.ID})
@@ -183,9 +180,7 @@ func (c *Copy) findOverlap(ctx context.Context, changes []Change, differences []
 // findBlockingDeletes returns the user's deletes that an update would undo. It must not
 // absorb half of a move either, or the other half would land as a second copy of the file.
 func (c *Copy) findBlockingDeletes(ctx context.Context, overlap overlap) (BlockedError, error) {
-	// Git removes files first, so an interrupted update leaves some missing. An
-	// interrupted "git pull" writes no marker, and shows only in the files that it has updated.
-	if len(overlap.missingPaths)+len(overlap.deletedPaths) == 0 || overlap.hasUpdatedFile || c.HasUnfinishedWrite() {
+	if len(overlap.missingPaths)+len(overlap.deletedPaths) == 0 {
 		return BlockedError{}, nil
 	}
 	moves, err := c.ListUncommittedMoves(ctx)

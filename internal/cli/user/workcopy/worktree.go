@@ -116,8 +116,7 @@ func (c *Copy) WriteFiles(ctx context.Context, files []File, replaced Inventory)
 	if err := c.RestoreFiles(ctx, tree, replaced); err != nil {
 		return err
 	}
-	committed, err := c.LookUpFiles(c.Head, listFilePaths(files))
-	return errors.Join(err, c.confirmReplacement(committed), c.MakeWritable(listFilePaths(files)))
+	return c.MakeWritable(listFilePaths(files))
 }
 
 // FindUnmergeable returns the paths that the local attributes mark as

@@ -1,0 +1,113 @@
+package artist
+
+import (
+	"context"
+	"os"
+	"strings"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/readonly"
+	"causal.example/causal/internal/cli/user/remote"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+// listRecommittedCarries returns the unedited, unneeded files of this branch's last carry that a commit
+// of the user's own has, as after "git commit --amend" or "git reset --soft".
+func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries) ([]carry.File, error) {
+	history, err := s.readLastCarry(ctx)
+	if history == nil {
+		return nil, err
+	}
+	isEdited, isUnedited := map[filekey.Key]bool{}, map[filekey.Key]bool{}
+	for key, file := range history.Files {
+		versions, err := s.workingCopy.LookUpVersions(file.Path, s.workingCopy.SharedBase, local.Tip)
+		if err != nil {
+			return nil, err
+		}
+		pushed, committed := versions[0].ID, versions[1].ID
+		isEdited[key] = committed != pushed && committed != file.ID
+		if _, isCarried := local.Files[key]; !isCarried && committed != pushed && committed == file.ID {
+			isUnedited[key] = true
+		}
+	}
+	if len(isUnedited) == 0 {
+		return nil, nil
+	}
+	differences, err := s.workingCopy.ListOwnDifferences(ctx, local.Tip)
+	isRecommitted := map[filekey.Key]bool{}
+	for _, difference := range differences {
+		key := filekey.FromPath(difference.New.Path)
+		isRecommitted[key] = isUnedited[key]
+	}
+	isNeeded := history.FindNeeded(func(key filekey.Key) bool { return isEdited[key] })
+	return history.ListFiles(func(key filekey.Key) bool { return isRecommitted[key] && !isNeeded[key] }), err
+}
+
+// refuseRecommittedCarries refuses to publish a carry that is part of the user's commits, unless options land it.
+func (s *Session) refuseRecommittedCarries(ctx context.Context, local localCarries, options SubmitOptions) error {
+	if options.Land {
+		return nil
+	}
+	files, err := s.listRecommittedCarries(ctx, local)
+	if len(files) == 0 {
+		return err
+	}
+	paths := mapSlice(files, getCarriedPath)
+	options.Land, options.Paths = true, mapSlice(paths, s.workingCopy.GetRelativePath)
+	return refuse(CodeLocalEdits,
+		"Nothing was pushed, because your commits include work from another branch that you have not edited: "+describePaths(paths)+".",
+		"Take it out of them, then try again:  git causal rescue "+explain.QuotePaths(options.Paths...),
+		"Or publish that work too:  "+options.formatCommand())
+}
+
+// checkStockPush refuses a "git push" of refspec that would put a carry on a trunk which a submit would withhold.
+// Its author could then not retract it.
+func checkStockPush(ctx context.Context, remoteName, refspec string, credentials remote.Credentials, reporter Reporter) error {
+	source, refName, _ := strings.Cut(refspec, ":")
+	if source == "" || os.Getenv(readonly.SkipVariable) != "" || !workcopy.HasPrivateBranch(os.Getenv("GIT_DIR")) {
+		return nil
+	}
+	s, err := openAs(ctx, "", credentials, reporter)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	commit, err := s.workingCopy.ResolveCommit(ctx, source)
+	if err != nil || commit != s.workingCopy.Head || s.workingCopy.Remote != remoteName {
+		return err
+	}
+	branch := strings.TrimPrefix(strings.TrimPrefix(refName, api.BranchRefPrefix), api.SubmitRefPrefix)
+	list, _, err := s.server.ListScopes(ctx)
+	for _, scope := range list.Scopes {
+		if scope.Trunk == branch {
+			return s.refuseWithheldCarries(ctx, scope.Name)
+		}
+	}
+	return err
+}
+
+func (s *Session) refuseWithheldCarries(ctx context.Context, scope string) error {
+	s.base = s.workingCopy.SharedBase
+	local, err := s.readLocalCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: scope})
+	if err != nil {
+		return err
+	}
+	submitted, err := s.planSubmission(ctx, local, SubmitOptions{})
+	if isObstructed(err) {
+		return submitted.refuseInseparableCarry()
+	}
+	if err != nil {
+		return err
+	}
+	paths := mapSlice(local.ListFiles(submitted.isOmitted), getCarriedPath)
+	if len(paths) == 0 {
+		return s.refuseRecommittedCarries(ctx, local, SubmitOptions{})
+	}
+	return refuse(CodeLocalEdits,
+		"Nothing was pushed, because the push would publish work from another branch that you have not edited: "+describePaths(paths)+".",
+		"Push your own commits without it:  git causal submit",
+		"Or publish that work too:  git causal submit --land "+explain.QuotePaths(paths...))
+}

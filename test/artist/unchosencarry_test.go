@@ -1,0 +1,34 @@
+package artist_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestUneditedCarryReachesTheTrunkOnlyWithLand(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]string{
+		"stock push":   "git commit --all -m Notes && git push",
+		"stock submit": "git commit --all -m Notes && git push origin HEAD:refs/for/main",
+		"amend":        "git commit --all --amend -m Notes && git causal submit",
+		"reset":        "git reset --soft origin/main && git causal submit -m Notes",
+	} {
+		for adviceIndex, expected := range []string{"harbor v0", "unfinished"} {
+			t.Run(fmt.Sprint(name, " advice ", adviceIndex), func(t *testing.T) {
+				studio := newStudio(t)
+				alice, bob := studio.join("alice", "a"), studio.joinWithClone("bob", "a")
+				alice.RunGit("switch", "-c", "props")
+				alice.edit(harbor, "unfinished")
+				bob.runCausal("lock", "--sync", harbor)
+				bob.WriteFile(notes, "bob's notes")
+
+				refusal := bob.RunExpectingFailure("that you have not edited: "+harbor, "sh", "-c", command)
+				bob.Run("sh", "-c", listCures(refusal)[adviceIndex])
+				bob.runCausal("submit")
+
+				studio.expectPushed("main", harbor, expected)
+				studio.expectPushed("main", notes, "bob's notes")
+			})
+		}
+	}
+}
