@@ -20,6 +20,8 @@ Windows.
 **Rejected, and wrong guesses.** Two designs were dropped on paper. `read-tree -m -u` in place, as proposed, reports failures, but
 overwrites ignored files and saves made while it writes earlier files, and its undo needs disk space and perhaps the network.
 Moving all old files away before Git writes would leave them missing for minutes, in view of editors that watch the directory.
+The first version left the index with the ctimes from before the renames, so `git merge --abort` failed whenever a second had passed.
+It also wrote single files with `git checkout TREE -- PATHS`, which Git 2.56 refused for a path inside a sparse directory.
 
 **Tests.** `TestFaultInAWriteLosesAndPublishesNothing`, `TestFilesOfAKilledWriteAreNotSubmitted`,
 `TestSyncChangesFileTypesAndRunsTheCheckoutHook`, `TestSyncKeepsAnIgnoredFileInADirectoryThatBecomesAFile`.

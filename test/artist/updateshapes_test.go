@@ -47,3 +47,42 @@ func TestSyncKeepsAnIgnoredFileInADirectoryThatBecomesAFile(t *testing.T) {
 	bob.expectFile(harbor, "harbor v1")
 	require.Equal(t, otherFiles, bob.readWorkingTree(harbor))
 }
+
+func TestStockAbortWorksAfterASlowMerge(t *testing.T) {
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), studio.join("bob", "a")
+	arguments := writingCommands["conflicting merge"](alice, bob)
+
+	// Git compares ctimes in whole seconds.
+	bob.runWithFault("AFTER_WRITE=sleep 1", arguments...)
+
+	bob.RunGit("merge", "--abort")
+	bob.expectChanges()
+}
+
+func TestMergeAndRestoreWriteFilesOutsideTheSparseCheckout(t *testing.T) {
+	const script = "Source/boat.txt"
+	studio := newStudio(t)
+	alice, bob := studio.join("alice", "a"), artist{studio.cluster.NewUserShell("bob"), t}
+	alice.CommitFile(script, "base\n")
+	alice.RunGit("branch", "props")
+	for _, branch := range []string{"props", "main"} {
+		alice.RunGit("switch", branch)
+		alice.CommitFile(script, branch+"\n")
+		alice.RunGit("push", "origin", branch)
+	}
+	revision := alice.edit(crate, "crate v1")
+	alice.edit(crate, "crate v2")
+	bob.runCausal("clone", "--dir", "Maps", studio.GetURL("a"), "game")
+	bob = bob.enter("game")
+
+	refusal := bob.expectRefusal(exitLocalEdits, "merge", "props")
+	require.Contains(t, bob.ReadFile(script), "<<<<<<< HEAD\nmain\n")
+	bob.WriteFile(script, "resolved\n")
+	bob.runCure(refusal)
+	bob.runCausal("restore", "--overwrite", revision, crate)
+	bob.runCausal("submit", "-m", "Restore the crate")
+
+	studio.expectPushed("main", script, "resolved\n")
+	studio.expectPushed("main", crate, "crate v1")
+}

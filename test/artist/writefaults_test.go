@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"cmp"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -50,7 +51,7 @@ func (a artist) runWithFault(fault string, arguments ...string) {
 
 // readWorkingTree returns the checksum of each working file other than excludedPath.
 func (a artist) readWorkingTree(excludedPath string) string {
-	return a.Run("sh", "-c", `find . -name .git -prune -o -type f ! -path "./$0" -exec cksum {} + | sort`, excludedPath)
+	return a.Run("sh", "-c", `find . -name .git -prune -o -type f ! -path "$0" -exec cksum {} + | sort`, "./"+cmp.Or(excludedPath, ".git"))
 }
 
 // writingCommands prepare bob's clone for a command that replaces harbor, and return its arguments.

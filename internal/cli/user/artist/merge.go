@@ -317,6 +317,9 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 		commit += "--allow-empty " // The resolution can leave a squash with only its trailers.
 	}
 	commit += "--include -- " + explain.QuotePathspecs(textConflicts...)
+	if s.workingCopy.IsSparse() { // "git commit" stages no file outside the cone.
+		commit = "git add --sparse -- " + explain.QuotePathspecs(textConflicts...) + " && " + commit
+	}
 	return refuse(CodeMergeConflict,
 		"The assets are merged, but these text files have conflicts: "+explain.FormatList(textConflicts),
 		"Resolve them in a text editor, then finish:  "+commit+" && "+result.NextCommand)

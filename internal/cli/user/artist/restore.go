@@ -430,13 +430,18 @@ func (s *Session) mergeRestoredSidecar(
 
 // readReplacedVersions returns what writing files would replace. It refuses if that includes an uncommitted change.
 func (s *Session) readReplacedVersions(ctx context.Context, files []workcopy.File) (workcopy.Inventory, error) {
+	changes := localFiles{}
+	if err := changes.addUncommitted(ctx, s.workingCopy); err != nil {
+		return workcopy.Inventory{}, err
+	}
 	inventory, err := s.workingCopy.ReadInventory(ctx, mapSlice(files, func(file workcopy.File) string { return file.Path }), false)
 	var blocked workcopy.BlockedError
 	for index, local := range inventory.Files {
 		isLost := func(version workcopy.File) bool {
 			return version.ID != files[index].ID && version.ID != local.Committed.ID
 		}
-		if isLost(local.Working) || (local.HasStagedOnlyEdit() && isLost(local.Staged)) {
+		isOutsideCone := local.Working.IsAbsent() && !changes.hasPath(local.Working.Path)
+		if (isLost(local.Working) && !isOutsideCone) || (local.HasStagedOnlyEdit() && isLost(local.Staged)) {
 			blocked.Paths = append(blocked.Paths, files[index].Path)
 		}
 	}

@@ -89,14 +89,6 @@ func (c *Copy) CommitChanges(ctx context.Context, changes []Change, message stri
 	return err
 }
 
-func withPathspecs(git gitcli.Runner, arguments, paths []string) (gitcli.Runner, []string) {
-	pathspecs := make([]string, len(paths))
-	for index, path := range paths {
-		pathspecs[index] = ":(literal)" + path
-	}
-	return git.WithInput(gitcli.JoinFields(pathspecs)), append(arguments, "--pathspec-from-file=-", "--pathspec-file-nul")
-}
-
 // StageFiles gives the index the working tree's version of each of paths.
 func (c *Copy) StageFiles(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {

@@ -82,17 +82,16 @@ func (c *Copy) RestoreFiles(ctx context.Context, tree oid.ID, replaced Inventory
 		if err := setIndexEntries(ctx, git, absent); err != nil {
 			return nil, err
 		}
-		return slices.AppendSeq(absent, maps.Values(present)), checkOutPaths(ctx, git, tree, slices.Collect(maps.Keys(present)))
+		return slices.AppendSeq(absent, maps.Values(present)), checkOutFiles(ctx, git, slices.Collect(maps.Values(present)))
 	}})
 }
 
-// checkOutPaths also writes the files outside a sparse checkout.
-func checkOutPaths(ctx context.Context, git gitcli.Runner, tree oid.ID, paths []string) error {
-	if len(paths) == 0 {
-		return nil
+// checkOutFiles stages and writes files, also those outside a sparse checkout.
+func checkOutFiles(ctx context.Context, git gitcli.Runner, files []File) error {
+	if err := setIndexEntries(ctx, git, files); err != nil || len(files) == 0 {
+		return err
 	}
-	git, arguments := withPathspecs(git, []string{"checkout", "--quiet", "--ignore-skip-worktree-bits", tree.String()}, paths)
-	return git.Run(ctx, arguments...)
+	return git.WithInput(gitcli.JoinFields(listFilePaths(files))).Run(ctx, "checkout-index", "--force", "--index", "-z", "--stdin")
 }
 
 // RestoreConflicts gives each unmerged file of replaced this branch's version, or the other side's if only that has one.

@@ -114,7 +114,7 @@ func (c *Copy) listFlaggedEdits(ctx context.Context) (edited []string, _ error) 
 	var flagged []string
 	for _, record := range gitcli.SplitFields(output) {
 		// A record is "tag path". In a sparse checkout, Git itself clears skip-worktree for a file on disk.
-		isSkipped := record[0] == 'S' && !c.isSparse()
+		isSkipped := record[0] == 'S' && !c.IsSparse()
 		if (record[0] == 'h' || record[0] == 's' || isSkipped) && c.IsOnDisk(record[2:]) {
 			flagged = append(flagged, record[2:])
 		}

@@ -48,7 +48,7 @@ func (c *Copy) StartMerge(ctx context.Context, draft, theirs oid.ID, textConflic
 		filesByPath := indexByPath(files)
 		conflicts = slices.DeleteFunc(conflicts, func(file File) bool { return filesByPath[file.Path] != file && c.IsOnDisk(file.Path) })
 		maps.Copy(filesByPath, indexByPath(conflicts))
-		if err := checkOutPaths(ctx, git, tree, listFilePaths(conflicts)); err != nil {
+		if err := checkOutFiles(ctx, git, conflicts); err != nil {
 			return nil, err
 		}
 		return slices.Collect(maps.Values(filesByPath)), setIndexRecords(ctx, git, stages)

@@ -180,7 +180,7 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 	if err := c.updateUnseenVersions(func(stored unseenVersions) error { versions = stored; return nil }); err != nil {
 		return nil, err
 	}
-	if len(versions) == 0 && !c.isSparse() {
+	if len(versions) == 0 && !c.IsSparse() {
 		return nil, nil
 	}
 	edits, err := c.listOwnEdits(ctx, changedPaths, tip)
@@ -227,12 +227,13 @@ func (c *Copy) listOwnEdits(ctx context.Context, changedPaths []string, tip oid.
 	})...), err
 }
 
-func (c *Copy) isSparse() bool { return c.Config.Get("core.sparsecheckout") == "true" }
+// IsSparse reports a sparse checkout.
+func (c *Copy) IsSparse() bool { return c.Config.Get("core.sparsecheckout") == "true" }
 
 // findOmittedVersions returns the versions that edits replace and that the sparse checkout has omitted. Each of three signs
 // alone has other causes, so it requires two: a path outside the cone, no file status in the index, and no content in the clone.
 func (c *Copy) findOmittedVersions(ctx context.Context, edits []Difference) (unseenVersions, error) {
-	if !c.isSparse() || len(edits) == 0 {
+	if !c.IsSparse() || len(edits) == 0 {
 		return nil, nil
 	}
 	cone, err := c.ReadCone(ctx)
