@@ -205,7 +205,8 @@ func TestStockPushPublishesACarry(t *testing.T) {
 	s.bob.runCausal("lock", "--sync", harbor)
 	private := s.getPrivateBranch(s.bob)
 	s.bob.CommitFile(notes, "bob's notes")
-	require.Contains(t, s.bob.RunGit("push"), api.FormatPublishedPrefix("alice", "props")+"1")
+	// This is the transport of a clone without setup.
+	require.Contains(t, s.bob.RunGit("-c", "remote.origin.vcs=http", "push"), api.FormatPublishedPrefix("alice", "props")+"1")
 	s.bob.CommitFile(harbor, "harbor v2")
 	s.bob.RunGit("push")
 

@@ -216,7 +216,7 @@ func TestSyncResumesAfterAnInterruptedCheckout(t *testing.T) {
 	bob.WriteFile(harbor, "harbor v1")
 	require.NoError(t, os.Remove(bob.GetPath(docks)))
 
-	bob.runCausal("lock", "--sync", harbor, docks)
+	bob.runCure(bob.expectRefusal(exitLocalEdits, "lock", "--sync", harbor, docks))
 
 	bob.expectFile(docks, "docks v1")
 	bob.expectChanges()

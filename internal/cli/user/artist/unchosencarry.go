@@ -9,9 +9,9 @@ import (
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
-	"causal.example/causal/internal/cli/user/readonly"
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/worktree"
 )
 
 // listRecommittedCarries returns the unedited, unneeded files of this branch's last carry that a commit
@@ -67,7 +67,7 @@ func (s *Session) refuseRecommittedCarries(ctx context.Context, local localCarri
 // Its author could then not retract it.
 func checkStockPush(ctx context.Context, remoteName, refspec string, credentials remote.Credentials, reporter Reporter) error {
 	source, refName, _ := strings.Cut(refspec, ":")
-	if source == "" || os.Getenv(readonly.SkipVariable) != "" || !workcopy.HasPrivateBranch(os.Getenv("GIT_DIR")) {
+	if source == "" || os.Getenv(worktree.SkipVariable) != "" || !workcopy.HasPrivateBranch(os.Getenv("GIT_DIR")) {
 		return nil
 	}
 	s, err := openAs(ctx, "", credentials, reporter)

@@ -31,7 +31,7 @@ func runSparseAdd(ctx context.Context, git gitcli.Runner, directories []string) 
 
 // CheckOutDirectories adds directories to a sparse checkout, and writes their files. If it fails, the cone is unchanged.
 func (c *Copy) CheckOutDirectories(ctx context.Context, directories []string) error {
-	if _, err := c.ReadCone(ctx); err != nil || !c.isSparse() || len(directories) == 0 {
+	if _, err := c.ReadCone(ctx); err != nil || !c.IsSparse() || len(directories) == 0 {
 		return err
 	}
 	patternsPath := filepath.Join(c.gitDirectory, "info", "sparse-checkout")
