@@ -128,6 +128,9 @@ func (p *carryPlanner) requireVersion(
 	if err != nil || !isUnmergeable {
 		return false, err
 	}
+	if isAhead, err := p.isAheadOfBase(file.chain, versions[0]); err != nil || isAhead {
+		return true, err
+	}
 	index := file.chain.record.Head.Index
 	if !revision.IsZero() {
 		found, err := file.chain.locate(versions[1])

@@ -31,6 +31,10 @@ func (r Rules) CheckLock(query LockQuery) (LockCheck, error) {
 		if check.BaseContainsHead, err = r.canEditFrom(chain, base); err != nil {
 			return LockCheck{}, err
 		}
+		// The tip may be ahead of the head by text edits that the base lacks.
+		if check.TipContainsHead && tip.getContent() != chain.record.Head.Content && !base.hasSameContent(tip) {
+			check.BaseContainsHead = false
+		}
 	}
 	if !chain.isDormant {
 		return check, nil

@@ -30,11 +30,11 @@ func (e *evaluation) includesTrunkContent(chain *fileChain, parent snapshot) (bo
 	return containsMatch(ownCommits, hasTrunkContent)
 }
 
-// isAheadOfBase reports whether at is text that a branch of the scope made from the head, a base link, while the file
-// needed no lock. It has no link, and lacks none.
+// isAheadOfBase reports whether at is a text file that a branch of the scope created while it needed no lock, and the
+// head is a base link that only says that the trunk lacks it. It has no link, and lacks none.
 func (e *evaluation) isAheadOfBase(chain *fileChain, at snapshot) (bool, error) {
 	base := chain.record.Head
-	if !base.IsBase() || at.isAbsent() {
+	if !base.IsBase() || !base.Content.IsZero() || at.isAbsent() {
 		return false, nil
 	}
 	if indexes, err := chain.listIndexes(at.getContent()); err != nil || len(indexes) > 0 {

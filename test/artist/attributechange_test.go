@@ -41,3 +41,22 @@ func TestAdviceCorrectsConflictMarkersInAnExemptFile(t *testing.T) {
 
 	s.expectPushed("main", diagram, "by alice")
 }
+
+func TestWorkingCopyThatLacksItsBranchsTextEditIsBehindOnceTheFileIsLockable(t *testing.T) {
+	const scene = "Scenes/Bay.scene"
+	s := newStudio(t)
+	alice, admin := s.startBranch("alice", "feature", "main"), s.join("admin", "a")
+	alice.CommitFile(scene, "bay 1\n")
+	alice.RunGit("push")
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "feature")
+	alice.CommitFile(scene, "bay 2\n")
+	alice.RunGit("push")
+	admin.CommitFile("Scenes/.gitattributes", "*.scene lockable\n")
+	admin.RunGit("push")
+
+	bob.runCure(bob.expectRefusal(exitBehind, "lock", scene))
+
+	bob.expectFile(scene, "bay 2\n")
+	s.expectLocks(scene + ":bob")
+}

@@ -148,12 +148,15 @@ func isUnpushedBranch(branch api.Branch, err error) bool {
 
 // registerBranch makes the server know the current branch, and returns it.
 func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
-	branch, _, err := s.findBranch(ctx)
+	branch, isStale, err := s.findBranch(ctx)
 	if err != nil {
 		return branch, err
 	}
 	if branch.Name == s.workingCopy.Branch {
 		return branch, s.refuseNameCollision(ctx, branch)
+	}
+	if isStale { // A stale replica may lack the real parent, and another one can be in the wrong scope.
+		return branch, errStale
 	}
 	if branch, err = s.server.RegisterBranch(ctx, s.newRegistration(branch)); err == nil {
 		s.reportScope(branch)
