@@ -207,7 +207,7 @@ func (w *submitWalk) runRandomSteps(steps ...func()) {
 func (w *submitWalk) readBranch() fileContents {
 	w.bob.RunGit("pull", "--ff-only", "origin", w.branch)
 	actual := fileContents{}
-	for _, path := range strings.Fields(w.bob.RunGit("ls-files", "walk")) {
+	for path := range strings.FieldsSeq(w.bob.RunGit("ls-files", "walk")) {
 		actual[path] = strings.TrimSpace(w.bob.ReadFile(path))
 	}
 	return actual

@@ -32,12 +32,13 @@ func TestMixedFollowsTheTrunkWhenRepliesToSubmitsAreLost(t *testing.T) {
 		response.Body = io.NopCloser(bytes.NewReader(body))
 		if revision, err := load.ParseSubmittedRevision(string(body)); err == nil && !bytes.Contains(body, []byte(api.ProvisionalPrefix)) {
 			firstRevision, isRepeated := firstRevisions.LoadOrStore(response.Request.Header.Get(api.RequestIDHeader), revision)
-			if !isRepeated {
+			switch {
+			case !isRepeated:
 				time.Sleep(replyDelay)
 				response.StatusCode = http.StatusServiceUnavailable
-			} else if revision != firstRevision {
+			case revision != firstRevision:
 				laterTipCount.Add(1)
-			} else {
+			default:
 				repetitionCount.Add(1)
 			}
 		}
