@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -151,13 +153,13 @@ func TestBackupVerifiesAllObjectsOnRequest(t *testing.T) {
 	w.requireIntact("a")
 }
 
-func TestBackupThroughAPausedReplicaEndsAndReleasesItsDirectory(t *testing.T) {
+func TestBackupThroughASilentReplicaEndsAndReleasesItsDirectory(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
-	directory := filepath.Join(t.TempDir(), "backup")
-	cluster.GetReplica("c").Pause()
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	defer silent.Close()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	admin, directory := newAdminShell(t, cluster, "a"), filepath.Join(t.TempDir(), "backup")
 
-	newAdminShell(t, cluster, "c").RunExpectingFailure("has not answered", "causald", "backup", directory)
-	cluster.WaitForLeader("a")
-	newAdminShell(t, cluster, "a").Run("causald", "backup", directory)
+	admin.RunExpectingFailure("has not answered", "causald", "backup", "--server", silent.URL, directory)
+	admin.Run("causald", "backup", directory)
 }
