@@ -11,24 +11,41 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// fetchVisibleTip is fetchBranch after a stale reply. That names the committed tip, and
-// only a fetch shows the provisional one, on which the replica rebuilds a submit.
-func (s *Session) fetchVisibleTip(ctx context.Context, branch api.Branch) (oid.ID, error) {
+// fetchVisibleTip is fetchBranch. A stale reply names the committed tip, and only a fetch
+// shows the provisional one, on which that replica rebuilds a submit.
+func (s *Session) fetchVisibleTip(ctx context.Context, branch api.Branch, isStale bool) (oid.ID, error) {
+	if !isStale || branch.Tip == "" {
+		return s.fetchBranch(ctx, branch)
+	}
 	if err := s.fetchCommits(ctx, []string{branch.Name}, nil); err != nil {
 		return oid.Zero, err
 	}
 	return s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(branch.Name))
 }
 
+// rebuildSubmit returns commit on top of the fetched tip of branch. isStale is that of the reply with branch.
+func (s *Session) rebuildSubmit(ctx context.Context, branch api.Branch, isStale bool, commit, tip oid.ID) (_ oid.ID, err error) {
+	// A fetched tip can be provisional even at a replica with a majority. This reply is stale until the replay ends.
+	if !isStale && tip.String() != branch.Tip {
+		var missing []api.BranchRevision
+		if missing, isStale, err = s.server.ListMissingRevisions(ctx, []api.BranchRevision{{Revision: tip.String()}}); err != nil {
+			return oid.Zero, err
+		}
+		if !isStale && len(missing) > 0 {
+			if tip, err = oid.Parse(branch.Tip); err != nil {
+				return oid.Zero, err
+			}
+		}
+	}
+	if isStale {
+		return s.integrateOnStaleTip(ctx, branch, commit, tip)
+	}
+	return s.integrate(ctx, branch.Scope, commit, tip)
+}
+
 // integrateOnStaleTip is integrate for a tip that the majority may have changed or may never accept. It
 // refuses to drop a change because tip has an equal one, and returns commit if tip has copies of all its commits.
 func (s *Session) integrateOnStaleTip(ctx context.Context, branch api.Branch, commit, tip oid.ID) (oid.ID, error) {
-	if tip.String() == branch.Tip {
-		var err error
-		if tip, err = s.fetchVisibleTip(ctx, branch); err != nil {
-			return oid.Zero, err
-		}
-	}
 	resolve := s.newResolver(ctx, branch.Scope)
 	rebuilt, err := s.workingCopy.Integrate(ctx, commit, tip, s.listRewritable, func(merge workcopy.Merge) (workcopy.Resolution, error) {
 		resolution, err := resolve(merge)

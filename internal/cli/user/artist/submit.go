@@ -229,7 +229,7 @@ func (s *Session) landCommit(
 		if err != nil {
 			return oid.Zero, failure
 		}
-		tip, err := s.fetchBranch(ctx, current)
+		tip, err := s.fetchVisibleTip(ctx, current, isStale)
 		if err == nil && branch.Tip == "" {
 			err = s.refuseNameCollision(ctx, current) // Another user may have created it meanwhile.
 		}
@@ -237,12 +237,8 @@ func (s *Session) landCommit(
 			err = s.refuseRewrittenSubmit(ctx, branch, commit, tip, options)
 		}
 		rebuilt := commit
-		switch {
-		case err != nil || tip.IsZero():
-		case isStale:
-			rebuilt, err = s.integrateOnStaleTip(ctx, current, commit, tip)
-		default:
-			rebuilt, err = s.integrate(ctx, current.Scope, commit, tip)
+		if err == nil && !tip.IsZero() {
+			rebuilt, err = s.rebuildSubmit(ctx, current, isStale, commit, tip)
 		}
 		switch {
 		case mayBeMisbuilt && !isMergeConflict(err) && (err != nil || !s.isAcceptable(ctx, current.Scope, tip, rebuilt)):
