@@ -17,6 +17,11 @@ type BranchRevision struct {
 	// If it is a trunk, a commit that only other branches have is missing.
 	Branch   string `json:"branch,omitempty"`
 	Revision string `json:"revision"`
+	// Ref, a full name, replaces Branch in a stricter query: Revision is missing unless that ref has it,
+	// or had it before a forced update or a deletion. For a tag, Revision is the tag's own object.
+	Ref string `json:"ref,omitempty"`
+	// IsRemoval asks instead about the forced update or the deletion that replaced Revision as the tip of Ref.
+	IsRemoval bool `json:"is_removal,omitempty"`
 }
 
 // RevisionList is the body of POST {R}/revisions/missing, with at most MaxBatchSize

@@ -41,6 +41,8 @@ type Sender struct {
 	WorkingCopy
 	// Branch is the checked-out branch, if it has been pushed. Git LFS names its upstream instead.
 	Branch string
+	// Upstream is the ref that Git LFS names in a lock request. Version 3.3 omits it when it looks a path up.
+	Upstream string
 	// RenewsLocks gives the holder who repeats a lock request a new lock id, so that
 	// a release of the old id, which the working copy has queued, misses the lock.
 	RenewsLocks bool
@@ -57,6 +59,9 @@ func (s Sender) Encode() string {
 	values := url.Values{"id": {s.ID}, "description": {truncateDescription(s.Description)}}
 	if s.Branch != "" {
 		values.Set("branch", s.Branch)
+	}
+	if s.Upstream != "" {
+		values.Set("upstream", s.Upstream)
 	}
 	if s.RenewsLocks {
 		values.Set("renew", "true")
@@ -86,7 +91,7 @@ func ParseSender(text string) (Sender, error) {
 	}
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
 	return Sender{
-		WorkingCopy: workingCopy, Branch: values.Get("branch"), UnixMicroseconds: unixMicroseconds,
+		WorkingCopy: workingCopy, Branch: values.Get("branch"), Upstream: values.Get("upstream"), UnixMicroseconds: unixMicroseconds,
 		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
 	}, nil
 }

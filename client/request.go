@@ -260,21 +260,22 @@ func (c *Client) send(request *http.Request, isWrite bool, headerTimeout time.Du
 	defer func() { _ = response.Body.Close() }()
 	var refusal api.Refusal
 	if decodeBody(response.Body, MaxReplySize, &refusal) != nil || refusal.Code == "" {
-		return nil, convertStatus(response, isWrite)
+		return nil, c.convertStatus(response, isWrite)
 	}
 	return nil, &refusal
 }
 
 // convertStatus classifies an error reply that is not a refusal, such as a
-// proxy's. A proxy may fail after it forwarded the request.
-func convertStatus(response *http.Response, isWrite bool) error {
+// proxy's. A proxy may fail after it forwarded the request, and answers 404
+// if it has dropped the route of a dead replica. With a single replica, a wrong URL is the likelier cause.
+func (c *Client) convertStatus(response *http.Response, isWrite bool) error {
 	if err := refuseRedirect(response); err != nil {
 		return err
 	}
 	cause := fmt.Errorf("%s replied with HTTP status %d", response.Request.URL.Redacted(), response.StatusCode)
 	code := api.CodeInvalid
 	switch status := response.StatusCode; {
-	case status >= http.StatusInternalServerError:
+	case status >= http.StatusInternalServerError, status == http.StatusNotFound && len(c.config.ReplicaURLs) > 1:
 		return &TransportError{Cause: cause, IsOutcomeUnknown: isWrite}
 	case status == http.StatusBadRequest && response.Request.URL.Scheme == "http":
 		cause = fmt.Errorf("%w; if the server uses TLS, its URL must start with https://", cause)

@@ -93,14 +93,23 @@ func startRestorableStudio(t *testing.T) (_ *studio, restore func()) {
 
 // startRestorableStudioWith lets the admin change the studio before its backup.
 func startRestorableStudioWith(t *testing.T, prepare func(admin artist)) (_ *studio, restore func()) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
-	studio, replica := seedStudio(t, cluster), cluster.GetReplica("a")
+	studio := startSingleReplicaStudio(t)
 	prepare(studio.join("admin", "a"))
+	return studio, studio.createBackup()
+}
+
+func startSingleReplicaStudio(t *testing.T) *studio {
+	t.Parallel()
+	return seedStudio(t, testcluster.Start(t, testcluster.Options{VoterCount: 1}))
+}
+
+// createBackup returns a function that restores the current state of a studio with one replica.
+func (s *studio) createBackup() (restore func()) {
+	t, cluster, replica := s.t, s.cluster, s.cluster.GetReplica("a")
 	admin, directory := testcluster.NewShell(t), filepath.Join(t.TempDir(), "backup")
 	admin.Environment = append(admin.Environment, "CAUSAL_SERVER="+replica.URL, "CAUSAL_TOKEN="+cluster.Tokens["admin"])
 	admin.Run("causald", "backup", directory)
-	return studio, func() {
+	return func() {
 		require.NoError(t, replica.Wipe())
 		admin.Run("causald", "restore", "--keep-tokens", "--config", replica.ConfigPath, directory)
 		cluster.Restart("a")

@@ -14,7 +14,8 @@ func (a *application) newResendCommand() *cobra.Command {
 		Use:   "resend [--all | --discard]",
 		Short: "Send your pushed commits again that the server has lost",
 		Long: `Send your pushed commits again, with their LFS objects, that are missing after a
-restore from a backup or a provisional push. Then update your local branches.
+restore from a backup or a provisional push, and repeat your lost tags, forced
+pushes and retracts. Then update your local branches.
 
 The original commits stay in this clone, under refs/causal/archived/.`,
 		Args: cobra.NoArgs,
@@ -35,14 +36,18 @@ The original commits stay in this clone, under refs/causal/archived/.`,
 }
 
 func renderResend(w *textWriter, result artist.ResendResult) {
-	if len(result.Branches) == 0 {
-		w.printf("Nothing to resend: the server has everything that this clone pushed.")
+	if len(result.Branches)+len(result.Repeated)+len(result.Remaining) == 0 {
+		w.printf("Nothing to resend: the server has every push that this clone has a record of.")
 	}
+	w.printLines(result.Repeated)
 	for _, branch := range result.Branches {
-		if branch.SentCount > 0 {
+		switch {
+		case branch.SentCount > 0:
 			w.printf("Commits sent to %s again: %d, as %s", branch.Branch, branch.SentCount, branch.Revision)
-		} else {
-			w.printf("Updated %s, and sent nothing.", branch.Branch)
+		case branch.Revision != "":
+			w.printf("Pushed %s again, as %s", branch.Branch, branch.Revision)
+		default:
+			w.printf("Updated %s, and sent nothing. Its earlier commits are kept at %s", branch.Branch, branch.ArchivedRef)
 		}
 		if branch.OmittedCount > 0 {
 			w.printf("Commits of %s that are still missing: %d. The clones that made them can resend them, "+
@@ -50,4 +55,5 @@ func renderResend(w *textWriter, result artist.ResendResult) {
 				branch.OmittedAuthors, branch.OmittedCount, branch.ArchivedRef)
 		}
 	}
+	w.printLines(result.Remaining)
 }

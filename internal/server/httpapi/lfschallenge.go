@@ -27,6 +27,8 @@ const (
 // git-lfs erase a stored token, skip .netrc or prompt again.
 type challengeLimiter struct {
 	counts memcache.Cache[challengedClient, int]
+	// lastRefused has the client that was last refused on each connection, by its remote address.
+	lastRefused memcache.Cache[string, challengedClient]
 }
 
 type challengedClient struct{ host, userName string }
@@ -35,6 +37,9 @@ func newChallengeLimiter() challengeLimiter {
 	return challengeLimiter{otter.Must(&otter.Options[challengedClient, int]{
 		MaximumSize:      maxChallengedClients,
 		ExpiryCalculator: otter.ExpiryWriting[challengedClient, int](challengeTimeout),
+	}), otter.Must(&otter.Options[string, challengedClient]{
+		MaximumSize:      maxChallengedClients,
+		ExpiryCalculator: otter.ExpiryWriting[string, challengedClient](challengeTimeout),
 	})}
 }
 
@@ -47,8 +52,13 @@ func (l challengeLimiter) limitChallenges(call *exchange, userName string, err e
 	client := challengedClient{host, strings.Clone(userName[:min(len(userName), maxChallengedNameLength)])}
 	if api.GetCode(err) != api.CodeUnauthenticated {
 		l.counts.Invalidate(client)
+		// git-lfs has passed over another login, such as one in .netrc, so it is in no loop.
+		if refused, exists := l.lastRefused.Invalidate(call.request.RemoteAddr); exists {
+			l.counts.Invalidate(refused)
+		}
 		return err
 	}
+	l.lastRefused.Set(call.request.RemoteAddr, client)
 	count, _ := l.counts.Compute(client, func(count int, _ bool) (int, otter.ComputeOp) {
 		return count + 1, otter.WriteOp
 	})
@@ -72,6 +82,6 @@ func (e *exchange) requireSender() error {
 	}
 	return api.Refusef(code,
 		"Git LFS did not take its credentials from git causal, so this working copy cannot be checked.\n"+
-			"The cause is a token in the remote's URL, an empty credential.helper, or a moved git-causal.\n"+
+			"The cause is a token in the remote's URL, a new entry in .netrc, an empty credential.helper, or a moved git-causal.\n"+
 			"Repair this clone:  git causal setup\nThe lock and unlock commands of git causal work meanwhile.")
 }

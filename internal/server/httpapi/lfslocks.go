@@ -107,6 +107,10 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 		Branch: call.selectBranch(call.getParameter("refspec")),
 		Path:   call.getParameter("path"), ID: call.getParameter("id"),
 	}
+	if filter.Path != "" {
+		// "git lfs unlock" of version 3.3 names no ref, and must not find the lock of another scope.
+		filter.Branch = cmp.Or(filter.Branch, call.sender.Branch, call.sender.Upstream)
+	}
 	var list lockList
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {
 		if filter.Path != "" && listing.Scope == "" {

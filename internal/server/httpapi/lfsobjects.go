@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"time"
@@ -173,6 +174,10 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	return err
 }
 
+// actionAuthorizationHeader carries the credentials of a batch request to its transfers. As Authorization it
+// would be a duplicate wherever http.extraHeader has one, and proxies such as nginx refuse that.
+const actionAuthorizationHeader = "Causal-Authorization"
+
 // setAction points at the address that the client used. It returns the client's
 // own credentials, without which git-lfs would send each object twice.
 func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
@@ -180,10 +185,11 @@ func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
 	if call.request.TLS != nil || call.request.Header.Get("X-Forwarded-Proto") == "https" {
 		scheme = "https://"
 	}
+	repositoryPath := path.Join("/", call.request.Header.Get("X-Forwarded-Prefix"), call.repository)
 	r.IsAuthenticated = true
 	r.Actions = map[string]batchAction{operation: {
-		Href:   scheme + call.request.Host + "/" + call.repository + gitSuffix + "/info/lfs/objects/" + objectPath,
-		Header: map[string]string{"Authorization": call.request.Header.Get("Authorization")},
+		Href:   scheme + call.request.Host + repositoryPath + gitSuffix + "/info/lfs/objects/" + objectPath,
+		Header: map[string]string{actionAuthorizationHeader: call.request.Header.Get("Authorization")},
 	}}
 }
 

@@ -2,6 +2,9 @@ package repo
 
 import (
 	"context"
+	"slices"
+	"strings"
+	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -46,8 +49,9 @@ func (s *session) listMissingRevisions(revisions []api.BranchRevision) (api.Revi
 	for diverged := range s.keys.DivergedRefs("").Scan(s.view) {
 		isDiverged[diverged.Revision] = true
 	}
+	listOldTips := sync.OnceValue(s.listOldTips)
 	for _, pushed := range revisions {
-		isStored, err := objects.isRevisionStored(rules, pushed)
+		isStored, err := objects.isRevisionStored(rules, pushed, listOldTips)
 		if err != nil {
 			return missing, err
 		}
@@ -58,10 +62,16 @@ func (s *session) listMissingRevisions(revisions []api.BranchRevision) (api.Revi
 	return missing, nil
 }
 
-func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision) (bool, error) {
+func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision, listOldTips func() oldTipsByRef) (bool, error) {
 	commit, err := oid.Parse(pushed.Revision)
 	if err != nil {
 		return false, api.Refusef(api.CodeInvalid, "A revision is invalid: %v.", err)
+	}
+	switch {
+	case pushed.IsRemoval:
+		return h.isOldTip(pushed.Ref, commit, listOldTips), nil
+	case pushed.Ref != "":
+		return h.hasRefHad(pushed.Ref, commit, listOldTips)
 	}
 	trunkTip := oid.Zero
 	if pushed.Branch != "" {
@@ -74,11 +84,7 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision)
 		}
 		trunkTip = h.findTipIfTrunk(refName)
 	}
-	isReceived, err := h.localObjects.HasReceivedObject(h.ctx, h.request.Repository, commit)
-	if !isReceived || commit.IsZero() {
-		return false, err
-	}
-	if objectType, err := h.git.GetType(commit); err != nil || objectType != object.TypeCommit {
+	if isReceived, err := h.hasReceivedCommit(commit); !isReceived {
 		return false, err
 	}
 	// A trunk takes no forced update, so it has lost a commit that only another branch has.
@@ -86,6 +92,66 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision)
 		return h.IsAncestor(commit, trunkTip)
 	}
 	return rules.IsAccepted(commit)
+}
+
+func (h *history) hasReceivedCommit(id oid.ID) (bool, error) {
+	isReceived, err := h.localObjects.HasReceivedObject(h.ctx, h.request.Repository, id)
+	if !isReceived || id.IsZero() {
+		return false, err
+	}
+	objectType, err := h.git.GetType(id)
+	return err == nil && objectType == object.TypeCommit, err
+}
+
+// oldTipsByRef has the tips that forced updates and deletions have replaced.
+type oldTipsByRef map[string][]oid.ID
+
+// listOldTips reads the whole audit log, so callers first check that the ref can have an entry.
+func (s *session) listOldTips() oldTipsByRef {
+	oldTips := oldTipsByRef{}
+	for entry := range s.view.ScanAudit(s.request.Repository, 0) {
+		if tip, err := oid.Parse(entry.OldTip); err == nil {
+			oldTips[entry.Ref] = append(oldTips[entry.Ref], tip)
+		}
+	}
+	return oldTips
+}
+
+func (h *history) isOldTip(refName string, id oid.ID, listOldTips func() oldTipsByRef) bool {
+	_, isRetired := h.keys.RetiredTip(id).Get(h.view)
+	return isRetired && slices.Contains(listOldTips()[refName], id)
+}
+
+// hasRefHad reports whether refName has id, or had it before a forced update or a deletion.
+func (h *history) hasRefHad(refName string, id oid.ID, listOldTips func() oldTipsByRef) (bool, error) {
+	if validateRefName(refName) != nil {
+		return false, nil //nolint:nilerr // A clone can have a tag whose name the server refuses.
+	}
+	ref, exists := h.keys.Ref(refName).Get(h.view)
+	_, isRebuilt := h.keys.SubmittedCommit(refName, id).Get(h.view)
+	if isRebuilt || (exists && ref.Tip == id) {
+		return true, nil
+	}
+	if strings.HasPrefix(refName, tagPrefix) {
+		return h.isOldTip(refName, id, listOldTips), nil
+	}
+	if isReceived, err := h.hasReceivedCommit(id); !isReceived {
+		return false, err
+	}
+	if exists {
+		if isContained, err := isCommitAncestor(h, id, ref.Tip); err != nil || isContained {
+			return isContained, err
+		}
+	}
+	if _, wasReplaced := h.keys.BranchDeletion(refName).Get(h.view); !wasReplaced && isBranchRef(refName) {
+		return false, nil
+	}
+	for _, oldTip := range listOldTips()[refName] {
+		if isContained, err := isCommitAncestor(h, id, oldTip); err != nil || isContained {
+			return isContained, err
+		}
+	}
+	return false, nil
 }
 
 // findTipIfTrunk returns the tip of a scope's trunk, and oid.Zero for any other ref.

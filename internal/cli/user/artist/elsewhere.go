@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,6 +20,7 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	// A ledger that cannot be read sends no release either, and must not stop a fetch.
 	ledger, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadLedger()
 	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0, UnixMicroseconds: time.Now().UnixMicro()}
+	sender.Upstream = cmp.Or(workingCopy.GetUpstream(workingCopy.Branch), workingCopy.Branch)
 	if workingCopy.Branch == "" || workingCopy.GetUpstream(workingCopy.Branch) == workingCopy.Branch {
 		return sender, nil // Git LFS names this branch itself.
 	}

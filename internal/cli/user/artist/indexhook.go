@@ -2,6 +2,7 @@ package artist
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -35,8 +36,11 @@ func RunIndexHook(ctx context.Context) error {
 		return err
 	}
 	defer workingCopy.Close()
-	return workingCopy.RecordIndex(ctx)
+	return errors.Join(workingCopy.RecordIndex(ctx), overrideLaterLFSURLs(ctx, workingCopy))
 }
 
 // RecordIndex ends a command, during which the hook is off. A failure does not change its result, and the next command repeats the work.
-func (s *Session) RecordIndex(ctx context.Context) { _ = s.workingCopy.RecordIndex(ctx) }
+func (s *Session) RecordIndex(ctx context.Context) {
+	_ = s.workingCopy.RecordIndex(ctx)
+	_ = overrideLaterLFSURLs(ctx, s.workingCopy)
+}

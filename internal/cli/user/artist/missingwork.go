@@ -10,6 +10,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
@@ -25,10 +26,60 @@ const (
 // missingWork is a kept ref whose commit a majority does not have.
 type missingWork struct {
 	workcopy.KeptRef
-	// commits are its ancestors that a majority does not have either.
+	// commits are its ancestors that a majority does not have either. There are none if
+	// another branch has the commit, so that only the creation or a fast-forward of Branch is missing.
 	commits []workcopy.CommitSummary
 	// own and foreign are the user's and others' commits, except merges, of which the branch has no copy.
 	own, foreign []workcopy.CommitSummary
+	// lacksOwnMerge reports a merge of the user's of which the branch has no copy.
+	lacksOwnMerge bool
+	isOwn         func(workcopy.CommitSummary) bool
+}
+
+// classifyCommits sets w.own, w.foreign and w.lacksOwnMerge, given the branch's tip on the server, which may be zero.
+func (w *missingWork) classifyCommits(ctx context.Context, workingCopy *workcopy.Copy, tip oid.ID) error {
+	candidates := map[string][]oid.ID{}
+	if !tip.IsZero() {
+		laterCommits, err := workingCopy.SummarizeCommits(ctx, []oid.ID{tip}, []oid.ID{w.Commit}, -1)
+		if err != nil {
+			return err
+		}
+		for _, commit := range slices.Backward(laterCommits) {
+			candidates[commit.CopyKey] = append(candidates[commit.CopyKey], commit.ID)
+		}
+	}
+	w.own, w.foreign, w.lacksOwnMerge = nil, nil, false
+	for _, commit := range slices.Backward(w.commits) {
+		switch index, err := w.findCopy(ctx, workingCopy, commit.ID, tip, candidates[commit.CopyKey]); {
+		case err != nil:
+			return err
+		case index >= 0:
+			candidates[commit.CopyKey] = slices.Delete(candidates[commit.CopyKey], index, index+1)
+		case len(commit.Parents) > 1:
+			w.lacksOwnMerge = w.lacksOwnMerge || w.isOwn(commit)
+		case w.isOwn(commit):
+			w.own = append(w.own, commit)
+		default:
+			w.foreign = append(w.foreign, commit)
+		}
+	}
+	return nil
+}
+
+// findCopy returns the index of the first of candidates, ancestors of tip, that makes the changes of original, or -1.
+// An amended commit has the same author, time and subject too. A copy may omit an older version of a file
+// whose last version is on the branch.
+func (w *missingWork) findCopy(ctx context.Context, workingCopy *workcopy.Copy, original, tip oid.ID, candidates []oid.ID) (int, error) {
+	hasLastVersion := func(path string) bool {
+		versions, err := workingCopy.LookUpVersions(path, w.Commit, tip)
+		return err == nil && versions[0] == versions[1]
+	}
+	for index, candidate := range candidates {
+		if isCopy, err := workingCopy.IsCopyOf(ctx, candidate, original, hasLastVersion); err != nil || isCopy {
+			return index, err
+		}
+	}
+	return -1, nil
 }
 
 // keepProvisionalPush protects revision, whose push to refName was accepted as provisional.
@@ -47,8 +98,7 @@ func (s *Session) keepIfProvisional(
 	request workcopy.PushRequest,
 	result workcopy.PushResult,
 ) error {
-	isAnnouncement := func(message string) bool { return strings.HasPrefix(message, api.ProvisionalPrefix) }
-	if !slices.ContainsFunc(result.Messages, isAnnouncement) {
+	if !(remote.PushReport{Messages: result.Messages}).IsProvisional() {
 		return nil
 	}
 	return keepProvisionalPush(ctx, s.localGit, request.Commit.String(), request.Ref)
@@ -65,9 +115,34 @@ func (s *Session) ReportMissingWork(ctx context.Context) {
 	if err != nil && !isOffline(err) && ctx.Err() == nil {
 		s.notifyInfo("Cannot verify that the server still has your earlier pushes: " + err.Error())
 	}
+	s.notifyMissingWork(missing)
+}
+
+// notifyMissingWork reports missing, or else the lost entries of the push record.
+func (s *Session) notifyMissingWork(missing []missingWork) {
 	if len(missing) > 0 {
 		s.reporter.Notify(Notice{Kind: NoticeMissing, Message: describeMissingWork(missing)})
+		return
 	}
+	if epoch := s.remote.GetEpoch(); epoch == "" || epoch == api.FirstEpoch {
+		return
+	}
+	if record, _ := s.store.ReadPushRecord(); record.CountLost() > 0 { // Resend reports a corrupt record.
+		s.reporter.Notify(Notice{Kind: NoticeMissing, Message: fmt.Sprintf("The server was restored to an earlier state. "+
+			"Your tags, forced pushes, deletions and retracts that it lost: %d\nRepeat them:  git causal resend", record.CountLost())})
+	}
+}
+
+// refuseLostScope refuses to create a branch that a restore has lost in another scope than it had.
+func (s *Session) refuseLostScope(ctx context.Context, branch api.Branch) error {
+	if s.hasCheckedMissingWork || s.remote.GetEpoch() == api.FirstEpoch {
+		return nil
+	}
+	record, _ := s.store.ReadPushRecord() // Resend reports a corrupt record.
+	if scope := record.FindLastUpdate(api.BranchRefPrefix + branch.Name).Scope; scope == "" || scope == branch.Scope {
+		return nil
+	}
+	return s.RefuseMissingWork(ctx)
 }
 
 // RecoverFromRestore reports whether a command that failed with err should be repeated: the server refused
@@ -83,7 +158,9 @@ func (s *Session) RecoverFromRestore(ctx context.Context, err error) bool {
 // RefuseMissingWork returns a refusal if a majority lacks commits that the user pushed to the current branch.
 func (s *Session) RefuseMissingWork(ctx context.Context) error {
 	missing, _, _ := s.findMissingWork(ctx) // ReportMissingWork reports a failure.
-	isOwnOnBranch := func(work missingWork) bool { return work.Branch == s.workingCopy.Branch && len(work.own) > 0 }
+	isOwnOnBranch := func(work missingWork) bool {
+		return work.Branch == s.workingCopy.Branch && (len(work.own) > 0 || len(work.commits) == 0)
+	}
 	if !slices.ContainsFunc(missing, isOwnOnBranch) {
 		return nil
 	}
@@ -128,13 +205,20 @@ func (s *Session) findMissingWork(ctx context.Context) (missing []missingWork, i
 	if err != nil || (len(kept) == 0 && !isRestored) {
 		return nil, false, err
 	}
+	record, err := s.store.ReadPushRecord()
+	if err != nil {
+		return nil, false, err
+	}
 	if isRestored {
 		// The stored epoch changes below, after which a lost lock would look like a released one.
 		if _, err := s.reconcile(ctx); err != nil {
 			return nil, false, err
 		}
+		if err := s.markLostRetracts(ctx, record.Retracts); err != nil {
+			return nil, false, err
+		}
 	}
-	check := &refCheck{workingCopy: s.workingCopy, server: s.server}
+	check := &refCheck{workingCopy: s.workingCopy, server: s.server, store: s.store, record: record}
 	if missing, err = check.run(ctx, kept, isRestored); err != nil {
 		return nil, false, err
 	}
@@ -175,7 +259,7 @@ func describeMissingWork(missing []missingWork) string {
 	)
 }
 
-func (w missingWork) describe() []string {
+func (w *missingWork) describe() []string {
 	branch := explain.FormatName(w.Branch)
 	var lines []string
 	if len(w.own) > 0 {
@@ -189,6 +273,9 @@ func (w missingWork) describe() []string {
 			lines,
 			fmt.Sprintf("Commits of %s that are missing from %s: %d", formatAuthors(w.foreign), branch, len(w.foreign)),
 		)
+	}
+	if len(lines) == 0 && (len(w.commits) == 0 || w.lacksOwnMerge) {
+		lines = append(lines, fmt.Sprintf("The push of %.12s to %s is missing.", w.Commit, branch))
 	}
 	if len(lines) == 0 {
 		lines = append(lines, "Your copy of "+branch+" has commits that the server has replaced.")

@@ -76,6 +76,7 @@ func (s *Session) push(ctx context.Context, request workcopy.PushRequest) (oid.I
 			notices = append(notices, message)
 		}
 	}
+	s.recordAcceptedPush(request, result, revision)
 	s.notifyInfo(notices...)
 	return revision, nil
 }
@@ -127,6 +128,9 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 	request.Ref = api.SubmitRefPrefix + branch.Name
 	if branch.Tip == "" {
 		request.Ref = api.BranchRefPrefix + branch.Name
+		if err := s.refuseLostScope(ctx, branch); err != nil {
+			return oid.Zero, err
+		}
 	}
 	revision, err := s.push(ctx, request)
 	if err != nil {

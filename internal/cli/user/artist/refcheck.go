@@ -7,6 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
@@ -20,19 +21,35 @@ const (
 
 // refCheck is one comparison of the clone's record of pushed commits with the server.
 //
-// It establishes two invariants. A missing tip that the user made, or that a local
-// branch follows, is under a kept ref. No checked remote-tracking ref or reflog has a
-// missing commit, so Git and git-causal treat such commits as unpushed and drop none.
+// It establishes three invariants. A missing tip that the clone pushed, that has the user's commits, or that a
+// local branch follows, is under a kept ref. Every other missing tip is under an archived one. No checked
+// remote-tracking ref or reflog has a missing commit, so Git and git-causal treat such commits as unpushed and drop none.
 type refCheck struct {
 	workingCopy *workcopy.Copy
 	server      *client.Client
+	store       *lockview.Store
+	record      lockview.PushRecord
 
 	ownEmail     string
 	trackingTips map[string]oid.ID
 	followers    map[string][]string
-	// missingCommits has the checked commits, and their ancestors, that a majority does not have.
-	missingCommits map[oid.ID]workcopy.CommitSummary
+	hasKeptRef   map[string]bool
+	// reflogs and pushedTips are by branch, newest first. pushedTips is empty unless the server was restored.
+	reflogs    map[string][]workcopy.TrackingUpdate
+	pushedTips map[string][]oid.ID
+	// forcedUpdates are the clone's forced pushes that only a reflog has.
+	forcedUpdates  []lockview.RefUpdate
+	isPushedCommit map[oid.ID]bool
+	// isMissingTip has the checked tips that their branch has lost. Another branch may have the commit.
+	isMissingTip map[branchCommit]bool
+	// missingCommits has those tips, and their ancestors, that a majority does not have. See getCommitKey.
+	missingCommits map[branchCommit]workcopy.CommitSummary
 	isRewound      bool
+}
+
+type branchCommit struct {
+	branch string
+	commit oid.ID
 }
 
 // run checks the branches of kept, or all branches if isRestored.
@@ -50,27 +67,32 @@ func (c *refCheck) run(
 	if c.followers, err = c.workingCopy.ListFollowers(ctx); err != nil {
 		return nil, err
 	}
-	tracked, err := c.listTrackedCommits(ctx, kept, isRestored)
-	if err != nil {
+	if err := c.readSources(ctx, kept, isRestored); err != nil {
 		return nil, err
 	}
-	candidates, err := c.selectMissing(ctx, slices.Concat(kept, tracked))
+	tracked := c.listTrackedCommits(kept, isRestored)
+	candidates, err := c.selectMissingTips(ctx, kept, tracked)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.findMissingAncestors(ctx, candidates); err != nil {
 		return nil, err
 	}
-	missing = c.selectWork(candidates)
+	var isSuperseded map[branchCommit]bool
+	if isRestored {
+		if isSuperseded, err = c.findSupersededTips(ctx); err != nil {
+			return nil, err
+		}
+		c.findPushedCommits(candidates)
+		if err := c.markLostUpdates(ctx); err != nil {
+			return nil, err
+		}
+	}
+	missing = c.selectWork(c.listNewestTips(slices.DeleteFunc(slices.Clone(candidates), func(ref workcopy.KeptRef) bool {
+		return isSuperseded[branchCommit{ref.Branch, ref.Commit}] && !slices.Contains(kept, ref)
+	})))
 	// The kept refs are written before the remote-tracking refs lose their commits.
-	commitsByRef := map[string]oid.ID{}
-	for _, old := range kept {
-		commitsByRef[old.GetName()] = oid.Zero
-	}
-	for _, work := range missing {
-		commitsByRef[work.GetName()] = work.Commit
-	}
-	if err := workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef); err != nil {
+	if err := c.writeKeptRefs(ctx, kept, candidates, missing); err != nil {
 		return nil, err
 	}
 	if err := c.rewindTrackingRefs(ctx, tracked); err != nil {
@@ -79,50 +101,56 @@ func (c *refCheck) run(
 	return c.archiveReplacedWork(ctx, missing)
 }
 
-// listTrackedCommits returns the tips of the checked remote-tracking refs. It adds their
-// earlier tips where the user may have worked, since a fetch may already have replaced them.
-func (c *refCheck) listTrackedCommits(
-	ctx context.Context,
-	kept []workcopy.KeptRef,
-	isRestored bool,
-) ([]workcopy.KeptRef, error) {
-	keptKinds := map[string]workcopy.KeptKind{}
-	for _, ref := range kept {
-		keptKinds[ref.Branch] = ref.Kind
+// writeKeptRefs replaces oldRefs by the refs of missing, and archives the other commits of candidates.
+func (c *refCheck) writeKeptRefs(ctx context.Context, oldRefs, candidates []workcopy.KeptRef, missing []missingWork) error {
+	commitsByRef := map[string]oid.ID{}
+	for _, old := range oldRefs {
+		commitsByRef[old.GetName()] = oid.Zero
 	}
-	var tracked []workcopy.KeptRef
-	for _, branch := range slices.Sorted(maps.Keys(c.trackingTips)) {
-		kind, isKept := keptKinds[branch]
-		if isRestored {
-			kind = workcopy.KeptLost
-		} else if !isKept {
-			continue
-		}
-		commits := []oid.ID{c.trackingTips[branch]}
-		if isKept || len(c.followers[branch]) > 0 {
-			earlierTips, err := c.workingCopy.ListEarlierTips(ctx, branch, maxReflogLength)
-			if err != nil {
-				return nil, err
-			}
-			commits = append(commits, earlierTips...)
-		}
-		for _, commit := range commits {
-			tracked = append(tracked, workcopy.KeptRef{Kind: kind, Branch: branch, Commit: commit})
+	for _, work := range missing {
+		commitsByRef[work.GetName()] = work.Commit
+	}
+	for _, work := range c.listNewestTips(candidates) {
+		if len(work.commits) > 0 && commitsByRef[work.GetName()].IsZero() {
+			work.Kind = workcopy.KeptArchived
+			commitsByRef[work.GetName()] = work.Commit
 		}
 	}
-	return tracked, nil
+	return workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef)
 }
 
-// selectMissing returns those of refs whose commit a majority does not have.
-func (c *refCheck) selectMissing(ctx context.Context, refs []workcopy.KeptRef) ([]workcopy.KeptRef, error) {
-	revisions := make([]api.BranchRevision, len(refs))
-	for index, ref := range refs {
-		revisions[index] = api.BranchRevision{Branch: ref.Branch, Revision: ref.Commit.String()}
+// listTrackedCommits returns the tips of the checked remote-tracking refs, and the tips that the clone pushed.
+// It adds their earlier tips where the user may have worked, since a fetch may already have replaced them.
+func (c *refCheck) listTrackedCommits(kept []workcopy.KeptRef, isRestored bool) []workcopy.KeptRef {
+	kinds := map[string]workcopy.KeptKind{}
+	for _, ref := range kept {
+		kinds[ref.Branch] = ref.Kind
 	}
+	if isRestored {
+		for _, branch := range slices.AppendSeq(slices.Collect(maps.Keys(c.trackingTips)), maps.Keys(c.pushedTips)) {
+			kinds[branch] = workcopy.KeptLost
+		}
+	}
+	var tracked []workcopy.KeptRef
+	for _, branch := range slices.Sorted(maps.Keys(kinds)) {
+		earlierTips := mapSlice(c.reflogs[branch], func(update workcopy.TrackingUpdate) oid.ID { return update.Tip })
+		for _, commit := range slices.Concat([]oid.ID{c.trackingTips[branch]}, earlierTips, c.pushedTips[branch]) {
+			if !commit.IsZero() {
+				tracked = append(tracked, workcopy.KeptRef{Kind: kinds[branch], Branch: branch, Commit: commit})
+			}
+		}
+	}
+	return tracked
+}
+
+// findMissingRevisions returns those of revisions that a majority does not have.
+func findMissingRevisions(
+	ctx context.Context, server *client.Client, revisions []api.BranchRevision,
+) (map[api.BranchRevision]bool, error) {
 	isMissing := map[api.BranchRevision]bool{}
 	// A tenth of api.MaxBatchSize keeps a body with long branch names below the server's size limit.
 	for batch := range slices.Chunk(revisions, api.MaxBatchSize/10) {
-		missing, isStale, err := c.server.ListMissingRevisions(ctx, batch)
+		missing, isStale, err := server.ListMissingRevisions(ctx, batch)
 		if err := requireCurrent(isStale, err); err != nil {
 			return nil, err
 		}
@@ -130,26 +158,52 @@ func (c *refCheck) selectMissing(ctx context.Context, refs []workcopy.KeptRef) (
 			isMissing[revision] = true
 		}
 	}
-	var selected []workcopy.KeptRef
-	for index, ref := range refs {
-		if isMissing[revisions[index]] {
-			selected = append(selected, ref)
-		}
-	}
-	return selected, nil
+	return isMissing, nil
 }
 
-// findMissingAncestors fills c.missingCommits. It asks about the ancestors on each followed branch
-// by that branch's name, because a trunk may lack a commit that another branch has, and about all others together.
+// buildTipQuery returns the query whether branch itself has, or has had, commit.
+func buildTipQuery(branch string, commit oid.ID) api.BranchRevision {
+	return api.BranchRevision{Ref: api.BranchRefPrefix + branch, Revision: commit.String()}
+}
+
+// selectMissingTips fills c.isMissingTip, and returns those refs. A tip that the clone pushed, or has kept since a
+// restore, must be on its own branch. For one that it only fetched, the commit on any branch is enough.
+func (c *refCheck) selectMissingTips(ctx context.Context, kept, tracked []workcopy.KeptRef) ([]workcopy.KeptRef, error) {
+	refs := slices.Concat(kept, tracked)
+	queries := make([]api.BranchRevision, len(refs))
+	for index, ref := range refs {
+		queries[index] = api.BranchRevision{Branch: ref.Branch, Revision: ref.Commit.String()}
+		if c.isPushed(ref) || (index < len(kept) && ref.Kind == workcopy.KeptLost) {
+			queries[index] = buildTipQuery(ref.Branch, ref.Commit)
+		}
+	}
+	isMissing, err := findMissingRevisions(ctx, c.server, queries)
+	c.isMissingTip = map[branchCommit]bool{}
+	var selected []workcopy.KeptRef
+	for index, ref := range refs {
+		if key := (branchCommit{ref.Branch, ref.Commit}); isMissing[queries[index]] && !c.isMissingTip[key] {
+			selected, c.isMissingTip[key] = append(selected, ref), true
+		}
+	}
+	return selected, err
+}
+
+// getCommitKey returns the key of c.missingCommits for a commit of branch. A trunk may lack a commit that another
+// branch has, so each used branch is asked about by its name. All others are asked about together.
+func (c *refCheck) getCommitKey(branch string, commit oid.ID) branchCommit {
+	if !c.isUsed(branch) {
+		branch = ""
+	}
+	return branchCommit{branch, commit}
+}
+
+// findMissingAncestors fills c.missingCommits.
 func (c *refCheck) findMissingAncestors(ctx context.Context, candidates []workcopy.KeptRef) error {
-	c.missingCommits = map[oid.ID]workcopy.CommitSummary{}
+	c.missingCommits = map[branchCommit]workcopy.CommitSummary{}
 	tipsByBranch := map[string][]oid.ID{}
 	for _, candidate := range candidates {
-		branch := candidate.Branch
-		if len(c.followers[branch]) == 0 {
-			branch = ""
-		}
-		tipsByBranch[branch] = append(tipsByBranch[branch], candidate.Commit)
+		key := c.getCommitKey(candidate.Branch, candidate.Commit)
+		tipsByBranch[key.branch] = append(tipsByBranch[key.branch], key.commit)
 	}
 	for branch, tips := range tipsByBranch {
 		if err := c.walkMissingAncestors(ctx, branch, tips); err != nil {
@@ -162,106 +216,151 @@ func (c *refCheck) findMissingAncestors(ctx context.Context, candidates []workco
 // walkMissingAncestors asks about the ancestors of tips, newest first, until every
 // path has ended at a commit that a majority has. branch may be empty.
 func (c *refCheck) walkMissingAncestors(ctx context.Context, branch string, tips []oid.ID) error {
+	buildQuery := func(commit workcopy.CommitSummary) api.BranchRevision {
+		return api.BranchRevision{Branch: branch, Revision: commit.ID.String()}
+	}
 	var stored []oid.ID
-	for {
-		commits, err := c.workingCopy.SummarizeCommits(ctx, tips, stored, 2*len(c.missingCommits)+walkBatchSize)
+	for missingCount := 0; ; {
+		commits, err := c.workingCopy.SummarizeCommits(ctx, tips, stored, 2*missingCount+walkBatchSize)
+		commits = slices.DeleteFunc(commits, func(commit workcopy.CommitSummary) bool { return c.isMissing(branch, commit.ID) })
+		if err != nil || len(commits) == 0 {
+			return err
+		}
+		isMissing, err := findMissingRevisions(ctx, c.server, mapSlice(commits, buildQuery))
 		if err != nil {
 			return err
 		}
-		unchecked := map[oid.ID]workcopy.CommitSummary{}
-		var refs []workcopy.KeptRef
 		for _, commit := range commits {
-			if !c.isMissing(commit.ID) {
-				unchecked[commit.ID] = commit
-				refs = append(refs, workcopy.KeptRef{Branch: branch, Commit: commit.ID})
+			if isMissing[buildQuery(commit)] {
+				c.missingCommits[branchCommit{branch, commit.ID}] = commit
+				missingCount++
+			} else {
+				stored = append(stored, commit.ID)
 			}
 		}
-		if len(refs) == 0 {
-			return nil
-		}
-		if refs, err = c.selectMissing(ctx, refs); err != nil {
-			return err
-		}
-		for _, ref := range refs {
-			c.missingCommits[ref.Commit] = unchecked[ref.Commit]
-			delete(unchecked, ref.Commit)
-		}
-		stored = slices.AppendSeq(stored, maps.Keys(unchecked))
 	}
 }
 
-func (c *refCheck) isMissing(commit oid.ID) bool {
-	_, isMissing := c.missingCommits[commit]
+func (c *refCheck) isMissing(branch string, commit oid.ID) bool {
+	_, isMissing := c.missingCommits[c.getCommitKey(branch, commit)]
 	return isMissing
 }
 
-// listMissingAncestors returns tip and its ancestors, as far as they are missing, children first.
-func (c *refCheck) listMissingAncestors(tip oid.ID) []workcopy.CommitSummary {
+// visitMissingAncestors returns tip and its ancestors, children first, as far as they are
+// missing from branch and not in isVisited. It adds them to isVisited.
+func (c *refCheck) visitMissingAncestors(branch string, tip oid.ID, isVisited map[branchCommit]bool) []workcopy.CommitSummary {
 	var commits []workcopy.CommitSummary
-	isVisited := map[oid.ID]bool{}
 	for queue := []oid.ID{tip}; len(queue) > 0; queue = queue[1:] {
-		if commit, isMissing := c.missingCommits[queue[0]]; isMissing && !isVisited[commit.ID] {
-			isVisited[commit.ID] = true
+		commit, isMissing := c.missingCommits[c.getCommitKey(branch, queue[0])]
+		if key := (branchCommit{branch, commit.ID}); isMissing && !isVisited[key] {
+			isVisited[key] = true
 			commits, queue = append(commits, commit), append(queue, commit.Parents...)
 		}
 	}
 	return commits
 }
 
-// selectWork returns the candidates that concern the user, and that no other candidate of their branch contains.
-func (c *refCheck) selectWork(candidates []workcopy.KeptRef) []missingWork {
-	type branchCommit struct {
-		branch string
-		commit oid.ID
-	}
-	isVisited, isContained := map[branchCommit]bool{}, map[branchCommit]bool{}
-	var selected []missingWork
+// listNewestTips returns the candidates that no other candidate of their branch contains.
+// Of those whose commits another branch has, it returns the first of each branch.
+func (c *refCheck) listNewestTips(candidates []workcopy.KeptRef) []missingWork {
+	isContained, hasStoredTip := map[branchCommit]bool{}, map[string]bool{}
+	var stored, missing []missingWork
 	for _, candidate := range candidates {
-		if isVisited[branchCommit{candidate.Branch, candidate.Commit}] {
+		if isContained[branchCommit{candidate.Branch, candidate.Commit}] {
 			continue
 		}
-		work := missingWork{KeptRef: candidate, commits: c.listMissingAncestors(candidate.Commit)}
+		work := missingWork{KeptRef: candidate, commits: c.visitMissingAncestors(candidate.Branch, candidate.Commit, map[branchCommit]bool{})}
 		for _, commit := range work.commits {
-			key := branchCommit{candidate.Branch, commit.ID}
-			isVisited[key], isContained[key] = true, isContained[key] || commit.ID != candidate.Commit
+			for _, parent := range commit.Parents {
+				// A stored tip stays work of its own, in case the commits above it are not sent.
+				isContained[branchCommit{work.Branch, parent}] = c.isMissing(work.Branch, parent) || c.isOwn(commit)
+			}
 		}
-		// The user's ancestors do not count: others' branches start from the user's lost commits on a trunk too.
-		isRelevant := len(c.followers[work.Branch]) > 0 || work.Kind == workcopy.KeptProvisional
-		if len(work.commits) > 0 && (isRelevant || work.commits[0].CommitterEmail == c.ownEmail) {
-			selected = append(selected, work)
+		if len(work.commits) > 0 {
+			missing = append(missing, work)
+		} else if !hasStoredTip[work.Branch] {
+			stored, hasStoredTip[work.Branch] = append(stored, work), true
 		}
 	}
-	return slices.DeleteFunc(
-		selected,
-		func(work missingWork) bool { return isContained[branchCommit{work.Branch, work.Commit}] },
-	)
+	return slices.DeleteFunc(slices.Concat(stored, missing), func(work missingWork) bool {
+		return isContained[branchCommit{work.Branch, work.Commit}]
+	})
+}
+
+// selectWork returns those of tips that concern the user. Others' branches start from the user's lost
+// commits on a trunk too, so a branch that the clone does not use counts only for a commit that no other work has.
+func (c *refCheck) selectWork(tips []missingWork) []missingWork {
+	var selected []missingWork
+	isSelected := map[oid.ID]bool{}
+	for _, isUsed := range []bool{true, false} {
+		for _, work := range tips {
+			hasOwnCommit := slices.ContainsFunc(work.commits, func(commit workcopy.CommitSummary) bool {
+				return c.isOwn(commit) && (!isSelected[commit.ID] || commit.ID == work.Commit)
+			})
+			if c.isUsed(work.Branch) != isUsed || (!isUsed && !hasOwnCommit) {
+				continue
+			}
+			selected = append(selected, work)
+			for _, commit := range work.commits {
+				isSelected[commit.ID] = true
+			}
+		}
+	}
+	return selected
+}
+
+// isOwn reports a commit that has the user's committer address, or that this clone brought to the server.
+func (c *refCheck) isOwn(commit workcopy.CommitSummary) bool {
+	return commit.CommitterEmail == c.ownEmail || slices.Contains(c.record.LostCommits, commit.ID)
 }
 
 // rewindTrackingRefs moves each ref with a missing tip to its nearest first-parent ancestor that a majority has.
 func (c *refCheck) rewindTrackingRefs(ctx context.Context, tracked []workcopy.KeptRef) error {
-	commitsByRef, isAffected := map[string]oid.ID{}, map[string]bool{}
+	commitsByRef := map[string]oid.ID{}
+	var branches []string
 	for _, ref := range tracked {
-		if !c.isMissing(ref.Commit) || isAffected[ref.Branch] {
+		_, isRewound := commitsByRef[c.workingCopy.GetTrackingRef(ref.Branch)]
+		if isRewound || !c.isMissingTip[branchCommit{ref.Branch, ref.Commit}] || c.trackingTips[ref.Branch].IsZero() {
 			continue
 		}
-		isAffected[ref.Branch] = true
-		tip := c.trackingTips[ref.Branch]
-		for c.isMissing(tip) {
-			tip = append(c.missingCommits[tip].Parents, oid.Zero)[0]
+		tip, err := c.findStoredAncestor(ctx, ref.Branch)
+		if err != nil {
+			return err
+		}
+		// Git writes no reflog for an unchanged ref, and fails to clear an absent one.
+		if !tip.IsZero() && (tip != c.trackingTips[ref.Branch] || len(c.reflogs[ref.Branch]) > 0) {
+			branches = append(branches, ref.Branch)
 		}
 		c.trackingTips[ref.Branch], commitsByRef[c.workingCopy.GetTrackingRef(ref.Branch)] = tip, tip
+		// The ref of a branch that the server lacks altogether stays at a commit that another branch has.
+		c.isRewound = c.isRewound || ref.Commit != tip
 	}
 	if err := workcopy.WriteRefs(ctx, c.workingCopy.Git, commitsByRef); err != nil {
 		return err
 	}
-	var branches []string
-	for branch := range isAffected {
-		if !c.trackingTips[branch].IsZero() {
-			branches = append(branches, branch)
-		}
-	}
-	c.isRewound = len(isAffected) > 0
 	return c.workingCopy.ClearTrackingReflogs(ctx, branches)
+}
+
+// findStoredAncestor returns the nearest first-parent ancestor of a remote-tracking ref
+// that its branch has, or else the nearest that any branch has, or else zero.
+func (c *refCheck) findStoredAncestor(ctx context.Context, branch string) (oid.ID, error) {
+	tip := c.trackingTips[branch]
+	for c.isMissing(branch, tip) {
+		tip = append(c.missingCommits[c.getCommitKey(branch, tip)].Parents, oid.Zero)[0]
+	}
+	if tip.IsZero() || len(c.pushedTips[branch]) == 0 {
+		return tip, nil
+	}
+	ancestors, err := c.workingCopy.ListFirstParents(ctx, tip, walkBatchSize)
+	if err != nil {
+		return oid.Zero, err
+	}
+	queries := mapSlice(ancestors, func(commit oid.ID) api.BranchRevision { return buildTipQuery(branch, commit) })
+	isMissing, err := findMissingRevisions(ctx, c.server, queries)
+	if index := slices.IndexFunc(queries, func(query api.BranchRevision) bool { return !isMissing[query] }); index >= 0 {
+		return ancestors[index], err
+	}
+	return tip, err
 }
 
 // archiveReplacedWork classifies the commits of each work, and returns the work that needs
@@ -269,10 +368,11 @@ func (c *refCheck) rewindTrackingRefs(ctx context.Context, tracked []workcopy.Ke
 func (c *refCheck) archiveReplacedWork(ctx context.Context, missing []missingWork) ([]missingWork, error) {
 	var remaining []missingWork
 	for _, work := range missing {
-		if err := work.classifyCommits(ctx, c.workingCopy, c.trackingTips[work.Branch], c.ownEmail); err != nil {
+		work.isOwn = c.isOwn
+		if err := work.classifyCommits(ctx, c.workingCopy, c.trackingTips[work.Branch]); err != nil {
 			return nil, err
 		}
-		isNeeded := len(work.own)+len(work.foreign) > 0
+		isNeeded := len(work.own)+len(work.foreign) > 0 || len(work.commits) == 0 || work.lacksOwnMerge
 		for _, follower := range c.followers[work.Branch] {
 			if isNeeded {
 				break
@@ -285,7 +385,7 @@ func (c *refCheck) archiveReplacedWork(ctx context.Context, missing []missingWor
 			if err != nil {
 				return nil, err
 			}
-			isNeeded = slices.ContainsFunc(unpushed, c.isMissing)
+			isNeeded = slices.ContainsFunc(unpushed, func(commit oid.ID) bool { return c.isMissing(work.Branch, commit) })
 		}
 		if isNeeded {
 			remaining = append(remaining, work)
@@ -294,37 +394,4 @@ func (c *refCheck) archiveReplacedWork(ctx context.Context, missing []missingWor
 		}
 	}
 	return remaining, nil
-}
-
-// classifyCommits sets w.own and w.foreign, given the branch's tip on the server, which may be zero.
-func (w *missingWork) classifyCommits(
-	ctx context.Context,
-	workingCopy *workcopy.Copy,
-	tip oid.ID,
-	ownEmail string,
-) error {
-	copyCounts := map[string]int{}
-	if !tip.IsZero() {
-		laterCommits, err := workingCopy.SummarizeCommits(ctx, []oid.ID{tip}, []oid.ID{w.Commit}, -1)
-		if err != nil {
-			return err
-		}
-		for _, commit := range laterCommits {
-			copyCounts[commit.CopyKey]++
-		}
-	}
-	w.own, w.foreign = nil, nil
-	// A script can give several commits one key. Their copies then stand for the oldest ones.
-	for _, commit := range slices.Backward(w.commits) {
-		switch {
-		case len(commit.Parents) > 1:
-		case copyCounts[commit.CopyKey] > 0:
-			copyCounts[commit.CopyKey]--
-		case commit.CommitterEmail == ownEmail:
-			w.own = append(w.own, commit)
-		default:
-			w.foreign = append(w.foreign, commit)
-		}
-	}
-	return nil
 }

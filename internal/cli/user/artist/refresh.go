@@ -23,9 +23,16 @@ const (
 	maxInlineRefreshSize = 256 << 10
 )
 
-// rememberScope stores the current branch's scope for use offline.
-func (s *Session) rememberScope(scope string) error {
-	return s.store.UpdateLedger(func(ledger *lockview.Ledger) { ledger.Scopes[s.workingCopy.Branch] = scope })
+// rememberScope stores the current branch's scope for use offline. branch is the result of findBranch.
+// A pushed branch that the server no longer has keeps its scope, in which resend creates it again.
+func (s *Session) rememberScope(branch api.Branch) error {
+	name := s.workingCopy.Branch
+	isAbsent := branch.Name != name && s.workingCopy.GetUpstream(name) == name
+	return s.store.UpdateLedger(func(ledger *lockview.Ledger) {
+		if !isAbsent || ledger.Scopes[name] == "" {
+			ledger.Scopes[name] = branch.Scope
+		}
+	})
 }
 
 // guessScope returns the scope of the current branch without asking the server.
@@ -105,5 +112,5 @@ func (s *Session) refreshBranchView(ctx context.Context, refresh func(context.Co
 	if err != nil {
 		return "", err
 	}
-	return branch.Scope, cmp.Or(s.rememberScope(branch.Scope), refresh(ctx, branch.Scope))
+	return branch.Scope, cmp.Or(s.rememberScope(branch), refresh(ctx, branch.Scope))
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
-	"strings"
+	"slices"
 
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -14,14 +14,19 @@ import (
 )
 
 // RunRemoteHelper connects stock Git to the nearest replica that has a majority. It checks
-// for missing work before the transfer, and keeps a provisional push or prefetches file contents after it.
+// for missing work before the transfer, and records a push or prefetches file contents after it.
 func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Reporter) error {
 	var git gitcli.Runner
 	config, err := git.ReadConfig(ctx)
 	if err != nil {
 		return err
 	}
+	// Git passes each push URL of the remote too, which may name another server.
+	fetchOrigin, fetchError := remote.New(ctx, git, config, config.Get("remote."+remoteName+".url"))
 	origin, err := remote.New(ctx, git, config, url)
+	if errors.Is(err, remote.ErrInvalidURL) && fetchError == nil {
+		err = cmp.Or(refuseUnsupportedPushURL(fetchOrigin, remoteName), err)
+	}
 	if errors.Is(err, remote.ErrInvalidURL) {
 		return refuse(
 			CodeUsage,
@@ -40,8 +45,12 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	if err != nil {
 		return err
 	}
-	// Another process may be writing the same choice, and holds the configuration's lock.
-	_ = origin.RedirectLFS(ctx, remoteName, replicaURL)
+	isSameRepository := fetchError == nil && origin.Repository == fetchOrigin.Repository
+	isReplica := isSameRepository && slices.Contains(fetchOrigin.ReplicaURLs, replicaURL)
+	if isReplica {
+		// Another process may be writing the same choice, and holds the configuration's lock.
+		_ = fetchOrigin.RedirectLFS(ctx, remoteName, replicaURL)
+	}
 	if origin.HasOwnHelper() {
 		_ = origin.WriteSenderPolicy(ctx)
 	} else if program, err := findProgram(); err == nil && hasMajority {
@@ -59,12 +68,19 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	result, err := origin.RunTransport(ctx, remoteName, replicaURL, func(refspec string) error {
 		return checkStockPush(ctx, remoteName, refspec, credentials, reporter)
 	})
+	if err == nil && len(result.FetchedTips) > 0 {
+		overrideFetchedLFSURLs(ctx, result.FetchedTips)
+	}
 	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
 		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)
 	}
-	for _, refspec := range result.ProvisionalRefspecs {
-		source, refName, _ := strings.Cut(refspec, ":")
-		err = cmp.Or(err, keepProvisionalPush(ctx, git, source, refName))
+	if isReplica || (isSameRepository && hasMajority) {
+		recordStockPush(ctx, remoteName, result.Push, reporter)
+	}
+	for _, accepted := range result.Push.Accepted {
+		if result.Push.IsProvisional() {
+			err = cmp.Or(err, keepProvisionalPush(ctx, git, accepted.Source, accepted.Ref))
+		}
 	}
 	return err
 }
@@ -103,14 +119,11 @@ func checkBeforeTransfer(
 	}
 	_, _, _ = s.server.ListScopes(ctx) // Without a current reply the epoch is unknown, and nothing is checked.
 	missing, isRewound, _ := s.findMissingWork(ctx)
-	if len(missing) == 0 {
-		return nil
-	}
 	// "git pull" sets this variable, and has chosen the commits to drop before it starts the fetch.
-	if isRewound && os.Getenv("GIT_REFLOG_ACTION") != "" {
+	if len(missing) > 0 && isRewound && os.Getenv("GIT_REFLOG_ACTION") != "" {
 		return refuse(CodeLocalEdits, describeMissingWork(missing),
 			"This pull was stopped, because a rebase would have dropped them. The next one keeps them.")
 	}
-	reporter.Notify(Notice{Kind: NoticeMissing, Message: describeMissingWork(missing)})
+	s.notifyMissingWork(missing)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/lockview"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
@@ -24,6 +25,10 @@ type ResendOptions struct {
 // ResendResult is the result of Resend.
 type ResendResult struct {
 	Branches []ResentBranch `json:"branches"`
+	// Repeated describes each tag, forced push and retract that was sent again.
+	Repeated []string `json:"repeated,omitempty"`
+	// Remaining describes what the server lacks, or has again, and was left to the user.
+	Remaining []string `json:"remaining,omitempty"`
 }
 
 // ResentBranch is the result for one kept ref.
@@ -39,252 +44,172 @@ type ResentBranch struct {
 	ArchivedRef string `json:"archived_ref"`
 }
 
-// Resend pushes the user's commits that the server reported as saved and a majority does
-// not have, with their LFS objects and under new locks. It then rebuilds the local branches
-// on the result. It publishes no commit that was never pushed, and can be repeated.
+// resender is the state of one Resend.
+type resender struct {
+	*Session
+	options ResendOptions
+	record  lockview.PushRecord
+	result  ResendResult
+}
+
+func (r *resender) addRemaining(format string, arguments ...any) {
+	if line := fmt.Sprintf(format, arguments...); !slices.Contains(r.result.Remaining, line) {
+		r.result.Remaining = append(r.result.Remaining, line)
+	}
+}
+
+// Resend pushes the user's commits that the server reported as saved and a majority does not have, with their LFS
+// objects and under new locks, and repeats the clone's lost forced pushes, retracts and tags. It then rebuilds
+// the local branches on the result. It publishes no commit that was never pushed, and can be repeated.
 func (s *Session) Resend(ctx context.Context, options ResendOptions) (ResendResult, error) {
-	result := ResendResult{Branches: []ResentBranch{}}
+	r := &resender{Session: s, options: options, result: ResendResult{Branches: []ResentBranch{}}}
 	s.hasCheckedMissingWork = true
 	if err := s.requireBranch(ctx, "git causal resend"); err != nil {
-		return result, err
+		return r.result, err
 	}
 	_, isStale, err := s.server.ListScopes(ctx)
 	if err := requireCurrent(isStale, err); err != nil {
-		return result, err
+		return r.result, err
 	}
 	missing, _, err := s.findMissingWork(ctx)
 	if err != nil {
-		return result, err
+		return r.result, err
 	}
-	// A refusal on one branch does not stop the others.
-	var firstError error
+	if r.record, err = s.store.ReadPushRecord(); err != nil {
+		return r.result, err
+	}
+	if err := r.resendAll(ctx, missing); err != nil {
+		// A refusal replaces the result, and a repetition would not report these again.
+		s.notifyInfo(slices.Concat(r.result.Repeated, r.result.Remaining)...)
+		return r.result, err
+	}
+	err = r.reportUnrecordedRefs(ctx)
+	return r.result, err
+}
+
+// resendAll returns the first refusal. One on a branch does not stop the other branches.
+func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
+	// Edits that the backup has are retracted first, because a missing commit may replace them.
+	var laterRetracts []lockview.Retract
+	hasWork := map[string]bool{}
 	for _, work := range missing {
-		resent, err := s.resendWork(ctx, work, options)
+		laterRetracts, hasWork[api.BranchRefPrefix+work.Branch] = append(laterRetracts, r.listRetractsIn(work.commits)...), true
+	}
+	for _, retract := range slices.Clone(r.record.Retracts) {
+		if retract.IsLost && !slices.ContainsFunc(laterRetracts, retract.IsSame) {
+			if err := r.repeatRetract(ctx, retract, nil); err != nil {
+				return err
+			}
+		}
+	}
+	// The first branch that is pushed to a scope becomes its trunk.
+	var trunks, others []missingWork
+	for _, work := range missing {
+		if r.record.FindLastUpdate(api.BranchRefPrefix + work.Branch).CreatesScope {
+			trunks = append(trunks, work)
+		} else if work.Branch == api.DefaultBranch {
+			trunks = slices.Insert(trunks, 0, work)
+		} else {
+			others = append(others, work)
+		}
+	}
+	var firstError error
+	updateErrors := map[string]error{}
+	for _, work := range slices.Concat(trunks, others) {
+		err, isRepeated := updateErrors[work.Branch]
+		if !isRepeated {
+			err = r.repeatUpdates(ctx, func(ref string) bool { return ref == api.BranchRefPrefix+work.Branch })
+			updateErrors[work.Branch] = err
+		}
 		if err == nil {
-			result.Branches = append(result.Branches, resent)
+			err = r.resendWork(ctx, work)
 		}
 		firstError = cmp.Or(firstError, err)
 	}
-	return result, firstError
+	if err := cmp.Or(firstError, r.repeatUpdates(ctx, func(ref string) bool { return !hasWork[ref] })); err != nil || len(r.record.LostCommits) == 0 {
+		return err
+	}
+	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) { record.LostCommits = nil })
 }
 
-func (s *Session) resendWork(ctx context.Context, work missingWork, options ResendOptions) (ResentBranch, error) {
-	result := ResentBranch{Branch: work.Branch}
-	branch, _, err := s.server.GetBranch(ctx, work.Branch)
-	if api.GetCode(err) == api.CodeUnknownBranch {
+func (r *resender) resendWork(ctx context.Context, work missingWork) error {
+	result, branch, tip, err := r.sendWork(ctx, work, nil)
+	if retracts := r.listRetractsIn(work.commits); len(retracts) > 0 && api.GetCode(err) != "" && !isOffline(err) {
+		// The edit that replaced a retracted one may be back already, and then only the rest can be sent.
+		var versions []workcopy.File
+		if versions, err = r.listRetractedVersions(ctx, retracts); err == nil {
+			result, branch, tip, err = r.sendWork(ctx, work, versions)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// These remain if their edits were not sent, or were sent by an interrupted command.
+	if err := r.repeatRetractsOn(ctx, r.listRetractsIn(work.commits), tip, work.Commit); err != nil {
+		return err
+	}
+	if err := r.rebuildFollowers(ctx, branch, work, tip); err != nil {
+		return err
+	}
+	if result.ArchivedRef, err = archiveKeptRef(ctx, r.workingCopy.Git, work.KeptRef); err == nil {
+		r.result.Branches = append(r.result.Branches, result)
+	}
+	return err
+}
+
+// sendWork pushes work without retractedVersions, and returns its branch with the new tip.
+func (r *resender) sendWork(
+	ctx context.Context, work missingWork, retractedVersions []workcopy.File,
+) (result ResentBranch, branch api.Branch, tip oid.ID, err error) {
+	result.Branch = work.Branch
+	branch, _, err = r.server.GetBranch(ctx, work.Branch)
+	if isUnpushedBranch(branch, err) {
+		// A lock since the restore may have registered the branch in another scope than it had.
 		branch, err = api.Branch{Name: work.Branch}, nil
 	}
+	if err == nil {
+		tip, err = r.fetchBranch(ctx, branch)
+	}
+	if err == nil && tip.IsZero() {
+		tip, err = r.workingCopy.FindForkPoint(ctx, work.Commit)
+	}
 	if err != nil {
-		return result, err
+		return result, branch, tip, err
 	}
-	tip, err := s.fetchBranch(ctx, branch)
-	if err != nil {
-		return result, err
-	}
-	if tip.IsZero() {
-		if tip, err = s.workingCopy.FindForkPoint(ctx, work.Commit); err != nil {
-			return result, err
-		}
-	}
-	sent, omitted, err := s.selectResentCommits(ctx, &work, tip, options)
-	if err != nil {
-		return result, err
-	}
+	sent, omitted, err := r.selectResentCommits(ctx, &work, tip)
 	result.SentCount, result.OmittedCount, result.OmittedAuthors = len(sent), len(omitted), formatAuthors(omitted)
-	if len(sent) > 0 {
-		if tip, err = s.pushMissingCommits(ctx, branch, tip, work, sent); err != nil {
-			return result, explainResendConflict(err, work, omitted, options)
-		}
-		result.Revision = tip.String()
+	isRefMissing := len(work.commits) == 0 || (branch.Tip == "" && len(omitted) == 0)
+	if err != nil || r.options.Discards || (len(sent) == 0 && !isRefMissing) {
+		return result, branch, tip, err
 	}
-	if err := s.rebuildFollowers(ctx, branch, work, tip); err != nil {
-		return result, err
-	}
-	result.ArchivedRef, err = archiveKeptRef(ctx, s.workingCopy.Git, work.KeptRef)
-	return result, err
+	tip, err = r.pushMissingCommits(ctx, branch, tip, work, sent, retractedVersions)
+	result.Revision = tip.String()
+	return result, branch, tip, explainResendConflict(err, work, omitted, r.options)
 }
 
 // selectResentCommits divides the commits of which tip has no copy. A commit whose
 // blobs this clone never downloaded is omitted: no replica could supply them.
-func (s *Session) selectResentCommits(
-	ctx context.Context, work *missingWork, tip oid.ID, options ResendOptions,
+func (r *resender) selectResentCommits(
+	ctx context.Context, work *missingWork, tip oid.ID,
 ) (sent, omitted []workcopy.CommitSummary, err error) {
-	ownEmail, err := s.workingCopy.GetCommitterEmail(ctx)
-	if err != nil {
+	if err := work.classifyCommits(ctx, r.workingCopy, tip); err != nil {
 		return nil, nil, err
 	}
-	if err := work.classifyCommits(ctx, s.workingCopy, tip, ownEmail); err != nil {
-		return nil, nil, err
-	}
-	isIncomplete, err := s.workingCopy.ListCommitsWithAbsentBlobs(ctx, work.Commit)
+	isIncomplete, err := r.workingCopy.ListCommitsWithAbsentBlobs(ctx, work.Commit)
 	for _, commit := range slices.Concat(work.own, work.foreign) {
-		if options.Discards || isIncomplete[commit.ID] || (commit.CommitterEmail != ownEmail && !options.IncludesOthers) {
+		if r.options.Discards || isIncomplete[commit.ID] || (!work.isOwn(commit) && !r.options.IncludesOthers) {
 			omitted = append(omitted, commit)
 		} else {
 			sent = append(sent, commit)
 		}
 	}
 	// A merge may be all that is missing, and then it is what lands another branch.
-	if newest := work.commits[0]; len(newest.Parents) > 1 && newest.CommitterEmail == ownEmail && !options.Discards &&
-		len(sent) == 0 {
-		sent = append(sent, newest)
+	if work.lacksOwnMerge && !r.options.Discards && len(sent) == 0 {
+		sent = slices.DeleteFunc(slices.Clone(work.commits), func(commit workcopy.CommitSummary) bool {
+			return len(commit.Parents) < 2 || !work.isOwn(commit)
+		})
 	}
 	return sent, omitted, err
-}
-
-// pushMissingCommits lands sent on branch, whose tip or fork point is tip, and returns the new tip.
-func (s *Session) pushMissingCommits(
-	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork, sent []workcopy.CommitSummary,
-) (oid.ID, error) {
-	isOmitted := map[oid.ID]bool{}
-	for _, commit := range work.commits {
-		if len(commit.Parents) < 2 {
-			isOmitted[commit.ID] = true
-		}
-	}
-	for _, commit := range sent {
-		delete(isOmitted, commit.ID)
-	}
-	// The original commits are preferred. The server records which ones it
-	// rebuilds, so the later replay of a provisional push adds nothing.
-	if len(isOmitted) == 0 {
-		revision, err := s.pushInSteps(ctx, branch, work.Commit)
-		if api.GetCode(err) != api.CodeRefMoved {
-			return revision, err
-		}
-	}
-	rebuilt, err := s.transplantCommits(ctx, branch, work.Commit, tip, isOmitted)
-	if err != nil || rebuilt == tip {
-		return tip, err
-	}
-	return s.pushInSteps(ctx, branch, rebuilt)
-}
-
-// transplantCommits copies the unpushed ancestors of commit onto tip, by the chains of branch. A branch
-// that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
-func (s *Session) transplantCommits(
-	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool,
-) (oid.ID, error) {
-	resolve := s.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
-	return s.workingCopy.Rewrite(ctx, commit, workcopy.Rewriting{Onto: tip, IsOmitted: isOmitted, Resolve: resolve})
-}
-
-// pushInSteps lands the unpushed ancestors of commit on branch, in as few pushes as their locks allow.
-func (s *Session) pushInSteps(ctx context.Context, branch api.Branch, commit oid.ID) (oid.ID, error) {
-	base, err := s.workingCopy.FindForkPoint(ctx, commit)
-	if err != nil {
-		return oid.Zero, err
-	}
-	line, err := s.workingCopy.ListUnpushed(ctx, commit, "--first-parent")
-	if err != nil {
-		return oid.Zero, err
-	}
-	if len(line) == 0 {
-		line = []oid.ID{commit}
-	}
-	return s.pushLine(ctx, branch, base, line)
-}
-
-// pushLine pushes line, a first-parent history that follows base. A file can be locked only once the branch
-// has its head, which an earlier commit of line may bring. So a line that lacks a lock is pushed in halves.
-func (s *Session) pushLine(ctx context.Context, branch api.Branch, base oid.ID, line []oid.ID) (oid.ID, error) {
-	revision, err := s.pushUnderLocks(ctx, branch, base, line[len(line)-1])
-	if api.GetCode(err) != api.CodeNoLock || len(line) == 1 {
-		return revision, err
-	}
-	middle := len(line) / 2
-	base, err = s.pushLine(ctx, branch, base, line[:middle])
-	if err != nil {
-		return oid.Zero, err
-	}
-	branch, _, err = s.server.GetBranch(ctx, branch.Name)
-	if err != nil {
-		return oid.Zero, err
-	}
-	return s.pushLine(ctx, branch, base, line[middle:])
-}
-
-// pushUnderLocks takes the free locks that commit needs, pushes it, and releases those locks only.
-// base is the pushed revision that the locks are requested for.
-func (s *Session) pushUnderLocks(
-	ctx context.Context, branch api.Branch, base, commit oid.ID,
-) (revision oid.ID, err error) {
-	request := workcopy.PushRequest{Commit: commit}
-	if branch.Scope == "" {
-		if branch, request.Options, err = s.restoreBranch(ctx, branch.Name, base); err != nil {
-			return oid.Zero, err
-		}
-	}
-	if branch.Scope != "" {
-		locks, lockError := s.lockChangedFiles(ctx, branch, base, commit)
-		defer func() {
-			releaseError := s.releaseOwnLocks(context.WithoutCancel(ctx), locks)
-			err = cmp.Or(err, releaseError)
-		}()
-		if lockError != nil {
-			return oid.Zero, lockError
-		}
-	}
-	return s.pushToBranch(ctx, branch, request)
-}
-
-// restoreBranch registers a branch that the server has lost in the scope that the clone
-// remembers. If that scope is lost too, it returns the push option that creates it.
-func (s *Session) restoreBranch(
-	ctx context.Context,
-	name string,
-	base oid.ID,
-) (_ api.Branch, pushOptions []string, _ error) {
-	ledger, err := s.store.ReadLedger()
-	if err != nil || base.IsZero() {
-		return api.Branch{Name: name}, nil, err
-	}
-	list, _, err := s.server.ListScopes(ctx)
-	if err != nil {
-		return api.Branch{}, nil, err
-	}
-	request := api.RegisterBranchRequest{Name: name, BaseRevision: base.String()}
-	if scopeName := ledger.Scopes[name]; scopeName != "" {
-		index := slices.IndexFunc(list.Scopes, func(scope api.Scope) bool { return scope.Name == scopeName })
-		if index < 0 {
-			return api.Branch{Name: name}, []string{api.PushOptionScope + "=" + scopeName}, nil
-		}
-		request.Parent = list.Scopes[index].Trunk
-	}
-	branch, err := s.server.RegisterBranch(ctx, request)
-	if api.GetCode(err) == api.CodeUnknownBranch {
-		return api.Branch{Name: name}, nil, nil // The name's pattern gives a scope that only a push creates.
-	}
-	return branch, nil, err
-}
-
-// lockChangedFiles locks the unmergeable files that the unpushed ancestors of commit change.
-// It leaves out those that are held or behind: a carry needs no lock, and the refusal of the push explains an edit.
-func (s *Session) lockChangedFiles(ctx context.Context, branch api.Branch, base, commit oid.ID) ([]api.Lock, error) {
-	changedPaths, err := s.workingCopy.ListPathsChangedByUnpushed(ctx, commit)
-	if err != nil {
-		return nil, err
-	}
-	request := api.LockRequest{Branch: branch.Name, BaseRevision: formatID(base), SkipMergeable: true}
-	statuses, _, err := s.checkFiles(ctx, branch, request.BaseRevision, changedPaths)
-	if err != nil {
-		return nil, err
-	}
-	var freePaths []string
-	for _, status := range statuses {
-		if !status.IsMergeable && status.Lock == nil && !status.IsBranchBehind && !status.IsBaseBehind {
-			freePaths = append(freePaths, status.Path)
-		}
-	}
-	var locks []api.Lock
-	for request.Paths = range slices.Chunk(freePaths, api.MaxBatchSize) {
-		granted, err := s.sendLockRequest(ctx, request)
-		if err != nil {
-			return locks, err
-		}
-		locks = append(locks, granted...)
-	}
-	return locks, nil
 }
 
 func explainResendConflict(err error, work missingWork, omitted []workcopy.CommitSummary, options ResendOptions) error {

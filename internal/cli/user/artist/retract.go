@@ -72,6 +72,7 @@ func (s *Session) Retract(ctx context.Context, options RetractOptions) (RetractR
 		})
 		if err != nil || !isOneFile || len(report.Voided)+len(report.Kept) > 0 {
 			result.Voided, result.Kept = report.Voided, report.Kept
+			s.recordRetract(result.Voided, options)
 			return result, err
 		}
 		return result, refuse(api.CodeNotFound, explain.FormatName(paths[0])+" has no edit to retract.")
@@ -80,6 +81,7 @@ func (s *Session) Retract(ctx context.Context, options RetractOptions) (RetractR
 	chain, err = s.retractFile(ctx, chain, paths[0], options)
 	result.Chain, result.Voided = &chain, append(result.Voided, chain.Voided...)
 	if err == nil {
+		s.recordRetract(result.Voided, options)
 		s.notifyInfo(addedNotice...)
 	}
 	return result, err

@@ -164,6 +164,9 @@ func (s *Session) fetchCommits(ctx context.Context, branches []string, revisions
 func (s *Session) useReplica(replicaURL string) {
 	s.gitReplicaURL = replicaURL
 	s.workingCopy.Git = s.remote.ConfigureGit(s.localGit, s.workingCopy.Remote, replicaURL, s.credentials)
+	if s.remote.HasPushURL(s.workingCopy.Remote) {
+		s.workingCopy.PushURL = s.remote.GetGitURL(replicaURL)
+	}
 	// Without the credential helper, the server judges "git lfs lock" by the user's last listing of refs.
 	if s.remote.HasOwnHelper() {
 		s.workingCopy.Post = newPostFunc(s.server, replicaURL)

@@ -63,6 +63,9 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 		return SetupResult{}, err
 	}
 	defer workingCopy.Close()
+	if err := refuseUnsupportedPushURL(origin, workingCopy.Remote); err != nil {
+		return SetupResult{}, err
+	}
 	credentials, err := signIn(ctx, origin, options)
 	if err != nil {
 		return SetupResult{}, err
@@ -103,6 +106,19 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	}
 	s.RecordIndex(ctx)
 	return SetupResult{Directory: workingCopy.Root, User: credentials.GetAccountName(), ReplicaURLs: origin.ReplicaURLs}, err
+}
+
+// refuseUnsupportedPushURL refuses a remote with a further push URL that is not HTTP. Git gives all to one remote helper.
+func refuseUnsupportedPushURL(origin *remote.Remote, remoteName string) error {
+	pushURL := origin.FindUnsupportedPushURL(remoteName)
+	if pushURL == "" {
+		return nil
+	}
+	return refuse(CodeUsage, "Remote "+remoteName+" has a push URL that is not HTTP, which failover cannot serve.",
+		"Make it a remote of its own, and push to that separately:  "+
+			shellescape.QuoteCommand([]string{"git", "remote", "add", "--", remoteName + "-mirror", pushURL})+" && "+
+			shellescape.QuoteCommand([]string{"git", "config", "--fixed-value", "--unset-all", "remote." + remoteName + ".pushurl", pushURL})+
+			" && git causal setup")
 }
 
 // signIn returns credentials that the server accepts, and completes origin's replicas.
@@ -163,6 +179,12 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	for _, setting := range append(listMissingIdentity(workingCopy.Config, user), lfsSettings...) {
 		values[setting.Key] = []string{setting.Value}
 	}
+	for _, key := range origin.ListLockVerifyKeys() {
+		values[key] = []string{"false"}
+	}
+	if err := origin.WidenRefspecs(ctx, workingCopy.Remote); err != nil {
+		return err
+	}
 	if err := origin.InstallOwnHelper(ctx, program); err != nil {
 		return err
 	}
@@ -187,21 +209,7 @@ func configureClone(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	return nil
 }
 
-// overrideForeignLFSURLs keeps git-lfs from locking and uploading on another
-// server, which the .lfsconfig of an imported repository may still name.
-func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
-	lfsURLs, err := s.workingCopy.ListLFSURLs(ctx)
-	if err != nil || len(lfsURLs) == 0 {
-		return err
-	}
-	// Even a replica's URL must be overridden, or git-lfs would not follow a failover.
-	if slices.ContainsFunc(lfsURLs, func(lfsURL string) bool { return !s.remote.IsOwnLFSURL(lfsURL) }) {
-		s.notifyInfo("Git LFS was configured for another server, as in .lfsconfig. This clone now overrides that.")
-	}
-	return s.remote.OverrideLFSURL(ctx, s.remote.ReplicaURLs[0])
-}
-
-// installLFS configures the LFS filter and hooks. It leaves the user's own hooks alone.
+// installLFS configures the LFS filter and hooks. It leaves the user's own hooks, and a global hook directory, alone.
 func installLFS(ctx context.Context, git gitcli.Runner, reporter Reporter) error {
 	if git.Run(ctx, "lfs", "version") != nil {
 		return refuse(CodeUsage, "Git LFS is not installed. Get it from https://git-lfs.com, then run:  git causal setup")
@@ -209,14 +217,21 @@ func installLFS(ctx context.Context, git gitcli.Runner, reporter Reporter) error
 	if err := git.Run(ctx, "lfs", "install", "--local", "--skip-repo"); err != nil {
 		return err
 	}
-	if git.Run(ctx, "lfs", "update") == nil {
+	// It fails if the key is not set.
+	scope, _ := git.Read(ctx, "config", "--show-scope", "core.hookspath")
+	isShared := scope != "" && !strings.HasPrefix(scope, "local\t") && !strings.HasPrefix(scope, "worktree\t")
+	if !isShared && git.Run(ctx, "lfs", "update") == nil {
 		return nil
 	}
 	// Of its hooks only pre-push is needed, which it installs first.
 	hookPath, err := git.Read(ctx, "rev-parse", "--path-format=absolute", "--git-path", "hooks/pre-push")
 	if hook, _ := os.ReadFile(hookPath); !strings.Contains(string(hook), "lfs pre-push") {
-		reporter.Notify(Notice{Kind: NoticeInfo, Message: "The Git LFS hooks were not installed, because other hooks are in the way.\n" +
-			"See what to add to them:  git lfs update --manual"})
+		message := "The Git LFS hooks were not installed, because other hooks are in the way.\nSee what to add to them:  git lfs update --manual"
+		if isShared {
+			message = "The Git LFS hooks were not installed, because all of your repositories share core.hooksPath.\n" +
+				"A stock push needs them. Install them there:  git lfs update"
+		}
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: message})
 	}
 	return err
 }

@@ -47,7 +47,7 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	result := StatusResult{Branch: s.workingCopy.GetOperationBranch(), Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
 	if branch.Scope != "" {
 		// A replica without a majority still has newer records than the view.
-		network.Go(func() error { return cmp.Or(s.rememberScope(branch.Scope), s.refreshViewQuickly(ctx, branch.Scope)) })
+		network.Go(func() error { return cmp.Or(s.rememberScope(branch), s.refreshViewQuickly(ctx, branch.Scope)) })
 	}
 	if networkError == nil {
 		networkError = s.addRefusedCarries(ctx, branch.Scope, files)

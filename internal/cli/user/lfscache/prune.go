@@ -103,6 +103,16 @@ func (c Cache) ListLostPaths(ctx context.Context, base oid.ID, asksServer bool) 
 	if err != nil {
 		return nil, err
 	}
+	lost, err := c.SelectLostVersions(ctx, files, asksServer)
+	isLost := map[string]bool{}
+	for _, file := range lost {
+		isLost[file.Path] = true
+	}
+	return isLost, err
+}
+
+// SelectLostVersions is ListLostPaths for the versions in files.
+func (c Cache) SelectLostVersions(ctx context.Context, files []workcopy.PointerFile, asksServer bool) (lost []workcopy.File, err error) {
 	store := c.WorkingCopy.GetLFSStore()
 	files = slices.DeleteFunc(files, func(file workcopy.PointerFile) bool { return store.HasObject(file.Pointer) })
 	isOnServer := pointerSet{}
@@ -115,7 +125,6 @@ func (c Cache) ListLostPaths(ctx context.Context, base oid.ID, asksServer bool) 
 			return nil, err
 		}
 	}
-	isLost := map[string]bool{}
 	for _, file := range files {
 		if isOnServer[file.Pointer] {
 			continue
@@ -124,7 +133,9 @@ func (c Cache) ListLostPaths(ctx context.Context, base oid.ID, asksServer bool) 
 		if _, err := c.WorkingCopy.HashWorkingFile(ctx, file.Path); err != nil {
 			return nil, err
 		}
-		isLost[file.Path] = isLost[file.Path] || !store.HasObject(file.Pointer)
+		if !store.HasObject(file.Pointer) {
+			lost = append(lost, file.File)
+		}
 	}
-	return isLost, nil
+	return lost, nil
 }

@@ -42,7 +42,7 @@ func newCredentials(user, password string) Credentials {
 }
 
 // FindCredentials completes given from the first source that has a token: the environment, the
-// remote's URL, http.extraHeader, the user's credential helpers, .netrc and, with canPrompt, a prompt.
+// remote's URL, http.extraHeader, a push URL, the user's credential helpers, .netrc and, with canPrompt, a prompt.
 func (r *Remote) FindCredentials(ctx context.Context, given Credentials, canPrompt bool) (Credentials, error) {
 	user := cmp.Or(given.User, strings.TrimSpace(os.Getenv(UserVariable)), r.urlCredentials.User)
 	token := cmp.Or(given.Token, strings.TrimSpace(os.Getenv(TokenVariable)))
@@ -56,6 +56,9 @@ func (r *Remote) FindCredentials(ctx context.Context, given Credentials, canProm
 	}
 	user = cmp.Or(user, r.config.Get(UserKey))
 	found := newCredentials(user, token)
+	if found.Token == "" {
+		found = r.readPushURLCredentials(user)
+	}
 	if found.Token == "" {
 		found = r.readStoredCredentials(ctx, user)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"causal.example/causal/api"
 	"causal.example/causal/client"
 )
 
@@ -38,7 +39,8 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 		}
 		status, err := replica.GetStatus(ctx)
 		// A replica that refuses the credentials is up, and Git reports the refusal.
-		if status.HasQuorum || (err != nil && !client.IsRetryable(err)) {
+		// Only a proxy that has dropped its replica's route answers "not found".
+		if status.HasQuorum || (err != nil && !client.IsRetryable(err) && api.GetCode(err) != api.CodeNotFound) {
 			return replicaURL, status.HasQuorum, nil
 		}
 		if err == nil && fallbackURL == "" {
@@ -46,22 +48,4 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 		}
 	}
 	return cmp.Or(fallbackURL, r.ReplicaURLs[0]), false, nil
-}
-
-// RedirectLFS points stock git-lfs at a replica. git-lfs has no transport hook,
-// so the choice is stored in the clone until the first replica is selected again.
-func (r *Remote) RedirectLFS(ctx context.Context, remoteName, replicaURL string) error {
-	if r.IsOwnLFSURL(r.config.Get(lfsURLKeys[0])) {
-		return r.OverrideLFSURL(ctx, replicaURL)
-	}
-	key := "remote." + remoteName + ".lfsurl"
-	switch current := r.config.Get(key); {
-	case r.config.Get("remote."+remoteName+".vcs") != HelperName:
-		return nil
-	case replicaURL == r.ReplicaURLs[0] && current != "":
-		return r.git.WriteConfig(ctx, key)
-	case replicaURL != r.ReplicaURLs[0] && current != r.GetLFSURL(replicaURL):
-		return r.git.WriteConfig(ctx, key, r.GetLFSURL(replicaURL))
-	}
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"causal.example/causal/internal/git/gitcli"
 )
@@ -80,4 +81,48 @@ func (r *Remote) listUserHeaders(ctx context.Context, url string) ([]string, err
 		_, isAuthorization := cutAuthorization(header)
 		return isAuthorization
 	}), err
+}
+
+// headerAdder is a transport that adds the user's http.extraHeader settings to the requests to each replica.
+type headerAdder struct {
+	http.RoundTripper
+	listHeadersByReplica map[string]func() []string
+}
+
+// addUserHeaders wraps transport if the user has headers other than Authorization, which FindCredentials reads.
+func (r *Remote) addUserHeaders(ctx context.Context, transport http.RoundTripper) http.RoundTripper {
+	if !r.hasUserHeader(false) {
+		return transport
+	}
+	adder := headerAdder{transport, map[string]func() []string{}}
+	for _, replicaURL := range r.ReplicaURLs {
+		adder.listHeadersByReplica[replicaURL] = sync.OnceValue(func() (headers []string) {
+			for _, header := range r.selectHeaders(context.WithoutCancel(ctx), r.config, r.GetGitURL(replicaURL)) {
+				if header == "" {
+					headers = nil // As in Git, the empty value clears the list.
+				} else if _, isAuthorization := cutAuthorization(header); !isAuthorization {
+					headers = append(headers, header)
+				}
+			}
+			return headers
+		})
+	}
+	return adder
+}
+
+// RoundTrip implements http.RoundTripper.
+func (h headerAdder) RoundTrip(request *http.Request) (*http.Response, error) {
+	for replicaURL, listHeaders := range h.listHeadersByReplica {
+		if !strings.HasPrefix(request.URL.String(), replicaURL+"/") {
+			continue
+		}
+		request = request.Clone(request.Context())
+		for _, header := range listHeaders() {
+			if name, value, hasValue := strings.Cut(header, ":"); hasValue {
+				request.Header.Add(name, strings.TrimSpace(value))
+			}
+		}
+		break
+	}
+	return h.RoundTripper.RoundTrip(request)
 }

@@ -17,7 +17,7 @@ import (
 	"causal.example/causal/internal/git/gitcli"
 )
 
-// newHTTPClient applies Git's proxy and certificate settings for the remote.
+// newHTTPClient applies Git's proxy, certificate and header settings for the remote.
 func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
 	var settings gitcli.Config
 	if slices.ContainsFunc(r.config, isTransportSetting) {
@@ -40,7 +40,7 @@ func (r *Remote) newHTTPClient(ctx context.Context) (*http.Client, error) {
 	}
 	var err error
 	transport.TLSClientConfig, err = r.newTLSConfig(ctx, settings)
-	return &http.Client{Transport: epochRecorder{RoundTripper: transport, remote: r}}, err
+	return &http.Client{Transport: epochRecorder{RoundTripper: r.addUserHeaders(ctx, transport), remote: r}}, err
 }
 
 // isTransportSetting excludes headers, which every clone has after setup, to save a process.

@@ -3,10 +3,15 @@ package remote
 import (
 	"context"
 	"slices"
+	"strings"
+
+	"github.com/git-lfs/go-netrc/netrc"
+
+	"causal.example/causal/internal/git/gitcli"
 )
 
 // lfsURLKeys outrank every other source of Git LFS's URL, .lfsconfig included.
-// They apply to all remotes, so a clone stores them only if it has such a source.
+// They apply to all remotes, so a clone stores them only if it has such a source, or HasUnscopedCredentials.
 var lfsURLKeys = []string{"lfs.url", "lfs.pushurl"}
 
 // IsOwnLFSURL reports whether lfsURL is the repository's endpoint at one of the replicas.
@@ -25,4 +30,93 @@ func (r *Remote) OverrideLFSURL(ctx context.Context, replicaURL string) error {
 		}
 	}
 	return nil
+}
+
+// HasLFSURLOverride reports a configuration in which no .lfsconfig can choose Git LFS's URL.
+func HasLFSURLOverride(config gitcli.Config) bool {
+	return !slices.ContainsFunc(lfsURLKeys, func(key string) bool { return config.Get(key) == "" })
+}
+
+// HasUnscopedCredentials reports a header or a .netrc entry that git-lfs would send to any host.
+func (r *Remote) HasUnscopedCredentials() bool {
+	return r.config.Get("http"+headerSuffix) != "" || slices.ContainsFunc(r.listNetrcEntries(""), func(machine *netrc.Machine) bool {
+		return machine.IsDefault() && machine.Login == r.config.Get(UserKey)
+	})
+}
+
+func formatRemoteLFSKeys(remoteName string) (fetchKey, pushKey string) {
+	return "remote." + remoteName + ".lfsurl", "remote." + remoteName + ".lfspushurl"
+}
+
+// ListForeignLFSURLs returns the endpoints of other servers that Git's configuration gives for the remote named remoteName.
+func (r *Remote) ListForeignLFSURLs(remoteName string) []string {
+	fetchKey, pushKey := formatRemoteLFSKeys(remoteName)
+	var lfsURLs []string
+	for _, key := range append([]string{fetchKey, pushKey}, lfsURLKeys...) {
+		lfsURLs = append(lfsURLs, r.config.GetAll(key)...)
+	}
+	return slices.DeleteFunc(lfsURLs, r.IsOwnLFSURL)
+}
+
+// GetLFSReplicaURL returns the replica that RedirectLFS has stored for the remote named remoteName, or else the first.
+func (r *Remote) GetLFSReplicaURL(remoteName string) string {
+	fetchKey, _ := formatRemoteLFSKeys(remoteName)
+	index := slices.IndexFunc(r.ReplicaURLs, func(replicaURL string) bool { return r.GetLFSURL(replicaURL) == r.config.Get(fetchKey) })
+	return r.ReplicaURLs[max(index, 0)]
+}
+
+// RedirectLFS points stock git-lfs at a replica. git-lfs has no transport hook,
+// so the choice is stored in the clone until the first replica is selected again.
+func (r *Remote) RedirectLFS(ctx context.Context, remoteName, replicaURL string) error {
+	if err := r.exemptFromPushRewrites(ctx, r.GetLFSURL(replicaURL)); err != nil {
+		return err
+	}
+	if r.IsOwnLFSURL(r.config.Get(lfsURLKeys[0])) {
+		return r.OverrideLFSURL(ctx, replicaURL)
+	}
+	fetchKey, pushKey := formatRemoteLFSKeys(remoteName)
+	if isNeeded := r.needsLFSPushURL(remoteName); isNeeded || r.IsOwnLFSURL(r.config.Get(pushKey)) {
+		if err := r.writeLFSURL(ctx, pushKey, replicaURL, isNeeded); err != nil {
+			return err
+		}
+	}
+	if r.config.Get("remote."+remoteName+".vcs") != HelperName {
+		return nil
+	}
+	return r.writeLFSURL(ctx, fetchKey, replicaURL, replicaURL != r.ReplicaURLs[0])
+}
+
+// writeLFSURL sets key to the endpoint at a replica if isNeeded, and otherwise removes it.
+func (r *Remote) writeLFSURL(ctx context.Context, key, replicaURL string, isNeeded bool) error {
+	switch current := r.config.Get(key); {
+	case !isNeeded && current != "":
+		return r.git.WriteConfig(ctx, key)
+	case isNeeded && current != r.GetLFSURL(replicaURL):
+		return r.git.WriteConfig(ctx, key, r.GetLFSURL(replicaURL))
+	}
+	return nil
+}
+
+// ListLockVerifyKeys returns the keys that outrank the user's lfs.URL.locksverify settings, if there are any.
+func (r *Remote) ListLockVerifyKeys() []string {
+	const suffix = ".locksverify"
+	if !slices.ContainsFunc(r.config, func(setting gitcli.Setting) bool {
+		return strings.HasPrefix(setting.Key, "lfs.http") && strings.HasSuffix(setting.Key, suffix)
+	}) {
+		return nil
+	}
+	var keys []string
+	for _, lfsURL := range r.listLFSEndpoints() {
+		keys = append(keys, "lfs."+lfsURL+suffix)
+	}
+	return keys
+}
+
+// listLFSEndpoints returns every URL under which git-lfs may reach the repository.
+func (r *Remote) listLFSEndpoints() []string {
+	lfsURLs := []string{r.getSpelledLFSURL()}
+	for _, replicaURL := range r.ReplicaURLs {
+		lfsURLs = append(lfsURLs, r.GetLFSURL(replicaURL))
+	}
+	return slices.Compact(lfsURLs)
 }

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"path"
@@ -124,20 +123,13 @@ func (r *Remote) InstallOwnHelper(ctx context.Context, program string) error {
 // most specific URL, so the user's are repeated there, except Authorization, which would bypass the helper.
 //
 // A challenge makes git-lfs skip .netrc, but makes any other helper erase its token. So the
-// policy is to refuse once some program has dropped this helper, unless .netrc has an entry.
+// policy is to refuse, unless .netrc has an entry.
 func (r *Remote) WriteSenderPolicy(ctx context.Context) error {
-	policy := cmp.Or(r.getSenderPolicy(), api.SenderPolicyChallenge)
-	if r.isOwnHelperDropped() {
-		policy = api.SenderPolicyRefuse
-	}
-	if policy == api.SenderPolicyRefuse && len(r.listNetrcEntries("")) > 0 {
+	policy := api.SenderPolicyRefuse
+	if len(r.listNetrcEntries("")) > 0 {
 		policy = api.SenderPolicyChallenge
 	}
-	lfsURLs := []string{r.getSpelledLFSURL()}
-	for _, replicaURL := range r.ReplicaURLs {
-		lfsURLs = append(lfsURLs, r.GetLFSURL(replicaURL))
-	}
-	for _, lfsURL := range slices.Compact(lfsURLs) {
+	for _, lfsURL := range r.listLFSEndpoints() {
 		headers, err := r.listUserHeaders(ctx, lfsURL)
 		if err != nil {
 			return err

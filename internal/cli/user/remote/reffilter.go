@@ -136,12 +136,36 @@ func IsFollowingSome(config gitcli.Config, remoteName string) bool {
 	return slices.Contains(config.GetAll("remote."+remoteName+".fetch"), FollowedRefspec)
 }
 
-// listFollowedBranches returns the default branch, the branches that have a
+func formatAllBranchesRefspec(remoteName string) string {
+	return "+" + api.BranchRefPrefix + "*:refs/remotes/" + remoteName + "/*"
+}
+
+// IsTrackingAll reports whether Git writes a remote-tracking ref for every branch that it pushes to the remote named remoteName.
+func IsTrackingAll(config gitcli.Config, remoteName string) bool {
+	return slices.Contains(config.GetAll("remote."+remoteName+".fetch"), formatAllBranchesRefspec(remoteName))
+}
+
+// WidenRefspecs gives a single-branch clone a remote-tracking ref for each branch that it pushes or
+// fetches, without which their commits count as unpushed. FollowedRefspec keeps a plain fetch small.
+func (r *Remote) WidenRefspecs(ctx context.Context, remoteName string) error {
+	key := "remote." + remoteName + ".fetch"
+	refspecs := r.config.GetAll(key)
+	if len(refspecs) == 0 || slices.ContainsFunc(refspecs, func(refspec string) bool { return strings.Contains(refspec, "*") }) {
+		return nil
+	}
+	return r.git.WriteConfig(ctx, key, append(refspecs, formatAllBranchesRefspec(remoteName), FollowedRefspec)...)
+}
+
+// listFollowedBranches returns the default branch, unless the clone began with a single one, the branches that have a
 // remote-tracking ref, and those that a local branch has as its name or its upstream.
 func (r *Remote) listFollowedBranches(ctx context.Context, remoteName string) ([]string, error) {
 	trackingPrefix := "refs/remotes/" + remoteName + "/"
 	output, err := r.git.Read(ctx, "for-each-ref", "--format=%(refname)", api.BranchRefPrefix, trackingPrefix)
 	branches := []string{api.DefaultBranch}
+	if refspec := r.config.GetAll("remote." + remoteName + ".fetch")[0]; !strings.Contains(refspec, "*") {
+		source, _, _ := strings.Cut(strings.TrimPrefix(refspec, "+"), ":")
+		branches[0] = strings.TrimPrefix(source, api.BranchRefPrefix)
+	}
 	for line := range strings.Lines(output) {
 		name := strings.TrimSuffix(line, "\n")
 		branch, isLocal := strings.CutPrefix(name, api.BranchRefPrefix)

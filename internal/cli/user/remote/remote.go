@@ -159,11 +159,11 @@ func (r *Remote) ConfigureGit(git gitcli.Runner, remoteName, replicaURL string, 
 	return git
 }
 
-// RemoveURLCredentials takes any user name and token out of the URL of the remote named remoteName.
+// RemoveURLCredentials takes any user name and token out of the URLs of the remote named remoteName.
 // git-lfs would use them, and never ask the credential helper for the base revision.
 func (r *Remote) RemoveURLCredentials(ctx context.Context, remoteName string) error {
-	if r.urlCredentials == (Credentials{}) {
-		return nil
+	if err := r.removePushURLCredentials(ctx, remoteName); err != nil || r.urlCredentials == (Credentials{}) {
+		return err
 	}
 	if r.config.HasSection("url") {
 		// A url.BASE.insteadOf rule can add credentials. The longest match wins, and ConfigureGit's is longer still.

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"io"
@@ -9,18 +8,16 @@ import (
 	"os/signal"
 	"regexp"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 
-	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 )
 
 // TransportResult is what passed through RunTransport.
 type TransportResult struct {
-	// ProvisionalRefspecs are those, as "SOURCE:REF", of a push that the replica accepted as provisional.
-	ProvisionalRefspecs []string
+	Push PushReport
 	// FetchedTips are the tips, by branch, that the replica listed for a fetch. Outside a
 	// partial clone, "git ls-remote" counts as one.
 	FetchedTips map[string]oid.ID
@@ -33,10 +30,19 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 	if replicaURL != r.ReplicaURLs[0] {
 		gitURL = r.GetGitURL(replicaURL)
 	}
-	observer := pushObserver{mayBeFetch: r.config.Get("remote."+remoteName+".partialclonefilter") == ""}
+	var push pushReporter
+	// It stays false for "git ls-remote" in a partial clone, where a fetch names its filter.
+	var mayBeFetch atomic.Bool
+	mayBeFetch.Store(r.config.Get("remote."+remoteName+".partialclonefilter") == "")
+	readCommand := func(line string) {
+		if push.readCommand(line); strings.HasPrefix(line, "option filter ") {
+			mayBeFetch.Store(true)
+		}
+	}
 	command := r.git.WithEnvironment(transportVariable+"=1").NewCommand("remote-http", remoteName, gitURL)
 	listing := tipObserver{tips: map[string]oid.ID{}}
-	command.Stdout, command.Stderr = io.MultiWriter(os.Stdout, &listing), io.MultiWriter(os.Stderr, &observer)
+	command.Stdout = io.MultiWriter(&lineWriter{consume: push.readReply}, os.Stdout, &listing)
+	command.Stderr = io.MultiWriter(&lineWriter{consume: push.readMessage}, os.Stderr)
 	commands, getRefusal := checkPushes(os.Stdin, checkPush)
 	if IsFollowingSome(r.config, remoteName) {
 		commands, command.Stdout = filterRefs(commands, command.Stdout, func() ([]string, error) {
@@ -50,7 +56,7 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 	}
 	go func() {
 		defer input.Close()
-		observer.forwardCommands(commands, input)
+		_, _ = io.Copy(io.MultiWriter(&lineWriter{consume: readCommand}, input), commands) // The helper reports a failure.
 	}()
 	err = command.Run()
 	if refusal := getRefusal(); refusal != nil {
@@ -59,7 +65,11 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 	if err == nil && listing.hasPack {
 		waitUntilPackIsStored()
 	}
-	return observer.getResult(&listing), err
+	report, isPush := push.getReport()
+	if isPush || (!mayBeFetch.Load() && !listing.hasPack) {
+		return TransportResult{Push: report}, err
+	}
+	return TransportResult{FetchedTips: listing.tips}, err
 }
 
 // waitUntilPackIsStored returns when Git has closed this process's standard output. Git closes the standard input
@@ -110,57 +120,4 @@ func (o *tipObserver) Write(data []byte) (int, error) {
 		o.incompleteLine = line[:0]
 	}
 	return len(data), nil
-}
-
-// pushObserver reads Git's commands to the helper, and the helper's standard error.
-type pushObserver struct {
-	mutex    sync.Mutex
-	refspecs []string
-	isPush   bool
-	// mayBeFetch stays false for "git ls-remote" in a partial clone, where a fetch names its filter.
-	mayBeFetch bool
-	// outputTail is the end of the output so far, since a write may split api.ProvisionalPrefix.
-	outputTail    []byte
-	isProvisional bool
-}
-
-// forwardCommands copies source to destination until either fails.
-func (o *pushObserver) forwardCommands(source io.Reader, destination io.Writer) {
-	// The tee forwards bytes as they arrive, because a fetch sends packets without a final newline.
-	lines := bufio.NewReader(io.TeeReader(source, destination))
-	for {
-		line, err := lines.ReadString('\n')
-		if err != nil {
-			return
-		}
-		o.mutex.Lock()
-		o.mayBeFetch = o.mayBeFetch || strings.HasPrefix(line, "option filter ")
-		o.isPush = o.isPush || line == "list for-push\n"
-		if refspec, isPush := strings.CutPrefix(line, "push "); isPush {
-			o.refspecs = append(o.refspecs, strings.TrimPrefix(strings.TrimSuffix(refspec, "\n"), "+"))
-		}
-		o.mutex.Unlock()
-	}
-}
-
-// Write receives the helper's standard error, which has the server's messages.
-func (o *pushObserver) Write(data []byte) (int, error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.outputTail = append(o.outputTail, data...)
-	o.isProvisional = o.isProvisional || bytes.Contains(o.outputTail, []byte(api.ProvisionalPrefix))
-	o.outputTail = o.outputTail[max(0, len(o.outputTail)-len(api.ProvisionalPrefix)):]
-	return len(data), nil
-}
-
-func (o *pushObserver) getResult(listing *tipObserver) TransportResult {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	switch {
-	case o.isProvisional:
-		return TransportResult{ProvisionalRefspecs: o.refspecs}
-	case o.isPush || (!o.mayBeFetch && !listing.hasPack):
-		return TransportResult{}
-	}
-	return TransportResult{FetchedTips: listing.tips}
 }

@@ -232,7 +232,19 @@ func (c *Copy) GetIncomingCommit() oid.ID {
 func (c *Copy) readPseudoRef(name string) oid.ID {
 	content, _ := os.ReadFile(filepath.Join(c.gitDirectory, name)) // It is absent outside its operation.
 	firstLine, _, _ := strings.Cut(string(content), "\n")
-	commit, _ := oid.Parse(firstLine)
+	if commit, err := oid.Parse(firstLine); err == nil {
+		return commit
+	}
+	return c.readReftableRef(name)
+}
+
+// readReftableRef returns zero unless name is a ref of an operation that the clone's ref format keeps in no file of its own.
+func (c *Copy) readReftableRef(name string) oid.ID {
+	if c.Config.Get("extensions.refstorage") == "" || !slices.Contains([]string{"CHERRY_PICK_HEAD", "REVERT_HEAD", "REBASE_HEAD"}, name) {
+		return oid.Zero
+	}
+	// Like the read of a file, this cannot be canceled. Unlike rev-parse, it ignores a branch of that name.
+	commit, _ := readID(context.Background(), c.Git, "show-ref", "--verify", "--hash", name) // It is absent outside its operation.
 	return commit
 }
 

@@ -111,7 +111,13 @@ func KeepProvisionalPush(ctx context.Context, git gitcli.Runner, revision, branc
 
 // ListTrackingTips returns the commit of each remote-tracking ref, by branch.
 func (c *Copy) ListTrackingTips(ctx context.Context) (map[string]oid.ID, error) {
-	prefix := c.GetTrackingRef("")
+	tips, err := c.listRefs(ctx, c.GetTrackingRef(""), c.GetTrackingRef(""))
+	delete(tips, "HEAD")
+	return tips, err
+}
+
+// listRefs returns the object of each ref below prefix, by its name without trimmedPrefix.
+func (c *Copy) listRefs(ctx context.Context, prefix, trimmedPrefix string) (map[string]oid.ID, error) {
 	output, err := c.Git.Read(ctx, "for-each-ref", "--format=%(objectname) %(refname)", prefix)
 	if err != nil {
 		return nil, err
@@ -119,11 +125,10 @@ func (c *Copy) ListTrackingTips(ctx context.Context) (map[string]oid.ID, error) 
 	tips := map[string]oid.ID{}
 	for line := range strings.Lines(output) {
 		id, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
-		if tips[strings.TrimPrefix(name, prefix)], err = oid.Parse(id); err != nil {
+		if tips[strings.TrimPrefix(name, trimmedPrefix)], err = oid.Parse(id); err != nil {
 			return nil, err
 		}
 	}
-	delete(tips, "HEAD")
 	return tips, nil
 }
 

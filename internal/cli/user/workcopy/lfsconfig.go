@@ -12,18 +12,51 @@ import (
 // lfsConfigName is the file in which a repository can set the URL of its Git LFS server.
 const lfsConfigName = ".lfsconfig"
 
-// ListLFSURLs returns the Git LFS URLs that can replace the remote's: those in Git's
-// configuration, and in the .lfsconfig of the working tree or of any branch.
+// ListLFSURLs returns the Git LFS URLs in the .lfsconfig of the working tree and of every branch.
 func (c *Copy) ListLFSURLs(ctx context.Context) ([]string, error) {
-	blobs, err := c.listLFSConfigBlobs(ctx)
+	patterns := []string{"refs/heads/", c.GetTrackingRef("")}
+	if c.isTreeless() {
+		patterns = patterns[:1] // Each branch would take a fetch.
+	}
+	tips, err := c.Git.Read(ctx, append([]string{"for-each-ref", "--format=%(objectname)"}, patterns...)...)
 	if err != nil {
 		return nil, err
 	}
-	sources := []string{"--file=" + c.GetAbsolutePath(lfsConfigName)}
+	return c.readLFSURLs(ctx, append(strings.Fields(tips), "HEAD"))
+}
+
+// ListNewLFSURLs is ListLFSURLs for the working tree, and for the ancestors of tips that no remote-tracking ref has.
+func (c *Copy) ListNewLFSURLs(ctx context.Context, tips []oid.ID) ([]string, error) {
+	if len(tips) == 0 || c.isTreeless() {
+		return c.readLFSURLs(ctx, nil)
+	}
+	// The options that tolerate a tip which was only listed must precede --stdin.
+	commits, err := c.Git.WithInput(formatIDLines(tips)).Read(ctx, "rev-list", "--missing=allow-any", "--ignore-missing",
+		"--full-history", "--stdin", "--not", "--remotes="+c.Remote, "--", lfsConfigName)
+	if err != nil {
+		return nil, err
+	}
+	return c.readLFSURLs(ctx, strings.Fields(commits))
+}
+
+func (c *Copy) isTreeless() bool {
+	return strings.HasPrefix(c.Config.Get("remote."+c.Remote+".partialclonefilter"), "tree:")
+}
+
+// readLFSURLs reads the .lfsconfig of the working tree and of each of revisions.
+func (c *Copy) readLFSURLs(ctx context.Context, revisions []string) ([]string, error) {
+	blobs, err := c.listLFSConfigBlobs(ctx, revisions)
+	if err != nil {
+		return nil, err
+	}
+	var sources []string
+	if c.IsOnDisk(lfsConfigName) {
+		sources = append(sources, "--file="+c.GetAbsolutePath(lfsConfigName))
+	}
 	for _, blob := range blobs {
 		sources = append(sources, "--blob="+blob)
 	}
-	settings := slices.Clone(c.Config)
+	var settings gitcli.Config
 	for _, source := range sources {
 		// A file that is absent or malformed gives Git LFS no URL either.
 		output, _ := c.Git.Read(ctx, "config", "--null", "--list", source)
@@ -39,18 +72,13 @@ func (c *Copy) ListLFSURLs(ctx context.Context) ([]string, error) {
 	return urls, nil
 }
 
-// listLFSConfigBlobs returns the ids of the distinct versions of .lfsconfig.
-func (c *Copy) listLFSConfigBlobs(ctx context.Context) ([]string, error) {
-	patterns := []string{"refs/heads/", c.GetTrackingRef("")}
-	if strings.HasPrefix(c.Config.Get("remote."+c.Remote+".partialclonefilter"), "tree:") {
-		patterns = patterns[:1] // Each branch would take a fetch.
+// listLFSConfigBlobs returns the ids of the distinct versions of .lfsconfig in revisions.
+func (c *Copy) listLFSConfigBlobs(ctx context.Context, revisions []string) ([]string, error) {
+	if len(revisions) == 0 {
+		return nil, nil
 	}
-	arguments := append([]string{"for-each-ref", "--format=%(objectname):" + lfsConfigName}, patterns...)
-	names, err := c.Git.Read(ctx, arguments...)
-	if err != nil {
-		return nil, err
-	}
-	input := "HEAD:" + lfsConfigName + "\n" + names + "\n"
+	const suffix = ":" + lfsConfigName + "\n"
+	input := strings.Join(revisions, suffix) + suffix
 	output, err := c.Git.WithInput(input).Read(ctx, "cat-file", "--buffer", "--batch-check=%(objectname)")
 	blobs := slices.DeleteFunc(strings.Split(output, "\n"), func(line string) bool {
 		_, parseError := oid.Parse(line)

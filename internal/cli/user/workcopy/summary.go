@@ -122,6 +122,28 @@ func (c *Copy) HaveSameChanges(ctx context.Context, left, right oid.ID) (bool, e
 	return slices.Equal(leftChanges, rightChanges), err
 }
 
+// IsCopyOf reports whether candidate makes the changes of original, apart from those to paths that isIgnored selects.
+func (c *Copy) IsCopyOf(ctx context.Context, candidate, original oid.ID, isIgnored func(path string) bool) (bool, error) {
+	differences, err := c.DiffWithParent(ctx, original)
+	if err != nil {
+		return false, err
+	}
+	for _, difference := range differences {
+		file, err := c.LookUpFile(candidate, difference.New.Path)
+		if err != nil {
+			return false, err
+		}
+		if file == difference.New || isIgnored(difference.New.Path) {
+			continue
+		}
+		// A copy that needed a line merge has other blobs. The merge fails if a blob of a lost commit is absent.
+		merge, mergeError := c.PickCommit(ctx, candidate, original)
+		tree, err := c.GetTreeID(candidate)
+		return mergeError == nil && len(merge.Conflicts) == 0 && merge.Tree == tree, err
+	}
+	return true, nil
+}
+
 // ListPathsChangedByUnpushed returns the paths that the unpushed ancestors of tip change, once each.
 func (c *Copy) ListPathsChangedByUnpushed(ctx context.Context, tip oid.ID) ([]string, error) {
 	output, err := c.Git.Read(ctx, "log", "--format=", "--name-only", "--no-renames", "--no-show-signature",

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -70,6 +71,8 @@ type PushRequest struct {
 	Options []string
 	// KnownTip, if set, is the tip that a majority has just given for the branch that Ref submits to.
 	KnownTip oid.ID
+	// ReplacedTip, if set, makes the push a forced update, on the condition that Ref still has that value.
+	ReplacedTip oid.ID
 	// IsCarry marks a commit with nothing of the user's: it has no LFS objects to
 	// upload, and skips the pre-push hook.
 	IsCarry bool
@@ -117,9 +120,18 @@ func (c *Copy) runPush(ctx context.Context, request PushRequest, bases []oid.ID)
 	if request.IsCarry {
 		arguments = append(arguments, "--no-verify")
 	}
+	if !request.ReplacedTip.IsZero() {
+		arguments = append(arguments, "--force-with-lease="+request.Ref+":"+request.ReplacedTip.String())
+	}
 	refspec := request.Commit.String() + ":" + request.Ref
 	git := addPushHint(c.withProgress().WithEnvironment("GIT_LFS_SKIP_PUSH=1"), request.Ref, bases)
-	stdout, stderr, err := git.Capture(ctx, append(arguments, "--", c.Remote, refspec)...)
+	if c.PushURL != "" {
+		git = git.WithSetting("url."+c.PushURL+".pushInsteadOf", c.PushURL) // The longest match wins.
+	}
+	stdout, stderr, err := git.Capture(ctx, append(arguments, "--", cmp.Or(c.PushURL, c.Remote), refspec)...)
+	if branch, isBranch := strings.CutPrefix(request.Ref, api.BranchRefPrefix); err == nil && isBranch && c.PushURL != "" {
+		err = c.WriteTrackingRef(ctx, branch, request.Commit)
+	}
 	var result PushResult
 	for line := range strings.Lines(stderr) {
 		if message, ok := strings.CutPrefix(line, "remote: "); ok {
@@ -137,10 +149,31 @@ func (c *Copy) runPush(ctx context.Context, request PushRequest, bases []oid.ID)
 	return result, nil
 }
 
+// ReadServerRef returns the value of a ref on the server, or zero if it has none.
+func (c *Copy) ReadServerRef(ctx context.Context, ref string) (oid.ID, error) {
+	output, err := c.Git.Read(ctx, "ls-remote", "--", c.Remote, ref)
+	for line := range strings.Lines(output) {
+		if id, isMatch := strings.CutSuffix(strings.TrimSuffix(line, "\n"), "\t"+ref); isMatch {
+			return oid.Parse(id)
+		}
+	}
+	return oid.Zero, err
+}
+
+// HasObject reports whether the clone has the commit or tag id. It downloads nothing.
+func (c *Copy) HasObject(ctx context.Context, id oid.ID) bool {
+	return c.Git.Run(ctx, "rev-list", "--missing=allow-any", "--quiet", "--no-walk", id.String()+"^{object}", "--") == nil
+}
+
+// WriteTrackingRef updates the remote-tracking ref of branch as Git does after an accepted push of commit.
+func (c *Copy) WriteTrackingRef(ctx context.Context, branch string, commit oid.ID) error {
+	return c.Git.Run(ctx, "update-ref", "-m", pushReflogSubject, c.GetTrackingRef(branch), commit.String())
+}
+
 // RecordPush notes that the server's branch contains commit, and makes it the
 // upstream of the local branch of that name, because git-lfs locks on the upstream.
 func (c *Copy) RecordPush(ctx context.Context, branch string, commit oid.ID) error {
-	if err := c.Git.Run(ctx, "update-ref", "-m", "update by push", c.GetTrackingRef(branch), commit.String()); err != nil {
+	if err := c.WriteTrackingRef(ctx, branch, commit); err != nil {
 		return err
 	}
 	if c.GetUpstream(branch) == branch {

@@ -33,6 +33,8 @@ type Copy struct {
 	Git gitcli.Runner
 	// Post, if set, reaches the same replica as Git, for transfers that need no git transport.
 	Post PostFunc
+	// PushURL, if set, replaces the push URLs of Remote, which may name a mirror or lack the credentials.
+	PushURL string
 	// Root is the absolute path of the working tree.
 	Root string
 	// CommonDirectory is the Git directory that all worktrees share.
@@ -115,7 +117,7 @@ func (c *Copy) GetOperationInProgress() string {
 		{"rebase-merge", "rebase"}, {"rebase-apply", "rebase"}, {"MERGE_HEAD", "merge"},
 		{"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
 	} {
-		if _, err := os.Stat(filepath.Join(c.gitDirectory, operation.file)); err == nil {
+		if _, err := os.Stat(filepath.Join(c.gitDirectory, operation.file)); err == nil || !c.readReftableRef(operation.file).IsZero() {
 			return operation.subcommand
 		}
 	}

@@ -1,0 +1,249 @@
+package artist
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
+)
+
+// pushMissingCommits lands sent on branch, whose tip or fork point is tip, and returns the new tip.
+func (r *resender) pushMissingCommits(
+	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork, sent []workcopy.CommitSummary, retractedVersions []workcopy.File,
+) (oid.ID, error) {
+	isOmitted := map[oid.ID]bool{}
+	for _, commit := range work.commits {
+		if len(commit.Parents) < 2 {
+			isOmitted[commit.ID] = true
+		}
+	}
+	for _, commit := range sent {
+		delete(isOmitted, commit.ID)
+	}
+	// The original commits are preferred. The server records which ones it
+	// rebuilds, so the later replay of a provisional push adds nothing.
+	if len(isOmitted) == 0 {
+		revision, err := r.pushAvailableVersions(ctx, branch, work, work.Commit, retractedVersions)
+		if api.GetCode(err) != api.CodeRefMoved {
+			return revision, err
+		}
+	}
+	rebuilt, err := r.transplantCommits(ctx, branch, work.Commit, tip, isOmitted)
+	if err == nil && branch.Tip != "" {
+		// Commits that another branch has are not copied, so they may need a merge.
+		rebuilt, err = r.integrate(ctx, branch.Scope, rebuilt, tip)
+	}
+	if err != nil || (rebuilt == tip && branch.Tip != "") {
+		return tip, err
+	}
+	return r.pushAvailableVersions(ctx, branch, work, rebuilt, retractedVersions)
+}
+
+// pushAvailableVersions pushes commit, which is work or a copy of it, without
+// retractedVersions and the versions whose LFS objects neither the clone nor the server has.
+func (r *resender) pushAvailableVersions(
+	ctx context.Context, branch api.Branch, work missingWork, commit oid.ID, retractedVersions []workcopy.File,
+) (oid.ID, error) {
+	files, err := r.workingCopy.ListIntroducedPointerFiles(ctx, commit)
+	if err != nil {
+		return oid.Zero, err
+	}
+	lostVersions, err := r.getCache().SelectLostVersions(ctx, files, true)
+	if err != nil {
+		return oid.Zero, err
+	}
+	lastPaths, olderPaths, err := r.splitVersions(commit, lostVersions)
+	if omitted := slices.Concat(lostVersions, retractedVersions); err == nil && len(omitted) > 0 {
+		commit, err = r.workingCopy.OmitVersions(ctx, commit, omitted)
+	}
+	if err != nil {
+		return oid.Zero, err
+	}
+	revision, err := r.pushInSteps(ctx, branch, work, commit)
+	if err != nil {
+		return oid.Zero, err
+	}
+	name := explain.FormatName(branch.Name)
+	if len(lastPaths) > 0 {
+		r.addRemaining("The last version of %s on %s was not sent, because neither this clone nor the server has its content. "+
+			"Whoever has that file must lock it and submit it again.", summarizePaths(lastPaths), name)
+	}
+	if len(olderPaths) > 0 {
+		r.addRemaining("Earlier versions of %s on %s were not sent, because neither this clone nor the server has their content.",
+			summarizePaths(olderPaths), name)
+	}
+	if len(retractedVersions) > 0 {
+		r.addRemaining("The edits on %s that you had retracted were not sent. This clone keeps them in %.12s.", name, work.Commit)
+	}
+	return revision, nil
+}
+
+// splitVersions returns the sorted paths of the versions that commit has, and of the others.
+func (r *resender) splitVersions(commit oid.ID, versions []workcopy.File) (lastPaths, olderPaths []string, _ error) {
+	for _, version := range versions {
+		last, err := r.workingCopy.LookUpFile(commit, version.Path)
+		if err != nil {
+			return nil, nil, err
+		}
+		if last == version {
+			lastPaths = append(lastPaths, version.Path)
+		} else {
+			olderPaths = append(olderPaths, version.Path)
+		}
+	}
+	slices.Sort(lastPaths)
+	slices.Sort(olderPaths)
+	return slices.Compact(lastPaths), slices.Compact(olderPaths), nil
+}
+
+// transplantCommits copies the unpushed ancestors of commit onto tip, by the chains of branch. A branch
+// that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
+func (s *Session) transplantCommits(
+	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool,
+) (oid.ID, error) {
+	resolve := s.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
+	return s.workingCopy.Rewrite(ctx, commit, workcopy.Rewriting{Onto: tip, IsOmitted: isOmitted, Resolve: resolve})
+}
+
+// pushInSteps lands the unpushed ancestors of commit on branch, in as few pushes as their locks allow.
+// A push ends at each retracted edit of work, so that no later edit builds on it before it is void again.
+func (r *resender) pushInSteps(ctx context.Context, branch api.Branch, work missingWork, commit oid.ID) (oid.ID, error) {
+	base, err := r.workingCopy.FindForkPoint(ctx, commit)
+	if err != nil {
+		return oid.Zero, err
+	}
+	line, err := r.workingCopy.ListUnpushed(ctx, commit, "--first-parent")
+	if err != nil {
+		return oid.Zero, err
+	}
+	if len(line) == 0 {
+		line = []oid.ID{commit}
+	}
+	retractsByCommit, err := r.groupRetracts(ctx, r.listRetractsIn(work.commits), base, commit)
+	if err != nil {
+		return oid.Zero, err
+	}
+	for {
+		lastIndex := slices.IndexFunc(line, func(id oid.ID) bool { return len(retractsByCommit[id]) > 0 || id == commit })
+		revision, err := r.pushLine(ctx, branch, base, line[:lastIndex+1])
+		if err == nil {
+			err = r.repeatRetractsOn(ctx, retractsByCommit[line[lastIndex]], revision, base)
+		}
+		if base, line = revision, line[lastIndex+1:]; err != nil || len(line) == 0 {
+			return revision, err
+		}
+		if branch, _, err = r.server.GetBranch(ctx, branch.Name); err != nil {
+			return oid.Zero, err
+		}
+	}
+}
+
+// pushLine pushes line, a first-parent history that follows base. A file can be locked only once the branch
+// has its head, which an earlier commit of line may bring. So a line that lacks a lock is pushed in halves.
+func (s *Session) pushLine(ctx context.Context, branch api.Branch, base oid.ID, line []oid.ID) (oid.ID, error) {
+	revision, err := s.pushUnderLocks(ctx, branch, base, line[len(line)-1])
+	if api.GetCode(err) != api.CodeNoLock || len(line) == 1 {
+		return revision, err
+	}
+	middle := len(line) / 2
+	base, err = s.pushLine(ctx, branch, base, line[:middle])
+	if err != nil {
+		return oid.Zero, err
+	}
+	branch, _, err = s.server.GetBranch(ctx, branch.Name)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return s.pushLine(ctx, branch, base, line[middle:])
+}
+
+// pushUnderLocks takes the free locks that commit needs, pushes it, and releases those locks only.
+// base is the pushed revision that the locks are requested for.
+func (s *Session) pushUnderLocks(
+	ctx context.Context, branch api.Branch, base, commit oid.ID,
+) (revision oid.ID, err error) {
+	request := workcopy.PushRequest{Commit: commit}
+	if branch.Scope == "" {
+		if branch, request.Options, err = s.restoreBranch(ctx, branch.Name, base); err != nil {
+			return oid.Zero, err
+		}
+	}
+	if branch.Scope != "" {
+		locks, lockError := s.lockChangedFiles(ctx, branch, base, commit)
+		defer func() {
+			releaseError := s.releaseOwnLocks(context.WithoutCancel(ctx), locks)
+			err = cmp.Or(err, releaseError)
+		}()
+		if lockError != nil {
+			return oid.Zero, lockError
+		}
+	}
+	return s.pushToBranch(ctx, branch, request)
+}
+
+// restoreBranch registers a branch that the server has lost in the scope that the clone
+// remembers. If that scope is lost too, it returns the push option that creates it.
+func (s *Session) restoreBranch(
+	ctx context.Context,
+	name string,
+	base oid.ID,
+) (_ api.Branch, pushOptions []string, _ error) {
+	ledger, err := s.store.ReadLedger()
+	if err != nil || base.IsZero() {
+		return api.Branch{Name: name}, nil, err
+	}
+	record, err := s.store.ReadPushRecord()
+	if err != nil {
+		return api.Branch{}, nil, err
+	}
+	list, _, err := s.server.ListScopes(ctx)
+	if err != nil {
+		return api.Branch{}, nil, err
+	}
+	request := api.RegisterBranchRequest{Name: name, BaseRevision: base.String()}
+	if scopeName := cmp.Or(record.FindLastUpdate(api.BranchRefPrefix+name).Scope, ledger.Scopes[name]); scopeName != "" {
+		index := slices.IndexFunc(list.Scopes, func(scope api.Scope) bool { return scope.Name == scopeName })
+		if index < 0 {
+			return api.Branch{Name: name}, []string{api.PushOptionScope + "=" + scopeName}, nil
+		}
+		request.Parent = list.Scopes[index].Trunk
+	}
+	branch, err := s.server.RegisterBranch(ctx, request)
+	if api.GetCode(err) == api.CodeUnknownBranch {
+		return api.Branch{Name: name}, nil, nil // The name's pattern gives a scope that only a push creates.
+	}
+	return branch, nil, err
+}
+
+// lockChangedFiles locks the unmergeable files that the unpushed ancestors of commit change.
+// It leaves out those that are held or behind: a carry needs no lock, and the refusal of the push explains an edit.
+func (s *Session) lockChangedFiles(ctx context.Context, branch api.Branch, base, commit oid.ID) ([]api.Lock, error) {
+	changedPaths, err := s.workingCopy.ListPathsChangedByUnpushed(ctx, commit)
+	if err != nil {
+		return nil, err
+	}
+	request := api.LockRequest{Branch: branch.Name, BaseRevision: formatID(base), SkipMergeable: true}
+	statuses, _, err := s.checkFiles(ctx, branch, request.BaseRevision, changedPaths)
+	if err != nil {
+		return nil, err
+	}
+	var freePaths []string
+	for _, status := range statuses {
+		if !status.IsMergeable && status.Lock == nil && !status.IsBranchBehind && !status.IsBaseBehind {
+			freePaths = append(freePaths, status.Path)
+		}
+	}
+	var locks []api.Lock
+	for request.Paths = range slices.Chunk(freePaths, api.MaxBatchSize) {
+		granted, err := s.sendLockRequest(ctx, request)
+		if err != nil {
+			return locks, err
+		}
+		locks = append(locks, granted...)
+	}
+	return locks, nil
+}

@@ -1,0 +1,136 @@
+package artist
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/lockview"
+	"causal.example/causal/internal/cli/user/workcopy"
+)
+
+const tagRefPrefix = "refs/tags/"
+
+// repeatUpdates repeats the lost updates that isSelected selects, and deletes their marks.
+// A refusal of one does not stop the others.
+func (r *resender) repeatUpdates(ctx context.Context, isSelected func(ref string) bool) (firstError error) {
+	for _, update := range r.record.Updates {
+		if !update.IsLost || !isSelected(update.Ref) {
+			continue
+		}
+		err := r.repeatUpdate(ctx, update)
+		if err == nil {
+			err = r.store.UpdatePushRecord(func(record *lockview.PushRecord) { record.ClearLostUpdate(update) })
+		}
+		if firstError == nil {
+			firstError = err
+		}
+	}
+	return firstError
+}
+
+func (r *resender) repeatUpdate(ctx context.Context, update lockview.RefUpdate) error {
+	if r.options.Discards {
+		return nil
+	}
+	r.followReplica()
+	tip, err := r.workingCopy.ReadServerRef(ctx, update.Ref)
+	if err != nil || tip == update.NewTip {
+		return err
+	}
+	name := explain.FormatName(update.Ref)
+	branchName, isBranch := strings.CutPrefix(update.Ref, api.BranchRefPrefix)
+	switch {
+	case update.NewTip.IsZero():
+		// The merge that made the branch unnecessary may be lost too.
+		r.addRemaining("The server has %s again, which you had deleted. If it is still not needed:  %s", name,
+			shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, "--delete", update.Ref}))
+		return nil
+	case !r.workingCopy.HasObject(ctx, update.NewTip):
+		r.addRemaining("The server has lost your push of %s to %s, and this clone no longer has that object.", update.NewTip, name)
+		return nil
+	case isBranch:
+		return r.repeatForcedUpdate(ctx, api.Branch{Name: branchName, Tip: formatID(tip)}, update)
+	}
+	request := workcopy.PushRequest{Commit: update.NewTip, Ref: update.Ref}
+	if tip == update.RemovedTip {
+		request.ReplacedTip = tip
+	}
+	_, err = r.push(ctx, request)
+	if api.GetCode(err) == api.CodeRefMoved {
+		r.addRemaining("You had pushed %s to %s, where the server now has %.12s. It was not replaced.", update.NewTip, name, tip)
+		return nil
+	}
+	if err == nil {
+		r.result.Repeated = append(r.result.Repeated, "Pushed "+name+" again.")
+	}
+	return err
+}
+
+// repeatForcedUpdate takes the commits that update removed off branch again, unless it has newer ones.
+// The commits that update added are under a kept ref.
+func (r *resender) repeatForcedUpdate(ctx context.Context, branch api.Branch, update lockview.RefUpdate) error {
+	tip, err := r.fetchBranch(ctx, branch)
+	if err != nil || tip.IsZero() || !r.workingCopy.HasObject(ctx, update.RemovedTip) {
+		return err
+	}
+	// shared is the newest commit of the replaced history that the branch has.
+	shared, err := r.workingCopy.FindMergeBase(ctx, tip, update.RemovedTip)
+	if err != nil || shared.IsZero() {
+		return err
+	}
+	base, err := r.workingCopy.FindMergeBase(ctx, shared, update.NewTip)
+	if err != nil || base == shared {
+		return err
+	}
+	name := explain.FormatName(branch.Name)
+	if shared != tip || base.IsZero() {
+		r.addRemaining("%s has commits again that your forced push had removed, up to %.12s. They stay, because later "+
+			"commits build on them. Revert them if they are still not needed.", name, shared)
+		return nil
+	}
+	if _, err := r.push(ctx, workcopy.PushRequest{Commit: base, Ref: update.Ref, ReplacedTip: tip}); err != nil {
+		return err
+	}
+	r.result.Repeated = append(r.result.Repeated,
+		fmt.Sprintf("Repeated your forced push to %s, which removes the commits up to %.12s.", name, tip))
+	return r.workingCopy.WriteTrackingRef(ctx, branch.Name, base)
+}
+
+// reportUnrecordedRefs names, after a restore, the local tags and commits that the server lacks. The clone cannot
+// tell whether it has pushed them: stock Git keeps no record of a pushed tag or of a submit.
+func (r *resender) reportUnrecordedRefs(ctx context.Context) error {
+	if r.remote.GetEpoch() == api.FirstEpoch || r.options.Discards {
+		return nil
+	}
+	tags, err := r.workingCopy.ListTags(ctx)
+	if err != nil {
+		return err
+	}
+	queries := mapSlice(slices.Sorted(maps.Keys(tags)), func(ref string) api.BranchRevision {
+		return api.BranchRevision{Ref: ref, Revision: tags[ref].String()}
+	})
+	isMissing, err := findMissingRevisions(ctx, r.server, queries)
+	if err != nil {
+		return err
+	}
+	for _, query := range queries {
+		if isMissing[query] {
+			r.addRemaining("The server lacks this clone's tag %s. If it had that tag before the restore:  %s",
+				explain.FormatName(strings.TrimPrefix(query.Ref, tagRefPrefix)),
+				shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, query.Ref}))
+		}
+	}
+	branches, err := r.workingCopy.ListUnpushedBranches(ctx)
+	for _, branch := range branches {
+		r.addRemaining("The server lacks commits of local branch %s, and no push of them is recorded. To send them:  "+
+			"git switch %s && git causal submit", explain.FormatName(branch), shellescape.Quote(branch))
+	}
+	return err
+}

@@ -1,0 +1,17 @@
+# A push URL bypassed the working copy check, or blocked locks and pushes
+
+**Found by** a model tester of clients and connectors.
+
+**How it showed.** With a push URL under another host name, `git lfs lock` took a stale file. With a token in it, every lock failed. With a second,
+non-HTTP push URL, every `git push` failed.
+
+**Cause.** git-lfs sends lock requests to its upload endpoint, and `setup` knew only the fetch URL. Git gives every push URL to the remote's one helper.
+
+**Fix.** `setup` and each fetch set `remote.NAME.lfspushurl` to a replica, and `setup` moves the token. `git causal` pushes to the replica's URL.
+A further push URL that is not HTTP is refused with the commands that make it a remote.
+
+**Cost.** Such a mirror needs its own `git push`.
+
+**Test.** `TestPushURLWithAnotherHostNameLeavesStockLocksChecked`, `TestSetupMovesATokenOutOfThePushURL`, `TestSecondPushURLBecomesARemoteOfItsOwn`.
+
+**Failed attempts and rejected options.** `lfspushurl` alone still granted the stale lock: git-lfs applies `pushInsteadOf` to it too. A longer rule now maps the endpoint to itself.

@@ -1,0 +1,92 @@
+package artist_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// joinBehindProxy returns a clone of bob's whose remote is a reverse proxy of replica a, mounted at
+// pathPrefix. The proxy answers a request itself if selectStatus returns a status other than zero.
+func (s *studio) joinBehindProxy(pathPrefix string, selectStatus func(*http.Request) int) (bob artist, baseURL string) {
+	target, err := url.Parse(s.cluster.GetReplica("a").URL)
+	require.NoError(s.t, err)
+	forwarder := http.StripPrefix(pathPrefix, httputil.NewSingleHostReverseProxy(target))
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if status := selectStatus(request); status != 0 {
+			writer.WriteHeader(status)
+			return
+		}
+		// Otherwise the first byte of a reply closes the body of the request, which the forwarder may still be reading.
+		_ = http.NewResponseController(writer).EnableFullDuplex()
+		request.Header.Set("X-Forwarded-Prefix", pathPrefix)
+		forwarder.ServeHTTP(writer, request)
+	}))
+	s.t.Cleanup(proxy.Close)
+	bob, baseURL = s.join("bob", "a"), proxy.URL+pathPrefix
+	bob.WriteFile(bob.getStorePath(), addPassword(proxy.URL, s.cluster.Tokens["bob"])+"\n")
+	bob.RunGit("remote", "set-url", "origin", strings.Replace(s.GetURL("a"), target.String(), baseURL, 1))
+	bob.RunGit("config", "lfs.transfer.maxRetries", "1")
+	return bob, baseURL
+}
+
+func TestLFSTransfersPassAProxyThatRefusesTwoAuthorizationHeaders(t *testing.T) {
+	t.Parallel()
+	for name, pathPrefix := range map[string]string{"root": "", "subpath": "/vcs"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			bob, _ := s.joinBehindProxy(pathPrefix, func(request *http.Request) int {
+				if len(request.Header.Values("Authorization")) > 1 {
+					return http.StatusBadRequest
+				}
+				return 0
+			})
+			s.join("alice", "a").edit(docks, "docks v1")
+
+			bob.withSettings("http.extraHeader=" + formatAuthorization(s.cluster.Tokens["bob"])).RunGit("pull")
+			large := strings.Repeat("harbor v1", 1<<19) // git causal leaves an upload of this size to git-lfs.
+			bob.edit(harbor, large)
+
+			bob.expectFile(docks, "docks v1")
+			s.expectPushed("main", harbor, large)
+		})
+	}
+}
+
+func TestCommandsFailOverFromAProxyThatAnswersNotFound(t *testing.T) {
+	s := newStudio(t)
+	var status atomic.Int64
+	bob, _ := s.joinBehindProxy("", func(*http.Request) int { return int(status.Load()) })
+	bob.runCausal("setup")
+	s.join("alice", "a").edit(docks, "docks v1")
+	status.Store(http.StatusNotFound)
+
+	bob.RunGit("pull")
+	bob.edit(harbor, "harbor v1")
+
+	bob.expectFile(docks, "docks v1")
+	s.expectPushed("main", harbor, "harbor v1")
+}
+
+func TestCommandsSendTheHeaderThatAProxyRequires(t *testing.T) {
+	s := newStudio(t)
+	bob, baseURL := s.joinBehindProxy("", func(request *http.Request) int {
+		if request.Header.Get("Proxy-Access") != "key" || request.Header.Get("Other-Access") != "" {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	bob.RunGit("config", "--global", "http."+baseURL+".extraHeader", "Proxy-Access: key")
+	bob.RunGit("config", "--global", "http."+s.GetURL("b")+".extraHeader", "Other-Access: key")
+
+	bob.runCausal("setup", "--replica", baseURL)
+	bob.edit(harbor, "harbor v1")
+
+	s.expectPushed("main", harbor, "harbor v1")
+}
