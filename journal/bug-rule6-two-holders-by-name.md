@@ -7,8 +7,11 @@ spellings that differed in the case of a Cherokee letter also got two holders.
 `cases.Fold` swaps the two cases of Cherokee letters.
 
 **Fix.** Paths are quoted where JSON is written and read: requests, replies, the feed, the clone's files and `--json`. A type for paths would have changed every
-caller, so fields are found by name, and only if the encoded text shows the need. Both Cherokee cases get the key that the upper case had.
+caller, so fields are found by name, and only if the encoded text shows the need.
+Cherokee spellings keep their stored keys. A lock or a push is refused if it would put a second spelling to use, and a marker per name orders concurrent ones.
 
-**Cost.** A path with lower-case Cherokee letters gets a new key, and its record is not migrated: its chain starts again from the trunk. Land and unlock such a file before the upgrade.
+**Failed attempt.** One key for both cases changed the stored key of lower-case names, which would have lost their locks and chains in an upgrade.
 
-**Tests.** `TestFileWhoseNameIsNotUTF8HasOneHolderAndCanBeCarried` and `TestBothCasesOfCherokeeLettersHaveTheStoredKeyOfTheUpperCase`.
+**Cost.** A path with Cherokee letters must be typed in its own case. An import does not report two such spellings as a clash; they then have two chains and one holder at a time.
+
+**Tests.** `TestFileWhoseNameIsNotUTF8HasOneHolderAndCanBeCarried`, `TestCherokeeLettersKeepTheKeysThatEarlierReleasesStored`, and those in `repo/spellings_test.go`.

@@ -26,6 +26,16 @@ func RefuseInvalidNameLock(filePath, name, problem string) *api.Refusal {
 		"Give a path relative to the repository's root, with names that Git and Windows allow.")
 }
 
+// RefuseSecondSpelling refuses a lock or an edit of filePath. holder is that of otherPath, or empty.
+func RefuseSecondSpelling(filePath, otherPath, holder string) *api.Refusal {
+	advice := "Use the existing spelling, or another name."
+	if holder != "" {
+		advice = fmt.Sprintf("%s holds the second. Wait for that lock's release, or use another name.", holder)
+	}
+	return newFileRefusal(api.CodeKeyClash, filePath, "", nil,
+		fmt.Sprintf("%s and %s clash: they are one file on Windows and macOS.", FormatName(filePath), FormatName(otherPath)), advice)
+}
+
 // RefuseDirectoryLock refuses a lock whose path is a directory, which would lock none of its files.
 func RefuseDirectoryLock(directory, branch string) *api.Refusal {
 	return newFileRefusal(api.CodeInvalid, directory, branch, nil,

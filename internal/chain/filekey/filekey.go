@@ -2,14 +2,13 @@
 //
 // Two paths have the same key when a case-insensitive or normalizing file
 // system could store them as one file. Keys are stored on disk, so a change to
-// the mapping is a change of the disk format.
+// the mapping is a change of the disk format. cherokee.go has the one exception.
 package filekey
 
 import (
 	"fmt"
 	"path"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/cases"
@@ -46,24 +45,7 @@ func FromPath(cleanPath string) Key {
 		return Key(strings.ToLower(slashed))
 	}
 	// Folding can denormalize a string, so normalization runs on both sides of it.
-	return Key(lowerCherokee(norm.NFC.String(cases.Fold().String(norm.NFD.String(slashed)))))
-}
-
-// lowerCherokee completes cases.Fold, which swaps the two cases of Cherokee letters. It keeps bytes that are not UTF-8.
-func lowerCherokee(text string) string {
-	var lowered []byte
-	for offset, character := range text {
-		if unicode.Is(unicode.Cherokee, character) {
-			if lowered == nil {
-				lowered = []byte(text)
-			}
-			utf8.EncodeRune(lowered[offset:], unicode.ToLower(character)) // Both cases have three bytes.
-		}
-	}
-	if lowered == nil {
-		return text
-	}
-	return string(lowered)
+	return Key(norm.NFC.String(cases.Fold().String(norm.NFD.String(slashed))))
 }
 
 // IsASCII reports whether text has only 7-bit bytes.

@@ -19,11 +19,11 @@ func TestSpellingsOfOnePathShareAKey(t *testing.T) {
 	}
 }
 
-func TestBothCasesOfCherokeeLettersHaveTheStoredKeyOfTheUpperCase(t *testing.T) {
-	const expected = filekey.Key("\uab70\u13f8\xff")
-	for _, path := range []string{"\u13a0\u13f0\xff", "\uab70\u13f8\xff"} {
-		if actual := filekey.FromPath(path); actual != expected {
-			t.Errorf("key of %+q = %+q; expected %+q", path, actual, expected)
+func TestCherokeeLettersKeepTheKeysThatEarlierReleasesStored(t *testing.T) {
+	const upper, lower = "\u13a0\u13f0\xff", "\uab70\u13f8\xff"
+	for path, expected := range map[string]filekey.Key{upper: lower, lower: upper} {
+		if actual := filekey.FromPath(path); actual != expected || actual.FoldCherokee() != lower {
+			t.Errorf("key of %+q = %+q, which folds to %+q; expected %+q", path, actual, actual.FoldCherokee(), expected)
 		}
 	}
 }

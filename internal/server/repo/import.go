@@ -94,7 +94,7 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 	if err != nil {
 		return nil, err
 	}
-	plan, err := rules.PlanImport(push, assignments...)
+	plan, err := batchLFSNeeds(objects.session, func() (*chain.ImportPlan, error) { return rules.PlanImport(push, assignments...) })
 	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal && refusal.Violations[0].Cause == chain.CauseAmbiguousScope {
 		return nil, refuseAmbiguousImport(refusal.Violations)
 	}

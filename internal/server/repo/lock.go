@@ -127,7 +127,7 @@ func (w *workingCopy) selectGrantable(checks *lockChecks, body api.LockRequest, 
 // findRefusal returns nil if the file can be locked. holder replaces that of check.
 func (w *workingCopy) findRefusal(check *chain.LockCheck, holder string, now time.Time) (*api.Refusal, error) {
 	if w.isGrantable(*check, holder, now) {
-		return w.checkAbsentPath(*check)
+		return w.checkLockPath(*check)
 	}
 	if !w.isCurrent() {
 		return nil, errNeedsCurrentView

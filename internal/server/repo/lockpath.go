@@ -13,6 +13,16 @@ import (
 	"causal.example/causal/internal/storage/gitstore"
 )
 
+// checkLockPath returns nil if nothing in the path of a grantable file prevents its lock.
+func (w *workingCopy) checkLockPath(check chain.LockCheck) (*api.Refusal, error) {
+	refusal, err := w.checkAbsentPath(check)
+	if refusal != nil || err != nil || !check.File.Key.HasCherokee() {
+		return refusal, err
+	}
+	w.guardSpelling(check.File)
+	return w.history.checkSpelling(check.File, check.Record.Path, w.tip, w.tip, nil)
+}
+
 // checkAbsentPath refuses a lock that would protect nothing, because its path is
 // a directory, is in a submodule, or has a name that a push refuses. It returns nil
 // for a file, and for a name that a new file can take.

@@ -1,14 +1,19 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
@@ -28,10 +33,10 @@ type localObjects interface {
 	ListUnconfirmedLFS(repository string, gcEpoch uint64, objects []blobstore.Object) ([]blobstore.Object, error)
 }
 
-// needError is what an evaluation needs from the peers. Exactly one of gitObject, content and unconfirmed is set.
+// needError is what an evaluation needs from the peers. Exactly one of gitObject, contents and unconfirmed is set.
 type needError struct {
 	gitObject oid.ID
-	content   lfsContent
+	contents  []lfsContent
 	// unconfirmed are LFS objects that a majority must confirm in gcEpoch.
 	unconfirmed []blobstore.Object
 	gcEpoch     uint64
@@ -140,12 +145,30 @@ func (s *Service) askPeers(ctx context.Context, request *Request, need *needErro
 		}
 		return err
 	default:
-		content, err := s.fetchLFSContent(ctx, request.Repository, need.content)
-		if err == nil {
-			answers.contents[need.content] = content
+		contents := make([][]byte, len(need.contents))
+		err := s.fetchLFSContents(ctx, request.Repository, need.contents, func(index int, content []byte) { contents[index] = content })
+		if err != nil {
+			return err
 		}
-		return err
+		for index, needed := range need.contents {
+			answers.contents[needed] = contents[index]
+		}
+		return nil
 	}
+}
+
+// fetchLFSContents calls use concurrently with the result of fetchLFSContent for each index of needed.
+func (s *Service) fetchLFSContents(ctx context.Context, repository string, needed []lfsContent, use func(index int, content []byte)) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelLFSReadCount)
+	for index := 0; index < len(needed) && groupCtx.Err() == nil; index++ {
+		group.Go(panics.Wrap(func() error {
+			content, err := s.fetchLFSContent(ctx, repository, needed[index])
+			use(index, content)
+			return err
+		}))
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // fetchLFSContent returns nil for an object that was never uploaded, or that every replica has
@@ -201,10 +224,27 @@ func (s *session) readLFSContent(needed lfsContent) ([]byte, error) {
 		return content, nil
 	}
 	content, _, err := s.localObjects.OpenStoredLFS(s.ctx, s.request.Repository, needed.id)
-	if err != nil {
-		return nil, &needError{content: needed}
+	switch {
+	case err == nil:
+		return needed.readAndClose(content)
+	case s.neededContents == nil:
+		return nil, &needError{contents: []lfsContent{needed}}
 	}
-	return needed.readAndClose(content)
+	s.neededContents[needed] = true
+	return nil, nil
+}
+
+// batchLFSNeeds calls compute, which reads each LFS object that is not local as absent. If there was one, the
+// result is discarded for one *needError with all of them. So compute must keep nothing but its result.
+func batchLFSNeeds[Result any](s *session, compute func() (Result, error)) (Result, error) {
+	s.neededContents = map[lfsContent]bool{}
+	defer func() { s.neededContents = nil }()
+	result, err := compute()
+	if len(s.neededContents) > 0 {
+		var discarded Result
+		return discarded, &needError{contents: slices.Collect(maps.Keys(s.neededContents))}
+	}
+	return result, err
 }
 
 // requireConfirmedLFS has the result of objectsync.Service.ConfirmLFS.

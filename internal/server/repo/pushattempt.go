@@ -170,7 +170,10 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 	if p.options.isImport {
 		return p.planImport(objects, rules, push)
 	}
-	plan, err := rules.EvaluatePush(push)
+	plan, err := batchLFSNeeds(objects.session, func() (*chain.Plan, error) { return rules.EvaluatePush(push) })
+	if err == nil && objects.txn != nil {
+		return plan, objects.checkPushedSpellings(plan)
+	}
 	if refusal, isRefusal := errors.AsType[*chain.Refusal](err); isRefusal {
 		for index, violation := range refusal.Violations {
 			refusal.Violations[index].Commit = cmp.Or(p.originals[violation.Commit], violation.Commit)

@@ -4,14 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"causal.example/causal/internal/budget"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/evidence"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/oid"
-	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
@@ -123,17 +120,15 @@ func (p *preparedObjects) confirmLFSObjects(options pushOptions, confirm lfsConf
 func (s *Service) readSmallLFSObjects(ctx context.Context, repository string, p *preparedObjects) {
 	ids := p.pointers.smallObjects
 	results, targets := make([]bool, len(ids)), make([]string, len(ids))
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelLFSReadCount)
-	for index := 0; index < len(ids) && groupCtx.Err() == nil; index++ {
-		group.Go(panics.Wrap(func() error {
-			text, err := s.fetchLFSContent(ctx, repository, lfsContent{ids[index], lfspointer.MaxConflictSize})
-			results[index] = lfspointer.HasConflictMarkers(text)
-			targets[index], _ = evidence.ParseRedirector(text)
-			return err
-		}))
+	needed := make([]lfsContent, len(ids))
+	for index, id := range ids {
+		needed[index] = lfsContent{id, lfspointer.MaxConflictSize}
 	}
-	if group.Wait() != nil || ctx.Err() != nil {
+	err := s.fetchLFSContents(ctx, repository, needed, func(index int, text []byte) {
+		results[index] = lfspointer.HasConflictMarkers(text)
+		targets[index], _ = evidence.ParseRedirector(text)
+	})
+	if err != nil {
 		return
 	}
 	p.hasConflictMarkers = make(map[string]bool, len(ids))

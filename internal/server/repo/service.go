@@ -187,6 +187,8 @@ type session struct {
 	trunks []trunk
 	// moves is nil until openMoveFinder has run.
 	moves *chain.MoveFinder
+	// neededContents is nil except during batchLFSNeeds.
+	neededContents map[lfsContent]bool
 }
 
 func (s *Service) newSession(ctx context.Context, request Request, view *state.View) *session {

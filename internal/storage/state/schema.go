@@ -258,6 +258,11 @@ func (r RepositoryKeys) TrunkChange(scope string, key filekey.Key) Key[Marker] {
 	return Key[Marker]{joinKey(tableGuard, string(r), scope, string(key))}
 }
 
+// SpellingChange is rewritten with the record of each file whose filekey.Key.FoldCherokee is folded.
+func (r RepositoryKeys) SpellingChange(scope string, folded filekey.Key) Key[Marker] {
+	return r.epoch("spelling", scope, string(folded))
+}
+
 func (r RepositoryKeys) epoch(components ...string) Key[Marker] {
 	all := [4]string{string(r)}
 	return Key[Marker]{joinKey(tableEpoch, append(all[:1], components...)...)}
