@@ -26,6 +26,15 @@ case it rejoins through a snapshot. So with three voters, a reboot during anothe
 The first start after the upgrade is such a reboot. Each counted append makes two unsynced writes of 64 bytes, whose time was not measured.
 
 **Left.** A machine that resumes from a snapshot of its memory has the old witness too. Only peers can notice that.
+A voter that rejoins after a reboot has erased its log, so a reboot of another one before it has a new id needs `confirm-disk`.
 
 **Tests.** `TestRolledBackVolumesWaitForTheVoterThatRemembers`, `TestConfirmedDisksResumeBesideALostVoter`, `TestInterruptedWriteIsNoRollback`.
 The test of fork detection relied on the bug, and now confirms the old disks to get its fork.
+
+**Wrong guess.** The rule for copies seemed ready for every reboot. A variant of the simulation that marked the log at each power loss, and lost no disk,
+left 18 of 600 seeds waiting for ever although every voter ran. One was the case above. The others had two causes:
+
+| Cause | Fix | Test |
+|---|---|---|
+| A copy that had missed a membership change never resumed, and the others needed its vote | It resumes if an answering voter has committed that table | `TestCopyThatMissedAMembershipChangeResumesOnceEveryVoterAnswers` |
+| A sole voter waited for an empty replica that pinged it without an address | It does not | `TestSoleVoterWithACopyDoesNotWaitForAnEmptyStranger` |

@@ -145,11 +145,22 @@ func (c *Core) checkDisk() {
 		}
 	case !disk.isCopy:
 		c.checkOriginal(pings, isLate)
-	case c.hasAllAnswers(pings) && c.table.Index == c.knownTable.Index:
+	case c.hasAllAnswers(pings) && c.isKnownTableInALog(pings):
 		c.resumeCopy(pings)
 	case isLate && hasActiveLeader(pings):
 		c.Halt(fmt.Errorf("%w: its log files are copies that not every voter can check", ErrMustRejoin))
 	}
+}
+
+// isKnownTableInALog reports whether this replica or a voter in pings has committed the known table, and so has
+// every entry that the voters of earlier tables committed.
+func (c *Core) isKnownTableInALog(pings map[uint64]*wire.Ping) bool {
+	for _, ping := range pings {
+		if ping.CommittedIndex >= c.knownTable.Index {
+			return true
+		}
+	}
+	return c.table.Index == c.knownTable.Index
 }
 
 // checkOriginal admits a log whose files and witness show no sign of a rollback. If a voter stays away, the replica
@@ -203,8 +214,9 @@ func (c *Core) hasAllAnswers(voterPings map[uint64]*wire.Ping) bool {
 	return isNew || len(c.peers) > 0 || c.now >= diskCheckTimeout
 }
 
+// isAwaitedBySoleVoter is false for a peer without an address, which no table lists and which cannot be answered.
 func (c *Core) isAwaitedBySoleVoter(peer *peerState) bool {
-	return !c.isReachable(peer, quorumTimeout) && !findMemberByName(c.knownTable, peer.name).GetIsReader()
+	return peer.address != "" && !c.isReachable(peer, quorumTimeout) && !findMemberByName(c.knownTable, peer.name).GetIsReader()
 }
 
 // hasActiveLeader reports whether a voter has recent evidence of a leader with a majority.

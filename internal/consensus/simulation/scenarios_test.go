@@ -243,3 +243,37 @@ func TestRejoinBesideAVoterThatHasNotJoinedLeavesNoDeadVoter(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A rebooted voter's log counts as a copy.
+func TestCopyThatMissedAMembershipChangeResumesOnceEveryVoterAnswers(t *testing.T) {
+	t.Parallel()
+	runThreeVoters(t, 1, true, func(w *world) {
+		a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
+		c.cutPower()
+		w.requireSuccess("the removal of b", func(onReply func(error)) {
+			a.process.handleInput(func() { a.process.core.RemoveMember(b.name, func(_ uint64, err error) { onReply(err) }) })
+		})
+		w.runFor(5 * time.Second)
+		markAsCopy(c.getLogOptions())
+		c.startProcess()
+		w.waitUntilReady([]*replica{a, c})
+		c.commitCommands(1)
+	})
+}
+
+func TestSoleVoterWithACopyDoesNotWaitForAnEmptyStranger(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b")
+	if err := runWorld(w, func() {
+		a := w.replicas[0]
+		a.hasNoSeeds = true
+		w.formCluster(w.replicas[:1])
+		a.cutPower()
+		markAsCopy(a.getLogOptions())
+		w.replicas[1].startProcess()
+		a.startProcess()
+		w.waitUntilReady(w.replicas[:1])
+	}); err != nil {
+		t.Error(err)
+	}
+}
