@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -33,19 +34,38 @@ func (s *Session) ResolveMerge(ctx context.Context, files DriverFiles) error {
 	reply, theirs, err := s.planDriverFiles(ctx, files)
 	switch {
 	case err != nil && !isOffline(err):
-		return err
+		return cmp.Or(s.protectUncommittedEdit(ctx, files), err)
 	case reply == nil || len(reply.Conflicts) > 0:
-		return refuseDriverFiles(files)
+		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	case len(reply.Files) == 0:
 		return s.mergeByLine(ctx, files)
 	case reply.Files[0].Revision != theirs:
 		return nil
 	}
-	content, err := os.ReadFile(files.Theirs)
+	return files.selectTheirs()
+}
+
+func (f DriverFiles) selectTheirs() error {
+	content, err := os.ReadFile(f.Theirs)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(files.Ours, content, 0o666)
+	return os.WriteFile(f.Ours, content, 0o666)
+}
+
+// protectUncommittedEdit makes Git refuse a merge that conflicts at a file with an uncommitted edit. Git checks only the
+// working files that the result changes. It would leave that edit in place, where "git add" makes it the resolution, and
+// the server accepts a holder's resolution as an edit of the latest version.
+func (s *Session) protectUncommittedEdit(ctx context.Context, files DriverFiles) error {
+	committed, err := s.workingCopy.LookUpFile(s.workingCopy.Head, files.Path)
+	if err != nil {
+		return err
+	}
+	working, err := s.workingCopy.ReadWorkingFiles(ctx, []string{files.Path}, false)
+	if err != nil || working[0].IsAbsent() || working[0].ID == committed.ID {
+		return err
+	}
+	return files.selectTheirs()
 }
 
 func refuseDriverFiles(files DriverFiles) error {
@@ -154,7 +174,7 @@ func (s *Session) mergeByLine(ctx context.Context, files DriverFiles) error {
 		return err
 	}
 	if _, isPointer := lfspointer.Parse(content); isPointer || files.Base == "" {
-		return refuseDriverFiles(files)
+		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	}
 	err = s.workingCopy.Git.Run(
 		ctx, "merge-file", "-L", "ours", "-L", "base", "-L", "theirs", "--", files.Ours, files.Base, files.Theirs,
