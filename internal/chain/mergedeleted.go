@@ -1,16 +1,21 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/oid"
 )
 
 // markMovesOfDeletedAssets makes a conflict of each file to which Theirs has moved an asset that Ours has removed.
 // Both sides lack the source, so the destination alone looks like a new file.
 func (p *mergePlanner) markMovesOfDeletedAssets() error {
 	for _, group := range p.groups.partition(p.keys.values) {
-		hasRestoredSource := slices.ContainsFunc(group, p.isRestoredOnlyInBase)
+		hasRestoredSource, err := containsMatch(group, p.isRestoredOnlyInBase)
+		if err != nil {
+			return err
+		}
 		for _, key := range group {
 			file := p.files[key]
 			if !file.isWrittenByTheirs() {
@@ -29,13 +34,19 @@ func (p *mergePlanner) markMovesOfDeletedAssets() error {
 }
 
 // isRestoredOnlyInBase reports whether a cherry-pick removes a file that an unpushed commit had put back above the
-// delete that Ours is at. The correction of a merge that discarded the delete has that result.
-func (p *mergePlanner) isRestoredOnlyInBase(key filekey.Key) bool {
+// delete that Ours is at, or as the destination of a retracted move. The correction of a merge that discarded the
+// delete, or that took the move, has that result.
+func (p *mergePlanner) isRestoredOnlyInBase(key filekey.Key) (bool, error) {
 	file := p.files[key]
 	base, ours := file.base.position, file.ours.position
 	isRemoved := file.isChangedByTheirs() && file.ours.at.isAbsent() && file.theirs.at.isAbsent()
-	return p.query.Kind == KindCherryPick && isRemoved && base.IsEdit && base.Index == ours.Index &&
-		ours.Index > file.stored.record.Head.BaseIndex
+	if p.query.Kind != KindCherryPick || !isRemoved {
+		return false, nil
+	}
+	if base.IsEdit && base.Index == ours.Index && ours.Index > file.stored.record.Head.BaseIndex {
+		return true, nil
+	}
+	return file.stored.hasVoidMove(file.base.at)
 }
 
 func (f *mergedFile) isAbsentInBaseAndOurs() bool {
@@ -52,7 +63,7 @@ func (p *mergePlanner) hasDeletedSource(scope Scope, file *mergedFile) (bool, er
 		sourceFile := p.files[source.Key] // The planner has no file for a move that Base has.
 		return sourceFile != nil && sourceFile.isAbsentInBaseAndOurs()
 	}
-	deleted, err := p.findTheirSource(scope, file, isFollowed, func(source MoveMember) (bool, error) {
+	deleted, err := p.findVersionSource(scope, file.key, file.theirs.at, isFollowed, func(source MoveMember) (bool, error) {
 		return p.isDeletedByOurs(scope, p.files[source.Key], source.Index)
 	})
 	return deleted != nil, err
@@ -64,7 +75,13 @@ func (p *mergePlanner) isDeletedByOurs(scope Scope, file *mergedFile, moveIndex 
 	if !file.base.getVersion().IsBelow(file.ours.getVersion()) {
 		return false, nil
 	}
-	source, err := p.getChain(scope, file.key)
+	return p.isMovedWithoutRemoval(file.stored, scope, moveIndex)
+}
+
+// isMovedWithoutRemoval reports whether the link of scope at moveIndex moves away an asset that chain has removed from
+// the same path, and scope lacks that removal.
+func (e *evaluation) isMovedWithoutRemoval(chain *fileChain, scope Scope, moveIndex int) (bool, error) {
+	source, err := e.getChain(scope, chain.file.Key)
 	if err != nil {
 		return false, err
 	}
@@ -77,13 +94,66 @@ func (p *mergePlanner) isDeletedByOurs(scope Scope, file *mergedFile, moveIndex 
 		return false, err
 	}
 	links = slices.Insert(links, 0, baseLink)
-	if file.stored.record.Head.Content.IsZero() {
+	if chain.record.Head.Content.IsZero() {
 		hasDelete, err := containsMatch(links[:len(links)-1], func(link Link) (bool, error) {
-			return p.isSameEditAsHead(file.stored, sourceChain{source, scope}, link)
+			return e.isSameEditAsHead(chain, sourceChain{source, scope}, link)
 		})
 		if err != nil || hasDelete {
 			return false, err
 		}
 	}
-	return file.stored.isVersionMoved(links)
+	return chain.isVersionMoved(links)
+}
+
+// findUndoneDelete returns nil unless another scope has moved the asset in parent from a path at which a parent of step
+// has deleted it. It then returns that delete. Git merges the two without a conflict if the move changed the bytes.
+func (e *evaluation) findUndoneDelete(step *step, chain *fileChain, parent snapshot) (*Link, error) {
+	if parent.isAbsent() || !chain.record.Head.Content.IsZero() {
+		return nil, nil
+	}
+	merged, err := e.findOrigin(parent.commit, step.scope)
+	if err != nil {
+		return nil, err
+	}
+	var readError error
+	isAbsentInParents := func(source MoveMember) bool {
+		versions, err := e.readSnapshots(step.parents, source.Key)
+		readError = cmp.Or(readError, err)
+		return !slices.ContainsFunc(versions, func(at snapshot) bool { return !at.isAbsent() })
+	}
+	for _, scope := range merged.scopes {
+		deleted, err := e.findVersionSource(scope, chain.file.Key, parent, isAbsentInParents,
+			func(source MoveMember) (bool, error) { return e.isDeletedByParent(step, scope, source.LinkID) })
+		if err := cmp.Or(readError, err); err != nil {
+			return nil, err
+		}
+		if deleted == nil {
+			continue
+		}
+		deletedChain, err := e.getChain(step.scope, deleted.Key)
+		if err != nil {
+			return nil, err
+		}
+		return new(deletedChain.record.Head), nil
+	}
+	return nil, nil
+}
+
+// isDeletedByParent reports whether a parent of step has deleted the asset that source, a link of scope, moves away.
+func (e *evaluation) isDeletedByParent(step *step, scope Scope, source LinkID) (bool, error) {
+	chain, err := e.getChain(step.scope, source.Key)
+	if err != nil {
+		return false, err
+	}
+	e.readSet.add(chain.file)
+	if head := chain.record.Head; head.IsBase() || !head.Content.IsZero() || head.Move.IsSource() {
+		return false, nil
+	}
+	hasDelete, err := containsMatch(step.parents, func(parent oid.ID) (bool, error) {
+		return chain.containsHead(snapshot{commit: parent})
+	})
+	if err != nil || !hasDelete {
+		return false, err
+	}
+	return e.isMovedWithoutRemoval(chain, scope, source.Index)
 }

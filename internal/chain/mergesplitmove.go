@@ -30,7 +30,7 @@ func (p *mergePlanner) resolveSplitMoves() error {
 // removesSource follows the asset that Theirs has in file back through the moves of scope. It reports whether Theirs
 // replaces, at one of those paths, a version of Ours that scope has not had there since the move.
 func (p *mergePlanner) removesSource(scope Scope, file *mergedFile) (bool, error) {
-	removed, err := p.findTheirSource(scope, file, isAnySource, func(source MoveMember) (bool, error) {
+	removed, err := p.findVersionSource(scope, file.key, file.theirs.at, isAnySource, func(source MoveMember) (bool, error) {
 		return p.isRemovedByMove(scope, source.LinkID, file)
 	})
 	if removed != nil {

@@ -65,6 +65,8 @@ type moveWalk struct {
 	// copiedAssets were deleted at one path and restored by a holder at another. No commit connects the two paths, so
 	// a branch that lacks the delete can have both.
 	copiedAssets map[int]bool
+	// restoreCounts has the number of times that a holder put each asset back on a branch that lacked it.
+	restoreCounts map[int]int
 	// trace describes each change of the server, for the failure message.
 	trace []string
 }
@@ -95,7 +97,7 @@ func TestRandomMovesNeitherForkNorLoseAnAsset(t *testing.T) {
 func runMoveWalk(t *testing.T, seed uint64, hasSidecars bool, counts map[string]int) {
 	w := &moveWalk{
 		memoryDriver: runScript(t, ""), seed: seed, random: rand.New(rand.NewPCG(seed, 2)), hasSidecars: hasSidecars,
-		versions: map[string]assetVersion{}, counts: counts, copiedAssets: map[int]bool{},
+		versions: map[string]assetVersion{}, counts: counts, copiedAssets: map[int]bool{}, restoreCounts: map[int]int{},
 	}
 	root := w.addSidecars(assetTree{"x/a.umap": w.createAsset(""), "x/b.umap": w.createAsset("")})
 	w.commits = []oid.ID{w.createCommit(chain.Commit{}, root)}
@@ -295,21 +297,41 @@ func (w *moveWalk) listContents(tree assetTree) (contents []string) {
 	return contents
 }
 
-// hasTwoCopies reports whether tree has an asset at two paths, unless it is in exemptAssets.
-func (w *moveWalk) hasTwoCopies(tree assetTree, exemptAssets map[int]bool) bool {
-	isSeen := map[int]bool{}
+// hasExtraCopy reports whether tree has more copies of an asset, besides its original, than allowedCounts.
+func (w *moveWalk) hasExtraCopy(tree assetTree, allowedCounts map[int]int) bool {
+	seenCounts := map[int]int{}
 	for _, content := range w.listContents(tree) {
 		asset := w.versions[content].asset
-		if isSeen[asset] && !exemptAssets[asset] {
+		if seenCounts[asset] > allowedCounts[asset] {
 			return true
 		}
-		isSeen[asset] = true
+		seenCounts[asset]++
 	}
 	return false
 }
 
-// recordCopiedAssets adds to copiedAssets those that a holder's change from before to after copies.
+// countAllowedCopies returns, for each of copiedAssets, its restores less its deletes in the history of commit.
+func (w *moveWalk) countAllowedCopies(commit oid.ID) map[int]int {
+	counts := map[int]int{}
+	for asset := range w.copiedAssets {
+		counts[asset] = w.restoreCounts[asset]
+	}
+	for _, deleted := range w.deletes {
+		if asset := w.versions[deleted.content].asset; counts[asset] > 0 && w.history.listAncestors(commit)[deleted.revision] {
+			counts[asset]--
+		}
+	}
+	return counts
+}
+
+// recordCopiedAssets updates restoreCounts and copiedAssets for a holder's change from before to after.
 func (w *moveWalk) recordCopiedAssets(before, after assetTree) {
+	for _, content := range w.listContents(after) {
+		asset := w.versions[content].asset
+		if !slices.ContainsFunc(w.listContents(before), func(old string) bool { return w.versions[old].asset == asset }) {
+			w.restoreCounts[asset]++
+		}
+	}
 	for _, deleted := range w.deletes {
 		asset := w.versions[deleted.content].asset
 		isAsset := func(content string) bool { return content != "" && w.versions[content].asset == asset }
@@ -329,8 +351,8 @@ func (w *moveWalk) isDeleted(edits []int) bool {
 }
 
 func (w *moveWalk) checkCommit(commit oid.ID, isDeliberate bool) {
-	tree := w.readTree(commit)
-	w.require(!w.hasTwoCopies(tree, w.copiedAssets), "two copies in %v", tree)
+	tree, allowedCounts := w.readTree(commit), w.countAllowedCopies(commit)
+	w.require(!w.hasExtraCopy(tree, allowedCounts), "two copies in %v", tree)
 	byAsset := map[int]assetVersion{}
 	for _, content := range w.listContents(tree) {
 		version := w.versions[content]
@@ -361,7 +383,8 @@ func (w *moveWalk) checkCommit(commit oid.ID, isDeliberate bool) {
 			onlyOurs := ours.listEditsNotIn(theirs.edits, w.discardedEdits)
 			onlyTheirs := theirs.listEditsNotIn(ours.edits, w.discardedEdits)
 			isLinear := len(onlyOurs) == 0 || len(onlyTheirs) == 0 || w.isDeleted(onlyOurs) || w.isDeleted(onlyTheirs)
-			w.require(isLinear || w.copiedAssets[theirs.asset], "edits %v diverge from %s on %s", onlyOurs, content, branch)
+			canBeCopy := allowedCounts[theirs.asset] > 0 || w.countAllowedCopies(w.getTip(branch))[theirs.asset] > 0
+			w.require(isLinear || canBeCopy, "edits %v diverge from %s on %s", onlyOurs, content, branch)
 		}
 	}
 }
@@ -466,7 +489,7 @@ func (w *moveWalk) revertWithLocks(branch string) {
 	paths := slices.DeleteFunc(slices.Clone(movePaths), func(other string) bool { return before[other] == after[other] })
 	tree, heldPaths := w.mergeTrees(after, ours, before), w.listWithSidecars(paths)
 	isChangedSince := slices.ContainsFunc(paths, func(other string) bool { return ours[other] != after[other] })
-	if !isChangedSince && !w.hasTwoCopies(tree, nil) && w.hasEvidence(ours, tree) && !w.isBehind(branch, heldPaths) {
+	if !isChangedSince && !w.hasExtraCopy(tree, nil) && w.hasEvidence(ours, tree) && !w.isBehind(branch, heldPaths) {
 		w.recordCopiedAssets(ours, tree)
 		w.require(w.pushTree("locked revert", branch, chain.Commit{}, tree, heldPaths), "a revert was refused")
 	}

@@ -1,5 +1,7 @@
 package chain
 
+import "causal.example/causal/internal/chain/filekey"
+
 // findSource follows the asset of link id back through the moves of scope, breadth first, and returns the first source
 // that isMatch accepts, or nil. It neither tests nor passes a source that isFollowed rejects.
 func (e *evaluation) findSource(
@@ -31,19 +33,19 @@ func (e *evaluation) findSource(
 
 func isAnySource(MoveMember) bool { return true }
 
-// findTheirSource is findSource for the asset that Theirs has in file.
-func (p *mergePlanner) findTheirSource(
-	scope Scope, file *mergedFile, isFollowed func(MoveMember) bool, isMatch func(MoveMember) (bool, error),
+// findVersionSource is findSource for the asset that at has in the file key.
+func (e *evaluation) findVersionSource(
+	scope Scope, key filekey.Key, at snapshot, isFollowed func(MoveMember) bool, isMatch func(MoveMember) (bool, error),
 ) (*MoveMember, error) {
-	chain, err := p.getChain(scope, file.key, file.theirs.at)
+	chain, err := e.getChain(scope, key, at)
 	if err != nil || !chain.record.HasMoves {
 		return nil, err
 	}
-	position, err := chain.getPosition(file.theirs.at)
+	position, err := chain.getPosition(at)
 	if err != nil {
 		return nil, err
 	}
-	return p.findSource(scope, LinkID{file.key, position}, isFollowed, isMatch)
+	return e.findSource(scope, LinkID{key, position}, isFollowed, isMatch)
 }
 
 // listLatestSources returns the sources of the move that put the asset of link id at its path, if a move did.

@@ -109,7 +109,7 @@ func (o *oracle) recordChoices(change transition) {
 	case restorePattern.MatchString(command):
 		o.recordRestoredVersions(change)
 	case strings.Contains(command, "causal rescue"):
-		o.consents.withdraw(state.files.listEdits().subtract(change.oldState.files.listEdits()))
+		o.consents.withdraw(o.listRegainedEdits(change))
 	}
 	o.recordRestoredCopies(change)
 	o.recordChosenDestination(change)
@@ -131,6 +131,21 @@ func (o *oracle) recordChoices(change transition) {
 	for _, path := range change.actor.listConflicts() {
 		o.recordRecreatedCode(path, state.files[path])
 	}
+}
+
+// listRegainedEdits returns the edits that change has added to the working tree. It omits a copy that
+// HEAD's history never had, because that is not the file which the user deleted or reverted.
+func (o *oracle) listRegainedEdits(change transition) set {
+	observer, files := o.world.observer, change.actor.state.files
+	regained, history := set{}, observer.listAncestors(change.oldState.head).listSorted()
+	for path, file := range files {
+		name := o.copies.getName(files, path)
+		hasCopy := func(id string) bool { return o.copies.groupPaths(observer.readCommit(id).files, file.asset)[name] != nil }
+		if name == "" || slices.ContainsFunc(history, hasCopy) {
+			regained.add(file.edits)
+		}
+	}
+	return regained.subtract(change.oldState.files.listEdits())
 }
 
 // recordRecreatedCode records that stock Git, or the resolution of a conflict, puts back a mergeable file
@@ -202,7 +217,7 @@ func (o *oracle) recordChosenVersions(change transition, rejected []snapshot) {
 // unless a head has them. A void link can be a revert or a delete, so the live links' edits may come back.
 func (o *oracle) recordRetractions() {
 	for _, scope := range o.world.observer.listScopes() {
-		voided, revived, heads := []version{}, snapshot{}, snapshot{}
+		voided, revived, heads, undeletedAssets := []version{}, snapshot{}, snapshot{}, set{}
 		for _, path := range o.listKnownPaths() {
 			links := o.world.observer.readChain(scope, path)
 			heads[path] = getHead(links).version
@@ -212,6 +227,17 @@ func (o *oracle) recordRetractions() {
 					o.voidLinks[key] = true
 					voided, revived[path] = append(voided, candidate.version), heads[path]
 					o.recordRetractedCreate(path, candidate.version, links)
+					if index > 0 && candidate.digest == "" && len(candidate.movedTo) == 0 {
+						undeletedAssets[links[index-1].asset] = true
+					}
+				}
+			}
+		}
+		// The retract of a delete puts back this scope's version, without the edits that another scope made and deleted.
+		for asset := range undeletedAssets {
+			for _, deleted := range o.consents.listValid(asset, consentDelete) {
+				if deleted.clone == "" {
+					o.consents.addPublished(consentDiscard, asset, deleted.edits.subtract(heads.listEdits()))
 				}
 			}
 		}
@@ -338,20 +364,22 @@ func (o *oracle) recordOutdatedCreates(change transition) {
 	}
 }
 
-// recordForeignMoves covers a stock merge of source, from another scope, into oldHead. If source has moved an asset
-// that oldHead has deleted, both delete the old path, and the destination is a new file in this scope.
-func (o *oracle) recordForeignMoves(actor *workingCopy, oldHead, source string) {
-	observer := o.world.observer
-	ours, theirs := observer.readCommit(oldHead).files, observer.readCommit(source).files
-	for _, id := range observer.listMergeBases(oldHead, source) {
-		base := observer.readCommit(id).files
-		for path, file := range theirs {
-			oldPath := findSource(base, theirs, path)
-			isMoved, isDeleted := oldPath != "" && oldPath != path, len(ours.listPaths(file.asset)) == 0
-			if isMoved && isDeleted && actor.state.files[path].digest == file.digest {
-				o.consents.add(consentRecreate, file.asset, file.edits)
+// recordForeignRetractedEdits covers a stock merge of source, from another scope, that has an edit which is void in
+// this scope. A retract does not void the other scope's link, and it is no revert or delete that the merge could undo.
+func (o *oracle) recordForeignRetractedEdits(actor *workingCopy, source string) {
+	observer, scope := o.world.observer, o.world.getScope(actor.state.branch)
+	voidEdits, liveEdits := set{}, set{}
+	for _, path := range o.listKnownPaths() {
+		for _, candidate := range observer.readChain(scope, path) {
+			if candidate.isVoid {
+				voidEdits.add(candidate.edits)
+			} else {
+				liveEdits.add(candidate.edits)
 			}
 		}
+	}
+	for asset, edits := range observer.readCommit(source).files.groupEdits() {
+		o.consents.add(consentRestore, asset, edits.intersect(voidEdits).subtract(liveEdits))
 	}
 }
 

@@ -121,7 +121,7 @@ func (w *world) noteMerge(actor *workingCopy, oldHead, source string, conflicts 
 	})
 	w.oracle.recordStockMerge(actor, oldHead, source, conflicts, !isInOwnScope)
 	if !isInOwnScope {
-		w.oracle.recordForeignMoves(actor, oldHead, source)
+		w.oracle.recordForeignRetractedEdits(actor, source)
 		w.oracle.recordMergedDestinations(actor, source)
 	}
 }

@@ -63,9 +63,14 @@ func TestSeeds(t *testing.T) {
 // TestScripts replays the scripts of past failures.
 func TestScripts(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob(*scriptPattern)
+	replayScripts(t, *scriptPattern, func(t *testing.T, _ string, run *world) { reportRun(t, run) })
+}
+
+// replayScripts calls checkRun in a subtest for each script that matches the glob pattern.
+func replayScripts(t *testing.T, pattern string, checkRun func(t *testing.T, script string, run *world)) {
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
-	require.NotEmpty(t, paths, "no script matches %s", *scriptPattern)
+	require.NotEmpty(t, paths, "no script matches %s", pattern)
 	cluster := startCluster(t)
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".steps"), func(t *testing.T) {
@@ -74,7 +79,7 @@ func TestScripts(t *testing.T) {
 			require.NoError(t, err)
 			steps, err := parseScript(string(text))
 			require.NoError(t, err)
-			reportRun(t, replaySteps(cluster, steps))
+			checkRun(t, string(text), replaySteps(cluster, steps))
 		})
 	}
 }

@@ -249,6 +249,10 @@ func (o *oracle) checkUndos(branch, oldTip string, files snapshot, gained []stri
 			// A version that child puts back is published even if the tip lacks it, since a branch can merge child.
 			for asset, edits := range child.files.groupEdits() {
 				o.consents.use(asset, edits.subtract(parentEdits, tipEdits), "", gainKinds...)
+				// So is a copy beside its original, although the branch gains no edit.
+				if len(child.files.listPaths(asset)) > max(1, len(observer.readCommit(child.parents[0]).files.listPaths(asset))) {
+					o.consents.use(asset, edits, "", consentRecreate)
+				}
 			}
 		}
 	}
@@ -358,14 +362,16 @@ func (o *oracle) checkWorkingTree(change transition) {
 func (o *oracle) checkSidecars(change transition) {
 	observer := o.world.observer
 	inputs := append(o.world.listTipSnapshots(change.oldTips), change.oldState.files)
-	for id := range observer.listAncestors(change.oldState.head).subtract(o.publishedCommits) {
+	history := observer.listAncestors(change.oldState.head).subtract(o.publishedCommits)
+	// Advice can switch to another branch first.
+	history.add(observer.listAncestors(change.oldState.tips[change.actor.state.branch]).subtract(o.publishedCommits))
+	for id := range history {
 		inputs = append(inputs, observer.readCommit(id).files)
 	}
 	inputs = append(inputs, observer.readCommit(change.oldState.head).files)
-	inputs = append(inputs, o.listRestoredResolutions(change))
 	outputs := map[string]snapshot{}
 	if change.actor.state.operation == "" {
-		outputs["the working tree"] = change.actor.state.files
+		outputs["the working tree"] = o.resolveRestoredSidecars(change)
 	}
 	for _, branch := range sharedBranches {
 		if tip := o.world.tips[branch]; tip != "" {

@@ -46,8 +46,7 @@ func saveRun(t *testing.T, name string, run *world) {
 	}
 	first := run.violations[0]
 	prefix := filepath.Join(*failureDirectory, first.rule.name+"-"+name)
-	summary, _, _ := strings.Cut(first.detail, "\n")
-	script := fmt.Sprintf("# %s: %s\n%s", first.rule.name, summary, formatScript(run.steps))
+	script := first.formatHeader() + "\n" + formatScript(run.steps)
 	require.NoError(t, os.MkdirAll(*failureDirectory, 0o750))
 	require.NoError(t, os.WriteFile(prefix+".steps", []byte(script), 0o600))
 	require.NoError(t, os.WriteFile(prefix+".log", []byte(run.formatAccount(len(run.transcript))), 0o600))

@@ -2,6 +2,7 @@ package model_test
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 )
@@ -79,13 +80,15 @@ func (o *oracle) recordChosenDestination(change transition) {
 	}
 }
 
-// listRestoredResolutions returns the restored files, with their sidecars, that had several GUIDs in their revision.
-func (o *oracle) listRestoredResolutions(change transition) snapshot {
-	files := snapshot{}
+// resolveRestoredSidecars returns the working tree after change. A restored sidecar that had several GUIDs
+// in its revision has only that of its asset there, if the restore wrote exactly that sidecar.
+func (o *oracle) resolveRestoredSidecars(change transition) snapshot {
+	files := maps.Clone(change.actor.state.files)
 	for _, match := range restoredPattern.FindAllStringSubmatch(change.result.output, -1) {
-		path, source := cmp.Or(match[2], match[1]), o.world.observer.readCommit(match[3]).files
-		if sidecar := source[path+sidecarSuffix]; sidecar.hasSeveralGUIDs {
-			files[path], files[path+sidecarSuffix] = source[path], sidecar
+		sourcePath, source := cmp.Or(match[2], match[1]), o.world.observer.readCommit(match[3]).files
+		sidecar, path := source[sourcePath+sidecarSuffix], match[1]+sidecarSuffix
+		if sidecar.hasSeveralGUIDs && files[path].digest == sidecar.digest {
+			files[path] = version{digest: sidecar.digest, guid: computeGUID(source[sourcePath].asset)}
 		}
 	}
 	return files
