@@ -199,6 +199,9 @@ func (e *evaluation) findContentViolation(step *step, file *pendingFile) (Violat
 	if e.push.Overwrite {
 		return Violation{}, nil
 	}
+	if !step.isMerge && change.result.isAbsent() {
+		return e.findMisplacedDelete(step, chain)
+	}
 	if !step.isMerge {
 		return e.findMisplacedVersion(step, file)
 	}

@@ -7,7 +7,7 @@ import "causal.example/causal/internal/git/oid"
 // merge driver, if both sides of a squash, a rebase or a cherry-pick have the move, and one reuses its source.
 func (e *evaluation) findMisplacedVersion(step *step, file *pendingFile) (Violation, error) {
 	chain, change, content := file.chain, file.change, file.change.result.getContent()
-	if !chain.record.HasMoves || file.isMoved || content.IsZero() || content == emptyBlob {
+	if !chain.record.HasMoves || file.isMoved || content == emptyBlob {
 		return Violation{}, nil
 	}
 	if isNew, err := e.History.IsNew(content); err != nil || isNew {
@@ -44,4 +44,28 @@ func (e *evaluation) isMisplacedFrom(step *step, source LinkID, at snapshot, isH
 	}
 	found, err := chain.locate(parent)
 	return !isHolder || found.floor < index, err
+}
+
+// findMisplacedDelete returns the zero Violation unless step, which has one parent, rewrites a move of its branch and
+// deletes a later file at the move's source. A rebase does that without a conflict if its base has a squash of the move.
+func (e *evaluation) findMisplacedDelete(step *step, chain *fileChain) (Violation, error) {
+	oldTip := step.branch.OldTip
+	if !chain.record.HasMoves || oldTip.IsZero() {
+		return Violation{}, nil
+	}
+	position, err := chain.getCommitPosition(oldTip)
+	if err != nil || position == OffChain {
+		return Violation{}, err
+	}
+	link, err := chain.getLink(position)
+	if err != nil || !link.Move.IsSource() || !link.Content.IsZero() {
+		return Violation{}, err
+	}
+	if hadMove, err := e.History.IsAncestor(link.Revision, oldTip); err != nil || !hadMove {
+		return Violation{}, err
+	}
+	if hasMove, err := e.History.IsAncestor(link.Revision, step.commit); err != nil || hasMove {
+		return Violation{}, err
+	}
+	return Violation{Cause: CauseBehind, Link: new(chain.record.Head)}, nil
 }

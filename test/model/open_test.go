@@ -12,9 +12,10 @@ import (
 // commitIDPattern matches an id in a violation. Those of the server's commits differ between runs.
 var commitIDPattern = regexp.MustCompile(`commit [0-9a-f]{8} `)
 
-// formatHeader returns the first line of a script that ends in v.
+// formatHeader returns the first line of a script that ends in v. It omits the command, which changes with the advice.
 func (v violation) formatHeader() string {
 	summary, _, _ := strings.Cut(commitIDPattern.ReplaceAllString(v.detail, "commit "), "\n")
+	summary, _, _ = strings.Cut(summary, ", after ")
 	return fmt.Sprintf("# %s at step %d: %s", v.rule.name, v.stepID, summary)
 }
 
