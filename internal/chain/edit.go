@@ -13,6 +13,9 @@ func (e *evaluation) classifyEdit(step *step, file *pendingFile) (*pendingFile, 
 	case err != nil:
 		return nil, err
 	case !isUnmergeable:
+		if err := e.checkLastLockedEdit(step, file); err != nil {
+			return nil, err
+		}
 		return nil, e.checkExemptContent(step, file.change)
 	}
 	return file, nil

@@ -1,6 +1,10 @@
 package chain
 
-import "causal.example/causal/internal/git/oid"
+import (
+	"slices"
+
+	"causal.example/causal/internal/git/oid"
+)
 
 // includesTrunkContent reports whether parent, where the file is still mergeable, was derived from link 0: it forked
 // from that content, or one of its own commits took it. Edits of a mergeable file are not links, so such a
@@ -67,4 +71,24 @@ func (r Rules) canEditFrom(chain *fileChain, at snapshot) (bool, error) {
 		return containsHead, err
 	}
 	return newEvaluation(r, Push{}).isAheadOfBase(chain, at)
+}
+
+// checkLastLockedEdit refuses a merge that replaces the last link of a file that has since become "-lockable" with a
+// parent's version that lacks it. While the file was lockable, a conflict left that version in place without markers.
+func (e *evaluation) checkLastLockedEdit(step *step, file *pendingFile) error {
+	chain, change := file.chain, file.change
+	isChecked := step.isMerge && step.isNewCommit && !e.push.Overwrite
+	if !isChecked || !chain.endsWithEdit || file.parents.position != chain.record.Head.Index {
+		return nil
+	}
+	index := slices.IndexFunc(change.parents, change.result.hasSameContent)
+	if index < 0 {
+		return nil
+	}
+	isDerived, err := e.includesTrunkContent(chain, change.parents[index])
+	if err == nil && !isDerived {
+		violation := Violation{Cause: CauseDiscards, Link: new(chain.record.Head), Commit: step.commit, Path: change.getPath()}
+		e.addViolation(step.branch, change.key, violation)
+	}
+	return err
 }
