@@ -96,46 +96,10 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	}
 	switch {
 	case !submitted.commit.IsZero() && (submitted.commit != s.base || branch.Tip == ""):
-		deleted, added, err := s.listDeletesAndCreates(ctx, submitted.commit)
+		revision, err := s.pushSubmission(ctx, submitted, options, isCutOff, &plan, &result)
 		if err != nil {
 			return result, err
 		}
-		request := submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
-		if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
-			return result, explainOfflineSubmit(err)
-		}
-		if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
-			return result, err
-		}
-		if !isCutOff {
-			if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
-				return result, explainOfflineSubmit(err)
-			}
-		}
-		if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
-			return result, err
-		}
-		if err := s.refuseRecommittedCarries(ctx, local, options); err != nil {
-			return result, err
-		}
-		// The push repeats an upload that another replica may accept.
-		if err := s.uploadObjects(ctx, submitted.commit); err != nil && !isOffline(err) {
-			return result, err
-		}
-		if err := s.keepEditedLocks(ctx, &plan, submitted.local.Tip); err != nil {
-			return result, err
-		}
-		plan.isInPush = plan.isInPush && s.uploadedCommit == submitted.commit
-		request = submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
-		if !isCutOff && branch.Tip == formatID(s.base) {
-			request.KnownTip = s.base
-		}
-		revision, err := s.landCommit(ctx, branch, request, options)
-		if err != nil {
-			return result, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
-		}
-		result.Revision, result.Deleted, result.Added = revision.String(), deleted, added
-		s.notifyInfo(submitted.describeCarries()...)
 		// What the server has left to do overlaps the checkout and the release.
 		var background sync.WaitGroup
 		defer background.Wait()
@@ -157,6 +121,55 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		return result, nil
 	}
 	return result, s.finishRelease(ctx, locks, plan, &result)
+}
+
+// pushSubmission checks, uploads and lands submitted.commit, and returns the revision that it became.
+// It removes from plan the locks that must be kept, and describes the push in result.
+func (s *Session) pushSubmission(
+	ctx context.Context, submitted submission, options SubmitOptions, isCutOff bool, plan *releasePlan, result *SubmitResult,
+) (oid.ID, error) {
+	branch := submitted.local.branch
+	deleted, added, err := s.listDeletesAndCreates(ctx, submitted.commit)
+	if err != nil {
+		return oid.Zero, err
+	}
+	request := submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
+	if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
+		return oid.Zero, explainOfflineSubmit(err)
+	}
+	if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
+		return oid.Zero, err
+	}
+	if !isCutOff {
+		if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
+			return oid.Zero, explainOfflineSubmit(err)
+		}
+	}
+	if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
+		return oid.Zero, err
+	}
+	if err := s.refuseRecommittedCarries(ctx, submitted.local, options); err != nil {
+		return oid.Zero, err
+	}
+	// The push repeats an upload that another replica may accept.
+	if err := s.uploadObjects(ctx, submitted.commit); err != nil && !isOffline(err) {
+		return oid.Zero, err
+	}
+	if err := s.keepEditedLocks(ctx, plan, submitted.local.Tip); err != nil {
+		return oid.Zero, err
+	}
+	plan.isInPush = plan.isInPush && s.uploadedCommit == submitted.commit
+	request = submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
+	if !isCutOff && branch.Tip == formatID(s.base) {
+		request.KnownTip = s.base
+	}
+	revision, err := s.landCommit(ctx, branch, request, options)
+	if err != nil {
+		return oid.Zero, s.listUnpushableFiles(ctx, submitted, s.explainConflict(ctx, submitted, err))
+	}
+	result.Revision, result.Deleted, result.Added = revision.String(), deleted, added
+	s.notifyInfo(submitted.describeCarries()...)
+	return revision, nil
 }
 
 // registerBranchForSubmit is registerBranch, except that it returns only the name of a branch that it cannot register.
