@@ -45,4 +45,5 @@ I first counted a commit as saved if the server had accepted it on any branch. T
 another user's lost commit on `main`, made that commit count, and its author was never told to land it again. A trunk must now contain the commit.
 
 Other branches take forced updates, so their history proves nothing. If a restore undoes only such a branch's fast-forward to
-commits of another branch, those commits are safe, and nobody is told.
+commits of another branch, those commits are safe, and nobody was told. That gap, and the guesses above about copies and
+authors, led to the record of pushes in [bug-ops4-resend-omits-work.md](bug-ops4-resend-omits-work.md).

@@ -51,12 +51,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		// Another process may be writing the same choice, and holds the configuration's lock.
 		_ = fetchOrigin.RedirectLFS(ctx, remoteName, replicaURL)
 	}
-	if origin.HasOwnHelper() {
-		_ = origin.WriteSenderPolicy(ctx)
-	} else if program, err := findProgram(); err == nil && hasMajority {
-		// The remote has a new URL since setup, and the reply shows that it is a lock server.
-		_ = origin.InstallOwnHelper(ctx, program)
-	}
+	updateOwnHelper(ctx, origin, hasMajority)
 	if hasMajority {
 		kept, _ := workcopy.ListKeptRefs(ctx, git) // "git ls-remote" also runs outside a repository.
 		if len(kept) > 0 || isEpochNew(config, origin.GetEpoch()) {
@@ -83,6 +78,16 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		}
 	}
 	return err
+}
+
+// updateOwnHelper keeps the credential helper's settings current. The next transfer repeats a write that fails.
+func updateOwnHelper(ctx context.Context, origin *remote.Remote, hasMajority bool) {
+	if origin.HasOwnHelper() {
+		_ = origin.WriteSenderPolicy(ctx)
+	} else if program, err := findProgram(); err == nil && hasMajority {
+		// The remote has a new URL since setup, and the reply shows that it is a lock server.
+		_ = origin.InstallOwnHelper(ctx, program)
+	}
 }
 
 // prefetchAfterTransfer runs when Git has transferred the commits, and may not have updated its refs.

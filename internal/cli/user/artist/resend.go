@@ -105,11 +105,12 @@ func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
 	// The first branch that is pushed to a scope becomes its trunk.
 	var trunks, others []missingWork
 	for _, work := range missing {
-		if r.record.FindLastUpdate(api.BranchRefPrefix + work.Branch).CreatesScope {
-			trunks = append(trunks, work)
-		} else if work.Branch == api.DefaultBranch {
+		switch {
+		case work.Branch == api.DefaultBranch:
 			trunks = slices.Insert(trunks, 0, work)
-		} else {
+		case r.record.FindLastUpdate(api.BranchRefPrefix + work.Branch).CreatesScope:
+			trunks = append(trunks, work)
+		default:
 			others = append(others, work)
 		}
 	}
