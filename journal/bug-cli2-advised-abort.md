@@ -10,11 +10,18 @@
 **Rejected.** Naming more files in the `rescue` that precedes the abort: it needs the server, moves a valid edit off its branch, and
 misses a save between the advice and its use. Only a command that looks when it runs covers that.
 
-**Fix.** All advice names the new `git causal abort`. A file is the user's edit if it differs from `AUTO_MERGE`, the tree that Git wrote;
-`git causal merge` updates that ref with its corrections. The command stashes the edits without touching them, aborts, and writes back
+**Fix.** All advice names the new `git causal abort`. A file is the user's edit if it differs from the operation's result, which the command
+computes again, or reads from the record of `git causal merge`. The command stashes the edits without touching them, aborts, and writes back
 each one whose base is on disk again, with its staged version. An edit of the incoming version stays in a stash, because on
 the older version it would look like an edit of that one.
 
+**Wrong in the first version,** as a model tester of the client showed:
+
+- It took Git's `AUTO_MERGE` for the operation's result. `git stash pop` overwrites that ref, so popped edits were discarded.
+- It looked only at uncommitted files. `git add --update` and `--continue` put an edit into a commit that the abort drops.
+- It decided per path, and so kept one half of a move.
+- It compared with the disk after Git had applied an autostash, and left the older save there.
+
 **Cost.** One more command. A file added with `--intent-to-add` comes back staged as empty, with its content on disk.
 
-**Tests.** `TestAdvisedAbortKeepsUncommittedEdits` and `TestAbortStashesAnEditOfTheIncomingVersion` in `test/artist`.
+**Tests.** `TestAdvisedAbortKeepsUncommittedEdits` and the others in `test/artist/abort_test.go`.

@@ -80,3 +80,83 @@ func TestAbortStashesAnEditOfTheIncomingVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestAbortKeepsTheEditsOfAPoppedStash(t *testing.T) {
+	bob := stopAtTextConflict(newStudio(t), "pull --rebase")
+	bob.runCausal("abort")
+	bob.WriteFile(harbor, "stashed")
+	bob.WriteFile("Maps/New.umap", "new")
+	bob.RunGit("add", "Maps/New.umap")
+	bob.RunGit("stash")
+	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--rebase")
+	bob.WriteFile(notes, "resolved\n")
+	bob.RunGit("add", notes)
+	bob.RunGit("stash", "pop")
+
+	bob.runCausal("abort")
+
+	bob.expectFile(harbor, "stashed")
+	bob.expectFile("Maps/New.umap", "new")
+}
+
+func TestAbortKeepsAnEditThatTheRebaseHasCommitted(t *testing.T) {
+	bob := stopAtTextConflict(newStudio(t), "pull --rebase")
+	bob.runCausal("abort")
+	bob.CommitFile(notes, "by bob again\n")
+	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--rebase")
+	bob.WriteFile(notes, "resolved\n")
+	bob.WriteFile(harbor, "saved in the rebase")
+	bob.RunGit("add", "--update")
+	bob.RunExpectingFailure("CONFLICT", "git", "rebase", "--continue")
+
+	bob.runCausal("abort")
+
+	bob.expectFile(harbor, "saved in the rebase")
+	bob.expectChanges("M  " + harbor)
+}
+
+func TestAbortStashesAMoveOfTheIncomingVersionWhole(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"git mv", "mv"} {
+		t.Run(command, func(t *testing.T) {
+			const pier = "Maps/Pier.umap"
+			bob := stopAtTextConflict(newStudio(t), "pull --rebase")
+			bob.Run("sh", "-c", command+" "+docks+" "+pier)
+
+			bob.runCausal("abort")
+
+			bob.expectChanges()
+			bob.RunGit("pull", "--rebase", "--strategy-option=theirs")
+			bob.RunGit("stash", "pop")
+			bob.expectFile(pier, "docks v1")
+			require.NoFileExists(t, bob.GetPath(docks))
+		})
+	}
+}
+
+func TestAbortKeepsTheNewestSaveOnDiskAfterAnAutostash(t *testing.T) {
+	bob := stopAtTextConflict(newStudio(t), "pull --rebase")
+	bob.runCausal("abort")
+	bob.WriteFile(harbor, "first save")
+	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--rebase", "--autostash")
+	bob.WriteFile(harbor, "second save")
+
+	bob.runCausal("abort")
+
+	bob.expectFile(harbor, "second save")
+	require.Equal(t, "first save", bob.RunGit("cat-file", "--filters", "stash:"+harbor))
+}
+
+func TestAbortOfARevertKeepsOnlyTheUsersEdits(t *testing.T) {
+	bob := stopAtTextConflict(newStudio(t), "pull --rebase")
+	bob.runCausal("abort")
+	bob.RunGit("pull", "--rebase", "--strategy-option=theirs")
+	bob.RunExpectingFailure("CONFLICT", "git", "revert", "origin/main")
+	bob.expectFile(docks, "docks v0")
+	bob.WriteFile(harbor, "saved in the revert")
+
+	bob.runCausal("abort")
+
+	bob.expectFile(harbor, "saved in the revert")
+	bob.expectChanges(" M " + harbor)
+}

@@ -1,7 +1,6 @@
 package workcopy
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -9,12 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
-
-// operationResultRef names the tree that the unfinished operation wrote, with its conflict markers. Git maintains it.
-const operationResultRef = "AUTO_MERGE"
 
 // uncommittedEdit is a change that the user made, as opposed to the unfinished operation.
 type uncommittedEdit struct {
@@ -38,6 +33,9 @@ func (c *Copy) AbortOperation(ctx context.Context) (StashedEdits, error) {
 		return StashedEdits{}, err
 	}
 	edits, err := c.listUncommittedEdits(ctx, isUnstaged)
+	if err == nil {
+		edits, err = c.addCommittedEdits(ctx, edits)
+	}
 	if err != nil {
 		return StashedEdits{}, err
 	}
@@ -75,6 +73,11 @@ func (c *Copy) listPathsResetByAbort(ctx context.Context, operation string) (map
 	if err != nil {
 		return nil, err
 	}
+	moves, err := c.ListUncommittedMoves(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isMoved := MatchFiles(moves.ListConnected(func(string) bool { return true }))
 	isUnstaged := map[string]bool{}
 	for _, change := range changes {
 		versions, err := c.LookUpVersions(change.Path, c.Head, cmp.Or(target, c.Head))
@@ -82,7 +85,7 @@ func (c *Copy) listPathsResetByAbort(ctx context.Context, operation string) (map
 			return nil, err
 		}
 		isUntracked := versions[0].IsAbsent() && versions[1].IsAbsent()
-		if _, isStaged := staged[change.Path]; isStaged || (operation != "merge" && !isUntracked) {
+		if _, isStaged := staged[change.Path]; isStaged || isMoved(change.Path) || (operation != "merge" && !isUntracked) {
 			isUnstaged[change.Path] = isUnstaged[change.Path] || change.isUnstaged
 		}
 	}
@@ -92,7 +95,7 @@ func (c *Copy) listPathsResetByAbort(ctx context.Context, operation string) (map
 // listUncommittedEdits returns the edits among the keys of isUnstaged, and stores their content.
 func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]bool) ([]uncommittedEdit, error) {
 	paths := slices.Sorted(maps.Keys(isUnstaged))
-	result, err := c.readOperationResult(ctx)
+	result, err := c.computeOperationResult(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -115,14 +118,11 @@ func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]b
 	var edits []uncommittedEdit
 	for index, path := range paths {
 		edit := uncommittedEdit{staged: staged[index], working: working[index]}
-		if !isUnstaged[path] {
+		if !isUnstaged[path] && !c.IsOnDisk(path) {
 			edit.working = edit.staged // Outside a sparse checkout, it is not on disk.
 		}
-		if edit.base, err = c.LookUpInTree(result, path); err != nil {
+		if edit.base, err = c.findEditBase(result, edit.staged, path); err != nil {
 			return nil, err
-		}
-		if edit.base.Path != path {
-			edit.base = File{Path: path}
 		}
 		if conflict, isUnmerged := unmerged[path]; isUnmerged {
 			if edit.working.ID == conflict.Ours.ID || edit.working.ID == conflict.Theirs.ID || c.HasWorkingMarkers(path) {
@@ -143,41 +143,49 @@ func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]b
 	return edits, nil
 }
 
-// readOperationResult returns the tree of operationResultRef. A merge strategy other than the default writes none.
-// The result is then HEAD's tree with those staged files that are versions of the incoming commit.
-func (c *Copy) readOperationResult(ctx context.Context) (oid.ID, error) {
-	result, err := readID(ctx, c.Git, "rev-parse", "--verify", "--quiet", operationResultRef+"^{tree}")
-	if err != nil || !result.IsZero() {
-		return result, err
+// findEditBase returns the version of path that result has left on disk, or the incoming one if the user has staged that.
+func (c *Copy) findEditBase(result operationResult, staged File, path string) (File, error) {
+	incoming, err := c.LookUpInTree(result.incoming, path)
+	if err != nil || (incoming == staged && !staged.IsAbsent()) {
+		return incoming, err
 	}
-	tree, err := c.GetTreeID(c.Head)
-	if err != nil {
-		return oid.Zero, err
+	written, err := c.LookUpInTree(result.written, path)
+	if written.Path != path {
+		written = File{Path: path}
 	}
-	differences, err := c.Diff(ctx, c.Head, cmp.Or(c.GetIncomingCommit(), c.Head))
-	if err != nil {
-		return oid.Zero, err
-	}
-	stagedDifferences, err := c.diffIndexWithHead(ctx)
-	if err != nil {
-		return oid.Zero, err
-	}
-	var files []File
-	for _, difference := range differences {
-		if stagedDifferences[difference.New.Path] == difference.New {
-			files = append(files, difference.New)
-		}
-	}
-	return c.ReplaceFiles(ctx, tree, files)
+	return written, err
 }
 
-// isTextConflict reports whether result, a file that the operation wrote, has conflict markers and is not HEAD's version.
-func (c *Copy) isTextConflict(result File) bool {
-	if committed, err := c.LookUpFile(c.Head, result.Path); err != nil || committed == result || !result.Mode.IsRegular() {
-		return false
+// addCommittedEdits adds the edits in the commits that the abort drops.
+func (c *Copy) addCommittedEdits(ctx context.Context, edits []uncommittedEdit) ([]uncommittedEdit, error) {
+	committed, err := c.listEditsInNewCommits(ctx)
+	sortedPaths := listEditPaths(edits)
+	for _, difference := range committed {
+		if index, isEditedAgain := slices.BinarySearch(sortedPaths, difference.New.Path); !isEditedAgain {
+			edits = append(edits, uncommittedEdit{base: difference.Old, staged: difference.New, working: difference.New})
+		} else if edits[index].base == difference.New {
+			edits[index].base = difference.Old
+		}
 	}
-	content, _ := c.objects.read(c.Git, result.ID, object.TypeBlob) // Without content, the file counts as an edit.
-	return hasConflictMarkers(bytes.NewReader(content))
+	return edits, err
+}
+
+// findDisplacedPaths returns the paths of the edits whose base HEAD lacks, and of the other ends of their moves.
+func (c *Copy) findDisplacedPaths(ctx context.Context, edits []uncommittedEdit) (map[string]bool, error) {
+	committed, err := c.LookUpFiles(c.Head, listEditPaths(edits))
+	if err != nil {
+		return nil, err
+	}
+	isDisplaced, differences := map[string]bool{}, make([]Difference, len(edits))
+	for index, edit := range edits {
+		isDisplaced[edit.working.Path] = committed[index].ID != edit.base.ID
+		differences[index] = Difference{Old: edit.base, New: edit.working}
+	}
+	moves, err := c.ListMoves(ctx, differences)
+	for _, path := range moves.ListConnected(func(path string) bool { return isDisplaced[path] }) {
+		isDisplaced[path] = true
+	}
+	return isDisplaced, err
 }
 
 // diffIndexWithHead returns, by path, the index entries that differ from HEAD. An unmerged one is absent.
@@ -209,7 +217,8 @@ func (c *Copy) readStagedFiles(ctx context.Context, paths []string) ([]File, err
 	return files, err
 }
 
-// abortAndRestoreEdits runs Git's abort, and writes each edit back whose base is then on disk. It returns the others.
+// abortAndRestoreEdits runs Git's abort, and writes each edit back whose base HEAD then has. It returns
+// the other edits, and the earlier saves that it has replaced.
 func (c *Copy) abortAndRestoreEdits(
 	ctx context.Context, operation string, isUnstaged map[string]bool, edits []uncommittedEdit,
 ) (displaced []uncommittedEdit, err error) {
@@ -226,16 +235,24 @@ func (c *Copy) abortAndRestoreEdits(
 	if c.Head, err = c.ResolveCommit(ctx, "HEAD"); err != nil {
 		return nil, err
 	}
-	current, err := c.ReadInventory(ctx, listEditPaths(edits), false)
+	current, err := c.ReadInventory(ctx, listEditPaths(edits), true)
+	if err != nil {
+		return nil, err
+	}
+	isDisplaced, err := c.findDisplacedPaths(ctx, edits)
 	if err != nil {
 		return nil, err
 	}
 	var working, staged []File
 	replaced := Inventory{snapshot: current.snapshot}
 	for index, edit := range edits {
-		if current.Files[index].Working.ID != edit.base.ID {
+		if isDisplaced[edit.working.Path] {
 			displaced = append(displaced, edit)
 			continue
+		}
+		// Git has applied an autostash, which is an earlier save.
+		if earlier := current.Files[index].Working; earlier.ID != edit.base.ID && earlier.ID != edit.working.ID {
+			displaced = append(displaced, uncommittedEdit{base: edit.base, staged: edit.base, working: earlier})
 		}
 		working, replaced.Files = append(working, edit.working), append(replaced.Files, current.Files[index])
 		staged = append(staged, File{Path: edit.working.Path, Mode: edit.staged.Mode, ID: edit.staged.ID})

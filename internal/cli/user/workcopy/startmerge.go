@@ -129,5 +129,5 @@ func (c *Copy) writeMergeState(ctx context.Context, draft *object.Commit) error 
 		}
 	}
 	return errors.Join(c.Git.Run(ctx, "update-ref", "ORIG_HEAD", c.Head.String()),
-		c.Git.Run(ctx, "update-ref", operationResultRef, draft.Tree.String()))
+		c.recordMergeDraft(draft.Tree, c.GetMergeHead()))
 }

@@ -114,7 +114,7 @@ func (c *Copy) Close() { c.objects.close() }
 // as "merge", or "" if there is none.
 func (c *Copy) GetOperationInProgress() string {
 	for _, operation := range []struct{ file, subcommand string }{
-		{"rebase-merge", "rebase"}, {"rebase-apply", "rebase"}, {"MERGE_HEAD", "merge"},
+		{"rebase-merge", "rebase"}, {"rebase-apply/applying", "am"}, {"rebase-apply", "rebase"}, {"MERGE_HEAD", "merge"},
 		{"CHERRY_PICK_HEAD", "cherry-pick"}, {"REVERT_HEAD", "revert"},
 	} {
 		if _, err := os.Stat(filepath.Join(c.gitDirectory, operation.file)); err == nil || !c.readReftableRef(operation.file).IsZero() {

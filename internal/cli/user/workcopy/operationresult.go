@@ -1,0 +1,134 @@
+package workcopy
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// mergeDraftFileName is in the Git directory. It has the tree that StartMerge last wrote, and the two merged commits.
+const mergeDraftFileName = "causal-merge-draft"
+
+// operationResult is what an unfinished Git operation has put in the working tree, as opposed to the user.
+type operationResult struct {
+	// written has the files that the operation wrote, with conflict markers.
+	written oid.ID
+	// incoming is the tree of the other side, whose version resolves a conflict without being an edit.
+	incoming oid.ID
+}
+
+func (c *Copy) recordMergeDraft(tree, theirs oid.ID) error {
+	return os.WriteFile(filepath.Join(c.gitDirectory, mergeDraftFileName), []byte(formatIDLines([]oid.ID{tree, c.Head, theirs})), 0o666)
+}
+
+// readStateIDs returns the object ids in a file of the Git directory, or none if it is absent or malformed.
+func (c *Copy) readStateIDs(name string) []oid.ID {
+	content, _ := os.ReadFile(filepath.Join(c.gitDirectory, name))
+	ids, _ := parseIDs(string(content))
+	return ids
+}
+
+// computeOperationResult repeats the step at which the operation has stopped. Git's AUTO_MERGE
+// cannot serve, because "git stash pop" replaces it with a tree that has the user's edits.
+func (c *Copy) computeOperationResult(ctx context.Context) (result operationResult, err error) {
+	headTree, err := c.GetTreeID(c.Head)
+	incoming, reverted := c.GetIncomingCommit(), c.readPseudoRef("REVERT_HEAD")
+	if err != nil || cmp.Or(incoming, reverted).IsZero() {
+		return operationResult{written: headTree, incoming: headTree}, err
+	}
+	commit, err := c.ReadCommit(cmp.Or(incoming, reverted))
+	if err != nil {
+		return result, err
+	}
+	result.incoming = commit.Tree
+	ours, theirs := c.Head, incoming
+	if incoming.IsZero() || incoming != c.GetMergeHead() {
+		baseTree, err := c.GetTreeID(cmp.Or(commit.Parents...))
+		if err != nil {
+			return result, err
+		}
+		if baseTree = cmp.Or(baseTree, object.EmptyTreeID); incoming.IsZero() {
+			baseTree, result.incoming = result.incoming, baseTree
+		}
+		if ours, theirs, err = c.createMergeSides(ctx, baseTree, headTree, result.incoming); err != nil {
+			return result, err
+		}
+	} else if draft := c.readStateIDs(mergeDraftFileName); len(draft) == 3 && draft[1] == ours && draft[2] == theirs {
+		result.written = draft[0]
+		return result, nil
+	}
+	// It fails for unrelated histories. With HEAD's tree, more files count as the user's edits, and none is lost.
+	merged, _, _ := c.mergeTrees(ctx, ours, theirs)
+	result.written = cmp.Or(merged, headTree)
+	return result, nil
+}
+
+// createMergeSides returns two commits whose merge base has baseTree.
+func (c *Copy) createMergeSides(ctx context.Context, baseTree, oursTree, theirsTree oid.ID) (ours, theirs oid.ID, err error) {
+	base, err := c.CreateCommit(ctx, baseTree, "Base")
+	if err == nil {
+		ours, err = c.CreateCommit(ctx, oursTree, "Ours", base)
+	}
+	if err == nil {
+		theirs, err = c.CreateCommit(ctx, theirsTree, "Theirs", base)
+	}
+	return ours, theirs, err
+}
+
+// isTextConflict reports whether written, a file that the operation wrote, has conflict markers and is not HEAD's version.
+func (c *Copy) isTextConflict(written File) bool {
+	if committed, err := c.LookUpFile(c.Head, written.Path); err != nil || committed == written || !written.Mode.IsRegular() {
+		return false
+	}
+	content, _ := c.objects.read(c.Git, written.ID, object.TypeBlob) // Without content, the file counts as an edit.
+	return hasConflictMarkers(bytes.NewReader(content))
+}
+
+// listEditsInNewCommits returns the user's edits in the commits that a rebase, or a cherry-pick of several
+// commits, has made so far. An edit is a version that none of the commits being copied has.
+func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]Difference, error) {
+	readFirst := func(names ...string) (id oid.ID) {
+		for _, name := range names {
+			id = cmp.Or(id, cmp.Or(c.readStateIDs(name)...))
+		}
+		return id
+	}
+	start := readFirst("rebase-merge/onto", "rebase-apply/onto", "sequencer/head")
+	source := cmp.Or(readFirst("rebase-merge/orig-head", "rebase-apply/orig-head"), c.GetIncomingCommit())
+	if start.IsZero() || source.IsZero() || start == c.Head {
+		return nil, nil
+	}
+	copied, err := c.Git.Read(ctx, "log", "-m", "--root", "--format=", "--raw", "-z", "--no-abbrev", "--no-renames", "--no-relative",
+		start.String()+".."+source.String(), "--")
+	if err != nil {
+		return nil, err
+	}
+	isCopied := map[string]bool{} // It has the paths and the blob ids.
+	for field := range strings.SplitSeq(copied, "\x00") {
+		isCopied[field] = true
+		if columns := strings.Fields(field); len(columns) == 5 {
+			isCopied[columns[3]] = true
+		}
+	}
+	differences, err := c.Diff(ctx, start, c.Head)
+	if err != nil {
+		return nil, err
+	}
+	paths := make([]string, len(differences))
+	for index, difference := range differences {
+		paths[index], isCopied[difference.Old.ID.String()] = difference.New.Path, true
+	}
+	isUnmergeable, err := c.FindUnmergeable(ctx, paths)
+	return slices.DeleteFunc(differences, func(difference Difference) bool {
+		file := difference.New
+		isMergedText := isCopied[file.Path] && !isUnmergeable[file.Path]
+		return !file.Mode.IsBlob() || isCopied[file.ID.String()] || isMergedText
+	}), err
+}
