@@ -36,7 +36,7 @@ func TestReplicaWithAnOlderLFSDirectoryReportsAQuorumOnlyWithItsObjects(t *testi
 		return strings.Contains(body, "older than its log")
 	})
 	cluster.Restart("c")
-	cluster.WaitForReplicas("a")
+	waitForStatus(t, a.URL+"/readyz?quorum", http.StatusOK)
 	require.True(t, hasContent(w.getObjectPath(cluster, "a", w.content), w.content), "copy at a")
 }
 
