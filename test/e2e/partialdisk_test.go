@@ -36,8 +36,11 @@ func TestReplicaWithAnOlderLFSDirectoryReportsAQuorumOnlyWithItsObjects(t *testi
 		return strings.Contains(body, "older than its log")
 	})
 	cluster.Restart("c")
-	waitForStatus(t, a.URL+"/readyz?quorum", http.StatusOK)
-	require.True(t, hasContent(w.getObjectPath(cluster, "a", w.content), w.content), "copy at a")
+	cluster.WaitForReplicas("a")
+	// If b copies the object first, a majority has it, and a need not wait for its own copy.
+	hasCopy := func(name string) bool { return hasContent(w.getObjectPath(cluster, name, w.content), w.content) }
+	require.True(t, hasCopy("c") && (hasCopy("a") || hasCopy("b")), "copies on a majority")
+	testcluster.WaitUntil(t, "replica a has its copy", func() bool { return hasCopy("a") })
 }
 
 func TestRestoreRefusesADataDirectoryThatHasLostOnlyItsLog(t *testing.T) {
