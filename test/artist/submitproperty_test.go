@@ -258,13 +258,32 @@ func (w *submitWalk) submitUntilLanded() {
 			return
 		}
 	}
+	w.mergeBranchSometimes()
 	output, isAcknowledged := w.submitToMajority("causal", "submit")
 	if strings.Contains(output, "that was undone") {
 		w.alice.runCure(output)
 		_, isAcknowledged = w.submitToMajority("causal", "submit")
 	}
-	require.True(w.alice.t, isAcknowledged || w.hasOverlap(true), "%s: a submit without a conflict was refused: %s", w.branch, w.steps)
+	require.True(w.alice.t, isAcknowledged || w.hasOverlap(true) || w.undoesIndependentChange(),
+		"%s: a submit without a conflict was refused: %s", w.branch, w.steps)
 	w.resetAlice()
+}
+
+// mergeBranchSometimes runs "git causal merge" after an even number of steps, unless a conflict is possible.
+func (w *submitWalk) mergeBranchSometimes() {
+	if len(w.steps)%2 == 0 && !w.hasOverlap(false) {
+		w.logStep("causal merge", w.alice.runCausal("merge"))
+	}
+}
+
+// undoesIndependentChange reports whether alice's unlanded changes restore a file that bob has reverted, which a merge may call a conflict.
+func (w *submitWalk) undoesIndependentChange() bool {
+	for path, line := range w.getUnlandedBase() {
+		if isPicked := strings.HasPrefix(path, "walk/step-") && line == ""; !isPicked && w.localFiles[path] == line && w.branchFiles[path] != line {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *submitWalk) resetAlice() {

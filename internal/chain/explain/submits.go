@@ -8,21 +8,28 @@ import (
 	"causal.example/causal/api"
 )
 
-// formatUpdateCommand never returns a merge by stock Git, whose merge base lacks the commits that landed as copies.
-func formatUpdateCommand(branch string, needsMerge bool) string {
+// FormatUpdateCommand never returns a merge by stock Git, whose merge base lacks the commits that landed as copies.
+// needsMerge reports that a rebase would copy accepted commits or drop a merge.
+func FormatUpdateCommand(branch string, needsMerge bool) string {
 	if needsMerge {
 		return "git causal merge " + shellescape.Quote(branch)
 	}
 	return "git pull --rebase origin " + shellescape.Quote(branch)
 }
 
-// RefuseRebuild refuses a submit that cannot be rebuilt on branch for another cause than an overlap.
-func RefuseRebuild(cause error, branch string, needsMerge bool) *api.Refusal {
-	return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  %s",
-		branch, cause, formatUpdateCommand(branch, needsMerge))
+// FormatRebaseCommand returns the command that rebases every commit after baseRevision onto branch.
+func FormatRebaseCommand(branch, baseRevision string) string {
+	return fmt.Sprintf("git fetch origin %s && git rebase --onto %s %.12s",
+		shellescape.Quote(branch), shellescape.Quote("origin/"+branch), baseRevision)
 }
 
-// RefuseAmendedSubmit refuses commits that amend an earlier submit, whose last commit
+// RefuseRebuild refuses a submit that cannot be rebuilt on branch for another cause than an overlap.
+func RefuseRebuild(cause error, branch, updateCommand string) *api.Refusal {
+	return api.Refusef(api.CodeRefMoved, "The submit cannot be rebuilt on %s: %v.\nBring in the new work, then submit again:  %s",
+		branch, cause, updateCommand)
+}
+
+// RefuseAmendedSubmit refuses commits that amend submitted ones, the last of which
 // is submittedRevision. path is a file that also changed on branch, or "" if there is none.
 func RefuseAmendedSubmit(path, branch, submittedRevision string) *api.Refusal {
 	summary := fmt.Sprintf("Branch %s already has the commit that you amended.", branch)
@@ -31,7 +38,7 @@ func RefuseAmendedSubmit(path, branch, submittedRevision string) *api.Refusal {
 	}
 	return newFileRefusal(api.CodeRefMoved, path, branch, nil, summary,
 		"Add your result as a new commit, then submit again:  "+FormatFollowUpCommand(submittedRevision),
-		"Or keep the changes of both versions, then submit again:  "+formatUpdateCommand(branch, true))
+		"Or keep the changes of both versions, then submit again:  "+FormatUpdateCommand(branch, true))
 }
 
 // FormatFollowUpCommand returns the command that commits the tree of HEAD as a child of revision.
@@ -49,11 +56,14 @@ func RefuseUnconfirmedChange(path, branch string) *api.Refusal {
 }
 
 // RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.
-// isConflict reports that the other side built on that change.
-func RefuseLostRevert(path, branch, mergeRevision string, isConflict bool) *api.Refusal {
+// isConflict reports that the other side built on that change, and isPushed that a branch has the original commit.
+func RefuseLostRevert(path, branch, mergeRevision string, isConflict, isPushed bool) *api.Refusal {
 	advice := "Correct the merge, then push again:  git causal merge"
+	if isPushed {
+		advice = "To undo that change, edit or delete the file, commit, and push again."
+	}
 	if isConflict {
-		advice = "The other side edited that change further. To undo it all the same, edit or delete the file, commit, and push again."
+		advice = "The other side edited that change further or moved its file. To undo it all the same, edit or delete the file, commit, and push again."
 	}
 	return newFileRefusal(api.CodeConflict, path, branch, nil,
 		fmt.Sprintf("Merge %.12s brings back a change to %s that was undone, because Git did not know that your earlier submit had landed.",

@@ -242,11 +242,10 @@ func RefuseMissingLFSObject(path, objectID string) *api.Refusal {
 }
 
 // RefuseOverlap refuses a submit that changes a file which also changed on the branch.
-// With needsMerge it advises a merge, because a rebase would copy accepted commits or drop a merge.
-func RefuseOverlap(path, branch string, needsMerge bool) *api.Refusal {
+func RefuseOverlap(path, branch, updateCommand string) *api.Refusal {
 	return newFileRefusal(api.CodeRefMoved, path, branch, nil,
 		fmt.Sprintf("%s also changed on branch %s since your work began.", FormatName(path), branch),
-		"Bring in that change, then submit again:  "+formatUpdateCommand(branch, needsMerge))
+		"Bring in that change, then submit again:  "+updateCommand)
 }
 
 // DescribeRetractor returns "retracted by USER", or "retracted" for an empty user.

@@ -34,26 +34,55 @@ func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) erro
 		if len(merges) == 0 || command.New.IsZero() || !isBranchRef(command.Ref) {
 			continue
 		}
-		originals := slices.DeleteFunc(slices.Clone(plan.NewCommits), func(commit oid.ID) bool {
-			return len(objects.listCopies(command.Ref, commit)) == 0
-		})
-		for index := 0; index < len(merges) && len(originals) > 0; index++ {
-			reverts, err := p.listLostReverts(objects, command, merges[index], originals)
-			if err != nil {
-				return err
-			}
-			for _, revert := range reverts {
-				// The chain rule has decided a file that has a record.
-				if key := filekey.FromPath(revert.Path); !slices.ContainsFunc(plan.PushedFiles, func(file chain.FileID) bool { return file.Key == key }) {
-					return explain.RefuseLostRevert(revert.Path, state.GetBranchName(command.Ref), merges[index].String(), revert.IsConflict)
-				}
+		if err := p.refuseBranchLostReverts(objects, plan, command, merges); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refuseBranchLostReverts is refuseLostReverts for one command. merges are the new merges of plan.
+func (p *pushAttempt) refuseBranchLostReverts(objects *history, plan *chain.Plan, command gitproto.Command, merges []oid.ID) error {
+	name := state.GetBranchName(command.Ref)
+	branchIndex := slices.IndexFunc(plan.Branches, func(branch chain.BranchPlan) bool { return branch.Branch == name })
+	if branchIndex < 0 {
+		return nil
+	}
+	scope := plan.Branches[branchIndex].Scope
+	originals, err := objects.listOriginals(command, scope, plan.NewCommits)
+	if err != nil || len(originals) == 0 {
+		return err
+	}
+	isPushed := slices.ContainsFunc(originals, func(commit oid.ID) bool { return !slices.Contains(plan.NewCommits, commit) })
+	for _, merge := range merges {
+		reverts, err := p.listLostReverts(objects, command, merge, originals)
+		if err != nil {
+			return err
+		}
+		for _, revert := range reverts {
+			// The chain rule has decided a file that has a record.
+			file := chain.FileID{Scope: scope, Key: filekey.FromPath(revert.OriginalPath)}
+			if _, hasRecord := objects.getFileID(file).Record().Get(objects.reader); !hasRecord && !slices.Contains(plan.PushedFiles, file) {
+				return explain.RefuseLostRevert(revert.Path, name, merge.String(), revert.IsConflict, isPushed)
 			}
 		}
 	}
 	return nil
 }
 
-// listLostReverts checks merge, if command brings it. originals are the new commits that have copies on any branch.
+// listOriginals returns, oldest first, the commits of command that have copies on any branch and that
+// the trunk of scope lacks. An earlier push to any branch may have brought them, so newCommits is not enough.
+func (h *history) listOriginals(command gitproto.Command, scope string, newCommits []oid.ID) (commits []oid.ID, err error) {
+	record, _ := h.keys.Scope(scope).Get(h.reader)
+	if trunkTip := h.getTrunkTip(h.reader, record); trunkTip.IsZero() {
+		commits = slices.Clone(newCommits)
+	} else if err = h.ensureObjects(trunkTip); err == nil {
+		commits, err = h.listExclusiveCommits(h.git, command.New, trunkTip)
+	}
+	return slices.DeleteFunc(commits, func(commit oid.ID) bool { return len(h.listCopies(command.Ref, commit)) == 0 }), err
+}
+
+// listLostReverts checks merge, if command brings it. originals is the result of listOriginals.
 func (p *pushAttempt) listLostReverts(
 	objects *history, command gitproto.Command, merge oid.ID, originals []oid.ID,
 ) ([]treemerge.LostRevert, error) {
@@ -81,6 +110,9 @@ func (p *pushAttempt) listLostReverts(
 			return nil, err
 		}
 		copied = append(copied, unshared...)
+	}
+	if len(copied) == 0 {
+		return nil, nil
 	}
 	merger := treemerge.Merger{Workspace: p.incoming, Source: p.incoming.Reader, MergesText: true}
 	return merger.ListLostReverts(objects.ctx, merge, command.New, copied)

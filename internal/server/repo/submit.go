@@ -140,7 +140,7 @@ func (u *submit) recordLanding(s *session) error {
 		if err != nil {
 			return err
 		}
-		u.getAuthorshipKey(commit).Put(s.txn, u.tip)
+		u.getAuthorshipKey(commit).Put(s.txn, original)
 	}
 	return nil
 }

@@ -3,14 +3,13 @@ package repo
 import (
 	"cmp"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
-	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/server/treemerge"
 	"causal.example/causal/internal/storage/gitstore"
@@ -159,51 +158,45 @@ func (u *submit) findRebaseSource(objects *history, rebuilt rebuiltSubmit, key f
 	}
 }
 
-// getAuthorshipKey returns a key that commit shares with its amended versions.
-func (u *submit) getAuthorshipKey(commit *object.Commit) state.Key[oid.ID] {
-	return u.request.getKeys().CopiedAuthorship(fmt.Sprintln(u.request.Caller.Name, commit.Parents, commit.Author.Email, commit.Author.Time.Unix()))
-}
-
-// refuseAmendedSubmit returns nil unless an unlanded commit amends one that has landed as a copy. The branch would keep
-// what the amend removed. overlapPath is a path that the branch has changed too, or "" if there is none.
-func (u *submit) refuseAmendedSubmit(objects *history, rebuilt rebuiltSubmit, overlapPath string) error {
-	for _, id := range rebuilt.unlanded {
-		commit, err := u.incoming.ReadCommit(id)
-		if err != nil {
-			return err
-		}
-		// A script can make independent commits on one parent within a second, and those have equal times.
-		if overlapPath == "" && !commit.Committer.Time.After(commit.Author.Time) {
-			continue
-		}
-		submitted, exists := u.getAuthorshipKey(commit).Get(objects.reader)
-		if !exists || slices.Contains(rebuilt.copied, submitted) {
-			continue
-		}
-		switch hasLanded, err := objects.hasLanded(u.refName, submitted, rebuilt.oldTip); {
-		case err != nil:
-			return err
-		case hasLanded:
-			return explain.RefuseAmendedSubmit(overlapPath, state.GetBranchName(u.refName), submitted.String())
-		}
-	}
-	return nil
-}
-
 func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, canRebase bool, cause error) error {
 	branch := state.GetBranchName(u.refName)
+	updateCommand, err := u.formatUpdateCommand(rebuilt, canRebase)
+	if err != nil {
+		return err
+	}
 	if errors.Is(cause, treemerge.ErrNoMergeBase) || errors.Is(cause, gitstore.ErrPathConflict) {
-		return explain.RefuseRebuild(cause, branch, !canRebase)
+		return explain.RefuseRebuild(cause, branch, updateCommand)
 	}
 	overlap, isOverlap := errors.AsType[*treemerge.OverlapError](cause)
 	if !isOverlap {
 		return cause
 	}
-	if err := u.refuseAmendedSubmit(objects, rebuilt, overlap.Path); err != nil && canRebase {
-		return err
+	if canRebase {
+		if err := u.refuseAmendedSubmit(objects, rebuilt, overlap.Path); err != nil {
+			return err
+		}
 	}
 	if overlap.IsIdentical && u.isProvisional {
 		return explain.RefuseUnconfirmedChange(overlap.Path, branch)
 	}
-	return explain.RefuseOverlap(overlap.Path, branch, !canRebase)
+	return explain.RefuseOverlap(overlap.Path, branch, updateCommand)
+}
+
+// formatUpdateCommand returns a command that puts all unlanded commits on the branch's tip. "git pull --rebase"
+// omits every commit whose patch the branch has had, so it would lose one that makes an undone change again.
+func (u *submit) formatUpdateCommand(rebuilt rebuiltSubmit, canRebase bool) (string, error) {
+	branch := state.GetBranchName(u.refName)
+	hasRepeatedChange := slices.ContainsFunc(slices.Collect(maps.Values(rebuilt.changeCounts)), func(count int) bool { return count > 1 })
+	if !canRebase || (len(rebuilt.copied) == 0 && !hasRepeatedChange) {
+		return explain.FormatUpdateCommand(branch, !canRebase), nil
+	}
+	base := u.tip
+	for _, commit := range slices.Backward(rebuilt.unlanded) {
+		parents, err := u.incoming.GetParents(commit)
+		if err != nil || commit != base {
+			return explain.FormatUpdateCommand(branch, true), err
+		}
+		base = parents[0]
+	}
+	return explain.FormatRebaseCommand(branch, base.String()), nil
 }

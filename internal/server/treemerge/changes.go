@@ -86,6 +86,43 @@ func (m Merger) requireEqualFiles(workspaceCommit, sourceCommit oid.ID, counts C
 	return nil
 }
 
+// checkNetChanges returns an *OverlapError unless result, which is tip with each of commits applied, is also the merge of their
+// net diff. They differ if the commits make and undo a change that tip has too, which may be another user's independent edit.
+func (m Merger) checkNetChanges(ctx context.Context, tip, result oid.ID, commits []oid.ID) error {
+	if !m.MergesText || len(commits) < 2 {
+		return nil
+	}
+	changesByPath := map[string][]gitstore.Change{}
+	for _, commit := range commits {
+		err := visitOwnChanges(ctx, m.Source, commit, func(change gitstore.Change) error {
+			changesByPath[change.Path] = append(changesByPath[change.Path], change)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(changesByPath)) {
+		changes := changesByPath[path]
+		if len(changes) < 2 {
+			continue
+		}
+		current, currentError := findFile(m.Workspace.Reader, tip, path)
+		actual, actualError := findFile(m.Workspace.Reader, result, path)
+		if err := cmp.Or(currentError, actualError); err != nil {
+			return err
+		}
+		expected, err := m.mergeEntries(ctx, path, changes[0].Old, current, changes[len(changes)-1].New)
+		if err != nil {
+			return err
+		}
+		if actual != expected {
+			return &OverlapError{Path: path}
+		}
+	}
+	return nil
+}
+
 // addCopiedChanges returns a child of base with the changes of commits, or base if there are none.
 func (m Merger) addCopiedChanges(ctx context.Context, base oid.ID, commits []oid.ID) (oid.ID, error) {
 	for _, id := range commits {

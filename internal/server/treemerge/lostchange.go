@@ -1,6 +1,7 @@
 package treemerge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -11,6 +12,8 @@ import (
 // LostRevert is a file in which a merge brings back a change that one parent had undone.
 type LostRevert struct {
 	Path string
+	// OriginalPath is the path in the undone change. It differs from Path if a parent has moved the file.
+	OriginalPath string
 	// IsConflict reports that the other parent built on that change, so only a user can correct the merge.
 	IsConflict bool
 }
@@ -31,8 +34,12 @@ func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCo
 	if err != nil {
 		return nil, ignoreConflict(err)
 	}
+	destinations, err := m.findExactMoves(ctx, exactBase, merge)
+	if err != nil {
+		return nil, err
+	}
 	err = m.Workspace.DiffCommits(ctx, bases[0], exactBase, func(copied gitstore.Change) error {
-		revert, err := m.findLostRevert(ctx, copied, [...]oid.ID{parents[0], parents[1], merge, tip})
+		revert, err := m.findLostRevert(ctx, copied, cmp.Or(destinations[copied.Path], copied.Path), [...]oid.ID{parents[0], parents[1], merge, tip})
 		if revert != nil {
 			reverts = append(reverts, *revert)
 		}
@@ -41,11 +48,36 @@ func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCo
 	return reverts, err
 }
 
-// findLostRevert decides one file of ListLostReverts, and may return nil. commits are the two parents, the merge and the tip.
-func (m Merger) findLostRevert(ctx context.Context, copied gitstore.Change, commits [4]oid.ID) (_ *LostRevert, err error) {
+// findExactMoves maps each path that commit deletes from base to a path that it creates with the same content.
+func (m Merger) findExactMoves(ctx context.Context, base, commit oid.ID) (map[string]string, error) {
+	deletedEntries, createdPaths := map[string]gitstore.Entry{}, map[gitstore.Entry]string{}
+	err := m.Workspace.DiffCommits(ctx, base, commit, func(change gitstore.Change) error {
+		switch (gitstore.Entry{}) {
+		case change.New:
+			deletedEntries[change.Path] = change.Old
+		case change.Old:
+			createdPaths[change.New] = change.Path
+		}
+		return nil
+	})
+	destinations := map[string]string{}
+	for path, entry := range deletedEntries {
+		if destination, exists := createdPaths[entry]; exists {
+			destinations[path] = destination
+		}
+	}
+	return destinations, err
+}
+
+// findLostRevert decides one file of ListLostReverts, and may return nil. path is the file's
+// path in the merge. commits are the two parents, the merge and the tip.
+func (m Merger) findLostRevert(ctx context.Context, copied gitstore.Change, path string, commits [4]oid.ID) (_ *LostRevert, err error) {
 	var entries [len(commits)]gitstore.Entry
 	for index, commit := range commits {
-		if entries[index], err = findFile(m.Source, commit, copied.Path); err != nil {
+		if entries[index], err = findFile(m.Source, commit, path); err == nil && entries[index] == (gitstore.Entry{}) {
+			entries[index], err = findFile(m.Source, commit, copied.Path)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +87,7 @@ func (m Merger) findLostRevert(ctx context.Context, copied gitstore.Change, comm
 	}
 	expected, err := m.mergeEntries(ctx, copied.Path, copied.New, ours, theirs)
 	if _, isOverlap := errors.AsType[*OverlapError](err); isOverlap && final == committed {
-		return &LostRevert{Path: copied.Path, IsConflict: true}, nil
+		return &LostRevert{Path: path, OriginalPath: copied.Path, IsConflict: true}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -63,7 +95,7 @@ func (m Merger) findLostRevert(ctx context.Context, copied gitstore.Change, comm
 	if corrected, err := m.mergeEntries(ctx, copied.Path, committed, final, expected); err != nil || corrected == final {
 		return nil, err
 	}
-	return &LostRevert{Path: copied.Path}, nil
+	return &LostRevert{Path: path, OriginalPath: copied.Path, IsConflict: path != copied.Path}, nil
 }
 
 func (m Merger) mergeEntries(ctx context.Context, path string, base, ours, theirs gitstore.Entry) (gitstore.Entry, error) {

@@ -52,6 +52,7 @@ type Side struct {
 // Rebase writes a copy of each of commits, which have one parent each and are
 // oldest first, on top of tip, and returns the new tip.
 func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.ID, error) {
+	oldTip := tip
 	for _, id := range commits {
 		commit, err := m.Source.ReadCommit(id)
 		if err != nil {
@@ -66,7 +67,7 @@ func (m Merger) Rebase(ctx context.Context, tip oid.ID, commits []oid.ID) (oid.I
 			m.Originals[tip] = id
 		}
 	}
-	return tip, nil
+	return tip, m.checkNetChanges(ctx, oldTip, tip, commits)
 }
 
 // Merge returns a new commit whose parents are tip and side.Tip. The merge base
@@ -91,6 +92,7 @@ func (m Merger) MergeSeries(ctx context.Context, tip oid.ID, commits []oid.ID, m
 	if err != nil {
 		return oid.Zero, err
 	}
+	oldTip := tip
 	// Each step writes the merge with one more commit applied, and only the last one becomes reachable.
 	for _, commit := range commits {
 		parents, err := m.Source.GetParents(commit)
@@ -101,7 +103,7 @@ func (m Merger) MergeSeries(ctx context.Context, tip oid.ID, commits []oid.ID, m
 			return oid.Zero, err
 		}
 	}
-	return tip, nil
+	return tip, m.checkNetChanges(ctx, oldTip, tip, commits)
 }
 
 // MergeLarge is Merge at the cost of what tip has changed, however much side has. It ignores

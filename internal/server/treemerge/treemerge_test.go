@@ -152,3 +152,21 @@ func TestRebaseCopiesEachCommitAndRefusesAnyOverlap(t *testing.T) {
 		require.Equal(t, &treemerge.OverlapError{Path: "a", IsIdentical: onto == first}, err)
 	}
 }
+
+func TestSeriesThatUndoesAChangeOfTheTipIsAnOverlap(t *testing.T) {
+	t.Parallel()
+	merger, _ := newMerger(t)
+	merger.MergesText = true
+	workspace, baseFiles := merger.Workspace, tree{"a": "1\n2\n3\n4\n5\n"}
+	base := writeCommit(workspace, baseFiles)
+	first := writeCommit(workspace, tree{"a": "one\n2\n3\n4\n5\n"}, base)
+	commits := []oid.ID{first, writeCommit(workspace, baseFiles, first)}
+	overlap := &treemerge.OverlapError{Path: "a"}
+
+	for content, expected := range map[string]error{"one\n2\n3\n4\n5\n": overlap, "one\n2\n3\n4\nfive\n": overlap, "1\n2\n3\n4\nfive\n": nil} {
+		tip := writeCommit(workspace, tree{"a": content, "b": "1"}, base)
+		_, rebaseError := merger.Rebase(t.Context(), tip, commits)
+		_, mergeError := merger.MergeSeries(t.Context(), tip, commits, "Merge\n")
+		require.Equal(t, []error{expected, expected}, []error{rebaseError, mergeError}, content)
+	}
+}

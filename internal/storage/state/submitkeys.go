@@ -13,7 +13,7 @@ func (r RepositoryKeys) CommitCopies(commit oid.ID) Key[[]oid.ID] {
 	return Key[[]oid.ID]{joinKey(tableSubmitted, string(r), "copies") + string(commit[:])}
 }
 
-// CopiedAuthorship names the last commit of the submit that had a copied commit with this
+// CopiedAuthorship names the original of a copied commit with this
 // authorship, which is a text of the fields that "git commit --amend" keeps.
 func (r RepositoryKeys) CopiedAuthorship(authorship string) Key[oid.ID] {
 	const hashSize = 12

@@ -92,9 +92,15 @@ func (s *Session) isTrunk(ctx context.Context, branch string) (bool, error) {
 	return slices.ContainsFunc(list.Scopes, func(scope api.Scope) bool { return scope.Trunk == branch }), err
 }
 
-// refuseRewrittenSubmit is refuseRewrittenBranch for commits that landed as copies, which the working copy never had.
+// refuseRewrittenSubmit is refuseRewrittenBranch for the commits of a submit by stock Git, which moves no remote-tracking ref.
 func (s *Session) refuseRewrittenSubmit(ctx context.Context, branch api.Branch, commit, tip oid.ID, options SubmitOptions) error {
 	submitted, err := s.workingCopy.FindRewrittenSubmit(ctx, tip)
+	if err == nil && submitted.IsZero() {
+		var dropped workcopy.DroppedCommits
+		if dropped, err = s.workingCopy.FindDroppedCommits(ctx, tip); !dropped.IsReset {
+			submitted = dropped.Tip
+		}
+	}
 	if err != nil || submitted.IsZero() {
 		return err
 	}

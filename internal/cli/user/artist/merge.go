@@ -169,7 +169,8 @@ func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOp
 		return job, err
 	}
 	job.keepsOurs, job.takesTheirs = workcopy.NewMatcher(ours), workcopy.NewMatcher(theirs)
-	if _, err := s.connect(ctx); err != nil {
+	// A replica without a majority still plans a merge, and takes its push if only mergeable files change.
+	if _, err := s.connect(ctx); err != nil && api.GetCode(err) != api.CodeNoQuorum {
 		return job, err
 	}
 	branch, err := s.registerBranch(ctx)

@@ -48,6 +48,8 @@ type Merge struct {
 	Corrected []string
 	// copiesBase is Base with the commits that both sides have as copies, or zero if there are none.
 	copiesBase oid.ID
+	// copiedCommits are those commits on the side of Ours.
+	copiedCommits []oid.ID
 }
 
 // mergeTrees returns Git's merge of two commits and the index records of its conflicts.

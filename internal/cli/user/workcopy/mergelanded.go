@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
-	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -15,7 +13,7 @@ import (
 // result for mergeable files. The server's plan decides the others by their chains.
 
 // CommitFilter reports whether a commit is the user's work for the branch that is being merged. A
-// cherry-pick between two published branches is not, so its revert stays on its own branch, as in Git.
+// cherry-pick between two published branches is not, so no merge spreads its revert without a conflict.
 type CommitFilter func(oid.ID) (bool, error)
 
 // MatchAllCommits is the CommitFilter for a merge of a branch with its own pushed commits.
@@ -27,11 +25,15 @@ func (c *Copy) MergeLandedWork(ctx context.Context, ours, theirs oid.ID, isOwn C
 	if err != nil || merge.Base.IsZero() {
 		return merge, err
 	}
-	exact, err := c.mergeOverCopies(ctx, merge, isOwn)
+	pairs, err := c.findCopies(ctx, ours, theirs)
 	if err != nil {
 		return merge, err
 	}
-	if merge.copiesBase = exact.copiesBase; !merge.copiesBase.IsZero() {
+	exact, err := c.mergeOverCopies(ctx, merge, pairs, isOwn)
+	if err != nil {
+		return merge, err
+	}
+	if merge.copiesBase, merge.copiedCommits = exact.copiesBase, exact.copiedCommits; !merge.copiesBase.IsZero() {
 		paths, err := c.ListDifferentPaths(ctx, merge.Tree, exact.Tree)
 		if err != nil {
 			return merge, err
@@ -49,14 +51,21 @@ func (c *Copy) MergeLandedWork(ctx context.Context, ours, theirs oid.ID, isOwn C
 			return merge, err
 		}
 	}
-	err = c.mergeRepeatedChanges(ctx, &merge, isOwn)
+	err = c.mergeRepeatedChanges(ctx, &merge, pairs, isOwn)
 	return merge, err
 }
 
 // correctCommittedMerge is MergeLandedWork for a merge that Git has made. It
 // corrects the results that the user did not change, as far as that adds no conflict.
 func (c *Copy) correctCommittedMerge(ctx context.Context, merge *Merge, isOwn CommitFilter) error {
-	exact, err := c.mergeOverCopies(ctx, *merge, isOwn)
+	if merge.Base.IsZero() {
+		return nil
+	}
+	pairs, err := c.findCopies(ctx, merge.Ours, merge.Theirs)
+	if err != nil {
+		return err
+	}
+	exact, err := c.mergeOverCopies(ctx, *merge, pairs, isOwn)
 	if err != nil || exact.copiesBase.IsZero() {
 		return err
 	}
@@ -68,17 +77,13 @@ func (c *Copy) correctCommittedMerge(ctx context.Context, merge *Merge, isOwn Co
 }
 
 // mergeOverCopies repeats merge from a base that includes the commits which both sides have
-// as copies. It returns the zero Merge if there are none.
-func (c *Copy) mergeOverCopies(ctx context.Context, merge Merge, isOwn CommitFilter) (Merge, error) {
-	if merge.Base.IsZero() {
-		return Merge{}, nil
-	}
-	pairs, err := c.findCopies(ctx, merge.Ours, merge.Theirs)
-	if err != nil {
-		return Merge{}, err
-	}
+// as copies. It returns the zero Merge if there are none. pairs is the result of findCopies for its sides.
+func (c *Copy) mergeOverCopies(ctx context.Context, merge Merge, pairs []commitPair, isOwn CommitFilter) (Merge, error) {
 	base := merge.Base
-	for _, pair := range slices.DeleteFunc(pairs, func(pair commitPair) bool { return !pair.hasSameCommitter }) {
+	for _, pair := range pairs {
+		if !pair.hasSameCommitter {
+			continue
+		}
 		isLeftOwn, leftError := isOwn(pair.left)
 		isRightOwn, rightError := isOwn(pair.right)
 		if err := cmp.Or(leftError, rightError); err != nil {
@@ -87,6 +92,7 @@ func (c *Copy) mergeOverCopies(ctx context.Context, merge Merge, isOwn CommitFil
 		if !isLeftOwn && !isRightOwn {
 			continue
 		}
+		merge.copiedCommits = append(merge.copiedCommits, pair.left)
 		// As in Git's own virtual bases, conflict markers make the merge conflict unless the sides agree.
 		picked, err := c.PickCommit(ctx, base, pair.left)
 		if err == nil {
@@ -115,7 +121,7 @@ func (c *Copy) mergeFromBase(ctx context.Context, merge Merge, base oid.ID) (Mer
 		}
 	}
 	exact, err := c.MergeCommits(ctx, sides[0], sides[1])
-	exact.copiesBase = base
+	exact.copiesBase, exact.copiedCommits = base, merge.copiedCommits
 	return exact, err
 }
 
@@ -150,168 +156,6 @@ func (c *Copy) takeResults(ctx context.Context, merge *Merge, source Merge, path
 	merge.Corrected = append(slices.DeleteFunc(merge.Corrected, isTaken), paths...)
 	merge.Tree, err = c.ReplaceFiles(ctx, merge.Tree, files)
 	return err
-}
-
-// fileChange is one commit's change of one file.
-type fileChange struct {
-	Difference
-	commit oid.ID
-}
-
-// mergeRepeatedChanges merges one commit at a time each file that both sides changed and
-// several commits of merge.Ours did, because merge.Theirs may have an intermediate version.
-func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, isOwn CommitFilter) error {
-	changesByPath, err := c.listFileChanges(ctx, merge.Ours, merge.Theirs)
-	if err != nil {
-		return err
-	}
-	var files, sharedFiles []File
-	var paths []string
-	for path, changes := range changesByPath {
-		if len(changes) < 2 {
-			continue
-		}
-		file, isMerged, err := c.applyFileChanges(ctx, *merge, changes)
-		if err != nil {
-			return err
-		}
-		if !isMerged {
-			shared, err := c.findSharedVersion(ctx, *merge, changes, isOwn)
-			if err != nil {
-				return err
-			}
-			if !shared.IsAbsent() {
-				sharedFiles = append(sharedFiles, shared)
-			}
-			continue
-		}
-		current, err := c.LookUpInTree(merge.Tree, path)
-		if err != nil {
-			return err
-		}
-		if current == file && !slices.Contains(merge.Conflicts, path) {
-			continue
-		}
-		isOwnChange, err := isOwn(changes[len(changes)-1].commit)
-		if err != nil {
-			return err
-		}
-		if isOwnChange {
-			files, paths = append(files, file), append(paths, path)
-		}
-	}
-	tree, err := c.ReplaceFiles(ctx, merge.Tree, files)
-	if err != nil {
-		return err
-	}
-	if err := c.takeResults(ctx, merge, Merge{Tree: tree}, paths); err != nil || len(sharedFiles) == 0 {
-		return err
-	}
-	return c.addHiddenConflicts(ctx, merge, sharedFiles)
-}
-
-// findSharedVersion returns the newest intermediate version of changes that merge.Theirs
-// has had and changed further. It is absent if there is none, or if the file conflicts anyway.
-func (c *Copy) findSharedVersion(ctx context.Context, merge Merge, changes []fileChange, isOwn CommitFilter) (File, error) {
-	last := changes[len(changes)-1]
-	versions, err := c.LookUpVersions(last.New.Path, cmp.Or(merge.copiesBase, merge.Base), merge.Theirs)
-	if err != nil || versions[0] == versions[1] || slices.Contains(merge.Conflicts, last.New.Path) {
-		return File{}, err
-	}
-	if isOwnChange, err := isOwn(last.commit); err != nil || !isOwnChange {
-		return File{}, err
-	}
-	for _, change := range slices.Backward(changes) {
-		hadContent, err := c.HadContent(ctx, merge.Base, merge.Theirs, change.New.Path, change.New.ID)
-		if err != nil || (hadContent && change.New == last.New) {
-			return File{}, err
-		}
-		if hadContent {
-			return change.New, nil
-		}
-	}
-	return File{}, nil
-}
-
-// addHiddenConflicts adds to merge the conflicts that it has in sharedFiles with those as their base versions.
-func (c *Copy) addHiddenConflicts(ctx context.Context, merge *Merge, sharedFiles []File) error {
-	base := cmp.Or(merge.copiesBase, merge.Base)
-	tree, err := c.GetTreeID(base)
-	if err == nil {
-		tree, err = c.ReplaceFiles(ctx, tree, sharedFiles)
-	}
-	if err == nil {
-		base, err = c.createChild(ctx, base, tree)
-	}
-	if err != nil {
-		return err
-	}
-	exact, err := c.mergeFromBase(ctx, *merge, base)
-	if err != nil {
-		return err
-	}
-	return c.takeResults(ctx, merge, exact, slices.DeleteFunc(slices.Clone(exact.Conflicts), MatchFiles(merge.Conflicts)))
-}
-
-// listFileChanges returns by path, oldest first, the changes of the commits other than merges that tip has and excludedTip lacks.
-func (c *Copy) listFileChanges(ctx context.Context, tip, excludedTip oid.ID) (map[string][]fileChange, error) {
-	commits, err := c.Git.Read(ctx, "rev-list", "--topo-order", "--reverse", "--no-merges", tip.String(), "^"+excludedTip.String())
-	if err != nil || !strings.Contains(commits, "\n") {
-		return nil, err
-	}
-	output, err := c.Git.WithInput(commits+"\n").Read(ctx, "diff-tree", "--stdin", "--no-renames", "--no-abbrev", "-r", "-z")
-	if err != nil {
-		return nil, err
-	}
-	changes := map[string][]fileChange{}
-	var commit oid.ID
-	// A commit's id precedes its changes, each of which has two fields.
-	for fields := gitcli.SplitFields(output); len(fields) > 1; fields = fields[1:] {
-		if !strings.HasPrefix(fields[0], ":") {
-			if commit, err = oid.Parse(fields[0]); err != nil {
-				return nil, err
-			}
-			continue
-		}
-		differences, err := parseRawDiff(gitcli.JoinFields(fields[:2]))
-		if err != nil {
-			return nil, err
-		}
-		fields = fields[1:]
-		changes[fields[0]] = append(changes[fields[0]], fileChange{differences[0], commit})
-	}
-	return changes, nil
-}
-
-// applyFileChanges applies to the file of merge.Theirs those of changes that lead from the base's version to that of
-// merge.Ours. isMerged is false if they conflict, are no such sequence, or merge.Theirs has the base's version.
-func (c *Copy) applyFileChanges(ctx context.Context, merge Merge, changes []fileChange) (_ File, isMerged bool, _ error) {
-	versions, err := c.LookUpVersions(changes[0].New.Path, cmp.Or(merge.copiesBase, merge.Base), merge.Ours, merge.Theirs)
-	if err != nil {
-		return File{}, false, err
-	}
-	base, ours, result := versions[0], versions[1], versions[2]
-	start := len(changes)
-	for index, next := len(changes)-1, ours; index >= 0 && changes[index].New == next; index-- {
-		if next = changes[index].Old; next == base {
-			start = index
-		}
-	}
-	if changes = changes[start:]; result == base || len(changes) < 2 {
-		return File{}, false, nil
-	}
-	if slices.ContainsFunc(changes, func(change fileChange) bool { return change.New == result }) {
-		return ours, true, nil
-	}
-	for _, change := range changes {
-		if change.Old.Mode != change.New.Mode {
-			return File{}, false, nil
-		}
-		if result, isMerged, err = c.MergeFile(ctx, change.Old.ID, result, change.New); !isMerged {
-			return File{}, false, err
-		}
-	}
-	return result, true, nil
 }
 
 // FindSharedChange returns a mergeable file in which the pushed side of merge, a step

@@ -1,0 +1,255 @@
+package workcopy
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/gitcli"
+	"causal.example/causal/internal/git/oid"
+)
+
+// fileChange is one commit's change of one file.
+type fileChange struct {
+	Difference
+	commit oid.ID
+}
+
+// mergeRepeatedChanges merges one commit at a time each file that both sides changed and
+// several commits of merge.Ours did, because merge.Theirs may have an intermediate version.
+// pairs is the result of findCopies for the sides of merge.
+func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, pairs []commitPair, isOwn CommitFilter) error {
+	changesByPath, err := c.listFileChanges(ctx, merge.Ours, merge.Theirs)
+	if err != nil {
+		return err
+	}
+	hasCopy := map[oid.ID]bool{}
+	for _, pair := range pairs {
+		hasCopy[pair.left] = true
+	}
+	isPicked := func(change fileChange) bool { return hasCopy[change.commit] }
+	filesByOutcome := map[seriesOutcome][]File{}
+	for _, changes := range changesByPath {
+		changes = slices.DeleteFunc(changes, func(change fileChange) bool { return slices.Contains(merge.copiedCommits, change.commit) })
+		if len(changes) < 2 {
+			continue
+		}
+		file, outcome, err := c.mergeFileSeries(ctx, *merge, changes, isPicked, isOwn)
+		if err != nil {
+			return err
+		}
+		filesByOutcome[outcome] = append(filesByOutcome[outcome], file)
+	}
+	files := slices.Concat(filesByOutcome[seriesConflicts], filesByOutcome[seriesMerged])
+	paths := make([]string, len(files))
+	for index, file := range files {
+		paths[index] = file.Path
+	}
+	tree, err := c.ReplaceFiles(ctx, merge.Tree, files)
+	if err == nil {
+		err = c.takeResults(ctx, merge, Merge{Tree: tree, Conflicts: paths[:len(filesByOutcome[seriesConflicts])]}, paths)
+	}
+	if err != nil || len(filesByOutcome[seriesSharesVersion]) == 0 {
+		return err
+	}
+	return c.addHiddenConflicts(ctx, merge, filesByOutcome[seriesSharesVersion])
+}
+
+// seriesOutcome gives the meaning of the file that mergeFileSeries returns.
+type seriesOutcome int
+
+const (
+	seriesKeepsGitResult seriesOutcome = iota
+	seriesMerged                       // The file replaces Git's result.
+	seriesConflicts                    // The file replaces Git's result as a conflict.
+	seriesSharesVersion                // The file is a newer base version.
+)
+
+// mergeFileSeries decides the file of changes. isPicked selects those of which merge.Theirs has a cherry-pick or the original.
+func (c *Copy) mergeFileSeries(
+	ctx context.Context, merge Merge, changes []fileChange, isPicked func(fileChange) bool, isOwn CommitFilter,
+) (File, seriesOutcome, error) {
+	last := changes[len(changes)-1]
+	path := last.New.Path
+	versions, err := c.LookUpVersions(path, cmp.Or(merge.copiesBase, merge.Base), merge.Ours, merge.Theirs)
+	if err != nil || versions[0] == versions[2] {
+		return File{}, seriesKeepsGitResult, err
+	}
+	series, theirs := selectSeries(changes, versions[0], versions[1]), versions[2]
+	file, isMerged, applyError := applyFileChanges(ctx, theirs, series, c.MergeFile)
+	gitResult, lookUpError := c.LookUpInTree(merge.Tree, path)
+	isGitConflict := slices.Contains(merge.Conflicts, path)
+	if err := cmp.Or(applyError, lookUpError); err != nil || (isMerged && file == gitResult && !isGitConflict) {
+		return File{}, seriesKeepsGitResult, err
+	}
+	isOwnChange, err := isOwn(last.commit)
+	if err != nil || (!isOwnChange && !slices.ContainsFunc(changes, isPicked)) {
+		return File{}, seriesKeepsGitResult, err
+	}
+	// The merge by lines only spares most files this slower one.
+	mergeFile := c.newDriverMerger(merge.Ours)
+	if isMerged {
+		file, isMerged, err = applyFileChanges(ctx, theirs, series, mergeFile)
+	}
+	switch {
+	case err != nil, isGitConflict && (!isMerged || !isOwnChange):
+		return File{}, seriesKeepsGitResult, err
+	case !isMerged:
+		return c.findSharedVersion(ctx, merge, changes)
+	case isGitConflict:
+		return file, seriesMerged, nil
+	case file == gitResult:
+		return File{}, seriesKeepsGitResult, nil
+	}
+	// file undoes a change that merge.Theirs has. Equal content does not prove that it is the user's change, but a cherry-pick does.
+	if remaining := slices.DeleteFunc(slices.Clone(series), isPicked); isOwnChange && len(remaining) < len(series) {
+		if rebased, isMerged, err := applyFileChanges(ctx, theirs, remaining, mergeFile); err != nil || (isMerged && rebased == file) {
+			return file, seriesMerged, err
+		}
+	}
+	file, err = c.writeConflict(ctx, merge.Ours, file, gitResult)
+	return file, seriesConflicts, err
+}
+
+// findSharedVersion returns the newest intermediate version of changes that merge.Theirs
+// has had and changed further, if there is one. Its results are those of mergeFileSeries.
+func (c *Copy) findSharedVersion(ctx context.Context, merge Merge, changes []fileChange) (File, seriesOutcome, error) {
+	for _, change := range slices.Backward(changes) {
+		hadContent, err := c.HadContent(ctx, merge.Base, merge.Theirs, change.New.Path, change.New.ID)
+		if err != nil || (hadContent && change.New == changes[len(changes)-1].New) {
+			return File{}, seriesKeepsGitResult, err
+		}
+		if hadContent && change.New.IsAbsent() {
+			break
+		}
+		if hadContent {
+			return change.New, seriesSharesVersion, nil
+		}
+	}
+	return File{}, seriesKeepsGitResult, nil
+}
+
+// addHiddenConflicts adds to merge the conflicts that it has in sharedFiles with those as their base versions.
+func (c *Copy) addHiddenConflicts(ctx context.Context, merge *Merge, sharedFiles []File) error {
+	base, err := c.createChildWithFiles(ctx, cmp.Or(merge.copiesBase, merge.Base), sharedFiles...)
+	if err != nil {
+		return err
+	}
+	exact, err := c.mergeFromBase(ctx, *merge, base)
+	if err != nil {
+		return err
+	}
+	return c.takeResults(ctx, merge, exact, slices.DeleteFunc(slices.Clone(exact.Conflicts), MatchFiles(merge.Conflicts)))
+}
+
+// listFileChanges returns by path, oldest first, the changes of the commits other than merges that tip has and excludedTip lacks.
+func (c *Copy) listFileChanges(ctx context.Context, tip, excludedTip oid.ID) (map[string][]fileChange, error) {
+	commits, err := c.Git.Read(ctx, "rev-list", "--topo-order", "--reverse", "--no-merges", tip.String(), "^"+excludedTip.String())
+	if err != nil || !strings.Contains(commits, "\n") {
+		return nil, err
+	}
+	output, err := c.Git.WithInput(commits+"\n").Read(ctx, "diff-tree", "--stdin", "--no-renames", "--no-abbrev", "-r", "-z")
+	if err != nil {
+		return nil, err
+	}
+	changes := map[string][]fileChange{}
+	var commit oid.ID
+	// A commit's id precedes its changes, each of which has two fields.
+	for fields := gitcli.SplitFields(output); len(fields) > 1; fields = fields[1:] {
+		if !strings.HasPrefix(fields[0], ":") {
+			if commit, err = oid.Parse(fields[0]); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		differences, err := parseRawDiff(gitcli.JoinFields(fields[:2]))
+		if err != nil {
+			return nil, err
+		}
+		fields = fields[1:]
+		changes[fields[0]] = append(changes[fields[0]], fileChange{differences[0], commit})
+	}
+	return changes, nil
+}
+
+// selectSeries returns the longest suffix of changes that leads from base to final, or nil if it has fewer than two elements.
+func selectSeries(changes []fileChange, base, final File) []fileChange {
+	start := len(changes)
+	for index, next := len(changes)-1, final; index >= 0 && changes[index].New == next; index-- {
+		if next = changes[index].Old; next == base {
+			start = index
+		}
+	}
+	if len(changes)-start < 2 {
+		return nil
+	}
+	return changes[start:]
+}
+
+// fileMerger has the contract of MergeFile.
+type fileMerger func(ctx context.Context, ancestor oid.ID, target, changed File) (_ File, isMerged bool, _ error)
+
+// applyFileChanges applies changes to target in order. isMerged is false if they conflict or are empty.
+func applyFileChanges(ctx context.Context, target File, changes []fileChange, mergeFile fileMerger) (_ File, isMerged bool, err error) {
+	if slices.ContainsFunc(changes, func(change fileChange) bool { return change.New == target }) {
+		return changes[len(changes)-1].New, true, nil
+	}
+	for _, change := range changes {
+		switch {
+		case target == change.Old:
+			target = change.New
+		case change.Old.Mode != change.New.Mode:
+			return File{}, false, nil
+		default:
+			if target, isMerged, err = mergeFile(ctx, change.Old.ID, target, change.New); !isMerged {
+				return File{}, false, err
+			}
+		}
+	}
+	return target, len(changes) > 0, nil
+}
+
+// newDriverMerger returns a fileMerger that uses the merge driver of the path, with changed on the side of the commit ours.
+func (c *Copy) newDriverMerger(ours oid.ID) fileMerger {
+	return func(ctx context.Context, ancestor oid.ID, target, changed File) (File, bool, error) {
+		return c.mergeVersions(ctx, ours, File{Path: changed.Path, Mode: changed.Mode, ID: ancestor}, changed, target)
+	}
+}
+
+// writeConflict returns a file with conflict markers where ours and theirs differ, or the one that is not absent.
+func (c *Copy) writeConflict(ctx context.Context, template oid.ID, ours, theirs File) (File, error) {
+	file, _, err := c.mergeVersions(ctx, template, File{Path: ours.Path}, ours, theirs)
+	return file, err
+}
+
+// mergeVersions has Git merge three versions of one path. All other files, such as attributes, are those of the commit template.
+func (c *Copy) mergeVersions(ctx context.Context, template oid.ID, base, ours, theirs File) (_ File, isMerged bool, _ error) {
+	baseCommit, err := c.createChildWithFiles(ctx, template, base)
+	if err != nil {
+		return File{}, false, err
+	}
+	oursCommit, oursError := c.createChildWithFiles(ctx, baseCommit, ours)
+	theirsCommit, theirsError := c.createChildWithFiles(ctx, baseCommit, theirs)
+	if err := cmp.Or(oursError, theirsError); err != nil {
+		return File{}, false, err
+	}
+	tree, stages, err := c.mergeTrees(ctx, oursCommit, theirsCommit)
+	if err != nil {
+		return File{}, false, err
+	}
+	file, err := c.LookUpInTree(tree, ours.Path)
+	return file, err == nil && len(stages) == 0, err
+}
+
+// createChildWithFiles is createChild for the tree of parent with files replaced.
+func (c *Copy) createChildWithFiles(ctx context.Context, parent oid.ID, files ...File) (oid.ID, error) {
+	tree, err := c.GetTreeID(parent)
+	if err == nil {
+		tree, err = c.ReplaceFiles(ctx, tree, files)
+	}
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.createChild(ctx, parent, tree)
+}

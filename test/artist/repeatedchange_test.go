@@ -1,0 +1,160 @@
+package artist_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+const (
+	revertHead = "git revert --no-edit HEAD"
+	// advanceCommitterDate makes the committer time of later commands exceed the author time.
+	advanceCommitterDate = `export GIT_COMMITTER_DATE="@$(($(date +%s) + 1))"`
+)
+
+var cheatNotes = strings.Replace(seededNotes, "one", "cheat", 1)
+
+func TestMergeDoesNotRepeatALandedRevert(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := submitAsCopy(s)
+	alice.Run("sh", "-c", revertHead+" && "+stockSubmit)
+	bob.Run("sh", "-c", "git pull && "+revertHead+" && git push")
+
+	alice.runCausal("merge")
+
+	alice.expectFile(notes, cheatNotes)
+	alice.expectFile(cheatsPath, "on\n")
+}
+
+func TestMergeConflictsIfARestoredFileWasIndependentlyRenamed(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	alice.Run("sh", "-c", "git rm notes.txt && git commit -m Delete && "+revertHead)
+	bob.Run("sh", "-c", "git mv notes.txt renamed.txt && git commit -m Rename && git push")
+
+	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "git", "causal", "merge")
+	alice.Run("rm", notes)
+	alice.runCure(refusal)
+
+	bob.RunGit("pull")
+	require.NoFileExists(t, bob.GetPath(notes))
+	bob.expectFile("renamed.txt", seededNotes)
+}
+
+func TestMergeConflictsIfAPushedRevertMeetsACherryPick(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	alice.RunGit("switch", "--create", "feature")
+	alice.CommitFile(notes, cheatNotes)
+	alice.Run("sh", "-c", revertHead+" && git push --set-upstream origin feature")
+	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/feature~ && git push")
+
+	cures := listCures(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
+	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
+
+	require.Contains(t, alice.ReadFile(notes), "HEAD\none\n=======\ncheat\n")
+	alice.WriteFile(notes, seededNotes)
+	alice.runCure(refusal)
+	alice.Run("sh", "-c", stockSubmit)
+	s.expectPushed("main", notes, seededNotes)
+}
+
+func TestMergeOfSeveralCommitsKeepsTheConflictOfAMergeDriver(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	bob.CommitFile(notes, "id\n"+seededNotes)
+	bob.RunGit("push")
+	alice.RunGit("config", "merge.unique.driver", `git merge-file %A %O %B && test -z "$(sort %A | uniq -d)"`)
+	alice.CommitFile(".gitattributes", alice.ReadFile(".gitattributes")+"notes.txt merge=unique\n")
+	alice.CommitFile(notes, seededNotes+"id\n")
+	alice.CommitFile(notes, seededNotes+"id\nother\n")
+
+	alice.RunExpectingFailure("these text files have conflicts: "+notes, "git", "causal", "merge")
+}
+
+func TestAdvisedRebaseKeepsACommitThatRepeatsALandedPatch(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := submitAsCopy(s)
+	alice.Run("sh", "-c", revertHead+" && "+stockSubmit+" && "+revertHead)
+	bob.RunGit("pull")
+	bob.CommitFile(notes, seededNotes+"bob\n")
+	bob.RunGit("push")
+
+	alice.runCure(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
+	alice.Run("sh", "-c", stockSubmit)
+
+	s.expectPushed("main", notes, cheatNotes+"bob\n")
+}
+
+func TestAmendAdviceKeepsALaterCommitOfTheSubmit(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice, bob := submitAsCopy(s)
+		alice.CommitFile("first.txt", "draft\n")
+		alice.CommitFile("second.txt", "second\n")
+		alice.Run("sh", "-c", stockSubmit+" && git switch --create first HEAD~")
+		alice.WriteFile("first.txt", "final\n")
+		alice.Run("sh", "-c", advanceCommitterDate+" && git commit --all --amend --no-edit && "+command)
+
+		alice.runCure(alice.RunExpectingFailure("git reset --soft", "sh", "-c", stockSubmit))
+		alice.Run("sh", "-c", stockSubmit)
+
+		bob.RunGit("pull")
+		bob.expectFile("first.txt", "final\n")
+		bob.expectFile("second.txt", "second\n")
+	}, "true", "git cherry-pick main")
+}
+
+func TestAmendOfAFastForwardedSubmitLandsByTheAdvice(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice, bob := s.join("alice", "a"), s.join("bob", "b")
+		alice.WriteFile(notes, cheatNotes)
+		alice.RunGit("add", notes)
+		alice.CommitFile(cheatsPath, "on\n")
+		alice.Run("sh", "-c", stockSubmit+" && "+advanceCommitterDate+" && git rm cheats.txt && git commit --amend --no-edit")
+
+		alice.runCure(alice.RunExpectingFailure("git reset --soft", "sh", "-c", command))
+		alice.Run("sh", "-c", command)
+
+		bob.RunGit("pull")
+		require.NoFileExists(s.t, bob.GetPath(cheatsPath))
+		bob.expectFile(notes, cheatNotes)
+	}, stockSubmit, causalSubmit)
+}
+
+func TestPullThatDropsTheRevertOfAPushedSubmitIsRefused(t *testing.T) {
+	const pushBackup = "git push origin HEAD:refs/heads/backup"
+	runForEachCommand(t, func(s *studio, command string) {
+		alice, _ := submitAsCopy(s)
+		alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete && "+pushBackup+" && git pull --no-rebase")
+
+		alice.RunExpectingFailure("edit or delete the file", "sh", "-c", command)
+		alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Again && "+command)
+	}, stockSubmit, pushBackup)
+}
+
+func TestPullThatDropsTheDeleteOfARenamedCopyIsRefused(t *testing.T) {
+	alice, bob := submitAsCopy(newStudio(t))
+	bob.Run("sh", "-c", "git mv cheats.txt debug.txt && git commit -m Rename && git push")
+	alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete && git pull --no-rebase")
+
+	alice.RunExpectingFailure("debug.txt that was undone", "git", "push")
+	alice.Run("sh", "-c", "git rm debug.txt && git commit -m Again && git push")
+}
+
+func TestMergeCorrectsADroppedRevertInACutOffOffice(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice, _ := submitAsCopy(s)
+	alice.Run("sh", "-c", revertHead+" && git pull --no-rebase")
+	alice.limitToReplica(s, "a")
+	s.cluster.Partition("a")
+	s.cluster.WaitForQuorumLoss("a")
+
+	alice.runCure(alice.RunExpectingFailure("that was undone", "git", "push"))
+	alice.RunGit("push")
+
+	require.NoFileExists(t, alice.GetPath(cheatsPath))
+}
