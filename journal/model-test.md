@@ -288,3 +288,5 @@ These are open. Seeds that start with 23, 25 or 27 have 30 steps, and the others
 | 847c2cd | 260012; 260240, 260289, 251324 | Git aborted and left its `index.lock`; probably false alarms |
 | 847c2cd | 250068, 250409, 250476, 250541, 250851, 251395, 251695, 260008, 260011, 260073, 260082, 260098, 260099, 260142, 260153, 260187, 260254, 260291, 260297, 260312, 260363, 260430, 260485 | Not diagnosed. Most report a second copy |
 | 1e3c661 | 280144 (`edit-lost`); 270847, 280206 (`vanished`); 280037, 280046, 280198 (`undo-lost`); 270076, 270101, 270175, 270186, 270770, 280010, 280066, 280094, 280222, 280241 | Not diagnosed |
+
+The reports of loss among these are diagnosed in [bug-model1-reports-of-loss.md](bug-model1-reports-of-loss.md).

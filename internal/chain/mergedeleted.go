@@ -106,7 +106,8 @@ func (e *evaluation) isMovedWithoutRemoval(chain *fileChain, scope Scope, moveIn
 }
 
 // findUndoneDelete returns nil unless another scope has moved the asset in parent from a path at which a parent of step
-// has deleted it. It then returns that delete. Git merges the two without a conflict if the move changed the bytes.
+// has deleted it, or from which it moved it before that. It then returns the head of that path. Git merges the two
+// without a conflict if the move changed the bytes.
 func (e *evaluation) findUndoneDelete(step *step, chain *fileChain, parent snapshot) (*Link, error) {
 	if parent.isAbsent() || !chain.record.Head.Content.IsZero() {
 		return nil, nil
@@ -146,8 +147,12 @@ func (e *evaluation) isDeletedByParent(step *step, scope Scope, source LinkID) (
 		return false, err
 	}
 	e.readSet.add(chain.file)
-	if head := chain.record.Head; head.IsBase() || !head.Content.IsZero() || head.Move.IsSource() {
+	if head := chain.record.Head; head.IsBase() || !head.Content.IsZero() {
 		return false, nil
+	} else if head.Move.IsSource() {
+		if current, err := e.NewMoveFinder().FindMove(chain.file, head); err != nil || current.Count > 0 {
+			return false, err
+		}
 	}
 	hasDelete, err := containsMatch(step.parents, func(parent oid.ID) (bool, error) {
 		return chain.containsHead(snapshot{commit: parent})

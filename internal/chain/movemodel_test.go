@@ -69,6 +69,8 @@ type moveWalk struct {
 	restoreCounts map[int]int
 	// trace describes each change of the server, for the failure message.
 	trace []string
+	// reportFailure gets a violation and the trace, and does not return.
+	reportFailure func(...any)
 }
 
 // TestRandomMovesNeitherForkNorLoseAnAsset runs edits, moves, stock Git operations, partial checkouts and retracts. It
@@ -81,7 +83,7 @@ func TestRandomMovesNeitherForkNorLoseAnAsset(t *testing.T) {
 			counts := map[string]int{}
 			for offset := range uint64(*walkCount / 6) {
 				seed := *firstSeed + offset
-				t.Run(fmt.Sprint(seed), func(t *testing.T) { runMoveWalk(t, seed, hasSidecars, counts) })
+				t.Run(fmt.Sprint(seed), func(t *testing.T) { runMoveWalk(t, seed, hasSidecars, counts, t.Fatal) })
 			}
 			t.Log(counts)
 			for _, name := range []string{
@@ -94,10 +96,18 @@ func TestRandomMovesNeitherForkNorLoseAnAsset(t *testing.T) {
 	}
 }
 
-func runMoveWalk(t *testing.T, seed uint64, hasSidecars bool, counts map[string]int) {
+// A known failure: the revert moves the asset back to its redirector's target, and only the redirector counts as evidence.
+func TestRevertOfARedirectorForksAsExpected(t *testing.T) {
+	require.PanicsWithValue(t,
+		"seed 17004771: two copies in map[x/a.umap:c16 x/b.umap:redirector:y/b#6 x/c.umap:c1 y/b.umap:c4#5 z/b.umap:c4#5#20]",
+		func() { runMoveWalk(t, 17004771, false, map[string]int{}, func(report ...any) { panic(report[0]) }) })
+}
+
+func runMoveWalk(t *testing.T, seed uint64, hasSidecars bool, counts map[string]int, reportFailure func(...any)) {
 	w := &moveWalk{
 		memoryDriver: runScript(t, ""), seed: seed, random: rand.New(rand.NewPCG(seed, 2)), hasSidecars: hasSidecars,
 		versions: map[string]assetVersion{}, counts: counts, copiedAssets: map[int]bool{}, restoreCounts: map[int]int{},
+		reportFailure: reportFailure,
 	}
 	root := w.addSidecars(assetTree{"x/a.umap": w.createAsset(""), "x/b.umap": w.createAsset("")})
 	w.commits = []oid.ID{w.createCommit(chain.Commit{}, root)}
@@ -127,7 +137,7 @@ func chooseElement[T any](random *rand.Rand, values []T) (chosen T) {
 
 func (w *moveWalk) require(condition bool, format string, arguments ...any) {
 	if !condition {
-		w.t.Fatalf("seed %d: %s\n%s", w.seed, fmt.Sprintf(format, arguments...), strings.Join(w.trace, "\n"))
+		w.reportFailure(fmt.Sprintf("seed %d: %s", w.seed, fmt.Sprintf(format, arguments...)), "\n"+strings.Join(w.trace, "\n"))
 	}
 }
 

@@ -140,7 +140,9 @@ func (o *oracle) listRegainedEdits(change transition) set {
 	regained, history := set{}, observer.listAncestors(change.oldState.head).listSorted()
 	for path, file := range files {
 		name := o.copies.getName(files, path)
-		hasCopy := func(id string) bool { return o.copies.groupPaths(observer.readCommit(id).files, file.asset)[name] != nil }
+		hasCopy := func(id string) bool {
+			return o.copies.groupPaths(observer.readCommit(id).files, file.asset)[name] != nil
+		}
 		if name == "" || slices.ContainsFunc(history, hasCopy) {
 			regained.add(file.edits)
 		}
@@ -233,13 +235,8 @@ func (o *oracle) recordRetractions() {
 				}
 			}
 		}
-		// The retract of a delete puts back this scope's version, without the edits that another scope made and deleted.
 		for asset := range undeletedAssets {
-			for _, deleted := range o.consents.listValid(asset, consentDelete) {
-				if deleted.clone == "" {
-					o.consents.addPublished(consentDiscard, asset, deleted.edits.subtract(heads.listEdits()))
-				}
-			}
+			o.recordRetractedDelete(asset, heads.listEdits())
 		}
 		for _, file := range voided {
 			o.consents.addPublished(consentDiscard, file.asset, file.edits.subtract(heads.listEdits()))
@@ -249,6 +246,16 @@ func (o *oracle) recordRetractions() {
 		}
 		for asset, edits := range revived.groupEdits() {
 			o.consents.addPublished(consentRestore, asset, edits)
+		}
+	}
+}
+
+// recordRetractedDelete lets asset lack its deleted edits, other than headEdits. The retract of a
+// delete puts back this scope's version, without the edits that another scope made and deleted.
+func (o *oracle) recordRetractedDelete(asset string, headEdits set) {
+	for _, deleted := range o.consents.listValid(asset, consentDelete) {
+		if deleted.clone == "" {
+			o.consents.addPublished(consentDiscard, asset, deleted.edits.subtract(headEdits))
 		}
 	}
 }

@@ -104,6 +104,8 @@ func rankEvidence(parent, child snapshot, source, destination string) int {
 	case !hasEvidence(parent, child, source, destination):
 		return 0
 	case child[source].redirectTarget == destination || parent[destination].redirectTarget == source:
+		return 5
+	case parent[source].digest == child[destination].digest && path.Base(source) == path.Base(destination):
 		return 4
 	case parent[source].digest == child[destination].digest:
 		return 3

@@ -126,8 +126,13 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 		return result, s.finishRefusedLock(ctx, job, err)
 	}
 	result.SkippedCount = len(job.request.Paths) - len(result.Locks)
+	grantedTip, replacedPaths := s.workingCopy.Head, result.Synced
 	if err := s.dropRetractedCarries(ctx, result.Locks); err != nil {
 		return result, err
+	}
+	if s.workingCopy.Head != grantedTip && len(result.Locks) > 0 {
+		job.previousTip, job.carriedScope = cmp.Or(job.previousTip, grantedTip), result.Locks[0].Scope
+		replacedPaths = job.request.Paths
 	}
 	if err := s.reportEditsOnOtherBranches(ctx, result.Locks, ledger.Held); err != nil {
 		return result, err
@@ -135,7 +140,7 @@ func (s *Session) Lock(ctx context.Context, options LockOptions) (LockResult, er
 	if options.isForRestore {
 		return result, nil
 	}
-	if err := s.reportNewPaths(ctx, job); err != nil {
+	if err := s.reportNewPaths(ctx, job, replacedPaths); err != nil {
 		return result, err
 	}
 	if err := s.reportKeptVersions(ctx, job); err != nil {

@@ -68,9 +68,9 @@ func (s *Session) reportKeptVersions(ctx context.Context, job *lockJob) error {
 	return nil
 }
 
-// reportNewPaths says where the syncs of job have put the assets of the synced files, unless those paths are locked
+// reportNewPaths says where job has put the assets that were at replacedPaths, unless those paths are locked
 // too. A user who saves an open file at its old path would have it twice.
-func (s *Session) reportNewPaths(ctx context.Context, job *lockJob) error {
+func (s *Session) reportNewPaths(ctx context.Context, job *lockJob, replacedPaths []string) error {
 	if job.previousTip.IsZero() {
 		return nil
 	}
@@ -78,7 +78,7 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob) error {
 	if err != nil {
 		return err
 	}
-	isSynced := workcopy.MatchFiles(job.result.Synced[:min(len(job.result.Synced), maxListedLocks)])
+	isReplaced := workcopy.MatchFiles(replacedPaths[:min(len(replacedPaths), maxListedLocks)])
 	isLocked := workcopy.MatchFiles(job.request.Paths)
 	// A move changes two paths, so most syncs need no request.
 	if !slices.ContainsFunc(differences, func(change workcopy.Difference) bool {
@@ -88,7 +88,7 @@ func (s *Session) reportNewPaths(ctx context.Context, job *lockJob) error {
 	}
 	tracer := assetTracer{session: s, scope: job.carriedScope, revision: job.previousTip}
 	for _, change := range differences {
-		if !isSynced(change.New.Path) || !s.workingCopy.HasAsset(ctx, change.Old) {
+		if !isReplaced(change.New.Path) || !s.workingCopy.HasAsset(ctx, change.Old) {
 			continue
 		}
 		newPath, err := tracer.findCurrentPath(ctx, change.Old, differences)
