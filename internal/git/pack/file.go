@@ -71,6 +71,23 @@ type File struct {
 // Open maps the files pathStem+DataExtension and pathStem+IndexExtension. It
 // returns a *FormatError if they are malformed or do not belong together.
 func Open(pathStem string, cache *BaseCache) (_ *File, err error) {
+	file, err := OpenDamaged(pathStem, cache)
+	if err != nil {
+		return nil, err
+	}
+	defer endAccess(file, beginAccess(), &err)
+	objectCount, err := parsePackHeader(file.pack.data)
+	if err != nil {
+		return nil, err
+	}
+	if objectCount != file.index.getCount() || !bytes.HasSuffix(file.pack.data, file.index.packChecksum) {
+		return nil, newFormatError(0, "object count or checksum differs from that in the index")
+	}
+	return file, nil
+}
+
+// OpenDamaged is Open that ignores the pack's header and checksum. The caller must verify what it reads.
+func OpenDamaged(pathStem string, cache *BaseCache) (_ *File, err error) {
 	file := &File{serial: lastFileSerial.Add(1), cache: cache}
 	defer endAccess(file, beginAccess(), &err)
 	if file.pack, err = mapFile(pathStem + DataExtension); err != nil {
@@ -82,12 +99,8 @@ func Open(pathStem string, cache *BaseCache) (_ *File, err error) {
 	if file.index, err = parseIndex(file.indexMapping.data); err != nil {
 		return nil, &FormatError{Err: err}
 	}
-	objectCount, err := parsePackHeader(file.pack.data)
-	if err != nil {
-		return nil, err
-	}
-	if objectCount != file.index.getCount() || !bytes.HasSuffix(file.pack.data, file.index.packChecksum) {
-		return nil, newFormatError(0, "object count or checksum differs from that in the index")
+	if byteCount := len(file.pack.data); byteCount < packHeaderLength+checksumLength {
+		return nil, newFormatError(0, "a pack of %d bytes has no room for its header and checksum", byteCount)
 	}
 	return file, nil
 }

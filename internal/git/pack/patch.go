@@ -18,13 +18,14 @@ func (f *File) ListDamagedEntries(ctx context.Context) (ids []oid.ID, err error)
 	}
 	end := int64(len(f.pack.data) - checksumLength)
 	for _, entry := range slices.Backward(newMergeInput(f).entries) {
-		if entry.offset < 0 || entry.offset > end {
+		if entry.offset < 0 {
 			return nil, newFormatError(entry.offset, "the entry is outside the pack")
 		}
-		if crc32.ChecksumIEEE(f.pack.data[entry.offset:end]) != binary.BigEndian.Uint32(f.index.crcs[entry.position*4:]) {
+		isTruncated := entry.offset >= end
+		if isTruncated || crc32.ChecksumIEEE(f.pack.data[entry.offset:end]) != binary.BigEndian.Uint32(f.index.crcs[entry.position*4:]) {
 			ids = append(ids, f.index.getID(int(entry.position)))
 		}
-		end = entry.offset
+		end = min(end, entry.offset)
 	}
 	return ids, nil
 }

@@ -13,8 +13,18 @@ import (
 	"causal.example/causal/internal/git/pack"
 )
 
-// damageGitObject flips a bit of id's entry in each pack file that has it.
-func (r *testReplica) damageGitObject(id oid.ID) {
+// packDamage returns a damaged version of a pack that has an entry at entryOffset.
+type packDamage func(content []byte, entryOffset int64) []byte
+
+func flipBit(content []byte, offset int64) []byte {
+	content[offset] ^= 1
+	return content
+}
+
+func damageEntry(content []byte, entryOffset int64) []byte { return flipBit(content, entryOffset+20) }
+
+// damageGitObject applies damage to each pack file that has id.
+func (r *testReplica) damageGitObject(id oid.ID, damage packDamage) {
 	t := r.cluster.t
 	paths, _ := filepath.Glob(filepath.Join(r.getGit().GetDirectory(), "objects", "pack", "*"+pack.DataExtension))
 	for _, path := range paths {
@@ -23,13 +33,25 @@ func (r *testReplica) damageGitObject(id oid.ID) {
 		if offset, isFound := file.FindOffset(id); isFound {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
-			content[offset+20] ^= 1
-			require.NoError(t, renameio.WriteFile(path, content, 0o600))
+			require.NoError(t, renameio.WriteFile(path, damage(content, offset), 0o600))
 		}
 	}
 }
 
 func TestPackThatEveryReplicaHasDamagedElsewhereIsRepaired(t *testing.T) {
+	requirePackRepair(t, damageEntry, damageEntry, damageEntry)
+}
+
+func TestPackWithADamagedHeaderChecksumOrLengthIsRepaired(t *testing.T) {
+	requirePackRepair(t,
+		func(content []byte, _ int64) []byte { return flipBit(content, 10) },
+		func(content []byte, _ int64) []byte { return flipBit(content, int64(len(content))-3) },
+		func(content []byte, _ int64) []byte { return content[:len(content)/2] })
+}
+
+// requirePackRepair takes one damage for each replica.
+func requirePackRepair(t *testing.T, damages ...packDamage) {
+	t.Helper()
 	cluster := startTestCluster(t, "xyz")
 	commits, tip := make([]oid.ID, len(cluster.replicas)), oid.Zero
 	for index := range commits {
@@ -42,7 +64,7 @@ func TestPackThatEveryReplicaHasDamagedElsewhereIsRepaired(t *testing.T) {
 	}
 	// The ref comes last, so that no repair runs while a replica still has its pack.
 	for index, replica := range cluster.replicas {
-		replica.damageGitObject(commits[index])
+		replica.damageGitObject(commits[index], damages[index])
 		_, err := replica.getGit().Scrub(t.Context())
 		require.NoError(t, err)
 		require.False(t, replica.getGit().HasObject(tip), "the pack is in use")

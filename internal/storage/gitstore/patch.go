@@ -37,7 +37,7 @@ func (r *Repository) ExportObject(id oid.ID) (pack.Entry, error) {
 			return entry, wrapStorageError(err)
 		}
 		for _, stem := range stems {
-			file, err := pack.Open(stem, r.caches.deltaBases)
+			file, err := pack.OpenDamaged(stem, r.caches.deltaBases)
 			if err != nil {
 				continue
 			}
@@ -73,7 +73,7 @@ func (r *Repository) PatchCorruptPacks(ctx context.Context, fetchObject ObjectFe
 
 // patchPack replaces the corrupt pack at pathStem with a detached one.
 func (r *Repository) patchPack(ctx context.Context, pathStem string, fetchObject ObjectFetcher) error {
-	corrupt, err := pack.Open(pathStem, r.caches.deltaBases)
+	corrupt, err := pack.OpenDamaged(pathStem, r.caches.deltaBases)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,10 @@ func (r *Repository) patchPack(ctx context.Context, pathStem string, fetchObject
 		return err
 	}
 	if len(damagedIDs) == 0 {
-		return errors.New("no entry fails its CRC")
+		// Rewriting repairs a header or a checksum. Any other pack would be set aside again.
+		if _, err := r.openVerifiedPack(ctx, pathStem, ScrubChecksums); err == nil {
+			return errors.New("no entry fails its CRC")
+		}
 	}
 	patchStem, patchedStem := r.newTemporaryStem(), r.newTemporaryStem()
 	defer r.removePackFiles(patchStem)
