@@ -116,3 +116,61 @@ func TestReplicaWhoseOnlyStoreIsNotMountedIsNotReady(t *testing.T) {
 	w.alice.RunGit("lfs", "push", "--all", "origin", "main")
 	w.requireIntact("a")
 }
+
+func TestUndoneStoreChangeIsReadyOnlyWithTheObjectsPushedMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, replica := startWorkload(t, cluster, "a"), cluster.GetReplica("a")
+	storePath := filepath.Join(replica.DataDirectory, "lfs")
+	volumePath, interimPath := filepath.Join(t.TempDir(), "volume"), filepath.Join(t.TempDir(), "interim")
+	require.NoError(t, replica.Stop())
+	require.NoError(t, os.Rename(storePath, volumePath))
+	require.NoError(t, replica.Start())
+	requireFillingStore(t, cluster, "a")
+	w.pushEdit("below the mount point")
+	require.NoError(t, replica.Stop())
+	require.NoError(t, os.Rename(storePath, interimPath))
+	require.NoError(t, os.Rename(volumePath, storePath))
+	logLength := len(replica.ReadLog())
+	require.NoError(t, replica.Start())
+	testcluster.WaitUntil(t, "the log has the advice", func() bool { return strings.Contains(replica.ReadLog()[logLength:], "objectsync.json") })
+	requireFillingStore(t, cluster, "a")
+
+	require.NoError(t, replica.Stop())
+	require.NoError(t, os.CopyFS(filepath.Join(storePath, "objects", w.Name), os.DirFS(filepath.Join(interimPath, "objects", w.Name))))
+	cluster.Restart("a")
+	w.requireIntact("a")
+}
+
+func TestDeadVotersAreRemovedAlthoughTheOthersShareOneStore(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 5, EditConfig: func(settings *config.Config) {
+		if settings.Name < "d" {
+			settings.S3 = new(server.NewConfig("shared"))
+		}
+	}})
+	w, admin := startWorkload(t, cluster, "a"), newAdminShell(t, cluster, "a")
+	cluster.GetReplica("d").Kill()
+	cluster.GetReplica("e").Kill()
+	for _, name := range []string{"d", "e"} {
+		testcluster.WaitUntil(t, "voter "+name+" is removed", func() bool {
+			_, err := admin.TryRun("causald", "member", "remove", name, "--skip-lost")
+			return err == nil
+		})
+	}
+	w.pushEdit("after the removals")
+	w.requireIntact("c")
+}
+
+func TestReadReplicaIsRemovedWhileTheVotersCannotStoreObjects(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1, ReaderCount: 1})
+	sizePath := restartOnSmallDisk(t, cluster, "a")
+	w, admin := startWorkload(t, cluster, "a"), newAdminShell(t, cluster, "a")
+	runVerify(t, cluster)
+	setFreeBytes(t, sizePath, 60<<20)
+	require.NoError(t, os.Remove(w.getObjectPath(cluster, "a", w.content)))
+	admin.RunExpectingFailure("might lack a majority", "causald", "member", "remove", "b")
+	admin.Run("causald", "member", "remove", "b", "--skip-lost")
+}

@@ -84,6 +84,11 @@ func (s *Service) GetRepository(name string) (*gitstore.Repository, error) {
 // error matches gitstore.ErrMissingObject if the peers lack an object too, and
 // ErrUnavailable if they could not be asked.
 func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID) error {
+	return s.ensureObjects(ctx, name, ids, false)
+}
+
+// ensureObjects passes needsEveryMember to pullFromPeers.
+func (s *Service) ensureObjects(ctx context.Context, name string, ids []oid.ID, needsEveryMember bool) error {
 	repository, err := s.openGitRepository(name)
 	if err != nil || len(repository.listAbsent(ids)) == 0 {
 		return err
@@ -106,7 +111,7 @@ func (s *Service) EnsureObjects(ctx context.Context, name string, ids ...oid.ID)
 			}
 		}
 	})
-	err = s.pullFromPeers(ctx, repository, ids, false)
+	err = s.pullFromPeers(ctx, repository, ids, needsEveryMember)
 	if len(repository.listAbsent(ids)) == 0 {
 		return nil
 	}

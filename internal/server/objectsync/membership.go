@@ -141,14 +141,25 @@ func (s *Service) PrepareRemoval(ctx context.Context, removal Removal) error {
 	}) {
 		if answer.err != nil {
 			failures = errors.Join(failures, fmt.Errorf("voter %s: %w", answer.address.Name, answer.err))
-			continue
+		} else {
+			s.recordStoreID(answer.address.Name, answer.output)
+			prepared = append(prepared, lfsCopy{address: answer.address, storeID: answer.output})
 		}
-		s.recordStoreID(answer.address.Name, answer.output)
-		if prepared = append(prepared, lfsCopy{address: answer.address, storeID: answer.output}); s.isDurable(target, prepared) {
+		if s.isDurable(target, prepared) || removal.SkipsLost && s.isDurableInReachableStores(target, prepared) {
 			return nil
 		}
 	}
+	if removal.SkipsLost && !s.getCluster().voters[removal.Name] && ctx.Err() == nil {
+		return nil // A read replica counts toward no majority.
+	}
 	return errors.Join(fmt.Errorf("%d of the %d remaining voters have the objects that need them", len(prepared), len(target.voters)), failures)
+}
+
+// isDurableInReachableStores is isDurable without the stores that only unreachable voters use. If the reachable
+// voters share a store, the others could otherwise never be removed, since each is needed for the next one's removal.
+func (s *Service) isDurableInReachableStores(target cluster, copies []lfsCopy) bool {
+	reachable := s.getCluster().selectVoters(func(member consensus.MemberStatus) bool { return target.voters[member.Name] && member.IsReachable })
+	return len(copies) >= target.getMajoritySize() && s.isDurable(reachable, copies)
 }
 
 // handlePrepareRemoval returns the id of the local store.

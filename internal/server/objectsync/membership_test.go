@@ -75,3 +75,16 @@ func TestRemovalNeedsAMajorityOfTheRemainingVoters(t *testing.T) {
 	require.NoError(t, cluster.a.PrepareRemoval(t.Context(), Removal{Name: "a"}))
 	require.True(t, cluster.c.hasValidCopy(object), "copy at c")
 }
+
+func TestTipThatOnlyASilentMemberMayHaveMakesTheListStale(t *testing.T) {
+	cluster := startTestCluster(t, "xyz")
+	tip, _ := cluster.b.createCommit(oid.Zero)
+	cluster.b.isCutOff.Store(true)
+	cluster.a.setRef(mainRef, tip, nil)
+	list, err := cluster.c.ListServableRefs(t.Context(), testRepository)
+	require.NoError(t, err)
+	require.True(t, list.IsStale, "the list without the tip is marked as stale")
+
+	cluster.b.isCutOff.Store(false)
+	waitUntil(t, "c serves the tip", func() bool { return cluster.c.getServedTip(mainRef) == tip })
+}

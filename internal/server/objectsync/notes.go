@@ -34,6 +34,8 @@ type notes struct {
 	StoreLocation string `json:"store_location"`
 	// ReplacedStoreID is the id of the store that the local one has replaced, until that one is filled.
 	ReplacedStoreID string `json:"replaced_store_id"`
+	// InterimStoreIDs are those of the stores that were in use after that one. They may have accepted uploads.
+	InterimStoreIDs []string `json:"interim_store_ids,omitempty"`
 	// Generation is the last one that every object directory has stored.
 	Generation uint64 `json:"generation"`
 	// ScrubRepository and ScrubbedID are how far an unfinished scrub has come.

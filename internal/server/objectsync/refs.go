@@ -86,7 +86,7 @@ func (t *refTracker) takeChanges() (names []string, isAll bool) {
 // ListServableRefs returns a repository's refs as of local state at the call or
 // later. It waits for the objects of a tip while there is a majority.
 // Otherwise that ref has the last tip that this replica can serve, if any,
-// and the list is stale unless the newer tip is lost.
+// and the list is stale unless every member has answered that it lacks the newer tip.
 func (s *Service) ListServableRefs(ctx context.Context, name string) (*RefList, error) {
 	return s.ListSelectedRefs(ctx, name, func(string) bool { return true })
 }
@@ -114,7 +114,7 @@ func (s *Service) ListSelectedRefs(
 		if hasFailed || !s.getStatus().HasQuorum {
 			return &RefList{List: list.List, IsStale: true}, nil
 		}
-		switch err := s.EnsureObjects(ctx, name, needed...); {
+		switch err := s.ensureObjects(ctx, name, needed, true); {
 		case err == nil:
 		case ctx.Err() != nil:
 			return nil, err

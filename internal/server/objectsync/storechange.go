@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"causal.example/causal/internal/storage/blobstore"
@@ -52,8 +53,9 @@ func (s *Service) fillNewStore(ctx context.Context) error {
 		return err
 	}
 	goal := majorityGoal{isCounted: isAnyMember}
-	if replacedID := s.notes.get().ReplacedStoreID; replacedID != storeID && !s.isPreviousStore(replacedID) {
-		goal.lossError = fmt.Errorf("it may be in the store that this replica used before: copy that store's objects to %s, "+
+	isUnreadable := func(otherID string) bool { return otherID != storeID && !s.isPreviousStore(otherID) }
+	if known := s.notes.get(); isUnreadable(known.ReplacedStoreID) || slices.ContainsFunc(known.InterimStoreIDs, isUnreadable) {
+		goal.lossError = fmt.Errorf("it may be in a store that this replica used before, or below a mount point: copy that store's objects to %s, "+
 			"or if they are gone, stop the replica, delete %s and start it", s.config.LFS.GetLocation(), s.notes.path)
 	}
 	if err := s.rejoinCluster(ctx, goal); err != nil {
@@ -61,7 +63,7 @@ func (s *Service) fillNewStore(ctx context.Context) error {
 	}
 	s.updateNotes(func(next *notes) {
 		if next.StoreIDs[s.config.Name] == storeID {
-			next.ReplacedStoreID = ""
+			next.ReplacedStoreID, next.InterimStoreIDs = "", nil
 		}
 	})
 	return nil

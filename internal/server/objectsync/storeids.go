@@ -3,6 +3,7 @@ package objectsync
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,9 @@ func (s *Service) recordStoreID(replica, storeID string) {
 		s.updateNotes(func(next *notes) {
 			if replica == s.config.Name && next.StoreIDs[replica] != storeID {
 				next.ReplacedStoreID = cmp.Or(next.ReplacedStoreID, next.StoreIDs[replica])
+				if lastID := next.StoreIDs[replica]; lastID != next.ReplacedStoreID && !slices.Contains(next.InterimStoreIDs, lastID) {
+					next.InterimStoreIDs = append(slices.Clip(next.InterimStoreIDs), lastID)
+				}
 			}
 			next.StoreIDs[replica] = storeID
 		})
