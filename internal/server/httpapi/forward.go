@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"maps"
@@ -9,28 +10,30 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/storage/diskspace"
 )
 
 // forwardedPrefix precedes the path of a client's request on the peer port.
 const forwardedPrefix = "/v1/client"
 
+const missingRevisionsPattern = "POST " + repositoryRoot + "/revisions/missing"
+
 // forwardablePatterns are the routes that read Git objects and store none. A replica whose disk has no room for a
-// repository's latest objects has a peer answer them, with the client's credentials.
+// repository's latest objects has a peer answer them, with the client's credentials. Lock requests are not
+// among them, because only the client's replica may propose a grant: see repo.LockEvaluationPath.
 var forwardablePatterns = map[string]bool{
-	"GET " + gitRoot + "/info/refs":                 true,
-	"POST " + gitRoot + "/git-upload-pack":          true,
-	"POST " + gitRoot + "/" + api.HistoryService:    true,
-	"POST " + lfsRoot + "/locks":                    true,
-	"POST " + repositoryRoot + "/locks":             true,
-	"POST " + repositoryRoot + "/locks/queue":       true,
-	"POST " + repositoryRoot + "/files/check":       true,
-	"POST " + repositoryRoot + "/files/carry":       true,
-	"POST " + repositoryRoot + "/files/positions":   true,
-	"POST " + repositoryRoot + "/files/merge":       true,
-	"GET " + repositoryRoot + "/chain":              true,
-	"POST " + repositoryRoot + "/branches":          true,
-	"POST " + repositoryRoot + "/revisions/missing": true,
-	"POST " + repositoryRoot + "/backup/pack":       true,
+	"GET " + gitRoot + "/info/refs":               true,
+	"POST " + gitRoot + "/git-upload-pack":        true,
+	"POST " + gitRoot + "/" + api.HistoryService:  true,
+	"POST " + repositoryRoot + "/locks/queue":     true,
+	"POST " + repositoryRoot + "/files/check":     true,
+	"POST " + repositoryRoot + "/files/carry":     true,
+	"POST " + repositoryRoot + "/files/positions": true,
+	"POST " + repositoryRoot + "/files/merge":     true,
+	"GET " + repositoryRoot + "/chain":            true,
+	"POST " + repositoryRoot + "/branches":        true,
+	missingRevisionsPattern:                       true,
+	"POST " + repositoryRoot + "/backup/pack":     true,
 }
 
 // forwardedKey marks the context of a request from a peer, which is not forwarded again.
@@ -46,7 +49,38 @@ func (h *Handler) serveForwarded(writer http.ResponseWriter, request *http.Reque
 func (h *Handler) findSubstitute(call *exchange, row route) (_ peer.Address, isFound bool) {
 	substitute, isFound := h.config.Objects.FindSubstitute(call.repository)
 	return substitute, isFound && forwardablePatterns[row.pattern] && call.ctx.Value(forwardedKey{}) == nil &&
-		call.getParameter("service") != string(gitproto.ReceivePack) && !call.arrival.MayHaveWaited()
+		call.getParameter("service") != string(gitproto.ReceivePack) && !call.arrival.MayHaveWaited() && !h.readsProvisionalTips(call, row)
+}
+
+// readsProvisionalTips reports whether the reply to call depends on pushes that only this replica has.
+func (h *Handler) readsProvisionalTips(call *exchange, row route) bool {
+	return (call.dialect == dialectGit || row.pattern == missingRevisionsPattern) && h.config.Repo.HasProvisionalTips(call.repository)
+}
+
+// handleOrForward also forwards a request with a small body whose own handler finds the disk full.
+func (h *Handler) handleOrForward(call *exchange, row route) error {
+	if substitute, isFound := h.findSubstitute(call, row); isFound {
+		return h.forwardRequest(call, substitute)
+	}
+	h.announceEpoch(call)
+	if bodySize := call.request.ContentLength; !forwardablePatterns[row.pattern] || bodySize < 0 || bodySize > maxSmallBodySize {
+		return row.handle(call)
+	}
+	var consumed bytes.Buffer
+	body := call.request.Body
+	call.request = call.request.WithContext(call.ctx) // net/http inspects the body of the original.
+	call.request.Body = io.NopCloser(io.TeeReader(body, &consumed))
+	err := row.handle(call)
+	if !diskspace.IsFull(err) || call.status != 0 {
+		return err
+	}
+	substitute, isFound := h.findSubstitute(call, row)
+	if !isFound {
+		return err
+	}
+	call.request.Body = io.NopCloser(io.MultiReader(&consumed, body))
+	clear(call.Header())
+	return h.forwardRequest(call, substitute)
 }
 
 func (h *Handler) forwardRequest(call *exchange, substitute peer.Address) error {

@@ -91,6 +91,7 @@ func New(config Config) *Handler {
 		handler.addRoute(row)
 	}
 	config.Network.Handle(forwardedPrefix+"/", http.HandlerFunc(handler.serveForwarded))
+	config.Network.Handle("POST "+repo.LockEvaluationPath, http.HandlerFunc(config.Repo.ServeLockEvaluation))
 	return handler
 }
 
@@ -174,9 +175,5 @@ func (h *Handler) serveRoute(call *exchange, row route) error {
 		return h.refuseAdmission(call, err)
 	}
 	defer h.dismiss(call, row.gate)
-	if substitute, isFound := h.findSubstitute(call, row); isFound {
-		return h.forwardRequest(call, substitute)
-	}
-	h.announceEpoch(call)
-	return row.handle(call)
+	return h.handleOrForward(call, row)
 }

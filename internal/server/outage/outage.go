@@ -14,6 +14,7 @@ package outage
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -191,6 +192,19 @@ type Arrival struct {
 	// outageEnd is that of the last outage for which the request may have waited, or zero.
 	outageEnd  time.Time
 	drainDelay time.Duration
+}
+
+// listFields returns pointers to all fields, in their encoded order.
+func (a *Arrival) listFields() []any {
+	return []any{&a.time, &a.appliedSequence, &a.sequence, &a.outageEnd, &a.drainDelay}
+}
+
+// MarshalBinary encodes a for a peer that evaluates the request.
+func (a Arrival) MarshalBinary() ([]byte, error) { return json.Marshal(a.listFields()) }
+
+// UnmarshalBinary decodes the result of MarshalBinary.
+func (a *Arrival) UnmarshalBinary(encoded []byte) error {
+	return json.Unmarshal(encoded, new(a.listFields()))
 }
 
 // MayPrecede reports whether the request may have been sent before a command that

@@ -38,7 +38,9 @@ func (s *session) newLastRelease() state.LastRelease {
 // lateCheck compares one lock request with the caller's releases of the files that it would lock.
 type lateCheck struct {
 	*session
-	seenVersion uint64
+	// proposerName is the replica that received the request.
+	proposerName string
+	seenVersion  uint64
 	// fenceVersion is at least that of the caller's last cancellation.
 	fenceVersion uint64
 	// unseenPath and unseenTime describe the newest release that the request does not follow.
@@ -48,13 +50,13 @@ type lateCheck struct {
 }
 
 // newLateCheck adds the caller's fence to the read set.
-func newLateCheck(current *session, body api.LockRequest) lateCheck {
+func newLateCheck(current *session, body api.LockRequest, proposerName string) lateCheck {
 	seenVersion := body.SeenVersion
 	if body.SeenEpoch != "" && body.SeenEpoch != current.formatEpoch() {
 		seenVersion = 1 // A restore starts again from lower versions.
 	}
 	fenceVersion := current.keys.UserFence(current.request.Caller.Name).GetVersion(current.txn)
-	return lateCheck{session: current, seenVersion: seenVersion, fenceVersion: fenceVersion}
+	return lateCheck{session: current, proposerName: proposerName, seenVersion: seenVersion, fenceVersion: fenceVersion}
 }
 
 func (s *session) formatEpoch() string { return strconv.FormatUint(s.view.GetEpoch(), 10) }
@@ -93,8 +95,8 @@ func (c *lateCheck) addRelease(key state.Key[state.LastRelease], maxVersion uint
 	}
 	// A later write of the key was for another file with the same hash.
 	version, releaseTime := min(key.GetVersion(c.view), maxVersion), time.UnixMicro(release.UnixMicroseconds)
-	// A request that waited here is read before this replica can complete a later unlock.
-	followsOwnRelease := release.Replica == c.getStatus().Name && c.request.Arrival.IsAfter(version)
+	// A request that waited at a replica is read before that replica can complete a later unlock.
+	followsOwnRelease := release.Replica == c.proposerName && c.request.Arrival.IsAfter(version)
 	c.isLate = c.isLate || (!followsOwnRelease && c.request.Arrival.MayPrecede(version, releaseTime))
 	sender := c.request.Sender
 	isUnseen := c.seenVersion != 0 && version > c.seenVersion ||

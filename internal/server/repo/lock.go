@@ -11,6 +11,7 @@ import (
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -20,20 +21,51 @@ const lockIDRandomSize = 10
 // Lock grants all of body.Paths to the caller, or none. A path that the caller
 // already holds returns its existing lock, unless that belongs to another working copy.
 func (s *Service) Lock(ctx context.Context, request Request, body api.LockRequest) (api.LockList, error) {
+	reply, grant, err := s.routeLock(ctx, request, body)
+	err = s.keepLocksInRefusal(ctx, request, s.abandonUnreportedGrant(ctx, grant, err))
+	s.refusals.addRefusal(request.Repository, err, time.Now())
+	delayLateRefusal(ctx, request, err)
+	return reply, err
+}
+
+// routeLock evaluates the request here, unless the disk has no room for the Git objects that it needs.
+func (s *Service) routeLock(ctx context.Context, request Request, body api.LockRequest) (api.LockList, *proposedGrant, error) {
+	if substitute, isFound := s.objects.FindSubstitute(request.Repository); isFound {
+		return s.lockThroughPeer(ctx, substitute, request, body)
+	}
+	reply, grant, err := s.lockLocally(ctx, request, body)
+	if diskspace.IsFull(err) && api.GetCode(err) == "" {
+		if substitute, isFound := s.objects.FindSubstitute(request.Repository); isFound {
+			return s.lockThroughPeer(ctx, substitute, request, body)
+		}
+	}
+	return reply, grant, err
+}
+
+func (s *Service) lockLocally(ctx context.Context, request Request, body api.LockRequest) (api.LockList, *proposedGrant, error) {
+	return evaluateLock(request, body, s.getStatus().Name, func(evaluate func(*session) error) error {
+		return s.update(ctx, request, state.RoleWrite, evaluate)
+	})
+}
+
+// evaluateLock runs a lock request that the replica proposerName received. grant is that of the last evaluation,
+// which alone can commit, or nil.
+func evaluateLock(
+	request Request, body api.LockRequest, proposerName string, runUpdate updateFunc,
+) (reply api.LockList, grant *proposedGrant, err error) {
 	paths, err := cleanPaths(body.Paths)
 	if err != nil {
-		return api.LockList{}, err
+		return reply, nil, err
 	}
 	if err := checkBatchSize(len(body.ReservedPaths), "reserved_paths"); err != nil && len(body.ReservedPaths) > 0 {
-		return api.LockList{}, err
+		return reply, nil, err
 	}
 	if body.Move && request.Sender.ID == "" {
-		return api.LockList{}, api.Refusef(api.CodeInvalid,
+		return reply, nil, api.Refusef(api.CodeInvalid,
 			"A request with move needs the header %s.", api.WorkingCopyHeader)
 	}
 	checks := newLockChecks(paths)
-	var grant *proposedGrant // Only the last evaluation can commit.
-	reply, err := updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.LockList, error) {
+	reply, err = runUpdateOnce(request, body, runUpdate, func(current *session) (api.LockList, error) {
 		origin, err := current.openWorkingCopy(body.Branch, body.BaseRevision)
 		if err != nil {
 			return api.LockList{}, err
@@ -41,18 +73,15 @@ func (s *Service) Lock(ctx context.Context, request Request, body api.LockReques
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
-		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body)
+		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body, proposerName)
 		grant = &proposedGrant{
 			Owner: request.getLockOwner(), RequestID: request.RequestID, ReadSequence: current.view.GetSequence(),
 		}
 		// A late copy of a holder's request must not follow a release.
 		current.recordsOutcome = true
-		return origin.lockFiles(checks, body, grant)
+		return origin.lockFiles(checks, body, grant, proposerName)
 	})
-	err = s.keepLocksInRefusal(ctx, request, s.abandonUnreportedGrant(ctx, grant, err))
-	s.refusals.addRefusal(request.Repository, err, time.Now())
-	delayLateRefusal(ctx, request, err)
-	return reply, err
+	return reply, grant, err
 }
 
 // requireLockable adds what all grants in the scope depend on to the read set.
@@ -140,7 +169,7 @@ func (w *workingCopy) findRefusal(check *chain.LockCheck, holder string, now tim
 }
 
 // lockFiles adds the locks that it creates to grant.
-func (w *workingCopy) lockFiles(checks *lockChecks, body api.LockRequest, grant *proposedGrant) (api.LockList, error) {
+func (w *workingCopy) lockFiles(checks *lockChecks, body api.LockRequest, grant *proposedGrant, proposerName string) (api.LockList, error) {
 	const keysPerFile = 2 // The record and the queue.
 	w.txn.ExpectKeys(keysPerFile * len(checks.paths))
 	now := time.Now()
@@ -157,9 +186,8 @@ func (w *workingCopy) lockFiles(checks *lockChecks, body api.LockRequest, grant 
 		return api.LockList{}, err
 	}
 	if len(grant.Locks) > 0 {
-		replica := w.getStatus().Name
-		state.ReplicaFence(replica).Require(w.txn)
-		w.keys.LastGrant(w.request.Caller.Name, replica).Put(w.txn, state.Marker{})
+		state.ReplicaFence(proposerName).Require(w.txn)
+		w.keys.LastGrant(w.request.Caller.Name, proposerName).Put(w.txn, state.Marker{})
 		if len(checks.paths) == 1 {
 			w.txn.TolerateFinishedLocks(w.getFileID(selected[0].File), w.request.Caller.Name)
 		}

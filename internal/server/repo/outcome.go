@@ -31,6 +31,14 @@ const (
 func updateOnce[Reply any](ctx context.Context, s *Service, request Request, required state.Role, body any,
 	evaluate func(*session) (Reply, error),
 ) (Reply, error) {
+	return runUpdateOnce(request, body, func(attempt func(*session) error) error { return s.update(ctx, request, required, attempt) }, evaluate)
+}
+
+// updateFunc runs evaluate in a write session, possibly more than once.
+type updateFunc func(evaluate func(*session) error) error
+
+// runUpdateOnce is updateOnce with runUpdate instead of Service.update.
+func runUpdateOnce[Reply any](request Request, body any, runUpdate updateFunc, evaluate func(*session) (Reply, error)) (Reply, error) {
 	var reply Reply
 	if len(request.RequestID) > MaxRequestIDLength || strings.ContainsRune(request.RequestID, 0) {
 		return reply, api.Refusef(api.CodeInvalid, "A request id has at most %d bytes, and no NUL.", MaxRequestIDLength)
@@ -40,7 +48,7 @@ func updateOnce[Reply any](ctx context.Context, s *Service, request Request, req
 		return reply, err
 	}
 	var refusal *api.Refusal
-	err = s.update(ctx, request, required, func(current *session) (err error) {
+	err = runUpdate(func(current *session) (err error) {
 		if request.RequestID == "" {
 			reply, err = evaluate(current)
 		} else {

@@ -78,3 +78,8 @@ func (h *history) findBaseTips(commands []gitproto.Command, plans *provisionalPl
 	}
 	return tips, nil
 }
+
+// HasProvisionalTips reports whether this replica serves pushes to repository that it has not replayed yet.
+func (s *Service) HasProvisionalTips(repository string) bool {
+	return len(s.listServableEntries(repository)) > 0
+}

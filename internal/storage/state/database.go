@@ -88,6 +88,21 @@ func (d *Database) Update(ctx context.Context, evaluate func(*Txn) error) (uint6
 	}
 }
 
+// PrepareCommand runs evaluate on a current view, and returns its writes for CommitPrepared at any replica, or nil
+// if there are none. evaluate must use neither Txn.PrecedeCommit nor Txn.ReportSequence.
+func (d *Database) PrepareCommand(ctx context.Context, evaluate func(*Txn) error) ([]byte, error) {
+	if err := d.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return d.evaluate(true, evaluate)
+}
+
+// CommitPrepared proposes a result of PrepareCommand. It does not commit if a key that it read has changed.
+func (d *Database) CommitPrepared(ctx context.Context, command []byte) (isCommitted bool, err error) {
+	result, err := d.propose(ctx, command)
+	return err == nil && result != ResultConflict, err
+}
+
 // Check returns the error that Update would, but commits nothing. A nil result is
 // tentative, because it may come from a view that is not current.
 func (d *Database) Check(ctx context.Context, evaluate func(*Txn) error) error {

@@ -1,0 +1,141 @@
+package repo
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"net/http"
+	"time"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/panics"
+	"causal.example/causal/internal/storage/state"
+)
+
+// A replica without room for a repository's Git objects has a peer evaluate its lock requests. The peer commits
+// nothing: it returns the command, and the client's replica proposes it. So the grant is fenced, withdrawn
+// and checked for lateness like any other of that replica, and a late or lost evaluation has no effect.
+
+// LockEvaluationPath is the peer route of ServeLockEvaluation. Its bodies are in gob, since a path may not be UTF-8.
+const LockEvaluationPath = "/v1/evaluate-lock"
+
+// lockEvaluationTimeout bounds each wait of a peer's evaluation for the budget.
+const lockEvaluationTimeout = 8 * time.Second
+
+type remoteLockRequest struct {
+	Request Request
+	Body    api.LockRequest
+}
+
+// lockEvaluation is the result of a lock request in a current view. It holds only if Command, unless it is empty, commits.
+type lockEvaluation struct {
+	Command []byte
+	Grant   *proposedGrant
+	Reply   api.LockList
+	Refusal *api.Refusal
+	// IsLate reports that Refusal is errLateRequest.
+	IsLate bool
+}
+
+func (e *lockEvaluation) getError() error {
+	switch {
+	case e.IsLate:
+		return errLateRequest
+	case e.Refusal != nil:
+		return e.Refusal
+	}
+	return nil
+}
+
+// lockThroughPeer is lockLocally with evaluations at substitute.
+func (s *Service) lockThroughPeer(
+	ctx context.Context, substitute peer.Address, request Request, body api.LockRequest,
+) (api.LockList, *proposedGrant, error) {
+	for {
+		evaluation, err := s.requestLockEvaluation(ctx, substitute, remoteLockRequest{request, body})
+		if err != nil {
+			s.logger.Warn("a peer did not evaluate a lock request", "repository", request.Repository, "peer", substitute.Name, "error", err)
+			return api.LockList{}, nil, api.Refusef(api.CodeUnavailable,
+				"The disk of replica %s is full, and replica %s did not answer for it. Nothing was locked. Run the command again.",
+				s.getStatus().Name, substitute.Name)
+		}
+		if len(evaluation.Command) == 0 {
+			// keepLocksInRefusal reads the local state, which must have the locks that the peer saw.
+			if err := s.database.ReadBarrier(ctx); err != nil {
+				return api.LockList{}, nil, err
+			}
+			return evaluation.Reply, nil, evaluation.getError()
+		}
+		isCommitted, err := s.database.CommitPrepared(ctx, evaluation.Command)
+		if err != nil {
+			return api.LockList{}, evaluation.Grant, err
+		}
+		if isCommitted {
+			return evaluation.Reply, evaluation.Grant, evaluation.getError()
+		}
+	}
+}
+
+func (s *Service) requestLockEvaluation(ctx context.Context, substitute peer.Address, remote remoteLockRequest) (*lockEvaluation, error) {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(&remote); err != nil {
+		return nil, err
+	}
+	httpRequest, err := peer.NewRequest(ctx, http.MethodPost, LockEvaluationPath, &encoded)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.objects.SendPeerRequest(substitute, httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if err := peer.CheckResponse(response); err != nil {
+		return nil, err
+	}
+	evaluation := &lockEvaluation{Reply: api.LockList{Locks: []api.Lock{}}} // gob omits an empty slice.
+	return evaluation, gob.NewDecoder(response.Body).Decode(evaluation)
+}
+
+// ServeLockEvaluation evaluates a lock request for the calling peer.
+func (s *Service) ServeLockEvaluation(writer http.ResponseWriter, httpRequest *http.Request) {
+	var remote remoteLockRequest
+	if err := gob.NewDecoder(httpRequest.Body).Decode(&remote); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx := s.budget.OpenAccount(httpRequest.Context(), remote.Request.Caller.Name, lockEvaluationTimeout)
+	defer budget.ReleaseMemory(ctx)
+	var evaluation lockEvaluation
+	prepareUpdate := func(evaluate func(*session) error) (err error) {
+		evaluation.Command, err = s.prepareCommand(ctx, remote.Request, evaluate)
+		return err
+	}
+	err := panics.Catch(func() (err error) {
+		evaluation.Reply, evaluation.Grant, err = evaluateLock(remote.Request, remote.Body, peer.GetCallerName(httpRequest), prepareUpdate)
+		return err
+	})
+	if evaluation.IsLate = errors.Is(err, errLateRequest); err != nil && !errors.As(err, &evaluation.Refusal) {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	_ = gob.NewEncoder(writer).Encode(&evaluation) // The caller notices a short reply.
+}
+
+// prepareCommand is update for a writer that returns the command instead of committing it.
+func (s *Service) prepareCommand(ctx context.Context, request Request, evaluate func(*session) error) (command []byte, err error) {
+	err = s.supplyNeeds(ctx, &request, func() (err error) {
+		command, err = s.database.PrepareCommand(ctx, func(txn *state.Txn) error {
+			current, err := s.beginWrite(ctx, request, txn, state.RoleWrite)
+			if err != nil {
+				return err
+			}
+			return budget.Compute(ctx, func() error { return evaluate(current) })
+		})
+		return err
+	})
+	return command, convertError(err)
+}

@@ -1,0 +1,137 @@
+package e2e_test
+
+import (
+	"bufio"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/netem"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// fullReplica is a cluster whose replica c has room only for small pushes, and is nearer to a than to b.
+type fullReplica struct {
+	*workload
+	cluster  *testcluster.Cluster
+	bob      *testcluster.Shell
+	sizePath string
+}
+
+func startFullReplica(t *testing.T) *fullReplica {
+	t.Helper()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	sizePath := restartOnSmallDisk(t, cluster, "c")
+	w := startWorkload(t, cluster, "a")
+	w.alice.RunGit("lfs", "unlock", mapPath)
+	bob := w.Clone("bob", "c")
+	setFreeBytes(t, sizePath, 60<<20)
+	cluster.GetLink("a", "c").Update(func(conditions *netem.Conditions) { conditions.Delay = 20 * time.Millisecond })
+	cluster.GetLink("b", "c").Update(func(conditions *netem.Conditions) { conditions.Delay = 60 * time.Millisecond })
+	return &fullReplica{workload: w, cluster: cluster, bob: bob, sizePath: sizePath}
+}
+
+func (f *fullReplica) pushLargeCommit() {
+	f.t.Helper()
+	f.alice.CommitFile("Table.txt", generateText(4<<20))
+	f.alice.RunGit("push")
+}
+
+// sendStockLock writes a lock request of bob's to c. The result waits for the reply's status.
+func (f *fullReplica) sendStockLock() (readStatus func() int) {
+	t := f.t
+	t.Helper()
+	body := strings.NewReader(`{"path":"` + mapPath + `","ref":{"name":"refs/heads/main"}}`)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.GetURL("c")+"/info/lfs/locks", body)
+	require.NoError(t, err)
+	request.SetBasicAuth("bob", f.cluster.Tokens["bob"])
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", request.URL.Host)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(t, request.Write(connection))
+	return func() int {
+		response, err := http.ReadResponse(bufio.NewReader(connection), request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+}
+
+func TestLockThatFindsTheDiskFullIsEvaluatedByAPeer(t *testing.T) {
+	t.Parallel()
+	f := startFullReplica(t)
+	f.pushLargeCommit()
+	testcluster.WaitUntil(t, "bob has the lock", func() bool {
+		output, err := f.bob.TryRun("git", "lfs", "lock", mapPath)
+		require.NotContains(t, output, "is full. Tell an admin")
+		return err == nil
+	})
+	f.alice.RunExpectingFailure("bob", "git", "lfs", "lock", mapPath)
+	f.bob.RunGit("lfs", "unlock", mapPath)
+	f.alice.RunGit("lfs", "lock", mapPath)
+	testcluster.WaitUntil(t, "c reports the conflict", func() bool { return f.sendStockLock()() == http.StatusConflict })
+}
+
+func TestLockThatWaitedAtAPausedSubstituteDoesNotFollowTheUnlock(t *testing.T) {
+	t.Parallel()
+	f := startFullReplica(t)
+	f.pushLargeCommit()
+	waitForFailedGitRepair(t, f.cluster, "c")
+	f.cluster.GetReplica("a").Pause()
+	defer f.cluster.GetReplica("a").Resume()
+	readStatus := f.sendStockLock()
+	testcluster.WaitUntil(t, "c takes a for unreachable", func() bool {
+		output, _ := newAdminShell(t, f.cluster, "c").TryRun("causald", "member", "list")
+		return strings.Contains(output, "unreachable")
+	})
+	waitUntilGitSucceeds(t, f.bob, "lfs", "lock", mapPath)
+	f.bob.RunGit("lfs", "unlock", mapPath)
+	f.cluster.GetReplica("a").Resume()
+	t.Logf("the first request has status %d", readStatus())
+	waitUntilGitSucceeds(t, f.alice, "lfs", "lock", mapPath)
+}
+
+func TestLockWhoseSubstituteCannotReplyIsNotKept(t *testing.T) {
+	t.Parallel()
+	f := startFullReplica(t)
+	f.pushLargeCommit()
+	waitForFailedGitRepair(t, f.cluster, "c")
+	f.cluster.GetLink("a", "c").SetCut(true)
+	f.cluster.GetLink("b", "c").SetCut(true)
+	require.GreaterOrEqual(t, f.sendStockLock()(), http.StatusInternalServerError)
+	f.cluster.Heal()
+	waitUntilGitSucceeds(t, f.alice, "lfs", "lock", mapPath)
+}
+
+func TestFullReplicaKeepsServingItsProvisionalPushes(t *testing.T) {
+	t.Parallel()
+	f := startFullReplica(t)
+	f.cluster.Partition("c")
+	f.cluster.WaitForQuorumLoss("c")
+	f.cluster.WaitForReplicas("a", "b")
+	revision := f.bob.CommitFile("Notes.txt", "from c")
+	f.bob.RunGit("push")
+	f.pushLargeCommit()
+	f.cluster.Heal()
+	waitForFailedGitRepair(t, f.cluster, "c")
+	// The first requests after a partition are never forwarded, so one fetch would show nothing.
+	for range 3 {
+		waitUntilGitSucceeds(t, f.bob, "lfs", "lock", mapPath)
+		waitUntilGitSucceeds(t, f.bob, "fetch")
+		require.Equal(t, revision, f.bob.GetRevision("origin/main"))
+	}
+	listing, isStale := f.listRefs(f.cluster, "c")
+	require.True(t, isStale, listing)
+
+	setFreeBytes(t, f.sizePath, 120<<20)
+	testcluster.WaitUntil(t, "c has replayed the push", func() bool {
+		waitUntilGitSucceeds(t, f.alice, "fetch")
+		return f.alice.GetRevision("origin/main") != f.alice.GetRevision("HEAD")
+	})
+	f.alice.RunGit("merge", "origin/main")
+	require.Equal(t, "from c", f.alice.ReadFile("Notes.txt"))
+}
