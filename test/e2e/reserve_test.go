@@ -26,10 +26,10 @@ func (w *workload) listRefs(cluster *testcluster.Cluster, replicaName string) (l
 	return string(body), response.Header.Get(api.StaleHeader) != ""
 }
 
-func waitForFailedGitRepair(t *testing.T, cluster *testcluster.Cluster, replicaName string) {
+func waitForFailedGitRepair(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
-	testcluster.WaitUntil(t, "replica "+replicaName+" has no room for a push", func() bool {
-		for line := range strings.Lines(cluster.GetReplica(replicaName).ReadLog()) {
+	testcluster.WaitUntil(t, "replica c has no room for a push", func() bool {
+		for line := range strings.Lines(cluster.GetReplica("c").ReadLog()) {
 			if strings.Contains(line, "repair Git objects") && strings.Contains(line, "do not fit") {
 				return true
 			}
@@ -60,7 +60,7 @@ func TestReplicaWithoutRoomForOtherOfficesPushesGoesOnWithFetchesAndLocks(t *tes
 			w.alice.CommitFile("Table.txt", generateText(sizes.pushBytes))
 			w.pushEdit("while c is full")
 			w.alice.RunGit("lfs", "unlock", mapPath)
-			waitForFailedGitRepair(t, cluster, "c")
+			waitForFailedGitRepair(t, cluster)
 
 			testcluster.WaitUntil(t, "bob has the edit", func() bool {
 				waitUntilGitSucceeds(t, bob, "fetch")

@@ -80,7 +80,7 @@ func TestLockThatWaitedAtAPausedSubstituteDoesNotFollowTheUnlock(t *testing.T) {
 	t.Parallel()
 	f := startFullReplica(t)
 	f.pushLargeCommit()
-	waitForFailedGitRepair(t, f.cluster, "c")
+	waitForFailedGitRepair(t, f.cluster)
 	f.cluster.GetReplica("a").Pause()
 	defer f.cluster.GetReplica("a").Resume()
 	readStatus := f.sendStockLock()
@@ -99,7 +99,10 @@ func TestLockWhoseSubstituteCannotReplyIsNotKept(t *testing.T) {
 	t.Parallel()
 	f := startFullReplica(t)
 	f.pushLargeCommit()
-	waitForFailedGitRepair(t, f.cluster, "c")
+	waitForFailedGitRepair(t, f.cluster)
+	// This opens the connection to the substitute, whose handshake the cut would block.
+	waitUntilGitSucceeds(t, f.bob, "lfs", "lock", mapPath)
+	f.bob.RunGit("lfs", "unlock", mapPath)
 	f.cluster.GetLink("a", "c").SetCut(true)
 	f.cluster.GetLink("b", "c").SetCut(true)
 	require.GreaterOrEqual(t, f.sendStockLock()(), http.StatusInternalServerError)
@@ -117,7 +120,7 @@ func TestFullReplicaKeepsServingItsProvisionalPushes(t *testing.T) {
 	f.bob.RunGit("push")
 	f.pushLargeCommit()
 	f.cluster.Heal()
-	waitForFailedGitRepair(t, f.cluster, "c")
+	waitForFailedGitRepair(t, f.cluster)
 	// The first requests after a partition are never forwarded, so one fetch would show nothing.
 	for range 3 {
 		waitUntilGitSucceeds(t, f.bob, "lfs", "lock", mapPath)
