@@ -10,6 +10,7 @@
 
 **Cost.** The revert of a change that the other side has squashed is a conflict too.
 
-**Limits.** A rebase by `git causal submit` applies each commit as `git rebase` does, so it restores the file.
+**Same mistake elsewhere.** The rebase in `git causal submit` and `sync` undid an equal edit too. They now merge in that case, which shows the conflict.
 
-**Test.** `TestMergeConflictsIfARestoredFileWasIndependentlyRenamed`.
+**Test.** `TestMergeConflictsIfARestoredFileWasIndependentlyRenamed` and
+`TestSubmitOfAChangeAndItsRevertConflictsWithAnIndependentEqualChange`.

@@ -158,3 +158,32 @@ func TestMergeCorrectsADroppedRevertInACutOffOffice(t *testing.T) {
 
 	require.NoFileExists(t, alice.GetPath(cheatsPath))
 }
+
+func TestSubmitOfAChangeAndItsRevertConflictsWithAnIndependentEqualChange(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	alice.CommitFile(notes, cheatNotes)
+	alice.Run("sh", "-c", revertHead)
+	bob.CommitFile(notes, cheatNotes+"bob\n")
+	bob.RunGit("push")
+
+	cures := listCures(alice.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit"))
+	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
+	alice.RunGit("checkout", "--theirs", notes)
+	alice.runCure(refusal)
+
+	s.expectPushed("main", notes, cheatNotes+"bob\n")
+}
+
+func TestRebuiltSubmitKeepsACommitThatAnotherUserPickedAndReverted(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	alice.CommitFile(notes, cheatNotes)
+	bob.CommitFile(notes, seededNotes+"bob\n")
+	bob.RunGit("fetch", alice.Directory, "main")
+	bob.Run("sh", "-c", "git cherry-pick FETCH_HEAD && "+revertHead+" && git push")
+
+	alice.runCausal("submit")
+
+	s.expectPushed("main", notes, cheatNotes+"bob\n")
+}

@@ -54,6 +54,39 @@ func (c *Copy) findCopies(ctx context.Context, left, right oid.ID) ([]commitPair
 	return pairs, nil
 }
 
+// findLandedCommits returns the commits of local that a rebase onto target omits. Another user's cherry-pick
+// is no submit, so it does not count if target has undone it, and neither do the later ones.
+func (c *Copy) findLandedCommits(ctx context.Context, local, target oid.ID) (map[oid.ID]bool, error) {
+	pairs, err := c.findCopies(ctx, local, target)
+	isLanded := map[oid.ID]bool{}
+	for index, pair := range pairs {
+		if !slices.ContainsFunc(pairs[index:], func(later commitPair) bool { return later.hasSameCommitter }) {
+			if isUndone, err := c.lacksMergeableChange(ctx, target, pair.left); err != nil || isUndone {
+				return isLanded, err
+			}
+		}
+		isLanded[pair.left] = true
+	}
+	return isLanded, err
+}
+
+// lacksMergeableChange reports whether a cherry-pick of commit changes a mergeable file of target without a conflict, and no unmergeable one.
+func (c *Copy) lacksMergeableChange(ctx context.Context, target, commit oid.ID) (bool, error) {
+	picked, err := c.PickCommit(ctx, target, commit)
+	if err != nil {
+		return false, err
+	}
+	paths, err := c.ListDifferentPaths(ctx, target, picked.Tree)
+	if err != nil {
+		return false, err
+	}
+	if paths = slices.DeleteFunc(paths, MatchFiles(picked.Conflicts)); len(paths) == 0 {
+		return false, nil
+	}
+	isUnmergeable, err := c.FindUnmergeable(ctx, paths)
+	return !slices.ContainsFunc(paths, func(path string) bool { return isUnmergeable[path] }), err
+}
+
 // compareCommits reports whether left and right have the same change and message, apart from appended lines.
 func (c *Copy) compareCommits(ctx context.Context, left, right oid.ID) (pair commitPair, isCopy bool, _ error) {
 	leftCommit, err := c.ReadCommit(left)

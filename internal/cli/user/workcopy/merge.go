@@ -50,6 +50,8 @@ type Merge struct {
 	copiesBase oid.ID
 	// copiedCommits are those commits on the side of Ours.
 	copiedCommits []oid.ID
+	// ambiguousPaths are the files in which Ours makes and undoes a change that Theirs may have made independently.
+	ambiguousPaths []string
 }
 
 // mergeTrees returns Git's merge of two commits and the index records of its conflicts.
@@ -186,13 +188,9 @@ func (c *Copy) Integrate(
 	}
 	// Under clock skew either list can have pushed commits, so equal lengths would not exclude a merge.
 	if slices.Equal(unpushed, commits) {
-		pairs, err := c.findCopies(ctx, local, target)
+		isSubmitted, err := c.findLandedCommits(ctx, local, target)
 		if err != nil {
 			return oid.Zero, err
-		}
-		isSubmitted := map[oid.ID]bool{}
-		for _, pair := range pairs {
-			isSubmitted[pair.left] = true
 		}
 		rewritable, err := listRewritable(ctx, local)
 		if err != nil {
@@ -200,7 +198,15 @@ func (c *Copy) Integrate(
 		}
 		// The descendants of a rewritable commit are rewritable too.
 		firstCopied := slices.IndexFunc(commits, func(id oid.ID) bool { return !isSubmitted[id] })
-		if firstCopied < 0 || slices.Contains(rewritable, commits[firstCopied]) {
+		canRebase := firstCopied < 0 || slices.Contains(rewritable, commits[firstCopied])
+		if canRebase && len(commits)-len(isSubmitted) > 1 {
+			isAmbiguous, err := c.hasAmbiguousRevert(ctx, local, target)
+			if err != nil {
+				return oid.Zero, err
+			}
+			canRebase = !isAmbiguous
+		}
+		if canRebase {
 			rewriting := Rewriting{Commits: commits, Onto: target, IsOmitted: isSubmitted, Resolve: resolve}
 			return c.Rewrite(ctx, local, rewriting)
 		}

@@ -46,14 +46,27 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, pairs []c
 	for index, file := range files {
 		paths[index] = file.Path
 	}
+	merge.ambiguousPaths = paths[:len(filesByOutcome[seriesConflicts])]
 	tree, err := c.ReplaceFiles(ctx, merge.Tree, files)
 	if err == nil {
-		err = c.takeResults(ctx, merge, Merge{Tree: tree, Conflicts: paths[:len(filesByOutcome[seriesConflicts])]}, paths)
+		err = c.takeResults(ctx, merge, Merge{Tree: tree, Conflicts: merge.ambiguousPaths}, paths)
 	}
 	if err != nil || len(filesByOutcome[seriesSharesVersion]) == 0 {
 		return err
 	}
 	return c.addHiddenConflicts(ctx, merge, filesByOutcome[seriesSharesVersion])
+}
+
+// hasAmbiguousRevert reports whether a rebase of local would silently undo a change of target for which a merge conflicts.
+func (c *Copy) hasAmbiguousRevert(ctx context.Context, local, target oid.ID) (bool, error) {
+	changesByPath, err := c.listFileChanges(ctx, local, target)
+	for _, changes := range changesByPath {
+		if len(changes) > 1 {
+			merge, err := c.MergeLandedWork(ctx, local, target, MatchAllCommits)
+			return slices.ContainsFunc(merge.Conflicts, MatchFiles(merge.ambiguousPaths)), err
+		}
+	}
+	return false, err
 }
 
 // seriesOutcome gives the meaning of the file that mergeFileSeries returns.
