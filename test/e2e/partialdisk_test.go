@@ -57,7 +57,6 @@ func TestRestoreRefusesADataDirectoryThatHasLostOnlyItsLog(t *testing.T) {
 	w.requireIntact("a")
 }
 
-// This is an expected failure: the README lists it as a known issue.
 func TestKnownIssueTrunkWithALostTipTakesNoPushAfterARecovery(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
@@ -68,7 +67,7 @@ func TestKnownIssueTrunkWithALostTipTakesNoPushAfterARecovery(t *testing.T) {
 	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
 	cluster.Restart("a")
 	// This pack is too large to ride in the log.
-	w.alice.CommitFile("Large.txt", generateText(1<<20))
+	lostTip := w.alice.CommitFile("Large.txt", generateText(1<<20))
 	w.alice.RunGit("push")
 	require.NoError(t, a.Stop())
 	require.NoError(t, os.RemoveAll(gitPath))
@@ -77,6 +76,7 @@ func TestKnownIssueTrunkWithALostTipTakesNoPushAfterARecovery(t *testing.T) {
 	cluster.Restart("a")
 
 	bob.CommitFile("Notes.txt", "after the recovery\n")
-	_, err := bob.TryRun("git", "push")
-	require.Error(t, err, "the push now succeeds: require that here, and remove the known issue")
+	output, err := bob.TryRun("git", "push")
+	testcluster.FailIfFixed(t, err == nil, output)
+	require.ErrorContains(t, err, "cannot answer until a peer supplies data: object "+lostTip+" is missing")
 }

@@ -1,0 +1,43 @@
+package chain_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/chain/scenario"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestKnownIssueSecondMergeOfARetractedFixIsBehindAfterALongHistory(t *testing.T) {
+	t.Parallel()
+	pushSecondMerge := func(commitCount int) scenario.Outcome {
+		driver := runScript(t, "commit main f=v0")
+		for index := range commitCount {
+			driver.Commit("main", []scenario.Change{{Path: "code.txt", Content: fmt.Sprint(index)}}, "")
+		}
+		scenario.Run(t, driver, `
+			push admin main
+			fork A
+			release R
+			branch H R
+			push bob --scope=R H
+			edit bob H f r1
+			retract bob H f
+			commit A a.txt=t
+			commit main b.txt=t
+			lock alice A f
+			merge A H
+			push alice A
+			unlock alice A f
+			merge main H`)
+		return driver.Push("bob", []string{"main"}, nil)
+	}
+	require.Zero(t, pushSecondMerge(10))
+
+	outcome := pushSecondMerge(2_100)
+
+	testcluster.FailIfFixed(t, outcome.Cause == "", outcome)
+	require.Equal(t, "behind", outcome.Cause, outcome.Message)
+}

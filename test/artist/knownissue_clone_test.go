@@ -1,0 +1,233 @@
+package artist_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// runWronglyAccepted runs a git command that succeeds because of a known issue, and that a fix would refuse.
+func (a artist) runWronglyAccepted(arguments ...string) string {
+	a.t.Helper()
+	output, err := a.TryRun("git", arguments...)
+	testcluster.FailIfFixed(a.t, err != nil, err)
+	return output
+}
+
+func (a artist) isTracked(path string) bool { return a.RunGit("ls-files", path) != "" }
+
+// saveOverPlaceholder makes a lock crate and replace it, although the clone never had the content "crate v1".
+func (s *studio) saveOverPlaceholder(a artist) {
+	s.join("alice", "a").edit(crate, "crate v1")
+	a.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+	a.RunGit("lfs", "lock", crate)
+	require.Contains(s.t, a.ReadFile(crate), "oid sha256:")
+	a.WriteFile(crate, "unrelated")
+	a.RunGit("add", crate)
+}
+
+func TestKnownIssueStockPushPublishesASaveOverAPlaceholder(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.saveOverPlaceholder(bob)
+	bob.RunGit("commit", "-m", "Add a crate")
+
+	bob.runWronglyAccepted("push")
+
+	s.expectPushed("main", crate, "unrelated")
+}
+
+func TestKnownIssueSubmitWithoutHooksPublishesAStagedSaveOverAPlaceholder(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "a")
+	s.saveOverPlaceholder(bob)
+
+	bob.runWronglyAccepted("causal", "submit", "-m", "Add a crate")
+
+	s.expectPushed("main", crate, "unrelated")
+}
+
+func TestKnownIssueSubmitPublishesAnInterruptedCheckoutOfAnOlderCommit(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	const largePath = "video.txt"
+	alice.CommitFile(largePath, strings.Repeat("frame\n", 20_000))
+	alice.RunGit("rm", largePath)
+	alice.CommitFile(notes, "newer notes\n")
+	alice.RunGit("push")
+	// The file size limit kills Git at largePath, after it has written notes and before it writes the index.
+	_, err := alice.TryRun("sh", "-c", "ulimit -c 0; ulimit -f 32; git switch --detach HEAD~")
+	require.Error(t, err)
+	alice.Run("rm", ".git/index.lock", largePath)
+	alice.expectFile(notes, seededNotes)
+	alice.WriteFile("other.txt", "other\n")
+
+	alice.runWronglyAccepted("causal", "submit", "-m", "Add another file")
+
+	published := s.join("bob", "a").ReadFile(notes)
+	testcluster.FailIfFixed(t, published == "newer notes\n", published)
+	require.Equal(t, seededNotes, published)
+}
+
+func TestKnownIssueStockPullDropsTheRevertOfACherryPickedCommit(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
+	alice.CommitFile(cheatsPath, "on\n")
+	alice.RunGit("push", "origin", "HEAD:refs/heads/review")
+	bob.CommitFile("bob.txt", "bob\n")
+	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push")
+	alice.RunGit("revert", "--no-edit", "HEAD")
+
+	alice.runWronglyAccepted("pull", "--no-rebase")
+	alice.runWronglyAccepted("push")
+
+	bob.RunGit("pull")
+	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
+	bob.expectFile(cheatsPath, "on\n")
+}
+
+func TestKnownIssuePushOfAnotherCommitThanHeadPublishesACarry(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.edit(harbor, "unfinished")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.CommitFile(notes, "finished notes\n")
+	bob.CommitFile(notes, "later notes\n")
+
+	bob.runWronglyAccepted("push", "origin", "HEAD~:main")
+
+	s.expectPushed("main", harbor, "unfinished")
+}
+
+func TestKnownIssueStockPruneDeletesAnUnpushedEdit(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.runCausal("setup")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("switch", "--detach")
+	alice.CommitFile(harbor, "harbor v1")
+	alice.CommitFile(harbor, "harbor v2")
+	id := client.HashObject([]byte("harbor v1")).OID
+	objectPath := alice.GetPath(filepath.Join(".git/lfs/objects", id[:2], id[2:4], id))
+	require.FileExists(t, objectPath)
+
+	alice.runWronglyAccepted("lfs", "prune")
+
+	_, err := os.Stat(objectPath)
+	testcluster.FailIfFixed(t, err == nil, "the object exists")
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestKnownIssueStockAbortOverwritesAnUncommittedEdit(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	s.join("bob", "a").edit(harbor, "bob's edit")
+	alice.CommitFile(harbor, "committed")
+	alice.RunExpectingFailure("CONFLICT", "git", "pull", "--no-rebase")
+	alice.WriteFile(harbor, "saved during the merge")
+
+	alice.runWronglyAccepted("merge", "--abort")
+
+	testcluster.FailIfFixed(t, alice.ReadFile(harbor) == "saved during the merge", "the edit is on disk")
+	alice.expectFile(harbor, "committed")
+	require.Empty(t, alice.RunGit("stash", "list"))
+}
+
+func TestKnownIssueUncommittedEditOfAPlainBinaryResolvesAConflict(t *testing.T) {
+	s := newStudio(t)
+	const binaryPath, staleEdit = "logo.bin", "\x00an edit of v1"
+	alice := s.join("alice", "a")
+	alice.CommitFile(binaryPath, "\x00v0")
+	alice.RunGit("push")
+	bob := s.joinWithClone("bob", "a")
+	alice.edit(binaryPath, "\x00v1")
+	alice.edit(binaryPath, "\x00v2")
+	bob.CommitFile(binaryPath, "\x00v1")
+	bob.WriteFile(binaryPath, staleEdit)
+
+	output, err := bob.TryRun("git", "pull", "--no-rebase")
+
+	require.Error(t, err)
+	testcluster.FailIfFixed(t, bob.RunGit("ls-files", "--unmerged") == "", output)
+	bob.RunGit("commit", "--all", "--no-edit")
+	bob.runWronglyAccepted("lfs", "lock", binaryPath)
+	bob.runWronglyAccepted("push")
+	s.expectPushed("main", binaryPath, staleEdit)
+}
+
+func TestKnownIssueStockRebaseOfTwoMovesCopiesTheAsset(t *testing.T) {
+	s := newStudio(t)
+	const alicePath, bobPath = "Coast/Harbor.umap", "Town/Harbor.umap"
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.Run("mkdir", "Coast")
+	bob.Run("mkdir", "Town")
+	alice.runCausal("lock", harbor)
+	alice.RunGit("mv", harbor, alicePath)
+	alice.runCausal("submit", "-m", "Move the harbor")
+	alice.edit(alicePath, "harbor v1, with a new pier")
+	bob.RunGit("mv", harbor, bobPath)
+	bob.CommitFile(bobPath, "harbor v1, with crates")
+
+	bob.runWronglyAccepted("pull", "--rebase")
+
+	testcluster.FailIfFixed(t, bob.isTracked(alicePath) != bob.isTracked(bobPath), "the asset has one path")
+	bob.expectFile(alicePath, "harbor v1, with a new pier")
+	bob.expectFile(bobPath, "harbor v1, with crates")
+}
+
+func TestKnownIssueRenamesWithoutEvidenceForkAnAsset(t *testing.T) {
+	s := newStudio(t)
+	const alicePath, bobPath = "Maps/Port.umap", "Maps/Quay.umap"
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	alice.RunGit("lfs", "lock", harbor)
+	alice.RunGit("mv", harbor, alicePath)
+	alice.CommitFile(alicePath, "harbor v1, with a new pier")
+	alice.RunGit("push", "-o", "unlock")
+	bob.RunGit("mv", harbor, bobPath)
+	bob.CommitFile(bobPath, "harbor v1, with crates")
+	bob.RunGit("pull", "--rebase")
+
+	bob.runWronglyAccepted("push")
+
+	s.expectPushed("main", alicePath, "harbor v1, with a new pier")
+	s.expectPushed("main", bobPath, "harbor v1, with crates")
+}
+
+func TestKnownIssueSubmitUnlocksAFileSavedDuringItsPushRequest(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "first save")
+	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
+			assert.NoError(t, os.WriteFile(alice.GetPath(harbor), []byte("the second save"), 0o600))
+		}
+		replica.ServeHTTP(writer, request)
+	})
+
+	alice.runCausal("submit", "-m", "Edit the harbor")
+
+	alice.expectFile(harbor, "the second save")
+	s.expectPushed("main", harbor, "first save")
+	lockedPaths := s.listLockedPaths("a")
+	testcluster.FailIfFixed(t, len(lockedPaths) > 0, lockedPaths)
+}
+
+func TestKnownIssueLibgit2CannotOpenASparseClone(t *testing.T) {
+	s, python := newStudio(t), findPygit2(t)
+	s.join("bob", "a").edit(harbor, "harbor v1")
+	alice := s.joinWithCloneOptions("alice", "--dir=Maps")
+
+	output, err := alice.TryRun(python, "-c", libgit2Script)
+
+	testcluster.FailIfFixed(t, err == nil && !strings.Contains(output, crate), output)
+	require.ErrorContains(t, err, "sdir")
+}

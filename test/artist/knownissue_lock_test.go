@@ -1,0 +1,175 @@
+package artist_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// interceptStockLocks passes the lock requests of alice's git-lfs to handle, until the returned function is called.
+func (s *studio) interceptStockLocks(alice artist, handle func(request *http.Request, replica http.Handler)) (stop func()) {
+	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if isLockRequest(request) {
+			handle(request, replica)
+			return
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	// lfs.url routes only git-lfs through the proxy.
+	endpoint, err := url.Parse(s.GetURL("a") + "/info/lfs")
+	require.NoError(s.t, err)
+	endpoint.Host = strings.TrimPrefix(alice.RunGit("config", "http.proxy"), "http://")
+	endpoint.User = url.UserPassword("alice", s.cluster.Tokens["alice"])
+	alice.goOnline()
+	alice.RunGit("config", "lfs.url", endpoint.String())
+	return func() { alice.RunGit("config", "--unset", "lfs.url") }
+}
+
+func TestKnownIssueStockCloneLocksAStaleFileAfterAFetch(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	alice.edit(harbor, "harbor v1")
+	bob.RunGit("fetch")
+
+	bob.runWronglyAccepted("lfs", "lock", harbor)
+
+	s.expectLocks(harbor + ":bob")
+	bob.expectFile(harbor, "harbor v0")
+}
+
+func TestKnownIssueStockLockStaysAfterItsReplyIsLost(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	s.interceptStockLocks(alice, dropReply)
+
+	alice.RunExpectingFailure("Locking "+harbor+" failed", "git", "lfs", "lock", harbor)
+
+	testcluster.FailIfFixed(t, len(s.listLockedPaths("a")) == 0, "no lock remains")
+	s.expectLocks(harbor + ":alice")
+}
+
+func TestKnownIssueDelayedStockLockRequestTakesAReleasedLock(t *testing.T) {
+	// With one replica, no pause or election can make the server take the request for one that has waited there.
+	s := startSingleReplicaStudio(t)
+	alice := s.join("alice", "a")
+	deliveries := make(chan func() *httptest.ResponseRecorder, 1)
+	stopIntercepting := s.interceptStockLocks(alice, func(request *http.Request, replica http.Handler) {
+		body, _ := io.ReadAll(request.Body)
+		delayed := request.Clone(t.Context())
+		select {
+		case deliveries <- func() *httptest.ResponseRecorder {
+			reply := httptest.NewRecorder()
+			delayed.Body = io.NopCloser(bytes.NewReader(body))
+			replica.ServeHTTP(reply, delayed)
+			return reply
+		}:
+		default: // git-lfs has repeated the request.
+		}
+		panic(http.ErrAbortHandler)
+	})
+	alice.RunExpectingFailure("Locking "+harbor+" failed", "git", "lfs", "lock", harbor)
+	stopIntercepting()
+	require.Len(t, deliveries, 1)
+	alice.RunGit("lfs", "lock", harbor)
+	alice.RunGit("lfs", "unlock", harbor)
+
+	reply := (<-deliveries)()
+
+	testcluster.FailIfFixed(t, reply.Code == http.StatusConflict, reply.Body)
+	s.expectLocks(harbor + ":alice")
+}
+
+func TestKnownIssueStockLockUsesTheScopeOfAnUnrelatedBranchOfTheSameName(t *testing.T) {
+	s := newStudio(t)
+	carol := s.joinWithClone("carol", "a")
+	carol.runCausal("scope", "create", "release")
+	carol.runCausal("lock", harbor)
+	carol.RunGit("push", "-o", "scope=release", "origin", "origin/release:refs/heads/fix")
+	carol.submitTextFile("next.txt")
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "-c", "fix")
+	bob.expectRefusal(exitUsage, "lock", harbor)
+
+	bob.runWronglyAccepted("lfs", "lock", harbor)
+
+	s.expectLocks(harbor+":bob", harbor+":carol")
+}
+
+func TestKnownIssueStockLockUsesTheScopeOfADeletedUnpushedBranch(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.abandonReleaseBranch()
+	s.joinWithClone("carol", "a").runCausal("lock", harbor)
+	alice.RunGit("switch", "-c", "hotfix")
+
+	alice.runWronglyAccepted("lfs", "lock", harbor)
+
+	s.expectLocks(harbor+":alice", harbor+":carol")
+}
+
+func TestKnownIssueHotfixPushedWithALaterTipOfItsNewReleaseJoinsTheDefaultScope(t *testing.T) {
+	s := newStudio(t)
+	admin := s.join("admin", "a")
+	admin.runCausal("scope", "patterns", "add", "release/*")
+	admin.RunGit("switch", "-c", "release/2")
+	admin.CommitFile("version.txt", "2.0\n")
+	admin.RunGit("branch", "hotfix")
+	admin.CommitFile("version.txt", "2.1\n")
+	admin.RunGit("switch", "hotfix")
+	admin.CommitFile("fix.txt", "fix\n")
+
+	output := admin.runWronglyAccepted("push", "origin", "hotfix", "release/2")
+
+	require.Contains(t, output, "scope release/2")
+	hotfix, _, err := s.NewClient("admin", "a").GetBranch(t.Context(), "hotfix")
+	require.NoError(t, err)
+	testcluster.FailIfFixed(t, hotfix.Scope == "release/2", output)
+	require.Equal(t, api.DefaultScope, hotfix.Scope)
+}
+
+func TestKnownIssueStockUnlockReleasesTheLockOfAnotherScope(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "a")
+	bob.RunGit("lfs", "lock", harbor)
+	bob.RunGit("switch", "-c", "release")
+	bob.CommitFile("version.txt", "1.0\n")
+	bob.RunGit("push", "-o", "scope=release", "origin", "release")
+	bob.RunGit("switch", "-c", "unpushed-hotfix")
+
+	bob.runWronglyAccepted("lfs", "unlock", harbor)
+
+	s.expectLocks()
+}
+
+func TestKnownIssueStaleChangesShowALockThatIsThenWithdrawn(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	leader := s.cluster.WaitForLeader("a")
+	followers := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == leader })
+	requested, observer := followers[0], followers[1]
+	s.cutLinksTo(requested)
+	s.startLock(t.Context(), s.NewClient("alice", requested), harbor)()
+	testcluster.WaitUntil(t, "the grant has committed", func() bool { return len(s.listLockedPaths(observer)) == 1 })
+	s.cutLinksTo(observer)
+	s.cluster.WaitForQuorumLoss(observer)
+
+	changes, _, err := s.NewClient("alice", observer).GetChanges(t.Context(), client.FeedQuery{})
+
+	testcluster.FailIfFixed(t, api.GetCode(err) == api.CodeNoQuorum, err)
+	require.NoError(t, err)
+	testcluster.FailIfFixed(t, len(changes.Records) == 0, changes)
+	require.Equal(t, harbor, changes.Records[0].Path)
+	s.cluster.Heal()
+	s.waitUntilUnlocked(leader, harbor)
+}
