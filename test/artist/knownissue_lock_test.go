@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
@@ -136,6 +137,32 @@ func TestKnownIssueHotfixPushedWithALaterTipOfItsNewReleaseJoinsTheDefaultScope(
 	require.NoError(t, err)
 	testcluster.FailIfFixed(t, hotfix.Scope == "release/2", output)
 	require.Equal(t, api.DefaultScope, hotfix.Scope)
+}
+
+func TestKnownIssueRepeatedPushThatCreatedAScopeIsReportedAsRefused(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	laterTip := bob.CommitFile(notes, "later\n")
+	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
+			body, _ := io.ReadAll(request.Body)
+			first := request.Clone(request.Context())
+			first.Body, request.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
+			replica.ServeHTTP(httptest.NewRecorder(), first)
+			_, err := bob.TryRun("git", "push", "origin", "HEAD:refs/heads/release")
+			assert.NoError(t, err)
+		}
+		replica.ServeHTTP(writer, request)
+	})
+
+	output, err := alice.TryRun("git", "push", "-o", "scope=release", "origin", "main:refs/heads/release")
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	require.ErrorContains(t, err, "[remote rejected]")
+	require.Equal(t, laterTip, s.getTip("release"))
+	release, _, err := s.NewClient("admin", "a").GetBranch(t.Context(), "release")
+	require.NoError(t, err)
+	require.Equal(t, "release", release.Scope)
 }
 
 func TestKnownIssueStockUnlockReleasesTheLockOfAnotherScope(t *testing.T) {

@@ -28,7 +28,8 @@ func TestKnownIssueProvisionalPushIsLostWithItsOnlyDisk(t *testing.T) {
 func TestKnownIssueStockSubmitOfAnAmendKeepsTheProvisionallyRebasedOriginal(t *testing.T) {
 	s, alice := startStudioWithCutOffClone(t)
 	alice.limitToReplica(s, "c")
-	bob := s.join("bob", "c")
+	// Replica c may not have copied the LFS objects before the partition.
+	bob := artist{s.Clone("bob", "c", "--config", "lfs.fetchexclude=*"), t}
 	alice.CommitFile("alice.txt", "alice\n")
 	alice.RunGit("push")
 	bob.CommitFile(cheatsPath, "on\n")
