@@ -1,9 +1,13 @@
 package repo
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,20 +34,29 @@ const (
 )
 
 // WaitInQueue joins or renews the caller's entries in the queues of body.Paths,
-// and waits a few seconds at most for their turn. One command joins all the
-// queues, so overlapping requests are in the same order in each and cannot deadlock.
+// and waits a few seconds at most for their turn.
 func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.QueueRequest) (api.QueueReply, error) {
 	paths, err := cleanPaths(body.Paths)
 	if err != nil {
 		return api.QueueReply{}, err
 	}
-	pollID := rand.Uint64()
-	files, err := s.updateQueues(ctx, request, body.Branch, paths, func(current *session, id state.FileID, now time.Time) {
-		if body.Leave {
-			current.leaveQueue(id, now)
-		} else {
-			current.joinQueue(id, now, pollID)
+	pollID, files := rand.Uint64(), make([]state.FileID, len(paths))
+	err = s.update(ctx, request, state.RoleWrite, func(current *session) error {
+		branch, err := current.findBranch(getBranchRef(body.Branch))
+		if err != nil {
+			return err
 		}
+		now := time.Now()
+		for index, path := range paths {
+			files[index] = state.FileID{Repository: request.Repository, Scope: branch.Scope, Key: filekey.FromPath(path)}
+			if body.Leave {
+				current.leaveQueue(files[index], now)
+			}
+		}
+		if !body.Leave {
+			current.joinQueues(files, now, pollID)
+		}
+		return nil
 	})
 	// A join that outlasted its client may have replaced the renewal of a later poll, so it keeps its lease.
 	if err != nil || body.Leave || ctx.Err() != nil {
@@ -51,81 +64,111 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 	}
 	reply, err := s.waitForTurn(ctx, request, files)
 	if ctx.Err() != nil {
-		_, err = s.updateQueues(s.ctx, request, body.Branch, paths, func(current *session, id state.FileID, now time.Time) {
-			current.shortenLease(id, now, pollID)
+		err = s.update(s.ctx, request, state.RoleWrite, func(current *session) error {
+			current.shortenLease(files, pollID)
+			return nil
 		})
 	}
 	return reply, err
 }
 
-// updateQueues calls edit for each of paths, in one command.
-func (s *Service) updateQueues(ctx context.Context, request Request, branchName string, paths []string,
-	edit func(current *session, id state.FileID, now time.Time),
-) ([]state.FileID, error) {
-	files := make([]state.FileID, len(paths))
-	err := s.update(ctx, request, state.RoleWrite, func(current *session) error {
-		branch, err := current.findBranch(getBranchRef(branchName))
-		if err != nil {
-			return err
-		}
-		now := time.Now()
-		for index, path := range paths {
-			files[index] = state.FileID{Repository: request.Repository, Scope: branch.Scope, Key: filekey.FromPath(path)}
-			edit(current, files[index], now)
-		}
-		return nil
-	})
-	return files, err
+// isLapsed also counts a deadline that is too far away, which came from a wrong clock.
+func isLapsed(reader state.Reader, waiter state.Waiter, now time.Time) bool {
+	deadline := waiter.Deadline
+	if lease, exists := state.QueueLeaseKey(waiter.LeaseID).Get(reader); exists {
+		deadline = lease.Deadline
+	}
+	return deadline.Before(now) || deadline.After(now.Add(4*QueueLease))
 }
 
-// listLiveWaiters returns a copy of the queue without lapsed entries. A deadline
-// that is too far away came from a wrong clock, and counts as lapsed too.
+// listLiveWaiters returns a copy of the queue without lapsed entries.
 func (s *session) listLiveWaiters(id state.FileID, now time.Time) []state.Waiter {
 	queue, _ := id.Queue().Get(s.reader)
+	return slices.DeleteFunc(slices.Clone(queue.Waiters), func(waiter state.Waiter) bool { return isLapsed(s.reader, waiter, now) })
+}
+
+// requireLiveWaiters is listLiveWaiters that adds the queue and the lapsed leases to the
+// read set, so that no command overtakes a waiter whose entry or renewal its view lacks.
+func (s *session) requireLiveWaiters(id state.FileID, now time.Time) []state.Waiter {
+	queue, _ := id.Queue().Get(s.txn)
 	return slices.DeleteFunc(slices.Clone(queue.Waiters), func(waiter state.Waiter) bool {
-		return waiter.Deadline.Before(now) || waiter.Deadline.After(now.Add(4*QueueLease))
+		return isLapsed(s.reader, waiter, now) && isLapsed(s.txn, waiter, now)
 	})
+}
+
+// writeQueue writes nothing if the queue already consists of waiters.
+func (s *session) writeQueue(id state.FileID, waiters []state.Waiter) {
+	switch queue, _ := id.Queue().Get(s.reader); {
+	case slices.Equal(queue.Waiters, waiters):
+	case len(waiters) == 0:
+		id.Queue().Delete(s.txn)
+	default:
+		id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+	}
 }
 
 func (s *session) isCaller(waiter state.Waiter) bool { return waiter.User == s.request.Caller.Name }
 
-func (s *session) joinQueue(id state.FileID, now time.Time, pollID uint64) {
-	id.Queue().Require(s.txn)
-	waiters := s.listLiveWaiters(id, now)
-	entry := state.Waiter{User: s.request.Caller.Name, Deadline: now.Add(QueueLease), PollID: pollID}
-	if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 {
-		waiters[index] = entry
-	} else {
-		waiters = append(waiters, entry)
+// getLeaseID identifies the caller's wait for files, which are in one scope and in any order.
+func (s *session) getLeaseID(files []state.FileID) string {
+	const idSize = 12
+	keys := make([]string, len(files))
+	for index, id := range files {
+		keys[index] = string(id.Key)
 	}
-	id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+	slices.Sort(keys)
+	hash := sha256.Sum256([]byte(strings.Join(append(keys, files[0].Repository, files[0].Scope, s.request.Caller.Name), "\x00")))
+	return base64.RawStdEncoding.EncodeToString(hash[:idSize])
 }
 
-// shortenLease changes the entry of a poll whose client is gone, unless a later poll has renewed it.
-func (s *session) shortenLease(id state.FileID, now time.Time, pollID uint64) {
-	id.Queue().Require(s.txn)
-	waiters, deadline := s.listLiveWaiters(id, now), now.Add(disconnectedLease)
-	if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 && waiters[index].PollID == pollID && waiters[index].Deadline.After(deadline) {
-		waiters[index].Deadline = deadline
-		id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+// joinQueues gives the caller one ticket in the queues of all files, so overlapping waits cannot deadlock.
+func (s *session) joinQueues(files []state.FileID, now time.Time, pollID uint64) {
+	entry := state.Waiter{User: s.request.Caller.Name, Ticket: s.selectTicket(files, now), LeaseID: s.getLeaseID(files)}
+	for _, id := range files {
+		waiters := slices.DeleteFunc(s.requireLiveWaiters(id, now), s.isCaller)
+		index, _ := slices.BinarySearchFunc(waiters, entry, func(left, right state.Waiter) int {
+			return cmp.Or(cmp.Compare(left.Ticket, right.Ticket), cmp.Compare(left.User, right.User))
+		})
+		s.writeQueue(id, slices.Insert(waiters, index, entry))
+	}
+	state.QueueLeaseKey(entry.LeaseID).Put(s.txn, state.QueueLease{Deadline: now.Add(QueueLease), PollID: pollID})
+}
+
+// selectTicket returns the earliest ticket with which the caller overtakes nobody: their latest one,
+// or a new one if they neither hold nor wait for one of files.
+func (s *session) selectTicket(files []state.FileID, now time.Time) uint64 {
+	var ownTicket uint64
+	lastTicket, isComplete := s.view.GetSequence(), true
+	for _, id := range files {
+		waiters := s.listLiveWaiters(id, now)
+		if len(waiters) > 0 {
+			lastTicket = max(lastTicket, waiters[len(waiters)-1].Ticket)
+		}
+		if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 {
+			ownTicket = max(ownTicket, waiters[index].Ticket)
+		} else if isComplete {
+			file, _ := id.Record().Get(s.reader)
+			isComplete = file.Lock != nil && file.Lock.Holder == s.request.Caller.Name
+		}
+	}
+	if isComplete && ownTicket != 0 {
+		return ownTicket
+	}
+	return lastTicket + 1
+}
+
+// shortenLease changes the lease of a poll whose client is gone, unless a later poll has renewed it.
+func (s *session) shortenLease(files []state.FileID, pollID uint64) {
+	key, deadline := state.QueueLeaseKey(s.getLeaseID(files)), time.Now().Add(disconnectedLease)
+	if lease, _ := key.Get(s.txn); lease.PollID == pollID && lease.Deadline.After(deadline) {
+		key.Put(s.txn, state.QueueLease{Deadline: deadline, PollID: pollID})
 	}
 }
 
-// leaveQueue removes the caller's entry and any that have lapsed. It adds the queue to the read
-// set even if it writes nothing, so that a grant cannot overtake a waiter whom its view lacks.
+// leaveQueue removes the caller's entry and any that have lapsed.
 func (s *session) leaveQueue(id state.FileID, now time.Time) {
-	queue, exists := id.Queue().Get(s.txn)
-	if !exists {
-		return
-	}
-	waiters := slices.DeleteFunc(s.listLiveWaiters(id, now), s.isCaller)
-	if len(waiters) == len(queue.Waiters) {
-		return
-	}
-	if len(waiters) == 0 {
-		id.Queue().Delete(s.txn)
-	} else {
-		id.Queue().Put(s.txn, state.Queue{Waiters: waiters})
+	if _, exists := id.Queue().Get(s.txn); exists {
+		s.writeQueue(id, slices.DeleteFunc(s.requireLiveWaiters(id, now), s.isCaller))
 	}
 }
 

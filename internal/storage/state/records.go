@@ -111,17 +111,26 @@ type Link struct {
 	Path string
 }
 
-// Queue lists the users who wait for a file, in order of arrival.
+// Queue lists the users who wait for a file, in order of Waiter.Ticket.
 type Queue struct {
 	Waiters []Waiter `cbor:"1,keyasint"`
 }
 
-// Waiter is an entry of a Queue. It is ignored after Deadline.
+// Waiter is an entry of a Queue. It is ignored after the deadline of its QueueLease.
 type Waiter struct {
-	User     string    `cbor:"1,keyasint"`
-	Deadline time.Time `cbor:"2,keyasint"`
-	// PollID is random, and identifies the poll that last renewed the entry.
-	PollID uint64 `cbor:"3,keyasint,omitempty"`
+	User string `cbor:"1,keyasint"`
+	// Deadline is set only in an entry of an earlier state format, which has no LeaseID.
+	Deadline time.Time `cbor:"2,keyasint,omitzero"`
+	// Ticket is equal in all entries of one wait, so any two waits have one order in all their queues.
+	Ticket  uint64 `cbor:"4,keyasint,omitempty"`
+	LeaseID string `cbor:"5,keyasint,omitempty"`
+}
+
+// QueueLease is what a poll renews. It is separate from the queues, so that a renewal conflicts with no other waiter's command.
+type QueueLease struct {
+	Deadline time.Time `cbor:"1,keyasint"`
+	// PollID is random, and identifies the poll that last renewed the lease.
+	PollID uint64 `cbor:"2,keyasint"`
 }
 
 // ForcedRelease tells a former holder who released their lock.

@@ -23,6 +23,7 @@ const (
 	tableEpoch         byte = 0x16
 	tableQueue         byte = 0x17
 	tableOutcomePeriod byte = 0x18
+	tableQueueLease    byte = 0x1b
 	tableLockID        byte = 0x1e // Files by the id of their Lock, in overlays only
 	tableHeld          byte = 0x1f // a copy of each File that has a Lock, to load the lock index at start
 	tableResidentEnd   byte = 0x20
@@ -66,6 +67,7 @@ var residentRecords = [tableResidentEnd]func() any{
 	tablePatterns:      newRecord[ScopePatterns],
 	tableEpoch:         newRecord[Marker],
 	tableQueue:         newRecord[Queue],
+	tableQueueLease:    newRecord[QueueLease],
 	tableOutcomePeriod: newRecord[outcomePeriod],
 }
 
@@ -289,6 +291,11 @@ func (f FileID) Record() Key[File] { return Key[File]{f.join(tableFile)} }
 
 // Queue names the file's wait queue.
 func (f FileID) Queue() Key[Queue] { return Key[Queue]{f.join(tableQueue)} }
+
+// QueueLeaseKey names the lease of the entries with this Waiter.LeaseID.
+func QueueLeaseKey(leaseID string) Key[QueueLease] {
+	return Key[QueueLease]{joinKey(tableQueueLease, leaseID)}
+}
 
 // Link names one link.
 func (f FileID) Link(index int) Key[Link] {

@@ -1,0 +1,57 @@
+package repo
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/storage/state"
+)
+
+// pollQueues is WaitInQueue without its wait.
+func (r *singleReplica) pollQueues(user string, keys ...filekey.Key) (standing api.QueueReply) {
+	files := make([]state.FileID, len(keys))
+	for index, key := range keys {
+		files[index] = state.FileID{Repository: singleRepository, Scope: chain.DefaultScope, Key: key}
+	}
+	require.NoError(r.t, r.update(r.t.Context(), newSingleRequest(user), state.RoleWrite, func(current *session) error {
+		// The later deadline keeps the entries live on a busy machine.
+		current.joinQueues(files, time.Now(), 1)
+		state.QueueLeaseKey(current.getLeaseID(files)).Put(current.txn, state.QueueLease{Deadline: time.Now().Add(4 * QueueLease)})
+		standing = current.getQueueStanding(files)
+		return nil
+	}))
+	return standing
+}
+
+func TestWaiterWhoLeftOneOfTwoQueuesGoesToTheEndOfBoth(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	require.True(t, replica.pollQueues("alice", "harbor", "dock").IsTurn)
+	require.False(t, replica.pollQueues("bob", "harbor", "dock").IsTurn)
+	require.True(t, replica.pollQueues("alice", "dock").IsTurn, "a poll of fewer files keeps the position")
+	_, err := replica.WaitInQueue(t.Context(), newSingleRequest("alice"), api.QueueRequest{Branch: "main", Paths: []string{"harbor"}, Leave: true})
+	require.NoError(t, err)
+
+	require.False(t, replica.pollQueues("alice", "harbor", "dock").IsTurn)
+	require.True(t, replica.pollQueues("bob", "harbor", "dock").IsTurn)
+	require.NoError(t, replica.lockOnMain("bob", "harbor", "dock"))
+}
+
+func TestRenewalOfALaterWaiterDoesNotConflictWithTheGrantOfTheFirst(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	replica.pollQueues("alice", "harbor", "dock")
+	replica.pollQueues("bob", "harbor")
+	replica.beforePropose.Store(new(func() {
+		replica.pollQueues("bob", "harbor")
+		replica.afterPropose.Store(new(func() {
+			require.NotNil(t, replica.pollQueues("bob", "harbor").Lock, "the grant's first command must commit")
+		}))
+	}))
+	require.NoError(t, replica.lockOnMain("alice", "harbor", "dock"))
+}
