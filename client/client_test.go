@@ -215,3 +215,15 @@ func TestProbesLeaveOnlyASilentReplicaThatHasAnAlternative(t *testing.T) {
 		})
 	}
 }
+
+func TestAttemptTimeoutGrowsWithTheSizeOfARelease(t *testing.T) {
+	const attemptTimeout = 50 * time.Millisecond
+	replicaURL := startReplica(t, func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(4 * attemptTimeout)
+		grantLock(writer, request)
+	})
+	c := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}, AttemptTimeout: attemptTimeout})
+	if _, err := c.Release(t.Context(), api.ReleaseRequest{LockIDs: make([]string, api.MaxBatchSize)}); err != nil {
+		t.Fatal(err)
+	}
+}

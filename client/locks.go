@@ -16,20 +16,32 @@ const (
 	historyBatchSize = 200
 )
 
+// timeoutPerFile is the time to replicate one file's part of a command at about 1 Mbit/s.
+const timeoutPerFile = time.Millisecond
+
+// writeBatch posts a request for fileCount files. An attempt that times out abandons its command, so a repetition gets no further.
+func writeBatch[Reply any](ctx context.Context, c *Client, route string, request any, fileCount int) (Reply, error) {
+	reply, _, err := exchange[Reply](ctx, c, call{
+		method: http.MethodPost, path: c.formatAPIPath(route), input: request, isWrite: true,
+		extraTimeout: time.Duration(fileCount) * timeoutPerFile,
+	})
+	return reply, err
+}
+
 // Lock locks all of request.Paths or none of them.
 func (c *Client) Lock(ctx context.Context, request api.LockRequest) ([]api.Lock, error) {
-	reply, err := write[api.LockList](ctx, c, http.MethodPost, c.formatAPIPath("/locks"), request)
+	reply, err := writeBatch[api.LockList](ctx, c, "/locks", request, len(request.Paths))
 	return reply.Locks, err
 }
 
 // Release releases locks by id.
 func (c *Client) Release(ctx context.Context, request api.ReleaseRequest) (api.ReleaseReply, error) {
-	return write[api.ReleaseReply](ctx, c, http.MethodPost, c.formatAPIPath("/locks/release"), request)
+	return writeBatch[api.ReleaseReply](ctx, c, "/locks/release", request, len(request.LockIDs))
 }
 
 // CancelLockRequests keeps the caller's earlier lock requests from taking a lock.
 func (c *Client) CancelLockRequests(ctx context.Context, request api.CancelRequest) (api.CancelReply, error) {
-	return write[api.CancelReply](ctx, c, http.MethodPost, c.formatAPIPath("/locks/cancel"), request)
+	return writeBatch[api.CancelReply](ctx, c, "/locks/cancel", request, len(request.Paths))
 }
 
 // WaitInQueue makes one long poll of the lock queue. Callers repeat it until

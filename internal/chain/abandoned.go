@@ -81,7 +81,7 @@ func (r *retraction) selectUnlandedLinks(key filekey.Key, request UnlandedRetrac
 }
 
 // CanLandUnchanged reports whether the trunk at trunkTip has the content of a repeated link of update, such
-// as a revert. A push can then land that link through ancestry or a trailer, without BranchPlan.LandsEdits.
+// as a revert. A push can then land that link through ancestry or a trailer, without Plan.TrunkChanges.
 func (r Rules) CanLandUnchanged(update FileUpdate, trunkTip oid.ID) (bool, error) {
 	return containsMatch(update.Links, func(link Link) (bool, error) {
 		if !link.IsRepeated {

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,7 +39,7 @@ func TestEveryLandingIsVisibleToAConcurrentRetract(t *testing.T) {
 			require.Equal(t, test.canLandUnchanged, canLandUnchanged)
 
 			after := runScript(t, strings.ReplaceAll(script+test.push+"; push bob main", ";", "\n"))
-			require.Equal(t, test.landsEdits, after.lastPlan.Branches[0].LandsEdits)
+			require.Equal(t, test.landsEdits, slices.Contains(after.lastPlan.TrunkChanges, updates[0].File))
 			position, err := after.rules.GetPosition(updates[0].File, after.localTips["main"])
 			require.NoError(t, err)
 			require.Equal(t, test.landsEdits || test.canLandUnchanged, position > 0, "whether the push landed an edit")

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"slices"
-	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -73,7 +72,7 @@ func (e *evaluation) omitPathsOnBranches(paths []string) (newPaths []string, _ e
 	}
 	var tips []oid.ID
 	for _, scope := range scopes {
-		if strings.HasPrefix(scope.Trunk, RescuePrefix) {
+		if IsRescueBranch(scope.Trunk) {
 			continue
 		}
 		branchTips, err := e.Ledger.ListBranchTips(scope.Name)

@@ -55,7 +55,8 @@ type Plan struct {
 	// when the plan commits: all changed files except those that are carried.
 	ReadSet []FileID
 	// TrunkChanges lists every file whose entries differ between the old and the new tip of the trunk of an
-	// existing scope. A concurrent request that stores a base link of one of them must conflict with this push.
+	// existing scope. A concurrent request that stores a base link of one of them, or retracts
+	// one of its links, must conflict with this push.
 	TrunkChanges []FileID
 	// PushedFiles lists the edited and carried files that have a record, without those
 	// that a merge only takes from the trunk. The push option "unlock" releases those that the pusher holds.
@@ -82,9 +83,6 @@ type BranchPlan struct {
 	IsTrunk bool
 	// IsForced means that NewTip is a commit that does not descend from OldTip.
 	IsForced bool
-	// LandsEdits means that a trunk's content changes for a file whose record the plan does not
-	// write, as in a carry. A concurrent retract must conflict with such a push. An import does not set it.
-	LandsEdits bool
 }
 
 // LockQuery asks whether a user may edit a file on a branch.

@@ -171,7 +171,7 @@ func (e *evaluation) listForkScopes(forkPoint oid.ID) ([]string, error) {
 		return nil, err
 	}
 	// A rescue branch keeps its parent's history alive, and is no sign that work on that history belongs to it.
-	isRescue := func(scope Scope) bool { return strings.HasPrefix(scope.Trunk, RescuePrefix) }
+	isRescue := func(scope Scope) bool { return IsRescueBranch(scope.Trunk) }
 	if others := slices.DeleteFunc(slices.Clone(scopes), isRescue); len(others) > 0 {
 		scopes = others
 	}

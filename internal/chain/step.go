@@ -294,9 +294,6 @@ func (e *evaluation) noteOutcome(step *step, chain *fileChain, change fileChange
 	if step.branch.IsTrunk && step.appliesRule && chain.isDormant {
 		e.noteMergeableTrunkChange(chain)
 	}
-	if step.branch.IsTrunk && !chain.isDormant && len(chain.newLinks) == 0 {
-		step.branch.LandsEdits = true
-	}
 	if !e.plan.ChangesUnmergeable {
 		e.plan.ChangesUnmergeable, err = chain.isUnmergeable(change.listSnapshots()...)
 	}

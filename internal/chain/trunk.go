@@ -1,13 +1,34 @@
 package chain
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
-// RescuePrefix starts the names of rescue branches. The owner's name and a slash follow it.
-const RescuePrefix = "rescue/"
+// The name of a rescue branch is one of these prefixes, its owner's name, a slash and any name.
+const (
+	RescuePrefix = "rescue/"
+	// ReservedRescuePrefix serves if another ref clashes with a name below RescuePrefix. No other ref can take it.
+	ReservedRescuePrefix = "causal-rescue/"
+)
+
+// IsRescueBranch reports whether branch has a prefix of rescue branches.
+func IsRescueBranch(branch string) bool {
+	return strings.HasPrefix(branch, RescuePrefix) || strings.HasPrefix(branch, ReservedRescuePrefix)
+}
+
+// ListRescuePrefixes returns the starts of the names of user's rescue branches, the preferred one first.
+func ListRescuePrefixes(user string) []string {
+	// A ref cannot have these, and no login has "+".
+	if strings.Contains(user, "..") || strings.HasSuffix(user, ".lock") {
+		user = strings.ReplaceAll(user, ".", "+")
+	}
+	return []string{RescuePrefix + user + "/", ReservedRescuePrefix + user + "/"}
+}
 
 // isOwnRescueBranch reports whether branch holds the pusher's rescued edits.
 func (e *evaluation) isOwnRescueBranch(branch string) bool {
-	return strings.HasPrefix(branch, RescuePrefix+e.push.Pusher+"/")
+	return slices.ContainsFunc(ListRescuePrefixes(e.push.Pusher), func(prefix string) bool { return strings.HasPrefix(branch, prefix) })
 }
 
 // checkDeletion refuses to delete a trunk, unless the pusher is an admin or owns it as a rescue branch.

@@ -102,9 +102,18 @@ func (r *replica) openState() (err error) {
 	return nil
 }
 
+// storeCheckTimeout bounds the delay of a start by an unresponsive bucket.
+const storeCheckTimeout = 2 * time.Second
+
 func (r *replica) openObjectStores() (err error) {
 	r.lfs, err = r.directory.OpenLFSStore(r.settings.S3)
 	if err != nil {
+		return err
+	}
+	// Any other failure may be an outage of the bucket, during which a replica must start.
+	ctx, cancel := context.WithTimeout(context.Background(), storeCheckTimeout)
+	defer cancel()
+	if _, err := r.lfs.GetID(ctx); errors.Is(err, blobstore.ErrNoConditionalPut) {
 		return err
 	}
 	r.git, err = gitstore.Open(gitstore.Config{

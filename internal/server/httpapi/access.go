@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"io"
 	"net/http"
 
 	"causal.example/causal/api"
@@ -73,4 +74,22 @@ func (h *Handler) authorize(call *exchange, required access) error {
 		_, err := h.config.Accounts.Authorize(call.ctx, call.caller, call.repository, minimumRoles[required])
 		return err
 	}
+}
+
+// authorizedBody withholds the last bytes of a body unless its sender, who decides how long it takes, still has access.
+type authorizedBody struct {
+	source        io.Reader
+	remainingSize int64
+	authorize     func() error
+}
+
+// Read implements io.Reader.
+func (b *authorizedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.source.Read(buffer)
+	if b.remainingSize -= int64(byteCount); b.remainingSize <= 0 {
+		if err := b.authorize(); err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, err
 }

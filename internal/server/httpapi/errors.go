@@ -30,6 +30,7 @@ var publicErrors = []struct {
 	{gitstore.ErrMissingObject, api.CodeMissingObject},
 	{blobstore.ErrInvalidContent, api.CodeInvalid},
 	{blobstore.ErrNotFound, api.CodeNotFound},
+	{blobstore.ErrNoConditionalPut, api.CodeUnavailable},
 	{objectsync.ErrUnavailable, api.CodeUnavailable},
 }
 

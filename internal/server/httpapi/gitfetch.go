@@ -256,6 +256,10 @@ func (h *Handler) prepareFetch(call *exchange, fetch *gitproto.FetchRequest) (*g
 	if err == nil && fetch.NeedsRefs {
 		err = objects.SyncRefMirror(call.ctx, call.repository)
 	}
+	if err == nil {
+		// The client decides how long its body takes, and can have lost its access meanwhile.
+		err = h.authorize(call, accessRead)
+	}
 	if err != nil {
 		return nil, err
 	}

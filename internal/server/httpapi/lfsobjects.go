@@ -216,11 +216,12 @@ func (h *Handler) uploadObject(call *exchange) error {
 		}
 	}
 	objects, user := h.config.Objects, call.caller.Name
+	body := &authorizedBody{source: call, remainingSize: object.Size, authorize: func() error { return h.authorize(call, accessWrite) }}
 	upload := func() error {
 		if isBulk {
-			return objects.UploadBulkLFS(call.ctx, call.repository, user, object, call)
+			return objects.UploadBulkLFS(call.ctx, call.repository, user, object, body)
 		}
-		return objects.UploadLFS(call.ctx, call.repository, user, object, call)
+		return objects.UploadLFS(call.ctx, call.repository, user, object, body)
 	}
 	if !hasQuota {
 		return upload()

@@ -59,6 +59,10 @@ func (h *Handler) listChanges(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	// The state that was read may be newer than the one that admitted the request.
+	if err := h.authorize(call, accessRead); err != nil {
+		return err
+	}
 	envelope, err := json.Marshal(changes.Envelope)
 	if err != nil {
 		return err
@@ -83,7 +87,7 @@ func (h *Handler) watchChanges(call *exchange) error {
 	if err != nil {
 		return err
 	}
-	stream := &eventStream{handler: h, call: call}
+	stream := &eventStream{handler: h, call: call, authenticatedAt: time.Now()}
 	err = h.feed.Watch(call.ctx, query, stream)
 	if call.status == 0 {
 		return err
@@ -110,10 +114,11 @@ func (s *eventStream) SendMessage(message *feed.Message) (err error) {
 	if err := s.handler.config.Repo.KeepShownLocks(s.call.ctx, s.call.getRepoRequest()); err != nil {
 		return err
 	}
+	if err := s.checkAccess(); err != nil {
+		return err
+	}
 	if s.call.status == 0 {
 		s.writeHeader()
-	} else if err := s.checkAccess(); err != nil {
-		return err
 	}
 	if s.compressor != nil {
 		err = s.compressor.WriteSegment(message.GetSegment())

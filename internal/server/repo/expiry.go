@@ -1,22 +1,31 @@
 package repo
 
 import (
-	"errors"
+	"context"
 	"time"
 )
 
-// expiryInterval is the least time without a write after which a staged command or a wait queue is dropped.
-const expiryInterval = 2 * time.Minute
+// These are the times without a write after which a staged command and a wait queue are dropped.
+const (
+	stageExpiryInterval = 2 * time.Minute
+	queueExpiryInterval = 30 * time.Second
+)
 
 // runExpiry drops what crashed, canceled or departed clients have left behind, while this replica leads.
-func (s *Service) runExpiry() {
+// drop gets the sequence number of the previous interval.
+func (s *Service) runExpiry(interval time.Duration, description string, drop func(context.Context, uint64) error) {
 	var previousSequence uint64
-	s.runDeferrableTask(expiryInterval, "drop abandoned stages and wait queues", func() error {
+	var previousTime time.Time
+	s.runDeferrableTask(interval, description, func() error {
+		// The tick after a late one comes early.
+		if time.Since(previousTime) < interval/2 {
+			return nil
+		}
 		expiredSequence := previousSequence
-		previousSequence = s.database.GetSequence()
+		previousSequence, previousTime = s.database.GetSequence(), time.Now()
 		if status := s.getStatus(); status.Leader != status.Name {
 			return nil
 		}
-		return errors.Join(s.database.DropStages(s.ctx, expiredSequence), s.database.DropQueues(s.ctx, expiredSequence))
+		return drop(s.ctx, expiredSequence)
 	})
 }

@@ -110,8 +110,10 @@ func (p *pushAttempt) planImport(objects *history, rules chain.Rules, push chain
 	if err := objects.creditCommitAuthors(plan.Files); err != nil {
 		return nil, err
 	}
-	for index, branch := range plan.Branches {
-		plan.Branches[index].LandsEdits = branch.IsTrunk
+	for _, branch := range plan.Branches {
+		if branch.IsTrunk {
+			objects.keys.TrunkLanding(branch.Scope).Put(objects.txn, state.Marker{})
+		}
 		if branch.OldTip.IsZero() && branch.Scope != chain.DefaultScope {
 			p.messages = append(p.messages, fmt.Sprintf("scope: %s joins %s", branch.Branch, branch.Scope))
 		}

@@ -42,7 +42,7 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 	}
 	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
-		Time: time.Now(), Scope: attempt.options.scope,
+		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.options.scope,
 	}}
 	// This check is outside journalMutex, so that a refusal never waits for the disk writes of another push.
 	err = s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })
@@ -179,7 +179,7 @@ func (h *history) checkProvisionalUpdates(attempt *pushAttempt) ([]pushjournal.U
 	if clashes := h.planRefCreations(commands, provisionalTips).clashes; len(clashes) > 0 {
 		return nil, clashes[0].refuse()
 	}
-	return updates, nil
+	return updates, attempt.checkRefNames(commands)
 }
 
 // checkProvisionalUpdate requires a new branch, or a fast-forward from the tip

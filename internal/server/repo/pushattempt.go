@@ -210,7 +210,7 @@ func describePlan(plan *chain.Plan) []string {
 func (s *session) writePlan(plan *chain.Plan) {
 	for _, branch := range plan.Branches {
 		s.writeBranch(branch)
-		if branch.LandsEdits {
+		if branch.IsTrunk && (branch.IsForced || branch.OldTip.IsZero()) {
 			s.keys.TrunkLanding(branch.Scope).Put(s.txn, state.Marker{})
 		}
 	}

@@ -169,6 +169,9 @@ func (s *session) listRemainingRefs(commands []gitproto.Command, provisionalTips
 // concurrent pushes that would clash, one creates a path that the other creates
 // or uses. Pushes that only use an existing directory do not conflict.
 func (p *pushAttempt) checkRefCreations(s *session, commands []gitproto.Command) error {
+	if err := p.checkRefNames(commands); err != nil {
+		return err
+	}
 	creations := s.planRefCreations(commands, s.pendingTips)
 	for _, clash := range creations.clashes {
 		if !p.options.isImport || !clash.isSpellingOnly() {

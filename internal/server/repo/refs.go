@@ -4,6 +4,9 @@ import (
 	"strings"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain"
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/state"
@@ -31,4 +34,38 @@ func validateRefName(name string) error {
 		}
 	}
 	return nil
+}
+
+// checkRefNames refuses a ref that would capture or block the pushes of others. Each such ref can be deleted.
+func (p *pushAttempt) checkRefNames(commands []gitproto.Command) error {
+	for _, command := range commands {
+		switch {
+		case command.New.IsZero():
+		case isAmbiguousRef(command.Ref):
+			advice := "Use another name."
+			if !command.Old.IsZero() {
+				advice = "Delete it, and push again:  git push origin " + explain.QuotePaths(":"+command.Ref)
+			}
+			return api.Refusef(api.CodeInvalid, "Git takes %s for the ref whose full name it ends with.\n%s", command.Ref, advice)
+		case command.Old.IsZero() && !p.isServerMade && !p.options.isImport && isReservedRef(command.Ref):
+			return api.Refusef(api.CodeInvalid, "The name %s is reserved. Use another name.", command.Ref)
+		}
+	}
+	return nil
+}
+
+// isAmbiguousRef reports whether Git can expand another full ref name to name. gitrevisions(7) has the rules.
+func isAmbiguousRef(name string) bool {
+	return strings.HasPrefix(name, "refs/refs/") || strings.HasPrefix(name, "refs/heads/refs/") || strings.HasPrefix(name, "refs/tags/refs/")
+}
+
+// isReservedRef reports whether name could clash with a ref that a replay or a rescue must be able to create.
+func isReservedRef(name string) bool {
+	const rescuePrefix = state.BranchPrefix + chain.ReservedRescuePrefix
+	key := string(filekey.FromPath(name))
+	if strings.HasPrefix(key+"/", rescuePrefix) {
+		rest, isBelow := strings.CutPrefix(name, rescuePrefix)
+		return key != name || !isBelow || strings.Count(rest, "/") != 1
+	}
+	return strings.HasPrefix(key+"/", DivergedPrefix) || strings.HasPrefix(key+"/", ReplayedPrefix)
 }

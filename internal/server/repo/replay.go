@@ -44,7 +44,8 @@ func (s *Service) commitOnce(
 	if err != nil {
 		return err
 	}
-	request := newReplayRequest(entry)
+	request, pauser := newReplayRequest(entry), s.newSubmitPauser(ctx, entry.Repository)
+	defer pauser.resume()
 	attempt := func(txn *state.Txn) error {
 		marker := request.getKeys().ReplayedPush(entry.ID)
 		if _, isReplayed := marker.Get(txn); isReplayed {
@@ -56,8 +57,16 @@ func (s *Service) commitOnce(
 		marker.Put(txn, state.Marker{})
 		workspace := repository.NewIncoming()
 		defer workspace.Discard()
-		_, err := evaluate(s.newWriteSession(ctx, request, txn), workspace)
-		return err
+		push, err := evaluate(s.newWriteSession(ctx, request, txn), workspace)
+		if err != nil {
+			return err
+		}
+		refNames := make([]string, len(push.commands))
+		for index, command := range push.commands {
+			refNames[index] = command.Ref
+		}
+		pauser.countAttempt(refNames)
+		return nil
 	}
 	return s.supplyNeeds(ctx, &request, func() error {
 		_, err := s.database.Update(ctx, attempt)
@@ -65,8 +74,10 @@ func (s *Service) commitOnce(
 	})
 }
 
+// newReplayRequest requires the entry's token: nothing proves that a provisional push preceded a revocation elsewhere.
 func newReplayRequest(entry *pushjournal.Entry) Request {
-	return Request{Repository: entry.Repository, Caller: state.Caller{Name: entry.User, IsDeferred: true}}
+	caller := state.Caller{Name: entry.User, TokenID: entry.TokenID, IsDeferred: entry.TokenID == ""}
+	return Request{Repository: entry.Repository, Caller: caller}
 }
 
 // isPermanentRefusal reports whether err would recur if the request were repeated.

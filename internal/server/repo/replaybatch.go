@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ type replayBatch struct {
 	repository *gitstore.Repository
 	entries    []*pushjournal.Entry
 	timeLimit  time.Duration
+	pauser     *submitPauser
 	// includedCount is the number of entries that the latest evaluation covered.
 	includedCount int
 }
@@ -52,6 +54,8 @@ func (s *Service) replayTogether(ctx context.Context, due []*pushjournal.Entry) 
 	if len(batch.entries) < 2 {
 		return nil
 	}
+	batch.pauser = s.newSubmitPauser(ctx, due[0].Repository)
+	defer batch.pauser.resume()
 	_, err = s.database.Update(ctx, func(txn *state.Txn) error { return batch.evaluate(ctx, txn) })
 	if err != nil {
 		return nil
@@ -83,6 +87,7 @@ func (b *replayBatch) evaluate(ctx context.Context, txn *state.Txn) error {
 			break
 		}
 	}
+	b.pauser.countAttempt(slices.Collect(maps.Keys(pendingTips)))
 	return nil
 }
 

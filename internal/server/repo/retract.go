@@ -22,6 +22,9 @@ import (
 // Above it one entry counts them, so that the reason is not stored 200,000 times. The chains have the rest.
 const maxAuditedFiles = 1000
 
+// maxRetractAttemptCount is the number of conflicts after which a retract is refused.
+const maxRetractAttemptCount = 50
+
 // Retract voids the trailing links of a file's chain and the other halves of their moves, and returns the chain.
 func (s *Service) Retract(ctx context.Context, request Request, body api.RetractRequest) (api.Chain, error) {
 	var revision oid.ID
@@ -31,6 +34,8 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 			return api.Chain{}, api.Refusef(api.CodeInvalid, "The revision is invalid: %v.", err)
 		}
 	}
+	pauser := s.newSubmitPauser(ctx, request.Repository)
+	defer pauser.resume()
 	return updateOnce(ctx, s, request.omitIDIf(body.DryRun), state.RoleWrite, body, func(current *session) (api.Chain, error) {
 		id, err := current.resolveFile(ChainQuery{Scope: body.Scope, Branch: body.Branch, Path: body.Path})
 		if err != nil {
@@ -41,7 +46,7 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 			return api.Chain{}, api.Refusef(api.CodeConflict,
 				"The head of %s has changed. Look at its chain again.", explain.FormatName(body.Path))
 		}
-		run := retractor{session: current, reason: body.Reason, isDryRun: body.DryRun}
+		run := retractor{session: current, reason: body.Reason, isDryRun: body.DryRun, pauser: pauser}
 		updates, err := run.evaluateFile(id, revision)
 		if err != nil {
 			return api.Chain{}, err
@@ -67,13 +72,15 @@ func (s *Service) RetractUnlanded(
 	if err != nil {
 		return api.RetractReport{}, err
 	}
+	pauser := s.newSubmitPauser(ctx, request.Repository)
+	defer pauser.resume()
 	return updateOnce(ctx, s, request.omitIDIf(body.DryRun), state.RoleWrite, body, func(current *session) (api.RetractReport, error) {
-		run := retractor{session: current, reason: body.Reason, isDryRun: body.DryRun}
+		run := retractor{session: current, reason: body.Reason, isDryRun: body.DryRun, pauser: pauser}
 		updates, violations, err := run.evaluateUnlanded(body, candidates)
 		if err != nil {
 			return api.RetractReport{}, err
 		}
-		// A landing on the trunk repeats the evaluation, which must then be short enough to precede the next one.
+		// A conflict repeats the evaluation, which must then be short enough to precede the next one.
 		candidates = listAffectedFiles(updates, violations, candidates)
 		voided, err := run.commitUpdates(updates)
 		return api.RetractReport{Voided: voided, Kept: run.describeKeptEdits(violations, body.Paths)}, err
@@ -160,6 +167,7 @@ type retractor struct {
 	*session
 	reason   string
 	isDryRun bool
+	pauser   *submitPauser
 }
 
 func (r retractor) evaluateFile(id state.FileID, revision oid.ID) ([]chain.FileUpdate, error) {
@@ -238,34 +246,42 @@ func (r retractor) commitUpdates(updates []chain.FileUpdate) ([]api.VoidedEdits,
 }
 
 // guardAgainstLanding makes the retract conflict with any push that lands one of the voided links, in either
-// order. A carry does not change the file's version. The trunk's tip would guard against it, but a large
-// retract would then never commit between two pushes to a busy trunk, so only a revert needs the tip.
+// order. A carry does not change the file's version, but it rewrites its TrunkChange marker. Only a
+// revert can land without either, and needs the trunk's tip.
 func (r retractor) guardAgainstLanding(updates []chain.FileUpdate) error {
 	rules, _, err := r.openRules(nil)
 	if err != nil {
 		return err
 	}
 	var scope state.Scope
+	var trunks []string
 	for _, update := range updates {
 		if update.File.Scope != scope.Name {
 			scope = r.requireScope(update.File.Scope)
 			r.keys.RetractEpoch(scope.Name).Put(r.txn, state.Marker{})
 			r.keys.TrunkLanding(scope.Name).Require(r.txn)
 		}
+		r.keys.TrunkChange(scope.Name, update.File.Key).Require(r.txn)
 		needsTip, err := rules.CanLandUnchanged(update, r.getTrunkTip(r.view, scope))
 		if err != nil {
 			return err
 		}
 		if needsTip {
 			r.keys.Ref(scope.Trunk).Require(r.txn)
+			trunks = slices.Compact(append(trunks, scope.Trunk))
 		}
+	}
+	if r.pauser.countAttempt(trunks) > maxRetractAttemptCount {
+		return api.Refusef(api.CodeConflict,
+			"The files or their trunk changed during each of %d attempts. Nothing was changed.\n"+
+				"Repeat the command, or name fewer files.", maxRetractAttemptCount)
 	}
 	return nil
 }
 
 // checkRetractReason refuses a blank reason, and a missing one unless all edits are the caller's own.
 func (r retractor) checkRetractReason(voided []api.VoidedEdits) error {
-	if r.reason != "" && strings.TrimSpace(r.reason) == "" {
+	if r.reason != "" && !strings.ContainsFunc(r.reason, isVisible) {
 		return explain.RefuseBlankReason()
 	}
 	for _, edits := range voided {

@@ -40,6 +40,7 @@ type sequencers struct {
 	mutex sync.Mutex
 	// queues has an entry while a goroutine runs the branch's batches.
 	queues map[branchID][]*queuedSubmit
+	pauses sync.Map // branchID -> a channel that is closed at the end of the pause
 }
 
 type branchID struct{ repository, refName string }
@@ -67,6 +68,7 @@ func (s *Service) sequenceSubmit(next *submit, turn turnKind) error {
 
 func (s *Service) runSequencer(branch branchID) {
 	for prefersShared := false; ; {
+		s.sequencers.waitForPause(branch)
 		batch := s.sequencers.takeBatch(branch, prefersShared)
 		if len(batch) == 0 {
 			return

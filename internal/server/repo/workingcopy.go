@@ -120,6 +120,10 @@ func (h *history) resolveBase(revision string) (oid.ID, error) {
 }
 
 func (w *workingCopy) checkFile(cleanPath string) (chain.LockCheck, error) {
+	// Matching one path against .gitattributes can take long, and reads no object.
+	if err := w.ctx.Err(); err != nil {
+		return chain.LockCheck{}, err
+	}
 	check, err := w.rules.CheckLock(chain.LockQuery{Scope: w.scope, Path: cleanPath, Tip: w.tip, Base: w.base})
 	// A working copy at the tip of its private branch asks from that branch.
 	if !check.TipContainsHead && check.BaseContainsHead && !w.base.IsZero() {

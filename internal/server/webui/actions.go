@@ -2,6 +2,8 @@ package webui
 
 import (
 	"cmp"
+	"encoding/hex"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -32,19 +34,39 @@ func (s *site) confirmRelease(v *visit) (err error) {
 	if err != nil {
 		return err
 	}
-	return v.render("release", "Release this lock?", lock)
+	return v.render("release", "Release this lock?", struct {
+		*api.Lock
+		Filter, LocksLink string
+	}{lock, v.getField("filter"), formatLink("locks", v.listFilterPairs()...)})
+}
+
+// listFilterPairs returns the query of the lock page from which a release began.
+func (v *visit) listFilterPairs() (queryPairs []string) {
+	filter, _ := url.ParseQuery(v.getField("filter")) // The valid parameters suffice.
+	for _, name := range []string{"q", "user", "branch", "scope", "age", "order", "page"} {
+		queryPairs = append(queryPairs, name, filter.Get(name))
+	}
+	return queryPairs
+}
+
+// getConfirmedRequest gives a form that is posted twice its first outcome.
+func (v *visit) getConfirmedRequest() repo.Request {
+	const maxRequestIDLength = 64
+	request, id := v.identity, v.getField("request")
+	request.RequestID = hex.EncodeToString([]byte(id[:min(len(id), maxRequestIDLength/2)]))
+	return request
 }
 
 func (s *site) releaseLock(v *visit) error {
 	request := api.ReleaseRequest{LockIDs: []string{v.getField("id")}, Force: true, Reason: strings.TrimSpace(v.getField("reason"))}
-	reply, err := s.Repo.Release(v.ctx, v.identity, request)
+	reply, err := s.Repo.Release(v.ctx, v.getConfirmedRequest(), request)
 	if err != nil {
 		return err
 	}
 	if len(reply.Released) == 0 {
 		return errLockGone
 	}
-	v.redirectTo("locks", "done", "released")
+	v.redirectTo("locks", append(v.listFilterPairs(), "done", "released")...)
 	return nil
 }
 
@@ -72,7 +94,7 @@ func (s *site) retractLinks(v *visit) error {
 	if request.Reason == "" && v.page.role >= state.RoleWrite {
 		return explain.RefuseBlankReason()
 	}
-	if _, err := s.Repo.Retract(v.ctx, v.identity, request); err != nil {
+	if _, err := s.Repo.Retract(v.ctx, v.getConfirmedRequest(), request); err != nil {
 		return err
 	}
 	v.redirectTo("chain", "scope", request.Scope, "path", request.Path, "done", "retracted")

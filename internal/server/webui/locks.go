@@ -70,10 +70,11 @@ func (s *site) showLocks(v *visit) error {
 	content := struct {
 		lockSummary
 		Search     lockSearch
+		Filter     string
 		AgeOptions []ageOption
 		Rows       []lockRow
 		Pager      pager
-	}{Search: search, AgeOptions: ageOptions}
+	}{Search: search, Filter: v.request.URL.RawQuery, AgeOptions: ageOptions}
 
 	now := time.Now()
 	v.page.IsStale, err = s.Repo.ListLocks(v.ctx, v.identity, api.LockFilter{Scope: search.Scope, Owner: search.User}, func(listing repo.LockListing) (err error) {

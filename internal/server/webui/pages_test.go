@@ -111,7 +111,9 @@ func TestALeadFindsAndReleasesALock(t *testing.T) {
 	b.navigate(http.StatusOK, click(".action"))
 	b.checkLayout("release")
 	b.navigate(http.StatusOK, typeInto("reason", "<b>On leave</b>"), click("#confirm"))
-	b.requireText("[role=status], #lock-count", "The lock was released. | 124")
+	b.requireText("[role=status], #lock-count", "The lock was released. | 0") // The filter is kept.
+	b.navigate(http.StatusOK, click("nav [href=locks]"))
+	b.requireText("#lock-count", "124")
 	b.navigate(http.StatusOK, click("nav [href=audit]"))
 	b.checkLayout("audit")
 	b.requireTextContains("tbody tr:first-child", "admin force release bob", mapPath, "<b>On leave</b>")
@@ -189,6 +191,7 @@ func TestPagesShowAPartitionAndTheDivergedPushAfterIt(t *testing.T) {
 	})
 	b.checkLayout("diverged")
 	b.requireTextContains("tbody", "refs/diverged/c/", "bob main")
+	b.requireTextContains(".lead", "git push origin BRANCH :REF")
 }
 
 // fetchPage sends a request with Basic credentials, unless user is empty. It posts form unless that is nil.

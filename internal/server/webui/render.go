@@ -3,6 +3,7 @@ package webui
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
@@ -45,6 +46,7 @@ var (
 		"formatAction":   func(action string) string { return strings.ReplaceAll(action, "_", " ") },
 		"roundDuration":  func(duration time.Duration) time.Duration { return duration.Round(100 * time.Microsecond) },
 		"shortenID":      func(revision string) string { return revision[:min(len(revision), shortRevisionLength)] },
+		"generateID":     rand.Text,
 		"describeFile":   describeFile,
 		"listNavigation": func() []navigationItem { return navigation },
 	}).ParseFS(templateFiles, "templates/*.html"))

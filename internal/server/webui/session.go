@@ -76,6 +76,10 @@ func showSignIn(v *visit, cause *api.Refusal) error {
 	form := struct{ Next, Problem string }{Next: v.getField("next")}
 	if v.request.Method == http.MethodGet {
 		form.Next = v.request.URL.RequestURI()
+	} else if v.request.PathValue("repository") != "" {
+		// The fields of a confirmation are also the parameters of its page.
+		form.Next = v.request.URL.EscapedPath() + "?" + v.request.PostForm.Encode()
+		form.Problem = "Your session has ended, so nothing was changed. Sign in, and confirm again."
 	}
 	if cause != errNotSignedIn {
 		form.Problem = cause.Message

@@ -54,6 +54,7 @@ func New(config Config) http.Handler {
 	for pattern, handle := range s.listRoutes() {
 		mux.Handle(pattern, s.adaptHandler(s.requireUser(handle)))
 	}
+	mux.Handle("GET "+Root+"sign-in", http.RedirectHandler(Root, http.StatusSeeOther))
 	mux.Handle("POST "+Root+"sign-in", s.adaptHandler(s.signIn))
 	return http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormSize)
 }

@@ -144,6 +144,9 @@ func (s *S3) loadID(ctx context.Context) error {
 	return err
 }
 
+// ErrNoConditionalPut is returned for an empty bucket whose server cannot create the manifest atomically.
+var ErrNoConditionalPut = errors.New("the S3 server does not implement PUT with If-None-Match; use one that does, or a directory store")
+
 // createManifest writes conditionally, so that replicas that start together
 // on one bucket agree on its id.
 func (s *S3) createManifest(ctx context.Context) error {
@@ -151,8 +154,12 @@ func (s *S3) createManifest(ctx context.Context) error {
 	options.SetMatchETagExcept("*")
 	data := generateManifest()
 	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+manifestName, bytes.NewReader(data), int64(len(data)), "", "", options)
-	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusPreconditionFailed || status == http.StatusConflict {
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed, http.StatusConflict:
 		return nil
+	case http.StatusNotImplemented:
+		// After unconditional writes, replicas could read different ids and count one bucket as several copies.
+		return fmt.Errorf("%w: %w", ErrNoConditionalPut, err)
 	}
 	return err
 }

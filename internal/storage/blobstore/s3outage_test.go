@@ -254,3 +254,17 @@ func TestS3Responses(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestS3WithoutConditionalPutIsReportedAsSuch(t *testing.T) {
+	runWithFakeBucket(t, "empty bucket", func(t *testing.T, store *S3, bucket *fakeBucket) {
+		bucket.setResponders(func(request *http.Request) (*http.Response, error) {
+			if request.Header.Get("If-None-Match") != "" {
+				return respondWith(http.StatusNotImplemented, "<Error><Code>NotImplemented</Code></Error>")(request)
+			}
+			return respondWith(http.StatusNotFound, "<Error><Code>NoSuchKey</Code></Error>")(request)
+		}, respondOK)
+		store.id.Store(nil)
+		_, err := store.GetID(t.Context())
+		require.ErrorIs(t, err, ErrNoConditionalPut)
+	})
+}

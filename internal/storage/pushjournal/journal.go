@@ -39,6 +39,8 @@ type Entry struct {
 	Repository string    `json:"repository"`
 	User       string    `json:"user"`
 	Time       time.Time `json:"time"`
+	// TokenID is that of the token that authenticated the push. Entries of earlier releases have none.
+	TokenID string `json:"token_id,omitempty"`
 	// Scope is the value of the push option "scope".
 	Scope   string   `json:"scope,omitempty"`
 	Updates []Update `json:"updates"`

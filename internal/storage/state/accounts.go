@@ -49,8 +49,8 @@ type Token struct {
 type Caller struct {
 	Name    string
 	TokenID string
-	// IsDeferred marks work that the user asked for earlier, such as the replay
-	// of a provisional push. It needs the user's role, but no live token.
+	// IsDeferred marks the replay of a provisional push whose token was
+	// not recorded. It needs the user's role, but no live token.
 	IsDeferred bool
 }
 

@@ -64,3 +64,23 @@ func TestOnlyQueuesThatNobodyHasRenewedAreDropped(t *testing.T) {
 		require.NotZero(t, readValue(t, store, func(view *View) uint64 { return getTestFile(name).Queue().GetVersion(view) }))
 	}
 }
+
+func TestQueueIsKeptWhileALeaseOfItIsRenewed(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	database, queue, lease := NewDatabase(store, log), getTestFile("map").Queue(), QueueLeaseKey("wait")
+	update := func(write func(*Txn)) uint64 {
+		sequence, err := database.Update(t.Context(), func(txn *Txn) error {
+			write(txn)
+			return nil
+		})
+		require.NoError(t, err)
+		return sequence
+	}
+	joinSequence := update(func(txn *Txn) { queue.Put(txn, Queue{Waiters: []Waiter{{User: "alice", LeaseID: "wait"}}}) })
+	renewalSequence := update(func(txn *Txn) { lease.Put(txn, QueueLease{}) })
+
+	require.NoError(t, database.DropQueues(t.Context(), joinSequence))
+	require.NotZero(t, readValue(t, store, func(view *View) uint64 { return min(queue.GetVersion(view), lease.GetVersion(view)) }))
+	require.NoError(t, database.DropQueues(t.Context(), renewalSequence))
+	require.Zero(t, readValue(t, store, func(view *View) uint64 { return max(queue.GetVersion(view), lease.GetVersion(view)) }))
+}

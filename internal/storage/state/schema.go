@@ -226,8 +226,7 @@ func (r RepositoryKeys) BranchDeletion(refName string) Key[Marker] {
 	return r.epoch("deletion", refName)
 }
 
-// TrunkLanding is rewritten when a scope's trunk takes content from a link whose record stays
-// unchanged. It guards a retract, without making it depend on the trunk's tip.
+// TrunkLanding is rewritten when a scope's trunk is created, forced or imported, which can land any link. It guards a retract.
 func (r RepositoryKeys) TrunkLanding(scope string) Key[Marker] { return r.epoch("landing", scope) }
 
 // RefDirectory is rewritten when a ref is created below the directory with the case-folded name pathKey.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
@@ -72,7 +71,7 @@ func (s *Session) findBranchesWithEdits(
 	}
 	branches := map[filekey.Key]string{}
 	for _, branch := range slices.Sorted(maps.Keys(tips)) {
-		if tips[branch] == s.workingCopy.Head || strings.HasPrefix(branch, chain.RescuePrefix) {
+		if tips[branch] == s.workingCopy.Head || chain.IsRescueBranch(branch) {
 			continue
 		}
 		edits, err := s.listEditsOfBranch(ctx, s.workingCopy.Head, branch, tips[branch], locks)

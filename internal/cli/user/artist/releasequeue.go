@@ -184,11 +184,14 @@ func (s *Session) cancelReleases(locks []api.Lock, reason string) error {
 	})
 }
 
+// releaseBatchSize bounds what an interrupted unlock has to send again.
+const releaseBatchSize = 20_000
+
 // sendReleases releases the user's locks by id and removes them from the queue.
 // An id that is no longer live releases nothing.
 func (s *Session) sendReleases(ctx context.Context, locks []api.Lock) (released []api.Lock, err error) {
 	defer s.reporter.StartSpinner("Unlocking", len(locks))()
-	for batch := range slices.Chunk(locks, api.MaxBatchSize) {
+	for batch := range slices.Chunk(locks, releaseBatchSize) {
 		batchReleased, err := s.sendReleaseBatch(ctx, batch)
 		released = append(released, batchReleased...)
 		if err != nil {

@@ -234,7 +234,7 @@ func (s *Session) rescueByRewriting(
 		result.NextCommand = "git causal merge"
 	}
 	for _, source := range rebuilt.squashedSources {
-		name, err := s.workingCopy.FindBranchOf(ctx, source, chain.RescuePrefix)
+		name, err := s.workingCopy.FindBranchOf(ctx, source, chain.RescuePrefix, chain.ReservedRescuePrefix)
 		if err != nil {
 			return err
 		}
@@ -320,13 +320,20 @@ func (s *Session) pushRescueBranch(ctx context.Context, saved oid.ID, result *Re
 		return err
 	}
 	date := commit.Committer.Time.Format(time.DateOnly)
-	branch := fmt.Sprintf("%s%s/%s-%.8s", chain.RescuePrefix, s.credentials.GetAccountName(), date, saved)
-	request := workcopy.PushRequest{
-		Commit:  saved,
-		Ref:     api.BranchRefPrefix + branch,
-		Options: []string{api.PushOptionScope + "=" + branch},
+	var branch string
+	var request workcopy.PushRequest
+	for _, prefix := range chain.ListRescuePrefixes(s.credentials.GetAccountName()) {
+		branch = fmt.Sprintf("%s%s-%.8s", prefix, date, saved)
+		request = workcopy.PushRequest{
+			Commit:  saved,
+			Ref:     api.BranchRefPrefix + branch,
+			Options: []string{api.PushOptionScope + "=" + branch},
+		}
+		if _, err = s.push(ctx, request); api.GetCode(err) != api.CodeConflict {
+			break
+		}
 	}
-	if _, err := s.push(ctx, request); err != nil {
+	if err != nil {
 		return err
 	}
 	result.Branch, result.Revision = branch, saved.String()

@@ -202,7 +202,7 @@ func (s *Session) refuseUndecidedMerge(ctx context.Context, paths []string) erro
 	if err != nil {
 		return err
 	}
-	source, err := s.workingCopy.FindBranchOf(ctx, s.workingCopy.GetMergeHead(), chain.RescuePrefix)
+	source, err := s.workingCopy.FindBranchOf(ctx, s.workingCopy.GetMergeHead(), chain.RescuePrefix, chain.ReservedRescuePrefix)
 	if err != nil {
 		return err
 	}

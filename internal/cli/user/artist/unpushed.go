@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -88,7 +87,7 @@ func (s *Session) addBranchEdits(
 	}
 	// On an unrelated branch, an edit that has landed or has been superseded does not count.
 	canLand := map[string]bool{}
-	if branch != s.workingCopy.Branch && !recentTip.IsZero() && !s.base.IsZero() && !strings.HasPrefix(branch, chain.RescuePrefix) {
+	if branch != s.workingCopy.Branch && !recentTip.IsZero() && !s.base.IsZero() && !chain.IsRescueBranch(branch) {
 		branchEdits, err := s.listEditsOfBranch(ctx, s.base, branch, recentTip, locks)
 		if err != nil {
 			return err

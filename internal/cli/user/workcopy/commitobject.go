@@ -111,9 +111,12 @@ func (c *Copy) ListDifferentPaths(ctx context.Context, from, to oid.ID) ([]strin
 }
 
 // FindBranchOf returns the server's branch whose tip is nearest above commit, or "" if none has it.
-func (c *Copy) FindBranchOf(ctx context.Context, commit oid.ID, excludedPrefix string) (string, error) {
-	name, err := c.Git.Read(ctx, "name-rev", "--name-only", "--refs="+c.GetTrackingRef("*"),
-		"--exclude="+c.GetTrackingRef("HEAD"), "--exclude="+c.GetTrackingRef(excludedPrefix+"*"), commit.String())
+func (c *Copy) FindBranchOf(ctx context.Context, commit oid.ID, excludedPrefixes ...string) (string, error) {
+	arguments := []string{"name-rev", "--name-only", "--refs=" + c.GetTrackingRef("*"), "--exclude=" + c.GetTrackingRef("HEAD")}
+	for _, prefix := range excludedPrefixes {
+		arguments = append(arguments, "--exclude="+c.GetTrackingRef(prefix+"*"))
+	}
+	name, err := c.Git.Read(ctx, append(arguments, commit.String())...)
 	if err != nil || name == "undefined" {
 		return "", err
 	}

@@ -1,0 +1,106 @@
+package repo
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/state"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// pushFiles pushes a child of parent as alice, and returns it.
+func (r *singleReplica) pushFiles(branch string, parent oid.ID, files contentsByPath) oid.ID {
+	tip := r.buildCommit(parent, files)
+	_, err := r.pushCommit(r.t.Context(), "alice", state.BranchPrefix+branch, tip)
+	require.NoError(r.t, err)
+	return tip
+}
+
+func (r *singleReplica) retractBranch(branch, reason string) (api.RetractReport, error) {
+	return r.RetractUnlanded(r.t.Context(), newSingleRequest("alice"), api.RetractUnlandedRequest{Branch: branch, Reason: reason})
+}
+
+func TestRetractConflictsOnlyWithALandingOfItsOwnFiles(t *testing.T) {
+	t.Parallel()
+	for landedBranch, isVoided := range map[string]bool{"other": true, "props": false} {
+		replica, base := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+		replica.pushFiles("props", base, contentsByPath{"props.bin": "\x00props"})
+		replica.pushFiles("other", base, contentsByPath{"other.bin": "\x00other"})
+		replica.beforePropose.Store(new(func() {
+			_, err := replica.pushCommit(t.Context(), "alice", defaultBranchRef, replica.getTip(state.BranchPrefix+landedBranch))
+			assert.NoError(t, err)
+			replica.afterPropose.Store(new(func() {
+				heads, _, err := replica.ListUnlandedHeads(t.Context(), newSingleRequest("alice"))
+				assert.NoError(t, err)
+				assert.Equal(t, isVoided, len(heads) == 0, "whether the retract's first command committed")
+			}))
+		}))
+		report, err := replica.retractBranch("props", "")
+		require.NoError(t, err)
+		require.Equal(t, isVoided, len(report.Voided) == 1)
+	}
+}
+
+func TestRetractOfARevertPausesTheSubmitsThatKeepMovingTheTrunk(t *testing.T) {
+	t.Parallel()
+	replica, tip := startSeededReplica(t, contentsByPath{"a.bin": "\x00old"})
+	props := replica.pushFiles("props", tip, contentsByPath{"props.txt": "props"})
+	for _, content := range []string{"\x00new", "\x00old"} {
+		_, err := replica.Lock(t.Context(), newSingleRequest("alice"), api.LockRequest{Branch: "props", Paths: []string{"a.bin"}})
+		require.NoError(t, err)
+		props = replica.pushFiles("props", props, contentsByPath{"a.bin": content})
+	}
+	isPaused := func() bool {
+		_, exists := replica.sequencers.pauses.Load(branchID{singleRepository, defaultBranchRef})
+		return exists
+	}
+	conflictCount := 0
+	var moveTrunk func()
+	moveTrunk = func() {
+		if conflictCount == unpausedAttemptCount {
+			testcluster.WaitUntil(t, "the submits are paused", isPaused)
+			return
+		}
+		conflictCount++
+		tip = replica.pushFiles("main", tip, contentsByPath{"a.txt": fmt.Sprint(conflictCount)})
+		replica.beforePropose.Store(&moveTrunk)
+	}
+	replica.beforePropose.Store(&moveTrunk)
+	report, err := replica.retractBranch("props", "")
+	require.NoError(t, err)
+	require.NotEmpty(t, report.Voided)
+	require.Nil(t, replica.beforePropose.Load(), "the retract must conflict with each push")
+	testcluster.WaitUntil(t, "the submits are resumed", func() bool { return !isPaused() })
+}
+
+func TestRetractRefusesAnInvisibleReason(t *testing.T) {
+	t.Parallel()
+	replica, base := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	replica.pushFiles("props", base, contentsByPath{"props.bin": "\x00props"})
+	_, err := replica.retractBranch("props", "\u200b")
+	require.Equal(t, api.CodeInvalid, api.GetCode(err))
+}
+
+func TestCheckOfPathsEndsWithItsRequest(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	replica.openMain()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := replica.readWithNeeds(ctx, newSingleRequest("alice"), func(current *session) error {
+		origin, err := current.openWorkingCopy("main", "")
+		require.NoError(t, err)
+		_, err = origin.checkFile("first.bin")
+		require.NoError(t, err)
+		cancel()
+		_, err = origin.checkFile("second.bin")
+		return err
+	})
+	require.ErrorIs(t, err, context.Canceled)
+}

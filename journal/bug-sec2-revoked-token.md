@@ -1,0 +1,13 @@
+# A revoked token still read and wrote
+
+**Found by** model testers of the API, of access and of the journal's known faults. A provisional push made after its token's revocation landed. A lagging follower's feed showed later locks.
+A fetch or an upload whose body was kept open outlived an offboarding.
+
+**Cause.** Access was checked once, on the local state, when the request began. A replay checked only the role.
+
+**Fix.** The feed checks again after its barrier, a fetch after its body, and an upload before it passes on its last bytes. The journal stores the token's id, and the replay requires it.
+
+**Cost.** Provisional pushes that preceded the revocation diverge too, since nothing proves their order. A cut-off replica still serves reads, and a follower serves a download by object id until
+it has applied the revocation. A token that has only expired or been suspended does not stop a replay.
+
+**Tests.** `repo/revocation_test.go`.
