@@ -8,4 +8,6 @@
 
 **Cost.** A pause delays submits by 3 s at most. Plain pushes are not paused, so a steady stream of them can still delay a replay.
 
-**Tests.** `TestRetractConflictsOnlyWithALandingOfItsOwnFiles`, `TestRetractOfARevertPausesTheSubmitsThatKeepMovingTheTrunk` and `TestReplayAtADistantFollowerCommitsBesideContinuousSubmits`.
+**Failed attempt.** A cluster test with four clones that kept submitting passed without the pause too, so one that forces each conflict replaced it.
+
+**Tests.** `TestRetractConflictsOnlyWithALandingOfItsOwnFiles`, `TestRetractOfARevertPausesTheSubmitsThatKeepMovingTheTrunk` and `TestReplayPausesTheSubmitsThatKeepMovingItsBranch`.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
 	"causal.example/causal/internal/testing/testcluster"
 )
@@ -56,27 +59,60 @@ func TestRetractOfARevertPausesTheSubmitsThatKeepMovingTheTrunk(t *testing.T) {
 		require.NoError(t, err)
 		props = replica.pushFiles("props", props, contentsByPath{"a.bin": content})
 	}
-	isPaused := func() bool {
-		_, exists := replica.sequencers.pauses.Load(branchID{singleRepository, defaultBranchRef})
-		return exists
-	}
-	conflictCount := 0
-	var moveTrunk func()
-	moveTrunk = func() {
-		if conflictCount == unpausedAttemptCount {
-			testcluster.WaitUntil(t, "the submits are paused", isPaused)
-			return
-		}
-		conflictCount++
-		tip = replica.pushFiles("main", tip, contentsByPath{"a.txt": fmt.Sprint(conflictCount)})
-		replica.beforePropose.Store(&moveTrunk)
-	}
-	replica.beforePropose.Store(&moveTrunk)
+	expectPause := replica.moveMainUntilPaused(tip)
 	report, err := replica.retractBranch("props", "")
 	require.NoError(t, err)
 	require.NotEmpty(t, report.Voided)
-	require.Nil(t, replica.beforePropose.Load(), "the retract must conflict with each push")
-	testcluster.WaitUntil(t, "the submits are resumed", func() bool { return !isPaused() })
+	expectPause()
+}
+
+func TestReplayPausesTheSubmitsThatKeepMovingItsBranch(t *testing.T) {
+	t.Parallel()
+	replica, base := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	provisional := replica.pushFiles("side", base, contentsByPath{"b.txt": "b"})
+	entry := &pushjournal.Entry{
+		ID: "push", Repository: singleRepository, User: "alice",
+		Updates: []pushjournal.Update{{Ref: []byte(defaultBranchRef), OldTip: base, NewTip: provisional}},
+	}
+	require.NoError(t, replica.objects.EnsureObjects(t.Context(), singleRepository, provisional))
+	expectPause := replica.moveMainUntilPaused(base)
+	require.NoError(t, replica.commitOnce(t.Context(), entry, func(current *session, workspace *gitstore.Incoming) (*pushAttempt, error) {
+		return current.replayPush(entry, workspace)
+	}))
+	expectPause()
+	repository, tip := replica.openMain()
+	isLanded, err := repository.IsAncestor(provisional, tip)
+	require.NoError(t, err)
+	require.True(t, isLanded)
+}
+
+// moveMainUntilPaused moves main from tip before each command, until its submits are paused.
+// expectPause requires that they were, and waits for the end of the pause.
+func (r *singleReplica) moveMainUntilPaused(tip oid.ID) (expectPause func()) {
+	isPaused := func() bool {
+		_, exists := r.sequencers.pauses.Load(branchID{singleRepository, defaultBranchRef})
+		return exists
+	}
+	moveCount, wasPaused := 0, false
+	var moveMain func()
+	moveMain = func() {
+		// If a busy machine makes this miss a pause, the conflicts continue until the next one.
+		deadline := time.Now().Add(time.Second)
+		for moveCount >= unpausedAttemptCount && !isPaused() && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+		if wasPaused = isPaused(); wasPaused || moveCount == maxRetractAttemptCount {
+			return
+		}
+		moveCount++
+		tip = r.pushFiles("main", tip, contentsByPath{"a.txt": fmt.Sprint(moveCount)})
+		r.beforePropose.Store(&moveMain)
+	}
+	r.beforePropose.Store(&moveMain)
+	return func() {
+		require.True(r.t, wasPaused, "no pause after %d conflicts", moveCount)
+		testcluster.WaitUntil(r.t, "the submits are resumed", func() bool { return !isPaused() })
+	}
 }
 
 func TestRetractRefusesAnInvisibleReason(t *testing.T) {

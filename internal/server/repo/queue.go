@@ -117,7 +117,8 @@ func (s *session) getLeaseID(files []state.FileID) string {
 		keys[index] = string(id.Key)
 	}
 	slices.Sort(keys)
-	hash := sha256.Sum256([]byte(strings.Join(append(keys, files[0].Repository, files[0].Scope, s.request.Caller.Name), "\x00")))
+	parts := append([]string{files[0].Repository, files[0].Scope, s.request.Caller.Name}, keys...)
+	hash := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
 	return base64.RawStdEncoding.EncodeToString(hash[:idSize])
 }
 

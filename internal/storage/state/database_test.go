@@ -67,6 +67,7 @@ func TestOnlyQueuesThatNobodyHasRenewedAreDropped(t *testing.T) {
 
 func TestQueueIsKeptWhileALeaseOfItIsRenewed(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem())
+	log := &localLog{store: store}
 	database, queue, lease := NewDatabase(store, log), getTestFile("map").Queue(), QueueLeaseKey("wait")
 	update := func(write func(*Txn)) uint64 {
 		sequence, err := database.Update(t.Context(), func(txn *Txn) error {

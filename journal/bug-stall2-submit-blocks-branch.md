@@ -1,0 +1,13 @@
+# One submit blocked all others to its branch
+
+**Found by** model testers of the API and of large input. A submit of 30,000 files beside plain pushes, or of 400 commits with repeated subtrees, held the branch after its client had left.
+Twelve large submits took 1.6 GiB with a `memory_limit` of 256 MiB.
+
+**Cause.** A submit counted as small by its pack's size, and was evaluated inside the sequencer, without its request's context or budget.
+
+**Fix.** A submit is sized by its changed files. A large one is evaluated and staged outside the sequencer, under its request's context and budget.
+
+**What remains.** The twelve submits are now admitted through the memory budget, but the leader's peak was 667, 750, 752 and 763 MiB in four runs, against a documented 687 MiB.
+The same commits as plain pushes took 712 MiB, so the excess is not particular to submits. Its cause is unknown.
+
+**Tests.** `TestSubmitsLandWhileALargeOneIsStaged` and `TestSubmitOfManyFilesInASmallPackWaitsForTheMemoryBudget`.
