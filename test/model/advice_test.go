@@ -12,8 +12,6 @@ const maxCommandCount = 40
 
 const lacksRevisionCondition = "if you lack that revision"
 
-const confirmChangesLabel = "Or, if you made these changes on purpose, confirm them"
-
 // advice is a command to run. label and refusal are empty if no message advised it.
 type advice struct {
 	label   string
@@ -54,22 +52,6 @@ func parseAdvice(finished result) []advice {
 		}
 	}
 	return options
-}
-
-// runConfirmingChanges runs command, and answers once if it asks whether the uncommitted changes are the
-// user's own. They always are, because no step interrupts a checkout. The rules then judge the repeated command.
-func (c *workingCopy) runConfirmingChanges(command string, environment ...string) result {
-	finished := c.run(command, environment...)
-	if finished.exitCode == 0 {
-		return finished
-	}
-	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
-		if match[1] == confirmChangesLabel {
-			start := regexp.MustCompile(productPattern.String() + getProductVerb(finished.failedCommand)).FindStringIndex(command)[0]
-			return c.run(match[2]+" && "+command[start:], environment...)
-		}
-	}
-	return finished
 }
 
 // getProductVerb returns the git-causal subcommand that a command line ends with, or "".

@@ -42,6 +42,7 @@ func (w *world) switchBranch(actor *workingCopy, arguments map[string]string) bo
 	case !w.tryRun(actor, "git switch --no-track --create "+branch+" origin/main"):
 		return false
 	default:
+		w.separateBranches[localBranch{actor.commonDirectory, branch}] = true
 		return arguments["finish"] != "push" || w.pursue(actor, "git push -u origin "+branch)
 	}
 }

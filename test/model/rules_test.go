@@ -55,6 +55,8 @@ var (
 
 	// ruleHarmlessRefused: a lock, merge, submit or push that endangers nothing failed or left out a file.
 	ruleHarmlessRefused = rule{"harmless-refused", 5}
+	// ruleQuestionUnneeded: a command asked about a branch or a change that was not in doubt, or that it made itself.
+	ruleQuestionUnneeded = rule{"question-unneeded", 5}
 	// ruleCarriedUnneeded: a lock took a file from another branch that the locked files do not need.
 	ruleCarriedUnneeded = rule{"carried-unneeded", 5}
 	// rulePublishedUnasked: a submit published a carried file that the user's changes do not need.

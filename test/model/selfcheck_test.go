@@ -127,10 +127,11 @@ if [ "$1" = %[2]s ]; then %[3]s; else real "$@"; fi
 func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 	t.Parallel()
 	const (
-		editA       = "1 alice edit finish=submit lock=plain path=Art/a.uasset\n"
-		lockA       = "3 alice lock lock=sync path=Art/a.uasset\n"
-		editOnProps = "1 bob switch branch=props\n2 bob edit finish=submit lock=plain path=Art/a.uasset also=game.cpp\n"
-		commitAll   = " && git add --all && git commit -m fault"
+		editA        = "1 alice edit finish=submit lock=plain path=Art/a.uasset\n"
+		lockA        = "3 alice lock lock=sync path=Art/a.uasset\n"
+		editOnProps  = "1 bob switch branch=props\n2 bob edit finish=submit lock=plain path=Art/a.uasset also=game.cpp\n"
+		askToConfirm = `echo "` + confirmChangesLabel + `:  git add -- ':(top,literal)`
+		commitAll    = " && git add --all && git commit -m fault"
 		// failSecondCommand lacks the exit code of the second advised command.
 		failSecondCommand = `[ "$2" = x ] || { echo 'Try this:  git fetch && git causal rescue x'; exit 5; }; exit `
 	)
@@ -153,6 +154,9 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 		{ruleNoAdvice, "rescue", failSecondCommand + "5", "1 alice rescue seed=1\n"},
 		{ruleHarmlessRefused, "lock", "exit 4", lockA},
 		{ruleHarmlessRefused, "submit", "true", editA},
+		{ruleQuestionUnneeded, "lock", `echo "` + joinBranchLabel + `:  git fetch"; exit 2`, lockA},
+		{ruleQuestionUnneeded, "submit", askToConfirm + `Art/a.uasset'"; exit 6`, editA},
+		{ruleQuestionUnneeded, "rescue", "rm Art/b.uasset; " + askToConfirm + `Art/b.uasset'"; exit 6`, "1 alice rescue\n"},
 		{
 			ruleCarriedUnneeded, "lock",
 			`real "$@" && if [ "$2" = --sync ]; then git fetch && git checkout origin/props game.cpp` + commitAll + "; fi",

@@ -100,6 +100,7 @@ func (w *world) setUp(_ *workingCopy, arguments map[string]string) bool {
 		laptop := w.addCopy("laptop", "alice", `git -C ../alice worktree add --no-track -b `+featureBranches[0]+` "$PWD"`)
 		laptop.environment, laptop.commonDirectory = alice.environment, alice.commonDirectory
 		laptop.gitDirectory = filepath.Join(alice.commonDirectory, "worktrees", "laptop")
+		w.separateBranches[localBranch{alice.commonDirectory, featureBranches[0]}] = true
 	} else {
 		w.addCopy("laptop", "alice", "git clone "+getURL(1)+" . && git causal setup")
 	}

@@ -94,7 +94,9 @@ type workingCopy struct {
 	deferredAdvice []advice
 	// resolvedPaths are the text files whose conflict markers the user has removed.
 	resolvedPaths set
-	state         localState
+	// ownChanges has the digest of each uncommitted change that the user, a restore or stock Git made, by path.
+	ownChanges map[string]string
+	state      localState
 	// conflicts caches listConflicts for the index file whose content is conflictsIndex.
 	conflicts      []string
 	conflictsIndex string

@@ -41,6 +41,8 @@ type world struct {
 	tips map[string]string
 	// deletedBranches are the shared branches that were ever deleted.
 	deletedBranches set
+	// separateBranches were not created from the pushed branch of their name, and their clone has not pushed it.
+	separateBranches map[localBranch]bool
 	// locks are the server's locks after the last command. lockHolders maps their ids to working copies' names.
 	locks       []serverLock
 	lockHolders map[string]string
@@ -84,6 +86,7 @@ func runSteps(cluster *cluster, totals *statistics, getStep func(*world) (step, 
 		contents: contentStore{byDigest: map[string]string{}}, observer: &observer{},
 		deletedBranches: set{}, lockHolders: map[string]string{}, editIDs: set{}, references: map[string]set{},
 		harmlessMerges: set{}, startTime: time.Now(), outcomes: map[int]stepOutcome{},
+		separateBranches: map[localBranch]bool{},
 	}
 	defer func() {
 		w.observer.stopReader()
@@ -160,7 +163,8 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 		actor: actor, advice: advised, oldState: actor.state, oldTips: w.tips, oldEdits: w.listKeptEdits(),
 	}
 	expected := w.findExpectation(actor, advised.command)
-	change.result = actor.runJoiningBranch(advised.command, environment...)
+	var needlessQuestion string
+	change.result, needlessQuestion = w.runJoiningBranch(actor, advised.command, environment...)
 	w.transcript = append(w.transcript,
 		transcriptEntry{w.getStepID(), actor.name, actor.state.branch, advised.command, change.result})
 	w.tips, w.locks = w.observer.readTips(), w.observer.listLocks()
@@ -178,6 +182,10 @@ func (w *world) runAdvice(actor *workingCopy, advised advice) result {
 		w.statistics.record("advice: "+summarizeCommand(advised.command), change.result.exitCode == 0)
 	}
 	change.advice.command = actor.expandCommand(advised.command)
+	if needlessQuestion != "" {
+		w.report(ruleQuestionUnneeded, "the command asked %s", needlessQuestion)
+	}
+	w.recordAnswers(change)
 	w.oracle.checkTransition(change)
 	w.oracle.recordRecoveredVersions(change)
 	w.checkExpectation(expected, change)
@@ -195,6 +203,7 @@ func (w *world) recordUserChange(actor *workingCopy, format string, arguments ..
 	w.recordNote(actor, format, arguments...)
 	oldFiles := actor.state.files
 	actor.state.files = actor.readFiles(w.contents)
+	w.recordOwnChanges(actor, oldFiles)
 	w.oracle.recordUserChange(actor, oldFiles)
 }
 

@@ -1,0 +1,107 @@
+package model_test
+
+import (
+	"regexp"
+	"strings"
+)
+
+// This file answers the two questions whose answer the model's users always know, and checks that each was needed.
+
+const (
+	// joinBranchLabel starts the advice that makes a pushed branch the upstream of a local one with its name.
+	joinBranchLabel     = "Or let your next submit add your branch's commits to that one"
+	confirmChangesLabel = "Or, if you made these changes on purpose, confirm them"
+)
+
+var (
+	pathspecPattern     = regexp.MustCompile(`:\(top,literal\)([^'\x00\s]+)`)
+	pathspecFilePattern = regexp.MustCompile(`--pathspec-from-file='?([^'\s]+)`)
+)
+
+// localBranch is a branch of the clone whose common Git directory is clone.
+type localBranch struct{ clone, name string }
+
+// runJoiningBranch runs command, and answers once if it asks whether a pushed branch is the user's branch of that
+// name. It always is, because all users share one set of branches. The rules then judge the repeated command.
+// needless describes a question that the command should not have asked, or is empty.
+func (w *world) runJoiningBranch(actor *workingCopy, command string, environment ...string) (_ result, needless string) {
+	finished, needless := actor.runConfirmingChanges(command, environment...)
+	start := strings.Index(command, "git causal "+getProductVerb(finished.failedCommand))
+	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
+		if match[1] != joinBranchLabel || start < 0 {
+			continue
+		}
+		if branch := actor.mustRun("git branch --show-current"); !w.separateBranches[localBranch{actor.commonDirectory, branch}] {
+			return finished, "whether " + branch + " is the pushed branch, which it was created from or pushed to"
+		}
+		return actor.runConfirmingChanges(match[2]+" && "+command[start:], environment...)
+	}
+	return finished, needless
+}
+
+// runConfirmingChanges is runJoiningBranch for the question whether uncommitted changes are the user's own.
+func (c *workingCopy) runConfirmingChanges(command string, environment ...string) (_ result, needless string) {
+	finished := c.run(command, environment...)
+	for _, match := range advicePattern.FindAllStringSubmatch(finished.output, -1) {
+		if finished.exitCode == 0 || match[1] != confirmChangesLabel {
+			continue
+		}
+		if needless := c.checkConfirmation(match[2]); needless != "" {
+			return finished, needless
+		}
+		start := regexp.MustCompile(productPattern.String() + getProductVerb(finished.failedCommand)).FindStringIndex(command)[0]
+		return c.run(match[2]+" && "+command[start:], environment...), ""
+	}
+	return finished, ""
+}
+
+// checkConfirmation returns "" if each path that command stages is in ownChanges, and is absent or has a commit's version.
+func (c *workingCopy) checkConfirmation(command string) (needless string) {
+	if match := pathspecFilePattern.FindStringSubmatch(command); match != nil {
+		command = readOptionalFile(match[1])
+	}
+	matches := pathspecPattern.FindAllStringSubmatch(command, -1)
+	if len(matches) == 0 {
+		return "about an unfinished write, although no step interrupts one"
+	}
+	for _, match := range matches {
+		path := match[1]
+		digest, isOwn := c.ownChanges[path]
+		isAttributes := path == attributesPath // Snapshots omit that file.
+		if !isAttributes && (!isOwn || digest != c.state.files[path].digest) {
+			return "to confirm a change of " + path + " that no user, restore or stock command made"
+		}
+		search := "git log --all -1 -m --no-renames --no-patch --format=%H --find-object=$(git hash-object -- " + path + ")"
+		if (digest != "" || isAttributes) && c.mustRun(search) == "" {
+			return "to confirm an edit of " + path + " that no commit has"
+		}
+	}
+	return ""
+}
+
+// recordOwnChanges adds to actor.ownChanges the uncommitted changes that its working tree has gained since oldFiles.
+func (w *world) recordOwnChanges(actor *workingCopy, oldFiles snapshot) {
+	files, committed := actor.state.files, w.observer.readCommit(actor.state.head).files
+	if actor.ownChanges == nil {
+		actor.ownChanges = map[string]string{}
+	}
+	for path := range oldFiles.listChangedPaths(files) {
+		delete(actor.ownChanges, path)
+		if files[path].digest != committed[path].digest {
+			actor.ownChanges[path] = files[path].digest
+		}
+	}
+}
+
+// recordAnswers updates what decides whether the questions are needed.
+func (w *world) recordAnswers(change transition) {
+	actor, command := change.actor, change.advice.command
+	if !productPattern.MatchString(command) || restorePattern.MatchString(command) {
+		w.recordOwnChanges(actor, change.oldState.files)
+	}
+	for branch, tip := range w.tips {
+		if tip != change.oldTips[branch] {
+			delete(w.separateBranches, localBranch{actor.commonDirectory, branch})
+		}
+	}
+}
