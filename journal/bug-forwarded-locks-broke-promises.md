@@ -18,3 +18,4 @@ does not see the other offices' pushes.
 
 **Rejected ideas and surprises.** Withdrawing by request id, as proposed, would miss stock requests, which have none. The tester's
 cut after 25 ms now ends as `unavailable`, because nothing has been proposed by then.
+A first test, which cut the links toward the full replica before the request, passed without the fix.

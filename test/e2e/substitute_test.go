@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/testing/netem"
 	"causal.example/causal/internal/testing/testcluster"
 )
@@ -95,18 +96,40 @@ func TestLockThatWaitedAtAPausedSubstituteDoesNotFollowTheUnlock(t *testing.T) {
 	waitUntilGitSucceeds(t, f.alice, "lfs", "lock", mapPath)
 }
 
-func TestLockWhoseSubstituteCannotReplyIsNotKept(t *testing.T) {
+func TestFullReplicaWithdrawsALockOfUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	f := startFullReplica(t)
 	f.pushLargeCommit()
 	waitForFailedGitRepair(t, f.cluster)
-	// This opens the connection to the substitute, whose handshake the cut would block.
-	waitUntilGitSucceeds(t, f.bob, "lfs", "lock", mapPath)
-	f.bob.RunGit("lfs", "unlock", mapPath)
-	f.cluster.GetLink("a", "c").SetCut(true)
-	f.cluster.GetLink("b", "c").SetCut(true)
-	require.GreaterOrEqual(t, f.sendStockLock()(), http.StatusInternalServerError)
-	f.cluster.Heal()
+	for _, name := range []string{"a", "b"} {
+		f.cluster.GetLink(name, "c").Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
+	}
+	bob, alice := f.NewClient("bob", "c"), f.NewClient("alice", "a")
+	testcluster.WaitUntil(t, "c is cut off between a grant and its confirmation", func() bool {
+		if f.cluster.WaitForLeader("a") == "c" { // A leader is the first to learn of a commit.
+			f.cluster.Partition("c")
+			testcluster.WaitUntil(t, "another replica leads", func() bool { return f.cluster.WaitForLeader("a") != "c" })
+			f.cluster.Heal()
+		}
+		f.cluster.WaitForReplicas("c")
+		results := make(chan error, 1)
+		go func() {
+			_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{mapPath}})
+			results <- err
+		}()
+		testcluster.WaitUntil(t, "the request has committed or ended", func() bool {
+			locks, _, _ := alice.ListLocks(t.Context(), api.LockFilter{Path: mapPath})
+			return len(locks) > 0 || len(results) > 0
+		})
+		f.cluster.Partition("c")
+		err := <-results
+		f.cluster.Heal()
+		if err == nil {
+			f.cluster.WaitForReplicas("c")
+			f.bob.RunGit("lfs", "unlock", mapPath)
+		}
+		return api.GetCode(err) == api.CodeOutcomeUnknown
+	})
 	waitUntilGitSucceeds(t, f.alice, "lfs", "lock", mapPath)
 }
 
