@@ -25,3 +25,6 @@ It also wrote single files with `git checkout TREE -- PATHS`, which Git 2.56 ref
 
 **Tests.** `TestFaultInAWriteLosesAndPublishesNothing`, `TestFilesOfAKilledWriteAreNotSubmitted`,
 `TestSyncChangesFileTypesAndRunsTheCheckoutHook`, `TestSyncKeepsAnIgnoredFileInADirectoryThatBecomesAFile`.
+
+**A fault of the first fix,** found by a model tester of the client. Git notices a racily clean edit when it writes the index, by reading the file, which the temporary tree lacks.
+With `GIT_OPTIONAL_LOCKS=0`, a sync hid such an edit for good. The index copy is now refreshed against the real tree first, which costs one more scan: `TestSyncDoesNotHideARacilyCleanEdit`.

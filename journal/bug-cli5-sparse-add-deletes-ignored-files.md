@@ -16,3 +16,6 @@ Git command in an empty temporary tree and installs the new files.
 
 **Tests.** `TestSubmitKeepsANewDirectoryInTheSparseCheckout`, `TestAdvisedCheckoutOfADirectoryKeepsIgnoredFilesAndLocalChanges`,
 `TestCheckoutOfADirectoryReplacesNoFile`.
+
+**A fault of the first fix,** found by a model tester of the client. Submit changed only the patterns. In cone mode `Art/New` also includes the files directly in `Art`, so
+the next update turned those into deletes. Submit now checks them out: `TestNewSubdirectoryDoesNotTurnItsParentsFilesIntoDeletes`.

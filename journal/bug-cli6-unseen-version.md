@@ -10,7 +10,7 @@ asset on `main`.
 
 **Fix.** The checks always run. The file mode hooks record each overwritten placeholder in the Git directory, from the index or
 its previous snapshot. Outside the cone, two of three signs identify an omitted version. `submit` checks uncommitted changes and
-unpushed commits, and needs `--overwrite`: editor plugins run `git add` by themselves, so it confirms nothing.
+unpushed commits, and needs `--overwrite-unseen`: editor plugins run `git add` by themselves, so it confirms nothing.
 
 **Cost.** Each hook reads the index and its snapshot once more. Without the hooks, only an unstaged save over a placeholder is
 found. `git push` makes no check.
@@ -19,3 +19,6 @@ found. `git push` makes no check.
 and a prune removes a version that was seen.
 
 **Tests.** `TestEditOfAnUnseenVersionNeedsOverwrite`, `TestLockReplacesAPlaceholderInAFullClone`.
+
+**A fault of the first fix.** It reused `--overwrite`, which also lets a merge discard an edit. A model tester of the client followed advice that named one
+placeholder, and lost another file's edit from `main`. Each consent now has its own flag: `TestConsentToReplaceAnUnseenVersionDiscardsNoOtherEdit`.

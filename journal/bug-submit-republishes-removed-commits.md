@@ -18,3 +18,8 @@ For the same reason the advised rebase excludes a generated commit that joins th
 **Limits.** It needs the reflog of the remote-tracking ref, and misses a forced push between the check and the push.
 
 **Test.** `TestSubmitAsksBeforeItRepublishesCommitsThatAForcedPushRemoved`.
+
+**Two faults of the first fix,** found by a model tester of the client:
+
+- It exempted a commit that any remote-tracking ref had, so moving a commit to another branch defeated it. Only the trunks exempt it now: `TestSubmitAsksAboutARemovedCommitThatAnotherBranchHas`.
+- Its advised rebase dropped an edit inside a merge commit. The advice is then a revert: `TestAdviceAboutRemovedCommitsKeepsAnEditInAMerge`.

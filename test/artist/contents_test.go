@@ -144,7 +144,7 @@ func TestPlaceholderIsNotLockedOrSubmittedAsTheAsset(t *testing.T) {
 	require.True(t, readStatus(harbor).Files[0].IsSafeToEdit)
 	alice.WriteFile(harbor, "edited asset")
 	require.Contains(t, alice.expectRefusal(exitLocalEdits, "submit", "-m", "Edit"), "content of "+crate+":")
-	alice.runCausal("submit", "--overwrite", "-m", "Edit")
+	alice.runCausal("submit", "--overwrite-unseen", "-m", "Edit")
 	alice.expectChanges()
 }
 

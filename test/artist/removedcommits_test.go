@@ -43,3 +43,35 @@ func TestSubmitAsksBeforeItRepublishesCommitsThatAForcedPushRemoved(t *testing.T
 		})
 	}
 }
+
+func TestSubmitAsksAboutARemovedCommitThatAnotherBranchHas(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.startBranch("alice", "props", "main")
+	alice.submitTextFile("private.txt")
+	bob := studio.joinWithCloneOptions("bob", "--branch", "props")
+	alice.RunGit("push", "--force", "origin", "props:refs/heads/experiment", "props~:props")
+	bob.RunGit("fetch")
+	bob.CommitFile("bob.txt", "text")
+
+	bob.runCure(bob.expectRefusal(exitLocalEdits, "submit"))
+
+	bob.expectAbsent("private.txt")
+	studio.expectPushed("props", "bob.txt", "text")
+}
+
+func TestAdviceAboutRemovedCommitsKeepsAnEditInAMerge(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.startBranch("alice", "props", "main")
+	alice.submitTextFile("private.txt")
+	studio.join("carol", "a").submitTextFile("trunk.txt")
+	bob := studio.joinWithCloneOptions("bob", "--branch", "props")
+	bob.runCausal("lock", harbor)
+	bob.RunGit("merge", "--no-commit", "origin/main")
+	bob.CommitFile(harbor, "edited in the merge")
+	alice.RunGit("push", "--force", "origin", "props~:props")
+
+	bob.runCure(bob.expectRefusal(exitLocalEdits, "submit"))
+
+	bob.expectAbsent("private.txt")
+	studio.expectPushed("props", harbor, "edited in the merge")
+}

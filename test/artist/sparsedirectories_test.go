@@ -53,3 +53,17 @@ func TestCheckoutOfADirectoryReplacesNoFile(t *testing.T) {
 	alice.expectFile(crate, "crate v0")
 	alice.expectChanges()
 }
+
+func TestNewSubdirectoryDoesNotTurnItsParentsFilesIntoDeletes(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithCloneOptions("alice", "--dir", "Maps")
+	alice.WriteFile("Props/Boats/Boat.umap", "boat")
+	alice.runCausal("submit", "-m", "Add a boat", "Props/Boats/Boat.umap")
+	studio.join("bob", "a").edit(docks, "docks v1")
+
+	alice.runCausal("lock", "--sync", docks)
+
+	alice.expectChanges()
+	alice.expectFile(crate, "crate v0")
+	alice.expectFile("Props/Boats/Boat.umap", "boat")
+}

@@ -128,7 +128,8 @@ edit of it. --land publishes it unedited: that of PATH, or of every file that yo
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "commit first, with this `message`")
 	command.Flags().BoolVar(&options.KeepLocks, "keep-locks", false, "push without releasing")
 	command.Flags().BoolVar(&options.Land, "land", false, "also publish files that you took and left unedited")
-	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "let a merge discard an edit, or an edit replace a version that you never had")
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "let a merge discard an edit")
+	command.Flags().BoolVar(&options.OverwriteUnseen, "overwrite-unseen", false, "let an edit replace a version that you never had")
 	return command
 }
 

@@ -36,14 +36,14 @@ func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Loc
 
 // refuseUnseenEdits refuses an edit in changedPaths or up to the commit tip whose author never had the version that it replaces.
 func (s *Session) refuseUnseenEdits(ctx context.Context, options SubmitOptions, changedPaths []string, tip oid.ID) error {
-	if options.Overwrite {
+	if options.OverwriteUnseen {
 		return nil
 	}
 	paths, err := s.workingCopy.ListUnseenEdits(ctx, changedPaths, tip)
 	if len(paths) == 0 {
 		return err
 	}
-	options.Overwrite = true
+	options.OverwriteUnseen = true
 	return refuse(CodeLocalEdits,
 		"Your edit lacks the content of "+describePaths(paths)+": "+unseenCause+". Nothing was pushed.",
 		"Save your version, and return to the branch's:  git causal rescue "+explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...),

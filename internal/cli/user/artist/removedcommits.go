@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -21,7 +22,7 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 	if err != nil {
 		return err
 	}
-	removed, err := s.workingCopy.ListRemovedCommits(ctx, commit, tip)
+	removed, err := s.workingCopy.ListRemovedCommits(ctx, commit, tip, api.DefaultBranch, branch.Scope)
 	if err != nil {
 		return err
 	}
@@ -35,11 +36,33 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 	if err != nil {
 		return err
 	}
+	publishCommand := "git reflog expire --expire=all " + shellescape.Quote(s.workingCopy.GetTrackingRef(branch.Name)) +
+		" && " + options.formatCommand()
+	dropAdvice := fmt.Sprintf("Drop them, and submit only your later commits:  git rebase --autostash --onto %.12s %.12s && %s",
+		tip, excluded, options.formatCommand())
+	hasMergedEdits, err := s.workingCopy.HasMergeWithOwnChanges(ctx, excluded, commit)
+	if err != nil {
+		return err
+	}
+	if hasMergedEdits {
+		var reverted []string
+		for _, id := range slices.Backward(removed) {
+			removedCommit, err := s.workingCopy.ReadCommit(id)
+			if err != nil {
+				return err
+			}
+			if len(removedCommit.Parents) < 2 {
+				reverted = append(reverted, fmt.Sprintf("%.12s", id))
+			}
+		}
+		dropAdvice = "A rebase cannot drop them, because it would also drop what you changed in a merge."
+		if len(reverted) > 0 {
+			dropAdvice += "\nUndo their changes, which leaves them in the history:  git revert --no-edit " +
+				strings.Join(reverted, " ") + " && " + publishCommand
+		}
+	}
 	return refuse(CodeLocalEdits,
 		fmt.Sprintf("A forced push has removed commits from %s that your branch still has, up to %.12s. Nothing was pushed.",
 			explain.FormatName(branch.Name), removed[len(removed)-1]),
-		fmt.Sprintf("Drop them, and submit only your later commits:  git rebase --autostash --onto %.12s %.12s && %s",
-			tip, excluded, options.formatCommand()),
-		"Or publish them again:  git reflog expire --expire=all "+shellescape.Quote(s.workingCopy.GetTrackingRef(branch.Name))+
-			" && "+options.formatCommand())
+		dropAdvice, "Or publish them again:  "+publishCommand)
 }

@@ -214,6 +214,9 @@ func (o SubmitOptions) formatCommand() string {
 	if o.Overwrite {
 		command += " --overwrite"
 	}
+	if o.OverwriteUnseen {
+		command += " --overwrite-unseen"
+	}
 	if o.Land {
 		command += " --land"
 	}

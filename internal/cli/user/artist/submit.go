@@ -25,8 +25,10 @@ type SubmitOptions struct {
 	Message   string
 	Paths     []string
 	KeepLocks bool
-	// Overwrite lets a merge discard an edit, and an edit replace a version that was never on disk.
+	// Overwrite lets a merge discard an edit.
 	Overwrite bool
+	// OverwriteUnseen lets an edit replace a version that was never on disk.
+	OverwriteUnseen bool
 	// Land also publishes the unedited carries that Paths select, or without Paths those of all held files.
 	Land bool
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // "git sparse-checkout add" deletes every tracked directory outside the cone that has only ignored files.
-// So it runs here in a temporary tree, or without the index, in which case it changes only the patterns.
+// So it runs here in a temporary tree.
 
 func runSparseAdd(ctx context.Context, git gitcli.Runner, directories []string) error {
 	var input strings.Builder
@@ -73,7 +73,7 @@ func listCheckedOutFiles(ctx context.Context, git gitcli.Runner) ([]File, error)
 }
 
 // KeepNewDirectories adds to a sparse checkout the directories of addedPaths that are on disk and that base lacks.
-// Otherwise the next update would remove their files.
+// Otherwise a stock Git command could remove their files.
 func (c *Copy) KeepNewDirectories(ctx context.Context, base oid.ID, addedPaths []string) error {
 	if len(addedPaths) == 0 {
 		return nil
@@ -108,8 +108,7 @@ func (c *Copy) KeepNewDirectories(ctx context.Context, base oid.ID, addedPaths [
 			newDirectories = append(newDirectories, directory)
 		}
 	}
-	if len(newDirectories) == 0 {
-		return nil
-	}
-	return runSparseAdd(ctx, c.Git.WithEnvironment("GIT_INDEX_FILE="+filepath.Join(c.gitDirectory, "causal-absent.index")), newDirectories)
+	// The cone then also has the files directly in their parents. Without those, as when offline, it stays as it is.
+	_ = c.CheckOutDirectories(ctx, newDirectories)
+	return nil
 }

@@ -11,8 +11,8 @@ import (
 )
 
 // ListRemovedCommits returns, parents first, the ancestors of commit that the remote-tracking ref of the current branch
-// once had, and that no remote-tracking ref has now. It returns none if tip, the current value of that ref, has a copy of each.
-func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID) ([]oid.ID, error) {
+// once had, and that neither it nor that of one of trunks has now. It returns none if tip, the current value of that ref, has a copy of each.
+func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID, trunks ...string) ([]oid.ID, error) {
 	earlierTips, err := c.ListEarlierTips(ctx, c.Branch, math.MaxInt32)
 	if err != nil {
 		return nil, err
@@ -28,7 +28,6 @@ func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID) ([]oi
 	if err != nil {
 		return nil, err
 	}
-	// The comparison with every remote-tracking ref is slow, and rarely needed.
 	if added, err := c.listCommits(ctx, revisionRange); err != nil || len(added) == len(newCommits) {
 		return nil, err
 	}
@@ -36,8 +35,12 @@ func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID) ([]oi
 	for _, id := range newCommits {
 		isNew[id] = true
 	}
-	unpushed, err := c.ListUnpushed(ctx, commit)
-	removed := slices.DeleteFunc(unpushed, func(id oid.ID) bool { return isNew[id] })
+	arguments := []string{"--ignore-missing", revisionRange}
+	for _, trunk := range trunks {
+		arguments = append(arguments, "^"+c.GetTrackingRef(trunk))
+	}
+	unlanded, err := c.listCommits(ctx, arguments...)
+	removed := slices.DeleteFunc(unlanded, func(id oid.ID) bool { return isNew[id] })
 	if err != nil || len(removed) == 0 {
 		return nil, err
 	}
@@ -50,6 +53,16 @@ func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID) ([]oi
 		return nil, err
 	}
 	return removed, err
+}
+
+// HasMergeWithOwnChanges reports a merge in excluded..commit with a version that none of its parents has. A rebase drops it.
+func (c *Copy) HasMergeWithOwnChanges(ctx context.Context, excluded, commit oid.ID) (bool, error) {
+	merges, err := c.listCommits(ctx, "--merges", excluded.String()+".."+commit.String())
+	if err != nil {
+		return false, err
+	}
+	paths, err := c.Git.WithInput(formatIDLines(merges)).Read(ctx, "diff-tree", "--stdin", "-c", "-r", "--name-only", "--no-commit-id")
+	return strings.TrimSpace(paths) != "", err
 }
 
 // JoinCommits creates a commit, on no branch, that descends from each of commits and has the tree of the first.

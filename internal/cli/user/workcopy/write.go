@@ -66,6 +66,11 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 	if err != nil {
 		return err
 	}
+	// Git compares a racily clean entry with its file when it writes an index, and the temporary tree has no such file.
+	// The setting keeps a file outside the cone from counting as checked out.
+	if err := refreshIndex(ctx, index.configureGit(c.Git).WithSetting("sparse.expectFilesOutsideOfPatterns", "true")); err != nil {
+		return err
+	}
 	git := index.configureGit(c.withProgress()).WithEnvironment("GIT_DIR="+c.gitDirectory, "GIT_WORK_TREE="+installer.source.Root)
 	git.Directory = installer.source.Root
 	files, err := write.checkOut(git.WithSetting("submodule.recurse", "false").WithSetting("core.longpaths", "true"))
@@ -81,8 +86,12 @@ func (c *Copy) applyWrite(ctx context.Context, write treeWrite) error {
 	// Adding or removing a link changes the ctime, and commands such as "git reset --merge" then take the file for
 	// edited. If another program holds the index, the next "git status" refreshes it.
 	_ = os.RemoveAll(directory)
-	_ = c.Git.Run(ctx, "update-index", "-q", "--unmerged", "--ignore-submodules", "--refresh")
+	_ = refreshIndex(ctx, c.Git)
 	return nil
+}
+
+func refreshIndex(ctx context.Context, git gitcli.Runner) error {
+	return git.Run(ctx, "update-index", "-q", "--unmerged", "--ignore-submodules", "--refresh")
 }
 
 func (c *Copy) newWriteLock() *flock.Flock {
