@@ -70,3 +70,53 @@ func TestInterruptedWriteIsNoRollback(t *testing.T) {
 	c.startReplicas("b")
 	c.requireEqualLedgers()
 }
+
+func startSoleVoterWithReader(t *testing.T) *cluster {
+	c := newCluster(t, "a", "r")
+	c.formCluster("a")
+	require.NoError(t, c.addMember("a", c.getMember("r", consensus.RoleReader)))
+	c.startReplicas("r")
+	c.waitUntilReady("a", "r")
+	return c
+}
+
+// requireWaitReason fails if the replica answers clients instead of waiting for expectedReason.
+func (c *cluster) requireWaitReason(name, expectedReason string) {
+	c.t.Helper()
+	c.waitUntil(name+" reports its wait reason", func() bool {
+		status := c.getNode(name).GetStatus()
+		require.False(c.t, status.IsCaughtUp)
+		return strings.Contains(status.WaitReason, expectedReason)
+	})
+}
+
+func TestSoleVoterWithLostWritesWaitsForItsCurrentDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a")
+	c.crashReplicas("a")
+	restoreOldCopy := c.copyDisk("a")
+	c.startReplicas("a")
+	c.commitCommands("a", 5)
+	c.crashReplicas("a")
+	restoreCurrentCopy := c.copyDisk("a")
+	restoreOldCopy()
+	c.startReplicas("a")
+	c.requireWaitReason("a", "it is the only voter")
+	c.crashReplicas("a")
+	restoreCurrentCopy()
+	c.startReplicas("a")
+	c.requireEqualLedgers()
+}
+
+func TestRebootedSoleVoterWaitsForItsReadReplica(t *testing.T) {
+	t.Parallel()
+	c := startSoleVoterWithReader(t)
+	c.crashReplicas("a", "r")
+	c.startReplicas("a")
+	c.commitCommands("a", 1)
+	c.cutPower("a")
+	c.startReplicas("a")
+	c.requireWaitReason("a", "only r ")
+	c.startReplicas("r")
+	c.requireEqualLedgers()
+}

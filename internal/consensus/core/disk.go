@@ -145,12 +145,17 @@ func (c *Core) checkDisk() {
 		}
 	case !disk.isCopy:
 		c.checkOriginal(pings, isLate)
-	case c.hasAllAnswers(pings) && c.isKnownTableInALog(pings):
+	case c.hasAllAnswers(pings) && c.isKnownTableInALog(pings) && !c.hasLostCommittedWrites():
 		c.resumeCopy(pings)
 	case isLate && hasActiveLeader(pings):
 		c.Halt(fmt.Errorf("%w: its log files are copies that not every voter can check", ErrMustRejoin))
 	}
 }
+
+func (c *Core) isSoleVoter() bool { return slices.Equal(getVoterIDs(c.knownTable), []uint64{c.id}) }
+
+// hasLostCommittedWrites reports whether a copy lacks writes that no other voter has.
+func (c *Core) hasLostCommittedWrites() bool { return c.disk.hasLostWrites && c.isSoleVoter() }
 
 // isKnownTableInALog reports whether this replica or a voter in pings has committed the known table, and so has
 // every entry that the voters of earlier tables committed.
@@ -215,8 +220,12 @@ func (c *Core) hasAllAnswers(voterPings map[uint64]*wire.Ping) bool {
 }
 
 // isAwaitedBySoleVoter is false for a peer without an address, which no table lists and which cannot be answered.
+// A read replica is awaited only by a voter whose log is a copy, since no other replica remembers that voter's writes.
 func (c *Core) isAwaitedBySoleVoter(peer *peerState) bool {
-	return peer.address != "" && !c.isReachable(peer, quorumTimeout) && !findMemberByName(c.knownTable, peer.name).GetIsReader()
+	if peer.address == "" || c.isReachable(peer, quorumTimeout) {
+		return false
+	}
+	return c.disk.isCopy && c.isSoleVoter() || !findMemberByName(c.knownTable, peer.name).GetIsReader()
 }
 
 // hasActiveLeader reports whether a voter has recent evidence of a leader with a majority.

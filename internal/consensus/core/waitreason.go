@@ -54,6 +54,10 @@ func (c *Core) findWaitReason() string {
 
 // describeUncheckedLog says why this replica's log takes no part. silentNames are the voters that do not answer.
 func (c *Core) describeUncheckedLog(silentNames []string) string {
+	if c.hasLostCommittedWrites() {
+		return fmt.Sprintf("the log of %s was rolled back, and it is the only voter in that log (start it with its latest data "+
+			`directory, or start any read replica, stop %[1]s and run "causald recover" there)`, c.name)
+	}
 	if len(getVoterIDs(c.knownTable)) == 1 {
 		for _, peer := range c.peers {
 			if c.isAwaitedBySoleVoter(peer) {

@@ -39,9 +39,9 @@ type Storage struct {
 	// stateMutex is held while the state changes, and guards isStateLost.
 	stateMutex  sync.Mutex
 	isStateLost bool
-	// witness is nil before AttachWitness. writeCount is the durable count that it holds.
-	witness    *witness.File
-	writeCount uint64
+	// witness is nil before AttachWitness. witnessRecord is its content between writes.
+	witness       *witness.File
+	witnessRecord witness.Record
 	// lastEntryWrittenAt is wal.Contents.LastEntryWrittenAt as of Open.
 	lastEntryWrittenAt int64
 }

@@ -23,15 +23,18 @@ var ErrLostWrites = errors.New("the log has lost writes that this machine had st
 // current, it first marks a voter's log as a copy, on disk and in recovered, which is the result of opening s.
 func (s *Storage) AttachWitness(path string, recovered core.Recovered) (err error) {
 	confirmationPath := filepath.Join(s.directory, confirmationName)
+	if s.witnessRecord, err = witness.Read(path); err != nil {
+		return err
+	}
 	if recovered.Base != nil && !recovered.IsReader() {
-		if err := s.checkWitness(path, confirmationPath, recovered.State); err != nil {
+		if err := s.checkWitness(confirmationPath, recovered.State); err != nil {
 			return err
 		}
 	}
 	if s.witness, err = witness.Open(path); err != nil {
 		return err
 	}
-	if err := s.recordWriteCount(recovered.State); err != nil {
+	if err := s.writeWitness(s.buildNextWitnessRecord(recovered.State)); err != nil {
 		return err
 	}
 	if err := os.Remove(confirmationPath); !errors.Is(err, fs.ErrNotExist) {
@@ -40,41 +43,64 @@ func (s *Storage) AttachWitness(path string, recovered core.Recovered) (err erro
 	return nil
 }
 
-func (s *Storage) checkWitness(path, confirmationPath string, state *wire.ReplicaState) error {
-	record, recordErr := witness.Read(path)
-	confirmation, confirmationErr := witness.Read(confirmationPath)
-	if err := errors.Join(recordErr, confirmationErr); err != nil {
+func (s *Storage) checkWitness(confirmationPath string, state *wire.ReplicaState) error {
+	confirmation, err := witness.Read(confirmationPath)
+	switch {
+	case err != nil:
 		return err
-	}
-	// A rollback can bring a confirmation back, so the witness outside the volume decides first.
-	if record.IsAhead(state.MemberId, state.WriteCount) {
+	case s.witnessRecord.IsAhead(state.MemberId, state.WriteCount):
+		// A rollback can bring a confirmation back, so the witness outside the volume decides first.
 		state.HasLostWrites = true
-	} else if record.IsCurrent(state.MemberId, state.WriteCount) || confirmation.IsCurrent(state.MemberId, state.WriteCount) {
+	case confirmation.IsCurrent(state.MemberId, state.WriteCount):
+		s.witnessRecord.ConfirmedMemberID = state.MemberId
+		return nil
+	case s.witnessRecord.IsCurrent(state.MemberId, state.WriteCount):
 		return nil
 	}
 	state.IsCopy = true
 	return s.log.Append(&wire.LogRecord{State: state})
 }
 
-// appendRecord appends record, so that the witness matches the log after a kill at any step.
+// appendRecord appends record. A witness that is current stays current after a kill at any step.
 func (s *Storage) appendRecord(record *wire.LogRecord) error {
-	state := record.State
-	if s.witness == nil || state.GetWriteCount() <= s.writeCount {
+	next := s.buildNextWitnessRecord(record.State)
+	if s.witness == nil || record.State == nil || next == s.witnessRecord {
 		return s.log.Append(record)
 	}
-	pending := witness.Record{MemberID: state.MemberId, MinWriteCount: s.writeCount, MaxWriteCount: state.WriteCount}
+	pending := next
+	if s.witnessRecord.MemberID == next.MemberID {
+		pending.MinWriteCount = s.witnessRecord.MinWriteCount
+	} else {
+		pending.MinWriteCount = 0
+	}
 	if err := s.witness.Write(pending); err != nil {
 		return err
 	}
 	if err := s.log.Append(record); err != nil {
 		return err
 	}
-	return s.recordWriteCount(state)
+	return s.writeWitness(next)
 }
 
-func (s *Storage) recordWriteCount(state *wire.ReplicaState) error {
-	s.writeCount = state.GetWriteCount()
-	return s.witness.Write(buildWitnessRecord(state))
+func (s *Storage) writeWitness(record witness.Record) error {
+	s.witnessRecord = record
+	return s.witness.Write(record)
+}
+
+// buildNextWitnessRecord returns the witness of state. Another rollback would erase state.IsCopy and
+// state.HasLostWrites, so the record lets checkWitness set them again.
+func (s *Storage) buildNextWitnessRecord(state *wire.ReplicaState) witness.Record {
+	previous, next := s.witnessRecord, buildWitnessRecord(state)
+	next.ConfirmedMemberID = previous.ConfirmedMemberID
+	if state.GetIsCopy() {
+		next.MaxWriteCount = 0
+		if previous.MemberID == next.MemberID {
+			next.MinWriteCount = max(next.MinWriteCount, previous.MinWriteCount)
+		} else if state.HasLostWrites {
+			next.MinWriteCount++
+		}
+	}
+	return next
 }
 
 func buildWitnessRecord(state *wire.ReplicaState) witness.Record {

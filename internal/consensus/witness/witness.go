@@ -14,18 +14,25 @@ import (
 )
 
 // formatVersion must change with the layout of content. A file of another version counts as absent.
-const formatVersion = 1
+const formatVersion = 2
 
 // Record describes the current log of one member id. The zero value is an absent witness.
 type Record struct {
 	MemberID uint64
 	// The log's write count is from MinWriteCount to MaxWriteCount, which differ only during a write.
+	// While the log is marked as a copy, MaxWriteCount is 0, so that no log is current.
 	MinWriteCount, MaxWriteCount uint64
+	// ConfirmedMemberID is the last member id that started with a confirmation in its log's directory.
+	ConfirmedMemberID uint64
 }
 
-// IsAhead reports whether r proves that the log of memberID has had more than writeCount writes.
+// IsAhead reports whether r proves that the log of memberID has had more than writeCount writes, or that the log
+// of a new member id has replaced it.
 func (r Record) IsAhead(memberID, writeCount uint64) bool {
-	return r.MemberID == memberID && r.MinWriteCount > writeCount
+	if r.MemberID != memberID {
+		return r.ConfirmedMemberID == memberID && r.MinWriteCount > 0
+	}
+	return r.MinWriteCount > writeCount
 }
 
 // IsCurrent reports whether r proves that the log of memberID ends at writeCount.
