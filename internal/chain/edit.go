@@ -115,7 +115,8 @@ func (e *evaluation) checkEdit(step *step, file *pendingFile) (isAppended bool, 
 
 // findEditViolation returns the zero Violation if the pusher may append a link for file.
 func (e *evaluation) findEditViolation(step *step, file *pendingFile, isLockWaived bool) (Violation, error) {
-	if e.landedEdits[importedEdit{fileContent{file.chain.file, file.change.result.getContent()}, step.commit}] {
+	edit := importedEdit{fileContent{file.chain.file, file.change.result.getContent()}, step.commit}
+	if e.landedEdits[edit] || e.squashedEdits.contains(edit) {
 		return Violation{Cause: CauseBehind}, nil
 	}
 	violation := findLockViolation(file.chain.record, e.push.Pusher, file.isOnHead, isLockWaived)

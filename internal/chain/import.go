@@ -199,12 +199,11 @@ func (i *importer) settleForks() ([]Fork, error) {
 			return nil, err
 		}
 	}
+	i.departures = slices.DeleteFunc(i.departures, func(found departure) bool { return i.landedEdits[found.edit] })
+	i.addSplitMoveDepartures()
 	var forks []Fork
 	indexes := map[FileID]int{}
 	for _, found := range i.departures {
-		if i.landedEdits[found.edit] {
-			continue
-		}
 		if _, isListed := indexes[found.file]; !isListed {
 			if err := i.noteBrokenMoves(found.file); err != nil {
 				return nil, err

@@ -23,6 +23,7 @@ type importedEdit struct {
 func (i *importer) markLandedCommits(scope Scope, branches []BranchPlan) error {
 	var edits []importedEdit
 	var visited orderedSet[oid.ID]
+	oldContents := map[importedEdit]oid.ID{}
 	for _, branch := range branches {
 		commits, err := i.listCommits(branch.NewTip, func(commit oid.ID) (bool, error) {
 			if commit.IsZero() || !visited.add(commit) {
@@ -37,7 +38,8 @@ func (i *importer) markLandedCommits(scope Scope, branches []BranchPlan) error {
 			commit, err := i.History.ReadCommit(id)
 			if err == nil && len(commit.Parents) == 1 {
 				err = i.History.Diff(commit.Parents[0], id, func(change Change) error {
-					edits = append(edits, importedEdit{fileContent{FileID{scope.Name, filekey.FromPath(change.Path)}, change.NewBlob}, id})
+					edit := importedEdit{fileContent{FileID{scope.Name, filekey.FromPath(change.Path)}, change.NewBlob}, id}
+					edits, oldContents[edit] = append(edits, edit), change.OldBlob
 					return nil
 				})
 			}
@@ -46,7 +48,37 @@ func (i *importer) markLandedCommits(scope Scope, branches []BranchPlan) error {
 			}
 		}
 	}
-	return i.markLandedEdits(scope, edits)
+	if err := i.markLandedEdits(scope, edits); err != nil {
+		return err
+	}
+	return i.markSquashedEdits(edits, oldContents)
+}
+
+// markSquashedEdits adds to squashedEdits those of edits that precede a landed edit of the same file, because a squash
+// gives the trunk only the last content. oldContents has the content that each edit replaced.
+func (i *importer) markSquashedEdits(edits []importedEdit, oldContents map[importedEdit]oid.ID) error {
+	var queue []importedEdit
+	unlandedByVersion := map[fileContent][]importedEdit{}
+	for _, edit := range edits {
+		if i.landedEdits[edit] {
+			queue = append(queue, edit)
+		} else {
+			unlandedByVersion[edit.fileContent] = append(unlandedByVersion[edit.fileContent], edit)
+		}
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		later := queue[0]
+		for _, earlier := range unlandedByVersion[fileContent{later.file, oldContents[later]}] {
+			isAncestor, err := i.History.IsAncestor(earlier.commit, later.commit)
+			if err != nil {
+				return err
+			}
+			if isAncestor && i.squashedEdits.add(earlier) {
+				queue = append(queue, earlier)
+			}
+		}
+	}
+	return nil
 }
 
 // markLandedEdits records in landedEdits whether each of edits has reached the trunk by a squash, a rebase or a

@@ -47,6 +47,9 @@ func (e *evaluation) checkPendingFiles(step *step) error {
 			}
 		}
 		e.storeMove(step.scope.Name, members)
+		if e.isImport {
+			e.noteSplitMoves(step, move, isAppended)
+		}
 	}
 	return nil
 }
