@@ -30,6 +30,8 @@ type LogStatus struct {
 	HasLeader bool
 	// IsCaughtUp is true if the replica's log takes part in its cluster.
 	IsCaughtUp bool
+	// IsStateLost is true while the replica has a log but no state. It must fetch one before a recovery can start from it.
+	IsStateLost bool
 }
 
 // PeerReport is one member's LogStatus, or the reason why it gave none.
@@ -50,8 +52,7 @@ func ServeLogStatus(network *peer.Network, getStatus func() consensus.Status) {
 	peer.HandleCall(network, logStatusPath, func(context.Context, string, struct{}) (LogStatus, error) {
 		status := getStatus()
 		if status.IsStateLost {
-			// No recovery can start from this replica.
-			return LogStatus{}, nil
+			return LogStatus{ClusterID: status.ClusterID, LastIndex: status.LastIndex, LastTerm: status.LastTerm, IsStateLost: true}, nil
 		}
 		return LogStatus{
 			ClusterID: status.ClusterID, LastIndex: status.LastIndex, LastTerm: status.LastTerm,
@@ -121,6 +122,12 @@ func checkPeers(survivor *consensus.Survivor, reports []PeerReport) error {
 		case cmp.Or(cmp.Compare(report.LastTerm, best.LastTerm), cmp.Compare(report.LastIndex, best.LastIndex)) > 0:
 			best = report
 		}
+	}
+	if best.IsStateLost {
+		return fmt.Errorf("replica %s has a later log, up to entry %d of term %d, but no state: start this replica again, "+
+			"wait until %[1]s has fetched its state, stop %[1]s, and run this command there. If no replica's state fits that log, "+
+			"its entries cannot be recovered: stop %[1]s, move its data directory aside, and repeat this command here",
+			best.Name, best.LastIndex, best.LastTerm)
 	}
 	if best.Name != "" {
 		return fmt.Errorf("replica %s has a later log, up to entry %d of term %d: "+

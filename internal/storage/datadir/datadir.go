@@ -116,6 +116,26 @@ func (d *Directory) SetAside(part Part) (string, error) {
 	return destination, os.Rename(d.GetPath(part), destination)
 }
 
+// SetAsideKeepingEarlier is SetAside, but first renames an earlier copy of part to PART.N, with the lowest unused N.
+func (d *Directory) SetAsideKeepingEarlier(part Part) (string, error) {
+	earlierPath := filepath.Join(d.GetPath(PartCorrupt), string(part))
+	unusedPath := earlierPath
+	for number := 1; ; number++ {
+		if _, err := os.Lstat(unusedPath); errors.Is(err, fs.ErrNotExist) {
+			break
+		} else if err != nil {
+			return "", err
+		}
+		unusedPath = earlierPath + "." + strconv.Itoa(number)
+	}
+	if unusedPath != earlierPath {
+		if err := os.Rename(earlierPath, unusedPath); err != nil {
+			return "", err
+		}
+	}
+	return d.SetAside(part)
+}
+
 // GetFreeBytes returns the space that an unprivileged process can still write.
 func (d *Directory) GetFreeBytes() (uint64, error) {
 	usage, err := diskspace.GetUsage(d.root)

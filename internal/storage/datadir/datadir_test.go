@@ -33,3 +33,18 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		t.Errorf("Open = %v, expected a version error", err)
 	}
 }
+
+func TestSetAsideKeepingEarlierDeletesNoCopy(t *testing.T) {
+	directory, err := datadir.Open(t.TempDir())
+	require.NoError(t, err)
+	defer directory.Close()
+	expectedNames := []string{"git.1", "git.2", "git"}
+	for _, name := range expectedNames {
+		require.NoError(t, os.MkdirAll(filepath.Join(directory.GetPath(datadir.PartGit), name), 0o700))
+		_, err := directory.SetAsideKeepingEarlier(datadir.PartGit)
+		require.NoError(t, err)
+	}
+	for _, name := range expectedNames {
+		require.DirExists(t, filepath.Join(directory.GetPath(datadir.PartCorrupt), name, name))
+	}
+}

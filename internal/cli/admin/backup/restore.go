@@ -103,7 +103,7 @@ func (j restoreJob) fillDataDirectory(ctx context.Context) (err error) {
 	}
 	for _, part := range []datadir.Part{datadir.PartState, datadir.PartGit} {
 		if _, err := os.Lstat(directory.GetPath(part)); err == nil {
-			if _, err := directory.SetAside(part); err != nil {
+			if _, err := directory.SetAsideKeepingEarlier(part); err != nil {
 				return err
 			}
 		}
