@@ -16,7 +16,6 @@ two clusters cannot both have a majority.
 **Cost.** One more entry before the first command. A correct recovery needs the admin again if an old machine with later entries returns before that command.
 
 **Left.** If an admin names living voters as lost and uses the new cluster, both grant locks until they meet. No message can pass to prevent it.
-The replay of a provisional push counts as such a use.
 
 **Tests.** `TestReplacedDiskDoesNotCompleteAMistakenRecovery`, `TestSoleVoterSuccessorWithoutACommandDoesNotStopTheOldMajority`,
 `TestUnusedRecoveryGivesWayToTheOldMajority`.

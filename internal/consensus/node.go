@@ -129,8 +129,12 @@ func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 	if len(command) > MaxCommandBytes {
 		return 0, fmt.Errorf("%w: %d bytes, limit %d", ErrCommandTooLarge, len(command), MaxCommandBytes)
 	}
-	if err := n.published.Load().refusal; err != nil {
-		return 0, err
+	published := n.published.Load()
+	if published.refusal != nil {
+		return 0, published.refusal
+	}
+	if published.status.IsRecoveryPending && isBackground(ctx) {
+		return 0, ErrRecoveryPending
 	}
 	admitted, err := n.admission.admitCommand(ctx, len(command))
 	if err != nil {

@@ -80,3 +80,35 @@ func TestKnownIssueTrunkWithALostTipTakesNoPushAfterARecovery(t *testing.T) {
 	testcluster.FailIfFixed(t, err == nil, output)
 	require.ErrorContains(t, err, "cannot answer until a peer supplies data: object "+lostTip+" is missing")
 }
+
+func TestLostImportedTipWithALegacyEncodingCanBePushed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, a := startWorkload(t, cluster, "a"), cluster.GetReplica("a")
+	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
+	cluster.Restart("a")
+	commitLegacySignature := func() string {
+		const signature = "Old <old@example.com> 1313584730 +051800"
+		w.alice.WriteFile(".git/object", "tree "+w.alice.GetRevision("HEAD^{tree}")+"\nparent "+w.alice.GetRevision("HEAD")+
+			"\nauthor "+signature+"\ncommitter "+signature+"\n\nOld\n")
+		w.alice.RunGit("update-ref", "HEAD", w.alice.RunGit("hash-object", "-w", "--literally", "-t", "commit", ".git/object"))
+		return w.alice.GetRevision("HEAD")
+	}
+	// The log has no copy of a pack of this size.
+	w.alice.CommitFile("Large.txt", generateText(1<<20))
+	tip := commitLegacySignature()
+	newAdminShell(t, cluster, "a").Run("causald", "import", w.Name, w.alice.Directory)
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.RemoveAll(gitPath))
+	require.NoError(t, os.CopyFS(gitPath, os.DirFS(olderCopy)))
+	require.Contains(t, runRecover(t, cluster, "a"), tip)
+	cluster.Restart("a")
+
+	newCommit := commitLegacySignature()
+	w.alice.RunExpectingFailure("only an import accepts this", "git", "push", "origin", newCommit+":refs/restored/"+newCommit)
+	w.alice.RunGit("push", "origin", tip+":refs/restored/"+tip)
+	runVerify(t, cluster)
+	require.Equal(t, w.alice.ReadFile("Large.txt"), w.Clone("bob", "a").ReadFile("Large.txt"))
+}

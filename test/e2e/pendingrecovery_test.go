@@ -33,3 +33,42 @@ func TestRecoverRefusesToDropTheLaterLogOfAReplicaWithoutState(t *testing.T) {
 	cluster.Restart("a")
 	w.requireIntact("a")
 }
+
+// recoverWithProvisionalPush cuts c off, lets it accept a provisional push from the returned clone, and recovers it by mistake.
+func recoverWithProvisionalPush(t *testing.T, cluster *testcluster.Cluster, w *workload) *testcluster.Shell {
+	t.Helper()
+	w.requireIntact("c")
+	carol := w.Clone("carol", "c")
+	cluster.Partition("c")
+	cluster.WaitForQuorumLoss("c")
+	carol.CommitFile("first.txt", "provisional\n")
+	require.Contains(t, carol.RunGit("push"), "stored in this office only")
+	cluster.WaitForLeader("a")
+	cluster.WaitForReplicas("a", "b")
+	w.pushEdit("while c is cut off")
+	runRecover(t, cluster, "c", "c="+cluster.GetReplica("c").PeerAddress, "--lost", "a,b")
+	cluster.Restart("c")
+	// A fetch waits for a replay that can run.
+	require.Equal(t, "provisional\n", w.Clone("bob", "c").ReadFile("first.txt"))
+	return carol
+}
+
+func TestProvisionalPushDoesNotCompleteARecovery(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	w := startWorkload(t, cluster, "a")
+	recoverWithProvisionalPush(t, cluster, w)
+	cluster.Heal()
+	waitForLog(t, cluster, "c", "To keep the old cluster")
+	w.requireIntact("a")
+}
+
+func TestPushCompletesARecoveryAndFollowsTheProvisionalPush(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	w := startWorkload(t, cluster, "a")
+	carol := recoverWithProvisionalPush(t, cluster, w)
+	tip := carol.CommitFile("second.txt", "committed\n")
+	require.NotContains(t, carol.RunGit("push"), "stored in this office only")
+	require.Equal(t, tip, w.Clone("bob", "c").GetRevision("HEAD"))
+}

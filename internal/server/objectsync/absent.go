@@ -25,7 +25,7 @@ func (s *Service) ListAbsentObjects(ctx context.Context) ([]AbsentObjects, error
 	}
 	var incomplete []AbsentObjects
 	err := s.forEachRepository(func(name string) error {
-		refs, err := s.listRefsWithAbsentTips(name)
+		refs, err := s.ListRefsWithAbsentTips(name)
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,8 @@ func (s *Service) ListAbsentObjects(ctx context.Context) ([]AbsentObjects, error
 	return incomplete, err
 }
 
-func (s *Service) listRefsWithAbsentTips(name string) (refs []gitstore.Ref, err error) {
+// ListRefsWithAbsentTips returns the refs of a repository, retired ones too, whose tip the local store lacks.
+func (s *Service) ListRefsWithAbsentTips(name string) (refs []gitstore.Ref, err error) {
 	repository, err := s.GetRepository(name)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -54,6 +55,7 @@ func (s *Service) recordRecoveredLFS(ctx context.Context, repository string, obj
 
 // RecordAwaitedLFS records every awaited object that the local store has.
 func (s *Service) RecordAwaitedLFS(ctx context.Context) error {
+	ctx = consensus.WithBackground(ctx) // A scheduled backup calls this too.
 	return s.forEachRepository(func(repository string) error {
 		hasAwaited := false
 		err := s.config.State.Read(func(view *state.View) error {

@@ -28,6 +28,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/memcache"
@@ -159,7 +160,7 @@ func New(config Config) (*Service, error) {
 		lfsRepairs:       repairQueue{arrivals: newSignal()},
 		lfsSweeps:        newSignal(),
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ctx, s.cancel = context.WithCancel(consensus.WithBackground(context.Background()))
 	s.recordStoreLocation()
 	s.checkGenerations()
 	s.registerHandlers()

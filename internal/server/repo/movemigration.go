@@ -49,9 +49,11 @@ func (s *replicaData) hasRecordedMoves(view *state.View, repository string) bool
 }
 
 // requireRecordedMoves returns errMovesNotRecorded if the session could decide a request from links without their
-// moves. Without a majority nothing is decided, and reads and provisional pushes must continue.
+// moves. Without a majority nothing is decided, and reads and provisional pushes must continue. A read must not
+// complete a pending recovery either.
 func (s *session) requireRecordedMoves() error {
-	if s.mayReadLinks || s.hasRecordedMoves(s.view, s.request.Repository) || s.txn == nil && !s.getStatus().HasQuorum {
+	if s.mayReadLinks || s.hasRecordedMoves(s.view, s.request.Repository) ||
+		s.txn == nil && (!s.getStatus().HasQuorum || s.getStatus().IsRecoveryPending) {
 		s.mayReadLinks = true
 		return nil
 	}
@@ -69,6 +71,9 @@ func (s *Service) waitForRecordedMoves(ctx context.Context, repository string) {
 	}
 	if isRecorded() {
 		return
+	}
+	if s.completeRecovery(ctx) != nil {
+		return // The request is refused with errMovesNotRecorded.
 	}
 	defer budget.Pause(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, moveMigrationTimeout)

@@ -135,6 +135,8 @@ func validateCommands(commands []gitproto.Command) (isSubmit bool, err error) {
 }
 
 func (s *Service) pushRefs(ctx context.Context, request Request, push Push, options pushOptions) ([]string, error) {
+	// An import may have accepted the lost history.
+	push.isImport = push.isImport || s.restoresLostTips(request.Repository, push.Commands)
 	incoming, _, err := s.receivePack(ctx, request.Repository, push)
 	if err != nil {
 		return nil, err

@@ -88,7 +88,7 @@ func (s *Service) runReplayLoop() {
 
 func (s *Service) canReplay() bool {
 	status := s.getStatus()
-	return status.HasQuorum && status.IsCaughtUp
+	return status.HasQuorum && status.IsCaughtUp && !status.IsRecoveryPending
 }
 
 // replayJournal replays the due entries in order while there is a majority.
@@ -179,6 +179,12 @@ func (s *Service) waitForShortReplay(ctx context.Context, repository string) {
 // It refuses the push if one to the same branch cannot be replayed. This replica advertises
 // that push's tip, so the client could never name the committed one.
 func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, commands []gitproto.Command) error {
+	if s.CountProvisionalPushes() > 0 {
+		// Without a majority the push becomes provisional, which keeps the order too.
+		if err := s.completeRecovery(ctx); err != nil && s.getStatus().HasQuorum {
+			return err
+		}
+	}
 	sharesBranch := func(entry *pushjournal.Entry) bool {
 		return slices.ContainsFunc(commands, func(command gitproto.Command) bool {
 			return slices.ContainsFunc(entry.Updates, func(update pushjournal.Update) bool {

@@ -122,7 +122,7 @@ func (s *Service) commitBatch(batch []*queuedSubmit) {
 	results := slices.Repeat([]error{errNotInBatch}, len(batch))
 	// This goroutine serves many requests, and no handler recovers its panics.
 	err := panics.Catch(func() error {
-		ctx := consensus.WithBatchSize(s.ctx, len(batch))
+		ctx := consensus.WithBatchSize(consensus.WithForeground(s.ctx), len(batch))
 		_, err := s.database.Update(ctx, func(txn *state.Txn) error { return s.evaluateBatch(txn, batch, results) })
 		return err
 	})

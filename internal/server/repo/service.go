@@ -135,7 +135,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		config.Logger.Error("cannot read the abandoned grants; their locks stay held", "error", err)
 	}
-	service.ctx, service.cancel = context.WithCancel(context.Background())
+	service.ctx, service.cancel = context.WithCancel(consensus.WithBackground(context.Background()))
 	service.unsubscribe = service.database.Subscribe(service.watchers.notify)
 	service.objects.SetExtraRoots(service.listProvisionalRoots)
 	service.network.Handle("POST "+submitPath, service.newSubmitHandler())
