@@ -20,7 +20,7 @@ type evaluation struct {
 	squashedEdits orderedSet[importedEdit]
 	// splitMoves has, in an import, the moves whose destination became a link although their source was refused.
 	splitMoves []splitMove
-	plan        Plan
+	plan       Plan
 
 	// scopes caches the scopes that were read, created or moved.
 	scopes map[string]Scope
