@@ -15,4 +15,4 @@ first completes the recovery with an empty command, or each would wait for the o
 ignore moves, as without a majority, and a backup fails if an awaited object is still to be recorded.
 
 **Tests.** `TestBackgroundCommandIsRefusedWhileARecoveryIsPending`, `TestProvisionalPushDoesNotCompleteARecovery`,
-`TestPushCompletesARecoveryAndFollowsTheProvisionalPush`.
+`TestPushCompletesARecoveryAndFollowsTheProvisionalPush`, `TestPushCompletesARecoveryThatDefersTheMigration`.
