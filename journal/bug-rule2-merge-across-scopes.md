@@ -18,6 +18,8 @@ merging side has in its history, since a head with older bytes has undone that l
 model refuted it: a merge that keeps the version of a commit from before the cut is a revert. It also asked for a choice whenever the
 other scope reverted to a version that this one never had, which would have stopped a release with no edits of its own from following `main`.
 Requiring ancestry for every delete made a conflict of a squashed move that was then undone; two moves of one version to one path now count as the same.
+The exception for a scope that reverts its own edits again matched bytes: a model tester showed that a release which had only merged another
+release's fix passed for its author. The source must now have made the version, or have merged it before this scope took it from there.
 
 **Cost.** A revert of this scope's edit that was made in another scope now needs a choice when it is merged back.
 Bytes that a holder copies from a third scope in an ordinary commit still count as their edit of the previous version.

@@ -213,13 +213,34 @@ func (s *lineageSearch) hasOnlyEditsOf(source sourceChain, index int) (bool, err
 		case link.IsBase():
 			return position > source.record.Head.BaseIndex, nil
 		}
-		if position, err = s.findSuppliedPosition(s.chain, link, source); err != nil || position == OffChain {
+		if isTaken, err := s.isTakenFromSource(link, source); err != nil || !isTaken {
 			return false, err
 		}
 		if link, err = s.chain.getPreviousLink(link); err != nil {
 			return false, err
 		}
 	}
+}
+
+// isTakenFromSource reports whether link, of the merging scope, took a version that source made, or
+// had merged before. The bytes also match if source merged that version later, from this scope or from a third one.
+func (s *lineageSearch) isTakenFromSource(link Link, source sourceChain) (bool, error) {
+	position, err := s.findSuppliedPosition(s.chain, link, source)
+	if err != nil || position == OffChain {
+		return false, err
+	}
+	supplied, err := source.getLink(position)
+	if err != nil {
+		return false, err
+	}
+	suppliers, err := source.listSuppliers(supplied)
+	if err != nil || len(suppliers) == 0 {
+		return true, err
+	}
+	if !supplied.OldTip.IsZero() {
+		return false, nil // The revision of a fast-forward is a commit of the scope that supplied it.
+	}
+	return s.History.IsAncestor(supplied.Revision, link.Revision)
 }
 
 // isSameEditAsHead reports whether link, of source, is the head of chain in another scope. Equal bytes prove that only
