@@ -12,7 +12,7 @@ the clone's own rewind; a fetch after the restore also replaces the tip, but wit
 `resend` repeats it with a lease, unless newer commits are above the removed ones. Retracts are recorded. `resend` ends a push at each retracted edit and
 voids it again. If that edit is refused, it sends the commits without it.
 
-**Cost.** A forced push is repeated in two steps, so the branch is briefly at the common base. A retracted edit is live between its push and its
+**Cost.** A forced push was at first repeated in two steps; see [the follow-up](bug-resend-acts-without-proof.md). A retracted edit is live between its push and its
 retract, which takes two requests per file. Retracts that an earlier release or another clone made are not known, and their edits come back.
 
 **Test.** `TestResendOmitsACommitThatAForcedPushRemoved`, `TestResendLeavesARetractedEditVoidInEitherOrder`, `TestResendRepeatsNothingThatTheBackupHas`.

@@ -2,7 +2,6 @@ package repo
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"sync"
 
@@ -69,9 +68,9 @@ func (h *history) isRevisionStored(rules chain.Rules, pushed api.BranchRevision,
 	}
 	switch {
 	case pushed.IsRemoval:
-		return h.isOldTip(pushed.Ref, commit, listOldTips), nil
+		return h.isOldTip(pushed, commit, listOldTips), nil
 	case pushed.Ref != "":
-		return h.hasRefHad(pushed.Ref, commit, listOldTips)
+		return h.hasRefHad(pushed, commit, listOldTips)
 	}
 	trunkTip := oid.Zero
 	if pushed.Branch != "" {
@@ -117,13 +116,22 @@ func (s *session) listOldTips() oldTipsByRef {
 	return oldTips
 }
 
-func (h *history) isOldTip(refName string, id oid.ID, listOldTips func() oldTipsByRef) bool {
-	_, isRetired := h.keys.RetiredTip(id).Get(h.view)
-	return isRetired && slices.Contains(listOldTips()[refName], id)
+func (h *history) isOldTip(pushed api.BranchRevision, id oid.ID, listOldTips func() oldTipsByRef) bool {
+	if _, isRetired := h.keys.RetiredTip(id).Get(h.view); !isRetired {
+		return false
+	}
+	removalCount := 0
+	for _, oldTip := range listOldTips()[pushed.Ref] {
+		if oldTip == id {
+			removalCount++
+		}
+	}
+	return removalCount > max(pushed.EarlierRemovalCount, 0)
 }
 
-// hasRefHad reports whether refName has id, or had it before a forced update or a deletion.
-func (h *history) hasRefHad(refName string, id oid.ID, listOldTips func() oldTipsByRef) (bool, error) {
+// hasRefHad reports whether pushed.Ref has id, or had it before a forced update or a deletion.
+func (h *history) hasRefHad(pushed api.BranchRevision, id oid.ID, listOldTips func() oldTipsByRef) (bool, error) {
+	refName := pushed.Ref
 	if validateRefName(refName) != nil {
 		return false, nil //nolint:nilerr // A clone can have a tag whose name the server refuses.
 	}
@@ -133,7 +141,7 @@ func (h *history) hasRefHad(refName string, id oid.ID, listOldTips func() oldTip
 		return true, nil
 	}
 	if strings.HasPrefix(refName, tagPrefix) {
-		return h.isOldTip(refName, id, listOldTips), nil
+		return h.isOldTip(pushed, id, listOldTips), nil
 	}
 	if isReceived, err := h.hasReceivedCommit(id); !isReceived {
 		return false, err

@@ -238,6 +238,35 @@ func archiveKeptRef(ctx context.Context, git gitcli.Runner, kept workcopy.KeptRe
 	return kept.GetName(), workcopy.WriteRefs(ctx, git, map[string]oid.ID{oldName: oid.Zero, kept.GetName(): kept.Commit})
 }
 
+// archiveRescuedWork archives the missing work that a rescue has rewritten by moving the current branch from oldTip
+// to newTip. The rescue branch has all of it, and the next submit sends the part that newTip has.
+func (s *Session) archiveRescuedWork(ctx context.Context, oldTip, newTip oid.ID) error {
+	missing, _, err := s.findMissingWork(ctx)
+	for _, work := range missing {
+		if work.Branch != s.workingCopy.Branch && work.Branch != s.workingCopy.GetUpstream(s.workingCopy.Branch) {
+			continue
+		}
+		wasContained, oldError := work.isContainedIn(ctx, s.workingCopy, oldTip)
+		isContained, newError := work.isContainedIn(ctx, s.workingCopy, newTip)
+		if err = cmp.Or(oldError, newError); err == nil && wasContained && !isContained {
+			_, err = archiveKeptRef(ctx, s.workingCopy.Git, work.KeptRef)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// isContainedIn reports whether tip has each of the user's commits in w, or a copy. It classifies the commits again.
+func (w *missingWork) isContainedIn(ctx context.Context, workingCopy *workcopy.Copy, tip oid.ID) (bool, error) {
+	if isAncestor, err := workingCopy.IsAncestor(ctx, w.Commit, tip); err != nil || isAncestor {
+		return isAncestor, err
+	}
+	err := w.classifyCommits(ctx, workingCopy, tip)
+	return len(w.own) == 0 && !w.lacksOwnMerge, err
+}
+
 func describeMissingWork(missing []missingWork) string {
 	var lines []string
 	if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Kind == workcopy.KeptLost }) {

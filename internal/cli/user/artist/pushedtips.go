@@ -1,6 +1,7 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -191,21 +192,21 @@ func getCommitID(commit workcopy.CommitSummary) oid.ID { return commit.ID }
 
 // markLostUpdates stores what the check after a restore has found, before the reflogs are cleared.
 func (c *refCheck) markLostUpdates(ctx context.Context) error {
-	var queries []api.BranchRevision
-	for _, update := range slices.Concat(c.forcedUpdates, c.record.Updates) {
-		if query := buildUpdateQuery(update); query.Ref != "" {
-			queries = append(queries, query)
-		}
-	}
+	updates := slices.Concat(c.forcedUpdates, c.record.Updates)
+	queries := slices.DeleteFunc(buildUpdateQueries(updates), func(query api.BranchRevision) bool { return query.Ref == "" })
 	isMissing, err := findMissingRevisions(ctx, c.server, queries)
+	if err != nil {
+		return err
+	}
+	isUndone, err := c.findUndoneUpdates(ctx, updates, isMissing)
 	if err != nil {
 		return err
 	}
 	return c.store.UpdatePushRecord(func(record *lockview.PushRecord) {
 		record.Updates = slices.Concat(c.forcedUpdates, record.Updates)
-		for index := range record.Updates {
+		for index, query := range buildUpdateQueries(record.Updates) {
 			update := &record.Updates[index]
-			update.IsLost = isMissing[buildUpdateQuery(*update)]
+			update.IsLost, update.MayBeUndone = isMissing[query], update.MayBeUndone || isUndone[query]
 			update.IsKept = update.IsKept ||
 				c.isMissingTip[branchCommit{strings.TrimPrefix(update.Ref, api.BranchRefPrefix), update.NewTip}]
 		}
@@ -214,13 +215,40 @@ func (c *refCheck) markLostUpdates(ctx context.Context) error {
 	})
 }
 
-// buildUpdateQuery returns the query for the part of update that no kept ref stands for, or the zero value.
-func buildUpdateQuery(update lockview.RefUpdate) api.BranchRevision {
-	switch {
-	case !update.RemovedTip.IsZero():
-		return api.BranchRevision{Ref: update.Ref, Revision: update.RemovedTip.String(), IsRemoval: true}
-	case strings.HasPrefix(update.Ref, api.BranchRefPrefix):
-		return api.BranchRevision{}
+// findUndoneUpdates returns the lost forced updates, by their queries, whose removed commits a remote-tracking ref has again.
+func (c *refCheck) findUndoneUpdates(
+	ctx context.Context, updates []lockview.RefUpdate, isMissing map[api.BranchRevision]bool,
+) (map[api.BranchRevision]bool, error) {
+	isUndone := map[api.BranchRevision]bool{}
+	for index, query := range buildUpdateQueries(updates) {
+		update := updates[index]
+		tip := c.trackingTips[strings.TrimPrefix(update.Ref, api.BranchRefPrefix)]
+		if !isMissing[query] || update.NewTip.IsZero() || !c.workingCopy.HasObject(ctx, update.NewTip) {
+			continue
+		}
+		base, newest, err := findRemovedRange(ctx, c.workingCopy, update, tip)
+		if err != nil {
+			return nil, err
+		}
+		isUndone[query] = base != newest
 	}
-	return api.BranchRevision{Ref: update.Ref, Revision: update.NewTip.String()}
+	return isUndone, nil
+}
+
+// buildUpdateQueries returns, for each of updates, the query for the part that no kept ref stands for, or the zero value.
+func buildUpdateQueries(updates []lockview.RefUpdate) []api.BranchRevision {
+	queries := make([]api.BranchRevision, len(updates))
+	removalCounts := map[api.BranchRevision]int{}
+	for index, update := range updates {
+		isRemoval := !update.RemovedTip.IsZero()
+		if !isRemoval && strings.HasPrefix(update.Ref, api.BranchRefPrefix) {
+			continue
+		}
+		key := api.BranchRevision{Ref: update.Ref, Revision: cmp.Or(update.RemovedTip, update.NewTip).String()}
+		queries[index] = api.BranchRevision{Ref: key.Ref, Revision: key.Revision, IsRemoval: isRemoval, EarlierRemovalCount: removalCounts[key]}
+		if isRemoval {
+			removalCounts[key]++
+		}
+	}
+	return queries
 }

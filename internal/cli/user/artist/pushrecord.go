@@ -89,11 +89,8 @@ func resolveAcceptedRef(ctx context.Context, workingCopy *workcopy.Copy, accepte
 	if accepted.Source == "" {
 		return update, nil
 	}
-	revision, err := workingCopy.Git.Read(ctx, "rev-parse", "--verify", "--end-of-options", accepted.Source)
-	if err != nil {
-		return update, err
-	}
-	update.NewTip, err = oid.Parse(revision)
+	var err error
+	update.NewTip, err = oid.Parse(accepted.Source)
 	if err != nil || accepted.OldTip.IsZero() || strings.HasPrefix(accepted.Ref, tagRefPrefix) {
 		return update, err
 	}

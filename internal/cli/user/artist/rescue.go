@@ -222,8 +222,12 @@ func (s *Session) rescueByRewriting(
 	if err := s.pushRescueBranch(ctx, saved, result); err != nil {
 		return err
 	}
+	oldTip := s.workingCopy.Head
 	if err := s.moveToRebuiltBranch(ctx, rebuilt, inventory); err != nil {
 		return explainUnfinishedRescue(result.Branch, err)
+	}
+	if err := s.archiveRescuedWork(ctx, oldTip, rebuilt.tip); err != nil {
+		s.notifyInfo("The rescued edits may still count as missing work, which git causal resend would send: " + err.Error())
 	}
 	if planner.isSquashed && rebuilt.tip != s.workingCopy.SharedBase {
 		s.notifyInfo("A merge had brought in what cannot land, so your other changes are now one commit.")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"causal.example/causal/api"
@@ -50,6 +51,9 @@ type resender struct {
 	options ResendOptions
 	record  lockview.PushRecord
 	result  ResendResult
+	// hasUnsentWork and replacements are by the full name of a branch.
+	hasUnsentWork map[string]bool
+	replacements  map[string]*replacement
 }
 
 func (r *resender) addRemaining(format string, arguments ...any) {
@@ -91,9 +95,9 @@ func (s *Session) Resend(ctx context.Context, options ResendOptions) (ResendResu
 func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
 	// Edits that the backup has are retracted first, because a missing commit may replace them.
 	var laterRetracts []lockview.Retract
-	hasWork := map[string]bool{}
+	r.hasUnsentWork, r.replacements = map[string]bool{}, map[string]*replacement{}
 	for _, work := range missing {
-		laterRetracts, hasWork[api.BranchRefPrefix+work.Branch] = append(laterRetracts, r.listRetractsIn(work.commits)...), true
+		laterRetracts, r.hasUnsentWork[api.BranchRefPrefix+work.Branch] = append(laterRetracts, r.listRetractsIn(work.commits)...), true
 	}
 	for _, retract := range slices.Clone(r.record.Retracts) {
 		if retract.IsLost && !slices.ContainsFunc(laterRetracts, retract.IsSame) {
@@ -115,20 +119,25 @@ func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
 		}
 	}
 	var firstError error
-	updateErrors := map[string]error{}
+	updateErrors, isDeferred := map[string]error{}, map[string]bool{}
 	for _, work := range slices.Concat(trunks, others) {
-		err, isRepeated := updateErrors[work.Branch]
+		workRef := api.BranchRefPrefix + work.Branch
+		err, isRepeated := updateErrors[workRef]
 		if !isRepeated {
-			err = r.repeatUpdates(ctx, func(ref string) bool { return ref == api.BranchRefPrefix+work.Branch })
-			updateErrors[work.Branch] = err
+			err = r.repeatUpdates(ctx, func(ref string) bool { return ref == workRef })
+			updateErrors[workRef], isDeferred[workRef] = err, r.replacements[workRef] != nil
 		}
 		if err == nil {
 			err = r.resendWork(ctx, work)
 		}
-		firstError = cmp.Or(firstError, err)
+		firstError, isDeferred[workRef] = cmp.Or(firstError, err), isDeferred[workRef] && err == nil
 	}
-	if err := cmp.Or(firstError, r.repeatUpdates(ctx, func(ref string) bool { return !hasWork[ref] })); err != nil || len(r.record.LostCommits) == 0 {
-		return err
+	// A deferred update stays marked after a refusal. Otherwise it is complete now, or must be reported.
+	maps.DeleteFunc(r.hasUnsentWork, func(ref string, _ bool) bool { return isDeferred[ref] })
+	clear(r.replacements)
+	firstError = cmp.Or(firstError, r.repeatUpdates(ctx, func(ref string) bool { return !r.hasUnsentWork[ref] }))
+	if firstError != nil || len(r.record.LostCommits) == 0 {
+		return firstError
 	}
 	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) { record.LostCommits = nil })
 }
@@ -176,6 +185,12 @@ func (r *resender) sendWork(
 	}
 	if err != nil {
 		return result, branch, tip, err
+	}
+	pending := r.replacements[api.BranchRefPrefix+work.Branch]
+	if isReplaced, err := r.isReplacedBy(ctx, pending, work.Commit); err != nil {
+		return result, branch, tip, err
+	} else if isReplaced {
+		tip = pending.base
 	}
 	sent, omitted, err := r.selectResentCommits(ctx, &work, tip)
 	result.SentCount, result.OmittedCount, result.OmittedAuthors = len(sent), len(omitted), formatAuthors(omitted)

@@ -144,45 +144,66 @@ func (r *resender) pushInSteps(ctx context.Context, branch api.Branch, work miss
 
 // pushLine pushes line, a first-parent history that follows base. A file can be locked only once the branch
 // has its head, which an earlier commit of line may bring. So a line that lacks a lock is pushed in halves.
-func (s *Session) pushLine(ctx context.Context, branch api.Branch, base oid.ID, line []oid.ID) (oid.ID, error) {
-	revision, err := s.pushUnderLocks(ctx, branch, base, line[len(line)-1])
+func (r *resender) pushLine(ctx context.Context, branch api.Branch, base oid.ID, line []oid.ID) (oid.ID, error) {
+	revision, err := r.pushUnderLocks(ctx, branch, base, line[len(line)-1])
 	if api.GetCode(err) != api.CodeNoLock || len(line) == 1 {
 		return revision, err
 	}
-	middle := len(line) / 2
-	base, err = s.pushLine(ctx, branch, base, line[:middle])
+	atomicCount, countError := r.countAtomicCommits(ctx, branch.Name, line)
+	if countError != nil || atomicCount == len(line) {
+		return oid.Zero, cmp.Or(countError, err)
+	}
+	middle := max(len(line)/2, atomicCount)
+	base, err = r.pushLine(ctx, branch, base, line[:middle])
 	if err != nil {
 		return oid.Zero, err
 	}
-	branch, _, err = s.server.GetBranch(ctx, branch.Name)
+	branch, _, err = r.server.GetBranch(ctx, branch.Name)
 	if err != nil {
 		return oid.Zero, err
 	}
-	return s.pushLine(ctx, branch, base, line[middle:])
+	return r.pushLine(ctx, branch, base, line[middle:])
 }
 
 // pushUnderLocks takes the free locks that commit needs, pushes it, and releases those locks only.
 // base is the pushed revision that the locks are requested for.
-func (s *Session) pushUnderLocks(
+func (r *resender) pushUnderLocks(
 	ctx context.Context, branch api.Branch, base, commit oid.ID,
 ) (revision oid.ID, err error) {
+	pending := r.replacements[api.BranchRefPrefix+branch.Name]
+	isReplaced, err := r.isReplacedBy(ctx, pending, commit)
+	if err != nil {
+		return oid.Zero, err
+	}
+	if isReplaced {
+		isRewound, err := r.rewindIfLocksRequire(ctx, branch, pending, commit)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if isReplaced = !isRewound; isReplaced {
+			base = pending.oldTip
+		}
+	}
 	request := workcopy.PushRequest{Commit: commit}
 	if branch.Scope == "" {
-		if branch, request.Options, err = s.restoreBranch(ctx, branch.Name, base); err != nil {
+		if branch, request.Options, err = r.restoreBranch(ctx, branch.Name, base); err != nil {
 			return oid.Zero, err
 		}
 	}
 	if branch.Scope != "" {
-		locks, lockError := s.lockChangedFiles(ctx, branch, base, commit)
+		locks, lockError := r.lockChangedFiles(ctx, branch, base, commit)
 		defer func() {
-			releaseError := s.releaseOwnLocks(context.WithoutCancel(ctx), locks)
+			releaseError := r.releaseOwnLocks(context.WithoutCancel(ctx), locks)
 			err = cmp.Or(err, releaseError)
 		}()
 		if lockError != nil {
 			return oid.Zero, lockError
 		}
 	}
-	return s.pushToBranch(ctx, branch, request)
+	if isReplaced {
+		return commit, r.replaceTip(ctx, branch.Name, pending.oldTip, commit)
+	}
+	return r.pushToBranch(ctx, branch, request)
 }
 
 // restoreBranch registers a branch that the server has lost in the scope that the clone

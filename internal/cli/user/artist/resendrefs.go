@@ -2,7 +2,6 @@ package artist
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -17,15 +16,15 @@ import (
 
 const tagRefPrefix = "refs/tags/"
 
-// repeatUpdates repeats the lost updates that isSelected selects, and deletes their marks.
-// A refusal of one does not stop the others.
+// repeatUpdates repeats the lost updates that isSelected selects, and deletes their marks, unless they
+// are deferred in r.replacements. A refusal of one does not stop the others.
 func (r *resender) repeatUpdates(ctx context.Context, isSelected func(ref string) bool) (firstError error) {
 	for _, update := range r.record.Updates {
 		if !update.IsLost || !isSelected(update.Ref) {
 			continue
 		}
 		err := r.repeatUpdate(ctx, update)
-		if err == nil {
+		if err == nil && r.replacements[update.Ref] == nil {
 			err = r.store.UpdatePushRecord(func(record *lockview.PushRecord) { record.ClearLostUpdate(update) })
 		}
 		if firstError == nil {
@@ -71,36 +70,6 @@ func (r *resender) repeatUpdate(ctx context.Context, update lockview.RefUpdate) 
 		r.result.Repeated = append(r.result.Repeated, "Pushed "+name+" again.")
 	}
 	return err
-}
-
-// repeatForcedUpdate takes the commits that update removed off branch again, unless it has newer ones.
-// The commits that update added are under a kept ref.
-func (r *resender) repeatForcedUpdate(ctx context.Context, branch api.Branch, update lockview.RefUpdate) error {
-	tip, err := r.fetchBranch(ctx, branch)
-	if err != nil || tip.IsZero() || !r.workingCopy.HasObject(ctx, update.RemovedTip) {
-		return err
-	}
-	// shared is the newest commit of the replaced history that the branch has.
-	shared, err := r.workingCopy.FindMergeBase(ctx, tip, update.RemovedTip)
-	if err != nil || shared.IsZero() {
-		return err
-	}
-	base, err := r.workingCopy.FindMergeBase(ctx, shared, update.NewTip)
-	if err != nil || base == shared {
-		return err
-	}
-	name := explain.FormatName(branch.Name)
-	if shared != tip || base.IsZero() {
-		r.addRemaining("%s has commits again that your forced push had removed, up to %.12s. They stay, because later "+
-			"commits build on them. Revert them if they are still not needed.", name, shared)
-		return nil
-	}
-	if _, err := r.push(ctx, workcopy.PushRequest{Commit: base, Ref: update.Ref, ReplacedTip: tip}); err != nil {
-		return err
-	}
-	r.result.Repeated = append(r.result.Repeated,
-		fmt.Sprintf("Repeated your forced push to %s, which removes the commits up to %.12s.", name, tip))
-	return r.workingCopy.WriteTrackingRef(ctx, branch.Name, base)
 }
 
 // reportUnrecordedRefs names, after a restore, the local tags and commits that the server lacks. The clone cannot

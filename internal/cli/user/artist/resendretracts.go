@@ -141,7 +141,7 @@ func (r *resender) repeatRetract(ctx context.Context, retract lockview.Retract, 
 // voidEdits retracts those of edits that are the head of their file, and reports the other live ones.
 func (r *resender) voidEdits(ctx context.Context, edits api.VoidedEdits, reason string) error {
 	var voided []api.VoidedEdits
-	var voidedPaths, livePaths, absentPaths []string
+	var voidedPaths, livePaths, absentPaths, candidatePaths []string
 	defer func() { r.recordRetract(voided, RetractOptions{Reason: reason}) }()
 	for _, path := range edits.Paths {
 		chain, isStale, err := r.fetchChain(ctx, edits.Scope, path)
@@ -152,10 +152,23 @@ func (r *resender) voidEdits(ctx context.Context, edits api.VoidedEdits, reason 
 		if index < 0 {
 			absentPaths = append(absentPaths, path)
 		}
-		if index < 0 || chain.Links[index].Void {
-			continue
+		if index >= 0 && !chain.Links[index].Void {
+			candidatePaths = append(candidatePaths, path)
 		}
-		chain, err = r.server.Retract(ctx, api.RetractRequest{Scope: edits.Scope, Path: path, ExpectedHead: edits.Revision, Reason: reason})
+	}
+	// A retract also voids sidecars and the other half of a move, so one shared file stops them all.
+	otherBranch, err := r.findOtherBranchWithHead(ctx, edits, candidatePaths)
+	if err != nil {
+		return err
+	}
+	if otherBranch != "" {
+		r.addRemaining("The edit of %s that you had retracted is live again. It stays, because branch %s has it and may have "+
+			"published it again. If it is still not needed:  %s", summarizePaths(candidatePaths), explain.FormatName(otherBranch),
+			explain.FormatRetractCommand(explain.RetractCommand{Branch: edits.Branch, Paths: candidatePaths}))
+		candidatePaths = nil
+	}
+	for _, path := range candidatePaths {
+		chain, err := r.server.Retract(ctx, api.RetractRequest{Scope: edits.Scope, Path: path, ExpectedHead: edits.Revision, Reason: reason})
 		switch {
 		case err == nil:
 			voided, voidedPaths = append(voided, chain.Voided...), append(voidedPaths, path)
@@ -177,6 +190,34 @@ func (r *resender) voidEdits(ctx context.Context, edits api.VoidedEdits, reason 
 			summarizePaths(absentPaths), explain.FormatName(edits.Author))
 	}
 	return nil
+}
+
+// findOtherBranchWithHead returns a branch in edits.Scope, other than edits.Branch, that has the head of one of paths, or "".
+// A resent commit that had published a retracted version again adds no link while that version is live.
+func (r *resender) findOtherBranchWithHead(ctx context.Context, edits api.VoidedEdits, paths []string) (string, error) {
+	if len(paths) == 0 {
+		return "", nil
+	}
+	r.followReplica()
+	names, err := r.workingCopy.ListServerBranches(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == edits.Branch }) {
+		for batch := range slices.Chunk(paths, api.MaxBatchSize) {
+			reply, isStale, err := r.server.CheckFiles(ctx, api.CheckRequest{Branch: name, Paths: batch})
+			if api.GetCode(err) == api.CodeUnknownBranch || (err == nil && reply.Scope != edits.Scope) {
+				break
+			}
+			if err := requireCurrent(isStale, err); err != nil {
+				return "", err
+			}
+			if slices.ContainsFunc(reply.Files, func(status api.FileStatus) bool { return !status.IsMergeable && !status.IsBranchBehind }) {
+				return name, nil
+			}
+		}
+	}
+	return "", nil
 }
 
 // listRetractedVersions returns the file versions that retracts have voided, as far as the clone has their commits.

@@ -46,6 +46,8 @@ type RefUpdate struct {
 	IsKept bool `json:"is_kept,omitempty"`
 	// IsLost reports that a restore has undone the removal of RemovedTip, or the update of a ref that is no branch.
 	IsLost bool `json:"is_lost,omitempty"`
+	// MayBeUndone reports that the clone had fetched the removed commits again when it learned of the restore.
+	MayBeUndone bool `json:"may_be_undone,omitempty"`
 }
 
 // Retract is the result of one retract.

@@ -11,7 +11,7 @@ import (
 
 // AcceptedRef is a ref of a stock push that the server has accepted.
 type AcceptedRef struct {
-	// Source is the local revision as Git names it, or empty for a deletion.
+	// Source is the local revision when the transfer began, or empty for a deletion.
 	Source string
 	Ref    string
 	// OldTip is zero if the server did not list Ref.
@@ -33,6 +33,8 @@ type pushReporter struct {
 	sources map[string]string
 	oldTips map[string]oid.ID
 	report  PushReport
+	// resolveSource returns the object id of a local revision. The user can commit while the push is in progress.
+	resolveSource func(source string) string
 }
 
 func (p *pushReporter) readCommand(line string) {
@@ -47,7 +49,11 @@ func (p *pushReporter) readCommand(line string) {
 	} else if refspec, isRefspec := strings.CutPrefix(line, "push "); isRefspec && p.sources != nil {
 		// A source such as "HEAD@{12:00}" can have a colon, and a ref cannot.
 		index := strings.LastIndexByte(refspec, ':')
-		p.sources[refspec[index+1:]] = strings.TrimPrefix(refspec[:max(index, 0)], "+")
+		source := strings.TrimPrefix(refspec[:max(index, 0)], "+")
+		if source != "" {
+			source = p.resolveSource(source)
+		}
+		p.sources[refspec[index+1:]] = source
 	}
 }
 

@@ -30,7 +30,13 @@ func (r *Remote) RunTransport(ctx context.Context, remoteName, replicaURL string
 	if replicaURL != r.ReplicaURLs[0] {
 		gitURL = r.GetGitURL(replicaURL)
 	}
-	var push pushReporter
+	push := pushReporter{resolveSource: func(source string) string {
+		revision, err := r.git.Read(ctx, "rev-parse", "--verify", "--end-of-options", source)
+		if err != nil {
+			return source // Git's helper refuses a source that does not resolve.
+		}
+		return revision
+	}}
 	// It stays false for "git ls-remote" in a partial clone, where a fetch names its filter.
 	var mayBeFetch atomic.Bool
 	mayBeFetch.Store(r.config.Get("remote."+remoteName+".partialclonefilter") == "")
