@@ -57,7 +57,8 @@ func (r *resender) repeatForcedUpdate(ctx context.Context, branch api.Branch, up
 	case err != nil:
 	case reason != "":
 		advice := "Revert them if they are still not needed."
-		if newest == tip && !r.hasUnsentWork[update.Ref] {
+		// A command with any other tip could publish an edit that the user has rescued since.
+		if newest == tip && update.NewTip == base {
 			advice = "If they are still not needed:  " + shellescape.QuoteCommand([]string{
 				"git", "push", "--force-with-lease=" + update.Ref + ":" + tip.String(), r.workingCopy.Remote, update.NewTip.String() + ":" + update.Ref,
 			})
