@@ -94,6 +94,26 @@ func TestKnownIssueStockPullDropsTheRevertOfACherryPickedCommit(t *testing.T) {
 	bob.expectFile(cheatsPath, "on\n")
 }
 
+func TestKnownIssueMergeDropsThePushedRevertOfASquashedChange(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
+	alice.RunGit("switch", "-c", "props")
+	alice.CommitFile("feature.txt", "feature\n")
+	alice.CommitFile(cheatsPath, "on\n")
+	alice.RunGit("push", "-u", "origin", "props")
+	bob.Run("sh", "-c", "git fetch && git merge --squash origin/props && git commit -m Squash && git push")
+	alice.RunGit("revert", "--no-edit", "HEAD")
+	alice.CommitFile("later.txt", "later\n")
+	alice.RunGit("push")
+
+	bob.runWronglyAccepted("causal", "merge", "props")
+	bob.runWronglyAccepted("causal", "submit")
+
+	bob.expectFile("later.txt", "later\n")
+	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
+	s.expectPushed("main", cheatsPath, "on\n")
+}
+
 func TestKnownIssuePushOfAnotherCommitThanHeadPublishesACarry(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
