@@ -71,10 +71,11 @@ func (s *Session) readLocalView(ctx context.Context, scope string) (localView, e
 	}
 	view, err := s.store.ReadView(scope)
 	result := localView{View: view, scope: scope, locks: map[filekey.Key]api.Lock{}}
-	// The ledger is updated by every command, and the view only by some.
+	// Most commands update only the ledger, and a watcher updates only the view.
+	isViewNewer := !ledger.LastGrantAt.IsZero() && view.UpdatedAt.After(ledger.LastGrantAt)
 	for _, lock := range ledger.Held {
-		if lock.Scope == scope {
-			result.locks[filekey.FromPath(lock.Path)] = lock
+		if key := filekey.FromPath(lock.Path); lock.Scope == scope && !isLockSuperseded(lock, view.Records[key], isViewNewer) {
+			result.locks[key] = lock
 		}
 	}
 	for key, record := range view.Records {
@@ -83,6 +84,14 @@ func (s *Session) readLocalView(ctx context.Context, scope string) (localView, e
 		}
 	}
 	return result, err
+}
+
+// isLockSuperseded reports whether record shows that lock has ended. isViewNewer means that record was current after the grant.
+func isLockSuperseded(lock api.Lock, record api.Record, isViewNewer bool) bool {
+	if record.LockID == lock.ID {
+		return record.State == api.StateReleased
+	}
+	return record.LockID != "" && (isViewNewer || record.LockedAt.After(lock.LockedAt))
 }
 
 func convertRecord(record api.Record) api.Lock {
@@ -95,7 +104,7 @@ func convertRecord(record api.Record) api.Lock {
 // checkFilesOffline is the offline form of the server's check. The view knows a file's
 // head only if it changed while the clone followed the feed.
 func (s *Session) checkFilesOffline(ctx context.Context, view localView, paths []string) ([]api.FileStatus, error) {
-	unmergeable, err := s.workingCopy.FindUnmergeable(ctx, paths)
+	unmergeable, err := s.workingCopy.FindUnmergeableOnDisk(ctx, paths)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"time"
 
 	"causal.example/causal/api"
 )
@@ -17,6 +18,8 @@ type Ledger struct {
 	Version int `json:"version"`
 	// Held maps an id to a lock that the user held at the last contact.
 	Held map[string]api.Lock `json:"held"`
+	// LastGrantAt is when Held last gained a lock, by the clock of Checkpoint.UpdatedAt. It is zero if unknown.
+	LastGrantAt time.Time `json:"last_grant_at,omitzero"`
 	// Releasing maps an id to a lock whose release the server has not confirmed.
 	Releasing map[string]QueuedRelease `json:"releasing"`
 	// Retracting maps a file to the head that a retract with an unknown outcome
@@ -113,6 +116,12 @@ func (s *Store) UpdateLedger(modify func(*Ledger)) error {
 		ledger := original.clone()
 		if modify(&ledger); ledger.IsEqual(original) {
 			return nil
+		}
+		for lockID := range ledger.Held {
+			if _, wasHeld := original.Held[lockID]; !wasHeld {
+				ledger.LastGrantAt = time.Now().UTC()
+				break
+			}
 		}
 		encoded, err := api.MarshalJSON(ledger)
 		if err != nil {

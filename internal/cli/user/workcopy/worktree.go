@@ -122,13 +122,22 @@ func (c *Copy) WriteFiles(ctx context.Context, files []File, replaced Inventory)
 // FindUnmergeable returns the paths that the local attributes mark as
 // unmergeable. Only the server's decision is authoritative.
 func (c *Copy) FindUnmergeable(ctx context.Context, paths []string) (map[string]bool, error) {
+	return c.findUnmergeableWith(ctx, paths, func(string) bool { return false })
+}
+
+// FindUnmergeableOnDisk is like FindUnmergeable, and adds the binary working files that no attribute exempts.
+func (c *Copy) FindUnmergeableOnDisk(ctx context.Context, paths []string) (map[string]bool, error) {
+	return c.findUnmergeableWith(ctx, paths, c.IsBinaryOnDisk)
+}
+
+func (c *Copy) findUnmergeableWith(ctx context.Context, paths []string, hasBinaryContent func(path string) bool) (map[string]bool, error) {
 	output, err := c.Git.WithInput(gitcli.JoinFields(paths)).Read(ctx, "check-attr", "-z", "--stdin", "lockable", "filter", "merge")
 	unmergeable := map[string]bool{}
 	// Each path has three records of the form (path, attribute, value).
 	for fields := range slices.Chunk(gitcli.SplitFields(output), 9) {
 		if len(fields) == 9 {
 			attributes := gitattr.Attributes{Lockable: parseState(fields[2]), Merge: parseState(fields[8])}
-			isBinary := attributes.IsBinary() || fields[5] == "lfs"
+			isBinary := attributes.IsBinary() || fields[5] == "lfs" || hasBinaryContent(fields[0])
 			unmergeable[fields[0]] = attributes.IsLockable() || (isBinary && !attributes.IsExempt())
 		}
 	}
