@@ -163,7 +163,7 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 	isDecided := workcopy.MatchFiles(slices.Concat(plan.correctedPaths, plan.stalePaths, plan.undecidedPaths))
 	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
 	plan.correctedPaths = append(plan.correctedPaths, slices.DeleteFunc(slices.Clone(merge.Corrected), isDecided)...)
-	plan.Tree, err = s.workingCopy.ReplaceFiles(ctx, merge.Tree, files)
+	plan.Tree, err = s.workingCopy.ReplaceInMerge(ctx, merge, files)
 	if errors.Is(err, workcopy.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
 		// A cherry-pick's plan covers only its own files, and not the directory that one of them meets.
 		plan.Tree, plan.undecidedPaths, err = merge.Tree, append(plan.undecidedPaths, merge.Conflicts...), nil

@@ -94,6 +94,10 @@ func (t assetTracer) traceAsset(ctx context.Context, filePath, destination strin
 			return trace, err
 		}
 	}
+	// A change of spelling is no link.
+	if trace.path, err = t.session.workingCopy.RespellPath(t.session.workingCopy.Head, trace.path); err != nil {
+		return trace, err
+	}
 	if err := t.dropForeignSidecars(ctx, &trace); err != nil {
 		return trace, err
 	}

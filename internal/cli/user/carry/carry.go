@@ -75,12 +75,18 @@ type Store struct{ workingCopy *workcopy.Copy }
 // NewStore returns the store of the clone that workingCopy belongs to.
 func NewStore(workingCopy *workcopy.Copy) Store { return Store{workingCopy} }
 
-// Create returns a child of parent that takes files and changes nothing else.
+// Create returns a child of parent that takes files and changes nothing else. It keeps the spelling of parent,
+// since another one would separate a file from its unchanged sidecars.
 func (s Store) Create(ctx context.Context, parent oid.ID, files []File) (oid.ID, error) {
 	files = slices.Clone(files)
 	entries := make([]workcopy.File, len(files))
 	for index, file := range files {
-		entries[index], files[index].LocalBranch = file.File, s.workingCopy.Branch
+		path, err := s.workingCopy.RespellPath(parent, file.Path)
+		if err != nil {
+			return oid.Zero, err
+		}
+		file.Path, file.LocalBranch = path, s.workingCopy.Branch
+		entries[index], files[index] = file.File, file
 	}
 	tree, err := s.workingCopy.GetTreeID(parent)
 	if err != nil {

@@ -1,0 +1,76 @@
+package workcopy
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// RespellPath gives path the letter case and Unicode form that commit has for the file or, if that is absent,
+// for its nearest directory.
+func (c *Copy) RespellPath(commit oid.ID, path string) (string, error) {
+	root, err := c.GetTreeID(commit)
+	if err != nil {
+		return "", err
+	}
+	if file, err := c.LookUpInTree(root, path); err != nil || !file.IsAbsent() {
+		return file.Path, err
+	}
+	for end := strings.LastIndex(path, "/"); end > 0; end = strings.LastIndex(path[:end], "/") {
+		matches, err := c.findEntries(root, path[:end])
+		matches = slices.DeleteFunc(matches, func(match File) bool { return match.Mode != object.ModeTree })
+		if err != nil || slices.ContainsFunc(matches, func(match File) bool { return match.Path == path[:end] }) {
+			return path, err
+		}
+		if len(matches) > 0 {
+			return matches[0].Path + path[end:], nil
+		}
+	}
+	return path, nil
+}
+
+// ReplaceInMerge is ReplaceFiles for merge.Tree. Git keeps both spellings of a file that one side has respelled and
+// both have edited. The result has only the new spelling.
+func (c *Copy) ReplaceInMerge(ctx context.Context, merge Merge, files []File) (oid.ID, error) {
+	files = slices.Clone(files)
+	var removals []File
+	for index, file := range files {
+		newPath, oldPath, err := c.findRespelling(merge, file.Path)
+		if err != nil {
+			return oid.Zero, err
+		}
+		if newPath != oldPath {
+			files[index].Path, removals = newPath, append(removals, File{Path: oldPath})
+		}
+	}
+	tree, err := c.editTree(ctx, merge.Tree, removals)
+	if err != nil {
+		return oid.Zero, err
+	}
+	return c.ReplaceFiles(ctx, tree, files)
+}
+
+// findRespelling returns empty paths unless merge.Tree has two spellings of path, and each side has one.
+func (c *Copy) findRespelling(merge Merge, path string) (newPath, oldPath string, _ error) {
+	if matches, err := c.findEntries(merge.Tree, path); err != nil || len(matches) != 2 {
+		return "", "", err
+	}
+	var spellings []string
+	for _, side := range []oid.ID{merge.Ours, merge.Theirs} {
+		root, treeError := c.GetTreeID(side)
+		matches, err := c.findEntries(root, path)
+		if err = cmp.Or(treeError, err); err != nil || len(matches) != 1 || matches[0].Mode == object.ModeTree {
+			return "", "", err
+		}
+		spellings = append(spellings, matches[0].Path)
+	}
+	base, err := c.LookUpFile(merge.Base, path)
+	if !base.IsAbsent() && base.Path == spellings[0] {
+		slices.Reverse(spellings)
+	}
+	return spellings[0], spellings[1], err
+}
