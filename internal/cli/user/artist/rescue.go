@@ -65,7 +65,7 @@ func (s *Session) Rescue(ctx context.Context, arguments []string) (RescueResult,
 	if err != nil {
 		return result, err
 	}
-	selection, err := s.selectRescued(ctx, arguments)
+	selection, err := s.selectRescued(ctx, branch, arguments)
 	switch {
 	case err != nil:
 	case !isInPlace:
@@ -132,11 +132,13 @@ func explainUnfinishedRescue(branch string, err error) error {
 type rescueSelection struct {
 	matcher                workcopy.Matcher
 	committed, uncommitted localFiles
+	// ignoredPaths are those of uncommitted that Git ignores.
+	ignoredPaths []string
 	// needsAbort reports a committed change, which cannot be removed during an unfinished Git operation.
 	needsAbort bool
 }
 
-func (s *Session) selectRescued(ctx context.Context, arguments []string) (rescueSelection, error) {
+func (s *Session) selectRescued(ctx context.Context, branch api.Branch, arguments []string) (rescueSelection, error) {
 	selectors, err := s.parseSelectors(arguments)
 	selection := rescueSelection{matcher: newFilter(selectors), committed: localFiles{}, uncommitted: localFiles{}}
 	if err != nil {
@@ -169,6 +171,14 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string) (rescue
 			selection.committed.add(report.Path)
 		}
 	}
+	if selection.ignoredPaths, err = s.listIgnoredObstacles(ctx, branch, selectors); err != nil {
+		return selection, err
+	}
+	// A file that an unpushed commit has untracked may have private content.
+	selection.ignoredPaths = slices.DeleteFunc(selection.ignoredPaths, func(path string) bool { return isUnpushed[filekey.FromPath(path)] })
+	for _, path := range selection.ignoredPaths {
+		selection.uncommitted.add(path)
+	}
 	for key, file := range named {
 		if _, isUncommitted := selection.uncommitted[key]; isUnpushed[key] || !isUncommitted {
 			selection.committed.add(file.path)
@@ -184,7 +194,9 @@ func (s *Session) selectRescued(ctx context.Context, arguments []string) (rescue
 
 // commitRescuedFiles returns the uncommitted versions of rescued, and a copy of HEAD with them on top. It moves no
 // branch, since a submit would publish that commit after an interrupted rescue.
-func (s *Session) commitRescuedFiles(ctx context.Context, rescued localFiles) (inventory workcopy.Inventory, saved oid.ID, err error) {
+func (s *Session) commitRescuedFiles(
+	ctx context.Context, rescued localFiles, ignoredPaths []string,
+) (inventory workcopy.Inventory, saved oid.ID, err error) {
 	changes, err := s.workingCopy.ListChanges(ctx)
 	if err != nil {
 		return inventory, saved, err
@@ -192,6 +204,7 @@ func (s *Session) commitRescuedFiles(ctx context.Context, rescued localFiles) (i
 	isRescued := workcopy.MatchFiles(rescued.listPaths())
 	// Git lists a nested repository as a directory.
 	paths := slices.DeleteFunc(mapSlice(changes, getChangedPath), func(path string) bool { return !isRescued(path) || strings.HasSuffix(path, "/") })
+	paths = append(paths, ignoredPaths...)
 	if inventory, err = s.workingCopy.ReadInventory(ctx, slices.Compact(slices.Sorted(slices.Values(paths))), true); err != nil {
 		return inventory, saved, err
 	}
@@ -215,7 +228,7 @@ func (s *Session) rescueByRewriting(
 	if err != nil || len(rescued) == 0 {
 		return cmp.Or(err, refuseConflicts(rebuilt.mergePlan, MergeOptions{}, "git causal merge"))
 	}
-	inventory, saved, err := s.commitRescuedFiles(ctx, rescued)
+	inventory, saved, err := s.commitRescuedFiles(ctx, rescued, selection.ignoredPaths)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if err != nil {
 		return err
 	}
+	if err := s.refuseIgnoredFiles(ctx, selectors); err != nil {
+		return err
+	}
 	isSelected := newFilter(selectors).Match
 	changes, err := s.workingCopy.ListChanges(ctx)
 	if err != nil {
