@@ -236,7 +236,8 @@ func (o *oracle) recordRetractions() {
 			}
 		}
 		for asset := range undeletedAssets {
-			o.recordRetractedDelete(asset, heads.listEdits())
+			liveEdits, _ := o.listLinkedEdits(scope)
+			o.recordRetractedDelete(asset, liveEdits)
 		}
 		for _, file := range voided {
 			o.consents.addPublished(consentDiscard, file.asset, file.edits.subtract(heads.listEdits()))
@@ -250,12 +251,12 @@ func (o *oracle) recordRetractions() {
 	}
 }
 
-// recordRetractedDelete lets asset lack its deleted edits, other than headEdits. The retract of a
+// recordRetractedDelete lets asset lack its deleted edits, other than liveEdits. The retract of a
 // delete puts back this scope's version, without the edits that another scope made and deleted.
-func (o *oracle) recordRetractedDelete(asset string, headEdits set) {
+func (o *oracle) recordRetractedDelete(asset string, liveEdits set) {
 	for _, deleted := range o.consents.listValid(asset, consentDelete) {
 		if deleted.clone == "" {
-			o.consents.addPublished(consentDiscard, asset, deleted.edits.subtract(headEdits))
+			o.consents.addPublished(consentDiscard, asset, deleted.edits.subtract(liveEdits))
 		}
 	}
 }
@@ -375,9 +376,22 @@ func (o *oracle) recordOutdatedCreates(change transition) {
 // this scope. A retract does not void the other scope's link, and it is no revert or delete that the merge could undo.
 func (o *oracle) recordForeignRetractedEdits(actor *workingCopy, source string) {
 	observer, scope := o.world.observer, o.world.getScope(actor.state.branch)
-	voidEdits, liveEdits := set{}, set{}
+	liveEdits, voidEdits := o.listLinkedEdits(scope)
+	foreignEdits := set{}
+	for _, otherScope := range observer.listScopes() {
+		otherEdits, _ := o.listLinkedEdits(otherScope)
+		foreignEdits.add(otherEdits.subtract(liveEdits))
+	}
+	for asset, edits := range observer.readCommit(source).files.groupEdits() {
+		o.consents.add(consentRestore, asset, edits.intersect(voidEdits).intersect(foreignEdits))
+	}
+}
+
+// listLinkedEdits returns the edits that the live links and the void links of scope have.
+func (o *oracle) listLinkedEdits(scope string) (liveEdits, voidEdits set) {
+	liveEdits, voidEdits = set{}, set{}
 	for _, path := range o.listKnownPaths() {
-		for _, candidate := range observer.readChain(scope, path) {
+		for _, candidate := range o.world.observer.readChain(scope, path) {
 			if candidate.isVoid {
 				voidEdits.add(candidate.edits)
 			} else {
@@ -385,9 +399,7 @@ func (o *oracle) recordForeignRetractedEdits(actor *workingCopy, source string) 
 			}
 		}
 	}
-	for asset, edits := range observer.readCommit(source).files.groupEdits() {
-		o.consents.add(consentRestore, asset, edits.intersect(voidEdits).subtract(liveEdits))
-	}
+	return liveEdits, voidEdits
 }
 
 // recordSquashDeletes calls recordRenameDeletes for a stock squash of source into HEAD.
