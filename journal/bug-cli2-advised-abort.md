@@ -22,6 +22,11 @@ the older version it would look like an edit of that one.
 - It decided per path, and so kept one half of a move.
 - It compared with the disk after Git had applied an autostash, and left the older save there.
 
+**Wrong in the second version.** Git does not record which commits a cherry-pick or revert has applied, nor a merge's options, so the command guessed, in both directions.
+What it cannot attribute now goes to the stash. It also gave an asset a base with conflict markers, and a second save the base of the first.
+
+**Limit.** An edit of a text file that a rebase also changes, once committed by `--continue`, stays only in the reflog.
+
 **Cost.** One more command. A file added with `--intent-to-add` comes back staged as empty, with its content on disk.
 
 **Tests.** `TestAdvisedAbortKeepsUncommittedEdits` and the others in `test/artist/abort_test.go`.

@@ -19,3 +19,4 @@ Git command in an empty temporary tree and installs the new files.
 
 **A fault of the first fix,** found by a model tester of the client. Submit changed only the patterns. In cone mode `Art/New` also includes the files directly in `Art`, so
 the next update turned those into deletes. Submit now checks them out: `TestNewSubdirectoryDoesNotTurnItsParentsFilesIntoDeletes`.
+The wider cone then hid a save over an unseen version, so it follows that check: `TestNewSubdirectoryDoesNotHideASaveOverAnUnseenVersion`.

@@ -46,3 +46,6 @@ file in a clone without `git causal setup`. The third remains once the trunk has
 - The steps of 230109 passed with the current programs before the fix. Other advice had changed the run after the faulty merge. Only a direct test showed that the fault remained.
 - 280206 looked like a file lost by the correction of a merge, which ran just before. The failed switch was 34 steps earlier.
 - Short scripts written by hand for 280046 and 280206 did not fail, so both keep their generated steps.
+
+**A fault of the merge driver's fix,** found by a model tester of the client. It assumed that Git protects the working file whenever the result differs from ours. In `stash pop` ours is the index,
+and in `switch --merge` theirs is the working file, so a staged save was replaced and a stale edit stayed on disk. The driver now checks both sides: `test/artist/dirtymerge_test.go`.

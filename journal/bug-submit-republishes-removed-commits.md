@@ -22,4 +22,4 @@ For the same reason the advised rebase excludes a generated commit that joins th
 **Two faults of the first fix,** found by a model tester of the client:
 
 - It exempted a commit that any remote-tracking ref had, so moving a commit to another branch defeated it. Only the trunks exempt it now: `TestSubmitAsksAboutARemovedCommitThatAnotherBranchHas`.
-- Its advised rebase dropped an edit inside a merge commit. The advice is then a revert: `TestAdviceAboutRemovedCommitsKeepsAnEditInAMerge`.
+- Its advised rebase dropped an edit inside a merge commit. A printed revert was tried instead, and also undid commits that the forced push had kept as copies. The user now chooses what to revert: `TestAdviceAboutRemovedCommitsKeepsAnEditInAMerge`.

@@ -160,3 +160,60 @@ func TestAbortOfARevertKeepsOnlyTheUsersEdits(t *testing.T) {
 	bob.expectFile(harbor, "saved in the revert")
 	bob.expectChanges(" M " + harbor)
 }
+
+func TestAbortOfSeveralPicksOrRevertsStashesWhatTheyHadCommitted(t *testing.T) {
+	t.Parallel()
+	for _, operation := range []string{"cherry-pick", "revert"} {
+		t.Run(operation, func(t *testing.T) {
+			bob := newStudio(t).joinWithClone("bob", "a")
+			first, second := bob.CommitFile(notes, "first\n"), bob.CommitFile(notes, "second\n")
+			bob.CommitFile(notes, "third\n")
+			bob.RunExpectingFailure("CONFLICT", "git", operation, first, second)
+			bob.WriteFile(notes, "resolved\n")
+			bob.WriteFile(harbor, "saved meanwhile")
+			bob.RunGit("add", "--update")
+			bob.RunExpectingFailure("CONFLICT", "git", operation, "--continue")
+
+			bob.runCausal("abort")
+
+			bob.expectChanges()
+			require.Equal(t, "saved meanwhile", bob.RunGit("cat-file", "--filters", "stash:"+harbor))
+		})
+	}
+}
+
+func TestAbortStashesAnEditOfTextThatAStrategyOptionMerged(t *testing.T) {
+	bob := stopAtTextConflict(newStudio(t), "pull --rebase")
+	bob.runCausal("abort")
+	bob.RunGit("merge", "--no-commit", "--strategy-option=theirs", "origin/main")
+	bob.WriteFile(notes, "a later edit")
+	bob.RunGit("add", notes)
+
+	bob.runCausal("abort")
+
+	require.Equal(t, "a later edit", bob.RunGit("show", "stash:"+notes))
+}
+
+func TestAbortKeepsASecondSaveOfACommittedEdit(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"conflicting asset": `git pull --no-rebase; printf second >"$0"`,
+		"rebased asset":     `git pull --rebase; git checkout --theirs "$1"; printf second >"$0"; git add --update; git commit -m Resolve`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			bob, path := stopAtTextConflict(newStudio(t), "pull --rebase"), harbor
+			if name == "conflicting asset" {
+				path = docks
+			}
+			bob.runCausal("abort")
+			bob.RunGit("reset", "--hard", "HEAD^")
+			bob.CommitFile(path, "first")
+			bob.CommitFile(notes, "by bob\n")
+			bob.Run("sh", "-c", script, path, notes)
+
+			require.Contains(t, bob.runCausal("abort"), "Canceled")
+
+			bob.expectFile(path, "second")
+		})
+	}
+}

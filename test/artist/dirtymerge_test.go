@@ -22,3 +22,28 @@ func TestPullDoesNotLeaveAnUncommittedEditInAConflict(t *testing.T) {
 	require.Equal(t, "bob's second edit", bob.readRescued(harbor))
 	bob.expectFile(harbor, "harbor v1")
 }
+
+func TestStashPopDoesNotReplaceAStagedSave(t *testing.T) {
+	bob := newStudio(t).joinWithClone("bob", "b")
+	bob.WriteFile(harbor, "older save")
+	bob.RunGit("stash")
+	bob.WriteFile(harbor, "newer save")
+	bob.RunGit("add", harbor)
+
+	bob.RunExpectingFailure("CONFLICT", "git", "stash", "pop")
+
+	bob.expectFile(harbor, "newer save")
+}
+
+func TestSwitchWithMergeDoesNotPutAStaleEditOverANewerVersion(t *testing.T) {
+	studio := newStudio(t)
+	studio.join("alice", "a").edit(harbor, "harbor v1")
+	bob := studio.joinWithClone("bob", "b")
+	bob.RunGit("switch", "-c", "old", "HEAD^")
+	bob.WriteFile(harbor, "stale edit")
+
+	bob.RunGit("switch", "--merge", "main")
+
+	bob.expectFile(harbor, "harbor v1")
+	require.Equal(t, "stale edit", bob.RunGit("cat-file", "--filters", ":3:"+harbor))
+}

@@ -70,7 +70,10 @@ func TestAdviceAboutRemovedCommitsKeepsAnEditInAMerge(t *testing.T) {
 	bob.CommitFile(harbor, "edited in the merge")
 	alice.RunGit("push", "--force", "origin", "props~:props")
 
-	bob.runCure(bob.expectRefusal(exitLocalEdits, "submit"))
+	refusal := bob.expectRefusal(exitLocalEdits, "submit")
+	require.Len(t, listCures(refusal), 1)
+	bob.RunGit("revert", "--no-edit", "HEAD^")
+	bob.runCure(refusal)
 
 	bob.expectAbsent("private.txt")
 	studio.expectPushed("props", harbor, "edited in the merge")

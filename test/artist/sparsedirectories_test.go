@@ -67,3 +67,15 @@ func TestNewSubdirectoryDoesNotTurnItsParentsFilesIntoDeletes(t *testing.T) {
 	alice.expectFile(crate, "crate v0")
 	alice.expectFile("Props/Boats/Boat.umap", "boat")
 }
+
+func TestNewSubdirectoryDoesNotHideASaveOverAnUnseenVersion(t *testing.T) {
+	studio := newStudio(t)
+	alice := studio.joinWithCloneOptions("alice", "--dir", "Maps")
+	alice.WriteFile(crate, "another crate")
+	alice.WriteFile("Props/Boats/Boat.umap", "boat")
+	alice.RunGit("add", "--sparse", "--all")
+	alice.RunGit("commit", "-m", "Add props")
+	alice.RunGit("lfs", "lock", crate)
+
+	require.Contains(t, alice.expectRefusal(exitLocalEdits, "submit"), "--overwrite-unseen")
+}

@@ -27,6 +27,6 @@ func renderAbort(w *textWriter, result artist.AbortResult) {
 	w.printf("Canceled the git %s.", result.Operation)
 	if result.Stash != "" {
 		w.printPaths("Stashed", result.StashedPaths)
-		w.printf("You edited a version that this branch lacks, or have saved the file again since. \"git stash pop\" brings the edit back onto that version.")
+		w.printf("These changes belong to versions that this branch lacks, or to the canceled operation. \"git stash pop\" brings them back.")
 	}
 }

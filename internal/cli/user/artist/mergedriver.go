@@ -65,6 +65,11 @@ func (s *Session) protectUncommittedEdit(ctx context.Context, files DriverFiles)
 	if err != nil || working[0].IsAbsent() || working[0].ID == committed.ID {
 		return err
 	}
+	// Git protects nothing if ours is the index, as in "stash pop", or if theirs is the working file, as in "switch --merge".
+	sides, err := s.workingCopy.HashFiles(ctx, []string{files.Ours, files.Theirs}, "--no-filters")
+	if err != nil || sides[0] != committed.ID || sides[1] == working[0].ID {
+		return err
+	}
 	return files.selectTheirs()
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -45,21 +44,8 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 		return err
 	}
 	if hasMergedEdits {
-		var reverted []string
-		for _, id := range slices.Backward(removed) {
-			removedCommit, err := s.workingCopy.ReadCommit(id)
-			if err != nil {
-				return err
-			}
-			if len(removedCommit.Parents) < 2 {
-				reverted = append(reverted, fmt.Sprintf("%.12s", id))
-			}
-		}
-		dropAdvice = "A rebase cannot drop them, because it would also drop what you changed in a merge."
-		if len(reverted) > 0 {
-			dropAdvice += "\nUndo their changes, which leaves them in the history:  git revert --no-edit " +
-				strings.Join(reverted, " ") + " && " + publishCommand
-		}
+		// No command is advised: among removed are commits that the forced push has kept as copies.
+		dropAdvice = "A rebase would drop what you changed in a merge. Undo those that must go with git revert, and publish the result."
 	}
 	return refuse(CodeLocalEdits,
 		fmt.Sprintf("A forced push has removed commits from %s that your branch still has, up to %.12s. Nothing was pushed.",

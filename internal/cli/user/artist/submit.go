@@ -139,15 +139,16 @@ func (s *Session) pushSubmission(
 	if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
 		return oid.Zero, explainOfflineSubmit(err)
 	}
-	if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
-		return oid.Zero, err
-	}
 	if !isCutOff {
 		if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
 			return oid.Zero, explainOfflineSubmit(err)
 		}
 	}
 	if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
+		return oid.Zero, err
+	}
+	// A wider cone would hide the unseen edits.
+	if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
 		return oid.Zero, err
 	}
 	if err := s.refuseRecommittedCarries(ctx, submitted.local, options); err != nil {

@@ -15,6 +15,8 @@ import (
 type uncommittedEdit struct {
 	// base is the version that the operation left on disk.
 	base, staged, working File
+	// isUncertain reports that the operation may have made the change, so it belongs in the stash.
+	isUncertain bool
 }
 
 // StashedEdits are the edits that AbortOperation could not leave in the working tree.
@@ -115,6 +117,10 @@ func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]b
 	if err != nil {
 		return nil, err
 	}
+	resolved, err := c.Git.Read(ctx, "ls-files", "--resolve-undo", "-z")
+	if err != nil {
+		return nil, err
+	}
 	var edits []uncommittedEdit
 	for index, path := range paths {
 		edit := uncommittedEdit{staged: staged[index], working: working[index]}
@@ -124,23 +130,36 @@ func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]b
 		if edit.base, err = c.findEditBase(result, edit.staged, path); err != nil {
 			return nil, err
 		}
-		if conflict, isUnmerged := unmerged[path]; isUnmerged {
-			if edit.working.ID == conflict.Ours.ID || edit.working.ID == conflict.Theirs.ID || c.HasWorkingMarkers(path) {
-				continue
-			}
-			edit.staged = edit.base
-		}
-		if edit.staged.Mode.IsRegular() && edit.working.Mode.IsRegular() {
-			edit.working.Mode = edit.staged.Mode
-		}
-		if edit.staged.ID == edit.base.ID && edit.working.ID == edit.base.ID {
+		conflict, isUnmerged := unmerged[path]
+		if isUnmerged && (edit.working.ID == conflict.Ours.ID || edit.working.ID == conflict.Theirs.ID || c.HasWorkingMarkers(path)) {
 			continue
 		}
-		if isUnmergeable[path] || c.IsBinaryOnDisk(path) || !c.isTextConflict(edit.base) {
+		isConflict := isUnmerged || strings.Contains(resolved, "\t"+path+"\x00")
+		isText := !isUnmergeable[path] && !c.IsBinaryOnDisk(path)
+		if edit, isEdit := c.completeEdit(edit, isUnmerged, isConflict, isText); isEdit {
 			edits = append(edits, edit)
 		}
 	}
 	return edits, nil
+}
+
+// completeEdit corrects the versions of edit for a conflict. It reports false for no change, and for the resolution of a text conflict.
+func (c *Copy) completeEdit(edit uncommittedEdit, isUnmerged, isConflict, isText bool) (_ uncommittedEdit, isEdit bool) {
+	if c.isTextConflict(edit.base) {
+		if isText && isConflict {
+			return edit, false
+		}
+		// The markers were never on disk: the merge driver keeps HEAD's version, and an option such as -X resolves text.
+		edit.base, _ = c.LookUpFile(c.Head, edit.base.Path) // isTextConflict has read it.
+		edit.isUncertain = isText
+	}
+	if isUnmerged {
+		edit.staged = edit.base
+	}
+	if edit.staged.Mode.IsRegular() && edit.working.Mode.IsRegular() {
+		edit.working.Mode = edit.staged.Mode
+	}
+	return edit, edit.staged.ID != edit.base.ID || edit.working.ID != edit.base.ID
 }
 
 // findEditBase returns the version of path that result has left on disk, or the incoming one if the user has staged that.
@@ -160,10 +179,11 @@ func (c *Copy) findEditBase(result operationResult, staged File, path string) (F
 func (c *Copy) addCommittedEdits(ctx context.Context, edits []uncommittedEdit) ([]uncommittedEdit, error) {
 	committed, err := c.listEditsInNewCommits(ctx)
 	sortedPaths := listEditPaths(edits)
+	isRebase := c.GetOperationInProgress() == "rebase" // No other operation records which commits it has applied.
 	for _, difference := range committed {
 		if index, isEditedAgain := slices.BinarySearch(sortedPaths, difference.New.Path); !isEditedAgain {
-			edits = append(edits, uncommittedEdit{base: difference.Old, staged: difference.New, working: difference.New})
-		} else if edits[index].base == difference.New {
+			edits = append(edits, uncommittedEdit{base: difference.Old, staged: difference.New, working: difference.New, isUncertain: !isRebase})
+		} else if isRebase && edits[index].base == difference.New {
 			edits[index].base = difference.Old
 		}
 	}
@@ -178,7 +198,7 @@ func (c *Copy) findDisplacedPaths(ctx context.Context, edits []uncommittedEdit) 
 	}
 	isDisplaced, differences := map[string]bool{}, make([]Difference, len(edits))
 	for index, edit := range edits {
-		isDisplaced[edit.working.Path] = committed[index].ID != edit.base.ID
+		isDisplaced[edit.working.Path] = edit.isUncertain || committed[index].ID != edit.base.ID
 		differences[index] = Difference{Old: edit.base, New: edit.working}
 	}
 	moves, err := c.ListMoves(ctx, differences)

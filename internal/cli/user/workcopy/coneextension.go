@@ -108,6 +108,17 @@ func (c *Copy) KeepNewDirectories(ctx context.Context, base oid.ID, addedPaths [
 			newDirectories = append(newDirectories, directory)
 		}
 	}
+	if len(newDirectories) == 0 {
+		return nil
+	}
+	// Inside the cone, an uncommitted save would pass for an edit of the version that it replaces.
+	changes, err := c.ListChanges(ctx)
+	if err != nil || slices.ContainsFunc(changes, func(change Change) bool {
+		committed, _ := c.LookUpFile(c.Head, change.Path)
+		return !committed.IsAbsent() && !cone.HasFile(change.Path)
+	}) {
+		return err
+	}
 	// The cone then also has the files directly in their parents. Without those, as when offline, it stays as it is.
 	_ = c.CheckOutDirectories(ctx, newDirectories)
 	return nil

@@ -91,7 +91,7 @@ func (c *Copy) isTextConflict(written File) bool {
 	return hasConflictMarkers(bytes.NewReader(content))
 }
 
-// listEditsInNewCommits returns the user's edits in the commits that a rebase, or a cherry-pick of several
+// listEditsInNewCommits returns the user's edits in the commits that a rebase, or a cherry-pick or revert of several
 // commits, has made so far. An edit is a version that none of the commits being copied has.
 func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]Difference, error) {
 	readFirst := func(names ...string) (id oid.ID) {
@@ -101,8 +101,8 @@ func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]Difference, error) 
 		return id
 	}
 	start := readFirst("rebase-merge/onto", "rebase-apply/onto", "sequencer/head")
-	source := cmp.Or(readFirst("rebase-merge/orig-head", "rebase-apply/orig-head"), c.GetIncomingCommit())
-	if start.IsZero() || source.IsZero() || start == c.Head {
+	source := cmp.Or(readFirst("rebase-merge/orig-head", "rebase-apply/orig-head"), c.GetIncomingCommit(), start)
+	if start.IsZero() || start == c.Head {
 		return nil, nil
 	}
 	copied, err := c.Git.Read(ctx, "log", "-m", "--root", "--format=", "--raw", "-z", "--no-abbrev", "--no-renames", "--no-relative",
@@ -126,9 +126,28 @@ func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]Difference, error) 
 		paths[index], isCopied[difference.Old.ID.String()] = difference.New.Path, true
 	}
 	isUnmergeable, err := c.FindUnmergeable(ctx, paths)
-	return slices.DeleteFunc(differences, func(difference Difference) bool {
+	edits := slices.DeleteFunc(differences, func(difference Difference) bool {
 		file := difference.New
 		isMergedText := isCopied[file.Path] && !isUnmergeable[file.Path]
 		return !file.Mode.IsBlob() || isCopied[file.ID.String()] || isMergedText
-	}), err
+	})
+	for index := 0; err == nil && index < len(edits); index++ {
+		edits[index].Old, err = c.findLastCopiedVersion(ctx, start, edits[index].Old, isCopied)
+	}
+	return edits, err
+}
+
+// findLastCopiedVersion returns the newest version of original's path in start..HEAD that isCopied has, or original.
+func (c *Copy) findLastCopiedVersion(ctx context.Context, start oid.ID, original File, isCopied map[string]bool) (File, error) {
+	commits, err := c.listCommits(ctx, start.String()+".."+c.Head.String(), "--", ":(literal)"+original.Path)
+	if err != nil {
+		return original, err
+	}
+	versions, err := c.LookUpVersions(original.Path, commits...)
+	for _, version := range slices.Backward(versions) {
+		if isCopied[version.ID.String()] {
+			return version, err
+		}
+	}
+	return original, err
 }

@@ -55,14 +55,14 @@ func (c *Copy) ListRemovedCommits(ctx context.Context, commit, tip oid.ID, trunk
 	return removed, err
 }
 
-// HasMergeWithOwnChanges reports a merge in excluded..commit with a version that none of its parents has. A rebase drops it.
+// HasMergeWithOwnChanges reports a merge in excluded..commit with a change that none of its parents has. A rebase drops it.
 func (c *Copy) HasMergeWithOwnChanges(ctx context.Context, excluded, commit oid.ID) (bool, error) {
 	merges, err := c.listCommits(ctx, "--merges", excluded.String()+".."+commit.String())
 	if err != nil {
 		return false, err
 	}
-	paths, err := c.Git.WithInput(formatIDLines(merges)).Read(ctx, "diff-tree", "--stdin", "-c", "-r", "--name-only", "--no-commit-id")
-	return strings.TrimSpace(paths) != "", err
+	patch, err := c.Git.WithInput(formatIDLines(merges)).Read(ctx, "diff-tree", "--stdin", "--cc", "--no-commit-id")
+	return strings.TrimSpace(patch) != "", err
 }
 
 // JoinCommits creates a commit, on no branch, that descends from each of commits and has the tree of the first.
