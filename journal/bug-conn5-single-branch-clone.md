@@ -14,3 +14,6 @@ the remote helper writes the ref after an accepted push.
 **Test.** `TestSingleBranchCloneKnowsWhatItPushedAndPulled`, `TestPushOutsideTheFetchRefspecCountsAsPushed`.
 
 **Failed attempts and rejected options.** An exact refspec per pushed branch was rejected: every fetch fails once that branch is deleted.
+
+**A fault of the first fix,** found by a model tester of connectors. The filter followed only the first exact refspec, so every fetch failed after
+`git remote set-branches --add`. It now follows each (`TestSingleBranchCloneFetchesAnAddedBranch`).

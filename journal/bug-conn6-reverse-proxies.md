@@ -14,3 +14,7 @@ is a transport failure, with an unknown outcome for a write. Each replica gets t
 **Cost.** One Git process per contacted replica, for users who have such headers. `http.sslCert` is still not read.
 
 **Test.** `test/artist/reverseproxy_test.go`.
+
+**A fault of the first fix,** found by a model tester of connectors. With `authenticated: true`, git-lfs never added `Authorization`, and looped behind a proxy
+that requires it. The reply now omits that field (`TestLFSTransfersPassAProxyThatRequiresAuthorization`). The echo stays, so that first uploads are not sent twice.
+Still open: git-lfs passes the echo on in a redirect to another host (`TestKnownIssueRedirectedLFSTransferSendsTheTokenToTheOtherHost`).

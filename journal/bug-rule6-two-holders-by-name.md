@@ -15,3 +15,6 @@ Cherokee spellings keep their stored keys. A lock or a push is refused if it wou
 **Cost.** A path with Cherokee letters must be typed in its own case. An import does not report two such spellings as a clash; they then have two chains and one holder at a time.
 
 **Tests.** `TestFileWhoseNameIsNotUTF8HasOneHolderAndCanBeCarried`, `TestCherokeeLettersKeepTheKeysThatEarlierReleasesStored`, and those in `repo/spellings_test.go`.
+
+**A fault of the first fix,** found by a model tester of connectors. Printed commands had the quoted name, whose backslash the CLI took for a separator.
+Arguments are now decoded first (`TestCommandsAcceptTheQuotedFormOfANameThatIsNotUTF8`).

@@ -11,3 +11,6 @@ A fetch or an upload whose body was kept open outlived an offboarding.
 it has applied the revocation. A token that has only expired or been suspended does not stop a replay.
 
 **Tests.** `repo/revocation_test.go`.
+
+**A fault of the first fix,** found by a model tester of connectors. Creating a token dropped the expired ones, which a replay took for a revocation.
+They now stay until the user's limit is reached (`TestExpiredTokenIsDroppedOnlyAboveTheTokenLimit`).

@@ -9,3 +9,6 @@
 **Cost.** An ambiguous ref must be removed before an import. One that exists stays until someone deletes it.
 
 **Tests.** `TestRefsThatWouldCaptureOrBlockOtherPushesCanOnlyBeDeleted` and `TestRescueTakesTheReservedNameIfABranchClashesWithTheUsualOne`.
+
+**A fault of the first fix,** found by a model tester of connectors. The refusal advised deleting an existing branch such as `refs/moodboard`,
+after which its push was still refused. It now advises a rename.

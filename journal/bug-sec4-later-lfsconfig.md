@@ -16,3 +16,7 @@ objects once, without credentials.
 
 **Failed attempts and rejected options.** Always setting `lfs.url` was rejected by reading: it applies to every remote, so a push to a mirror would silently upload nothing there.
 `remote.NAME.lfsurl` ranks below the file's `lfs.url`.
+
+**A fault of the first fix,** found by a model tester of connectors. Any unscoped header, or an `.lfsconfig` on any fetched branch, silently kept LFS objects
+from a mirror. A clone with a second remote now gets no override in advance, so a fetch past the remote helper can expose its unscoped header. A fetched URL of a
+replica is overridden only after its checkout. A needed override prints how to upload to other remotes, and still applies to them (`test/artist/mirrorremote_test.go`).

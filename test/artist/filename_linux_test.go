@@ -30,3 +30,15 @@ func TestFileWhoseNameIsNotUTF8HasOneHolderAndCanBeCarried(t *testing.T) {
 	s.expectPushed("main", cafe, "cafe 2")
 	s.expectLocks()
 }
+
+func TestCommandsAcceptTheQuotedFormOfANameThatIsNotUTF8(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.CommitFile("Maps/Caf\xe9.umap", "cafe 0")
+	alice.RunGit("push")
+	alice.runCausal("lock", "Maps/Caf\xe9.umap")
+
+	alice.runCausal("unlock", `"Maps/Caf\xe9.umap"`)
+
+	s.expectLocks()
+}

@@ -243,3 +243,15 @@ func TestUnfinishedCherryPickAndRevertAreNoticedWithReftable(t *testing.T) {
 		bob.RunGit(operation, "--abort")
 	}
 }
+
+func TestSingleBranchCloneFetchesAnAddedBranch(t *testing.T) {
+	s := newStudio(t)
+	s.join("alice", "a").RunGit("push", "origin", "main:refs/heads/feature")
+	bob := artist{s.Clone("bob", "a", "--depth=1"), t}
+	bob.runCausal("setup")
+	bob.RunGit("remote", "set-branches", "--add", "origin", "feature")
+
+	bob.RunGit("fetch")
+
+	require.Equal(t, s.getTip("feature"), bob.GetRevision("origin/feature"))
+}

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // joinBehindProxy returns a clone of bob's whose remote is a reverse proxy of replica a, mounted at
@@ -89,4 +91,63 @@ func TestCommandsSendTheHeaderThatAProxyRequires(t *testing.T) {
 	bob.edit(harbor, "harbor v1")
 
 	s.expectPushed("main", harbor, "harbor v1")
+}
+
+func TestLFSTransfersPassAProxyThatRequiresAuthorization(t *testing.T) {
+	const maxChallengeCount = 100 // Ends the retries of a git-lfs that never adds the header.
+	s := newStudio(t)
+	var challengeCount atomic.Int64
+	bob, _ := s.joinBehindProxy("", func(request *http.Request) int {
+		switch {
+		case request.Header.Get("Authorization") != "" || !strings.Contains(request.URL.Path, "/info/lfs/"):
+			return 0
+		case challengeCount.Add(1) > maxChallengeCount:
+			return http.StatusForbidden
+		}
+		return http.StatusUnauthorized
+	})
+	s.join("alice", "a").edit(docks, "docks v1")
+
+	bob.RunGit("pull")
+	bob.RunGit("lfs", "lock", harbor)
+	bob.CommitFile(harbor, "harbor v1")
+	bob.RunGit("push")
+
+	bob.expectFile(docks, "docks v1")
+	s.expectPushed("main", harbor, "harbor v1")
+}
+
+func TestKnownIssueRedirectedLFSTransferSendsTheTokenToTheOtherHost(t *testing.T) {
+	s := newStudio(t)
+	var requestCount, tokenCount atomic.Int64
+	otherServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		if request.Header.Get("Causal-Authorization") != "" {
+			tokenCount.Add(1)
+		}
+		writer.WriteHeader(http.StatusNotFound)
+	}))
+	t.Cleanup(otherServer.Close)
+	bob := s.join("bob", "a")
+	target, err := url.Parse(s.cluster.GetReplica("a").URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet && strings.Contains(request.URL.Path, "/info/lfs/objects/") {
+			http.Redirect(writer, request, otherServer.URL+"/object", http.StatusTemporaryRedirect)
+			return
+		}
+		_ = http.NewResponseController(writer).EnableFullDuplex()
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+	}))
+	t.Cleanup(proxy.Close)
+	bob.WriteFile(bob.getStorePath(), bob.ReadFile(bob.getStorePath())+
+		addPassword(proxy.URL, s.cluster.Tokens["bob"])+"\n"+addPassword(otherServer.URL, "other")+"\n")
+	s.join("alice", "a").edit(docks, "docks v1")
+	bob.RunGit("fetch")
+	bob.RunGit("remote", "set-url", "origin", proxy.URL+"/"+s.Name+".git")
+
+	bob.RunExpectingFailure("failed to fetch", "git", "-c", "lfs.transfer.maxRetries=1", "lfs", "fetch", "origin", "origin/main")
+
+	require.Positive(t, requestCount.Load())
+	testcluster.FailIfFixed(t, tokenCount.Load() == 0, requestCount.Load())
 }

@@ -54,7 +54,9 @@ func (a *application) listHelperCommands() []*cobra.Command {
 		}),
 	}, {
 		Use: worktree.HookSubcommand, Hidden: true, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return artist.RunIndexHook(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return artist.RunIndexHook(command.Context(), a.printer)
+		},
 	}, {
 		Use: artist.RefreshSubcommand + " SCOPE", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {

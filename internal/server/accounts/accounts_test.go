@@ -214,3 +214,22 @@ func BenchmarkAuthenticate(b *testing.B) {
 		}
 	}
 }
+
+func TestExpiredTokenIsDroppedOnlyAboveTheTokenLimit(t *testing.T) {
+	f := newFixture(t)
+	expired := state.Token{ID: "expired", ExpiresAt: time.Now().Add(-time.Second)}
+	database := state.NewDatabase(f.log.leader, f.log)
+	_, err := database.Update(t.Context(), func(txn *state.Txn) error {
+		state.UserKey("alice").Put(txn, state.User{Name: "alice", Tokens: []state.Token{expired}})
+		return nil
+	})
+	require.NoError(t, err)
+
+	for createdCount := 1; createdCount <= accounts.MaxTokensPerUser; createdCount++ {
+		_, err = f.leader.CreateToken(t.Context(), f.admin, "alice", api.CreateTokenRequest{})
+		require.NoError(t, err)
+		user, _, err := f.leader.GetUser(t.Context(), f.admin, "alice")
+		require.NoError(t, err)
+		require.Equal(t, createdCount < accounts.MaxTokensPerUser, user.Tokens[0].ID == expired.ID, "createdCount = %d", createdCount)
+	}
+}

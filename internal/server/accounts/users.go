@@ -241,9 +241,15 @@ func generateToken(request api.CreateTokenRequest) (state.Token, api.Token) {
 	return token, described
 }
 
-// addToken appends token, and drops the user's expired ones.
+// addToken appends token, and drops the user's oldest expired one only above MaxTokensPerUser:
+// the replay of a provisional push takes an absent token for a revoked one.
 func addToken(user *state.User, token state.Token) error {
-	user.Tokens = append(slices.DeleteFunc(slices.Clone(user.Tokens), isExpired), token)
+	user.Tokens = append(slices.Clone(user.Tokens), token)
+	if len(user.Tokens) > MaxTokensPerUser {
+		if index := slices.IndexFunc(user.Tokens, isExpired); index >= 0 {
+			user.Tokens = slices.Delete(user.Tokens, index, index+1)
+		}
+	}
 	if len(user.Tokens) > MaxTokensPerUser {
 		return api.Refusef(api.CodeTooLarge, "User %s has reached the limit of %d tokens. Revoke one first.", user.Name, MaxTokensPerUser)
 	}

@@ -49,9 +49,8 @@ type batchReply struct {
 
 type batchResult struct {
 	batchObject
-	IsAuthenticated bool                   `json:"authenticated,omitempty"`
-	Actions         map[string]batchAction `json:"actions,omitempty"`
-	Error           *batchError            `json:"error,omitempty"`
+	Actions map[string]batchAction `json:"actions,omitempty"`
+	Error   *batchError            `json:"error,omitempty"`
 }
 
 type batchAction struct {
@@ -179,14 +178,14 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 const actionAuthorizationHeader = "Causal-Authorization"
 
 // setAction points at the address that the client used. It returns the client's
-// own credentials, without which git-lfs would send each object twice.
+// own credentials, without which git-lfs would send its first objects twice. The reply omits
+// "authenticated", so that git-lfs also adds Authorization, which a proxy may require.
 func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
 	scheme := "http://"
 	if call.request.TLS != nil || call.request.Header.Get("X-Forwarded-Proto") == "https" {
 		scheme = "https://"
 	}
 	repositoryPath := path.Join("/", call.request.Header.Get("X-Forwarded-Prefix"), call.repository)
-	r.IsAuthenticated = true
 	r.Actions = map[string]batchAction{operation: {
 		Href:   scheme + call.request.Host + repositoryPath + gitSuffix + "/info/lfs/objects/" + objectPath,
 		Header: map[string]string{actionAuthorizationHeader: call.request.Header.Get("Authorization")},

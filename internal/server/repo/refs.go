@@ -44,7 +44,9 @@ func (p *pushAttempt) checkRefNames(commands []gitproto.Command) error {
 		case isAmbiguousRef(command.Ref):
 			advice := "Use another name."
 			if !command.Old.IsZero() {
-				advice = "Delete it, and push again:  git push origin " + explain.QuotePaths(":"+command.Ref)
+				advice = "Rename it, and push again, to the new name if you meant this ref:  git fetch origin " + explain.QuotePaths(command.Ref) +
+					" && git push origin " + explain.QuotePaths(command.Old.String()+":"+formatUnambiguousRef(command.Ref)) +
+					" && git push origin " + explain.QuotePaths(":"+command.Ref)
 			}
 			return api.Refusef(api.CodeInvalid, "Git takes %s for the ref whose full name it ends with.\n%s", command.Ref, advice)
 		case command.Old.IsZero() && !p.isServerMade && !p.options.isImport && isReservedRef(command.Ref):
@@ -57,6 +59,11 @@ func (p *pushAttempt) checkRefNames(commands []gitproto.Command) error {
 // isAmbiguousRef reports whether Git can expand another full ref name to name. gitrevisions(7) has the rules.
 func isAmbiguousRef(name string) bool {
 	return strings.HasPrefix(name, "refs/refs/") || strings.HasPrefix(name, "refs/heads/refs/") || strings.HasPrefix(name, "refs/tags/refs/")
+}
+
+// formatUnambiguousRef returns a replacement for name, for which isAmbiguousRef is true.
+func formatUnambiguousRef(name string) string {
+	return strings.Replace(name, "/refs/", "/renamed/", 1)
 }
 
 // isReservedRef reports whether name could clash with a ref that a replay or a rescue must be able to create.

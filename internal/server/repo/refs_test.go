@@ -30,7 +30,10 @@ func TestRefsThatWouldCaptureOrBlockOtherPushesCanOnlyBeDeleted(t *testing.T) {
 	})
 	require.NoError(t, err)
 	_, err = replica.pushCommit(t.Context(), "alice", existing, replica.buildCommit(base, contentsByPath{"a.txt": "b"}))
-	require.ErrorContains(t, err, "Delete it")
+	const renamed = "refs/renamed/for/main"
+	require.ErrorContains(t, err, "git push origin "+base.String()+":"+renamed+" && git push origin :"+existing)
+	_, err = replica.pushCommit(t.Context(), "alice", renamed, base)
+	require.NoError(t, err)
 	_, err = replica.Push(t.Context(), newSingleRequest("alice"), Push{Commands: []gitproto.Command{{Ref: existing, Old: base}}})
 	require.NoError(t, err)
 }

@@ -30,17 +30,17 @@ func installIndexHook(ctx context.Context, workingCopy *workcopy.Copy, reporter 
 }
 
 // RunIndexHook serves the hook that setup installs.
-func RunIndexHook(ctx context.Context) error {
+func RunIndexHook(ctx context.Context, reporter Reporter) error {
 	workingCopy, err := workcopy.Open(ctx, "")
 	if err != nil {
 		return err
 	}
 	defer workingCopy.Close()
-	return errors.Join(workingCopy.RecordIndex(ctx), overrideLaterLFSURLs(ctx, workingCopy))
+	return errors.Join(workingCopy.RecordIndex(ctx), overrideLaterLFSURLs(ctx, workingCopy, reporter))
 }
 
 // RecordIndex ends a command, during which the hook is off. A failure does not change its result, and the next command repeats the work.
 func (s *Session) RecordIndex(ctx context.Context) {
 	_ = s.workingCopy.RecordIndex(ctx)
-	_ = overrideLaterLFSURLs(ctx, s.workingCopy)
+	_ = overrideLaterLFSURLs(ctx, s.workingCopy, s.reporter)
 }

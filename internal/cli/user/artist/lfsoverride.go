@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -15,40 +17,61 @@ import (
 func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
 	lfsURLs, err := s.workingCopy.ListLFSURLs(ctx)
 	lfsURLs = append(lfsURLs, s.remote.ListForeignLFSURLs(s.workingCopy.Remote)...)
-	if err != nil || (len(lfsURLs) == 0 && !s.remote.HasUnscopedCredentials()) {
+	overridesInAdvance := s.remote.HasUnscopedCredentials() && !hasOtherRemote(s.workingCopy)
+	if err != nil || (len(lfsURLs) == 0 && !overridesInAdvance) {
 		return err
 	}
 	// Even a replica's URL must be overridden, or git-lfs would not follow a failover.
 	if slices.ContainsFunc(lfsURLs, func(lfsURL string) bool { return !s.remote.IsOwnLFSURL(lfsURL) }) {
 		s.notifyInfo("Git LFS was configured for another server, as in .lfsconfig. This clone now overrides that.")
 	}
+	warnAboutOtherRemotes(s.workingCopy, s.reporter)
 	return s.remote.OverrideLFSURL(ctx, s.remote.ReplicaURLs[0])
+}
+
+func hasOtherRemote(workingCopy *workcopy.Copy) bool {
+	return slices.ContainsFunc(workingCopy.Config, func(setting gitcli.Setting) bool {
+		return strings.HasPrefix(setting.Key, "remote.") && strings.HasSuffix(setting.Key, ".url") &&
+			setting.Key != "remote."+workingCopy.Remote+".url"
+	})
+}
+
+func warnAboutOtherRemotes(workingCopy *workcopy.Copy, reporter Reporter) {
+	if hasOtherRemote(workingCopy) {
+		reporter.Notify(Notice{Kind: NoticeInfo, Message: "This clone sets lfs.url, so a push to any remote uploads its LFS objects to " +
+			workingCopy.Remote + ".\nTo upload them to another remote:  git -c lfs.pushurl=LFS_URL lfs push --all REMOTE"})
+	}
 }
 
 // overrideLaterLFSURLs is overrideForeignLFSURLs for an .lfsconfig that has arrived since
 // setup, in the working tree or in the ancestors of fetchedTips that no remote-tracking ref has yet.
-func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, fetchedTips ...oid.ID) error {
+func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, reporter Reporter, fetchedTips ...oid.ID) error {
 	config, remoteKey := workingCopy.Config, "remote."+workingCopy.Remote
 	if config.Get(remote.ReplicaKey) == "" || remote.HasLFSURLOverride(config) {
 		return nil
 	}
-	if lfsURLs, err := workingCopy.ListNewLFSURLs(ctx, fetchedTips); err != nil || len(lfsURLs) == 0 {
+	lfsURLs, err := workingCopy.ListNewLFSURLs(ctx, fetchedTips)
+	if err != nil || len(lfsURLs) == 0 {
 		return err
 	}
 	origin, err := remote.New(ctx, workingCopy.Git, config, config.Get(remoteKey+".url"))
 	if err != nil {
 		return err
 	}
+	if len(fetchedTips) > 0 && len(slices.DeleteFunc(lfsURLs, origin.IsOwnLFSURL)) == 0 {
+		return nil // A replica's URL only prevents failover, so the index hook overrides it after a checkout.
+	}
+	warnAboutOtherRemotes(workingCopy, reporter)
 	return origin.OverrideLFSURL(ctx, origin.GetLFSReplicaURL(workingCopy.Remote))
 }
 
 // overrideFetchedLFSURLs runs overrideLaterLFSURLs between a stock fetch and the checkout of a pull.
-func overrideFetchedLFSURLs(ctx context.Context, fetchedTips map[string]oid.ID) {
+func overrideFetchedLFSURLs(ctx context.Context, fetchedTips map[string]oid.ID, reporter Reporter) {
 	workingCopy, err := workcopy.Open(ctx, "")
 	if err != nil {
 		return // A bare repository has no checkout.
 	}
 	defer workingCopy.Close()
 	// The fetch has succeeded, and the index hook repeats the check.
-	_ = overrideLaterLFSURLs(ctx, workingCopy, slices.Collect(maps.Values(fetchedTips))...)
+	_ = overrideLaterLFSURLs(ctx, workingCopy, reporter, slices.Collect(maps.Values(fetchedTips))...)
 }

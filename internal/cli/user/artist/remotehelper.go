@@ -64,7 +64,7 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		return checkStockPush(ctx, remoteName, refspec, credentials, reporter)
 	})
 	if err == nil && len(result.FetchedTips) > 0 {
-		overrideFetchedLFSURLs(ctx, result.FetchedTips)
+		overrideFetchedLFSURLs(ctx, result.FetchedTips, reporter)
 	}
 	if err == nil && len(result.FetchedTips) > 0 && config.Get("remote."+remoteName+".promisor") == "true" {
 		prefetchAfterTransfer(ctx, remoteName, replicaURL, credentials, result.FetchedTips, reporter)

@@ -77,6 +77,9 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	} else if err != nil {
 		return SetupResult{}, err
 	}
+	if err := origin.RecordOtherServers(ctx, workingCopy.Remote, credentials); err != nil {
+		return SetupResult{}, err
+	}
 	if err := configureClone(ctx, workingCopy, origin, credentials.User); err != nil {
 		return SetupResult{}, err
 	}

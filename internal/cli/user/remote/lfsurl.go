@@ -75,7 +75,8 @@ func (r *Remote) RedirectLFS(ctx context.Context, remoteName, replicaURL string)
 		return r.OverrideLFSURL(ctx, replicaURL)
 	}
 	fetchKey, pushKey := formatRemoteLFSKeys(remoteName)
-	if isNeeded := r.needsLFSPushURL(remoteName); isNeeded || r.IsOwnLFSURL(r.config.Get(pushKey)) {
+	isNeeded := r.needsLFSPushURL(remoteName) && !r.pushesOnlyToOtherServers(ctx, remoteName)
+	if isNeeded || r.IsOwnLFSURL(r.config.Get(pushKey)) {
 		if err := r.writeLFSURL(ctx, pushKey, replicaURL, isNeeded); err != nil {
 			return err
 		}

@@ -6,8 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitcli"
 )
+
+// otherServerKey lists the base URLs of push URLs that RecordOtherServers found to be outside the cluster.
+const otherServerKey = "causal.otherserver"
 
 func formatPushURLKey(remoteName string) string { return "remote." + remoteName + ".pushurl" }
 
@@ -68,6 +72,73 @@ func (r *Remote) needsLFSPushURL(remoteName string) bool {
 		parsed, _ := r.parseRepositoryURL(pushURL)
 		return parsed != nil
 	}))
+}
+
+// listPushBaseURLs returns the base URL of each push URL after any rewrite, or "" for one that does not name r's repository.
+func (r *Remote) listPushBaseURLs(ctx context.Context, remoteName string) []string {
+	output, _ := r.git.Read(ctx, "remote", "get-url", "--push", "--all", "--", remoteName) // A failure yields one "".
+	baseURLs := strings.Split(output, "\n")
+	for index, pushURL := range baseURLs {
+		_, baseURLs[index] = r.parseRepositoryURL(pushURL)
+	}
+	return baseURLs
+}
+
+// pushesOnlyToOtherServers reports whether otherServerKey lists every push URL of the remote named remoteName.
+func (r *Remote) pushesOnlyToOtherServers(ctx context.Context, remoteName string) bool {
+	otherURLs := r.config.GetAll(otherServerKey)
+	return len(otherURLs) > 0 && !slices.ContainsFunc(r.listPushBaseURLs(ctx, remoteName), func(baseURL string) bool {
+		return !slices.Contains(otherURLs, baseURL)
+	})
+}
+
+// RecordOtherServers adds to otherServerKey, so that RedirectLFS leaves the uploads to those servers alone.
+func (r *Remote) RecordOtherServers(ctx context.Context, remoteName string, credentials Credentials) error {
+	if !r.HasPushURL(remoteName) {
+		return nil
+	}
+	for _, baseURL := range r.listPushBaseURLs(ctx, remoteName) {
+		isKnown := slices.Contains(r.ReplicaURLs, baseURL) || slices.Contains(r.config.GetAll(otherServerKey), baseURL)
+		if baseURL == "" || isKnown || !r.isOtherServer(ctx, baseURL, credentials) {
+			continue
+		}
+		r.config = append(slices.Clone(r.config), gitcli.Setting{Key: otherServerKey, Value: baseURL})
+		if err := r.git.WriteConfig(ctx, otherServerKey, r.config.GetAll(otherServerKey)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isOtherServer reports whether the server at baseURL lacks the API, or lists none of the replicas that r's cluster lists.
+// It returns false if either is unreachable or refuses the request. credentials are sent only to r.
+func (r *Remote) isOtherServer(ctx context.Context, baseURL string, credentials Credentials) bool {
+	other, err := New(ctx, r.git, r.config, r.GetGitURL(baseURL))
+	if err != nil {
+		return false
+	}
+	otherCredentials, _ := other.FindCredentials(ctx, Credentials{}, false) // Status 404 needs none.
+	otherURLs, err := other.fetchReplicaURLs(ctx, otherCredentials)
+	if err != nil {
+		return api.GetCode(err) == api.CodeNotFound
+	}
+	ownURLs, err := r.fetchReplicaURLs(ctx, credentials)
+	return err == nil && !slices.ContainsFunc(ownURLs, func(ownURL string) bool { return slices.Contains(otherURLs, ownURL) })
+}
+
+func (r *Remote) fetchReplicaURLs(ctx context.Context, credentials Credentials) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	server, err := r.NewClient(ctx, credentials)
+	if err != nil {
+		return nil, err
+	}
+	replicas, err := server.ListReplicas(ctx)
+	replicaURLs := make([]string, len(replicas))
+	for index, replica := range replicas {
+		replicaURLs[index] = replica.URL
+	}
+	return replicaURLs, err
 }
 
 // splitPushURL returns pushURL without its credentials, and those, if it names the repository at a replica.

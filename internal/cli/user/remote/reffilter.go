@@ -157,14 +157,17 @@ func (r *Remote) WidenRefspecs(ctx context.Context, remoteName string) error {
 }
 
 // listFollowedBranches returns the default branch, unless the clone began with a single one, the branches that have a
-// remote-tracking ref, and those that a local branch has as its name or its upstream.
+// remote-tracking ref or an exact refspec, and those that a local branch has as its name or its upstream.
 func (r *Remote) listFollowedBranches(ctx context.Context, remoteName string) ([]string, error) {
 	trackingPrefix := "refs/remotes/" + remoteName + "/"
 	output, err := r.git.Read(ctx, "for-each-ref", "--format=%(refname)", api.BranchRefPrefix, trackingPrefix)
-	branches := []string{api.DefaultBranch}
-	if refspec := r.config.GetAll("remote." + remoteName + ".fetch")[0]; !strings.Contains(refspec, "*") {
-		source, _, _ := strings.Cut(strings.TrimPrefix(refspec, "+"), ":")
-		branches[0] = strings.TrimPrefix(source, api.BranchRefPrefix)
+	var branches []string
+	for index, refspec := range r.config.GetAll("remote." + remoteName + ".fetch") {
+		if source, _, _ := strings.Cut(strings.TrimPrefix(refspec, "+"), ":"); !strings.Contains(source, "*") {
+			branches = append(branches, strings.TrimPrefix(source, api.BranchRefPrefix))
+		} else if index == 0 {
+			branches = append(branches, api.DefaultBranch)
+		}
 	}
 	for line := range strings.Lines(output) {
 		name := strings.TrimSuffix(line, "\n")

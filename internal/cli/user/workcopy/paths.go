@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
@@ -82,7 +83,7 @@ type candidate struct {
 }
 
 func (c *Copy) listCandidates(argument string) ([]candidate, error) {
-	typed := strings.ReplaceAll(argument, `\`, "/")
+	typed := strings.ReplaceAll(api.DecodePath(argument), `\`, "/")
 	readings := []candidate{{c.prefix + typed, strings.Count(c.prefix, "/")}}
 	if filepath.IsAbs(typed) {
 		readings = []candidate{{path: c.makeRelative(typed)}}

@@ -1,0 +1,100 @@
+package artist_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// addMirrorRemote adds an empty bare repository as the remote "mirror", and returns its directory.
+func addMirrorRemote(t *testing.T, user artist) string {
+	t.Helper()
+	directory := filepath.Join(t.TempDir(), "mirror.git")
+	user.RunGit("init", "--bare", directory)
+	user.RunGit("remote", "add", "mirror", "file://"+directory)
+	return directory
+}
+
+func listMirrorObjects(t *testing.T, directory string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "lfs", "objects", "*", "*", "*"))
+	require.NoError(t, err)
+	return paths
+}
+
+func TestMirrorGetsLFSObjectsDespiteAnUnscopedHeaderAndAFetchedLFSConfig(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	mirror := addMirrorRemote(t, bob)
+	bob.RunGit("config", "http.extraHeader", "X-Office: north")
+	bob.runCausal("setup")
+	alice.CommitFile(".lfsconfig", "[lfs]\nurl = "+s.GetURL("a")+"/info/lfs\n")
+	alice.RunGit("push", "origin", "HEAD:refs/heads/side")
+	bob.RunGit("pull")
+
+	bob.RunGit("push", "mirror", "main")
+
+	require.NotEmpty(t, listMirrorObjects(t, mirror))
+}
+
+func TestKnownIssueMirrorGetsNoLFSObjectsFromACloneThatOverridesTheLFSURL(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	mirror := addMirrorRemote(t, bob)
+	bob.runCausal("setup")
+	alice.CommitFile(".lfsconfig", "[lfs]\nurl = "+s.cluster.GetReplica("a").URL+"/other.git/info/lfs\n")
+	alice.RunGit("push", "--no-verify", "origin", "HEAD:refs/heads/side")
+	require.Contains(t, bob.Run("sh", "-c", "git fetch 2>&1"), "git -c lfs.pushurl=LFS_URL lfs push --all REMOTE")
+
+	bob.RunGit("push", "mirror", "main")
+
+	objects := listMirrorObjects(t, mirror)
+	testcluster.FailIfFixed(t, len(objects) > 0, objects)
+	bob.RunGit("-c", "lfs.pushurl=file://"+mirror, "lfs", "push", "--all", "mirror")
+	require.NotEmpty(t, listMirrorObjects(t, mirror))
+}
+
+// countBatchRequestsAtPushURL runs setup and "git lfs push" with a push URL whose server answers /api/ with apiStatus and apiBody.
+func countBatchRequestsAtPushURL(t *testing.T, apiStatus int, apiBody string) int64 {
+	t.Helper()
+	s := newStudio(t)
+	var batchCount atomic.Int64
+	otherServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		if strings.HasSuffix(request.URL.Path, "/objects/batch") {
+			batchCount.Add(1)
+			body, _ := io.ReadAll(request.Body)
+			_, _ = writer.Write(body) // An object without actions needs no upload.
+			return
+		}
+		writer.WriteHeader(apiStatus)
+		_, _ = writer.Write([]byte(apiBody))
+	}))
+	t.Cleanup(otherServer.Close)
+	bob := s.join("bob", "a")
+	bob.RunGit("remote", "set-url", "--push", "origin", otherServer.URL+"/"+s.Name+".git")
+	bob.runCausal("setup")
+	bob.RunGit("lfs", "push", "--all", "origin")
+	return batchCount.Load()
+}
+
+func TestPushURLOfAServerWithoutTheAPIGetsLFSUploads(t *testing.T) {
+	require.Positive(t, countBatchRequestsAtPushURL(t, http.StatusNotFound, ""))
+}
+
+func TestPushURLOfAnotherClusterGetsLFSUploads(t *testing.T) {
+	require.Positive(t, countBatchRequestsAtPushURL(t, http.StatusOK, `{"replicas": [{"name": "a", "url": "http://other.invalid"}]}`))
+}
+
+func TestKnownIssuePushURLOfAServerThatRefusesSetupGetsNoLFSUploads(t *testing.T) {
+	batchCount := countBatchRequestsAtPushURL(t, http.StatusUnauthorized, "")
+	testcluster.FailIfFixed(t, batchCount > 0, batchCount)
+}
