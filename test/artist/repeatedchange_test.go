@@ -187,3 +187,90 @@ func TestRebuiltSubmitKeepsACommitThatAnotherUserPickedAndReverted(t *testing.T)
 
 	s.expectPushed("main", notes, cheatNotes+"bob\n")
 }
+
+func TestGitConflictWithAnIndependentIntermediateVersionIsKept(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice, bob := s.join("alice", "a"), s.join("bob", "b")
+		alice.Run("sh", "-c", command+" && git commit --all -m Try")
+		alice.CommitFile(notes, strings.Replace(seededNotes, "two", "alice", 1))
+		bob.Run("sh", "-c", command+" && git commit --all -m Change && git push")
+
+		cures := listCures(alice.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit"))
+		refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
+		alice.WriteFile(notes, "resolved\n")
+		alice.runCure(refusal)
+
+		s.expectPushed("main", notes, "resolved\n")
+	}, "sed -i s/one/cheat/ notes.txt", "git rm notes.txt")
+}
+
+func TestAdviceForAChangeAndItsRevertKeepsAnIndependentEqualChange(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "b")
+	alice.CommitFile(notes, cheatNotes)
+	alice.Run("sh", "-c", revertHead)
+	bob.CommitFile(notes, cheatNotes+"bob\n")
+	bob.RunGit("push")
+
+	cures := listCures(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
+	refusal := alice.RunExpectingFailure("these text files have conflicts: "+notes, "sh", "-c", cures[0])
+	alice.RunGit("checkout", "--theirs", notes)
+	alice.runCure(refusal)
+	alice.Run("sh", "-c", stockSubmit)
+
+	s.expectPushed("main", notes, cheatNotes+"bob\n")
+}
+
+func TestAdviceForAnAmendKeepsTheAmendOfAnotherUser(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		const amendHead = advanceCommitterDate + " && git add . && git commit --amend --no-edit"
+		alice, bob := s.join("alice", "a"), s.join("bob", "b")
+		alice.CommitFile("feature.txt", "feature\n")
+		bob.RunGit("pull", alice.Directory, "main")
+		bob.WriteFile("fix.txt", "fix\n")
+		bob.Run("sh", "-c", amendHead+" && git push")
+		alice.WriteFile("manual.txt", "manual\n")
+		alice.Run("sh", "-c", amendHead+" && git fetch")
+
+		if command == stockSubmit {
+			alice.runCure(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", command))
+		}
+		alice.Run("sh", "-c", command)
+
+		bob.RunGit("pull")
+		bob.expectFile("fix.txt", "fix\n")
+		bob.expectFile("manual.txt", "manual\n")
+	}, stockSubmit, causalSubmit)
+}
+
+func TestUnrelatedFileWithTheContentOfADeletedCopyIsNoLostRevert(t *testing.T) {
+	alice, bob := submitAsCopy(newStudio(t))
+	bob.CommitFile("sound.txt", "on\n")
+	bob.RunGit("push")
+
+	alice.Run("sh", "-c", "git rm cheats.txt && git commit -m Delete && git causal merge && "+causalSubmit)
+
+	bob.RunGit("pull")
+	require.NoFileExists(t, bob.GetPath(cheatsPath))
+	bob.expectFile("sound.txt", "on\n")
+}
+
+func TestKnownIssueSquashOfSubmittedCommitsKeepsARemovedFile(t *testing.T) {
+	alice, bob := submitAsCopy(newStudio(t))
+	alice.CommitFile("first.txt", "first\n")
+	alice.WriteFile("debug.txt", "debug\n")
+	alice.RunGit("add", "debug.txt")
+	alice.CommitFile("second.txt", "second\n")
+	alice.Run("sh", "-c", stockSubmit+" && git reset --soft HEAD~ && git rm --force debug.txt")
+	alice.Run("sh", "-c", advanceCommitterDate+" && git commit --amend --no-edit")
+
+	cures := listCures(alice.RunExpectingFailure("git reset --soft", "sh", "-c", stockSubmit))
+	// With the author time of the second commit, the new one would count as its amend.
+	alice.Run("sh", "-c", `export GIT_AUTHOR_DATE="@$(($(date +%s) + 1))" && `+cures[0])
+	alice.runCure(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
+	alice.runWronglyAccepted("push", "origin", "HEAD:refs/for/main")
+
+	bob.RunGit("pull")
+	testcluster.FailIfFixed(t, !bob.isTracked("debug.txt"), "main lacks debug.txt")
+	bob.expectFile("debug.txt", "debug\n")
+}

@@ -219,11 +219,7 @@ func (w *submitWalk) computeSubmitResult() fileContents {
 	unlanded, kept := w.changes[w.landedCount:], fileContents{}
 	result := w.branchFiles.applyChanges(unlanded...)
 	for path, line := range w.getUnlandedBase() {
-		hasOwnVersion := slices.ContainsFunc(unlanded, func(change fileContents) bool {
-			version, isChanged := change[path]
-			return isChanged && version == w.branchFiles[path]
-		})
-		if result[path] == line && !hasOwnVersion {
+		if result[path] == line && !w.hasOwnVersion(path) {
 			kept[path] = w.branchFiles[path]
 		}
 	}
@@ -235,6 +231,7 @@ func (w *submitWalk) submitToMajority(arguments ...string) (output string, isAck
 	output, err := w.alice.TryRun("git", arguments...)
 	w.logStep(arguments, output)
 	if err == nil {
+		require.False(w.alice.t, w.undoesIndependentChange(), "%s: a submit that undoes bob's change was accepted: %s", w.branch, w.steps)
 		w.branchFiles = w.computeSubmitResult()
 		w.revertibleLines = w.getUnlandedBase()
 		w.landedCount, w.hasUnlandedPick = len(w.changes), false
@@ -262,7 +259,10 @@ func (w *submitWalk) submitUntilLanded() {
 	output, isAcknowledged := w.submitToMajority("causal", "submit")
 	if strings.Contains(output, "that was undone") {
 		w.alice.runCure(output)
-		_, isAcknowledged = w.submitToMajority("causal", "submit")
+		output, isAcknowledged = w.submitToMajority("causal", "submit")
+	}
+	if w.undoesIndependentChange() {
+		require.Contains(w.alice.t, output, "conflict with newer ones", "%s: %s", w.branch, w.steps)
 	}
 	require.True(w.alice.t, isAcknowledged || w.hasOverlap(true) || w.undoesIndependentChange(),
 		"%s: a submit without a conflict was refused: %s", w.branch, w.steps)
@@ -276,14 +276,23 @@ func (w *submitWalk) mergeBranchSometimes() {
 	}
 }
 
-// undoesIndependentChange reports whether alice's unlanded changes restore a file that bob has reverted, which a merge may call a conflict.
+// undoesIndependentChange reports whether bob has given a file an intermediate version of alice's unlanded changes, which must conflict.
 func (w *submitWalk) undoesIndependentChange() bool {
 	for path, line := range w.getUnlandedBase() {
-		if isPicked := strings.HasPrefix(path, "walk/step-") && line == ""; !isPicked && w.localFiles[path] == line && w.branchFiles[path] != line {
+		isPicked := strings.HasPrefix(path, "walk/step-") && line == ""
+		if actual := w.branchFiles[path]; !isPicked && actual != line && actual != w.localFiles[path] && w.hasOwnVersion(path) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasOwnVersion reports whether one of alice's unlanded changes makes the branch's version of path.
+func (w *submitWalk) hasOwnVersion(path string) bool {
+	return slices.ContainsFunc(w.changes[w.landedCount:], func(change fileContents) bool {
+		version, isChanged := change[path]
+		return isChanged && version == w.branchFiles[path]
+	})
 }
 
 func (w *submitWalk) resetAlice() {

@@ -37,7 +37,7 @@ func (u *submit) refuseAmendedSubmit(objects *history, rebuilt rebuiltSubmit, ov
 		case overlapPath == "" && !isRewritten:
 			continue
 		case overlapPath != "" && isRewritten && branchCommits == nil:
-			if branchCommits, err = u.indexBranchCommits(objects, rebuilt); err != nil {
+			if branchCommits, err = u.indexBranchCommits(objects, rebuilt, commit.Committer.Email); err != nil {
 				return err
 			}
 		}
@@ -61,8 +61,9 @@ func (u *submit) refuseAmendedSubmit(objects *history, rebuilt rebuiltSubmit, ov
 }
 
 // indexBranchCommits returns the branch's commits after the parent of the unlanded ones.
-// The state records no authorship for a commit that has landed as itself.
-func (u *submit) indexBranchCommits(objects *history, rebuilt rebuiltSubmit) (authorshipIndex, error) {
+// The state records no authorship for a commit that has landed as itself. The index omits a commit that a
+// committer other than committerEmail has rewritten, which may have changes that the submitter never had.
+func (u *submit) indexBranchCommits(objects *history, rebuilt rebuiltSubmit, committerEmail string) (authorshipIndex, error) {
 	index := authorshipIndex{}
 	parents, err := u.incoming.GetParents(rebuilt.unlanded[0])
 	if err != nil {
@@ -80,7 +81,10 @@ func (u *submit) indexBranchCommits(objects *history, rebuilt rebuiltSubmit) (au
 		if err != nil {
 			return nil, err
 		}
-		index[u.getAuthorshipKey(commit)] = id
+		isOriginal := commit.Committer.Email == commit.Author.Email && commit.Committer.Time.Equal(commit.Author.Time)
+		if isOriginal || commit.Committer.Email == committerEmail {
+			index[u.getAuthorshipKey(commit)] = id
+		}
 	}
 	return index, nil
 }

@@ -70,7 +70,7 @@ func (u *submit) rebuild(objects *history, rules chain.Rules, tip oid.ID, worksp
 		return rebuilt, errNotInBatch
 	}
 	if err := u.applyCommits(objects, &rebuilt, workspace, canRebase); err != nil {
-		return rebuilt, u.explainRebuildError(objects, rebuilt, canRebase, err)
+		return rebuilt, u.explainRebuildError(objects, rebuilt, workspace, canRebase, err)
 	}
 	rebuilt.revision = rebuilt.newTip
 	if !canRebase {
@@ -158,9 +158,9 @@ func (u *submit) findRebaseSource(objects *history, rebuilt rebuiltSubmit, key f
 	}
 }
 
-func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, canRebase bool, cause error) error {
+func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, workspace *gitstore.Incoming, canRebase bool, cause error) error {
 	branch := state.GetBranchName(u.refName)
-	updateCommand, err := u.formatUpdateCommand(rebuilt, canRebase)
+	updateCommand, err := u.formatUpdateCommand(rebuilt, workspace, canRebase)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (u *submit) explainRebuildError(objects *history, rebuilt rebuiltSubmit, ca
 
 // formatUpdateCommand returns a command that puts all unlanded commits on the branch's tip. "git pull --rebase"
 // omits every commit whose patch the branch has had, so it would lose one that makes an undone change again.
-func (u *submit) formatUpdateCommand(rebuilt rebuiltSubmit, canRebase bool) (string, error) {
+func (u *submit) formatUpdateCommand(rebuilt rebuiltSubmit, workspace *gitstore.Incoming, canRebase bool) (string, error) {
 	branch := state.GetBranchName(u.refName)
 	hasRepeatedChange := slices.ContainsFunc(slices.Collect(maps.Values(rebuilt.changeCounts)), func(count int) bool { return count > 1 })
 	if !canRebase || (len(rebuilt.copied) == 0 && !hasRepeatedChange) {
@@ -198,5 +198,11 @@ func (u *submit) formatUpdateCommand(rebuilt rebuiltSubmit, canRebase bool) (str
 		}
 		base = parents[0]
 	}
-	return explain.FormatRebaseCommand(branch, base.String()), nil
+	// A rebase drops a change that the branch has too, and would apply its revert to the other user's edit.
+	merger := treemerge.Merger{Workspace: workspace, Source: u.incoming.Reader}
+	err := merger.CheckRepeatedChanges(rebuilt.oldTip, base, rebuilt.changeCounts)
+	if _, isOverlap := errors.AsType[*treemerge.OverlapError](err); isOverlap {
+		return explain.FormatUpdateCommand(branch, true), nil
+	}
+	return explain.FormatRebaseCommand(branch, base.String()), err
 }

@@ -39,7 +39,11 @@ func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCo
 		return nil, err
 	}
 	err = m.Workspace.DiffCommits(ctx, bases[0], exactBase, func(copied gitstore.Change) error {
-		revert, err := m.findLostRevert(ctx, copied, cmp.Or(destinations[copied.Path], copied.Path), [...]oid.ID{parents[0], parents[1], merge, tip})
+		path, err := m.resolveMovedPath(parents, copied.Path, destinations[copied.Path])
+		if err != nil {
+			return err
+		}
+		revert, err := m.findLostRevert(ctx, copied, path, [...]oid.ID{parents[0], parents[1], merge, tip})
 		if revert != nil {
 			reverts = append(reverts, *revert)
 		}
@@ -67,6 +71,24 @@ func (m Merger) findExactMoves(ctx context.Context, base, commit oid.ID) (map[st
 		}
 	}
 	return destinations, err
+}
+
+// resolveMovedPath returns destination if one of parents has it and lacks source, and otherwise source. destination may be "".
+func (m Merger) resolveMovedPath(parents []oid.ID, source, destination string) (string, error) {
+	if destination == "" {
+		return source, nil
+	}
+	for _, parent := range parents {
+		sourceEntry, sourceError := findFile(m.Source, parent, source)
+		destinationEntry, destinationError := findFile(m.Source, parent, destination)
+		if err := cmp.Or(sourceError, destinationError); err != nil {
+			return "", err
+		}
+		if sourceEntry == (gitstore.Entry{}) && destinationEntry != (gitstore.Entry{}) {
+			return destination, nil
+		}
+	}
+	return source, nil
 }
 
 // findLostRevert decides one file of ListLostReverts, and may return nil. path is the file's

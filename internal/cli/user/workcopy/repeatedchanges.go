@@ -51,6 +51,9 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, pairs []c
 	if err == nil {
 		err = c.takeResults(ctx, merge, Merge{Tree: tree, Conflicts: merge.ambiguousPaths}, paths)
 	}
+	for _, file := range filesByOutcome[seriesKeepsGitConflict] {
+		merge.ambiguousPaths = append(merge.ambiguousPaths, file.Path)
+	}
 	if err != nil || len(filesByOutcome[seriesSharesVersion]) == 0 {
 		return err
 	}
@@ -63,7 +66,12 @@ func (c *Copy) hasAmbiguousRevert(ctx context.Context, local, target oid.ID) (bo
 	for _, changes := range changesByPath {
 		if len(changes) > 1 {
 			merge, err := c.MergeLandedWork(ctx, local, target, MatchAllCommits)
-			return slices.ContainsFunc(merge.Conflicts, MatchFiles(merge.ambiguousPaths)), err
+			isConflict := MatchFiles(merge.Conflicts)
+			if err != nil || !slices.ContainsFunc(merge.ambiguousPaths, isConflict) {
+				return false, err
+			}
+			isUnmergeable, err := c.FindUnmergeable(ctx, merge.ambiguousPaths)
+			return slices.ContainsFunc(merge.ambiguousPaths, func(path string) bool { return isConflict(path) && !isUnmergeable[path] }), err
 		}
 	}
 	return false, err
@@ -73,10 +81,11 @@ func (c *Copy) hasAmbiguousRevert(ctx context.Context, local, target oid.ID) (bo
 type seriesOutcome int
 
 const (
-	seriesKeepsGitResult seriesOutcome = iota
-	seriesMerged                       // The file replaces Git's result.
-	seriesConflicts                    // The file replaces Git's result as a conflict.
-	seriesSharesVersion                // The file is a newer base version.
+	seriesKeepsGitResult   seriesOutcome = iota
+	seriesKeepsGitConflict               // The file stays a conflict, which a rebase would not report.
+	seriesMerged                         // The file replaces Git's result.
+	seriesConflicts                      // The file replaces Git's result as a conflict.
+	seriesSharesVersion                  // The file is a newer base version.
 )
 
 // mergeFileSeries decides the file of changes. isPicked selects those of which merge.Theirs has a cherry-pick or the original.
@@ -110,16 +119,17 @@ func (c *Copy) mergeFileSeries(
 		return File{}, seriesKeepsGitResult, err
 	case !isMerged:
 		return c.findSharedVersion(ctx, merge, changes)
-	case isGitConflict:
-		return file, seriesMerged, nil
-	case file == gitResult:
+	case file == gitResult && !isGitConflict:
 		return File{}, seriesKeepsGitResult, nil
 	}
-	// file undoes a change that merge.Theirs has. Equal content does not prove that it is the user's change, but a cherry-pick does.
+	// file may undo a change that merge.Theirs has. Equal content does not prove that it is the user's change, but a cherry-pick does.
 	if remaining := slices.DeleteFunc(slices.Clone(series), isPicked); isOwnChange && len(remaining) < len(series) {
 		if rebased, isMerged, err := applyFileChanges(ctx, theirs, remaining, mergeFile); err != nil || (isMerged && rebased == file) {
 			return file, seriesMerged, err
 		}
+	}
+	if isGitConflict {
+		return File{Path: path}, seriesKeepsGitConflict, nil
 	}
 	file, err = c.writeConflict(ctx, merge.Ours, file, gitResult)
 	return file, seriesConflicts, err
