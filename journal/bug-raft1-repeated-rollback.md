@@ -10,6 +10,4 @@ edit was lost, and a lock was granted twice.
 **Fix.** While a log is marked as a copy, its witness keeps the highest count and matches no log. The witness also names the member id that
 used a confirmation, so a snapshot that brings that file back after a rejoin does not pass.
 
-**Left.** Only the last such member id is kept.
-
 **Tests.** `TestRepeatedRollbacksAreDetected`, `TestRollbackAfterARebootDoesNotConfirmTheLog`, `TestUsedConfirmationIsInvalidAfterARejoin`.

@@ -52,7 +52,8 @@ func (s *Storage) checkWitness(confirmationPath string, state *wire.ReplicaState
 		// A rollback can bring a confirmation back, so the witness outside the volume decides first.
 		state.HasLostWrites = true
 	case confirmation.IsCurrent(state.MemberId, state.WriteCount):
-		s.witnessRecord.ConfirmedMemberID = state.MemberId
+		s.witnessRecord.TrackMemberID(s.witnessRecord.MemberID)
+		s.witnessRecord.TrackMemberID(state.MemberId)
 		return nil
 	case s.witnessRecord.IsCurrent(state.MemberId, state.WriteCount):
 		return nil
@@ -91,12 +92,16 @@ func (s *Storage) writeWitness(record witness.Record) error {
 // state.HasLostWrites, so the record lets checkWitness set them again.
 func (s *Storage) buildNextWitnessRecord(state *wire.ReplicaState) witness.Record {
 	previous, next := s.witnessRecord, buildWitnessRecord(state)
-	next.ConfirmedMemberID = previous.ConfirmedMemberID
+	next.TrackedMemberIDs = previous.TrackedMemberIDs
 	if state.GetIsCopy() {
 		next.MaxWriteCount = 0
-		if previous.MemberID == next.MemberID {
+		switch {
+		case previous.MemberID == next.MemberID:
 			next.MinWriteCount = max(next.MinWriteCount, previous.MinWriteCount)
-		} else if state.HasLostWrites {
+		case previous.IsAhead(state.MemberId, state.WriteCount):
+			// The log of previous.MemberID replaced this one, and is still the latest.
+			next.MemberID, next.MinWriteCount = previous.MemberID, previous.MinWriteCount
+		case state.HasLostWrites:
 			next.MinWriteCount++
 		}
 	}

@@ -63,3 +63,19 @@ func TestUsedConfirmationIsInvalidAfterARejoin(t *testing.T) {
 	}
 	require.False(t, startFromVolumeSnapshot(t, path, 9, 1, true).IsCopy, "the confirmation of a recovered log was ignored")
 }
+
+func TestRollbackToBeforeARecoveryIsDetected(t *testing.T) {
+	t.Parallel()
+	for _, isFirstLogConfirmed := range []bool{true, false} {
+		path := filepath.Join(t.TempDir(), "witness")
+		startFromVolumeSnapshot(t, path, 7, 30, isFirstLogConfirmed)
+		for _, recoveredID := range []uint64{8, 9} {
+			require.False(t, startFromVolumeSnapshot(t, path, recoveredID, 5, true).IsCopy)
+		}
+		require.True(t, startFromVolumeSnapshot(t, path, 7, 10, false).HasLostWrites)
+		require.True(t, startFromVolumeSnapshot(t, path, 7, 30, false).HasLostWrites)
+		require.True(t, startFromVolumeSnapshot(t, path, 8, 5, true).HasLostWrites)
+		require.True(t, startFromVolumeSnapshot(t, path, 9, 4, false).HasLostWrites)
+		require.False(t, startFromVolumeSnapshot(t, path, 9, 5, false).HasLostWrites, "the latest log was refused")
+	}
+}

@@ -11,10 +11,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 )
 
 // formatVersion must change with the layout of content. A file of another version counts as absent.
-const formatVersion = 2
+const formatVersion = 3
+
+// maxTrackedMemberIDs keeps content within one page.
+const maxTrackedMemberIDs = 64
 
 // Record describes the current log of one member id. The zero value is an absent witness.
 type Record struct {
@@ -22,21 +26,30 @@ type Record struct {
 	// The log's write count is from MinWriteCount to MaxWriteCount, which differ only during a write.
 	// While the log is marked as a copy, MaxWriteCount is 0, so that no log is current.
 	MinWriteCount, MaxWriteCount uint64
-	// ConfirmedMemberID is the last member id that started with a confirmation in its log's directory.
-	ConfirmedMemberID uint64
+	// TrackedMemberIDs has, newest first, the member ids that started with a confirmation in their log's directory,
+	// and those that such a start replaced, as after a recovery.
+	TrackedMemberIDs [maxTrackedMemberIDs]uint64
+}
+
+// TrackMemberID adds a nonzero memberID to TrackedMemberIDs, and drops the oldest id if the array is full.
+func (r *Record) TrackMemberID(memberID uint64) {
+	if ids := r.TrackedMemberIDs[:]; memberID != 0 && !slices.Contains(ids, memberID) {
+		copy(ids[1:], ids)
+		ids[0] = memberID
+	}
 }
 
 // IsAhead reports whether r proves that the log of memberID has had more than writeCount writes, or that the log
 // of a new member id has replaced it.
-func (r Record) IsAhead(memberID, writeCount uint64) bool {
+func (r *Record) IsAhead(memberID, writeCount uint64) bool {
 	if r.MemberID != memberID {
-		return r.ConfirmedMemberID == memberID && r.MinWriteCount > 0
+		return slices.Contains(r.TrackedMemberIDs[:], memberID) && r.MinWriteCount > 0
 	}
 	return r.MinWriteCount > writeCount
 }
 
 // IsCurrent reports whether r proves that the log of memberID ends at writeCount.
-func (r Record) IsCurrent(memberID, writeCount uint64) bool {
+func (r *Record) IsCurrent(memberID, writeCount uint64) bool {
 	return r.MemberID == memberID && r.MinWriteCount <= writeCount && writeCount <= r.MaxWriteCount
 }
 
