@@ -101,36 +101,57 @@ func TestFullReplicaWithdrawsALockOfUnknownOutcome(t *testing.T) {
 	f := startFullReplica(t)
 	f.pushLargeCommit()
 	waitForFailedGitRepair(t, f.cluster)
-	for _, name := range []string{"a", "b"} {
-		f.cluster.GetLink(name, "c").Update(func(conditions *netem.Conditions) { conditions.Delay = 200 * time.Millisecond })
-	}
-	bob, alice := f.NewClient("bob", "c"), f.NewClient("alice", "a")
-	testcluster.WaitUntil(t, "c is cut off between a grant and its confirmation", func() bool {
-		if f.cluster.WaitForLeader("a") == "c" { // A leader is the first to learn of a commit.
-			f.cluster.Partition("c")
-			testcluster.WaitUntil(t, "another replica leads", func() bool { return f.cluster.WaitForLeader("a") != "c" })
-			f.cluster.Heal()
-		}
-		f.cluster.WaitForReplicas("c")
-		results := make(chan error, 1)
-		go func() {
-			_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{mapPath}})
-			results <- err
-		}()
-		testcluster.WaitUntil(t, "the request has committed or ended", func() bool {
-			locks, _, _ := alice.ListLocks(t.Context(), api.LockFilter{Path: mapPath})
-			return len(locks) > 0 || len(results) > 0
+	// The link delay is the time that the test has to partition c, so each attempt increases it.
+	for attempt := 1; !f.interruptCommittedGrant(time.Duration(min(1+attempt, 5)) * 100 * time.Millisecond); attempt++ {
+		require.Less(t, attempt, 20, "no attempt partitioned c between a grant's commit and its confirmation")
+		bob := f.NewClient("bob", "a")
+		testcluster.WaitUntil(t, "bob has no lock", func() bool {
+			locks, _, err := bob.ListLocks(t.Context(), api.LockFilter{Path: mapPath})
+			for _, lock := range locks {
+				_, _ = bob.UnlockLFS(t.Context(), lock.ID, false)
+			}
+			return err == nil && len(locks) == 0
 		})
-		f.cluster.Partition("c")
-		err := <-results
-		f.cluster.Heal()
-		if err == nil {
-			f.cluster.WaitForReplicas("c")
-			f.bob.RunGit("lfs", "unlock", mapPath)
-		}
-		return api.GetCode(err) == api.CodeOutcomeUnknown
-	})
+	}
 	waitUntilGitSucceeds(t, f.alice, "lfs", "lock", mapPath)
+}
+
+func (f *fullReplica) setLinkDelay(delay time.Duration) {
+	for _, name := range []string{"a", "b"} {
+		f.cluster.GetLink(name, "c").Update(func(conditions *netem.Conditions) { conditions.Delay = delay })
+	}
+}
+
+// interruptCommittedGrant requests a lock for bob at c, and partitions c from the grant's commit until the reply.
+// It reports whether a listed the lock and the reply was outcome_unknown.
+func (f *fullReplica) interruptCommittedGrant(linkDelay time.Duration) bool {
+	t := f.t
+	t.Helper()
+	bob, alice := f.NewClient("bob", "c"), f.NewClient("alice", "a")
+	if f.cluster.WaitForLeader("a") == "c" { // A leader is the first to learn of a commit.
+		f.cluster.Partition("c")
+		testcluster.WaitUntil(t, "another replica leads", func() bool { return f.cluster.WaitForLeader("a") != "c" })
+		f.cluster.Heal()
+	}
+	f.cluster.WaitForReplicas("c")
+	f.setLinkDelay(linkDelay)
+	results := make(chan error, 1)
+	go func() {
+		_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{mapPath}})
+		results <- err
+	}()
+	var isCommitted bool
+	testcluster.WaitUntil(t, "the request has committed or ended", func() bool {
+		locks, _, _ := alice.ListLocks(t.Context(), api.LockFilter{Path: mapPath})
+		isCommitted = len(locks) > 0
+		return isCommitted || len(results) > 0
+	})
+	f.cluster.Partition("c")
+	err := <-results
+	f.setLinkDelay(20 * time.Millisecond)
+	f.cluster.Heal()
+	t.Logf("linkDelay=%v isCommitted=%t err=%v", linkDelay, isCommitted, err)
+	return isCommitted && api.GetCode(err) == api.CodeOutcomeUnknown
 }
 
 func TestFullReplicaKeepsServingItsProvisionalPushes(t *testing.T) {
