@@ -51,23 +51,35 @@ func (i *importer) markLandedCommits(scope Scope, branches []BranchPlan) error {
 	if err := i.markLandedEdits(scope, edits); err != nil {
 		return err
 	}
-	return i.markSquashedEdits(edits, oldContents)
+	return i.markSquashedEdits(scope, edits, oldContents)
 }
 
-// markSquashedEdits adds to squashedEdits those of edits that precede a landed edit of the same file, because a squash
-// gives the trunk only the last content. oldContents has the content that each edit replaced.
-func (i *importer) markSquashedEdits(edits []importedEdit, oldContents map[importedEdit]oid.ID) error {
+// markSquashedEdits adds to squashedEdits those of edits that precede a landed edit of the same file or a landed move of it,
+// because a squash gives the trunk only the last content and path. oldContents has the content that each edit replaced.
+func (i *importer) markSquashedEdits(scope Scope, edits []importedEdit, oldContents map[importedEdit]oid.ID) error {
 	var queue []importedEdit
 	unlandedByVersion := map[fileContent][]importedEdit{}
+	deletesByCommit := map[oid.ID][]importedEdit{}
 	for _, edit := range edits {
 		if i.landedEdits[edit] {
 			queue = append(queue, edit)
 		} else {
 			unlandedByVersion[edit.fileContent] = append(unlandedByVersion[edit.fileContent], edit)
+			if edit.content.IsZero() {
+				deletesByCommit[edit.commit] = append(deletesByCommit[edit.commit], edit)
+			}
 		}
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
 		later := queue[0]
+		if oldContents[later].IsZero() {
+			sources, err := i.markSquashedMoveSources(scope, deletesByCommit[later.commit])
+			if err != nil {
+				return err
+			}
+			queue = append(queue, sources...)
+			delete(deletesByCommit, later.commit)
+		}
 		for _, earlier := range unlandedByVersion[fileContent{later.file, oldContents[later]}] {
 			isAncestor, err := i.History.IsAncestor(earlier.commit, later.commit)
 			if err != nil {
@@ -79,6 +91,15 @@ func (i *importer) markSquashedEdits(edits []importedEdit, oldContents map[impor
 		}
 	}
 	return nil
+}
+
+// markSquashedMoveSources adds to squashedEdits, and returns, those of deletes whose file the trunk's tip lacks.
+// It compares no contents, because a move can also change the file.
+func (i *importer) markSquashedMoveSources(scope Scope, deletes []importedEdit) ([]importedEdit, error) {
+	return selectMatches(deletes, func(edit importedEdit) (bool, error) {
+		at, err := i.readSnapshot(scope.TrunkTip, edit.file.Key)
+		return err == nil && at.isAbsent() && i.squashedEdits.add(edit), err
+	})
 }
 
 // markLandedEdits records in landedEdits whether each of edits has reached the trunk by a squash, a rebase or a
