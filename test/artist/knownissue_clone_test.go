@@ -268,3 +268,17 @@ func TestKnownIssueAbortDropsATextEditThatTheRebaseHasCommitted(t *testing.T) {
 	testcluster.FailIfFixed(t, bob.ReadFile(readme) == "in the rebase\n" || bob.RunGit("stash", "list") != "", output)
 	bob.expectFile(readme, "before the rebase\n")
 }
+
+func TestKnownIssueAdvisedLockInASubdirectoryTakesANamesake(t *testing.T) {
+	const namesake = "Plugin/" + harbor
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.edit(namesake, "plugin v0")
+	bob.WriteFile(harbor, "harbor v1")
+	inPlugin := bob.enter("Plugin")
+
+	output := inPlugin.runCure(inPlugin.runCausal("status"))
+
+	testcluster.FailIfFixed(t, !strings.Contains(output, namesake), output)
+	s.expectLocks(namesake + ":bob")
+}

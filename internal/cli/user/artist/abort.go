@@ -60,7 +60,16 @@ func (s *Session) formatFinishCommand(ctx context.Context, operation string) (st
 			return "", nil
 		}
 	}
-	return "git add -- " + explain.QuotePathspecs(paths...) + " && git -c core.editor=true " + operation + " --continue", nil
+	return formatContinueCommand(operation, paths), nil
+}
+
+// formatContinueCommand returns the command that stages only unmergedPaths, and continues operation.
+func formatContinueCommand(operation string, unmergedPaths []string) string {
+	command := "git -c core.editor=true " + operation + " --continue"
+	if len(unmergedPaths) == 0 {
+		return command
+	}
+	return "git add -- " + explain.QuotePathspecs(unmergedPaths...) + " && " + command
 }
 
 // listEditsInConflicts returns the uncommitted edits that an abort would overwrite. Git starts a merge

@@ -3,6 +3,8 @@ package artist
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -26,9 +28,13 @@ func (s *Session) requireBranch(ctx context.Context, retryCommand string) error 
 				"Finish it, and try again:  "+finishCommand+" && "+retryCommand,
 				"Or cancel it, which discards what you have resolved:  "+abortCommand+" && "+retryCommand)
 		}
+		unmerged, err := s.workingCopy.ListUnmerged(ctx)
+		if err != nil {
+			return err
+		}
 		return refuse(CodeUsage, describeUnfinished(operation),
 			"Cancel it, which discards what you have resolved, and try again:  "+abortCommand+" && "+retryCommand,
-			"Or, if only text files conflict, resolve them and finish it:  git add --update && git -c core.editor=true "+operation+" --continue")
+			"Or, if only text files conflict, resolve them and finish it:  "+formatContinueCommand(operation, slices.Sorted(maps.Keys(unmerged))))
 	}
 	if s.workingCopy.IsCheckoutUnfinished(ctx) {
 		return refuse(CodeUsage, "This clone's files were never checked out completely.", "Repeat your git causal clone command, which resumes it.")

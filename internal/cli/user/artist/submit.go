@@ -71,11 +71,11 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	own, err := s.connect(ctx)
 	isCutOff := api.GetCode(err) == api.CodeNoQuorum
 	if err != nil && !isCutOff {
-		return result, explainOfflineSubmit(err)
+		return result, explainOfflineSubmit(err, options)
 	}
 	branch, err := s.registerBranchForSubmit(ctx)
 	if err != nil {
-		return result, explainOfflineSubmit(err)
+		return result, explainOfflineSubmit(err, options)
 	}
 	locks := slices.DeleteFunc(own.locks, func(lock api.Lock) bool { return lock.Scope != branch.Scope })
 	result.Waiters = own.waiters.selectLocks(locks)
@@ -90,7 +90,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		return result, submitted.refuseInseparableCarry()
 	}
 	if err != nil {
-		return result, explainOfflineSubmit(err)
+		return result, explainOfflineSubmit(err, options)
 	}
 	plan, err := s.planRelease(ctx, locks, submitted, options.KeepLocks || isCutOff)
 	if err != nil {
@@ -137,11 +137,11 @@ func (s *Session) pushSubmission(
 	}
 	request := submitted.buildPushRequest(plan.listPushOptions(options.Overwrite))
 	if err := s.refuseRewrittenBranch(ctx, branch, request, options); err != nil {
-		return oid.Zero, explainOfflineSubmit(err)
+		return oid.Zero, explainOfflineSubmit(err, options)
 	}
 	if !isCutOff {
 		if err := s.refuseRemovedCommits(ctx, branch, request.Commit, options); err != nil {
-			return oid.Zero, explainOfflineSubmit(err)
+			return oid.Zero, explainOfflineSubmit(err, options)
 		}
 	}
 	if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
@@ -208,12 +208,12 @@ func (s *Session) listDeletesAndCreates(ctx context.Context, commit oid.ID) (del
 	return deleted, added, err
 }
 
-func explainOfflineSubmit(err error) error {
+func explainOfflineSubmit(err error, options SubmitOptions) error {
 	if !isOffline(err) {
 		return err
 	}
 	return refuse(api.GetCode(err), "You are offline, so nothing was pushed. Your commits and locks are kept.",
-		"  "+err.Error(), "Once you are connected:  git causal submit")
+		"  "+err.Error(), "Once you are connected:  "+options.formatCommand())
 }
 
 // landCommit pushes request.Commit and returns the revision that it became. The server rebuilds

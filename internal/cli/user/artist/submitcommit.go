@@ -15,7 +15,7 @@ import (
 )
 
 func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) error {
-	if err := s.requireBranch(ctx, "git causal submit"); err != nil {
+	if err := s.requireBranch(ctx, options.formatCommand()); err != nil {
 		return err
 	}
 	if options.Message == "" {

@@ -71,7 +71,7 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	if len(edits) > 0 && !options.Force {
 		paths := mapSlice(locks, func(lock api.Lock) string { return lock.Path })
 		force := "Or release the locks anyway:  git causal unlock --force " + explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...)
-		return result, cmp.Or(s.refuseUnchosenPaths(ctx, paths, force), refuseLockedEdits(locks, edits))
+		return result, cmp.Or(s.refuseUnchosenPaths(ctx, paths, force), s.refuseLockedEdits(locks, edits))
 	}
 	if len(foreign) > 0 {
 		reply, err := s.server.Release(ctx, api.ReleaseRequest{LockIDs: foreign, Force: true, Reason: options.Reason})

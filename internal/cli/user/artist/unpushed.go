@@ -22,13 +22,15 @@ type unpushedEdits struct {
 	isCommitted map[filekey.Key]bool
 	// submitCommand submits that branch from the current directory.
 	submitCommand string
+	// pathPrefix leads from the directory of submitCommand to the root.
+	pathPrefix string
 }
 
 // getCure returns the command that pushes the edit of path, or "" if it has none.
 func (e unpushedEdits) getCure(path string) string {
 	switch change := e.changes.getChange(path); {
 	case change == ChangeUncommitted:
-		return e.submitCommand + ` -m "Describe the change" ` + explain.QuotePaths(path)
+		return e.submitCommand + ` -m "Describe the change" ` + explain.QuotePaths(e.pathPrefix+path)
 	case change == ChangeUnpushed || e.isCommitted[filekey.FromPath(path)]:
 		return e.submitCommand
 	}
@@ -106,20 +108,20 @@ func (s *Session) addBranchEdits(
 	return nil
 }
 
-func refuseLockedEdits(locks []api.Lock, edits lockedEdits) error {
+func (s *Session) refuseLockedEdits(locks []api.Lock, edits lockedEdits) error {
 	var refusals []*api.Refusal
 	for _, lock := range locks {
 		if advice, isEdited := edits[lock.ID]; isEdited {
 			refusal := refuse(CodeLocalEdits,
 				explain.FormatName(lock.Path)+" has unpushed edits, which could not land once someone else edits it.",
-				advice, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(lock.Path))
+				advice, "Or release it anyway:  git causal unlock --force "+explain.QuotePaths(s.workingCopy.GetRelativePath(lock.Path)))
 			refusal.Path = lock.Path
 			refusals = append(refusals, refusal)
 		}
 	}
 	combined := explain.CombineFiles(refusals, "Nothing was unlocked.")
 	if len(refusals) > explain.MaxListedFiles {
-		paths := mapSlice(refusals, func(refusal *api.Refusal) string { return refusal.Path })
+		paths := mapSlice(refusals, func(refusal *api.Refusal) string { return s.workingCopy.GetRelativePath(refusal.Path) })
 		combined.Message += "\nPush this branch's edits:  git causal submit -m \"Describe the change\" " + explain.QuotePaths(paths...) +
 			"\nOr release them all anyway:  git causal unlock --force " + explain.QuotePaths(paths...)
 	}
@@ -132,7 +134,7 @@ func (s *Session) findUnpushedEdits(ctx context.Context, branch string) (edits u
 		return edits, err
 	}
 	if branch == s.workingCopy.Branch {
-		edits.submitCommand = "git causal submit"
+		edits.submitCommand, edits.pathPrefix = "git causal submit", s.workingCopy.GetRelativePath("")
 		edits.changes, err = s.scanChanges(ctx)
 		return edits, err
 	}
