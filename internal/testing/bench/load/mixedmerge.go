@@ -109,6 +109,9 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 			switch landingIndex % landingMethodCount {
 			case landByMerge:
 				next.addMerge(tip, edits)
+				for _, index := range ownFiles {
+					next.mergedPaths = append(next.mergedPaths, m.driver.Repository.GetPath(index))
+				}
 			case landBySquash:
 				next.addCommit(edits...)
 			case landByRebase:

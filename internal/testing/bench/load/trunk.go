@@ -45,8 +45,10 @@ type submission struct {
 	base    Commit
 	commits []submittedCommit
 	isMerge bool
-	pack    repogen.Pack
-	options []string
+	// mergedPaths are the files that the commits of a merged branch change.
+	mergedPaths []string
+	pack        repogen.Pack
+	options     []string
 	// prepareRetry, if set, runs before each attempt but the first.
 	prepareRetry func(office int) error
 
@@ -171,6 +173,14 @@ func (u *submission) isOverlappedBy(tip Commit) bool {
 	})
 }
 
+// isMergedPathOverlapped reports whether refusal names one of u.mergedPaths in which tip differs from the base. The server
+// refuses a submit if the trunk has changed a file of any unlanded commit, even one whose edit the base has as a squash.
+func (u *submission) isMergedPathOverlapped(tip Commit, refusal error) bool {
+	return slices.ContainsFunc(u.mergedPaths, func(path string) bool {
+		return tip.Tree.FindBlob(path) != u.base.Tree.FindBlob(path) && strings.Contains(refusal.Error(), path)
+	})
+}
+
 // trunk follows main while the server rebuilds submits on it, in an order that no reply tells.
 //
 // A submission comes next exactly if rebuilding it on the known tip gives its revision. A
@@ -240,7 +250,7 @@ func (m *mixedTraffic) submit(session *Session, build func(base Commit) *submiss
 		refusalCount++
 		err := WaitUntil(context.Background(), protocol.RetryTimeout, func() error {
 			switch tip := m.trunk.branch.GetTip(); {
-			case next.isOverlappedBy(tip):
+			case next.isOverlappedBy(tip) || next.isMergedPathOverlapped(tip, refusal):
 				next, refusalCount = build(tip), 0
 			case refusalCount < officeCount && m.trunk.hasProvisionalTips():
 				// The conflict may be with that office's provisional tip, so the next office decides.
