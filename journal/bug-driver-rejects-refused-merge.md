@@ -9,3 +9,5 @@ changes of a merge. Those omit a file whose edit has already landed as a squash 
 files keeps those that an earlier merge has landed, so it would also accept a needless refusal for one of them.
 
 **Rejected.** Letting the server compare net changes, which is how submits lost reverts.
+
+**Check.** Of eight concurrent processes with up to three runs each, seven failed before the fix. After it, six concurrent runs with four times the landing rate passed, and met the case 22 times.
