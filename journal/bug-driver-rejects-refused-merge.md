@@ -11,3 +11,10 @@ files keeps those that an earlier merge has landed, so it would also accept a ne
 **Rejected.** Letting the server compare net changes, which is how submits lost reverts.
 
 **Check.** Of eight concurrent processes with up to three runs each, seven failed before the fix. After it, six concurrent runs with four times the landing rate passed, and met the case 22 times.
+
+**A model reader of the change** confirmed that the server was right. A replay now also copies a commit whose change the trunk has, so the driver no longer skips one.
+Left, by reading, and relevant to the unchecked run at full rate:
+
+- The driver accepts an identical change in an ordinary submit, which the server must refuse.
+- It compares only the base and the newest tip, so it misses an overlap that a later landing has undone.
+- It does not track the replay of a provisional submit whose repetition was refused.

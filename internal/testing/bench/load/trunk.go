@@ -148,9 +148,6 @@ func (u *submission) applyCommits(tip Commit) (added []Commit) {
 				return nil
 			}
 		}
-		if len(edits) == 0 {
-			continue
-		}
 		description, parents := commit.description, []Commit{tip}
 		if u.isMerge {
 			description.Message, parents = "Merge a submit into "+api.DefaultBranch+"\n", append(parents, commit.Commit)
