@@ -52,7 +52,8 @@ func TestReplayDoesNotRecreateABranchThatTheMajorityDeleted(t *testing.T) {
 
 func TestFailingReplayDelaysOnlyItsBranchAndReportsItsCause(t *testing.T) {
 	t.Parallel()
-	temporaryDirectory := t.TempDir()
+	// The line merge of the first push fails until this directory exists.
+	temporaryDirectory := filepath.Join(t.TempDir(), "missing")
 	cluster := testcluster.Start(t, testcluster.Options{
 		ProxyAllLinks: true, GetEnvironment: func(string) []string { return []string{"TMPDIR=" + temporaryDirectory} },
 	})
@@ -72,7 +73,6 @@ func TestFailingReplayDelaysOnlyItsBranchAndReportsItsCause(t *testing.T) {
 	pushProvisionally(t, bob, "main")
 	alice.CommitFile(script, "1\n2\n3\n4\n5\n6\n7\n8\nnine\n")
 	alice.RunGit("push")
-	require.NoError(t, os.Remove(temporaryDirectory)) // The line merge of the first push needs it.
 
 	healAndReplay(cluster, bob)
 	waitForCommitOnMain(t, otherRepository.Clone("alice", "a"), unrelated)
