@@ -17,4 +17,4 @@ is a transport failure, with an unknown outcome for a write. Each replica gets t
 
 **A fault of the first fix,** found by a model tester of connectors. With `authenticated: true`, git-lfs never added `Authorization`, and looped behind a proxy
 that requires it. The reply now omits that field (`TestLFSTransfersPassAProxyThatRequiresAuthorization`). The echo stays, so that first uploads are not sent twice.
-Still open: git-lfs passes the echo on in a redirect to another host (`TestKnownIssueRedirectedLFSTransferSendsTheTokenToTheOtherHost`).
+The echo then [followed redirects](bug-conn6-redirected-token.md), and was removed.

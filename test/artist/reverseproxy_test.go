@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"encoding/base64"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 // joinBehindProxy returns a clone of bob's whose remote is a reverse proxy of replica a, mounted at
@@ -117,13 +116,16 @@ func TestLFSTransfersPassAProxyThatRequiresAuthorization(t *testing.T) {
 	s.expectPushed("main", harbor, "harbor v1")
 }
 
-func TestKnownIssueRedirectedLFSTransferSendsTheTokenToTheOtherHost(t *testing.T) {
+func TestRedirectedLFSTransferSendsNoTokenToTheOtherHost(t *testing.T) {
 	s := newStudio(t)
 	var requestCount, tokenCount atomic.Int64
 	otherServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		requestCount.Add(1)
-		if request.Header.Get("Causal-Authorization") != "" {
-			tokenCount.Add(1)
+		for name := range request.Header {
+			decoded, _ := base64.StdEncoding.DecodeString(strings.TrimPrefix(request.Header.Get(name), "Basic "))
+			if strings.Contains(string(decoded), s.cluster.Tokens["bob"]) {
+				tokenCount.Add(1)
+			}
 		}
 		writer.WriteHeader(http.StatusNotFound)
 	}))
@@ -149,5 +151,26 @@ func TestKnownIssueRedirectedLFSTransferSendsTheTokenToTheOtherHost(t *testing.T
 	bob.RunExpectingFailure("failed to fetch", "git", "-c", "lfs.transfer.maxRetries=1", "lfs", "fetch", "origin", "origin/main")
 
 	require.Positive(t, requestCount.Load())
-	testcluster.FailIfFixed(t, tokenCount.Load() == 0, requestCount.Load())
+	require.Zero(t, tokenCount.Load())
+}
+
+// With a token in the URL the batch request is never challenged, so the first transfer gets status 401 in the middle of its body.
+func TestLargeLFSUploadAuthenticatesWithATokenInTheURL(t *testing.T) {
+	s := newStudio(t)
+	bob := artist{s.cluster.NewUserShell("bob"), t}
+	bob.WriteFile(bob.getStorePath(), "")
+	bob.RunGit("clone", addPassword(s.GetURL("a"), s.cluster.Tokens["bob"]), "game")
+	bob = bob.enter("game")
+	bob.RunGit("lfs", "lock", harbor)
+	for key := range strings.FieldsSeq(bob.RunGit("config", "--local", "--name-only", "--list")) {
+		if strings.HasSuffix(key, ".access") {
+			bob.RunGit("config", "--unset", key)
+		}
+	}
+	large := strings.Repeat("harbor v1", 1<<21)
+	bob.CommitFile(harbor, large)
+
+	bob.RunGit("push")
+
+	s.expectPushed("main", harbor, large)
 }

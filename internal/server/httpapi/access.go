@@ -44,9 +44,6 @@ func (h *Handler) authenticate(call *exchange) (err error) {
 	if err := crossOriginProtection.Check(call.request); err != nil {
 		return api.Refusef(api.CodeForbidden, "A page of another origin cannot change this server's state.")
 	}
-	if authorization := call.request.Header[actionAuthorizationHeader]; len(authorization) > 0 {
-		call.request.Header["Authorization"] = authorization
-	}
 	userName, password, ok := call.request.BasicAuth()
 	if !ok {
 		return api.Refusef(api.CodeUnauthenticated, "Sign in with your user name, and your token as the password.")

@@ -43,9 +43,11 @@ func newChallengeLimiter() challengeLimiter {
 	})}
 }
 
+func (e *exchange) isFromGitLFS() bool { return strings.HasPrefix(e.request.UserAgent(), "git-lfs/") }
+
 // limitChallenges returns err, the result of authenticating userName, or a refusal that git-lfs does not retry.
 func (l challengeLimiter) limitChallenges(call *exchange, userName string, err error) error {
-	if !strings.HasPrefix(call.request.UserAgent(), "git-lfs/") {
+	if !call.isFromGitLFS() {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(call.request.RemoteAddr)

@@ -55,7 +55,7 @@ type batchResult struct {
 
 type batchAction struct {
 	Href   string            `json:"href"`
-	Header map[string]string `json:"header"`
+	Header map[string]string `json:"header,omitempty"`
 }
 
 type batchError struct {
@@ -173,23 +173,20 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	return err
 }
 
-// actionAuthorizationHeader carries the credentials of a batch request to its transfers. As Authorization it
-// would be a duplicate wherever http.extraHeader has one, and proxies such as nginx refuse that.
-const actionAuthorizationHeader = "Causal-Authorization"
-
-// setAction points at the address that the client used. It returns the client's
-// own credentials, without which git-lfs would send its first objects twice. The reply omits
-// "authenticated", so that git-lfs also adds Authorization, which a proxy may require.
+// setAction points at the address that the client used. It returns no credentials to git-lfs, which adds its own:
+// Authorization would be a duplicate wherever http.extraHeader has one, which proxies such as nginx refuse, and
+// git-lfs sends any other header on to the target of a redirect. The Go client needs them at an address that it does not know.
 func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
 	scheme := "http://"
 	if call.request.TLS != nil || call.request.Header.Get("X-Forwarded-Proto") == "https" {
 		scheme = "https://"
 	}
 	repositoryPath := path.Join("/", call.request.Header.Get("X-Forwarded-Prefix"), call.repository)
-	r.Actions = map[string]batchAction{operation: {
-		Href:   scheme + call.request.Host + repositoryPath + gitSuffix + "/info/lfs/objects/" + objectPath,
-		Header: map[string]string{actionAuthorizationHeader: call.request.Header.Get("Authorization")},
-	}}
+	action := batchAction{Href: scheme + call.request.Host + repositoryPath + gitSuffix + "/info/lfs/objects/" + objectPath}
+	if !call.isFromGitLFS() {
+		action.Header = map[string]string{"Authorization": call.request.Header.Get("Authorization")}
+	}
+	r.Actions = map[string]batchAction{operation: action}
 }
 
 func (h *Handler) uploadObject(call *exchange) error {
