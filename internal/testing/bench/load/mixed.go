@@ -47,7 +47,7 @@ type mixedTraffic struct {
 
 // prepareMixedTraffic creates the clients with their branches, and computes the bulk edits.
 func (d *Driver) prepareMixedTraffic(ctx context.Context, workload Workload) (*mixedTraffic, error) {
-	m := &mixedTraffic{driver: d, workload: workload, trunk: &trunk{branch: d.GetMain()}}
+	m := &mixedTraffic{driver: d, workload: workload, trunk: newTrunk(d.GetMain())}
 	m.startTree = d.GetMain().GetTip().Tree
 	artistCount := len(d.Users) - 1 // The last user does the bulk edits.
 	const poissonMargin = 1.1
@@ -91,7 +91,7 @@ func (m *mixedTraffic) createStaleBranches(ctx context.Context, count int) ([]*t
 			file := m.pickTextFile(random)
 			edit := repogen.Edit{Path: driver.Repository.GetPath(file), Blob: pack.AddBlob(driver.NewText())}
 			branch := m.addBranch(NewCommit(&pack, driver.StandingUser, []repogen.Edit{edit}, Commit{ID: fork.ID, Tree: fork.Tree}))
-			branch.ownFiles = []int{file}
+			branch.addOwnFile(file)
 			branches = append(branches, branch)
 			push.Commands = append(
 				push.Commands,

@@ -165,7 +165,7 @@ func (s *artistSession) submitEdit(ctx context.Context, grant *record.LockReques
 	edit.Sent = clock.GetTime()
 	link := s.File.BeginEdit(edit)
 	grant.Release.Sent = edit.Sent
-	revision, err := s.traffic.submit(s.Session, func(base Commit) *submission {
+	landed, err := s.traffic.submit(s.Session, func(base Commit) *submission {
 		next := newSubmission(s.User, base)
 		if base.Tree.FindBlob(path) != headBlob {
 			next.addCommit(repogen.Edit{Path: path, Blob: headBlob})
@@ -179,7 +179,7 @@ func (s *artistSession) submitEdit(ctx context.Context, grant *record.LockReques
 		return fmt.Errorf("submit %s: %w", path, err)
 	}
 	grant.Release.Received = clock.GetTime()
-	s.File.AcknowledgeEdit(link, revision, grant.Release.Received)
+	s.File.AcknowledgeEdit(link, landed.revision, grant.Release.Received)
 	s.metrics.addDuration(kindSubmit, s.Office, grant.Release.Received-edit.Sent)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/testing/bench/protocol"
 	"causal.example/causal/internal/testing/bench/record"
 	"causal.example/causal/internal/testing/bench/repogen"
@@ -14,15 +15,23 @@ import (
 // taskBranch is a branch that forked from the trunk, and merges only the trunk.
 type taskBranch struct {
 	*Branch
-	// pushMutex is held from building a commit on the tip until its push has an answer. It guards ownFiles.
+	// pushMutex is held from building a commit on the tip until its push has an answer. It guards ownFiles and changedFiles.
 	pushMutex sync.Mutex
 	// ownFiles has every file in which the tip may be ahead of the trunk.
 	ownFiles []int
+	// changedFiles has the file of each commit other than a merge, oldest first.
+	changedFiles []int
 	// landingMutex is held during a landing. Two concurrent ones would have two merge bases, which the server refuses.
 	landingMutex sync.Mutex
+	// lastMerge is the revision of the last landing by merge, which has landed changedFiles[:mergedCount].
+	lastMerge   oid.ID
+	mergedCount int
+	// isSquashed is set once a replay has squashed a merge. The server's merge base then has changes that Git's lacks.
+	isSquashed bool
 }
 
 func (b *taskBranch) addOwnFile(file int) {
+	b.changedFiles = append(b.changedFiles, file)
 	if !slices.Contains(b.ownFiles, file) {
 		b.ownFiles = append(b.ownFiles, file)
 	}
@@ -94,10 +103,18 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 			return nil
 		}
 		defer artist.branch.landingMutex.Unlock()
+		if index, _ := m.trunk.branch.findRevision(artist.branch.lastMerge); index < 0 && !artist.branch.lastMerge.IsZero() {
+			metrics.addDropped() // The reply to a submit before that merge is outstanding, so the base would lack it.
+			return nil
+		}
+		method := landingIndex % landingMethodCount
+		if method == landByMerge && artist.branch.isSquashed {
+			method = landBySquash
+		}
 		artist.branch.pushMutex.Lock()
-		tip, ownFiles := artist.branch.GetTip(), artist.branch.ownFiles
+		tip, ownFiles, changedFiles := artist.branch.GetTip(), artist.branch.ownFiles, artist.branch.changedFiles
 		artist.branch.pushMutex.Unlock()
-		_, err := m.submit(m.newSession(metrics, artist), func(base Commit) *submission {
+		landed, err := m.submit(m.newSession(metrics, artist), func(base Commit) *submission {
 			next := newSubmission(artist.user, base)
 			// A new text edit keeps the landing from being empty when others have carried all of the branch's work.
 			note := repogen.Edit{Path: notePath, Blob: next.pack.AddBlob(m.driver.NewText())}
@@ -106,10 +123,10 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 				slices.DeleteFunc(edits, func(edit repogen.Edit) bool { return edit.Path == notePath }),
 				note,
 			)
-			switch landingIndex % landingMethodCount {
+			switch method {
 			case landByMerge:
 				next.addMerge(tip, edits)
-				for _, index := range ownFiles {
+				for _, index := range changedFiles[artist.branch.mergedCount:] {
 					next.mergedPaths = append(next.mergedPaths, m.driver.Repository.GetPath(index))
 				}
 			case landBySquash:
@@ -123,6 +140,10 @@ func (m *mixedTraffic) planLanding(random *rand.Rand) task {
 		})
 		if err != nil {
 			return fmt.Errorf("land %s: %w", artist.branch.Name, err)
+		}
+		if landed.isMerge {
+			artist.branch.lastMerge, artist.branch.mergedCount = landed.revision, len(changedFiles)
+			artist.branch.isSquashed = landed.replayCommit != nil && len(landed.replayCommit.Parents) == 1
 		}
 		metrics.addDuration(kindLanding, artist.office, m.driver.Record.GetTime()-scheduled)
 		return nil

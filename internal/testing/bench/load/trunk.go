@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
@@ -45,7 +47,7 @@ type submission struct {
 	base    Commit
 	commits []submittedCommit
 	isMerge bool
-	// mergedPaths are the files that the commits of a merged branch change.
+	// mergedPaths are the files that the unlanded commits of a merged branch change.
 	mergedPaths []string
 	pack        repogen.Pack
 	options     []string
@@ -97,7 +99,9 @@ func (u *submission) resolveRevision(history map[oid.ID]*object.Commit) error {
 	u.revision = oid.Zero
 	for id := u.repliedRevision; history[id] != nil && len(history[id].Parents) > 0; id = history[id].Parents[0] {
 		// The message of a squash names the provisional tip.
-		isSquash := len(u.provisionalTips) > 0 && strings.Contains(history[id].Message, ".."+u.provisionalTips[0].String())
+		isSquash := slices.ContainsFunc(u.provisionalTips, func(tip oid.ID) bool {
+			return strings.Contains(history[id].Message, ".."+tip.String())
+		})
 		if isSquash || isCopyOrMerge(history, id, last.description.Message) {
 			u.revision = id
 		}
@@ -107,6 +111,13 @@ func (u *submission) resolveRevision(history map[oid.ID]*object.Commit) error {
 	}
 	if landed := history[u.revision]; replayPattern.MatchString(landed.Message) {
 		u.replayCommit = landed
+	}
+	// A replayed copy keeps the commit time of its provisional parent, which the trunk may never get.
+	for index, commit := len(u.commits)-1, history[u.revision]; len(u.provisionalTips) > 0 && index >= 0; index-- {
+		if commit == nil || commit.Message != u.commits[index].description.Message {
+			break
+		}
+		u.commits[index].description.Committer.Time, commit = commit.Committer.Time, history[commit.Parents[0]]
 	}
 	return nil
 }
@@ -135,6 +146,10 @@ func (u *submission) applyCommits(tip Commit) (added []Commit) {
 	if u.isMerge && tip.ID == u.base.ID {
 		return []Commit{u.getTip()}
 	}
+	// Only a replay accepts an identical change, or compares just the net changes of a merge.
+	if !u.isUncertain && u.isOverlappedBy(tip) {
+		return nil
+	}
 	var unsent repogen.Pack
 	unsent.IsUnlimitedDepth = true
 	for _, commit := range u.commits {
@@ -161,21 +176,30 @@ func (u *submission) applyCommits(tip Commit) (added []Commit) {
 	return added
 }
 
-// isOverlappedBy reports whether tip differs from the base in a file that the submission changes.
-func (u *submission) isOverlappedBy(tip Commit) bool {
-	return slices.ContainsFunc(u.commits, func(commit submittedCommit) bool {
-		return slices.ContainsFunc(commit.edits, func(edit repogen.Edit) bool {
-			return tip.Tree.FindBlob(edit.Path) != u.base.Tree.FindBlob(edit.Path)
-		})
-	})
+// listPaths returns the files that any unlanded commit of the submission changes, even those whose edit the base has as a squash.
+func (u *submission) listPaths() []string {
+	paths := slices.Clone(u.mergedPaths)
+	for _, commit := range u.commits {
+		for _, edit := range commit.edits {
+			paths = append(paths, edit.Path)
+		}
+	}
+	return paths
 }
 
-// isMergedPathOverlapped reports whether refusal names one of u.mergedPaths in which tip differs from the base. The server
-// refuses a submit if the trunk has changed a file of any unlanded commit, even one whose edit the base has as a squash.
-func (u *submission) isMergedPathOverlapped(tip Commit, refusal error) bool {
-	return slices.ContainsFunc(u.mergedPaths, func(path string) bool {
-		return tip.Tree.FindBlob(path) != u.base.Tree.FindBlob(path) && strings.Contains(refusal.Error(), path)
-	})
+// isOverlappedBy reports whether tip differs from the base in a file that the submission changes.
+func (u *submission) isOverlappedBy(tip Commit) bool {
+	return slices.ContainsFunc(u.listPaths(), func(path string) bool { return tip.Tree.FindBlob(path) != u.base.Tree.FindBlob(path) })
+}
+
+// findRefusedPath returns the file of the submission that refusal names, or "".
+func (u *submission) findRefusedPath(refusal error) string {
+	for _, path := range u.listPaths() {
+		if strings.Contains(refusal.Error(), path) {
+			return path
+		}
+	}
+	return ""
 }
 
 // trunk follows main while the server rebuilds submits on it, in an order that no reply tells.
@@ -192,18 +216,39 @@ type trunk struct {
 	repliedTips []oid.ID
 	// provisionalTips are those that a replica without a majority may have served.
 	provisionalTips []oid.ID
+	// lastChanges has, for each path, the index among the branch's revisions of the last landing that changed it.
+	lastChanges map[string]int
+	// uncertainPaths has the paths of all submissions that a replica may have taken provisionally.
+	uncertainPaths map[string]bool
 }
 
-func (t *trunk) addProvisionalTips(tips []oid.ID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.provisionalTips = append(t.provisionalTips, tips...)
+func newTrunk(branch *Branch) *trunk {
+	return &trunk{branch: branch, lastChanges: map[string]int{}, uncertainPaths: map[string]bool{}}
 }
 
-func (t *trunk) hasProvisionalTips() bool {
+func (t *trunk) addUncertainSubmission(uncertain *submission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.provisionalTips) > 0
+	t.provisionalTips = append(t.provisionalTips, uncertain.provisionalTips...)
+	for _, path := range uncertain.listPaths() {
+		t.uncertainPaths[path] = true
+	}
+}
+
+// hasChangedSince reports whether a landing after base has changed path, even if a later one has undone that.
+func (t *trunk) hasChangedSince(base Commit, path string) bool {
+	baseIndex, _ := t.branch.findRevision(base.ID)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastChanges[path] > baseIndex
+}
+
+// mayConflictProvisionally reports whether an office's provisional tip can explain a refusal for path.
+// An empty path stands for a second merge base, which any provisional merge can add.
+func (t *trunk) mayConflictProvisionally(path string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.uncertainPaths[path] || path == "" && len(t.uncertainPaths) > 0
 }
 
 // acknowledge advances the branch over accepted, and over all submissions that waited for it.
@@ -227,39 +272,87 @@ func (t *trunk) acknowledge(accepted *submission) {
 		for _, commit := range added {
 			t.branch.Advance(commit)
 		}
+		for _, path := range candidate.listPaths() {
+			if added[len(added)-1].Tree.FindBlob(path) != tip.Tree.FindBlob(path) {
+				t.lastChanges[path] = len(t.branch.listRevisions()) - 1
+			}
+		}
 		t.unplaced, index = slices.Delete(t.unplaced, index, index+1), -1
 	}
 }
 
 // submit lands what build makes of the trunk's tip, and builds it again whenever another change overlaps it.
-func (m *mixedTraffic) submit(session *Session, build func(base Commit) *submission) (oid.ID, error) {
-	next, officeCount := build(m.trunk.branch.GetTip()), len(m.driver.Offices)
-	for refusalCount := 0; ; {
-		refusal := session.sendSubmission(next, (session.Office+refusalCount)%officeCount)
-		m.trunk.addProvisionalTips(next.provisionalTips)
-		if refusal == nil {
-			m.trunk.acknowledge(next)
-			return next.revision, nil
-		}
-		if api.GetCode(refusal) != api.CodeRefMoved {
-			return oid.Zero, refusal
-		}
-		refusalCount++
-		err := WaitUntil(context.Background(), protocol.RetryTimeout, func() error {
-			switch tip := m.trunk.branch.GetTip(); {
-			case next.isOverlappedBy(tip) || next.isMergedPathOverlapped(tip, refusal):
-				next, refusalCount = build(tip), 0
-			case refusalCount < officeCount && m.trunk.hasProvisionalTips():
-				// The conflict may be with that office's provisional tip, so the next office decides.
-			default:
-				return fmt.Errorf("the trunk changed none of its files: %w", refusal)
-			}
-			return nil
-		})
+// It returns the submission that has landed.
+func (m *mixedTraffic) submit(session *Session, build func(base Commit) *submission) (*submission, error) {
+	// A replay can still land one of these, although its repetition was refused. It then overlaps all later ones.
+	var replayable []*submission
+	for {
+		next := build(m.trunk.branch.GetTip())
+		landed, err := m.decideSubmission(session, next, replayable)
 		if err != nil {
-			return oid.Zero, err
+			return nil, err
+		}
+		if landed != nil {
+			m.trunk.acknowledge(landed)
+			return landed, nil
+		}
+		if next.isUncertain {
+			replayable = append(replayable, next)
 		}
 	}
+}
+
+// decideSubmission sends next. It returns next or one of replayable if that has landed, and nil if a landing overlaps next.
+func (m *mixedTraffic) decideSubmission(session *Session, next *submission, replayable []*submission) (landed *submission, err error) {
+	var firstRefusalTime time.Time
+	for office, isDecided := session.Office, false; !isDecided && err == nil; office = (office + 1) % len(m.driver.Offices) {
+		refusal := session.sendSubmission(next, office)
+		if next.isUncertain {
+			m.trunk.addUncertainSubmission(next)
+		}
+		if api.GetCode(refusal) != api.CodeRefMoved {
+			return next, refusal
+		}
+		if firstRefusalTime.IsZero() {
+			firstRefusalTime = time.Now()
+		}
+		path := next.findRefusedPath(refusal)
+		err = WaitUntil(context.Background(), protocol.RetryTimeout, func() (err error) {
+			if isDecided = m.trunk.hasChangedSince(next.base, path); isDecided {
+				return nil
+			}
+			landed, err = session.findReplayed(replayable)
+			isDecided = landed != nil
+			// After a conflict with one office's provisional tip, the next office decides.
+			if isDecided || err != nil || m.trunk.mayConflictProvisionally(path) && time.Since(firstRefusalTime) < protocol.RetryTimeout {
+				return err
+			}
+			return fmt.Errorf("the refusal names no file that both the submit and the trunk changed: %w", refusal)
+		})
+	}
+	return landed, err
+}
+
+// findReplayed returns the one of candidates, which are oldest first, that is on the server's trunk, or nil.
+func (s *Session) findReplayed(candidates []*submission) (replayed *submission, err error) {
+	if len(candidates) == 0 {
+		return replayed, nil
+	}
+	_, err = s.driver.Retry(s.Office, func(office int) error {
+		endpoint := s.driver.Offices[office].Endpoint
+		tip, isStale, err := endpoint.FindTip(s.User, "refs/heads/"+api.DefaultBranch, api.DefaultBranch)
+		if isStale || err != nil {
+			return cmp.Or(err, error(ErrStale))
+		}
+		history, err := endpoint.FetchCommits(s.User, tip, candidates[0].base.ID)
+		for _, candidate := range candidates {
+			if candidate.repliedRevision = tip; err == nil && candidate.resolveRevision(history) == nil {
+				replayed = candidate
+			}
+		}
+		return err
+	})
+	return replayed, err
 }
 
 // sendSubmission pushes next until a majority decides, and fills in its revision.

@@ -28,7 +28,7 @@ func newTestSubmissions(paths ...string) (*trunk, []*submission) {
 		next.addCommit(repogen.Edit{Path: path, Blob: oid.ID{2, byte(index)}})
 		submissions = append(submissions, next)
 	}
-	return &trunk{branch: NewBranch("main", base)}, submissions
+	return newTrunk(NewBranch("main", base)), submissions
 }
 
 func TestTrunkOrdersSubmitsWhoseRepliesArriveOutOfOrder(t *testing.T) {
@@ -80,6 +80,45 @@ func TestTrunkChecksTheMergeThatReplayedAProvisionalSubmit(t *testing.T) {
 		model.acknowledge(replayed)
 		require.Equal(t, losesFirstSubmit, len(model.unplaced) > 0)
 	}
+}
+
+// landEdit lands one edit on the tip of model.
+func landEdit(model *trunk, edit repogen.Edit) {
+	next := newSubmission(protocol.NewUser("bob", ""), model.branch.GetTip())
+	next.addCommit(edit)
+	next.revision = next.getTip().ID
+	model.acknowledge(next)
+}
+
+func TestOnlyAReplayMayLandAChangeThatTheTrunkHas(t *testing.T) {
+	model, submissions := newTestSubmissions("a")
+	identical := submissions[0]
+	landEdit(model, identical.commits[0].edits[0])
+	require.Empty(t, identical.rebuild(model.branch.GetTip()))
+	identical.isUncertain = true
+	require.Len(t, identical.rebuild(model.branch.GetTip()), 1)
+}
+
+func TestMergeMayNotLandOnAChangeToAFileOfItsUnlandedCommits(t *testing.T) {
+	model, submissions := newTestSubmissions("b")
+	side := submissions[0]
+	merge := newSubmission(side.user, side.base)
+	merge.addMerge(side.getTip(), side.commits[0].edits)
+	landEdit(model, repogen.Edit{Path: "a", Blob: oid.ID{3}})
+	require.Len(t, merge.rebuild(model.branch.GetTip()), 1)
+	merge.mergedPaths = []string{"a"}
+	require.Empty(t, merge.rebuild(model.branch.GetTip()))
+}
+
+func TestTrunkRemembersAnOverlapThatALaterLandingUndid(t *testing.T) {
+	model, _ := newTestSubmissions()
+	base := model.branch.GetTip()
+	landEdit(model, repogen.Edit{Path: "b", Blob: oid.ID{3}})
+	require.False(t, model.hasChangedSince(base, "a"))
+	landEdit(model, repogen.Edit{Path: "a", Blob: oid.ID{3}})
+	landEdit(model, repogen.Edit{Path: "a", Blob: base.Tree.FindBlob("a")})
+	require.True(t, model.hasChangedSince(base, "a"))
+	require.False(t, model.hasChangedSince(model.branch.GetTip(), "a"))
 }
 
 func TestSubmissionsOfOneEditShareNoCommit(t *testing.T) {
