@@ -163,15 +163,27 @@ func (r *stagedRound) findPartialList(ctx context.Context, replicaName, director
 	return nil
 }
 
+// readWithQuorum repeats read while it is refused for lack of a quorum, as in an election. Any other error fails the test.
+func readWithQuorum[Result any](t *testing.T, read func() (Result, error)) (result Result) {
+	t.Helper()
+	var err error
+	testcluster.WaitUntil(t, "the read has a quorum", func() bool {
+		result, err = read()
+		return api.GetCode(err) != api.CodeNoQuorum
+	})
+	require.NoError(t, err)
+	return result
+}
+
 // countSettledLocks requires that the lists and feeds of all replicas have all of alice's locks, or none.
 func (r *stagedRound) countSettledLocks(directory string) int {
-	expectedCount, err := r.countLocks(r.t.Context(), "a", directory)
-	require.NoError(r.t, err)
+	countListedLocks := func(replicaName string) int {
+		return readWithQuorum(r.t, func() (int, error) { return r.countLocks(r.t.Context(), replicaName, directory) })
+	}
+	expectedCount := countListedLocks("a")
 	require.Contains(r.t, []int{0, stagedFileCount}, expectedCount)
 	for _, name := range replicaNames {
-		count, err := r.countLocks(r.t.Context(), name, directory)
-		require.NoError(r.t, err)
-		require.Equal(r.t, expectedCount, count, "the list of replica %s", name)
+		require.Equal(r.t, expectedCount, countListedLocks(name), "the list of replica %s", name)
 		require.Equal(r.t, expectedCount, r.countFeedLocks(name, directory), "the feed of replica %s", name)
 	}
 	return expectedCount
