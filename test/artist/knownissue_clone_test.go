@@ -94,26 +94,6 @@ func TestKnownIssueStockPullDropsTheRevertOfACherryPickedCommit(t *testing.T) {
 	bob.expectFile(cheatsPath, "on\n")
 }
 
-func TestKnownIssueMergeDropsThePushedRevertOfASquashedChange(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
-	alice.RunGit("switch", "-c", "props")
-	alice.CommitFile("feature.txt", "feature\n")
-	alice.CommitFile(cheatsPath, "on\n")
-	alice.RunGit("push", "-u", "origin", "props")
-	bob.Run("sh", "-c", "git fetch && git merge --squash origin/props && git commit -m Squash && git push")
-	alice.RunGit("revert", "--no-edit", "HEAD")
-	alice.CommitFile("later.txt", "later\n")
-	alice.RunGit("push")
-
-	bob.runWronglyAccepted("causal", "merge", "props")
-	bob.runWronglyAccepted("causal", "submit")
-
-	bob.expectFile("later.txt", "later\n")
-	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
-	s.expectPushed("main", cheatsPath, "on\n")
-}
-
 func TestKnownIssuePushOfAnotherCommitThanHeadPublishesACarry(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
@@ -281,4 +261,16 @@ func TestKnownIssueAdvisedLockInASubdirectoryTakesANamesake(t *testing.T) {
 
 	testcluster.FailIfFixed(t, !strings.Contains(output, namesake), output)
 	s.expectLocks(namesake + ":bob")
+}
+
+func TestKnownIssueStockMergeDropsThePushedRevertOfASquashedChange(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := landAsSquash(s)
+	alice.Run("sh", "-c", revertHead+" && git push")
+
+	bob.runWronglyAccepted("pull", "--no-rebase", "origin", "props")
+	bob.runWronglyAccepted("push")
+
+	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
+	s.expectPushed("main", cheatsPath, "on\n")
 }

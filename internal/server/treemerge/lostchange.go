@@ -27,10 +27,21 @@ func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCo
 		return nil, err
 	}
 	bases, err := m.Workspace.FindMergeBases(parents[0], parents[1])
-	if err != nil || len(bases) != 1 {
-		return nil, err
+	// Git merges several bases into one. findLostRevert ignores a base that does not give Git's result for the file.
+	for _, base := range bases {
+		baseReverts, err := m.listLostRevertsFromBase(ctx, base, [...]oid.ID{parents[0], parents[1], merge, tip}, copiedCommits)
+		if err != nil {
+			return nil, err
+		}
+		reverts = append(reverts, baseReverts...)
 	}
-	exactBase, err := m.addCopiedChanges(ctx, bases[0], copiedCommits)
+	return reverts, err
+}
+
+// listLostRevertsFromBase is ListLostReverts for one merge base. commits are the two parents, the merge and the tip.
+func (m Merger) listLostRevertsFromBase(ctx context.Context, base oid.ID, commits [4]oid.ID, copiedCommits []oid.ID) (reverts []LostRevert, _ error) {
+	parents, merge := commits[:2], commits[2]
+	exactBase, err := m.addCopiedChanges(ctx, base, copiedCommits)
 	if err != nil {
 		return nil, ignoreConflict(err)
 	}
@@ -38,12 +49,12 @@ func (m Merger) ListLostReverts(ctx context.Context, merge, tip oid.ID, copiedCo
 	if err != nil {
 		return nil, err
 	}
-	err = m.Workspace.DiffCommits(ctx, bases[0], exactBase, func(copied gitstore.Change) error {
+	err = m.Workspace.DiffCommits(ctx, base, exactBase, func(copied gitstore.Change) error {
 		path, err := m.resolveMovedPath(parents, copied.Path, destinations[copied.Path])
 		if err != nil {
 			return err
 		}
-		revert, err := m.findLostRevert(ctx, copied, path, [...]oid.ID{parents[0], parents[1], merge, tip})
+		revert, err := m.findLostRevert(ctx, copied, path, commits)
 		if revert != nil {
 			reverts = append(reverts, *revert)
 		}

@@ -225,6 +225,9 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 		}
 	}
 	merge, err := s.workingCopy.MergeLandedWork(ctx, job.ours, job.theirs, s.newOwnCommitFilter(ctx, job.ours, job.sourceBranch))
+	if err == nil && job.sourceBranch != s.workingCopy.Branch {
+		err = s.workingCopy.AddIncomingRevertConflicts(ctx, &merge)
+	}
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ type Merge struct {
 	Corrected []string
 	// copiesBase is Base with the commits that both sides have as copies, or zero if there are none.
 	copiesBase oid.ID
-	// copiedCommits are those commits on the side of Ours.
+	// copiedCommits are those commits, on both sides.
 	copiedCommits []oid.ID
 	// ambiguousPaths are the files in which Ours makes and undoes a change that Theirs may have made independently.
 	ambiguousPaths []string

@@ -51,7 +51,7 @@ func (c *Copy) MergeLandedWork(ctx context.Context, ours, theirs oid.ID, isOwn C
 			return merge, err
 		}
 	}
-	err = c.mergeRepeatedChanges(ctx, &merge, pairs, isOwn)
+	err = c.mergeRepeatedChanges(ctx, &merge, ours, pairs, isOwn)
 	return merge, err
 }
 
@@ -92,7 +92,7 @@ func (c *Copy) mergeOverCopies(ctx context.Context, merge Merge, pairs []commitP
 		if !isLeftOwn && !isRightOwn {
 			continue
 		}
-		merge.copiedCommits = append(merge.copiedCommits, pair.left)
+		merge.copiedCommits = append(merge.copiedCommits, pair.left, pair.right)
 		// As in Git's own virtual bases, conflict markers make the merge conflict unless the sides agree.
 		picked, err := c.PickCommit(ctx, base, pair.left)
 		if err == nil {

@@ -17,10 +17,10 @@ type fileChange struct {
 }
 
 // mergeRepeatedChanges merges one commit at a time each file that both sides changed and
-// several commits of merge.Ours did, because merge.Theirs may have an intermediate version.
-// pairs is the result of findCopies for the sides of merge.
-func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, pairs []commitPair, isOwn CommitFilter) error {
-	changesByPath, err := c.listFileChanges(ctx, merge.Ours, merge.Theirs)
+// several commits of side did, because the other side may have an intermediate version.
+// side is merge.Ours or merge.Theirs. pairs is the result of findCopies for the sides of merge.
+func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.ID, pairs []commitPair, isOwn CommitFilter) error {
+	changesByPath, err := c.listFileChanges(ctx, side, merge.getOtherSide(side))
 	if err != nil {
 		return err
 	}
@@ -30,12 +30,13 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, pairs []c
 	}
 	isPicked := func(change fileChange) bool { return hasCopy[change.commit] }
 	filesByOutcome := map[seriesOutcome][]File{}
-	for _, changes := range changesByPath {
+	isCorrected := MatchFiles(merge.Corrected)
+	for path, changes := range changesByPath {
 		changes = slices.DeleteFunc(changes, func(change fileChange) bool { return slices.Contains(merge.copiedCommits, change.commit) })
-		if len(changes) < 2 {
+		if len(changes) < 2 || (side != merge.Ours && isCorrected(path)) {
 			continue
 		}
-		file, outcome, err := c.mergeFileSeries(ctx, *merge, changes, isPicked, isOwn)
+		file, outcome, err := c.mergeFileSeries(ctx, *merge, side, changes, isPicked, isOwn)
 		if err != nil {
 			return err
 		}
@@ -58,6 +59,22 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, pairs []c
 		return err
 	}
 	return c.addHiddenConflicts(ctx, merge, filesByOutcome[seriesSharesVersion])
+}
+
+// AddIncomingRevertConflicts adds a conflict to merge, a result of MergeLandedWork, for each
+// file in which merge.Theirs makes and undoes a change that merge.Ours has, as from a squash.
+func (c *Copy) AddIncomingRevertConflicts(ctx context.Context, merge *Merge) error {
+	if merge.Base.IsZero() || merge.Base == merge.Ours {
+		return nil
+	}
+	return c.mergeRepeatedChanges(ctx, merge, merge.Theirs, nil, func(oid.ID) (bool, error) { return false, nil })
+}
+
+func (m Merge) getOtherSide(side oid.ID) oid.ID {
+	if side == m.Ours {
+		return m.Theirs
+	}
+	return m.Ours
 }
 
 // hasAmbiguousRevert reports whether a rebase of local would silently undo a change of target for which a merge conflicts.
@@ -88,58 +105,62 @@ const (
 	seriesSharesVersion                  // The file is a newer base version.
 )
 
-// mergeFileSeries decides the file of changes. isPicked selects those of which merge.Theirs has a cherry-pick or the original.
+// mergeFileSeries decides the file of changes, which side made. isPicked selects those of which the other side has a cherry-pick or the original.
 func (c *Copy) mergeFileSeries(
-	ctx context.Context, merge Merge, changes []fileChange, isPicked func(fileChange) bool, isOwn CommitFilter,
+	ctx context.Context, merge Merge, side oid.ID, changes []fileChange, isPicked func(fileChange) bool, isOwn CommitFilter,
 ) (File, seriesOutcome, error) {
 	last := changes[len(changes)-1]
 	path := last.New.Path
-	versions, err := c.LookUpVersions(path, cmp.Or(merge.copiesBase, merge.Base), merge.Ours, merge.Theirs)
+	versions, err := c.LookUpVersions(path, cmp.Or(merge.copiesBase, merge.Base), side, merge.getOtherSide(side))
 	if err != nil || versions[0] == versions[2] {
 		return File{}, seriesKeepsGitResult, err
 	}
-	series, theirs := selectSeries(changes, versions[0], versions[1]), versions[2]
-	file, isMerged, applyError := applyFileChanges(ctx, theirs, series, c.MergeFile)
+	series, other := selectSeries(changes, versions[0], versions[1]), versions[2]
+	file, isMerged, applyError := applyFileChanges(ctx, other, series, c.MergeFile)
 	gitResult, lookUpError := c.LookUpInTree(merge.Tree, path)
 	isGitConflict := slices.Contains(merge.Conflicts, path)
 	if err := cmp.Or(applyError, lookUpError); err != nil || (isMerged && file == gitResult && !isGitConflict) {
 		return File{}, seriesKeepsGitResult, err
 	}
 	isOwnChange, err := isOwn(last.commit)
-	if err != nil || (!isOwnChange && !slices.ContainsFunc(changes, isPicked)) {
+	// The server's plan decides a binary by its chain.
+	if err != nil || (!isOwnChange && slices.ContainsFunc(versions, c.IsBinaryBlob)) {
 		return File{}, seriesKeepsGitResult, err
 	}
 	// The merge by lines only spares most files this slower one.
 	mergeFile := c.newDriverMerger(merge.Ours)
 	if isMerged {
-		file, isMerged, err = applyFileChanges(ctx, theirs, series, mergeFile)
+		file, isMerged, err = applyFileChanges(ctx, other, series, mergeFile)
 	}
 	switch {
 	case err != nil, isGitConflict && (!isMerged || !isOwnChange):
 		return File{}, seriesKeepsGitResult, err
 	case !isMerged:
-		return c.findSharedVersion(ctx, merge, changes)
+		return c.findSharedVersion(ctx, merge.Base, merge.getOtherSide(side), changes)
 	case file == gitResult && !isGitConflict:
 		return File{}, seriesKeepsGitResult, nil
 	}
 	// file may undo a change that merge.Theirs has. Equal content does not prove that it is the user's change, but a cherry-pick does.
 	if remaining := slices.DeleteFunc(slices.Clone(series), isPicked); isOwnChange && len(remaining) < len(series) {
-		if rebased, isMerged, err := applyFileChanges(ctx, theirs, remaining, mergeFile); err != nil || (isMerged && rebased == file) {
+		if rebased, isMerged, err := applyFileChanges(ctx, other, remaining, mergeFile); err != nil || (isMerged && rebased == file) {
 			return file, seriesMerged, err
 		}
 	}
 	if isGitConflict {
 		return File{Path: path}, seriesKeepsGitConflict, nil
 	}
+	if side != merge.Ours {
+		file, gitResult = gitResult, file
+	}
 	file, err = c.writeConflict(ctx, merge.Ours, file, gitResult)
 	return file, seriesConflicts, err
 }
 
-// findSharedVersion returns the newest intermediate version of changes that merge.Theirs
+// findSharedVersion returns the newest intermediate version of changes that base..tip
 // has had and changed further, if there is one. Its results are those of mergeFileSeries.
-func (c *Copy) findSharedVersion(ctx context.Context, merge Merge, changes []fileChange) (File, seriesOutcome, error) {
+func (c *Copy) findSharedVersion(ctx context.Context, base, tip oid.ID, changes []fileChange) (File, seriesOutcome, error) {
 	for _, change := range slices.Backward(changes) {
-		hadContent, err := c.HadContent(ctx, merge.Base, merge.Theirs, change.New.Path, change.New.ID)
+		hadContent, err := c.HadContent(ctx, base, tip, change.New.Path, change.New.ID)
 		if err != nil || (hadContent && change.New == changes[len(changes)-1].New) {
 			return File{}, seriesKeepsGitResult, err
 		}
