@@ -34,17 +34,6 @@ func (s *studio) saveOverPlaceholder(a artist) {
 	a.RunGit("add", crate)
 }
 
-func TestKnownIssueStockPushPublishesASaveOverAPlaceholder(t *testing.T) {
-	s := newStudio(t)
-	bob := s.joinWithClone("bob", "a")
-	s.saveOverPlaceholder(bob)
-	bob.RunGit("commit", "-m", "Add a crate")
-
-	bob.runWronglyAccepted("push")
-
-	s.expectPushed("main", crate, "unrelated")
-}
-
 func TestKnownIssueSubmitWithoutHooksPublishesAStagedSaveOverAPlaceholder(t *testing.T) {
 	s := newStudio(t)
 	bob := s.join("bob", "a")
@@ -141,13 +130,13 @@ func TestKnownIssueStockAbortOverwritesAnUncommittedEdit(t *testing.T) {
 	require.Empty(t, alice.RunGit("stash", "list"))
 }
 
-func TestKnownIssueUncommittedEditOfAPlainBinaryResolvesAConflict(t *testing.T) {
+func TestKnownIssueUncommittedEditOfAPlainBinaryResolvesAConflictWithoutSetup(t *testing.T) {
 	s := newStudio(t)
 	const binaryPath, staleEdit = "logo.bin", "\x00an edit of v1"
 	alice := s.join("alice", "a")
 	alice.CommitFile(binaryPath, "\x00v0")
 	alice.RunGit("push")
-	bob := s.joinWithClone("bob", "a")
+	bob := s.join("bob", "a")
 	alice.edit(binaryPath, "\x00v1")
 	alice.edit(binaryPath, "\x00v2")
 	bob.CommitFile(binaryPath, "\x00v1")

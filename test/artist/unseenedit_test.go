@@ -64,3 +64,90 @@ func TestLockReplacesAPlaceholderInAFullClone(t *testing.T) {
 	bob.expectFile(harbor, "harbor v1")
 	bob.edit(harbor, "harbor v2")
 }
+
+func TestStockPushRefusesASaveOverAPlaceholder(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.saveOverPlaceholder(bob)
+	bob.RunGit("commit", "-m", "Add a crate")
+	bob.RunGit("switch", "--create", "other", "HEAD~")
+
+	bob.runCure(bob.RunExpectingFailure("lacks the content", "git", "push", "origin", "main"))
+
+	bob.RunGit("push", "origin", "main")
+	require.Equal(t, "unrelated", bob.readRescued(crate))
+	s.expectPushed("main", crate, "crate v1")
+}
+
+const logoPath = "logo.bin"
+
+// pullOverEditedBinary returns a clone whose pull has conflicted at logoPath, which has no attribute and an uncommitted edit.
+func pullOverEditedBinary(s *studio) artist {
+	alice := s.join("alice", "a")
+	alice.CommitFile(logoPath, "\x00v0")
+	alice.RunGit("push")
+	bob := s.joinWithClone("bob", "a")
+	alice.edit(logoPath, "\x00v1")
+	alice.edit(logoPath, "\x00v2")
+	bob.CommitFile(logoPath, "\x00v1")
+	bob.WriteFile(logoPath, "\x00an edit of v1")
+	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--no-rebase")
+	return bob
+}
+
+func TestEditFromBeforeAConflictIsNoResolution(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"git push", causalSubmit} {
+		for adviceIndex, expected := range []string{"\x00v2", "\x00an edit of v1"} {
+			t.Run(fmt.Sprint(command, " advice ", adviceIndex), func(t *testing.T) {
+				s := newStudio(t)
+				bob := pullOverEditedBinary(s)
+				bob.RunGit("commit", "--all", "--no-edit")
+				bob.RunGit("lfs", "lock", logoPath)
+
+				bob.Run("sh", "-c", listCures(bob.RunExpectingFailure("lacks the content", "sh", "-c", command))[adviceIndex])
+
+				if adviceIndex == 0 {
+					require.Equal(t, "\x00an edit of v1", bob.readRescued(logoPath))
+					bob.Run("sh", "-c", command)
+				}
+				bob.expectFile(logoPath, expected)
+				s.expectPushed("main", logoPath, expected)
+			})
+		}
+	}
+}
+
+func TestSaveAfterAConflictIsAResolution(t *testing.T) {
+	s := newStudio(t)
+	bob := pullOverEditedBinary(s)
+	bob.WriteFile(logoPath, "\x00both edits")
+	bob.runCausal("status")
+	bob.RunGit("commit", "--all", "--no-edit")
+	bob.RunGit("lfs", "lock", logoPath)
+
+	bob.RunGit("push")
+
+	s.expectPushed("main", logoPath, "\x00both edits")
+}
+
+func TestSaveOverAMovedPlaceholderIsRefused(t *testing.T) {
+	const box = "Props/Box.uasset"
+	const move, save = "git mv " + crate + " " + box, "printf unrelated >"
+	runForEachCommand(t, func(s *studio, command string) {
+		bob := s.joinWithClone("bob", "a")
+		s.join("alice", "a").edit(crate, "crate v1")
+		bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+		bob.RunGit("lfs", "lock", crate)
+		bob.Run("sh", "-c", command)
+
+		bob.runCure(bob.RunExpectingFailure("lacks the content", "git", "causal", "submit", "-m", "Move"))
+
+		require.Equal(s.t, "unrelated", bob.readRescued(box))
+		bob.expectChanges()
+		bob.expectFile(crate, "crate v1")
+		bob.Run("sh", "-c", "cp "+crate+" "+box+" && printf ' edited' >>"+box+" && git rm "+crate)
+		bob.runCausal("submit", "-m", "Move")
+		s.expectPushed("main", box, "crate v1 edited")
+	}, move+" && "+save+box, move+" && "+save+box+" && git commit --all -m Save", save+crate+" && git add --all && "+move)
+}

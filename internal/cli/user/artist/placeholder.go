@@ -5,14 +5,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
-const unseenCause = "you saved over a placeholder, or outside the directories that you checked out"
+const (
+	unseenCause = "you saved over a placeholder, outside the directories that you checked out, or before a merge that conflicted there"
+	// overwriteUnseenKey is the setting that does for "git push" what --overwrite-unseen does for a submit.
+	overwriteUnseenKey = "causal.overwriteunseen"
+)
 
 // replaceLockedPlaceholders gives an editor the contents of locks' files. The locks are held even if it fails.
 func (s *Session) replaceLockedPlaceholders(ctx context.Context, locks []api.Lock) error {
@@ -44,10 +54,44 @@ func (s *Session) refuseUnseenEdits(ctx context.Context, options SubmitOptions, 
 		return err
 	}
 	options.OverwriteUnseen = true
+	return refuseUnseenPaths(s.workingCopy, paths, "", options.formatCommitCommand())
+}
+
+// refuseUnseenPush is refuseUnseenEdits for a "git push" of refspec.
+func refuseUnseenPush(ctx context.Context, config gitcli.Config, remoteName, refspec string) error {
+	source, refName, _ := strings.Cut(refspec, ":")
+	isBranch := strings.HasPrefix(refName, api.BranchRefPrefix) || strings.HasPrefix(refName, api.SubmitRefPrefix)
+	mayHaveUnseen := config.Get("core.sparsecheckout") == "true" || workcopy.HasUnseenVersions(os.Getenv("GIT_DIR"))
+	if source == "" || !isBranch || !mayHaveUnseen || os.Getenv(worktree.SkipVariable) != "" || config.Get(overwriteUnseenKey) == "true" {
+		return nil
+	}
+	workingCopy, err := workcopy.Open(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer workingCopy.Close()
+	commit, err := workingCopy.ResolveCommit(ctx, source)
+	if err != nil || workingCopy.Remote != remoteName {
+		return err
+	}
+	paths, err := workingCopy.ListUnseenEdits(ctx, nil, commit)
+	if len(paths) == 0 {
+		return err
+	}
+	rescuePrefix := ""
+	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch && branch != workingCopy.Branch {
+		rescuePrefix = "git switch " + explain.QuotePaths(branch) + " && "
+	}
+	return refuseUnseenPaths(workingCopy, paths, rescuePrefix,
+		shellescape.QuoteCommand([]string{"git", "-c", overwriteUnseenKey + "=true", "push", remoteName, refspec}))
+}
+
+func refuseUnseenPaths(workingCopy *workcopy.Copy, paths []string, rescuePrefix, overwriteCommand string) error {
 	return refuse(CodeLocalEdits,
 		"Your edit lacks the content of "+describePaths(paths)+": "+unseenCause+". Nothing was pushed.",
-		"Save your version, and return to the branch's:  git causal rescue "+explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...),
-		"Or, to replace that content on purpose:  "+options.formatCommitCommand())
+		"Save your version, and return to the branch's:  "+rescuePrefix+
+			"git causal rescue "+explain.QuotePaths(mapSlice(paths, workingCopy.GetRelativePath)...),
+		"Or, to replace that content on purpose:  "+overwriteCommand)
 }
 
 // markPlaceholders corrects the reports of placeholders, and of the edits of a version that was never on disk.

@@ -61,6 +61,9 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		}
 	}
 	result, err := origin.RunTransport(ctx, remoteName, replicaURL, func(refspec string) error {
+		if err := refuseUnseenPush(ctx, config, remoteName, refspec); err != nil {
+			return err
+		}
 		return checkStockPush(ctx, remoteName, refspec, credentials, reporter)
 	})
 	if err == nil && len(result.FetchedTips) > 0 {

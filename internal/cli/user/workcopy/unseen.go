@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2/maybe"
@@ -19,7 +20,8 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// A version is unseen if its content was never on disk: the file was a placeholder, or outside the sparse checkout.
+// A version is unseen if its content was never on disk: the file was a placeholder, was outside the sparse checkout,
+// or had an uncommitted edit that Git left in place when a merge conflicted there.
 // The index shows that only until the file is staged or stashed, so a save over such a version is recorded.
 
 const (
@@ -68,21 +70,65 @@ func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
 	return maybe.WriteFile(path, encoded.Bytes(), 0o666)
 }
 
-// RecordIndex notes the saves over placeholders, and then takes the snapshot that shows what a later staged edit replaces.
+// RecordIndex notes the edits of unseen versions, and then takes the snapshot that shows what a later staged edit replaces.
 func (c *Copy) RecordIndex(ctx context.Context) error {
-	if err := c.recordOverwrittenPlaceholders(ctx); err != nil {
+	if err := c.recordUnseenVersions(ctx); err != nil {
 		return err
 	}
 	return c.GetWorktree().SnapshotIndex()
 }
 
-func (c *Copy) recordOverwrittenPlaceholders(ctx context.Context) error {
+func (c *Copy) recordUnseenVersions(ctx context.Context) error {
 	return c.updateUnseenVersions(func(versions unseenVersions) error {
 		if err := c.followUnseenVersions(ctx, versions); err != nil {
 			return err
 		}
+		if err := c.followUndoneMoves(versions); err != nil {
+			return err
+		}
+		if err := c.addConflictingVersions(ctx, versions); err != nil {
+			return err
+		}
 		return c.addOverwrittenPlaceholders(ctx, versions)
 	})
+}
+
+// HasUnseenVersions reports whether the worktree of gitDirectory has ever recorded an unseen version. It starts no process.
+func HasUnseenVersions(gitDirectory string) bool {
+	_, err := os.Stat(filepath.Join(gitDirectory, unseenName))
+	return err == nil
+}
+
+// addConflictingVersions adds the incoming version of each unmergeable conflict whose working file has an edit
+// from before the merge. "git add" would make that edit the resolution.
+func (c *Copy) addConflictingVersions(ctx context.Context, versions unseenVersions) error {
+	// Git runs the hook before it writes MERGE_HEAD, and names the merged commit in a variable.
+	mergeHead, statError := os.Stat(filepath.Join(c.gitDirectory, "MERGE_HEAD"))
+	isInMergeCommand := slices.ContainsFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "GITHEAD_") })
+	if statError != nil && !isInMergeCommand {
+		return ignoreAbsence(statError)
+	}
+	unmerged, err := c.ListUnmerged(ctx)
+	if len(unmerged) == 0 {
+		return err
+	}
+	paths := slices.DeleteFunc(slices.Collect(maps.Keys(unmerged)), func(path string) bool {
+		info, err := c.GetWorktree().Lstat(path)
+		return err != nil || unmerged[path].Theirs.IsAbsent() || (statError == nil && !info.ModTime().Before(mergeHead.ModTime()))
+	})
+	isUnmergeable, err := c.FindUnmergeableOnDisk(ctx, paths)
+	if err != nil {
+		return err
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !isUnmergeable[path] || c.HasWorkingMarkers(path) })
+	working, err := c.ReadWorkingFiles(ctx, paths, false)
+	for _, file := range working {
+		if conflict := unmerged[file.Path]; !file.IsAbsent() && file.ID != conflict.Ours.ID && file.ID != conflict.Theirs.ID {
+			// A later save is the user's resolution.
+			versions[getVersion(conflict.Theirs)] = unseenVersion{EditID: file.ID, IsSeen: true}
+		}
+	}
+	return err
 }
 
 func isPointerSized(file worktree.IndexedFile) bool {
@@ -114,6 +160,28 @@ func (c *Copy) followUnseenVersions(ctx context.Context, versions unseenVersions
 		key := indexed[file.Path].Version
 		if version := versions[key]; file.ID != key.ID && (!version.IsSeen || version.EditID == file.ID) {
 			versions[key] = unseenVersion{EditID: file.ID}
+		}
+	}
+	return err
+}
+
+// followUndoneMoves marks each of versions as seen whose path has no file, and whose content Git has checked out at another path.
+func (c *Copy) followUndoneMoves(versions unseenVersions) error {
+	keysByID := map[oid.ID][]worktree.Version{}
+	for key, version := range versions {
+		if !version.IsSeen && !c.IsOnDisk(key.Path) {
+			keysByID[key.ID] = append(keysByID[key.ID], key)
+		}
+	}
+	if len(keysByID) == 0 {
+		return nil
+	}
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
+		return len(keysByID[file.ID]) > 0 && file.GetSize() > 0 && !isPointerSized(file)
+	})
+	for _, file := range indexed {
+		for _, key := range keysByID[file.ID] {
+			versions[key] = unseenVersion{EditID: versions[key].EditID, IsSeen: true}
 		}
 	}
 	return err
@@ -173,7 +241,7 @@ func (c *Copy) ConfirmReplacement(replaced Inventory) error {
 // ListUnseenEdits returns the paths at which a change in changedPaths, or an unpushed commit of the user up to tip, replaces an
 // unseen version. tip may be zero.
 func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip oid.ID) (paths []string, _ error) {
-	if err := c.recordOverwrittenPlaceholders(ctx); err != nil {
+	if err := c.recordUnseenVersions(ctx); err != nil {
 		return nil, err
 	}
 	var versions unseenVersions
@@ -187,6 +255,13 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 	if err != nil {
 		return nil, err
 	}
+	paths = versions.listUnseenMoves(edits)
+	edits = slices.DeleteFunc(edits, func(edit Difference) bool { return !edit.Old.Mode.IsRegular() || edit.New.Mode == 0 })
+	resolvedPaths, err := c.listUnseenResolutions(ctx, tip, versions)
+	if err != nil {
+		return nil, err
+	}
+	paths = append(paths, resolvedPaths...)
 	omitted, err := c.findOmittedVersions(ctx, edits)
 	if err != nil {
 		return nil, err
@@ -194,8 +269,7 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 	maps.DeleteFunc(omitted, func(key worktree.Version, _ unseenVersion) bool { _, isKnown := versions[key]; return isKnown })
 	maps.Copy(versions, omitted)
 	for _, edit := range edits {
-		version, isKnown := versions[getVersion(edit.Old)]
-		if isKnown && (!version.IsSeen || (version.EditID == edit.New.ID && !version.EditID.IsZero())) {
+		if versions.isUnseenBy(getVersion(edit.Old), edit.New.ID) {
 			paths = append(paths, edit.Old.Path)
 		}
 	}
@@ -203,8 +277,62 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 		c.updateUnseenVersions(func(stored unseenVersions) error { maps.Copy(stored, omitted); return nil })
 }
 
-// listOwnEdits returns the edits of existing files in changedPaths, with the staged content if there is
-// any, and those of ListOwnDifferences.
+// isUnseenBy reports whether the author of the content editID never had the version replaced. editID is zero if it is not staged.
+func (v unseenVersions) isUnseenBy(replaced worktree.Version, editID oid.ID) bool {
+	version, isKnown := v[replaced]
+	return isKnown && (!version.IsSeen || (version.EditID == editID && !editID.IsZero()))
+}
+
+// listUnseenMoves returns both paths of each move in changes whose file was saved over an unseen version, before or after the move.
+func (v unseenVersions) listUnseenMoves(changes []Difference) (paths []string) {
+	deletedPaths, createdPaths, createdFiles := map[oid.ID]string{}, map[oid.ID]string{}, map[string]File{}
+	for _, change := range changes {
+		if change.New.Mode == 0 {
+			deletedPaths[change.Old.ID] = change.Old.Path
+		} else if change.Old.IsAbsent() {
+			createdPaths[change.New.ID], createdFiles[change.New.Path] = change.New.Path, change.New
+		}
+	}
+	for key, version := range v {
+		source := deletedPaths[key.ID]
+		if created, isCreated := createdFiles[key.Path]; source != "" && isCreated && v.isUnseenBy(key, created.ID) {
+			paths = append(paths, source, created.Path)
+		} else if source == key.Path && !version.EditID.IsZero() && createdPaths[version.EditID] != "" {
+			paths = append(paths, source, createdPaths[version.EditID])
+		}
+	}
+	return paths
+}
+
+// listUnseenResolutions returns the paths at which an unpushed merge up to tip replaces one of versions with its recorded edit.
+func (c *Copy) listUnseenResolutions(ctx context.Context, tip oid.ID, versions unseenVersions) (paths []string, _ error) {
+	if tip.IsZero() || len(versions) == 0 {
+		return nil, nil
+	}
+	merges, err := c.ListUnpushed(ctx, tip, "--merges")
+	for _, merge := range merges {
+		commit, err := c.ReadCommit(merge)
+		if err != nil {
+			return nil, err
+		}
+		for key, version := range versions {
+			files, err := c.LookUpVersions(key.Path, append([]oid.ID{merge}, commit.Parents...)...)
+			if err != nil {
+				return nil, err
+			}
+			isInParent := func(id oid.ID) bool {
+				return slices.ContainsFunc(files[1:], func(file File) bool { return file.ID == id })
+			}
+			if !files[0].IsAbsent() && files[0].ID == version.EditID && isInParent(key.ID) && !isInParent(version.EditID) {
+				paths = append(paths, key.Path)
+			}
+		}
+	}
+	return paths, err
+}
+
+// listOwnEdits returns the changes of changedPaths and those of ListOwnDifferences. New has
+// a mode unless the file is deleted, and no ID for content that is not staged.
 func (c *Copy) listOwnEdits(ctx context.Context, changedPaths []string, tip oid.ID) ([]Difference, error) {
 	committed, err := c.LookUpFiles(c.Head, changedPaths)
 	if err != nil {
@@ -214,17 +342,17 @@ func (c *Copy) listOwnEdits(ctx context.Context, changedPaths []string, tip oid.
 	stagedByPath := indexByPath(staged)
 	var edits []Difference
 	for _, file := range committed {
-		if file.Mode.IsRegular() && c.IsOnDisk(file.Path) {
-			edits = append(edits, Difference{Old: file, New: stagedByPath[file.Path]})
+		changed := File{Path: file.Path}
+		if c.IsOnDisk(file.Path) {
+			changed.Mode, changed.ID = object.ModeFile, stagedByPath[file.Path].ID
 		}
+		edits = append(edits, Difference{Old: file, New: changed})
 	}
 	if err != nil || tip.IsZero() {
 		return edits, err
 	}
 	differences, err := c.ListOwnDifferences(ctx, tip)
-	return append(edits, slices.DeleteFunc(differences, func(edit Difference) bool {
-		return !edit.Old.Mode.IsRegular() || edit.New.IsAbsent() || edit.Old.ID == edit.New.ID
-	})...), err
+	return append(edits, slices.DeleteFunc(differences, func(edit Difference) bool { return edit.Old.ID == edit.New.ID })...), err
 }
 
 // IsSparse reports a sparse checkout.
