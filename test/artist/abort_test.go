@@ -217,3 +217,80 @@ func TestAbortKeepsASecondSaveOfACommittedEdit(t *testing.T) {
 		})
 	}
 }
+
+func TestAbortStashesATextEditThatTheRebaseHasCommitted(t *testing.T) {
+	const readme, mergedPath = "Maps/readme.txt", "merged.txt"
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.CommitFile(mergedPath, seededNotes)
+	alice.RunGit("push")
+	bob := s.joinWithClone("bob", "a")
+	alice.CommitFile(mergedPath, seededNotes+"alice\n")
+	alice.CommitFile(notes, "by alice\n")
+	alice.RunGit("push")
+	bob.CommitFile(mergedPath, "bob\n"+seededNotes)
+	bob.CommitFile(readme, "before the rebase\n")
+	bob.CommitFile(notes, "by bob\n")
+	bob.CommitFile(notes, "by bob again\n")
+	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--rebase")
+	bob.WriteFile(notes, "resolved\n")
+	bob.WriteFile(readme, "in the rebase\n")
+	bob.RunGit("add", "--update")
+	bob.RunExpectingFailure("CONFLICT", "git", "rebase", "--continue")
+
+	require.Contains(t, bob.runCausal("abort"), readme)
+
+	bob.expectChanges()
+	require.Equal(t, readme+"\n"+notes, bob.RunGit("stash", "show", "--name-only"))
+	bob.RunExpectingFailure("conflict in "+notes, "git", "stash", "pop")
+	bob.expectFile(readme, "in the rebase\n")
+}
+
+func TestAbortLeavesNoIncomingFile(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		alice := s.join("alice", "a")
+		alice.RunGit("switch", "--create", "other")
+		alice.CommitFile("other.txt", "other\n")
+		alice.RunGit("switch", "--create", "props", "main")
+		alice.WriteFile("incoming.txt", "incoming\n")
+		alice.RunGit("add", "incoming.txt")
+		alice.CommitFile(notes, "by alice\n")
+		alice.RunGit("push", "origin", "props", "other")
+		bob := s.joinWithClone("bob", "a")
+		bob.CommitFile(notes, "by bob\n")
+		bob.RunExpectingFailure("conflict", "sh", "-c", command)
+		bob.expectFile("incoming.txt", "incoming\n")
+		bob.WriteFile(harbor, "unstaged")
+		bob.WriteFile(docks, "staged")
+		bob.RunGit("add", docks)
+
+		require.Contains(s.t, bob.runCausal("abort"), "Canceled")
+
+		bob.expectFile(harbor, "unstaged")
+		if strings.HasPrefix(command, "git causal") {
+			bob.expectChanges("M  "+docks, " M "+harbor)
+			require.Empty(s.t, bob.RunGit("stash", "list"))
+		} else {
+			bob.expectChanges(" M " + harbor)
+			require.Equal(s.t, "staged", bob.RunGit("cat-file", "--filters", "stash:"+docks))
+		}
+	}, "git causal merge --squash props", "git merge --squash origin/props", "git merge origin/other origin/props",
+		"git format-patch --stdout -1 origin/props | git am --3way")
+}
+
+func TestAbortStashesAnEditThatGitAmHasCommitted(t *testing.T) {
+	bob := newStudio(t).joinWithClone("bob", "a")
+	for _, content := range []string{"first\n", "second\n", "third\n"} {
+		bob.CommitFile(notes, content)
+	}
+	bob.RunExpectingFailure("CONFLICT", "sh", "-c", "git format-patch --stdout -2 HEAD~ | git am --3way")
+	bob.WriteFile(notes, "resolved\n")
+	bob.WriteFile(harbor, "saved meanwhile")
+	bob.RunGit("add", "--update")
+	bob.RunExpectingFailure("CONFLICT", "git", "am", "--continue")
+
+	bob.runCausal("abort")
+
+	bob.expectChanges()
+	require.Equal(t, "saved meanwhile", bob.RunGit("cat-file", "--filters", "stash:"+harbor))
+}

@@ -221,23 +221,6 @@ func TestKnownIssueLibgit2CannotOpenASparseClone(t *testing.T) {
 	require.ErrorContains(t, err, "sdir")
 }
 
-func TestKnownIssueAbortDropsATextEditThatTheRebaseHasCommitted(t *testing.T) {
-	const readme = "Maps/readme.txt"
-	bob := stopAtTextConflict(newStudio(t), "pull --rebase")
-	bob.runCausal("abort")
-	bob.WriteFile(readme, "before the rebase\n")
-	bob.RunGit("commit", "--all", "--amend", "--no-edit")
-	bob.RunExpectingFailure("CONFLICT", "git", "pull", "--rebase")
-	bob.WriteFile(notes, "resolved\n")
-	bob.WriteFile(readme, "in the rebase\n")
-	bob.RunGit("commit", "--all", "--message", "Resolve")
-
-	output := bob.runCausal("abort")
-
-	testcluster.FailIfFixed(t, bob.ReadFile(readme) == "in the rebase\n" || bob.RunGit("stash", "list") != "", output)
-	bob.expectFile(readme, "before the rebase\n")
-}
-
 func TestKnownIssueAdvisedLockInASubdirectoryTakesANamesake(t *testing.T) {
 	const namesake = "Plugin/" + harbor
 	s := newStudio(t)

@@ -19,7 +19,7 @@ type AbortResult struct {
 
 // Abort cancels the unfinished Git operation, and keeps the uncommitted edits. It needs no server.
 func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
-	result := AbortResult{Operation: s.workingCopy.GetOperationInProgress()}
+	result := AbortResult{Operation: s.workingCopy.GetAbortableOperation()}
 	if result.Operation == "" {
 		return result, nil
 	}

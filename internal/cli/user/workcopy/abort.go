@@ -5,11 +5,25 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"causal.example/causal/internal/git/oid"
 )
+
+// squashOperation is an uncommitted squash. Git has no command to continue or abort it.
+const squashOperation = "merge --squash"
+
+// GetAbortableOperation is GetOperationInProgress, and also reports an uncommitted squash.
+func (c *Copy) GetAbortableOperation() string {
+	operation := c.GetOperationInProgress()
+	if _, err := os.Stat(filepath.Join(c.gitDirectory, "SQUASH_MSG")); err == nil && operation == "" {
+		return squashOperation
+	}
+	return operation
+}
 
 // uncommittedEdit is a change that the user made, as opposed to the unfinished operation.
 type uncommittedEdit struct {
@@ -29,7 +43,7 @@ type StashedEdits struct {
 // would reset. An edit of a version that the abort removes goes to a new stash. Only the resolutions of
 // conflicts in text files are discarded. If it is interrupted, all edits are in the stash.
 func (c *Copy) AbortOperation(ctx context.Context) (StashedEdits, error) {
-	operation, head := c.GetOperationInProgress(), c.Head
+	operation, head := c.GetAbortableOperation(), c.Head
 	isUnstaged, err := c.listPathsResetByAbort(ctx, operation)
 	if err != nil {
 		return StashedEdits{}, err
@@ -87,7 +101,7 @@ func (c *Copy) listPathsResetByAbort(ctx context.Context, operation string) (map
 			return nil, err
 		}
 		isUntracked := versions[0].IsAbsent() && versions[1].IsAbsent()
-		if _, isStaged := staged[change.Path]; isStaged || isMoved(change.Path) || (operation != "merge" && !isUntracked) {
+		if _, isStaged := staged[change.Path]; isStaged || isMoved(change.Path) || (operation != "merge" && operation != squashOperation && !isUntracked) {
 			isUnstaged[change.Path] = isUnstaged[change.Path] || change.isUnstaged
 		}
 	}
@@ -137,6 +151,7 @@ func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]b
 		isConflict := isUnmerged || strings.Contains(resolved, "\t"+path+"\x00")
 		isText := !isUnmergeable[path] && !c.IsBinaryOnDisk(path)
 		if edit, isEdit := c.completeEdit(edit, isUnmerged, isConflict, isText); isEdit {
+			edit.isUncertain = edit.isUncertain || (result.isPartial && (isConflict || edit.staged.ID != edit.base.ID))
 			edits = append(edits, edit)
 		}
 	}
@@ -179,12 +194,11 @@ func (c *Copy) findEditBase(result operationResult, staged File, path string) (F
 func (c *Copy) addCommittedEdits(ctx context.Context, edits []uncommittedEdit) ([]uncommittedEdit, error) {
 	committed, err := c.listEditsInNewCommits(ctx)
 	sortedPaths := listEditPaths(edits)
-	isRebase := c.GetOperationInProgress() == "rebase" // No other operation records which commits it has applied.
-	for _, difference := range committed {
-		if index, isEditedAgain := slices.BinarySearch(sortedPaths, difference.New.Path); !isEditedAgain {
-			edits = append(edits, uncommittedEdit{base: difference.Old, staged: difference.New, working: difference.New, isUncertain: !isRebase})
-		} else if isRebase && edits[index].base == difference.New {
-			edits[index].base = difference.Old
+	for _, edit := range committed {
+		if index, isEditedAgain := slices.BinarySearch(sortedPaths, edit.working.Path); !isEditedAgain {
+			edits = append(edits, edit)
+		} else if edits[index].base == edit.working {
+			edits[index].base, edits[index].isUncertain = edit.base, edit.isUncertain || edits[index].isUncertain
 		}
 	}
 	return edits, err
@@ -247,8 +261,11 @@ func (c *Copy) abortAndRestoreEdits(
 	if err := c.StageFiles(ctx, unstagedPaths); err != nil {
 		return nil, err
 	}
-	branch := c.GetOperationBranch()
-	if err := c.Git.Run(ctx, operation, "--abort"); err != nil {
+	branch, arguments := c.GetOperationBranch(), []string{operation, "--abort"}
+	if operation == squashOperation {
+		arguments = []string{"reset", "--merge"}
+	}
+	if err := c.Git.Run(ctx, arguments...); err != nil {
 		return nil, err
 	}
 	c.Branch = branch

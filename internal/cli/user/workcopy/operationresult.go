@@ -22,6 +22,8 @@ type operationResult struct {
 	written oid.ID
 	// incoming is the tree of the other side, whose version resolves a conflict without being an edit.
 	incoming oid.ID
+	// isPartial reports that the operation may have staged more than written has.
+	isPartial bool
 }
 
 func (c *Copy) recordMergeDraft(tree, theirs oid.ID) error {
@@ -41,7 +43,11 @@ func (c *Copy) computeOperationResult(ctx context.Context) (result operationResu
 	headTree, err := c.GetTreeID(c.Head)
 	incoming, reverted := c.GetIncomingCommit(), c.readPseudoRef("REVERT_HEAD")
 	if err != nil || cmp.Or(incoming, reverted).IsZero() {
-		return operationResult{written: headTree, incoming: headTree}, err
+		operation := c.GetAbortableOperation()
+		if draft := c.readStateIDs(mergeDraftFileName); operation == squashOperation && len(draft) == 3 && draft[1] == c.Head && !c.isStockSquash() {
+			return operationResult{written: draft[0], incoming: draft[0]}, err
+		}
+		return operationResult{written: headTree, incoming: headTree, isPartial: operation == "am" || operation == squashOperation}, err
 	}
 	commit, err := c.ReadCommit(cmp.Or(incoming, reverted))
 	if err != nil {
@@ -66,8 +72,13 @@ func (c *Copy) computeOperationResult(ctx context.Context) (result operationResu
 	}
 	// It fails for unrelated histories. With HEAD's tree, more files count as the user's edits, and none is lost.
 	merged, _, _ := c.mergeTrees(ctx, ours, theirs)
-	result.written = cmp.Or(merged, headTree)
+	result.written, result.isPartial = cmp.Or(merged, headTree), merged.IsZero() || len(c.readStateIDs("MERGE_HEAD")) > 1
 	return result, nil
+}
+
+func (c *Copy) isStockSquash() bool {
+	message, _ := os.ReadFile(filepath.Join(c.gitDirectory, "SQUASH_MSG")) // It is absent outside a squash.
+	return bytes.HasPrefix(message, []byte("Squashed commit of the following:"))
 }
 
 // createMergeSides returns two commits whose merge base has baseTree.
@@ -93,7 +104,7 @@ func (c *Copy) isTextConflict(written File) bool {
 
 // listEditsInNewCommits returns the user's edits in the commits that a rebase, or a cherry-pick or revert of several
 // commits, has made so far. An edit is a version that none of the commits being copied has.
-func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]Difference, error) {
+func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]uncommittedEdit, error) {
 	readFirst := func(names ...string) (id oid.ID) {
 		for _, name := range names {
 			id = cmp.Or(id, cmp.Or(c.readStateIDs(name)...))
@@ -101,6 +112,9 @@ func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]Difference, error) 
 		return id
 	}
 	start := readFirst("rebase-merge/onto", "rebase-apply/onto", "sequencer/head")
+	if c.GetOperationInProgress() == "am" {
+		start, _ = c.ResolveCommit(ctx, "ORIG_HEAD") // Without it, Git's abort drops no commit.
+	}
 	source := cmp.Or(readFirst("rebase-merge/orig-head", "rebase-apply/orig-head"), c.GetIncomingCommit(), start)
 	if start.IsZero() || start == c.Head {
 		return nil, nil
@@ -126,15 +140,54 @@ func (c *Copy) listEditsInNewCommits(ctx context.Context) ([]Difference, error) 
 		paths[index], isCopied[difference.Old.ID.String()] = difference.New.Path, true
 	}
 	isUnmergeable, err := c.FindUnmergeable(ctx, paths)
-	edits := slices.DeleteFunc(differences, func(difference Difference) bool {
-		file := difference.New
-		isMergedText := isCopied[file.Path] && !isUnmergeable[file.Path]
-		return !file.Mode.IsBlob() || isCopied[file.ID.String()] || isMergedText
-	})
-	for index := 0; err == nil && index < len(edits); index++ {
-		edits[index].Old, err = c.findLastCopiedVersion(ctx, start, edits[index].Old, isCopied)
+	if err != nil {
+		return nil, err
 	}
-	return edits, err
+	copiedChanges, copiedError := c.listFileChanges(ctx, source, start, 1)
+	newChanges, newError := c.listFileChanges(ctx, c.Head, start, 1)
+	if err := cmp.Or(copiedError, newError); err != nil {
+		return nil, err
+	}
+	isRebase := c.GetOperationInProgress() == "rebase" // No other operation records which commits it has applied.
+	var edits []uncommittedEdit
+	for _, difference := range differences {
+		file := difference.New
+		edit, isEdit := uncommittedEdit{staged: file, working: file, isUncertain: !isRebase}, true
+		switch {
+		case !file.Mode.IsBlob() || isCopied[file.ID.String()]:
+			continue
+		case isCopied[file.Path] && !isUnmergeable[file.Path]:
+			// The edit is mixed with copied changes, which the branch has again after the abort.
+			edit.isUncertain = true
+			edit.base, isEdit, err = c.findManualChange(ctx, newChanges[file.Path], copiedChanges[file.Path])
+		default:
+			edit.base, err = c.findLastCopiedVersion(ctx, start, difference.Old, isCopied)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isEdit {
+			edits = append(edits, edit)
+		}
+	}
+	return edits, nil
+}
+
+// findManualChange returns the version before the first of newChanges that is no automatic merge of one of originals, in their order.
+func (c *Copy) findManualChange(ctx context.Context, newChanges, originals []fileChange) (base File, isFound bool, _ error) {
+	for _, change := range newChanges {
+		for isAutomatic := false; !isAutomatic; originals = originals[1:] {
+			if len(originals) == 0 {
+				return change.Old, true, nil
+			}
+			merged, isMerged, err := c.MergeFile(ctx, originals[0].Old.ID, change.Old, originals[0].New)
+			if err != nil {
+				return File{}, false, err
+			}
+			isAutomatic = isMerged && merged.ID == change.New.ID
+		}
+	}
+	return File{}, false, nil
 }
 
 // findLastCopiedVersion returns the newest version of original's path in start..HEAD that isCopied has, or original.

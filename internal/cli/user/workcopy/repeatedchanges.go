@@ -20,7 +20,7 @@ type fileChange struct {
 // several commits of side did, because the other side may have an intermediate version.
 // side is merge.Ours or merge.Theirs. pairs is the result of findCopies for the sides of merge.
 func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.ID, pairs []commitPair, isOwn CommitFilter) error {
-	changesByPath, err := c.listFileChanges(ctx, side, merge.getOtherSide(side))
+	changesByPath, err := c.listFileChanges(ctx, side, merge.getOtherSide(side), 2)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (m Merge) getOtherSide(side oid.ID) oid.ID {
 
 // hasAmbiguousRevert reports whether a rebase of local would silently undo a change of target for which a merge conflicts.
 func (c *Copy) hasAmbiguousRevert(ctx context.Context, local, target oid.ID) (bool, error) {
-	changesByPath, err := c.listFileChanges(ctx, local, target)
+	changesByPath, err := c.listFileChanges(ctx, local, target, 2)
 	for _, changes := range changesByPath {
 		if len(changes) > 1 {
 			merge, err := c.MergeLandedWork(ctx, local, target, MatchAllCommits)
@@ -188,9 +188,10 @@ func (c *Copy) addHiddenConflicts(ctx context.Context, merge *Merge, sharedFiles
 }
 
 // listFileChanges returns by path, oldest first, the changes of the commits other than merges that tip has and excludedTip lacks.
-func (c *Copy) listFileChanges(ctx context.Context, tip, excludedTip oid.ID) (map[string][]fileChange, error) {
+// It returns none if they are fewer than minCommitCount.
+func (c *Copy) listFileChanges(ctx context.Context, tip, excludedTip oid.ID, minCommitCount int) (map[string][]fileChange, error) {
 	commits, err := c.Git.Read(ctx, "rev-list", "--topo-order", "--reverse", "--no-merges", tip.String(), "^"+excludedTip.String())
-	if err != nil || !strings.Contains(commits, "\n") {
+	if err != nil || len(strings.Fields(commits)) < minCommitCount {
 		return nil, err
 	}
 	output, err := c.Git.WithInput(commits+"\n").Read(ctx, "diff-tree", "--stdin", "--no-renames", "--no-abbrev", "-r", "-z")
