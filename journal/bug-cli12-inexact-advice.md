@@ -8,8 +8,10 @@
 | The advice after an offline `submit --keep-locks` released the lock | Fixed text | It repeats the options |
 | In a subdirectory, the advised submit published a file with the same relative path | Advice prints paths from the root, and the parser prefers the current directory | That advice is relative to the current directory |
 | The advice after a failed checkout copied an asset | It named only some of the files | It went with [the rewrite of updates](bug-cli1-failed-write.md) |
+| In a subdirectory, an advised `lock` or `rescue` acted on a file with the same relative path | The server writes some advice, and does not know the directory | Such a command refuses an argument that names two files, and prints both spellings |
+| The advice after a push that lost a race omitted the options | Fixed text | It repeats the options |
 
-**Still open.** Advised `lock` and `rescue` commands, some of which the server writes, still start at the root: `TestKnownIssueAdvisedLockInASubdirectoryTakesANamesake`.
-The advice after a push that lost a race omits the options.
+**Still open.** If a submit needs `git causal merge` first, that command's advice does not know the submit's options:
+`TestKnownIssueAdviceOfAMergeOmitsTheOptionsOfTheSubmit`.
 
 **Tests.** `test/artist/exactadvice_test.go`.

@@ -1,13 +1,11 @@
 package artist_test
 
 import (
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/client"
@@ -44,7 +42,7 @@ func TestKnownIssueSubmitWithoutHooksPublishesAStagedSaveOverAPlaceholder(t *tes
 	s.expectPushed("main", crate, "unrelated")
 }
 
-func TestKnownIssueSubmitPublishesAnInterruptedCheckoutOfAnOlderCommit(t *testing.T) {
+func TestKnownIssueSubmitPublishesAPartlyRepairedCheckoutOfAnOlderCommit(t *testing.T) {
 	s := newStudio(t)
 	alice := s.joinWithClone("alice", "a")
 	const largePath = "video.txt"
@@ -190,26 +188,6 @@ func TestKnownIssueRenamesWithoutEvidenceForkAnAsset(t *testing.T) {
 	s.expectPushed("main", bobPath, "harbor v1, with crates")
 }
 
-func TestKnownIssueSubmitUnlocksAFileSavedDuringItsPushRequest(t *testing.T) {
-	s := newStudio(t)
-	alice := s.join("alice", "a")
-	alice.runCausal("lock", harbor)
-	alice.WriteFile(harbor, "first save")
-	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
-		if strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
-			assert.NoError(t, os.WriteFile(alice.GetPath(harbor), []byte("the second save"), 0o600))
-		}
-		replica.ServeHTTP(writer, request)
-	})
-
-	alice.runCausal("submit", "-m", "Edit the harbor")
-
-	alice.expectFile(harbor, "the second save")
-	s.expectPushed("main", harbor, "first save")
-	lockedPaths := s.listLockedPaths("a")
-	testcluster.FailIfFixed(t, len(lockedPaths) > 0, lockedPaths)
-}
-
 func TestKnownIssueLibgit2CannotOpenASparseClone(t *testing.T) {
 	s, python := newStudio(t), findPygit2(t)
 	s.join("bob", "a").edit(harbor, "harbor v1")
@@ -219,20 +197,6 @@ func TestKnownIssueLibgit2CannotOpenASparseClone(t *testing.T) {
 
 	testcluster.FailIfFixed(t, err == nil && !strings.Contains(output, crate), output)
 	require.ErrorContains(t, err, "sdir")
-}
-
-func TestKnownIssueAdvisedLockInASubdirectoryTakesANamesake(t *testing.T) {
-	const namesake = "Plugin/" + harbor
-	s := newStudio(t)
-	bob := s.joinWithClone("bob", "a")
-	bob.edit(namesake, "plugin v0")
-	bob.WriteFile(harbor, "harbor v1")
-	inPlugin := bob.enter("Plugin")
-
-	output := inPlugin.runCure(inPlugin.runCausal("status"))
-
-	testcluster.FailIfFixed(t, !strings.Contains(output, namesake), output)
-	s.expectLocks(namesake + ":bob")
 }
 
 func TestKnownIssueStockMergeDropsThePushedRevertOfASquashedChange(t *testing.T) {
@@ -245,4 +209,17 @@ func TestKnownIssueStockMergeDropsThePushedRevertOfASquashedChange(t *testing.T)
 
 	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
 	s.expectPushed("main", cheatsPath, "on\n")
+}
+
+func TestKnownIssueAdviceOfAMergeOmitsTheOptionsOfTheSubmit(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	alice.CommitFile(notes, "by alice\n")
+	alice.RunGit("push")
+	bob.CommitFile(notes, "by bob\n")
+	cures := listCures(bob.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit", "--keep-locks"))
+
+	refusal := bob.RunExpectingFailure("&& git causal submit", "sh", "-c", cures[0])
+
+	testcluster.FailIfFixed(t, strings.Contains(refusal, "--keep-locks"), refusal)
 }

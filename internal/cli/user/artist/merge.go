@@ -160,11 +160,11 @@ func (s *Session) prepareMerge(ctx context.Context, name string, options MergeOp
 	if options.Squash && name == s.workingCopy.Branch {
 		return job, refuse(CodeUsage, "--squash needs another branch than the current one.")
 	}
-	ours, err := s.parseSelectors(options.Ours)
+	ours, err := s.parseUniqueSelectors(options.Ours)
 	if err != nil {
 		return job, err
 	}
-	theirs, err := s.parseSelectors(options.Theirs)
+	theirs, err := s.parseUniqueSelectors(options.Theirs)
 	if err != nil {
 		return job, err
 	}

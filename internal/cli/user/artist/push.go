@@ -115,7 +115,7 @@ func (s *Session) refuseReadOnlyUser(ctx context.Context) *api.Refusal {
 func parseRefusedPush(result workcopy.PushResult) *api.Refusal {
 	code, text, hasCode := strings.Cut(result.Reason, ": ")
 	if !hasCode {
-		return refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", "Try again:  git causal submit")
+		return refuse(api.CodeRefMoved, "The branch has moved on the server ("+result.Reason+").", retryCure+SubmitOptions{}.formatCommand())
 	}
 	refusal := refuse(api.Code(code), cmp.Or(strings.TrimSpace(strings.Join(result.Messages, "\n")), text))
 	refusal.RetryAfterSeconds = api.ParseRetryAfterSeconds(text)

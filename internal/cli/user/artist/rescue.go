@@ -139,7 +139,7 @@ type rescueSelection struct {
 }
 
 func (s *Session) selectRescued(ctx context.Context, branch api.Branch, arguments []string) (rescueSelection, error) {
-	selectors, err := s.parseSelectors(arguments)
+	selectors, err := s.parseUniqueSelectors(arguments)
 	selection := rescueSelection{matcher: newFilter(selectors), committed: localFiles{}, uncommitted: localFiles{}}
 	if err != nil {
 		return selection, err

@@ -171,7 +171,7 @@ func (s *Session) resolveRestoredRevision(ctx context.Context, name string) (oid
 
 // parseRestoredPaths omits the sidecars of the other paths.
 func (s *Session) parseRestoredPaths(arguments []string, revision oid.ID) ([]string, error) {
-	selectors, err := s.parseSelectors(arguments, revision)
+	selectors, err := s.parseUniqueSelectors(arguments, revision)
 	if err != nil {
 		return nil, err
 	}

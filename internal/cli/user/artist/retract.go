@@ -115,7 +115,7 @@ func (s *Session) describeAddedFiles(ctx context.Context, chain api.Chain) []str
 
 // parseRetractSelection returns the paths from the root, and whether options may name one file and nothing else.
 func (s *Session) parseRetractSelection(options RetractOptions) (paths []string, isOneFile bool, err error) {
-	selectors, err := s.parseSelectors(options.Paths)
+	selectors, err := s.parseUniqueSelectors(options.Paths)
 	if err != nil {
 		return nil, false, err
 	}

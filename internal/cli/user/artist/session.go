@@ -211,3 +211,20 @@ func newFilter(selectors []workcopy.Selector) workcopy.Matcher {
 	}
 	return workcopy.NewMatcher(selectors)
 }
+
+// parseUniqueSelectors is parseSelectors for a command that advice prints with paths from the root.
+// It refuses an argument that names one file from there, and another from the current directory.
+func (s *Session) parseUniqueSelectors(arguments []string, otherCommits ...oid.ID) ([]workcopy.Selector, error) {
+	selectors, err := s.parseSelectors(arguments, otherCommits...)
+	for _, selector := range selectors {
+		if selector.AlternativePath == "" {
+			continue
+		}
+		lines := []string{explain.FormatName(selector.AlternativePath) + " names two files in this directory. Nothing was changed."}
+		for _, path := range []string{selector.AlternativePath, selector.Path} {
+			lines = append(lines, "For "+explain.FormatName(path)+", repeat the command with the path "+explain.QuotePaths(s.workingCopy.GetRelativePath(path)))
+		}
+		return nil, refuse(CodeUsage, lines...)
+	}
+	return selectors, err
+}

@@ -17,7 +17,10 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-const commitCure = `Commit and submit them:  git causal submit -m "Describe the change"`
+const (
+	commitCure = `Commit and submit them:  git causal submit -m "Describe the change"`
+	retryCure  = "Try again:  "
+)
 
 // SubmitOptions are the arguments of Submit.
 type SubmitOptions struct {
@@ -228,6 +231,11 @@ func (s *Session) landCommit(
 	defer func() {
 		if err != nil && !isObstructed(err) && (api.GetCode(err) == "" || client.IsRetryable(err)) {
 			err = cmp.Or(unknownOutcome, err)
+		}
+		if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
+			if summary, isRetry := strings.CutSuffix(refusal.Message, retryCure+SubmitOptions{}.formatCommand()); isRetry {
+				refusal.Message = summary + retryCure + options.formatCommand()
+			}
 		}
 	}()
 	for attempt := 1; ; attempt++ {

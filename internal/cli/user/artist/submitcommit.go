@@ -88,7 +88,7 @@ func (s *Session) refuseHalfMove(
 	if len(omitted) == 0 {
 		return nil
 	}
-	options.Paths = slices.Concat(options.Paths, omitted)
+	options.Paths = slices.Concat(options.Paths, mapSlice(omitted, s.workingCopy.GetRelativePath))
 	return refuse(CodeLocalEdits,
 		"These paths have half of a move, without "+describePaths(omitted)+". Nothing was committed.",
 		"Submit both halves:  "+options.formatCommitCommand())

@@ -28,6 +28,8 @@ type releasePlan struct {
 	uncommittedCount int
 	// notices say why the submit keeps the lock of a pushed file.
 	notices []string
+	// isSaved reports whether the file of one of locks has been written since the plan was made.
+	isSaved func(path string) bool
 }
 
 func (s *Session) planRelease(
@@ -68,6 +70,7 @@ func (s *Session) planRelease(
 		}
 	}
 	plan.addSidecars(unchanged)
+	plan.isSaved = s.workingCopy.TrackSaves(mapSlice(plan.locks, func(lock api.Lock) string { return lock.Path }))
 	return plan, s.keepLocksOfOtherBranches(ctx, &plan)
 }
 
@@ -208,5 +211,32 @@ func (s *Session) finishRelease(ctx context.Context, locks []api.Lock, plan rele
 		isReleased[lock.ID] = true
 	}
 	result.Kept = append(result.Kept, slices.DeleteFunc(locks, func(lock api.Lock) bool { return isReleased[lock.ID] })...)
+	return s.relockSavedFiles(ctx, plan, result)
+}
+
+// relockSavedFiles locks the files again that were saved during the request that released them. A refusal is only a notice.
+func (s *Session) relockSavedFiles(ctx context.Context, plan releasePlan, result *SubmitResult) error {
+	saved := slices.DeleteFunc(slices.Clone(result.Released), func(lock api.Lock) bool { return !plan.isSaved(lock.Path) })
+	if len(saved) == 0 {
+		return nil
+	}
+	edited := localFiles{}
+	if err := edited.addUncommitted(ctx, s.workingCopy); err != nil {
+		return err
+	}
+	for _, released := range saved {
+		if !edited.hasPath(released.Path) {
+			continue
+		}
+		request := api.LockRequest{Branch: result.Branch, BaseRevision: result.Revision, Paths: []string{api.EncodePath(released.Path)}}
+		locks, err := s.requestLocks(ctx, request)
+		if err != nil {
+			s.notifyInfo(explain.FormatName(released.Path)+" was changed during the submit, and could not be locked again.", err.Error())
+			continue
+		}
+		s.notifyInfo(explain.FormatName(released.Path) + " was changed during the submit, so it is locked again.")
+		result.Released = slices.DeleteFunc(result.Released, func(lock api.Lock) bool { return lock.ID == released.ID })
+		result.Kept = append(result.Kept, locks...)
+	}
 	return nil
 }

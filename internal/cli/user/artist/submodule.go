@@ -8,7 +8,7 @@ import (
 // parseLockSelectors is parseSelectors for the paths of files to lock or to edit. It
 // refuses one inside a submodule, whose files are in another repository.
 func (s *Session) parseLockSelectors(arguments []string) ([]workcopy.Selector, error) {
-	selectors, err := s.parseSelectors(arguments)
+	selectors, err := s.parseUniqueSelectors(arguments)
 	if err != nil {
 		return nil, err
 	}

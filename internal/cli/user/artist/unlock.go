@@ -42,7 +42,7 @@ func (s *Session) Unlock(ctx context.Context, options UnlockOptions) (UnlockResu
 	if err != nil {
 		return result, err
 	}
-	selectors, err := s.parseSelectors(options.Paths)
+	selectors, err := s.parseUniqueSelectors(options.Paths)
 	if err != nil {
 		return result, err
 	}

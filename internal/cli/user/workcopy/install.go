@@ -27,6 +27,16 @@ func (c *Copy) addToSnapshot(snapshot fileSnapshot, paths ...string) {
 	}
 }
 
+// TrackSaves returns a function that reports whether one of paths has been saved since this call. It starts no process.
+func (c *Copy) TrackSaves(paths []string) (isSaved func(path string) bool) {
+	snapshot := fileSnapshot{}
+	c.addToSnapshot(snapshot, paths...)
+	return func(path string) bool {
+		info, err := c.GetWorktree().Lstat(path)
+		return err == nil && !isSameVersion(snapshot[path], info)
+	}
+}
+
 func isSameVersion(old, current fs.FileInfo) bool {
 	return old != nil && old.Mode().Type() == current.Mode().Type() && old.Size() == current.Size() && old.ModTime().Equal(current.ModTime())
 }

@@ -24,6 +24,9 @@ import (
 // diskBlockSize divides the length of a file whose write an interrupt or a full disk has ended.
 const diskBlockSize = 512
 
+// maxComparedCommits is the number of recent commits whose versions findOlderVersions compares.
+const maxComparedCommits = 2000
+
 // ListLeftovers returns those of changes that an unfinished checkout may have made. Stock Git leaves no record of one, and
 // writes the index last. So these are the unstaged deletes, the unstaged files that have all or the start of another
 // ref's version, and whatever a killed applyWrite has installed.
@@ -34,12 +37,16 @@ func (c *Copy) ListLeftovers(ctx context.Context, changes []Change) ([]Change, e
 		return nil, err
 	}
 	paths := listChangedPaths(changes, func(change Change) bool { return !change.IsStaged && !change.IsMissing })
-	versions, err := c.listRefVersions(ctx, paths)
+	versions, err := c.listRefVersions(ctx, paths, "--no-walk=unsorted")
 	if err != nil {
 		return nil, err
 	}
 	matches, err := c.selectOnDisk(ctx, versions)
-	for _, file := range matches {
+	if err != nil {
+		return nil, err
+	}
+	olderMatches, err := c.findOlderVersions(ctx, paths, slices.ContainsFunc(changes, func(change Change) bool { return change.IsMissing }))
+	for _, file := range append(matches, olderMatches...) {
 		isLeftover[file.Path] = true
 	}
 	return slices.DeleteFunc(changes, func(change Change) bool { return !change.IsMissing && !isLeftover[change.Path] }), err
@@ -86,13 +93,40 @@ func (c *Copy) findUnfinishedWrites(ctx context.Context, changes []Change) (map[
 	return isWritten, c.storeUnfinishedWrites(nil)
 }
 
+// findOlderVersions returns the versions in recent commits that paths have on disk. A user also puts an older version back
+// on purpose, so it requires the file at which a checkout has stopped: one that is missing, or one of those that may be truncated.
+func (c *Copy) findOlderVersions(ctx context.Context, paths []string, isFileMissing bool) ([]File, error) {
+	mayBeTruncated := func(path string) bool {
+		info, err := c.GetWorktree().Lstat(path)
+		return err == nil && info.Mode().IsRegular() && info.Size()%diskBlockSize == 0
+	}
+	if !isFileMissing && !slices.ContainsFunc(paths, mayBeTruncated) {
+		return nil, nil
+	}
+	versions, err := c.listRefVersions(ctx, paths, fmt.Sprint("--max-count=", maxComparedCommits))
+	if err != nil {
+		return nil, err
+	}
+	matches, err := c.selectOnDisk(ctx, versions)
+	if !isFileMissing && !slices.ContainsFunc(listFilePaths(matches), mayBeTruncated) {
+		return nil, err
+	}
+	return matches, err
+}
+
 // listRefVersions returns the versions of paths that a branch, a tag or FETCH_HEAD has, and HEAD has not.
-func (c *Copy) listRefVersions(ctx context.Context, paths []string) ([]File, error) {
+// walkOption tells "git rev-list" how many of their ancestors count too.
+func (c *Copy) listRefVersions(ctx context.Context, paths []string, walkOption string) ([]File, error) {
 	if len(paths) == 0 || c.Head.IsZero() {
 		return nil, nil
 	}
-	trees, err := readIDs(ctx, c.Git, "rev-list", "--no-walk=unsorted", "--no-commit-header", "--format=%T", "--ignore-missing",
+	headTree, err := c.GetTreeID(c.Head)
+	if err != nil {
+		return nil, err
+	}
+	trees, err := readIDs(ctx, c.Git, "rev-list", walkOption, "--no-commit-header", "--format=%T", "--ignore-missing",
 		c.Head.String(), "--branches", "--remotes", "--tags", "FETCH_HEAD", "--")
+	trees = append([]oid.ID{headTree}, trees...)
 	isNeeded, isSeen := map[string]bool{"": true}, map[File]bool{}
 	for _, path := range paths {
 		for ; !isNeeded[path]; path = getParent(path) {

@@ -40,6 +40,8 @@ type Selector struct {
 	// is empty for the root itself.
 	Path string
 	Kind SelectorKind
+	// AlternativePath is another file that the argument names, if it is read from the root.
+	AlternativePath string
 
 	// literalPrefix is the start of a glob's Path that is no pattern: empty or
 	// ending in "/".
@@ -69,6 +71,8 @@ func (c *Copy) ParseSelectors(arguments []string, olderCommits ...oid.ID) ([]Sel
 			}
 			if score > bestScore {
 				selectors[index], bestScore = selector, score
+			} else if selector.Kind == KindFile && selectors[index].Kind == KindFile {
+				selectors[index].AlternativePath = selector.Path
 			}
 		}
 	}
