@@ -232,11 +232,7 @@ func (s *Session) landCommit(
 		if err != nil && !isObstructed(err) && (api.GetCode(err) == "" || client.IsRetryable(err)) {
 			err = cmp.Or(unknownOutcome, err)
 		}
-		if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
-			if summary, isRetry := strings.CutSuffix(refusal.Message, retryCure+SubmitOptions{}.formatCommand()); isRetry {
-				refusal.Message = summary + retryCure + options.formatCommand()
-			}
-		}
+		addRetryOptions(err, options)
 	}()
 	for attempt := 1; ; attempt++ {
 		commit := request.Commit
@@ -275,6 +271,15 @@ func (s *Session) landCommit(
 			return oid.Zero, failure
 		}
 		branch, request.Commit, request.KnownTip = current, rebuilt, oid.Zero
+	}
+}
+
+// addRetryOptions adds options to the advice of err, if that is to repeat the submit.
+func addRetryOptions(err error, options SubmitOptions) {
+	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
+		if summary, isRetry := strings.CutSuffix(refusal.Message, retryCure+SubmitOptions{}.formatCommand()); isRetry {
+			refusal.Message = summary + retryCure + options.formatCommand()
+		}
 	}
 }
 
