@@ -27,6 +27,7 @@ func TestSmallPushesReachAReplicaThroughTheLogAlone(t *testing.T) {
 		tip = cluster.a.pushSmall(mainRef, tip)
 		require.Equal(t, tip, cluster.c.getServedTip(mainRef), "tip at c")
 	}
+	require.NoError(t, cluster.c.ingestOutbox(t.Context())) // A tip is servable before its task has ended.
 	require.NoError(t, cluster.c.trimOutbox(t.Context()))
 	require.Equal(t, 0, cluster.c.countOutboxPacks(), "outbox length")
 	require.Equal(t, int64(0), cluster.c.getGit().GetBufferedBytes(), "unflushed bytes")
@@ -174,6 +175,11 @@ func TestAReplicaThatMissedALargePushServesItsLastTipAndKeepsLaterPacks(t *testi
 
 	cluster.c.isCutOff.Store(false)
 	require.Equal(t, last, cluster.c.getServedTip(mainRef), "tip of main")
+	// A pull makes the tip servable before it unblocks the packs, so its end is awaited.
+	repository, err := cluster.c.openGitRepository(testRepository)
+	require.NoError(t, err)
+	require.NoError(t, repository.pullSlots.Acquire(t.Context(), pullSlotCount))
+	repository.pullSlots.Release(pullSlotCount)
 	require.NoError(t, cluster.c.ingestOutbox(t.Context()))
 	require.NoError(t, cluster.c.trimOutbox(t.Context()))
 	require.Equal(t, 0, cluster.c.countOutboxPacks(), "outbox length")
@@ -205,8 +211,11 @@ func TestOnlyAFetchOfItsRefWaitsForALargePush(t *testing.T) {
 	require.Equal(t, large, cluster.c.getServedTip(bulkRef))
 
 	cluster.a.setRef(bulkRef, oid.ID{1}, nil)
-	require.Error(t, cluster.c.repairGit(ctx, testRepository))
-	require.Equal(t, large, getTip(cluster.c.ListRefsForPush(ctx, testRepository))(bulkRef), "in place of a lost tip")
+	// The background repair that fetched large may record its success after the first of these failures.
+	waitUntil(t, "a push sees large in place of the lost tip", func() bool {
+		require.Error(t, cluster.c.repairGit(ctx, testRepository))
+		return getTip(cluster.c.ListRefsForPush(ctx, testRepository))(bulkRef) == large
+	})
 }
 
 func TestRepairFetchesRetiredTipsInTheBackground(t *testing.T) {

@@ -208,6 +208,12 @@ func TestReplicaDoesNotConfirmGitObjectsThatARunningPruneDrops(t *testing.T) {
 	}
 	require.NoError(t, replicate(t.Context()))
 	// The extra roots are read between the raise of the epoch and the prune.
+	// The background job that writes the ref mirror reads them too, so it must not run.
+	repository, err := cluster.b.openGitRepository(testRepository)
+	require.NoError(t, err)
+	repository.refs.mirrorMutex.Lock()
+	defer repository.refs.mirrorMutex.Unlock()
+	defer cluster.b.extraRoots.Store(nil)
 	cluster.b.SetExtraRoots(func(string) (Roots, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()

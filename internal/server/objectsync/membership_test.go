@@ -10,14 +10,23 @@ import (
 	"causal.example/causal/internal/storage/gitstore"
 )
 
+// stopLFSFetches keeps the background repair of r from completing a majority, after which
+// the CatchUp of another replica would skip the object.
+func (r *testReplica) stopLFSFetches() (resume func()) {
+	require.NoError(r.cluster.t, r.fetchSlots.Acquire(r.cluster.t.Context(), fetchSlotCount))
+	return func() { r.fetchSlots.Release(fetchSlotCount) }
+}
+
 func TestCatchUpWaitsForASlowHolder(t *testing.T) {
 	cluster := startTestCluster(t, "xyz")
 	object := cluster.storeObject(cluster.a)
 	cluster.a.store.statDelay.Store(int64(3 * stragglerTimeout))
 	cluster.b.isLearner.Store(true)
+	resume := cluster.c.stopLFSFetches()
 	cluster.a.recordObjects(object)
 	require.NoError(t, cluster.b.CatchUp(t.Context()))
 	require.True(t, cluster.b.hasValidCopy(object), "copy at b")
+	resume()
 	waitUntil(t, "c repairs its store", func() bool { return cluster.c.hasValidCopy(object) })
 }
 
@@ -41,6 +50,7 @@ func TestHolderWhoseStoreFailsIsNotTakenForALoss(t *testing.T) {
 	_, err = cluster.a.confirm(unrecorded.Object)
 	require.ErrorIs(t, err, ErrUnavailable)
 
+	defer cluster.c.stopLFSFetches()()
 	cluster.a.store.isDown.Store(false)
 	require.NoError(t, cluster.b.CatchUp(t.Context()))
 	require.True(t, cluster.b.hasValidCopy(object), "copy at b")

@@ -36,6 +36,7 @@ func delayLink(cluster *testcluster.Cluster, sender, receiver string) {
 func cutOffReplicaC(cluster *testcluster.Cluster) {
 	cluster.Partition("c")
 	cluster.WaitForQuorumLoss("c")
+	cluster.WaitForReplicas("a", "b") // If c was the leader, they need an election.
 }
 
 func pushProvisionally(t *testing.T, clone *testcluster.Shell, arguments ...string) {

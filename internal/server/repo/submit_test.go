@@ -285,8 +285,9 @@ func testRetriedSubmit(t *testing.T, hasMerge bool) {
 
 	var landed api.Branch
 	testcluster.WaitUntil(t, "the submit has landed, or has ended", func() bool {
+		hasEnded := len(output) > 0 // Read first, so that landed is not older than the submit's end.
 		landed, _, _ = repository.NewClient("alice", leader).GetBranch(t.Context(), "main")
-		return landed.Tip != "" && landed.Tip != before || len(output) > 0
+		return landed.Tip != "" && (landed.Tip != before || hasEnded)
 	})
 	submitHead(t, alice)
 	cluster.GetReplica(leader).Kill()

@@ -52,7 +52,8 @@ func newGitDirectory(t testing.TB) gitDirectory {
 }
 
 func (d gitDirectory) try(input string, arguments ...string) (string, error) {
-	command := exec.Command("git", arguments...)
+	// Detached maintenance would write to the repository during its removal.
+	command := exec.Command("git", append([]string{"-c", "maintenance.auto=false"}, arguments...)...)
 	command.Dir, command.Stdin = string(d), strings.NewReader(input)
 	command.Env = []string{"PATH=" + os.Getenv("PATH"), "GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull}
 	var stderr bytes.Buffer

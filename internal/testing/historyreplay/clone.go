@@ -32,6 +32,7 @@ func createClone(ctx context.Context, directory, programDirectory string, reposi
 		{"lfs", "install", "--skip-repo"},
 		{"config", "--global", "init.defaultBranch", api.DefaultBranch},
 		{"config", "--global", "gc.auto", "0"},
+		{"config", "--global", "maintenance.auto", "false"},
 		{"clone", repositoryURL.String(), "work"},
 	})
 	if err != nil {

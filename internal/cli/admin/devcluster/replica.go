@@ -136,8 +136,16 @@ func (r *Replica) sendSignal(signal os.Signal) {
 	}
 }
 
-// Pause freezes the process with SIGSTOP.
-func (r *Replica) Pause() { r.sendSignal(syscall.SIGSTOP) }
+// Pause freezes the process with SIGSTOP, and returns once it has stopped or ended.
+func (r *Replica) Pause() {
+	for r.IsRunning() {
+		r.sendSignal(syscall.SIGSTOP) // Repeated, because a concurrent Resume discards a pending SIGSTOP.
+		if isChildStopped(r.GetPID()) {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
 
 // Resume ends a Pause.
 func (r *Replica) Resume() { r.sendSignal(syscall.SIGCONT) }

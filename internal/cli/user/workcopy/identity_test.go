@@ -25,7 +25,8 @@ func TestIdentitySurvivesRenameAndDiffersForCopyAndWorktree(t *testing.T) {
 	parent := t.TempDir()
 	original := filepath.Join(parent, "original")
 	require.NoError(t, gitcli.Runner{Directory: parent}.Run(t.Context(), "init", "--quiet", original))
-	git := gitcli.Runner{Directory: original}.WithSetting("user.name", "a").WithSetting("user.email", "a@b.invalid")
+	git := gitcli.Runner{Directory: original}.WithSetting("user.name", "a").WithSetting("user.email", "a@b.invalid").
+		WithSetting("maintenance.auto", "false") // Its lock file would come and go during the copy.
 	require.NoError(t, git.Run(t.Context(), "commit", "--allow-empty", "--message=first"))
 	identity := getIdentityAt(t, original)
 	require.Regexp(t, "^[0-9a-f]{12}$", identity.ID)

@@ -60,7 +60,7 @@ func TestMergeWithTwoBasesInPartialCloneFindsTheVirtualBaseBlob(t *testing.T) {
 	theirs := commitBranch("theirs", "A\n\nB\n\nc\n\nD\n", "right\n", "right", "left")
 	commitBranch("expected", "A\n\nB\n\nC\n\nD\n", "right\n")
 	directory := t.TempDir()
-	runGit("clone", "--no-local", "--no-checkout", "--filter=blob:none", ".", directory)
+	runGit("clone", "--no-local", "--no-checkout", "--filter=blob:none", "--config=maintenance.auto=false", ".", directory)
 	clone := gitcli.Runner{Directory: directory}
 	require.NoError(t, clone.WithInput(collision).Run(t.Context(), "hash-object", "-w", "--stdin"))
 	runGit("-C", directory, "show", "origin/root", "origin/left", "origin/right") // Fetches their blobs.

@@ -6,11 +6,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 const (
@@ -86,15 +85,13 @@ func buildArguments(t testing.TB, directory string) (arguments []string, s3Addre
 		"-filer.localSocket=" + filepath.Join(directory, "filer.sock"), "-s3.localSocket=" + filepath.Join(directory, "s3.sock"),
 		"-master.peers=none", "-master.volumeSizeLimitMB=1024", "-volume.max=64", "-volume.minFreeSpace=0",
 	}
-	for _, component := range []string{"master", "volume", "filer", "s3"} {
-		for _, flag := range []string{".port.grpc=", ".port="} {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer listener.Close() // Held until all ports are chosen, so that they differ.
-			port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
-			arguments, s3Address = append(arguments, "-"+component+flag+port), listener.Addr().String()
+	// SeaweedFS binds some ports seconds after its start. Another socket could take an ephemeral port by then.
+	ports := testcluster.ReservePorts(t)
+	for componentIndex, component := range []string{"master", "volume", "filer", "s3"} {
+		for flagIndex, flag := range []string{".port.grpc=", ".port="} {
+			address := ports.GetHTTPAddress(2*componentIndex + flagIndex)
+			_, port, _ := strings.Cut(address, ":")
+			arguments, s3Address = append(arguments, "-"+component+flag+port), address
 			// SeaweedFS opens this socket whatever TMPDIR is, and a killed server leaves it.
 			t.Cleanup(func() { _ = os.Remove("/tmp/seaweedfs-" + component + "-grpc-" + port + ".sock") })
 		}
