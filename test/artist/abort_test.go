@@ -294,3 +294,74 @@ func TestAbortStashesAnEditThatGitAmHasCommitted(t *testing.T) {
 	bob.expectChanges()
 	require.Equal(t, "saved meanwhile", bob.RunGit("cat-file", "--filters", "stash:"+harbor))
 }
+
+func TestAbortKeepsTheExactBytesOfEdits(t *testing.T) {
+	bob := stopAtTextConflict(newStudio(t), "pull --no-rebase")
+	bob.RunGit("config", "core.autocrlf", "input")
+	bob.RunGit("lfs", "track", "*.sketch")
+	bob.WriteFile("Art/New.sketch", "new art")
+	bob.WriteFile("Art/credits.txt", "bob\r\n")
+	bob.RunGit("add", "Art")
+
+	bob.runCausal("abort")
+
+	bob.expectFile("Art/New.sketch", "new art")
+	bob.expectFile("Art/credits.txt", "bob\r\n")
+	bob.expectChanges(" M .gitattributes", "A  Art/New.sketch", "A  Art/credits.txt")
+}
+
+func TestAbortWithSubmoduleRecursionKeepsAnEditInTheSubmodule(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		plugin, alice := seedStudio(s.t, s.cluster), s.join("alice", "a")
+		alice.RunGit("submodule", "add", plugin.GetURL("a"), "Plugin")
+		alice.runCausal("submit", "-m", "Add a plugin")
+		bob := s.join("bob", "a")
+		bob.RunGit("submodule", "update", "--init")
+		bob.RunGit("config", "submodule.recurse", "true")
+		alice.enter("Plugin").CommitFile(notes, "plugin notes\n")
+		alice.enter("Plugin").RunGit("push")
+		alice.WriteFile(notes, "by alice\n")
+		alice.runCausal("submit", "-m", "Update the plugin")
+		bob.CommitFile(notes, "by bob\n")
+		bob.WriteFile("Plugin/"+crate, "bob's edit")
+		bob.RunExpectingFailure("conflict", "sh", "-c", command)
+
+		bob.runCausal("abort")
+
+		bob.expectFile("Plugin/"+crate, "bob's edit")
+		require.Empty(s.t, bob.RunGit("diff", "--cached", "--name-only"))
+	}, "git pull --no-rebase", "git causal merge")
+}
+
+// commitFirstOfTwoSteps returns a clone in which "git commit" has concluded the first step of operation, and its earlier HEAD.
+func commitFirstOfTwoSteps(s *studio, operation string) (bob artist, startRevision string) {
+	bob = s.joinWithClone("bob", "a")
+	first, second := bob.CommitFile(notes, "first\n"), bob.CommitFile(notes, "second\n")
+	startRevision = bob.CommitFile(notes, "third\n")
+	bob.RunExpectingFailure("CONFLICT", "git", operation, first, second)
+	bob.CommitFile(notes, "resolved\n")
+	return bob, startRevision
+}
+
+func TestSubmitRefusesHalfOfSeveralPicksOrReverts(t *testing.T) {
+	runForEachCommand(t, func(s *studio, operation string) {
+		bob, startRevision := commitFirstOfTwoSteps(s, operation)
+
+		bob.runCure(bob.expectRefusal(exitUsage, "submit"))
+
+		require.Equal(s.t, startRevision, bob.GetRevision("HEAD"))
+		s.expectPushed("main", notes, "third\n")
+		require.Equal(s.t, "resolved", bob.RunGit("show", "stash:"+notes))
+	}, "cherry-pick", "revert")
+}
+
+func TestAbortOfAForgottenCherryPickKeepsLaterCommits(t *testing.T) {
+	s := newStudio(t)
+	bob, _ := commitFirstOfTwoSteps(s, "cherry-pick")
+	bob.CommitFile("later.txt", "later\n")
+
+	bob.runCure(bob.expectRefusal(exitUsage, "abort"))
+
+	bob.runCausal("submit")
+	s.expectPushed("main", "later.txt", "later\n")
+}

@@ -151,3 +151,22 @@ func TestSaveOverAMovedPlaceholderIsRefused(t *testing.T) {
 		s.expectPushed("main", box, "crate v1 edited")
 	}, move+" && "+save+box, move+" && "+save+box+" && git commit --all -m Save", save+crate+" && git add --all && "+move)
 }
+
+func TestMovedPlaceholderIsReportedAndReplaced(t *testing.T) {
+	const box = "Props/Box.uasset"
+	runForEachCommand(t, func(s *studio, commands string) {
+		moveCommand, replaceCommand, _ := strings.Cut(commands, ", ")
+		bob := s.joinWithClone("bob", "a")
+		s.join("alice", "a").edit(crate, "crate v1")
+		bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+		bob.RunGit("lfs", "lock", crate)
+		bob.Run("sh", "-c", moveCommand+" "+crate+" "+box)
+		require.Contains(s.t, bob.runCausal("status", box), "placeholder")
+
+		bob.runCausal(strings.Fields(replaceCommand)...)
+
+		bob.WriteFile(box, bob.ReadFile(box)+" edited")
+		bob.runCausal("submit", "-m", "Move", crate, box)
+		s.expectPushed("main", box, "crate v1 edited")
+	}, "git mv, download", "git mv, lock "+box, "mv, download", "mv, lock "+box)
+}

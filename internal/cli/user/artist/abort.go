@@ -2,10 +2,12 @@ package artist
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
 )
 
 // AbortResult is the result of Abort.
@@ -24,6 +26,11 @@ func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
 		return result, nil
 	}
 	stashed, err := s.workingCopy.AbortOperation(ctx)
+	if errors.Is(err, workcopy.ErrHeadMoved) {
+		return result, refuse(CodeUsage, "The branch has moved or was pushed since the git "+result.Operation+" stopped. Nothing was changed.",
+			"Keep the branch as it is, and skip the remaining commits:  git "+result.Operation+" --quit",
+			"Or apply them:  "+formatContinueCommand(result.Operation, nil))
+	}
 	if len(stashed.Paths) > 0 {
 		result.StashedPaths, result.Stash = stashed.Paths, stashed.Stash.String()
 	}

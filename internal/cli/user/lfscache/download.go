@@ -63,6 +63,19 @@ func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
 	if err != nil {
 		return DownloadResult{}, err
 	}
+	changes, err := c.WorkingCopy.ListChanges(ctx)
+	if err != nil {
+		return DownloadResult{}, err
+	}
+	isListed := make(map[string]bool, len(files))
+	for _, file := range files {
+		isListed[file.Path] = true
+	}
+	for _, change := range changes {
+		if !isListed[change.Path] {
+			files, isListed[change.Path] = append(files, workcopy.File{Path: change.Path}), true
+		}
+	}
 	result, err := c.ReplacePlaceholders(ctx, files)
 	if err != nil {
 		return result, err
@@ -72,7 +85,7 @@ func (c Cache) Download(ctx context.Context) (DownloadResult, error) {
 	return result, err
 }
 
-// ReplacePlaceholders gives their contents to those of HEAD's files that are placeholders.
+// ReplacePlaceholders gives their contents to the placeholders at the paths of files, which are HEAD's or absent.
 // If there is none, it starts no process and sends no request.
 func (c Cache) ReplacePlaceholders(ctx context.Context, files []workcopy.File) (DownloadResult, error) {
 	var result DownloadResult

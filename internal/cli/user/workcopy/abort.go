@@ -3,13 +3,16 @@ package workcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -44,6 +47,9 @@ type StashedEdits struct {
 // conflicts in text files are discarded. If it is interrupted, all edits are in the stash.
 func (c *Copy) AbortOperation(ctx context.Context) (StashedEdits, error) {
 	operation, head := c.GetAbortableOperation(), c.Head
+	if err := c.allowSequenceRewind(ctx); err != nil {
+		return StashedEdits{}, err
+	}
 	isUnstaged, err := c.listPathsResetByAbort(ctx, operation)
 	if err != nil {
 		return StashedEdits{}, err
@@ -72,6 +78,28 @@ func (c *Copy) AbortOperation(ctx context.Context) (StashedEdits, error) {
 		return StashedEdits{}, err
 	}
 	return stashed, c.dropStash(ctx, backup.Stash)
+}
+
+// ErrHeadMoved reports that the abort of a cherry-pick or revert of several commits would drop other work.
+var ErrHeadMoved = errors.New("HEAD has moved since the operation stopped")
+
+// allowSequenceRewind lets Git's abort drop the one unpushed commit with which the user has concluded a step
+// of a cherry-pick or revert. After any move of HEAD, Git would keep the finished steps and report success.
+func (c *Copy) allowSequenceRewind(ctx context.Context) error {
+	const safetyName = "sequencer/abort-safety"
+	stoppedAt, operation := cmp.Or(c.readStateIDs(safetyName)...), c.GetOperationInProgress()
+	if stoppedAt.IsZero() || stoppedAt == c.Head || (operation != "cherry-pick" && operation != "revert") {
+		return nil
+	}
+	head, headError := c.ReadCommit(c.Head)
+	unpushed, listError := c.ListUnpushed(ctx, c.Head)
+	if err := cmp.Or(headError, listError); err != nil {
+		return err
+	}
+	if len(unpushed) == 0 || !slices.Equal(head.Parents, []oid.ID{stoppedAt}) {
+		return ErrHeadMoved
+	}
+	return os.WriteFile(filepath.Join(c.gitDirectory, safetyName), []byte(c.Head.String()+"\n"), 0o666)
 }
 
 // listPathsResetByAbort returns the changed paths that Git's abort of operation may overwrite or stop at,
@@ -265,7 +293,20 @@ func (c *Copy) abortAndRestoreEdits(
 	if operation == squashOperation {
 		arguments = []string{"reset", "--merge"}
 	}
-	if err := c.Git.Run(ctx, arguments...); err != nil {
+	savedDirectory, err := os.MkdirTemp(c.gitDirectory, "causal-abort-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(savedDirectory)
+	savedPaths, err := c.saveWorkingFiles(savedDirectory, listEditPaths(edits))
+	if err == nil {
+		err = refreshIndex(ctx, c.Git) // A new link changes the ctime.
+	}
+	if err != nil {
+		return nil, err
+	}
+	// With recursion, Git would also reset the edits in a submodule.
+	if err := c.Git.WithSetting("submodule.recurse", "false").Run(ctx, arguments...); err != nil {
 		return nil, err
 	}
 	c.Branch = branch
@@ -281,7 +322,6 @@ func (c *Copy) abortAndRestoreEdits(
 		return nil, err
 	}
 	var working, staged []File
-	replaced := Inventory{snapshot: current.snapshot}
 	for index, edit := range edits {
 		if isDisplaced[edit.working.Path] {
 			displaced = append(displaced, edit)
@@ -291,16 +331,57 @@ func (c *Copy) abortAndRestoreEdits(
 		if earlier := current.Files[index].Working; earlier.ID != edit.base.ID && earlier.ID != edit.working.ID {
 			displaced = append(displaced, uncommittedEdit{base: edit.base, staged: edit.base, working: earlier})
 		}
-		working, replaced.Files = append(working, edit.working), append(replaced.Files, current.Files[index])
+		working = append(working, edit.working)
 		staged = append(staged, File{Path: edit.working.Path, Mode: edit.staged.Mode, ID: edit.staged.ID})
 	}
 	if len(working) == 0 {
 		return displaced, nil
 	}
-	if err := c.WriteFiles(ctx, working, replaced); err != nil {
-		return nil, err
+	return displaced, c.restoreSavedFiles(ctx, working, staged, savedPaths, current.snapshot)
+}
+
+// saveWorkingFiles links or copies those of paths that are on disk into directory, and returns the new location of each.
+func (c *Copy) saveWorkingFiles(directory string, paths []string) (map[string]string, error) {
+	savedPaths := map[string]string{}
+	for index, path := range paths {
+		if !c.IsOnDisk(path) {
+			continue
+		}
+		source, destination := c.GetAbsolutePath(path), filepath.Join(directory, strconv.Itoa(index))
+		// On some systems, a hard link follows a symbolic one.
+		if _, linkError := os.Readlink(source); linkError == nil || os.Link(source, destination) != nil {
+			if err := copyFile(source, destination); err != nil {
+				return nil, err
+			}
+		}
+		savedPaths[path] = destination
 	}
-	return displaced, setIndexEntries(ctx, c.Git, staged)
+	return savedPaths, nil
+}
+
+// restoreSavedFiles puts working on disk and staged in the index. It uses the files of saveWorkingFiles,
+// because a checkout under other attributes or settings can write an LFS pointer, or other line ends.
+func (c *Copy) restoreSavedFiles(ctx context.Context, working, staged []File, savedPaths map[string]string, snapshot fileSnapshot) error {
+	err := c.applyWrite(ctx, treeWrite{snapshot: snapshot, checkOut: func(git gitcli.Runner) ([]File, error) {
+		var unsaved []File
+		for _, file := range working {
+			if source, isSaved := savedPaths[file.Path]; isSaved {
+				if err := copyIntoTree(source, git.Directory, file.Path); err != nil {
+					return nil, err
+				}
+			} else if !file.IsAbsent() {
+				unsaved = append(unsaved, file)
+			}
+		}
+		if err := checkOutFiles(ctx, git, unsaved); err != nil {
+			return nil, err
+		}
+		return working, setIndexEntries(ctx, git, staged)
+	}})
+	if err != nil {
+		return err
+	}
+	return c.MakeWritable(listFilePaths(working))
 }
 
 func listEditPaths(edits []uncommittedEdit) []string {

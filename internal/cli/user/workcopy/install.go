@@ -198,6 +198,15 @@ func moveFile(source, destination string) (fs.FileInfo, error) {
 	return info, os.Remove(source)
 }
 
+// copyIntoTree copies source to path in the temporary tree at root.
+func copyIntoTree(source, root, path string) error {
+	destination := filepath.Join(root, filepath.FromSlash(path))
+	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
+		return err
+	}
+	return copyFile(source, destination)
+}
+
 // copyFile copies a regular file with its mode and modification time, a symbolic link or an empty directory.
 func copyFile(source, destination string) error {
 	if target, err := os.Readlink(source); err == nil {

@@ -2,6 +2,9 @@ package workcopy
 
 import (
 	"context"
+	"errors"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +13,7 @@ import (
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/lfspointer"
 	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
 )
 
 // PlaceholderKey makes Git LFS write a file's pointer if it cannot download the object. Without
@@ -22,9 +26,33 @@ func withSmudge(git gitcli.Runner) gitcli.Runner {
 	return git.WithSetting("lfs.fetchinclude", "").WithSetting("lfs.fetchexclude", "")
 }
 
-// SelectPlaceholders returns those of HEAD's files that a checkout wrote as pointers, for lack of their LFS objects.
+// SelectPlaceholders returns the pointers that are on disk at the paths of files, which are HEAD's and may be absent.
+// A checkout writes them for lack of their LFS objects, and the user may have moved or copied them since.
 func (c *Copy) SelectPlaceholders(ctx context.Context, files []File) ([]PointerFile, error) {
-	return c.SelectPointerFiles(ctx, slices.DeleteFunc(files, func(file File) bool { return !c.isPlaceholder(file) }))
+	var placeholders, moved []File
+	for _, file := range files {
+		content := c.ReadSmallWorkingFile(file.Path, lfspointer.MaxSize)
+		if pointer, isPointer := lfspointer.Parse(content); !isPointer || pointer.Size == 0 {
+			continue
+		}
+		id, err := object.ComputeID(object.TypeBlob, content)
+		if err != nil {
+			return nil, err
+		}
+		if id == file.ID {
+			placeholders = append(placeholders, file)
+		} else {
+			moved = append(moved, File{Path: file.Path, Mode: object.ModeFile, ID: id})
+		}
+	}
+	if len(moved) > 0 {
+		isUnmergeable, err := c.FindUnmergeable(ctx, listFilePaths(moved))
+		if err != nil {
+			return nil, err
+		}
+		placeholders = append(placeholders, slices.DeleteFunc(moved, func(file File) bool { return !isUnmergeable[file.Path] })...)
+	}
+	return c.SelectPointerFiles(ctx, placeholders)
 }
 
 // isPlaceholder reports whether the file on disk is small and has exactly the bytes of file's blob.
@@ -54,7 +82,41 @@ func (c *Copy) ReplacePlaceholders(ctx context.Context, files []PointerFile) ([]
 		return nil, nil
 	}
 	paths := listFilePaths(replaced)
-	return paths, c.applyWrite(ctx, treeWrite{snapshot: snapshot, checkOut: func(git gitcli.Runner) ([]File, error) {
-		return replaced, withSmudge(git).WithInput(gitcli.JoinFields(paths)).Run(ctx, "checkout-index", "--index", "-z", "--stdin")
+	staged, err := c.readStagedFiles(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	var stagedPaths []string
+	var unstaged []File
+	for index, file := range replaced {
+		if getVersion(staged[index]) == getVersion(file) {
+			stagedPaths = append(stagedPaths, file.Path)
+		} else {
+			unstaged = append(unstaged, file)
+		}
+	}
+	return paths, c.applyWrite(ctx, treeWrite{snapshot: snapshot, checkOut: func(git gitcli.Runner) (_ []File, err error) {
+		if git = withSmudge(git); len(stagedPaths) > 0 {
+			err = git.WithInput(gitcli.JoinFields(stagedPaths)).Run(ctx, "checkout-index", "--index", "-z", "--stdin")
+		}
+		for index := 0; err == nil && index < len(unstaged); index++ {
+			err = c.writeContent(ctx, unstaged[index].ID, filepath.Join(git.Directory, filepath.FromSlash(unstaged[index].Path)))
+		}
+		return replaced, err
 	}})
+}
+
+// writeContent creates destination with the content that a checkout of blob would write.
+func (c *Copy) writeContent(ctx context.Context, blob oid.ID, destination string) error {
+	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
+		return err
+	}
+	return c.ReadContent(ctx, blob, math.MaxInt64, func(content io.Reader) error {
+		output, err := os.Create(destination)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(output, content)
+		return errors.Join(err, output.Close())
+	})
 }

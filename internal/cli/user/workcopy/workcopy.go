@@ -121,7 +121,10 @@ func (c *Copy) GetOperationInProgress() string {
 			return operation.subcommand
 		}
 	}
-	return ""
+	// "git commit" concludes one step of several. The file is absent outside such a sequence.
+	steps, _ := os.ReadFile(filepath.Join(c.gitDirectory, "sequencer", "todo"))
+	action, _, _ := strings.Cut(string(steps), " ")
+	return map[string]string{"pick": "cherry-pick", "revert": "revert"}[action]
 }
 
 // GetGitDirectory returns the Git directory of this worktree alone.
