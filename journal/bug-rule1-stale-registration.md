@@ -18,7 +18,7 @@ parent from the oldest checkout of that name in the reflog of `HEAD`, which outl
 before the branch's creation.
 
 **The same mistake elsewhere.** `git push --all` chose the scope of a hotfix before it created the release that the hotfix forks from, which gave
-`default`. Such a branch is now checked last (`TestHotfixJoinsTheReleaseThatTheSamePushCreates`). One that forks from below the release's new tip still joins `default`.
+`default`. Such a branch is now checked last (`TestHotfixJoinsTheReleaseThatTheSamePushCreates`). For one that forks from below the release's new tip, see [bug-hotfix-pushed-with-its-release.md](bug-hotfix-pushed-with-its-release.md).
 
 **What remains.** If one user reuses a name at exactly the registered revision and sends only stock requests, the server sees
 the same history and uses the registration.

@@ -13,7 +13,8 @@ abandoned. A second cut-off replica cannot know of that, so it also omits any th
 **Cost.** A stale list can lack a valid lock of its caller. Each message of the feed reads the state once more, and waits for one write
 after a grant to its user at another replica.
 
-**What remains.** A stale reply of `changes` is made of pages that all users share, and omitting a record there would lose it from the
-client's view for good. It and two web reports still show such a lock without keeping it.
+**A second fix.** A stale reply of `changes` is made of pages that all users share, and omitting a record there would lose it from the
+client's view for good. So it is refused with `no_quorum` if it has such a lock of its caller, and that user's view stays as it was until a majority answers.
+The web reports of contention and unlanded heads now write the marker, or omit the lock, as lists do.
 
-**Tests.** `test/artist/shownlock_test.go`.
+**Tests.** `test/artist/shownlock_test.go`, and `TestReportsKeepOrOmitALockThatMayBeWithdrawn`.

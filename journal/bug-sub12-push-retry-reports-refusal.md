@@ -11,7 +11,10 @@
 alone, which was the proposed fix, would acknowledge a stale rewind that never happened. A cut-off replica answers a repetition
 from its committed state or its journal.
 
-**Cost.** An ancestry check before each such refusal. A repeated creation with `-o scope` is still refused after a later push,
-since the branch may be another user's.
+**Cost.** An ancestry check before each such refusal.
+
+**Creations with `-o scope`.** The first fix still refused these after a later push, since the branch may be another user's. The branch's scope
+now decides (`TestRepeatedPushThatCreatedAScopeSucceedsAfterALaterPush`). That also ends a wrong success: if another user had just created the branch at
+the same commit in another scope, the push was acknowledged (`TestPushThatNamesAScopeIsRefusedIfAnotherUserCreatedTheBranchInAnother`).
 
 **Test.** `TestRepeatedPushSucceedsAfterALaterOneButAStaleRewindDoesNot`.

@@ -34,9 +34,13 @@ func (r Rules) EvaluatePush(push Push) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	sources, err := e.mapNewCommitsToBranches(branches)
+	if err != nil {
+		return nil, err
+	}
 	var groups [groupCount][]BranchPlan
 	for _, branch := range branches {
-		group, err := e.assignGroup(&branch, newTrunkTips)
+		group, err := e.assignGroup(&branch, newTrunkTips, sources)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +110,7 @@ func (e *evaluation) listNewTrunkTips(branches []BranchPlan) (tips []oid.ID, _ e
 }
 
 // assignGroup returns the group of branch, and completes its scope unless that is newScopeForkGroup.
-func (e *evaluation) assignGroup(branch *BranchPlan, newTrunkTips []oid.ID) (group branchGroup, err error) {
+func (e *evaluation) assignGroup(branch *BranchPlan, newTrunkTips []oid.ID, sources map[oid.ID]*BranchPlan) (group branchGroup, err error) {
 	if branch.Scope == "" && len(newTrunkTips) > 0 {
 		forkPoint, err := e.findFirstParentAncestor(branch.NewTip, func(commit oid.ID) (bool, error) {
 			isAccepted, err := e.isAccepted(commit)
@@ -118,6 +122,9 @@ func (e *evaluation) assignGroup(branch *BranchPlan, newTrunkTips []oid.ID) (gro
 	}
 	if branch.Scope == "" {
 		if branch.Scope, err = e.inheritScope(branch.Branch, branch.NewTip); err != nil {
+			return 0, err
+		}
+		if err := e.checkSharedCommits(branch, sources); err != nil {
 			return 0, err
 		}
 	}

@@ -48,6 +48,7 @@ const (
 	// CauseDeletedTrunk means that the pusher may not delete the trunk.
 	CauseDeletedTrunk Cause = "deleted_trunk"
 	// CauseAmbiguousScope means that the fork point, Commit, is in each of ScopeChoices.
+	// With OtherBranch, Commit is new, and the same push adds it to that branch, in the first of two ScopeChoices.
 	CauseAmbiguousScope Cause = "ambiguous_scope"
 	// CauseInvalidScope means that Scope is not a valid name, as Detail explains.
 	CauseInvalidScope Cause = "invalid_scope"
@@ -82,6 +83,7 @@ const (
 type Violation struct {
 	Cause       Cause
 	Branch      string
+	OtherBranch string
 	Scope       string
 	Commit      oid.ID
 	Path        string

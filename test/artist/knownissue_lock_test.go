@@ -6,15 +6,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"causal.example/causal/api"
-	"causal.example/causal/client"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -119,52 +115,6 @@ func TestKnownIssueStockLockUsesTheScopeOfADeletedUnpushedBranch(t *testing.T) {
 	s.expectLocks(harbor+":alice", harbor+":carol")
 }
 
-func TestKnownIssueHotfixPushedWithALaterTipOfItsNewReleaseJoinsTheDefaultScope(t *testing.T) {
-	s := newStudio(t)
-	admin := s.join("admin", "a")
-	admin.runCausal("scope", "patterns", "add", "release/*")
-	admin.RunGit("switch", "-c", "release/2")
-	admin.CommitFile("version.txt", "2.0\n")
-	admin.RunGit("branch", "hotfix")
-	admin.CommitFile("version.txt", "2.1\n")
-	admin.RunGit("switch", "hotfix")
-	admin.CommitFile("fix.txt", "fix\n")
-
-	output := admin.runWronglyAccepted("push", "origin", "hotfix", "release/2")
-
-	require.Contains(t, output, "scope release/2")
-	hotfix, _, err := s.NewClient("admin", "a").GetBranch(t.Context(), "hotfix")
-	require.NoError(t, err)
-	testcluster.FailIfFixed(t, hotfix.Scope == "release/2", output)
-	require.Equal(t, api.DefaultScope, hotfix.Scope)
-}
-
-func TestKnownIssueRepeatedPushThatCreatedAScopeIsReportedAsRefused(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.join("bob", "a")
-	laterTip := bob.CommitFile(notes, "later\n")
-	s.routeThroughProxy(alice, func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
-		if strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
-			body, _ := io.ReadAll(request.Body)
-			first := request.Clone(request.Context())
-			first.Body, request.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
-			replica.ServeHTTP(httptest.NewRecorder(), first)
-			_, err := bob.TryRun("git", "push", "origin", "HEAD:refs/heads/release")
-			assert.NoError(t, err)
-		}
-		replica.ServeHTTP(writer, request)
-	})
-
-	output, err := alice.TryRun("git", "push", "-o", "scope=release", "origin", "main:refs/heads/release")
-
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.ErrorContains(t, err, "[remote rejected]")
-	require.Equal(t, laterTip, s.getTip("release"))
-	release, _, err := s.NewClient("admin", "a").GetBranch(t.Context(), "release")
-	require.NoError(t, err)
-	require.Equal(t, "release", release.Scope)
-}
-
 func TestKnownIssueStockUnlockReleasesTheLockOfAnotherScope(t *testing.T) {
 	s := newStudio(t)
 	bob := s.join("bob", "a")
@@ -177,26 +127,4 @@ func TestKnownIssueStockUnlockReleasesTheLockOfAnotherScope(t *testing.T) {
 	bob.runWronglyAccepted("lfs", "unlock", harbor)
 
 	s.expectLocks()
-}
-
-func TestKnownIssueStaleChangesShowALockThatIsThenWithdrawn(t *testing.T) {
-	t.Parallel()
-	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	leader := s.cluster.WaitForLeader("a")
-	followers := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == leader })
-	requested, observer := followers[0], followers[1]
-	s.cutLinksTo(requested)
-	s.startLock(t.Context(), s.NewClient("alice", requested), harbor)()
-	testcluster.WaitUntil(t, "the grant has committed", func() bool { return len(s.listLockedPaths(observer)) == 1 })
-	s.cutLinksTo(observer)
-	s.cluster.WaitForQuorumLoss(observer)
-
-	changes, _, err := s.NewClient("alice", observer).GetChanges(t.Context(), client.FeedQuery{})
-
-	testcluster.FailIfFixed(t, api.GetCode(err) == api.CodeNoQuorum, err)
-	require.NoError(t, err)
-	testcluster.FailIfFixed(t, len(changes.Records) == 0, changes)
-	require.Equal(t, harbor, changes.Records[0].Path)
-	s.cluster.Heal()
-	s.waitUntilUnlocked(leader, harbor)
 }

@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,32 @@ func TestCutOffReplicaOmitsALockThatMayStillBeWithdrawn(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, chain.Lock)
 	require.ElementsMatch(t, []string{harbor, docks}, s.listLockedPaths(follower))
+}
+
+func TestStaleChangesShowNoLockThatIsThenWithdrawn(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	leader := s.cluster.WaitForLeader("a")
+	followers := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == leader })
+	requested, observer := followers[0], followers[1]
+	_, lockError := s.NewClient("bob", observer).Lock(t.Context(), api.LockRequest{Paths: []string{docks}})
+	require.NoError(t, lockError)
+	s.cutLinksTo(requested)
+	s.startLock(t.Context(), s.NewClient("alice", requested), harbor)()
+	testcluster.WaitUntil(t, "the grant has committed", func() bool { return len(s.listLockedPaths(observer)) == 2 })
+	s.cutLinksTo(observer)
+	s.cluster.WaitForQuorumLoss(observer)
+
+	alice := s.NewClient("alice", observer)
+	_, _, err := alice.GetChanges(t.Context(), client.FeedQuery{})
+
+	testcluster.RequireCode(t, err, api.CodeNoQuorum)
+	changes, _, err := alice.GetChanges(t.Context(), client.FeedQuery{Prefix: docks})
+	require.NoError(t, err)
+	require.Len(t, changes.Records, 1)
+	changes, _, err = s.NewClient("bob", observer).GetChanges(t.Context(), client.FeedQuery{Prefix: harbor})
+	require.NoError(t, err)
+	require.Equal(t, harbor, changes.Records[0].Path)
+	s.cluster.Heal()
+	s.waitUntilUnlocked(leader, harbor)
 }

@@ -47,6 +47,13 @@ func refuseTrunkDeletion(violation chain.Violation) *api.Refusal {
 func refuseAmbiguousScope(violation chain.Violation) *api.Refusal {
 	lines := []string{fmt.Sprintf("The scope of branch %s is ambiguous: it could join %s.",
 		violation.Branch, strings.Join(violation.ScopeChoices, " or "))}
+	if violation.OtherBranch != "" {
+		lines[0] += fmt.Sprintf(" It shares new commits with %s. Push one of them first, then repeat this push.", violation.OtherBranch)
+		for index, branch := range []string{violation.OtherBranch, violation.Branch} {
+			lines = append(lines, fmt.Sprintf("If it will land in %s:  git push -u origin %s", violation.ScopeChoices[index], shellescape.Quote(branch)))
+		}
+		return newFileRefusal(api.CodeAmbiguousScope, "", violation.Branch, nil, lines...)
+	}
 	for _, scope := range violation.ScopeChoices[:min(len(violation.ScopeChoices), maxNamedItems)] {
 		// The branch is first created without the user's commits, whose edits cannot be locked before it has a scope.
 		lines = append(lines, fmt.Sprintf("If it will land in %s:  git push -o %s origin %s && git push -u origin %s",

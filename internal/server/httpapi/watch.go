@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -55,6 +56,9 @@ func (h *Handler) listChanges(call *exchange) error {
 	if err == nil && !isStale {
 		isStale = h.config.Repo.KeepShownLocks(call.ctx, call.getRepoRequest()) != nil
 	}
+	if err == nil && isStale {
+		err = h.config.Repo.RefuseWithdrawableLocks(call.ctx, call.getRepoRequest(), newLockIDMatcher(changes))
+	}
 	call.markStale(isStale)
 	if err != nil {
 		return err
@@ -80,6 +84,27 @@ func (h *Handler) listChanges(call *exchange) error {
 	}
 	writer.writeText("]" + afterRecords + "\n")
 	return writer.finish()
+}
+
+// newLockIDMatcher returns a function that reports whether changes may have a lock. Its first call decodes the records.
+func newLockIDMatcher(changes feed.Changes) func(lockID string) bool {
+	decodeLockIDs := sync.OnceValues(func() (map[string]bool, error) {
+		hasLock := map[string]bool{}
+		for _, run := range changes.Records {
+			var records []api.Record
+			if err := json.Unmarshal(slices.Concat([]byte("["), run.Text, []byte("]")), &records); err != nil {
+				return nil, err
+			}
+			for _, record := range records {
+				hasLock[record.LockID] = true
+			}
+		}
+		return hasLock, nil
+	})
+	return func(lockID string) bool {
+		hasLock, err := decodeLockIDs()
+		return err != nil || hasLock[lockID]
+	}
 }
 
 func (h *Handler) watchChanges(call *exchange) error {

@@ -135,13 +135,13 @@ func (s *Service) GetContention(ctx context.Context, request Request) (contentio
 		return contention, false, err
 	}
 	counts, missingReplicas := s.collectRefusalCounts(ctx, request.Repository)
-	return query(ctx, s, request, func(current *session) (Contention, error) {
+	return queryLocks(ctx, s, request, func(current *session) (Contention, error) {
 		contention := Contention{MissingReplicas: missingReplicas}
 		for _, count := range rankCounts(counts) {
 			id := state.FileID{Repository: request.Repository, Scope: count.Scope, Key: filekey.FromPath(count.Path)}
 			file, _ := id.Record().Get(current.view)
 			contention.Files = append(contention.Files, ContendedFile{
-				Scope: count.Scope, Path: count.Path, RefusalCount: count.Count, Lock: file.RenderLock(count.Scope),
+				Scope: count.Scope, Path: count.Path, RefusalCount: count.Count, Lock: current.renderShownLock(id, file),
 				WaiterCount: len(current.listLiveWaiters(id, time.Now())), EditCount: max(0, file.LinkCount-1),
 			})
 		}

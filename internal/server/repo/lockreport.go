@@ -95,6 +95,24 @@ func (s *Service) KeepShownLocks(ctx context.Context, request Request) error {
 	return s.rewriteMarkers(ctx, request.getKeys().LastListing(request.Caller.Name))
 }
 
+// RefuseWithdrawableLocks replaces KeepShownLocks for a stale reply that cannot omit a lock.
+// It refuses with api.CodeNoQuorum if isShown is true for a lock that the caller could lose.
+func (s *Service) RefuseWithdrawableLocks(ctx context.Context, request Request, isShown func(lockID string) bool) error {
+	return s.readWithNeeds(ctx, request, func(current *session) error {
+		s.abandoned.recordStaleListing(request.getLockOwner(), current.view.GetSequence())
+		if !current.hasWithdrawableLock() {
+			return nil
+		}
+		for held := range current.view.ScanLocks(request.Repository, "", "") {
+			if current.isWithdrawable(held.FileID, held.Lock) && isShown(held.Lock.ID) {
+				return api.Refusef(api.CodeNoQuorum,
+					"This office's replica cannot reach a majority of the replicas to confirm the outcome of one of your lock requests.")
+			}
+		}
+		return nil
+	})
+}
+
 // keepLocksInRefusal calls KeepShownLocks if err names a lock of the caller, and returns the error for the client.
 func (s *Service) keepLocksInRefusal(ctx context.Context, request Request, err error) error {
 	namesOwnLock := func(file *api.Refusal) bool { return file.Lock != nil && file.Lock.Owner.Name == request.Caller.Name }

@@ -15,9 +15,14 @@ import (
 // isCommandApplied reports whether tip is what command and any later fast-forwards leave:
 // it has command.New, and none of the commits that command drops.
 func (p *pushAttempt) isCommandApplied(s *session, command gitproto.Command, tip oid.ID) (bool, error) {
-	// Another user may have created the branch in another scope.
-	namesScope := command.Old.IsZero() && p.options.scope != ""
-	if tip == command.New || tip.IsZero() || command.New.IsZero() || !isBranchRef(command.Ref) || namesScope || p.options.isImport {
+	if command.Old.IsZero() && p.options.scope != "" && !tip.IsZero() && isBranchRef(command.Ref) {
+		// Another user may have created the branch in another scope. DefaultBranch ignores the option.
+		branch, exists := s.keys.Branch(command.Ref).Get(s.reader)
+		if exists && branch.Scope != p.options.scope && command.Ref != defaultBranchRef {
+			return false, nil
+		}
+	}
+	if tip == command.New || tip.IsZero() || command.New.IsZero() || !isBranchRef(command.Ref) || p.options.isImport {
 		return tip == command.New, nil
 	}
 	_, objects, err := s.openRules(p.incoming)

@@ -34,7 +34,7 @@ type unlandedIndex struct {
 
 // ListUnlandedHeads returns the unlanded heads of all scopes that are not archived, oldest first.
 func (s *Service) ListUnlandedHeads(ctx context.Context, request Request) (heads []UnlandedHead, isStale bool, err error) {
-	if _, isStale, err = query(ctx, s, request, func(*session) (struct{}, error) { return struct{}{}, nil }); err != nil {
+	if _, isStale, err = queryLocks(ctx, s, request, func(*session) (struct{}, error) { return struct{}{}, nil }); err != nil {
 		return nil, false, err
 	}
 	stored, _ := s.unlanded.LoadOrStore(request.Repository, &unlandedIndex{candidates: map[state.FileID]struct{}{}})
@@ -48,6 +48,7 @@ func (s *Service) ListUnlandedHeads(ctx context.Context, request Request) (heads
 			index.candidates[id] = struct{}{}
 		}
 		sequence = current.view.GetSequence()
+		s.abandoned.recordStaleListing(request.getLockOwner(), sequence)
 		heads, err = current.checkCandidates(index.candidates)
 		return err
 	})
@@ -83,7 +84,7 @@ func (s *session) checkCandidates(candidates map[state.FileID]struct{}) (heads [
 		}
 		heads = append(heads, UnlandedHead{
 			Scope: id.Scope, Trunk: state.GetBranchName(scope.Trunk), Key: id.Key,
-			Head: file.Head.Render(), Lock: file.RenderLock(id.Scope),
+			Head: file.Head.Render(), Lock: s.renderShownLock(id, file),
 		})
 	}
 	return heads, nil

@@ -1,0 +1,55 @@
+package chain
+
+import (
+	"slices"
+
+	"causal.example/causal/internal/git/oid"
+)
+
+// mapNewCommitsToBranches returns, for each new commit on the first-parent line of one of branches that has a scope,
+// one such branch. It prefers DefaultScope. The result is nil if no branch has to inherit its scope.
+func (e *evaluation) mapNewCommitsToBranches(branches []BranchPlan) (map[oid.ID]*BranchPlan, error) {
+	var sources map[oid.ID]*BranchPlan
+	if !slices.ContainsFunc(branches, func(branch BranchPlan) bool { return branch.Scope == "" }) {
+		return sources, nil
+	}
+	sources = map[oid.ID]*BranchPlan{}
+	for _, isDefault := range []bool{true, false} {
+		for index, branch := range branches {
+			if branch.Scope == "" || (branch.Scope == DefaultScope) != isDefault {
+				continue
+			}
+			_, err := e.findFirstParentAncestor(branch.NewTip, func(commit oid.ID) (bool, error) {
+				if isAccepted, err := e.isAccepted(commit); err != nil || isAccepted || sources[commit] != nil {
+					return true, err
+				}
+				sources[commit] = &branches[index]
+				return false, nil
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return sources, nil
+}
+
+// checkSharedCommits refuses branch, whose scope is inherited, if it forks from a commit that the same push adds to
+// another scope. A hotfix of a release has the same history as a branch from which the release was cut.
+func (e *evaluation) checkSharedCommits(branch *BranchPlan, sources map[oid.ID]*BranchPlan) error {
+	if len(sources) == 0 {
+		return nil
+	}
+	forkPoint, err := e.findFirstParentAncestor(branch.NewTip, func(commit oid.ID) (bool, error) {
+		isAccepted, err := e.isAccepted(commit)
+		return isAccepted || sources[commit] != nil, err
+	})
+	source := sources[forkPoint]
+	if err != nil || source == nil || source.Scope == branch.Scope || source.Scope == DefaultScope {
+		return err
+	}
+	return newRefusal(Violation{
+		Cause: CauseAmbiguousScope, Branch: branch.Branch, OtherBranch: source.Branch, Commit: forkPoint,
+		ScopeChoices: []string{source.Scope, branch.Scope},
+	})
+}
