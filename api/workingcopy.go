@@ -43,6 +43,10 @@ type Sender struct {
 	Branch string
 	// Upstream is the ref that Git LFS names in a lock request. Version 3.3 omits it when it looks a path up.
 	Upstream string
+	// NewBranch is the checked-out branch if nothing connects it to a pushed branch of its name, or "HEAD" if there is none.
+	NewBranch string
+	// Parents has the branches that NewBranch descends from, nearest first, separated by spaces.
+	Parents string
 	// RenewsLocks gives the holder who repeats a lock request a new lock id, so that
 	// a release of the old id, which the working copy has queued, misses the lock.
 	RenewsLocks bool
@@ -62,6 +66,10 @@ func (s Sender) Encode() string {
 	}
 	if s.Upstream != "" {
 		values.Set("upstream", s.Upstream)
+	}
+	if s.NewBranch != "" {
+		values.Set("new", s.NewBranch)
+		values.Set("parents", s.Parents)
 	}
 	if s.RenewsLocks {
 		values.Set("renew", "true")
@@ -92,6 +100,7 @@ func ParseSender(text string) (Sender, error) {
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
 	return Sender{
 		WorkingCopy: workingCopy, Branch: values.Get("branch"), Upstream: values.Get("upstream"), UnixMicroseconds: unixMicroseconds,
+		NewBranch: values.Get("new"), Parents: values.Get("parents"),
 		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
 	}, nil
 }

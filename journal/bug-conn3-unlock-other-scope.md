@@ -8,7 +8,7 @@
 
 **Fix.** The credential helper names the branch's upstream, and a lookup by path uses its scope.
 
-**Cost.** A clone without `setup`, a detached HEAD and a branch that the server does not know still search all scopes.
+**Cost.** A clone without `setup`, a detached HEAD and a branch that the server does not know still searched all scopes. See [bug-stock-requests-go-by-the-name.md](bug-stock-requests-go-by-the-name.md).
 
 **Test.** `TestStockUnlockStaysInTheScopeOfItsBranch`.
 

@@ -14,8 +14,8 @@ A rename lost the parent too, because the checkout has the old name.
 
 **Cost.** In a single-branch clone, a command with unpushed commits sends one more request.
 
-**Limits.** If two other worktrees were at the start commit on different branches, the fork point decides. A reset to a full commit id
-is not a creation, because `git causal` writes the same reflog entry when it updates a branch.
+**Limits.** If two other worktrees were at the start commit on different branches, the fork point decides.
+For a reset to a commit id, see [bug-reset-to-commit-keeps-scope.md](bug-reset-to-commit-keeps-scope.md).
 
 **Tests.** `TestBranchFromATagOfAnOwnCommitJoinsTheScopeOfThatCommit`, `TestBranchFromHeadJoinsTheScopeOfTheBranchThatWasCheckedOut`,
 `TestDeletedBranchThatIsResetJoinsTheScopeOfItsNewParent`.

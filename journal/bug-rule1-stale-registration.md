@@ -20,7 +20,7 @@ before the branch's creation.
 **The same mistake elsewhere.** `git push --all` chose the scope of a hotfix before it created the release that the hotfix forks from, which gave
 `default`. Such a branch is now checked last (`TestHotfixJoinsTheReleaseThatTheSamePushCreates`). For one that forks from below the release's new tip, see [bug-hotfix-pushed-with-its-release.md](bug-hotfix-pushed-with-its-release.md).
 
-**What remains.** If one user reuses a name at exactly the registered revision and sends only stock requests, the server sees
+**What remains.** If one user reuses a name at exactly the registered revision and sends stock requests from a clone without setup, the server sees
 the same history and uses the registration.
 
 **Cost.** `git causal lock` on an unpushed branch takes two more round trips, and a write if its base revision has changed.

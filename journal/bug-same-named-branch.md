@@ -13,6 +13,6 @@ branches. They offer a rename or the upstream. A submit repeats the check if the
 **Cost.** A lock on a pushed branch without an upstream sends one more request. Users who create one name separately in order to share
 it are asked once. Three scripts of the model test do that and failed, so its users now answer with the upstream.
 
-**Limits.** `status` and `git lfs lock` still go by the name. The edit then lands nowhere until the user has chosen.
+**Limits.** `status` and `git lfs lock` still went by the name. See [bug-stock-requests-go-by-the-name.md](bug-stock-requests-go-by-the-name.md).
 
 **Tests.** `TestNewBranchIsNotTakenForAPushedBranchOfTheSameName`, `TestLockedEditLandsAfterAnotherUserTakesTheNameOfItsBranch`.

@@ -39,6 +39,11 @@ func (r Rules) ChooseScope(branch string, tip oid.ID, requestedScope string) (st
 	return e.inheritScope(branch, tip)
 }
 
+// InheritScope is ChooseScope by the history of tip alone, whatever the name or the state of branch.
+func (r Rules) InheritScope(branch string, tip oid.ID) (string, error) {
+	return newEvaluation(r, Push{}).inheritScope(branch, tip)
+}
+
 // resolveBranch returns the old tip of a branch and the scope that its state,
 // the push option or a name pattern gives. Otherwise the scope is empty.
 func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {

@@ -87,34 +87,6 @@ func TestKnownIssueDelayedStockLockRequestTakesAReleasedLock(t *testing.T) {
 	s.expectLocks(harbor + ":alice")
 }
 
-func TestKnownIssueStockLockUsesTheScopeOfAnUnrelatedBranchOfTheSameName(t *testing.T) {
-	s := newStudio(t)
-	carol := s.joinWithClone("carol", "a")
-	carol.runCausal("scope", "create", "release")
-	carol.runCausal("lock", harbor)
-	carol.RunGit("push", "-o", "scope=release", "origin", "origin/release:refs/heads/fix")
-	carol.submitTextFile("next.txt")
-	bob := s.joinWithClone("bob", "a")
-	bob.RunGit("switch", "-c", "fix")
-	bob.expectRefusal(exitUsage, "lock", harbor)
-
-	bob.runWronglyAccepted("lfs", "lock", harbor)
-
-	s.expectLocks(harbor+":bob", harbor+":carol")
-}
-
-func TestKnownIssueStockLockUsesTheScopeOfADeletedUnpushedBranch(t *testing.T) {
-	s := newStudio(t)
-	alice := s.joinWithClone("alice", "a")
-	alice.abandonReleaseBranch()
-	s.joinWithClone("carol", "a").runCausal("lock", harbor)
-	alice.RunGit("switch", "-c", "hotfix")
-
-	alice.runWronglyAccepted("lfs", "lock", harbor)
-
-	s.expectLocks(harbor+":alice", harbor+":carol")
-}
-
 func TestKnownIssueStockUnlockReleasesTheLockOfAnotherScope(t *testing.T) {
 	s := newStudio(t)
 	bob := s.join("bob", "a")
@@ -127,4 +99,15 @@ func TestKnownIssueStockUnlockReleasesTheLockOfAnotherScope(t *testing.T) {
 	bob.runWronglyAccepted("lfs", "unlock", harbor)
 
 	s.expectLocks()
+}
+
+func TestKnownIssueStockLockWithoutSetupUsesTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
+	s := newStudio(t)
+	s.pushFixOfRelease()
+	bob := s.join("bob", "a")
+	bob.RunGit("switch", "-c", "fix")
+
+	bob.runWronglyAccepted("lfs", "lock", harbor)
+
+	s.expectLocks(harbor+":bob", harbor+":carol")
 }

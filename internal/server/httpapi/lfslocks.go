@@ -31,7 +31,8 @@ type lfsLockRequest struct {
 }
 
 type lfsUnlockRequest struct {
-	Force bool `json:"force"`
+	Force bool   `json:"force"`
+	Ref   lfsRef `json:"ref"`
 }
 
 type lfsVerifyRequest struct {
@@ -81,7 +82,12 @@ func (h *Handler) releaseLFSLock(call *exchange, request lfsUnlockRequest) (lfsL
 	}
 	lockID := call.request.PathValue("id")
 	release := api.ReleaseRequest{LockIDs: []string{lockID}, Force: request.Force, Reason: lfsForceReason}
-	reply, err := h.config.Repo.Release(call.ctx, call.getRepoRequest(), release)
+	repoRequest := call.getRepoRequest()
+	if call.sender.ID == "" && !request.Force {
+		// Without a sender, version 3.3 has looked the path up in all scopes.
+		repoRequest.ReleaseBranch = request.Ref.Name
+	}
+	reply, err := h.config.Repo.Release(call.ctx, repoRequest, release)
 	switch {
 	case err != nil:
 		return lfsLockReply{}, err
@@ -110,6 +116,11 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 	if filter.Path != "" {
 		// "git lfs unlock" of version 3.3 names no ref, and must not find the lock of another scope.
 		filter.Branch = cmp.Or(filter.Branch, call.sender.Branch, call.sender.Upstream)
+	}
+	if filter.Path != "" && call.sender.NewBranch != "" {
+		if filter.Scope, err = h.config.Repo.FindSenderScope(call.ctx, call.getRepoRequest(), call.baseRevision); err != nil {
+			return err
+		}
 	}
 	var list lockList
 	isStale, err := h.config.Repo.ListLocks(call.ctx, call.getRepoRequest(), filter, func(listing repo.LockListing) (err error) {

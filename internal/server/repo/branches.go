@@ -70,7 +70,7 @@ func (s *session) registerBranch(refName string, body api.RegisterBranchRequest)
 		return api.Refusef(api.CodeInvalid, "Registering a branch needs its base revision.")
 	}
 	name, parentScope := state.GetBranchName(refName), ""
-	if body.Parent != "" && !s.matchesPattern(name) {
+	if body.Parent != "" && !s.matchesPattern(s.txn, name) {
 		parent, err := s.findBranch(getBranchRef(body.Parent))
 		if err != nil {
 			return err
@@ -99,8 +99,8 @@ func (s *session) deleteRegistration(refName string) {
 	}
 }
 
-func (s *session) matchesPattern(branch string) bool {
-	stored, _ := s.keys.Patterns().Get(s.txn)
+func (s *session) matchesPattern(reader state.Reader, branch string) bool {
+	stored, _ := s.keys.Patterns().Get(reader)
 	return slices.ContainsFunc(stored.Patterns, func(pattern api.ScopePattern) bool {
 		isMatch, _ := path.Match(pattern.Pattern, branch) // SetPatterns checked the syntax.
 		return isMatch

@@ -73,6 +73,9 @@ func evaluateLock(
 		if err := origin.requireLockable(); err != nil {
 			return api.LockList{}, err
 		}
+		if err := origin.checkSenderScope(paths); err != nil {
+			return api.LockList{}, err
+		}
 		origin.movesLocks, origin.late = body.Move, newLateCheck(current, body, proposerName)
 		grant = &proposedGrant{
 			Owner: request.getLockOwner(), RequestID: request.RequestID, ReadSequence: current.view.GetSequence(),

@@ -108,6 +108,8 @@ type Request struct {
 	Arrival outage.Arrival
 	// Sender is zero unless the client named its working copy.
 	Sender api.Sender
+	// ReleaseBranch, if it is a pushed branch, limits Release to the locks of its scope.
+	ReleaseBranch string
 
 	// answers is nil until an evaluation has needed objects from a peer.
 	answers *peerAnswers

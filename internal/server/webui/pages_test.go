@@ -307,3 +307,33 @@ func TestTheAuditLogPagesThroughOneLargeCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsKeepOrOmitALockThatMayBeWithdrawn(t *testing.T) {
+	t.Parallel()
+	for _, pageName := range []string{"contended", "unlanded"} {
+		t.Run(pageName, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+			s := newStudio(t, cluster, cluster.NewRepository())
+			s.pushEdit("bob", "art/lighting", "main")
+			s.lockPaths("alice", "art/lighting", mapPath)
+			_, err := s.NewClient("carol", "b").Lock(t.Context(), api.LockRequest{Branch: "art/lighting", Paths: []string{mapPath}})
+			testcluster.RequireCode(t, err, api.CodeHeld)
+			getRows := func(user string) string {
+				_, rows, _ := strings.Cut(s.requireStatus(http.StatusOK, user, pageName, nil, nil), "<tbody")
+				require.Contains(t, rows, "Harbor")
+				return rows
+			}
+			// This read also waits for the objects that the page needs.
+			require.Contains(t, getRows("carol"), "alice")
+			cluster.Partition("b")
+			cluster.WaitForQuorumLoss("b")
+
+			require.NotContains(t, getRows("alice"), "alice")
+			require.Contains(t, getRows("carol"), "alice")
+
+			cluster.Heal()
+			testcluster.WaitUntil(t, "the page shows alice her lock", func() bool { return strings.Contains(getRows("alice"), "alice") })
+		})
+	}
+}

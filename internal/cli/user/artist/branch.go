@@ -50,8 +50,23 @@ func describeUnfinished(operation string) string {
 }
 
 // findBranch returns the current branch as the server knows it. For a branch
-// that it does not know, the result is the branch whose scope it would join.
+// that it does not know, or whose name a branch of another scope has, the result is the branch whose scope it would join.
 func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
+	if branch, isStale, err = s.findBranchByName(ctx); err != nil || branch.Name == "" || branch.Name != s.workingCopy.Branch {
+		return branch, isStale, err
+	}
+	if isSame, err := s.isCurrentBranch(ctx, branch); err != nil || isSame {
+		return branch, isStale, err
+	}
+	parent, _, err := s.findPushedParent(ctx, branch.Name)
+	if err != nil || parent.Name == "" || parent.Scope == branch.Scope {
+		return branch, isStale, err
+	}
+	return parent, isStale, nil
+}
+
+// findBranchByName is findBranch, except that it returns any pushed branch of the current branch's name.
+func (s *Session) findBranchByName(ctx context.Context) (branch api.Branch, isStale bool, err error) {
 	name := cmp.Or(s.workingCopy.Branch, api.DefaultBranch)
 	branch, isStale, err = s.early.getBranch(ctx, name)
 	switch {
@@ -154,7 +169,7 @@ func isUnpushedBranch(branch api.Branch, err error) bool {
 
 // registerBranch makes the server know the current branch, and returns it.
 func (s *Session) registerBranch(ctx context.Context) (api.Branch, error) {
-	branch, isStale, err := s.findBranch(ctx)
+	branch, isStale, err := s.findBranchByName(ctx)
 	if err != nil {
 		return branch, err
 	}

@@ -21,6 +21,10 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	ledger, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadLedger()
 	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0, UnixMicroseconds: time.Now().UnixMicro()}
 	sender.Upstream = cmp.Or(workingCopy.GetUpstream(workingCopy.Branch), workingCopy.Branch)
+	var err error
+	if sender.NewBranch, sender.Parents, err = describeNewBranch(ctx, workingCopy); err != nil {
+		return sender, err
+	}
 	if workingCopy.Branch == "" || workingCopy.GetUpstream(workingCopy.Branch) == workingCopy.Branch {
 		return sender, nil // Git LFS names this branch itself.
 	}

@@ -55,6 +55,10 @@ func getCredentialReply(
 		return "", err
 	}
 	sender, err := describeSender(ctx, workingCopy, origin)
+	if err == nil && sender.NewBranch != "" && !workingCopy.TrackingTip.IsZero() && base == workingCopy.SharedBase {
+		// base is only the merge base with another branch of the same name.
+		base, err = workingCopy.FindForkPoint(ctx, workingCopy.Head)
+	}
 	return origin.FormatCredentialsWithSender(credentials, formatID(base), sender), err
 }
 

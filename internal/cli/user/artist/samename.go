@@ -1,12 +1,15 @@
 package artist
 
 import (
+	"cmp"
 	"context"
+	"strings"
 
 	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -59,4 +62,63 @@ func (s *Session) isCurrentBranch(ctx context.Context, pushed api.Branch) (bool,
 		return parent.Scope == pushed.Scope || (parent.Name == "" && knownTip == origin.StartCommit), err
 	}
 	return false, nil
+}
+
+// rescanNewBranch corrects s.base and files, the result of scanChanges, if they are relative to another branch of the same name.
+func (s *Session) rescanNewBranch(ctx context.Context, files localFiles) (localFiles, error) {
+	name, _, err := describeNewBranch(ctx, s.workingCopy)
+	if err != nil || name == "" || s.base != s.workingCopy.SharedBase {
+		return files, err
+	}
+	if s.base, err = s.workingCopy.FindForkPoint(ctx, s.workingCopy.Head); err != nil {
+		return files, err
+	}
+	s.workingCopy.SharedBase = s.base
+	return s.scanChanges(ctx)
+}
+
+// describeNewBranch returns api.Sender.NewBranch and Parents. It is the part of isCurrentBranch that needs no request.
+func describeNewBranch(ctx context.Context, workingCopy *workcopy.Copy) (name, parents string, err error) {
+	if name = workingCopy.Branch; name == "" {
+		parents, _, err = listParents(ctx, workingCopy, workingCopy.GetOperationBranch())
+		return "HEAD", parents, err
+	}
+	if workingCopy.GetUpstream(name) == name {
+		return "", "", nil
+	}
+	origin, err := workingCopy.ReadBranchOrigin(ctx, name)
+	if err != nil || origin.StartCommit.IsZero() || origin.Parent == name {
+		return "", "", err
+	}
+	tip := workingCopy.TrackingTip
+	if !tip.IsZero() {
+		if hasPushed, err := workingCopy.HasPushedBranch(ctx, name); err != nil || hasPushed {
+			return "", "", err
+		}
+		hasTip, headError := workingCopy.IsAncestor(ctx, tip, workingCopy.Head)
+		isInherited, startError := workingCopy.IsAncestor(ctx, tip, origin.StartCommit)
+		if err := cmp.Or(headError, startError); err != nil || hasTip && !isInherited {
+			return "", "", err
+		}
+	}
+	parents, isPushed, err := listParents(ctx, workingCopy, origin.Parent)
+	if !isPushed && tip == origin.StartCommit {
+		return "", "", err
+	}
+	return name, parents, err
+}
+
+// listParents returns name and its parents as in api.Sender.Parents. isPushed reports that the last one has a remote-tracking ref.
+func listParents(ctx context.Context, workingCopy *workcopy.Copy, name string) (parents string, isPushed bool, err error) {
+	var names []string
+	for name != "" && len(names) < maxParentDepth {
+		names = append(names, name)
+		if isPushed, err = workingCopy.HasTrackingRef(ctx, name); err != nil || isPushed {
+			break
+		}
+		if name, err = workingCopy.FindParentBranch(ctx, name); err != nil {
+			break
+		}
+	}
+	return strings.Join(names, " "), isPushed, err
 }

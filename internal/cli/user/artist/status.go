@@ -44,6 +44,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err := local.Wait(); err != nil {
 		return StatusResult{}, err
 	}
+	if networkError == nil && branch.Name != s.workingCopy.Branch && !s.workingCopy.TrackingTip.IsZero() {
+		files, networkError = s.rescanNewBranch(ctx, files)
+	}
 	result := StatusResult{Branch: s.workingCopy.GetOperationBranch(), Scope: branch.Scope, Freshness: newFreshness(time.Now(), false)}
 	if branch.Scope != "" {
 		// A replica without a majority still has newer records than the view.

@@ -81,11 +81,15 @@ func (c *Copy) findNewestCreation(ctx context.Context, branch string) (BranchOri
 		return BranchOrigin{}, err
 	}
 	hasOnlyOwnCommits := true
-	for _, entry := range entries {
+	currentName := branch
+	for index, entry := range entries {
 		origin, err := c.parseCreation(ctx, branch, entry)
-		if err != nil || !origin.StartCommit.IsZero() {
-			origin.hasOnlyOwnCommits = hasOnlyOwnCommits
+		if err != nil {
 			return origin, err
+		}
+		if !origin.StartCommit.IsZero() {
+			origin.hasOnlyOwnCommits = hasOnlyOwnCommits
+			return c.applyCommitResets(ctx, currentName, origin, entries[:index+1])
 		}
 		if match := renamePattern.FindStringSubmatch(entry.subject); match != nil {
 			branch = match[1]
@@ -98,14 +102,13 @@ func (c *Copy) findNewestCreation(ctx context.Context, branch string) (BranchOri
 // parseCreation returns the zero value unless entry creates branch, or resets it to something other than its own history.
 func (c *Copy) parseCreation(ctx context.Context, branch string, entry reflogEntry) (_ BranchOrigin, err error) {
 	match := startPointPattern.FindStringSubmatch(entry.subject)
-	if match == nil || entry.subject == moveSubjectPrefix+entry.commit.String() {
+	if match == nil || entry.subject == legacyMoveSubjectPrefix+entry.commit.String() {
 		return BranchOrigin{}, nil
 	}
 	origin := BranchOrigin{Parent: c.TrimBranchPrefix(match[2]), StartCommit: entry.commit, IsReset: match[1] != "branch: Created from"}
 	if match[1] == "reset: moving to" {
 		// Most resets stay in the branch's history, so only one to the tip of a pushed branch counts.
-		refs, err := c.Git.Read(ctx, "for-each-ref", "--count=1", c.GetTrackingRef(origin.Parent))
-		if err != nil || refs == "" {
+		if isPushed, err := c.HasTrackingRef(ctx, origin.Parent); err != nil || !isPushed {
 			return BranchOrigin{}, err
 		}
 	} else if match[2] == "HEAD" {
@@ -165,6 +168,12 @@ func findHeadBranch(entries []reflogEntry, headBranch, branch string, creation r
 		headBranch = checkout[1]
 	}
 	return cmp.Or(switchSource, newestBranch)
+}
+
+// HasTrackingRef reports whether name, which may be any revision, is a branch with a remote-tracking ref.
+func (c *Copy) HasTrackingRef(ctx context.Context, name string) (bool, error) {
+	ref, err := c.Git.Read(ctx, "for-each-ref", "--count=1", "--format=%(refname)", c.GetTrackingRef(name))
+	return ref == c.GetTrackingRef(name), err
 }
 
 // HasPushedBranch reports whether the reflog of the remote-tracking ref of branch has a push from this clone.

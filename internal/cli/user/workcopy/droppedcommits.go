@@ -37,7 +37,7 @@ func (c *Copy) FindDroppedCommits(ctx context.Context, pushedTip oid.ID) (Droppe
 	for index := 1; index < len(entries); index++ {
 		entry := entries[index-1]
 		subject := entry.subject
-		isMoveBranch := subject == moveSubjectPrefix+entry.commit.String()
+		isMoveBranch := subject == legacyMoveSubjectPrefix+entry.commit.String()
 		if isMoveBranch || (!resetPattern.MatchString(subject) && !rewritePattern.MatchString(subject)) {
 			continue
 		}

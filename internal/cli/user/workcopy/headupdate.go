@@ -12,8 +12,12 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// moveSubjectPrefix precedes the new commit in the reflog entry of MoveBranch.
-const moveSubjectPrefix = "branch: Reset to "
+const (
+	// moveSubjectPrefix precedes the new commit in the reflog entry of MoveBranch.
+	moveSubjectPrefix = "causal: moving to "
+	// legacyMoveSubjectPrefix is that of earlier releases, which ran "git checkout -B" on the current branch.
+	legacyMoveSubjectPrefix = "branch: Reset to "
+)
 
 // headUpdate is a prepared transaction of "git update-ref", which holds the locks of HEAD and its branch.
 type headUpdate struct {

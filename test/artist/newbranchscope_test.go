@@ -1,0 +1,146 @@
+package artist_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/client"
+)
+
+// pushFixOfRelease creates the branch fix in the scope release. Then main advances, and carol holds harbor there.
+func (s *studio) pushFixOfRelease() {
+	carol := s.joinWithClone("carol", "a")
+	carol.runCausal("scope", "create", "release")
+	carol.RunGit("push", "-o", "scope=release", "origin", "origin/release:refs/heads/fix")
+	carol.edit(docks, "docks v1")
+	carol.runCausal("lock", harbor)
+}
+
+func TestStockLockDoesNotUseTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ cloneOption, command string }{
+		"single branch": {"--single-branch", "git switch -c fix"},
+		"from HEAD":     {"--all", "git switch -c fix"},
+		"with upstream": {"--all", "git switch -c fix origin/main"},
+		"from a tag":    {"--all", "git tag start && git switch -c fix start"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			s.pushFixOfRelease()
+			bob := s.joinWithCloneOptions("bob", test.cloneOption)
+			bob.Run("sh", "-c", test.command)
+
+			bob.RunExpectingFailure("git causal lock", "git", "lfs", "lock", harbor)
+
+			bob.runCure(bob.expectRefusal(exitUsage, "lock", harbor))
+			bob.expectRefusal(exitHeld, "lock", harbor)
+			bob.RunGit("lfs", "lock", docks)
+			s.expectLocks(docks+":bob", harbor+":carol")
+		})
+	}
+}
+
+func TestStockLockUsesTheScopeOfAPushedBranchThatHasNoUpstream(t *testing.T) {
+	s := newStudio(t)
+	s.pushFixOfRelease()
+	bob := s.joinWithClone("bob", "a")
+	for _, command := range []string{
+		"git switch -c own && git push -o scope=experiment origin own",
+		"git switch --detach origin/fix && git switch -c fix",
+		"git switch main && git switch --no-track -C fix origin/release",
+	} {
+		bob.Run("sh", "-c", command)
+		bob.RunGit("lfs", "lock", harbor)
+		bob.RunGit("lfs", "unlock", harbor)
+	}
+	s.expectLocks(harbor + ":carol")
+}
+
+func TestStockLockDoesNotUseTheScopeOfADeletedUnpushedBranch(t *testing.T) {
+	s := newStudio(t)
+	alice := s.joinWithClone("alice", "a")
+	alice.abandonReleaseBranch()
+	s.joinWithClone("carol", "a").runCausal("lock", harbor)
+	alice.RunGit("switch", "-c", "hotfix")
+
+	alice.runCure(alice.RunExpectingFailure("git causal lock", "git", "lfs", "lock", docks))
+
+	alice.RunExpectingFailure("carol", "git", "lfs", "lock", harbor)
+	s.expectLocks(docks+":alice", harbor+":carol")
+}
+
+func TestStatusDoesNotUseTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
+	s := newStudio(t)
+	s.pushFixOfRelease()
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "-c", "fix")
+
+	require.Contains(t, bob.runCausal("status", harbor), "carol")
+	bob.expectStatus()
+}
+
+func TestStockUnlockOnAnUnpushedBranchOrADetachedHeadStaysInItsScope(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("lfs", "lock", harbor)
+	bob.RunGit("switch", "-c", "release")
+	bob.CommitFile("version.txt", "1.0\n")
+	bob.RunGit("push", "-u", "-o", "scope=release", "origin", "release")
+	for _, option := range []string{"--create=unpushed", "--detach"} {
+		bob.RunGit("switch", "release")
+		bob.RunGit("lfs", "lock", harbor)
+		bob.RunGit("switch", option)
+
+		bob.RunGit("lfs", "unlock", harbor)
+		bob.RunExpectingFailure("no matching locks", "git", "lfs", "unlock", harbor)
+
+		s.expectLocks(harbor + ":bob")
+	}
+	s.joinWithClone("carol", "a").expectRefusal(exitHeld, "lock", harbor)
+}
+
+func TestStockUnlockWithoutSetupStaysInTheScopeOfAPushedBranch(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "a")
+	bob.RunGit("lfs", "lock", harbor)
+	bob.RunGit("switch", "-c", "release")
+	bob.RunGit("push", "-u", "-o", "scope=release", "origin", "release")
+
+	_, err := bob.TryRun("git", "lfs", "unlock", harbor)
+
+	require.Error(t, err)
+	locks, _, err := s.NewClient("bob", "a").ListLocks(t.Context(), client.LockFilter{})
+	require.NoError(t, err)
+	require.Len(t, locks, 1)
+	bob.runCure(bob.RunExpectingFailure("scope default", "git", "lfs", "unlock", "--id", locks[0].ID))
+	s.expectLocks()
+}
+
+func TestBranchThatIsResetToACommitIDJoinsTheScopeOfThatCommit(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ command, expectedScope string }{
+		"switch": {"git switch -C fix $(git rev-parse main)", "default"},
+		"branch": {"git branch --force fix $(git rev-parse main) && git switch fix", "default"},
+		"reset":  {"git switch fix && git reset --hard $(git rev-parse main)", "default"},
+		"rewind": {"git switch fix && git reset --hard $(git rev-parse HEAD~)", "release"},
+		"undone": {"git switch fix && git reset --hard $(git rev-parse main) && git reset --hard ORIG_HEAD", "release"},
+		// Earlier releases ran this command to update a branch.
+		"legacy move": {"git switch fix && git checkout -B fix $(git rev-parse main)", "release"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.joinWithClone("alice", "a")
+			alice.runCausal("scope", "create", "release")
+			alice.submitTextFile("next.txt")
+			alice.RunGit("switch", "-c", "fix", "origin/release")
+			alice.submitTextFile("fix.txt")
+			alice.RunGit("push", "origin", "--delete", "fix")
+			alice.RunGit("switch", "main")
+
+			alice.Run("sh", "-c", test.command)
+
+			require.Contains(t, alice.runCausal("lock", harbor), "scope "+test.expectedScope)
+		})
+	}
+}
