@@ -21,7 +21,7 @@ func (c *Copy) applyCommitResets(ctx context.Context, branch string, origin Bran
 		if match == nil || slices.Contains([]string{"", "@", "HEAD", branch}, revisionSuffixPattern.ReplaceAllString(match[2], "")) {
 			continue
 		}
-		if checkedCount++; checkedCount > maxCheckedResetCount {
+		if checkedCount++; checkedCount > maxCheckedResetCount || hasTipBeforeResets(entries, entry.commit) {
 			break
 		}
 		isKept, err := c.isForkPointOn(ctx, entry.commit, entries[index+1].commit.String(), c.GetTrackingRef(branch))
@@ -37,8 +37,7 @@ func (c *Copy) applyCommitResets(ctx context.Context, branch string, origin Bran
 		parent := revisionSuffixPattern.ReplaceAllString(origin.Parent, "")
 		isOnParent, err := c.isForkPointOn(ctx, entry.commit,
 			origin.StartCommit.String(), c.GetTrackingRef(c.GetUpstream(branch)), c.GetTrackingRef(parent), "refs/heads/"+parent)
-		// A return to a tip from before every reset also counts if another scope has merged that tip.
-		if err != nil || isOnParent || hasTipBeforeResets(entries, entry.commit) {
+		if err != nil || isOnParent {
 			return origin, err
 		}
 		return BranchOrigin{Parent: c.TrimBranchPrefix(match[2]), StartCommit: entry.commit, IsReset: true}, nil
