@@ -81,6 +81,52 @@ func TestKnownIssueTrunkWithALostTipTakesNoPushAfterARecovery(t *testing.T) {
 	require.ErrorContains(t, err, "cannot answer until a peer supplies data: object "+lostTip+" is missing")
 }
 
+func TestRepositoryWithALostTrunkCanBeCopiedAfterARecovery(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, a, admin := startWorkload(t, cluster, "a"), cluster.GetReplica("a"), newAdminShell(t, cluster, "a")
+	trunkTip := w.revision
+	w.alice.RunGit("push", "-o", "scope=release/1", "origin", "main:refs/heads/release/1")
+	w.alice.RunGit("switch", "-c", "feature")
+	unlandedEdit := w.alice.CommitFile(mapPath, "unlanded draft")
+	w.alice.RunGit("push", "origin", "feature")
+	w.alice.RunGit("switch", "main")
+	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
+	cluster.Restart("a")
+	// This pack is too large to ride in the log.
+	w.alice.CommitFile("Large.txt", generateText(1<<20))
+	w.alice.RunGit("push")
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.RemoveAll(gitPath))
+	require.NoError(t, os.CopyFS(gitPath, os.DirFS(olderCopy)))
+	runRecover(t, cluster, "a")
+	cluster.Restart("a")
+
+	admin.Run("causald", "repo", "grant", w.Name, "bob", "read")
+	mirror := w.Clone("admin", "a", "--mirror")
+	mirror.RunGit("lfs", "fetch", "--all")
+	successor := cluster.NewRepository()
+	successor.Clone("admin", "a").RunGit("causal", "scope", "patterns", "add", "release/*")
+	admin.Run("causald", "import", successor.Name, mirror.Directory)
+
+	bob := successor.Clone("bob", "a")
+	require.Equal(t, trunkTip, bob.GetRevision("HEAD"))
+	require.Equal(t, w.content, bob.ReadFile(mapPath))
+	bob.RunExpectingFailure(unlandedEdit[:7], "git", "lfs", "lock", mapPath)
+	bob.RunGit("merge", "origin/feature")
+	require.Equal(t, "unlanded draft", bob.ReadFile(mapPath))
+	bob.RunGit("push")
+	for _, branch := range []string{"main", "release/1"} {
+		bob.RunGit("switch", branch)
+		bob.RunGit("lfs", "lock", mapPath)
+		bob.CommitFile(mapPath, "edited on "+branch)
+		bob.RunGit("push")
+	}
+	admin.Run("causald", "backup", "--skip-lost", "backup")
+}
+
 func TestLostImportedTipWithALegacyEncodingCanBePushed(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -120,5 +121,9 @@ func printRecoverySteps(output io.Writer, report recovery.Report) {
 		fmt.Fprintln(output, "Other survivors supply the absent objects that they have. Send the rest from a clone:\n"+
 			"  git push origin ID:refs/heads/recovered\n"+
 			"  git lfs push --object-id origin ID")
+	}
+	if slices.ContainsFunc(report.Absent, func(absent objectsync.AbsentObjects) bool { return len(absent.Refs) > 0 }) {
+		fmt.Fprintln(output, "A scope takes no lock or push while its trunk's tip is absent. If no clone has that tip, copy what\n"+
+			`remains into a new repository. See "A lost trunk" in docs/operations.md.`)
 	}
 }
