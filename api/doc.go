@@ -54,4 +54,6 @@ type Status struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	// WaitReason is set while a lost or copied disk keeps the cluster from having a leader, and says what to do.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// UnixMicroseconds is the replica's time.
+	UnixMicroseconds int64 `json:"unix_microseconds,omitempty"`
 }

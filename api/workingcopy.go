@@ -56,6 +56,9 @@ type Sender struct {
 	// UnixMicroseconds is the working copy's time when it made the request, or 0. It is compared only with
 	// that of the same working copy's releases, for a lock request without LockRequest.SeenVersion.
 	UnixMicroseconds int64
+	// ReplicaMicroseconds is a Status.UnixMicroseconds from just before the request, or 0. It is compared with the
+	// time of other working copies' releases.
+	ReplicaMicroseconds int64
 }
 
 // Encode returns the sender as a URL query.
@@ -80,6 +83,9 @@ func (s Sender) Encode() string {
 	if s.UnixMicroseconds != 0 {
 		values.Set("time", strconv.FormatInt(s.UnixMicroseconds, 10))
 	}
+	if s.ReplicaMicroseconds != 0 {
+		values.Set("replica_time", strconv.FormatInt(s.ReplicaMicroseconds, 10))
+	}
 	return values.Encode()
 }
 
@@ -97,10 +103,14 @@ func ParseSender(text string) (Sender, error) {
 	if err != nil {
 		return Sender{}, Refusef(CodeInvalid, "The working copy's time %.100q must be a number of microseconds.", values.Get("time"))
 	}
+	replicaMicroseconds, err := strconv.ParseInt(cmp.Or(values.Get("replica_time"), "0"), 10, 64)
+	if err != nil {
+		return Sender{}, Refusef(CodeInvalid, "The working copy's replica_time %.100q must be a number of microseconds.", values.Get("replica_time"))
+	}
 	workingCopy := WorkingCopy{ID: values.Get("id"), Description: truncateDescription(values.Get("description"))}
 	return Sender{
 		WorkingCopy: workingCopy, Branch: values.Get("branch"), Upstream: values.Get("upstream"), UnixMicroseconds: unixMicroseconds,
-		NewBranch: values.Get("new"), Parents: values.Get("parents"),
+		NewBranch: values.Get("new"), Parents: values.Get("parents"), ReplicaMicroseconds: replicaMicroseconds,
 		RenewsLocks: values.Get("renew") == "true", NeedsPolicy: values.Get("policy") == "true",
 	}, nil
 }

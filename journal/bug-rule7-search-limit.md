@@ -16,7 +16,7 @@ other proof: a merge carries such a link if the other scope's chain shows that b
 | Seed | Difference |
 |---|---|
 | 163 | A merge of a release that keeps this scope's older version is accepted, as it is before any branch has taken the fix. The head does not move. Five more fail the same check |
-| 185 | Two branches merge a version that its own scope has retracted, and the second is refused as behind |
+| 185 | Two branches merge a version that its own scope has retracted, and the second is refused as behind. This is fixed: the other scope's void link also proves that both have the same edit (`TestSecondMergeOfARetractedFixIsAcceptedAfterALongHistory`) |
 | 498 | The head is the other scope's old version, taken with `-o overwrite`, and a later edit of it is merged without a choice. The model counts the overwrite as an edit |
 
 **Tests.** `TestTwoBranchesTakeOneReleaseFixAfterALongHistory` and `TestTextFileBecomesBinaryBesideMovesAfterALongHistory`.

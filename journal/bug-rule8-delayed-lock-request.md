@@ -10,6 +10,10 @@ clone's time instead, a release stores it, and the server compares only times of
 
 **Cost.** Two more fields in each record of a release. After a clock is set back, a stock lock of a file that was just unlocked is refused, with the advice to use `git causal lock`.
 
-**What remains.** A stock request without `setup`, or one whose unlock came from another working copy.
+**An unlock from another working copy** was not covered at first. The helper already asks a replica for its status to choose one. That reply now has the
+replica's time, which the server compares with the time of the release. A version was rejected, because a lagging replica's would refuse a lock that follows an unlock in another office.
+If one replica's clock is ahead, such a lock is refused for that long, with the same advice (`TestDelayedStockLockRequestTakesNoLockThatAnotherCloneReleased`).
+
+**What remains.** A stock request without `setup`. Also an unlock from another working copy, if the clone has one replica URL and so asks for no status.
 
 **Tests.** `TestDelayedStockLockRequestTakesNoReleasedLockAfterSetup` and `TestDelayedLockRequestTakesNoReleasedLockAfterARestore`.

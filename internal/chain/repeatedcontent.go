@@ -110,6 +110,9 @@ func (e *evaluation) suppliesLink(scope Scope, parent snapshot, chain *fileChain
 	}
 	source := sourceChain{stored, scope}
 	edit, exists, err := e.findSourceEdit(source, parent)
+	if err == nil && !exists {
+		edit, exists, err = e.findRetractedSourceEdit(stored, parent)
+	}
 	if err != nil || !exists {
 		return false, err
 	}
@@ -125,4 +128,17 @@ func (e *evaluation) suppliesLink(scope Scope, parent snapshot, chain *fileChain
 	}
 	position, err := e.findSuppliedPosition(chain, link, source)
 	return position == edit.Index, err
+}
+
+// findRetractedSourceEdit returns the void link of source that at descends from, if its content alone identifies that link.
+func (e *evaluation) findRetractedSourceEdit(source *fileChain, at snapshot) (link Link, exists bool, err error) {
+	indexes, err := source.listIndexes(at.getContent())
+	if err != nil || len(indexes) != 1 {
+		return link, false, err
+	}
+	if link, err = source.getLink(indexes[0]); err != nil || !link.IsVoid || link.IsRepeated {
+		return link, false, err
+	}
+	exists, err = e.History.IsAncestor(link.Revision, at.commit)
+	return link, exists, err
 }

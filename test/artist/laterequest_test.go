@@ -263,6 +263,29 @@ func TestDelayedStockLockRequestTakesNoReleasedLockAfterSetup(t *testing.T) {
 	alice.RunGit("lfs", "lock", harbor)
 }
 
+func TestDelayedStockLockRequestTakesNoLockThatAnotherCloneReleased(t *testing.T) {
+	s := newStudio(t)
+	desktop := s.joinWithClone("alice", "a")
+	for _, laptop := range []artist{s.joinWithClone("alice", "a"), s.join("alice", "a")} {
+		// The request below has the credentials that Git LFS would have got before the lock and the unlock.
+		credentials := desktop.Run("sh", "-c", "echo url="+s.GetURL("a")+" | git credential fill 2>/dev/null | sed -n 's/^password=//p'")
+		laptop.RunGit("lfs", "lock", harbor)
+		laptop.RunGit("lfs", "unlock", harbor)
+
+		body := strings.NewReader(`{"path":"` + harbor + `"}`)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.GetURL("a")+"/info/lfs/locks", body)
+		require.NoError(t, err)
+		request.SetBasicAuth("alice", credentials)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+
+		require.Equal(t, http.StatusConflict, response.StatusCode)
+		s.expectLocks()
+	}
+	desktop.RunGit("lfs", "lock", harbor)
+}
+
 func TestDelayedLockRequestTakesNoReleasedLockAfterARestore(t *testing.T) {
 	s, restore := startRestorableStudio(t)
 	alice, bob := s.join("alice", "a"), s.NewClient("bob", "a")

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"slices"
+	"time"
 
 	"causal.example/causal/api"
 )
@@ -94,7 +95,7 @@ func (h *Handler) getStatus(*exchange) (api.Status, bool, error) {
 	status := h.config.Node.GetStatus()
 	return api.Status{
 		Name: status.Name, Leader: status.Leader, HasQuorum: status.HasQuorum && status.IsCaughtUp, AppliedIndex: status.AppliedIndex,
-		WaitReason: status.WaitReason,
+		WaitReason: status.WaitReason, UnixMicroseconds: time.Now().UnixMicro(),
 	}, false, nil
 }
 

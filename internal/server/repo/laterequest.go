@@ -61,7 +61,7 @@ func newLateCheck(current *session, body api.LockRequest, proposerName string) l
 
 func (s *session) formatEpoch() string { return strconv.FormatUint(s.view.GetEpoch(), 10) }
 
-// usesSenderTime reports whether only the working copy's clock orders the request among its releases.
+// usesSenderTime reports whether only the sender's times order the request among the caller's releases.
 func (c *lateCheck) usesSenderTime() bool {
 	return c.seenVersion == 0 && c.request.Sender.UnixMicroseconds != 0
 }
@@ -98,12 +98,18 @@ func (c *lateCheck) addRelease(key state.Key[state.LastRelease], maxVersion uint
 	// A request that waited at a replica is read before that replica can complete a later unlock.
 	followsOwnRelease := release.Replica == c.proposerName && c.request.Arrival.IsAfter(version)
 	c.isLate = c.isLate || (!followsOwnRelease && c.request.Arrival.MayPrecede(version, releaseTime))
-	sender := c.request.Sender
-	isUnseen := c.seenVersion != 0 && version > c.seenVersion ||
-		c.usesSenderTime() && version != 0 && release.SenderID == sender.ID && release.SenderMicroseconds > sender.UnixMicroseconds
+	isUnseen := c.seenVersion != 0 && version > c.seenVersion || c.usesSenderTime() && version != 0 && isSentBefore(c.request.Sender, release)
 	if isUnseen && releaseTime.After(c.unseenTime) {
 		c.unseenPath, c.unseenTime = path, releaseTime
 	}
+}
+
+// isSentBefore compares a working copy's clock only with itself, and otherwise the clocks of replicas.
+func isSentBefore(sender api.Sender, release state.LastRelease) bool {
+	if release.SenderID == sender.ID && release.SenderMicroseconds != 0 {
+		return release.SenderMicroseconds > sender.UnixMicroseconds
+	}
+	return sender.ReplicaMicroseconds != 0 && release.UnixMicroseconds > sender.ReplicaMicroseconds
 }
 
 // getRefusal returns nil if the request is newer than every release. A client that

@@ -20,6 +20,7 @@ func describeSender(ctx context.Context, workingCopy *workcopy.Copy, origin *rem
 	// A ledger that cannot be read sends no release either, and must not stop a fetch.
 	ledger, _ := lockview.NewStore(workingCopy.CommonDirectory).ReadLedger()
 	sender := api.Sender{WorkingCopy: origin.WorkingCopy, RenewsLocks: len(ledger.Releasing) > 0, UnixMicroseconds: time.Now().UnixMicro()}
+	sender.ReplicaMicroseconds = origin.ReplicaMicroseconds.Load()
 	sender.Upstream = cmp.Or(workingCopy.GetUpstream(workingCopy.Branch), workingCopy.Branch)
 	var err error
 	if sender.NewBranch, sender.Parents, err = describeNewBranch(ctx, workingCopy); err != nil {

@@ -38,6 +38,9 @@ func (r *Remote) ProbeReplicas(ctx context.Context, credentials Credentials) (se
 			return "", false, err
 		}
 		status, err := replica.GetStatus(ctx)
+		if err == nil {
+			r.ReplicaMicroseconds.Store(status.UnixMicroseconds)
+		}
 		// A replica that refuses the credentials is up, and Git reports the refusal.
 		// Only a proxy that has dropped its replica's route answers "not found".
 		if status.HasQuorum || (err != nil && !client.IsRetryable(err) && api.GetCode(err) != api.CodeNotFound) {

@@ -44,6 +44,8 @@ type Remote struct {
 	ReplicaURLs []string
 	// WorkingCopy is the one that clients name, if there is a clone.
 	WorkingCopy api.WorkingCopy
+	// ReplicaMicroseconds is the time of the last replica that answered ProbeReplicas, or 0.
+	ReplicaMicroseconds atomic.Int64
 
 	git    gitcli.Runner
 	config gitcli.Config

@@ -7,10 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/chain/scenario"
-	"causal.example/causal/internal/testing/testcluster"
 )
 
-func TestKnownIssueSecondMergeOfARetractedFixIsBehindAfterALongHistory(t *testing.T) {
+func TestSecondMergeOfARetractedFixIsAcceptedAfterALongHistory(t *testing.T) {
 	t.Parallel()
 	pushSecondMerge := func(commitCount int) scenario.Outcome {
 		driver := runScript(t, "commit main f=v0")
@@ -35,9 +34,5 @@ func TestKnownIssueSecondMergeOfARetractedFixIsBehindAfterALongHistory(t *testin
 		return driver.Push("bob", []string{"main"}, nil)
 	}
 	require.Zero(t, pushSecondMerge(10))
-
-	outcome := pushSecondMerge(2_100)
-
-	testcluster.FailIfFixed(t, outcome.Cause == "", outcome)
-	require.Equal(t, "behind", outcome.Cause, outcome.Message)
+	require.Zero(t, pushSecondMerge(2_100))
 }
