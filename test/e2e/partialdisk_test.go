@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -92,6 +93,10 @@ func TestRepositoryWithALostTrunkCanBeCopiedAfterARecovery(t *testing.T) {
 	w.alice.RunGit("push", "origin", "feature")
 	w.alice.RunGit("switch", "main")
 	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
+	testcluster.WaitUntil(t, "the ref mirror has the last push", func() bool {
+		mirrorRefs, _ := admin.TryRun("git", "ls-remote", filepath.Join(gitPath, w.Name))
+		return strings.Contains(mirrorRefs, unlandedEdit)
+	})
 	require.NoError(t, a.Stop())
 	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
 	cluster.Restart("a")
@@ -108,7 +113,8 @@ func TestRepositoryWithALostTrunkCanBeCopiedAfterARecovery(t *testing.T) {
 	mirror := w.Clone("admin", "a", "--mirror")
 	mirror.RunGit("lfs", "fetch", "--all")
 	successor := cluster.NewRepository()
-	successor.Clone("admin", "a").RunGit("causal", "scope", "patterns", "add", "release/*")
+	_, err := successor.NewClient("admin", "a").SetPatterns(t.Context(), api.SetPatternsRequest{Patterns: []api.ScopePattern{{Pattern: "release/*"}}})
+	require.NoError(t, err)
 	admin.Run("causald", "import", successor.Name, mirror.Directory)
 
 	bob := successor.Clone("bob", "a")

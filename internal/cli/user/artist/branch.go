@@ -51,7 +51,7 @@ func describeUnfinished(operation string) string {
 
 // findBranch returns the current branch as the server knows it. For a branch
 // that it does not know, or whose name a branch of another scope has, the result is the branch whose scope it would join.
-func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) {
+func (s *Session) findBranch(ctx context.Context) (branch api.Branch, isStale bool, err error) { //nolint:unparam // It has the results of GetBranch.
 	if branch, isStale, err = s.findBranchByName(ctx); err != nil || branch.Name == "" || branch.Name != s.workingCopy.Branch {
 		return branch, isStale, err
 	}
