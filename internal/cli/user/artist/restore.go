@@ -394,7 +394,8 @@ func (s *Session) listRestoredFiles(
 			}
 		}
 	}
-	return files, conflicts, nil
+	files, err = s.workingCopy.MatchLFSAttributes(ctx, files)
+	return files, conflicts, err
 }
 
 // listFallbackSidecars returns the fallback sidecars of trace, at their new paths, where HEAD has none of that asset.

@@ -150,6 +150,9 @@ func (s *Session) pushSubmission(
 	if err := s.refuseUnseenEdits(ctx, options, nil, s.workingCopy.Head); err != nil {
 		return oid.Zero, err
 	}
+	if err := s.refuseUnpushedSubmodules(ctx, submitted.commit, options); err != nil {
+		return oid.Zero, err
+	}
 	// A wider cone would hide the unseen edits.
 	if err := s.workingCopy.KeepNewDirectories(ctx, s.base, added); err != nil {
 		return oid.Zero, err

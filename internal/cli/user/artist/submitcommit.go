@@ -43,6 +43,9 @@ func (s *Session) commitForSubmit(ctx context.Context, options SubmitOptions) er
 	if changes, err = s.removeUnchosenFlaggedEdits(changes, selectors); err != nil {
 		return err
 	}
+	if changes, err = s.removeUneditedCarries(ctx, changes, selectors); err != nil {
+		return err
+	}
 	if err := s.refuseUnchosenChanges(ctx, changes, selectors); err != nil {
 		return err
 	}

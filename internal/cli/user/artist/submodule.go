@@ -1,8 +1,11 @@
 package artist
 
 import (
+	"context"
+
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/oid"
 )
 
 // parseLockSelectors is parseSelectors for the paths of files to lock or to edit. It
@@ -22,4 +25,21 @@ func (s *Session) parseLockSelectors(arguments []string) ([]workcopy.Selector, e
 		}
 	}
 	return selectors, nil
+}
+
+// refuseUnpushedSubmodules makes the check of push.recurseSubmodules, since a submit pushes no submodule.
+func (s *Session) refuseUnpushedSubmodules(ctx context.Context, tip oid.ID, options SubmitOptions) error {
+	mode := s.workingCopy.Config.Get("push.recursesubmodules")
+	if mode != "check" && mode != "on-demand" && (mode != "" || s.workingCopy.Config.Get("submodule.recurse") != "true") {
+		return nil
+	}
+	paths, err := s.workingCopy.ListUnpushedSubmodules(ctx, s.base, tip)
+	if len(paths) == 0 {
+		return err
+	}
+	lines := []string{"The commit of submodule " + describePaths(paths) + " is only in this clone. Nothing was pushed."}
+	for _, path := range paths {
+		lines = append(lines, "Push it:  git -C "+explain.QuotePaths(s.workingCopy.GetRelativePath(path))+" push")
+	}
+	return refuse(CodeLocalEdits, append(lines, "Then submit again:  "+options.formatCommand())...)
 }

@@ -94,5 +94,8 @@ func (c *Copy) StageFiles(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
+	if err := c.checkOutOmittedAttributes(ctx, paths); err != nil {
+		return err
+	}
 	return c.Git.WithInput(gitcli.JoinFields(paths)).Run(ctx, "update-index", "--add", "--remove", "--replace", "-z", "--stdin")
 }

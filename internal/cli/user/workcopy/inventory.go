@@ -45,7 +45,32 @@ func (c *Copy) ReadInventory(ctx context.Context, paths []string, isStored bool)
 		}
 		inventory.Files = append(inventory.Files, versions)
 	}
-	return inventory, err
+	if err != nil {
+		return inventory, err
+	}
+	return inventory, c.matchUnfilteredFiles(ctx, inventory.Files)
+}
+
+// matchUnfilteredFiles gives a working file the id of its staged version if it has exactly that blob's bytes. A filter or
+// a conversion of line ends that was turned on after the commit would make it look edited.
+func (c *Copy) matchUnfilteredFiles(ctx context.Context, files []LocalVersions) error {
+	var differing []*LocalVersions
+	var paths []string
+	for index, file := range files {
+		if file.Working.Mode.IsRegular() && file.Staged.Mode.IsRegular() && file.Working.ID != file.Staged.ID {
+			differing, paths = append(differing, &files[index]), append(paths, file.Working.Path)
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	ids, err := c.HashFiles(ctx, paths, "--no-filters")
+	for index, id := range ids {
+		if id == differing[index].Staged.ID {
+			differing[index].Working.ID = id
+		}
+	}
+	return err
 }
 
 // ListWorkingFiles returns the versions on disk.

@@ -54,16 +54,12 @@ var patternEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `
 // It starts no process if the two have the same attributes files.
 func (c *Copy) listLosingLFS(ctx context.Context, source, target oid.ID, paths []string) ([]string, error) {
 	var sourceFiles, targetFiles []File
-	isVisited := map[string]bool{}
-	for _, filePath := range paths {
-		for directory := getParent(filePath); !isVisited[directory]; directory = getParent(directory) {
-			isVisited[directory] = true
-			versions, err := c.LookUpVersions(joinPath(directory, gitattr.FileName), source, target)
-			if err != nil {
-				return nil, err
-			}
-			sourceFiles, targetFiles = append(sourceFiles, versions[0]), append(targetFiles, versions[1])
+	for _, attributesPath := range listAttributesPaths(paths) {
+		versions, err := c.LookUpVersions(attributesPath, source, target)
+		if err != nil {
+			return nil, err
 		}
+		sourceFiles, targetFiles = append(sourceFiles, versions[0]), append(targetFiles, versions[1])
 	}
 	if slices.Equal(sourceFiles, targetFiles) {
 		return nil, nil
@@ -73,6 +69,18 @@ func (c *Copy) listLosingLFS(ctx context.Context, source, target oid.ID, paths [
 		return nil, err
 	}
 	return c.selectByFilter(ctx, sourceFiles, untracked, true)
+}
+
+// listAttributesPaths returns the paths at which an attributes file would apply to one of paths.
+func listAttributesPaths(paths []string) (attributesPaths []string) {
+	isVisited := map[string]bool{}
+	for _, filePath := range paths {
+		for directory := getParent(filePath); !isVisited[directory]; directory = getParent(directory) {
+			isVisited[directory] = true
+			attributesPaths = append(attributesPaths, joinPath(directory, gitattr.FileName))
+		}
+	}
+	return attributesPaths
 }
 
 // selectByFilter returns those of paths to which attributesFiles give, or do not give, the LFS filter.

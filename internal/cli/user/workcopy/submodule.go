@@ -70,3 +70,29 @@ func (c *Copy) hasRecordedCommit(commits []oid.ID, path string, submoduleCommit 
 	}
 	return false, nil
 }
+
+// ListUnpushedSubmodules returns the submodules for which tip, unlike base, records a local commit that no remote-tracking ref contains.
+func (c *Copy) ListUnpushedSubmodules(ctx context.Context, base, tip oid.ID) (paths []string, _ error) {
+	if base.IsZero() || !c.IsOnDisk(".gitmodules") {
+		return nil, nil
+	}
+	differences, err := c.Diff(ctx, base, tip)
+	for _, difference := range differences {
+		link := difference.New
+		if link.Mode != object.ModeGitlink {
+			continue
+		}
+		if _, err := c.GetWorktree().Lstat(link.Path + "/.git"); err != nil {
+			continue // It is not checked out, so the commit was not made here.
+		}
+		submodule := gitcli.Runner{Directory: c.GetAbsolutePath(link.Path)}
+		unpushed, err := readIDs(ctx, submodule, "rev-list", "--ignore-missing", "--max-count=1", link.ID.String(), "--not", "--remotes")
+		if err != nil {
+			return nil, err
+		}
+		if len(unpushed) > 0 {
+			paths = append(paths, link.Path)
+		}
+	}
+	return paths, err
+}

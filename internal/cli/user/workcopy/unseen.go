@@ -75,7 +75,7 @@ func (c *Copy) RecordIndex(ctx context.Context) error {
 	if err := c.recordUnseenVersions(ctx); err != nil {
 		return err
 	}
-	return c.GetWorktree().SnapshotIndex()
+	return errors.Join(c.recordSavesOutsideCone(ctx), c.GetWorktree().SnapshotIndex())
 }
 
 func (c *Copy) recordUnseenVersions(ctx context.Context) error {

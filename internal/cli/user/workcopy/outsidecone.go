@@ -1,0 +1,79 @@
+package workcopy
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"causal.example/causal/internal/cli/user/worktree"
+)
+
+// recordSavesOutsideCone notes the saves over omitted versions while they are on disk. A pull, a stash or a wider cone removes that evidence.
+func (c *Copy) recordSavesOutsideCone(ctx context.Context) error {
+	if !c.IsSparse() || c.Head.IsZero() {
+		return nil
+	}
+	cone, err := c.ReadCone(ctx)
+	if errors.Is(err, ErrSparsePatterns) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool { return !cone.HasFile(file.Path) })
+	if err != nil || len(indexed) == 0 {
+		return err
+	}
+	committed, err := c.LookUpFiles(c.Head, slices.Collect(maps.Keys(indexed)))
+	if err != nil {
+		return err
+	}
+	return c.updateUnseenVersions(func(versions unseenVersions) error {
+		committed = slices.DeleteFunc(committed, func(file File) bool {
+			_, isKnown := versions[getVersion(file)]
+			entry, isIndexed := indexed[file.Path]
+			return isKnown || !isIndexed || !file.Mode.IsRegular() || (entry.ID == file.ID && !c.GetWorktree().IsStatusChanged(entry))
+		})
+		working, err := c.ReadWorkingFiles(ctx, listFilePaths(committed), false)
+		if err != nil {
+			return err
+		}
+		var edits []Difference
+		for index, file := range working {
+			if !file.IsAbsent() && file.ID != committed[index].ID {
+				edits = append(edits, Difference{Old: committed[index], New: file})
+			}
+		}
+		omitted, err := c.findOmittedVersions(ctx, edits)
+		maps.Copy(versions, omitted)
+		return err
+	})
+}
+
+// checkOutOmittedAttributes writes the attributes files that apply to paths and that the sparse checkout
+// omits. Git 2.39 does not read those from the index, and would store an LFS file as a plain blob.
+func (c *Copy) checkOutOmittedAttributes(ctx context.Context, paths []string) error {
+	if !c.IsSparse() {
+		return nil
+	}
+	cone, err := c.ReadCone(ctx)
+	if errors.Is(err, ErrSparsePatterns) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return cone.HasFile(path) || !c.IsOnDisk(path) })
+	files, err := c.LookUpFiles(c.Head, listAttributesPaths(paths))
+	files = slices.DeleteFunc(files, func(file File) bool { return file.IsAbsent() || cone.HasFile(file.Path) || c.IsOnDisk(file.Path) })
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	// The index may have lost one to a staged move.
+	staged, err := c.Git.Read(ctx, append([]string{"--literal-pathspecs", "ls-files", "-z", "--"}, listFilePaths(files)...)...)
+	if err != nil {
+		return err
+	}
+	return c.Git.WithInput(staged).Run(ctx, "checkout-index", "--ignore-skip-worktree-bits", "-z", "--stdin")
+}
