@@ -43,6 +43,9 @@ type ResentBranch struct {
 	OmittedAuthors string `json:"omitted_authors,omitempty"`
 	// ArchivedRef keeps all of the commits in the clone.
 	ArchivedRef string `json:"archived_ref"`
+
+	// pendingCommits are the omitted commits, unless the user has chosen to send all commits or none.
+	pendingCommits []workcopy.CommitSummary
 }
 
 // resender is the state of one Resend.
@@ -158,7 +161,7 @@ func (r *resender) resendWork(ctx context.Context, work missingWork) error {
 	if err := r.repeatRetractsOn(ctx, r.listRetractsIn(work.commits), tip, work.Commit); err != nil {
 		return err
 	}
-	if err := r.rebuildFollowers(ctx, branch, work, tip); err != nil {
+	if err := r.rebuildFollowers(ctx, branch, work, tip, result.pendingCommits); err != nil {
 		return err
 	}
 	if result.ArchivedRef, err = archiveKeptRef(ctx, r.workingCopy.Git, work.KeptRef); err == nil {
@@ -194,11 +197,14 @@ func (r *resender) sendWork(
 	}
 	sent, omitted, err := r.selectResentCommits(ctx, &work, tip)
 	result.SentCount, result.OmittedCount, result.OmittedAuthors = len(sent), len(omitted), formatAuthors(omitted)
+	if !r.options.IncludesOthers && !r.options.Discards {
+		result.pendingCommits = omitted
+	}
 	isRefMissing := len(work.commits) == 0 || (branch.Tip == "" && len(omitted) == 0)
 	if err != nil || r.options.Discards || (len(sent) == 0 && !isRefMissing) {
 		return result, branch, tip, err
 	}
-	tip, err = r.pushMissingCommits(ctx, branch, tip, work, sent, retractedVersions)
+	tip, err = r.pushMissingCommits(ctx, branch, tip, work, sent, omitted, retractedVersions)
 	result.Revision = tip.String()
 	return result, branch, tip, explainResendConflict(err, work, omitted, r.options)
 }
@@ -228,7 +234,15 @@ func (r *resender) selectResentCommits(
 	return sent, omitted, err
 }
 
+func formatDependencyAdvice(omitted []workcopy.CommitSummary) string {
+	return "They may build on missing commits of " + formatAuthors(omitted) +
+		". Repeat the command once those are back, or send them too:  git causal resend --all"
+}
+
 func explainResendConflict(err error, work missingWork, omitted []workcopy.CommitSummary, options ResendOptions) error {
+	if dependency, isDependent := errors.AsType[*workcopy.DependencyError](err); isDependent {
+		err = &workcopy.ConflictError{Paths: dependency.Paths}
+	}
 	conflict, isConflict := errors.AsType[*workcopy.ConflictError](err)
 	if !isConflict {
 		return err
@@ -244,8 +258,7 @@ func explainResendConflict(err error, work missingWork, omitted []workcopy.Commi
 		),
 	}
 	if len(omitted) > 0 && !options.IncludesOthers {
-		lines = append(lines, "They may build on missing commits of "+formatAuthors(omitted)+
-			". Repeat the command once those are back, or send them too:  git causal resend --all")
+		lines = append(lines, formatDependencyAdvice(omitted))
 	} else {
 		lines = append(lines, "On that branch, submit them and follow its advice:  git merge --no-edit "+
 			explain.QuotePaths(work.GetName())+" && git causal submit")
@@ -255,13 +268,20 @@ func explainResendConflict(err error, work missingWork, omitted []workcopy.Commi
 
 // rebuildFollowers replaces the missing commits in the local branches that follow work.Branch
 // with tip, and keeps their other commits.
-func (s *Session) rebuildFollowers(ctx context.Context, branch api.Branch, work missingWork, tip oid.ID) error {
+func (s *Session) rebuildFollowers(
+	ctx context.Context, branch api.Branch, work missingWork, tip oid.ID, pendingCommits []workcopy.CommitSummary,
+) error {
 	followers, err := s.workingCopy.ListFollowers(ctx)
 	if err != nil || tip.IsZero() {
 		return err
 	}
 	for _, follower := range followers[work.Branch] {
-		err := s.rebuildFollower(ctx, branch, follower, work, tip)
+		err := s.rebuildFollower(ctx, branch, follower, work, tip, pendingCommits)
+		if dependency, isDependent := errors.AsType[*workcopy.DependencyError](err); isDependent {
+			return refuse(CodeMergeConflict, "Local branch "+explain.FormatName(follower)+
+				" was not updated, because its unpushed commits would lose changes to "+summarizePaths(dependency.Paths)+".",
+				formatDependencyAdvice(pendingCommits))
+		}
 		if isObstructed(err) {
 			remedy := "Set those changes aside, and repeat the command:  git stash --include-untracked && git causal resend && git stash pop"
 			if _, isConflict := errors.AsType[*workcopy.ConflictError](err); isConflict {
@@ -282,7 +302,7 @@ func (s *Session) rebuildFollowers(ctx context.Context, branch api.Branch, work 
 }
 
 func (s *Session) rebuildFollower(
-	ctx context.Context, branch api.Branch, follower string, work missingWork, tip oid.ID,
+	ctx context.Context, branch api.Branch, follower string, work missingWork, tip oid.ID, pendingCommits []workcopy.CommitSummary,
 ) error {
 	oldTip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+follower)
 	if err != nil {
@@ -299,7 +319,7 @@ func (s *Session) rebuildFollower(
 			return err
 		}
 	}
-	newTip, err := s.transplantCommits(ctx, branch, oldTip, tip, isOmitted)
+	newTip, err := s.transplantCommits(ctx, branch, oldTip, tip, isOmitted, pendingCommits)
 	if err != nil {
 		return err
 	}

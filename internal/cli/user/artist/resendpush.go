@@ -13,7 +13,8 @@ import (
 
 // pushMissingCommits lands sent on branch, whose tip or fork point is tip, and returns the new tip.
 func (r *resender) pushMissingCommits(
-	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork, sent []workcopy.CommitSummary, retractedVersions []workcopy.File,
+	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork,
+	sent, omitted []workcopy.CommitSummary, retractedVersions []workcopy.File,
 ) (oid.ID, error) {
 	isOmitted := map[oid.ID]bool{}
 	for _, commit := range work.commits {
@@ -32,7 +33,7 @@ func (r *resender) pushMissingCommits(
 			return revision, err
 		}
 	}
-	rebuilt, err := r.transplantCommits(ctx, branch, work.Commit, tip, isOmitted)
+	rebuilt, err := r.transplantCommits(ctx, branch, work.Commit, tip, isOmitted, omitted)
 	if err == nil && branch.Tip != "" {
 		// Commits that another branch has are not copied, so they may need a merge.
 		rebuilt, err = r.integrate(ctx, branch.Scope, rebuilt, tip)
@@ -102,11 +103,15 @@ func (r *resender) splitVersions(commit oid.ID, versions []workcopy.File) (lastP
 
 // transplantCommits copies the unpushed ancestors of commit onto tip, by the chains of branch. A branch
 // that the server has lost has no edit to conflict with, so any scope tells its unmergeable files.
+// missing are the omitted commits that their authors may still resend.
 func (s *Session) transplantCommits(
-	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool,
+	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool, missing []workcopy.CommitSummary,
 ) (oid.ID, error) {
 	resolve := s.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
-	return s.workingCopy.Rewrite(ctx, commit, workcopy.Rewriting{Onto: tip, IsOmitted: isOmitted, Resolve: resolve})
+	return s.workingCopy.Rewrite(ctx, commit, workcopy.Rewriting{
+		Onto: tip, IsOmitted: isOmitted, Resolve: resolve,
+		MissingCommits: mapSlice(missing, func(commit workcopy.CommitSummary) oid.ID { return commit.ID }),
+	})
 }
 
 // pushInSteps lands the unpushed ancestors of commit on branch, in as few pushes as their locks allow.

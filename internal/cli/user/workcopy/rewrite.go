@@ -21,6 +21,9 @@ type Rewriting struct {
 	Replacements map[oid.ID]oid.ID
 	// IsOmitted has the commits to leave out. It has no effect on merges.
 	IsOmitted map[oid.ID]bool
+	// MissingCommits are those of IsOmitted that may be applied to the result later. If that would not
+	// restore a copied commit's version of a file, as after a revert, Rewrite returns a *DependencyError.
+	MissingCommits []oid.ID
 	// DroppedPaths lose the changes that the commits make themselves. A merge still combines its parents' versions.
 	DroppedPaths []string
 	// Messages replaces the messages of commits, and keeps those commits even if they lose all changes.
@@ -41,6 +44,8 @@ type rewriter struct {
 	Rewriting
 	workingCopy *Copy
 	copies      map[oid.ID]oid.ID
+	// hasMissingChange has the paths that MissingCommits change, and the possible targets of their moves.
+	hasMissingChange map[string]bool
 }
 
 // Rewrite returns the copy of tip, and moves no ref. A commit that loses all of its changes is left out.
@@ -53,8 +58,14 @@ func (c *Copy) Rewrite(ctx context.Context, tip oid.ID, rewriting Rewriting) (_ 
 			return oid.Zero, err
 		}
 	}
+	if r.hasMissingChange, err = c.findChangedPaths(ctx, r.MissingCommits); err != nil {
+		return oid.Zero, err
+	}
 	for _, id := range r.Commits {
 		r.copies[id], err = r.copyCommit(ctx, id)
+		if err == nil && len(r.hasMissingChange) > 0 {
+			err = r.verifyIndependence(ctx, id)
+		}
 		if err != nil {
 			return oid.Zero, err
 		}
