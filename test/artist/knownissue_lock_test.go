@@ -111,3 +111,33 @@ func TestKnownIssueStockLockWithoutSetupUsesTheScopeOfAnotherBranchOfTheSameName
 
 	s.expectLocks(harbor+":bob", harbor+":carol")
 }
+
+func TestKnownIssueStatusOfABranchFromATagUsesTheScopeOfAnotherBranchOfTheSameName(t *testing.T) {
+	s := newStudio(t)
+	s.pushFixOfRelease()
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("tag", "start")
+	bob.RunGit("switch", "-c", "fix", "start")
+
+	output := bob.runCausal("status", harbor)
+
+	testcluster.FailIfFixed(t, strings.Contains(output, "carol"), output)
+}
+
+func TestKnownIssueDelayedStockLockWithOneReplicaURLTakesALockThatAnotherCloneReleased(t *testing.T) {
+	s := startSingleReplicaStudio(t)
+	desktop, laptop := s.joinWithClone("alice", "a"), s.joinWithClone("alice", "a")
+	password := desktop.Run("sh", "-c", "echo url="+s.GetURL("a")+" | git credential fill 2>/dev/null | sed -n 's/^password=//p'")
+	laptop.RunGit("lfs", "lock", harbor)
+	laptop.RunGit("lfs", "unlock", harbor)
+	body := strings.NewReader(`{"path":"` + harbor + `"}`)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.GetURL("a")+"/info/lfs/locks", body)
+	require.NoError(t, err)
+	request.SetBasicAuth("alice", password)
+
+	response, err := http.DefaultClient.Do(request)
+
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	testcluster.FailIfFixed(t, response.StatusCode == http.StatusConflict, response.Status)
+}
