@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"os"
 	"syscall"
 	"time"
 
@@ -57,7 +58,8 @@ func RequestAdminToken(ctx context.Context, settings *config.Config, userName st
 		if reply.Refusal != nil {
 			err = reply.Refusal
 		}
-		if !errors.Is(err, syscall.ECONNREFUSED) && !client.IsRetryable(err) {
+		isTimeout := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+		if !isTimeout && !errors.Is(err, syscall.ECONNREFUSED) && !client.IsRetryable(err) {
 			return reply.Token, err
 		}
 		if !timing.Sleep(ctx, adminTokenRetryDelay) {
