@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,43 @@ func TestPushCompletesARecoveryAndFollowsTheProvisionalPush(t *testing.T) {
 	tip := carol.CommitFile("second.txt", "committed\n")
 	require.NotContains(t, carol.RunGit("push"), "stored in this office only")
 	require.Equal(t, tip, w.Clone("bob", "c").GetRevision("HEAD"))
+}
+
+func TestProvisionalPushOfASuspendedTokenWaitsForItsResumptionOrRevocation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	repository, c := cluster.NewRepository(), cluster.GetReplica("c")
+	base := repository.Seed(map[string]string{mapPath: "v0"})
+	bob, carol := repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	cluster.Partition("c")
+	cluster.WaitForQuorumLoss("c")
+	carol.CommitFile("carol.txt", "provisional\n")
+	require.Contains(t, carol.RunGit("push"), "stored in this office only")
+	bob.CommitFile("bob.txt", "provisional\n")
+	require.Contains(t, bob.RunGit("push", "origin", "HEAD:refs/heads/side"), "stored in this office only")
+	c.KillAndWaitForGit()
+	admin := newAdminShell(t, cluster, "c")
+	admin.Run("causald", getRecoverArguments(cluster, "c", "c="+c.PeerAddress, "--lost", "a,b")...)
+	startReplicas(t, cluster, "c")
+	waitForStatus(t, c.URL+"/readyz", http.StatusOK)
+	token := admin.Run("causald", "user", "bootstrap", "admin", "--config", c.ConfigPath)
+	admin.Environment = append(admin.Environment, "CAUSAL_TOKEN="+strings.TrimSpace(token))
+	admin.Run("causald", "user", "resume", "alice")
+	alice := repository.Clone("alice", "c")
+	alice.CommitFile("alice.txt", "committed\n")
+
+	alice.RunExpectingFailure("causald user resume carol", "git", "push")
+
+	admin.Run("causald", "user", "resume", "bob")
+	admin.Run("causald", "user", "offboard", "carol")
+	bob.CommitFile("bob.txt", "committed\n")
+	testcluster.WaitUntil(t, "bob's push is replayed, so side takes a push", func() bool {
+		_, err := bob.TryRun("git", "push", "origin", "HEAD:side")
+		return err == nil
+	})
+	testcluster.WaitUntil(t, "carol's push has diverged", func() bool {
+		refs, _, _ := repository.NewClient("alice", "c").ListDiverged(t.Context(), "carol")
+		return len(refs) == 1 && strings.Contains(alice.RunGit("ls-remote", "origin", "main"), base)
+	})
+	alice.RunGit("push")
 }

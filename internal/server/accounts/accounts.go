@@ -8,6 +8,7 @@
 package accounts
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"causal.example/causal/api"
@@ -28,6 +30,9 @@ const (
 	MaxTokensPerUser = 100
 )
 
+// barrierReuseInterval saves a clone one round trip to the leader per LFS object.
+const barrierReuseInterval = time.Second
+
 var (
 	userNamePattern       = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9._@-]{0,%d}$`, MaxNameLength-1))
 	repositoryNamePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9._-]{0,%d}$`, MaxNameLength-1))
@@ -38,6 +43,8 @@ var (
 type Service struct {
 	database *state.Database
 	logger   *slog.Logger
+	// lastBarrierTime is the start of the last successful barrier of AuthorizeCurrent.
+	lastBarrierTime atomic.Pointer[time.Time]
 }
 
 // New returns a Service that logs each change to logger.
@@ -103,6 +110,38 @@ func (s *Service) Authorize(ctx context.Context, caller state.Caller, repository
 		return err
 	})
 	return role, err
+}
+
+// AuthorizeCurrent requires the read role after a read barrier, for a read that takes none of its own.
+// Without a majority it decides from local state.
+func (s *Service) AuthorizeCurrent(ctx context.Context, caller state.Caller, repository string) error {
+	startTime := time.Now()
+	isStale, err := s.database.ReadAvailable(ctx, func(view *state.View) error {
+		_, err := caller.Authorize(view, repository, state.RoleRead)
+		return err
+	})
+	if !isStale {
+		s.lastBarrierTime.Store(&startTime)
+	}
+	// A client that closes its half of the connection cancels the barrier, and can still read the reply.
+	return cmp.Or(err, ctx.Err())
+}
+
+// AuthorizeDownload is AuthorizeCurrent for an LFS object. Within barrierReuseInterval of a barrier it takes none
+// if the local state has the object's record, which then precedes any revocation that the local state lacks.
+func (s *Service) AuthorizeDownload(ctx context.Context, caller state.Caller, repository string, id [sha256.Size]byte) error {
+	canReuseBarrier := false
+	err := s.database.Read(func(view *state.View) error {
+		if barrierTime := s.lastBarrierTime.Load(); barrierTime != nil && time.Since(*barrierTime) < barrierReuseInterval {
+			_, canReuseBarrier = state.RepositoryKeys(repository).LFSObject(id).Get(view)
+		}
+		_, err := caller.Authorize(view, repository, state.RoleRead)
+		return err
+	})
+	if err == nil && canReuseBarrier {
+		return nil
+	}
+	return s.AuthorizeCurrent(ctx, caller, repository)
 }
 
 // AuthorizeClusterAdmin is Authorize for the cluster as a whole.

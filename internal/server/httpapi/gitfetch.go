@@ -258,7 +258,7 @@ func (h *Handler) prepareFetch(call *exchange, fetch *gitproto.FetchRequest) (*g
 	}
 	if err == nil {
 		// The client decides how long its body takes, and can have lost its access meanwhile.
-		err = h.authorize(call, accessRead)
+		err = h.config.Accounts.AuthorizeCurrent(call.ctx, call.caller, call.repository)
 	}
 	if err != nil {
 		return nil, err

@@ -230,6 +230,9 @@ func (h *Handler) downloadObject(call *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := h.config.Accounts.AuthorizeDownload(call.ctx, call.caller, call.repository, id); err != nil {
+		return err
+	}
 	content, _, err := h.config.Objects.OpenLFS(call.ctx, call.repository, id)
 	if errors.Is(err, blobstore.ErrNotFound) {
 		return api.Refusef(api.CodeNotFound, "Repository %s has no LFS object %s.", call.repository, id)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"causal.example/causal/api"
@@ -80,6 +81,9 @@ func newReplayRequest(entry *pushjournal.Entry) Request {
 	return Request{Repository: entry.Repository, Caller: caller}
 }
 
+// errTokenSuspended postpones a replay until an admin resumes or revokes its token.
+var errTokenSuspended = errors.New(`its token is suspended; run "causald user resume" or revoke the token`)
+
 // isPermanentRefusal reports whether err would recur if the request were repeated.
 func isPermanentRefusal(err error) bool {
 	code := api.GetCode(err)
@@ -89,6 +93,12 @@ func isPermanentRefusal(err error) bool {
 func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incoming) (_ *pushAttempt, err error) {
 	if s.role, err = checkRole(s.txn, s.request, state.RoleWrite); err != nil {
 		return nil, err
+	}
+	user, _ := state.UserKey(entry.User).Get(s.txn)
+	if slices.ContainsFunc(user.Tokens, func(token state.Token) bool {
+		return token.IsSuspended && (entry.TokenID == "" || entry.TokenID == token.ID)
+	}) {
+		return nil, errTokenSuspended
 	}
 	_, objects, err := s.openRules(workspace)
 	if err != nil {

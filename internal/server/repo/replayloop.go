@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -44,6 +45,8 @@ type replayFailure struct {
 	retryDelay time.Duration
 	// isDamaged reports that the entry's commits are lost. Such an entry delays no other.
 	isDamaged bool
+	// isSuspended reports errTokenSuspended.
+	isSuspended bool
 }
 
 func (p *replayProgress) getFailure(entry *pushjournal.Entry) (failure replayFailure, hasFailed bool) {
@@ -101,7 +104,7 @@ func (s *Service) replayJournal() error {
 			return nil
 		}
 		if err := s.replayAndRemove(due); err != nil {
-			s.recordReplayFailure(due[0], convertError(err))
+			s.recordReplayFailure(due[0], err)
 		}
 	}
 	s.replay.failures.Clear() // The loss of the majority may have caused them.
@@ -142,9 +145,11 @@ func (s *Service) recordReplayFailure(entry *pushjournal.Entry, err error) {
 	}
 	previous, _ := s.replay.getFailure(entry)
 	failure := replayFailure{
-		time:       time.Now(),
-		retryDelay: min(max(replayInterval, 2*previous.retryDelay), maxReplayRetryDelay),
+		time:        time.Now(),
+		retryDelay:  min(max(replayInterval, 2*previous.retryDelay), maxReplayRetryDelay),
+		isSuspended: errors.Is(err, errTokenSuspended),
 	}
+	err = convertError(err)
 	message := "the replay of a provisional push failed and will be retried"
 	if isPermanentRefusal(err) {
 		failure.isDamaged, failure.retryDelay = true, damagedEntryDelay
@@ -246,6 +251,11 @@ func (s *Service) listFailingEntries(repository string) []*pushjournal.Entry {
 
 // describeFailingEntry leaves out the error, whose text may contain server paths.
 func (s *Service) describeFailingEntry(entry *pushjournal.Entry) string {
+	if failure, _ := s.replay.getFailure(entry); failure.isSuspended {
+		return fmt.Sprintf("The provisional push of %s to %s waits at replica %s, because its token is suspended. "+
+			"An admin revokes the token, or runs:  causald user resume %[1]s",
+			entry.User, explain.FormatName(state.GetBranchName(string(entry.Updates[0].Ref))), s.getStatus().Name)
+	}
 	return fmt.Sprintf("Replica %s failed to replay the provisional push of %s to %s, and keeps trying. "+
 		"Its log has the cause, under push id %s.",
 		s.getStatus().Name, entry.User, explain.FormatName(state.GetBranchName(string(entry.Updates[0].Ref))), entry.ID)

@@ -106,3 +106,30 @@ func TestFeedOfALaggingReplicaRefusesARevokedToken(t *testing.T) {
 		require.Equal(t, http.StatusUnauthorized, status, "%s: %s", route, reply)
 	}
 }
+
+func TestLaggingReplicaServesNoObjectToARevokedToken(t *testing.T) {
+	t.Parallel()
+	cluster, leader, follower := startClusterWithFollower(t)
+	repository, base := seedRepository(cluster)
+	root := cluster.GetReplica(follower).URL + "/" + repository.Name + ".git"
+	formatObjectURL := func(replicaName, content string) string {
+		return fmt.Sprintf("%s/%s.git/info/lfs/objects/%x", cluster.GetReplica(replicaName).URL, repository.Name, sha256.Sum256([]byte(content)))
+	}
+	content := repository.Clone("alice", leader).ReadFile(harborMap)
+	lockPaths(t, repository.NewClient("alice", follower), harborMap)
+	delayLink(cluster, leader, follower)
+
+	status, _ := sendAs(t, cluster, "admin", http.MethodPut, formatObjectURL(follower, "unpushed"), "unpushed", func() {})
+	require.Equal(t, http.StatusOK, status)
+	revokeTokens(t, repository, leader, "bob")
+	status, _ = sendAs(t, cluster, "bob", http.MethodGet, formatObjectURL(follower, content), "", nil)
+	assert.Equal(t, http.StatusUnauthorized, status, "the first download at the follower")
+
+	revokeTokens(t, repository, leader, "carol")
+	_, reply := sendAs(t, cluster, "carol", http.MethodPost, root+"/git-upload-pack", "0032want "+base+"\n00000009done\n", func() {})
+	assert.Contains(t, reply, "has been revoked")
+
+	revokeTokens(t, repository, leader, "alice")
+	status, _ = sendAs(t, cluster, "alice", http.MethodGet, formatObjectURL(follower, "unpushed"), "", nil)
+	assert.Equal(t, http.StatusUnauthorized, status, "an object without a record")
+}
