@@ -51,10 +51,22 @@ func isTransportSetting(setting gitcli.Setting) bool {
 func (r *Remote) newTLSConfig(ctx context.Context, settings gitcli.Config) (*tls.Config, error) {
 	verifies, verifyError := r.readTypedSetting(ctx, settings, "http.sslverify", "bool")
 	bundlePath, pathError := r.readTypedSetting(ctx, settings, "http.sslcainfo", "path")
-	if err := cmp.Or(verifyError, pathError); err != nil {
+	certificatePath, certificateError := r.readTypedSetting(ctx, settings, "http.sslcert", "path")
+	keyPath, keyError := r.readTypedSetting(ctx, settings, "http.sslkey", "path")
+	if err := cmp.Or(verifyError, pathError, certificateError, keyError); err != nil {
 		return nil, err
 	}
 	config := &tls.Config{InsecureSkipVerify: os.Getenv("GIT_SSL_NO_VERIFY") != "" || verifies == "false"}
+	if certificatePath = cmp.Or(os.Getenv("GIT_SSL_CERT"), certificatePath); certificatePath != "" {
+		// The files are read on a server's request, because a global setting may name a format that only Git supports.
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			certificate, err := tls.LoadX509KeyPair(certificatePath, cmp.Or(os.Getenv("GIT_SSL_KEY"), keyPath, certificatePath))
+			if err != nil {
+				return nil, fmt.Errorf("read http.sslCert and http.sslKey as unencrypted PEM files: %w", err)
+			}
+			return &certificate, nil
+		}
+	}
 	if bundlePath = cmp.Or(os.Getenv("GIT_SSL_CAINFO"), bundlePath); bundlePath == "" || !strings.HasPrefix(r.ReplicaURLs[0], "https:") {
 		return config, nil
 	}
