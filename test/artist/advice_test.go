@@ -136,7 +136,8 @@ func TestForcedPruneOfASparseCloneKeepsUnpushedEdits(t *testing.T) {
 	alice.CommitFile(harbor, "harbor v1")
 	alice.CommitFile(harbor, "harbor v2")
 
-	alice.RunGit("lfs", "prune", "--force")
+	// The verification of git-lfs 3.3 fails in a partial clone, and deletes nothing.
+	alice.RunGit("lfs", "prune", "--force", "--no-verify-remote")
 
 	require.Len(t, strings.Fields(alice.Run("find", ".git/lfs/objects", "-type", "f")), 2)
 	alice.expectFile(docks, "docks v1")

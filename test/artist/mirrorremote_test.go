@@ -45,21 +45,46 @@ func TestMirrorGetsLFSObjectsDespiteAnUnscopedHeaderAndAFetchedLFSConfig(t *test
 	require.NotEmpty(t, listMirrorObjects(t, mirror))
 }
 
-func TestKnownIssueMirrorGetsNoLFSObjectsFromACloneThatOverridesTheLFSURL(t *testing.T) {
+// pushToMirrorAsAdvised requires a refusal of the push, and that its advice uploads the LFS objects.
+func pushToMirrorAsAdvised(t *testing.T, user artist, remoteName, mirror string) {
+	t.Helper()
+	user.RunExpectingFailure("git -c lfs.pushurl=file://"+mirror+" push", "git", "push", remoteName, "main")
+	require.Empty(t, user.RunGit("--git-dir", mirror, "for-each-ref"))
+	user.RunGit("-c", "lfs.pushurl=file://"+mirror, "push", remoteName, "main")
+	require.NotEmpty(t, listMirrorObjects(t, mirror))
+}
+
+func TestPushToAMirrorIsRefusedIfItsLFSObjectsWouldGoToTheReplicas(t *testing.T) {
 	s := newStudio(t)
 	alice, bob := s.join("alice", "a"), s.join("bob", "a")
-	mirror := addMirrorRemote(t, bob)
 	bob.runCausal("setup")
 	alice.CommitFile(".lfsconfig", "[lfs]\nurl = "+s.cluster.GetReplica("a").URL+"/other.git/info/lfs\n")
 	alice.RunGit("push", "--no-verify", "origin", "HEAD:refs/heads/side")
-	require.Contains(t, bob.Run("sh", "-c", "git fetch 2>&1"), "git -c lfs.pushurl=LFS_URL lfs push --all REMOTE")
+	bob.RunGit("fetch")
+	bob.RunGit("lfs", "install", "--local")
 
-	bob.RunGit("push", "mirror", "main")
+	pushToMirrorAsAdvised(t, bob, "mirror", addMirrorRemote(t, bob))
 
-	objects := listMirrorObjects(t, mirror)
-	testcluster.FailIfFixed(t, len(objects) > 0, objects)
-	bob.RunGit("-c", "lfs.pushurl=file://"+mirror, "lfs", "push", "--all", "mirror")
-	require.NotEmpty(t, listMirrorObjects(t, mirror))
+	bob.CommitFile("Maps/New.umap", "new v0")
+	bob.RunGit("push")
+	bob.CommitFile("Maps/Other.umap", "other v0")
+	bob.RunGit("push", s.GetURL("b"), "main")
+	s.expectPushed("main", "Maps/New.umap", "new v0")
+	s.expectPushed("main", "Maps/Other.umap", "other v0")
+}
+
+func TestReplacedAndResetPushHooksRefuseAPushWithoutLFSObjects(t *testing.T) {
+	bob := newStudio(t).join("bob", "a")
+	bob.RunGit("config", "http.extraHeader", "X-Office: north")
+	bob.runCausal("setup")
+	bob.runCausal("setup", "--replace-push-hook")
+	require.Contains(t, bob.ReadFile(".git/hooks/pre-push"), "upload-objects")
+	pushToMirrorAsAdvised(t, bob, "mirror", addMirrorRemote(t, bob))
+
+	bob.RunGit("remote", "remove", "mirror")
+	bob.RunGit("lfs", "update", "--force")
+	bob.runCausal("status")
+	pushToMirrorAsAdvised(t, bob, "mirror", addMirrorRemote(t, bob))
 }
 
 // countBatchRequestsAtPushURL runs setup and "git lfs push" with a push URL whose server answers /api/ with apiStatus and apiBody.

@@ -14,6 +14,20 @@ import (
 func TestPruneKeepsAnObjectThatTheServerHasLost(t *testing.T) {
 	s := newStudio(t)
 	alice := s.joinWithClone("alice", "a")
+	require.Empty(t, s.pruneAfterObjectLoss(alice, func() { alice.runCausal("prune") }))
+}
+
+func TestStockPruneKeepsAnObjectThatTheServerHasLost(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.runCausal("setup")
+	s.pruneAfterObjectLoss(alice, func() { alice.RunExpectingFailure("missing on remote", "git", "lfs", "prune") })
+}
+
+// pruneAfterObjectLoss removes an old version from every replica, and requires that alice can upload it again after prune.
+// It returns her copies of another old version, which the replicas still have.
+func (s *studio) pruneAfterObjectLoss(alice artist, prune func()) []string {
+	t := s.t
 	lostRevision := alice.edit(harbor, "lost by "+s.Name)
 	alice.edit(harbor, "stored by "+s.Name)
 	alice.edit(harbor, "current")
@@ -31,9 +45,21 @@ func TestPruneKeepsAnObjectThatTheServerHasLost(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 
-	alice.runCausal("prune")
+	prune()
 
-	require.Empty(t, listCopies(".git", "stored by "+s.Name))
 	alice.RunGit("lfs", "push", "--all", "origin")
 	require.Equal(t, "lost by "+s.Name, s.join("bob", "b").RunGit("cat-file", "--filters", lostRevision+":"+harbor))
+	return listCopies(".git", "stored by "+s.Name)
+}
+
+func TestStockPruneKeepsAnUnpushedEditOfADetachedHead(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.runCausal("setup")
+	alice.RunGit("switch", "--detach")
+	revision := alice.CommitFile(harbor, "harbor v1")
+	alice.CommitFile(harbor, "harbor v2")
+
+	alice.RunExpectingFailure("missing on remote", "git", "lfs", "prune")
+
+	require.Equal(t, "harbor v1", alice.RunGit("cat-file", "--filters", revision+":"+harbor))
 }

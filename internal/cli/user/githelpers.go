@@ -45,6 +45,11 @@ func (a *application) listHelperCommands() []*cobra.Command {
 			return artist.UploadBeforePush(command.Context(), string(updates), a.printer)
 		},
 	}, {
+		Use: workcopy.UploadCheckSubcommand + " REMOTE URL", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return artist.CheckUploadTarget(command.Context(), arguments[0], arguments[1])
+		},
+	}, {
 		Use: artist.MergeDriverSubcommand + " OURS THEIRS PATH [BASE]", Hidden: true, Args: cobra.RangeArgs(3, 4),
 		RunE: a.inSession(func(ctx context.Context, session *artist.Session, arguments []string) error {
 			arguments = append(arguments, "")

@@ -11,6 +11,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/budget"
+	"causal.example/causal/internal/server/objectsync"
 	"causal.example/causal/internal/storage/blobstore"
 	"causal.example/causal/internal/storage/state"
 )
@@ -163,6 +164,10 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	}
 	sizes, err := h.config.Objects.StatLFS(call.ctx, call.repository, ids)
 	for index, size := range sizes {
+		if size == objectsync.LostSize {
+			results[index].Error = &batchError{http.StatusServiceUnavailable, "No replica has the object. In a clone that has it, run: git lfs push --all origin"}
+			continue
+		}
 		if size < 0 {
 			results[index].Error = &batchError{http.StatusNotFound, "The object was never uploaded to this repository."}
 			continue

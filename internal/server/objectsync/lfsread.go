@@ -11,8 +11,11 @@ import (
 	"causal.example/causal/internal/storage/blobstore"
 )
 
+// LostSize is the size that StatLFS returns for a referenced object that no member has.
+const LostSize = -2
+
 // StatLFS answers a download batch from the records, then from the stores. A
-// size is -1 if no reachable replica has the object.
+// size is -1 if the object has no record and no reachable replica has it, or LostSize.
 func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstore.ID) (sizes []int64, err error) {
 	objects := make([]blobstore.Object, len(ids))
 	for index, id := range ids {
@@ -39,7 +42,35 @@ func (s *Service) StatLFS(ctx context.Context, repository string, ids []blobstor
 			copies = copies[1:]
 		}
 	}
+	isLost := s.findLostLFS(ctx, repository, selectByIndex(objects, func(index int) bool { return objects[index].Size != unknownSize }))
+	for index, id := range ids {
+		if isLost[id] {
+			sizes[index] = LostSize
+		}
+	}
 	return sizes, nil
+}
+
+// findLostLFS returns those of recorded that every member reports as absent, since "git lfs prune" takes a
+// download action for proof of a copy. After a failed search it returns none, and the download reports the cause.
+func (s *Service) findLostLFS(ctx context.Context, repository string, recorded []blobstore.Object) map[blobstore.ID]bool {
+	if !s.getStatus().HasQuorum {
+		return nil
+	}
+	sizes, err := s.statLocalLFS(ctx, repository, recorded)
+	if err != nil {
+		return nil
+	}
+	absent := selectByIndex(recorded, func(index int) bool { return sizes[index] == unknownSize })
+	search, err := s.locateLFS(ctx, findLFSRequest{Repository: repository, Objects: absent}, hasAnyCopy)
+	if err != nil || len(search.silentNames) > 0 {
+		return nil
+	}
+	isLost := map[blobstore.ID]bool{}
+	for index, object := range absent {
+		isLost[object.ID] = !hasAnyCopy(search.copies[index]) && s.restoreLocalCopy(ctx, repository, object.ID) != nil
+	}
+	return isLost
 }
 
 // ErrNoLFSCopy accompanies ErrUnavailable if every member answered, and none has a referenced object.

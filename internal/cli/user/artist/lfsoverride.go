@@ -2,9 +2,12 @@ package artist
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
+
+	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -47,8 +50,15 @@ func warnAboutOtherRemotes(workingCopy *workcopy.Copy, reporter Reporter) {
 // setup, in the working tree or in the ancestors of fetchedTips that no remote-tracking ref has yet.
 func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, reporter Reporter, fetchedTips ...oid.ID) error {
 	config, remoteKey := workingCopy.Config, "remote."+workingCopy.Remote
-	if config.Get(remote.ReplicaKey) == "" || remote.HasLFSURLOverride(config) {
+	if config.Get(remote.ReplicaKey) == "" {
 		return nil
+	}
+	if remote.HasLFSURLOverride(config) {
+		// An earlier release wrote no check, and another version of git-lfs rewrites the hook.
+		if workingCopy.HasUploadCheck() {
+			return nil
+		}
+		return installUploadCheck(workingCopy)
 	}
 	lfsURLs, err := workingCopy.ListNewLFSURLs(ctx, fetchedTips)
 	if err != nil || len(lfsURLs) == 0 {
@@ -62,7 +72,37 @@ func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, repor
 		return nil // A replica's URL only prevents failover, so the index hook overrides it after a checkout.
 	}
 	warnAboutOtherRemotes(workingCopy, reporter)
-	return origin.OverrideLFSURL(ctx, origin.GetLFSReplicaURL(workingCopy.Remote))
+	return errors.Join(installUploadCheck(workingCopy), origin.OverrideLFSURL(ctx, origin.GetLFSReplicaURL(workingCopy.Remote)))
+}
+
+func installUploadCheck(workingCopy *workcopy.Copy) error {
+	program, err := findProgram()
+	if err != nil {
+		return err
+	}
+	return workingCopy.InstallUploadCheck(program)
+}
+
+// updateUploadCheck reads the configuration again, because setup may have just overridden the URL.
+func updateUploadCheck(ctx context.Context, workingCopy *workcopy.Copy) error {
+	config, err := workingCopy.Git.ReadConfig(ctx)
+	if err != nil || (!remote.HasLFSURLOverride(config) && !workingCopy.HasUploadCheck()) {
+		return err
+	}
+	return installUploadCheck(workingCopy)
+}
+
+// CheckUploadTarget refuses a stock push to another server if git-lfs uploads its objects to the replicas instead.
+// remoteName and pushURL are the arguments of the pre-push hook.
+func CheckUploadTarget(ctx context.Context, remoteName, pushURL string) error {
+	var git gitcli.Runner
+	config, err := git.ReadConfig(ctx)
+	if err != nil || !remote.IsUploadMisdirected(ctx, git, config, remoteName, pushURL) {
+		return err
+	}
+	return refuse(CodeUsage, "Nothing was pushed: this clone sets lfs.pushurl, so that server would get no LFS objects.",
+		"Repeat the push, with your arguments after:  "+
+			shellescape.QuoteCommand([]string{"git", "-c", "lfs.pushurl=" + remote.DeriveLFSURL(pushURL), "push"}))
 }
 
 // overrideFetchedLFSURLs runs overrideLaterLFSURLs between a stock fetch and the checkout of a pull.

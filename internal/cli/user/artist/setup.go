@@ -28,7 +28,13 @@ const (
 
 // lfsSettings turn off two features of git-lfs. Its lock verification blocks valid carries, and its read-only files
 // make rebases fail. The server enforces the locks.
-var lfsSettings = []gitcli.Setting{{Key: "lfs.locksverify", Value: "false"}, {Key: "lfs.setlockablereadonly", Value: "false"}}
+// They also make "git lfs prune" ask the server, since it takes some unpushed commits for pushed.
+var lfsSettings = []gitcli.Setting{
+	{Key: "lfs.locksverify", Value: "false"},
+	{Key: "lfs.setlockablereadonly", Value: "false"},
+	{Key: "lfs.pruneverifyremotealways", Value: "true"},
+	{Key: "lfs.pruneverifyunreachablealways", Value: "true"},
+}
 
 // listMissingIdentity returns the settings without which Git refuses to commit.
 func listMissingIdentity(config gitcli.Config, user string) []gitcli.Setting {
@@ -98,6 +104,9 @@ func Setup(ctx context.Context, directory string, options SetupOptions, reporter
 	}
 	defer s.Close()
 	if err := s.overrideForeignLFSURLs(ctx); err != nil {
+		return SetupResult{}, err
+	}
+	if err := updateUploadCheck(ctx, workingCopy); err != nil {
 		return SetupResult{}, err
 	}
 	// The view is for use offline. An empty repository has none.

@@ -2,6 +2,8 @@ package remote
 
 import (
 	"context"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 
@@ -35,6 +37,35 @@ func (r *Remote) OverrideLFSURL(ctx context.Context, replicaURL string) error {
 // HasLFSURLOverride reports a configuration in which no .lfsconfig can choose Git LFS's URL.
 func HasLFSURLOverride(config gitcli.Config) bool {
 	return !slices.ContainsFunc(lfsURLKeys, func(key string) bool { return config.Get(key) == "" })
+}
+
+// IsUploadMisdirected reports whether lfs.pushurl names a replica, although pushURL names another server or repository.
+func IsUploadMisdirected(ctx context.Context, git gitcli.Runner, config gitcli.Config, remoteName, pushURL string) bool {
+	lfsURL := config.Get("lfs.pushurl")
+	receiver, err := New(ctx, git, config, strings.TrimSuffix(lfsURL, "/info/lfs"))
+	if err != nil || !slices.Contains(config.GetAll(ReplicaKey), receiver.ReplicaURLs[0]) {
+		return false // The user has chosen the endpoint.
+	}
+	_, baseURL := receiver.parseRepositoryURL(pushURL)
+	if slices.Contains(receiver.ReplicaURLs, baseURL) {
+		return false
+	}
+	// As in RedirectLFS, a push URL of the cluster's remote is another name of the cluster, unless setup found otherwise.
+	origin, err := New(ctx, git, config, config.Get("remote."+remoteName+".url"))
+	return err != nil || !origin.IsOwnLFSURL(lfsURL) || baseURL == "" || slices.Contains(config.GetAll(otherServerKey), baseURL)
+}
+
+// DeriveLFSURL returns the value of lfs.url that stands for the repository at gitURL, without HTTP credentials.
+func DeriveLFSURL(gitURL string) string {
+	parsed, err := url.Parse(strings.TrimSuffix(gitURL, "/"))
+	if err != nil || !isHTTP(parsed) {
+		return gitURL
+	}
+	parsed.User = nil
+	if path.Ext(parsed.Path) != ".git" {
+		return parsed.String() + ".git/info/lfs"
+	}
+	return parsed.String() + "/info/lfs"
 }
 
 // HasUnscopedCredentials reports a header or a .netrc entry that git-lfs would send to any host.

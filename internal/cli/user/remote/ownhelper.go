@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"os"
-	"path"
 	"slices"
 	"strings"
 
@@ -153,10 +152,4 @@ func (r *Remote) getSenderPolicy() string {
 func formatPolicyKey(lfsURL string) string { return "http." + lfsURL + policySuffix }
 
 // getSpelledLFSURL returns the endpoint that git-lfs derives from the remote's URL.
-func (r *Remote) getSpelledLFSURL() string {
-	gitURL := strings.TrimSuffix(r.spelledURL, "/")
-	if path.Ext(gitURL) != ".git" {
-		gitURL += ".git"
-	}
-	return gitURL + "/info/lfs"
-}
+func (r *Remote) getSpelledLFSURL() string { return DeriveLFSURL(r.spelledURL) }
