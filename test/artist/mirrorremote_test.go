@@ -123,3 +123,29 @@ func TestKnownIssuePushURLOfAServerThatRefusesSetupGetsNoLFSUploads(t *testing.T
 	batchCount := countBatchRequestsAtPushURL(t, http.StatusUnauthorized, "")
 	testcluster.FailIfFixed(t, batchCount > 0, batchCount)
 }
+
+func TestStockLockFollowsANewRemoteURLInACloneThatOverridesTheLFSURL(t *testing.T) {
+	t.Parallel()
+	for name, runFirstCommand := range map[string]func(artist){
+		"fetch": func(bob artist) { bob.RunGit("fetch") },
+		"locks": func(bob artist) { bob.runCausal("locks") },
+		"lock":  func(bob artist) { bob.RunExpectingFailure("Repeat the command", "git", "lfs", "lock", harbor) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			bob := s.join("bob", "a")
+			bob.RunGit("config", "http.extraHeader", "X-Office: north")
+			bob.runCausal("setup")
+			alice, movedURL := s.join("alice", "a"), s.cluster.NewRepository().GetURL("a")
+			alice.RunGit("remote", "set-url", "origin", movedURL)
+			alice.RunGit("lfs", "push", "--all", "origin")
+			alice.RunGit("push", "origin", "main")
+			alice.RunGit("lfs", "lock", harbor)
+			bob.RunGit("remote", "set-url", "origin", movedURL)
+
+			runFirstCommand(bob)
+
+			bob.RunExpectingFailure("alice", "git", "lfs", "lock", harbor)
+		})
+	}
+}

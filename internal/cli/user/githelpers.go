@@ -1,6 +1,7 @@
 package user
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -25,10 +26,8 @@ func (a *application) listHelperCommands() []*cobra.Command {
 				return err
 			}
 			reply, err := artist.AnswerCredentialRequest(command.Context(), arguments[0], string(message))
-			if err == nil {
-				_, err = io.WriteString(a.stdout, reply)
-			}
-			return err
+			_, writeError := io.WriteString(a.stdout, reply)
+			return cmp.Or(err, writeError)
 		},
 	}, {
 		Use: artist.RemoteHelperSubcommand + " REMOTE URL", Hidden: true, Args: cobra.ExactArgs(2),

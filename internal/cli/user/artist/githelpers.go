@@ -22,6 +22,11 @@ func AnswerCredentialRequest(ctx context.Context, action, message string) (reply
 	given := remote.ParseCredentials(message)
 	switch action {
 	case "get":
+		if origin.HadFormerLFSURL && !remote.IsCalledByTransport() {
+			// Without "quit", Git would prompt for the token.
+			return "quit=1\n", refuse(CodeUsage, "Git LFS still used the former URL of remote "+workingCopy.Remote+".",
+				"Repeat the command, which then uses the new one.")
+		}
 		return getCredentialReply(ctx, workingCopy, origin, given.User)
 	case "erase":
 		return "", origin.EraseCredentials(ctx, given)

@@ -54,11 +54,7 @@ func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, repor
 		return nil
 	}
 	if remote.HasLFSURLOverride(config) {
-		// An earlier release wrote no check, and another version of git-lfs rewrites the hook.
-		if workingCopy.HasUploadCheck() {
-			return nil
-		}
-		return installUploadCheck(workingCopy)
+		return maintainLFSOverride(ctx, workingCopy)
 	}
 	lfsURLs, err := workingCopy.ListNewLFSURLs(ctx, fetchedTips)
 	if err != nil || len(lfsURLs) == 0 {
@@ -73,6 +69,18 @@ func overrideLaterLFSURLs(ctx context.Context, workingCopy *workcopy.Copy, repor
 	}
 	warnAboutOtherRemotes(workingCopy, reporter)
 	return errors.Join(installUploadCheck(workingCopy), origin.OverrideLFSURL(ctx, origin.GetLFSReplicaURL(workingCopy.Remote)))
+}
+
+func maintainLFSOverride(ctx context.Context, workingCopy *workcopy.Copy) error {
+	origin, err := remote.New(ctx, workingCopy.Git, workingCopy.Config, workingCopy.Config.Get("remote."+workingCopy.Remote+".url"))
+	if err == nil {
+		_ = origin.ReplaceFormerLFSURLs(ctx, workingCopy.Remote) // The next command repeats a write that fails.
+	}
+	// An earlier release wrote no check, and another version of git-lfs rewrites the hook.
+	if workingCopy.HasUploadCheck() {
+		return nil
+	}
+	return installUploadCheck(workingCopy)
 }
 
 func installUploadCheck(workingCopy *workcopy.Copy) error {

@@ -89,6 +89,27 @@ func (r *Remote) ListForeignLFSURLs(remoteName string) []string {
 	return slices.DeleteFunc(lfsURLs, r.IsOwnLFSURL)
 }
 
+// ReplaceFormerLFSURLs points git-lfs at r if the clone still names an endpoint that the remote named remoteName
+// had before "git remote set-url". WriteSenderPolicy has left a key for each of those.
+func (r *Remote) ReplaceFormerLFSURLs(ctx context.Context, remoteName string) error {
+	fetchKey, pushKey := formatRemoteLFSKeys(remoteName)
+	for _, key := range append([]string{fetchKey, pushKey}, lfsURLKeys...) {
+		lfsURL := r.config.Get(key)
+		if slices.Contains(r.listLFSEndpoints(), lfsURL) || r.config.Get(formatPolicyKey(lfsURL)) == "" {
+			continue
+		}
+		// The read fails if the key is not set. A value of the command line is the user's choice.
+		if stored, _ := r.git.Read(ctx, "config", "--local", key); stored != lfsURL {
+			continue
+		}
+		r.HadFormerLFSURL = true
+		if err := r.git.WriteConfig(ctx, key, r.GetLFSURL(r.ReplicaURLs[0])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // GetLFSReplicaURL returns the replica that RedirectLFS has stored for the remote named remoteName, or else the first.
 func (r *Remote) GetLFSReplicaURL(remoteName string) string {
 	fetchKey, _ := formatRemoteLFSKeys(remoteName)

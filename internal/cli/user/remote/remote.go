@@ -46,6 +46,8 @@ type Remote struct {
 	WorkingCopy api.WorkingCopy
 	// ReplicaMicroseconds is the time of the last replica that answered ProbeReplicas, or 0.
 	ReplicaMicroseconds atomic.Int64
+	// HadFormerLFSURL reports that ReplaceFormerLFSURLs found one, which a running git-lfs still uses.
+	HadFormerLFSURL bool
 
 	git    gitcli.Runner
 	config gitcli.Config
