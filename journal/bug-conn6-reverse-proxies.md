@@ -11,7 +11,7 @@ The API client read no `http.extraHeader`.
 **Fix.** The echo is named `Causal-Authorization`, and links honour `X-Forwarded-Prefix`. With several replicas, a 404 that is no refusal
 is a transport failure, with an unknown outcome for a write. Each replica gets the headers that Git would send it.
 
-**Cost.** One Git process per contacted replica, for users who have such headers. `http.sslCert` is still not read.
+**Cost.** One Git process per contacted replica, for users who have such headers.
 
 **Test.** `test/artist/reverseproxy_test.go`.
 

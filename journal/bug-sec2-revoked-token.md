@@ -7,8 +7,8 @@ A fetch or an upload whose body was kept open outlived an offboarding.
 
 **Fix.** The feed checks again after its barrier, a fetch after its body, and an upload before it passes on its last bytes. The journal stores the token's id, and the replay requires it.
 
-**Cost.** Provisional pushes that preceded the revocation diverge too, since nothing proves their order. A cut-off replica still serves reads, and a follower serves a download by object id until
-it has applied the revocation. A token that has only expired or been suspended does not stop a replay.
+**Cost.** Provisional pushes that preceded the revocation diverge too, since nothing proves their order. A cut-off replica still serves reads.
+A token that has only expired does not stop a replay. Later fixes cover [a lagging follower](bug-sec2-lagging-follower.md) and [a suspended token](bug-sec2-suspended-token-replay.md).
 
 **Tests.** `repo/revocation_test.go`.
 

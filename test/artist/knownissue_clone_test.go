@@ -95,9 +95,8 @@ func TestKnownIssuePushOfAnotherCommitThanHeadPublishesACarry(t *testing.T) {
 	s.expectPushed("main", harbor, "unfinished")
 }
 
-func TestKnownIssueStockPruneDeletesAnUnpushedEdit(t *testing.T) {
+func TestKnownIssueStockPruneWithoutSetupDeletesAnUnpushedEdit(t *testing.T) {
 	alice := newStudio(t).join("alice", "a")
-	alice.runCausal("setup")
 	alice.runCausal("lock", harbor)
 	alice.RunGit("switch", "--detach")
 	alice.CommitFile(harbor, "harbor v1")

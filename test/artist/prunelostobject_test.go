@@ -63,3 +63,19 @@ func TestStockPruneKeepsAnUnpushedEditOfADetachedHead(t *testing.T) {
 
 	require.Equal(t, "harbor v1", alice.RunGit("cat-file", "--filters", revision+":"+harbor))
 }
+
+// The server offers an upload that no accepted commit references, although its garbage collection deletes it later.
+func TestKnownIssueStockPruneDeletesAnUploadedEditOfADetachedHead(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.runCausal("setup")
+	alice.RunGit("switch", "--detach")
+	alice.CommitFile(harbor, "harbor v1")
+	alice.CommitFile(harbor, "harbor v2")
+	id := client.HashObject([]byte("harbor v1")).OID
+	alice.RunGit("lfs", "push", "--object-id", "origin", id)
+
+	alice.runWronglyAccepted("lfs", "prune")
+
+	copies := alice.Run("find", ".git/lfs/objects", "-name", id)
+	testcluster.FailIfFixed(t, copies != "", copies)
+}

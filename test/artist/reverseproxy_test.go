@@ -60,6 +60,20 @@ func TestLFSTransfersPassAProxyThatRefusesTwoAuthorizationHeaders(t *testing.T) 
 	}
 }
 
+func TestStockLockIsCheckedBelowASubpath(t *testing.T) {
+	s := newStudio(t)
+	bob, baseURL := s.joinBehindProxy("/vcs", func(*http.Request) int { return 0 })
+	bob.runCausal("setup", "--replica", baseURL)
+	s.join("alice", "a").edit(docks, "docks v1")
+	bob.RunGit("fetch")
+
+	bob.RunGit("lfs", "lock", harbor)
+
+	bob.RunExpectingFailure("pull", "git", "lfs", "lock", docks)
+	bob.runCausal("setup", "--replica", baseURL)
+	bob.RunGit("lfs", "unlock", harbor)
+}
+
 func TestCommandsFailOverFromAProxyThatAnswersNotFound(t *testing.T) {
 	s := newStudio(t)
 	var status atomic.Int64

@@ -66,7 +66,7 @@ func (r *Remote) FindCredentials(ctx context.Context, given Credentials, canProm
 		found = r.readNetrcCredentials(user)
 	}
 	if found.Token == "" && canPrompt {
-		found = newCredentials(fillCredentials(ctx, r.git, nil, r.getOwnGitURL(), user))
+		found = newCredentials(fillCredentials(ctx, r.withUserPathSettings(), nil, r.getOwnGitURL(), user))
 	}
 	if found.User == "" || found.Token == "" {
 		return Credentials{}, ErrNoCredentials

@@ -70,6 +70,33 @@ func isOwnHelper(setting gitcli.Setting) bool {
 
 func formatHelperKey(replicaURL string) string { return "credential." + replicaURL + ".helper" }
 
+const usePathSuffix = ".usehttppath"
+
+// getPathSetting returns the setting that a replica below a path needs. Without it git-lfs asks Git for the
+// host's credentials, which formatHelperKey does not match. The value "on" tells it from a user's "true".
+func getPathSetting(replicaURL string) (setting gitcli.Setting, isNeeded bool) {
+	_, address, _ := strings.Cut(replicaURL, "://")
+	return gitcli.Setting{Key: "credential." + replicaURL + usePathSuffix, Value: "on"}, strings.Contains(address, "/")
+}
+
+// withUserPathSettings returns a runner without the effect of getPathSetting, so that the user's helpers
+// find the token where the user's other clones do. Git applies the last of the settings that match.
+func (r *Remote) withUserPathSettings() gitcli.Runner {
+	git := r.git
+	var ownSettings gitcli.Config
+	for _, replicaURL := range r.ReplicaURLs {
+		if setting, isNeeded := getPathSetting(replicaURL); isNeeded {
+			git, ownSettings = git.WithSetting(setting.Key, "false"), append(ownSettings, setting)
+		}
+	}
+	for _, setting := range r.config {
+		if len(ownSettings) > 0 && strings.HasSuffix(setting.Key, usePathSuffix) && !slices.Contains(ownSettings, setting) {
+			git = git.WithSetting(setting.Key, setting.Value)
+		}
+	}
+	return git
+}
+
 // HasOwnHelper reports whether the clone has this program's credential helper for the remote's URL.
 func (r *Remote) HasOwnHelper() bool {
 	key := formatHelperKey(r.ReplicaURLs[0])
@@ -99,6 +126,11 @@ func (r *Remote) InstallOwnHelper(ctx context.Context, program string) error {
 	// The empty value drops the user's helpers, which would answer without a base revision.
 	helpers := []string{"", "!" + program + " " + CredentialSubcommand}
 	for _, replicaURL := range r.ReplicaURLs {
+		if pathSetting, isNeeded := getPathSetting(replicaURL); isNeeded && r.config.Get(pathSetting.Key) == "" {
+			if err := r.git.WriteConfig(ctx, pathSetting.Key, pathSetting.Value); err != nil {
+				return err
+			}
+		}
 		key := formatHelperKey(replicaURL)
 		if slices.Equal(r.config.GetAll(key), helpers) && !r.isOwnHelperDropped() {
 			continue

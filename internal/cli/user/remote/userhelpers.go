@@ -32,10 +32,10 @@ func (r *Remote) StoreCredentials(ctx context.Context, credentials Credentials) 
 			return err
 		}
 	}
-	if _, err := callHelpers(ctx, r.git, helpers, "approve", r.getOwnGitURL(), credentials); err != nil {
+	if _, err := callHelpers(ctx, r.withUserPathSettings(), helpers, "approve", r.getOwnGitURL(), credentials); err != nil {
 		return err
 	}
-	_, password := fillCredentials(ctx, withoutPrompts(r.git), helpers, r.getOwnGitURL(), credentials.User)
+	_, password := fillCredentials(ctx, withoutPrompts(r.withUserPathSettings()), helpers, r.getOwnGitURL(), credentials.User)
 	if password != credentials.Token {
 		return ErrNotStored
 	}
@@ -47,11 +47,11 @@ func (r *Remote) StoreCredentials(ctx context.Context, credentials Credentials) 
 func (r *Remote) EraseCredentials(ctx context.Context, credentials Credentials) error {
 	helpers := append(r.listUserHelpers(), getFileHelpers()...)
 	for _, gitURL := range r.listCredentialURLs() {
-		stored := newCredentials(fillCredentials(ctx, withoutPrompts(r.git), helpers, gitURL, credentials.User))
+		stored := newCredentials(fillCredentials(ctx, withoutPrompts(r.withUserPathSettings()), helpers, gitURL, credentials.User))
 		if stored != credentials {
 			continue
 		}
-		if _, err := callHelpers(ctx, r.git, helpers, "reject", gitURL, credentials); err != nil {
+		if _, err := callHelpers(ctx, r.withUserPathSettings(), helpers, "reject", gitURL, credentials); err != nil {
 			return err
 		}
 	}
@@ -61,7 +61,7 @@ func (r *Remote) EraseCredentials(ctx context.Context, credentials Credentials) 
 // readStoredCredentials asks the user's helpers. It repairs a password that was stored
 // with a base revision, which the user's other clones would send as their own.
 func (r *Remote) readStoredCredentials(ctx context.Context, user string) Credentials {
-	git, userHelpers := withoutPrompts(r.git), r.listUserHelpers()
+	git, userHelpers := withoutPrompts(r.withUserPathSettings()), r.listUserHelpers()
 	for _, gitURL := range r.listCredentialURLs() {
 		storedUser, password := fillCredentials(ctx, git, append(userHelpers, getFileHelpers()...), gitURL, user)
 		found := newCredentials(storedUser, password)
@@ -137,7 +137,7 @@ func (r *Remote) hasMatchingHelper(ctx context.Context, helpers gitcli.Config) b
 			probes[index].Value = "!echo password=probe; :"
 		}
 	}
-	_, password := fillCredentials(ctx, withoutPrompts(r.git), probes, r.getOwnGitURL(), "probe")
+	_, password := fillCredentials(ctx, withoutPrompts(r.withUserPathSettings()), probes, r.getOwnGitURL(), "probe")
 	return password != ""
 }
 
