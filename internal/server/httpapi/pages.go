@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"path"
 
 	"causal.example/causal/internal/server/webui"
 )
@@ -27,6 +28,8 @@ func (h *Handler) listPageRoutes() []route {
 	}
 	return []route{
 		{webui.Root, accessDelegated, h.gates.page, servePage},
-		{"GET /{$}", accessDelegated, h.gates.page, adaptHandler(http.RedirectHandler(webui.Root, http.StatusFound).ServeHTTP)},
+		{"GET /{$}", accessDelegated, h.gates.page, adaptHandler(webui.NewRootRedirect(http.StatusFound))},
+		// The redirect that http.ServeMux would add ignores X-Forwarded-Prefix.
+		{"GET " + path.Clean(webui.Root), accessDelegated, h.gates.page, adaptHandler(webui.NewRootRedirect(http.StatusFound))},
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"strings"
 	"testing"
@@ -122,6 +124,34 @@ func TestALeadFindsAndReleasesALock(t *testing.T) {
 	b.checkLayout("signin")
 	b.navigate(http.StatusUnauthorized, typeInto("user", "admin"), typeInto("token", "wrong"), click("#sign-in"))
 	b.requireTextContains("[role=alert]", "wrong")
+}
+
+func TestPagesStayBelowTheForwardedPrefix(t *testing.T) {
+	t.Parallel()
+	const prefix = "/vcs"
+	cluster := testcluster.GetShared(t)
+	s := newStudio(t, cluster, cluster.NewRepository())
+	target, err := url.Parse(cluster.GetReplica("a").URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.StripPrefix(prefix, &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(target)
+		request.Out.Host = request.In.Host
+		request.Out.Header.Set("X-Forwarded-Prefix", prefix)
+	}}))
+	t.Cleanup(proxy.Close)
+	b := startBrowser(t)
+
+	b.navigate(http.StatusUnauthorized, chromedp.Navigate(proxy.URL+prefix+"/"))
+	b.navigate(http.StatusOK, typeInto("user", "bob"), typeInto("token", cluster.Tokens["bob"]), click("#sign-in"))
+	b.navigate(http.StatusOK, click(`.tile[href$="/`+s.Name+`/locks"]`))
+	b.navigate(http.StatusOK, click(".brand"))
+	b.navigate(http.StatusOK, chromedp.Navigate(proxy.URL+prefix+Root+s.Name+"/"))
+	b.navigate(http.StatusOK, chromedp.Navigate(proxy.URL+prefix+Root+s.Name))
+	b.navigate(http.StatusOK, chromedp.Navigate(proxy.URL+prefix+"/ui"))
+	b.navigate(http.StatusOK, chromedp.Navigate(proxy.URL+prefix+Root+"sign-in"))
+	b.navigate(http.StatusNotFound, chromedp.Navigate(proxy.URL+prefix+Root+"no/such/page"))
+	b.navigate(http.StatusOK, click(".button"))
+	b.navigate(http.StatusUnauthorized, click("#sign-out"))
 }
 
 func TestALeadFollowsAChainAndRetractsItsHead(t *testing.T) {

@@ -78,6 +78,8 @@ type page struct {
 	Notice                    string
 	HasSession, IsStale       bool
 	Content                   any
+	// PathPrefix precedes Root in links.
+	PathPrefix string
 
 	role   state.Role
 	status int

@@ -50,7 +50,8 @@ func (s *sessionStore) getID(request *http.Request) string {
 // setCookie stores id for lifetime. A negative lifetime deletes the cookie.
 func (s *sessionStore) setCookie(v *visit, id string, lifetime time.Duration) {
 	http.SetCookie(v.writer, &http.Cookie{
-		Name: s.cookieName, Value: id, Path: Root, MaxAge: int(lifetime.Seconds()), HttpOnly: true, SameSite: http.SameSiteLaxMode,
+		Name: s.cookieName, Value: id, Path: v.page.PathPrefix + Root, MaxAge: int(lifetime.Seconds()),
+		HttpOnly: true, SameSite: http.SameSiteLaxMode,
 		Secure: v.request.TLS != nil || v.request.Header.Get("X-Forwarded-Proto") == "https",
 	})
 }
@@ -102,13 +103,13 @@ func (s *site) signIn(v *visit) error {
 	if !strings.HasPrefix(next, Root) || strings.ContainsAny(next, "\\\t\r\n") {
 		next = Root
 	}
-	http.Redirect(v.writer, v.request, next, http.StatusSeeOther)
+	http.Redirect(v.writer, v.request, v.page.PathPrefix+next, http.StatusSeeOther)
 	return nil
 }
 
 func (s *site) signOut(v *visit) error {
 	s.sessions.byID.Invalidate(s.sessions.getID(v.request))
 	s.sessions.setCookie(v, "", -time.Second)
-	http.Redirect(v.writer, v.request, Root, http.StatusSeeOther)
+	http.Redirect(v.writer, v.request, v.page.PathPrefix+Root, http.StatusSeeOther)
 	return nil
 }

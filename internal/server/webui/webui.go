@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"path"
+	"strings"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
@@ -54,15 +56,29 @@ func New(config Config) http.Handler {
 	for pattern, handle := range s.listRoutes() {
 		mux.Handle(pattern, s.adaptHandler(s.requireUser(handle)))
 	}
-	mux.Handle("GET "+Root+"sign-in", http.RedirectHandler(Root, http.StatusSeeOther))
+	mux.Handle("GET "+Root+"sign-in", NewRootRedirect(http.StatusSeeOther))
 	mux.Handle("POST "+Root+"sign-in", s.adaptHandler(s.signIn))
 	return http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormSize)
+}
+
+// NewRootRedirect returns a handler that redirects to Root with statusCode.
+func NewRootRedirect(statusCode int) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		http.Redirect(writer, request, getPathPrefix(request)+Root, statusCode)
+	}
+}
+
+// getPathPrefix returns the escaped path at which a proxy mounts the server, without a trailing slash. It cannot name a host.
+func getPathPrefix(request *http.Request) string {
+	mount := url.URL{Path: path.Join("/", request.Header.Get("X-Forwarded-Prefix"))}
+	return strings.TrimSuffix(mount.EscapedPath(), "/")
 }
 
 // listRoutes returns the handlers that need a user, by pattern.
 func (s *site) listRoutes() map[string]func(*visit) error {
 	return map[string]func(*visit) error{
 		"GET " + Root + "{$}":                 s.showRepositories,
+		"GET " + Root + "{repository}":        redirectToLocks,
 		"GET " + repositoryRoot + "{$}":       redirectToLocks,
 		"GET " + repositoryRoot + "locks":     s.showLocks,
 		"GET " + repositoryRoot + "chain":     s.showChain,
@@ -94,12 +110,14 @@ func (v *visit) getField(name string) string { return v.request.Form.Get(name) }
 
 // redirectTo sends the browser to a page of the repository. queryPairs alternates names and values.
 func (v *visit) redirectTo(pageName string, queryPairs ...string) {
-	http.Redirect(v.writer, v.request, Root+url.PathEscape(v.identity.Repository)+"/"+formatLink(pageName, queryPairs...), http.StatusSeeOther)
+	target := v.page.PathPrefix + Root + url.PathEscape(v.identity.Repository) + "/" + formatLink(pageName, queryPairs...)
+	http.Redirect(v.writer, v.request, target, http.StatusSeeOther)
 }
 
 func (s *site) adaptHandler(handle func(*visit) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		v := &visit{ctx: request.Context(), writer: writer, request: request, page: page{Replica: s.GetStatus().Name}}
+		v.page.PathPrefix = getPathPrefix(request)
 		err := request.ParseForm()
 		if err != nil {
 			err = api.Refusef(api.CodeInvalid, "The form cannot be read: %v.", err)
