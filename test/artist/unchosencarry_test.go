@@ -12,6 +12,9 @@ func TestUneditedCarryReachesTheTrunkOnlyWithLand(t *testing.T) {
 		"stock submit": "git commit --all -m Notes && git push origin HEAD:refs/for/main",
 		"amend":        "git commit --all --amend -m Notes && git causal submit",
 		"reset":        "git reset --soft origin/main && git causal submit -m Notes",
+		"squash": "(git switch -c side && git causal unlock " + harbor + " && git causal lock --sync " + harbor +
+			") >/dev/null 2>&1 && git commit --all -m Notes && git switch -C main origin/main" +
+			" && git merge --squash side && git commit -m Notes && git causal submit",
 	} {
 		for adviceIndex, expected := range []string{"harbor v0", "unfinished"} {
 			t.Run(fmt.Sprint(name, " advice ", adviceIndex), func(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 // recommitResetCarry commits again the part of this branch's carry that "git reset" has turned into uncommitted
 // changes and that no edit needs. Otherwise those files would pass for the user's edits.
 func (s *Session) recommitResetCarry(ctx context.Context) error {
-	if s.workingCopy.ReadPrivateBranch().Tip == s.base {
+	if private := s.workingCopy.ReadPrivateBranch(); private.Tip == s.base || private.LocalBranch != s.workingCopy.Branch {
 		return nil
 	}
 	history, err := s.readLastCarry(ctx)
@@ -52,10 +52,10 @@ func (s *Session) recommitResetCarry(ctx context.Context) error {
 
 func getCarriedPath(file carry.File) string { return file.Path }
 
-// readLastCarry returns the carry on the private branch, or nil unless it was made for the current branch.
+// readLastCarry returns the carry on the private branch, whichever local branch it was made for, or nil.
 func (s *Session) readLastCarry(ctx context.Context) (*carry.History, error) {
 	private := s.workingCopy.ReadPrivateBranch()
-	if private.Tip.IsZero() || private.LocalBranch != s.workingCopy.Branch || s.workingCopy.GetOperationInProgress() != "" {
+	if private.Tip.IsZero() || s.workingCopy.GetOperationInProgress() != "" {
 		return nil, nil
 	}
 	if missing, err := s.workingCopy.ListMissingCommits(ctx, private.Tip); err != nil || len(missing) > 0 {

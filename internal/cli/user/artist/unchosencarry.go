@@ -15,8 +15,8 @@ import (
 	"causal.example/causal/internal/cli/user/worktree"
 )
 
-// listRecommittedCarries returns the unedited, unneeded files of this branch's last carry that a commit
-// of the user's own has, as after "git commit --amend" or "git reset --soft".
+// listRecommittedCarries returns the unedited, unneeded files of the working copy's last carry that a commit
+// of the user's own has, as after "git commit --amend", "git reset --soft" or "git merge --squash".
 func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries) ([]carry.File, error) {
 	history, err := s.readLastCarry(ctx)
 	if history == nil {

@@ -1,0 +1,13 @@
+# A squash of a local branch published its unedited carry
+
+**Found by** a model tester of clients.
+
+**Symptom.** After `git merge --squash` of a branch with a carry, `submit` put another user's unfinished edit on the trunk.
+
+**Cause.** The check for a carry inside the user's commits ran only on the branch for which the carry was made.
+
+**Fix.** It runs on every branch of the working copy.
+
+**Left.** Only the carry on the private branch is known, so a later `lock --sync` on another branch ends the check.
+
+**Test.** `TestUneditedCarryReachesTheTrunkOnlyWithLand`.
