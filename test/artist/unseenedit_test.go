@@ -79,6 +79,28 @@ func TestStockPushRefusesASaveOverAPlaceholder(t *testing.T) {
 	s.expectPushed("main", crate, "crate v1")
 }
 
+func TestAmendedSaveOverAPlaceholderIsRefusedAfterASwitch(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.join("alice", "a").edit(crate, "crate v1")
+	bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+	bob.RunGit("lfs", "lock", crate)
+	bob.CommitFile(crate, "first save")
+	bob.WriteFile(crate, "second save")
+	bob.RunGit("commit", "--all", "--amend", "--no-edit")
+	bob.RunGit("switch", "--create", "other", "HEAD~")
+	bob.expectFile(crate, "crate v1")
+	bob.RunGit("switch", "main")
+
+	refusal := bob.expectRefusal(exitLocalEdits, "submit")
+
+	s.expectPushed("main", crate, "crate v1")
+	bob.runCure(refusal)
+	require.Equal(t, "second save", bob.readRescued(crate))
+	bob.edit(crate, bob.ReadFile(crate)+" edited")
+	s.expectPushed("main", crate, "crate v1 edited")
+}
+
 const logoPath = "logo.bin"
 
 // pullOverEditedBinary returns a clone whose pull has conflicted at logoPath, which has no attribute and an uncommitted edit.

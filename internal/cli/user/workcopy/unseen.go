@@ -35,8 +35,16 @@ const (
 type unseenVersion struct {
 	// EditID is the newest known content of the edit that replaced it.
 	EditID oid.ID
-	// IsSeen reports that its content was on disk after that edit, so that only EditID itself lacks it.
+	// IsSeen reports that its content was on disk after that edit, so that only EditID and LaterIDs lack it.
 	IsSeen bool
+	// LaterIDs has the other contents of the path before IsSeen, such as a second save after a commit.
+	// It is a string of hexadecimal ids, each followed by a space, so that the struct is comparable.
+	LaterIDs string
+}
+
+// hasEdit reports whether id is a recorded content that lacks the version.
+func (v unseenVersion) hasEdit(id oid.ID) bool {
+	return !id.IsZero() && (v.EditID == id || strings.Contains(v.LaterIDs, id.String()))
 }
 
 type unseenVersions map[worktree.Version]unseenVersion
@@ -81,6 +89,9 @@ func (c *Copy) RecordIndex(ctx context.Context) error {
 func (c *Copy) recordUnseenVersions(ctx context.Context) error {
 	return c.updateUnseenVersions(func(versions unseenVersions) error {
 		if err := c.followUnseenVersions(ctx, versions); err != nil {
+			return err
+		}
+		if err := c.followLaterSaves(ctx, versions); err != nil {
 			return err
 		}
 		if err := c.followUndoneMoves(versions); err != nil {
@@ -152,14 +163,53 @@ func (c *Copy) followUnseenVersions(ctx context.Context, versions unseenVersions
 		case version.EditID.IsZero():
 			delete(versions, file.Version)
 		case c.IsOnDisk(path):
-			versions[file.Version] = unseenVersion{EditID: version.EditID, IsSeen: !c.isPlaceholder(File{Path: path, ID: file.ID})}
+			version.IsSeen = !c.isPlaceholder(File{Path: path, ID: file.ID})
+			versions[file.Version] = version
 		}
 	}
 	working, err := c.ReadWorkingFiles(ctx, changedPaths, false)
 	for _, file := range working {
 		key := indexed[file.Path].Version
-		if version := versions[key]; file.ID != key.ID && (!version.IsSeen || version.EditID == file.ID) {
-			versions[key] = unseenVersion{EditID: file.ID}
+		if version := versions[key]; file.ID != key.ID && (!version.IsSeen || version.hasEdit(file.ID)) {
+			versions[key] = unseenVersion{EditID: file.ID, LaterIDs: version.LaterIDs}
+		}
+	}
+	return err
+}
+
+// followLaterSaves records the working content at the path of each of versions that is unseen and no longer in the index.
+func (c *Copy) followLaterSaves(ctx context.Context, versions unseenVersions) error {
+	keysByPath := map[string][]worktree.Version{}
+	for key, version := range versions {
+		if !version.IsSeen {
+			keysByPath[key.Path] = append(keysByPath[key.Path], key)
+		}
+	}
+	if len(keysByPath) == 0 {
+		return nil
+	}
+	indexed, err := c.GetWorktree().ListIndexedFiles(func(file worktree.IndexedFile) bool {
+		return len(keysByPath[file.Path]) > 0 && !slices.Contains(keysByPath[file.Path], file.Version)
+	})
+	if err != nil {
+		return err
+	}
+	var files []File
+	var changedPaths []string
+	for path, file := range indexed {
+		files = append(files, File{Path: path, ID: file.ID})
+		// "git commit --all" runs the hook before it replaces the index.
+		if c.GetWorktree().IsStatusChanged(file) {
+			changedPaths = append(changedPaths, path)
+		}
+	}
+	working, err := c.ReadWorkingFiles(ctx, changedPaths, false)
+	for _, file := range append(files, working...) {
+		for _, key := range keysByPath[file.Path] {
+			if version := versions[key]; !file.IsAbsent() && file.ID != key.ID && !version.hasEdit(file.ID) {
+				version.LaterIDs += file.ID.String() + " "
+				versions[key] = version
+			}
 		}
 	}
 	return err
@@ -181,7 +231,7 @@ func (c *Copy) followUndoneMoves(versions unseenVersions) error {
 	})
 	for _, file := range indexed {
 		for _, key := range keysByID[file.ID] {
-			versions[key] = unseenVersion{EditID: versions[key].EditID, IsSeen: true}
+			versions[key] = unseenVersion{EditID: versions[key].EditID, IsSeen: true, LaterIDs: versions[key].LaterIDs}
 		}
 	}
 	return err
@@ -280,7 +330,7 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 // isUnseenBy reports whether the author of the content editID never had the version replaced. editID is zero if it is not staged.
 func (v unseenVersions) isUnseenBy(replaced worktree.Version, editID oid.ID) bool {
 	version, isKnown := v[replaced]
-	return isKnown && (!version.IsSeen || (version.EditID == editID && !editID.IsZero()))
+	return isKnown && (!version.IsSeen || version.hasEdit(editID))
 }
 
 // listUnseenMoves returns both paths of each move in changes whose file was saved over an unseen version, before or after the move.

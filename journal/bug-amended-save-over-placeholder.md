@@ -1,0 +1,15 @@
+# A save over a placeholder passed after an amend and a switch
+
+**Found by** a model tester of clients.
+
+**Symptom.** Save over a placeholder, commit, save again, amend, switch away and back: `submit` replaced the unseen version.
+
+**Cause.** Once the switch had checked that version out, only the first save counted as made without it.
+
+**Fix.** Every content that the path has while the version is unseen is recorded. The record has one more field, which earlier releases ignore.
+
+**Rejected.** Keeping only the newest content loses the edit at a switch to a branch with a third version.
+
+**Left.** The record is per worktree.
+
+**Test.** `TestAmendedSaveOverAPlaceholderIsRefusedAfterASwitch`.
