@@ -375,7 +375,7 @@ func TestSubmitCommitsAnUpdatedSubmoduleButNotAStaleOne(t *testing.T) {
 	allowFiles := []string{"-c", "protocol.file.allow=always", "submodule"}
 	alice.RunGit(append(allowFiles, "add", plugin.Directory, "Plugin")...)
 	alice.runCausal("submit", "-m", "Add the plugin")
-	bob := studio.join("bob", "b")
+	bob := studio.join("bob", "a")
 	bob.RunGit(append(allowFiles, "update", "--init")...)
 	updated := plugin.CommitFile("plugin.txt", "v1")
 	alice.enter("Plugin").RunGit("pull", "origin", "main")
@@ -386,4 +386,18 @@ func TestSubmitCommitsAnUpdatedSubmoduleButNotAStaleOne(t *testing.T) {
 	bob.WriteFile(notes, "bob's notes")
 	require.Contains(t, bob.runCausal("submit", "-m", "Add notes"), "git submodule update")
 	require.Equal(t, updated, bob.RunGit("rev-parse", "origin/main:Plugin"))
+
+	// The submodule is now at a commit that bob's HEAD never records.
+	plugin.CommitFile("plugin.txt", "v2")
+	bob.enter("Plugin").RunGit("pull", "origin", "main")
+	updated = plugin.CommitFile("plugin.txt", "v3")
+	alice.enter("Plugin").RunGit("pull", "origin", "main")
+	alice.runCausal("submit", "-m", "Update the plugin again")
+	bob.RunGit("pull", "--no-recurse-submodules")
+	for _, content := range []string{"without the recorded commit", "with the recorded commit"} {
+		bob.WriteFile(notes, content)
+		require.Contains(t, bob.runCausal("submit", "-m", "Edit notes"), "git submodule update")
+		require.Equal(t, updated, bob.RunGit("rev-parse", "origin/main:Plugin"))
+		bob.enter("Plugin").RunGit("fetch")
+	}
 }

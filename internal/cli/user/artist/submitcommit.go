@@ -124,9 +124,9 @@ func (s *Session) stageSubmodules(ctx context.Context, isSelected func(path stri
 		}
 	}
 	if len(stale) > 0 {
-		s.notifyInfo("Left out, because its checkout is behind the branch: submodule "+describePaths(stale),
+		s.notifyInfo("Left out, because its checkout lacks the commit that the branch records: submodule "+describePaths(stale),
 			"Update it:  git submodule update -- "+explain.QuotePathspecs(stale...),
-			"To submit its older commit on purpose, stage it with git add first.")
+			"To submit its current commit on purpose, stage it with git add first.")
 	}
 	return s.workingCopy.StageFiles(ctx, updated)
 }

@@ -15,8 +15,8 @@ const maxReflogEntries = "1000"
 // SubmoduleChange is a submodule that has another commit checked out than the index records.
 type SubmoduleChange struct {
 	Path string
-	// IsStale reports a commit that HEAD recorded earlier. A pull leaves that behind,
-	// and committing it would undo the update that was pulled.
+	// IsStale reports a commit that does not descend from the recorded one, or that HEAD recorded earlier.
+	// A pull leaves that behind, and committing it would undo the update that was pulled.
 	IsStale bool
 }
 
@@ -39,7 +39,7 @@ func (c *Copy) ListSubmoduleChanges(ctx context.Context) ([]SubmoduleChange, err
 		if difference.New.Mode != object.ModeGitlink {
 			continue
 		}
-		isStale, err := c.isSubmoduleStale(ctx, difference.New.Path)
+		isStale, err := c.isSubmoduleStale(ctx, difference.New.Path, difference.Old.ID)
 		if err != nil {
 			return nil, err
 		}
@@ -48,11 +48,15 @@ func (c *Copy) ListSubmoduleChanges(ctx context.Context) ([]SubmoduleChange, err
 	return changes, nil
 }
 
-func (c *Copy) isSubmoduleStale(ctx context.Context, path string) (bool, error) {
+func (c *Copy) isSubmoduleStale(ctx context.Context, path string, recorded oid.ID) (bool, error) {
 	submodule := gitcli.Runner{Directory: c.GetAbsolutePath(path)}
 	checkedOut, err := readID(ctx, submodule, "rev-parse", "--verify", "--quiet", "HEAD")
 	if err != nil || c.Head.IsZero() {
 		return false, err
+	}
+	// The command also fails if the submodule has not fetched the recorded commit.
+	if submodule.Run(ctx, "merge-base", "--is-ancestor", recorded.String(), checkedOut.String()) != nil {
+		return true, ctx.Err()
 	}
 	commits, err := readIDs(ctx, c.Git, "rev-list", "--walk-reflogs", "--max-count="+maxReflogEntries, "HEAD", "--")
 	if err != nil {
