@@ -178,6 +178,22 @@ func TestEditAmendedIntoACarryIsNeverDropped(t *testing.T) {
 	s.bob.expectFile(docks, "docks v0")
 }
 
+func TestEditAmendedIntoACarryIsSubmitted(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.runCausal("lock", "--sync", harbor, docks)
+	s.bob.WriteFile(harbor, "harbor v2")
+	s.bob.RunGit("commit", "--all", "--amend", "--no-edit")
+	s.bob.CommitFile(notes, "bob's notes")
+	s.bob.WriteFile(notes, "uncommitted")
+
+	s.bob.runCausal("submit")
+
+	s.expectPushed("main", harbor, "harbor v2")
+	s.expectPushed("main", notes, "bob's notes")
+	s.expectPushed("main", docks, "docks v0")
+	s.bob.expectFile(notes, "uncommitted")
+}
+
 func TestStockLFSCommandsWorkAroundACarry(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)

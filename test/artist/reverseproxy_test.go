@@ -188,3 +188,15 @@ func TestLargeLFSUploadAuthenticatesWithATokenInTheURL(t *testing.T) {
 
 	s.expectPushed("main", harbor, large)
 }
+
+func TestLFSLockWorksAfterSetupBelowASubpath(t *testing.T) {
+	s := newStudio(t)
+	bob, baseURL := s.joinBehindProxy("/vcs", func(*http.Request) int { return 0 })
+	bob.runCausal("setup", "--replica", baseURL)
+
+	bob.RunGit("lfs", "lock", harbor)
+	bob.CommitFile(harbor, "harbor v1")
+	bob.RunGit("push")
+
+	s.expectPushed("main", harbor, "harbor v1")
+}

@@ -85,6 +85,9 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	// A carry is pushed only to the private branch, so for a submit it is unpushed work.
 	s.base = s.workingCopy.SharedBase
 	local, err := s.readLocalCarries(ctx, branch)
+	if err == nil {
+		local, err = s.splitAmendedCarries(ctx, local)
+	}
 	if err != nil {
 		return result, err
 	}

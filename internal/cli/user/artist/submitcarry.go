@@ -255,3 +255,26 @@ func (s *Session) finishEmptySubmit(ctx context.Context, plan submission) error 
 	}
 	return s.dropUnusedCarries(ctx, plan.local.branch.Scope, nil)
 }
+
+// splitAmendedCarries gives each edit that was amended into a carry of local its own commit, and returns the new carries.
+func (s *Session) splitAmendedCarries(ctx context.Context, local localCarries) (localCarries, error) {
+	if !local.HasAmendedCarry() {
+		return local, nil
+	}
+	history, err := local.OmitAccepted(ctx, s.listRewritable)
+	if isOffline(err) { // A cut-off replica accepts no edit of an unmergeable file.
+		return local, nil
+	}
+	if err != nil {
+		return local, err
+	}
+	tip, err := history.SplitAmended(ctx)
+	if err != nil || tip == local.Tip {
+		return local, err
+	}
+	if err := s.moveBranch(ctx, tip); err != nil {
+		return local, err
+	}
+	s.base = s.workingCopy.SharedBase
+	return s.readLocalCarries(ctx, local.branch)
+}

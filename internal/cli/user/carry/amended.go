@@ -1,0 +1,81 @@
+package carry
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+)
+
+// HasAmendedCarry reports whether an edit of a carried file was amended into its carry commit.
+func (h *History) HasAmendedCarry() bool { return len(h.amended) > 0 }
+
+// SplitAmended returns a copy of Tip, with the same tree, in which each edit that was amended into a carry
+// is a child of that carry. The server accepts an edit only above a commit that has the file's head.
+func (h *History) SplitAmended(ctx context.Context) (oid.ID, error) {
+	workingCopy, copies := h.store.workingCopy, map[oid.ID]oid.ID{h.Tip: h.Tip}
+	for _, id := range h.commits {
+		original, err := workingCopy.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, err
+		}
+		copied := *original
+		copied.Parents = slices.Clone(original.Parents)
+		for index, parent := range original.Parents {
+			if newParent, isCopied := copies[parent]; isCopied {
+				copied.Parents[index] = newParent
+			}
+		}
+		if _, isCarry := h.filesByCommit[id]; isCarry {
+			err = h.store.insertCarry(ctx, id, &copied)
+		}
+		if err == nil && !slices.Equal(copied.Parents, original.Parents) {
+			copies[id], err = workingCopy.CopyCommit(ctx, &copied, copied.Tree, copied.Parents...)
+		}
+		if err != nil {
+			return oid.Zero, err
+		}
+	}
+	return copies[h.Tip], nil
+}
+
+// insertCarry makes copied, a copy of the carry id, an ordinary child of a new carry, if id has an edit of an
+// unmergeable carried file. It ignores a file that a rebase has given another base: that version may be a resolution.
+func (s Store) insertCarry(ctx context.Context, id oid.ID, copied *object.Commit) error {
+	recordID := parseRecordID(copied.Message)
+	recorded, err := s.readRecord(recordID)
+	if err != nil {
+		return err
+	}
+	var files []File
+	editedPath := ""
+	for _, file := range recorded {
+		versions, err := s.workingCopy.LookUpVersions(file.Path, id, copied.Parents[0])
+		if err != nil {
+			return err
+		}
+		committedID, parentID := versions[0].ID, versions[1].ID
+		isEdited := committedID != file.ID && committedID != parentID && parentID == file.PreviousID
+		if isEdited || committedID == file.ID {
+			files = append(files, file)
+		}
+		if isEdited && !file.IsMergeable {
+			editedPath = file.Path
+		}
+	}
+	if editedPath == "" {
+		return nil
+	}
+	if copied.Message == formatMessage(recorded, recordID) {
+		copied.Message = "Edit " + explain.FormatName(editedPath)
+	}
+	lines := slices.DeleteFunc(strings.Split(copied.Message, "\n"), func(line string) bool {
+		return strings.HasPrefix(line, linkTrailer) || strings.HasPrefix(line, recordTrailer)
+	})
+	copied.Message = strings.TrimSpace(strings.Join(lines, "\n")) + "\n"
+	copied.Parents[0], err = s.Create(ctx, copied.Parents[0], files)
+	return err
+}

@@ -1,0 +1,14 @@
+# An edit that was amended into its carry could not land
+
+**Found by** a model tester of clients.
+
+**Symptom.** After `git commit --all --amend --no-edit`, `submit` told the holder that the edit was not based on the head.
+
+**Cause.** No commit had the carried version any more.
+
+**Fix.** `submit` recreates the carry from its record, below a commit with the edit. No tree changes.
+
+**Rejected.** Doing so for a commit without the carry's trailer: an edit of the old version after `git reset --hard` looks the same,
+and would overwrite the head.
+
+**Test.** `TestEditAmendedIntoACarryIsSubmitted`.
