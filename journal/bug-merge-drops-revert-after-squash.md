@@ -11,8 +11,11 @@ evidence of its source, and equal content is no proof, so the file conflicts.
 
 **Cost.** A merge of another branch lists the changes of each incoming commit. A change that one side made and undid conflicts with an independent equal one.
 
-**Still open.** `git merge` runs no driver for a file that one side leaves unchanged, and the server has no record of a squash:
-`TestKnownIssueStockMergeDropsThePushedRevertOfASquashedChange`. `git causal merge` keeps Git's result if the reverting side's
+Each change of a file that both sides edited starts two processes, and a busy trunk can have thousands. So beyond 50 incoming
+changes of one file, only an exact intermediate version is recognized.
+
+**Still open.** Without setup, `git merge` runs no [hook](bug-pull-drops-revert-of-cherry-pick.md), and the server has no record of a squash:
+`TestKnownIssueMergeWithoutSetupDropsThePushedRevertOfASquashedChange`. `git causal merge` keeps Git's result if the reverting side's
 changes do not apply in order and the other side never had one of its exact versions.
 
 **Test.** `TestMergeConflictsIfOneSideHasRevertedASquashedChange`.

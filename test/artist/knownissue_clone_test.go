@@ -64,9 +64,9 @@ func TestKnownIssueSubmitPublishesAPartlyRepairedCheckoutOfAnOlderCommit(t *test
 	require.Equal(t, seededNotes, published)
 }
 
-func TestKnownIssueStockPullDropsTheRevertOfACherryPickedCommit(t *testing.T) {
+func TestKnownIssuePullWithoutSetupDropsTheRevertOfACherryPickedCommit(t *testing.T) {
 	s := newStudio(t)
-	alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
 	alice.CommitFile(cheatsPath, "on\n")
 	alice.RunGit("push", "origin", "HEAD:refs/heads/review")
 	bob.CommitFile("bob.txt", "bob\n")
@@ -198,9 +198,10 @@ func TestKnownIssueLibgit2CannotOpenASparseClone(t *testing.T) {
 	require.ErrorContains(t, err, "sdir")
 }
 
-func TestKnownIssueStockMergeDropsThePushedRevertOfASquashedChange(t *testing.T) {
+func TestKnownIssueMergeWithoutSetupDropsThePushedRevertOfASquashedChange(t *testing.T) {
 	s := newStudio(t)
-	alice, bob := landAsSquash(s)
+	alice, _ := landAsSquash(s)
+	bob := s.join("bob", "a")
 	alice.Run("sh", "-c", revertHead+" && git push")
 
 	bob.runWronglyAccepted("pull", "--no-rebase", "origin", "props")

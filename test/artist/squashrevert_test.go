@@ -88,3 +88,35 @@ func TestPullWithTwoMergeBasesThatDropsARevertIsRefused(t *testing.T) {
 		s.expectPushed("main", notes, expectedNotes)
 	}, "other.txt", notes)
 }
+
+func TestPullStopsBeforeItDropsTheRevertOfACherryPickedCommit(t *testing.T) {
+	runForEachCommand(t, func(s *studio, choice string) {
+		alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
+		alice.CommitFile(cheatsPath, "on\n")
+		alice.RunGit("push", "origin", "HEAD:refs/heads/review")
+		bob.CommitFile("bob.txt", "bob\n")
+		bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push")
+		alice.Run("sh", "-c", revertHead)
+
+		cures := listCures(alice.RunExpectingFailure("brings it back", "git", "pull", "--no-rebase"))
+		alice.Run("sh", "-c", map[string]string{"merge again": cures[0], "finish": cures[1]}[choice]+" && git push")
+
+		bob.RunGit("pull")
+		require.Equal(s.t, choice == "finish", bob.isTracked(cheatsPath))
+	}, "merge again", "finish")
+}
+
+func TestStockMergeStopsBeforeItDropsTheRevertOfASquashedChange(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := landAsSquash(s)
+	alice.Run("sh", "-c", revertHead+" && git push")
+
+	cures := listCures(bob.RunExpectingFailure("brings it back", "git", "pull", "--no-rebase", "origin", "props"))
+	refusal := bob.RunExpectingFailure("these text files have conflicts", "sh", "-c", cures[0])
+	bob.WriteFile(notes, seededNotes+"bob\n")
+	bob.Run("rm", cheatsPath)
+	bob.runCure(refusal)
+
+	s.expectPushed("main", notes, seededNotes+"bob\n")
+	require.False(t, bob.isTracked(cheatsPath))
+}

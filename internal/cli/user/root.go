@@ -131,7 +131,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newMergeCommand(), a.newAbortCommand(), a.newRescueCommand(), a.newRestoreCommand(), a.newResendCommand(),
 		a.newRetractCommand(), a.newScopeCommand(), a.newDownloadCommand(), a.newPruneCommand(), newCompletionCommand(),
 	)
-	root.AddCommand(a.listHelperCommands()...)
+	root.AddCommand(append(a.listHelperCommands(), a.newMergeHookCommand())...)
 	return root
 }
 

@@ -14,7 +14,10 @@ func installIndexHook(ctx context.Context, workingCopy *workcopy.Copy, reporter 
 	program, err := findProgram()
 	isInstalled := false
 	if err == nil && workingCopy.Config.Get("core.hookspath") == "" {
-		isInstalled, err = worktree.InstallHook(filepath.Join(workingCopy.CommonDirectory, "hooks"), program)
+		directory := filepath.Join(workingCopy.CommonDirectory, "hooks")
+		if isInstalled, err = worktree.InstallHook(directory, program); err == nil {
+			_, err = worktree.InstallMergeHook(directory, program)
+		}
 	}
 	if err != nil {
 		return err

@@ -225,7 +225,7 @@ func (s *Session) buildMerge(ctx context.Context, job *mergeJob) error {
 		}
 	}
 	merge, err := s.workingCopy.MergeLandedWork(ctx, job.ours, job.theirs, s.newOwnCommitFilter(ctx, job.ours, job.sourceBranch))
-	if err == nil && job.sourceBranch != s.workingCopy.Branch {
+	if err == nil {
 		err = s.workingCopy.AddIncomingRevertConflicts(ctx, &merge)
 	}
 	if err != nil {

@@ -55,6 +55,35 @@ func (c *Copy) MergeLandedWork(ctx context.Context, ours, theirs oid.ID, isOwn C
 	return merge, err
 }
 
+// ListDroppedReverts returns the paths at which the index has Git's merge of theirs, and a merge commit by commit differs or conflicts.
+func (c *Copy) ListDroppedReverts(ctx context.Context, theirs oid.ID) (paths []string, _ error) {
+	exact, err := c.MergeLandedWork(ctx, c.Head, theirs, MatchAllCommits)
+	if err == nil {
+		err = c.AddIncomingRevertConflicts(ctx, &exact)
+	}
+	if err != nil || len(exact.Corrected) == 0 {
+		return nil, err
+	}
+	plain, mergeError := c.MergeCommits(ctx, c.Head, theirs)
+	staged, readError := c.readStagedFiles(ctx, exact.Corrected)
+	if err := cmp.Or(mergeError, readError); err != nil {
+		return nil, err
+	}
+	isGitConflict, isConflict := MatchFiles(plain.Conflicts), MatchFiles(exact.Conflicts)
+	for index, path := range exact.Corrected {
+		gitResult, gitError := c.LookUpInTree(plain.Tree, path)
+		expected, expectedError := c.LookUpInTree(exact.Tree, path)
+		if err := cmp.Or(gitError, expectedError); err != nil {
+			return nil, err
+		}
+		isDifferent := !isGitConflict(path) && staged[index].ID == gitResult.ID && (expected.ID != gitResult.ID || isConflict(path))
+		if isDifferent && !c.IsBinaryBlob(gitResult) && !c.IsBinaryBlob(expected) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil
+}
+
 // correctCommittedMerge is MergeLandedWork for a merge that Git has made. It
 // corrects the results that the user did not change, as far as that adds no conflict.
 func (c *Copy) correctCommittedMerge(ctx context.Context, merge *Merge, isOwn CommitFilter) error {

@@ -10,6 +10,9 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
+// maxIncomingChanges limits the changes of one file by merge.Theirs that are merged by line, each in processes of its own.
+const maxIncomingChanges = 50
+
 // fileChange is one commit's change of one file.
 type fileChange struct {
 	Difference
@@ -116,6 +119,16 @@ func (c *Copy) mergeFileSeries(
 		return File{}, seriesKeepsGitResult, err
 	}
 	series, other := selectSeries(changes, versions[0], versions[1]), versions[2]
+	intermediates := make([]File, len(series))
+	for index, change := range series {
+		intermediates[index] = change.New
+	}
+	if !slices.Contains(intermediates, other) {
+		if side != merge.Ours && len(changes) > maxIncomingChanges {
+			return File{}, seriesKeepsGitResult, nil
+		}
+		_ = c.PrefetchFiles(ctx, slices.DeleteFunc(intermediates, func(file File) bool { return !file.Mode.IsBlob() })) // A read reports a missing blob.
+	}
 	file, isMerged, applyError := applyFileChanges(ctx, other, series, c.MergeFile)
 	gitResult, lookUpError := c.LookUpInTree(merge.Tree, path)
 	isGitConflict := slices.Contains(merge.Conflicts, path)
