@@ -16,4 +16,7 @@ results differ, and `git commit` is the override. A failure of the check does no
 **Still open.** Git does not run that hook after a conflict, and a clone without setup has none:
 `TestKnownIssuePullWithoutSetupDropsTheRevertOfACherryPickedCommit`.
 
+**Model test.** Its user now commits a merge that the hook has stopped. Its oracle compared net changes, as Git does, and so
+required the merge that drops a revert to succeed. A text file of which both sides have had one version now counts as changed twice.
+
 **Tests.** `TestPullStopsBeforeItDropsTheRevertOfACherryPickedCommit` and `TestStockMergeStopsBeforeItDropsTheRevertOfASquashedChange`.

@@ -235,11 +235,29 @@ func (c harmlessChecker) explainMerge(branch string) string {
 	for path := range ours.listChangedPaths(theirs) {
 		base := c.observer.readCommit(bases[0]).files[path].digest
 		isOneSided := len(bases) == 1 && (base == ours[path].digest || base == theirs[path].digest)
-		if !c.isUnmergeable(path) && !strings.HasSuffix(path, sidecarSuffix) && !isOneSided {
+		isMergeable := !c.isUnmergeable(path) && !strings.HasSuffix(path, sidecarSuffix)
+		if isMergeable && (!isOneSided || c.hasSharedVersion(path, bases[0], c.getTip().id, c.tips[branch])) {
 			return ""
 		}
 	}
 	return "both sides are pushed in one scope, nothing is retracted, and no mergeable file has two changes"
+}
+
+// hasSharedVersion reports whether left and right have each had one version of path since their merge base, as after a squash.
+func (c harmlessChecker) hasSharedVersion(path, base, left, right string) bool {
+	isShared, baseDigest := c.observer.listAncestors(base), c.observer.readCommit(base).files[path].digest
+	for leftCommit := range c.observer.listAncestors(left) {
+		digest := c.observer.readCommit(leftCommit).files[path].digest
+		if isShared[leftCommit] || digest == baseDigest {
+			continue
+		}
+		for rightCommit := range c.observer.listAncestors(right) {
+			if !isShared[rightCommit] && c.observer.readCommit(rightCommit).files[path].digest == digest {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // explainLanding accepts one commit on the server's tip that only carries.

@@ -93,6 +93,9 @@ func (w *world) integrate(actor *workingCopy, command string) bool {
 	}
 	conflicts := actor.listConflicts()
 	switch {
+	case len(conflicts) == 0 && actor.state.operation == "merge":
+		// The pre-merge-commit hook has stopped it, and the user keeps Git's result.
+		return w.tryRun(actor, "git commit --quiet --no-edit")
 	case len(conflicts) == 0:
 	case actor.state.operation == "merge" && w.decide(0.3):
 		actor.resolveTextConflicts()
