@@ -149,10 +149,17 @@ type Result struct {
 	BehindCount           int64           `json:"refused_behind"`
 	ReleaseVisibility     latency.Summary `json:"release_visibility"`
 	LongestGrantGap       float64         `json:"longest_grant_gap_ms"`
+	// AcknowledgedVisibility is record.FeedReport.AcknowledgedVisibility.
+	AcknowledgedVisibility latency.Summary `json:"release_visibility_from_acknowledgement"`
 	// GrantP99BySecond has WorstGrantP99 for the requests that were scheduled in each second.
 	GrantP99BySecond []float64 `json:"worst_office_grant_p99_by_second_ms"`
 	// DriverLateness is how long after its scheduled time each client started. Latencies include it.
 	DriverLateness latency.Summary `json:"driver_lateness"`
+	// LockConnectionWait and LockReplyWait are the protocol.AttemptTimes of locks and releases, warm-up included.
+	LockConnectionWait latency.Summary `json:"lock_connection_wait,omitzero"`
+	LockReplyWait      latency.Summary `json:"lock_reply_wait,omitzero"`
+	// DrainSeconds is the time from the end of the measured period until the last client ended, or the run was abandoned.
+	DrainSeconds float64 `json:"drain_seconds"`
 	// DriverCollectionCount counts the driver's garbage collections, and DriverAllocatedMiB what it allocated.
 	DriverCollectionCount uint32 `json:"driver_collections"`
 	DriverAllocatedMiB    uint64 `json:"driver_allocated_mib"`

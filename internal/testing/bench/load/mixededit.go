@@ -108,7 +108,7 @@ func (s *artistSession) findMissingEdit(missingRevision string) (repogen.Edit, e
 		return edit, nil
 	}
 	// A refusal can name the revision of a submit before its author has the reply.
-	err := WaitUntil(context.Background(), protocol.RetryTimeout, func() error {
+	err := s.traffic.trunk.waitForSubmits(protocol.RetryTimeout, func() error {
 		missing, isKnown := s.File.FindEdit(missingRevision)
 		if edit.Blob = missing.Blob; !isKnown {
 			return fmt.Errorf("a refusal of %s names revision %q, which did not edit it", s.File.Path, missingRevision)

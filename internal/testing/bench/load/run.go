@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/testing/bench/protocol"
 	"causal.example/causal/internal/testing/bench/record"
 )
 
@@ -146,6 +147,12 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 		maxActiveCount: cmp.Or(workload.MaxClientCount, maxActiveClientCount),
 	}
 	defer close(run.ended)
+	var lockTimes protocol.AttemptTimes
+	for _, office := range d.Offices {
+		if office.Endpoint != nil {
+			office.Endpoint.TimeLockAttempts(&lockTimes)
+		}
+	}
 	var heapBefore, heapAfter runtime.MemStats
 	runtime.ReadMemStats(&heapBefore)
 	run.end.Store(int64(record.Never))
@@ -171,6 +178,8 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 	}
 
 	result := run.metrics.summarize(d.Offices, run.measureFrom, end)
+	result.LockConnectionWait, result.LockReplyWait = lockTimes.ConnectionWait.Summarize(), lockTimes.ReplyWait.Summarize()
+	result.DrainSeconds = max(d.Record.GetTime()-end, 0).Seconds()
 	runtime.ReadMemStats(&heapAfter)
 	result.Workload, result.DriverCollectionCount = workload, heapAfter.NumGC-heapBefore.NumGC
 	result.DriverAllocatedMiB = (heapAfter.TotalAlloc - heapBefore.TotalAlloc) >> 20
@@ -182,9 +191,11 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 		return result, nil
 	}
 	traffic.checkResults()
-	if result.ReleaseVisibility, err = feed.check(ctx); err != nil {
+	feedReport, err := feed.check(ctx)
+	if err != nil {
 		return nil, err
 	}
+	result.ReleaseVisibility, result.AcknowledgedVisibility = feedReport.Visibility, feedReport.AcknowledgedVisibility
 	result.Violations = d.CheckAnswers()
 	d.Record.Compact()
 	result.findVoidReasons()

@@ -220,10 +220,48 @@ type trunk struct {
 	lastChanges map[string]int
 	// uncertainPaths has the paths of all submissions that a replica may have taken provisionally.
 	uncertainPaths map[string]bool
+	// sendTimes has the submissions that wait for an answer.
+	sendTimes map[*submission]time.Time
 }
 
 func newTrunk(branch *Branch) *trunk {
-	return &trunk{branch: branch, lastChanges: map[string]int{}, uncertainPaths: map[string]bool{}}
+	return &trunk{
+		branch: branch, lastChanges: map[string]int{}, uncertainPaths: map[string]bool{}, sendTimes: map[*submission]time.Time{},
+	}
+}
+
+// beginRequest records that sent waits for an answer until endRequest is called.
+func (t *trunk) beginRequest(sent *submission) (endRequest func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sendTimes[sent] = time.Now()
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.sendTimes, sent)
+	}
+}
+
+func (t *trunk) hasUnansweredRequest(sentBy time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, sendTime := range t.sendTimes {
+		if !sendTime.After(sentBy) {
+			return true
+		}
+	}
+	return false
+}
+
+// waitForSubmits is WaitUntil for a condition that the answer to an earlier submit can make true. An
+// overloaded server answers long after a submit has landed, so timeout begins when all of those have their answers.
+func (t *trunk) waitForSubmits(timeout time.Duration, attempt func() error) error {
+	for start := time.Now(); ; {
+		isLastRound := !t.hasUnansweredRequest(start)
+		if err := WaitUntil(context.Background(), timeout, attempt); err == nil || isLastRound {
+			return err
+		}
+	}
 }
 
 func (t *trunk) addUncertainSubmission(uncertain *submission) {
@@ -306,7 +344,9 @@ func (m *mixedTraffic) submit(session *Session, build func(base Commit) *submiss
 func (m *mixedTraffic) decideSubmission(session *Session, next *submission, replayable []*submission) (landed *submission, err error) {
 	var firstRefusalTime time.Time
 	for office, isDecided := session.Office, false; !isDecided && err == nil; office = (office + 1) % len(m.driver.Offices) {
+		endRequest := m.trunk.beginRequest(next)
 		refusal := session.sendSubmission(next, office)
+		endRequest()
 		if next.isUncertain {
 			m.trunk.addUncertainSubmission(next)
 		}
@@ -317,7 +357,7 @@ func (m *mixedTraffic) decideSubmission(session *Session, next *submission, repl
 			firstRefusalTime = time.Now()
 		}
 		path := next.findRefusedPath(refusal)
-		err = WaitUntil(context.Background(), protocol.RetryTimeout, func() (err error) {
+		err = m.trunk.waitForSubmits(protocol.RetryTimeout, func() (err error) {
 			if isDecided = m.trunk.hasChangedSince(next.base, path); isDecided {
 				return nil
 			}

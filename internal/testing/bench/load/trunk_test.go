@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -119,6 +120,20 @@ func TestTrunkRemembersAnOverlapThatALaterLandingUndid(t *testing.T) {
 	landEdit(model, repogen.Edit{Path: "a", Blob: base.Tree.FindBlob("a")})
 	require.True(t, model.hasChangedSince(base, "a"))
 	require.False(t, model.hasChangedSince(model.branch.GetTip(), "a"))
+}
+
+func TestWaitForARevisionOutlastsEarlierSubmitsOnly(t *testing.T) {
+	model, submissions := newTestSubmissions("a", "b")
+	const answerAttemptCount, expiredTimeout = 5, -time.Second
+	endRequest, attemptCount := model.beginRequest(submissions[0]), 0
+	require.Error(t, model.waitForSubmits(expiredTimeout, func() error {
+		if attemptCount++; attemptCount == answerAttemptCount {
+			endRequest()
+			model.sendTimes[submissions[1]] = time.Now().Add(time.Second)
+		}
+		return errors.New("the revision is unknown")
+	}))
+	require.Equal(t, answerAttemptCount+1, attemptCount)
 }
 
 func TestSubmissionsOfOneEditShareNoCommit(t *testing.T) {

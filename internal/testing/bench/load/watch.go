@@ -9,7 +9,6 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
-	"causal.example/causal/internal/testing/bench/latency"
 	"causal.example/causal/internal/testing/bench/record"
 	"causal.example/causal/internal/testing/bench/watchers"
 )
@@ -109,18 +108,18 @@ func (a *feedAudit) collectLog() error {
 }
 
 // check waits until every watcher has seen every release, and returns how long each took.
-func (a *feedAudit) check(ctx context.Context) (latency.Summary, error) {
+func (a *feedAudit) check(ctx context.Context) (record.FeedReport, error) {
 	if a == nil {
-		return latency.Summary{}, nil
+		return record.FeedReport{}, nil
 	}
 	var report record.FeedReport
 	for deadline, isLast := time.Now().Add(feedTimeout), false; !isLast; {
 		if err := Sleep(ctx, feedPollInterval); err != nil {
-			return latency.Summary{}, err
+			return record.FeedReport{}, err
 		}
 		isLast = time.Now().After(deadline)
 		if err := a.collectLog(); err != nil {
-			return latency.Summary{}, err
+			return record.FeedReport{}, err
 		}
 		report = a.driver.Record.CheckFeed(a.logs)
 		isLast = isLast || report.UnseenCount == 0
@@ -135,7 +134,7 @@ func (a *feedAudit) check(ctx context.Context) (latency.Summary, error) {
 		a.driver.Record.AddFileViolation(change.File, "the feed shows lock %s of %s on %s, which was never granted",
 			change.LockID, change.Owner, change.File.Path)
 	}
-	return report.Visibility, nil
+	return report, nil
 }
 
 func (a *feedAudit) stop() {

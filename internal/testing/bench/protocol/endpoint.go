@@ -25,9 +25,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/testing/bench/latency"
 )
 
 const (
@@ -71,12 +73,22 @@ func (u User) WithOwnConnection() *User {
 type Endpoint struct {
 	gitURL                *url.URL
 	lockSlots, otherSlots chan struct{}
+	lockTimes             atomic.Pointer[AttemptTimes]
 
 	mutex           sync.Mutex
 	idleConnections []*connection
 	// ownConnections has the idle connection of each user with hasOwnConnection, or nil while it is in use.
 	ownConnections map[*User]*connection
 }
+
+// AttemptTimes divides the duration of each attempt.
+type AttemptTimes struct {
+	// ConnectionWait is spent in the driver, before the request is sent. ReplyWait is the rest.
+	ConnectionWait, ReplyWait latency.Histogram
+}
+
+// TimeLockAttempts adds the later attempts of locks and releases to times.
+func (e *Endpoint) TimeLockAttempts(times *AttemptTimes) { e.lockTimes.Store(times) }
 
 type connection struct {
 	net.Conn
@@ -221,12 +233,18 @@ func (e *Endpoint) appendHead(buffer []byte, request *request) []byte {
 // exchange sends request and passes the whole body of a successful reply to
 // parseReply, which must not keep it.
 func (e *Endpoint) exchange(request *request, parseReply func(header http.Header, body []byte) error) error {
-	slots := e.otherSlots
+	var times *AttemptTimes
+	slots, start := e.otherSlots, time.Now()
 	if request.body != nil && strings.Contains(request.path, "/locks") {
-		slots = e.lockSlots
+		slots, times = e.lockSlots, e.lockTimes.Load()
 	}
 	slots <- struct{}{}
 	defer func() { <-slots }()
+	if times != nil {
+		sendTime := time.Now()
+		times.ConnectionWait.Add(sendTime.Sub(start))
+		defer func() { times.ReplyWait.Add(time.Since(sendTime)) }()
+	}
 	conn, err := e.acquireConnection(request.user)
 	if err != nil {
 		return err

@@ -44,17 +44,19 @@ type FeedReport struct {
 	// Visibility has, for each watcher and each release under its prefix, the
 	// time from sending the release to the arrival of that or a later record.
 	Visibility latency.Summary
+	// AcknowledgedVisibility counts from the release's acknowledgement instead, and is 0 for an earlier arrival.
+	AcknowledgedVisibility latency.Summary
 	// UnseenCount counts the pairs for which no such record arrived.
 	UnseenCount int64
 	// UnknownLocks are held records of locks that nobody was granted.
 	UnknownLocks []Change
 }
 
-// fileReleases holds the send times of a file's releases, in order.
+// fileReleases holds the send and acknowledgement times of a file's releases, in order.
 type fileReleases struct {
-	path   string
-	grants []*LockRequest
-	sent   []Time
+	path           string
+	grants         []*LockRequest
+	sent, received []Time
 }
 
 // progress says that a watcher who has a change knows of the first releaseCount releases of a file.
@@ -71,7 +73,7 @@ func (r *Record) CheckFeed(watchers []Watcher) FeedReport {
 		entry := fileReleases{path: file.Path, grants: file.listGrants()}
 		for _, grant := range entry.grants {
 			if grant.Release.Received != Never {
-				entry.sent = append(entry.sent, grant.Release.Sent)
+				entry.sent, entry.received = append(entry.sent, grant.Release.Sent), append(entry.received, grant.Release.Received)
 			}
 		}
 		fileIndexes[file] = int32(len(releases))
@@ -80,25 +82,26 @@ func (r *Record) CheckFeed(watchers []Watcher) FeedReport {
 
 	var report FeedReport
 	events := resolveEvents(watchers, releases, fileIndexes, &report)
-	var visibility latency.Histogram
+	var visibility, acknowledgedVisibility latency.Histogram
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
 	workerCount := runtime.GOMAXPROCS(0)
 	for worker := range workerCount {
 		workers.Go(func() {
-			var histogram latency.Histogram
+			var fromSent, fromReceived latency.Histogram
 			var unseenCount int64
 			for index := worker; index < len(watchers); index += workerCount {
-				unseenCount += replayWatcher(watchers[index], events, releases, &histogram)
+				unseenCount += replayWatcher(watchers[index], events, releases, &fromSent, &fromReceived)
 			}
-			visibility.Merge(&histogram)
+			visibility.Merge(&fromSent)
+			acknowledgedVisibility.Merge(&fromReceived)
 			mutex.Lock()
 			defer mutex.Unlock()
 			report.UnseenCount += unseenCount
 		})
 	}
 	workers.Wait()
-	report.Visibility = visibility.Summarize()
+	report.Visibility, report.AcknowledgedVisibility = visibility.Summarize(), acknowledgedVisibility.Summarize()
 	return report
 }
 
@@ -146,8 +149,10 @@ func resolveEvents(watchers []Watcher, releases []fileReleases, fileIndexes map[
 	return events
 }
 
-// replayWatcher adds the watcher's delays to histogram and counts the releases that it missed.
-func replayWatcher(watcher Watcher, events map[*Event][]progress, releases []fileReleases, histogram *latency.Histogram) (unseenCount int64) {
+// replayWatcher adds the watcher's delays to the histograms and counts the releases that it missed.
+func replayWatcher(
+	watcher Watcher, events map[*Event][]progress, releases []fileReleases, fromSent, fromReceived *latency.Histogram,
+) (unseenCount int64) {
 	first := sort.Search(len(releases), func(index int) bool { return releases[index].path >= watcher.Prefix })
 	watched := releases[first:]
 	watched = watched[:sort.Search(len(watched), func(index int) bool { return !strings.HasPrefix(watched[index].path, watcher.Prefix) })]
@@ -156,7 +161,8 @@ func replayWatcher(watcher Watcher, events map[*Event][]progress, releases []fil
 		for _, step := range events[delivery.Event] {
 			index := int(step.fileIndex) - first
 			for ; index >= 0 && index < len(watched) && seenCounts[index] < step.releaseCount; seenCounts[index]++ {
-				histogram.Add(delivery.Received - watched[index].sent[seenCounts[index]])
+				fromSent.Add(delivery.Received - watched[index].sent[seenCounts[index]])
+				fromReceived.Add(delivery.Received - watched[index].received[seenCounts[index]])
 			}
 		}
 	}

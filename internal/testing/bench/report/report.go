@@ -178,7 +178,11 @@ func (r Run) writeText(table io.Writer) {
 	writeRow("fetch", r.Total.Fetches)
 	writeRow("lock list", r.Total.Lists)
 	writeRow("release visible", r.ReleaseVisibility)
+	writeRow("the same from its reply", r.AcknowledgedVisibility)
+	writeRow("lock attempt at a replica", r.LockReplyWait)
+	writeRow("its wait in the driver", r.LockConnectionWait)
 	writeRow("driver lateness", r.DriverLateness)
+	fmt.Fprintf(table, "  the driver waited %.0f s for clients after the end\n", r.DrainSeconds)
 	fmt.Fprintf(table, "  worst office's grant p99 by second: %.0f\n", r.GrantP99BySecond)
 	for _, timeline := range r.Timelines {
 		timeline.writeText(table)
