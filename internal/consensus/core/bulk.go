@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	bypassDuration = 10 * time.Second
 	// bulkRetention is how long a delivered batch waits for its entry.
 	bulkRetention = time.Minute
+	// maxBulkCacheBytes bounds the batches that wait so. A lagging follower gets complete appends, which take none of them.
+	maxBulkCacheBytes = 64 << 20
 )
 
 // heldBatch is a batch that the leader appends when no transfer of it is left.
@@ -77,6 +80,25 @@ func (b *bulkCache) removeBatch(id wire.BatchID) bool {
 
 func (b *bulkCache) removeExpired(now time.Duration) {
 	maps.DeleteFunc(*b, func(_ wire.BatchID, batch cachedBatch) bool { return now-batch.addedAt > bulkRetention })
+}
+
+// removeOldest removes a quarter of maxBytes more than it must, so that it seldom sorts.
+func (b *bulkCache) removeOldest(maxBytes int) {
+	byteCount := 0
+	for _, batch := range *b {
+		byteCount += len(batch.payload)
+	}
+	if byteCount <= maxBytes {
+		return
+	}
+	ids := slices.SortedFunc(maps.Keys(*b), func(left, right wire.BatchID) int {
+		return cmp.Or(cmp.Compare((*b)[left].addedAt, (*b)[right].addedAt),
+			cmp.Compare(left.Incarnation, right.Incarnation), cmp.Compare(left.Sequence, right.Sequence))
+	})
+	for ; byteCount > maxBytes-maxBytes/4 && len(ids) > 1; ids = ids[1:] {
+		byteCount -= len((*b)[ids[0]].payload)
+		delete(*b, ids[0])
+	}
 }
 
 func (c *Core) resetBulkTransfers() {
@@ -206,6 +228,7 @@ func (c *Core) isOnMajority(id wire.BatchID) bool {
 
 func (c *Core) runBulkTimers() {
 	c.bulkBatches.removeExpired(c.now)
+	c.bulkBatches.removeOldest(maxBulkCacheBytes)
 	for _, peer := range c.peers {
 		link := &peer.bulk
 		link.delivered.removeExpired(c.now)
