@@ -86,6 +86,23 @@ func TestReplayPausesTheSubmitsThatKeepMovingItsBranch(t *testing.T) {
 	require.True(t, isLanded)
 }
 
+func TestPlainPushWaitsForThePauseOfItsBranch(t *testing.T) {
+	t.Parallel()
+	replica, base := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	pause, resume := context.WithCancel(t.Context())
+	defer resume()
+	replica.sequencers.pauses.Store(branchID{singleRepository, defaultBranchRef}, pause.Done())
+	tip := replica.pushFiles("side", base, contentsByPath{"b.txt": "b"})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := replica.pushCommit(ctx, "alice", defaultBranchRef, tip)
+	require.Error(t, err)
+	require.Equal(t, base, replica.getTip(defaultBranchRef))
+	resume()
+	_, err = replica.pushCommit(t.Context(), "alice", defaultBranchRef, tip)
+	require.NoError(t, err)
+}
+
 // moveMainUntilPaused moves main from tip before each command, until its submits are paused.
 // expectPause requires that they were, and waits for the end of the pause.
 func (r *singleReplica) moveMainUntilPaused(tip oid.ID) (expectPause func()) {

@@ -148,6 +148,9 @@ func (s *Service) pushRefs(ctx context.Context, request Request, push Push, opti
 	s.waitForForkPoints(ctx, request, push.Commands, incoming)
 	attempt := &pushAttempt{commands: push.Commands, options: options, incoming: incoming, startSequence: s.database.GetSequence()}
 	attempt.prepared = s.preparePush(ctx, request, attempt, nil)
+	if err := s.sequencers.waitForPauses(ctx, request.Repository, push.Commands); err != nil {
+		return nil, err
+	}
 	err = s.update(ctx, request, state.RoleWrite, attempt.evaluate)
 	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
 		return s.pushProvisionally(ctx, request, attempt, err)

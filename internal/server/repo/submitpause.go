@@ -2,15 +2,14 @@ package repo
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
+	"causal.example/causal/internal/git/gitproto"
 )
 
 // A replay, or the retract of a revert, expects a branch's tip and does not go through the leader's sequencer, which can
-// move that tip in every round trip. So a request that keeps conflicting has the leader pause the branch's submits.
+// move that tip in every round trip, as can plain pushes. So a request that keeps conflicting has every replica pause both.
 // A pause decides nothing: correctness rests on the compare-and-swap of the tip.
 
 // submitPausePath is the peer route of pauseSubmits. The pause ends with the call.
@@ -62,12 +61,14 @@ func (p *submitPauser) countAttempt(refNames []string) int {
 // requestSubmitPause ignores a failure, after which the request competes with the submits as before.
 func (s *Service) requestSubmitPause(ctx context.Context, pause submitPause) {
 	status := s.getStatus()
-	index := slices.IndexFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Name == status.Leader })
-	if index < 0 || status.Leader == status.Name {
-		s.pauseSubmits(ctx, pause)
-		return
+	for _, member := range status.Members {
+		if member.Name != status.Name && member.IsReachable {
+			go func() {
+				_ = s.network.Call(ctx, peer.Address{Name: member.Name, HostPort: member.Address}, submitPausePath, pause, nil)
+			}()
+		}
 	}
-	_ = s.network.Call(ctx, peer.Address{Name: status.Leader, HostPort: status.Members[index].Address}, submitPausePath, pause, nil)
+	s.pauseSubmits(ctx, pause)
 }
 
 func (s *Service) handleSubmitPauseCall(ctx context.Context, _ string, pause submitPause) (struct{}, error) {
@@ -75,7 +76,7 @@ func (s *Service) handleSubmitPauseCall(ctx context.Context, _ string, pause sub
 	return struct{}{}, nil
 }
 
-// pauseSubmits starts no batch on the branches of pause until ctx ends, or for maxSubmitPause.
+// pauseSubmits starts no batch and no plain push on the branches of pause until ctx ends, or for maxSubmitPause.
 func (s *Service) pauseSubmits(ctx context.Context, pause submitPause) {
 	ctx, cancel := context.WithTimeout(ctx, maxSubmitPause)
 	defer cancel()
@@ -93,4 +94,22 @@ func (q *sequencers) waitForPause(branch branchID) {
 	if ended, isPaused := q.pauses.Load(branch); isPaused {
 		<-ended.(<-chan struct{})
 	}
+}
+
+// waitForPauses waits for the pauses that the refs of commands have now, or until ctx ends.
+func (q *sequencers) waitForPauses(ctx context.Context, repository string, commands []gitproto.Command) error {
+	var pauses []<-chan struct{}
+	for _, command := range commands {
+		if ended, isPaused := q.pauses.Load(branchID{repository, command.Ref}); isPaused {
+			pauses = append(pauses, ended.(<-chan struct{}))
+		}
+	}
+	for _, ended := range pauses {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
