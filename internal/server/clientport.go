@@ -31,6 +31,7 @@ func (r *replica) listenToClients() error {
 		Database: r.database, Accounts: r.accounts, Objects: r.objects, Repo: r.repo, Node: r.node, Logger: r.logger,
 		Maintenance:      maintenance.New(maintenance.Config{Database: r.database, Objects: r.objects, Network: r.network, GetStatus: r.node.GetStatus}),
 		ListReplicas:     newURLDirectory(r.network, observer, r.settings.HTTP.PublicURL).listReplicas,
+		FeedHistoryBytes: divideMemory(r.settings.GetMemoryLimit()).feedHistory,
 		GetClusterStatus: observer.getClusterStatus,
 		Metrics:          metrics.newHandler(),
 		ObserveRequest:   metrics.observeRequest,

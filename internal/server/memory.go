@@ -28,15 +28,15 @@ type memoryBudget struct {
 	// Pebble takes its memtables out of its cache. With cgo, that is outside the Go heap.
 	stateCache, stateMemTable int64
 	goLimit                   int64
-	// gitCache and requests are parts of goLimit.
-	gitCache, requests int64
+	// gitCache, requests and feedHistory are parts of goLimit.
+	gitCache, requests, feedHistory int64
 }
 
 func divideMemory(limit config.ByteSize) memoryBudget {
 	const maxMemTableBytes = 64 << 20
 	total := int64(limit)
 	budget := memoryBudget{stateCache: total / 8, stateMemTable: min(total/56, maxMemTableBytes), gitCache: total / 4}
-	budget.goLimit, budget.requests = total-budget.stateCache, total/2
+	budget.goLimit, budget.requests, budget.feedHistory = total-budget.stateCache, total/2, total/8
 	return budget
 }
 

@@ -42,6 +42,8 @@ type Feed struct {
 
 	changes changeLog
 	history atomic.Pointer[history]
+	// historyCapacity is at most maxHistoryFileCount.
+	historyCapacity int
 
 	mutex      sync.Mutex
 	topics     map[filter]*topic
@@ -53,10 +55,12 @@ type Feed struct {
 	loops             sync.WaitGroup
 }
 
-// New starts the feed of database.
-func New(database *state.Database) *Feed { return newFeed(database, deliveryTimeout) }
+// New starts the feed of database. Its history takes about historyBytes at most.
+func New(database *state.Database, historyBytes int64) *Feed {
+	return newFeed(database, int(min(historyBytes/bytesPerHistoryFile, maxHistoryFileCount)), deliveryTimeout)
+}
 
-func newFeed(database *state.Database, deliveryTimeout time.Duration) *Feed {
+func newFeed(database *state.Database, historyCapacity int, deliveryTimeout time.Duration) *Feed {
 	feed := &Feed{
 		database:   database,
 		scanSlots:  semaphore.NewWeighted(int64(max(1, budget.CountCores()/4))),
@@ -64,6 +68,8 @@ func newFeed(database *state.Database, deliveryTimeout time.Duration) *Feed {
 		topics:     map[filter]*topic{},
 		pageGroups: map[pageKey]*pageGroup{},
 		watchers:   map[*watcher]struct{}{},
+
+		historyCapacity: historyCapacity,
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	feed.unsubscribe = database.Subscribe(feed.changes.addEvent)

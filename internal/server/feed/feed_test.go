@@ -46,7 +46,7 @@ func newReplicaWithTimeout(t testing.TB, deliveryTimeout time.Duration) *replica
 	store, err := state.Open("state", state.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	r := &replica{t: t, store: store}
-	r.Feed = newFeed(state.NewDatabase(store, r), deliveryTimeout)
+	r.Feed = newFeed(state.NewDatabase(store, r), maxHistoryFileCount, deliveryTimeout)
 	t.Cleanup(func() { r.Close(); _ = store.Close() })
 	return r
 }
@@ -443,4 +443,23 @@ func TestEverySourceOfABacklogGivesTheSameView(t *testing.T) {
 			view.waitForHolders(expected.holders)
 		}
 	}
+}
+
+func TestHistoryStaysWithinItsBytesAndOlderCursorsReadTheState(t *testing.T) {
+	const capacity, commandCount = 2, 5
+	r := newReplica(t)
+	r.Close()
+	r.Feed = New(r.database, capacity*bytesPerHistoryFile)
+	r.setHolder("default", "")
+	start := r.getChanges(Query{Scope: "default"}).Cursor
+	for index := range commandCount {
+		r.setHolder("default", "alice", fmt.Sprint("file", index))
+		for current := r.history.Load(); current.end != r.getStateCursor(); current = r.history.Load() {
+			<-current.replaced
+		}
+	}
+	require.Equal(t, capacity, r.history.Load().fileCount)
+	logged, _, _ := r.ListRecentChanges(0)
+	require.Len(t, logged, capacity)
+	require.Len(t, r.getChanges(Query{Scope: "default", Cursor: start}).Records, commandCount)
 }

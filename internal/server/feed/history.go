@@ -15,6 +15,8 @@ const (
 	// The history keeps its newest batch, and older ones within both limits.
 	maxHistoryAge       = 30 * time.Second
 	maxHistoryFileCount = 250_000
+	// bytesPerHistoryFile is the heap that one decoded record takes, with a path of about 100 bytes.
+	bytesPerHistoryFile = 800
 	// encodingLifetime is how long a batch keeps encodings that nobody asks for.
 	encodingLifetime = 2 * time.Second
 )
@@ -34,11 +36,11 @@ func newHistory(position cursor) *history {
 }
 
 // extend returns the history with added appended and expired batches removed.
-func (h *history) extend(added *batch) *history {
+func (h *history) extend(added *batch, maxFileCount int) *history {
 	next := newHistory(h.start)
 	next.end, next.newest = added.end, added.newest
 	next.batches, next.fileCount = append(slices.Clip(h.batches), added), h.fileCount+added.fileCount
-	for len(next.batches) > 1 && (next.fileCount > maxHistoryFileCount || time.Since(next.batches[0].createdAt) > maxHistoryAge) {
+	for len(next.batches) > 1 && (next.fileCount > maxFileCount || time.Since(next.batches[0].createdAt) > maxHistoryAge) {
 		next.start, next.fileCount = next.batches[0].newest, next.fileCount-next.batches[0].fileCount
 		next.batches = next.batches[1:]
 	}

@@ -63,7 +63,7 @@ func (f *Feed) publishBatch(delayed *largeChanges) *batch {
 	}
 	files := delayed.selectBatchFiles(changed, time.Now())
 	created := newBatch(previous.end, delayed.limitCursor(newest), newest, files)
-	f.replaceHistory(previous.extend(created))
+	f.replaceHistory(previous.extend(created, f.historyCapacity))
 	return created
 }
 

@@ -49,6 +49,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Budget limits all requests but locks, releases and the feed.
 	Budget *budget.Budget
+	// FeedHistoryBytes bounds the recent changes that the feed keeps in memory.
+	FeedHistoryBytes int64
 	// Outages bounds how long each request may have waited.
 	Outages *outage.Monitor
 	// Maintenance serves verification and garbage collection.
@@ -80,7 +82,7 @@ type Handler struct {
 
 // New returns the handler of a replica. The caller closes it.
 func New(config Config) *Handler {
-	lockFeed := feed.New(config.Database)
+	lockFeed := feed.New(config.Database, config.FeedHistoryBytes)
 	handler := &Handler{
 		config: config, feed: lockFeed, gates: newGates(),
 		lockCaches: &lockCaches{store: config.Database.Store, feed: lockFeed},

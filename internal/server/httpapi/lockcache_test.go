@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -124,7 +125,7 @@ func TestListsEqualAScanWithAndWithoutTheRecentChanges(t *testing.T) {
 		require.NoError(t, err)
 		defer store.Close()
 		database := state.NewDatabase(store, directLog{store})
-		caches := &lockCaches{store: store, feed: feed.New(database)}
+		caches := &lockCaches{store: store, feed: feed.New(database, math.MaxInt64)}
 		defer caches.feed.Close()
 		random := rand.New(rand.NewPCG(1, 2))
 		keys := []lockCacheKey{{"game", "default"}, {"game", "release"}, {"tools", "default"}, {"game", ""}}
