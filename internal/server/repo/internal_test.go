@@ -32,6 +32,6 @@ func TestPanicInTheSequencerEndsItsBatchAndLeavesTheBranchUsable(t *testing.T) {
 		replicaData: replicaData{logger: slog.New(slog.DiscardHandler)},
 	}
 	for range 2 {
-		require.ErrorIs(t, service.sequenceSubmit(&submit{refName: defaultBranchRef}, turnShared), errNotInBatch)
+		require.ErrorIs(t, service.sequenceSubmit(t.Context(), &submit{refName: defaultBranchRef}, turnShared), errNotInBatch)
 	}
 }

@@ -53,7 +53,10 @@ func (s *Service) landLargeSubmit(ctx context.Context, next *submit) error {
 		if err := s.supplyNeeds(ctx, &next.request, func() error { return s.stageSubmit(ctx, next) }); err != nil {
 			return err
 		}
-		err := s.supplyNeeds(ctx, &next.request, func() error { return s.sequenceSubmit(next, turnAlone) })
+		err := s.supplyNeeds(ctx, &next.request, func() error { return s.sequenceSubmit(ctx, next, turnAlone) })
+		if errors.Is(err, errSubmitAbandoned) {
+			s.database.DropStage(s.ctx, next.staged.stage)
+		}
 		if !errors.Is(err, errNotInBatch) {
 			return err
 		}

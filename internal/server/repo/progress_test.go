@@ -103,6 +103,36 @@ func TestPlainPushWaitsForThePauseOfItsBranch(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestSubmitLeavesTheQueueWithItsClient(t *testing.T) {
+	t.Parallel()
+	replica, base := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	branch := branchID{singleRepository, defaultBranchRef}
+	countQueued := func() int {
+		replica.sequencers.mutex.Lock()
+		defer replica.sequencers.mutex.Unlock()
+		return len(replica.sequencers.queues[branch])
+	}
+	pause, resume := context.WithCancel(t.Context())
+	defer resume()
+	replica.sequencers.pauses.Store(branch, pause.Done())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	tip, result := replica.buildCommit(base, contentsByPath{"b.txt": "b"}), make(chan error, 1)
+	go func() {
+		_, err := replica.pushCommit(ctx, "alice", api.SubmitRefPrefix+"main", tip)
+		result <- err
+	}()
+	testcluster.WaitUntil(t, "the submit is queued", func() bool { return countQueued() == 1 })
+	cancel()
+	testcluster.WaitUntil(t, "the queue is empty", func() bool { return countQueued() == 0 })
+	require.Equal(t, api.CodeUnavailable, api.GetCode(<-result))
+	require.Equal(t, base, replica.getTip(defaultBranchRef))
+	resume()
+	_, err := replica.pushCommit(t.Context(), "alice", api.SubmitRefPrefix+"main", tip)
+	require.NoError(t, err)
+	require.Equal(t, tip, replica.getTip(defaultBranchRef))
+}
+
 // moveMainUntilPaused moves main from tip before each command, until its submits are paused.
 // expectPause requires that they were, and waits for the end of the pause.
 func (r *singleReplica) moveMainUntilPaused(tip oid.ID) (expectPause func()) {

@@ -2,10 +2,12 @@ package repo
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/panics"
 	"causal.example/causal/internal/storage/state"
@@ -20,6 +22,8 @@ var errNotInBatch = errors.New("the submit was left out of its batch")
 
 // errNotEvaluated means that a batch ended before a submit, which joins the next one.
 var errNotEvaluated = errors.New("the submit was not evaluated in its batch")
+
+var errSubmitAbandoned error = api.Refusef(api.CodeUnavailable, "The request ended before the submit's turn. Nothing was changed.")
 
 // turnKind is how a submit takes its turn in the sequencer.
 type turnKind int
@@ -51,16 +55,19 @@ type queuedSubmit struct {
 	result chan error
 }
 
-// sequenceSubmit returns when the submit's batch is over. It takes no context,
-// because the batch uses the submit's quarantine until then.
-func (s *Service) sequenceSubmit(next *submit, turn turnKind) error {
+// sequenceSubmit returns when the submit's batch is over. The end of ctx only removes a submit
+// that is still queued, because a batch uses the submit's quarantine until it is over.
+func (s *Service) sequenceSubmit(ctx context.Context, next *submit, turn turnKind) error {
 	queued := &queuedSubmit{submit: next, turn: turn, result: make(chan error, 1)}
 	branch := branchID{next.request.Repository, next.refName}
 	for {
 		if isFirst := s.sequencers.enqueue(branch, queued); isFirst {
 			go s.runSequencer(branch)
 		}
-		if err := <-queued.result; !errors.Is(err, errNotEvaluated) {
+		stop := context.AfterFunc(ctx, func() { s.sequencers.abandonSubmit(branch, queued) })
+		err := <-queued.result
+		stop()
+		if !errors.Is(err, errNotEvaluated) {
 			return err
 		}
 	}
@@ -87,6 +94,16 @@ func (q *sequencers) enqueue(branch branchID, queued *queuedSubmit) (isFirst boo
 	queue, isRunning := q.queues[branch]
 	q.queues[branch] = append(queue, queued)
 	return !isRunning
+}
+
+// abandonSubmit removes queued and answers it with errSubmitAbandoned, unless a batch has taken it.
+func (q *sequencers) abandonSubmit(branch branchID, queued *queuedSubmit) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := slices.Index(q.queues[branch], queued); index >= 0 {
+		q.queues[branch] = slices.Delete(q.queues[branch], index, index+1)
+		queued.result <- errSubmitAbandoned
+	}
 }
 
 // takeBatch returns the oldest submit if it goes alone, and otherwise those that share a batch. With

@@ -80,7 +80,7 @@ func (s *Service) landSubmit(ctx context.Context, next *submit, hasSmallPack boo
 			return err
 		}
 	}
-	sequence := func() error { return s.sequenceSubmit(next, turn) }
+	sequence := func() error { return s.sequenceSubmit(ctx, next, turn) }
 	err := s.supplyNeeds(ctx, &next.request, sequence)
 	if !errors.Is(err, errNotInBatch) {
 		return err
