@@ -90,6 +90,8 @@ type Driver struct {
 	randomCount     uint64
 	watcherPID      atomic.Int64
 	serialNumber    atomic.Uint64
+	// runTimeout is the longest duration of the current run, if its DrainTimeout exceeds protocol.RetryTimeout, or else 0.
+	runTimeout atomic.Int64
 }
 
 // NewDriver returns a driver for a target that holds exactly the generated repository.
@@ -127,7 +129,8 @@ func (d *Driver) OpenFile(file int) *record.File {
 	return d.Record.OpenFile(record.FileKey{Scope: api.DefaultScope, File: file}, d.Repository.GetPath)
 }
 
-// Retry is protocol.Retry over the target's offices.
+// Retry is protocol.Retry over the target's offices. It abandons no request for which the run would still wait,
+// because the record could then not explain the answers that depend on that request.
 func (d *Driver) Retry(office int, attempt func(office int) error) (isUncertain bool, err error) {
-	return protocol.Retry(office, len(d.Offices), attempt)
+	return protocol.RetryWithin(max(protocol.RetryTimeout, time.Duration(d.runTimeout.Load())), office, len(d.Offices), attempt)
 }

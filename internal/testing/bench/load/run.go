@@ -49,7 +49,7 @@ func (w Workload) Validate() error {
 	return w.Mix.validate()
 }
 
-// task is one client's work. An error is a wrong answer, or none within protocol.RetryTimeout.
+// task is one client's work. An error is a wrong answer, or none within the timeout of Driver.Retry.
 type task func(metrics *metrics, scheduled record.Time) error
 
 // stream is a Poisson process of clients.
@@ -147,6 +147,10 @@ func (d *Driver) Run(ctx context.Context, workload Workload) (*Result, error) {
 		maxActiveCount: cmp.Or(workload.MaxClientCount, maxActiveClientCount),
 	}
 	defer close(run.ended)
+	if workload.DrainTimeout > protocol.RetryTimeout {
+		d.runTimeout.Store(int64(workload.Warmup + workload.Duration + workload.DrainTimeout))
+		defer d.runTimeout.Store(0)
+	}
 	var lockTimes protocol.AttemptTimes
 	for _, office := range d.Offices {
 		if office.Endpoint != nil {

@@ -22,6 +22,11 @@ var ErrConnectionLost = errors.New("connection lost")
 // Retry calls attempt for office and then for the following of officeCount offices,
 // until the server decides. isUncertain reports that an attempt had an unknown outcome.
 func Retry(office, officeCount int, attempt func(office int) error) (isUncertain bool, err error) {
+	return RetryWithin(RetryTimeout, office, officeCount, attempt)
+}
+
+// RetryWithin is Retry with timeout instead of RetryTimeout.
+func RetryWithin(timeout time.Duration, office, officeCount int, attempt func(office int) error) (isUncertain bool, err error) {
 	var start time.Time
 	delay := minRetryDelay
 	for attemptCount := 1; ; attemptCount++ {
@@ -30,7 +35,7 @@ func Retry(office, officeCount int, attempt func(office int) error) (isUncertain
 		}
 		code := api.GetCode(err)
 		isUncertain = isUncertain || code == api.CodeOutcomeUnknown
-		if !IsUndecided(code) || time.Since(start) > RetryTimeout {
+		if !IsUndecided(code) || time.Since(start) > timeout {
 			return isUncertain, err
 		}
 		if office = (office + 1) % officeCount; attemptCount%officeCount == 0 {
