@@ -7,7 +7,6 @@ Twelve large submits took 1.6 GiB with a `memory_limit` of 256 MiB.
 
 **Fix.** A submit is sized by its changed files. A large one is evaluated and staged outside the sequencer, under its request's context and budget.
 
-**What remains.** The twelve submits are now admitted through the memory budget, but the leader's peak was 667, 750, 752 and 763 MiB in four runs, against a documented 687 MiB.
-The same commits as plain pushes took 712 MiB, so the excess is not particular to submits. Its cause is unknown.
+**A second cause.** Within the budget, the leader still took 667 to 763 MiB, against a documented 687 MiB: see [the feed's history](bug-feed-history-ignores-memory-limit.md).
 
 **Tests.** `TestSubmitsLandWhileALargeOneIsStaged` and `TestSubmitOfManyFilesInASmallPackWaitsForTheMemoryBudget`.

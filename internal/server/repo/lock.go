@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base32"
+	"errors"
 	"strconv"
 	"time"
 
@@ -18,14 +19,40 @@ import (
 // lockIDRandomSize is the number of random bytes that make a lock id unique.
 const lockIDRandomSize = 10
 
+const (
+	// defaultLockTimeout bounds the sum of a lock request's waits and conflicts. It is below the 30 s after which git-lfs abandons it.
+	defaultLockTimeout = 25 * time.Second
+	// A request of more than maxTimedLockPathCount paths has no such timeout, because its work can take longer.
+	maxTimedLockPathCount = 1000
+)
+
 // Lock grants all of body.Paths to the caller, or none. A path that the caller
 // already holds returns its existing lock, unless that belongs to another working copy.
 func (s *Service) Lock(ctx context.Context, request Request, body api.LockRequest) (api.LockList, error) {
-	reply, grant, err := s.routeLock(ctx, request, body)
+	reply, grant, err := s.lockWithTimeout(ctx, request, body)
 	err = s.keepLocksInRefusal(ctx, request, s.abandonUnreportedGrant(ctx, grant, err))
 	s.refusals.addRefusal(request.Repository, err, time.Now())
 	delayLateRefusal(ctx, request, err)
 	return reply, err
+}
+
+// lockWithTimeout is routeLock, and refuses a request that is undecided after s.lockTimeout.
+func (s *Service) lockWithTimeout(ctx context.Context, request Request, body api.LockRequest) (api.LockList, *proposedGrant, error) {
+	if len(body.Paths) > maxTimedLockPathCount {
+		return s.routeLock(ctx, request, body)
+	}
+	timedCtx, cancel := context.WithTimeout(ctx, s.lockTimeout)
+	defer cancel()
+	reply, grant, err := s.routeLock(timedCtx, request, body)
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	mayBeCommitted := err == nil || isRefusal && (refusal.IsFinal || refusal.Code == api.CodeOutcomeUnknown)
+	if mayBeCommitted || timedCtx.Err() == nil || ctx.Err() != nil {
+		return reply, grant, err
+	}
+	refusal = api.Refusef(api.CodeUnavailable,
+		"Replica %s could not decide the request within %v. Nothing was locked. "+api.RetryAfterFormat, s.getStatus().Name, s.lockTimeout, 1)
+	refusal.RetryAfterSeconds = 1
+	return api.LockList{}, nil, refusal
 }
 
 // routeLock evaluates the request here, unless the disk has no room for the Git objects that it needs.

@@ -133,6 +133,34 @@ func TestSubmitLeavesTheQueueWithItsClient(t *testing.T) {
 	require.Equal(t, tip, replica.getTip(defaultBranchRef))
 }
 
+func TestLockThatKeepsConflictingIsRefusedAfterItsTimeout(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.bin": "\x00a"})
+	const maxConflictCount = 200
+	replica.lockTimeout = 100 * time.Millisecond
+	conflictCount := 0
+	var causeConflict func()
+	causeConflict = func() {
+		time.Sleep(replica.lockTimeout)
+		_, err := replica.database.Update(t.Context(), func(txn *state.Txn) error {
+			state.RepositoryKeys(singleRepository).RetractEpoch(api.DefaultScope).Put(txn, state.Marker{})
+			return nil
+		})
+		if conflictCount++; err == nil && conflictCount < maxConflictCount {
+			replica.beforePropose.Store(&causeConflict)
+		}
+	}
+	replica.beforePropose.Store(&causeConflict)
+	body := api.LockRequest{Branch: "main", Paths: []string{"a.bin"}}
+	_, err := replica.Lock(t.Context(), newSingleRequest("alice"), body)
+	replica.beforePropose.Store(nil)
+	require.Equal(t, api.CodeUnavailable, api.GetCode(err))
+	require.ErrorContains(t, err, "Nothing was locked. Retry after 1 s.")
+	replica.lockTimeout = time.Hour
+	_, err = replica.Lock(t.Context(), newSingleRequest("bob"), body)
+	require.NoError(t, err)
+}
+
 // moveMainUntilPaused moves main from tip before each command, until its submits are paused.
 // expectPause requires that they were, and waits for the end of the pause.
 func (r *singleReplica) moveMainUntilPaused(tip oid.ID) (expectPause func()) {

@@ -61,6 +61,8 @@ type Service struct {
 	objects  *objectsync.Service
 	network  *peer.Network
 	budget   *budget.Budget
+	// lockTimeout is defaultLockTimeout, except in tests.
+	lockTimeout time.Duration
 
 	watchers   fileWatchers
 	sequencers sequencers
@@ -131,6 +133,7 @@ func New(config Config) (*Service, error) {
 			localObjects: config.Objects, getStatus: config.GetStatus, logger: config.Logger, journal: journal,
 		},
 		database: config.Database, objects: config.Objects, network: config.Network, budget: config.Budget,
+		lockTimeout: defaultLockTimeout,
 	}
 	service.replicator = service
 	service.abandoned, err = openAbandonedGrants(filepath.Join(config.JournalDirectory, abandonedGrantsName))
