@@ -14,7 +14,7 @@
 **Cost.** A repeated retract takes one request per branch of the repository.
 
 **Left.** A clone that did not fetch the reinstatement of its own commits still removes them again. Removals by other clones
-can still hide a lost tag move from the same revision.
+can hide a lost tag move from the same revision, which [is named](bug-resend-misreports-refs.md).
 
 **Failed attempt.** One push is not always possible: a branch that has a retracted version cannot lock that file, so an amended edit
 was refused. In that case `resend` still rewinds first, after it has uploaded the objects and seen that nobody else holds a lock.

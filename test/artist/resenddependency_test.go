@@ -97,3 +97,14 @@ func TestResendSendsAnIndependentEditOfAFileWithAMissingEdit(t *testing.T) {
 
 	s.expectPushed("main", notes, formatNotes("alice", "bob"))
 }
+
+func TestResendReportsNoCommitThatAnotherUserHasResent(t *testing.T) {
+	_, alice, bob, restore := startStudioWithLostEdit(t)
+	bob.RunGit("pull")
+	restore()
+	require.Contains(t, alice.runCausal("status"), resendAdvice)
+
+	bob.runCausal("resend", "--all")
+
+	alice.expectNothingToResend()
+}

@@ -1,7 +1,6 @@
 package artist_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -137,7 +136,7 @@ func TestResendRepeatsATagUpdateThatTheBackupHasOnceAlready(t *testing.T) {
 	admin.expectNothingToResend()
 }
 
-func TestKnownIssueResendOmitsATagMoveThatAnotherCloneMadeAndUndidBeforeTheBackup(t *testing.T) {
+func TestResendNamesATagMoveThatAnotherCloneMadeAndUndidBeforeTheBackup(t *testing.T) {
 	studio := startSingleReplicaStudio(t)
 	other := studio.join("admin", "a")
 	first, second := other.GetRevision("HEAD"), other.CommitFile(notes, "new\n")
@@ -152,6 +151,8 @@ func TestKnownIssueResendOmitsATagMoveThatAnotherCloneMadeAndUndidBeforeTheBacku
 
 	output := admin.runCausal("resend")
 
-	testcluster.FailIfFixed(t, !strings.Contains(output, nothingToResend), output)
 	require.Contains(t, admin.RunGit("ls-remote"), first+"\trefs/tags/moved")
+	admin.runCure(output)
+	require.Contains(t, admin.RunGit("ls-remote"), second+"\trefs/tags/moved")
+	admin.expectNothingToResend()
 }

@@ -96,10 +96,59 @@ func (r *resender) reportUnrecordedRefs(ctx context.Context) error {
 				shellescape.QuoteCommand([]string{"git", "push", r.workingCopy.Remote, query.Ref}))
 		}
 	}
-	branches, err := r.workingCopy.ListUnpushedBranches(ctx)
+	if err := r.reportRevertedTags(ctx); err != nil {
+		return err
+	}
+	branches, err := r.listBranchesWithMissingTips(ctx)
 	for _, branch := range branches {
 		r.addRemaining("The server lacks commits of local branch %s, and no push of them is recorded. To send them:  "+
 			"git switch %s && git causal submit", explain.FormatName(branch), shellescape.Quote(branch))
 	}
 	return err
+}
+
+// listBranchesWithMissingTips returns the unpushed local branches whose tips the server lacks.
+// A remote-tracking ref does not show the commits that another user has resent.
+func (r *resender) listBranchesWithMissingTips(ctx context.Context) ([]string, error) {
+	branches, err := r.workingCopy.ListUnpushedBranches(ctx)
+	if err != nil {
+		return nil, err
+	}
+	queries := map[string]api.BranchRevision{}
+	for _, branch := range branches {
+		tip, err := r.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+branch)
+		if err != nil {
+			return nil, err
+		}
+		queries[branch] = buildTipQuery(branch, tip)
+	}
+	isMissing, err := findMissingRevisions(ctx, r.server, slices.Collect(maps.Values(queries)))
+	return slices.DeleteFunc(branches, func(branch string) bool { return !isMissing[queries[branch]] }), err
+}
+
+// reportRevertedTags names each tag that has the value which the clone's last push of it replaced. The audit log
+// does not tell whether the restore lost that push, or another clone moved the tag back before the backup.
+func (r *resender) reportRevertedTags(ctx context.Context) error {
+	record, err := r.store.ReadPushRecord()
+	if err != nil {
+		return err
+	}
+	for _, update := range record.Updates {
+		isTagMove := strings.HasPrefix(update.Ref, tagRefPrefix) && !update.RemovedTip.IsZero() && !update.NewTip.IsZero()
+		if !isTagMove || update != record.FindLastUpdate(update.Ref) {
+			continue
+		}
+		r.followReplica()
+		tip, err := r.workingCopy.ReadServerRef(ctx, update.Ref)
+		if err != nil {
+			return err
+		}
+		if tip == update.RemovedTip {
+			r.addRemaining("You had moved %s from %.12s, where the server has it again. Unless someone moved it back on purpose:  %s",
+				explain.FormatName(update.Ref), tip, shellescape.QuoteCommand([]string{
+					"git", "push", "--force-with-lease=" + update.Ref + ":" + tip.String(), r.workingCopy.Remote, update.NewTip.String() + ":" + update.Ref,
+				}))
+		}
+	}
+	return nil
 }
