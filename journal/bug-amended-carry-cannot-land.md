@@ -6,7 +6,8 @@
 
 **Cause.** No commit had the carried version any more.
 
-**Fix.** `submit` recreates the carry from its record, below a commit with the edit. No tree changes.
+**Fix.** `submit` recreates the carry from its record, below a commit with the edit. No tree changes. `status` advises that
+submit; a stock `git push` is still refused.
 
 **Rejected.** Doing so for a commit without the carry's trailer: an edit of the old version after `git reset --hard` looks the same,
 and would overwrite the head.

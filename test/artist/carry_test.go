@@ -186,6 +186,9 @@ func TestEditAmendedIntoACarryIsSubmitted(t *testing.T) {
 	s.bob.CommitFile(notes, "bob's notes")
 	s.bob.WriteFile(notes, "uncommitted")
 
+	status := s.bob.runCausal("status", harbor)
+	require.NotContains(t, status, "conflicts")
+	require.Contains(t, status, "next:  git causal submit")
 	s.bob.runCausal("submit")
 
 	s.expectPushed("main", harbor, "harbor v2")

@@ -82,6 +82,9 @@ func (s *Session) Status(ctx context.Context, arguments []string) (StatusResult,
 	if err := s.markConfirmedDiscards(ctx, result.Files); err != nil {
 		return result, err
 	}
+	if err := s.markAmendedCarries(ctx, result.Files); err != nil {
+		return result, err
+	}
 	if err := s.markUnchosenChanges(ctx, result.Files); err != nil {
 		return result, err
 	}

@@ -278,3 +278,24 @@ func (s *Session) splitAmendedCarries(ctx context.Context, local localCarries) (
 	s.base = s.workingCopy.SharedBase
 	return s.readLocalCarries(ctx, local.branch)
 }
+
+// markAmendedCarries corrects the reports of locked files whose edit lacks the head only until splitAmendedCarries runs.
+func (s *Session) markAmendedCarries(ctx context.Context, reports []FileReport) error {
+	isCandidate := func(report FileReport) bool {
+		return report.needsRescue && report.Problem == "" && report.MissingLink != nil && s.isOwnLock(report.Lock)
+	}
+	if !slices.ContainsFunc(reports, isCandidate) {
+		return nil
+	}
+	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, s.workingCopy.Head, s.workingCopy.SharedBase)
+	if err != nil {
+		return err
+	}
+	for index := range reports {
+		if report := &reports[index]; isCandidate(*report) && history.IsAmended(report.Path, report.MissingLink.Revision) {
+			report.State, report.MissingLink, report.needsRescue, report.IsSafeToEdit = StateLocked, nil, false, true
+			report.Problem, report.NextCommand = "Your edit was amended into its carry, so git push cannot send it.", "git causal submit"
+		}
+	}
+	return nil
+}

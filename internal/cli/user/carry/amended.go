@@ -6,12 +6,18 @@ import (
 	"strings"
 
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
 
 // HasAmendedCarry reports whether an edit of a carried file was amended into its carry commit.
 func (h *History) HasAmendedCarry() bool { return len(h.amended) > 0 }
+
+// IsAmended reports whether an edit of path was amended into the carry of its link at revision, which SplitAmended recreates.
+func (h *History) IsAmended(path, revision string) bool {
+	return revision != "" && h.amendedRevisions[filekey.FromPath(path)] == revision
+}
 
 // SplitAmended returns a copy of Tip, with the same tree, in which each edit that was amended into a carry
 // is a child of that carry. The server accepts an edit only above a commit that has the file's head.

@@ -33,6 +33,8 @@ type History struct {
 	filesByCommit map[oid.ID][]File
 	// amended are the files of carry commits that have another version there than their record.
 	amended []filekey.Key
+	// amendedRevisions has the File.Revision of those that no rebase has given another base.
+	amendedRevisions map[filekey.Key]string
 	// needs has the File.Needs of all carry commits, also for a file that one no longer carries.
 	needs map[filekey.Key][]filekey.Key
 }
@@ -75,6 +77,7 @@ func (s Store) buildHistory(tip oid.ID, commits []oid.ID) (*History, error) {
 	history := &History{
 		Tip: tip, Files: map[filekey.Key]File{}, IsEdited: map[filekey.Key]bool{},
 		store: s, commits: commits, filesByCommit: map[oid.ID][]File{}, needs: map[filekey.Key][]filekey.Key{},
+		amendedRevisions: map[filekey.Key]string{},
 	}
 	for _, id := range history.commits {
 		if err := history.addCarry(id); err != nil {
@@ -177,6 +180,9 @@ func (h *History) addCarry(id oid.ID) error {
 		// An edit that was amended into the commit needs what the carried version did.
 		if versions[0].ID != file.ID && versions[0].ID != versions[1].ID {
 			h.amended = append(h.amended, file.GetKey())
+			if versions[1].ID == file.PreviousID {
+				h.amendedRevisions[file.GetKey()] = file.Revision
+			}
 		}
 		// The carry of a revert changes no bytes. Any other that changes none was rebased onto its edit.
 		hasLanded := versions[1].ID == file.ID && file.PreviousID != file.ID
