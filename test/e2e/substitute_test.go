@@ -25,7 +25,11 @@ type fullReplica struct {
 
 func startFullReplica(t *testing.T) *fullReplica {
 	t.Helper()
-	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	return fillReplica(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+}
+
+func fillReplica(t *testing.T, cluster *testcluster.Cluster) *fullReplica {
+	t.Helper()
 	sizePath := restartOnSmallDisk(t, cluster, "c")
 	w := startWorkload(t, cluster, "a")
 	w.alice.RunGit("lfs", "unlock", mapPath)
@@ -98,7 +102,10 @@ func TestLockThatWaitedAtAPausedSubstituteDoesNotFollowTheUnlock(t *testing.T) {
 
 func TestFullReplicaWithdrawsALockOfUnknownOutcome(t *testing.T) {
 	t.Parallel()
-	f := startFullReplica(t)
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
+	// A partition stops the TCP bytes that are in flight, but not the datagrams.
+	cluster.UpdateLinks(func(conditions *netem.Conditions) { conditions.BlocksUDP = true })
+	f := fillReplica(t, cluster)
 	f.pushLargeCommit()
 	waitForFailedGitRepair(t, f.cluster)
 	// The link delay is the time that the test has to partition c, so each attempt increases it.
