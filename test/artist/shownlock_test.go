@@ -92,3 +92,30 @@ func TestStaleChangesShowNoLockThatIsThenWithdrawn(t *testing.T) {
 	s.cluster.Heal()
 	s.waitUntilUnlocked(leader, harbor)
 }
+
+func TestCutOffReplicaOmitsAWithdrawableLockOfARemovedMember(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	for user, path := range map[string]string{"alice": harbor, "bob": docks} {
+		_, err := s.NewClient(user, "c").Lock(t.Context(), api.LockRequest{Paths: []string{path}})
+		require.NoError(t, err)
+	}
+	shell := s.cluster.NewUserShell("admin")
+	shell.Environment = append(shell.Environment, "CAUSAL_SERVER="+s.cluster.GetReplica("a").URL, "CAUSAL_USER=admin", "CAUSAL_TOKEN="+s.cluster.Tokens["admin"])
+	shell.Run("causald", "member", "remove", "c")
+	s.cluster.GetReplica("c").Kill()
+	s.cluster.WaitForLeader("a")
+	s.cluster.WaitForReplicas("a", "b")
+	countOwnLocks := func(user, path string) int {
+		locks, _, err := s.NewClient(user, "a").ListLFSLocks(t.Context(), client.LFSLockFilter{Path: path})
+		require.NoError(t, err)
+		return len(locks)
+	}
+	testcluster.WaitUntil(t, "bob is shown his lock", func() bool { return countOwnLocks("bob", docks) == 1 })
+
+	s.cluster.Partition("a")
+	s.cluster.WaitForQuorumLoss("a")
+
+	require.Zero(t, countOwnLocks("alice", harbor), "c could return and withdraw it")
+	require.Equal(t, 1, countOwnLocks("bob", docks))
+}

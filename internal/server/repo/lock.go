@@ -233,8 +233,7 @@ func (w *workingCopy) isGrantable(check chain.LockCheck, holder string, now time
 		file, _ := w.getFileID(check.File).Record().Get(w.reader)
 		return holder == w.request.Caller.Name && (w.movesLocks || !w.isHeldElsewhere(file.Lock))
 	}
-	waiters := w.listLiveWaiters(w.getFileID(check.File), now)
-	return len(waiters) == 0 || waiters[0].User == w.request.Caller.Name
+	return len(w.listWaitersAhead(w.getFileID(check.File), now)) == 0
 }
 
 func (w *workingCopy) explainRefusedLock(check chain.LockCheck, head *api.Link, now time.Time) *api.Refusal {
@@ -258,7 +257,7 @@ func (w *workingCopy) explainRefusedLock(check chain.LockCheck, head *api.Link, 
 	case missing != nil:
 		return explain.RefuseWorkingCopyBehind(path, w.branch, missing)
 	default:
-		return explain.RefuseQueuedLock(path, w.branch, w.listLiveWaiters(id, now)[0].User)
+		return explain.RefuseQueuedLock(path, w.branch, w.listWaitersAhead(id, now)[0].User)
 	}
 }
 

@@ -70,11 +70,11 @@ func (s *Service) readAfterListing(
 func (s *Service) mayHoldUnreportedLock(request Request, view *state.View) bool {
 	keys, user, status := request.getKeys(), request.Caller.Name, s.getStatus()
 	listingVersion := keys.LastListing(user).GetVersion(view)
-	for _, member := range status.Members {
-		if keys.LastGrant(user, member.Name).GetVersion(view) <= listingVersion {
+	for replica, version := range keys.ScanLastGrants(view, user) {
+		if version <= listingVersion {
 			continue
 		}
-		if member.Name != status.Name || !s.abandoned.recordListing(request.getLockOwner(), view.GetSequence()) {
+		if replica != status.Name || !s.abandoned.recordListing(request.getLockOwner(), view.GetSequence()) {
 			return true
 		}
 	}
@@ -129,9 +129,9 @@ func (s *Service) keepLocksInRefusal(ctx context.Context, request Request, err e
 // getLastRemoteGrant returns the version of the caller's last grant at another replica.
 func (s *session) getLastRemoteGrant() (version uint64) {
 	status := s.getStatus()
-	for _, member := range status.Members {
-		if member.Name != status.Name {
-			version = max(version, s.keys.LastGrant(s.request.Caller.Name, member.Name).GetVersion(s.view))
+	for replica, grantVersion := range s.keys.ScanLastGrants(s.view, s.request.Caller.Name) {
+		if replica != status.Name {
+			version = max(version, grantVersion)
 		}
 	}
 	return version

@@ -204,11 +204,7 @@ func (s *session) getQueueStanding(files []state.FileID) api.QueueReply {
 		if file.Lock != nil && file.Lock.Holder == s.request.Caller.Name {
 			continue
 		}
-		waiters := s.listLiveWaiters(id, now)
-		if index := slices.IndexFunc(waiters, s.isCaller); index >= 0 {
-			waiters = waiters[:index]
-		}
-		reply.WaitersAhead = max(reply.WaitersAhead, len(waiters))
+		reply.WaitersAhead = max(reply.WaitersAhead, len(s.listWaitersAhead(id, now)))
 		if reply.Lock == nil {
 			reply.Lock = file.RenderLock(id.Scope)
 		}

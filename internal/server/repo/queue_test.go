@@ -55,3 +55,16 @@ func TestRenewalOfALaterWaiterDoesNotConflictWithTheGrantOfTheFirst(t *testing.T
 	}))
 	require.NoError(t, replica.lockOnMain("alice", "harbor", "dock"))
 }
+
+func TestWaitersDoNotReserveAFreeFileAgainstTheHolderThatBlocksThem(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	require.NoError(t, replica.lockOnMain("alice", "harbor"))
+	replica.pollQueues("bob", "harbor", "dock", "pier")
+	replica.pollQueues("carol", "pier", "crate")
+
+	require.True(t, replica.pollQueues("alice", "dock").IsTurn)
+	require.NoError(t, replica.lockOnMain("alice", "dock"))
+	require.NoError(t, replica.lockOnMain("alice", "crate"), "carol waits for bob, who waits for alice")
+	require.Equal(t, api.CodeQueued, api.GetCode(replica.lockOnMain("carol", "pier")))
+}

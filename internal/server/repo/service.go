@@ -192,6 +192,8 @@ type session struct {
 	mayReadLinks bool
 	// trunks are those of the scopes that ledger.GetScope has returned.
 	trunks []trunk
+	// isBlockedLease caches findBlockedLeases for the request's scope.
+	isBlockedLease map[string]bool
 	// moves is nil until openMoveFinder has run.
 	moves *chain.MoveFinder
 	// neededContents is nil except during batchLFSNeeds.

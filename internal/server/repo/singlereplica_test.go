@@ -71,7 +71,7 @@ func startSingleReplica(t *testing.T) *singleReplica {
 	t.Cleanup(func() { replica.Close(); _ = objects.Close() })
 	_, err = replica.database.Update(t.Context(), func(txn *state.Txn) error {
 		state.RepositoryKeys(singleRepository).Settings().Put(txn, state.Repository{Name: singleRepository})
-		for _, name := range []string{"alice", "bob"} {
+		for _, name := range []string{"alice", "bob", "carol"} {
 			state.UserKey(name).Put(txn, state.User{Name: name, Roles: map[string]state.Role{singleRepository: state.RoleWrite}})
 		}
 		return nil

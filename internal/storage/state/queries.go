@@ -109,3 +109,16 @@ func (v *View) ListOldestAudit(repository string, limit int) (entries []api.Audi
 func (r RepositoryKeys) AwaitedLFSObjects() Range[LFSObject] {
 	return newRange[LFSObject](joinKey(tableAwaitedLFS, string(r)))
 }
+
+// ScanQueues yields the queues of one scope.
+func (v *View) ScanQueues(repository, scope string) iter.Seq2[FileID, Queue] {
+	start := joinKey(tableQueue, repository, scope)
+	return func(yield func(FileID, Queue) bool) {
+		for key, found := range v.scan(start, getPrefixEnd(start)) {
+			id := FileID{Repository: repository, Scope: scope, Key: filekey.Key(splitKey(key, 3)[2])}
+			if queue, ok := decodeItem[Queue](v, key, found); !ok || !yield(id, queue) {
+				return
+			}
+		}
+	}
+}

@@ -1,5 +1,7 @@
 package state
 
+import "iter"
+
 // LastRelease is rewritten whenever one of a user's locks ends. It outlives the
 // file's release marker, which the next holder's grant replaces.
 type LastRelease struct {
@@ -31,6 +33,19 @@ func ReplicaFence(replica string) Key[Marker] { return RepositoryKeys("").epoch(
 // LastGrant is rewritten by each grant to user that replica evaluates.
 func (r RepositoryKeys) LastGrant(user, replica string) Key[Marker] {
 	return r.epoch("grant", user, replica)
+}
+
+// ScanLastGrants yields the version of user's LastGrant at each replica, including removed members, which can return.
+func (r RepositoryKeys) ScanLastGrants(view *View, user string) iter.Seq2[string, uint64] {
+	const replicaIndex = 3
+	start := r.epoch("grant", user).raw
+	return func(yield func(string, uint64) bool) {
+		for key, found := range view.scan(start, getPrefixEnd(start)) {
+			if !yield(splitKey(key, replicaIndex+1)[replicaIndex], found.version) {
+				return
+			}
+		}
+	}
 }
 
 // LastListing is rewritten before a reply shows user their locks, if one of them may be unreported.
