@@ -10,6 +10,8 @@
 
 **Rejected.** Keeping only the newest content loses the edit at a switch to a branch with a third version.
 
-**Left.** The record is per worktree.
+The commit also passed in another worktree, so the check now reads the recorded contents of all worktrees.
 
-**Test.** `TestAmendedSaveOverAPlaceholderIsRefusedAfterASwitch`.
+**Left.** `git worktree remove` deletes that worktree's record.
+
+**Test.** `TestAmendedSaveOverAPlaceholderIsRefusedAfterASwitch`, `TestSaveOverAPlaceholderIsRefusedInAnotherWorktree`.

@@ -101,6 +101,24 @@ func TestAmendedSaveOverAPlaceholderIsRefusedAfterASwitch(t *testing.T) {
 	s.expectPushed("main", crate, "crate v1 edited")
 }
 
+func TestSaveOverAPlaceholderIsRefusedInAnotherWorktree(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.saveOverPlaceholder(bob)
+	bob.RunGit("commit", "-m", "Add a crate")
+	bob.RunGit("switch", "--create", "other", "HEAD~")
+	bob.RunGit("worktree", "add", "../linked", "main")
+	bob = bob.enter("../linked")
+	bob.runCausal("lock", "--move", crate)
+
+	bob.RunExpectingFailure("lacks the content", "git", "push")
+	bob.runCure(bob.RunExpectingFailure("lacks the content", "git", "causal", "submit"))
+
+	require.Equal(t, "unrelated", bob.readRescued(crate))
+	bob.edit(crate, bob.ReadFile(crate)+" edited")
+	s.expectPushed("main", crate, "crate v1 edited")
+}
+
 const logoPath = "logo.bin"
 
 // pullOverEditedBinary returns a clone whose pull has conflicted at logoPath, which has no attribute and an uncommitted edit.

@@ -51,6 +51,55 @@ type unseenVersions map[worktree.Version]unseenVersion
 
 func getVersion(file File) worktree.Version { return worktree.Version{Path: file.Path, ID: file.ID} }
 
+func readUnseenVersions(path string) (unseenVersions, error) {
+	stored := unseenVersions{}
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(content)).Decode(&stored)
+	}
+	if ignoreAbsence(err) != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return stored, nil
+}
+
+// listUnseenRecords returns the paths of the existing records of all worktrees in the clone of gitDirectory.
+func listUnseenRecords(gitDirectory string) []string {
+	commonDirectory := gitDirectory
+	if _, err := os.Stat(filepath.Join(gitDirectory, "commondir")); err == nil {
+		commonDirectory = filepath.Join(gitDirectory, "..", "..")
+	}
+	paths := []string{filepath.Join(commonDirectory, unseenName)}
+	linked, _ := os.ReadDir(filepath.Join(commonDirectory, "worktrees")) // It is absent without linked worktrees.
+	for _, entry := range linked {
+		paths = append(paths, filepath.Join(commonDirectory, "worktrees", entry.Name(), unseenName))
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
+}
+
+// addEditsOfOtherWorktrees adds the contents that other worktrees have recorded, since their commits may be checked out here.
+func (c *Copy) addEditsOfOtherWorktrees(versions unseenVersions) error {
+	for _, path := range listUnseenRecords(c.gitDirectory) {
+		if path == filepath.Join(c.gitDirectory, unseenName) {
+			continue
+		}
+		others, err := readUnseenVersions(path)
+		if err != nil {
+			return err
+		}
+		for key, other := range others {
+			if version, isKnown := versions[key]; isKnown {
+				version.LaterIDs += other.LaterIDs + other.EditID.String() + " "
+				versions[key] = version
+			} else {
+				other.IsSeen = true
+				versions[key] = other
+			}
+		}
+	}
+	return nil
+}
+
 // updateUnseenVersions runs change under a lock, and stores its changes.
 func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
 	path := filepath.Join(c.gitDirectory, unseenName)
@@ -59,13 +108,9 @@ func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
 		return err
 	}
 	defer fileLock.Close()
-	stored := unseenVersions{}
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(content)).Decode(&stored)
-	}
-	if ignoreAbsence(err) != nil {
-		return fmt.Errorf("read %s: %w", path, err)
+	stored, err := readUnseenVersions(path)
+	if err != nil {
+		return err
 	}
 	versions := maps.Clone(stored)
 	if err := change(versions); err != nil || maps.Equal(versions, stored) {
@@ -104,10 +149,9 @@ func (c *Copy) recordUnseenVersions(ctx context.Context) error {
 	})
 }
 
-// HasUnseenVersions reports whether the worktree of gitDirectory has ever recorded an unseen version. It starts no process.
+// HasUnseenVersions reports whether a worktree in the clone of gitDirectory has recorded an unseen version. It starts no process.
 func HasUnseenVersions(gitDirectory string) bool {
-	_, err := os.Stat(filepath.Join(gitDirectory, unseenName))
-	return err == nil
+	return len(listUnseenRecords(gitDirectory)) > 0
 }
 
 // addConflictingVersions adds the incoming version of each unmergeable conflict whose working file has an edit
@@ -298,6 +342,10 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 	if err := c.updateUnseenVersions(func(stored unseenVersions) error { versions = stored; return nil }); err != nil {
 		return nil, err
 	}
+	ownVersions := maps.Clone(versions)
+	if err := c.addEditsOfOtherWorktrees(versions); err != nil {
+		return nil, err
+	}
 	if len(versions) == 0 && !c.IsSparse() {
 		return nil, nil
 	}
@@ -316,7 +364,7 @@ func (c *Copy) ListUnseenEdits(ctx context.Context, changedPaths []string, tip o
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(omitted, func(key worktree.Version, _ unseenVersion) bool { _, isKnown := versions[key]; return isKnown })
+	maps.DeleteFunc(omitted, func(key worktree.Version, _ unseenVersion) bool { _, isKnown := ownVersions[key]; return isKnown })
 	maps.Copy(versions, omitted)
 	for _, edit := range edits {
 		if versions.isUnseenBy(getVersion(edit.Old), edit.New.ID) {
