@@ -12,4 +12,4 @@ submit; a stock `git push` is still refused.
 **Rejected.** Doing so for a commit without the carry's trailer: an edit of the old version after `git reset --hard` looks the same,
 and would overwrite the head.
 
-**Test.** `TestEditAmendedIntoACarryIsSubmitted`.
+**Test.** `TestEditAmendedIntoACarryIsSubmitted`. Expected failure: `TestKnownIssueEditAmendedIntoACarryWithANewMessageIsRefused`.

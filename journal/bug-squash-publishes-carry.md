@@ -6,8 +6,10 @@
 
 **Cause.** The check for a carry inside the user's commits ran only on the branch for which the carry was made.
 
-**Fix.** It runs on every branch of the working copy.
+**Fix.** It runs on every branch of the working copy, and also reads the carries of each local branch on which a lock is held.
 
-**Left.** Only the carry on the private branch is known, so a later `lock --sync` on another branch ends the check.
+**Failed attempt.** With only the carry on the private branch, a later `lock --sync` on another branch ended the check.
 
-**Test.** `TestUneditedCarryReachesTheTrunkOnlyWithLand`.
+**Left.** By reading, it still does if the squashed branch is deleted too.
+
+**Test.** `TestUneditedCarryReachesTheTrunkOnlyWithLand`, `TestSquashedCarryIsRefusedAfterAnotherCarry`.

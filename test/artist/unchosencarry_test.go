@@ -3,6 +3,10 @@ package artist_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestUneditedCarryReachesTheTrunkOnlyWithLand(t *testing.T) {
@@ -34,4 +38,34 @@ func TestUneditedCarryReachesTheTrunkOnlyWithLand(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSquashedCarryIsRefusedAfterAnotherCarry(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.RunGit("switch", "-c", "side")
+	s.bob.runCausal("lock", "--sync", harbor)
+	s.bob.CommitFile(notes, "bob's notes")
+	s.bob.RunGit("switch", "main")
+	s.bob.edit(docks, "docks v2")
+	s.bob.RunGit("merge", "--squash", "side")
+	s.bob.RunGit("commit", "-m", "Notes")
+
+	s.bob.runCure(s.bob.expectRefusal(exitLocalEdits, "submit"))
+	s.bob.runCausal("submit")
+
+	s.expectPushed("main", harbor, "harbor v0")
+	s.expectPushed("main", notes, "bob's notes")
+}
+
+func TestKnownIssueEditAmendedIntoACarryWithANewMessageIsRefused(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.runCausal("lock", "--sync", harbor)
+	s.bob.WriteFile(harbor, "harbor v2")
+	s.bob.RunGit("commit", "--all", "--amend", "-m", "Edit the harbor")
+
+	output := s.bob.Run("sh", "-c", "git causal submit 2>&1 || true")
+
+	testcluster.FailIfFixed(t, s.getTip("main") != s.mainTip, output)
+	s.bob.runCure(output)
+	require.Equal(t, "harbor v2", s.bob.readRescued(harbor))
 }

@@ -15,13 +15,60 @@ import (
 	"causal.example/causal/internal/cli/user/worktree"
 )
 
-// listRecommittedCarries returns the unedited, unneeded files of the working copy's last carry that a commit
+// listRecommittedCarries returns the unedited, unneeded files of the working copy's carries that a commit
 // of the user's own has, as after "git commit --amend", "git reset --soft" or "git merge --squash".
 func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries) ([]carry.File, error) {
-	history, err := s.readLastCarry(ctx)
-	if history == nil {
+	histories, err := s.readOtherBranchCarries(ctx, local.branch.Scope)
+	if err != nil {
 		return nil, err
 	}
+	last, err := s.readLastCarry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if last != nil {
+		histories = append(histories, last)
+	}
+	var all []carry.File
+	for _, history := range histories {
+		files, err := s.listRecommittedFiles(ctx, local, history)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, files...)
+	}
+	slices.SortFunc(all, func(left, right carry.File) int { return strings.Compare(left.Path, right.Path) })
+	return slices.CompactFunc(all, func(left, right carry.File) bool { return left.Path == right.Path }), nil
+}
+
+// readOtherBranchCarries returns the histories of the other local branches on which this working copy holds locks in scope.
+// The private branch has only the newest carry.
+func (s *Session) readOtherBranchCarries(ctx context.Context, scope string) (histories []*carry.History, _ error) {
+	ledger, err := s.store.ReadLedger()
+	isRead := map[string]bool{"": true, s.workingCopy.Branch: true}
+	for _, lock := range ledger.Held {
+		if isRead[lock.Branch] || lock.Scope != scope || !s.isOwnLock(&lock) {
+			continue
+		}
+		isRead[lock.Branch] = true
+		tip, err := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+lock.Branch)
+		if err != nil {
+			return nil, err
+		}
+		if tip.IsZero() {
+			continue
+		}
+		history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, tip, s.workingCopy.SharedBase)
+		if err != nil {
+			return nil, err
+		}
+		histories = append(histories, history)
+	}
+	return histories, err
+}
+
+// listRecommittedFiles is listRecommittedCarries for the carries of one history.
+func (s *Session) listRecommittedFiles(ctx context.Context, local localCarries, history *carry.History) ([]carry.File, error) {
 	isEdited, isUnedited := map[filekey.Key]bool{}, map[filekey.Key]bool{}
 	for key, file := range history.Files {
 		versions, err := s.workingCopy.LookUpVersions(file.Path, s.workingCopy.SharedBase, local.Tip)
