@@ -42,3 +42,14 @@ func TestCommandsAcceptTheQuotedFormOfANameThatIsNotUTF8(t *testing.T) {
 
 	s.expectLocks()
 }
+
+func TestKnownIssueFileLandsBesideADirectoryWithItsKey(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.CommitFile("Maps/HARBOR.UMAP/Part.umap", "part")
+
+	alice.runWronglyAccepted("push")
+
+	s.expectPushed("main", harbor, "harbor v0")
+	s.expectPushed("main", "Maps/HARBOR.UMAP/Part.umap", "part")
+}

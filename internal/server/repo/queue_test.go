@@ -68,3 +68,17 @@ func TestWaitersDoNotReserveAFreeFileAgainstTheHolderThatBlocksThem(t *testing.T
 	require.NoError(t, replica.lockOnMain("alice", "crate"), "carol waits for bob, who waits for alice")
 	require.Equal(t, api.CodeQueued, api.GetCode(replica.lockOnMain("carol", "pier")))
 }
+
+func TestKnownIssueTwoHoldersWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	require.NoError(t, replica.lockOnMain("alice", "harbor"))
+	require.NoError(t, replica.lockOnMain("bob", "dock"))
+	replica.pollQueues("alice", "dock")
+
+	standing, err := replica.WaitInQueue(t.Context(), newSingleRequest("bob"), api.QueueRequest{Branch: "main", Paths: []string{"harbor"}})
+
+	require.NoError(t, err, "a refusal of the wait that closes the cycle fixes this known issue")
+	require.False(t, standing.IsTurn)
+	require.Equal(t, "alice", standing.Lock.Owner.Name)
+}
