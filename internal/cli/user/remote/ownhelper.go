@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -98,22 +97,6 @@ func (r *Remote) withUserPathSettings() gitcli.Runner {
 	return git
 }
 
-// listHelperKeys returns the keys under which Git and git-lfs find a helper for replicaURL. Without
-// credential.useHttpPath, git-lfs asks Git for the credentials of the host, which a key with a path does not match.
-func (r *Remote) listHelperKeys(ctx context.Context, replicaURL string) []string {
-	keys := []string{formatHelperKey(replicaURL)}
-	parsed, _ := url.Parse(replicaURL) // New and AddReplicas have parsed it.
-	if parsed.Path == "" {
-		return keys
-	}
-	// The command fails if the key is unset.
-	usesPath, _ := r.git.Read(ctx, "config", "--type=bool", "--get-urlmatch", "credential.useHttpPath", r.GetGitURL(replicaURL))
-	if usesPath == "true" {
-		return keys
-	}
-	return append(keys, formatHelperKey(parsed.Scheme+"://"+parsed.Host))
-}
-
 // HasOwnHelper reports whether the clone has this program's credential helper for the remote's URL.
 func (r *Remote) HasOwnHelper() bool {
 	key := formatHelperKey(r.ReplicaURLs[0])
@@ -148,19 +131,16 @@ func (r *Remote) InstallOwnHelper(ctx context.Context, program string) error {
 				return err
 			}
 		}
-		keys := r.listHelperKeys(ctx, replicaURL)
-		isOutdated := func(key string) bool { return !slices.Equal(r.config.GetAll(key), helpers) }
-		if !slices.ContainsFunc(keys, isOutdated) && !r.isOwnHelperDropped() {
+		key := formatHelperKey(replicaURL)
+		if slices.Equal(r.config.GetAll(key), helpers) && !r.isOwnHelperDropped() {
 			continue
 		}
-		for _, key := range keys {
-			// Removing the key first moves it to the end of the file.
-			if err := r.git.WriteConfig(ctx, key); err != nil {
-				return err
-			}
-			if err := r.git.WriteConfig(ctx, key, helpers...); err != nil {
-				return err
-			}
+		// Removing the key first moves it to the end of the file.
+		if err := r.git.WriteConfig(ctx, key); err != nil {
+			return err
+		}
+		if err := r.git.WriteConfig(ctx, key, helpers...); err != nil {
+			return err
 		}
 		if err := r.git.WriteConfig(ctx, "lfs."+r.GetLFSURL(replicaURL)+".access", "basic"); err != nil {
 			return err
