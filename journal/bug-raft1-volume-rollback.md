@@ -26,7 +26,7 @@ case it rejoins through a snapshot. So with three voters, a reboot during anothe
 The first start after the upgrade is such a reboot. Each counted append makes two unsynced writes of 64 bytes, whose time was not measured.
 
 **Left.** A machine that resumes from a snapshot of its memory has the old witness too. Only peers can notice that.
-A voter that rejoins after a reboot has erased its log, so a reboot of another one before it has a new id needs `confirm-disk`.
+A reboot during the rejoin of another voter needed `confirm-disk`, until [CORE6](bug-core6-staggered-reboots.md) was fixed.
 
 **Tests.** `TestRolledBackVolumesWaitForTheVoterThatRemembers`, `TestConfirmedDisksResumeBesideALostVoter`, `TestInterruptedWriteIsNoRollback`.
 The test of fork detection relied on the bug, and now confirms the old disks to get its fork.

@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 const (
 	// diskCheckTimeout is how long a restarted replica waits for every other voter to check its disk
-	// before it relies on the ones that have answered.
+	// before it relies on the ones that have answered, and how long a leader waits before it retires the id of an unchecked copy.
 	diskCheckTimeout = 1500 * time.Millisecond
 	// A voter that then starts an election skips between minSkippedTermCount and twice as many terms. If its
 	// disk is old, the terms that it has forgotten are not used again, so that a fork can be detected.
@@ -30,6 +29,7 @@ const (
 //
 // Marks cannot help if all replicas that remember them are unreachable. So a log that may be a copy, because
 // of its files or for lack of a current witness, takes no part in Raft until every other voter has answered.
+// It is kept until a leader has retired its id (planCopyRetirement), because other copies need its answer until then.
 type diskState struct {
 	// recoveredWriteCount is the write count found at startup, or minWriteCount once that is durable.
 	recoveredWriteCount uint64
@@ -145,10 +145,8 @@ func (c *Core) checkDisk() {
 		}
 	case !disk.isCopy:
 		c.checkOriginal(pings, isLate)
-	case c.hasAllAnswers(pings) && c.isKnownTableInALog(pings) && !c.hasLostCommittedWrites():
+	case c.hasAllAnswers(pings) && !slices.ContainsFunc(c.peers, c.hasNewerTable) && c.isKnownTableInALog(pings) && !c.hasLostCommittedWrites():
 		c.resumeCopy(pings)
-	case isLate && hasActiveLeader(pings):
-		c.Halt(fmt.Errorf("%w: its log files are copies that not every voter can check", ErrMustRejoin))
 	}
 }
 
@@ -156,6 +154,11 @@ func (c *Core) isSoleVoter() bool { return slices.Equal(getVoterIDs(c.knownTable
 
 // hasLostCommittedWrites reports whether a copy lacks writes that no other voter has.
 func (c *Core) hasLostCommittedWrites() bool { return c.disk.hasLostWrites && c.isSoleVoter() }
+
+// hasNewerTable reports whether the next ping of peer will bring a table, which may have other voters to ask.
+func (c *Core) hasNewerTable(peer *peerState) bool {
+	return c.isReachable(peer, quorumTimeout) && peer.ping.GetTableIndex() > c.knownTable.Index && !isRemoved(c.knownTable, peer.name)
+}
 
 // isKnownTableInALog reports whether this replica or a voter in pings has committed the known table, and so has
 // every entry that the voters of earlier tables committed.
@@ -206,8 +209,11 @@ func (c *Core) getVoterPings() map[uint64]*wire.Ping {
 
 // hasAllAnswers reports whether every replica that could know of lost writes has checked this process.
 func (c *Core) hasAllAnswers(voterPings map[uint64]*wire.Ping) bool {
-	if voterIDs := getVoterIDs(c.knownTable); len(voterIDs) > 1 {
-		return !slices.ContainsFunc(voterIDs, func(memberID uint64) bool { return memberID != c.id && voterPings[memberID] == nil })
+	if len(getVoterIDs(c.knownTable)) > 1 {
+		// A retired id never answers. The entries that it acknowledged precede the known table: see isKnownTableInALog.
+		return !slices.ContainsFunc(c.knownTable.Members, func(member *wire.MemberRecord) bool {
+			return isVoter(member) && member.Id != c.id && voterPings[member.Id] == nil
+		})
 	}
 	// The table of a sole voter may date from before the cluster grew, so it asks whomever it can name.
 	c.addSeedPeers()
@@ -261,8 +267,8 @@ func (c *Core) skipTerms(pings map[uint64]*wire.Ping, termCount uint64) {
 	}
 	c.disk.mayVote, c.disk.resumeTerm = true, highestTerm+termCount
 	// Raft adopts the term of any message. This type has no other effect on a follower.
-	senderID := slices.Min(slices.Collect(maps.Keys(pings)))
-	c.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &senderID, Term: new(c.disk.resumeTerm)})
+	// The sender is this replica, because Raft drops a response from an id that the applied table lacks.
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(c.id), Term: new(c.disk.resumeTerm)})
 }
 
 // mayVoteFor reports whether this replica may vote for a log that ends at candidate. Every committed

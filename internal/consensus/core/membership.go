@@ -220,12 +220,9 @@ func (c *Core) planTable() *wire.MemberTable {
 		}
 		// A request that names the current table cannot be a delayed one from an abandoned id.
 		if peer.ping.IsJoining && peer.memberID != member.Id && peer.ping.TableIndex == c.table.Index {
-			next := proto.CloneOf(c.table)
-			next.Members[i].Id, next.Members[i].IsActive = peer.memberID, false
-			if isVoter(member) {
-				next.RetiredVoterIds = append(next.RetiredVoterIds, member.Id)
-				dropRetiredVoter(next)
-			}
+			return replaceMemberID(c.table, i, peer.memberID)
+		}
+		if next := c.planCopyRetirement(i, peer); next != nil {
 			return next
 		}
 		if peer.ping.IsPromotable && peer.memberID == member.Id && !member.IsActive &&
@@ -236,6 +233,36 @@ func (c *Core) planTable() *wire.MemberTable {
 		}
 	}
 	return nil
+}
+
+// replaceMemberID returns a copy of table in which the member at memberIndex has yet to catch up, under memberID.
+func replaceMemberID(table *wire.MemberTable, memberIndex int, memberID uint64) *wire.MemberTable {
+	next := proto.CloneOf(table)
+	next.Members[memberIndex].Id, next.Members[memberIndex].IsActive = memberID, false
+	if member := table.Members[memberIndex]; isVoter(member) {
+		next.RetiredVoterIds = append(next.RetiredVoterIds, member.Id)
+		dropRetiredVoter(next)
+	}
+	return next
+}
+
+// planCopyRetirement returns a table without the id of peer, the member at memberIndex, if its log has stayed an
+// unchecked copy for diskCheckTimeout and the other voters have a majority. Otherwise it returns nil.
+func (c *Core) planCopyRetirement(memberIndex int, peer *peerState) *wire.MemberTable {
+	if !peer.ping.IsUncheckedCopy || peer.memberID != c.table.Members[memberIndex].Id ||
+		c.now-max(peer.uncheckedSince, peer.reachableSince) < diskCheckTimeout {
+		return nil
+	}
+	availableCount := 1
+	for _, ping := range c.getVoterPings() {
+		if !ping.IsUncheckedCopy {
+			availableCount++
+		}
+	}
+	if availableCount < getMajority(len(getVoterIDs(c.table))) {
+		return nil
+	}
+	return replaceMemberID(c.table, memberIndex, 0)
 }
 
 // dropRetiredVoter removes one retired id from table, unless that would make the quorum too small.
@@ -297,7 +324,12 @@ func (c *Core) checkOwnMembership() {
 // isVoteStillNeeded reports whether this replica was removed and no majority of the remaining voters has
 // stored that commit. A crash would return them to the old table, in which an erased log is a lost disk.
 func (c *Core) isVoteStillNeeded() bool {
-	return findMemberByName(c.knownTable, c.name) == nil && getMajorityValue(getVoterIDs(c.knownTable), c.getDurableCommit) < c.knownTable.Index
+	member, voterIDs := findMemberByName(c.knownTable, c.name), getVoterIDs(c.knownTable)
+	if member == nil {
+		return getMajorityValue(voterIDs, c.getDurableCommit) < c.knownTable.Index
+	}
+	// After planCopyRetirement one voter suffices: the quorum keeps its size, and a copy asks every voter for its table.
+	return member.Id == 0 && !slices.ContainsFunc(voterIDs, func(memberID uint64) bool { return c.getDurableCommit(memberID) >= c.knownTable.Index })
 }
 
 // getDurableCommit returns the stored commit index that another member last reported, or 0.

@@ -34,6 +34,8 @@ type peerState struct {
 	// reachableSince is the end of the last gap in reachableAt.
 	reachableSince time.Duration
 	roundTrip      time.Duration
+	// uncheckedSince is the time of the last ping that reported no unchecked copy, or at which this replica did not lead.
+	uncheckedSince time.Duration
 	// silence tracks the gaps between the peer's pings.
 	silence silenceTracker
 	// entriesSentAt is when this replica, as the leader, last sent the peer entries.
@@ -224,6 +226,9 @@ func (c *Core) receivePing(senderName string, ping *wire.Ping) {
 	if ping.EchoIncarnation == c.incarnation && roundTrip < quorumTimeout && !peer.isForked {
 		c.extendContact(peer, c.now-time.Duration(ping.EchoDelay))
 		peer.recordRoundTrip(max(roundTrip, 0))
+	}
+	if !ping.IsUncheckedCopy || !c.isLeader() {
+		peer.uncheckedSince = c.now
 	}
 	peer.ping, peer.pingReceivedAt = ping, c.now
 	c.checkOwnMembership()
