@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -98,6 +99,40 @@ func TestLockThatWaitedAtAPausedSubstituteDoesNotFollowTheUnlock(t *testing.T) {
 	f.cluster.GetReplica("a").Resume()
 	t.Logf("the first request has status %d", readStatus())
 	waitUntilGitSucceeds(t, f.alice, "lfs", "lock", mapPath)
+}
+
+func TestFullReplicaAsksAnotherPeerIfItsSubstituteIsPaused(t *testing.T) {
+	t.Parallel()
+	f := startFullReplica(t)
+	f.pushLargeCommit()
+	waitForFailedGitRepair(t, f.cluster)
+	bob := f.NewClient("bob", "c")
+	check := api.CheckRequest{Branch: "main", Paths: []string{mapPath}}
+	requests := []func() error{
+		func() error {
+			_, _, err := bob.CheckFiles(t.Context(), check)
+			return err
+		},
+		func() error {
+			_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{mapPath}})
+			return err
+		},
+	}
+	f.cluster.GetReplica("a").Pause()
+	defer f.cluster.GetReplica("a").Resume()
+	results := make([]error, len(requests))
+	var group sync.WaitGroup
+	for index, sendRequest := range requests {
+		group.Go(func() { results[index] = sendRequest() })
+	}
+	group.Wait()
+	for index, err := range results {
+		if err != nil { // If a was the leader, a slow election can cause another refusal.
+			t.Logf("request %d: %v", index, err)
+			require.NotContains(t, err.Error(), "replica a did not answer")
+			testcluster.WaitUntil(t, "the repeated request succeeds", func() bool { return requests[index]() == nil })
+		}
+	}
 }
 
 func TestFullReplicaWithdrawsALockOfUnknownOutcome(t *testing.T) {

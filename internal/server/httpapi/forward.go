@@ -18,20 +18,26 @@ const forwardedPrefix = "/v1/client"
 
 const missingRevisionsPattern = "POST " + repositoryRoot + "/revisions/missing"
 
+// These forwardable routes write. They go to one peer only, because a peer that did not answer may still commit them.
+const (
+	queuePattern          = "POST " + repositoryRoot + "/locks/queue"
+	registerBranchPattern = "POST " + repositoryRoot + "/branches"
+)
+
 // forwardablePatterns are the routes that read Git objects and store none. A replica whose disk has no room for a
 // repository's latest objects has a peer answer them, with the client's credentials. Lock requests are not
 // among them, because only the client's replica may propose a grant: see repo.LockEvaluationPath.
 var forwardablePatterns = map[string]bool{
-	"GET " + gitRoot + "/info/refs":               true,
-	"POST " + gitRoot + "/git-upload-pack":        true,
-	"POST " + gitRoot + "/" + api.HistoryService:  true,
-	"POST " + repositoryRoot + "/locks/queue":     true,
+	"GET " + gitRoot + "/info/refs":              true,
+	"POST " + gitRoot + "/git-upload-pack":       true,
+	"POST " + gitRoot + "/" + api.HistoryService: true,
+	queuePattern: true,
 	"POST " + repositoryRoot + "/files/check":     true,
 	"POST " + repositoryRoot + "/files/carry":     true,
 	"POST " + repositoryRoot + "/files/positions": true,
 	"POST " + repositoryRoot + "/files/merge":     true,
 	"GET " + repositoryRoot + "/chain":            true,
-	"POST " + repositoryRoot + "/branches":        true,
+	registerBranchPattern:                         true,
 	missingRevisionsPattern:                       true,
 	"POST " + repositoryRoot + "/backup/pack":     true,
 }
@@ -60,7 +66,7 @@ func (h *Handler) readsProvisionalTips(call *exchange, row route) bool {
 // handleOrForward also forwards a request with a small body whose own handler finds the disk full.
 func (h *Handler) handleOrForward(call *exchange, row route) error {
 	if substitute, isFound := h.findSubstitute(call, row); isFound {
-		return h.forwardRequest(call, substitute)
+		return h.forwardRequest(call, row, substitute)
 	}
 	h.announceEpoch(call)
 	if bodySize := call.request.ContentLength; !forwardablePatterns[row.pattern] || bodySize < 0 || bodySize > maxSmallBodySize {
@@ -80,18 +86,43 @@ func (h *Handler) handleOrForward(call *exchange, row route) error {
 	}
 	call.request.Body = io.NopCloser(io.MultiReader(&consumed, body))
 	clear(call.Header())
-	return h.forwardRequest(call, substitute)
+	return h.forwardRequest(call, row, substitute)
 }
 
-func (h *Handler) forwardRequest(call *exchange, substitute peer.Address) error {
-	request, err := peer.NewRequest(call.ctx, call.request.Method, forwardedPrefix+call.request.URL.RequestURI(), call.request.Body)
-	if err != nil {
+// sendToSubstitute returns the response to call, and the last peer that it asked. It repeats a read-only request at
+// other peers, unless the body exceeds maxSmallBodySize.
+func (h *Handler) sendToSubstitute(call *exchange, substitute peer.Address, isReadOnly bool) (response *http.Response, _ peer.Address, err error) {
+	send := func(address peer.Address, body io.Reader) error {
+		request, err := peer.NewRequest(call.ctx, call.request.Method, forwardedPrefix+call.request.URL.RequestURI(), body)
+		if err != nil {
+			return err
+		}
+		request.Header, request.Host, request.ContentLength = call.request.Header.Clone(), call.request.Host, call.request.ContentLength
+		response, err = h.config.Objects.SendPeerRequest(address, request) //nolint:bodyclose // forwardRequest closes it.
 		return err
 	}
-	request.Header, request.Host, request.ContentLength = call.request.Header.Clone(), call.request.Host, call.request.ContentLength
-	response, err := h.config.Objects.SendPeerRequest(substitute, request)
+	body, err := io.ReadAll(io.LimitReader(call.request.Body, maxSmallBodySize+1))
+	switch {
+	case err != nil:
+	case isReadOnly && len(body) <= maxSmallBodySize:
+		substitute, err = h.config.Objects.TrySubstitutes(call.ctx, substitute, func(address peer.Address) error {
+			return send(address, bytes.NewReader(body))
+		})
+	default:
+		err = send(substitute, io.MultiReader(bytes.NewReader(body), call.request.Body))
+	}
+	return response, substitute, err
+}
+
+func (h *Handler) forwardRequest(call *exchange, row route, substitute peer.Address) error {
+	isReadOnly := row.pattern != queuePattern && row.pattern != registerBranchPattern
+	response, substitute, err := h.sendToSubstitute(call, substitute, isReadOnly)
 	if err != nil {
 		h.config.Logger.Warn("cannot forward a request", "path", call.request.URL.Path, "to", substitute.Name, "error", err)
+		if isReadOnly {
+			return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full, and replica %s did not answer for it. Run the command again.",
+				h.config.Node.GetStatus().Name, substitute.Name)
+		}
 		return api.Refusef(api.CodeOutcomeUnknown,
 			"The disk of replica %s is full, and replica %s did not answer for it. The request may or may not have taken effect.",
 			h.config.Node.GetStatus().Name, substitute.Name)

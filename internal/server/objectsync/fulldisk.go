@@ -48,6 +48,27 @@ func (s *Service) FindSubstitute(name string) (_ peer.Address, isFound bool) {
 	})
 }
 
+// TrySubstitutes calls send for substitute and, while that fails, once for each other reachable peer that has caught up.
+// It returns the last peer and its error. The request of send must have no effect.
+func (s *Service) TrySubstitutes(ctx context.Context, substitute peer.Address, send func(peer.Address) error) (peer.Address, error) {
+	triedNames := []string{s.config.Name}
+	for {
+		err := send(substitute)
+		if err == nil || ctx.Err() != nil {
+			return substitute, err
+		}
+		triedNames = append(triedNames, substitute.Name)
+		status := s.getStatus()
+		index := slices.IndexFunc(status.Members, func(member consensus.MemberStatus) bool {
+			return member.IsReachable && !member.IsLearner && !slices.Contains(triedNames, member.Name)
+		})
+		if index < 0 {
+			return substitute, err
+		}
+		substitute = peer.Address{Name: status.Members[index].Name, HostPort: status.Members[index].Address}
+	}
+}
+
 // HasSpaceForPacks reports whether this replica has had room for a repository's pushes, and has room for another large one.
 func (s *Service) HasSpaceForPacks(name string) bool {
 	const largePackBytes = 16 << 20

@@ -50,12 +50,17 @@ func (e *lockEvaluation) getError() error {
 	return nil
 }
 
-// lockThroughPeer is lockLocally with evaluations at substitute.
+// lockThroughPeer is lockLocally with evaluations at substitute, or at another peer if it does not answer.
 func (s *Service) lockThroughPeer(
 	ctx context.Context, substitute peer.Address, request Request, body api.LockRequest,
 ) (api.LockList, *proposedGrant, error) {
 	for {
-		evaluation, err := s.requestLockEvaluation(ctx, substitute, remoteLockRequest{request, body})
+		var evaluation *lockEvaluation
+		var err error
+		substitute, err = s.objects.TrySubstitutes(ctx, substitute, func(address peer.Address) (err error) {
+			evaluation, err = s.requestLockEvaluation(ctx, address, remoteLockRequest{request, body})
+			return err
+		})
 		if err != nil {
 			s.logger.Warn("a peer did not evaluate a lock request", "repository", request.Repository, "peer", substitute.Name, "error", err)
 			return api.LockList{}, nil, api.Refusef(api.CodeUnavailable,
