@@ -36,7 +36,7 @@ apply_mutant() {
     replace_text internal/chain/edit.go 'case !isOnHead:' 'case !isOnHead && record.Holder != pusher:'
     ;;
   reversed_queue) # The last waiter gets a free file.
-    replace_text internal/server/repo/lock.go 'waiters[0].User ==' 'waiters[len(waiters)-1].User =='
+    replace_text internal/server/repo/queuecycle.go 'waiters = waiters[:index]' 'waiters = waiters[index+1:]'
     ;;
   unreported_lock) # A grant may commit after its request was answered as unknown, and its lock stays.
     replace_text internal/server/repo/lock.go 'state.ReplicaFence(replica).Require(w.txn)' ''
