@@ -39,7 +39,7 @@ apply_mutant() {
     replace_text internal/server/repo/queuecycle.go 'waiters = waiters[:index]' 'waiters = waiters[index+1:]'
     ;;
   unreported_lock) # A grant may commit after its request was answered as unknown, and its lock stays.
-    replace_text internal/server/repo/lock.go 'state.ReplicaFence(replica).Require(w.txn)' ''
+    replace_text internal/server/repo/lock.go 'state.ReplicaFence(proposerName).Require(w.txn)' ''
     replace_text internal/server/repo/withdraw.go 's.abandoned.addGrant(grant)' ''
     ;;
   wiped_voter) # A replica with an empty disk takes its old member id back, and no peer objects.
