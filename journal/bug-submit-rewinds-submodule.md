@@ -8,7 +8,7 @@
 
 **Fix.** It is also stale unless it descends from the recorded commit.
 
-**Cost.** A switch of a submodule to a diverged branch, or an update that a shallow submodule cannot trace, needs `git add`. Testing
+**Cost.** A switch of a submodule to a diverged branch needs `git add`. Testing
 only for an ancestor was rejected: a new commit on an outdated checkout undoes the update too.
 
 **Test.** `TestSubmitCommitsAnUpdatedSubmoduleButNotAStaleOne`.

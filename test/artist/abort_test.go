@@ -333,31 +333,36 @@ func TestAbortWithSubmoduleRecursionKeepsAnEditInTheSubmodule(t *testing.T) {
 	}, "git pull --no-rebase", "git causal merge")
 }
 
-// commitFirstOfTwoSteps returns a clone in which "git commit" has concluded the first step of operation, and its earlier HEAD.
-func commitFirstOfTwoSteps(s *studio, operation string) (bob artist, startRevision string) {
-	bob = s.joinWithClone("bob", "a")
+// commitFirstOfTwoSteps returns a clone in which "git commit" has concluded the first step of operation.
+func commitFirstOfTwoSteps(s *studio, operation string) artist {
+	bob := s.joinWithClone("bob", "a")
 	first, second := bob.CommitFile(notes, "first\n"), bob.CommitFile(notes, "second\n")
-	startRevision = bob.CommitFile(notes, "third\n")
+	bob.CommitFile(notes, "third\n")
 	bob.RunExpectingFailure("CONFLICT", "git", operation, first, second)
 	bob.CommitFile(notes, "resolved\n")
-	return bob, startRevision
+	return bob
 }
 
 func TestSubmitRefusesHalfOfSeveralPicksOrReverts(t *testing.T) {
 	runForEachCommand(t, func(s *studio, operation string) {
-		bob, startRevision := commitFirstOfTwoSteps(s, operation)
+		bob := commitFirstOfTwoSteps(s, operation)
+		revision := bob.GetRevision("HEAD")
 
-		bob.runCure(bob.expectRefusal(exitUsage, "submit"))
+		advice := listCures(bob.expectRefusal(exitUsage, "submit"))[0]
+		cures := listCures(bob.RunExpectingFailure("The branch has moved", "sh", "-c", advice))
 
-		require.Equal(s.t, startRevision, bob.GetRevision("HEAD"))
-		s.expectPushed("main", notes, "third\n")
-		require.Equal(s.t, "resolved", bob.RunGit("show", "stash:"+notes))
+		require.Equal(s.t, revision, bob.GetRevision("HEAD"))
+		s.expectPushed("main", notes, seededNotes)
+		bob.RunExpectingFailure("CONFLICT", "sh", "-c", cures[1])
+		bob.CommitFile(notes, "resolved again\n")
+		bob.runCausal("submit")
+		s.expectPushed("main", notes, "resolved again\n")
 	}, "cherry-pick", "revert")
 }
 
 func TestAbortOfAForgottenCherryPickKeepsLaterCommits(t *testing.T) {
 	s := newStudio(t)
-	bob, _ := commitFirstOfTwoSteps(s, "cherry-pick")
+	bob := commitFirstOfTwoSteps(s, "cherry-pick")
 	bob.CommitFile("later.txt", "later\n")
 
 	bob.runCure(bob.expectRefusal(exitUsage, "abort"))

@@ -27,9 +27,18 @@ func (s *Session) Abort(ctx context.Context) (AbortResult, error) {
 	}
 	stashed, err := s.workingCopy.AbortOperation(ctx)
 	if errors.Is(err, workcopy.ErrHeadMoved) {
-		return result, refuse(CodeUsage, "The branch has moved or was pushed since the git "+result.Operation+" stopped. Nothing was changed.",
+		return result, refuse(CodeUsage, "The branch has moved since the git "+result.Operation+" stopped. Nothing was changed.",
 			"Keep the branch as it is, and skip the remaining commits:  git "+result.Operation+" --quit",
 			"Or apply them:  "+formatContinueCommand(result.Operation, nil))
+	}
+	if collision, isCollision := errors.AsType[*workcopy.UntrackedCollisionError](err); isCollision {
+		return result, refuse(CodeLocalEdits,
+			"Canceling the git "+result.Operation+" would delete the untracked "+describePaths(collision.Paths)+". Nothing was changed.",
+			"Move that work out of the working copy, then run:  git causal abort")
+	}
+	if !stashed.Autostash.IsZero() {
+		s.notifyInfo("Your edits from before the git "+result.Operation+" conflict with later ones, and are in a stash.",
+			"Commit or undo the later edits, then get them back:  git stash apply "+stashed.Autostash.String())
 	}
 	if len(stashed.Paths) > 0 {
 		result.StashedPaths, result.Stash = stashed.Paths, stashed.Stash.String()

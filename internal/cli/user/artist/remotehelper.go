@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -18,7 +20,7 @@ import (
 func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Reporter) error {
 	var git gitcli.Runner
 	config, err := git.ReadConfig(ctx)
-	if err != nil {
+	if err := cmp.Or(err, exportWorktree(config)); err != nil {
 		return err
 	}
 	// Git passes each push URL of the remote too, which may name another server.
@@ -81,6 +83,25 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 		}
 	}
 	return err
+}
+
+// exportWorktree sets GIT_WORK_TREE if Git has started inside a Git directory, where it would find no working tree.
+func exportWorktree(config gitcli.Config) error {
+	if os.Getenv("GIT_IMPLICIT_WORK_TREE") != "0" || os.Getenv("GIT_WORK_TREE") != "" || config.Get("core.bare") == "true" {
+		return nil
+	}
+	gitDirectory, err := filepath.Abs(os.Getenv("GIT_DIR"))
+	dotGitPath := gitDirectory
+	// The Git directory of a linked worktree records the path of its .git file.
+	if content, readError := os.ReadFile(filepath.Join(gitDirectory, "gitdir")); readError == nil {
+		if dotGitPath = strings.TrimSpace(string(content)); !filepath.IsAbs(dotGitPath) {
+			dotGitPath = filepath.Join(gitDirectory, dotGitPath)
+		}
+	}
+	if err != nil || filepath.Base(dotGitPath) != ".git" || config.Get("core.worktree") != "" {
+		return err
+	}
+	return errors.Join(os.Setenv("GIT_DIR", gitDirectory), os.Setenv("GIT_WORK_TREE", filepath.Dir(dotGitPath)))
 }
 
 // updateOwnHelper keeps the credential helper's settings current. The next transfer repeats a write that fails.

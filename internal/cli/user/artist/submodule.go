@@ -2,6 +2,7 @@ package artist
 
 import (
 	"context"
+	"strings"
 
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/cli/user/workcopy"
@@ -37,9 +38,11 @@ func (s *Session) refuseUnpushedSubmodules(ctx context.Context, tip oid.ID, opti
 	if len(paths) == 0 {
 		return err
 	}
-	lines := []string{"The commit of submodule " + describePaths(paths) + " is only in this clone. Nothing was pushed."}
+	lines := []string{"The commit of submodule " + describePaths(paths) + " is on no branch of its server. Nothing was pushed."}
 	for _, path := range paths {
 		lines = append(lines, "Push it:  git -C "+explain.QuotePaths(s.workingCopy.GetRelativePath(path))+" push")
 	}
-	return refuse(CodeLocalEdits, append(lines, "Then submit again:  "+options.formatCommand())...)
+	command := options.formatCommand()
+	return refuse(CodeLocalEdits, append(lines, "Then submit again:  "+command,
+		"Or, if its server has that commit under a tag:  git -c push.recurseSubmodules=no "+strings.TrimPrefix(command, "git "))...)
 }

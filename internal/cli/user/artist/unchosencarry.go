@@ -84,11 +84,15 @@ func (s *Session) listRecommittedFiles(ctx context.Context, local localCarries, 
 	if len(isUnedited) == 0 {
 		return nil, nil
 	}
+	isChosen, err := s.findChosenVersions(ctx, local.Tip, history)
+	if err != nil {
+		return nil, err
+	}
 	differences, err := s.workingCopy.ListOwnDifferences(ctx, local.Tip)
 	isRecommitted := map[filekey.Key]bool{}
 	for _, difference := range differences {
 		key := filekey.FromPath(difference.New.Path)
-		isRecommitted[key] = isUnedited[key]
+		isRecommitted[key] = isUnedited[key] && !isChosen[key]
 	}
 	isNeeded := history.FindNeeded(func(key filekey.Key) bool { return isEdited[key] })
 	return history.ListFiles(func(key filekey.Key) bool { return isRecommitted[key] && !isNeeded[key] }), err
@@ -107,7 +111,7 @@ func (s *Session) refuseRecommittedCarries(ctx context.Context, local localCarri
 	options.Land, options.Paths = true, mapSlice(paths, s.workingCopy.GetRelativePath)
 	return refuse(CodeLocalEdits,
 		"Nothing was pushed, because your commits include work from another branch that you have not edited: "+describePaths(paths)+".",
-		"Take it out of them, then try again:  git causal rescue "+explain.QuotePaths(options.Paths...),
+		"If you did not mean to land it, take it out of them, then try again:  git causal rescue "+explain.QuotePaths(options.Paths...),
 		"Or publish that work too:  "+options.formatCommand())
 }
 

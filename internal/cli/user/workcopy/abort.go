@@ -19,6 +19,9 @@ import (
 // squashOperation is an uncommitted squash. Git has no command to continue or abort it.
 const squashOperation = "merge --squash"
 
+// autostashRefName names the stash of merge.autoStash while a merge or squash is unfinished.
+const autostashRefName = "MERGE_AUTOSTASH"
+
 // GetAbortableOperation is GetOperationInProgress, and also reports an uncommitted squash.
 func (c *Copy) GetAbortableOperation() string {
 	operation := c.GetOperationInProgress()
@@ -40,14 +43,16 @@ type uncommittedEdit struct {
 type StashedEdits struct {
 	Stash oid.ID
 	Paths []string
+	// Autostash is the stash of merge.autoStash, if it could not be applied.
+	Autostash oid.ID
 }
 
 // AbortOperation cancels the unfinished Git operation, and keeps the uncommitted edits that Git's own abort
 // would reset. An edit of a version that the abort removes goes to a new stash. Only the resolutions of
 // conflicts in text files are discarded. If it is interrupted, all edits are in the stash.
 func (c *Copy) AbortOperation(ctx context.Context) (StashedEdits, error) {
-	operation, head := c.GetAbortableOperation(), c.Head
-	if err := c.allowSequenceRewind(ctx); err != nil {
+	operation, head, autostash := c.GetAbortableOperation(), c.Head, c.readPseudoRef(autostashRefName)
+	if err := c.checkSequenceHead(operation); err != nil {
 		return StashedEdits{}, err
 	}
 	isUnstaged, err := c.listPathsResetByAbort(ctx, operation)
@@ -77,29 +82,24 @@ func (c *Copy) AbortOperation(ctx context.Context) (StashedEdits, error) {
 	if err != nil {
 		return StashedEdits{}, err
 	}
-	return stashed, c.dropStash(ctx, backup.Stash)
+	index, err := c.findStash(ctx, autostash)
+	if index >= 0 {
+		stashed.Autostash = autostash
+	}
+	return stashed, cmp.Or(err, c.dropStash(ctx, backup.Stash))
 }
 
 // ErrHeadMoved reports that the abort of a cherry-pick or revert of several commits would drop other work.
 var ErrHeadMoved = errors.New("HEAD has moved since the operation stopped")
 
-// allowSequenceRewind lets Git's abort drop the one unpushed commit with which the user has concluded a step
-// of a cherry-pick or revert. After any move of HEAD, Git would keep the finished steps and report success.
-func (c *Copy) allowSequenceRewind(ctx context.Context) error {
-	const safetyName = "sequencer/abort-safety"
-	stoppedAt, operation := cmp.Or(c.readStateIDs(safetyName)...), c.GetOperationInProgress()
+// checkSequenceHead returns ErrHeadMoved after any move of HEAD, for which Git's abort would keep the finished steps and
+// report success. Git records nothing that distinguishes a commit that concludes a step from an unrelated one.
+func (c *Copy) checkSequenceHead(operation string) error {
+	stoppedAt := cmp.Or(c.readStateIDs("sequencer/abort-safety")...)
 	if stoppedAt.IsZero() || stoppedAt == c.Head || (operation != "cherry-pick" && operation != "revert") {
 		return nil
 	}
-	head, headError := c.ReadCommit(c.Head)
-	unpushed, listError := c.ListUnpushed(ctx, c.Head)
-	if err := cmp.Or(headError, listError); err != nil {
-		return err
-	}
-	if len(unpushed) == 0 || !slices.Equal(head.Parents, []oid.ID{stoppedAt}) {
-		return ErrHeadMoved
-	}
-	return os.WriteFile(filepath.Join(c.gitDirectory, safetyName), []byte(c.Head.String()+"\n"), 0o666)
+	return ErrHeadMoved
 }
 
 // listPathsResetByAbort returns the changed paths that Git's abort of operation may overwrite or stop at,
@@ -123,6 +123,7 @@ func (c *Copy) listPathsResetByAbort(ctx context.Context, operation string) (map
 	}
 	isMoved := MatchFiles(moves.ListConnected(func(string) bool { return true }))
 	isUnstaged := map[string]bool{}
+	var untrackedPaths []string
 	for _, change := range changes {
 		versions, err := c.LookUpVersions(change.Path, c.Head, cmp.Or(target, c.Head))
 		if err != nil {
@@ -131,9 +132,58 @@ func (c *Copy) listPathsResetByAbort(ctx context.Context, operation string) (map
 		isUntracked := versions[0].IsAbsent() && versions[1].IsAbsent()
 		if _, isStaged := staged[change.Path]; isStaged || isMoved(change.Path) || (operation != "merge" && operation != squashOperation && !isUntracked) {
 			isUnstaged[change.Path] = isUnstaged[change.Path] || change.isUnstaged
+		} else if isUntracked {
+			untrackedPaths = append(untrackedPaths, change.Path)
 		}
 	}
-	return isUnstaged, nil
+	return isUnstaged, c.checkUntrackedPaths(ctx, untrackedPaths, cmp.Or(target, c.Head), isUnstaged)
+}
+
+// UntrackedCollisionError reports untracked files that an abort would delete to put a file in place of a directory, or the reverse.
+type UntrackedCollisionError struct{ Paths []string }
+
+func (e *UntrackedCollisionError) Error() string {
+	return fmt.Sprintf("the abort would delete the untracked files %q", e.Paths)
+}
+
+// checkUntrackedPaths returns an UntrackedCollisionError for those of untrackedPaths that collide with a file that an abort to
+// the commit target writes. Git's own check misses them in a sparse checkout. isUnstaged is the result of listPathsResetByAbort.
+func (c *Copy) checkUntrackedPaths(ctx context.Context, untrackedPaths []string, target oid.ID, isUnstaged map[string]bool) error {
+	if len(untrackedPaths) == 0 {
+		return nil
+	}
+	if operation := c.GetOperationInProgress(); operation == "cherry-pick" || operation == "revert" {
+		target = cmp.Or(cmp.Or(c.readStateIDs("sequencer/head")...), target)
+	}
+	paths, err := c.ListDifferentPaths(ctx, c.Head, target)
+	if err != nil {
+		return err
+	}
+	written, err := c.LookUpFiles(target, slices.AppendSeq(paths, maps.Keys(isUnstaged)))
+	if err != nil {
+		return err
+	}
+	isFile, isDirectory := map[string]bool{}, map[string]bool{}
+	for _, file := range slices.DeleteFunc(written, func(file File) bool { return !file.Mode.IsBlob() }) {
+		isFile[file.Path] = true
+		for directory := getParent(file.Path); directory != ""; directory = getParent(directory) {
+			isDirectory[directory] = true
+		}
+	}
+	var collidingPaths []string
+	for _, path := range untrackedPaths {
+		isColliding := isDirectory[path]
+		for directory := getParent(path); directory != ""; directory = getParent(directory) {
+			isColliding = isColliding || isFile[directory]
+		}
+		if isColliding {
+			collidingPaths = append(collidingPaths, path)
+		}
+	}
+	if len(collidingPaths) > 0 {
+		return &UntrackedCollisionError{Paths: collidingPaths}
+	}
+	return nil
 }
 
 // listUncommittedEdits returns the edits among the keys of isUnstaged, and stores their content.
@@ -289,10 +339,7 @@ func (c *Copy) abortAndRestoreEdits(
 	if err := c.StageFiles(ctx, unstagedPaths); err != nil {
 		return nil, err
 	}
-	branch, arguments := c.GetOperationBranch(), []string{operation, "--abort"}
-	if operation == squashOperation {
-		arguments = []string{"reset", "--merge"}
-	}
+	branch := c.GetOperationBranch()
 	savedDirectory, err := os.MkdirTemp(c.gitDirectory, "causal-abort-")
 	if err != nil {
 		return nil, err
@@ -305,8 +352,7 @@ func (c *Copy) abortAndRestoreEdits(
 	if err != nil {
 		return nil, err
 	}
-	// With recursion, Git would also reset the edits in a submodule.
-	if err := c.Git.WithSetting("submodule.recurse", "false").Run(ctx, arguments...); err != nil {
+	if err := c.runGitAbort(ctx, operation); err != nil {
 		return nil, err
 	}
 	c.Branch = branch
@@ -338,6 +384,24 @@ func (c *Copy) abortAndRestoreEdits(
 		return displaced, nil
 	}
 	return displaced, c.restoreSavedFiles(ctx, working, staged, savedPaths, current.snapshot)
+}
+
+// runGitAbort runs Git's abort of operation. For a squash, it runs the steps of "git merge --abort".
+func (c *Copy) runGitAbort(ctx context.Context, operation string) error {
+	// With recursion, Git would also reset the edits in a submodule.
+	git := c.Git.WithSetting("submodule.recurse", "false")
+	if operation != squashOperation {
+		return git.Run(ctx, operation, "--abort")
+	}
+	autostash := c.readPseudoRef(autostashRefName)
+	if err := git.Run(ctx, "reset", "--merge"); err != nil || autostash.IsZero() {
+		return err
+	}
+	// The reset has added autostash to the stash list, where it stays if a later edit blocks it.
+	if git.Run(ctx, "stash", "apply", "--quiet", autostash.String()) == nil {
+		return c.dropStash(ctx, autostash)
+	}
+	return nil
 }
 
 // saveWorkingFiles links or copies those of paths that are on disk into directory, and returns the new location of each.
@@ -421,10 +485,18 @@ func (c *Copy) stashEdits(ctx context.Context, head oid.ID, edits []uncommittedE
 	return StashedEdits{Stash: stash, Paths: listEditPaths(edits)}, c.Git.Run(ctx, "stash", "store", "--message", message, stash.String())
 }
 
+// findStash returns the index of stash in the stash list, or -1.
+func (c *Copy) findStash(ctx context.Context, stash oid.ID) (int, error) {
+	if stash.IsZero() {
+		return -1, nil
+	}
+	output, err := c.Git.Read(ctx, "stash", "list", "--no-show-signature", "--format=%H")
+	return slices.Index(strings.Fields(output), stash.String()), err
+}
+
 // dropStash removes the entry for stash, if there is one.
 func (c *Copy) dropStash(ctx context.Context, stash oid.ID) error {
-	output, err := c.Git.Read(ctx, "stash", "list", "--no-show-signature", "--format=%H")
-	index := slices.Index(strings.Fields(output), stash.String())
+	index, err := c.findStash(ctx, stash)
 	if err != nil || index < 0 {
 		return err
 	}

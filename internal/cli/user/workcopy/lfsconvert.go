@@ -12,11 +12,11 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-// MatchLFSAttributes returns files with the same content, each as an LFS pointer exactly if HEAD gives its path the LFS filter.
+// MatchLFSAttributes returns files with the same content, each as an LFS pointer exactly if "git add" would apply the LFS filter to its path.
 // A version that HEAD already has at that path is unchanged.
 func (c *Copy) MatchLFSAttributes(ctx context.Context, files []File) ([]File, error) {
 	paths := listFilePaths(files)
-	attributesFiles, err := c.LookUpFiles(c.Head, listAttributesPaths(paths))
+	attributesFiles, err := c.readEffectiveAttributes(ctx, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +50,24 @@ func (c *Copy) MatchLFSAttributes(ctx context.Context, files []File) ([]File, er
 		}
 	}
 	return converted, nil
+}
+
+// readEffectiveAttributes returns the attributes files of paths: those on disk, and the index's version of the others.
+func (c *Copy) readEffectiveAttributes(ctx context.Context, paths []string) ([]File, error) {
+	var pathsOnDisk, otherPaths []string
+	for _, path := range listAttributesPaths(paths) {
+		if c.IsOnDisk(path) {
+			pathsOnDisk = append(pathsOnDisk, path)
+		} else {
+			otherPaths = append(otherPaths, path)
+		}
+	}
+	working, err := c.ReadWorkingFiles(ctx, pathsOnDisk, true)
+	if err != nil {
+		return nil, err
+	}
+	staged, err := c.readStagedFiles(ctx, otherPaths)
+	return append(working, staged...), err
 }
 
 // storeLFSContent stores the object that file points to as a blob.

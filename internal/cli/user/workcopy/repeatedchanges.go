@@ -45,6 +45,11 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 		}
 		filesByOutcome[outcome] = append(filesByOutcome[outcome], file)
 	}
+	if conflicts := filesByOutcome[seriesConflicts]; side != merge.Ours && len(conflicts) > 0 {
+		if filesByOutcome[seriesConflicts], err = c.removeRenamedFiles(ctx, conflicts, merge.Base, merge.Ours); err != nil {
+			return err
+		}
+	}
 	files := slices.Concat(filesByOutcome[seriesConflicts], filesByOutcome[seriesMerged])
 	paths := make([]string, len(files))
 	for index, file := range files {
@@ -62,6 +67,23 @@ func (c *Copy) mergeRepeatedChanges(ctx context.Context, merge *Merge, side oid.
 		return err
 	}
 	return c.addHiddenConflicts(ctx, merge, filesByOutcome[seriesSharesVersion])
+}
+
+// removeRenamedFiles removes those of files that tip has renamed since base. The source of a rename is no copy of a delete.
+func (c *Copy) removeRenamedFiles(ctx context.Context, files []File, base, tip oid.ID) ([]File, error) {
+	current, err := c.LookUpFiles(tip, listFilePaths(files))
+	if err != nil || !slices.ContainsFunc(current, File.IsAbsent) {
+		return files, err
+	}
+	output, err := c.Git.Read(ctx, "diff-tree", "-r", "-z", "--name-status", "--find-renames", "--diff-filter=R", base.String(), tip.String())
+	isRenamed := map[string]bool{}
+	// Each record has a status, a source and a destination.
+	for record := range slices.Chunk(gitcli.SplitFields(output), 3) {
+		if len(record) == 3 {
+			isRenamed[record[1]] = true
+		}
+	}
+	return slices.DeleteFunc(files, func(file File) bool { return isRenamed[file.Path] }), err
 }
 
 // AddIncomingRevertConflicts adds a conflict to merge, a result of MergeLandedWork, for each

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"context"
 	"os"
+	"slices"
 
 	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/object"
@@ -55,7 +56,7 @@ func (c *Copy) isSubmoduleStale(ctx context.Context, path string, recorded oid.I
 		return false, err
 	}
 	// The command also fails if the submodule has not fetched the recorded commit.
-	if submodule.Run(ctx, "merge-base", "--is-ancestor", recorded.String(), checkedOut.String()) != nil {
+	if submodule.Run(ctx, "merge-base", "--is-ancestor", recorded.String(), checkedOut.String()) != nil && !isShallowUpdate(ctx, submodule, recorded) {
 		return true, ctx.Err()
 	}
 	commits, err := readIDs(ctx, c.Git, "rev-list", "--walk-reflogs", "--max-count="+maxReflogEntries, "HEAD", "--")
@@ -63,6 +64,15 @@ func (c *Copy) isSubmoduleStale(ctx context.Context, path string, recorded oid.I
 		return false, err
 	}
 	return c.hasRecordedCommit(commits, path, checkedOut)
+}
+
+// isShallowUpdate reports whether submodule is shallow, so that it cannot prove ancestry, and has had the commit recorded checked out.
+func isShallowUpdate(ctx context.Context, submodule gitcli.Runner, recorded oid.ID) bool {
+	if isShallow, err := submodule.Read(ctx, "rev-parse", "--is-shallow-repository"); err != nil || isShallow != "true" {
+		return false
+	}
+	commits, err := readIDs(ctx, submodule, "rev-list", "--walk-reflogs", "--max-count="+maxReflogEntries, "HEAD", "--")
+	return err == nil && slices.Contains(commits, recorded)
 }
 
 func (c *Copy) hasRecordedCommit(commits []oid.ID, path string, submoduleCommit oid.ID) (bool, error) {
