@@ -55,6 +55,13 @@ func RefuseUnconfirmedChange(path, branch string) *api.Refusal {
 		"Your commits are kept. Submit them again once the replica has reconnected.")
 }
 
+// RefuseUnconfirmedCommit refuses a submit at a replica without a majority, whose tip has revision through another user's push.
+func RefuseUnconfirmedCommit(revision, branch string) error {
+	return api.Refusef(api.CodeNoQuorum, "This office's branch %s has commit %s only through another user's provisional push. "+
+		"The replica cannot reach a majority, so it cannot tell whether that push will land.\n"+
+		"Your commits are kept. Submit them again once the replica has reconnected.", FormatName(branch), revision)
+}
+
 // RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.
 // isConflict reports that the other side built on that change, and isPushed that a branch has the original commit.
 func RefuseLostRevert(path, branch, mergeRevision string, isConflict, isPushed bool) *api.Refusal {

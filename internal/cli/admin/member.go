@@ -87,6 +87,8 @@ func newMemberRemoveCommand(remote *connection) *cobra.Command {
 				return err
 			}
 			command.PrintErrf("Removed %s. Stop its process, delete its peer key, and remove it from [peer.seeds] on the other replicas.\n", arguments[0])
+			command.PrintErrln(`Keep the "provisional" directory of its data directory unless it is empty: no other replica has those pushes. ` +
+				"docs/operations.md says how to replay them.")
 			return nil
 		})
 	command.Flags().BoolVar(&skipsLost, "skip-lost", false, "give up the objects that only a replica that does not answer can have")

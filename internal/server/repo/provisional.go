@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/blobstore"
@@ -39,6 +40,9 @@ func (s *Service) pushProvisionally(ctx context.Context, request Request, attemp
 func (s *Service) journalPush(ctx context.Context, request Request, attempt *pushAttempt) (pushID string, err error) {
 	if err := ctx.Err(); err != nil {
 		return "", err
+	}
+	if status := s.getStatus(); errors.Is(status.Err, consensus.ErrRemoved) {
+		return "", api.Refusef(api.CodeNoQuorum, "Replica %s was removed from the cluster, and takes no push. Use another replica.", status.Name)
 	}
 	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
@@ -108,6 +112,7 @@ func (s *Service) appendProvisionalPush(
 		if push.Updates, err = objects.checkProvisionalUpdates(attempt); err != nil {
 			return err
 		}
+		push.setNewBranchScopes(s.listOrderedEntries(request.Repository))
 		push.smallPack, err = objects.buildJournalPack(rules, listNewTips(attempt.commands), earlier.Git)
 		return err
 	})
@@ -121,6 +126,24 @@ func (s *Service) appendProvisionalPush(
 	}
 	push.LFSObjects = slices.DeleteFunc(push.LFSObjects, func(needed blobstore.Object) bool { return isJournaled[needed.ID] })
 	return s.storeProvisionalPush(ctx, attempt, push)
+}
+
+// setNewBranchScopes sets NewBranchScope in each update. Only the plan of a branch's creation has seen its option "scope".
+func (p *provisionalPush) setNewBranchScopes(earlierEntries []*pushjournal.Entry) {
+	plannedScopes := map[string]string{}
+	for _, branch := range p.plan.Branches {
+		plannedScopes[state.BranchPrefix+branch.Branch] = branch.Scope
+	}
+	for index := range p.Updates {
+		update := &p.Updates[index]
+		if update.OldTip.IsZero() {
+			update.NewBranchScope = plannedScopes[string(update.Ref)]
+			continue
+		}
+		for _, earlier := range iterateUpdates(earlierEntries, string(update.Ref)) {
+			update.NewBranchScope = earlier.NewBranchScope
+		}
+	}
 }
 
 // checkProvisionalPush fills in the objects of push. It checks the commits that

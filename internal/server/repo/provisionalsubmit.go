@@ -3,11 +3,14 @@ package repo
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/pushjournal"
+	"causal.example/causal/internal/storage/state"
 )
 
 // submitProvisionally handles a submit without a majority as a push to the tip
@@ -62,11 +65,99 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 		if next.rebuilt, err = next.rebuild(objects, rules, visibleTip, next.incoming); err != nil {
 			return err
 		}
+		if visibleTip != committedTip {
+			if err := next.checkOmittedCommits(objects, entries, committedTip); err != nil {
+				return err
+			}
+		}
 		attempt = next.newAttempt(next.incoming)
 		attempt.startSequence, attempt.submittedCommits = current.view.GetSequence(), next.rebuilt.unlanded
 		return nil
 	})
 	return attempt, err
+}
+
+// checkOmittedCommits refuses the submit if u.rebuilt omits one of its commits because another user's
+// entry has it. If that entry diverged, nothing would land the commit or tell the submitter.
+func (u *submit) checkOmittedCommits(objects *history, entries []*pushjournal.Entry, committedTip oid.ID) error {
+	commits, err := u.listUnpulledCommits(objects, entries, committedTip)
+	if err != nil {
+		return err
+	}
+	isJournaled := map[oid.ID]bool{}
+	for _, commit := range u.rebuilt.unlanded {
+		isJournaled[commit] = true
+	}
+	var ownUpdates []pushjournal.Update
+	for entry, update := range iterateUpdates(entries, u.refName) {
+		if entry.User == u.request.Caller.Name {
+			ownUpdates = append(ownUpdates, update)
+			for _, commit := range update.SubmittedCommits {
+				isJournaled[commit] = true
+			}
+		}
+	}
+	if !committedTip.IsZero() {
+		// What has landed on committedTip depends on no entry.
+		ownUpdates = append(ownUpdates, pushjournal.Update{NewTip: committedTip})
+	}
+	for _, commit := range commits {
+		if isJournaled[commit] {
+			continue
+		}
+		isAdded, err := objects.isAddedByUpdates(u.refName, commit, ownUpdates)
+		if err != nil {
+			return err
+		}
+		if !isAdded {
+			return explain.RefuseUnconfirmedCommit(commit.String(), state.GetBranchName(u.refName))
+		}
+	}
+	return nil
+}
+
+// listUnpulledCommits returns u.tip, and its ancestors that are in neither committedTip nor a provisional tip that it descends from.
+func (u *submit) listUnpulledCommits(objects *history, entries []*pushjournal.Entry, committedTip oid.ID) ([]oid.ID, error) {
+	base, indexByTip := committedTip, map[oid.ID]int{}
+	for _, update := range iterateUpdates(entries, u.refName) {
+		base = cmp.Or(base, update.NewTip)
+		indexByTip[update.NewTip] = len(indexByTip) + 1
+	}
+	commits, err := objects.listExclusiveCommits(u.incoming.Reader, u.tip, base)
+	if err != nil || len(commits) == 0 {
+		return []oid.ID{u.tip}, err
+	}
+	var pulledTip oid.ID
+	for _, commit := range commits {
+		if commit != u.tip && indexByTip[commit] > indexByTip[pulledTip] {
+			pulledTip = commit
+		}
+	}
+	if pulledTip.IsZero() {
+		return commits, nil
+	}
+	return u.incoming.ListCommits(objects.ctx, []oid.ID{u.tip}, func(commit oid.ID) (bool, error) {
+		if isPulled, err := objects.IsAncestor(commit, pulledTip); isPulled || err != nil {
+			return isPulled, err
+		}
+		return objects.IsAncestor(commit, base)
+	})
+}
+
+// isAddedByUpdates reports whether commit has landed on the NewTip of one of updates, and not on its OldTip.
+func (h *history) isAddedByUpdates(refName string, commit oid.ID, updates []pushjournal.Update) (bool, error) {
+	for _, update := range slices.Backward(updates) {
+		isAdded, err := h.hasLanded(refName, commit, update.NewTip)
+		if isAdded && !update.OldTip.IsZero() {
+			var isInOldTip bool
+			isInOldTip, err = h.hasLanded(refName, commit, update.OldTip)
+			isAdded = !isInOldTip
+		}
+		if isAdded || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // findCommittedRevision returns the revision that the submit became, or oid.Zero unless all its commits have landed on committedTip.

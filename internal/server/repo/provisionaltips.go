@@ -2,6 +2,7 @@ package repo
 
 import (
 	"cmp"
+	"iter"
 
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
@@ -18,6 +19,19 @@ func collectTips(entries []*pushjournal.Entry) map[string]oid.ID {
 		}
 	}
 	return tips
+}
+
+// iterateUpdates yields the updates of refName in entries, in order, each with its entry.
+func iterateUpdates(entries []*pushjournal.Entry, refName string) iter.Seq2[*pushjournal.Entry, pushjournal.Update] {
+	return func(yield func(*pushjournal.Entry, pushjournal.Update) bool) {
+		for _, entry := range entries {
+			for _, update := range entry.Updates {
+				if string(update.Ref) == refName && !yield(entry, update) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // findServableTip returns a ref's committed tip, or an earlier one if the

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
@@ -137,9 +138,14 @@ func (s *session) formatKeptRef(prefix string, entry *pushjournal.Entry, updateI
 	return name
 }
 
-// isRewritten reports whether the branch was deleted or forced since update was journaled.
+// isRewritten reports whether the branch was deleted, forced, or created in another scope since update was journaled.
 func (h *history) isRewritten(update pushjournal.Update) bool {
 	refName := string(update.Ref)
+	if update.NewBranchScope != "" {
+		if branch, exists := h.keys.Branch(refName).Get(h.txn); exists && branch.Scope != update.NewBranchScope {
+			return true
+		}
+	}
 	// Epoch 0 is a new branch, or one that an earlier journal entry created.
 	isForced := update.BranchEpoch != 0 && update.BranchEpoch != h.keys.Branch(refName).GetVersion(h.txn)
 	return isForced || h.keys.BranchDeletion(refName).GetVersion(h.txn) > update.DeletionVersion
@@ -184,7 +190,9 @@ func (h *history) buildReplayedTip(
 	replay := updateReplay{
 		history: h, commitPartition: partition, update: update, tip: tip,
 		hasPulledCommits: len(partition.unlanded)+len(partition.copied) < len(commits),
-		merger:           treemerge.Merger{Workspace: workspace, Source: workspace.Reader, MergesText: true},
+		merger: treemerge.Merger{
+			Workspace: workspace, Source: workspace.Reader, MergesText: true, AttributeCommits: []oid.ID{tip, update.NewTip},
+		},
 	}
 	newTip, isCopy, err = replay.applyCommits()
 	_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
@@ -218,9 +226,12 @@ func (r updateReplay) applyCommits() (newTip oid.ID, isCopy bool, err error) {
 		return r.update.NewTip, false, nil
 	case hasOldTip && len(duplicates) == 0:
 		newTip, err = r.mergeCommits(isLinear && len(r.copied) == 0)
+		if err == nil {
+			err = r.checkLaterPushes(newTip, isLinear)
+		}
 		return newTip, false, err
 	}
-	if err := r.checkIndependence(r.update, r.tip); err != nil {
+	if err := r.checkIndependence(r.update, r.unlanded, r.tip); err != nil {
 		return oid.Zero, false, err
 	}
 	if isLinear {
@@ -228,7 +239,36 @@ func (r updateReplay) applyCommits() (newTip oid.ID, isCopy bool, err error) {
 	} else {
 		newTip, err = r.squashCommits()
 	}
+	if err == nil {
+		err = r.checkLaterPushes(newTip, isLinear)
+	}
 	return newTip, true, err
+}
+
+// checkLaterPushes refuses newTip if the replay of a later push would undo a change that both update and tip make.
+// That replay could no longer tell that the change is also another office's.
+func (r updateReplay) checkLaterPushes(newTip oid.ID, isLinear bool) error {
+	base := r.update.OldTip
+	if isLinear {
+		parents, err := r.git.GetParents(r.unlanded[0])
+		if err != nil {
+			return err
+		}
+		base = parents[0]
+	}
+	listLaterTips := sync.OnceValue(func() (tips []oid.ID) {
+		isLater := false
+		for _, update := range iterateUpdates(r.listOrderedEntries(r.request.Repository), string(r.update.Ref)) {
+			if isLater {
+				tips = append(tips, update.NewTip)
+			}
+			isLater = isLater || update.NewTip == r.update.NewTip
+		}
+		// A damaged entry has no commits to replay.
+		return slices.DeleteFunc(tips, func(tip oid.ID) bool { return !r.git.HasObject(tip) })
+	})
+	merge := treemerge.CompletedMerge{Base: base, Tip: r.tip, Other: r.update.NewTip, Result: newTip}
+	return r.merger.CheckLaterChanges(r.ctx, merge, listLaterTips)
 }
 
 // mergeCommits returns a merge of update into tip. isSeries reports that the unlanded commits are linear and end at update.NewTip.

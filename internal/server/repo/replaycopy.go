@@ -134,16 +134,28 @@ func (r updateReplay) squashCommits() (oid.ID, error) {
 }
 
 // checkIndependence refuses an update that may need a commit which it builds on and tip lacks:
-// one of a diverged push of the same user, or one that changed a file which update changes.
-func (h *history) checkIndependence(update pushjournal.Update, tip oid.ID) error {
+// one of a diverged push of the same user, one by the author of a commit in unlanded, or one that changed a file which update changes.
+func (h *history) checkIndependence(update pushjournal.Update, unlanded []oid.ID, tip oid.ID) error {
 	refName := string(update.Ref)
 	earlierCommits, err := h.listExclusiveCommits(h.git, update.OldTip, tip)
 	if err != nil {
 		return err
 	}
-	isChanged := map[string]bool{}
+	// The net diff lacks a change that both update.OldTip and a commit in unlanded make.
+	changeCounts, err := treemerge.CountChanges(h.ctx, h.git, unlanded)
+	if err != nil {
+		return err
+	}
+	isAuthor := map[string]bool{}
+	for _, id := range unlanded {
+		commit, err := h.git.ReadCommit(id)
+		if err != nil {
+			return err
+		}
+		isAuthor[commit.Author.Email] = true
+	}
 	err = h.git.DiffCommits(h.ctx, update.OldTip, update.NewTip, func(change gitstore.Change) error {
-		isChanged[change.Path] = true
+		changeCounts[change.Path]++
 		return nil
 	})
 	if err != nil {
@@ -153,17 +165,17 @@ func (h *history) checkIndependence(update pushjournal.Update, tip oid.ID) error
 	dependent := api.Refusef(api.CodeRefMoved, "The push that it builds on could not be replayed.")
 	for _, commit := range earlierCommits {
 		hasLanded, landedError := h.hasLanded(refName, commit, tip)
-		parents, parentsError := h.git.GetParents(commit)
-		switch err := cmp.Or(landedError, parentsError); {
+		earlier, readError := h.git.ReadCommit(commit)
+		switch err := cmp.Or(landedError, readError); {
 		case err != nil:
 			return err
 		case hasLanded:
 			continue
-		case len(parents) == 0, slices.Contains(ownDiverged, commit.String()):
+		case len(earlier.Parents) == 0, isAuthor[earlier.Author.Email], slices.Contains(ownDiverged, commit.String()):
 			return dependent
 		}
-		err := h.git.DiffCommits(h.ctx, parents[0], commit, func(change gitstore.Change) error {
-			if isChanged[change.Path] {
+		err := h.git.DiffCommits(h.ctx, earlier.Parents[0], commit, func(change gitstore.Change) error {
+			if changeCounts[change.Path] > 0 {
 				return dependent
 			}
 			return nil

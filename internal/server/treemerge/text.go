@@ -7,9 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
+	"causal.example/causal/internal/chain/filekey"
+	"causal.example/causal/internal/git/gitattr"
 	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/storage/gitstore"
 )
 
@@ -21,6 +26,11 @@ func (m Merger) mergeText(ctx context.Context, change gitstore.Change, current g
 	overlap := &OverlapError{Path: change.Path}
 	if !m.MergesText || !current.Mode.IsRegular() || change.Old.Mode != current.Mode || change.New.Mode != current.Mode {
 		return gitstore.Entry{}, overlap
+	}
+	for _, commit := range m.AttributeCommits {
+		if err := m.checkMergeAttribute(ctx, commit, change.Path); err != nil {
+			return gitstore.Entry{}, err
+		}
 	}
 	directory, err := os.MkdirTemp("", "causald-merge-")
 	if err != nil {
@@ -52,6 +62,40 @@ func (m Merger) mergeText(ctx context.Context, change gitstore.Change, current g
 	}
 	id, err := m.Workspace.WriteObject(object.TypeBlob, merged)
 	return gitstore.Entry{Mode: current.Mode, ID: id}, err
+}
+
+// checkMergeAttribute returns an *OverlapError unless the attributes in commit select one of Git's line merges for path.
+func (m Merger) checkMergeAttribute(ctx context.Context, commit oid.ID, path string) error {
+	files, err := m.Workspace.ListAttributeFiles(ctx, commit)
+	if err != nil {
+		return err
+	}
+	overlap := &OverlapError{Path: path}
+	var applicable []gitattr.File
+	var totalSize int64
+	for _, file := range files {
+		if !strings.HasPrefix(path, strings.TrimSuffix(file.Path, gitattr.FileName)) {
+			continue
+		}
+		size, err := m.Workspace.GetSize(file.ID)
+		if err != nil {
+			return err
+		}
+		if totalSize += size; totalSize > gitattr.MaxTotalSize {
+			return overlap
+		}
+		content, err := m.Workspace.ReadBlob(file.ID)
+		if err != nil {
+			return err
+		}
+		applicable = append(applicable, gitattr.File{Path: file.Path, Content: content})
+	}
+	matcher, err := gitattr.NewMatcher(applicable)
+	lineMergeStates := []gitattr.State{gitattr.Unspecified, gitattr.Set, "=text", "=union"}
+	if err != nil || !slices.Contains(lineMergeStates, matcher.Lookup(filekey.FromPath(path)).Merge) {
+		return overlap
+	}
+	return nil
 }
 
 func (m Merger) readText(entry gitstore.Entry) (content []byte, isText bool, err error) {

@@ -36,6 +36,8 @@ type Merger struct {
 	// MergesText allows a clean line merge of a text file that both sides changed, and an identical write.
 	// An identical delete stays an overlap, because it may be half of a move.
 	MergesText bool
+	// AttributeCommits are the commits whose attributes must all allow the line merge of a file.
+	AttributeCommits []oid.ID
 	// Originals, if not nil, receives from Rebase the original of each commit that it writes.
 	Originals map[oid.ID]oid.ID
 }

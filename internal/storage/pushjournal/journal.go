@@ -58,6 +58,8 @@ type Update struct {
 	BranchEpoch uint64 `json:"branch_epoch"`
 	// DeletionVersion is the version of the branch's last deletion or forced update that the replica knew of, or 0.
 	DeletionVersion uint64 `json:"deletion_version,omitempty"`
+	// NewBranchScope is the planned scope of a branch that this entry or an earlier one creates, or "".
+	NewBranchScope string `json:"new_branch_scope,omitempty"`
 	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
 	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
 }

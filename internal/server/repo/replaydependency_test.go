@@ -1,0 +1,190 @@
+package repo_test
+
+import (
+	"crypto/sha1"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/storage/datadir"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestPushThatSharesAChangeWithADivergedPushDiverges(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob, carol := repository.Clone("alice", "a"), repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	tip := alice.CommitFile(script, "alice\n")
+	alice.RunGit("push")
+	carol.CommitFile(script, "carol\n")
+	carol.CommitFile("config.txt", "fixed\n")
+	pushProvisionally(t, carol, "main")
+	bob.CommitFile("config.txt", "fixed\n")
+	bob.CommitFile("bob.txt", "bob\n")
+	bob.RunGit("pull", "--no-edit")
+	pushProvisionally(t, bob, "main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	require.Equal(t, tip+"\trefs/heads/main", bob.RunGit("ls-remote", "--heads", "origin"))
+	require.Contains(t, bob.RunGit("ls-remote", "origin", "refs/diverged/*"), bob.GetRevision("HEAD"))
+}
+
+func TestProvisionalSubmitDoesNotRelyOnAnotherUsersPushOfItsCommit(t *testing.T) {
+	t.Parallel()
+	const refusal = "only through another user's provisional push"
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob, carol := repository.Clone("alice", "a"), repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	bob.CommitFile("library.txt", "library\n")
+	bob.RunGit("push", "origin", "HEAD:refs/heads/topic")
+	cutOffReplicaC(cluster)
+	tip := alice.CommitFile(script, "alice\n")
+	alice.RunGit("push")
+	carol.RunGit("pull", "origin", "topic")
+	carol.CommitFile(script, "carol\n")
+	pushProvisionally(t, carol, "main")
+
+	bob.RunExpectingFailure(refusal, "git", "push", "origin", "HEAD:refs/for/main")
+	second := bob.CommitFile("caller.txt", "caller\n")
+	bob.RunExpectingFailure(refusal, "git", "push", "origin", "HEAD:refs/for/main")
+	// After a pull the submit is accepted, and diverges with the push that has its first commit.
+	bob.RunGit("pull", "--no-edit")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	healAndWaitForEmptyJournal(t, cluster)
+	require.Equal(t, tip+"\trefs/heads/main", bob.RunGit("ls-remote", "origin", "main"))
+	require.Contains(t, bob.RunGit("ls-remote", "origin", "refs/diverged/*"), bob.GetRevision("HEAD"))
+
+	bob.RunGit("reset", "--hard", second)
+	submitHead(t, bob)
+	bob.RunGit("fetch")
+	bob.RunGit("reset", "--hard", "origin/main")
+	requireContent(t, bob, "library.txt", "library\n")
+	requireContent(t, bob, "caller.txt", "caller\n")
+}
+
+func TestReplayOfALaterPushDoesNotUndoAnEqualChangeOfTheMajority(t *testing.T) {
+	t.Parallel()
+	const original, fixed = "1\n2\n3\n4\n5\n6\n7\n", "one\n2\n3\n4\n5\n6\n7\n"
+	const twoHunks, extended = "one\n2\n3\n4\n5\n6\nseven\n", "one\n2\n3\nfour\n5\n6\n7\n"
+	cases := map[string]struct {
+		majority, expected string
+		provisional        []string
+	}{
+		"same-file":  {fixed, fixed, []string{fixed, original}},
+		"same-hunk":  {twoHunks, twoHunks, []string{fixed, extended, original}},
+		"later-edit": {fixed, extended, []string{fixed, extended}},
+		"own-revert": {fixed, fixed, []string{"1\n2\n3\nfour\n5\n6\n7\n", original}},
+	}
+	cluster := startPartitionableCluster(t)
+	repository := cluster.NewRepository()
+	base := repository.Seed(map[string]string{script: original})
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	for branch := range cases {
+		carol.RunGit("push", "origin", "HEAD:refs/heads/"+branch)
+	}
+	cutOffReplicaC(cluster)
+	for branch, versions := range cases {
+		alice.RunGit("reset", "--hard", base)
+		alice.CommitFile(script, versions.majority)
+		alice.RunGit("push", "origin", "HEAD:"+branch)
+		carol.RunGit("reset", "--hard", base)
+		for _, content := range versions.provisional {
+			carol.CommitFile(script, content)
+			pushProvisionally(t, carol, "HEAD:"+branch)
+		}
+	}
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	carol.RunGit("fetch")
+	for branch, versions := range cases {
+		carol.RunGit("reset", "--hard", "origin/"+branch)
+		requireContent(t, carol, script, versions.expected)
+	}
+	diverged, _, err := repository.NewClient("carol", "c").ListDiverged(t.Context(), "carol")
+	require.NoError(t, err)
+	countsByBranch := map[string]int{}
+	for _, ref := range diverged {
+		countsByBranch[ref.Branch]++
+	}
+	require.Equal(t, map[string]int{"same-file": 2, "same-hunk": 3}, countsByBranch)
+}
+
+func TestReplayDoesNotLandOnABranchOfTheSameNameInAnotherScope(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	tip := alice.CommitFile("release.txt", "release\n")
+	for _, branch := range []string{"release", "fix"} {
+		alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/"+branch)
+	}
+	pushProvisionally(t, carol, "HEAD:refs/heads/fix")
+	commit := carol.CommitFile("experiment.txt", "experiment\n")
+	pushProvisionally(t, carol, "HEAD:fix")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	require.Equal(t, tip+"\trefs/heads/fix", carol.RunGit("ls-remote", "origin", "fix"))
+	require.Contains(t, carol.RunGit("ls-remote", "origin", "refs/diverged/*"), commit)
+}
+
+func TestReplayMergesNoLinesOfAFileWhoseMergeAttributeIsUnset(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository := cluster.NewRepository()
+	repository.Seed(map[string]string{".gitattributes": "*.sum -merge -lockable\n", "packages.sum": "1\n2\n3\n4\n5\n"})
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	tip := alice.CommitFile("packages.sum", "alice\n2\n3\n4\n5\n")
+	alice.RunGit("push")
+	commit := carol.CommitFile("packages.sum", "1\n2\n3\n4\ncarol\n")
+	pushProvisionally(t, carol, "main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	require.Equal(t, tip+"\trefs/heads/main", carol.RunGit("ls-remote", "--heads", "origin"))
+	require.Contains(t, carol.RunGit("ls-remote", "origin", "refs/diverged/*"), commit)
+}
+
+func TestRemovedReplicaDoesNotJournalAPushInFlight(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	repository.Clone("carol", "c")
+	command := strings.Repeat("0", len(base)) + " " + base + " refs/heads/topic\x00report-status side-band-64k"
+	const packHeader = "PACK\x00\x00\x00\x02\x00\x00\x00\x00"
+	body := fmt.Sprintf("%04x%s0000%s%s", len(command)+4, command, packHeader, sha1.Sum([]byte(packHeader)))
+
+	_, reply := sendAs(t, cluster, "carol", http.MethodPost, repository.GetURL("c")+"/git-receive-pack", body, func() {
+		_, err := repository.NewClient("admin", "a").RemoveMember(t.Context(), "c")
+		require.NoError(t, err)
+		cluster.WaitForQuorumLoss("c")
+	})
+
+	require.Contains(t, reply, "was removed from the cluster")
+	require.Empty(t, listJournalEntries(t, cluster))
+}
+
+// listJournalEntries returns the directories in the provisional journal of replica c.
+func listJournalEntries(t *testing.T, cluster *testcluster.Cluster) []string {
+	t.Helper()
+	entries, err := filepath.Glob(filepath.Join(cluster.GetReplica("c").DataDirectory, string(datadir.PartProvisional), "*"))
+	require.NoError(t, err)
+	return entries
+}
+
+func healAndWaitForEmptyJournal(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	cluster.Heal()
+	cluster.WaitForReplicas("c")
+	testcluster.WaitUntil(t, "replica c has replayed its journal", func() bool { return len(listJournalEntries(t, cluster)) == 0 })
+}
