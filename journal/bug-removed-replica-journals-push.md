@@ -12,3 +12,6 @@ directory.
 **Cost and limits.** A replica that is removed while it is cut off cannot know, so the admin must move its entries.
 
 **Test.** `TestRemovedReplicaDoesNotJournalAPushInFlight`.
+
+**Failed attempt.** The first check was for `Status.Err` being `ErrRemoved`. The test passed and the tester's script still failed: the pending
+commands fail while the error is `ErrMustRejoin`. The check now reads the member table.

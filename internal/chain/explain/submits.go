@@ -62,6 +62,13 @@ func RefuseUnconfirmedCommit(revision, branch string) error {
 		"Your commits are kept. Submit them again once the replica has reconnected.", FormatName(branch), revision)
 }
 
+// RefuseUnauthorizedCommit refuses a submit that would land diverged. The submitter's own commits follow baseRevision.
+func RefuseUnauthorizedCommit(diverged api.DivergedRef, branch, baseRevision string) error {
+	return api.Refusef(api.CodeForbidden, "This submit includes commit %.12s, which %s pushed provisionally without valid access.\n"+
+		"To allow it, an admin deletes %s.\nTo omit it, run this and submit again:  %s",
+		diverged.Revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision))
+}
+
 // RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.
 // isConflict reports that the other side built on that change, and isPushed that a branch has the original commit.
 func RefuseLostRevert(path, branch, mergeRevision string, isConflict, isPushed bool) *api.Refusal {

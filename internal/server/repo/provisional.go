@@ -41,7 +41,7 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 	if err := ctx.Err(); err != nil {
 		return "", err
 	}
-	if status := s.getStatus(); errors.Is(status.Err, consensus.ErrRemoved) {
+	if status := s.getStatus(); isRemovedReplica(status) {
 		return "", api.Refusef(api.CodeNoQuorum, "Replica %s was removed from the cluster, and takes no push. Use another replica.", status.Name)
 	}
 	push := provisionalPush{Entry: pushjournal.Entry{
@@ -63,6 +63,13 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 	}
 	push.plans.addPlan(push.plan)
 	return push.ID, nil
+}
+
+// isRemovedReplica reads status.Members, because status.Err is not yet ErrRemoved when a removal fails the pending commands.
+func isRemovedReplica(status consensus.Status) bool {
+	return len(status.Members) > 0 && !slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
+		return member.Name == status.Name
+	})
 }
 
 // reportProvisionalPush turns the results of journalPush into the reply to the pusher.

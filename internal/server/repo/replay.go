@@ -291,10 +291,14 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 	for index, update := range entry.Updates {
 		name := s.formatKeptRef(DivergedPrefix, entry, index)
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: name, New: update.NewTip})
-		s.keys.DivergedRef(entry.User, name).Put(s.txn, api.DivergedRef{
+		diverged := api.DivergedRef{
 			Ref: name, Revision: update.NewTip.String(), Branch: state.GetBranchName(string(update.Ref)),
 			Author: entry.User, Cause: firstLine, Time: entry.Time,
-		})
+		}
+		s.keys.DivergedRef(entry.User, name).Put(s.txn, diverged)
+		if _, err := checkRole(s.txn, s.request, state.RoleWrite); err != nil {
+			s.keys.UnauthorizedPush(update.NewTip).Put(s.txn, diverged)
+		}
 	}
 	return attempt, attempt.evaluate(s)
 }

@@ -167,11 +167,38 @@ func TestRemovedReplicaDoesNotJournalAPushInFlight(t *testing.T) {
 	_, reply := sendAs(t, cluster, "carol", http.MethodPost, repository.GetURL("c")+"/git-receive-pack", body, func() {
 		_, err := repository.NewClient("admin", "a").RemoveMember(t.Context(), "c")
 		require.NoError(t, err)
-		cluster.WaitForQuorumLoss("c")
+		testcluster.WaitUntil(t, "replica c knows of its removal", func() bool {
+			return readMetric(t, cluster, "c", "causal_raft_has_failed") == 1
+		})
 	})
 
 	require.Contains(t, reply, "was removed from the cluster")
 	require.Empty(t, listJournalEntries(t, cluster))
+}
+
+func TestSubmitDoesNotLandTheProvisionalPushOfAnotherUsersRevokedToken(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	bob, carol := repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	revokeTokens(t, repository, "a", "carol")
+	carol.CommitFile("revoked.txt", "revoked\n")
+	pushProvisionally(t, carol, "main")
+	bob.RunGit("pull")
+	copied := bob.CommitFile("first.txt", "first\n")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	healAndWaitForEmptyJournal(t, cluster)
+	bob.CommitFile("second.txt", "second\n")
+
+	advice := "git fetch origin main && git rebase --onto origin/main " + copied[:12]
+	bob.RunExpectingFailure(advice, "git", "push", "origin", "HEAD:refs/for/main")
+
+	bob.Run("sh", "-c", advice)
+	require.Equal(t, bob.GetRevision("HEAD"), submitHead(t, bob))
+	requireContent(t, bob, "first.txt", "first\n")
+	requireContent(t, bob, "second.txt", "second\n")
+	require.NoFileExists(t, bob.GetPath("revoked.txt"))
 }
 
 // listJournalEntries returns the directories in the provisional journal of replica c.

@@ -54,7 +54,10 @@ func (u *submit) rebuild(objects *history, rules chain.Rules, tip oid.ID, worksp
 			return rebuilt, err
 		}
 	}
-	if rebuilt.commitPartition, err = u.partitionCommits(objects, tip); isFastForward || err != nil {
+	if rebuilt.commitPartition, err = u.partitionCommits(objects, tip); err != nil {
+		return rebuilt, err
+	}
+	if err := u.refuseUnauthorizedCommits(objects, rules, rebuilt.unlanded); isFastForward || err != nil {
 		return rebuilt, err
 	}
 	if len(rebuilt.unlanded) == 0 {

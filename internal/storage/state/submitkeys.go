@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -19,6 +20,11 @@ func (r RepositoryKeys) CopiedAuthorship(authorship string) Key[oid.ID] {
 	const hashSize = 12
 	hash := sha256.Sum256([]byte(authorship))
 	return Key[oid.ID]{joinKey(tableSubmitted, string(r), "authorship") + string(hash[:hashSize])}
+}
+
+// UnauthorizedPush names the diverged ref at commit, if its provisional push diverged for lack of access.
+func (r RepositoryKeys) UnauthorizedPush(commit oid.ID) Key[api.DivergedRef] {
+	return Key[api.DivergedRef]{joinKey(tableSubmitted, string(r), "unauthorized") + string(commit[:])}
 }
 
 // SubmitBase names the tip on which a submit of commit landed, if that submit had no option "unlock".
