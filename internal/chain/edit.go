@@ -119,6 +119,9 @@ func (e *evaluation) findEditViolation(step *step, file *pendingFile, isLockWaiv
 	if e.landedEdits[edit] || e.squashedEdits.contains(edit) {
 		return Violation{Cause: CauseBehind}, nil
 	}
+	if isInherited, err := e.inheritsOffChainVersion(step, file); err != nil || isInherited {
+		return Violation{Cause: CauseBehind}, err
+	}
 	violation := findLockViolation(file.chain.record, e.push.Pusher, file.isOnHead, isLockWaived)
 	if violation.Cause != "" && violation.Cause != CauseNoLock {
 		return violation, nil

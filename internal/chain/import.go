@@ -16,13 +16,8 @@ type importer struct {
 	clashedFiles orderedSet[FileID]
 	// overriddenPaths becomes ImportPlan.OverriddenPaths.
 	overriddenPaths []string
-	// brokenMoves are the moves that have lost a link to a fork.
-	brokenMoves orderedSet[scopedMove]
-}
-
-type scopedMove struct {
-	scope string
-	move  *Move
+	// brokenMoves are the moves that a fork has dropped.
+	brokenMoves orderedSet[*Move]
 }
 
 // departure is a branch's edit that was not made on top of the file's head.
@@ -178,12 +173,49 @@ func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 		return err
 	}
 	isLanded, err := stored.containsHead(oldTip)
+	if err == nil && !isLanded {
+		isLanded, err = i.landsSuccessor(found.file, stored.record.Head)
+	}
 	if !isLanded || stored.record.Holder != "" {
 		found.branches = append(found.branches, stored.record.Head.Branch)
 		i.overriddenPaths = append(i.overriddenPaths, found.path)
 		i.departures = append(i.departures, found)
 	}
 	return err
+}
+
+// landsSuccessor reports whether the import continues the branch of head, the stored head
+// of file, up to a version that the trunk has just linked, as after a squash.
+func (i *importer) landsSuccessor(file FileID, head Link) (bool, error) {
+	for _, update := range i.push.Updates {
+		if update.Branch != head.Branch || update.NewTip.IsZero() || !i.editedFiles.contains(file) {
+			continue
+		}
+		tip, err := i.readSnapshot(update.NewTip, file.Key)
+		hasTipContent := func(link Link) bool { return link.Content == tip.getContent() }
+		if err != nil || !slices.ContainsFunc(i.chains[file].newLinks, hasTipContent) {
+			return false, err
+		}
+		return i.History.IsAncestor(head.Revision, update.NewTip)
+	}
+	return false, nil
+}
+
+// findHeadBranch returns the branch of the head of file if the trunk lacks that link, and otherwise the trunk.
+func (i *importer) findHeadBranch(file FileID) (string, error) {
+	scope := i.scopes[file.Scope]
+	trunk, err := i.readSnapshot(scope.TrunkTip, file.Key)
+	if err != nil {
+		return "", err
+	}
+	chain, err := i.getChain(scope, file.Key, trunk)
+	if err != nil {
+		return "", err
+	}
+	if isLanded, err := chain.containsHead(trunk); err != nil || isLanded || chain.record.Head.IsBase() {
+		return scope.Trunk, err
+	}
+	return chain.record.Head.Branch, nil
 }
 
 // settleForks returns the forked files, and drops their unlanded new links.
@@ -203,13 +235,23 @@ func (i *importer) settleForks() ([]Fork, error) {
 	i.addSplitMoveDepartures()
 	var forks []Fork
 	indexes := map[FileID]int{}
-	for _, found := range i.departures {
+	// addBrokenMoveDepartures appends to departures.
+	for ; len(i.departures) > 0; i.departures = i.departures[1:] {
+		found := i.departures[0]
 		if _, isListed := indexes[found.file]; !isListed {
-			if err := i.noteBrokenMoves(found.file); err != nil {
+			if err := i.addBrokenMoveDepartures(found); err != nil {
 				return nil, err
 			}
+			branches := i.dropUnlandedLinks(found.file)
+			headBranch, err := i.findHeadBranch(found.file)
+			if err != nil {
+				return nil, err
+			}
+			if len(branches) == 0 || headBranch != i.scopes[found.file.Scope].Trunk {
+				branches = append(branches, headBranch)
+			}
 			indexes[found.file] = len(forks)
-			forks = append(forks, Fork{Scope: found.file.Scope, Path: found.path, Branches: i.dropUnlandedLinks(found.file)})
+			forks = append(forks, Fork{Scope: found.file.Scope, Path: found.path, Branches: branches})
 		}
 		fork := &forks[indexes[found.file]]
 		fork.Branches = append(fork.Branches, found.branches...)
@@ -217,38 +259,37 @@ func (i *importer) settleForks() ([]Fork, error) {
 	for index, fork := range forks {
 		forks[index].Branches = slices.Compact(slices.Sorted(slices.Values(fork.Branches)))
 	}
-	for _, broken := range i.brokenMoves.values {
-		i.storeMove(broken.scope, slices.DeleteFunc(broken.move.Members, func(member MoveMember) bool {
-			chain := i.chains[FileID{broken.scope, member.Key}]
-			return member.Index >= chain.storedLinkCount+len(chain.newLinks)
-		}))
-	}
 	return forks, nil
 }
 
-// noteBrokenMoves reads the moves of the new links of file, while their rings are whole.
-func (i *importer) noteBrokenMoves(file FileID) error {
-	if !i.editedFiles.contains(file) {
+// addBrokenMoveDepartures forks each file that shares a move with an unlanded new link of found.file. A source
+// that was adopted alone would be a delete, and a destination would be a second lockable path of the asset.
+func (i *importer) addBrokenMoveDepartures(found departure) error {
+	if !i.editedFiles.contains(found.file) {
 		return nil
 	}
-	for _, link := range i.chains[file].newLinks {
-		move, err := i.readMove(i.chains[file], link)
+	chain, scope := i.chains[found.file], i.scopes[found.file.Scope]
+	for _, link := range chain.newLinks {
+		move, err := i.readMove(chain, link)
 		if err != nil {
 			return err
 		}
-		if move != nil {
-			i.brokenMoves.add(scopedMove{file.Scope, move})
+		if move == nil || link.Branch == scope.Trunk || !i.brokenMoves.add(move) {
+			continue
+		}
+		for _, member := range move.Members {
+			i.departures = append(i.departures, departure{file: FileID{scope.Name, member.Key}, path: member.Path, branches: found.branches})
 		}
 	}
 	return nil
 }
 
 // dropUnlandedLinks keeps only the trunk's new links of file, which precede the
-// others. It returns the branches of the new links, or the trunk if there are none.
+// others. It returns the branches of the new links.
 func (i *importer) dropUnlandedLinks(file FileID) (branches []string) {
 	trunk := i.scopes[file.Scope].Trunk
 	if !i.editedFiles.contains(file) {
-		return []string{trunk}
+		return nil
 	}
 	chain, keptCount := i.chains[file], 0
 	for index, link := range chain.newLinks {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"slices"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
@@ -203,4 +204,41 @@ func (i *importer) findEditCommit(tip oid.ID, version fileContent) (oid.ID, erro
 		}
 		tip = parent
 	}
+}
+
+// inheritsOffChainVersion reports whether an imported merge or fast-forward of a branch takes a parent's off-chain version
+// of this scope only because the other parents have not changed the file since their merge base with it. Such a parent
+// can have the head's content from before that version, so the result is no edit on top of the head.
+func (e *evaluation) inheritsOffChainVersion(step *step, file *pendingFile) (bool, error) {
+	change := file.change
+	index := slices.IndexFunc(change.parents, change.result.hasSameContent)
+	// A merge plan sets isImport too, but has no landedEdits.
+	if e.landedEdits == nil || !step.isMerge || step.branch.IsTrunk || !file.isOnHead || index < 0 {
+		return false, nil
+	}
+	supplier := change.parents[index]
+	if position, err := file.chain.getPosition(supplier); err != nil || position != OffChain || supplier.commit.IsZero() {
+		return false, err
+	}
+	if isAhead, err := e.isAheadOfBase(file.chain, supplier); err != nil || isAhead {
+		return false, err
+	}
+	if isExternal, err := e.takesExternalContent(step, file.chain, change); err != nil || isExternal {
+		return false, err
+	}
+	isChosen, err := containsMatch(change.parents, func(parent snapshot) (bool, error) {
+		if parent.hasSameContent(supplier) || parent.commit.IsZero() {
+			return parent.commit.IsZero(), nil
+		}
+		bases, err := e.findMergeBases(parent.commit, supplier.commit)
+		if err != nil {
+			return false, err
+		}
+		isUnchanged, err := containsMatch(bases, func(base oid.ID) (bool, error) {
+			at, err := e.readSnapshot(base, change.key)
+			return at.hasSameContent(parent), err
+		})
+		return !isUnchanged, err
+	})
+	return !isChosen, err
 }

@@ -25,16 +25,12 @@ func (e *evaluation) noteSplitMoves(step *step, move []movedFile, isAppended map
 	}
 }
 
-// addSplitMoveDepartures makes the destination of each split move a fork, unless its source is one already, or a
-// later link has deleted the asset. Otherwise the asset would be lockable at two paths without a report.
+// addSplitMoveDepartures makes the destination of each split move a fork, unless a
+// later link has deleted the asset. Otherwise the asset would be lockable at two paths.
 func (i *importer) addSplitMoveDepartures() {
-	var forkedFiles orderedSet[FileID]
-	for _, found := range i.departures {
-		forkedFiles.add(found.file)
-	}
 	for _, split := range i.splitMoves {
 		head := i.chains[split.destination.file].record.Head
-		if !forkedFiles.contains(split.source) && (!head.Content.IsZero() || head.Move.IsSource()) {
+		if !head.Content.IsZero() || head.Move.IsSource() {
 			i.departures = append(i.departures, split.destination)
 		}
 	}
