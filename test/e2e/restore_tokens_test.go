@@ -43,3 +43,26 @@ func TestRestoreSuspendsTokensUntilAnAdminResumesTheirUsers(t *testing.T) {
 	bob.RunExpectingFailure("Authentication failed", "git", "fetch")
 	require.NotContains(t, carol.RunExpectingFailure("suspended all tokens", "git", "fetch"), "bootstrap")
 }
+
+func TestSecondRestoreRevivesNoReplacedToken(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, a, admin := startWorkload(t, cluster, "a"), cluster.GetReplica("a"), newAdminShell(t, cluster, "a")
+	bob := w.Clone("bob", "a")
+	restoreNewBackup := func(directory string) {
+		admin.Run("causald", "backup", directory)
+		wipeReplicas(t, cluster)
+		admin.Run("causald", "restore", directory, "--config", a.ConfigPath)
+		cluster.Restart("a")
+		token := admin.Run("causald", "user", "bootstrap", "admin", "--config", a.ConfigPath)
+		admin.Environment = append(admin.Environment, "CAUSAL_TOKEN="+strings.TrimSpace(token))
+	}
+	restoreNewBackup("first")
+	admin.Run("causald", "user", "token", "create", "bob", "--label", "replacement")
+	restoreNewBackup("second")
+	admin.Run("causald", "user", "resume", "alice", "bob")
+
+	w.alice.RunGit("fetch")
+	bob.RunExpectingFailure("Authentication failed", "git", "fetch")
+	require.Contains(t, admin.Run("causald", "user", "token", "list", "bob"), "replacement")
+}

@@ -13,6 +13,7 @@ import (
 func SuspendTokens(store *state.Store) error {
 	return store.EditInitialState(func(txn *state.Txn) {
 		for user := range state.Users.Scan(txn.GetView()) {
+			deleteReplacedTokens(&user)
 			setSuspended(&user, true)
 			state.UserKey(user.Name).Put(txn, user)
 		}
@@ -32,5 +33,14 @@ func setSuspended(user *state.User, isSuspended bool) {
 	user.Tokens = slices.Clone(user.Tokens) // Views share the stored slice.
 	for index := range user.Tokens {
 		user.Tokens[index].IsSuspended = isSuspended
+	}
+}
+
+// deleteReplacedTokens deletes the tokens that an earlier restore suspended, if user got a new
+// one instead of being resumed. They may have leaked, and ResumeTokens could not tell them from it.
+func deleteReplacedTokens(user *state.User) {
+	current := slices.DeleteFunc(slices.Clone(user.Tokens), func(token state.Token) bool { return token.IsSuspended })
+	if len(current) > 0 {
+		user.Tokens = current
 	}
 }

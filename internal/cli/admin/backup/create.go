@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -92,10 +93,16 @@ func prepareDirectory(root string) error {
 	if _, err := listSnapshots(root); err == nil {
 		return nil
 	}
-	if entries, _ := os.ReadDir(root); len(entries) > 0 {
+	if entries, _ := listDataEntries(root); len(entries) > 0 {
 		return fmt.Errorf("%s is neither empty nor a backup directory", root)
 	}
 	return durable.CreateDirectory(filepath.Join(root, snapshotsName), 0o700)
+}
+
+// listDataEntries is os.ReadDir without lost+found, which the root of a new file system has.
+func listDataEntries(directory string) ([]os.DirEntry, error) {
+	entries, err := os.ReadDir(directory)
+	return slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == "lost+found" }), err
 }
 
 func downloadState(ctx context.Context, server client.Config, file *os.File, store *state.Store) error {

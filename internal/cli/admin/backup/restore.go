@@ -102,10 +102,8 @@ func (j restoreJob) fillDataDirectory(ctx context.Context) (err error) {
 		return err
 	}
 	for _, part := range []datadir.Part{datadir.PartState, datadir.PartGit} {
-		if _, err := os.Lstat(directory.GetPath(part)); err == nil {
-			if _, err := directory.SetAsideKeepingEarlier(part); err != nil {
-				return err
-			}
+		if err := vacatePart(directory, part); err != nil {
+			return err
 		}
 	}
 	if err := os.RemoveAll(j.getStagingPath("")); err != nil {
@@ -114,12 +112,46 @@ func (j restoreJob) fillDataDirectory(ctx context.Context) (err error) {
 	defer os.RemoveAll(j.getStagingPath(""))
 	gitDirectory, stagedState := directory.GetPath(datadir.PartGit), j.getStagingPath("state")
 	if err := j.copySnapshot(ctx, stagedState, gitDirectory, lfs); err != nil {
-		return errors.Join(err, os.RemoveAll(gitDirectory))
+		return errors.Join(err, removeDataEntries(gitDirectory))
 	}
 	if err := os.Rename(stagedState, directory.GetPath(datadir.PartState)); err != nil {
 		return err
 	}
 	return durable.SyncPaths(settings.DataDirectory)
+}
+
+// vacatePart sets part aside if it exists. An empty Git directory stays, because it may be a mount point or a link to one.
+func vacatePart(directory *datadir.Directory, part datadir.Part) error {
+	path := directory.GetPath(part)
+	info, err := os.Lstat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if part == datadir.PartGit {
+		if entries, err := listDataEntries(path); err != nil || len(entries) == 0 {
+			return err
+		}
+		if info.Mode()&os.ModeSymlink != 0 {
+			return fmt.Errorf("%s links to a directory that is not empty: move its contents elsewhere, and repeat the command", path)
+		}
+	}
+	if _, err := directory.SetAsideKeepingEarlier(part); err != nil {
+		return fmt.Errorf("%w\nIf the git directory is a mount point, move its contents elsewhere, and repeat the command", err)
+	}
+	return nil
+}
+
+func removeDataEntries(directory string) error {
+	entries, err := listDataEntries(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
 }
 
 // hasServedState reports whether directory has a state that a replica has run on. No restore creates PartObjectSync.
