@@ -134,6 +134,8 @@ func (r *replica) checkReadiness(ctx context.Context, needsQuorum bool) string {
 		return "this replica is catching up"
 	case status.IsStalled:
 		return "this replica's storage has stalled"
+	case r.objects.HasDetachedObjectDirectory():
+		return "an object directory of this replica was unmounted or replaced: mount it and restart the replica"
 	case r.objects.IsFillingStore(ctx):
 		return "this replica is filling its new LFS store"
 	case needsQuorum && r.objects.HasOldObjectDirectory():

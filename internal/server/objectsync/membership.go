@@ -9,6 +9,7 @@ import (
 	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/storage/blobstore"
+	"causal.example/causal/internal/storage/gitstore"
 )
 
 const pathPrepareRemoval = "/objects/v1/prepare-removal"
@@ -21,6 +22,8 @@ type majorityGoal struct {
 	ignoresSilent bool
 	// lossError, unless it is nil, is the failure for an LFS object that every member lacks.
 	lossError error
+	// needsGitRoots makes a Git root that every member lacks a failure.
+	needsGitRoots bool
 }
 
 func isAnyMember(consensus.MemberStatus) bool { return true }
@@ -65,7 +68,12 @@ func (s *Service) passReadBarrier(ctx context.Context) error {
 // without this replica, or is lost.
 func (s *Service) restoreMajority(ctx context.Context, goal majorityGoal) error {
 	return s.forEachRepository(func(name string) error {
-		return errors.Join(s.tolerateLoss(s.repairGit(ctx, name), goal.ignoresSilent), s.fetchUnderReplicatedLFS(ctx, name, goal))
+		gitErr := s.repairGit(ctx, name)
+		if goal.needsGitRoots && errors.Is(gitErr, gitstore.ErrMissingObject) {
+			s.generation.lacksGitRoots.Store(true)
+			gitErr = s.newOldGitDirectoryError()
+		}
+		return errors.Join(s.tolerateLoss(gitErr, goal.ignoresSilent), s.fetchUnderReplicatedLFS(ctx, name, goal))
 	})
 }
 

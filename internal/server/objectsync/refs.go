@@ -118,6 +118,9 @@ func (s *Service) ListSelectedRefs(
 		case err == nil:
 		case ctx.Err() != nil:
 			return nil, err
+		case errors.Is(err, gitstore.ErrMissingObject) && s.generation.isGitBehind.Load():
+			// A list without these refs would make "git fetch --prune" delete them.
+			return nil, s.newOldGitDirectoryError()
 		case errors.Is(err, gitstore.ErrMissingObject):
 			for _, id := range repository.listAbsent(needed) {
 				isLost[id] = true

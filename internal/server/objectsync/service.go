@@ -63,7 +63,7 @@ type Config struct {
 	Network   *peer.Network
 	// PreviousLFS is the directory that held the LFS objects before LFS became a bucket, or nil. It is only read.
 	PreviousLFS blobstore.Store
-	// ObjectDirectories are the directories of Git and, unless it is a bucket, of LFS.
+	// ObjectDirectories are the directories of Git and then, unless it is a bucket, of LFS.
 	ObjectDirectories []string
 	// UploadQuota is the number of bytes of unreferenced LFS objects that ChargeUpload allows each user.
 	UploadQuota int64

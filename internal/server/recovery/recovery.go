@@ -154,5 +154,8 @@ func (j *job) findAbsentObjects(ctx context.Context) (err error) {
 		return err
 	}
 	j.report.Absent, err = objects.ListAbsentObjects(ctx)
+	if err == nil {
+		objects.AcceptObjectDirectories() // The report lists what they lack.
+	}
 	return errors.Join(err, objects.Close())
 }

@@ -96,6 +96,9 @@ func (s *Service) Push(ctx context.Context, request Request, push Push) (message
 	if err != nil {
 		return nil, err
 	}
+	if err := s.objects.CheckGitDirectory(); err != nil {
+		return nil, convertError(err)
+	}
 	if err := s.waitForEarlierPushes(ctx, request.Repository, push.Commands); err != nil {
 		return nil, err
 	}
