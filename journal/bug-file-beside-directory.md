@@ -1,10 +1,16 @@
-# A file and a directory that differ only in letter case both land
+# A file and a directory that differ only in letter case both landed
 
 **Found by** a model tester of the core: `rock.bin` and `ROCK.BIN/part.bin` both reached `main`. No case-insensitive checkout was run.
 
 **Cause.** `checkClash` compares only the keys of files.
 
-**Open, not attempted.** A fix must look up each new path's parents as files, and its own key as a directory, for which `chain.History` has no method.
-It must tolerate a clash that the history already has.
+**Fix.** `checkDirectoryClashes` looks up each new path and its parent directories both as a file and as a directory. It covers text
+files too, because one can displace a directory of assets. A clash that the trunk or a parent has is tolerated, and so is any in an import.
 
-**Test.** `TestKnownIssueFileLandsBesideADirectoryWithItsKey`.
+**Cost.** One tree lookup per new file, and two per directory above one. A text file `BUILD` can no longer be added beside `build/`.
+
+**Limits.** A lock and a preview do not see the clash, and an import does not report it.
+
+**Tests.** `TestFileBesideADirectoryWithItsKeyIsRefused`, `TestRebasedSubmitIsRefusedIfTheBranchHasADirectoryWithTheKeyOfItsFile`.
+
+**Wrong guess.** The first version passed the ids of drafts to the stored history, which lacks them.

@@ -65,6 +65,8 @@ type History interface {
 	// FindFiles returns the files in the tree of commit whose path has key.
 	// There are several only if paths clash. commit is not oid.Zero.
 	FindFiles(commit oid.ID, key filekey.Key) ([]Entry, error)
+	// FindDirectory returns the path of a directory of commit that has key, or "" if there is none. commit is not oid.Zero.
+	FindDirectory(commit oid.ID, key filekey.Key) (string, error)
 	// ListDirectory returns the paths of the files directly in directory, which is "" for the root of commit.
 	// commit is not oid.Zero.
 	ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error)

@@ -3,6 +3,7 @@ package chain
 import (
 	"hash/fnv"
 	"slices"
+	"strings"
 
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/gitattr"
@@ -37,6 +38,69 @@ func (e *evaluation) addClash(branch *BranchPlan, key filekey.Key, at snapshot) 
 	e.addViolation(branch, key, Violation{
 		Cause: CauseKeyClash, Commit: at.commit, Path: at.entries[0].Path, OtherPath: at.entries[1].Path,
 	})
+}
+
+// checkDirectoryClashes applies checkDirectoryClash to each path that step creates, and to its parent directories.
+func (e *evaluation) checkDirectoryClashes(step *step) error {
+	if e.isImport {
+		return nil
+	}
+	isCreation := func(change parentChange) bool { return change.OldBlob.IsZero() }
+	var previousKey filekey.Key
+	for _, key := range step.changes.keys {
+		if !slices.ContainsFunc(step.changes.byKey[key], isCreation) {
+			continue
+		}
+		for length := len(key); length > 0; length = strings.LastIndexByte(string(key[:length]), '/') {
+			// A diff lists the files of a directory consecutively, so previousKey shows which directories are checked.
+			if length < len(key) && strings.HasPrefix(string(previousKey), string(key[:length+1])) {
+				break
+			}
+			if err := e.checkDirectoryClash(step, key[:length]); err != nil {
+				return err
+			}
+		}
+		previousKey = key
+	}
+	return nil
+}
+
+// checkDirectoryClash refuses a commit that has a file, of any type, and a directory with key. It tolerates the same sources as checkClash.
+func (e *evaluation) checkDirectoryClash(step *step, key filekey.Key) error {
+	clash, err := e.findDirectoryClash(step.commit, key)
+	if err != nil || clash == nil {
+		return err
+	}
+	parents := step.parents
+	if step.spansUpdate {
+		parents = parents[:1]
+	}
+	isInherited, err := containsMatch(append([]oid.ID{step.scope.TrunkTip}, parents...), func(source oid.ID) (bool, error) {
+		inherited, err := e.findDirectoryClash(source, key)
+		return inherited != nil, err
+	})
+	if err != nil || isInherited {
+		return err
+	}
+	e.addViolation(step.branch, key, *clash)
+	e.retainedBytes += estimateRetainedBytes(key)
+	return e.checkMemory(step, step.changes.byteCount)
+}
+
+// findDirectoryClash returns nil unless commit has both a file and a directory with key.
+func (e *evaluation) findDirectoryClash(commit oid.ID, key filekey.Key) (*Violation, error) {
+	if commit.IsZero() {
+		return nil, nil
+	}
+	directory, err := e.History.FindDirectory(commit, key)
+	if err != nil || directory == "" {
+		return nil, err
+	}
+	at, err := e.readSnapshot(commit, key)
+	if err != nil || len(at.entries) == 0 {
+		return nil, err
+	}
+	return &Violation{Cause: CauseKeyClash, Commit: commit, Path: at.entries[0].Path, OtherPath: directory + "/"}, nil
 }
 
 // checkTreeClashes refuses the clashes anywhere in the tree of branch.NewTip

@@ -348,3 +348,11 @@ func findEntry(entries []Entry, path string) Entry {
 	}
 	return Entry{}
 }
+
+// FindDirectory finds none in a draft, so only the real push is refused for a clash with a directory.
+func (h *draftHistory) FindDirectory(commit oid.ID, key filekey.Key) (string, error) {
+	if h.drafts[commit] != nil {
+		return "", nil
+	}
+	return h.History.FindDirectory(commit, key)
+}

@@ -112,6 +112,17 @@ func (h *memoryHistory) FindFiles(commit oid.ID, key filekey.Key) ([]chain.Entry
 	return h.commits[commit].entriesByKey[key], nil
 }
 
+func (h *memoryHistory) FindDirectory(commit oid.ID, key filekey.Key) (string, error) {
+	for filePath := range h.commits[commit].tree {
+		for directory := path.Dir(filePath); directory != "."; directory = path.Dir(directory) {
+			if filekey.FromPath(directory) == key {
+				return directory, nil
+			}
+		}
+	}
+	return "", nil
+}
+
 func (h *memoryHistory) ListDirectory(commit oid.ID, directory filekey.Key) (paths []string, err error) {
 	for filePath := range h.commits[commit].tree {
 		if filekey.FromPath(path.Dir(filePath)) == filekey.Key(path.Clean(string(directory))) {

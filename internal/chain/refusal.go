@@ -26,7 +26,7 @@ const (
 	CauseNoLock Cause = "no_lock"
 	// CauseDiscards means that a merge or fast-forward drops the edit in Link.
 	CauseDiscards Cause = "discards"
-	// CauseKeyClash means that Path and OtherPath have one key in one tree.
+	// CauseKeyClash means that Path and OtherPath have one key in one tree. OtherPath ends in a slash if it is a directory.
 	CauseKeyClash Cause = "key_clash"
 	// CauseWindowsName means that Path is new, and Windows rejects it or treats it as another path.
 	CauseWindowsName Cause = "windows_name"

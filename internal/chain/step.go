@@ -166,6 +166,9 @@ func (e *evaluation) checkStep(step *step) error {
 	if err := e.checkNewNames(step, keys, changesByKey); err != nil {
 		return err
 	}
+	if err := e.checkDirectoryClashes(step); err != nil {
+		return err
+	}
 	for _, key := range keys {
 		// The diff omits an unchanged path that has the same key, so look the key up.
 		result, err := e.readSnapshot(step.commit, key)

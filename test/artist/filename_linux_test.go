@@ -43,13 +43,29 @@ func TestCommandsAcceptTheQuotedFormOfANameThatIsNotUTF8(t *testing.T) {
 	s.expectLocks()
 }
 
-func TestKnownIssueFileLandsBesideADirectoryWithItsKey(t *testing.T) {
+func TestFileBesideADirectoryWithItsKeyIsRefused(t *testing.T) {
+	runForEachCommand(t, func(s *studio, path string) {
+		alice := s.join("alice", "a")
+		alice.CommitFile(path, "part")
+
+		alice.runCure(alice.RunExpectingFailure("/ clash", "git", "push"))
+
+		alice.Run("sh", "-c", "mv "+path+" Maps/Part.umap && git add --all && git commit -m Add && git push")
+		s.expectPushed("main", harbor, "harbor v0")
+		s.expectPushed("main", "Maps/Part.umap", "part")
+	}, "Maps/HARBOR.UMAP/Part.umap", "MAPS/Harbor.umap/Parts/Part.umap", "maps")
+}
+
+func TestRebasedSubmitIsRefusedIfTheBranchHasADirectoryWithTheKeyOfItsFile(t *testing.T) {
 	s := newStudio(t)
-	alice := s.join("alice", "a")
-	alice.CommitFile("Maps/HARBOR.UMAP/Part.umap", "part")
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	bob.CommitFile("Build/Linux/flags.txt", "flags\n")
+	bob.RunGit("push")
+	alice.CommitFile("build", "script\n")
 
-	alice.runWronglyAccepted("push")
+	alice.RunExpectingFailure("build and Build/ clash", "sh", "-c", causalSubmit)
+	alice.runCure(alice.RunExpectingFailure("build and Build/ clash", "sh", "-c", stockSubmit))
 
-	s.expectPushed("main", harbor, "harbor v0")
-	s.expectPushed("main", "Maps/HARBOR.UMAP/Part.umap", "part")
+	alice.Run("sh", "-c", "mv build build.txt && git add --all && git commit -m Add && "+stockSubmit)
+	s.expectPushed("main", "build.txt", "script\n")
 }

@@ -101,6 +101,19 @@ func (h *history) FindFiles(commit oid.ID, key filekey.Key) (_ []chain.Entry, er
 	return convertFiles(h.finder.AppendEntries(buffer[:0], h.git, commit, key))
 }
 
+func (h *history) FindDirectory(commit oid.ID, key filekey.Key) (string, error) {
+	if err := h.ensureObjects(commit); err != nil {
+		return "", err
+	}
+	entries, err := h.finder.AppendEntries(nil, h.git, commit, key)
+	for _, entry := range entries {
+		if entry.Mode == object.ModeTree {
+			return entry.Path, err
+		}
+	}
+	return "", err
+}
+
 func (h *history) ListDirectory(commit oid.ID, directory filekey.Key) ([]string, error) {
 	if err := h.ensureObjects(commit); err != nil {
 		return nil, err
