@@ -15,3 +15,5 @@ opens a connection per request, the tenth command still fails.
 **Test.** `TestClientWithItsOwnHelpersKeepsItsTokenAtItsFirstLock`, `TestNetrcEntryOfAnotherLoginFailsNoStockCommand`.
 
 **Failed attempts and rejected options.** Ending all counts of an address at its next success was rejected: behind NAT, other users would keep a loop alive for ever.
+
+**Still open.** Both costs: `TestKnownIssueStockLockIsRefusedAfterANewNetrcEntry`, `TestKnownIssueTenthChallengeIsFinalWithAConnectionPerRequest`.

@@ -20,3 +20,5 @@ objects once, without credentials.
 **A fault of the first fix,** found by a model tester of connectors. Any unscoped header, or an `.lfsconfig` on any fetched branch, silently kept LFS objects
 from a mirror. A clone with a second remote now gets no override in advance, so a fetch past the remote helper can expose its unscoped header. A fetched URL of a
 replica is overridden only after its checkout. A needed override prints how to upload to other remotes, and still applies to them (`test/artist/mirrorremote_test.go`).
+
+**Expected failures** in `test/artist/knownissue_setup_test.go` show both effects of a fetch past the remote helper.

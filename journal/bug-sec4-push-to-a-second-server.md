@@ -15,3 +15,4 @@ and prints the command that uploads there. The line starts after byte 1,024, so 
 The added line cannot upload, because git-lfs has consumed the hook's input.
 
 **Still open.** A hook of the user's own, `core.hooksPath` and a direct `git lfs push` get no check. Nor does a [push URL that `setup` could not ask](bug-conn2-push-url.md).
+See `TestKnownIssueMirrorGetsNoLFSObjectsWithoutThePushHookOfSetup`.

@@ -1,0 +1,182 @@
+package artist_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+func TestKnownIssueStockPruneOfGitLFS33DeletesAStagedEdit(t *testing.T) {
+	alice := newStudio(t).join("alice", "a")
+	alice.runCausal("setup")
+	alice.runCausal("lock", harbor)
+	alice.WriteFile(harbor, "staged")
+	alice.RunGit("add", harbor)
+	alice.WriteFile(harbor, "saved later")
+	id := client.HashObject([]byte("staged")).OID
+	require.NotEmpty(t, alice.Run("find", ".git/lfs/objects", "-name", id))
+
+	output, err := alice.TryRun("git", "lfs", "prune")
+
+	copies := alice.Run("find", ".git/lfs/objects", "-name", id)
+	if strings.HasPrefix(alice.RunGit("lfs", "version"), "git-lfs/3.3.") {
+		testcluster.FailIfFixed(t, copies != "", output)
+		require.NoError(t, err)
+	} else {
+		require.Equal(t, "staged", alice.ReadFile(copies))
+	}
+}
+
+func TestKnownIssueMirrorGetsNoLFSObjectsWithoutThePushHookOfSetup(t *testing.T) {
+	runForEachCommand(t, func(s *studio, command string) {
+		bob := s.join("bob", "a")
+		bob.RunGit("config", "http.extraHeader", "X-Office: north")
+		bob.runCausal("setup")
+		require.NotEmpty(s.t, bob.RunGit("config", "lfs.url"))
+		mirror := addMirrorRemote(s.t, bob)
+
+		_, err := bob.TryRun("sh", "-c", command)
+
+		testcluster.FailIfFixed(s.t, err != nil || len(listMirrorObjects(s.t, mirror)) > 0, err)
+		bob.RunGit("-c", "lfs.pushurl=file://"+mirror, "lfs", "push", "--all", "mirror")
+		require.NotEmpty(s.t, listMirrorObjects(s.t, mirror))
+	}, "git lfs push --all mirror",
+		`printf '#!/bin/sh\necho own hook\ngit lfs pre-push "$@"\n' >.git/hooks/pre-push && git push mirror main`)
+}
+
+func TestKnownIssuePullWithAConflictInAnotherFileDropsTheRevertOfACherryPickedCommit(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.joinWithClone("alice", "a"), s.join("bob", "a")
+	alice.limitToReplica(s, "a")
+	alice.CommitFile(cheatsPath, "on\n")
+	alice.RunGit("push", "origin", "HEAD:refs/heads/review")
+	bob.CommitFile(notes, "by bob\n")
+	bob.Run("sh", "-c", "git fetch && git cherry-pick origin/review && git push")
+	alice.Run("sh", "-c", revertHead)
+	alice.CommitFile(notes, "by alice\n")
+
+	alice.RunExpectingFailure("CONFLICT", "git", "pull", "--no-rebase")
+	alice.WriteFile(notes, "resolved\n")
+	alice.RunGit("add", notes)
+	alice.runWronglyAccepted("commit", "--no-edit")
+	alice.runWronglyAccepted("push")
+
+	bob.RunGit("pull")
+	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
+	bob.expectFile(notes, "resolved\n")
+	bob.expectFile(cheatsPath, "on\n")
+}
+
+func TestKnownIssueSubmitPublishesASaveOverAPlaceholderThatWasMovedWithoutGit(t *testing.T) {
+	const box = "Props/Box.uasset"
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	s.join("alice", "a").edit(crate, "crate v1")
+	bob.withEnvironment("GIT_LFS_SKIP_SMUDGE=1").RunGit("pull")
+	bob.RunGit("lfs", "lock", crate)
+	bob.Run("mv", crate, box)
+	require.Contains(t, bob.ReadFile(box), "oid sha256:")
+	bob.WriteFile(box, "unrelated")
+	bob.RunGit("add", "--all")
+
+	bob.runWronglyAccepted("causal", "submit", "-m", "Move")
+
+	testcluster.FailIfFixed(t, s.join("carol", "a").isTracked(crate), "main has the asset")
+	s.expectPushed("main", box, "unrelated")
+}
+
+// pullLFSConfigByURL pulls an .lfsconfig that names another server, without the remote helper.
+// It returns the header of that server's last request, or nil if it got none. configure runs before setup.
+func pullLFSConfigByURL(t *testing.T, configure func(bob artist)) *http.Header {
+	t.Helper()
+	s := newStudio(t)
+	var lastHeader atomic.Pointer[http.Header]
+	otherServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := request.Header.Clone()
+		lastHeader.Store(&header)
+		writer.WriteHeader(http.StatusNotFound)
+	}))
+	t.Cleanup(otherServer.Close)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	configure(bob)
+	bob.runCausal("setup")
+	alice.edit(harbor, "harbor v1")
+	alice.CommitFile(".lfsconfig", "[lfs]\nurl = "+otherServer.URL+"\n")
+	alice.RunGit("push", "--no-verify")
+	// A racily clean file would start git-lfs, which reads its settings once, before the checkout writes .lfsconfig.
+	bob.Run("sh", "-c", "git ls-files -z | xargs -0 touch -t 200101010000 && git status")
+
+	_, err := bob.TryRun("git", "pull", bob.RunGit("remote", "get-url", "origin"), "main")
+
+	if lastHeader.Load() == nil {
+		require.NoError(t, err)
+	}
+	return lastHeader.Load()
+}
+
+func TestKnownIssuePullByURLAsksTheServerOfANewLFSConfig(t *testing.T) {
+	header := pullLFSConfigByURL(t, func(artist) {})
+
+	testcluster.FailIfFixed(t, header == nil, "the other server got no request")
+	require.Empty(t, header.Get("Authorization"))
+}
+
+func TestKnownIssuePullByURLWithASecondRemoteSendsAnUnscopedHeaderToTheServerOfANewLFSConfig(t *testing.T) {
+	header := pullLFSConfigByURL(t, func(bob artist) {
+		addMirrorRemote(t, bob)
+		bob.RunGit("config", "http.extraHeader", "X-Office: north")
+	})
+
+	testcluster.FailIfFixed(t, header == nil || header.Get("X-Office") == "", header)
+}
+
+func TestKnownIssueStockLockIsRefusedAfterANewNetrcEntry(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.writeNetrc("machine 127.0.0.1 login bob password " + s.cluster.Tokens["bob"])
+
+	output, err := bob.TryRun("git", "lfs", "lock", harbor)
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	require.ErrorContains(t, err, "a new entry in .netrc")
+	bob.RunGit("fetch")
+	bob.RunGit("lfs", "lock", harbor)
+	s.expectLocks(harbor + ":bob")
+}
+
+// The requests are those of git-lfs with another login in .netrc, behind a proxy that reuses no connection.
+func TestKnownIssueTenthChallengeIsFinalWithAConnectionPerRequest(t *testing.T) {
+	s := newStudio(t)
+	getStatus := func(userName, password string) int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.GetURL("a")+"/info/lfs/locks", nil)
+		require.NoError(t, err)
+		request.Header.Set("User-Agent", "git-lfs/3.3.0")
+		request.SetBasicAuth(userName, password)
+		// Each connection stays open until the end, so that no other one gets its source port.
+		transport := new(http.Transport)
+		t.Cleanup(transport.CloseIdleConnections)
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	for range 9 {
+		require.Equal(t, http.StatusUnauthorized, getStatus(s.Name, "guest"))
+		require.Equal(t, http.StatusOK, getStatus("bob", s.cluster.Tokens["bob"]))
+	}
+
+	status := getStatus(s.Name, "guest")
+
+	testcluster.FailIfFixed(t, status == http.StatusUnauthorized, status)
+	require.Equal(t, http.StatusForbidden, status)
+}
