@@ -25,21 +25,13 @@ func TestKnownIssueProvisionalPushIsLostWithItsOnlyDisk(t *testing.T) {
 	s.expectPushed("main", notes, seededNotes)
 }
 
-func TestKnownIssueStockSubmitOfAnAmendKeepsTheProvisionallyRebasedOriginal(t *testing.T) {
-	s, alice := startStudioWithCutOffClone(t)
-	alice.limitToReplica(s, "c")
-	// Replica c may not have copied the LFS objects before the partition.
-	bob := artist{s.Clone("bob", "c", "--config", "lfs.fetchexclude=*"), t}
-	alice.CommitFile("alice.txt", "alice\n")
-	alice.RunGit("push")
-	bob.CommitFile(cheatsPath, "on\n")
-	require.Contains(t, bob.Run("sh", "-c", stockSubmit), "provisional")
-	bob.WriteFile(notes, "amended\n")
-	bob.RunGit("rm", cheatsPath)
-	bob.RunGit("commit", "--all", "--amend", "--no-edit")
+func TestKnownIssueStockSubmitOfAnAmendInAnotherOfficeKeepsTheProvisionalOriginal(t *testing.T) {
+	s, alice, bob := startCutOffOffice(t)
+	bob.amendProvisionalSubmit()
 
-	bob.runWronglyAccepted("push", "origin", "HEAD:refs/for/main")
+	bob.runWronglyAccepted("push", s.GetURL("a"), "HEAD:refs/for/main")
 
+	s.healAndWaitForReplay(bob, cheatsPath, "on")
 	alice.RunGit("pull")
 	alice.expectFile(notes, "amended\n")
 	testcluster.FailIfFixed(t, !alice.isTracked(cheatsPath), "the amend has replaced the original")

@@ -255,22 +255,85 @@ func TestUnrelatedFileWithTheContentOfADeletedCopyIsNoLostRevert(t *testing.T) {
 	bob.expectFile("sound.txt", "on\n")
 }
 
-func TestKnownIssueSquashOfSubmittedCommitsKeepsARemovedFile(t *testing.T) {
-	alice, bob := submitAsCopy(newStudio(t))
-	alice.CommitFile("first.txt", "first\n")
-	alice.WriteFile("debug.txt", "debug\n")
-	alice.RunGit("add", "debug.txt")
-	alice.CommitFile("second.txt", "second\n")
-	alice.Run("sh", "-c", stockSubmit+" && git reset --soft HEAD~ && git rm --force debug.txt")
-	alice.Run("sh", "-c", advanceCommitterDate+" && git commit --amend --no-edit")
+// submitSquashWithoutAFile submits two commits of author, squashes them without a file of the second, and follows the advice.
+func submitSquashWithoutAFile(author, other artist) {
+	author.CommitFile("first.txt", "first\n")
+	author.WriteFile("debug.txt", "debug\n")
+	author.RunGit("add", "debug.txt")
+	author.CommitFile("second.txt", "second\n")
+	author.Run("sh", "-c", stockSubmit+" && git reset --soft HEAD~ && git rm --force debug.txt")
+	author.Run("sh", "-c", advanceCommitterDate+" && git commit --amend --no-edit")
 
-	cures := listCures(alice.RunExpectingFailure("git reset --soft", "sh", "-c", stockSubmit))
-	// With the author time of the second commit, the new one would count as its amend.
-	alice.Run("sh", "-c", `export GIT_AUTHOR_DATE="@$(($(date +%s) + 1))" && `+cures[0])
-	alice.runCure(alice.RunExpectingFailure("also changed on branch main", "sh", "-c", stockSubmit))
-	alice.runWronglyAccepted("push", "origin", "HEAD:refs/for/main")
+	cures := listCures(author.RunExpectingFailure("differs from them in debug.txt.", "sh", "-c", stockSubmit))
+	author.Run("sh", "-c", cures[1]+" && "+stockSubmit)
 
-	bob.RunGit("pull")
-	testcluster.FailIfFixed(t, !bob.isTracked("debug.txt"), "main lacks debug.txt")
-	bob.expectFile("debug.txt", "debug\n")
+	other.RunGit("pull")
+	require.NoFileExists(other.t, other.GetPath("debug.txt"))
+	other.expectFile("first.txt", "first\n")
+	other.expectFile("second.txt", "second\n")
+}
+
+func TestSquashOfRebasedCommitsRemovesAFileByTheAdvice(t *testing.T) {
+	submitSquashWithoutAFile(submitAsCopy(newStudio(t)))
+}
+
+func TestSquashOfFastForwardedCommitsRemovesAFileByTheAdvice(t *testing.T) {
+	s := newStudio(t)
+	submitSquashWithoutAFile(s.join("alice", "a"), s.join("bob", "a"))
+}
+
+// startCutOffOffice returns two clones of the cut-off replica c, which has a commit of alice that bob lacks.
+func startCutOffOffice(t *testing.T) (s *studio, alice, bob artist) {
+	t.Helper()
+	s, alice = startStudioWithCutOffClone(t)
+	alice.limitToReplica(s, "c")
+	// Replica c may not have copied the LFS objects before the partition.
+	bob = artist{s.Clone("bob", "c", "--config", "lfs.fetchexclude=*"), t}
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	return s, alice, bob
+}
+
+// amendProvisionalSubmit submits cheatsPath, and amends the commit so that it changes only notes.
+func (a artist) amendProvisionalSubmit() {
+	a.CommitFile(cheatsPath, "on\n")
+	require.Contains(a.t, a.Run("sh", "-c", stockSubmit), "provisional")
+	a.WriteFile(notes, "amended\n")
+	a.Run("sh", "-c", advanceCommitterDate+" && git rm "+cheatsPath+" && git commit --all --amend --no-edit")
+}
+
+// healAndWaitForReplay heals the partition, and waits until main at replica a has path with expectedLine.
+func (s *studio) healAndWaitForReplay(reader artist, path, expectedLine string) {
+	s.cluster.Heal()
+	testcluster.WaitUntil(s.t, "the replay", func() bool {
+		content, err := reader.TryRun("sh", "-c", "git fetch --quiet "+s.GetURL("a")+" main 2>/dev/null && git show FETCH_HEAD:"+path)
+		return err == nil && strings.TrimSpace(content) == expectedLine
+	})
+	s.cluster.WaitForReplicas("a", "b", "c")
+}
+
+func TestSquashOfProvisionallyRebasedCommitsRemovesAFileByTheAdvice(t *testing.T) {
+	_, alice, bob := startCutOffOffice(t)
+	submitSquashWithoutAFile(bob, alice)
+}
+
+func TestAmendOfAProvisionallyRebasedSubmitLandsByTheAdvice(t *testing.T) {
+	t.Parallel()
+	for name, isReplayed := range map[string]bool{"before the replay": false, "after the replay": true} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob := startCutOffOffice(t)
+			bob.amendProvisionalSubmit()
+			if isReplayed {
+				s.healAndWaitForReplay(bob, cheatsPath, "on")
+			}
+
+			bob.runCure(bob.RunExpectingFailure("already has the commit that you amended", "sh", "-c", stockSubmit))
+			bob.Run("sh", "-c", stockSubmit)
+
+			s.healAndWaitForReplay(bob, notes, "amended")
+			alice.RunGit("pull")
+			alice.expectFile(notes, "amended\n")
+			require.NoFileExists(t, alice.GetPath(cheatsPath))
+		})
+	}
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"slices"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -32,13 +33,29 @@ func RefuseRebuild(cause error, branch, updateCommand string) *api.Refusal {
 // RefuseAmendedSubmit refuses commits that amend submitted ones, the last of which
 // is submittedRevision. path is a file that also changed on branch, or "" if there is none.
 func RefuseAmendedSubmit(path, branch, submittedRevision string) *api.Refusal {
+	return newAmendRefusal(path, branch, "Add your result as a new commit, then submit again:  "+FormatFollowUpCommand(submittedRevision))
+}
+
+// RefuseAmendedOrSquashedSubmit is RefuseAmendedSubmit if the descendants of submittedRevision up to lastRevision have landed
+// too, and the submit lacks their versions of differentPaths. Only the user knows whether those changes are to stay.
+func RefuseAmendedOrSquashedSubmit(path, branch, submittedRevision, lastRevision string, differentPaths []string) *api.Refusal {
+	files := FormatName(differentPaths[0])
+	if len(differentPaths) > 1 {
+		files += fmt.Sprintf(" and %d more", len(differentPaths)-1)
+	}
+	return newAmendRefusal(path, branch,
+		fmt.Sprintf("It also has your later commits, up to %.12s. Your result differs from them in %s.", lastRevision, files),
+		"If the later commits stay as they are, add your result as a new commit, then submit again:  "+FormatFollowUpCommand(submittedRevision),
+		"If you squashed or dropped them, this also undoes their changes that your result lacks:  "+FormatFollowUpCommand(lastRevision))
+}
+
+func newAmendRefusal(path, branch string, advice ...string) *api.Refusal {
 	summary := fmt.Sprintf("Branch %s already has the commit that you amended.", branch)
 	if path != "" {
 		summary = fmt.Sprintf("%s also changed on branch %s, which already has the commit that you amended.", FormatName(path), branch)
 	}
-	return newFileRefusal(api.CodeRefMoved, path, branch, nil, summary,
-		"Add your result as a new commit, then submit again:  "+FormatFollowUpCommand(submittedRevision),
-		"Or keep the changes of both versions, then submit again:  "+FormatUpdateCommand(branch, true))
+	return newFileRefusal(api.CodeRefMoved, path, branch, nil, slices.Concat([]string{summary}, advice,
+		[]string{"Or keep the changes of both versions, then submit again:  " + FormatUpdateCommand(branch, true)})...)
 }
 
 // FormatFollowUpCommand returns the command that commits the tree of HEAD as a child of revision.

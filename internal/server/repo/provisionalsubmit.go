@@ -48,6 +48,7 @@ func (s *Service) submitProvisionally(ctx context.Context, next *submit, cause e
 // rebuildProvisionally sets next.rebuilt and returns its push, or nil if all its commits have landed on the committed tip.
 func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause error) (attempt *pushAttempt, err error) {
 	entries := s.listOrderedEntries(next.request.Repository)
+	next.journaledAuthorships = collectJournaledAuthorships(next.request.getKeys(), entries)
 	err = s.readWithNeeds(ctx, next.request, func(current *session) error {
 		rules, objects, err := current.openRules(next.incoming)
 		if err != nil {
@@ -72,7 +73,8 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 		}
 		attempt = next.newAttempt(next.incoming)
 		attempt.startSequence, attempt.submittedCommits = current.view.GetSequence(), next.rebuilt.unlanded
-		return nil
+		attempt.authorships, err = next.listRebasedAuthorships()
+		return err
 	})
 	return attempt, err
 }
@@ -185,4 +187,17 @@ func collectJournaledCopies(entries []*pushjournal.Entry) map[oid.ID][]oid.ID {
 		}
 	}
 	return copies
+}
+
+// collectJournaledAuthorships returns the originals of the commits that entries have rebased.
+func collectJournaledAuthorships(keys state.RepositoryKeys, entries []*pushjournal.Entry) authorshipIndex {
+	originals := authorshipIndex{}
+	for _, entry := range entries {
+		for _, update := range entry.Updates {
+			for index, authorship := range update.Authorships {
+				originals[keys.CopiedAuthorship(string(authorship))] = update.SubmittedCommits[index]
+			}
+		}
+	}
+	return originals
 }

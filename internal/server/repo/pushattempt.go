@@ -29,8 +29,9 @@ type pushAttempt struct {
 	incoming *gitstore.Incoming
 	// isServerMade marks a replay, which is no contact with its author's working copy.
 	isServerMade bool
-	// submittedCommits is set for a provisional submit. See pushjournal.Update.
+	// submittedCommits and authorships are set for a provisional submit. See pushjournal.Update.
 	submittedCommits []oid.ID
+	authorships      [][]byte
 	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
 	originals map[oid.ID]oid.ID
 	// findRebaseSource implements chain.Push.FindRebaseSource. It is nil unless originals has commits.

@@ -54,6 +54,9 @@ func (h *history) recordReplayedSubmit(update pushjournal.Update, tip, newTip oi
 	if len(update.SubmittedCommits) == 0 {
 		return nil
 	}
+	for index, authorship := range update.Authorships {
+		h.keys.CopiedAuthorship(string(authorship)).Put(h.txn, update.SubmittedCommits[index])
+	}
 	refName := string(update.Ref)
 	commits, err := h.listExclusiveCommits(h.git, update.NewTip, update.OldTip)
 	// An entry with fewer commits lacks some submitted one, and does not tell which.

@@ -30,6 +30,8 @@ type submit struct {
 	rebuilt rebuiltSubmit
 	// isProvisional is set once the submit has found no majority.
 	isProvisional bool
+	// journaledAuthorships is set for a provisional submit. The state gets these records at the replay.
+	journaledAuthorships authorshipIndex
 }
 
 // getTargetRef returns the ref that command moves, which for a submit is a branch.

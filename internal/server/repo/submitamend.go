@@ -3,11 +3,14 @@ package repo
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -16,7 +19,32 @@ type authorshipIndex map[state.Key[oid.ID]]oid.ID
 
 // getAuthorshipKey returns a key that commit shares with its amended versions.
 func (u *submit) getAuthorshipKey(commit *object.Commit) state.Key[oid.ID] {
-	return u.request.getKeys().CopiedAuthorship(fmt.Sprintln(u.request.Caller.Name, commit.Parents, commit.Author.Email, commit.Author.Time.Unix()))
+	return u.request.getKeys().CopiedAuthorship(u.formatAuthorship(commit))
+}
+
+func (u *submit) formatAuthorship(commit *object.Commit) string {
+	return fmt.Sprintln(u.request.Caller.Name, commit.Parents, commit.Author.Email, commit.Author.Time.Unix())
+}
+
+// listRebasedAuthorships returns pushjournal.Update.Authorships for u.rebuilt.
+func (u *submit) listRebasedAuthorships() (authorships [][]byte, _ error) {
+	if len(u.rebuilt.originals) == 0 {
+		return nil, nil
+	}
+	for _, id := range u.rebuilt.unlanded {
+		commit, err := u.incoming.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		authorships = append(authorships, []byte(u.formatAuthorship(commit)))
+	}
+	return authorships, nil
+}
+
+// findCopiedOriginal returns the commit with the authorship key that a submit has rebased, or oid.Zero.
+func (u *submit) findCopiedOriginal(objects *history, key state.Key[oid.ID]) oid.ID {
+	recorded, _ := key.Get(objects.reader)
+	return cmp.Or(u.journaledAuthorships[key], recorded)
 }
 
 // refuseAmendedSubmit returns nil unless an unlanded commit, each of which has one parent, amends one that has landed. The branch
@@ -42,8 +70,7 @@ func (u *submit) refuseAmendedSubmit(objects *history, rebuilt rebuiltSubmit, ov
 			}
 		}
 		key := u.getAuthorshipKey(&commit)
-		recorded, _ := key.Get(objects.reader)
-		original := cmp.Or(recorded, branchCommits[key])
+		original := cmp.Or(u.findCopiedOriginal(objects, key), branchCommits[key])
 		if original.IsZero() || slices.Contains(rebuilt.copied, original) {
 			continue
 		}
@@ -57,7 +84,73 @@ func (u *submit) refuseAmendedSubmit(objects *history, rebuilt rebuiltSubmit, ov
 	if amended.IsZero() {
 		return nil
 	}
-	return explain.RefuseAmendedSubmit(overlapPath, state.GetBranchName(u.refName), amended.String())
+	last, differentPaths, err := u.compareLaterCommits(objects, rebuilt, amended)
+	if err != nil {
+		return err
+	}
+	branch := state.GetBranchName(u.refName)
+	if len(differentPaths) > 0 {
+		return explain.RefuseAmendedOrSquashedSubmit(overlapPath, branch, amended.String(), last.String(), differentPaths)
+	}
+	return explain.RefuseAmendedSubmit(overlapPath, branch, amended.String())
+}
+
+// compareLaterCommits returns the last of the submitter's descendants of amended that have landed, and the
+// sorted paths that those changed and of which u.tip has another version. A squash of them looks like an amend of amended.
+func (u *submit) compareLaterCommits(objects *history, rebuilt rebuiltSubmit, amended oid.ID) (last oid.ID, differentPaths []string, _ error) {
+	// The oldest commit that the branch lacks has a parent that it contains.
+	parents, err := u.incoming.GetParents(slices.Concat(rebuilt.copied, rebuilt.unlanded)[0])
+	if err != nil || len(parents) == 0 {
+		return oid.Zero, nil, err
+	}
+	if isShared, err := objects.IsAncestor(parents[0], rebuilt.oldTip); !isShared {
+		return oid.Zero, nil, err
+	}
+	commits, listError := objects.listExclusiveCommits(objects.git, rebuilt.oldTip, parents[0])
+	submitted, readError := u.incoming.ReadCommit(u.tip)
+	if err := cmp.Or(listError, readError); err != nil {
+		return oid.Zero, nil, err
+	}
+	last = amended
+	versions := map[string]gitstore.Entry{}
+	var lastAuthorTime time.Time
+	for _, id := range commits {
+		stored, err := objects.git.ReadCommit(id)
+		if err != nil {
+			return oid.Zero, nil, err
+		}
+		if len(stored.Parents) != 1 || stored.Committer.Email != submitted.Committer.Email {
+			continue
+		}
+		commit := *stored
+		commit.Parents = []oid.ID{last}
+		switch original := u.findCopiedOriginal(objects, u.getAuthorshipKey(&commit)); {
+		case !original.IsZero():
+			last = original
+		case stored.Parents[0] == last:
+			last = id
+		case !commit.Author.Time.Equal(lastAuthorTime):
+			continue // Any commit of the same second may be the copy of last.
+		}
+		lastAuthorTime = commit.Author.Time
+		err = objects.git.DiffCommits(objects.ctx, stored.Parents[0], id, func(change gitstore.Change) error {
+			versions[change.Path] = change.New
+			return nil
+		})
+		if err != nil {
+			return oid.Zero, nil, err
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(versions)) {
+		entry, err := u.incoming.FindEntry(u.tip, path)
+		if err != nil {
+			return oid.Zero, nil, err
+		}
+		if entry != versions[path] {
+			differentPaths = append(differentPaths, path)
+		}
+	}
+	return last, differentPaths, nil
 }
 
 // indexBranchCommits returns the branch's commits after the parent of the unlanded ones.

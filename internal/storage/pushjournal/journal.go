@@ -62,6 +62,8 @@ type Update struct {
 	NewBranchScope string `json:"new_branch_scope,omitempty"`
 	// SubmittedCommits are, under their original ids, the commits of a submit that NewTip adds.
 	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
+	// Authorships has the argument of state.RepositoryKeys.CopiedAuthorship for each of SubmittedCommits, if those were rebased.
+	Authorships [][]byte `json:"authorships,omitempty"`
 }
 
 // Attachment is a file to store with an entry.
