@@ -28,6 +28,11 @@ func startStudioWithFollower(t *testing.T) (s *studio, leader, follower string) 
 	if leader == follower {
 		follower = "b"
 	}
+	// A replica that is cut off before it has the first push refuses a lock instead of proposing it.
+	for _, replica := range s.cluster.Replicas {
+		_, _, err := s.NewClient("admin", replica.Name).CheckFiles(t.Context(), api.CheckRequest{Branch: "main", Paths: []string{harbor}})
+		require.NoError(t, err)
+	}
 	return s, leader, follower
 }
 

@@ -66,9 +66,7 @@ func TestCutOffReplicaOmitsALockThatMayStillBeWithdrawn(t *testing.T) {
 }
 
 func TestStaleChangesShowNoLockThatIsThenWithdrawn(t *testing.T) {
-	t.Parallel()
-	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	leader := s.cluster.WaitForLeader("a")
+	s, leader, _ := startStudioWithFollower(t)
 	followers := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == leader })
 	requested, observer := followers[0], followers[1]
 	_, lockError := s.NewClient("bob", observer).Lock(t.Context(), api.LockRequest{Paths: []string{docks}})
