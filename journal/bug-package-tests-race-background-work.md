@@ -31,3 +31,6 @@ store, channel operation and goroutine start of a package, and longer ones befor
 A test with real replicas makes one attempt per request. If the whole machine stalls for seconds, the replicas rightly
 report no majority, and the test fails. That happened at load averages above 300 on 32 cores. Retries in the shared
 helpers would hide real losses of the majority, so there are none.
+
+The limit on collections in `TestGarbageCollectionDuringTheReplayOfLargePushesFinishes` avoids a known issue. Each collection raises `GCEpoch`, and
+a replay must then send its pack again, so an unbounded series can starve it. No fix was attempted, and no deterministic test shows it.

@@ -136,8 +136,15 @@ func TestForcedPruneOfASparseCloneKeepsUnpushedEdits(t *testing.T) {
 	alice.CommitFile(harbor, "harbor v1")
 	alice.CommitFile(harbor, "harbor v2")
 
-	// The verification of git-lfs 3.3 fails in a partial clone, and deletes nothing.
-	alice.RunGit("lfs", "prune", "--force", "--no-verify-remote")
+	if strings.HasPrefix(alice.RunGit("lfs", "version"), "git-lfs/3.3.") {
+		// Known issue: the verification of this version fails in a partial clone.
+		objectPaths := alice.Run("find", ".git/lfs/objects", "-type", "f")
+		alice.RunExpectingFailure("missing object", "git", "lfs", "prune", "--force")
+		require.Equal(t, objectPaths, alice.Run("find", ".git/lfs/objects", "-type", "f"))
+		alice.RunGit("lfs", "prune", "--force", "--no-verify-remote")
+	} else {
+		alice.RunGit("lfs", "prune", "--force")
+	}
 
 	require.Len(t, strings.Fields(alice.Run("find", ".git/lfs/objects", "-type", "f")), 2)
 	alice.expectFile(docks, "docks v1")

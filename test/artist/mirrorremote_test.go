@@ -149,3 +149,14 @@ func TestStockLockFollowsANewRemoteURLInACloneThatOverridesTheLFSURL(t *testing.
 		})
 	}
 }
+
+func TestPushWithinACloneThatOverridesTheLFSURLSucceeds(t *testing.T) {
+	bob := newStudio(t).join("bob", "a")
+	bob.RunGit("config", "http.extraHeader", "X-Office: north")
+	bob.runCausal("setup")
+	bob.CommitFile("Maps/New.umap", "new v0")
+
+	bob.RunGit("push", ".", "HEAD:refs/heads/feature")
+
+	require.Equal(t, "new v0", bob.RunGit("cat-file", "--filters", "feature:Maps/New.umap"))
+}

@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,6 +142,47 @@ func TestBranchThatIsResetToACommitIDJoinsTheScopeOfThatCommit(t *testing.T) {
 			alice.Run("sh", "-c", test.command)
 
 			require.Contains(t, alice.runCausal("lock", harbor), "scope "+test.expectedScope)
+		})
+	}
+}
+
+func TestStockRequestsUseTheScopeOfAPushedBranchThatMatchesAPattern(t *testing.T) {
+	s := newStudio(t)
+	s.joinWithClone("admin", "a").runCausal("scope", "patterns", "add", "release/*")
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("lfs", "lock", harbor)
+	bob.RunGit("switch", "-c", "release/2")
+	bob.RunGit("push", s.GetURL("a"), "release/2")
+	bob.RunGit("update-ref", "-d", "refs/remotes/origin/release/2")
+
+	bob.RunGit("lfs", "lock", harbor)
+	bob.RunGit("lfs", "unlock", harbor)
+
+	s.expectLocks(harbor + ":bob")
+	s.joinWithClone("carol", "a").expectRefusal(exitHeld, "lock", harbor)
+}
+
+func TestStockUnlockRefusesAnAmbiguousScope(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]string{
+		"detached":  "git switch --detach",
+		"same name": "git switch main && git branch -D release && git update-ref -d refs/remotes/origin/release && git switch -c release",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			bob := s.joinWithClone("bob", "a")
+			bob.RunGit("lfs", "lock", harbor)
+			bob.RunGit("switch", "-c", "release")
+			bob.RunGit("push", "-u", "-o", "scope=release", "origin", "release")
+			bob.RunGit("lfs", "lock", harbor)
+			bob.Run("sh", "-c", command)
+
+			const advice = "scope release:  git lfs unlock --id "
+			_, remainder, _ := strings.Cut(bob.RunExpectingFailure(advice, "git", "lfs", "unlock", harbor), advice)
+			bob.RunGit("lfs", "unlock", "--id", strings.Fields(remainder)[0])
+
+			s.expectLocks(harbor + ":bob")
+			s.joinWithClone("carol", "a").expectRefusal(exitHeld, "lock", harbor)
 		})
 	}
 }

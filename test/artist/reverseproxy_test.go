@@ -200,3 +200,27 @@ func TestLFSLockWorksAfterSetupBelowASubpath(t *testing.T) {
 
 	s.expectPushed("main", harbor, "harbor v1")
 }
+
+func TestDirectLFSTransfersDoNotRunAskpass(t *testing.T) {
+	s := newStudio(t)
+	bob := s.join("bob", "a")
+	bob.WriteFile("askpass", "#!/bin/sh\necho prompt >> prompts\ncase $1 in U*) echo bob;; *) echo "+s.cluster.Tokens["bob"]+";; esac\n")
+
+	bob.Run("sh", "-c", "chmod +x askpass && rm -r .git/lfs/objects && GIT_ASKPASS=./askpass git -c credential.helper= lfs fetch")
+
+	require.Len(t, strings.Fields(bob.ReadFile("prompts")), 2, "expected only the user name and password of the batch request")
+}
+
+func TestLFSTransfersKeepTheSpellingOfTheRepositoryURL(t *testing.T) {
+	s := newStudio(t)
+	bob, baseURL := s.joinBehindProxy("", func(*http.Request) int { return 0 })
+	remoteURL := baseURL + "/" + strings.ToUpper(s.Name) + ".git"
+	bob.WriteFile(bob.getStorePath(), "")
+	bob.RunGit("remote", "set-url", "origin", remoteURL)
+	bob.RunGit("config", "http."+remoteURL+".extraHeader", formatAuthorization(s.cluster.Tokens["bob"]))
+	s.join("alice", "a").edit(docks, "docks v1")
+
+	bob.RunGit("pull")
+
+	bob.expectFile(docks, "docks v1")
+}

@@ -118,7 +118,7 @@ func (h *Handler) listLFSLocks(call *exchange) error {
 		filter.Branch = cmp.Or(filter.Branch, call.sender.Branch, call.sender.Upstream)
 	}
 	if filter.Path != "" && call.sender.NewBranch != "" {
-		if filter.Scope, err = h.config.Repo.FindSenderScope(call.ctx, call.getRepoRequest(), call.baseRevision); err != nil {
+		if filter.Scope, err = h.config.Repo.FindSenderScope(call.ctx, call.getRepoRequest(), call.baseRevision, filter.Path); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"causal.example/causal/api"
@@ -178,7 +179,14 @@ func (h *Handler) planDownloads(call *exchange, objects []blobstore.Object, resu
 	return err
 }
 
-// setAction points at the address that the client used. It returns no credentials to git-lfs, which adds its own:
+// isProxied reports a header that proxies add, or HTTP/1.0, which nginx uses by default.
+func (e *exchange) isProxied() bool {
+	names := []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Prefix", "X-Forwarded-Proto", "X-Real-Ip"}
+	return !e.request.ProtoAtLeast(1, 1) || slices.ContainsFunc(names, func(name string) bool { return e.request.Header.Get(name) != "" })
+}
+
+// setAction points at the URL that the client used, in the spelling that its http.URL settings match. It returns the request's
+// credentials, without which git-lfs runs GIT_ASKPASS for each object. Behind a proxy, git-lfs must add its own:
 // Authorization would be a duplicate wherever http.extraHeader has one, which proxies such as nginx refuse, and
 // git-lfs sends any other header on to the target of a redirect. The Go client needs them at an address that it does not know.
 func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
@@ -186,9 +194,15 @@ func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
 	if call.request.TLS != nil || call.request.Header.Get("X-Forwarded-Proto") == "https" {
 		scheme = "https://"
 	}
-	repositoryPath := path.Join("/", call.request.Header.Get("X-Forwarded-Prefix"), call.repository)
-	action := batchAction{Href: scheme + call.request.Host + repositoryPath + gitSuffix + "/info/lfs/objects/" + objectPath}
-	if !call.isFromGitLFS() {
+	segment := call.repository + gitSuffix
+	// RequestURI, unlike URL.Path, is not normalized.
+	requestedSegment, _, _ := strings.Cut(strings.TrimPrefix(call.request.RequestURI, "/"), "/")
+	if call.isFromGitLFS() && api.ParseRepositoryName(requestedSegment) == call.repository {
+		segment = requestedSegment
+	}
+	repositoryPath := path.Join("/", call.request.Header.Get("X-Forwarded-Prefix"), segment)
+	action := batchAction{Href: scheme + call.request.Host + repositoryPath + "/info/lfs/objects/" + objectPath}
+	if !call.isFromGitLFS() || !call.isProxied() {
 		action.Header = map[string]string{"Authorization": call.request.Header.Get("Authorization")}
 	}
 	r.Actions = map[string]batchAction{operation: action}

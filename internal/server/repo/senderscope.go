@@ -8,6 +8,7 @@ import (
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -15,7 +16,12 @@ import (
 // The credential helper therefore says what a new branch was created from.
 
 // FindSenderScope returns the scope of request.Sender.NewBranch, or "" if that is ambiguous or does not exist yet.
-func (s *Service) FindSenderScope(ctx context.Context, request Request, baseRevision string) (string, error) {
+// Git LFS releases the lock of path that it finds there, so FindSenderScope refuses if the caller may mean another one.
+func (s *Service) FindSenderScope(ctx context.Context, request Request, baseRevision, path string) (string, error) {
+	path, err := cleanPath(path)
+	if err != nil {
+		return "", err
+	}
 	scope, _, err := query(ctx, s, request, func(current *session) (string, error) {
 		rules, objects, err := current.openRules(nil)
 		if err != nil {
@@ -27,14 +33,46 @@ func (s *Service) FindSenderScope(ctx context.Context, request Request, baseRevi
 			return "", err
 		}
 		scope, _, err := current.findSenderScope(rules, base)
-		return scope, err
+		if err != nil || scope == "" {
+			return "", err
+		}
+		return scope, current.checkLookupScope(objects, scope, base, path)
 	})
 	return scope, err
+}
+
+// checkLookupScope refuses if the caller holds path, and the sender's branch name or detached base also fits another scope than scope.
+func (s *session) checkLookupScope(objects *history, scope string, base oid.ID, path string) error {
+	sender, user := s.request.Sender, s.request.Caller.Name
+	named, _ := s.readBranchRecord(s.reader, getBranchRef(sender.NewBranch), user)
+	isAmbiguous := named.Scope != "" && named.Scope != scope
+	var advice strings.Builder
+	for file := range s.filterLocks(api.LockFilter{Owner: user}, filekey.FromPath(path)) {
+		advice.WriteString("\nRelease your lock in scope " + explain.FormatName(file.Scope) + ":  git lfs unlock --id " + file.Lock.ID)
+		if isAmbiguous || file.Scope == scope || sender.NewBranch != "HEAD" || sender.Parents != "" || base.IsZero() {
+			continue
+		}
+		stored, _ := s.keys.Scope(file.Scope).Get(s.reader)
+		if trunk, exists := s.keys.Ref(stored.Trunk).Get(s.reader); exists {
+			var err error
+			if isAmbiguous, err = objects.IsAncestor(base, trunk.Tip); err != nil {
+				return err
+			}
+		}
+	}
+	if !isAmbiguous || advice.Len() == 0 {
+		return nil
+	}
+	return api.Refusef(api.CodeAmbiguousScope, "The scope of %s is ambiguous, so the path does not identify a lock.%s",
+		explain.FormatName(sender.NewBranch), advice.String())
 }
 
 // findSenderScope returns "" for a scope that is ambiguous or does not exist yet, and if neither a parent nor base is known.
 func (s *session) findSenderScope(rules chain.Rules, base oid.ID) (scope string, isAmbiguous bool, err error) {
 	name := s.request.Sender.NewBranch
+	if pushedScope := s.getPushedScope(name); pushedScope != "" && (name == api.DefaultBranch || s.matchesPattern(s.reader, name)) {
+		return pushedScope, false, nil // Such a name takes precedence over the parents.
+	}
 	for parent := range strings.FieldsSeq(s.request.Sender.Parents) {
 		if scope = s.getPushedScope(parent); scope != "" {
 			break

@@ -41,6 +41,9 @@ func HasLFSURLOverride(config gitcli.Config) bool {
 
 // IsUploadMisdirected reports whether lfs.pushurl names a replica, although pushURL names another server or repository.
 func IsUploadMisdirected(ctx context.Context, git gitcli.Runner, config gitcli.Config, remoteName, pushURL string) bool {
+	if path.Clean(pushURL) == "." {
+		return false // The target is this repository, so it needs no upload.
+	}
 	lfsURL := config.Get("lfs.pushurl")
 	receiver, err := New(ctx, git, config, strings.TrimSuffix(lfsURL, "/info/lfs"))
 	if err != nil || !slices.Contains(config.GetAll(ReplicaKey), receiver.ReplicaURLs[0]) {
