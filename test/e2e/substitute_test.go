@@ -205,6 +205,11 @@ func TestFullReplicaKeepsServingItsProvisionalPushes(t *testing.T) {
 	revision := f.bob.CommitFile("Notes.txt", "from c")
 	f.bob.RunGit("push")
 	f.pushLargeCommit()
+	// During an election, a takes the push provisionally, and c could then replay first.
+	testcluster.WaitUntil(t, "the large push has committed", func() bool {
+		listing, _ := f.listRefs(f.cluster, "b")
+		return strings.Contains(listing, f.alice.GetRevision("HEAD"))
+	})
 	f.cluster.Heal()
 	waitForFailedGitRepair(t, f.cluster)
 	// The first requests after a partition are never forwarded, so one fetch would show nothing.

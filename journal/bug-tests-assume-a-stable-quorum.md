@@ -1,0 +1,14 @@
+# Cluster tests assumed that no replica lags and no election happens
+
+**Found by** three CI runs beside other work, at load averages of 150 to 650 on 32 cores.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestLargeLockIsAtomicAcrossFaultsBetweenItsPieces` | A list met an election | It repeats a list after `no_quorum` |
+| `TestLeaderFencesACutOffReplicaSoThatItsGrantNeverCommits` | By reading: the follower was cut off before it had the first push, and refused the lock instead of proposing it | The setup checks a file at every replica |
+| `TestFullReplicaKeepsServingItsProvisionalPushes` | By the logs' times: an election made the majority's push provisional too, so the full replica replayed first | It waits for that push to commit |
+| `TestLocksOnTheTrunkDoNotWaitForTheObjectsOfOtherFiles` | Its pack took longer than a lock may wait | It repeats the lock after `unavailable`. `behind` still fails it |
+
+**Left.** A replica that stalls for seconds loses its quorum, and most tests do not expect that refusal. Several such failures came during pushes of
+megabytes under the race detector. `TestLostDisksAndMembershipChanges` once measured a refusal at 2.3 s, above its limit, which is unchanged.
+`.ci/run` gives each job eight cores for that reason. Do not run it beside other heavy work.
