@@ -24,6 +24,15 @@ type expectation struct {
 	files          snapshot
 	// isLanding reports a merge whose result the server must then accept.
 	isLanding bool
+	// undos may stop a merge with a conflict. A merge that succeeds must keep each of them.
+	undos []textUndo
+}
+
+// textUndo is one side's undo of a change to a mergeable file that both sides of a merge have had, as after a squash.
+type textUndo struct {
+	path, edit string
+	// isPresent is whether path has edit after the undo.
+	isPresent bool
 }
 
 // harmlessChecker judges one command by the state before it.
@@ -66,7 +75,7 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 		return expectation{reason: c.explainLock(match[2], match[1] != "")}
 	}
 	if match := landingPattern.FindStringSubmatch(command); match != nil {
-		return expectation{reason: c.explainMerge(match[2]), isLanding: true}
+		return c.expectMerge(match[2])
 	}
 	if c.needsAdmin() {
 		return expectation{}
@@ -78,7 +87,7 @@ func (w *world) findExpectation(actor *workingCopy, command string) expectation 
 }
 
 func (w *world) checkExpectation(expected expectation, change transition) {
-	if expected.reason == "" {
+	if expected.reason == "" || (change.result.exitCode != 0 && expected.hasUndoAt(change.actor.listConflicts())) {
 		return
 	}
 	w.statistics.record("harmless: "+summarizeCommand(change.advice.command), change.result.exitCode == 0)
@@ -86,6 +95,11 @@ func (w *world) checkExpectation(expected expectation, change transition) {
 	if change.result.exitCode != 0 {
 		w.report(ruleHarmlessRefused, "the exit code is %d, although %s", change.result.exitCode, expected.reason)
 		return
+	}
+	for _, undo := range expected.undos {
+		if state.files[undo.path].edits[undo.edit] != undo.isPresent {
+			w.report(ruleUndoLost, "the merge drops one side's undo of its change of edit %s in %s", undo.edit, undo.path)
+		}
 	}
 	if expected.isLanding {
 		w.harmlessMerges[state.head] = true
@@ -96,6 +110,10 @@ func (w *world) checkExpectation(expected expectation, change transition) {
 			w.report(ruleHarmlessRefused, "%s lacks the change of %s, although %s", state.branch, path, expected.reason)
 		}
 	}
+}
+
+func (e expectation) hasUndoAt(paths []string) bool {
+	return slices.ContainsFunc(e.undos, func(undo textUndo) bool { return slices.Contains(paths, undo.path) })
 }
 
 // getTip returns the tip of the actor's branch on the server, or base if there is none.
@@ -220,44 +238,52 @@ func (c harmlessChecker) lacksMovedReference(head link) bool {
 	return false
 }
 
-// explainMerge accepts a merge of pushed work in one scope, unless both sides have changed a mergeable file.
-func (c harmlessChecker) explainMerge(branch string) string {
+// expectMerge accepts a merge of pushed work in one scope, unless both sides have changed a mergeable file.
+func (c harmlessChecker) expectMerge(branch string) expectation {
 	if c.tips[branch] == "" || !c.isHistorySimple() || c.actor.state.head != c.getTip().id || c.hasChanges(c.actor) {
-		return ""
+		return expectation{}
 	}
 	ours, theirs := c.getTip().files, c.observer.readCommit(c.tips[branch]).files
 	for _, asset := range c.textures {
 		if ours.isSidecarSeparated(asset) || theirs.isSidecarSeparated(asset) {
-			return ""
+			return expectation{}
 		}
 	}
 	bases := c.observer.listMergeBases(c.getTip().id, c.tips[branch])
-	for path := range ours.listChangedPaths(theirs) {
-		base := c.observer.readCommit(bases[0]).files[path].digest
-		isOneSided := len(bases) == 1 && (base == ours[path].digest || base == theirs[path].digest)
-		isMergeable := !c.isUnmergeable(path) && !strings.HasSuffix(path, sidecarSuffix)
-		if isMergeable && (!isOneSided || c.hasSharedVersion(path, bases[0], c.getTip().id, c.tips[branch])) {
-			return ""
+	var undos []textUndo
+	for _, path := range ours.listChangedPaths(theirs).listSorted() {
+		switch base := c.observer.readCommit(bases[0]); {
+		case c.isUnmergeable(path) || strings.HasSuffix(path, sidecarSuffix):
+		case len(bases) == 1 && base.files[path].digest == ours[path].digest:
+			undos = append(undos, c.listUndos(path, base, c.getTip().id, theirs[path])...)
+		case len(bases) == 1 && base.files[path].digest == theirs[path].digest:
+			undos = append(undos, c.listUndos(path, base, c.tips[branch], ours[path])...)
+		default:
+			return expectation{}
 		}
 	}
-	return "both sides are pushed in one scope, nothing is retracted, and no mergeable file has two changes"
+	return expectation{
+		reason:    "both sides are pushed in one scope, nothing is retracted, and no mergeable file has two changes",
+		isLanding: true, undos: undos,
+	}
 }
 
-// hasSharedVersion reports whether left and right have each had one version of path since their merge base, as after a squash.
-func (c harmlessChecker) hasSharedVersion(path, base, left, right string) bool {
-	isShared, baseDigest := c.observer.listAncestors(base), c.observer.readCommit(base).files[path].digest
-	for leftCommit := range c.observer.listAncestors(left) {
-		digest := c.observer.readCommit(leftCommit).files[path].digest
-		if isShared[leftCommit] || digest == baseDigest {
-			continue
+// listUndos returns the changes from base to other that a commit between base and tip has made too. tip has base's version of path.
+func (c harmlessChecker) listUndos(path string, base *commit, tip string, other version) (undos []textUndo) {
+	baseEdits := base.files[path].edits
+	changedEdits := other.edits.subtract(baseEdits)
+	changedEdits.add(baseEdits.subtract(other.edits))
+	history := c.observer.listAncestors(tip).subtract(c.observer.listAncestors(base.id)).listSorted()
+	for _, edit := range changedEdits.listSorted() {
+		isUnchanged := func(id string) bool { return c.observer.readCommit(id).files[path].edits[edit] == baseEdits[edit] }
+		makesChange := func(id string) bool {
+			return !isUnchanged(id) && slices.ContainsFunc(c.observer.readCommit(id).parents, isUnchanged)
 		}
-		for rightCommit := range c.observer.listAncestors(right) {
-			if !isShared[rightCommit] && c.observer.readCommit(rightCommit).files[path].digest == digest {
-				return true
-			}
+		if slices.ContainsFunc(history, makesChange) {
+			undos = append(undos, textUndo{path, edit, baseEdits[edit]})
 		}
 	}
-	return false
+	return undos
 }
 
 // explainLanding accepts one commit on the server's tip that only carries.

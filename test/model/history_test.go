@@ -88,13 +88,17 @@ func (w *world) abortOperation(actor *workingCopy) {
 // integrate runs a stock command that may conflict, and reports whether it ended. At a binary
 // conflict the user asks git-causal, or cancels, or commits a merge without looking.
 func (w *world) integrate(actor *workingCopy, command string) bool {
-	if w.tryRun(actor, command) || w.continueOperation(actor) {
+	finished := w.run(actor, command)
+	if finished.exitCode == 0 || w.continueOperation(actor) {
 		return true
 	}
 	conflicts := actor.listConflicts()
 	switch {
 	case len(conflicts) == 0 && actor.state.operation == "merge":
 		// The pre-merge-commit hook has stopped it, and the user keeps Git's result.
+		if !strings.Contains(finished.output, "this merge brings it back") {
+			w.report(ruleNoAdvice, "the merge stopped without a conflict or a dropped undo")
+		}
 		return w.tryRun(actor, "git commit --quiet --no-edit")
 	case len(conflicts) == 0:
 	case actor.state.operation == "merge" && w.decide(0.3):

@@ -132,6 +132,10 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 		editOnProps  = "1 bob switch branch=props\n2 bob edit finish=submit lock=plain path=Art/a.uasset also=game.cpp\n"
 		askToConfirm = `echo "` + confirmChangesLabel + `:  git add -- ':(top,literal)`
 		commitAll    = " && git add --all && git commit -m fault"
+		// mergeUndoneCode merges a branch that has deleted a text file after a squash copied it.
+		mergeUndoneCode = "1 bob switch branch=props\n2 bob create finish=submit path=Code/new.cs\n" +
+			"3 alice squash branch=props finish=submit kind=git\n4 bob delete finish=submit lock=none path=Code/new.cs\n" +
+			"5 alice merge branch=props finish=submit kind=causal\n"
 		// failSecondCommand lacks the exit code of the second advised command.
 		failSecondCommand = `[ "$2" = x ] || { echo 'Try this:  git fetch && git causal rescue x'; exit 5; }; exit `
 	)
@@ -142,6 +146,8 @@ func TestEachInvariantFindsAFaultyProgram(t *testing.T) {
 	}{
 		{ruleEditLost, "submit", `real "$@" && real lock Art/a.uasset && git checkout HEAD~ Art && real "$@"`, editA},
 		{ruleEditDestroyed, "submit", "git reset --hard", editA},
+		{ruleUndoLost, "merge", "git fetch && git merge --no-verify --no-edit origin/props", mergeUndoneCode},
+		{ruleHarmlessRefused, "merge", "exit 6", mergeUndoneCode},
 		{ruleForked, "submit", `cp Art/b.uasset Art/z.uasset && real "$@"`, editA},
 		{ruleVanished, "submit", `real lock Art/c.bin && git rm --quiet Art/c.bin && real "$@"`, editA},
 		{ruleCopiedUnasked, "lock", `real "$@" && cp Art/b.uasset Art/z.uasset`, lockA},
