@@ -214,6 +214,7 @@ func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]b
 		return nil, err
 	}
 	var edits []uncommittedEdit
+	isDeletedConflict := map[string]bool{}
 	for index, path := range paths {
 		edit := uncommittedEdit{staged: staged[index], working: working[index]}
 		if !isUnstaged[path] && !c.IsOnDisk(path) {
@@ -231,9 +232,43 @@ func (c *Copy) listUncommittedEdits(ctx context.Context, isUnstaged map[string]b
 		if edit, isEdit := c.completeEdit(edit, isUnmerged, isConflict, isText); isEdit {
 			edit.isUncertain = edit.isUncertain || (result.isPartial && (isConflict || edit.staged.ID != edit.base.ID))
 			edits = append(edits, edit)
+			if isConflict && edit.staged.IsAbsent() && edit.working.IsAbsent() {
+				isDeletedConflict[path] = true
+			}
 		}
 	}
-	return edits, nil
+	return c.omitIncomingDeletes(ctx, edits, result.incoming, isDeletedConflict)
+}
+
+// omitIncomingDeletes removes from edits each delete in isDeletedConflict that only takes the side of
+// incomingTree. It keeps the source of a move, whose destination the abort keeps too.
+func (c *Copy) omitIncomingDeletes(
+	ctx context.Context, edits []uncommittedEdit, incomingTree oid.ID, isDeletedConflict map[string]bool,
+) ([]uncommittedEdit, error) {
+	if len(isDeletedConflict) == 0 {
+		return edits, nil
+	}
+	moves, err := c.listEditMoves(ctx, edits)
+	if err != nil {
+		return nil, err
+	}
+	isMoved, isOmitted := MatchFiles(slices.Concat(moves...)), map[string]bool{}
+	for path := range isDeletedConflict {
+		incoming, err := c.LookUpInTree(incomingTree, path)
+		if err != nil {
+			return nil, err
+		}
+		isOmitted[path] = incoming.IsAbsent() && !isMoved(path)
+	}
+	return slices.DeleteFunc(edits, func(edit uncommittedEdit) bool { return isOmitted[edit.working.Path] }), nil
+}
+
+func (c *Copy) listEditMoves(ctx context.Context, edits []uncommittedEdit) (Moves, error) {
+	differences := make([]Difference, len(edits))
+	for index, edit := range edits {
+		differences[index] = Difference{Old: edit.base, New: edit.working}
+	}
+	return c.ListMoves(ctx, differences)
 }
 
 // completeEdit corrects the versions of edit for a conflict. It reports false for no change, and for the resolution of a text conflict.
@@ -288,12 +323,11 @@ func (c *Copy) findDisplacedPaths(ctx context.Context, edits []uncommittedEdit) 
 	if err != nil {
 		return nil, err
 	}
-	isDisplaced, differences := map[string]bool{}, make([]Difference, len(edits))
+	isDisplaced := map[string]bool{}
 	for index, edit := range edits {
 		isDisplaced[edit.working.Path] = edit.isUncertain || committed[index].ID != edit.base.ID
-		differences[index] = Difference{Old: edit.base, New: edit.working}
 	}
-	moves, err := c.ListMoves(ctx, differences)
+	moves, err := c.listEditMoves(ctx, edits)
 	for _, path := range moves.ListConnected(func(path string) bool { return isDisplaced[path] }) {
 		isDisplaced[path] = true
 	}
