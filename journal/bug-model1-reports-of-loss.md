@@ -20,6 +20,7 @@ file in a clone without `git causal setup`. The third remains once the trunk has
 |---|---|---|
 | 130006 | The server's rebase turned a carry into a create above a delete | By its log, the case of `submit-of-a-carry-of-a-deleted-file`, which fails alike on 5ae83a8 |
 | 130030 | A rescue left a stale edit that Git had moved to a renamed directory | By its log, the case of `rescue-of-an-edit-that-a-merge-renamed`, which fails alike on 5ae83a8 |
+| 170176 | Real: one scope moved an asset with new bytes and deleted it. The other moved it twice, around a retracted move back. `git causal merge` kept the moved file without a question, which dropped that edit and the delete | Fails at step 106 with the test and programs of 697aad8. On fa4ad17 the same steps pass, because that merge asks for a side. The change that fixed it is not identified; six short scripts written by hand pass on 697aad8 |
 | 120403 | False: a rescue in one worktree withdrew the consent to a delete in another | Reduces to exactly `delete-beside-a-rescue-in-another-worktree` |
 | 130109 | False in the same way: the user had run `restore --overwrite` | Passes with the programs of 5ae83a8 and a later oracle |
 | 130044 | False: the user had put the file back with `restore --overwrite`, and the oracle did not publish that consent | Passes with the programs of 5ae83a8 and a later oracle |
@@ -39,7 +40,8 @@ file in a clone without `git causal setup`. The third remains once the trunk has
 
 - 280206: an offline `git switch` in a partial clone removes files and then fails. The user's `git add --all` commits those deletes. The commit
   cannot be told from a deliberate one, and the file stays in the branch's history. It is in `test/model/testdata/open`.
-- 280198 and 170176 pass on ca1eb86, and the commits on which they failed no longer exist. They are not explained.
+- 280198 is not explained. It passes on ca1eb86 and on 697aad8. The commit on which it failed no longer exists, and its steps are not in the repository.
+  Steps depend on the programs' earlier answers, so the seed alone need not reproduce them.
 
 ## Wrong guesses
 

@@ -17,6 +17,8 @@ results differ, and `git commit` is the override. A failure of the check does no
 `TestKnownIssuePullWithoutSetupDropsTheRevertOfACherryPickedCommit`.
 
 **Model test.** Its user now commits a merge that the hook has stopped. Its oracle compared net changes, as Git does, and so
-required the merge that drops a revert to succeed. A text file of which both sides have had one version now counts as changed twice.
+required the merge that drops a revert to succeed. A first correction exempted every merge whose sides had once had the same version of a text file.
+That weakened no check for a loss, but it accepted any refusal of such a merge, and nothing checked undos in text. Now only a conflict at a file with an
+undone change is accepted, a `git causal merge` that succeeds must keep the undo, and a stock merge may stop without a conflict only with the hook's message.
 
 **Tests.** `TestPullStopsBeforeItDropsTheRevertOfACherryPickedCommit` and `TestStockMergeStopsBeforeItDropsTheRevertOfASquashedChange`.

@@ -290,3 +290,16 @@ These are open. Seeds that start with 23, 25 or 27 have 30 steps, and the others
 | 1e3c661 | 280144 (`edit-lost`); 270847, 280206 (`vanished`); 280037, 280046, 280198 (`undo-lost`); 270076, 270101, 270175, 270186, 270770, 280010, 280066, 280094, 280222, 280241 | Not diagnosed |
 
 The reports of loss among these are diagnosed in [bug-model1-reports-of-loss.md](bug-model1-reports-of-loss.md).
+
+### Seeds from 3100000
+
+On fa4ad17, 1 of 261 runs of 30 steps failed, and 4 of 56 of 120. The steps of all five fail alike on a594a15. The short scripts in
+`test/model/testdata/open` were written by hand from the logs. No fix was tried for those four.
+
+| Seed | Cause | Script |
+|---|---|---|
+| 3101062 | After a rebase with a text conflict, `rescue` sets the refused assets aside and leaves the branch rewritten. `submit` then offers a forced push "which drops or overwrites" their pushed edits. The oracle does not count that as a choice, and was left so: the message named two of seven files | `advised-forced-push-after-a-rescue-of-a-rebase` |
+| 3101064 | Two scopes each reverted one delete. One edited the asset, and the other moved it and retracted the move. The merge keeps the edit and adds the move's destination | `merge-of-another-scopes-retracted-move-over-a-reverted-delete` |
+| 3101065 | [Fixed](bug-abort-keeps-incoming-delete.md) | |
+| 3101053 | The merge base lacked a move's source, so an unpushed stock squash added only its destination. A later `lock --take` of another file also changes that source, without naming it | `take-above-a-stock-squash-of-half-a-move` |
+| 3100485 | A user rebased and force-pushed, and another pushed the originals again. `FindDroppedCommits` still finds the rebase in the reflog, so the next submit asks for a merge | `submit-after-rebased-commits-were-published-again` |
