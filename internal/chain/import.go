@@ -186,14 +186,18 @@ func (i *importer) noteTrunkDeparture(found departure, trunk BranchPlan) error {
 
 // landsSuccessor reports whether the import continues the branch of head, the stored head
 // of file, up to a version that the trunk has just linked, as after a squash.
+// An absent path identifies no version: a delete and the sources of all moves have the same content.
 func (i *importer) landsSuccessor(file FileID, head Link) (bool, error) {
+	if head.Move.IsSource() {
+		return false, nil // Its successors are at the destination.
+	}
 	for _, update := range i.push.Updates {
 		if update.Branch != head.Branch || update.NewTip.IsZero() || !i.editedFiles.contains(file) {
 			continue
 		}
 		tip, err := i.readSnapshot(update.NewTip, file.Key)
 		hasTipContent := func(link Link) bool { return link.Content == tip.getContent() }
-		if err != nil || !slices.ContainsFunc(i.chains[file].newLinks, hasTipContent) {
+		if err != nil || tip.getContent().IsZero() || !slices.ContainsFunc(i.chains[file].newLinks, hasTipContent) {
 			return false, err
 		}
 		return i.History.IsAncestor(head.Revision, update.NewTip)
