@@ -103,3 +103,25 @@ func TestReplicaIsUnreadyOnceAnObjectDirectoryIsDetached(t *testing.T) {
 	require.NoError(t, os.Rename(storePath, storePath+".volume"))
 	waitForUnreadyReason(t, a.URL+"/readyz", "unmounted")
 }
+
+func TestReplicaRefusesPushesOnceItsGitDirectoryIsDetached(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, a := startWorkload(t, cluster, "a"), cluster.GetReplica("a")
+	// A stop stores a generation.
+	require.NoError(t, a.Stop())
+	cluster.Restart("a")
+	w.alice.RunGit("fetch")
+	tip := w.alice.CommitFile("Notes.txt", "notes\n")
+	// Open packs stay readable, as after a lazy unmount.
+	gitPath := filepath.Join(a.DataDirectory, "git")
+	require.NoError(t, os.Rename(gitPath, gitPath+".volume"))
+	w.alice.RunExpectingFailure("unmounted or replaced", "git", "push")
+
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.RemoveAll(gitPath))
+	require.NoError(t, os.Rename(gitPath+".volume", gitPath))
+	cluster.Restart("a")
+	w.alice.RunGit("push")
+	require.Equal(t, tip, w.Clone("bob", "a").GetRevision("HEAD"))
+}

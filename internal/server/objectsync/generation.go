@@ -30,6 +30,8 @@ type generationState struct {
 	lacksGitRoots atomic.Bool
 	// isDetached is set until a restart once a generation has decreased while the replica runs.
 	isDetached atomic.Bool
+	// isGitDetached is isDetached for the Git directory alone.
+	isGitDetached atomic.Bool
 	// sequence is that of the state at the last new generation.
 	sequence uint64
 }
@@ -72,13 +74,29 @@ func (s *Service) detectDetachedDirectory() bool {
 }
 
 // HasDetachedObjectDirectory reports whether an object directory was unmounted or replaced since the start.
-func (s *Service) HasDetachedObjectDirectory() bool { return s.generation.isDetached.Load() }
+func (s *Service) HasDetachedObjectDirectory() bool {
+	return s.generation.isDetached.Load() || s.generation.isGitDetached.Load()
+}
 
-// CheckGitDirectory returns a refusal if the Git directory is older than the log, and no peer can refill
+// checkGitAttachment returns a refusal, until a restart, once it has found the Git directory unmounted or replaced.
+func (s *Service) checkGitAttachment() error {
+	if len(s.config.ObjectDirectories) > 0 && !s.generation.isGitBehind.Load() {
+		expected := s.notes.get().Generation // Read first, because a concurrent advanceGeneration stores it last.
+		if generation, err := readGeneration(s.config.ObjectDirectories[0]); err == nil && generation < expected {
+			s.generation.isGitDetached.Store(true)
+		}
+	}
+	if !s.generation.isGitDetached.Load() {
+		return nil
+	}
+	return api.Refusef(api.CodeUnavailable, "The git directory of replica %s was unmounted or replaced: mount it and restart the replica.", s.config.Name)
+}
+
+// CheckGitDirectory returns a refusal if the Git directory is detached, or is older than the log and no peer can refill
 // it. It may be a mount point without its volume, which would later hide the objects of a push.
 func (s *Service) CheckGitDirectory() error {
 	if !s.generation.isGitBehind.Load() {
-		return nil
+		return s.checkGitAttachment()
 	}
 	if s.generation.lacksGitRoots.Load() {
 		return s.newOldGitDirectoryError()

@@ -408,7 +408,8 @@ func (s *Service) trimOutbox(context.Context) error {
 		err = errors.Join(err, repository.(*gitRepository).Flush())
 		return true
 	})
-	if err != nil {
+	// A later mount would hide the packs that were flushed to a bare mount point.
+	if err = errors.Join(err, s.checkGitAttachment()); err != nil {
 		box.mutex.Lock()
 		defer box.mutex.Unlock()
 		box.hasUntrimmed = true
