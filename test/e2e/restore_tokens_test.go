@@ -46,6 +46,15 @@ func TestRestoreSuspendsTokensUntilAnAdminResumesTheirUsers(t *testing.T) {
 
 func TestSecondRestoreRevivesNoReplacedToken(t *testing.T) {
 	t.Parallel()
+	checkReplacedTokenStaysInvalid(t, false)
+}
+
+func TestSecondRestoreRevivesNoTokenWhoseReplacementWasRevoked(t *testing.T) {
+	t.Parallel()
+	checkReplacedTokenStaysInvalid(t, true)
+}
+
+func checkReplacedTokenStaysInvalid(t *testing.T, revokesReplacement bool) {
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
 	w, a, admin := startWorkload(t, cluster, "a"), cluster.GetReplica("a"), newAdminShell(t, cluster, "a")
 	bob := w.Clone("bob", "a")
@@ -59,10 +68,15 @@ func TestSecondRestoreRevivesNoReplacedToken(t *testing.T) {
 	}
 	restoreNewBackup("first")
 	admin.Run("causald", "user", "token", "create", "bob", "--label", "replacement")
+	for line := range strings.Lines(admin.Run("causald", "user", "token", "list", "bob")) {
+		if revokesReplacement && strings.Contains(line, "replacement") {
+			admin.Run("causald", "user", "token", "revoke", "bob", strings.Fields(line)[0])
+		}
+	}
 	restoreNewBackup("second")
 	admin.Run("causald", "user", "resume", "alice", "bob")
 
 	w.alice.RunGit("fetch")
 	bob.RunExpectingFailure("Authentication failed", "git", "fetch")
-	require.Contains(t, admin.Run("causald", "user", "token", "list", "bob"), "replacement")
+	require.Equal(t, !revokesReplacement, strings.Contains(admin.Run("causald", "user", "token", "list", "bob"), "replacement"))
 }

@@ -36,6 +36,8 @@ func setSuspended(user *state.User, isSuspended bool) {
 	}
 }
 
+func isUnsuspended(token state.Token) bool { return !token.IsSuspended }
+
 // deleteReplacedTokens deletes the tokens that an earlier restore suspended, if user got a new
 // one instead of being resumed. They may have leaked, and ResumeTokens could not tell them from it.
 func deleteReplacedTokens(user *state.User) {

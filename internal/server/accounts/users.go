@@ -151,13 +151,17 @@ func (s *Service) CreateToken(ctx context.Context, caller state.Caller, userName
 	return described, nil
 }
 
-// RevokeToken deletes a token. Users may revoke their own.
+// RevokeToken deletes a token, and with the last unsuspended one the suspended ones. Users may revoke their own.
 func (s *Service) RevokeToken(ctx context.Context, caller state.Caller, userName, tokenID string) (api.User, error) {
 	authorize := func(reader state.Reader) error { return authorizeOwnerOrAdmin(reader, caller, userName) }
 	return s.editUser(ctx, caller, userName, "token revoked", authorize, func(_ *state.Txn, user *state.User) error {
 		remaining := slices.DeleteFunc(slices.Clone(user.Tokens), func(token state.Token) bool { return strings.EqualFold(token.ID, tokenID) })
 		if len(remaining) == len(user.Tokens) {
 			return api.Refusef(api.CodeNotFound, "User %s has no token with id %.100q.", user.Name, tokenID)
+		}
+		// Without the token that replaced them, deleteReplacedTokens would keep the suspended ones.
+		if slices.ContainsFunc(user.Tokens, isUnsuspended) && !slices.ContainsFunc(remaining, isUnsuspended) {
+			remaining = nil
 		}
 		user.Tokens = remaining
 		return nil
