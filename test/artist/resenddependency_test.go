@@ -108,3 +108,32 @@ func TestResendReportsNoCommitThatAnotherUserHasResent(t *testing.T) {
 
 	alice.expectNothingToResend()
 }
+
+func TestAlternatingResendsRestoreMutuallyDependentCommits(t *testing.T) {
+	t.Parallel()
+	for name, firstLines := range map[string][2]string{"reverts": {"first", "alice"}, "conflicts": {"bob", "alice again"}} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob, restore := startStudioWithLostEdit(t)
+			for index, author := range []artist{bob, alice} {
+				author.RunGit("pull")
+				author.CommitFile(notes, formatNotes(firstLines[index], "last"))
+				author.RunGit("commit", "--amend", "-m", "Set the first line to "+firstLines[index])
+				author.RunGit("push")
+			}
+			restore()
+			carol := s.joinWithClone("carol", "a")
+			carol.CommitFile("other.txt", "carol\n")
+			carol.RunGit("push")
+
+			require.Contains(t, bob.expectRefusal(exitLocalEdits, "resend"), "missing commits of alice")
+			require.Contains(t, alice.expectRefusal(exitLocalEdits, "resend"), "missing commits of bob")
+			s.expectPushed("main", notes, formatNotes("alice", "last"))
+			bob.runCausal("resend")
+			alice.runCausal("resend")
+
+			s.expectPushed("main", notes, formatNotes(firstLines[1], "last"))
+			alice.expectNothingToResend()
+			bob.expectNothingToResend()
+		})
+	}
+}

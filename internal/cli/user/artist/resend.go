@@ -204,7 +204,11 @@ func (r *resender) sendWork(
 	if err != nil || r.options.Discards || (len(sent) == 0 && !isRefMissing) {
 		return result, branch, tip, err
 	}
+	oldTip := tip
 	tip, err = r.pushMissingCommits(ctx, branch, tip, work, sent, omitted, retractedVersions)
+	if isCopyConflict(err) && len(result.pendingCommits) > 0 && pending == nil {
+		err = cmp.Or(r.pushIndependentPrefix(ctx, branch, oldTip, work, sent, omitted), err)
+	}
 	result.Revision = tip.String()
 	return result, branch, tip, explainResendConflict(err, work, omitted, r.options)
 }

@@ -3,7 +3,9 @@ package artist
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sort"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -16,15 +18,7 @@ func (r *resender) pushMissingCommits(
 	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork,
 	sent, omitted []workcopy.CommitSummary, retractedVersions []workcopy.File,
 ) (oid.ID, error) {
-	isOmitted := map[oid.ID]bool{}
-	for _, commit := range work.commits {
-		if len(commit.Parents) < 2 {
-			isOmitted[commit.ID] = true
-		}
-	}
-	for _, commit := range sent {
-		delete(isOmitted, commit.ID)
-	}
+	isOmitted := findUnsentCommits(work.commits, sent)
 	// The original commits are preferred. The server records which ones it
 	// rebuilds, so the later replay of a provisional push adds nothing.
 	if len(isOmitted) == 0 {
@@ -42,6 +36,78 @@ func (r *resender) pushMissingCommits(
 		return tip, err
 	}
 	return r.pushAvailableVersions(ctx, branch, work, rebuilt, retractedVersions)
+}
+
+// findUnsentCommits returns the set of commits that are neither merges nor in sent.
+func findUnsentCommits(commits, sent []workcopy.CommitSummary) map[oid.ID]bool {
+	isOmitted := map[oid.ID]bool{}
+	for _, commit := range commits {
+		if len(commit.Parents) < 2 {
+			isOmitted[commit.ID] = true
+		}
+	}
+	for _, commit := range sent {
+		delete(isOmitted, commit.ID)
+	}
+	return isOmitted
+}
+
+func isCopyConflict(err error) bool {
+	_, isDependent := errors.AsType[*workcopy.DependencyError](err)
+	_, isConflict := errors.AsType[*workcopy.ConflictError](err)
+	return isDependent || isConflict
+}
+
+// pushIndependentPrefix pushes the longest prefix of sent that applies to tip and precedes a commit of omitted, whose
+// author may need it. It pushes nothing if work has a merge or a retract, or if the prefix has a lost LFS object.
+func (r *resender) pushIndependentPrefix(
+	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork, sent, omitted []workcopy.CommitSummary,
+) error {
+	isMerge := func(commit workcopy.CommitSummary) bool { return len(commit.Parents) > 1 }
+	if slices.ContainsFunc(work.commits, isMerge) || len(r.listRetractsIn(work.commits)) > 0 {
+		return nil
+	}
+	isUnsent, isMissing := findUnsentCommits(work.commits, sent), findUnsentCommits(omitted, nil)
+	var prefixTips []oid.ID
+	lastSentIndex := -1
+	for index, commit := range slices.Backward(work.commits) {
+		if !isUnsent[commit.ID] {
+			lastSentIndex = index
+		} else if isMissing[commit.ID] && lastSentIndex >= 0 {
+			prefixTips, lastSentIndex = append(prefixTips, work.commits[lastSentIndex].ID), -1
+		}
+	}
+	// Each prefix contains the earlier ones, and fails if they do. The caller reports the conflict of the whole.
+	validCount := sort.Search(len(prefixTips), func(index int) bool {
+		return !r.canPushCopy(ctx, branch, prefixTips[index], tip, isUnsent, omitted)
+	})
+	if validCount == 0 {
+		return nil
+	}
+	// work.commits keeps the later, omitted commits, so that the prefix is copied here. An original that
+	// the server has rebuilt would be absent from the next work.commits, and would be copied a second time.
+	work.Commit = prefixTips[validCount-1]
+	revision, err := r.pushMissingCommits(ctx, branch, tip, work, sent, omitted, nil)
+	if err == nil && revision != tip {
+		r.notifyInfo("Your earliest missing commits were sent to " + explain.FormatName(branch.Name) + ".")
+	}
+	return err
+}
+
+// canPushCopy reports whether transplantCommits succeeds with these arguments, and all LFS objects of the copy are available.
+func (r *resender) canPushCopy(
+	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool, missing []workcopy.CommitSummary,
+) bool {
+	copied, err := r.transplantCommits(ctx, branch, commit, tip, isOmitted, missing)
+	if err != nil {
+		return false
+	}
+	files, err := r.workingCopy.ListIntroducedPointerFiles(ctx, copied)
+	if err != nil {
+		return false
+	}
+	lostVersions, err := r.getCache().SelectLostVersions(ctx, files, true)
+	return err == nil && len(lostVersions) == 0
 }
 
 // pushAvailableVersions pushes commit, which is work or a copy of it, without
