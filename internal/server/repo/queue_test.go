@@ -82,3 +82,15 @@ func TestKnownIssueTwoHoldersWaitForEachOther(t *testing.T) {
 	require.False(t, standing.IsTurn)
 	require.Equal(t, "alice", standing.Lock.Owner.Name)
 }
+
+func TestHolderIsNotBlockedByTheWaitersOfItsOwnFile(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	require.NoError(t, replica.lockOnMain("alice", "harbor"))
+	require.NoError(t, replica.lockOnMain("carol", "dock"))
+	replica.pollQueues("bob", "harbor", "dock")
+	require.True(t, replica.pollQueues("carol", "dock", "pier").IsTurn)
+
+	require.Equal(t, api.CodeQueued, api.GetCode(replica.lockOnMain("alice", "pier")))
+	require.NoError(t, replica.lockOnMain("carol", "pier"))
+}

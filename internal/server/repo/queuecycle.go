@@ -28,6 +28,9 @@ func (s *session) listWaitersAhead(id state.FileID, now time.Time) []state.Waite
 
 // findBlockedLeases returns the waits for a file that the caller holds in scope, and all that are queued behind those.
 func (s *session) findBlockedLeases(scope string, now time.Time) map[string]bool {
+	if !s.holdsQueuedFile(scope) {
+		return map[string]bool{}
+	}
 	var pending []string
 	successors := map[string][]string{}
 	for id, queue := range s.view.ScanQueues(s.request.Repository, scope) {
@@ -37,11 +40,21 @@ func (s *session) findBlockedLeases(scope string, now time.Time) map[string]bool
 		if len(waiters) == 0 {
 			continue
 		}
-		if file, _ := id.Record().Get(s.view); file.Lock != nil && file.Lock.Holder == s.request.Caller.Name {
+		file, _ := id.Record().Get(s.view)
+		isHolder := func(user string) bool { return file.Lock != nil && file.Lock.Holder == user }
+		if isHolder(s.request.Caller.Name) {
 			pending = append(pending, waiters[0].LeaseID)
 		}
-		for index, waiter := range waiters[1:] {
-			successors[waiters[index].LeaseID] = append(successors[waiters[index].LeaseID], waiter.LeaseID)
+		// The holder does not wait for its predecessors, but the next waiter waits for both.
+		firstUnlinkedIndex := 0
+		for index, waiter := range waiters {
+			if isHolder(waiter.User) {
+				continue
+			}
+			for _, predecessor := range waiters[firstUnlinkedIndex:index] {
+				successors[predecessor.LeaseID] = append(successors[predecessor.LeaseID], waiter.LeaseID)
+			}
+			firstUnlinkedIndex = index
 		}
 	}
 	isBlocked := map[string]bool{}
@@ -51,4 +64,17 @@ func (s *session) findBlockedLeases(scope string, now time.Time) map[string]bool
 		}
 	}
 	return isBlocked
+}
+
+// holdsQueuedFile reports whether a file that the caller holds in scope has a queue.
+func (s *session) holdsQueuedFile(scope string) bool {
+	for held := range s.view.ScanLocks(s.request.Repository, scope, "") {
+		if held.Lock.Holder != s.request.Caller.Name {
+			continue
+		}
+		if _, exists := held.Queue().Get(s.view); exists {
+			return true
+		}
+	}
+	return false
 }

@@ -82,21 +82,12 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	}
 	locks := slices.DeleteFunc(own.locks, func(lock api.Lock) bool { return lock.Scope != branch.Scope })
 	result.Waiters = own.waiters.selectLocks(locks)
-	// A carry is pushed only to the private branch, so for a submit it is unpushed work.
-	s.base = s.workingCopy.SharedBase
-	local, err := s.readLocalCarries(ctx, branch)
-	if err == nil {
-		local, err = s.splitAmendedCarries(ctx, local)
+	submitted, err := s.findUnsubmittedWork(ctx, branch, options)
+	if err == nil && submitted.commit == s.base {
+		submitted, err = s.verifyEmptySubmission(ctx, submitted, options, isCutOff)
 	}
 	if err != nil {
 		return result, err
-	}
-	submitted, err := s.planSubmission(ctx, local, options)
-	if isObstructed(err) {
-		return result, submitted.refuseInseparableCarry()
-	}
-	if err != nil {
-		return result, explainOfflineSubmit(err, options)
 	}
 	plan, err := s.planRelease(ctx, locks, submitted, options.KeepLocks || isCutOff)
 	if err != nil {
@@ -129,6 +120,63 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 		return result, nil
 	}
 	return result, s.finishRelease(ctx, locks, plan, &result)
+}
+
+// findUnsubmittedWork plans the submission of the commits after SharedBase, and sets s.base to that.
+func (s *Session) findUnsubmittedWork(ctx context.Context, branch api.Branch, options SubmitOptions) (submission, error) {
+	// A carry is pushed only to the private branch, so for a submit it is unpushed work.
+	s.base = s.workingCopy.SharedBase
+	local, err := s.readLocalCarries(ctx, branch)
+	if err == nil {
+		local, err = s.splitAmendedCarries(ctx, local)
+	}
+	if err != nil {
+		return submission{}, err
+	}
+	submitted, err := s.planSubmission(ctx, local, options)
+	if isObstructed(err) {
+		return submitted, submitted.refuseInseparableCarry()
+	}
+	return submitted, explainOfflineSubmit(err, options)
+}
+
+// verifyEmptySubmission plans again if the server's branch lacks s.base. The remote-tracking
+// ref does not prove that it has s.base, since it can name a provisional push.
+func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, options SubmitOptions, isCutOff bool) (submission, error) {
+	branch, workingCopy := empty.local.branch, s.workingCopy
+	if s.base.IsZero() || branch.Tip == "" || workingCopy.TrackingTip.IsZero() || branch.Tip == workingCopy.TrackingTip.String() {
+		return empty, nil
+	}
+	if !isCutOff {
+		if _, err := s.fetchBranch(ctx, branch); err != nil {
+			return empty, explainOfflineSubmit(err, options)
+		}
+		if _, err := workingCopy.FindBaseRevision(ctx); err != nil {
+			return empty, err
+		}
+		if workingCopy.SharedBase != s.base {
+			return s.findUnsubmittedWork(ctx, branch, options)
+		}
+	}
+	return empty, s.reportUnconfirmedBase(ctx, branch)
+}
+
+// reportUnconfirmedBase notifies the user if the remote-tracking ref has s.base only after the committed branch.Tip.
+func (s *Session) reportUnconfirmedBase(ctx context.Context, branch api.Branch) error {
+	committedTip, err := oid.Parse(branch.Tip)
+	if err != nil {
+		return err
+	}
+	if isTrackingAhead, err := s.workingCopy.IsAncestor(ctx, committedTip, s.workingCopy.TrackingTip); !isTrackingAhead {
+		return err
+	}
+	isCommitted, err := s.workingCopy.IsAncestor(ctx, s.base, committedTip)
+	if err == nil && !isCommitted {
+		s.notifyInfo(fmt.Sprintf("The replica cannot confirm that commit %.12s will stay on %s, since a provisional push may have added it.",
+			s.base, explain.FormatName(branch.Name)),
+			"If your commits are in another user's push, submit again once the replica has reconnected.")
+	}
+	return err
 }
 
 // pushSubmission checks, uploads and lands submitted.commit, and returns the revision that it became.

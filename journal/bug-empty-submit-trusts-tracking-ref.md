@@ -1,0 +1,13 @@
+# A submit found nothing to do, although the branch lacked its commit
+
+**Found by** a model tester of the core's fixes. Bob's submit was refused because only Carol's provisional push had his commit.
+Her push diverged. His advised second submit printed "Nothing to submit", and main lacked his file.
+
+**Cause.** The refused submit had fetched the provisional tip, and the second one took its base from that remote-tracking ref.
+
+**Fix.** If a submit is empty and the server's tip differs from the remote-tracking ref, it fetches and plans again.
+If the base is still only in a provisional tip, it prints a notice and exits with 0.
+
+**Cost and limits.** An empty submit fetches when the branch has moved. `status` still trusts the remote-tracking ref until a fetch.
+
+**Test.** `TestSubmitLandsACommitThatOnlyADivergedPushHadAddedToTheTrackingRef`.
