@@ -111,13 +111,17 @@ func (s *session) isCaller(waiter state.Waiter) bool { return waiter.User == s.r
 
 // getLeaseID identifies the caller's wait for files, which are in one scope and in any order.
 func (s *session) getLeaseID(files []state.FileID) string {
+	return computeLeaseID(s.request.Caller.Name, files)
+}
+
+func computeLeaseID(user string, files []state.FileID) string {
 	const idSize = 12
 	keys := make([]string, len(files))
 	for index, id := range files {
 		keys[index] = string(id.Key)
 	}
 	slices.Sort(keys)
-	parts := append([]string{files[0].Repository, files[0].Scope, s.request.Caller.Name}, keys...)
+	parts := append([]string{files[0].Repository, files[0].Scope, user}, keys...)
 	hash := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
 	return base64.RawStdEncoding.EncodeToString(hash[:idSize])
 }

@@ -94,3 +94,18 @@ func TestHolderIsNotBlockedByTheWaitersOfItsOwnFile(t *testing.T) {
 	require.Equal(t, api.CodeQueued, api.GetCode(replica.lockOnMain("alice", "pier")))
 	require.NoError(t, replica.lockOnMain("carol", "pier"))
 }
+
+func TestQueueOfSingleFileWaitsNeedsNoScanOfOtherQueues(t *testing.T) {
+	t.Parallel()
+	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	replica.pollQueues("bob", "harbor")
+	replica.pollQueues("carol", "harbor")
+
+	require.NoError(t, replica.database.Read(func(view *state.View) error {
+		current := replica.newSession(t.Context(), newSingleRequest("alice"), view)
+		id := state.FileID{Repository: singleRepository, Scope: chain.DefaultScope, Key: "harbor"}
+		require.Len(t, current.listWaitersAhead(id, time.Now()), 2)
+		require.Nil(t, current.isBlockedLease)
+		return nil
+	}))
+}

@@ -20,6 +20,13 @@ func (s *session) listWaitersAhead(id state.FileID, now time.Time) []state.Waite
 	if file, _ := id.Record().Get(s.reader); file.Lock != nil {
 		return waiters
 	}
+	// No lock blocks a wait for only this free file, so a queue of such waits needs no scan.
+	waitsForOtherFiles := func(waiter state.Waiter) bool {
+		return waiter.LeaseID != computeLeaseID(waiter.User, []state.FileID{id})
+	}
+	if !slices.ContainsFunc(waiters, waitsForOtherFiles) {
+		return waiters
+	}
 	if s.isBlockedLease == nil {
 		s.isBlockedLease = s.findBlockedLeases(id.Scope, now)
 	}
@@ -28,9 +35,6 @@ func (s *session) listWaitersAhead(id state.FileID, now time.Time) []state.Waite
 
 // findBlockedLeases returns the waits for a file that the caller holds in scope, and all that are queued behind those.
 func (s *session) findBlockedLeases(scope string, now time.Time) map[string]bool {
-	if !s.holdsQueuedFile(scope) {
-		return map[string]bool{}
-	}
 	var pending []string
 	successors := map[string][]string{}
 	for id, queue := range s.view.ScanQueues(s.request.Repository, scope) {
@@ -64,17 +68,4 @@ func (s *session) findBlockedLeases(scope string, now time.Time) map[string]bool
 		}
 	}
 	return isBlocked
-}
-
-// holdsQueuedFile reports whether a file that the caller holds in scope has a queue.
-func (s *session) holdsQueuedFile(scope string) bool {
-	for held := range s.view.ScanLocks(s.request.Repository, scope, "") {
-		if held.Lock.Holder != s.request.Caller.Name {
-			continue
-		}
-		if _, exists := held.Queue().Get(s.view); exists {
-			return true
-		}
-	}
-	return false
 }
