@@ -11,3 +11,5 @@ If the base is still only in a provisional tip, it prints a notice and exits wit
 **Cost and limits.** An empty submit fetches when the branch has moved. `status` still trusts the remote-tracking ref until a fetch.
 
 **Test.** `TestSubmitLandsACommitThatOnlyADivergedPushHadAddedToTheTrackingRef`.
+
+**Failed attempt.** Planning again unconditionally pushed the commits that a restore had lost, which only `resend` may do. A branch with missing work is now left alone.

@@ -148,6 +148,15 @@ func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, o
 		return empty, nil
 	}
 	if !isCutOff {
+		// Only Resend may push what a restore or a lost provisional push has removed.
+		missing, _, err := s.findMissingWork(ctx)
+		if err != nil {
+			return empty, explainOfflineSubmit(err, options)
+		}
+		s.base = empty.commit // findMissingWork rewinds it after a restore.
+		if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Branch == branch.Name }) {
+			return empty, nil
+		}
 		if _, err := s.fetchBranch(ctx, branch); err != nil {
 			return empty, explainOfflineSubmit(err, options)
 		}
