@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 func formatNotes(firstLine, lastLine string) string {
@@ -136,4 +138,21 @@ func TestAlternatingResendsRestoreMutuallyDependentCommits(t *testing.T) {
 			bob.expectNothingToResend()
 		})
 	}
+}
+
+func TestKnownIssueResendOfARevertUndoesALaterEditThatWasResentFirst(t *testing.T) {
+	s, alice, bob, restore := startStudioWithLostEdit(t)
+	alice.RunGit("revert", "--no-edit", "HEAD")
+	alice.RunGit("push")
+	bob.RunGit("pull")
+	bob.CommitFile(notes, formatNotes("alice", "last"))
+	bob.RunGit("push")
+	restore()
+
+	bob.runCausal("resend")
+	alice.runWronglyAccepted("causal", "resend")
+
+	published := s.joinWithClone("carol", "a").ReadFile(notes)
+	testcluster.FailIfFixed(t, published == formatNotes("alice", "last"), published)
+	require.Equal(t, formatNotes("first", "last"), published)
 }
