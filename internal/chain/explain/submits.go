@@ -80,10 +80,14 @@ func RefuseUnconfirmedCommit(revision, branch string) error {
 }
 
 // RefuseUnauthorizedCommit refuses a submit that would land diverged. The submitter's own commits follow baseRevision.
-func RefuseUnauthorizedCommit(diverged api.DivergedRef, branch, baseRevision string) error {
+func RefuseUnauthorizedCommit(diverged api.DivergedRef, branch, baseRevision string, omittedAncestors []string) error {
+	warning := ""
+	if len(omittedAncestors) > 0 {
+		warning = "\nThat also omits these earlier commits. Restore yours with git cherry-pick: " + FormatList(omittedAncestors)
+	}
 	return api.Refusef(api.CodeForbidden, "This submit includes commit %.12s, which %s pushed provisionally without valid access.\n"+
-		"To allow it, an admin deletes %s.\nTo omit it, run this and submit again:  %s",
-		diverged.Revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision))
+		"To allow it, an admin deletes %s.\nTo omit it, run this and submit again:  %s%s",
+		diverged.Revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision), warning)
 }
 
 // RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.

@@ -29,7 +29,11 @@ func (u *submit) refuseUnauthorizedCommits(objects *history, rules chain.Rules, 
 		if err != nil {
 			return err
 		}
-		return explain.RefuseUnauthorizedCommit(diverged, state.GetBranchName(u.refName), base.String())
+		ancestors, err := u.listUnlandedAncestors(unlanded, commit)
+		if err != nil {
+			return err
+		}
+		return explain.RefuseUnauthorizedCommit(diverged, state.GetBranchName(u.refName), base.String(), ancestors)
 	}
 	return nil
 }
@@ -48,4 +52,25 @@ func (u *submit) findRebaseBase(unlanded []oid.ID, excluded oid.ID) (oid.ID, err
 		base = parents[0]
 	}
 	return base, nil
+}
+
+// listUnlandedAncestors returns, parents first, the ancestors of descendant in unlanded.
+func (u *submit) listUnlandedAncestors(unlanded []oid.ID, descendant oid.ID) (revisions []string, _ error) {
+	isAncestor := map[oid.ID]bool{}
+	for _, commit := range slices.Backward(unlanded) {
+		if isAncestor[commit] {
+			revisions = append(revisions, commit.String())
+		} else if commit != descendant {
+			continue
+		}
+		parents, err := u.incoming.GetParents(commit)
+		if err != nil {
+			return nil, err
+		}
+		for _, parent := range parents {
+			isAncestor[parent] = true
+		}
+	}
+	slices.Reverse(revisions)
+	return revisions, nil
 }

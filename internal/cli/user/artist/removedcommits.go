@@ -27,6 +27,7 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 	}
 	// Nobody chose to remove a provisional push, or a commit that a restore has lost.
 	isAccepted, err := s.findAcceptedCommits(ctx, removed)
+	hasUnacceptedCommit := len(isAccepted) < len(removed)
 	if removed = slices.DeleteFunc(removed, func(id oid.ID) bool { return !isAccepted[id] }); err != nil || len(removed) == 0 {
 		return err
 	}
@@ -46,6 +47,10 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 	if hasMergedEdits {
 		// No command is advised: among removed are commits that the forced push has kept as copies.
 		dropAdvice = "A rebase would drop what you changed in a merge. Undo those that must go with git revert, and publish the result."
+	}
+	if hasUnacceptedCommit {
+		// No rebase is advised: the server would not recognize the copy of a push that diverged for lack of access.
+		dropAdvice = "Or a provisional push that had them did not land. Undo those that must go with git revert, and publish the result."
 	}
 	return refuse(CodeLocalEdits,
 		fmt.Sprintf("A forced push has removed commits from %s that your branch still has, up to %.12s. Nothing was pushed.",
