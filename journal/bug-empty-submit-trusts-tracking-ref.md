@@ -13,3 +13,4 @@ If the base is still only in a provisional tip, it prints a notice and exits wit
 **Test.** `TestSubmitLandsACommitThatOnlyADivergedPushHadAddedToTheTrackingRef`.
 
 **Failed attempt.** Planning again unconditionally pushed the commits that a restore had lost, which only `resend` may do. A branch with missing work is now left alone.
+With `core.logAllRefUpdates=false` it also undid a forced push, so such a clone verifies only main (`TestEmptySubmitWithoutReflogsDoesNotUndoAForcedPush`).

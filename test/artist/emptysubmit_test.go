@@ -40,3 +40,16 @@ func TestSubmitLandsACommitThatOnlyADivergedPushHadAddedToTheTrackingRef(t *test
 	s.expectPushed("main", notes, "alice\n")
 	require.Contains(t, cutOffOutput, "submit again once the replica has reconnected")
 }
+
+func TestEmptySubmitWithoutReflogsDoesNotUndoAForcedPush(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.GetShared(t))
+	alice := s.Clone("alice", "a")
+	alice.CommitFile("secret.txt", "secret\n")
+	alice.RunGit("push", "origin", "HEAD:refs/heads/side")
+	carol := artist{s.Clone("carol", "a", "--branch", "side", "--config", "core.logAllRefUpdates=false"), t}
+	carol.runCausal("setup")
+	alice.RunGit("push", "--force", "origin", "HEAD~1:side")
+
+	require.Contains(t, carol.runCausal("submit"), "Nothing to submit")
+}

@@ -157,6 +157,11 @@ func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, o
 		if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Branch == branch.Name }) {
 			return empty, nil
 		}
+		// Without a reflog, refuseRemovedCommits cannot detect a forced push after the fetch.
+		reflogSetting := strings.ToLower(workingCopy.Config.Get("core.logallrefupdates"))
+		if branch.Name != api.DefaultBranch && slices.Contains([]string{"false", "no", "off", "0"}, reflogSetting) {
+			return empty, nil
+		}
 		if _, err := s.fetchBranch(ctx, branch); err != nil {
 			return empty, explainOfflineSubmit(err, options)
 		}
