@@ -298,7 +298,7 @@ On fa4ad17, 1 of 261 runs of 30 steps failed, and 4 of 56 of 120. The steps of a
 
 | Seed | Cause | Script |
 |---|---|---|
-| 3101062 | After a rebase with a text conflict, `rescue` sets the refused assets aside and leaves the branch rewritten. `submit` then offers a forced push "which drops or overwrites" their pushed edits. The oracle does not count that as a choice, and was left so: the message named two of seven files | `advised-forced-push-after-a-rescue-of-a-rebase` |
+| 3101062 | After a rebase with a text conflict, `rescue` sets the refused assets aside and leaves the branch rewritten. `submit` then offers a forced push "which drops or overwrites" their pushed edits. The oracle does not count that as a choice, and was left so: the message named two of seven files. [It now names up to 50](bug-forced-push-warning-omits-files.md) | `advised-forced-push-after-a-rescue-of-a-rebase` |
 | 3101064 | Two scopes each reverted one delete. One edited the asset, and the other moved it and retracted the move. The merge keeps the edit and adds the move's destination | `merge-of-another-scopes-retracted-move-over-a-reverted-delete` |
 | 3101065 | [Fixed](bug-abort-keeps-incoming-delete.md) | |
 | 3101053 | The merge base lacked a move's source, so an unpushed stock squash added only its destination. A later `lock --take` of another file also changes that source, without naming it | `take-above-a-stock-squash-of-half-a-move` |

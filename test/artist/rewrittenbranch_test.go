@@ -131,7 +131,7 @@ func TestRewriteRefusalNamesTheFilesThatAReplacementDrops(t *testing.T) {
 		"many files": {
 			"touch 1.txt 2.txt 3.txt 4.txt && git add . && git causal submit -m Add && git rm ?.txt && " +
 				"git commit --amend --allow-empty --no-edit",
-			warning + "1.txt 2.txt and 2 more files",
+			warning + "1.txt 2.txt 3.txt 4.txt",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -143,6 +143,16 @@ func TestRewriteRefusalNamesTheFilesThatAReplacementDrops(t *testing.T) {
 			require.Contains(t, refusal, "Or replace the pushed branch"+test.expectedWarning+":  git push")
 		})
 	}
+}
+
+func TestRewriteRefusalCountsTheDroppedFilesAboveFifty(t *testing.T) {
+	alice := submitJunkAndEdit(newStudio(t))
+	alice.Run("sh", "-c", "for index in $(seq 101 153); do touch $index.txt; done && git add . && "+
+		"git causal submit -m Add && git rm 1??.txt && git commit --amend --allow-empty --no-edit")
+
+	refusal := alice.expectRefusal(exitLocalEdits, "submit")
+
+	require.Contains(t, refusal, "149.txt 150.txt and 3 more:  git push")
 }
 
 func TestRewriteRefusalOffersNoForcedPushOfATrunk(t *testing.T) {

@@ -59,9 +59,19 @@ func (s *Session) refuseRewrittenBranch(
 	}
 	label := "Or replace the pushed branch:  "
 	if len(droppedPaths) > 0 {
-		label = "Or replace the pushed branch, which drops or overwrites its changes to " + summarizePaths(droppedPaths) + ":  "
+		label = "Or replace the pushed branch, which drops or overwrites its changes to " + formatDroppedPaths(droppedPaths) + ":  "
 	}
 	return refuse(CodeLocalEdits, summary, mergeCure, label+s.formatForcedPush(request, tip)+" && "+options.formatCommand())
+}
+
+// formatDroppedPaths names more paths than summarizePaths, because the user consents to their loss.
+// maxNamedCount keeps the preceding, lossless advice on the screen.
+func formatDroppedPaths(paths []string) string {
+	const maxNamedCount = 50
+	if len(paths) <= maxNamedCount {
+		return explain.QuotePaths(paths...)
+	}
+	return fmt.Sprintf("%s and %d more", explain.QuotePaths(paths[:maxNamedCount]...), len(paths)-maxNamedCount)
 }
 
 // refuseSyncOfRewrittenBranch refuses a sync that would merge rewritten commits with their pushed originals.
