@@ -71,6 +71,9 @@ func (e *evaluation) checkDirectoryClash(step *step, key filekey.Key) error {
 	if err != nil || clash == nil {
 		return err
 	}
+	if remaining, err := e.findDirectoryClash(step.branch.NewTip, key); err != nil || remaining == nil {
+		return err // A later commit has corrected it.
+	}
 	parents := step.parents
 	if step.spansUpdate {
 		parents = parents[:1]

@@ -69,3 +69,15 @@ func TestRebasedSubmitIsRefusedIfTheBranchHasADirectoryWithTheKeyOfItsFile(t *te
 	alice.Run("sh", "-c", "mv build build.txt && git add --all && git commit -m Add && "+stockSubmit)
 	s.expectPushed("main", "build.txt", "script\n")
 }
+
+func TestHistoryWithACorrectedDirectoryClashIsAccepted(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.CommitFile("maps", "text\n")
+	alice.RunGit("mv", "maps", "maps.txt")
+	alice.RunGit("commit", "--message", "Rename")
+
+	alice.RunGit("push")
+
+	s.expectPushed("main", "maps.txt", "text\n")
+}

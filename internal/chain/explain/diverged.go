@@ -13,6 +13,6 @@ func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 	return fmt.Sprintf("Your provisional push to %[1]s diverged and is not on the branch. %[2]s\n"+
 		"Its commits are kept at %[3]s\n"+
 		"On that branch, merge them:  "+pull+" %[4]s %[3]s && "+pull+" %[4]s %[5]s\n"+
-		"Then push and dismiss this:  git push %[4]s %[5]s :%[3]s",
+		"Then push and dismiss this:  git push --atomic %[4]s %[5]s :%[3]s",
 		FormatName(diverged.Branch), diverged.Cause, diverged.Ref, QuotePaths(remoteName), QuotePaths(diverged.Branch))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -165,4 +166,23 @@ func TestReplicaThatRestartsWhileCutOffServesItsProvisionalPushes(t *testing.T) 
 	})
 	require.Equal(t, 2, strings.Count(listing, last), listing)
 	requireContent(t, repository.Clone("bob", "c"), "second.txt", "second\n")
+}
+
+func TestAdvisedPushKeepsTheDivergedRefIfTheBranchIsRejected(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, carol := repository.Clone("alice", "a"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	carol.CommitFile(script, "carol\n")
+	pushProvisionally(t, carol, "main")
+	alice.CommitFile(script, "alice\n")
+	alice.RunGit("push")
+	healAndReplay(cluster, carol)
+	testcluster.WaitUntil(t, "the push has diverged", func() bool { return len(listDiverged(t, repository, "carol")) == 1 })
+	_, command, _ := strings.Cut(explain.DescribeDiverged(listDiverged(t, repository, "carol")[0], "origin"), "dismiss this:")
+
+	carol.RunExpectingFailure("rejected", "sh", "-c", command)
+
+	require.Len(t, listDiverged(t, repository, "carol"), 1)
 }
