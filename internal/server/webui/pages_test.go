@@ -221,7 +221,7 @@ func TestPagesShowAPartitionAndTheDivergedPushAfterIt(t *testing.T) {
 	})
 	b.checkLayout("diverged")
 	b.requireTextContains("tbody", "refs/diverged/c/", "bob main")
-	b.requireTextContains(".lead", "git push origin BRANCH :REF")
+	b.requireTextContains(".lead", "git push --atomic origin BRANCH :REF")
 }
 
 // fetchPage sends a request with Basic credentials, unless user is empty. It posts form unless that is nil.
