@@ -21,7 +21,10 @@ func (s *Session) listUnchosenChanges(
 ) ([]workcopy.Change, error) {
 	leftovers, err := s.workingCopy.ListLeftovers(ctx, changes)
 	leftovers = slices.DeleteFunc(leftovers, func(change workcopy.Change) bool { return isNamed(change.Path) })
-	if err != nil || !slices.ContainsFunc(leftovers, func(change workcopy.Change) bool { return change.IsMissing }) {
+	isDelete := func(change workcopy.Change) bool {
+		return change.IsMissing || (change.IsStaged && !s.workingCopy.IsOnDisk(change.Path))
+	}
+	if err != nil || !slices.ContainsFunc(leftovers, isDelete) {
 		return leftovers, err
 	}
 	isLeftover := workcopy.MatchFiles(mapSlice(leftovers, getChangedPath))
@@ -31,7 +34,7 @@ func (s *Session) listUnchosenChanges(
 	isDeleted := workcopy.MatchFiles(slices.DeleteFunc(chosenPaths, s.workingCopy.IsOnDisk))
 	return slices.DeleteFunc(leftovers, func(change workcopy.Change) bool {
 		owner, isSidecar := filekey.GetSidecarOwner(filekey.FromPath(change.Path))
-		return change.IsMissing && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
+		return isDelete(change) && (isMoved(change.Path) || (isSidecar && isDeleted(string(owner))))
 	}), err
 }
 
@@ -69,7 +72,8 @@ func (s *Session) describeUnchosenChanges(changes []workcopy.Change) []string {
 		undoCommand = "git add --sparse " + s.formatPathspecs(untracked) + " && " + undoCommand
 	}
 	confirmCommand := "git add --sparse " + s.formatPathspecs(paths)
-	if s.workingCopy.HasUnfinishedWrite() { // That write may have staged its files itself.
+	// Staging confirms nothing that the interrupted command may have staged itself.
+	if s.workingCopy.HasUnfinishedWrite() || slices.ContainsFunc(changes, func(change workcopy.Change) bool { return change.IsStaged }) {
 		confirmCommand = `git causal submit -m "Describe the change" ` + explain.QuotePaths(mapSlice(paths, s.workingCopy.GetRelativePath)...)
 	}
 	return []string{

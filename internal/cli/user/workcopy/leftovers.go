@@ -27,17 +27,27 @@ const diskBlockSize = 512
 // maxComparedCommits is the number of recent commits whose versions findOlderVersions compares.
 const maxComparedCommits = 2000
 
+// onlyTipsOption makes "git rev-list" omit all ancestors.
+const onlyTipsOption = "--no-walk=unsorted"
+
 // ListLeftovers returns those of changes that an unfinished checkout may have made. Stock Git leaves no record of one, and
-// writes the index last. So these are the unstaged deletes, the unstaged files that have all or the start of another
-// ref's version, and whatever a killed applyWrite has installed.
+// writes the files, then the index, then HEAD. So these are the unstaged deletes, the unstaged files that have all or the
+// start of another commit's version, those of listStagedLeftovers, and whatever a killed applyWrite has installed.
 func (c *Copy) ListLeftovers(ctx context.Context, changes []Change) ([]Change, error) {
 	changes = slices.DeleteFunc(slices.Clone(changes), func(change Change) bool { return change.isUnmerged || change.IsFlagged })
 	isLeftover, err := c.findUnfinishedWrites(ctx, changes)
 	if err != nil {
 		return nil, err
 	}
+	stagedPaths, err := c.listStagedLeftovers(ctx, changes)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range stagedPaths {
+		isLeftover[path] = true
+	}
 	paths := listChangedPaths(changes, func(change Change) bool { return !change.IsStaged && !change.IsMissing })
-	versions, err := c.listRefVersions(ctx, paths, "--no-walk=unsorted")
+	versions, err := c.listRefVersions(ctx, paths, onlyTipsOption)
 	if err != nil {
 		return nil, err
 	}
@@ -94,13 +104,16 @@ func (c *Copy) findUnfinishedWrites(ctx context.Context, changes []Change) (map[
 }
 
 // findOlderVersions returns the versions in recent commits that paths have on disk. A user also puts an older version back
-// on purpose, so it requires the file at which a checkout has stopped: one that is missing, or one of those that may be truncated.
+// on purpose, so it requires several such files, or the one at which a checkout has stopped: missing, or possibly truncated.
 func (c *Copy) findOlderVersions(ctx context.Context, paths []string, isFileMissing bool) ([]File, error) {
 	mayBeTruncated := func(path string) bool {
 		info, err := c.GetWorktree().Lstat(path)
 		return err == nil && info.Mode().IsRegular() && info.Size()%diskBlockSize == 0
 	}
-	if !isFileMissing && !slices.ContainsFunc(paths, mayBeTruncated) {
+	isEvidence := func(paths []string) bool {
+		return isFileMissing || len(paths) > 1 || slices.ContainsFunc(paths, mayBeTruncated)
+	}
+	if !isEvidence(paths) {
 		return nil, nil
 	}
 	versions, err := c.listRefVersions(ctx, paths, fmt.Sprint("--max-count=", maxComparedCommits))
@@ -108,31 +121,42 @@ func (c *Copy) findOlderVersions(ctx context.Context, paths []string, isFileMiss
 		return nil, err
 	}
 	matches, err := c.selectOnDisk(ctx, versions)
-	if !isFileMissing && !slices.ContainsFunc(listFilePaths(matches), mayBeTruncated) {
+	if !isEvidence(slices.Collect(maps.Keys(indexByPath(matches)))) {
 		return nil, err
 	}
 	return matches, err
 }
 
-// listRefVersions returns the versions of paths that a branch, a tag or FETCH_HEAD has, and HEAD has not.
+// listRefTrees returns the tree of HEAD, and then those of the branches, the tags and FETCH_HEAD.
 // walkOption tells "git rev-list" how many of their ancestors count too.
-func (c *Copy) listRefVersions(ctx context.Context, paths []string, walkOption string) ([]File, error) {
-	if len(paths) == 0 || c.Head.IsZero() {
-		return nil, nil
-	}
+func (c *Copy) listRefTrees(ctx context.Context, walkOption string) ([]oid.ID, error) {
 	headTree, err := c.GetTreeID(c.Head)
 	if err != nil {
 		return nil, err
 	}
 	trees, err := readIDs(ctx, c.Git, "rev-list", walkOption, "--no-commit-header", "--format=%T", "--ignore-missing",
 		c.Head.String(), "--branches", "--remotes", "--tags", "FETCH_HEAD", "--")
-	trees = append([]oid.ID{headTree}, trees...)
-	isNeeded, isSeen := map[string]bool{"": true}, map[File]bool{}
+	return append([]oid.ID{headTree}, trees...), err
+}
+
+// collectAncestors returns the set of paths, their ancestors and the root.
+func collectAncestors(paths []string) map[string]bool {
+	isMember := map[string]bool{"": true}
 	for _, path := range paths {
-		for ; !isNeeded[path]; path = getParent(path) {
-			isNeeded[path] = true
+		for ; !isMember[path]; path = getParent(path) {
+			isMember[path] = true
 		}
 	}
+	return isMember
+}
+
+// listRefVersions returns the versions of paths that a tree of listRefTrees has, and HEAD has not.
+func (c *Copy) listRefVersions(ctx context.Context, paths []string, walkOption string) ([]File, error) {
+	if len(paths) == 0 || c.Head.IsZero() {
+		return nil, nil
+	}
+	trees, err := c.listRefTrees(ctx, walkOption)
+	isNeeded, isSeen := collectAncestors(paths), map[File]bool{}
 	var versions []File
 	var visit func(File) error
 	visit = func(entry File) error {
