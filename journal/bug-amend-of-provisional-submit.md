@@ -12,6 +12,18 @@
 
 **Test.** `TestAmendOfAProvisionallyRebasedSubmitLandsByTheAdvice`.
 
-**Still open.** If the two versions are submitted on different sides of a partition, the replay combines them:
-`TestKnownIssueStockSubmitOfAnAmendInAnotherOfficeKeepsTheProvisionalOriginal`. A check in the replay was rejected by reading. A
-fast-forward leaves no record, so each entry would read every commit that the branch has gained during the partition.
+## The two versions on different sides of a partition
+
+**Symptom.** The replay merged a commit with its amend, so the branch kept what the amend removed.
+
+**Fix.** `refuseAmendedCommits` makes the replay diverge if the branch has another version of an unlanded commit with other changes. The notice says
+which is newer. A rebased version is found by its authorship record, and one that landed as itself among the children of the original parent, which the entry now has.
+
+**Cost.** The replay walks the commit graph from the tip to that parent. This was first rejected by reading, as a read of every commit that the branch
+has gained. It needs only their parents, which the merge's search for a base visits too.
+
+**Limits.** A version that was also rebased in the clone has another parent, and is not recognized. Nor is an amend within the second of the commit.
+
+**Test.** `TestReplayDoesNotCombineACommitWithItsAmendFromAnotherOffice` and `TestReplayLandsACommitThatAnotherOfficeHasWithAnotherMessage`.
+
+**Wrong guess.** The test first expected the notice from a fetch. A fetch that needs no pack has no channel for it.

@@ -6,6 +6,6 @@
 
 **Fix.** No rebase is advised if a commit that left the remote-tracking ref was never accepted. The remaining advice reaches the server's check.
 
-**Limit.** The first line still names a forced push. Ignoring such commits could republish what a forced push did remove, and was not tried.
+**Later change.** The client now [asks whether this branch has had the commit](bug-empty-submit-trusts-tracking-ref.md), and the server recognizes the copy, so this advice is gone.
 
 **Test.** `TestAdviceOmitsARevokedCommitAndKeepsTheSubmittersEarlierOne`.

@@ -14,3 +14,16 @@ If the base is still only in a provisional tip, it prints a notice and exits wit
 
 **Failed attempt.** Planning again unconditionally pushed the commits that a restore had lost, which only `resend` may do. A branch with missing work is now left alone.
 With `core.logAllRefUpdates=false` it also undid a forced push, so such a clone verifies only main (`TestEmptySubmitWithoutReflogsDoesNotUndoAForcedPush`).
+
+## The remaining cases
+
+**Symptom.** While the office was still cut off, the second submit exited with 0. Without reflogs, so did one on a side branch after the reconnection.
+With reflogs, that one blamed a forced push, and its first advice dropped the commit.
+
+**Fix.** An empty submit is refused if the user's commit is in neither the committed tip nor a push of this clone. The client's fetch always writes a reflog, so the exception
+for clones without one is gone. A commit counts as removed by force only if the server says that this branch has had it.
+
+**Limit.** If all the unconfirmed commits have another committer, the submit only prints a notice: the user may just have pulled them.
+
+**Tests.** The first one above now expects the refusal. `TestSubmitWithoutReflogsLandsACommitThatOnlyADivergedPushHadAddedToASideBranch`,
+`TestEmptySubmitInACutOffOfficeSucceedsAfterAnOwnOrAPulledProvisionalPush`.

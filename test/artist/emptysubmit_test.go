@@ -10,10 +10,15 @@ import (
 	"causal.example/causal/internal/testing/testcluster"
 )
 
-func TestSubmitLandsACommitThatOnlyADivergedPushHadAddedToTheTrackingRef(t *testing.T) {
-	t.Parallel()
+// divergePushOfBobsCommit makes carol's provisional push to branch, which has a commit of bob, diverge. configuration is that of bob's clone.
+func divergePushOfBobsCommit(t *testing.T, branch string, configuration ...string) (*studio, artist) {
+	t.Helper()
 	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
-	alice, bob, carol := s.Clone("alice", "a"), s.joinWithClone("bob", "c"), s.Clone("carol", "c")
+	s.Clone("alice", "c").RunGit("push", "origin", "HEAD:refs/heads/"+branch)
+	s.cluster.WaitForReplicas("a", "b", "c")
+	alice, carol := s.Clone("alice", "a", "--branch", branch), s.Clone("carol", "c", "--branch", branch)
+	bob := artist{s.Clone("bob", "c", append(configuration, "--branch", branch)...), t}
+	bob.runCausal("setup")
 	bob.CommitFile("library.txt", "library\n")
 	bob.RunGit("push", "origin", "HEAD:refs/heads/topic")
 	carol.RunGit("pull", "origin", "topic")
@@ -26,19 +31,46 @@ func TestSubmitLandsACommitThatOnlyADivergedPushHadAddedToTheTrackingRef(t *test
 	carol.CommitFile(notes, "carol\n")
 	require.Contains(t, carol.RunGit("push"), "provisional")
 	bob.RunExpectingFailure("only through another user's provisional push", "git", "causal", "submit")
-	cutOffOutput := bob.runCausal("submit")
+	bob.RunExpectingFailure("Submit them again once the replica has reconnected", "git", "causal", "submit")
 	s.cluster.Heal()
 	s.cluster.WaitForReplicas("c")
 	testcluster.WaitUntil(t, "replica c has replayed its journal", func() bool {
 		entries, err := filepath.Glob(filepath.Join(s.cluster.GetReplica("c").DataDirectory, string(datadir.PartProvisional), "*"))
 		return err == nil && len(entries) == 0
 	})
+	return s, bob
+}
+
+func TestSubmitLandsACommitThatOnlyADivergedPushHadAddedToTheTrackingRef(t *testing.T) {
+	t.Parallel()
+	s, bob := divergePushOfBobsCommit(t, "main")
 
 	require.Contains(t, bob.runCausal("submit"), "Submitted to main")
 
 	s.expectPushed("main", "library.txt", "library\n")
 	s.expectPushed("main", notes, "alice\n")
-	require.Contains(t, cutOffOutput, "submit again once the replica has reconnected")
+}
+
+func TestSubmitWithoutReflogsLandsACommitThatOnlyADivergedPushHadAddedToASideBranch(t *testing.T) {
+	t.Parallel()
+	s, bob := divergePushOfBobsCommit(t, "side", "--config", "core.logAllRefUpdates=false")
+
+	require.Contains(t, bob.runCausal("submit"), "Submitted to side")
+
+	s.expectPushed("side", "library.txt", "library\n")
+	s.expectPushed("side", notes, "alice\n")
+}
+
+func TestEmptySubmitInACutOffOfficeSucceedsAfterAnOwnOrAPulledProvisionalPush(t *testing.T) {
+	s, alice, bob := startCutOffOffice(t)
+	bob.runCausal("setup")
+	bob.limitToReplica(s, "c")
+	bob.CommitFile("bob.txt", "bob\n")
+	require.Contains(t, bob.runCausal("submit"), "provisional")
+
+	require.Contains(t, bob.runCausal("submit"), "Nothing to submit")
+	alice.RunGit("pull")
+	require.Contains(t, alice.runCausal("submit"), "Nothing to submit")
 }
 
 func TestEmptySubmitWithoutReflogsDoesNotUndoAForcedPush(t *testing.T) {
@@ -51,5 +83,7 @@ func TestEmptySubmitWithoutReflogsDoesNotUndoAForcedPush(t *testing.T) {
 	carol.runCausal("setup")
 	alice.RunGit("push", "--force", "origin", "HEAD~1:side")
 
-	require.Contains(t, carol.runCausal("submit"), "Nothing to submit")
+	carol.RunExpectingFailure("A forced push has removed commits", "git", "causal", "submit")
+
+	require.Contains(t, alice.RunGit("ls-remote", "origin", "side"), alice.GetRevision("HEAD~1"))
 }

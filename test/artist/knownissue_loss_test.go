@@ -25,19 +25,6 @@ func TestKnownIssueProvisionalPushIsLostWithItsOnlyDisk(t *testing.T) {
 	s.expectPushed("main", notes, seededNotes)
 }
 
-func TestKnownIssueStockSubmitOfAnAmendInAnotherOfficeKeepsTheProvisionalOriginal(t *testing.T) {
-	s, alice, bob := startCutOffOffice(t)
-	bob.amendProvisionalSubmit()
-
-	bob.runWronglyAccepted("push", s.GetURL("a"), "HEAD:refs/for/main")
-
-	s.healAndWaitForReplay(bob, cheatsPath, "on")
-	alice.RunGit("pull")
-	alice.expectFile(notes, "amended\n")
-	testcluster.FailIfFixed(t, !alice.isTracked(cheatsPath), "the amend has replaced the original")
-	alice.expectFile(cheatsPath, "on\n")
-}
-
 func TestKnownIssueRestoreLacksALaterPush(t *testing.T) {
 	s, restore := startRestorableStudio(t)
 	revision := s.join("alice", "a").edit(harbor, "harbor v1")

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/internal/storage/datadir"
@@ -52,7 +51,6 @@ func TestAdviceOmitsARevokedCommitAndKeepsTheSubmittersEarlierOne(t *testing.T) 
 		return output
 	}
 
-	assert.NotContains(t, followAdvice("publish them again:  "), "git rebase")
 	require.Contains(t, followAdvice("run this and submit again:  "), "git cherry-pick: "+earlier)
 
 	bob.RunGit("cherry-pick", earlier)

@@ -58,6 +58,16 @@ func newAmendRefusal(path, branch string, advice ...string) *api.Refusal {
 		[]string{"Or keep the changes of both versions, then submit again:  " + FormatUpdateCommand(branch, true)})...)
 }
 
+// RefuseAmendedReplay is the cause of a provisional push that diverges, because its commit pushedRevision and landedRevision
+// are versions of one commit. isPushedNewer reports that pushedRevision is the amend.
+func RefuseAmendedReplay(pushedRevision, landedRevision string, isPushedNewer bool) error {
+	advice := "It is the newer one, so a merge brings back what your amend removed. If it replaces this whole push, only delete the ref below."
+	if isPushedNewer {
+		advice = "It is the older one, so after a merge, undo what your amend removed in a new commit."
+	}
+	return api.Refusef(api.CodeRefMoved, "The branch has %.12s, another version of commit %.12s. %s", landedRevision, pushedRevision, advice)
+}
+
 // FormatFollowUpCommand returns the command that commits the tree of HEAD as a child of revision.
 func FormatFollowUpCommand(revision string) string {
 	return fmt.Sprintf(`git reset --soft %.12s && git commit --allow-empty -m "Describe the change"`, revision)
@@ -79,15 +89,15 @@ func RefuseUnconfirmedCommit(revision, branch string) error {
 		"Your commits are kept. Submit them again once the replica has reconnected.", FormatName(branch), revision)
 }
 
-// RefuseUnauthorizedCommit refuses a submit that would land diverged. The submitter's own commits follow baseRevision.
-func RefuseUnauthorizedCommit(diverged api.DivergedRef, branch, baseRevision string, omittedAncestors []string) error {
+// RefuseUnauthorizedCommit refuses a push that would land revision, a commit of diverged or its copy. The pusher's own commits follow baseRevision.
+func RefuseUnauthorizedCommit(diverged api.DivergedRef, revision, branch, baseRevision string, omittedAncestors []string) error {
 	warning := ""
 	if len(omittedAncestors) > 0 {
 		warning = "\nThat also omits these earlier commits. Restore yours with git cherry-pick: " + FormatList(omittedAncestors)
 	}
-	return api.Refusef(api.CodeForbidden, "This submit includes commit %.12s, which %s pushed provisionally without valid access.\n"+
+	return api.Refusef(api.CodeForbidden, "This push includes commit %.12s, which %s pushed provisionally without valid access.\n"+
 		"To allow it, an admin deletes %s.\nTo omit it, run this and submit again:  %s%s",
-		diverged.Revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision), warning)
+		revision, diverged.Author, diverged.Ref, FormatRebaseCommand(branch, baseRevision), warning)
 }
 
 // RefuseLostRevert refuses a push whose commit mergeRevision brings back a submitted change to path that was undone.

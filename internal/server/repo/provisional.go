@@ -202,7 +202,7 @@ func (h *history) checkProvisionalUpdates(attempt *pushAttempt) ([]pushjournal.U
 		// A push in doubt may have committed and been discarded since it began. The replay must see that as a later change.
 		updates[index] = pushjournal.Update{
 			Ref: []byte(command.Ref), OldTip: command.Old, NewTip: command.New, SubmittedCommits: attempt.submittedCommits,
-			Authorships:     attempt.authorships,
+			Authorships: attempt.authorships, SubmittedParents: attempt.submittedParents,
 			BranchEpoch:     min(h.keys.Branch(command.Ref).GetVersion(h.view), attempt.startSequence),
 			DeletionVersion: min(h.keys.BranchDeletion(command.Ref).GetVersion(h.view), attempt.startSequence),
 		}

@@ -73,7 +73,7 @@ func (s *Service) rebuildProvisionally(ctx context.Context, next *submit, cause 
 		}
 		attempt = next.newAttempt(next.incoming)
 		attempt.startSequence, attempt.submittedCommits = current.view.GetSequence(), next.rebuilt.unlanded
-		attempt.authorships, err = next.listRebasedAuthorships()
+		attempt.authorships, attempt.submittedParents, err = next.listRebasedAuthorships()
 		return err
 	})
 	return attempt, err

@@ -29,9 +29,9 @@ type pushAttempt struct {
 	incoming *gitstore.Incoming
 	// isServerMade marks a replay, which is no contact with its author's working copy.
 	isServerMade bool
-	// submittedCommits and authorships are set for a provisional submit. See pushjournal.Update.
-	submittedCommits []oid.ID
-	authorships      [][]byte
+	// submittedCommits, submittedParents and authorships are set for a provisional submit. See pushjournal.Update.
+	submittedCommits, submittedParents []oid.ID
+	authorships                        [][]byte
 	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
 	originals map[oid.ID]oid.ID
 	// findRebaseSource implements chain.Push.FindRebaseSource. It is nil unless originals has commits.
@@ -73,6 +73,9 @@ func (p *pushAttempt) evaluate(s *session) error {
 		return err
 	}
 	if err := protectRefs(objects, p.plan, commands, p.options); err != nil {
+		return err
+	}
+	if err := p.refuseUnauthorizedCommits(objects, rules); err != nil {
 		return err
 	}
 	if err := p.refuseLostReverts(objects, p.plan); err != nil {

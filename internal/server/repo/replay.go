@@ -194,6 +194,9 @@ func (h *history) buildReplayedTip(
 			Workspace: workspace, Source: workspace.Reader, MergesText: true, AttributeCommits: []oid.ID{tip, update.NewTip},
 		},
 	}
+	if err := replay.refuseAmendedCommits(commits); err != nil {
+		return oid.Zero, false, err
+	}
 	newTip, isCopy, err = replay.applyCommits()
 	_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
 	if isOverlap || errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
@@ -297,7 +300,9 @@ func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Inc
 		}
 		s.keys.DivergedRef(entry.User, name).Put(s.txn, diverged)
 		if _, err := checkRole(s.txn, s.request, state.RoleWrite); err != nil {
-			s.keys.UnauthorizedPush(update.NewTip).Put(s.txn, diverged)
+			if err := s.recordUnauthorizedCommits(update, diverged, workspace); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return attempt, attempt.evaluate(s)

@@ -201,6 +201,56 @@ func TestSubmitDoesNotLandTheProvisionalPushOfAnotherUsersRevokedToken(t *testin
 	require.NoFileExists(t, bob.GetPath("revoked.txt"))
 }
 
+// pullRevokedPush returns bob's clone of the cut-off replica c. It has two commits that carol pushed with a revoked token, and one of his own.
+func pullRevokedPush(t *testing.T) (*testcluster.Cluster, *testcluster.Shell) {
+	t.Helper()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	alice, bob, carol := repository.Clone("alice", "a"), repository.Clone("bob", "c"), repository.Clone("carol", "c")
+	cutOffReplicaC(cluster)
+	revokeTokens(t, repository, "a", "carol")
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	carol.CommitFile("revoked1.txt", "revoked\n")
+	carol.CommitFile("revoked2.txt", "revoked\n")
+	pushProvisionally(t, carol, "main")
+	bob.RunGit("pull")
+	bob.CommitFile("bob.txt", "bob\n")
+	return cluster, bob
+}
+
+func TestPushDoesNotPublishTheProvisionalPushOfAnotherUsersRevokedToken(t *testing.T) {
+	t.Parallel()
+	const refusal = "carol pushed provisionally without valid access"
+	cluster, bob := pullRevokedPush(t)
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunExpectingFailure(refusal, "git", "push", "origin", "HEAD:refs/heads/side")
+	bob.RunExpectingFailure(refusal, "git", "push", "origin", "HEAD~2:refs/heads/side")
+	bob.Run("sh", "-c", "git fetch && git rebase origin/main")
+	bob.RunExpectingFailure(refusal, "git", "push", "origin", "HEAD:refs/for/main")
+	advice := "git fetch origin main && git rebase --onto origin/main " + bob.GetRevision("HEAD~1")[:12]
+	bob.RunExpectingFailure(advice, "git", "push")
+
+	bob.Run("sh", "-c", advice+" && git push")
+	requireContent(t, bob, "alice.txt", "alice\n")
+	requireContent(t, bob, "bob.txt", "bob\n")
+	require.NoFileExists(t, bob.GetPath("revoked1.txt"))
+	require.NoFileExists(t, bob.GetPath("revoked2.txt"))
+}
+
+func TestReplayDoesNotPublishTheProvisionalPushOfAnotherUsersRevokedToken(t *testing.T) {
+	t.Parallel()
+	cluster, bob := pullRevokedPush(t)
+	pushProvisionally(t, bob, "HEAD:refs/heads/side")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	refs := bob.RunGit("ls-remote", "origin")
+	require.NotContains(t, refs, "refs/heads/side")
+	require.Contains(t, refs, bob.GetRevision("HEAD")+"\trefs/diverged/")
+}
+
 // listJournalEntries returns the directories in the provisional journal of replica c.
 func listJournalEntries(t *testing.T, cluster *testcluster.Cluster) []string {
 	t.Helper()

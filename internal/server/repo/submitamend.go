@@ -19,26 +19,27 @@ type authorshipIndex map[state.Key[oid.ID]]oid.ID
 
 // getAuthorshipKey returns a key that commit shares with its amended versions.
 func (u *submit) getAuthorshipKey(commit *object.Commit) state.Key[oid.ID] {
-	return u.request.getKeys().CopiedAuthorship(u.formatAuthorship(commit))
+	return u.request.getKeys().CopiedAuthorship(formatAuthorship(u.request.Caller.Name, commit))
 }
 
-func (u *submit) formatAuthorship(commit *object.Commit) string {
-	return fmt.Sprintln(u.request.Caller.Name, commit.Parents, commit.Author.Email, commit.Author.Time.Unix())
+func formatAuthorship(user string, commit *object.Commit) string {
+	return fmt.Sprintln(user, commit.Parents, commit.Author.Email, commit.Author.Time.Unix())
 }
 
-// listRebasedAuthorships returns pushjournal.Update.Authorships for u.rebuilt.
-func (u *submit) listRebasedAuthorships() (authorships [][]byte, _ error) {
+// listRebasedAuthorships returns Authorships and SubmittedParents of the pushjournal.Update for u.rebuilt.
+func (u *submit) listRebasedAuthorships() (authorships [][]byte, parents []oid.ID, _ error) {
 	if len(u.rebuilt.originals) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	for _, id := range u.rebuilt.unlanded {
 		commit, err := u.incoming.ReadCommit(id)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		authorships = append(authorships, []byte(u.formatAuthorship(commit)))
+		authorships = append(authorships, []byte(formatAuthorship(u.request.Caller.Name, commit)))
+		parents = append(parents, commit.Parents[0])
 	}
-	return authorships, nil
+	return authorships, parents, nil
 }
 
 // findCopiedOriginal returns the commit with the authorship key that a submit has rebased, or oid.Zero.

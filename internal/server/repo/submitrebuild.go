@@ -57,7 +57,7 @@ func (u *submit) rebuild(objects *history, rules chain.Rules, tip oid.ID, worksp
 	if rebuilt.commitPartition, err = u.partitionCommits(objects, tip); err != nil {
 		return rebuilt, err
 	}
-	if err := u.refuseUnauthorizedCommits(objects, rules, rebuilt.unlanded); isFastForward || err != nil {
+	if err := objects.refuseUnauthorizedCommits(rules, u.incoming.Reader, u.refName, u.tip, rebuilt.unlanded); isFastForward || err != nil {
 		return rebuilt, err
 	}
 	if len(rebuilt.unlanded) == 0 {

@@ -1,51 +1,128 @@
 package repo
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
 )
 
-// refuseUnauthorizedCommits refuses the submit if unlanded has the tip of another user's provisional push
-// that diverged for lack of access, until a branch has that commit or its diverged ref is deleted.
-func (u *submit) refuseUnauthorizedCommits(objects *history, rules chain.Rules, unlanded []oid.ID) error {
-	for _, commit := range slices.Backward(unlanded) {
-		diverged, exists := objects.keys.UnauthorizedPush(commit).Get(objects.view)
-		if !exists || diverged.Author == u.request.Caller.Name {
+// getUnauthorizedKey returns a key that commit shares with its rebased and cherry-picked copies.
+func (s *session) getUnauthorizedKey(commit *object.Commit) state.Key[state.UnauthorizedCommit] {
+	subject, _, _ := strings.Cut(commit.Message, "\n")
+	return s.keys.UnauthorizedCommit(fmt.Sprintln(commit.Author.Email, commit.Author.Time.Unix(), subject))
+}
+
+// recordUnauthorizedCommits records the commits of update that no branch has accepted and that have the committer of its tip.
+func (s *session) recordUnauthorizedCommits(update pushjournal.Update, diverged api.DivergedRef, workspace *gitstore.Incoming) error {
+	rules, objects, err := s.openRules(workspace)
+	if err != nil {
+		return err
+	}
+	if err := objects.ensureObjects(update.NewTip); err != nil {
+		return err
+	}
+	commits, listError := objects.git.ListCommits(s.ctx, []oid.ID{update.NewTip}, func(commit oid.ID) (bool, error) {
+		if commit == update.OldTip {
+			return true, nil
+		}
+		return rules.IsAccepted(commit)
+	})
+	tip, readError := objects.git.ReadCommit(update.NewTip)
+	if err := cmp.Or(listError, readError); err != nil {
+		return err
+	}
+	for _, id := range commits {
+		commit, err := objects.git.ReadCommit(id)
+		if err != nil {
+			return err
+		}
+		if commit.Committer.Email == tip.Committer.Email {
+			s.getUnauthorizedKey(commit).Put(s.txn, state.UnauthorizedCommit{Commit: id, Diverged: diverged})
+			s.keys.UnauthorizedCommitMarker().Put(s.txn, state.Marker{})
+		}
+	}
+	return nil
+}
+
+// refuseUnauthorizedCommits applies history.refuseUnauthorizedCommits to the new commits of each branch in p.plan.
+func (p *pushAttempt) refuseUnauthorizedCommits(objects *history, rules chain.Rules) error {
+	if _, exists := objects.keys.UnauthorizedCommitMarker().Get(objects.reader); !exists {
+		return nil
+	}
+	isNew := make(map[oid.ID]bool, len(p.plan.NewCommits))
+	for _, commit := range p.plan.NewCommits {
+		isNew[commit] = true
+	}
+	for _, branch := range p.plan.Branches {
+		commits, err := objects.git.ListCommits(objects.ctx, []oid.ID{branch.NewTip}, func(commit oid.ID) (bool, error) {
+			return !isNew[commit], nil
+		})
+		if err != nil {
+			return err
+		}
+		if err := objects.refuseUnauthorizedCommits(rules, objects.git, getBranchRef(branch.Branch), branch.NewTip, commits); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refuseUnauthorizedCommits refuses a push of tip to refName if unlanded has a commit, or its copy, of another user's provisional
+// push that diverged for lack of access, until a branch has that commit or its diverged ref is deleted. source has tip.
+func (h *history) refuseUnauthorizedCommits(rules chain.Rules, source *gitstore.Reader, refName string, tip oid.ID, unlanded []oid.ID) error {
+	if _, exists := h.keys.UnauthorizedCommitMarker().Get(h.reader); !exists {
+		return nil
+	}
+	for _, id := range slices.Backward(unlanded) {
+		commit, err := source.ReadCommit(id)
+		if err != nil {
+			return err
+		}
+		record, exists := h.getUnauthorizedKey(commit).Get(h.reader)
+		if !exists || record.Diverged.Author == h.request.Caller.Name {
 			continue
 		}
-		_, isKept := objects.keys.Ref(diverged.Ref).Get(objects.view)
-		isAccepted, err := rules.IsAccepted(commit)
-		if err != nil {
+		_, isKept := h.keys.Ref(record.Diverged.Ref).Get(h.reader)
+		isOriginalAccepted, originalError := rules.IsAccepted(record.Commit)
+		isAccepted, err := rules.IsAccepted(id)
+		if err := cmp.Or(originalError, err); err != nil {
 			return err
 		}
-		if !isKept || isAccepted {
+		if !isKept || isOriginalAccepted || isAccepted {
 			continue
 		}
-		base, err := u.findRebaseBase(unlanded, commit)
-		if err != nil {
+		base, baseError := findRebaseBase(source, tip, unlanded, id)
+		ancestors, err := listUnlandedAncestors(source, unlanded, id)
+		if err := cmp.Or(baseError, err); err != nil {
 			return err
 		}
-		ancestors, err := u.listUnlandedAncestors(unlanded, commit)
-		if err != nil {
-			return err
+		branch := state.GetBranchName(refName)
+		if _, exists := h.keys.Ref(refName).Get(h.reader); !exists {
+			branch = record.Diverged.Branch
 		}
-		return explain.RefuseUnauthorizedCommit(diverged, state.GetBranchName(u.refName), base.String(), ancestors)
+		return explain.RefuseUnauthorizedCommit(record.Diverged, id.String(), branch, base.String(), ancestors)
 	}
 	return nil
 }
 
 // findRebaseBase returns the base of a rebase that omits excluded and, if the history is linear, the landed commits after it.
-func (u *submit) findRebaseBase(unlanded []oid.ID, excluded oid.ID) (oid.ID, error) {
-	base := u.tip
+func findRebaseBase(source *gitstore.Reader, tip oid.ID, unlanded []oid.ID, excluded oid.ID) (oid.ID, error) {
+	base := tip
 	for _, commit := range slices.Backward(unlanded) {
 		if commit != base || commit == excluded {
 			break
 		}
-		parents, err := u.incoming.GetParents(commit)
+		parents, err := source.GetParents(commit)
 		if err != nil || len(parents) != 1 {
 			return excluded, err
 		}
@@ -55,7 +132,7 @@ func (u *submit) findRebaseBase(unlanded []oid.ID, excluded oid.ID) (oid.ID, err
 }
 
 // listUnlandedAncestors returns, parents first, the ancestors of descendant in unlanded.
-func (u *submit) listUnlandedAncestors(unlanded []oid.ID, descendant oid.ID) (revisions []string, _ error) {
+func listUnlandedAncestors(source *gitstore.Reader, unlanded []oid.ID, descendant oid.ID) (revisions []string, _ error) {
 	isAncestor := map[oid.ID]bool{}
 	for _, commit := range slices.Backward(unlanded) {
 		if isAncestor[commit] {
@@ -63,7 +140,7 @@ func (u *submit) listUnlandedAncestors(unlanded []oid.ID, descendant oid.ID) (re
 		} else if commit != descendant {
 			continue
 		}
-		parents, err := u.incoming.GetParents(commit)
+		parents, err := source.GetParents(commit)
 		if err != nil {
 			return nil, err
 		}

@@ -64,6 +64,8 @@ type Update struct {
 	SubmittedCommits []oid.ID `json:"submitted_commits,omitempty"`
 	// Authorships has the argument of state.RepositoryKeys.CopiedAuthorship for each of SubmittedCommits, if those were rebased.
 	Authorships [][]byte `json:"authorships,omitempty"`
+	// SubmittedParents has the original parent of each of SubmittedCommits, if those were rebased.
+	SubmittedParents []oid.ID `json:"submitted_parents,omitempty"`
 }
 
 // Attachment is a file to store with an entry.

@@ -22,9 +22,21 @@ func (r RepositoryKeys) CopiedAuthorship(authorship string) Key[oid.ID] {
 	return Key[oid.ID]{joinKey(tableSubmitted, string(r), "authorship") + string(hash[:hashSize])}
 }
 
-// UnauthorizedPush names the diverged ref at commit, if its provisional push diverged for lack of access.
-func (r RepositoryKeys) UnauthorizedPush(commit oid.ID) Key[api.DivergedRef] {
-	return Key[api.DivergedRef]{joinKey(tableSubmitted, string(r), "unauthorized") + string(commit[:])}
+// UnauthorizedCommit is a commit of a provisional push that diverged for lack of access.
+type UnauthorizedCommit struct {
+	Commit   oid.ID          `cbor:"1,keyasint"`
+	Diverged api.DivergedRef `cbor:"2,keyasint"`
+}
+
+// UnauthorizedCommit names the record for identity, which is a text of the fields that a rebase keeps.
+func (r RepositoryKeys) UnauthorizedCommit(identity string) Key[UnauthorizedCommit] {
+	hash := sha256.Sum256([]byte(identity))
+	return Key[UnauthorizedCommit]{joinKey(tableSubmitted, string(r), "unauthorized") + string(hash[:])}
+}
+
+// UnauthorizedCommitMarker names the marker that the repository has an UnauthorizedCommit.
+func (r RepositoryKeys) UnauthorizedCommitMarker() Key[Marker] {
+	return Key[Marker]{joinKey(tableSubmitted, string(r), "has-unauthorized")}
 }
 
 // SubmitBase names the tip on which a submit of commit landed, if that submit had no option "unlock".

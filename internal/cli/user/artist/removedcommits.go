@@ -25,10 +25,7 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 	if err != nil {
 		return err
 	}
-	// Nobody chose to remove a provisional push, or a commit that a restore has lost.
-	isAccepted, err := s.findAcceptedCommits(ctx, removed)
-	hasUnacceptedCommit := len(isAccepted) < len(removed)
-	if removed = slices.DeleteFunc(removed, func(id oid.ID) bool { return !isAccepted[id] }); err != nil || len(removed) == 0 {
+	if removed, err = s.selectFormerCommits(ctx, branch.Name, removed); err != nil || len(removed) == 0 {
 		return err
 	}
 	// A rebase excludes the ancestors of one commit, and HEAD may have merged tip already.
@@ -48,12 +45,33 @@ func (s *Session) refuseRemovedCommits(ctx context.Context, branch api.Branch, c
 		// No command is advised: among removed are commits that the forced push has kept as copies.
 		dropAdvice = "A rebase would drop what you changed in a merge. Undo those that must go with git revert, and publish the result."
 	}
-	if hasUnacceptedCommit {
-		// No rebase is advised: the server would not recognize the copy of a push that diverged for lack of access.
-		dropAdvice = "Or a provisional push that had them did not land. Undo those that must go with git revert, and publish the result."
-	}
 	return refuse(CodeLocalEdits,
 		fmt.Sprintf("A forced push has removed commits from %s that your branch still has, up to %.12s. Nothing was pushed.",
 			explain.FormatName(branch.Name), removed[len(removed)-1]),
 		dropAdvice, "Or publish them again:  "+publishCommand)
+}
+
+// selectFormerCommits returns those of commits that a majority has had on branch.
+// Nobody chose to remove the commits of a provisional push, or those that a restore has lost.
+func (s *Session) selectFormerCommits(ctx context.Context, branch string, commits []oid.ID) (former []oid.ID, _ error) {
+	isAccepted, err := s.findAcceptedCommits(ctx, commits)
+	if err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(commits, walkBatchSize) {
+		revisions := make([]api.BranchRevision, len(batch))
+		for index, commit := range batch {
+			revisions[index] = api.BranchRevision{Ref: api.BranchRefPrefix + branch, Revision: commit.String()}
+		}
+		missing, _, err := s.server.ListMissingRevisions(ctx, revisions)
+		if err != nil {
+			return nil, err
+		}
+		for index, commit := range batch {
+			if isAccepted[commit] && !slices.Contains(missing, revisions[index]) {
+				former = append(former, commit)
+			}
+		}
+	}
+	return former, nil
 }

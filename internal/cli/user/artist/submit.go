@@ -157,11 +157,6 @@ func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, o
 		if slices.ContainsFunc(missing, func(work missingWork) bool { return work.Branch == branch.Name }) {
 			return empty, nil
 		}
-		// Without a reflog, refuseRemovedCommits cannot detect a forced push after the fetch.
-		reflogSetting := strings.ToLower(workingCopy.Config.Get("core.logallrefupdates"))
-		if branch.Name != api.DefaultBranch && slices.Contains([]string{"false", "no", "off", "0"}, reflogSetting) {
-			return empty, nil
-		}
 		if _, err := s.fetchBranch(ctx, branch); err != nil {
 			return empty, explainOfflineSubmit(err, options)
 		}
@@ -172,25 +167,72 @@ func (s *Session) verifyEmptySubmission(ctx context.Context, empty submission, o
 			return s.findUnsubmittedWork(ctx, branch, options)
 		}
 	}
-	return empty, s.reportUnconfirmedBase(ctx, branch)
+	return empty, s.checkUnconfirmedBase(ctx, branch)
 }
 
-// reportUnconfirmedBase notifies the user if the remote-tracking ref has s.base only after the committed branch.Tip.
-func (s *Session) reportUnconfirmedBase(ctx context.Context, branch api.Branch) error {
+// checkUnconfirmedBase returns nil if the committed branch.Tip has s.base. Otherwise it refuses the submit if s.base has a
+// commit of the user's that this clone has not pushed to branch, and else notifies the user. No refusal reaches the
+// author of a commit that only another user's provisional push has, if that push diverges.
+func (s *Session) checkUnconfirmedBase(ctx context.Context, branch api.Branch) error {
 	committedTip, err := oid.Parse(branch.Tip)
 	if err != nil {
 		return err
 	}
-	if isTrackingAhead, err := s.workingCopy.IsAncestor(ctx, committedTip, s.workingCopy.TrackingTip); !isTrackingAhead {
+	if _, err := s.workingCopy.ReadCommit(committedTip); err != nil {
+		if err := s.fetchCommits(ctx, nil, []oid.ID{committedTip}); err != nil {
+			return err
+		}
+	}
+	if isCommitted, err := s.workingCopy.IsAncestor(ctx, s.base, committedTip); isCommitted || err != nil {
 		return err
 	}
-	isCommitted, err := s.workingCopy.IsAncestor(ctx, s.base, committedTip)
-	if err == nil && !isCommitted {
-		s.notifyInfo(fmt.Sprintf("The replica cannot confirm that commit %.12s will stay on %s, since a provisional push may have added it.",
-			s.base, explain.FormatName(branch.Name)),
-			"If your commits are in another user's push, submit again once the replica has reconnected.")
+	unconfirmed, err := s.findUnconfirmedCommit(ctx, branch.Name, committedTip)
+	if err != nil {
+		return err
 	}
-	return err
+	if !unconfirmed.IsZero() {
+		return explain.RefuseUnconfirmedCommit(unconfirmed.String(), branch.Name)
+	}
+	s.notifyInfo(fmt.Sprintf("The replica cannot confirm that commit %.12s will stay on %s, since a provisional push may have added it.",
+		s.base, explain.FormatName(branch.Name)))
+	return nil
+}
+
+// findUnconfirmedCommit returns the user's newest commit in committedTip..s.base, unless this clone has pushed it or its original to branch.
+func (s *Session) findUnconfirmedCommit(ctx context.Context, branch string, committedTip oid.ID) (oid.ID, error) {
+	record, recordError := s.store.ReadPushRecord()
+	keptRefs, keptError := workcopy.ListKeptRefs(ctx, s.workingCopy.Git)
+	ownEmail, emailError := s.workingCopy.GetCommitterEmail(ctx)
+	if err := cmp.Or(recordError, keptError, emailError); err != nil {
+		return oid.Zero, err
+	}
+	var pushedTips []oid.ID
+	for _, kept := range keptRefs {
+		if kept.Branch == branch {
+			pushedTips = append(pushedTips, kept.Commit)
+		}
+	}
+	// A cut-off replica can lack a push that a majority has accepted.
+	acceptedTip := record.FindLastUpdate(api.BranchRefPrefix + branch).NewTip
+	if _, err := s.workingCopy.ReadCommit(acceptedTip); err == nil {
+		pushedTips = append(pushedTips, acceptedTip)
+	}
+	pushed, pushedError := s.workingCopy.SummarizeCommits(ctx, pushedTips, []oid.ID{committedTip}, -1)
+	commits, err := s.workingCopy.SummarizeCommits(ctx, []oid.ID{s.base}, []oid.ID{committedTip}, -1)
+	if err := cmp.Or(pushedError, err); err != nil {
+		return oid.Zero, err
+	}
+	isPushed := map[string]bool{}
+	for _, commit := range pushed {
+		isPushed[commit.CopyKey] = true
+	}
+	for _, commit := range commits {
+		// The server gives the merge that it makes for a submit the submitter's address.
+		if commit.CommitterEmail == ownEmail && len(commit.Parents) < 2 && !isPushed[commit.CopyKey] {
+			return commit.ID, nil
+		}
+	}
+	return oid.Zero, nil
 }
 
 // pushSubmission checks, uploads and lands submitted.commit, and returns the revision that it became.

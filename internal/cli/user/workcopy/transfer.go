@@ -59,6 +59,8 @@ func (c *Copy) runFetch(ctx context.Context, git gitcli.Runner, branches []strin
 	}
 	// Only protocol version 2 can fetch a revision that is not a branch's tip.
 	git = git.WithSetting("protocol.version", "2").WithInput(refspecs.String())
+	// ListRemovedCommits needs the old tip after a forced push.
+	git = git.WithSetting("core.logAllRefUpdates", "true")
 	return git.Run(ctx, "fetch", c.getProgressOption(), "--stdin", "--no-tags", "--no-write-fetch-head",
 		"--no-recurse-submodules", "--no-auto-maintenance", "--", c.Remote)
 }

@@ -1,0 +1,102 @@
+package repo
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/git/object"
+	"causal.example/causal/internal/git/oid"
+	"causal.example/causal/internal/storage/gitstore"
+)
+
+// refuseAmendedCommits refuses the update if tip has an amend of an unlanded commit, or the commit that one of them
+// amends. A merge of the two would keep what the amend removed. commits are all those that the update adds, oldest first.
+func (r updateReplay) refuseAmendedCommits(commits []oid.ID) error {
+	for _, id := range r.unlanded {
+		stored, err := r.git.ReadCommit(id)
+		if err != nil {
+			return err
+		}
+		if len(stored.Parents) != 1 {
+			continue
+		}
+		pushedID, pushed := id, *stored
+		if len(r.update.SubmittedParents) == len(commits) {
+			index := slices.Index(commits, id)
+			pushedID, pushed.Parents = r.update.SubmittedCommits[index], []oid.ID{r.update.SubmittedParents[index]}
+		}
+		versions, err := r.listLandedVersions(&pushed)
+		if err != nil {
+			return err
+		}
+		for _, versionID := range versions {
+			version, err := r.git.ReadCommit(versionID)
+			if err != nil {
+				return err
+			}
+			// A script can make independent commits on one parent within a second, and those have equal times.
+			if !version.Committer.Time.After(version.Author.Time) && !pushed.Committer.Time.After(pushed.Author.Time) {
+				continue
+			}
+			pushedEntries, pushedError := r.collectChangedEntries(stored.Parents[0], id)
+			landedEntries, landedError := r.collectChangedEntries(version.Parents[0], versionID)
+			if err := cmp.Or(pushedError, landedError); err != nil {
+				return err
+			}
+			if !maps.Equal(pushedEntries, landedEntries) {
+				return explain.RefuseAmendedReplay(pushedID.String(), versionID.String(), pushed.Committer.Time.After(version.Committer.Time))
+			}
+		}
+	}
+	return nil
+}
+
+// listLandedVersions returns the ancestors of tip that have the authorship of pushed, or are a submit's copy of such a commit.
+func (r updateReplay) listLandedVersions(pushed *object.Commit) (versions []oid.ID, _ error) {
+	authorship := formatAuthorship(r.request.Caller.Name, pushed)
+	if original, exists := r.keys.CopiedAuthorship(authorship).Get(r.reader); exists {
+		landed, err := r.findLandedCommit(string(r.update.Ref), original, r.tip)
+		if err != nil {
+			return nil, err
+		}
+		if !landed.IsZero() {
+			versions = append(versions, landed)
+		}
+	}
+	// The state records no authorship for a commit that has landed as itself.
+	if isShared, err := r.IsAncestor(pushed.Parents[0], r.tip); !isShared {
+		return versions, err
+	}
+	branchCommits, err := r.listExclusiveCommits(r.git, r.tip, pushed.Parents[0])
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range branchCommits {
+		parents, err := r.git.GetParents(id)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Equal(parents, pushed.Parents) {
+			continue
+		}
+		sibling, err := r.git.ReadCommit(id)
+		if err != nil {
+			return nil, err
+		}
+		if formatAuthorship(r.request.Caller.Name, sibling) == authorship {
+			versions = append(versions, id)
+		}
+	}
+	return versions, nil
+}
+
+// collectChangedEntries returns the entry in commit of each path that differs from parent.
+func (h *history) collectChangedEntries(parent, commit oid.ID) (map[string]gitstore.Entry, error) {
+	entries := map[string]gitstore.Entry{}
+	return entries, h.git.DiffCommits(h.ctx, parent, commit, func(change gitstore.Change) error {
+		entries[change.Path] = change.New
+		return nil
+	})
+}

@@ -1,0 +1,68 @@
+package repo_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// amendCommit runs "git commit --amend" with arguments, at a later time than the commit's.
+func amendCommit(clone *testcluster.Shell, arguments string) {
+	clone.Run("sh", "-c", `GIT_COMMITTER_DATE="$(($(git log -1 --format=%ct) + 5)) +0000" git commit --amend `+arguments)
+}
+
+func TestReplayDoesNotCombineACommitWithItsAmendFromAnotherOffice(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ isAmendProvisional, isRebased bool }{
+		"original is provisional":               {},
+		"amend is provisional":                  {isAmendProvisional: true},
+		"original is provisional, both rebased": {isRebased: true},
+		"amend is provisional, both rebased":    {isAmendProvisional: true, isRebased: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startPartitionableCluster(t)
+			repository, _ := seedRepository(cluster)
+			alice, bob := repository.Clone("alice", "c"), repository.Clone("bob", "c")
+			if testCase.isRebased {
+				alice.CommitFile("alice.txt", "alice\n")
+				alice.RunGit("push")
+			}
+			cutOffReplicaC(cluster)
+			committed := bob.CommitFile("removed.txt", "removed\n")
+			bob.WriteFile("amended.txt", "amended\n")
+			bob.Run("sh", "-c", "git rm removed.txt && git add amended.txt")
+			amendCommit(bob, "--no-edit")
+			provisional, provisionalPath := bob.GetRevision("HEAD"), "amended.txt"
+			if !testCase.isAmendProvisional {
+				committed, provisional, provisionalPath = provisional, committed, "removed.txt"
+			}
+			pushProvisionally(t, bob, provisional+":refs/for/main")
+			bob.RunGit("push", repository.GetURL("a"), committed+":refs/for/main")
+
+			healAndWaitForEmptyJournal(t, cluster)
+
+			require.Contains(t, bob.RunGit("push", "origin", "HEAD:refs/heads/topic"), "another version of commit "+provisional[:12])
+			bob.RunGit("fetch")
+			require.NotContains(t, bob.RunGit("ls-tree", "origin/main"), provisionalPath)
+		})
+	}
+}
+
+func TestReplayLandsACommitThatAnotherOfficeHasWithAnotherMessage(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	bob := repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	bob.CommitFile("bob.txt", "bob\n")
+	pushProvisionally(t, bob, "HEAD:refs/for/main")
+	amendCommit(bob, "--message Reworded")
+	bob.RunGit("push", repository.GetURL("a"), "HEAD:refs/for/main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	require.NotContains(t, bob.RunGit("ls-remote", "origin"), "refs/diverged/")
+}
