@@ -88,6 +88,8 @@ type Refusal struct { //nolint:errname // "Refusal" is the product's term in cod
 	// Files has one refusal per refused file when a request names several. The
 	// other fields, except Message, then repeat the first of them.
 	Files []*Refusal `json:"files,omitempty"`
+	// IsFromStatus reports that a client derived the refusal from the HTTP status of a reply which is not a replica's.
+	IsFromStatus bool `json:"-"`
 }
 
 // Error returns the message.

@@ -11,6 +11,8 @@ import (
 const (
 	// WorkingCopyHeader names the working copy that sends a request. Its value is Sender.Encode.
 	WorkingCopyHeader = "Causal-Working-Copy"
+	// OwnCredentialsHeader marks a Git LFS client that adds Authorization to each request, so that a batch reply need not have it.
+	OwnCredentialsHeader = "Causal-Own-Credentials"
 	// SenderPolicyHeader marks a clone whose credential helper names the sender. Its value says how
 	// to answer a Git LFS lock or unlock request that has no sender, and so has other credentials.
 	SenderPolicyHeader = "Causal-Sender-Policy"

@@ -286,7 +286,7 @@ func (c *Client) convertStatus(response *http.Response, isWrite bool) error {
 	case status == http.StatusNotFound:
 		code = api.CodeNotFound
 	}
-	return &api.Refusal{Code: code, Message: cause.Error()}
+	return &api.Refusal{Code: code, Message: cause.Error(), IsFromStatus: true}
 }
 
 // cancelingBody releases an attempt's context when its body is closed.

@@ -11,3 +11,16 @@ lower-case name, which an `http.URL.extraHeader` for `Game.git` does not match, 
 A proxy that uses HTTP/1.1 and adds no forwarding header is not detected, and gets that duplicate.
 
 **Tests.** `TestDirectLFSTransfersDoNotRunAskpass`, `TestLFSTransfersKeepTheSpellingOfTheRepositoryURL`.
+
+## The returned header reached traces and proxies
+
+**Found by** model testers of the client. `GIT_TRACE` prints the batch reply, and so printed the encoded token. Behind a proxy without forwarding headers,
+`git causal submit` could not upload a large file, since it passes its own token in `http.extraHeader`.
+
+**Fix.** No header is returned to a git-lfs that `git causal` has started, or whose credential helper it is.
+
+**Tests.** `TestTraceOfLFSTransfersHasNoTokenAfterSetup`, `TestSubmitUploadsThroughAProxyWithoutForwardingHeaders`.
+
+**Still open** without setup: the trace, `TestKnownIssueStockFetchWithAnAuthorizationHeaderFailsBehindAProxyWithoutForwardingHeaders` and `TestKnownIssueLFSTransfersRunAskpassBehindAProxy`.
+A batch request does not show where git-lfs took its credentials from, so the first two need no header where the third needs one.
+A ticket in the link was rejected by reading: git-lfs then adds no `Authorization`, and loops behind a proxy that requires it, as it did with `authenticated: true`.

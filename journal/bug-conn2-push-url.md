@@ -17,5 +17,6 @@ A further push URL that is not HTTP is refused with the commands that make it a 
 **Failed attempts and rejected options.** `lfspushurl` alone still granted the stale lock: git-lfs applies `pushInsteadOf` to it too. A longer rule now maps the endpoint to itself.
 
 **A fault of the first fix,** found by a model tester of connectors. Any host with the same repository name counted as this cluster, and got no LFS objects.
-`setup` now asks it for its replicas (`TestPushURLOfAnotherClusterGetsLFSUploads`). One that is unreachable or refuses the request still counts as
-this cluster, because an unchecked lock is worse (`TestKnownIssuePushURLOfAServerThatRefusesSetupGetsNoLFSUploads`).
+`setup` now asks it for its replicas (`TestPushURLOfAnotherClusterGetsLFSUploads`). A 401 or 403 that is not a replica's refusal shows another server too
+(`TestPushURLOfAnotherKindOfServerThatRefusesSetupGetsLFSUploads`). So does that of an authenticating proxy of this cluster, for which the user has no stored token: stock locks through it are then unchecked.
+One that is unreachable, or a replica that refuses, still counts as this cluster (`TestKnownIssuePushURLOfAnotherClusterThatRefusesSetupGetsNoLFSUploads`).

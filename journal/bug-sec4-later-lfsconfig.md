@@ -22,3 +22,7 @@ from a mirror. A clone with a second remote now gets no override in advance, so 
 replica is overridden only after its checkout. A needed override prints how to upload to other remotes, and still applies to them (`test/artist/mirrorremote_test.go`).
 
 **Expected failures** in `test/artist/knownissue_setup_test.go` show both effects of a fetch past the remote helper.
+
+**The token leaked with a second remote.** The exception above also covered `Authorization`, and the other server got the user's token in a test. A token now gets the override
+in advance in every clone, and the [push check](bug-sec4-push-to-a-second-server.md) protects the mirror (`TestPullByURLWithASecondRemoteSendsNoTokenToTheServerOfANewLFSConfig`).
+Other headers keep the exception. Wrapping `filter.lfs.process` would close the rest, but `git lfs install --local`, which CI checkouts run, then fails.

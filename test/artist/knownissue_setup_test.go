@@ -95,7 +95,7 @@ func TestKnownIssueSubmitPublishesASaveOverAPlaceholderThatWasMovedWithoutGit(t 
 
 // pullLFSConfigByURL pulls an .lfsconfig that names another server, without the remote helper.
 // It returns the header of that server's last request, or nil if it got none. configure runs before setup.
-func pullLFSConfigByURL(t *testing.T, configure func(bob artist)) *http.Header {
+func pullLFSConfigByURL(t *testing.T, configure func(s *studio, bob artist)) *http.Header {
 	t.Helper()
 	s := newStudio(t)
 	var lastHeader atomic.Pointer[http.Header]
@@ -106,7 +106,7 @@ func pullLFSConfigByURL(t *testing.T, configure func(bob artist)) *http.Header {
 	}))
 	t.Cleanup(otherServer.Close)
 	alice, bob := s.join("alice", "a"), s.join("bob", "a")
-	configure(bob)
+	configure(s, bob)
 	bob.runCausal("setup")
 	alice.edit(harbor, "harbor v1")
 	alice.CommitFile(".lfsconfig", "[lfs]\nurl = "+otherServer.URL+"\n")
@@ -123,19 +123,28 @@ func pullLFSConfigByURL(t *testing.T, configure func(bob artist)) *http.Header {
 }
 
 func TestKnownIssuePullByURLAsksTheServerOfANewLFSConfig(t *testing.T) {
-	header := pullLFSConfigByURL(t, func(artist) {})
+	header := pullLFSConfigByURL(t, func(*studio, artist) {})
 
 	testcluster.FailIfFixed(t, header == nil, "the other server got no request")
 	require.Empty(t, header.Get("Authorization"))
 }
 
 func TestKnownIssuePullByURLWithASecondRemoteSendsAnUnscopedHeaderToTheServerOfANewLFSConfig(t *testing.T) {
-	header := pullLFSConfigByURL(t, func(bob artist) {
+	header := pullLFSConfigByURL(t, func(_ *studio, bob artist) {
 		addMirrorRemote(t, bob)
 		bob.RunGit("config", "http.extraHeader", "X-Office: north")
 	})
 
 	testcluster.FailIfFixed(t, header == nil || header.Get("X-Office") == "", header)
+}
+
+func TestPullByURLWithASecondRemoteSendsNoTokenToTheServerOfANewLFSConfig(t *testing.T) {
+	header := pullLFSConfigByURL(t, func(s *studio, bob artist) {
+		addMirrorRemote(t, bob)
+		bob.RunGit("config", "http.extraHeader", formatAuthorization(s.cluster.Tokens["bob"]))
+	})
+
+	require.Nil(t, header)
 }
 
 func TestKnownIssueStockLockIsRefusedAfterANewNetrcEntry(t *testing.T) {

@@ -119,8 +119,12 @@ func TestPushURLOfAnotherClusterGetsLFSUploads(t *testing.T) {
 	require.Positive(t, countBatchRequestsAtPushURL(t, http.StatusOK, `{"replicas": [{"name": "a", "url": "http://other.invalid"}]}`))
 }
 
-func TestKnownIssuePushURLOfAServerThatRefusesSetupGetsNoLFSUploads(t *testing.T) {
-	batchCount := countBatchRequestsAtPushURL(t, http.StatusUnauthorized, "")
+func TestPushURLOfAnotherKindOfServerThatRefusesSetupGetsLFSUploads(t *testing.T) {
+	require.Positive(t, countBatchRequestsAtPushURL(t, http.StatusUnauthorized, ""))
+}
+
+func TestKnownIssuePushURLOfAnotherClusterThatRefusesSetupGetsNoLFSUploads(t *testing.T) {
+	batchCount := countBatchRequestsAtPushURL(t, http.StatusUnauthorized, `{"code": "unauthenticated", "message": "Sign in."}`)
 	testcluster.FailIfFixed(t, batchCount > 0, batchCount)
 }
 

@@ -172,15 +172,15 @@ func TestPushFromTheGitDirectoryOfASparseClone(t *testing.T) {
 	bob.RunExpectingFailure("lacks the content", "git", "-C", ".git", "push", "--no-verify")
 }
 
-func TestKnownIssuePushOfAnAssetFromTheGitDirectoryFindsNoCredentials(t *testing.T) {
-	bob := newStudio(t).joinWithClone("bob", "a")
+func TestPushOfAnAssetFromTheGitDirectoryUploadsIt(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
 	bob.runCausal("lock", harbor)
 	bob.CommitFile(harbor, "harbor v1")
 
-	output, err := bob.TryRun("git", "-C", ".git", "push")
+	bob.RunGit("-C", ".git", "push")
 
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.Contains(t, output, "not inside a Git working copy")
+	s.expectPushed("main", harbor, "harbor v1")
 }
 
 func TestKnownIssueStockSquashWithANewMessageCountsAsAnotherBranchsCarry(t *testing.T) {

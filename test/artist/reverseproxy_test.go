@@ -6,11 +6,14 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/testing/testcluster"
 )
 
 // joinBehindProxy returns a clone of bob's whose remote is a reverse proxy of replica a, mounted at
@@ -223,4 +226,79 @@ func TestLFSTransfersKeepTheSpellingOfTheRepositoryURL(t *testing.T) {
 	bob.RunGit("pull")
 
 	bob.expectFile(docks, "docks v1")
+}
+
+func TestTraceOfLFSTransfersHasNoTokenAfterSetup(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	tracePath := filepath.Join(t.TempDir(), "trace")
+	traced := bob.withEnvironment("GIT_TRACE=" + tracePath)
+
+	traced.Run("sh", "-c", "rm -r .git/lfs/objects && git lfs fetch")
+	traced.edit(harbor, strings.Repeat("harbor v1", 1<<19)) // git causal leaves an upload of this size to git-lfs.
+
+	trace := bob.Run("cat", tracePath)
+	require.Contains(t, trace, `"download":`)
+	require.Contains(t, trace, `"upload":`)
+	// The encoding of a prefix of the credentials is a prefix of theirs if its length is a multiple of 3.
+	credentials := "bob:" + s.cluster.Tokens["bob"]
+	require.False(t, strings.Contains(trace, base64.StdEncoding.EncodeToString([]byte(credentials[:len(credentials)/3*3]))))
+	require.False(t, strings.Contains(trace, s.cluster.Tokens["bob"]))
+}
+
+// joinBehindAnonymousProxy is joinBehindProxy for a proxy that adds no header, and refuses two Authorization headers.
+func (s *studio) joinBehindAnonymousProxy() (bob artist, baseURL string) {
+	target, err := url.Parse(s.cluster.GetReplica("a").URL)
+	require.NoError(s.t, err)
+	forwarder := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(target)
+		request.Out.Host = request.In.Host
+	}}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if len(request.Header.Values("Authorization")) > 1 {
+			writer.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		_ = http.NewResponseController(writer).EnableFullDuplex()
+		forwarder.ServeHTTP(writer, request)
+	}))
+	s.t.Cleanup(proxy.Close)
+	bob = s.join("bob", "a")
+	bob.WriteFile(bob.getStorePath(), addPassword(proxy.URL, s.cluster.Tokens["bob"])+"\n")
+	bob.RunGit("remote", "set-url", "origin", proxy.URL+"/"+s.Name+".git")
+	bob.RunGit("config", "lfs.transfer.maxRetries", "1")
+	return bob, proxy.URL
+}
+
+func TestSubmitUploadsThroughAProxyWithoutForwardingHeaders(t *testing.T) {
+	s := newStudio(t)
+	bob, baseURL := s.joinBehindAnonymousProxy()
+	bob.runCausal("setup", "--replica", baseURL)
+	large := strings.Repeat("harbor v1", 1<<19)
+
+	bob.edit(harbor, large)
+
+	s.expectPushed("main", harbor, large)
+}
+
+func TestKnownIssueStockFetchWithAnAuthorizationHeaderFailsBehindAProxyWithoutForwardingHeaders(t *testing.T) {
+	s := newStudio(t)
+	bob, _ := s.joinBehindAnonymousProxy()
+	bob.Run("rm", "-r", ".git/lfs/objects")
+
+	output, err := bob.withSettings("http.extraHeader="+formatAuthorization(s.cluster.Tokens["bob"])).TryRun("git", "lfs", "fetch")
+
+	testcluster.FailIfFixed(t, err == nil, output)
+	bob.RunGit("lfs", "fetch")
+}
+
+func TestKnownIssueLFSTransfersRunAskpassBehindAProxy(t *testing.T) {
+	s := newStudio(t)
+	bob, _ := s.joinBehindProxy("", func(*http.Request) int { return 0 })
+	bob.WriteFile("askpass", "#!/bin/sh\necho prompt >> prompts\ncase $1 in U*) echo bob;; *) echo "+s.cluster.Tokens["bob"]+";; esac\n")
+
+	bob.Run("sh", "-c", "chmod +x askpass && rm -r .git/lfs/objects && GIT_ASKPASS=./askpass git -c credential.helper= lfs fetch")
+
+	promptCount := len(strings.Fields(bob.ReadFile("prompts")))
+	testcluster.FailIfFixed(t, promptCount == 2, promptCount)
 }

@@ -185,6 +185,13 @@ func (e *exchange) isProxied() bool {
 	return !e.request.ProtoAtLeast(1, 1) || slices.ContainsFunc(names, func(name string) bool { return e.request.Header.Get(name) != "" })
 }
 
+// hasOwnCredentials reports a git-lfs that git causal has started, or whose credential helper it is. It needs no
+// credentials in a batch reply, which GIT_TRACE prints.
+func (e *exchange) hasOwnCredentials() bool {
+	_, password, _ := e.request.BasicAuth()
+	return api.GetEncodedSender(password) != "" || e.request.Header.Get(api.OwnCredentialsHeader) != ""
+}
+
 // setAction points at the URL that the client used, in the spelling that its http.URL settings match. It returns the request's
 // credentials, without which git-lfs runs GIT_ASKPASS for each object. Behind a proxy, git-lfs must add its own:
 // Authorization would be a duplicate wherever http.extraHeader has one, which proxies such as nginx refuse, and
@@ -202,7 +209,7 @@ func (r *batchResult) setAction(call *exchange, operation, objectPath string) {
 	}
 	repositoryPath := path.Join("/", call.request.Header.Get("X-Forwarded-Prefix"), segment)
 	action := batchAction{Href: scheme + call.request.Host + repositoryPath + "/info/lfs/objects/" + objectPath}
-	if !call.isFromGitLFS() || !call.isProxied() {
+	if !call.isFromGitLFS() || (!call.isProxied() && !call.hasOwnCredentials()) {
 		action.Header = map[string]string{"Authorization": call.request.Header.Get("Authorization")}
 	}
 	r.Actions = map[string]batchAction{operation: action}

@@ -1,12 +1,14 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
 
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
+	"causal.example/causal/internal/git/gitcli"
 	"causal.example/causal/internal/git/oid"
 )
 
@@ -14,6 +16,12 @@ import (
 // that it returns carries the sender and the base revision, which is how stock git-lfs and
 // editor plugins tell the server what the working copy contains.
 func AnswerCredentialRequest(ctx context.Context, action, message string) (reply string, err error) {
+	if isInsideGitDirectory() {
+		config, err := gitcli.Runner{}.ReadConfig(ctx)
+		if err := cmp.Or(err, exportWorktree(config)); err != nil {
+			return "", err
+		}
+	}
 	workingCopy, origin, err := openClone(ctx, "")
 	if err != nil {
 		return "", err

@@ -20,7 +20,7 @@ import (
 func (s *Session) overrideForeignLFSURLs(ctx context.Context) error {
 	lfsURLs, err := s.workingCopy.ListLFSURLs(ctx)
 	lfsURLs = append(lfsURLs, s.remote.ListForeignLFSURLs(s.workingCopy.Remote)...)
-	overridesInAdvance := s.remote.HasUnscopedCredentials() && !hasOtherRemote(s.workingCopy)
+	overridesInAdvance := s.remote.HasUnscopedCredentials() || (s.remote.HasUnscopedHeader() && !hasOtherRemote(s.workingCopy))
 	if err != nil || (len(lfsURLs) == 0 && !overridesInAdvance) {
 		return err
 	}

@@ -85,9 +85,13 @@ func RunRemoteHelper(ctx context.Context, remoteName, url string, reporter Repor
 	return err
 }
 
+func isInsideGitDirectory() bool {
+	return os.Getenv("GIT_IMPLICIT_WORK_TREE") == "0" && os.Getenv("GIT_WORK_TREE") == ""
+}
+
 // exportWorktree sets GIT_WORK_TREE if Git has started inside a Git directory, where it would find no working tree.
 func exportWorktree(config gitcli.Config) error {
-	if os.Getenv("GIT_IMPLICIT_WORK_TREE") != "0" || os.Getenv("GIT_WORK_TREE") != "" || config.Get("core.bare") == "true" {
+	if !isInsideGitDirectory() || config.Get("core.bare") == "true" {
 		return nil
 	}
 	gitDirectory, err := filepath.Abs(os.Getenv("GIT_DIR"))

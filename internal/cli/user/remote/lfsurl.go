@@ -13,7 +13,7 @@ import (
 )
 
 // lfsURLKeys outrank every other source of Git LFS's URL, .lfsconfig included.
-// They apply to all remotes, so a clone stores them only if it has such a source, or HasUnscopedCredentials.
+// They apply to all remotes, so a clone stores them only if it has such a source, or an unscoped header or token.
 var lfsURLKeys = []string{"lfs.url", "lfs.pushurl"}
 
 // IsOwnLFSURL reports whether lfsURL is the repository's endpoint at one of the replicas.
@@ -71,9 +71,15 @@ func DeriveLFSURL(gitURL string) string {
 	return parsed.String() + "/info/lfs"
 }
 
-// HasUnscopedCredentials reports a header or a .netrc entry that git-lfs would send to any host.
+// HasUnscopedHeader reports a header that git-lfs would send to any host.
+func (r *Remote) HasUnscopedHeader() bool { return r.config.Get("http"+headerSuffix) != "" }
+
+// HasUnscopedCredentials reports an Authorization header or a .netrc entry that git-lfs would send to any host.
 func (r *Remote) HasUnscopedCredentials() bool {
-	return r.config.Get("http"+headerSuffix) != "" || slices.ContainsFunc(r.listNetrcEntries(""), func(machine *netrc.Machine) bool {
+	return slices.ContainsFunc(r.config.GetAll("http"+headerSuffix), func(header string) bool {
+		_, isAuthorization := cutAuthorization(header)
+		return isAuthorization
+	}) || slices.ContainsFunc(r.listNetrcEntries(""), func(machine *netrc.Machine) bool {
 		return machine.IsDefault() && machine.Login == r.config.Get(UserKey)
 	})
 }

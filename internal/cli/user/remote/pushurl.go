@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"net/url"
 	"slices"
 	"strings"
@@ -111,7 +112,7 @@ func (r *Remote) RecordOtherServers(ctx context.Context, remoteName string, cred
 }
 
 // isOtherServer reports whether the server at baseURL lacks the API, or lists none of the replicas that r's cluster lists.
-// It returns false if either is unreachable or refuses the request. credentials are sent only to r.
+// It returns false if either is unreachable or is a replica that refuses the request. credentials are sent only to r.
 func (r *Remote) isOtherServer(ctx context.Context, baseURL string, credentials Credentials) bool {
 	other, err := New(ctx, r.git, r.config, r.GetGitURL(baseURL))
 	if err != nil {
@@ -120,7 +121,8 @@ func (r *Remote) isOtherServer(ctx context.Context, baseURL string, credentials 
 	otherCredentials, _ := other.FindCredentials(ctx, Credentials{}, false) // Status 404 needs none.
 	otherURLs, err := other.fetchReplicaURLs(ctx, otherCredentials)
 	if err != nil {
-		return api.GetCode(err) == api.CodeNotFound
+		refusal, isRefusal := errors.AsType[*api.Refusal](err)
+		return isRefusal && (refusal.Code == api.CodeNotFound || (refusal.IsFromStatus && refusal.Code != api.CodeInvalid))
 	}
 	ownURLs, err := r.fetchReplicaURLs(ctx, credentials)
 	return err == nil && !slices.ContainsFunc(ownURLs, func(ownURL string) bool { return slices.Contains(otherURLs, ownURL) })
