@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 func formatNotes(firstLine, lastLine string) string {
@@ -140,19 +138,87 @@ func TestAlternatingResendsRestoreMutuallyDependentCommits(t *testing.T) {
 	}
 }
 
-func TestKnownIssueResendOfARevertUndoesALaterEditThatWasResentFirst(t *testing.T) {
-	s, alice, bob, restore := startStudioWithLostEdit(t)
-	alice.RunGit("revert", "--no-edit", "HEAD")
+func TestResendOfARevertKeepsAnEqualEditThatWasResentFirst(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ alicesLastLine, bobsLastLine string }{
+		"equal file":     {"last", "last"},
+		"partial revert": {"alice", "alice"},
+		"larger edit":    {"last", "bob"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob, restore := startStudioWithLostEdit(t)
+			alice.CommitFile(notes, formatNotes("first", testCase.alicesLastLine))
+			alice.RunGit("push")
+			bob.RunGit("pull")
+			expected := formatNotes("alice", testCase.bobsLastLine)
+			bob.CommitFile(notes, expected)
+			bob.RunGit("push")
+			restore()
+			bob.runCausal("resend")
+			tip := s.getTip("main")
+
+			refusal := alice.expectRefusal(exitLocalEdits, "resend")
+
+			require.Equal(t, tip, s.getTip("main"))
+			alice.resolveNotesAndSubmit(refusal, expected)
+			s.expectPushed("main", notes, expected)
+			alice.expectNothingToResend()
+		})
+	}
+}
+
+// resolveNotesAndSubmit follows the advice of refusal, which leads to a conflict in notes, and resolves that to content.
+func (a artist) resolveNotesAndSubmit(refusal, content string) {
+	a.t.Helper()
+	output, err := a.TryRun("sh", "-c", listCures(refusal)[0])
+	require.Error(a.t, err, output)
+	require.Contains(a.t, listCures(output), "git causal merge")
+	require.Contains(a.t, a.expectRefusal(exitLocalEdits, "merge"), "have conflicts: "+notes)
+	a.WriteFile(notes, content)
+	a.RunGit("commit", "--no-edit", "--include", notes)
+	a.runCausal("submit")
+}
+
+func TestResendSendsNoPrefixWhoseChangeTheBranchSharesAndALaterCommitReverts(t *testing.T) {
+	s, restore := startRestorableStudioWith(t, func(admin artist) {
+		admin.CommitFile(notes, formatNotes("first", "last"))
+		admin.RunGit("push")
+	})
+	alice, bob := s.joinWithClone("alice", "a"), s.joinWithClone("bob", "a")
+	alice.CommitFile(notes, formatNotes("alice", "alice"))
 	alice.RunGit("push")
 	bob.RunGit("pull")
-	bob.CommitFile(notes, formatNotes("alice", "last"))
+	bob.CommitFile("other.txt", "bob\n")
 	bob.RunGit("push")
+	alice.RunGit("pull")
+	alice.CommitFile(notes, formatNotes("first", "alice"))
+	alice.RunGit("push")
 	restore()
+	carol := s.joinWithClone("carol", "a")
+	tip := carol.CommitFile(notes, formatNotes("alice", "last"))
+	carol.RunGit("push")
 
+	alice.expectRefusal(exitLocalEdits, "resend")
+	require.Equal(t, tip, s.getTip("main"))
 	bob.runCausal("resend")
-	alice.runWronglyAccepted("causal", "resend")
+	alice.resolveNotesAndSubmit(alice.expectRefusal(exitLocalEdits, "resend"), formatNotes("alice", "alice"))
 
-	published := s.joinWithClone("carol", "a").ReadFile(notes)
-	testcluster.FailIfFixed(t, published == formatNotes("alice", "last"), published)
-	require.Equal(t, formatNotes("first", "last"), published)
+	s.expectPushed("main", notes, formatNotes("alice", "alice"))
+	s.expectPushed("main", "other.txt", "bob\n")
+}
+
+func TestResendSendsAnEditOfOtherLinesAfterAChangeThatTheBranchShares(t *testing.T) {
+	s, alice, _, restore := startStudioWithLostEdit(t)
+	alice.CommitFile(notes, formatNotes("alice", "alice"))
+	alice.RunGit("push")
+	restore()
+	carol := s.joinWithClone("carol", "a")
+	carol.CommitFile(notes, formatNotes("alice", "last"))
+	carol.CommitFile("other.txt", "carol\n")
+	carol.RunGit("push")
+
+	alice.runCausal("resend")
+
+	s.expectPushed("main", notes, formatNotes("alice", "alice"))
+	alice.expectNothingToResend()
 }

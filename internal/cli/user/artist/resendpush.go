@@ -94,11 +94,13 @@ func (r *resender) pushIndependentPrefix(
 	return err
 }
 
-// canPushCopy reports whether transplantCommits succeeds with these arguments, and all LFS objects of the copy are available.
+// canPushCopy reports whether commit can be transplanted without the commits after it, and all LFS objects of the copy are available.
 func (r *resender) canPushCopy(
 	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool, missing []workcopy.CommitSummary,
 ) bool {
-	copied, err := r.transplantCommits(ctx, branch, commit, tip, isOmitted, missing)
+	rewriting := r.buildTransplant(ctx, branch, tip, isOmitted, missing)
+	rewriting.IsPrefix = true
+	copied, err := r.workingCopy.Rewrite(ctx, commit, rewriting)
 	if err != nil {
 		return false
 	}
@@ -173,11 +175,17 @@ func (r *resender) splitVersions(commit oid.ID, versions []workcopy.File) (lastP
 func (s *Session) transplantCommits(
 	ctx context.Context, branch api.Branch, commit, tip oid.ID, isOmitted map[oid.ID]bool, missing []workcopy.CommitSummary,
 ) (oid.ID, error) {
+	return s.workingCopy.Rewrite(ctx, commit, s.buildTransplant(ctx, branch, tip, isOmitted, missing))
+}
+
+func (s *Session) buildTransplant(
+	ctx context.Context, branch api.Branch, tip oid.ID, isOmitted map[oid.ID]bool, missing []workcopy.CommitSummary,
+) workcopy.Rewriting {
 	resolve := s.newResolver(ctx, cmp.Or(branch.Scope, api.DefaultScope))
-	return s.workingCopy.Rewrite(ctx, commit, workcopy.Rewriting{
-		Onto: tip, IsOmitted: isOmitted, Resolve: resolve,
+	return workcopy.Rewriting{
+		Onto: tip, IsOmitted: isOmitted, Resolve: resolve, KeepsSharedChanges: true,
 		MissingCommits: mapSlice(missing, func(commit workcopy.CommitSummary) oid.ID { return commit.ID }),
-	})
+	}
 }
 
 // pushInSteps lands the unpushed ancestors of commit on branch, in as few pushes as their locks allow.

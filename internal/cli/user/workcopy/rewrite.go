@@ -24,6 +24,11 @@ type Rewriting struct {
 	// MissingCommits are those of IsOmitted that may be applied to the result later. If that would not
 	// restore a copied commit's version of a file, as after a revert, Rewrite returns a *DependencyError.
 	MissingCommits []oid.ID
+	// KeepsSharedChanges makes Rewrite return a *ConflictError if a commit undoes or replaces
+	// a change that both an earlier commit and Onto made.
+	KeepsSharedChanges bool
+	// IsPrefix, with KeepsSharedChanges, makes every such change a conflict, because a later Rewrite could not detect it.
+	IsPrefix bool
 	// DroppedPaths lose the changes that the commits make themselves. A merge still combines its parents' versions.
 	DroppedPaths []string
 	// Messages replaces the messages of commits, and keeps those commits even if they lose all changes.
@@ -70,7 +75,14 @@ func (c *Copy) Rewrite(ctx context.Context, tip oid.ID, rewriting Rewriting) (_ 
 			return oid.Zero, err
 		}
 	}
-	return r.findCopy(ctx, tip)
+	copiedTip, err := r.findCopy(ctx, tip)
+	if err == nil && r.KeepsSharedChanges {
+		err = r.verifySharedChanges(ctx, copiedTip)
+	}
+	if err != nil {
+		return oid.Zero, err
+	}
+	return copiedTip, nil
 }
 
 func (r rewriter) findCopy(ctx context.Context, commit oid.ID) (oid.ID, error) {
