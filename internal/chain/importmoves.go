@@ -1,6 +1,9 @@
 package chain
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // splitMove is a branch's move of an asset that another branch has edited, moved or deleted.
 type splitMove struct {
@@ -18,11 +21,59 @@ func (e *evaluation) noteSplitMoves(step *step, move []movedFile, isAppended map
 	}
 	for _, file := range move {
 		if source := refusedSources[file.role.NewAsset]; source != nil && isAppended[file.pendingFile] {
-			branches := []string{step.branch.Branch, cmp.Or(source.record.Head.Branch, step.scope.Trunk)}
-			destination := departure{file: file.chain.file, path: file.change.getPath(), branches: branches}
-			e.splitMoves = append(e.splitMoves, splitMove{source.file, destination})
+			e.addSplitMove(step, source, file.chain, file.change.getPath())
 		}
 	}
+}
+
+// noteCarriedMoves records each move of step whose destination another commit has just linked as a file without moves, and
+// whose source no branch has deleted. That commit may be a squash that changed the name and the bytes, and so shows no move.
+func (e *evaluation) noteCarriedMoves(step *step) error {
+	isPlainBranchEdit := func(link Link) bool { return !link.IsBase() && !link.IsMoved() && link.Branch != step.scope.Trunk }
+	var chains []*fileChain
+	var candidates []Change
+	for _, file := range step.pending {
+		head := file.chain.record.Head
+		if file.change.result.isAbsent() && (!head.Content.IsZero() || !isPlainBranchEdit(head)) {
+			chains = append(chains, file.chain)
+			candidates = append(candidates, Change{Path: file.change.getPath(), OldBlob: file.change.parents[0].getContent()})
+		}
+	}
+	sourceCount := len(candidates)
+	for _, key := range step.changes.keys {
+		change, chain := step.changes.byKey[key][0].Change, e.chains[FileID{step.scope.Name, key}]
+		if sourceCount == 0 || chain == nil || chain.record.HasMoves || !change.OldBlob.IsZero() {
+			continue
+		}
+		index := slices.IndexFunc(chain.newLinks, func(link Link) bool { return !link.IsBase() })
+		if index >= 0 && isPlainBranchEdit(chain.newLinks[index]) &&
+			chain.newLinks[index].Content == change.NewBlob && chain.newLinks[index].Revision != step.commit {
+			chains, candidates = append(chains, chain), append(candidates, change)
+		}
+	}
+	if len(candidates) == sourceCount {
+		return nil
+	}
+	moves, err := DetectMoves(candidates, step.changes.listSidecars(), e.History)
+	for _, members := range moves {
+		sources := map[int]*fileChain{}
+		for _, member := range members {
+			if member.IsSource() {
+				sources[member.OldAsset] = chains[member.Index]
+			}
+		}
+		for _, member := range members {
+			if source := sources[member.NewAsset]; source != nil {
+				e.addSplitMove(step, source, chains[member.Index], candidates[member.Index].Path)
+			}
+		}
+	}
+	return err
+}
+
+func (e *evaluation) addSplitMove(step *step, source, destination *fileChain, destinationPath string) {
+	branches := []string{step.branch.Branch, cmp.Or(source.record.Head.Branch, step.scope.Trunk)}
+	e.splitMoves = append(e.splitMoves, splitMove{source.file, departure{file: destination.file, path: destinationPath, branches: branches}})
 }
 
 // addSplitMoveDepartures makes the destination of each split move a fork, unless a

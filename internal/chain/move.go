@@ -51,6 +51,9 @@ func (e *evaluation) checkPendingFiles(step *step) error {
 			e.noteSplitMoves(step, move, isAppended)
 		}
 	}
+	if e.isImport && !step.isMerge && !step.branch.IsTrunk {
+		return e.noteCarriedMoves(step)
+	}
 	return nil
 }
 
