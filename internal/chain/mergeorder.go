@@ -210,6 +210,9 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 	ours, theirs := file.ours, file.theirs
 	// A retract in this scope says nothing about another scope's edit with the same content.
 	theirs.position.IsVoid = theirs.position.IsVoid && !p.source.isExternal
+	if p.isDeletedInSourceScope(file) {
+		theirs.position = Position{Index: OffChain}
+	}
 	floor := max(ours.position.Index, theirs.position.Index)
 	otherIndexes := []int{theirs.position.Index, ours.position.Index}
 	for index, side := range []*tracedCommit{&ours, &theirs} {
@@ -247,6 +250,13 @@ func (p *mergePlanner) orderFile(file *mergedFile) error {
 		return p.followSourceMove(file, floor)
 	}
 	return nil
+}
+
+// isDeletedInSourceScope reports whether another scope has removed the file of Base, and Theirs only matches the base
+// link because this scope started without the file. Ours follows that link, but does not supersede the removal.
+func (p *mergePlanner) isDeletedInSourceScope(file *mergedFile) bool {
+	return p.source.isExternal && file.isChangedByTheirs() && file.theirs.at.isAbsent() && !file.ours.at.isAbsent() &&
+		!file.ours.position.IsVoid && file.theirs.position.Index == file.stored.record.Head.BaseIndex
 }
 
 // followSourceMove replaces the selected version of file with a delete after the link at index, if Theirs has moved it.
