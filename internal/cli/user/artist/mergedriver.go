@@ -39,10 +39,54 @@ func (s *Session) ResolveMerge(ctx context.Context, files DriverFiles) error {
 		return cmp.Or(s.protectUncommittedEdit(ctx, files), refuseDriverFiles(files))
 	case len(reply.Files) == 0:
 		return s.mergeByLine(ctx, files)
-	case reply.Files[0].Revision != theirs:
-		return nil
+	case reply.Files[0].Revision == theirs:
+		return files.selectTheirs()
 	}
-	return files.selectTheirs()
+	if isUndone, err := s.isPickOfUndoneEdit(ctx, files); err != nil || isUndone {
+		return cmp.Or(s.protectUncommittedEdit(ctx, files), err, refuseDriverFiles(files))
+	}
+	return nil
+}
+
+// isPickOfUndoneEdit reports whether Git applies files.Theirs outside a merge or a rebase, as in a cherry-pick, and
+// files.Ours follows that link without having its edit. Keeping files.Ours would skip the change that the user selected.
+func (s *Session) isPickOfUndoneEdit(ctx context.Context, files DriverFiles) (bool, error) {
+	if len(listMergeHeads()) > 0 || s.workingCopy.GetOperationInProgress() == "rebase" {
+		return false, nil
+	}
+	sides, err := s.workingCopy.HashFiles(ctx, []string{files.Ours, files.Theirs}, "--no-filters")
+	if err != nil {
+		return false, err
+	}
+	branch, err := s.findOperationBranch(ctx)
+	if err != nil {
+		return false, err
+	}
+	chain, _, err := s.fetchChain(ctx, branch.Scope, files.Path)
+	return isEditUndone(chain, sides[1].String(), sides[0].String()), err
+}
+
+// isEditUndone reports whether laterContent lacks the edit of the live link with editContent, because a delete or a
+// repeated earlier version lies between them. An unpushed laterContent counts as an edit of the head.
+func isEditUndone(chain api.Chain, editContent, laterContent string) bool {
+	hasEdit := map[string]bool{"": false}
+	if chain.Base != nil {
+		hasEdit[chain.Base.Content] = false
+	}
+	isInHead := false
+	for _, link := range chain.Links {
+		if link.Void {
+			continue
+		}
+		if _, isRepeated := hasEdit[link.Content]; !isRepeated {
+			hasEdit[link.Content] = isInHead || link.Content == editContent
+		}
+		isInHead = hasEdit[link.Content]
+	}
+	if _, isLinked := hasEdit[laterContent]; !isLinked {
+		hasEdit[laterContent] = isInHead
+	}
+	return hasEdit[editContent] && !hasEdit[laterContent]
 }
 
 func (f DriverFiles) selectTheirs() error {
@@ -138,6 +182,14 @@ func (s *Session) planDriverFiles(ctx context.Context, files DriverFiles) (_ *ap
 // driver no commits, but "git merge" names the other side in a variable GITHEAD_<id>.
 func (s *Session) guessDriverCommits(ctx context.Context) (commits []oid.ID, err error) {
 	commits = []oid.ID{baseIndex: oid.Zero, oursIndex: s.workingCopy.Head, theirsIndex: oid.Zero}
+	if mergeHeads := listMergeHeads(); len(mergeHeads) == 1 {
+		commits[theirsIndex] = mergeHeads[0]
+		commits[baseIndex], err = s.workingCopy.FindMergeBase(ctx, s.workingCopy.Head, mergeHeads[0])
+	}
+	return commits, err
+}
+
+func listMergeHeads() []oid.ID {
 	var mergeHeads []oid.ID
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
@@ -147,11 +199,7 @@ func (s *Session) guessDriverCommits(ctx context.Context) (commits []oid.ID, err
 			}
 		}
 	}
-	if len(mergeHeads) == 1 {
-		commits[theirsIndex] = mergeHeads[0]
-		commits[baseIndex], err = s.workingCopy.FindMergeBase(ctx, s.workingCopy.Head, mergeHeads[0])
-	}
-	return commits, err
+	return mergeHeads
 }
 
 // hashDriverFile returns guessed if there is no temporaryFile. Git passes an empty base for a file that both sides
