@@ -302,7 +302,7 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 		return err
 	}
 	if err := s.lockForMerge(ctx, job.plan.locks, result); err != nil {
-		return err
+		return s.explainMergeLockRefusal(ctx, job, err)
 	}
 	if len(textConflicts) == 0 {
 		if job.merged != s.workingCopy.Head {
@@ -327,6 +327,22 @@ func (s *Session) applyMerge(ctx context.Context, job mergeJob, result *MergeRes
 	return refuse(CodeMergeConflict,
 		"The assets are merged, but these text files have conflicts: "+explain.FormatList(textConflicts),
 		"Resolve them in a text editor, then finish:  "+commit+" && "+result.NextCommand)
+}
+
+// explainMergeLockRefusal advises a rescue if cause refuses the lock of a file whose unpushed edit lacks the head.
+// cause advises a sync, which on a rewritten branch advises this merge again.
+func (s *Session) explainMergeLockRefusal(ctx context.Context, job mergeJob, cause error) error {
+	if job.sourceBranch != s.workingCopy.Branch || !isRefusedOnlyAs(cause, api.CodeBehind) {
+		return cause
+	}
+	local, err := s.readLocalCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: job.scope})
+	if err != nil {
+		return err
+	}
+	if refusal, isRefusal := errors.AsType[*api.Refusal](s.refuseStrandedEdits(ctx, local, listRefusedFiles(cause))); isRefusal {
+		return refusal
+	}
+	return cause
 }
 
 // lockForMerge sends one request per branch that the locks are based on.
