@@ -10,6 +10,5 @@ The forced push removed pushed edits from the branch, and its warning named only
 **Tests.** `TestRewriteRefusalCountsTheDroppedFilesAboveFifty`, and case `many files` of `TestRewriteRefusalNamesTheFilesThatAReplacementDrops`,
 which had expected the shortened list.
 
-**Still open.** The forced push is still offered, because dropping pushed commits can be the purpose of a rewrite. Here it was `rescue`, not the user,
-that removed the edits from the rebased commits. The oracle is unchanged and does not count the advice as a choice, so
-`test/model/testdata/open/advised-forced-push-after-a-rescue-of-a-rebase.steps` remains an expected failure, although its warning names both affected files.
+The forced push is still offered, because dropping pushed commits can be the purpose of a rewrite. Here it was `rescue`, not the user,
+that removed the edits from the rebased commits. [That is fixed too](bug-rescue-drops-pushed-edits-of-a-rebase.md).

@@ -218,3 +218,85 @@ func TestSyncRefusesARewrittenBranch(t *testing.T) {
 	alice.runCure(refusal)
 	alice.expectFile(crate, "crate v1")
 }
+
+// rescueRebasedEdit returns alice after a rescue of harbor from her rebased branch. The server has refused the copy of
+// her retracted edit, and a text conflict keeps the rescue from merging the pushed commits.
+func rescueRebasedEdit(s *studio) artist {
+	alice, bob := s.startBranch("alice", "props", "main"), s.join("bob", "a")
+	alice.edit(harbor, "harbor v1")
+	alice.runCausal("retract", "--reason", "obsolete", harbor)
+	alice.edit(harbor, "harbor v2")
+	alice.edit(crate, "crate v1")
+	alice.CommitFile(notes, "alice\n")
+	alice.runCausal("submit")
+	bob.CommitFile(notes, "bob\n")
+	bob.runCausal("submit")
+	bob.runCausal("lock", "--sync", harbor)
+	alice.RunGit("fetch")
+	alice.Run("sh", "-c", "git rebase origin/main || { echo both > "+notes+" && git commit --all --no-edit && git rebase --continue; }")
+	refusal, err := alice.TryRun("git", "push", "--force-with-lease")
+	require.Error(s.t, err)
+	require.Contains(s.t, refusal, "git causal rescue "+harbor)
+	alice.runCausal("rescue", harbor)
+	return alice
+}
+
+func TestForcedPushAfterARescueKeepsThePushedEditOfTheRescuedFile(t *testing.T) {
+	t.Parallel()
+	for name, push := range map[string]func(artist){
+		"advised":  func(alice artist) { alice.Run("sh", "-c", alice.expectRewriteRefusal()[1]) },
+		"repeated": func(alice artist) { alice.RunGit("push", "--force-with-lease") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := rescueRebasedEdit(s)
+
+			push(alice)
+
+			alice.expectFile(harbor, "harbor v2")
+			s.expectPushed("props", harbor, "harbor v2")
+			s.expectPushed("props", crate, "crate v1")
+			s.expectPushed("props", notes, "both\n")
+			s.expectLocks(harbor + ":bob")
+		})
+	}
+}
+
+func TestRescueOfARewrittenBranchRestoresNoOtherDroppedChange(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.startBranch("alice", "props", "main"), s.join("bob", "a")
+	alice.CommitFile(junkPath, "junk\n")
+	alice.edit(crate, "crate v1")
+	alice.edit(harbor, "harbor v1")
+	alice.CommitFile(notes, "pushed\n")
+	alice.runCausal("submit")
+	bob.runCausal("lock", "--sync", harbor)
+	alice.RunGit("reset", "--hard", "origin/main")
+	alice.CommitFile(notes, "rewritten\n")
+	alice.CommitFile(harbor, "harbor v2")
+
+	alice.runCausal("rescue", harbor)
+
+	alice.expectFile(harbor, "harbor v1")
+	alice.expectFile(crate, "crate v0")
+	alice.expectFile(notes, "rewritten\n")
+	require.Empty(t, alice.RunGit("ls-files", junkPath))
+}
+
+func TestSubmitAcceptsWorkAfterTheOriginalsOfAPushedRebaseWereMergedAgain(t *testing.T) {
+	s := newStudio(t)
+	alice := submitJunkAndEdit(s)
+	bob := artist{s.Clone("bob", "a", "--branch", "props"), t}
+	alice.RunGit("rebase", "origin/main")
+	alice.RunGit("push", "--force-with-lease", "origin", "props")
+	bob.RunGit("pull", "--no-rebase", "--no-edit")
+	bob.RunGit("push")
+	alice.RunGit("fetch")
+	alice.CommitFile(notes, "new\n")
+
+	alice.runCausal("submit")
+
+	s.expectPushed("props", notes, "new\n")
+	alice.RunGit("commit", "--amend", "--message", "Reword")
+	alice.expectRewriteRefusal()
+}

@@ -228,6 +228,9 @@ func (s *Session) rescueByRewriting(
 	if err != nil || len(rescued) == 0 {
 		return cmp.Or(err, refuseConflicts(rebuilt.mergePlan, MergeOptions{}, "git causal merge"))
 	}
+	if rebuilt.tip, err = planner.restorePushedVersions(ctx, rebuilt.tip); err != nil {
+		return err
+	}
 	inventory, saved, err := s.commitRescuedFiles(ctx, rescued, selection.ignoredPaths)
 	if err != nil {
 		return err

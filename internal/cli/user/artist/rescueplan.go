@@ -11,7 +11,10 @@ import (
 	"causal.example/causal/internal/git/oid"
 )
 
-const squashSubject = "Keep the changes that were not rescued"
+const (
+	squashSubject         = "Keep the changes that were not rescued"
+	pushedVersionsSubject = "Keep the pushed versions of the rescued files"
+)
 
 // rescuePlanner finds what a rescue must set aside. It rebuilds the branch, asks the server's push check,
 // sets aside what that refuses, and repeats. Each round sets aside more, so the rounds end.
@@ -241,6 +244,43 @@ func (p *rescuePlanner) hasOtherMergeBase(ctx context.Context, repaired repair) 
 		}
 	}
 	return false, nil
+}
+
+// restorePushedVersions returns tip with a squash of the changes to the dropped files in the pushed commits that the
+// user has rewritten. The rescue removes the copies of those changes, so a forced push of tip would drop them.
+func (p *rescuePlanner) restorePushedVersions(ctx context.Context, tip oid.ID) (oid.ID, error) {
+	workingCopy := p.session.workingCopy
+	rewritten, err := workingCopy.FindDroppedCommits(ctx, p.tip)
+	if err != nil || rewritten.Tip.IsZero() || tip == workingCopy.Head {
+		return tip, err
+	}
+	merge, err := workingCopy.MergeCommits(ctx, tip, rewritten.Tip)
+	if err != nil {
+		return tip, err
+	}
+	changedPaths, err := workingCopy.ListDifferentPaths(ctx, tip, merge.Tree)
+	if err != nil {
+		return tip, err
+	}
+	squash := mergeContext{scope: p.scope, isSquash: true}
+	squash.omittedPaths = slices.DeleteFunc(append(changedPaths, merge.Conflicts...), p.dropped.hasPath)
+	for {
+		plan, err := p.session.planMerge(ctx, merge, squash)
+		if err != nil {
+			return tip, err
+		}
+		// A version that needs a lock or a choice would be refused again.
+		editedPaths := mapSlice(plan.locks, func(lock api.PlannedLock) string { return api.DecodePath(lock.Path) })
+		refusedPaths := slices.Concat(editedPaths, plan.undecidedPaths, plan.stalePaths, plan.textConflicts)
+		if len(refusedPaths) == 0 {
+			merge.Conflicts = nil
+			return workingCopy.CommitResolution(ctx, merge, plan.Resolution, pushedVersionsSubject+"\n")
+		}
+		if refusedPaths = slices.DeleteFunc(refusedPaths, workcopy.MatchFiles(squash.omittedPaths)); len(refusedPaths) == 0 {
+			return tip, nil
+		}
+		squash.omittedPaths = append(squash.omittedPaths, refusedPaths...)
+	}
 }
 
 // squashBranch returns one commit on the pushed base with the changes of HEAD that are not dropped, or that base.

@@ -2,6 +2,7 @@ package workcopy
 
 import (
 	"context"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -43,6 +44,13 @@ func (c *Copy) FindDroppedCommits(ctx context.Context, pushedTip oid.ID) (Droppe
 		}
 		oldTips, newTips, subjects = append(oldTips, entries[index].commit), append(newTips, entry.commit), append(subjects, subject)
 	}
+	return c.findDroppedBy(ctx, pushedTip, oldTips, newTips, subjects)
+}
+
+// findDroppedBy searches the reflog entries, newest first, that moved the branch from oldTips to newTips.
+func (c *Copy) findDroppedBy(
+	ctx context.Context, pushedTip oid.ID, oldTips, newTips []oid.ID, subjects []string,
+) (DroppedCommits, error) {
 	tip, err := c.findNewestDropped(ctx, pushedTip, oldTips)
 	if err != nil || tip.IsZero() {
 		return DroppedCommits{}, err
@@ -59,9 +67,40 @@ func (c *Copy) FindDroppedCommits(ctx context.Context, pushedTip oid.ID) (Droppe
 		if isKept, err := c.IsAncestor(ctx, tip, newTips[index]); err != nil || isKept {
 			return DroppedCommits{}, err
 		}
+		switch isRepublished, err := c.isRepublished(ctx, tip, newTips[index], pushedTip); {
+		case err != nil:
+			return DroppedCommits{}, err
+		case isRepublished:
+			return c.findDroppedBy(ctx, pushedTip, oldTips[:index], newTips, subjects)
+		}
 		return DroppedCommits{Tip: tip, IsReset: resetPattern.MatchString(subjects[index])}, nil
 	}
 	return DroppedCommits{}, nil
+}
+
+// isRepublished reports whether the server's branch has had rewrittenTip without originalTip, and pushedTip has both.
+// The rewrite is then complete, and a later push has merged the originals again.
+func (c *Copy) isRepublished(ctx context.Context, originalTip, rewrittenTip, pushedTip oid.ID) (bool, error) {
+	if hasRewrite, err := c.IsAncestor(ctx, rewrittenTip, pushedTip); err != nil || !hasRewrite || c.TrackingTip.IsZero() {
+		return false, err
+	}
+	// The branch had the target of a reset before it got originalTip.
+	if isRewound, err := c.IsAncestor(ctx, rewrittenTip, originalTip); err != nil || isRewound {
+		return false, err
+	}
+	earlierTips, err := c.ListEarlierTips(ctx, c.Branch, math.MaxInt32)
+	if err != nil {
+		return false, err
+	}
+	for _, earlierTip := range earlierTips {
+		if hasRewrite, err := c.IsAncestor(ctx, rewrittenTip, earlierTip); err != nil || !hasRewrite {
+			return false, err
+		}
+		if hasOriginal, err := c.IsAncestor(ctx, originalTip, earlierTip); err != nil || !hasOriginal {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // findNewestDropped returns the newest ancestor of pushedTip that one of oldTips has and HEAD lacks, or zero.
