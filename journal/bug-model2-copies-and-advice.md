@@ -11,5 +11,5 @@ Found by runs of the model test on unseen seeds. Of 15 scripts that failed on 69
 
 Wrong guess for 930080: that the corrected merge is at a void link. The planner checks unpushed commits as if every overwrite were allowed, so it is an edit there.
 
-Open, each with a test that expects the failure: 920045 (a false report), 270175 and 270186 in `test/model/testdata/open`, and move walk 17004771.
+Move walk 17004771 is open, with a test that expects the failure. 920045 (a false report), 270175 and 270186 were [closed later](model-test.md#the-reduced-failures).
 The steps of 270101 now pass, for a reason that was not looked for. The other seeds without a loss in [model-test.md](model-test.md) were not run again.

@@ -294,7 +294,7 @@ The reports of loss among these are diagnosed in [bug-model1-reports-of-loss.md]
 ### Seeds from 3100000
 
 On fa4ad17, 1 of 261 runs of 30 steps failed, and 4 of 56 of 120. The steps of all five fail alike on a594a15. The short scripts in
-`test/model/testdata/open` were written by hand from the logs. No fix was tried for those four.
+`test/model/testdata` were written by hand from the logs.
 
 | Seed | Cause | Script |
 |---|---|---|
@@ -303,3 +303,17 @@ On fa4ad17, 1 of 261 runs of 30 steps failed, and 4 of 56 of 120. The steps of a
 | 3101065 | [Fixed](bug-abort-keeps-incoming-delete.md) | |
 | 3101053 | The merge base lacked a move's source, so an unpushed stock squash added only its destination. A later `lock --take` of another file also changes that source, without naming it | `take-above-a-stock-squash-of-half-a-move` |
 | 3100485 | A user rebased and force-pushed, and another pushed the originals again. `FindDroppedCommits` still finds the rebase in the reflog, so the next submit asks for a merge | `submit-after-rebased-commits-were-published-again` |
+
+### The reduced failures
+
+Five of the reduced scripts were faults of the product, and two were faults of the oracle. All seven are now in `test/model/testdata`.
+
+| Script | Resolution |
+|---|---|
+| `advised-forced-push-after-a-rescue-of-a-rebase` | [Fixed](bug-rescue-drops-pushed-edits-of-a-rebase.md) |
+| `merge-of-another-scopes-retracted-move-over-a-reverted-delete` | [Fixed](bug-merge-ignores-removal-in-another-scope.md) |
+| `pick-of-an-edit-that-a-restore-replaced` | [Fixed](bug-cherry-pick-skips-an-undone-edit.md) |
+| `submit-after-rebased-commits-were-published-again` | [Fixed](bug-submit-refused-after-republished-originals.md) |
+| `rebased-move-of-a-file-that-the-trunk-deleted` | [Fixed](bug-merge-and-sync-advise-each-other.md) |
+| `take-above-a-stock-squash-of-half-a-move` | The oracle was wrong. The server refuses the squash as half a move, so the sync's replay must complete it. `isMoveCompleted` accepts only the removal of a recorded move's source, if an unpushed commit added the destination and that has all of the source's edits. The lock still does not name the removed path |
+| `confirmed-copy-beside-a-restore-of-its-version` | The oracle was wrong. It took a file that a restore overwrote with a copy's bytes for that copy. The file now keeps its identity if any working tree or tip has both |

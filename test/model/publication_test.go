@@ -131,10 +131,26 @@ func (c *publicationChecker) checkCarry(change transition, arguments string, cha
 			c.carriedFiles[actor.commonDirectory] = map[carriedFile]bool{}
 		}
 		c.carriedFiles[actor.commonDirectory][carriedFile{branch, path, files[path].digest}] = true
-		if !needed[path] && !c.isRepaired(actor, path) {
+		if !needed[path] && !c.isRepaired(actor, path) && !c.isMoveCompleted(change, path) {
 			w.report(ruleCarriedUnneeded, "the lock changed %s, which is not needed by %v", path, named.listSorted())
 		}
 	}
+}
+
+// isMoveCompleted reports whether change has removed the source of a recorded move, of which an unpushed commit had
+// added only the destination. The sync replays that commit, and the push check accepts only whole moves.
+func (c *publicationChecker) isMoveCompleted(change transition, path string) bool {
+	w, state, source := c.oracle.world, change.actor.state, strings.TrimSuffix(path, sidecarSuffix)
+	oldFiles := w.observer.readCommit(change.oldState.head).files
+	pushedFiles := w.observer.readCommit(w.findPushedBase(change.oldState.head)).files
+	for destination := range w.listRecordedDestinations(w.getScope(state.branch), source) {
+		file := oldFiles[destination]
+		isAdded := pushedFiles[destination].digest == "" && file.asset != "" && file.asset == oldFiles[source].asset
+		if isAdded && state.files[destination].digest == file.digest && state.files[path].digest == "" {
+			return len(change.oldState.files[source].edits.subtract(file.edits)) == 0
+		}
+	}
+	return false
 }
 
 // isCarryDropped reports whether a carried version of path has given way to one that the user has merged.

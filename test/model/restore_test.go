@@ -51,7 +51,7 @@ func (o *oracle) recordRestoredLosses(oldFiles, files snapshot, historyEdits set
 }
 
 // recordRestoredCopies keeps the name of a copy that a restore writes to another path.
-// If the working tree still has that copy elsewhere, the restore only gives another file of the asset its bytes.
+// If any working tree or tip has that copy beside the replaced file, the restore only gives that file its bytes.
 func (o *oracle) recordRestoredCopies(change transition) {
 	state, oldFiles := change.actor.state, change.oldState.files
 	for _, match := range restoredPattern.FindAllStringSubmatch(change.result.output, -1) {
@@ -60,8 +60,14 @@ func (o *oracle) recordRestoredCopies(change transition) {
 			o.copies.inheritName(source, sourcePath, state.files, path)
 		}
 		file := state.files[path]
-		if oldFiles[path].asset == file.asset && slices.Contains(o.copies.findDuplicates(state.files, file.asset), path) {
-			o.copies.names[occurrence{path, file.digest}] = o.copies.getName(oldFiles, path)
+		oldName, newName := o.copies.getName(oldFiles, path), o.copies.getName(state.files, path)
+		hasBothFiles := func(files snapshot) bool {
+			groups := o.copies.groupPaths(files, file.asset)
+			return slices.Contains(groups[oldName], path) && groups[newName] != nil
+		}
+		isDuplicate := slices.Contains(o.copies.findDuplicates(state.files, file.asset), path)
+		if oldFiles[path].asset == file.asset && (isDuplicate || slices.ContainsFunc(o.world.listSnapshots(), hasBothFiles)) {
+			o.copies.names[occurrence{path, file.digest}] = oldName
 		}
 	}
 }
