@@ -11,6 +11,7 @@ keeps its original arrival. A read that no peer answers is `unavailable`. In the
 
 **Left.** A read with a body above 256 KiB is not buffered, so it goes to one peer. A queue poll or branch registration in flight still ends as
 `outcome_unknown`. Repeating those was rejected without a trial: the paused peer might commit its copy after the client has seen success and has
-sent a later request. The fix is for the peer to return the command, as it does for locks.
+sent a later request. The fix is for the peer to return the command, as it does for locks. It was made later: see
+[bug-forwarded-writes-and-full-fallback.md](bug-forwarded-writes-and-full-fallback.md).
 
 **Test.** `TestFullReplicaAsksAnotherPeerIfItsSubstituteIsPaused`.

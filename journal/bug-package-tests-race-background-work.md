@@ -32,5 +32,4 @@ A test with real replicas makes one attempt per request. If the whole machine st
 report no majority, and the test fails. That happened at load averages above 300 on 32 cores. Retries in the shared
 helpers would hide real losses of the majority, so there are none.
 
-The limit on collections in `TestGarbageCollectionDuringTheReplayOfLargePushesFinishes` avoids a known issue. Each collection raises `GCEpoch`, and
-a replay must then send its pack again, so an unbounded series can starve it. No fix was attempted, and no deterministic test shows it.
+The limit on collections was later removed: see [bug-collections-starve-a-replay.md](bug-collections-starve-a-replay.md).

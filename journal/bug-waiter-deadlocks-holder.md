@@ -7,6 +7,6 @@
 **Fix.** For a free file, the caller passes the waiters whom their own locks block, directly or through other waiters. Finding those scans the scope's
 queues, only when a free file has a waiter ahead of the caller who also waits for other files.
 
-**Left.** Two holders who wait for each other's files still wait until one unlocks. The same goes for a cycle through a second holder's lock.
+**Left.** Cycles of holders: see [bug-holders-wait-for-each-other.md](bug-holders-wait-for-each-other.md).
 
 **Test.** `TestWaitersDoNotReserveAFreeFileAgainstTheHolderThatBlocksThem`.

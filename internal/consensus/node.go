@@ -117,6 +117,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.transport = transport.Start(config.Network, peerHandler{n}, config.Logger)
 	config.Network.Handle("GET "+statePath+"{cluster}", http.HandlerFunc(n.serveState))
+	peer.HandleCall(config.Network, barrierPath, n.serveBarrier)
 	go n.runSessions(first)
 	return n, nil
 }
@@ -157,8 +158,12 @@ func (n *Node) Propose(ctx context.Context, command []byte) (uint64, error) {
 // ReadBarrier waits until local state is at least as new as any replica's was at the call. It fails
 // with ErrNoQuorum or with the error of ctx.
 func (n *Node) ReadBarrier(ctx context.Context) error {
-	if err := n.published.Load().refusal; err != nil {
-		return err
+	published := n.published.Load()
+	if published.refusal != nil {
+		return published.refusal
+	}
+	if leader, isFound := findBarrierLeader(published.status); isFound {
+		return n.runBarrierAtLeader(ctx, leader, published.status.ClusterID)
 	}
 	_, err := n.runRequest(ctx, (*core.Core).ReadBarrier)
 	return err

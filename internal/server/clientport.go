@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/server/httpapi"
 	"causal.example/causal/internal/server/maintenance"
 	"causal.example/causal/internal/server/outage"
@@ -112,7 +113,10 @@ func (r *replica) addHealthChecks(next http.Handler) http.Handler {
 // checkHealth describes a failure that needs an operator, or returns "". It
 // leaves out the details, since the caller is anonymous.
 func (r *replica) checkHealth() string {
-	if r.node.GetStatus().Err != nil {
+	switch err := r.node.GetStatus().Err; {
+	case errors.Is(err, consensus.ErrRemoved) && r.repo.CountProvisionalPushes() > 0:
+		return "this replica was removed, and has provisional pushes that it cannot replay; its log lists them"
+	case err != nil:
 		return "this replica has stopped taking writes; its log has the cause"
 	}
 	if freeBytes, err := r.directory.GetFreeBytes(); err != nil || freeBytes < minFreeBytes {

@@ -2,8 +2,6 @@ package e2e_test
 
 import (
 	"fmt"
-	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,33 +29,25 @@ func TestOfficeKeepsLockingWhileItsLinkToTheLeaderIsCut(t *testing.T) {
 	w.requireIntact(leader)
 }
 
-// The catch-up of a learner starts with a read barrier, which needs direct links to a majority of the voters.
-func TestKnownIssueVoterRebootedBehindACutLinkIsNotReady(t *testing.T) {
+// The learner is no voter, so it reaches only one of the two that remain.
+func TestVoterRebootedBehindACutLinkVotesAgain(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true})
 	w, rebooted := startWorkload(t, cluster, "b"), cluster.GetReplica("c")
-	setLinkCut := func(isCut bool) {
-		cluster.GetLink("a", "c").SetCut(isCut)
-		cluster.GetLink("c", "a").SetCut(isCut)
-	}
+	cluster.WaitForReplicas("a", "b", "c")
 	rebooted.KillAndWaitForGit()
 	clearRuntimeDirectories(t, cluster, "c")
-	setLinkCut(true)
+	cluster.GetLink("a", "c").SetCut(true)
+	cluster.GetLink("c", "a").SetCut(true)
+	w.pushEdit("during the reboot")
 	logOffset := len(rebooted.ReadLog())
 
-	require.NoError(t, rebooted.Start())
+	cluster.Restart("c")
 
-	var status int
-	testcluster.WaitUntil(t, "replica c is ready or logs a failed catch-up", func() bool {
-		hasFailed := strings.Contains(rebooted.ReadLog()[logOffset:], "catching up failed")
-		status, _ = sendGet(t, rebooted.URL+"/readyz?quorum", "", "")
-		return hasFailed || status == http.StatusOK
-	})
-	testcluster.FailIfFixed(t, status == http.StatusOK, rebooted.ReadLog()[logOffset:])
-	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, rebooted.ReadLog()[logOffset:], "joining the cluster as a learner")
-
-	setLinkCut(false)
-	cluster.WaitForReplicas("c")
+	w.requireIntact("c")
+	cluster.GetReplica("a").Kill()
+	cluster.WaitForReplicas("b", "c")
+	w.pushEdit("with the vote of c")
 	w.requireIntact("c")
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"causal.example/causal/api"
@@ -108,6 +109,7 @@ func TestFullReplicaAsksAnotherPeerIfItsSubstituteIsPaused(t *testing.T) {
 	waitForFailedGitRepair(t, f.cluster)
 	bob := f.NewClient("bob", "c")
 	check := api.CheckRequest{Branch: "main", Paths: []string{mapPath}}
+	registration := api.RegisterBranchRequest{Name: "topic", BaseRevision: f.alice.GetRevision("HEAD")}
 	requests := []func() error{
 		func() error {
 			_, _, err := bob.CheckFiles(t.Context(), check)
@@ -115,6 +117,17 @@ func TestFullReplicaAsksAnotherPeerIfItsSubstituteIsPaused(t *testing.T) {
 		},
 		func() error {
 			_, err := bob.Lock(t.Context(), api.LockRequest{Branch: "main", Paths: []string{mapPath}})
+			return err
+		},
+		func() error {
+			_, err := bob.WaitInQueue(t.Context(), api.QueueRequest{Branch: "main", Paths: []string{"Maps/Other.umap"}})
+			return err
+		},
+		func() error {
+			branch, err := bob.RegisterBranch(t.Context(), registration)
+			if err == nil {
+				assert.Equal(t, registration.BaseRevision, branch.BaseRevision)
+			}
 			return err
 		},
 	}
@@ -132,6 +145,33 @@ func TestFullReplicaAsksAnotherPeerIfItsSubstituteIsPaused(t *testing.T) {
 			require.NotContains(t, err.Error(), "replica a did not answer")
 			testcluster.WaitUntil(t, "the repeated request succeeds", func() bool { return requests[index]() == nil })
 		}
+	}
+	branch, _, err := bob.GetBranch(t.Context(), "topic")
+	require.NoError(t, err)
+	require.Equal(t, registration.BaseRevision, branch.BaseRevision)
+}
+
+func TestFullReplicaSkipsAFullPeerIfItsSubstituteIsPaused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ProxyAllLinks: true, VoterCount: 5})
+	sizePath := restartOnSmallDisk(t, cluster, "b")
+	f := fillReplica(t, cluster)
+	setFreeBytes(t, sizePath, 60<<20)
+	for _, name := range []string{"d", "e"} {
+		cluster.GetLink(name, "c").Update(func(conditions *netem.Conditions) { conditions.Delay = 60 * time.Millisecond })
+	}
+	f.pushLargeCommit()
+	waitForFailedGitRepair(t, cluster)
+	testcluster.WaitUntil(t, "b has no room for the push", func() bool { return strings.Contains(cluster.GetReplica("b").ReadLog(), "no space left") })
+	bob := f.NewClient("bob", "c")
+	check := api.CheckRequest{Branch: "main", BaseRevision: f.alice.GetRevision("HEAD"), Paths: []string{mapPath}}
+	cluster.GetReplica("a").Pause()
+	defer cluster.GetReplica("a").Resume()
+
+	_, _, err := bob.CheckFiles(t.Context(), check)
+
+	if err != nil { // If a was the leader, a slow election can cause another refusal.
+		require.NotContains(t, err.Error(), "replica b is full")
 	}
 }
 

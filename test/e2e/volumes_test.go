@@ -125,3 +125,48 @@ func TestReplicaRefusesPushesOnceItsGitDirectoryIsDetached(t *testing.T) {
 	w.alice.RunGit("push")
 	require.Equal(t, tip, w.Clone("bob", "a").GetRevision("HEAD"))
 }
+
+func TestSoleVoterWithoutItsLFSVolumeRefusesNewObjects(t *testing.T) {
+	t.Parallel()
+	for _, remedy := range []string{"mount", "accept the loss", "upload again"} {
+		t.Run(remedy, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1, ReaderCount: 1})
+			w, a := startWorkload(t, cluster, "a"), cluster.GetReplica("a")
+			readerClone := w.Clone("bob", "b")
+			require.NoError(t, cluster.GetReplica("b").Stop())
+			require.NoError(t, a.Stop())
+			// The voter would otherwise refill its store from the read replica.
+			require.NoError(t, os.RemoveAll(w.getObjectPath(cluster, "b", w.content)))
+			storePath := filepath.Join(a.DataDirectory, "lfs")
+			require.NoError(t, os.Rename(storePath, storePath+".volume"))
+			startReplicas(t, cluster, "a", "b")
+			waitForUnreadyReason(t, a.URL+"/readyz", "filling")
+			cluster.WaitForReplicas("b")
+
+			w.alice.CommitFile("Maps/Voter.umap", "uploaded at the voter")
+			w.alice.RunExpectingFailure("mount its volume", "git", "push")
+			readerClone.RunGit("config", "lfs.transfer.maxretries", "1")
+			readerClone.CommitFile("Maps/Reader.umap", "uploaded at the read replica")
+			_, err := readerClone.TryRun("git", "push", "origin", "HEAD:work")
+			require.Error(t, err)
+			require.NoFileExists(t, w.getObjectPath(cluster, "a", "uploaded at the read replica"))
+
+			if remedy == "upload again" {
+				w.alice.RunGit("lfs", "push", "--all", "origin", "origin/main")
+				cluster.WaitForReplicas("a")
+			} else {
+				require.NoError(t, a.Stop())
+				if remedy == "mount" {
+					require.NoError(t, os.Rename(storePath, storePath+".hidden"))
+					require.NoError(t, os.Rename(storePath+".volume", storePath))
+				} else {
+					require.NoError(t, os.Remove(filepath.Join(a.DataDirectory, "objectsync", "objectsync.json")))
+				}
+				cluster.Restart("a")
+			}
+			w.alice.RunGit("push")
+			require.FileExists(t, w.getObjectPath(cluster, "a", "uploaded at the voter"))
+		})
+	}
+}

@@ -25,6 +25,14 @@ func RefuseHeldLock(lock *api.Lock, branch string, missing *api.Link) *api.Refus
 	return refusal
 }
 
+// RefuseWaitCycle refuses a wait for requestedLock, whose holder waits for the caller's ownLock.
+func RefuseWaitCycle(requestedLock, ownLock *api.Lock) *api.Refusal {
+	return api.Refusef(api.CodeConflict, "%s holds %s and is waiting, directly or through other holders, for %s, which you hold.\n"+
+		"Both waits would last forever, so you were not queued.\n"+
+		"Submit your edit of that file, or release it, and then wait again:  git causal unlock %s",
+		requestedLock.Owner.Name, FormatName(requestedLock.Path), FormatName(ownLock.Path), quotePath(ownLock.Path))
+}
+
 // RefuseBranchBehind refuses a lock on a branch that lacks the file's head. Stock Git can
 // catch up only by a push to the branch, so that advice says what it publishes.
 func RefuseBranchBehind(filePath, branch string, head *api.Link) *api.Refusal {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -18,29 +19,23 @@ const forwardedPrefix = "/v1/client"
 
 const missingRevisionsPattern = "POST " + repositoryRoot + "/revisions/missing"
 
-// These forwardable routes write. They go to one peer only, because a peer that did not answer may still commit them.
-const (
-	queuePattern          = "POST " + repositoryRoot + "/locks/queue"
-	registerBranchPattern = "POST " + repositoryRoot + "/branches"
-)
-
-// forwardablePatterns are the routes that read Git objects and store none. A replica whose disk has no room for a
-// repository's latest objects has a peer answer them, with the client's credentials. Lock requests are not
-// among them, because only the client's replica may propose a grant: see repo.LockEvaluationPath.
+// forwardablePatterns are the routes that read Git objects and write nothing. A replica whose disk has no room for a
+// repository's latest objects has a peer answer them, with the client's credentials. Lock requests and branch
+// registrations are not among them, because only the client's replica may propose their commands: see repo.LockEvaluationPath.
 var forwardablePatterns = map[string]bool{
-	"GET " + gitRoot + "/info/refs":              true,
-	"POST " + gitRoot + "/git-upload-pack":       true,
-	"POST " + gitRoot + "/" + api.HistoryService: true,
-	queuePattern: true,
+	"GET " + gitRoot + "/info/refs":               true,
+	"POST " + gitRoot + "/git-upload-pack":        true,
+	"POST " + gitRoot + "/" + api.HistoryService:  true,
 	"POST " + repositoryRoot + "/files/check":     true,
 	"POST " + repositoryRoot + "/files/carry":     true,
 	"POST " + repositoryRoot + "/files/positions": true,
 	"POST " + repositoryRoot + "/files/merge":     true,
 	"GET " + repositoryRoot + "/chain":            true,
-	registerBranchPattern:                         true,
 	missingRevisionsPattern:                       true,
 	"POST " + repositoryRoot + "/backup/pack":     true,
 }
+
+var errSubstituteFull = errors.New("its disk is full too")
 
 // forwardedKey marks the context of a request from a peer, which is not forwarded again.
 type forwardedKey struct{}
@@ -66,9 +61,17 @@ func (h *Handler) readsProvisionalTips(call *exchange, row route) bool {
 // handleOrForward also forwards a request with a small body whose own handler finds the disk full.
 func (h *Handler) handleOrForward(call *exchange, row route) error {
 	if substitute, isFound := h.findSubstitute(call, row); isFound {
-		return h.forwardRequest(call, row, substitute)
+		return h.forwardRequest(call, substitute)
 	}
 	h.announceEpoch(call)
+	if call.ctx.Value(forwardedKey{}) != nil {
+		err := row.handle(call)
+		if diskspace.IsFull(err) && call.status == 0 {
+			call.WriteHeader(http.StatusInsufficientStorage) // The forwarding replica asks its next peer.
+			return nil
+		}
+		return err
+	}
 	if bodySize := call.request.ContentLength; !forwardablePatterns[row.pattern] || bodySize < 0 || bodySize > maxSmallBodySize {
 		return row.handle(call)
 	}
@@ -86,12 +89,12 @@ func (h *Handler) handleOrForward(call *exchange, row route) error {
 	}
 	call.request.Body = io.NopCloser(io.MultiReader(&consumed, body))
 	clear(call.Header())
-	return h.forwardRequest(call, row, substitute)
+	return h.forwardRequest(call, substitute)
 }
 
-// sendToSubstitute returns the response to call, and the last peer that it asked. It repeats a read-only request at
+// sendToSubstitute returns the response to call, and the last peer that it asked. It repeats the request at
 // other peers, unless the body exceeds maxSmallBodySize.
-func (h *Handler) sendToSubstitute(call *exchange, substitute peer.Address, isReadOnly bool) (response *http.Response, _ peer.Address, err error) {
+func (h *Handler) sendToSubstitute(call *exchange, substitute peer.Address) (response *http.Response, _ peer.Address, err error) {
 	send := func(address peer.Address, body io.Reader) error {
 		request, err := peer.NewRequest(call.ctx, call.request.Method, forwardedPrefix+call.request.URL.RequestURI(), body)
 		if err != nil {
@@ -99,12 +102,15 @@ func (h *Handler) sendToSubstitute(call *exchange, substitute peer.Address, isRe
 		}
 		request.Header, request.Host, request.ContentLength = call.request.Header.Clone(), call.request.Host, call.request.ContentLength
 		response, err = h.config.Objects.SendPeerRequest(address, request) //nolint:bodyclose // forwardRequest closes it.
+		if err == nil && response.StatusCode == http.StatusInsufficientStorage {
+			return errors.Join(errSubstituteFull, response.Body.Close())
+		}
 		return err
 	}
 	body, err := io.ReadAll(io.LimitReader(call.request.Body, maxSmallBodySize+1))
 	switch {
 	case err != nil:
-	case isReadOnly && len(body) <= maxSmallBodySize:
+	case len(body) <= maxSmallBodySize:
 		substitute, err = h.config.Objects.TrySubstitutes(call.ctx, substitute, func(address peer.Address) error {
 			return send(address, bytes.NewReader(body))
 		})
@@ -114,17 +120,11 @@ func (h *Handler) sendToSubstitute(call *exchange, substitute peer.Address, isRe
 	return response, substitute, err
 }
 
-func (h *Handler) forwardRequest(call *exchange, row route, substitute peer.Address) error {
-	isReadOnly := row.pattern != queuePattern && row.pattern != registerBranchPattern
-	response, substitute, err := h.sendToSubstitute(call, substitute, isReadOnly)
+func (h *Handler) forwardRequest(call *exchange, substitute peer.Address) error {
+	response, substitute, err := h.sendToSubstitute(call, substitute)
 	if err != nil {
 		h.config.Logger.Warn("cannot forward a request", "path", call.request.URL.Path, "to", substitute.Name, "error", err)
-		if isReadOnly {
-			return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full, and replica %s did not answer for it. Run the command again.",
-				h.config.Node.GetStatus().Name, substitute.Name)
-		}
-		return api.Refusef(api.CodeOutcomeUnknown,
-			"The disk of replica %s is full, and replica %s did not answer for it. The request may or may not have taken effect.",
+		return api.Refusef(api.CodeUnavailable, "The disk of replica %s is full, and replica %s did not answer for it. Run the command again.",
 			h.config.Node.GetStatus().Name, substitute.Name)
 	}
 	defer response.Body.Close()

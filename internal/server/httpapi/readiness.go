@@ -53,6 +53,11 @@ func refuseUnready(status consensus.Status) *api.Refusal {
 			"Replica %s is out of service, and its log has the cause. Nothing was changed.\n"+
 				"Use another replica, or tell an admin.", status.Name)
 	}
+	if errors.Is(status.Err, consensus.ErrRemoved) {
+		return api.Refusef(api.CodeNoQuorum,
+			"Replica %s was removed from the cluster. Nothing was changed. Use another replica.\n"+
+				"It replays no push that it reported as provisional. If you made one, push it again through another replica.", status.Name)
+	}
 	advice := "Try again shortly, or use another replica."
 	if status.WaitReason != "" {
 		advice = "The cluster waits: " + status.WaitReason + "."

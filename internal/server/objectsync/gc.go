@@ -70,10 +70,25 @@ func (s *Service) collectRepositories(ctx context.Context, gracePeriod time.Dura
 		if !isSelected(name) {
 			return nil
 		}
+		resume, err := s.PostponeCollections(ctx)
+		if err != nil {
+			return err
+		}
+		resume()
 		collection := collection{service: s, database: database, repository: name, gracePeriod: gracePeriod, report: &report}
 		return errors.Join(collection.collectLFS(ctx), collection.collectGit(ctx))
 	}))
 	return report, err
+}
+
+// PostponeCollections keeps this replica from starting to collect a repository until resume is called. Work that
+// restarts after each new GC epoch calls it in order to finish. Callers and collections take turns, and it never waits
+// for a running collection. "causald gc" waits for every replica, so this also delays the next run on the others.
+func (s *Service) PostponeCollections(ctx context.Context) (resume func(), err error) {
+	if err := s.collectionGate.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { s.collectionGate.Release(1) }, nil
 }
 
 // collection is one garbage collection of one repository.

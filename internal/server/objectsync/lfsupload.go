@@ -33,6 +33,9 @@ func (s *Service) ListNeededUploads(ctx context.Context, repository string, obje
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkLFSDirectory(ctx, repository, objects...); err != nil {
+		return nil, err
+	}
 	// If the local store is down, its objects count as absent: peers can take the upload.
 	sizes, err := s.statLocalLFS(ctx, repository, objects)
 	if err != nil && !s.getStatus().HasQuorum {

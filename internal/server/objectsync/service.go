@@ -104,6 +104,8 @@ type Service struct {
 	notes        *notesFile
 	generation   generationState
 	collectMutex sync.Mutex // one garbage collection at a time
+	// collectionGate is held by PostponeCollections, and passed by each collection of a repository.
+	collectionGate *semaphore.Weighted
 
 	damageFilter  *damageFilter // config.LFS
 	runningScrubs sync.Map      // objectKey -> struct{}
@@ -154,12 +156,14 @@ func New(config Config) (*Service, error) {
 		fetchSlots:       semaphore.NewWeighted(fetchSlotCount),
 		lateForwardSlots: semaphore.NewWeighted(maxLateForwardCount),
 		copySyncSlot:     semaphore.NewWeighted(1),
+		collectionGate:   semaphore.NewWeighted(1),
 		groupPutSlots:    semaphore.NewWeighted(parallelGroupPutCount),
 		bulk:             newBulkUploads(),
 		quota:            newUploadQuota(config.UploadQuota),
 		lfsRepairs:       repairQueue{arrivals: newSignal()},
 		lfsSweeps:        newSignal(),
 	}
+	s.config.LFS = mountGuard{Store: filter, service: s}
 	s.ctx, s.cancel = context.WithCancel(consensus.WithBackground(context.Background()))
 	s.recordStoreLocation()
 	s.checkGenerations()

@@ -7,6 +7,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
+	"causal.example/causal/internal/storage/diskspace"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -40,11 +41,25 @@ func (s *session) readBranchRecord(reader state.Reader, refName, user string) (s
 
 // RegisterBranch sets the scope of the caller's unpushed branch, so that it can take locks.
 func (s *Service) RegisterBranch(ctx context.Context, request Request, body api.RegisterBranchRequest) (api.Branch, error) {
-	refName := getBranchRef(body.Name)
-	if err := validateRefName(refName); err != nil {
+	if err := validateRefName(getBranchRef(body.Name)); err != nil {
 		return api.Branch{}, err
 	}
-	return updateOnce(ctx, s, request, state.RoleWrite, body, func(current *session) (api.Branch, error) {
+	substitute, isFound := s.objects.FindSubstitute(request.Repository)
+	if !isFound {
+		branch, err := evaluateRegistration(request, body, func(evaluate func(*session) error) error {
+			return s.update(ctx, request, state.RoleWrite, evaluate)
+		})
+		if substitute, isFound = s.objects.FindSubstitute(request.Repository); !isFound || !diskspace.IsFull(err) {
+			return branch, err
+		}
+	}
+	evaluation, err := s.updateThroughPeer(ctx, substitute, remoteLockRequest{Request: request, Registration: &body})
+	return evaluation.Branch, err
+}
+
+func evaluateRegistration(request Request, body api.RegisterBranchRequest, runUpdate updateFunc) (api.Branch, error) {
+	refName := getBranchRef(body.Name)
+	return runUpdateOnce(request, body, runUpdate, func(current *session) (api.Branch, error) {
 		if branch, exists := current.keys.Branch(refName).Get(current.txn); !exists || !branch.Base.IsZero() {
 			if err := current.registerBranch(refName, body); err != nil {
 				return api.Branch{}, err

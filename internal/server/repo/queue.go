@@ -40,7 +40,7 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 	if err != nil {
 		return api.QueueReply{}, err
 	}
-	pollID, files := rand.Uint64(), make([]state.FileID, len(paths))
+	pollID, files, isRenewal := rand.Uint64(), make([]state.FileID, len(paths)), false
 	err = s.update(ctx, request, state.RoleWrite, func(current *session) error {
 		branch, err := current.findBranch(getBranchRef(body.Branch))
 		if err != nil {
@@ -54,6 +54,7 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 			}
 		}
 		if !body.Leave {
+			isRenewal = current.isWaitingForAll(files, now)
 			current.joinQueues(files, now, pollID)
 		}
 		return nil
@@ -61,6 +62,11 @@ func (s *Service) WaitInQueue(ctx context.Context, request Request, body api.Que
 	// A join that outlasted its client may have replaced the renewal of a later poll, so it keeps its lease.
 	if err != nil || body.Leave || ctx.Err() != nil {
 		return api.QueueReply{}, err
+	}
+	if !isRenewal {
+		if err := s.leaveWaitCycle(ctx, request, files); err != nil {
+			return api.QueueReply{}, err
+		}
 	}
 	reply, err := s.waitForTurn(ctx, request, files)
 	if ctx.Err() != nil {

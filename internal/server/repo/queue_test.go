@@ -69,17 +69,30 @@ func TestWaitersDoNotReserveAFreeFileAgainstTheHolderThatBlocksThem(t *testing.T
 	require.Equal(t, api.CodeQueued, api.GetCode(replica.lockOnMain("carol", "pier")))
 }
 
-func TestKnownIssueTwoHoldersWaitForEachOther(t *testing.T) {
+func TestWaitThatClosesACycleOfHoldersIsRefused(t *testing.T) {
 	t.Parallel()
 	replica, _ := startSeededReplica(t, contentsByPath{"a.txt": "a"})
 	require.NoError(t, replica.lockOnMain("alice", "harbor"))
 	require.NoError(t, replica.lockOnMain("bob", "dock"))
+	require.NoError(t, replica.lockOnMain("carol", "pier"))
+	waitInQueue := func(user string, isLeaving bool, paths ...string) (api.QueueReply, error) {
+		return replica.WaitInQueue(t.Context(), newSingleRequest(user), api.QueueRequest{Branch: "main", Paths: paths, Leave: isLeaving})
+	}
 	replica.pollQueues("alice", "dock")
 
-	standing, err := replica.WaitInQueue(t.Context(), newSingleRequest("bob"), api.QueueRequest{Branch: "main", Paths: []string{"harbor"}})
+	_, err := waitInQueue("bob", false, "harbor", "crate")
+	require.Equal(t, api.CodeConflict, api.GetCode(err))
+	require.ErrorContains(t, err, "git causal unlock dock")
+	require.NoError(t, replica.lockOnMain("carol", "crate"), "the refused wait must leave its queues")
 
-	require.NoError(t, err, "a refusal of the wait that closes the cycle fixes this known issue")
-	require.False(t, standing.IsTurn)
+	replica.pollQueues("bob", "pier")
+	_, err = waitInQueue("carol", false, "harbor")
+	require.ErrorContains(t, err, "git causal unlock pier", "alice waits for bob, who waits for carol")
+
+	_, err = waitInQueue("bob", true, "pier")
+	require.NoError(t, err)
+	standing, err := waitInQueue("carol", false, "harbor")
+	require.NoError(t, err, "alice waits for bob, who waits for nobody")
 	require.Equal(t, "alice", standing.Lock.Owner.Name)
 }
 

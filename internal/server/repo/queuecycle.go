@@ -1,9 +1,12 @@
 package repo
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"causal.example/causal/api"
+	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -68,4 +71,74 @@ func (s *session) findBlockedLeases(scope string, now time.Time) map[string]bool
 		}
 	}
 	return isBlocked
+}
+
+// isWaitingForAll reports whether the caller has a live entry in the queue of each of files.
+func (s *session) isWaitingForAll(files []state.FileID, now time.Time) bool {
+	return !slices.ContainsFunc(files, func(id state.FileID) bool { return !slices.ContainsFunc(s.listLiveWaiters(id, now), s.isCaller) })
+}
+
+// checkWaitCycle refuses a wait for files if the holder of one waits, directly or through other holders, for a lock of the caller.
+func (s *session) checkWaitCycle(files []state.FileID, now time.Time) error {
+	// step is a lock that the caller waits for, through the holder of requestedLock.
+	type step struct{ requestedLock, lock *api.Lock }
+	getLock := func(id state.FileID) *api.Lock {
+		file, _ := id.Record().Get(s.view)
+		return file.RenderLock(id.Scope)
+	}
+	var pending []step
+	for _, id := range files {
+		if lock := getLock(id); lock != nil && lock.Owner.Name != s.request.Caller.Name {
+			pending = append(pending, step{lock, lock})
+		}
+	}
+	if len(pending) == 0 {
+		return nil
+	}
+	type queueEntry struct {
+		id     state.FileID
+		waiter state.Waiter
+	}
+	entriesByUser := map[string][]queueEntry{}
+	for id, queue := range s.view.ScanQueues(s.request.Repository, files[0].Scope) {
+		for _, waiter := range queue.Waiters {
+			entriesByUser[waiter.User] = append(entriesByUser[waiter.User], queueEntry{id, waiter})
+		}
+	}
+	for ; len(pending) > 0; pending = pending[1:] {
+		next := pending[0]
+		holder := next.lock.Owner.Name
+		if holder == s.request.Caller.Name {
+			return explain.RefuseWaitCycle(next.requestedLock, next.lock)
+		}
+		for _, entry := range entriesByUser[holder] {
+			if lock := getLock(entry.id); lock != nil && !isLapsed(s.view, entry.waiter, now) {
+				pending = append(pending, step{next.requestedLock, lock})
+			}
+		}
+		delete(entriesByUser, holder)
+	}
+	return nil
+}
+
+// leaveWaitCycle ends a new wait that closes a cycle, and returns its refusal. It runs after the commit of the
+// entries, so the later of two concurrent waits sees the earlier.
+func (s *Service) leaveWaitCycle(ctx context.Context, request Request, files []state.FileID) error {
+	refusal := s.database.Read(func(view *state.View) error {
+		return s.newSession(ctx, request, view).checkWaitCycle(files, time.Now())
+	})
+	if refusal == nil {
+		return nil
+	}
+	err := s.update(ctx, request, state.RoleWrite, func(current *session) error {
+		for _, id := range files {
+			current.leaveQueue(id, time.Now())
+		}
+		return nil
+	})
+	if err != nil {
+		// The entries lapse, because the refusal ends the polls.
+		s.logger.Debug("cannot remove the entries of a refused wait", "error", err)
+	}
+	return refusal
 }

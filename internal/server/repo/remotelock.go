@@ -18,6 +18,7 @@ import (
 // A replica without room for a repository's Git objects has a peer evaluate its lock requests. The peer commits
 // nothing: it returns the command, and the client's replica proposes it. So the grant is fenced, withdrawn
 // and checked for lateness like any other of that replica, and a late or lost evaluation has no effect.
+// A branch registration takes the same route.
 
 // LockEvaluationPath is the peer route of ServeLockEvaluation. Its bodies are in gob, since a path may not be UTF-8.
 const LockEvaluationPath = "/v1/evaluate-lock"
@@ -28,6 +29,8 @@ const lockEvaluationTimeout = 8 * time.Second
 type remoteLockRequest struct {
 	Request Request
 	Body    api.LockRequest
+	// Registration, if set, is evaluated instead of Body.
+	Registration *api.RegisterBranchRequest
 }
 
 // lockEvaluation is the result of a lock request in a current view. It holds only if Command, unless it is empty, commits.
@@ -35,6 +38,8 @@ type lockEvaluation struct {
 	Command []byte
 	Grant   *proposedGrant
 	Reply   api.LockList
+	// Branch is the reply to a registration.
+	Branch  api.Branch
 	Refusal *api.Refusal
 	// IsLate reports that Refusal is errLateRequest.
 	IsLate bool
@@ -54,32 +59,39 @@ func (e *lockEvaluation) getError() error {
 func (s *Service) lockThroughPeer(
 	ctx context.Context, substitute peer.Address, request Request, body api.LockRequest,
 ) (api.LockList, *proposedGrant, error) {
+	evaluation, err := s.updateThroughPeer(ctx, substitute, remoteLockRequest{Request: request, Body: body})
+	return evaluation.Reply, evaluation.Grant, err
+}
+
+// updateThroughPeer repeats the evaluation of remote until its command commits. If the proposal fails, the result has only its Grant.
+func (s *Service) updateThroughPeer(ctx context.Context, substitute peer.Address, remote remoteLockRequest) (*lockEvaluation, error) {
 	for {
 		var evaluation *lockEvaluation
 		var err error
 		substitute, err = s.objects.TrySubstitutes(ctx, substitute, func(address peer.Address) (err error) {
-			evaluation, err = s.requestLockEvaluation(ctx, address, remoteLockRequest{request, body})
+			evaluation, err = s.requestLockEvaluation(ctx, address, remote)
 			return err
 		})
 		if err != nil {
-			s.logger.Warn("a peer did not evaluate a lock request", "repository", request.Repository, "peer", substitute.Name, "error", err)
-			return api.LockList{}, nil, api.Refusef(api.CodeUnavailable,
+			s.logger.Warn("a peer did not evaluate a lock request", "repository", remote.Request.Repository, "peer", substitute.Name, "error", err)
+			return &lockEvaluation{}, api.Refusef(api.CodeUnavailable,
 				"The disk of replica %s is full, and replica %s did not answer for it. Nothing was locked. Run the command again.",
 				s.getStatus().Name, substitute.Name)
 		}
 		if len(evaluation.Command) == 0 {
 			// keepLocksInRefusal reads the local state, which must have the locks that the peer saw.
 			if err := s.database.ReadBarrier(ctx); err != nil {
-				return api.LockList{}, nil, err
+				return &lockEvaluation{}, err
 			}
-			return evaluation.Reply, nil, evaluation.getError()
+			evaluation.Grant = nil
+			return evaluation, evaluation.getError()
 		}
 		isCommitted, err := s.database.CommitPrepared(ctx, evaluation.Command)
 		if err != nil {
-			return api.LockList{}, evaluation.Grant, err
+			return &lockEvaluation{Grant: evaluation.Grant}, err
 		}
 		if isCommitted {
-			return evaluation.Reply, evaluation.Grant, evaluation.getError()
+			return evaluation, evaluation.getError()
 		}
 	}
 }
@@ -120,6 +132,10 @@ func (s *Service) ServeLockEvaluation(writer http.ResponseWriter, httpRequest *h
 		return err
 	}
 	err := panics.Catch(func() (err error) {
+		if remote.Registration != nil {
+			evaluation.Branch, err = evaluateRegistration(remote.Request, *remote.Registration, prepareUpdate)
+			return err
+		}
 		evaluation.Reply, evaluation.Grant, err = evaluateLock(remote.Request, remote.Body, peer.GetCallerName(httpRequest), prepareUpdate)
 		return err
 	})

@@ -313,19 +313,10 @@ func TestGarbageCollectionDuringTheReplayOfLargePushesFinishes(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	admin := repository.NewClient("admin", "c")
-	// Each collection invalidates the replay's current attempt, so an unbounded series could starve it.
-	const maxCollectionsPerPush = 5
-	tip, collectionCounts := "", map[string]int{}
 	testcluster.WaitUntil(t, "the last push on main", func() bool {
-		if collectionCounts[tip] < maxCollectionsPerPush {
-			// It is refused until c has a majority.
-			if _, err := admin.CollectGarbage(ctx, api.GCRequest{GraceSeconds: new(uint32(0))}); err == nil {
-				collectionCounts[tip]++
-			}
-		}
+		_, _ = admin.CollectGarbage(ctx, api.GCRequest{GraceSeconds: new(uint32(0))}) // It is refused until c has a majority.
 		branch, _, err := admin.GetBranch(ctx, "main")
-		tip = branch.Tip
-		return err == nil && tip == last
+		return err == nil && branch.Tip == last
 	})
 	waitForCommitOnMain(t, alice, last)
 }

@@ -29,6 +29,8 @@ const (
 	maxReplayRetryDelay = 10 * time.Second
 	// damagedEntryDelay separates the attempts on an entry whose commits cannot be found.
 	damagedEntryDelay = time.Minute
+	// removalReportInterval separates the log records about one entry of a removed replica.
+	removalReportInterval = 10 * time.Minute
 )
 
 // replayProgress is what waiting requests read of the replay loop, which alone writes it.
@@ -37,6 +39,8 @@ type replayProgress struct {
 	startTime atomic.Pointer[time.Time]
 	// failures maps a push id to the replayFailure of its last attempt.
 	failures sync.Map
+	// removalReportTime is the time of the last reportRemoval that logged an entry.
+	removalReportTime time.Time
 }
 
 // replayFailure is a failed attempt on one entry while the replica had a majority.
@@ -108,11 +112,32 @@ func (s *Service) replayJournal() error {
 		}
 	}
 	s.replay.failures.Clear() // The loss of the majority may have caused them.
+	s.reportRemoval()
 	return nil
+}
+
+// reportRemoval logs the entries of a removed replica. It cannot hand them over, because no peer trusts its key any more.
+func (s *Service) reportRemoval() {
+	if !isRemovedReplica(s.getStatus()) || time.Since(s.replay.removalReportTime) < removalReportInterval {
+		return
+	}
+	for _, entry := range s.journal.List() {
+		s.replay.removalReportTime = time.Now()
+		for _, update := range entry.Updates {
+			s.logger.Error(`a removed replica cannot replay a provisional push: stop it, and add the entries of its "provisional" `+
+				"directory to that of a stopped member", "push", entry.ID, "repository", entry.Repository, "user", entry.User,
+				"ref", string(update.Ref), "revision", update.NewTip.String())
+		}
+	}
 }
 
 // replayAndRemove replays due[0], and as many of the other entries as fit in its command.
 func (s *Service) replayAndRemove(due []*pushjournal.Entry) error {
+	resumeCollections, err := s.objects.PostponeCollections(s.ctx)
+	if err != nil {
+		return err
+	}
+	defer resumeCollections()
 	var replayed []*pushjournal.Entry
 	// After a panic the entries go one at a time, so it recurs in the one that causes it.
 	_ = panics.Catch(func() error {
