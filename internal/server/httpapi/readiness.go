@@ -32,6 +32,9 @@ func (r *readiness) waitUntilReady(ctx context.Context) error {
 	for waited := time.Duration(0); ; waited += readinessPollInterval {
 		status, since := r.getStatus(), r.unreadySince.Load()
 		switch {
+		case errors.Is(status.Err, consensus.ErrRemoved):
+			// It counts as caught up for as long as it keeps its log.
+			return refuseUnready(status)
 		case status.IsCaughtUp && since == nil:
 			return nil
 		case status.IsCaughtUp:
@@ -55,7 +58,7 @@ func refuseUnready(status consensus.Status) *api.Refusal {
 	}
 	if errors.Is(status.Err, consensus.ErrRemoved) {
 		return api.Refusef(api.CodeNoQuorum,
-			"Replica %s was removed from the cluster. Nothing was changed. Use another replica.\n"+
+			"Replica %s was removed from the cluster, or is not a member yet. Nothing was changed. Use another replica.\n"+
 				"It replays no push that it reported as provisional. If you made one, push it again through another replica.", status.Name)
 	}
 	advice := "Try again shortly, or use another replica."

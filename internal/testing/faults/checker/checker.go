@@ -163,6 +163,7 @@ func countOutcomes(report *Report, record *history.History) {
 // refusalCodes has the causes for which the workload's requests may be refused.
 var refusalCodes = map[history.Kind][]api.Code{
 	history.KindLock:    {api.CodeHeld, api.CodeBehind, api.CodeQueued},
+	history.KindQueue:   {api.CodeConflict},
 	history.KindRetract: {api.CodeHeld, api.CodeConflict},
 	history.KindPush:    {api.CodeHeld, api.CodeBehind, api.CodeNoLock, api.CodeRefMoved, api.CodeMissingObject},
 	history.KindSubmit:  {api.CodeHeld, api.CodeBehind, api.CodeNoLock, api.CodeRefMoved, api.CodeMissingObject},

@@ -19,13 +19,18 @@ const (
 // waiter holds one user's polls, leaves and lock requests on one file that may have changed its queue, in the order of their ends.
 type waiter []step
 
+// hasUnknownQueueEffect includes a poll that was refused for closing a cycle of holders: it adds an entry, and then tries to remove it.
+func (s step) hasUnknownQueueEffect() bool {
+	return s.IsUnknown() || s.Kind == history.KindQueue && s.Code == api.CodeConflict
+}
+
 // checkQueues checks what follows from "first come, first served" whatever the order of concurrent requests.
 func checkQueues(report *Report, record *history.History, status *timeline) {
 	visitFiles(record, func(key fileKey, steps []step) {
 		waiters, isAttempted := map[string]waiter{}, map[string]bool{}
 		for _, step := range steps {
 			isQueueWrite := step.Kind == history.KindQueue || step.Kind == history.KindLeave || step.Kind == history.KindLock
-			if isQueueWrite && (step.Code == history.Accepted || step.IsUnknown()) {
+			if isQueueWrite && (step.Code == history.Accepted || step.hasUnknownQueueEffect()) {
 				step.isRepeated, isAttempted[step.RequestID] = isAttempted[step.RequestID], step.RequestID != ""
 				waiters[step.User] = append(waiters[step.User], step)
 			}
@@ -69,7 +74,7 @@ func (w waiter) isSurelyWaiting(interval history.Interval, status *timeline) boo
 	for _, step := range w {
 		switch {
 		case step.Start > interval.End:
-		case step.IsUnknown():
+		case step.hasUnknownQueueEffect():
 			return false // It may remove an entry at any later time, since a replica removes that of an abandoned poll.
 		case step.Kind != history.KindQueue:
 			entry = history.Interval{}
@@ -97,7 +102,7 @@ func (w waiter) isPossiblyWaiting(interval history.Interval, status *timeline) b
 		if poll.Kind != history.KindQueue || poll.Start > interval.End {
 			return false
 		}
-		if poll.IsUnknown() {
+		if poll.hasUnknownQueueEffect() {
 			return true // It may add an entry at any later time.
 		}
 		expiry := poll.End + queueLease + clockTolerance
