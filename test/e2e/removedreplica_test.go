@@ -35,7 +35,12 @@ func TestRemovedReplicaReportsItsProvisionalPushes(t *testing.T) {
 					_, line, _ := strings.Cut(removed.ReadLog()[logOffset:], "cannot replay a provisional push")
 					return strings.Contains(line, "user=bob") && strings.Contains(line, revision)
 				})
-				bob.RunExpectingFailure("push it again through another replica", "git", "fetch")
+				// While the replica erases its log, it gives the refusal of an unready one.
+				testcluster.WaitUntil(t, "a fetch is refused with the advice", func() bool {
+					output, err := bob.TryRun("git", "fetch")
+					require.Error(t, err)
+					return strings.Contains(output, "push it again through another replica")
+				})
 			}
 			requireReport(0)
 			require.NoError(t, removed.Stop())
