@@ -8,6 +8,6 @@
 
 **Fix.** The abort applies it, and prints the command to do so if a later edit blocks that.
 
-**Left.** A reftable clone has no such file, so its edit still stays in the stash list.
+A reftable clone has no such file, so `readPseudoRef` asks Git for that ref too.
 
 **Test.** `TestAbortOfASquashAppliesOrReportsTheAutostash`.

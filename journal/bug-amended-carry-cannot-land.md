@@ -12,4 +12,8 @@ submit; a stock `git push` is still refused.
 **Rejected.** Doing so for a commit without the carry's trailer: an edit of the old version after `git reset --hard` looks the same,
 and would overwrite the head.
 
-**Test.** `TestEditAmendedIntoACarryIsSubmitted`. Expected failure: `TestKnownIssueEditAmendedIntoACarryWithANewMessageIsRefused`.
+**Test.** `TestEditAmendedIntoACarryIsSubmitted`.
+
+**With a new message,** the branch's reflog tells the two apart: a run of `commit (amend)` entries that starts at the carry, in which no commit
+has a carried file's old version. It is read only while the working copy's last carry is that branch's, and a rebase ends the run.
+`TestEditAmendedIntoACarryWithANewMessageIsSubmitted`, `TestAmendedEditIsRefusedAfterItsCarryWasUndone`.

@@ -12,6 +12,7 @@
 
 The commit also passed in another worktree, so the check now reads the recorded contents of all worktrees.
 
-**Left.** `git worktree remove` deletes that worktree's record.
+`git worktree remove` deleted that worktree's record, so a linked worktree also writes a copy to the common directory. Its name has
+the worktree's creation time, because Git reuses the name: `TestSaveOverAPlaceholderIsRefusedAfterItsWorktreeIsRemoved`.
 
 **Test.** `TestAmendedSaveOverAPlaceholderIsRefusedAfterASwitch`, `TestSaveOverAPlaceholderIsRefusedInAnotherWorktree`.

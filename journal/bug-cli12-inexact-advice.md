@@ -11,7 +11,7 @@
 | In a subdirectory, an advised `lock` or `rescue` acted on a file with the same relative path | The server writes some advice, and does not know the directory | Such a command refuses an argument that names two files, and prints both spellings |
 | The advice after a push that lost a race omitted the options | Fixed text | It repeats the options |
 
-**Still open.** If a submit needs `git causal merge` first, that command's advice does not know the submit's options:
-`TestKnownIssueAdviceOfAMergeOmitsTheOptionsOfTheSubmit`.
+If a submit needed `git causal merge` first, that command's advice omitted `--keep-locks`. A failed submit now records the option for
+its branch, until the next submit.
 
 **Tests.** `test/artist/exactadvice_test.go`.

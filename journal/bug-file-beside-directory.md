@@ -14,6 +14,6 @@ files too, because one can displace a directory of assets. A clash that the trun
 **Tests.** `TestFileBesideADirectoryWithItsKeyIsRefused`, `TestRebasedSubmitIsRefusedIfTheBranchHasADirectoryWithTheKeyOfItsFile`.
 
 **Regression.** A model tester of the fix found that a clash in a root commit was refused even after a rename, and that `git reset ROOT~` cannot work.
-A clash that the pushed tip lacks is accepted: `TestHistoryWithACorrectedDirectoryClashIsAccepted`. The advice for a root commit is still wrong.
+A clash that the pushed tip lacks is accepted: `TestHistoryWithACorrectedDirectoryClashIsAccepted`. For a root commit, the advice is `git update-ref -d HEAD`: `TestAdviceForAClashWorksAtARootCommit`.
 
 **Wrong guess.** The first version passed the ids of drafts to the stored history, which lacks them.

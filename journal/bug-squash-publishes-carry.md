@@ -10,6 +10,9 @@
 
 **Failed attempt.** With only the carry on the private branch, a later `lock --sync` on another branch ended the check.
 
-**Left.** By reading, it still does if the squashed branch is deleted too.
+**Second bug.** It still did if the squashed branch was deleted too. For a held lock of a deleted branch, the check now reads the
+records of that branch's carries: `TestSquashedCarryOfADeletedBranchIsRefusedAfterAnotherCarry`.
+
+**Rejected.** Reading every record would question each restore of a version that was once carried. So the check ends with the lock.
 
 **Test.** `TestUneditedCarryReachesTheTrunkOnlyWithLand`, `TestSquashedCarryIsRefusedAfterAnotherCarry`.

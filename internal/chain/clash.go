@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 	"strings"
@@ -29,13 +30,23 @@ func (e *evaluation) checkClash(step *step, chain *fileChain, change fileChange)
 	}
 	isUnmergeable, err := chain.isUnmergeable(change.result)
 	if isUnmergeable {
-		e.addClash(step.branch, change.key, change.result)
+		return cmp.Or(err, e.addClash(step.branch, change.key, change.result))
 	}
 	return err
 }
 
-func (e *evaluation) addClash(branch *BranchPlan, key filekey.Key, at snapshot) {
-	e.addViolation(branch, key, Violation{
+func (e *evaluation) addClashViolation(branch *BranchPlan, key filekey.Key, clash Violation) error {
+	commit, err := e.History.ReadCommit(clash.Commit)
+	if err != nil {
+		return err
+	}
+	clash.IsRootCommit = len(commit.Parents) == 0
+	e.addViolation(branch, key, clash)
+	return nil
+}
+
+func (e *evaluation) addClash(branch *BranchPlan, key filekey.Key, at snapshot) error {
+	return e.addClashViolation(branch, key, Violation{
 		Cause: CauseKeyClash, Commit: at.commit, Path: at.entries[0].Path, OtherPath: at.entries[1].Path,
 	})
 }
@@ -85,7 +96,9 @@ func (e *evaluation) checkDirectoryClash(step *step, key filekey.Key) error {
 	if err != nil || isInherited {
 		return err
 	}
-	e.addViolation(step.branch, key, *clash)
+	if err := e.addClashViolation(step.branch, key, *clash); err != nil {
+		return err
+	}
 	e.retainedBytes += estimateRetainedBytes(key)
 	return e.checkMemory(step, step.changes.byteCount)
 }
@@ -126,11 +139,11 @@ func (e *evaluation) checkTreeClashes(branch *BranchPlan, matcher, oldMatcher *g
 			wasUnmergeable, err = e.isUnmergeable(oldMatcher.Lookup(key), contents...)
 			isRefused = !wasUnmergeable
 		}
+		if err == nil && isRefused && len(at.entries) > 1 {
+			err = e.addClash(branch, key, at)
+		}
 		if err != nil {
 			return err
-		}
-		if isRefused && len(at.entries) > 1 {
-			e.addClash(branch, key, at)
 		}
 	}
 	return nil

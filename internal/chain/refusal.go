@@ -99,6 +99,8 @@ type Violation struct {
 	Detail       string
 	// IsMergeable is set with CausePointerConflict for a file that needs no lock.
 	IsMergeable bool
+	// IsRootCommit is set with CauseKeyClash if Commit has no parent.
+	IsRootCommit bool
 }
 
 // Refusal is the error that reports violations. It lists a file at most once

@@ -126,3 +126,21 @@ func TestAdviceAfterALostRaceKeepsTheOptionsOfTheSubmit(t *testing.T) {
 
 	require.Equal(t, []string{"git causal submit --keep-locks"}, listCures(refusal))
 }
+
+func TestAdviceOfAMergeKeepsTheLocksOfTheSubmitThatNeededIt(t *testing.T) {
+	s := newStudio(t)
+	alice, bob := s.join("alice", "a"), s.join("bob", "a")
+	alice.CommitFile(notes, "by alice\n")
+	alice.RunGit("push")
+	bob.runCausal("lock", harbor)
+	bob.CommitFile(harbor, "harbor v1")
+	bob.CommitFile(notes, "by bob\n")
+	cures := listCures(bob.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit", "--keep-locks"))
+	refusal := bob.RunExpectingFailure("&& git causal submit", "sh", "-c", cures[0])
+	bob.WriteFile(notes, "resolved\n")
+
+	bob.runCure(refusal)
+
+	s.expectPushed("main", notes, "resolved\n")
+	s.expectLocks(harbor + ":bob")
+}

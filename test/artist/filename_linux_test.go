@@ -81,3 +81,18 @@ func TestHistoryWithACorrectedDirectoryClashIsAccepted(t *testing.T) {
 
 	s.expectPushed("main", "maps.txt", "text\n")
 }
+
+func TestAdviceForAClashWorksAtARootCommit(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.RunGit("switch", "--orphan", "vendor")
+	alice.WriteFile("VERSION", "1\n")
+	alice.RunGit("add", "VERSION")
+	alice.CommitFile("version/main.go", "package main\n")
+
+	alice.runCure(alice.RunExpectingFailure("/ clash", "git", "push", "origin", "vendor"))
+
+	alice.Run("sh", "-c", "git mv VERSION VERSION.txt && git commit -m Add && git push origin vendor")
+	s.expectPushed("vendor", "VERSION.txt", "1\n")
+	s.expectPushed("vendor", "version/main.go", "package main\n")
+}

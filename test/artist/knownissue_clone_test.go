@@ -81,20 +81,6 @@ func TestKnownIssuePullWithoutSetupDropsTheRevertOfACherryPickedCommit(t *testin
 	bob.expectFile(cheatsPath, "on\n")
 }
 
-func TestKnownIssuePushOfAnotherCommitThanHeadPublishesACarry(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.joinWithClone("bob", "a")
-	alice.RunGit("switch", "-c", "props")
-	alice.edit(harbor, "unfinished")
-	bob.runCausal("lock", "--sync", harbor)
-	bob.CommitFile(notes, "finished notes\n")
-	bob.CommitFile(notes, "later notes\n")
-
-	bob.runWronglyAccepted("push", "origin", "HEAD~:main")
-
-	s.expectPushed("main", harbor, "unfinished")
-}
-
 func TestKnownIssueStockPruneWithoutSetupDeletesAnUnpushedEdit(t *testing.T) {
 	alice := newStudio(t).join("alice", "a")
 	alice.runCausal("lock", harbor)
@@ -209,17 +195,4 @@ func TestKnownIssueMergeWithoutSetupDropsThePushedRevertOfASquashedChange(t *tes
 
 	testcluster.FailIfFixed(t, !bob.isTracked(cheatsPath), "main has the revert")
 	s.expectPushed("main", cheatsPath, "on\n")
-}
-
-func TestKnownIssueAdviceOfAMergeOmitsTheOptionsOfTheSubmit(t *testing.T) {
-	s := newStudio(t)
-	alice, bob := s.join("alice", "a"), s.join("bob", "a")
-	alice.CommitFile(notes, "by alice\n")
-	alice.RunGit("push")
-	bob.CommitFile(notes, "by bob\n")
-	cures := listCures(bob.RunExpectingFailure("conflict with newer ones", "git", "causal", "submit", "--keep-locks"))
-
-	refusal := bob.RunExpectingFailure("&& git causal submit", "sh", "-c", cures[0])
-
-	testcluster.FailIfFixed(t, strings.Contains(refusal, "--keep-locks"), refusal)
 }

@@ -1,6 +1,7 @@
 package artist_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,8 +50,12 @@ func TestAbortInASparseCloneKeepsUntrackedFilesBelowAReplacedFile(t *testing.T) 
 }
 
 func TestAbortOfASquashAppliesOrReportsTheAutostash(t *testing.T) {
-	runForEachCommand(t, func(s *studio, lastSave string) {
-		bob := s.joinWithClone("bob", "a")
+	runForEachCommand(t, func(s *studio, variant string) {
+		lastSave, refFormat, _ := strings.Cut(variant, " with ")
+		// A Git without reftable ignores the variable.
+		bob := artist{s.cluster.NewUserShell("bob"), s.t}.withEnvironment("GIT_DEFAULT_REF_FORMAT=" + refFormat)
+		bob.runCausal("clone", s.GetURL("a"), "game")
+		bob = bob.enter("game")
 		bob.RunGit("switch", "-c", "side")
 		bob.CommitFile(notes, "side\n")
 		bob.RunGit("switch", "main")
@@ -72,7 +77,7 @@ func TestAbortOfASquashAppliesOrReportsTheAutostash(t *testing.T) {
 		bob.RunGit("restore", harbor)
 		bob.runCure(output)
 		bob.expectFile(harbor, "first save")
-	}, "first save", "second save")
+	}, "first save with files", "second save with files", "first save with reftable", "second save with reftable")
 }
 
 func TestSquashOrPickOfASourcePublishesWhatAnotherBranchCarried(t *testing.T) {

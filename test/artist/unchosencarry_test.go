@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"causal.example/causal/internal/testing/testcluster"
 )
 
 func TestUneditedCarryReachesTheTrunkOnlyWithLand(t *testing.T) {
@@ -57,15 +55,101 @@ func TestSquashedCarryIsRefusedAfterAnotherCarry(t *testing.T) {
 	s.expectPushed("main", notes, "bob's notes")
 }
 
-func TestKnownIssueEditAmendedIntoACarryWithANewMessageIsRefused(t *testing.T) {
+func TestSquashedCarryOfADeletedBranchIsRefusedAfterAnotherCarry(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.RunGit("switch", "-c", "side")
+	s.bob.runCausal("lock", "--sync", harbor)
+	s.bob.CommitFile(notes, "bob's notes")
+	s.bob.RunGit("switch", "main")
+	s.bob.edit(docks, "docks v2")
+	s.bob.Run("sh", "-c", "git merge --squash side && git commit -m Notes && git branch -D side")
+
+	s.bob.RunExpectingFailure("that you have not edited: "+harbor, "git", "push")
+	s.bob.runCure(s.bob.expectRefusal(exitLocalEdits, "submit"))
+	s.bob.runCausal("submit")
+
+	s.expectPushed("main", harbor, "harbor v0")
+	s.expectPushed("main", notes, "bob's notes")
+}
+
+func TestPushOfAnotherCommitThanHeadPublishesNoCarry(t *testing.T) {
+	runForEachCommand(t, func(studio *studio, command string) {
+		s := addPropsBranch(studio)
+		s.bob.runCausal("lock", "--sync", harbor)
+		s.bob.CommitFile(notes, "finished notes\n")
+
+		s.bob.runCure(s.bob.RunExpectingFailure("that you have not edited: "+harbor, "sh", "-c", command))
+
+		s.expectPushed("main", harbor, "harbor v0")
+		s.expectPushed("main", notes, "finished notes\n")
+		s.bob.RunGit("switch", "main")
+		s.bob.edit(harbor, "harbor v2")
+		s.expectPushed("main", harbor, "harbor v2")
+	},
+		"echo later >later.txt && git add later.txt && git commit -m Later && git push origin HEAD~:main",
+		"git switch --detach origin/main && git push origin main",
+		"(git switch -c other origin/main && git causal lock --sync "+docks+" && git causal unlock "+docks+") >/dev/null 2>&1 && git push origin main")
+}
+
+func TestPushOfAnotherCommitThanHeadPublishesAnEditedCarry(t *testing.T) {
+	s := newCarryStudio(t)
+	s.bob.runCausal("lock", "--sync", harbor)
+	s.bob.CommitFile(harbor, "harbor v2")
+	s.bob.RunGit("switch", "-c", "other", "origin/main")
+
+	s.bob.RunGit("push", "origin", "main")
+
+	s.expectPushed("main", harbor, "harbor v2")
+}
+
+func TestEditAmendedIntoACarryWithANewMessageIsSubmitted(t *testing.T) {
 	s := newCarryStudio(t)
 	s.bob.runCausal("lock", "--sync", harbor)
 	s.bob.WriteFile(harbor, "harbor v2")
-	s.bob.RunGit("commit", "--all", "--amend", "-m", "Edit the harbor")
+	s.bob.RunGit("commit", "--all", "--amend", "-m", "First message")
+	s.bob.RunGit("commit", "--amend", "-m", "Edit the harbor")
+	s.bob.CommitFile(notes, "bob's notes")
 
-	output := s.bob.Run("sh", "-c", "git causal submit 2>&1 || true")
+	require.NotContains(t, s.bob.runCausal("status"), "rescue")
+	s.bob.runCausal("submit")
 
-	testcluster.FailIfFixed(t, s.getTip("main") != s.mainTip, output)
-	s.bob.runCure(output)
-	require.Equal(t, "harbor v2", s.bob.readRescued(harbor))
+	s.expectPushed("main", harbor, "harbor v2")
+	require.Equal(t, "Edit the harbor", s.bob.RunGit("log", "-1", "--format=%s", "--", harbor))
+	s.expectLocks()
+}
+
+func TestAmendedEditIsRefusedAfterItsCarryWasUndone(t *testing.T) {
+	runForEachCommand(t, func(studio *studio, undoCommand string) {
+		s := addPropsBranch(studio)
+		s.bob.runCausal("lock", "--sync", harbor)
+		s.bob.Run("sh", "-c", undoCommand+" && git commit --allow-empty --amend -m Undo")
+		s.bob.WriteFile(harbor, "an edit of v0")
+		s.bob.RunGit("commit", "--all", "--amend", "-m", "Edit the harbor")
+
+		s.bob.RunExpectingFailure("git causal rescue", "git", "causal", "submit")
+
+		require.Equal(s.t, s.mainTip, s.getTip("main"))
+	}, "git reset --hard HEAD~ && git commit --allow-empty -m Empty", "git checkout HEAD~ -- "+harbor)
+}
+
+func TestStockSquashWithANewMessageIsAttributedByItsOtherFiles(t *testing.T) {
+	runForEachCommand(t, func(studio *studio, squashedBranch string) {
+		s := addPropsBranch(studio)
+		s.alice.CommitFile(readme, "alice's readme")
+		s.alice.RunGit("push", "origin", "props")
+		s.bob.limitToReplica(studio, "a")
+		s.bob.RunGit("switch", "-c", "side")
+		s.bob.runCausal("lock", "--sync", harbor)
+		s.bob.CommitFile(notes, "bob's notes")
+		s.bob.Run("sh", "-c", "git switch main && git fetch origin props && git merge --squash "+squashedBranch+" && git commit -m Squash")
+
+		if squashedBranch == "side" {
+			s.bob.expectRefusal(exitLocalEdits, "submit")
+			return
+		}
+		s.bob.runCausal("submit")
+
+		s.expectPushed("main", harbor, "harbor v1")
+		s.expectPushed("main", readme, "alice's readme")
+	}, "origin/props", "side")
 }

@@ -210,3 +210,24 @@ func TestMovedPlaceholderIsReportedAndReplaced(t *testing.T) {
 		s.expectPushed("main", box, "crate v1 edited")
 	}, "git mv, download", "git mv, lock "+box, "mv, download", "mv, lock "+box)
 }
+
+func TestSaveOverAPlaceholderIsRefusedAfterItsWorktreeIsRemoved(t *testing.T) {
+	s := newStudio(t)
+	bob := s.joinWithClone("bob", "a")
+	bob.RunGit("switch", "--detach")
+	bob.RunGit("worktree", "add", "../linked", "main")
+	linked := bob.enter("../linked")
+	s.saveOverPlaceholder(linked)
+	linked.RunGit("commit", "-m", "Add a crate")
+	bob.RunGit("worktree", "remove", "../linked")
+	// Git reuses the name of the removed worktree's directory.
+	bob.RunGit("worktree", "add", "../linked", "main")
+	linked.runCausal("lock", "--move", crate)
+
+	linked.RunExpectingFailure("lacks the content", "git", "push")
+	linked.runCure(linked.RunExpectingFailure("lacks the content", "git", "causal", "submit"))
+
+	require.Equal(t, "unrelated", linked.readRescued(crate))
+	linked.edit(crate, linked.ReadFile(crate)+" edited")
+	s.expectPushed("main", crate, "crate v1 edited")
+}

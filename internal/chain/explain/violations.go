@@ -61,9 +61,13 @@ func RefuseViolation(violation chain.Violation, link *api.Link, lock *api.Lock) 
 			"Correct the merge, keeping the later edit:  git causal merge",
 			"Or discard the edit on purpose, holding the lock:  "+OverwriteCommand)
 	case chain.CauseKeyClash:
+		undoCommand := "git reset " + violation.Commit.String() + "~"
+		if violation.IsRootCommit {
+			undoCommand = "git update-ref -d HEAD"
+		}
 		return refuse(api.CodeKeyClash, nil,
 			fmt.Sprintf("%s and %s clash: they are one file on Windows and macOS.", name, FormatName(violation.OtherPath)),
-			"Undo the commits from the clash on, which changes none of your files:  git reset "+violation.Commit.String()+"~",
+			"Undo the commits from the clash on, which changes none of your files:  "+undoCommand,
 			"Then rename or remove one of the two, commit, and push again.")
 	case chain.CauseWindowsName:
 		return refuseWindowsName(violation)

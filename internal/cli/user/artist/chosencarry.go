@@ -1,12 +1,15 @@
 package artist
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/cli/user/carry"
+	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
@@ -25,15 +28,50 @@ func (s *Session) findChosenVersions(ctx context.Context, tip oid.ID, history *c
 		if err != nil {
 			return nil, err
 		}
+		matchesSource := map[[2]string]bool{}
 		for _, difference := range differences {
 			file, isCarried := history.Files[filekey.FromPath(difference.New.Path)]
 			isForOtherBranch := !slices.Contains([]string{"", s.workingCopy.Branch}, file.LocalBranch)
-			if isCarried && isForOtherBranch && difference.New.ID == file.ID && s.isCopyOfSource(ctx, commit, file) {
+			if !isCarried || !isForOtherBranch || difference.New.ID != file.ID {
+				continue
+			}
+			branches := [2]string{file.Branch, file.LocalBranch}
+			if _, isCompared := matchesSource[branches]; !isCompared {
+				if matchesSource[branches], err = s.matchesSourceBranch(ctx, differences, file); err != nil {
+					return nil, err
+				}
+			}
+			if matchesSource[branches] || s.isCopyOfSource(ctx, commit, file) {
 				isChosen[file.GetKey()] = true
 			}
 		}
 	}
 	return isChosen, err
+}
+
+// matchesSourceBranch reports whether differences have a version that only file.Branch has, and none that only file.LocalBranch has.
+// After "git merge --squash" and "git commit -m", nothing else shows which of the two was squashed.
+func (s *Session) matchesSourceBranch(ctx context.Context, differences []workcopy.Difference, file carry.File) (hasSourceVersion bool, _ error) {
+	if file.Branch == "" {
+		return false, nil
+	}
+	sourceTip, sourceError := s.workingCopy.ResolveCommit(ctx, s.workingCopy.GetTrackingRef(file.Branch))
+	localTip, localError := s.workingCopy.ResolveCommit(ctx, api.BranchRefPrefix+file.LocalBranch)
+	if sourceTip.IsZero() || localTip.IsZero() {
+		return false, cmp.Or(sourceError, localError)
+	}
+	for _, difference := range differences {
+		versions, err := s.workingCopy.LookUpVersions(difference.New.Path, sourceTip, localTip)
+		if err != nil {
+			return false, err
+		}
+		isInSource, isInLocal := versions[0].ID == difference.New.ID, versions[1].ID == difference.New.ID
+		if isInLocal && !isInSource {
+			return false, nil
+		}
+		hasSourceVersion = hasSourceVersion || (isInSource && !isInLocal && !difference.New.IsAbsent())
+	}
+	return hasSourceVersion, nil
 }
 
 // isCopyOfSource reports whether commit is a squash of another branch than file.LocalBranch, or a cherry-pick of another user's file.Revision.

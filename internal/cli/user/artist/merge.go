@@ -43,7 +43,7 @@ type MergeResult struct {
 // also corrects the unpushed merges that Git has already made.
 func (s *Session) Merge(ctx context.Context, options MergeOptions) (MergeResult, error) {
 	name := s.workingCopy.TrimBranchPrefix(cmp.Or(options.Source, s.workingCopy.Branch))
-	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}, NextCommand: "git causal submit"}
+	result := MergeResult{Source: name, Corrected: []string{}, Locks: []api.Lock{}, NextCommand: s.readRefusedSubmit().formatCommand()}
 	command := "git causal merge "
 	if options.Squash {
 		command += "--squash "

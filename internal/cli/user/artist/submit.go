@@ -96,7 +96,7 @@ func (s *Session) Submit(ctx context.Context, options SubmitOptions) (SubmitResu
 	switch {
 	case !submitted.commit.IsZero() && (submitted.commit != s.base || branch.Tip == ""):
 		revision, err := s.pushSubmission(ctx, submitted, options, isCutOff, &plan, &result)
-		if err != nil {
+		if s.recordSubmitOutcome(options, err); err != nil {
 			return result, err
 		}
 		// What the server has left to do overlaps the checkout and the release.

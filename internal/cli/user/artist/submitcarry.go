@@ -256,12 +256,22 @@ func (s *Session) finishEmptySubmit(ctx context.Context, plan submission) error 
 	return s.dropUnusedCarries(ctx, plan.local.branch.Scope, nil)
 }
 
+// readAmendedCarries returns the history of HEAD, including the carries that an amend has given a new message.
+func (s *Session) readAmendedCarries(ctx context.Context) (*carry.History, error) {
+	store, err := carry.NewStore(s.workingCopy).FollowAmends(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return store.ReadHistory(ctx, s.workingCopy.Head, s.workingCopy.SharedBase)
+}
+
 // splitAmendedCarries gives each edit that was amended into a carry of local its own commit, and returns the new carries.
 func (s *Session) splitAmendedCarries(ctx context.Context, local localCarries) (localCarries, error) {
-	if !local.HasAmendedCarry() {
-		return local, nil
+	history, err := s.readAmendedCarries(ctx)
+	if err != nil || !history.HasAmendedCarry() {
+		return local, err
 	}
-	history, err := local.OmitAccepted(ctx, s.listRewritable)
+	history, err = history.OmitAccepted(ctx, s.listRewritable)
 	if isOffline(err) { // A cut-off replica accepts no edit of an unmergeable file.
 		return local, nil
 	}
@@ -287,7 +297,7 @@ func (s *Session) markAmendedCarries(ctx context.Context, reports []FileReport) 
 	if !slices.ContainsFunc(reports, isCandidate) {
 		return nil
 	}
-	history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, s.workingCopy.Head, s.workingCopy.SharedBase)
+	history, err := s.readAmendedCarries(ctx)
 	if err != nil {
 		return err
 	}

@@ -2,9 +2,13 @@ package artist
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"os"
 	"slices"
 	"strings"
+
+	"al.essio.dev/pkg/shellescape"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
@@ -13,6 +17,7 @@ import (
 	"causal.example/causal/internal/cli/user/remote"
 	"causal.example/causal/internal/cli/user/workcopy"
 	"causal.example/causal/internal/cli/user/worktree"
+	"causal.example/causal/internal/git/oid"
 )
 
 // listRecommittedCarries returns the unedited, unneeded files of the working copy's carries that a commit
@@ -41,13 +46,15 @@ func (s *Session) listRecommittedCarries(ctx context.Context, local localCarries
 	return slices.CompactFunc(all, func(left, right carry.File) bool { return left.Path == right.Path }), nil
 }
 
-// readOtherBranchCarries returns the histories of the other local branches on which this working copy holds locks in scope.
+// readOtherBranchCarries returns the histories of the other local branches, even deleted ones, on which this working copy holds locks in scope.
 // The private branch has only the newest carry.
 func (s *Session) readOtherBranchCarries(ctx context.Context, scope string) (histories []*carry.History, _ error) {
 	ledger, err := s.store.ReadLedger()
 	isRead := map[string]bool{"": true, s.workingCopy.Branch: true}
-	for _, lock := range ledger.Held {
-		if isRead[lock.Branch] || lock.Scope != scope || !s.isOwnLock(&lock) {
+	locks := slices.DeleteFunc(slices.Collect(maps.Values(ledger.Held)), func(lock api.Lock) bool { return lock.Scope != scope || !s.isOwnLock(&lock) })
+	isHeld := workcopy.MatchFiles(mapSlice(locks, func(lock api.Lock) string { return lock.Path }))
+	for _, lock := range locks {
+		if isRead[lock.Branch] {
 			continue
 		}
 		isRead[lock.Branch] = true
@@ -56,6 +63,11 @@ func (s *Session) readOtherBranchCarries(ctx context.Context, scope string) (his
 			return nil, err
 		}
 		if tip.IsZero() {
+			recorded, err := carry.NewStore(s.workingCopy).ReadDeletedBranch(lock.Branch, func(key filekey.Key) bool { return isHeld(string(key)) })
+			if err != nil {
+				return nil, err
+			}
+			histories = append(histories, recorded...)
 			continue
 		}
 		history, err := carry.NewStore(s.workingCopy).ReadHistory(ctx, tip, s.workingCopy.SharedBase)
@@ -119,31 +131,61 @@ func (s *Session) refuseRecommittedCarries(ctx context.Context, local localCarri
 // Its author could then not retract it.
 func checkStockPush(ctx context.Context, remoteName, refspec string, credentials remote.Credentials, reporter Reporter) error {
 	source, refName, _ := strings.Cut(refspec, ":")
-	if source == "" || os.Getenv(worktree.SkipVariable) != "" || !workcopy.HasPrivateBranch(os.Getenv("GIT_DIR")) {
+	gitDirectory := os.Getenv("GIT_DIR")
+	isBranch := strings.HasPrefix(refName, api.BranchRefPrefix) || strings.HasPrefix(refName, api.SubmitRefPrefix)
+	if source == "" || !isBranch || os.Getenv(worktree.SkipVariable) != "" || !carry.HasRecords(gitDirectory) {
 		return nil
 	}
 	s, err := openAs(ctx, "", credentials, reporter)
+	if err != nil && !workcopy.HasPrivateBranch(gitDirectory) {
+		return nil // An earlier carry must not block each push from outside a working tree.
+	}
 	if err != nil {
 		return err
 	}
 	defer s.Close()
 	commit, err := s.workingCopy.ResolveCommit(ctx, source)
-	if err != nil || commit != s.workingCopy.Head || s.workingCopy.Remote != remoteName {
+	if err != nil || commit.IsZero() || s.workingCopy.Remote != remoteName {
 		return err
 	}
 	branch := strings.TrimPrefix(strings.TrimPrefix(refName, api.BranchRefPrefix), api.SubmitRefPrefix)
 	list, _, err := s.server.ListScopes(ctx)
 	for _, scope := range list.Scopes {
 		if scope.Trunk == branch {
-			return s.refuseWithheldCarries(ctx, scope.Name)
+			return s.refusePushedCarries(ctx, scope.Name, commit, source, refName)
 		}
 	}
 	return err
 }
 
-func (s *Session) refuseWithheldCarries(ctx context.Context, scope string) error {
+// refusePushedCarries applies refuseWithheldCarries to a push of commit, which source names, to refName.
+// It makes the session treat commit as HEAD, so the caller must only close the session afterwards.
+func (s *Session) refusePushedCarries(ctx context.Context, scope string, commit oid.ID, source, refName string) error {
+	workingCopy := s.workingCopy
+	if commit == workingCopy.Head && workingCopy.Branch != "" {
+		return s.refuseWithheldCarries(ctx, scope, func(oid.ID) string { return "git causal submit" })
+	}
+	switchPrefix := ""
+	if branch, isLocalBranch := strings.CutPrefix(source, api.BranchRefPrefix); isLocalBranch {
+		workingCopy.Branch, switchPrefix = branch, "git switch "+explain.QuotePaths(branch)+" && "
+	}
+	workingCopy.Head = commit
+	if _, err := workingCopy.FindBaseRevision(ctx); err != nil {
+		return err
+	}
+	err := s.refuseWithheldCarries(ctx, scope, func(ownCommit oid.ID) string {
+		return shellescape.QuoteCommand([]string{"git", "push", workingCopy.Remote, ownCommit.String() + ":" + refName})
+	})
+	if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
+		refusal.Message = strings.ReplaceAll(refusal.Message, ":  git causal ", ":  "+switchPrefix+"git causal ")
+	}
+	return err
+}
+
+// refuseWithheldCarries advises formatPushCommand of ownCommit, which is HEAD without the carries that a submit would withhold.
+func (s *Session) refuseWithheldCarries(ctx context.Context, scope string, formatPushCommand func(ownCommit oid.ID) string) error {
 	s.base = s.workingCopy.SharedBase
-	local, err := s.readLocalCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: scope})
+	local, err := s.readCarries(ctx, api.Branch{Name: s.workingCopy.Branch, Scope: scope}, s.workingCopy.Head)
 	if err != nil {
 		return err
 	}
@@ -160,7 +202,7 @@ func (s *Session) refuseWithheldCarries(ctx context.Context, scope string) error
 	}
 	return refuse(CodeLocalEdits,
 		"Nothing was pushed, because the push would publish work from another branch that you have not edited: "+describePaths(paths)+".",
-		"Push your own commits without it:  git causal submit",
+		"Push your own commits without it:  "+formatPushCommand(submitted.commit),
 		"Or publish that work too:  git causal submit --land "+explain.QuotePaths(paths...))
 }
 

@@ -2,14 +2,66 @@ package carry
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
+	"causal.example/causal/api"
 	"causal.example/causal/internal/chain/explain"
 	"causal.example/causal/internal/chain/filekey"
 	"causal.example/causal/internal/git/object"
 	"causal.example/causal/internal/git/oid"
 )
+
+// FollowAmends returns a store that also takes a commit for a carry if the current branch's reflog shows that
+// "git commit --amend" has made it from one. A new message removes the trailer. Use it only for SplitAmended and IsAmended.
+func (s Store) FollowAmends(ctx context.Context) (Store, error) {
+	workingCopy := s.workingCopy
+	if workingCopy.Branch == "" || workingCopy.ReadPrivateBranch().LocalBranch != workingCopy.Branch {
+		return s, nil
+	}
+	reflog, err := workingCopy.Git.Read(ctx, "log", "--walk-reflogs", "--ignore-missing", "--no-show-signature",
+		fmt.Sprint("--max-count=", maxWalkedCommits), "--format=%H %gs", api.BranchRefPrefix+workingCopy.Branch, "--")
+	if err != nil {
+		return s, err
+	}
+	s.amendedRecordIDs = map[oid.ID]string{}
+	previousRecordID := ""
+	for _, line := range slices.Backward(slices.Collect(strings.Lines(reflog))) {
+		name, subject, _ := strings.Cut(line, " ")
+		id, err := oid.Parse(name)
+		if err != nil {
+			return s, err
+		}
+		commit, err := workingCopy.ReadCommit(id)
+		if err != nil {
+			return s, err
+		}
+		if strings.HasPrefix(subject, "commit (amend):") {
+			s.amendedRecordIDs[id] = previousRecordID
+		}
+		if previousRecordID, err = s.findIntactRecord(id, commit); err != nil {
+			return s, err
+		}
+	}
+	return s, nil
+}
+
+// findIntactRecord is findRecordID, but returns "" if commit has undone the carry of a file. A later edit then lacks that version.
+func (s Store) findIntactRecord(id oid.ID, commit *object.Commit) (string, error) {
+	recordID := s.findRecordID(id, commit)
+	if recordID == "" {
+		return "", nil
+	}
+	recorded, err := s.readRecord(recordID)
+	for _, file := range recorded {
+		committed, err := s.workingCopy.LookUpFile(id, file.Path)
+		if err != nil || (committed.ID != file.ID && committed.ID == file.PreviousID) {
+			return "", err
+		}
+	}
+	return recordID, err
+}
 
 // HasAmendedCarry reports whether an edit of a carried file was amended into its carry commit.
 func (h *History) HasAmendedCarry() bool { return len(h.amended) > 0 }
@@ -51,7 +103,7 @@ func (h *History) SplitAmended(ctx context.Context) (oid.ID, error) {
 // insertCarry makes copied, a copy of the carry id, an ordinary child of a new carry, if id has an edit of an
 // unmergeable carried file. It ignores a file that a rebase has given another base: that version may be a resolution.
 func (s Store) insertCarry(ctx context.Context, id oid.ID, copied *object.Commit) error {
-	recordID := parseRecordID(copied.Message)
+	recordID := s.findRecordID(id, copied)
 	recorded, err := s.readRecord(recordID)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@
 package carry
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -70,10 +71,14 @@ type File struct {
 func (f File) GetKey() filekey.Key { return filekey.FromPath(f.Path) }
 
 // Store reads and writes the carries of one clone.
-type Store struct{ workingCopy *workcopy.Copy }
+type Store struct {
+	workingCopy *workcopy.Copy
+	// amendedRecordIDs has the records of the commits that replaced a carry, and lack its trailer. See FollowAmends.
+	amendedRecordIDs map[oid.ID]string
+}
 
 // NewStore returns the store of the clone that workingCopy belongs to.
-func NewStore(workingCopy *workcopy.Copy) Store { return Store{workingCopy} }
+func NewStore(workingCopy *workcopy.Copy) Store { return Store{workingCopy: workingCopy} }
 
 // Create returns a child of parent that takes files and changes nothing else. It keeps the spelling of parent,
 // since another one would separate a file from its unchanged sidecars.
@@ -135,8 +140,46 @@ func parseRecordID(message string) string {
 	return recordID
 }
 
-func (s Store) getDirectory() string {
-	return filepath.Join(s.workingCopy.CommonDirectory, "causal", "carries")
+// findRecordID returns the record of commit, whose id is id, or "".
+func (s Store) findRecordID(id oid.ID, commit *object.Commit) string {
+	return cmp.Or(parseRecordID(commit.Message), s.amendedRecordIDs[id])
+}
+
+func (s Store) getDirectory() string { return getRecordDirectory(s.workingCopy.CommonDirectory) }
+
+func getRecordDirectory(commonDirectory string) string {
+	return filepath.Join(commonDirectory, "causal", "carries")
+}
+
+// HasRecords reports whether the clone of gitDirectory has made a carry. It starts no process.
+func HasRecords(gitDirectory string) bool {
+	_, err := os.Stat(getRecordDirectory(workcopy.FindCommonDirectory(gitDirectory)))
+	return err == nil
+}
+
+// ReadDeletedBranch returns a history, without commits, for each record that was made for
+// localBranch and has a file that isSelected accepts. Only its Files and FindNeeded are valid.
+func (s Store) ReadDeletedBranch(localBranch string, isSelected func(filekey.Key) bool) ([]*History, error) {
+	entries, _ := os.ReadDir(s.getDirectory()) // It is absent before the first carry.
+	var histories []*History
+	for _, entry := range entries {
+		if len(entry.Name()) != hex.EncodedLen(recordIDSize) || strings.HasPrefix(entry.Name(), ".") {
+			continue // It is a temporary file.
+		}
+		files, err := s.readRecord(entry.Name())
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(files, func(file File) bool { return file.LocalBranch == localBranch && isSelected(file.GetKey()) }) {
+			continue
+		}
+		history := &History{Files: map[filekey.Key]File{}, store: s, needs: map[filekey.Key][]filekey.Key{}}
+		for _, file := range files {
+			history.Files[file.GetKey()], history.needs[file.GetKey()] = file, file.Needs
+		}
+		histories = append(histories, history)
+	}
+	return histories, nil
 }
 
 // writeRecord stores files under their hash, and deletes the expired records.

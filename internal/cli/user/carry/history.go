@@ -115,7 +115,7 @@ func (s Store) listCandidates(ctx context.Context, tip, base oid.ID) ([]oid.ID, 
 		if err != nil {
 			return nil, err
 		}
-		if len(commit.Parents) != 1 || parseRecordID(commit.Message) != "" {
+		if len(commit.Parents) != 1 || s.findRecordID(id, commit) != "" {
 			break
 		}
 		id = commit.Parents[0]
@@ -159,7 +159,7 @@ func (h *History) addCarry(id oid.ID) error {
 	if err != nil {
 		return err
 	}
-	recordID := parseRecordID(commit.Message)
+	recordID := h.store.findRecordID(id, commit)
 	if recordID == "" || len(commit.Parents) != 1 {
 		return nil
 	}

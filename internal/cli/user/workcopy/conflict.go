@@ -240,7 +240,7 @@ func (c *Copy) readPseudoRef(name string) oid.ID {
 
 // readReftableRef returns zero unless name is a ref of an operation that the clone's ref format keeps in no file of its own.
 func (c *Copy) readReftableRef(name string) oid.ID {
-	if c.Config.Get("extensions.refstorage") == "" || !slices.Contains([]string{"CHERRY_PICK_HEAD", "REVERT_HEAD", "REBASE_HEAD"}, name) {
+	if c.Config.Get("extensions.refstorage") == "" || !slices.Contains([]string{"CHERRY_PICK_HEAD", "REVERT_HEAD", "REBASE_HEAD", autostashRefName}, name) {
 		return oid.Zero
 	}
 	// Like the read of a file, this cannot be canceled. Unlike rev-parse, it ignores a branch of that name.

@@ -42,12 +42,8 @@ func (c *Copy) ListStashes(ctx context.Context) ([]Stash, error) {
 		}
 		stashes = append(stashes, stash)
 	}
-	for _, name := range []string{"rebase-merge/autostash", "rebase-apply/autostash", "MERGE_AUTOSTASH"} {
-		id := c.readPseudoRef(name)
-		if c.Config.Get("extensions.refstorage") != "" && !strings.Contains(name, "/") {
-			id, err = c.ResolveCommit(ctx, name)
-		}
-		if err == nil && !id.IsZero() {
+	for _, name := range []string{"rebase-merge/autostash", "rebase-apply/autostash", autostashRefName} {
+		if id := c.readPseudoRef(name); !id.IsZero() {
 			stashes = append(stashes, Stash{})
 			err = c.readStash(ctx, id, &stashes[len(stashes)-1])
 		}

@@ -2,6 +2,7 @@ package workcopy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -27,6 +28,9 @@ import (
 const (
 	// unseenName is a file in the Git directory with the gob encoding of unseenVersions.
 	unseenName = "causal-unseen.1"
+	// unseenCopiesName is a directory in the common directory with a copy of that file for each linked worktree.
+	// "git worktree remove" deletes the original, although the commits of that worktree remain.
+	unseenCopiesName = "causal-unseen-copies.1"
 	// The sizes of an LFS pointer without extensions are in this range.
 	minPointerSize, maxPointerSize = 126, 144
 )
@@ -63,16 +67,37 @@ func readUnseenVersions(path string) (unseenVersions, error) {
 	return stored, nil
 }
 
-// listUnseenRecords returns the paths of the existing records of all worktrees in the clone of gitDirectory.
-func listUnseenRecords(gitDirectory string) []string {
-	commonDirectory := gitDirectory
+// FindCommonDirectory returns the directory that the worktree of gitDirectory shares with the others. It starts no process.
+func FindCommonDirectory(gitDirectory string) string {
 	if _, err := os.Stat(filepath.Join(gitDirectory, "commondir")); err == nil {
-		commonDirectory = filepath.Join(gitDirectory, "..", "..")
+		return filepath.Join(gitDirectory, "..", "..")
 	}
+	return gitDirectory
+}
+
+// getUnseenCopyPath returns "" in the main worktree. The name has the worktree's creation time, since Git reuses the names of removed ones.
+func (c *Copy) getUnseenCopyPath() string {
+	info, err := os.Stat(filepath.Join(c.gitDirectory, "commondir"))
+	if err != nil {
+		return ""
+	}
+	name := fmt.Sprint(filepath.Base(c.gitDirectory), "-", info.ModTime().UnixNano(), ".gob")
+	return filepath.Join(FindCommonDirectory(c.gitDirectory), unseenCopiesName, name)
+}
+
+// listUnseenRecords returns the paths of the existing records of all worktrees, even removed ones, in the clone of gitDirectory.
+func listUnseenRecords(gitDirectory string) []string {
+	commonDirectory := FindCommonDirectory(gitDirectory)
 	paths := []string{filepath.Join(commonDirectory, unseenName)}
 	linked, _ := os.ReadDir(filepath.Join(commonDirectory, "worktrees")) // It is absent without linked worktrees.
 	for _, entry := range linked {
 		paths = append(paths, filepath.Join(commonDirectory, "worktrees", entry.Name(), unseenName))
+	}
+	copies, _ := os.ReadDir(filepath.Join(commonDirectory, unseenCopiesName)) // It is absent until a linked worktree has a record.
+	for _, entry := range copies {
+		if filepath.Ext(entry.Name()) == ".gob" { // Any other is a temporary file.
+			paths = append(paths, filepath.Join(commonDirectory, unseenCopiesName, entry.Name()))
+		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
 }
@@ -80,7 +105,7 @@ func listUnseenRecords(gitDirectory string) []string {
 // addEditsOfOtherWorktrees adds the contents that other worktrees have recorded, since their commits may be checked out here.
 func (c *Copy) addEditsOfOtherWorktrees(versions unseenVersions) error {
 	for _, path := range listUnseenRecords(c.gitDirectory) {
-		if path == filepath.Join(c.gitDirectory, unseenName) {
+		if path == filepath.Join(c.gitDirectory, unseenName) || path == c.getUnseenCopyPath() {
 			continue
 		}
 		others, err := readUnseenVersions(path)
@@ -119,6 +144,11 @@ func (c *Copy) updateUnseenVersions(change func(unseenVersions) error) error {
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(versions); err != nil {
 		return err
+	}
+	if copyPath := c.getUnseenCopyPath(); copyPath != "" {
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(copyPath), 0o777), maybe.WriteFile(copyPath, encoded.Bytes(), 0o666)); err != nil {
+			return err
+		}
 	}
 	return maybe.WriteFile(path, encoded.Bytes(), 0o666)
 }

@@ -1,0 +1,26 @@
+package artist
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// getKeepLocksPath returns the file that names the branch of the last submit, if that had KeepLocks and failed.
+func (s *Session) getKeepLocksPath() string {
+	return filepath.Join(s.workingCopy.GetGitDirectory(), "causal-keep-locks")
+}
+
+// recordSubmitOutcome stores what readRefusedSubmit returns. That only changes advice, so it ignores a failed write.
+func (s *Session) recordSubmitOutcome(options SubmitOptions, pushError error) {
+	if options.KeepLocks && pushError != nil {
+		_ = os.WriteFile(s.getKeepLocksPath(), []byte(s.workingCopy.Branch), 0o666)
+	} else {
+		_ = os.Remove(s.getKeepLocksPath())
+	}
+}
+
+// readRefusedSubmit returns the options with which a merge advises to repeat the submit that needed it.
+func (s *Session) readRefusedSubmit() SubmitOptions {
+	branch, err := os.ReadFile(s.getKeepLocksPath())
+	return SubmitOptions{KeepLocks: err == nil && string(branch) == s.workingCopy.Branch}
+}
