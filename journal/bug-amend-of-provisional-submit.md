@@ -26,4 +26,6 @@ has gained. It needs only their parents, which the merge's search for a base vis
 
 **Test.** `TestReplayDoesNotCombineACommitWithItsAmendFromAnotherOffice` and `TestReplayLandsACommitThatAnotherOfficeHasWithAnotherMessage`.
 
+**A fault of the first fix.** A push that had merged the two versions on purpose diverged too (`TestReplayLandsAMergeOfACommitWithItsAmend`).
+
 **Wrong guess.** The test first expected the notice from a fetch. A fetch that needs no pack has no channel for it.

@@ -36,8 +36,13 @@ func (r updateReplay) refuseAmendedCommits(commits []oid.ID) error {
 			if err != nil {
 				return err
 			}
+			// A merge of the two is how a user keeps both.
+			isMerged, err := r.IsAncestor(versionID, r.update.NewTip)
+			if err != nil {
+				return err
+			}
 			// A script can make independent commits on one parent within a second, and those have equal times.
-			if !version.Committer.Time.After(version.Author.Time) && !pushed.Committer.Time.After(pushed.Author.Time) {
+			if isMerged || (!version.Committer.Time.After(version.Author.Time) && !pushed.Committer.Time.After(pushed.Author.Time)) {
 				continue
 			}
 			pushedEntries, pushedError := r.collectChangedEntries(stored.Parents[0], id)

@@ -66,3 +66,27 @@ func TestReplayLandsACommitThatAnotherOfficeHasWithAnotherMessage(t *testing.T) 
 
 	require.NotContains(t, bob.RunGit("ls-remote", "origin"), "refs/diverged/")
 }
+
+func TestReplayLandsAMergeOfACommitWithItsAmend(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, _ := seedRepository(cluster)
+	bob := repository.Clone("bob", "c")
+	bob.CommitFile("original.txt", "original\n")
+	bob.RunGit("push")
+	cluster.WaitForReplicas("a", "b", "c")
+	alice := repository.Clone("alice", "a")
+	cutOffReplicaC(cluster)
+	alice.CommitFile("alice.txt", "alice\n")
+	alice.RunGit("push")
+	bob.WriteFile("amended.txt", "amended\n")
+	bob.RunGit("add", "amended.txt")
+	amendCommit(bob, "--no-edit")
+	bob.RunGit("merge", "--no-edit", "origin/main")
+	pushProvisionally(t, bob, "main")
+
+	healAndWaitForEmptyJournal(t, cluster)
+
+	bob.RunGit("fetch")
+	require.Contains(t, bob.RunGit("ls-tree", "origin/main"), "amended.txt")
+}

@@ -86,3 +86,16 @@ func TestConcurrentFirstUsesAgreeOnIdentity(t *testing.T) {
 		require.Equal(t, ids[0], id)
 	}
 }
+
+// A cloned disk image has the same path, file id and change time under another host name.
+func TestKnownIssueClonedDiskImageKeepsTheIdentity(t *testing.T) {
+	record := identityRecord{Host: "desk", GitDirectory: t.TempDir(), FileID: 1}
+	originalID, err := resolveIdentity(record)
+	require.NoError(t, err)
+	record.Host = "clone-of-desk"
+
+	clonedID, err := resolveIdentity(record)
+
+	require.NoError(t, err)
+	require.Equal(t, originalID, clonedID, "the known issue is fixed: make this an ordinary test, and update the README")
+}
