@@ -51,3 +51,8 @@ In 2,500 histories of several files, 16,196 accepted and 5,104 refused pushes re
 
 An anchor, and a link whose blob the server already had, write one more record. A pushed commit reads its membership once
 more. `-o unlock` no longer releases a file that a merge only takes from the trunk, since that file is not read.
+
+## The difference of item 3 remains (J32)
+
+Without the test's exemption and with `-walks 3000`, the checks still differed in seed 483 of the histories of several files, and in the model of one file with
+reverts and deletes. Both times the short check accepted what the full one refused. No new fix was tried.
