@@ -58,30 +58,6 @@ func TestRestoreRefusesADataDirectoryThatHasLostOnlyItsLog(t *testing.T) {
 	w.requireIntact("a")
 }
 
-func TestKnownIssueTrunkWithALostTipTakesNoPushAfterARecovery(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
-	w, a := startWorkload(t, cluster, "a"), cluster.GetReplica("a")
-	bob := w.Clone("bob", "a")
-	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
-	require.NoError(t, a.Stop())
-	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
-	cluster.Restart("a")
-	// This pack is too large to ride in the log.
-	lostTip := w.alice.CommitFile("Large.txt", generateText(1<<20))
-	w.alice.RunGit("push")
-	require.NoError(t, a.Stop())
-	require.NoError(t, os.RemoveAll(gitPath))
-	require.NoError(t, os.CopyFS(gitPath, os.DirFS(olderCopy)))
-	require.Contains(t, runRecover(t, cluster, "a"), "the tip of refs/heads/main")
-	cluster.Restart("a")
-
-	bob.CommitFile("Notes.txt", "after the recovery\n")
-	output, err := bob.TryRun("git", "push")
-	testcluster.FailIfFixed(t, err == nil, output)
-	require.ErrorContains(t, err, "cannot answer until a peer supplies data: object "+lostTip+" is missing")
-}
-
 func TestRepositoryWithALostTrunkCanBeCopiedAfterARecovery(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})

@@ -56,6 +56,8 @@ func newRecoverCommand() *cobra.Command {
 	addConfigFlag(command, &configPath)
 	command.Flags().StringSliceVar(&options.LostNames, "lost", nil, "the `NAMES` of the voters that are gone for good, and not only cut off")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "only compare this replica's log with the others")
+	command.Flags().BoolVar(&options.DiscardsAbsent, "discard-absent", false,
+		"undo the pushes whose commits this replica lacks; use it if no other replica or clone has them")
 	command.Flags().BoolVar(&options.KeepsTokens, "keep-tokens", false,
 		"leave tokens valid; use it only if none was revoked, and nobody lost a right, since this replica's last entry")
 	return command
@@ -90,7 +92,10 @@ func printLogs(output io.Writer, name string, report recovery.Report) {
 func printPossibleLosses(output io.Writer, report recovery.Report) {
 	fmt.Fprintf(output, "\nThe new cluster has everything up to entry %d. Any push, lock, release or revocation\n"+
 		"that only the lost replicas stored after it is missing.\n", report.LastIndex)
-	if len(report.Absent) == 0 {
+	for _, discard := range report.Discards {
+		printDiscard(output, discard)
+	}
+	if len(report.Absent)+len(report.Discards) == 0 {
 		fmt.Fprintln(output, "No Git or LFS object of those entries is missing.")
 	}
 	for _, absent := range report.Absent {
@@ -105,6 +110,20 @@ func printPossibleLosses(output io.Writer, report recovery.Report) {
 		for _, id := range absent.LFS {
 			fmt.Fprintf(output, "Absent: LFS object %s of repository %s\n", id, absent.Repository)
 		}
+	}
+}
+
+func printDiscard(output io.Writer, discard recovery.Discard) {
+	for _, rewind := range discard.Rewinds {
+		outcome := "is back at " + rewind.NewTip.String()
+		if rewind.NewTip.IsZero() {
+			outcome = "is deleted"
+		}
+		fmt.Fprintf(output, "Discarded: commit %s of repository %s; %s %s\n", rewind.LostTip, discard.Repository, rewind.Ref, outcome)
+	}
+	for _, tip := range discard.KeptTips {
+		fmt.Fprintf(output, "Kept: commit %s of repository %s is on no branch. On its branch, run:\n"+
+			"  git fetch origin %[1]s && git merge %[1]s && git push\n", tip, discard.Repository)
 	}
 }
 
@@ -123,7 +142,7 @@ func printRecoverySteps(output io.Writer, report recovery.Report) {
 			"  git lfs push --object-id origin ID")
 	}
 	if slices.ContainsFunc(report.Absent, func(absent objectsync.AbsentObjects) bool { return len(absent.Refs) > 0 }) {
-		fmt.Fprintln(output, "A scope takes no lock or push while its trunk's tip is absent. If no clone has that tip, copy what\n"+
-			`remains into a new repository. See "A lost trunk" in docs/operations.md.`)
+		fmt.Fprintln(output, "A scope takes no lock or push while its trunk's tip is absent. If no clone has that tip, repeat\n"+
+			`this command with --discard-absent. See "A lost trunk" in docs/operations.md.`)
 	}
 }

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //
-//  1. The new cluster's state has every entry of that replica's log, and a higher epoch.
+//  1. The new cluster's state has every entry of that replica's log, and a higher epoch. Only Options.DiscardsAbsent undoes any.
 //  2. No Git object, LFS object or provisional push is deleted.
 //  3. Nothing is changed if the members that answer have a majority, or one has a later log.
 //  4. Nothing is changed if the voters change, unless the admin has declared every silent voter lost.
@@ -35,6 +35,8 @@ type Options struct {
 	LostNames []string
 	// KeepsTokens leaves the tokens valid, although the log may lack revocations.
 	KeepsTokens bool
+	// DiscardsAbsent undoes the pushes whose commits this replica lacks.
+	DiscardsAbsent bool
 	// IsDryRun ends Run after the comparison with the peers.
 	IsDryRun bool
 }
@@ -48,6 +50,8 @@ type Report struct {
 	// Members are those of the new cluster.
 	Members []consensus.Member
 	Absent  []objectsync.AbsentObjects
+	// Discards is the effect of Options.DiscardsAbsent.
+	Discards []Discard
 }
 
 // job is one Run, with the parts of the replica that it has opened.
@@ -154,6 +158,11 @@ func (j *job) findAbsentObjects(ctx context.Context) (err error) {
 		return err
 	}
 	j.report.Absent, err = objects.ListAbsentObjects(ctx)
+	if err == nil && j.DiscardsAbsent {
+		if err = j.discardLostCommits(ctx, objects); err == nil {
+			j.report.Absent, err = objects.ListAbsentObjects(ctx)
+		}
+	}
 	if err == nil {
 		objects.AcceptObjectDirectories() // The report lists what they lack.
 	}

@@ -155,6 +155,9 @@ func (h *history) hasRefHad(pushed api.BranchRevision, id oid.ID, listOldTips fu
 		return false, nil
 	}
 	for _, oldTip := range listOldTips()[refName] {
+		if _, isRetired := h.keys.RetiredTip(oldTip).Get(h.view); !isRetired {
+			continue // A recovery has discarded it.
+		}
 		if isContained, err := isCommitAncestor(h, id, oldTip); err != nil || isContained {
 			return isContained, err
 		}

@@ -142,10 +142,15 @@ func (s *Store) RaiseEpoch(minimumEpoch uint64) {
 
 // EditInitialState durably applies the writes of edit. Like RaiseEpoch, it bypasses the log.
 func (s *Store) EditInitialState(edit func(*Txn)) error {
-	command, err := s.Evaluate(func(txn *Txn) error {
+	return s.TryEditInitialState(func(txn *Txn) error {
 		edit(txn)
 		return nil
 	})
+}
+
+// TryEditInitialState is EditInitialState, and applies nothing if edit fails.
+func (s *Store) TryEditInitialState(edit func(*Txn) error) error {
+	command, err := s.Evaluate(edit)
 	if err != nil || command == nil {
 		return err
 	}

@@ -1,0 +1,156 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/api"
+	"causal.example/causal/client"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// losePushes stops the sole voter after push, with a Git store that lacks those
+// commits, and with servedTip as the tip of main in its ref mirror.
+func losePushes(t *testing.T, cluster *testcluster.Cluster, w *workload, servedTip string, push func()) {
+	t.Helper()
+	a := cluster.GetReplica("a")
+	gitPath, olderCopy := filepath.Join(a.DataDirectory, "git"), filepath.Join(t.TempDir(), "git")
+	w.Clone("bob", "a") // The fetch waits until the store has each push.
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.CopyFS(olderCopy, os.DirFS(gitPath)))
+	mirror := testcluster.NewShell(t)
+	mirror.RunGit("--git-dir", filepath.Join(olderCopy, w.Name+".git"), "update-ref", "refs/heads/main", servedTip)
+	mirror.RunGit("--git-dir", filepath.Join(olderCopy, w.Name+".git"), "pack-refs", "--all")
+	cluster.Restart("a")
+	// This pack is too large to ride in the log.
+	w.alice.CommitFile("Large.txt", generateText(1<<20))
+	push()
+	require.NoError(t, a.Stop())
+	require.NoError(t, os.RemoveAll(gitPath))
+	require.NoError(t, os.CopyFS(gitPath, os.DirFS(olderCopy)))
+}
+
+func TestTrunkWithALostTipTakesPushesAfterARecoveryDiscardsIt(t *testing.T) {
+	t.Parallel()
+	testcluster.BuildProgram(t, "git-causal")
+	const newPath = "Content/Maps/New.umap"
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, admin := startWorkload(t, cluster, "a"), newAdminShell(t, cluster, "a")
+	carol := w.Clone("carol", "a")
+	submitted := carol.CommitFile("Submitted.txt", "rebuilt by the server\n")
+	losePushes(t, cluster, w, w.revision, func() {
+		w.alice.CommitFile(mapPath, "lost draft")
+		w.alice.CommitFile(newPath, "lost map")
+		w.alice.RunGit("push")
+		w.alice.CommitFile(mapPath, w.content)
+		w.alice.CommitFile(mapPath, "last lost draft")
+		w.alice.RunGit("tag", "-a", "-m", "Lost", "lost")
+		w.alice.RunGit("push", "origin", "main", "main:feature", "main:deleted", "lost")
+		w.alice.RunGit("push", "origin", ":deleted")
+		w.alice.RunGit("lfs", "lock", "Content/Maps/Planned.umap")
+		carol.RunGit("push", "origin", "HEAD:refs/for/main")
+	})
+	require.Contains(t, runRecover(t, cluster, "a"), "--discard-absent")
+	cluster.Restart("a")
+	bob := w.Clone("bob", "a")
+	bob.CommitFile("Notes.txt", "after the recovery\n")
+	bob.RunExpectingFailure("is missing", "git", "push")
+
+	output := runRecover(t, cluster, "a", "--discard-absent")
+	cluster.Restart("a")
+
+	require.Contains(t, output, "refs/heads/main is back at "+w.revision)
+	require.Contains(t, output, "refs/heads/feature is deleted")
+	require.NotContains(t, output, "Absent:")
+	w.requireIntact("a")
+	bob.RunExpectingFailure("alice", "git", "lfs", "lock", "Content/Maps/Planned.umap")
+	queries := []api.BranchRevision{
+		{Branch: "main", Revision: submitted}, {Ref: "refs/heads/deleted", Revision: w.revision},
+	}
+	missing, _, err := w.NewClient("carol", "a").ListMissingRevisions(t.Context(), queries)
+	require.NoError(t, err)
+	require.Equal(t, queries, missing)
+	bob.RunGit("push")
+	carol.RunGit("push", "origin", "HEAD:refs/for/main")
+	bob.RunGit("lfs", "lock", newPath)
+	bob.RunGit("lfs", "unlock", newPath)
+	admin.Run("causald", "verify")
+	admin.Run("causald", "backup", "backup")
+
+	// The clone that has the commits turns up late.
+	w.alice.RunGit("causal", "resend")
+	bob.RunGit("pull")
+	require.Equal(t, "last lost draft", bob.ReadFile(mapPath))
+	require.Equal(t, "rebuilt by the server\n", bob.ReadFile("Submitted.txt"))
+	require.Equal(t, "lost map", bob.ReadFile(newPath))
+	require.Equal(t, "after the recovery\n", bob.ReadFile("Notes.txt"))
+	admin.Run("causald", "verify")
+}
+
+func TestDiscardedCommitIsCheckedAgainWhenItReturns(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	losePushes(t, cluster, w, w.revision, func() {
+		w.alice.CommitFile(mapPath, "lost draft")
+		w.alice.RunGit("push")
+		w.alice.RunGit("lfs", "unlock", mapPath)
+	})
+	runRecover(t, cluster, "a", "--discard-absent")
+	cluster.Restart("a")
+	bob := w.Clone("bob", "a")
+	bob.RunGit("lfs", "lock", mapPath)
+
+	w.alice.RunExpectingFailure("bob", "git", "push", "--no-verify", "origin", "main")
+
+	require.Equal(t, w.revision, w.Clone("bob", "a").GetRevision("HEAD"))
+}
+
+func TestDiscardKeepsTheStoredCommitsAfterTheLastServedTip(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w, admin := startWorkload(t, cluster, "a"), newAdminShell(t, cluster, "a")
+	servedTip := w.revision
+	w.pushEdit("stored draft")
+	losePushes(t, cluster, w, servedTip, func() {
+		w.alice.CommitFile(mapPath, "lost draft")
+		w.alice.RunGit("push")
+		w.alice.RunGit("lfs", "unlock", mapPath)
+	})
+
+	output := runRecover(t, cluster, "a", "--discard-absent")
+	cluster.Restart("a")
+
+	advice := "git fetch origin " + w.revision + " && git merge " + w.revision + " && git push"
+	require.Contains(t, output, advice)
+	admin.Run("causald", "gc")
+	bob := w.Clone("bob", "a")
+	bob.RunExpectingFailure(w.revision[:7], "git", "lfs", "lock", mapPath)
+	bob.Run("sh", "-c", advice)
+	w.requireReadable("a")
+	bob.RunGit("lfs", "lock", mapPath)
+	edit := bob.CommitFile(mapPath, "next draft")
+	bob.RunGit("push")
+	chain, _, err := w.NewClient("bob", "a").GetChain(t.Context(), client.ChainQuery{Path: mapPath})
+	require.NoError(t, err)
+	require.Equal(t, w.revision, chain.Links[len(chain.Links)-2].Revision)
+	require.Equal(t, edit, chain.Links[len(chain.Links)-1].Revision)
+	admin.Run("causald", "verify")
+}
+
+func TestDiscardIsRefusedIfAScopeBeginsAtALostCommit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{VoterCount: 1})
+	w := startWorkload(t, cluster, "a")
+	losePushes(t, cluster, w, w.revision, func() {
+		w.alice.RunGit("push")
+		w.alice.RunGit("push", "-o", "scope=release", "origin", "main:refs/heads/release")
+	})
+
+	testcluster.NewShell(t).RunExpectingFailure("Nothing was discarded", "causald", getRecoverArguments(cluster, "a", "--discard-absent")...)
+
+	require.Contains(t, runRecover(t, cluster, "a"), w.alice.GetRevision("HEAD")+", the tip of refs/heads/main")
+}
