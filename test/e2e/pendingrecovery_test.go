@@ -110,5 +110,8 @@ func TestProvisionalPushOfASuspendedTokenWaitsForItsResumptionOrRevocation(t *te
 		refs, _, _ := repository.NewClient("alice", "c").ListDiverged(t.Context(), "carol")
 		return len(refs) == 1 && strings.Contains(alice.RunGit("ls-remote", "origin", "main"), base)
 	})
-	alice.RunGit("push")
+	// Alice has cloned the provisional tip.
+	alice.RunExpectingFailure("carol pushed provisionally without valid access", "git", "push")
+	alice.Run("sh", "-c", "git fetch origin main && git rebase --onto origin/main HEAD~1 && git push")
+	require.NoFileExists(t, alice.GetPath("carol.txt"))
 }
