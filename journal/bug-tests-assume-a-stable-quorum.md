@@ -9,6 +9,15 @@
 | `TestFullReplicaKeepsServingItsProvisionalPushes` | By the logs' times: an election made the majority's push provisional too, so the full replica replayed first | It waits for that push to commit |
 | `TestLocksOnTheTrunkDoNotWaitForTheObjectsOfOtherFiles` | Its pack took longer than a lock may wait | It repeats the lock after `unavailable`. `behind` still fails it |
 
+**A cause in the product.** Elections did not end while log writes took 400 ms or more: see [bug-election-livelock-on-slow-disks.md](bug-election-livelock-on-slow-disks.md).
+The logs of the CI failures are gone, so it is not proven that this caused them. These guesses were wrong:
+
+| Guess | Experiment | Result |
+|---|---|---|
+| Pings wait behind a large push | `TestSmallSubmitLandsWhileALargeOneIsReplicated` with the race detector, 4 runs with their logs | No replica lost its quorum |
+| CPU starvation suffices | That test and the lagging-replica and revocation tests, up to 7 clusters on 2 cores | None did, in 25 runs |
+| A stall of the whole machine suffices | 30 pauses of all replicas for 3 s, resumed 0 to 600 ms apart, each followed by a lock at every replica | No refusal, but many elections |
+
 **Left.** A replica that stalls for seconds loses its quorum, and most tests do not expect that refusal. Several such failures came during pushes of
 megabytes under the race detector. `TestLostDisksAndMembershipChanges` once measured a refusal at 2.3 s, above its limit, which is unchanged.
 `.ci/run` gives each job eight cores for that reason. Do not run it beside other heavy work.

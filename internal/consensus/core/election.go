@@ -18,6 +18,10 @@ const (
 	// A replica campaigns again after campaignTimeout and a random delay of up to campaignJitter.
 	campaignTimeout = 400 * time.Millisecond
 	campaignJitter  = 400 * time.Millisecond
+	// An election takes a log write at the candidate and then one at a voter. Each further term without a leader
+	// doubles campaignTimeout, at most maxCampaignDoublingCount times, so that one ends however slow those are.
+	maxCampaignDoublingCount = 4
+	maxCampaignTimeout       = campaignTimeout << maxCampaignDoublingCount
 	// checkQuorumInterval is the period in which a leader must hear from a majority, and the time
 	// limit of a leadership transfer.
 	checkQuorumInterval = 600 * time.Millisecond
@@ -36,6 +40,8 @@ type electionState struct {
 	// firstAttemptEndsAt is the end of the first attempt after the loss of a leader.
 	firstAttemptEndsAt time.Duration
 	hasYielded         bool
+	// leaderlessTermCount is the number of terms that this replica has entered since it last had a leader.
+	leaderlessTermCount int
 	// earlyPreVote is the last pre-vote request that arrived while this replica still had a leader.
 	earlyPreVote   *raftpb.Message
 	earlyPreVoteAt time.Duration
@@ -76,7 +82,19 @@ func (c *Core) resetElectionTimers() {
 }
 
 func (c *Core) postponeCampaign() {
-	c.election.campaignAt = c.now + campaignTimeout + time.Duration(c.random.Int64N(int64(campaignJitter)))
+	timeout := campaignTimeout << min(max(c.election.leaderlessTermCount-1, 0), maxCampaignDoublingCount)
+	c.election.campaignAt = c.now + timeout + time.Duration(c.random.Int64N(int64(campaignJitter)))
+}
+
+// isWriting reports whether a log write is running or due. Votes and pre-votes wait for it, including this replica's own.
+func (c *Core) isWriting() bool { return c.writer.running != nil || c.writer.next.isCounted }
+
+// extendElection follows a log write that took writeDuration. A voter whose disk is as slow may have to finish
+// another write before that of its vote. The random part keeps two slow voters from splitting the votes again.
+func (c *Core) extendElection(writeDuration time.Duration) {
+	if delay := min(2*writeDuration, maxCampaignTimeout); c.leaderID == 0 && c.now+delay > c.election.campaignAt && delay > 0 {
+		c.election.campaignAt = c.now + delay + time.Duration(c.random.Int64N(int64(delay)))/2
+	}
 }
 
 func (c *Core) runElectionTimers() {
@@ -94,7 +112,7 @@ func (c *Core) runElectionTimers() {
 		}
 	default:
 		c.commitKnownTable()
-		if c.now >= c.election.campaignAt && c.mayCampaign() {
+		if c.now >= c.election.campaignAt && !c.isWriting() && c.mayCampaign() {
 			c.startCampaign()
 		}
 	}

@@ -68,6 +68,10 @@ func (c *Core) observeLeader() {
 	}
 	if status.GetTerm() != c.term {
 		c.resetBulkTransfers()
+		c.election.leaderlessTermCount++
+	}
+	if status.Lead != 0 {
+		c.election.leaderlessTermCount = 0
 	}
 	c.term, c.leaderID = status.GetTerm(), status.Lead
 	c.inbox = inboxState{}

@@ -112,6 +112,7 @@ func (c *Core) FinishWrite() {
 		return
 	}
 	c.writer.durableState = task.state
+	c.extendElection(c.now - task.startedAt)
 	if task.state.IsReplaced {
 		c.haltAsReplaced()
 		return

@@ -169,6 +169,44 @@ func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 	})
 }
 
+// An election takes a sync at the candidate and then one at a voter, which can exceed the campaign timeout.
+func TestElectionEndsWhileDisksAreSlow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// syncDelays are those of the two followers.
+		syncDelays [2]time.Duration
+		limit      time.Duration
+	}{
+		"both at 0.4 s": {[2]time.Duration{400 * time.Millisecond, 400 * time.Millisecond}, 3 * time.Second},
+		"both at 0.7 s": {[2]time.Duration{700 * time.Millisecond, 700 * time.Millisecond}, 4 * time.Second},
+		"both at 3 s":   {[2]time.Duration{3 * time.Second, 3 * time.Second}, 20 * time.Second},
+		"one at 1.5 s":  {[2]time.Duration{0, 1500 * time.Millisecond}, 20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range 4 * getTimingSeedCount() {
+				runThreeVoters(t, seed, false, func(w *world) {
+					leader := w.getLeader()
+					followers := slices.DeleteFunc(slices.Clone(w.replicas), func(r *replica) bool { return r == leader })
+					for index, follower := range followers {
+						follower.syncDelay = test.syncDelays[(index+int(seed))%2]
+					}
+					stream := w.startCommitStreamAt(100*time.Millisecond, followers...)
+					w.runFor(w.drawDuration(time.Second))
+					leader.killProcess()
+					w.requireWithin(test.limit, "a follower leads", func() bool {
+						name := followers[0].getStatus().Leader
+						return name != "" && name != leader.name
+					})
+					electedAt := w.now
+					w.requireWithin(test.limit, "commits resume", func() bool {
+						return len(stream.successTimes) > 0 && stream.successTimes[len(stream.successTimes)-1] > electedAt
+					})
+				})
+			}
+		})
+	}
+}
+
 func TestStalledStateMachineBoundsTheLog(t *testing.T) {
 	t.Parallel()
 	runThreeVoters(t, 1, false, func(w *world) {
