@@ -60,6 +60,9 @@ type CarriedFile struct {
 	Group int `json:"group"`
 	// ReplacesUnknown reports that the revision has an edit from a time when the file needed no lock, which Link lacks.
 	ReplacesUnknown bool `json:"replaces_unknown,omitempty"`
+	// BaseRevision, for a mergeable sidecar, is the revision of the link of its file that the carry's parent has.
+	// After an earlier carry or squash, it is newer than the merge base.
+	BaseRevision string `json:"base_revision,omitempty"`
 	// IsUnlanded reports that the scope's trunk lacks the link.
 	IsUnlanded bool `json:"is_unlanded"`
 	// IsBranchDeleted reports an unlanded link whose branch no longer exists, and whose content the revision lacks.

@@ -46,6 +46,9 @@ type MergeReply struct {
 	CarriedRevisions []string        `json:"carried_revisions"`
 	Locks            []PlannedLock   `json:"locks"`
 	Conflicts        []MergeConflict `json:"conflicts"`
+	// RenamedEdits are the mergeable paths whose edit Git has applied to another path. If Files
+	// replaces that path, the edit is lost unless the client reports a conflict.
+	RenamedEdits []string `json:"renamed_edits,omitempty"`
 }
 
 // PlannedFile gives Path the entry that it has at Revision, which may be none.

@@ -46,6 +46,8 @@ type CarriedFile struct {
 	KeepsContent bool
 	// ReplacesUnknown reports that the commit has an edit which is not a link, and which Link lacks.
 	ReplacesUnknown bool
+	// BaseRevision, for a mergeable sidecar, is the revision of the link of its owner that the commit has, or oid.Zero.
+	BaseRevision oid.ID
 }
 
 // CarryPlan is the result of PlanCarry.

@@ -81,13 +81,30 @@ func (p *carryPlanner) requireSidecars(owner CarriedFile, ours, theirs *sidecarI
 			return nil, err
 		}
 		if !isUnmergeable && !versions[0].hasSameContent(versions[1]) {
+			baseRevision, err := p.findBaseRevision(owner)
+			if err != nil {
+				return nil, err
+			}
 			mergeable = append(mergeable, CarriedFile{
 				File: FileID{owner.File.Scope, key}, Path: cmp.Or(versions[1].getPath(), versions[0].getPath()),
-				Link: link, Reason: ReasonSidecar, RequestIndex: owner.RequestIndex,
+				Link: link, Reason: ReasonSidecar, RequestIndex: owner.RequestIndex, BaseRevision: baseRevision,
 			})
 		}
 	}
 	return mergeable, nil
+}
+
+// findBaseRevision returns the revision of the edit of owner that the commit has, or oid.Zero.
+func (p *carryPlanner) findBaseRevision(owner CarriedFile) (oid.ID, error) {
+	file, err := p.getFile(owner.File.Key)
+	if err != nil || file.position == OffChain || file.position >= owner.Link.Index {
+		return oid.Zero, err
+	}
+	link, err := file.chain.getLink(file.position)
+	if err != nil || link.IsBase() { // Its revision is an arbitrary tip of the trunk.
+		return oid.Zero, err
+	}
+	return link.Revision, nil
 }
 
 // getDirectory returns "" for a file at the root.

@@ -55,8 +55,24 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 			plan.Files = append(plan.Files, PlannedFile{file.path, file.target.commit})
 		}
 	}
+	for _, key := range p.keys.values {
+		if file := p.files[key]; p.isRenamedEdit(file) && !listed.contains(key) {
+			plan.RenamedEdits = append(plan.RenamedEdits, file.path)
+		}
+	}
 	plan.CarriedRevisions = revisions.values
 	return plan, nil
+}
+
+// isRenamedEdit reports a mergeable file that one side has edited and the other removed, without a conflict.
+// Git has then applied the edit to another path. It omits the sidecars that follow their owners.
+func (p *mergePlanner) isRenamedEdit(file *mergedFile) bool {
+	if !file.isMergeable || file.isChosen || p.isGitConflict[file.key] || p.isResolved[file.key] {
+		return false
+	}
+	_, isDecided := selectChangedSide(file.base.at, file.ours.at, file.theirs.at)
+	isRemoved := file.result.at.isAbsent() && file.ours.at.isAbsent() != file.theirs.at.isAbsent()
+	return !isDecided && isRemoved && (p.findOwner(file) == nil || file.keepsConflict)
 }
 
 // chooseTargets sets the target of each file in group. If the group is in conflict, all of
@@ -67,7 +83,7 @@ func (p *mergePlanner) chooseTargets(group []*mergedFile) MergeConflict {
 		return hasFile(func(file *mergedFile) bool { return isMember[file.key] })
 	}
 	for _, file := range group {
-		file.target, file.isChosen, file.isUndecided = file.ordered.at, false, false
+		file.target, file.isChosen, file.isUndecided, file.keepsConflict = file.ordered.at, false, false, false
 		if p.isOwnVersion(file) {
 			file.target = file.result.at
 		}

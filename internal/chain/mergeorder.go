@@ -23,6 +23,8 @@ type mergePlanner struct {
 	isRefused map[filekey.Key]bool
 	// These are the query's lists of keys.
 	isGitConflict, isResolved, isOurs, isTheirs, isOmitted map[filekey.Key]bool
+	// commitsSinceBase is the cache of hadVersionSinceBase.
+	commitsSinceBase map[oid.ID][]oid.ID
 }
 
 // mergedFile is one file of a merge.
@@ -44,6 +46,8 @@ type mergedFile struct {
 	// target is the version after the user's choices. buildPlan sets these fields.
 	target                snapshot
 	isChosen, isUndecided bool
+	// keepsConflict reports a sidecar whose edit must not go with its deleted owner.
+	keepsConflict bool
 }
 
 func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
@@ -55,7 +59,7 @@ func (r Rules) newMergePlanner(query MergeQuery) (*mergePlanner, error) {
 		draftEvaluation: e, query: query, files: map[filekey.Key]*mergedFile{}, isRefused: map[filekey.Key]bool{},
 		isGitConflict: newKeySet(query.ConflictKeys), isResolved: newKeySet(query.ResolvedKeys),
 		isOurs: newKeySet(query.OursKeys), isTheirs: newKeySet(query.TheirsKeys),
-		isOmitted: newKeySet(query.OmittedKeys),
+		isOmitted: newKeySet(query.OmittedKeys), commitsSinceBase: map[oid.ID][]oid.ID{},
 	}
 	for _, violation := range e.violations {
 		p.isRefused[filekey.FromPath(violation.Path)] = violation.Cause == CauseBehind
@@ -103,10 +107,14 @@ func (p *mergePlanner) orderFiles() error {
 }
 
 // listChangedKeys adds the files in which Result differs from a side. A cherry-pick
-// leaves alone what only Ours has changed, however much that is.
+// leaves alone what only Ours has changed, however much that is, except the owners of its sidecars.
 func (p *mergePlanner) listChangedKeys() error {
 	addKey := func(change Change) error {
-		p.keys.add(filekey.FromPath(change.Path))
+		key := filekey.FromPath(change.Path)
+		p.keys.add(key)
+		if owner, isSidecar := filekey.GetSidecarOwner(key); isSidecar && p.query.Kind == KindCherryPick {
+			p.keys.add(owner)
+		}
 		return nil
 	}
 	if err := p.History.Diff(p.query.Ours, p.query.Result, addKey); err != nil {

@@ -53,6 +53,9 @@ type MergePlan struct {
 	CarriedRevisions []oid.ID
 	Locks            []PlannedLock
 	Conflicts        []MergeConflict
+	// RenamedEdits are the mergeable paths whose edit Git has applied to another path. If Files
+	// replaces that path, the edit is lost unless the caller reports a conflict.
+	RenamedEdits []string
 }
 
 // PlannedFile gives Path the entry that it has at Commit, which may be none.

@@ -21,12 +21,22 @@ func (p *mergePlanner) decideSidecars(group []*mergedFile) ([]*mergedFile, error
 		return nil, err
 	}
 	for _, file := range sidecars {
+		isLanded, err := p.isLandedSidecar(file)
+		if err != nil {
+			return nil, err
+		}
 		target, isDecided := selectChangedSide(file.base.at, file.ours.at, file.theirs.at)
 		switch {
 		case file.isChosen || p.isResolved[file.key]:
 			continue
+		case isLanded:
+			target, isDecided = file.ours.at, true
 		case isDecided:
-			isDecided = !hasMovedEdit
+			// No rename involves a path that all versions have, and Result may be from a better base than Base.
+			isInAllVersions := !file.base.at.isAbsent() && !file.ours.at.isAbsent() && !file.theirs.at.isAbsent()
+			isDecided = !hasMovedEdit && !isInAllVersions
+		case isDeleted && p.isPickedSidecarEdit(file):
+			file.keepsConflict = true
 		case isDeleted:
 			// The sidecar of a deleted file goes with it, even if the other side has edited it.
 			target, isDecided = file.ours.at, true
@@ -34,11 +44,9 @@ func (p *mergePlanner) decideSidecars(group []*mergedFile) ([]*mergedFile, error
 				target = file.theirs.at
 			}
 		case p.isGitConflict[file.key]:
-			base, err := p.readSidecarBase(file)
-			if err != nil {
+			if target, isDecided, err = p.selectLaterSidecar(file); err != nil {
 				return nil, err
 			}
-			target, isDecided = selectChangedSide(base, file.ours.at, file.theirs.at)
 		}
 		isCorrect := target.hasSameContent(file.result.at) && !p.isGitConflict[file.key]
 		if isDecided && !isCorrect && target.isAbsent() == p.findOwner(file).target.isAbsent() {
@@ -56,19 +64,86 @@ func selectChangedSide(base, ours, theirs snapshot) (_ snapshot, isDecided bool)
 	return ours, theirs.hasSameContent(base) || theirs.hasSameContent(ours)
 }
 
-// readSidecarBase returns sidecar as the earlier side's link of its file has it. The later side builds on that
-// link, so this is a base even where Git knows only an older one, as after a squash or a carry.
-func (p *mergePlanner) readSidecarBase(sidecar *mergedFile) (snapshot, error) {
+// isPickedSidecarEdit reports a cherry-picked commit that changes sidecar and not its owner. No branch would have that
+// edit if the plan dropped it.
+func (p *mergePlanner) isPickedSidecarEdit(sidecar *mergedFile) bool {
+	return p.query.Kind == KindCherryPick && !sidecar.theirs.at.isAbsent() && !p.findOwner(sidecar).isChangedByTheirs()
+}
+
+// isLandedSidecar reports whether a cherry-pick only repeats the version of sidecar that came with a link of its owner,
+// and Ours descends from that link's revision. Ours may have reverted it since.
+func (p *mergePlanner) isLandedSidecar(sidecar *mergedFile) (bool, error) {
+	owner := p.findOwner(sidecar)
+	position := owner.theirs.position
+	isLink := position.Index != OffChain && !position.IsEdit && !position.IsVoid
+	isPicked := p.query.Kind == KindCherryPick && owner.isChangedByTheirs() && !p.source.isExternal
+	if !isPicked || !isLink || owner.ours.position.Index < position.Index || sidecar.ours.at.isAbsent() {
+		return false, nil
+	}
+	atLink, err := p.readSidecarAtLink(sidecar, position.Index)
+	if err != nil || atLink.commit.IsZero() || !atLink.hasSameContent(sidecar.theirs.at) {
+		return false, err
+	}
+	return p.History.IsAncestor(atLink.commit, p.query.Ours)
+}
+
+// selectLaterSidecar decides a conflict that Git reports only because Base is older than a squash or a carry. One side
+// must have sidecar as it came with a link that Base lacks, and the other must have had that version since Base.
+func (p *mergePlanner) selectLaterSidecar(sidecar *mergedFile) (_ snapshot, isDecided bool, _ error) {
 	owner := p.findOwner(sidecar)
 	index := min(owner.ours.position.Index, owner.theirs.position.Index)
-	if owner.isConflict || index == OffChain || p.source.isExternal {
-		return sidecar.base.at, nil
+	if owner.isConflict || index <= owner.base.position.Index || p.source.isExternal {
+		return snapshot{}, false, nil
 	}
-	link, err := owner.stored.getLink(index)
-	if err != nil {
+	atLink, err := p.readSidecarAtLink(sidecar, index)
+	if err != nil || atLink.commit.IsZero() {
+		return snapshot{}, false, err
+	}
+	later, isDecided := selectChangedSide(atLink, sidecar.ours.at, sidecar.theirs.at)
+	if !isDecided {
+		return snapshot{}, false, nil
+	}
+	hadVersion, err := p.hadVersionSinceBase(later.commit, sidecar.key, atLink)
+	return later, hadVersion, err
+}
+
+// readSidecarAtLink returns the zero snapshot for a base link, whose revision is an arbitrary tip of the trunk.
+func (p *mergePlanner) readSidecarAtLink(sidecar *mergedFile, index int) (snapshot, error) {
+	link, err := p.findOwner(sidecar).stored.getLink(index)
+	if err != nil || link.IsBase() {
 		return snapshot{}, err
 	}
 	return p.readSnapshot(link.Revision, sidecar.key)
+}
+
+// hadVersionSinceBase reports whether a commit that side has and Base lacks has the content of version at key.
+func (p *mergePlanner) hadVersionSinceBase(side oid.ID, key filekey.Key, version snapshot) (bool, error) {
+	commits, isListed := p.commitsSinceBase[side]
+	if !isListed {
+		var err error
+		commits, err = p.listCommits(side, func(commit oid.ID) (bool, error) {
+			if p.query.Base.IsZero() {
+				return false, nil
+			}
+			return p.History.IsAncestor(commit, p.query.Base)
+		})
+		if err != nil {
+			return false, err
+		}
+		p.commitsSinceBase[side] = commits
+	}
+	for index, commit := range commits {
+		at, err := p.readSnapshot(commit, key)
+		if err != nil {
+			return false, err
+		}
+		if at.hasSameContent(version) {
+			// One squash usually has the versions of many sidecars, so the next search starts with it.
+			commits[0], commits[index] = commit, commits[0]
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // findOwner returns the unmergeable file of the merge that file is a mergeable sidecar of, or nil.

@@ -73,7 +73,7 @@ func decodeKeys(paths []string) []filekey.Key {
 func renderMergePlan(plan chain.MergePlan) api.MergeReply {
 	reply := api.MergeReply{
 		Files: []api.PlannedFile{}, CarriedRevisions: []string{}, Locks: []api.PlannedLock{},
-		Conflicts: []api.MergeConflict{},
+		Conflicts: []api.MergeConflict{}, RenamedEdits: mapPaths(plan.RenamedEdits, api.EncodePath),
 	}
 	for _, file := range plan.Files {
 		rendered := api.PlannedFile{Path: api.EncodePath(file.Path), Revision: file.Commit.String()}

@@ -51,7 +51,13 @@ func (s *Session) planCompleteCarry(
 		if err != nil {
 			return plan, err
 		}
-		plan.revisions, err = s.fetchRevisions(ctx, mapSlice(plan.listAllFiles(), getCarriedLink))
+		links := mapSlice(plan.listAllFiles(), getCarriedLink)
+		for _, sidecar := range plan.MergeableFiles {
+			if sidecar.BaseRevision != "" {
+				links = append(links, api.Link{Revision: sidecar.BaseRevision})
+			}
+		}
+		plan.revisions, err = s.fetchRevisions(ctx, links)
 		if err != nil {
 			return plan, err
 		}

@@ -21,12 +21,17 @@ type sidecarMerge struct {
 	owners map[filekey.Key]carry.File
 	// sources maps the destination of a carried move to the path that the carry's parent has the asset at.
 	sources map[filekey.Key]string
+	// baseRevisions has the BaseRevision of each sidecar in the plan.
+	baseRevisions map[filekey.Key]oid.ID
 }
 
 func (s *Session) newSidecarMerge(plan carryPlan, owners []carry.File) sidecarMerge {
 	merge := sidecarMerge{
 		workingCopy: s.workingCopy, plan: plan, mergeBases: map[oid.ID]oid.ID{},
-		owners: map[filekey.Key]carry.File{}, sources: map[filekey.Key]string{},
+		owners: map[filekey.Key]carry.File{}, sources: map[filekey.Key]string{}, baseRevisions: map[filekey.Key]oid.ID{},
+	}
+	for _, sidecar := range plan.MergeableFiles {
+		merge.baseRevisions[filekey.FromPath(sidecar.Link.Path)] = plan.revisions[sidecar.BaseRevision]
 	}
 	for _, owner := range owners {
 		merge.owners[owner.GetKey()] = owner
@@ -51,27 +56,35 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	if err != nil || (owner.IsAbsent() && file.IsAbsent()) || (ours.IsAbsent() && owner.PreviousID.IsZero()) {
 		return true, err
 	}
-	// The sidecar of another asset, which had this path before, has nothing to merge.
-	ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, file.File)
-	if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" {
-		return true, nil
-	}
 	revision := m.plan.revisions[file.Revision]
-	mergeBase, isKnown := m.mergeBases[revision]
-	if !isKnown {
-		mergeBase, err = m.workingCopy.FindMergeBase(ctx, m.plan.parent, revision)
-		if err != nil {
-			return false, err
-		}
-		m.mergeBases[revision] = mergeBase
+	mergeBase, err := m.findMergeBase(ctx, revision)
+	if err != nil {
+		return false, err
 	}
 	ancestor, err := m.workingCopy.LookUpFile(mergeBase, ourPath)
 	if err != nil {
 		return false, err
 	}
+	linked, isShared, err := m.findLinkedVersion(ctx, ancestor, m.baseRevisions[filekey.FromPath(ourPath)], revision)
+	if err != nil {
+		return false, err
+	}
+	// The sidecar of another asset, which had this path before, has nothing to merge. A GUID that only the parent has changed stays.
+	ourGUID, theirGUID := m.workingCopy.ReadGUID(ctx, ours), m.workingCopy.ReadGUID(ctx, file.File)
+	if ourGUID != theirGUID && ourGUID != "" && theirGUID != "" && m.workingCopy.ReadGUID(ctx, linked) != theirGUID {
+		return true, nil
+	}
 	theirs := file.File
 	ours.Path = theirs.Path
-	file.File, isMerged, err = m.workingCopy.MergeFile(ctx, ancestor.ID, ours, theirs)
+	file.File, isMerged, err = m.workingCopy.MergeFile(ctx, linked.ID, ours, theirs)
+	if err == nil && isMerged && !isShared {
+		// Either version can be the base, so both must give the result.
+		var fromAncestor workcopy.File
+		fromAncestor, isMerged, err = m.workingCopy.MergeFile(ctx, ancestor.ID, ours, theirs)
+		if isMerged = isMerged && fromAncestor.ID == file.ID; !isMerged {
+			file.File = ours
+		}
+	}
 	if isMerged || err != nil {
 		return isMerged, err
 	}
@@ -83,10 +96,62 @@ func (m sidecarMerge) mergeFile(ctx context.Context, file *carry.File) (isMerged
 	return isSuperseded, err
 }
 
+func (m sidecarMerge) findMergeBase(ctx context.Context, revision oid.ID) (_ oid.ID, err error) {
+	if _, isKnown := m.mergeBases[revision]; !isKnown {
+		m.mergeBases[revision], err = m.workingCopy.FindMergeBase(ctx, m.plan.parent, revision)
+	}
+	return m.mergeBases[revision], err
+}
+
+// findLinkedVersion returns a sidecar as baseRevision has it, if that is newer than the merge base, and otherwise ancestor.
+// Carries do not advance the merge base. isShared reports that both the parent and revision have had the result.
+func (m sidecarMerge) findLinkedVersion(
+	ctx context.Context, ancestor workcopy.File, baseRevision, revision oid.ID,
+) (_ workcopy.File, isShared bool, _ error) {
+	linked, err := m.workingCopy.LookUpFile(baseRevision, ancestor.Path)
+	if err != nil || linked.IsAbsent() || linked.ID == ancestor.ID {
+		return ancestor, true, err
+	}
+	mergeBase, sharingCount := m.mergeBases[revision], 0
+	if !mergeBase.IsZero() {
+		if isOlder, err := m.workingCopy.IsAncestor(ctx, baseRevision, mergeBase); err != nil || isOlder {
+			return ancestor, true, err
+		}
+	}
+	for _, side := range []oid.ID{m.plan.parent, revision} {
+		hadContent, err := m.workingCopy.HadContent(ctx, mergeBase, side, linked.Path, linked.ID)
+		if err != nil {
+			return linked, false, err
+		}
+		if hadContent {
+			sharingCount++
+		}
+	}
+	return linked, sharingCount == 2, nil
+}
+
+// isUnknownTo reports whether the history of revision lacks sidecar, a file of the parent.
+func (m sidecarMerge) isUnknownTo(ctx context.Context, revision oid.ID, sidecar workcopy.File) (bool, error) {
+	mergeBase, err := m.findMergeBase(ctx, revision)
+	if err != nil {
+		return false, err
+	}
+	ancestor, err := m.workingCopy.LookUpFile(mergeBase, sidecar.Path)
+	if err != nil || !ancestor.IsAbsent() {
+		return false, err
+	}
+	hadContent, err := m.workingCopy.HadContent(ctx, mergeBase, revision, sidecar.Path, sidecar.ID)
+	return !hadContent, err
+}
+
 // moveOrphanedSidecars appends the move of each mergeable GUID sidecar that files would leave at the old path of its
-// owner. The move's author has not pushed the sidecar's move, or the branch that had it is gone.
+// owner. The move's author has not pushed the sidecar's move, or the branch that had it is gone. It also
+// moves each sidecar that files delete only because that author never had it.
 func (m sidecarMerge) moveOrphanedSidecars(ctx context.Context, files []carry.File) ([]carry.File, error) {
-	isPlanned := m.plan.findKeys()
+	isPlanned, isDeleted := m.plan.findKeys(), map[filekey.Key]bool{}
+	for _, file := range files {
+		isDeleted[file.GetKey()] = file.IsMergeable && file.IsAbsent()
+	}
 	var orphans []workcopy.File
 	destinations := map[string]carry.File{}
 	for _, key := range slices.Sorted(maps.Keys(m.sources)) {
@@ -100,14 +165,21 @@ func (m sidecarMerge) moveOrphanedSidecars(ctx context.Context, files []carry.Fi
 		}
 		for _, sidecar := range sidecars {
 			newPath := destination.Path + path.Ext(sidecar.Path)
-			if isPlanned[filekey.FromPath(sidecar.Path)] || isPlanned[filekey.FromPath(newPath)] {
+			if isPlanned[filekey.FromPath(newPath)] {
 				continue
 			}
 			existing, err := m.workingCopy.LookUpFile(m.plan.parent, newPath)
 			if err != nil {
 				return nil, err
 			}
-			if existing.IsAbsent() && m.workingCopy.ReadGUID(ctx, sidecar) != "" {
+			isOrphan := m.workingCopy.ReadGUID(ctx, sidecar) != ""
+			if key := filekey.FromPath(sidecar.Path); isPlanned[key] {
+				if isOrphan, err = m.isUnknownTo(ctx, m.plan.revisions[source.Revision], sidecar); err != nil {
+					return nil, err
+				}
+				isOrphan = isOrphan && isDeleted[key]
+			}
+			if existing.IsAbsent() && isOrphan {
 				orphans, destinations[sidecar.Path] = append(orphans, sidecar), destination
 			}
 		}
@@ -132,7 +204,9 @@ func (m sidecarMerge) moveOrphanedSidecars(ctx context.Context, files []carry.Fi
 		deleted := created
 		created.Path = owner.Path + path.Ext(sidecar.Path)
 		deleted.File, deleted.PreviousID = workcopy.File{Path: sidecar.Path}, sidecar.ID
-		files = append(files, created, deleted)
+		if files = append(files, created); !isDeleted[deleted.GetKey()] {
+			files = append(files, deleted)
+		}
 		needs[owner.GetKey()] = append(needs[owner.GetKey()], created.GetKey(), deleted.GetKey())
 	}
 	for index, file := range files {

@@ -82,9 +82,11 @@ func (s *Session) buildMergeRequest(
 	request := api.MergeRequest{
 		Scope: shared.scope, Kind: api.MergeKindMerge, OldTip: formatID(s.workingCopy.SharedBase),
 		Base: formatID(merge.Base), Ours: formatID(merge.Ours), Theirs: formatID(merge.Theirs),
-		ConflictPaths: mapSlice(merge.Conflicts, api.EncodePath),
-		BaseRevision:  s.getBaseRevision(), SourceBranch: shared.sourceBranch,
+		BaseRevision: s.getBaseRevision(), SourceBranch: shared.sourceBranch,
 	}
+	// The server would decide a corrected sidecar from Base, which is what made Git's result wrong.
+	gitConflicts := slices.DeleteFunc(slices.Clone(merge.Conflicts), workcopy.MatchFiles(merge.Corrected))
+	request.ConflictPaths = mapSlice(gitConflicts, api.EncodePath)
 	if s.base == s.workingCopy.SharedBase {
 		request.LockBranch = s.workingCopy.Branch
 	}
@@ -163,7 +165,18 @@ func (s *Session) applyMergeReply(ctx context.Context, merge workcopy.Merge, rep
 	isDecided := workcopy.MatchFiles(slices.Concat(plan.correctedPaths, plan.stalePaths, plan.undecidedPaths))
 	plan.textConflicts = slices.DeleteFunc(slices.Clone(merge.Conflicts), isDecided)
 	plan.correctedPaths = append(plan.correctedPaths, slices.DeleteFunc(slices.Clone(merge.Corrected), isDecided)...)
-	plan.Tree, err = s.workingCopy.ReplaceInMerge(ctx, merge, files)
+	lostEdits, err := s.workingCopy.ListLostEdits(ctx, merge, mapSlice(reply.RenamedEdits, api.DecodePath), files)
+	if err != nil {
+		return plan, err
+	}
+	for _, file := range lostEdits {
+		if merge.IsCommitted { // Nobody can resolve a conflict in it, so it keeps the file at its old path.
+			plan.correctedPaths = append(plan.correctedPaths, file.Path)
+		} else {
+			plan.textConflicts = append(plan.textConflicts, file.Path)
+		}
+	}
+	plan.Tree, err = s.workingCopy.ReplaceInMerge(ctx, merge, append(files, lostEdits...))
 	if errors.Is(err, workcopy.ErrDirectoryClash) && len(merge.Conflicts) > 0 {
 		// A cherry-pick's plan covers only its own files, and not the directory that one of them meets.
 		plan.Tree, plan.undecidedPaths, err = merge.Tree, append(plan.undecidedPaths, merge.Conflicts...), nil

@@ -75,15 +75,8 @@ func (c *Copy) removeRenamedFiles(ctx context.Context, files []File, base, tip o
 	if err != nil || !slices.ContainsFunc(current, File.IsAbsent) {
 		return files, err
 	}
-	output, err := c.Git.Read(ctx, "diff-tree", "-r", "-z", "--name-status", "--find-renames", "--diff-filter=R", base.String(), tip.String())
-	isRenamed := map[string]bool{}
-	// Each record has a status, a source and a destination.
-	for record := range slices.Chunk(gitcli.SplitFields(output), 3) {
-		if len(record) == 3 {
-			isRenamed[record[1]] = true
-		}
-	}
-	return slices.DeleteFunc(files, func(file File) bool { return isRenamed[file.Path] }), err
+	destinations, err := c.findRenames(ctx, base, tip)
+	return slices.DeleteFunc(files, func(file File) bool { return destinations[file.Path] != "" }), err
 }
 
 // AddIncomingRevertConflicts adds a conflict to merge, a result of MergeLandedWork, for each

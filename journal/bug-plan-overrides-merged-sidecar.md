@@ -1,0 +1,11 @@
+# The plan replaced a correct merge of a sidecar
+
+**Found by** a model tester of the client.
+
+**Symptom.** After a criss-cross merge or a squash, a pushed revert of a setting came back without a conflict. In one variant the advice looped.
+
+**Cause.** To undo false renames, the plan merged every sidecar again from one merge base. That overrode Git's virtual base and the client's own corrections.
+
+**Fix.** No rename involves a path that the base and both sides have, so the plan leaves it alone. The client does not send the conflicts that it has added.
+
+**Tests.** `TestMergeKeepsTheRevertOfASidecarAfterACrissCrossMerge`, `TestRevertOfASquashedSidecarConflicts`.

@@ -1,0 +1,11 @@
+# A text edit was lost in a rename to a lockable path
+
+**Found by** a model tester of the client.
+
+**Symptom.** One user edited a text file, and another renamed it to a path that needs locks. The later submit or merge succeeded without the edit.
+
+**Cause.** Git applied the edit at the new path, and the plan reset that path to its chain's version. Nothing looked at the old path.
+
+**Fix.** The plan lists the mergeable files whose edit Git moved. If it also replaces the rename's destination, the client reports a conflict at the old path. A merge that Git has already committed keeps the file there.
+
+**Test.** `TestEditOfATextFileConflictsWithItsRenameToALockablePath`.

@@ -1,0 +1,239 @@
+package artist_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	harborGUID = "0123456789abcdef0123456789abcdef"
+	otherGUID  = "fedcba9876543210fedcba9876543210"
+)
+
+// formatSettings returns a sidecar whose last two lines are adjacent, so that changes of them conflict.
+func formatSettings(guid string, readable, maxSize int) string {
+	return fmt.Sprintf("guid: %s\n%sreadable: %d\nmaxSize: %d\n", guid, seededNotes+seededNotes, readable, maxSize)
+}
+
+func (a artist) writeSettings(readable, maxSize int) {
+	a.WriteFile(harborMeta, formatSettings(harborGUID, readable, maxSize))
+}
+
+func (a artist) submitSettings(readable, maxSize int) {
+	a.CommitFile(harborMeta, formatSettings(harborGUID, readable, maxSize))
+	a.runCausal("submit")
+}
+
+// joinWithSettings returns two users on main, where the harbor's head came with the settings 0 and 1024.
+func joinWithSettings(t *testing.T) (s *studio, alice, bob artist) {
+	s = newStudio(t)
+	alice = s.join("alice", "a")
+	alice.writeSettings(0, 1024)
+	alice.edit(harbor, "harbor v1")
+	return s, alice, s.joinWithClone("bob", "b")
+}
+
+// resolveSettings writes the settings into the conflict that refusal reports, and runs its advice.
+func (s *studio) resolveSettings(user artist, refusal string, readable, maxSize int) {
+	s.t.Helper()
+	require.Contains(s.t, refusal, "text files have conflicts: "+harborMeta)
+	user.writeSettings(readable, maxSize)
+	user.runCure(refusal)
+	branch := user.RunGit("branch", "--show-current")
+	s.expectPushed(branch, harborMeta, formatSettings(harborGUID, readable, maxSize))
+}
+
+func TestRevertOfASidecarConflictsWithAnAdjacentChange(t *testing.T) {
+	t.Parallel()
+	for name, row := range map[string]struct{ pushed, local [2]int }{
+		"the revert is local":  {[2]int{1, 512}, [2]int{0, 1024}},
+		"the revert is pushed": {[2]int{0, 1024}, [2]int{1, 512}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob := joinWithSettings(t)
+			alice.submitSettings(1, 1024)
+			bob.RunGit("pull")
+			alice.submitSettings(row.pushed[0], row.pushed[1])
+			bob.writeSettings(row.local[0], row.local[1])
+
+			bob.expectRefusal(exitLocalEdits, "submit", "-m", "Change the settings")
+
+			s.resolveSettings(bob, bob.expectRefusal(exitLocalEdits, "merge"), 0, 512)
+		})
+	}
+}
+
+func TestSidecarOfAnAssetWithoutEditsConflicts(t *testing.T) {
+	s := newStudio(t)
+	alice := s.join("alice", "a")
+	alice.submitSettings(0, 1024)
+	bob := s.joinWithClone("bob", "b")
+	alice.submitSettings(1, 512)
+	bob.writeSettings(0, 4096)
+
+	bob.expectRefusal(exitLocalEdits, "submit", "-m", "Change the size")
+
+	s.resolveSettings(bob, bob.expectRefusal(exitLocalEdits, "merge"), 1, 4096)
+}
+
+func TestMergeConflictsAtASidecarThatACarryDidNotTake(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	bob.submitSettings(0, 512)
+	alice.RunGit("switch", "-c", "props")
+	alice.writeSettings(1, 4096)
+	alice.edit(harbor, "harbor v2")
+	bob.edit(harbor, "harbor v3")
+
+	s.resolveSettings(bob, bob.expectRefusal(exitLocalEdits, "merge", "props"), 1, 512)
+}
+
+func TestMergeKeepsTheRevertOfASidecarAfterACrissCrossMerge(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.submitSettings(1, 1024)
+	// The newer of two merge bases is the one that a plan names.
+	laterBob := bob.withEnvironment("GIT_COMMITTER_DATE=@4102444800 +0000")
+	laterBob.CommitFile(notes, "bob's notes\n")
+	bob.runCausal("submit")
+	bob.runCausal("merge", "props")
+	alice.runCure(alice.runCausal("merge", "main"))
+	bob.runCausal("submit")
+	alice.submitSettings(0, 1024)
+	alice.edit(harbor, "harbor v2")
+
+	bob.runCure(bob.runCausal("merge", "props"))
+
+	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 0, 1024))
+}
+
+func TestRevertOfASquashedSidecarConflicts(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.submitSettings(1, 1024)
+	bob.runCure(bob.runCausal("merge", "--squash", "props"))
+	bob.submitSettings(0, 1024)
+	bob.edit(harbor, "harbor v2")
+
+	s.resolveSettings(alice, alice.expectRefusal(exitLocalEdits, "merge", "main"), 0, 1024)
+}
+
+func TestSubmitStopsAtAnEditOfTheSidecarOfADeletedAsset(t *testing.T) {
+	t.Parallel()
+	const hero = "Props/Hero.umap"
+	for name, hasSimilarSidecar := range map[string]bool{"alone": false, "beside a similar sidecar": true} {
+		t.Run(name, func(t *testing.T) {
+			s, alice, bob := joinWithSettings(t)
+			alice.runCausal("lock", harbor)
+			alice.RunGit("rm", "--quiet", harbor, harborMeta)
+			alice.runCausal("submit", "-m", "Delete the harbor")
+			heroSettings := "guid: " + otherGUID + "\n"
+			if hasSimilarSidecar {
+				heroSettings = formatSettings(otherGUID, 0, 1024)
+			}
+			alice.WriteFile(hero, "hero")
+			alice.WriteFile(hero+".meta", heroSettings)
+			alice.runCausal("submit", "-m", "Add the hero")
+			bob.writeSettings(0, 32)
+
+			refusal := bob.expectRefusal(exitLocalEdits, "submit", "-m", "Shrink the harbor")
+
+			require.Contains(t, refusal, harborMeta)
+			edit := bob.GetRevision("HEAD")
+			bob.runCure(bob.runCure(refusal))
+			bob.expectAbsent(harborMeta)
+			s.expectPushed("main", hero+".meta", heroSettings)
+			bob.RunGit("merge-base", "--is-ancestor", edit, s.getTip("main"))
+		})
+	}
+}
+
+func TestCarryTakesTheRevertOfASidecarThatWasCarriedTheOtherWay(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.writeSettings(1, 1024)
+	alice.edit(harbor, "harbor v2")
+	bob.runCausal("lock", "--sync", harbor)
+	bob.writeSettings(0, 1024)
+	bob.edit(harbor, "harbor v3")
+
+	alice.edit(harbor, "harbor v4")
+	bob.edit(harbor, "harbor v5")
+
+	s.expectPushed("props", harborMeta, formatSettings(harborGUID, 0, 1024))
+	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 0, 1024))
+}
+
+func TestCarryKeepsAGUIDThatOnlyItsBranchChanged(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.writeSettings(0, 512)
+	alice.edit(harbor, "harbor v2")
+	bob.WriteFile(harborMeta, formatSettings(otherGUID, 0, 1024))
+	bob.runCausal("submit", "-m", "Change the GUID")
+
+	bob.edit(harbor, "harbor v3")
+
+	s.expectPushed("main", harborMeta, formatSettings(otherGUID, 0, 512))
+}
+
+func TestCarryOfAMoveTakesAlongASidecarThatItsAuthorNeverHad(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	alice.RunGit("switch", "-c", "props")
+	alice.submitMove(docks, pier)
+	bob.WriteFile(docks+".json", "bob's work\n")
+	bob.runCausal("submit", "-m", "Describe the docks")
+
+	bob.runCausal("lock", "--take", docks)
+	bob.WriteFile(pier, "docks v1")
+	bob.runCausal("submit", "-m", "Edit the pier")
+
+	s.expectPushed("main", pier+".json", "bob's work\n")
+	bob.expectAbsent(docks + ".json")
+}
+
+func TestPartialSyncDoesNotUndoALaterRevertOfTheSidecar(t *testing.T) {
+	s, alice, bob := joinWithSettings(t)
+	bob.WriteFile(notes, strings.Replace(seededNotes, "one", "bob", 1))
+	alice.writeSettings(1, 1024)
+	alice.edit(harbor, "harbor v2")
+	alice.CommitFile(notes, strings.Replace(seededNotes, "seven", "alice", 1))
+	alice.submitSettings(0, 1024)
+
+	bob.runCausal("lock", "--sync", harbor)
+	bob.WriteFile(harbor, "harbor v3")
+	bob.runCausal("submit", "-m", "Edit the harbor")
+
+	s.expectPushed("main", harbor, "harbor v3")
+	s.expectPushed("main", harborMeta, formatSettings(harborGUID, 0, 1024))
+}
+
+func TestEditOfATextFileConflictsWithItsRenameToALockablePath(t *testing.T) {
+	t.Parallel()
+	const level = "Maps/Level.unity"
+	editedNotes := strings.Replace(seededNotes, "one", "edited", 1)
+	edit := func(user artist) { user.WriteFile(notes, editedNotes) }
+	rename := func(user artist) { user.RunGit("mv", notes, level) }
+	for name, changes := range map[string][2]func(artist){"the edit is local": {rename, edit}, "the rename is local": {edit, rename}} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			alice := s.join("alice", "a")
+			alice.CommitFile("Maps/.gitattributes", "*.unity lockable\n")
+			alice.runCausal("submit")
+			bob := s.joinWithClone("bob", "b")
+			changes[0](alice)
+			alice.runCausal("submit", "-m", "Change the notes first")
+			changes[1](bob)
+
+			bob.expectRefusal(exitLocalEdits, "submit", "-m", "Change the notes")
+
+			refusal := bob.expectRefusal(exitLocalEdits, "merge")
+			require.Contains(t, refusal, "text files have conflicts: "+notes)
+			bob.runCure(refusal)
+			s.expectPushed("main", notes, editedNotes)
+			s.expectPushed("main", level, seededNotes)
+		})
+	}
+}
