@@ -55,13 +55,18 @@ func (p *mergePlanner) buildPlan() (MergePlan, error) {
 			plan.Files = append(plan.Files, PlannedFile{file.path, file.target.commit})
 		}
 	}
+	plan.CarriedRevisions, plan.RenamedEdits = revisions.values, p.listRenamedEdits(&listed)
+	return plan, nil
+}
+
+// listRenamedEdits omits the files in listed, which the plan decides.
+func (p *mergePlanner) listRenamedEdits(listed *orderedSet[filekey.Key]) (paths []string) {
 	for _, key := range p.keys.values {
 		if file := p.files[key]; p.isRenamedEdit(file) && !listed.contains(key) {
-			plan.RenamedEdits = append(plan.RenamedEdits, file.path)
+			paths = append(paths, file.path)
 		}
 	}
-	plan.CarriedRevisions = revisions.values
-	return plan, nil
+	return paths
 }
 
 // isRenamedEdit reports a mergeable file that one side has edited and the other removed, without a conflict.

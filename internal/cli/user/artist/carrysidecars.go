@@ -130,8 +130,18 @@ func (m sidecarMerge) findLinkedVersion(
 	return linked, sharingCount == 2, nil
 }
 
-// isUnknownTo reports whether the history of revision lacks sidecar, a file of the parent.
-func (m sidecarMerge) isUnknownTo(ctx context.Context, revision oid.ID, sidecar workcopy.File) (bool, error) {
+// isOrphan reports whether sidecar, a file of the parent, must follow the move that revision made to newPath.
+// If the carry deletes it, that holds only if the history of revision lacks it.
+func (m sidecarMerge) isOrphan(
+	ctx context.Context, sidecar workcopy.File, newPath string, revision oid.ID, isDeleted bool,
+) (bool, error) {
+	existing, err := m.workingCopy.LookUpFile(m.plan.parent, newPath)
+	if err != nil || !existing.IsAbsent() {
+		return false, err
+	}
+	if !isDeleted {
+		return m.workingCopy.ReadGUID(ctx, sidecar) != "", nil
+	}
 	mergeBase, err := m.findMergeBase(ctx, revision)
 	if err != nil {
 		return false, err
@@ -164,22 +174,15 @@ func (m sidecarMerge) moveOrphanedSidecars(ctx context.Context, files []carry.Fi
 			return nil, err
 		}
 		for _, sidecar := range sidecars {
-			newPath := destination.Path + path.Ext(sidecar.Path)
-			if isPlanned[filekey.FromPath(newPath)] {
+			key, newPath := filekey.FromPath(sidecar.Path), destination.Path+path.Ext(sidecar.Path)
+			if isPlanned[filekey.FromPath(newPath)] || (isPlanned[key] && !isDeleted[key]) {
 				continue
 			}
-			existing, err := m.workingCopy.LookUpFile(m.plan.parent, newPath)
+			isOrphan, err := m.isOrphan(ctx, sidecar, newPath, m.plan.revisions[source.Revision], isDeleted[key])
 			if err != nil {
 				return nil, err
 			}
-			isOrphan := m.workingCopy.ReadGUID(ctx, sidecar) != ""
-			if key := filekey.FromPath(sidecar.Path); isPlanned[key] {
-				if isOrphan, err = m.isUnknownTo(ctx, m.plan.revisions[source.Revision], sidecar); err != nil {
-					return nil, err
-				}
-				isOrphan = isOrphan && isDeleted[key]
-			}
-			if existing.IsAbsent() && isOrphan {
+			if isOrphan {
 				orphans, destinations[sidecar.Path] = append(orphans, sidecar), destination
 			}
 		}
