@@ -13,6 +13,7 @@
 **Second bug.** It still did if the squashed branch was deleted too. For a held lock of a deleted branch, the check now reads the
 records of that branch's carries: `TestSquashedCarryOfADeletedBranchIsRefusedAfterAnotherCarry`.
 
-**Rejected.** Reading every record would question each restore of a version that was once carried. So the check ends with the lock.
+**Rejected.** Reading every record would question each restore of a version that was once carried. So the check ends with the lock:
+`TestKnownIssueSquashedCarryOfADeletedBranchIsPublishedAfterAStockUnlock`.
 
 **Test.** `TestUneditedCarryReachesTheTrunkOnlyWithLand`, `TestSquashedCarryIsRefusedAfterAnotherCarry`.

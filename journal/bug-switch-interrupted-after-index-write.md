@@ -13,6 +13,9 @@ invalidate that cache. A squash, `cherry-pick --no-commit` and `reset --soft` ar
 
 A switch to an older commit that stops between two files leaves none missing or truncated. Two files with older versions now suffice.
 
+Interrupting a switch at each `unlink`, `rmdir`, `write`, `close`, `rename` and `wait4`, with `strace -e inject`, showed two more bugs. A changed mode
+was no leftover, and the advised `git restore` failed where a directory had replaced a file. Both are fixed.
+
 **Rejected.** Content alone would question each staged undo of the last commit. A marker from the hook dies with the same signal.
 
 **Cost.** One more question for a staged copy of all of another branch's changes beside another change, or two older versions that were put back unstaged.

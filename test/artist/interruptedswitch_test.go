@@ -86,3 +86,25 @@ func TestSubmitRefusesOlderVersionsWithoutAMissingOrTruncatedFile(t *testing.T) 
 
 	alice.expectChanges("?? other.txt")
 }
+
+func TestAdviceUndoesAnInterruptedSwitchThatChangedModesAndFileTypes(t *testing.T) {
+	t.Parallel()
+	for name, interruptSwitch := range map[string]func(artist){
+		"before the index": func(a artist) { a.killAfterIndexWrite("switch", "old"); a.RunGit("reset") },
+		"after the index":  func(a artist) { a.killAfterIndexWrite("switch", "old") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			alice := newStudio(t).joinWithClone("alice", "a")
+			alice.CommitFile("run.sh", "true\n")
+			alice.CommitFile("build/flags.txt", "flags\n")
+			alice.RunGit("branch", "old")
+			alice.Run("sh", "-c", "chmod +x run.sh && rm -r build && echo make >build && git add --all && git commit -m Build")
+			alice.RunGit("reset", "--hard", "HEAD")
+			interruptSwitch(alice)
+
+			alice.runCure(alice.expectRefusal(exitLocalEdits, "submit", "-m", "Nothing"))
+
+			alice.expectChanges()
+		})
+	}
+}

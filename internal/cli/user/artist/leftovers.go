@@ -2,6 +2,7 @@ package artist
 
 import (
 	"context"
+	"path"
 	"slices"
 
 	"al.essio.dev/pkg/shellescape"
@@ -58,6 +59,23 @@ func (s *Session) formatPathspecs(paths []string) string {
 	return "-- " + explain.QuotePathspecs(paths...)
 }
 
+// removeNestedPaths omits the paths below another one of paths, as when a file replaces a directory.
+// The outer pathspec covers them, and "git restore" fails for a pathspec that matches nothing afterwards.
+func removeNestedPaths(paths []string) []string {
+	isListed := make(map[string]bool, len(paths))
+	for _, listed := range paths {
+		isListed[listed] = true
+	}
+	return slices.DeleteFunc(slices.Clone(paths), func(listed string) bool {
+		for parent := path.Dir(listed); parent != "."; parent = path.Dir(parent) {
+			if isListed[parent] {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // describeUnchosenChanges returns the possible cause of changes, and both choices.
 func (s *Session) describeUnchosenChanges(changes []workcopy.Change) []string {
 	var untracked []string
@@ -67,7 +85,7 @@ func (s *Session) describeUnchosenChanges(changes []workcopy.Change) []string {
 		}
 	}
 	paths := mapSlice(changes, getChangedPath)
-	undoCommand := "git restore --staged --worktree " + s.formatPathspecs(paths)
+	undoCommand := "git restore --staged --worktree " + s.formatPathspecs(removeNestedPaths(paths))
 	if len(untracked) > 0 {
 		undoCommand = "git add --sparse " + s.formatPathspecs(untracked) + " && " + undoCommand
 	}

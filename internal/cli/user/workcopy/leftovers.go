@@ -160,7 +160,7 @@ func (c *Copy) listRefVersions(ctx context.Context, paths []string, walkOption s
 	var versions []File
 	var visit func(File) error
 	visit = func(entry File) error {
-		key := File{Path: entry.Path, ID: entry.ID}
+		key := File{Path: entry.Path, Mode: entry.Mode, ID: entry.ID}
 		if !isNeeded[entry.Path] || isSeen[key] {
 			return nil
 		}

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -46,7 +47,7 @@ func (c *Copy) listStagedLeftovers(ctx context.Context, changes []Change) ([]str
 			}
 		}
 	}
-	leftovers, err = c.removeResetFiles(ctx, leftovers)
+	leftovers, err = comparison.removeResetFiles(ctx, leftovers)
 	// A later save is the user's own, and the advice for a leftover would discard it.
 	isSaved := MatchFiles(listChangedPaths(changes, func(change Change) bool { return change.isUnstaged && c.IsOnDisk(change.Path) }))
 	return slices.DeleteFunc(listFilePaths(leftovers), isSaved), err
@@ -58,8 +59,9 @@ func (c *Copy) hasUncommittedOperation() bool {
 	return err == nil || c.GetAbortableOperation() != ""
 }
 
-// removeResetFiles removes from files the versions of ORIG_HEAD, if "git reset" has made the last move of HEAD.
-func (c *Copy) removeResetFiles(ctx context.Context, files []File) ([]File, error) {
+// removeResetFiles removes from files those that "git reset --soft" has left staged, if a reset has made the last move of HEAD.
+func (s stagedComparison) removeResetFiles(ctx context.Context, files []File) ([]File, error) {
+	c := s.workingCopy
 	if len(files) == 0 {
 		return nil, nil
 	}
@@ -71,9 +73,15 @@ func (c *Copy) removeResetFiles(ctx context.Context, files []File) ([]File, erro
 	if err != nil || previousHead.IsZero() {
 		return files, err
 	}
-	previous, err := c.LookUpFiles(previousHead, listFilePaths(files))
-	previousByPath := indexByPath(previous)
-	return slices.DeleteFunc(files, func(file File) bool { return previousByPath[file.Path].ID == file.ID }), err
+	headTree, headError := c.GetTreeID(c.Head)
+	previousTree, previousError := c.GetTreeID(previousHead)
+	if err := cmp.Or(headError, previousError); err != nil {
+		return nil, err
+	}
+	var match stagedMatch
+	isCovered, err := s.compareEntries(File{Mode: object.ModeTree, ID: headTree}, File{Mode: object.ModeTree, ID: previousTree}, &match)
+	isReset := indexByPath(match.files)
+	return slices.DeleteFunc(files, func(file File) bool { return isCovered && isReset[file.Path] == file }), err
 }
 
 // stagedComparison compares the staged changes with the differences between HEAD and other trees.
