@@ -19,6 +19,8 @@ const (
 	PushOptionVersion = "version"
 	// PushOptionScope, as "scope=NAME", puts new branches in that scope.
 	PushOptionScope = "scope"
+	// PushOptionParentScope, as "parent-scope=NAME", replaces the registration of a new branch, which needs a majority.
+	PushOptionParentScope = "parent-scope"
 )
 
 // QuotaPrefix begins the refusal of an upload past the user's quota. Git LFS prints only a refusal's message.

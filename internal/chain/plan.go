@@ -32,6 +32,8 @@ type Push struct {
 type BranchUpdate struct {
 	Branch string
 	NewTip oid.ID
+	// ParentScope, unless it is empty, is the scope of a new branch whose fork point it has. A name pattern outranks it.
+	ParentScope string
 }
 
 // Plan holds the writes of an accepted push and the files that it depends on.

@@ -32,7 +32,7 @@ func ValidateScopeName(name string) error {
 // oid.Zero. The scope may not exist yet.
 func (r Rules) ChooseScope(branch string, tip oid.ID, requestedScope string) (string, error) {
 	e := newEvaluation(r, Push{Scope: requestedScope})
-	plan, err := e.resolveBranch(BranchUpdate{branch, tip})
+	plan, err := e.resolveBranch(BranchUpdate{Branch: branch, NewTip: tip})
 	if err != nil || plan.Scope != "" {
 		return plan.Scope, err
 	}
@@ -67,6 +67,10 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 			return plan, err
 		}
 	}
+	joinsParent, err := e.joinsParentScope(update)
+	if err != nil {
+		return plan, err
+	}
 	switch {
 	case update.Branch == DefaultBranch:
 		plan.Scope = DefaultScope
@@ -74,6 +78,8 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		plan.Scope = trunkScope
 	case e.push.Scope != "":
 		plan.Scope = e.push.Scope
+	case joinsParent:
+		plan.Scope = update.ParentScope
 	case isRegistered:
 		plan.Scope = branch.Scope
 	default:
@@ -85,6 +91,25 @@ func (e *evaluation) resolveBranch(update BranchUpdate) (BranchPlan, error) {
 		return plan, newRefusal(Violation{Cause: CauseInvalidScope, Branch: update.Branch, Scope: plan.Scope, Detail: err.Error()})
 	}
 	return plan, nil
+}
+
+// joinsParentScope reports whether update.ParentScope applies to the branch that update creates.
+func (e *evaluation) joinsParentScope(update BranchUpdate) (bool, error) {
+	if update.ParentScope == "" || update.NewTip.IsZero() {
+		return false, nil
+	}
+	if patternScope, err := e.matchScopePattern(update.Branch); err != nil || patternScope != "" {
+		return false, err
+	}
+	scope, exists, err := e.getScope(update.ParentScope)
+	if err != nil || !exists {
+		return false, err
+	}
+	forkPoint, err := e.findFirstParentAncestor(update.NewTip, e.isAccepted)
+	if err != nil || forkPoint.IsZero() {
+		return false, err
+	}
+	return e.isInScope(forkPoint, scope)
 }
 
 // matchScopePattern returns the scope that a name pattern gives branch, or "".

@@ -39,6 +39,8 @@ type pushOptions struct {
 	unlock    bool
 	overwrite bool
 	isBulk    bool
+	// parentScope is the argument of api.PushOptionParentScope.
+	parentScope string
 	// reportsVersion is api.PushOptionVersion.
 	reportsVersion bool
 	// isServerRetry marks a submit that this replica repeats, because the leader did not answer.
@@ -64,6 +66,8 @@ func parsePushOptions(values []string) (pushOptions, error) {
 			options.isBulk = true
 		case name == api.PushOptionScope && argument != "":
 			options.scope = argument
+		case name == api.PushOptionParentScope && argument != "":
+			options.parentScope = argument
 		case name == api.PushOptionImport && (argument == "" || argument == api.ImportDryRun || argument == api.ImportAllowMissingLFS):
 			options.isImport = true
 			options.isDryRun = options.isDryRun || argument == api.ImportDryRun

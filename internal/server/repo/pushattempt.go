@@ -32,6 +32,8 @@ type pushAttempt struct {
 	// submittedCommits, submittedParents and authorships are set for a provisional submit. See pushjournal.Update.
 	submittedCommits, submittedParents []oid.ID
 	authorships                        [][]byte
+	// journaledScopes is set for a replay. It has pushjournal.Update.NewBranchScope by ref name.
+	journaledScopes map[string]string
 	// originals maps the commits that the server rebuilt for a submit to those that the pusher has.
 	originals map[oid.ID]oid.ID
 	// findRebaseSource implements chain.Push.FindRebaseSource. It is nil unless originals has commits.
@@ -166,7 +168,10 @@ func (p *pushAttempt) planBranches(objects *history, rules chain.Rules, commands
 		if err := objects.checkBranchTip(command); err != nil {
 			return nil, err
 		}
-		push.Updates = append(push.Updates, chain.BranchUpdate{Branch: state.GetBranchName(command.Ref), NewTip: command.New})
+		push.Updates = append(push.Updates, chain.BranchUpdate{
+			Branch: state.GetBranchName(command.Ref), NewTip: command.New,
+			ParentScope: cmp.Or(p.journaledScopes[command.Ref], p.options.parentScope),
+		})
 	}
 	if len(push.Updates) == 0 {
 		return &chain.Plan{}, nil

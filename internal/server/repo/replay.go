@@ -106,7 +106,9 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 		return nil, err
 	}
 	attempt := &pushAttempt{options: pushOptions{scope: entry.Scope}, incoming: workspace, isServerMade: true}
+	attempt.journaledScopes = map[string]string{}
 	for index, update := range entry.Updates {
+		attempt.journaledScopes[string(update.Ref)] = update.NewBranchScope
 		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
 		newTip, isCopy, err := objects.buildReplayedTip(update, ref.Tip, workspace)
 		if err == nil {

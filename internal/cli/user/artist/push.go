@@ -128,6 +128,9 @@ func (s *Session) pushToBranch(ctx context.Context, branch api.Branch, request w
 	request.Ref = api.SubmitRefPrefix + branch.Name
 	if branch.Tip == "" {
 		request.Ref = api.BranchRefPrefix + branch.Name
+		if s.parentScope != "" {
+			request.Options = append(slices.Clip(request.Options), api.PushOptionParentScope+"="+s.parentScope)
+		}
 		if err := s.refuseLostScope(ctx, branch); err != nil {
 			return oid.Zero, err
 		}

@@ -19,9 +19,12 @@ func (s *Session) refuseNameCollision(ctx context.Context, pushed api.Branch) er
 		return err
 	}
 	name, remoteName := pushed.Name, s.workingCopy.Remote
+	summary := "The server has another branch named " + explain.FormatName(name)
+	if pushed.Scope != "" {
+		summary += ", in scope " + explain.FormatName(pushed.Scope)
+	}
 	return refuse(CodeUsage,
-		"The server has another branch named "+explain.FormatName(name)+", in scope "+explain.FormatName(pushed.Scope)+
-			". Yours was not created from it. Choose, then repeat the command.",
+		summary+". Yours was not created from it. Choose, then repeat the command.",
 		"Give yours another name:  "+shellescape.QuoteCommand([]string{"git", "branch", "--move", name + "-" + s.credentials.GetAccountName()}),
 		"Or let your next submit add your branch's commits to that one:  "+shellescape.QuoteCommand([]string{"git", "fetch", remoteName, name})+
 			" && "+shellescape.QuoteCommand([]string{"git", "branch", "--set-upstream-to=" + remoteName + "/" + name}))

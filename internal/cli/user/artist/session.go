@@ -45,6 +45,8 @@ type Session struct {
 	gitReplicaURL string
 	// base is the newest pushed ancestor of HEAD, or zero.
 	base oid.ID
+	// parentScope is set if a submit could not register its new branch. It is the argument of api.PushOptionParentScope.
+	parentScope string
 	// uploadedCommit is the last commit whose LFS objects were uploaded.
 	uploadedCommit oid.ID
 	// pushRelease is what the last push with api.PushOptionUnlock has released.

@@ -291,8 +291,12 @@ func (s *Session) pushSubmission(
 // registerBranchForSubmit is registerBranch, except that it returns only the name of a branch that it cannot register.
 func (s *Session) registerBranchForSubmit(ctx context.Context) (api.Branch, error) {
 	branch, err := s.registerBranch(ctx)
+	if api.GetCode(err) == api.CodeNoQuorum {
+		s.parentScope, err = s.findParentScope(ctx)
+		return api.Branch{Name: s.workingCopy.Branch}, err
+	}
 	// The first branch of a repository or of a scope can only be created by a push.
-	if code := api.GetCode(err); code == api.CodeUnknownBranch || code == api.CodeNoQuorum || (code == api.CodeInvalid && s.base.IsZero()) {
+	if code := api.GetCode(err); code == api.CodeUnknownBranch || (code == api.CodeInvalid && s.base.IsZero()) {
 		return api.Branch{Name: s.workingCopy.Branch}, nil
 	}
 	return branch, err
@@ -355,7 +359,7 @@ func (s *Session) landCommit(
 		if attempt == maxAttempts || (api.GetCode(failure) != api.CodeRefMoved && !isOffline(failure) && !mayBeMisbuilt) {
 			return revision, failure
 		}
-		current, isStale, err := s.server.GetBranch(ctx, branch.Name)
+		current, isStale, err := s.getBranchAfterFailure(ctx, branch.Name, failure)
 		if err != nil {
 			return oid.Zero, failure
 		}
@@ -377,7 +381,7 @@ func (s *Session) landCommit(
 			return oid.Zero, err
 		case rebuilt == tip:
 			return tip, nil
-		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL:
+		case rebuilt == commit && s.server.GetReplicaURL() == replicaURL && (branch.Tip != "" || current.Tip == ""):
 			return oid.Zero, failure
 		}
 		branch, request.Commit, request.KnownTip = current, rebuilt, oid.Zero

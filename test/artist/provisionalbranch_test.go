@@ -1,0 +1,121 @@
+package artist_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"causal.example/causal/internal/storage/datadir"
+	"causal.example/causal/internal/testing/testcluster"
+)
+
+// cutOffOfficeC partitions replica c, and leaves users no other replica.
+func (s *studio) cutOffOfficeC(users ...artist) {
+	s.cluster.WaitForReplicas("a", "b", "c")
+	s.cluster.Partition("c")
+	s.cluster.WaitForQuorumLoss("c")
+	s.cluster.WaitForReplicas("a", "b")
+	for _, user := range users {
+		user.limitToReplica(s, "c")
+	}
+}
+
+func (s *studio) reconnectOfficeC() {
+	s.cluster.Heal()
+	s.cluster.WaitForReplicas("c")
+	testcluster.WaitUntil(s.t, "replica c has replayed its journal", func() bool {
+		entries, err := filepath.Glob(filepath.Join(s.cluster.GetReplica("c").DataDirectory, string(datadir.PartProvisional), "*"))
+		return err == nil && len(entries) == 0
+	})
+}
+
+func (s *studio) expectReleaseScope(branchName string) {
+	s.t.Helper()
+	branch, _, err := s.NewClient("admin", "c").GetBranch(s.t.Context(), branchName)
+	require.NoError(s.t, err)
+	require.Equal(s.t, "release", branch.Scope)
+}
+
+func TestBranchFirstSubmittedInACutOffOfficeJoinsItsParentsScope(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	bob := s.joinWithClone("bob", "c")
+	bob.Run("sh", "-c", "git switch -c release && git push -u -o scope=release origin release && git switch -c hotfix")
+	s.cutOffOfficeC(bob)
+	for _, branch := range []string{"hotfix", "hotfix2"} {
+		bob.CommitFile(branch+".txt", "fix\n")
+		require.Contains(t, bob.runCausal("submit"), "provisional")
+		bob.RunGit("switch", "-c", branch+"2")
+	}
+
+	s.reconnectOfficeC()
+
+	s.expectReleaseScope("hotfix")
+	s.expectReleaseScope("hotfix2")
+}
+
+func TestCutOffReplicaTakesNoSubmitOfABranchWhoseParentItLacks(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice, bob := s.Clone("alice", "a"), s.joinWithClone("bob", "c")
+	s.cutOffOfficeC(bob)
+	alice.RunGit("push", "-o", "scope=release", "origin", "HEAD:refs/heads/release")
+	bob.RunGit("fetch", alice.GetPath("."), "refs/remotes/origin/release:refs/remotes/origin/release")
+	bob.Run("sh", "-c", "git switch release && git switch -c hotfix")
+	bob.CommitFile("fix.txt", "fix\n")
+
+	bob.RunExpectingFailure("cannot tell the scope", "git", "causal", "submit")
+
+	s.reconnectOfficeC()
+	bob.runCausal("submit")
+	s.expectReleaseScope("hotfix")
+}
+
+func TestReplayKeepsTheScopeOfANewBranchWhoseForkPointMainHasMerged(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	alice := s.Clone("alice", "a")
+	alice.RunGit("switch", "-c", "release")
+	alice.CommitFile("version.txt", "1.0\n")
+	alice.RunGit("push", "-u", "-o", "scope=release", "origin", "release")
+	bob := s.Clone("bob", "c", "--branch", "release")
+	s.cutOffOfficeC()
+	for _, path := range []string{"first.txt", "second.txt"} {
+		bob.CommitFile(path, "fix\n")
+		require.Contains(t, bob.RunGit("push", "origin", "HEAD:refs/heads/hotfix"), "provisional")
+	}
+	alice.CommitFile("version.txt", "1.1\n")
+	alice.Run("sh", "-c", "git push && git switch main && git merge --no-ff --no-edit release && git push")
+
+	s.reconnectOfficeC()
+
+	s.expectReleaseScope("hotfix")
+	require.Contains(t, bob.RunGit("ls-remote", "origin", "hotfix"), bob.GetRevision("HEAD"))
+}
+
+func TestTwoUsersSubmitToABranchThatWasCreatedInTheirCutOffOffice(t *testing.T) {
+	t.Parallel()
+	s := seedStudio(t, testcluster.Start(t, testcluster.Options{ProxyAllLinks: true}))
+	bob, carol, alice := s.joinWithClone("bob", "c"), s.joinWithClone("carol", "c"), s.joinWithClone("alice", "c")
+	s.cutOffOfficeC(alice, bob, carol)
+	bob.RunGit("switch", "-c", "shared")
+	bob.CommitFile("bob.txt", "first\n")
+	bob.runCausal("submit")
+	carol.Run("sh", "-c", "git fetch && git switch shared")
+	carol.CommitFile("carol.txt", "carol\n")
+	carol.runCausal("submit")
+	alice.RunGit("switch", "-c", "shared")
+	alice.CommitFile("alice.txt", "alice\n")
+
+	bob.runCausal("submit")
+	bob.CommitFile("bob.txt", "second\n")
+	bob.runCausal("submit")
+	alice.RunExpectingFailure("another branch named shared", "git", "causal", "submit")
+
+	s.reconnectOfficeC()
+	bob.RunGit("fetch")
+	require.Equal(t, "second", bob.RunGit("show", "origin/shared:bob.txt"))
+	require.Equal(t, "carol", bob.RunGit("show", "origin/shared:carol.txt"))
+	require.NotContains(t, bob.RunGit("ls-tree", "origin/shared"), "alice.txt")
+}
