@@ -57,6 +57,9 @@ func TestStockClientsUseTLSAndTheCertificateReloads(t *testing.T) {
 	cluster.ShellEnvironment = []string{"GIT_SSL_CAINFO=" + files.GetPath("trusted.crt")}
 	w := startWorkload(t, cluster, "a")
 	w.requireIntact("b")
+	admin := newAdminShell(t, cluster, "a")
+	admin.Environment = append(admin.Environment, "SSL_CERT_FILE="+files.GetPath("trusted.crt"))
+	admin.Run("env", "-u", "GIT_SSL_CAINFO", "causald", "import", cluster.NewRepository().Name, w.alice.Directory)
 
 	replica := cluster.GetReplica("b")
 	getServedName := func() string {

@@ -148,6 +148,10 @@ func pushRefs(ctx context.Context, url string, refspecs []string, options Option
 		arguments = append(arguments, "-o", api.PushOptionImportScopes+"="+strings.Join(assignments, " "))
 	}
 	git := gitcli.Runner{}.WithEnvironment("GIT_TERMINAL_PROMPT=0").WithBasicAuthorization(url, options.Server.User, options.Server.Token)
+	// Go's TLS client reads SSL_CERT_FILE, and a Git with GnuTLS does not.
+	if path := os.Getenv("SSL_CERT_FILE"); path != "" && os.Getenv("GIT_SSL_CAINFO") == "" {
+		git = git.WithEnvironment("GIT_SSL_CAINFO=" + path)
+	}
 	command := git.NewCommand(append(append(arguments, "--", url), refspecs...)...)
 	var refStatuses bytes.Buffer
 	command.Stdout = &refStatuses
