@@ -111,11 +111,14 @@ func TestResendReportsNoCommitThatAnotherUserHasResent(t *testing.T) {
 
 func TestAlternatingResendsRestoreMutuallyDependentCommits(t *testing.T) {
 	t.Parallel()
-	for name, firstLines := range map[string][2]string{"reverts": {"first", "alice"}, "conflicts": {"bob", "alice again"}} {
+	for name, firstLines := range map[string][2]string{"reverts": {"first", "alice"}, "conflicts": {"bob", "alice again"}, "merges": {"bob", "alice again"}} {
 		t.Run(name, func(t *testing.T) {
 			s, alice, bob, restore := startStudioWithLostEdit(t)
 			for index, author := range []artist{bob, alice} {
-				author.RunGit("pull")
+				if name == "merges" {
+					author.CommitFile(firstLines[index]+".txt", "unrelated\n")
+				}
+				author.RunGit("pull", "--no-edit")
 				author.CommitFile(notes, formatNotes(firstLines[index], "last"))
 				author.RunGit("commit", "--amend", "-m", "Set the first line to "+firstLines[index])
 				author.RunGit("push")
@@ -159,6 +162,7 @@ func TestResendOfARevertKeepsAnEqualEditThatWasResentFirst(t *testing.T) {
 
 			refusal := alice.expectRefusal(exitLocalEdits, "resend")
 
+			require.Contains(t, refusal, "Check which version should stay")
 			require.Equal(t, tip, s.getTip("main"))
 			alice.resolveNotesAndSubmit(refusal, expected)
 			s.expectPushed("main", notes, expected)

@@ -188,6 +188,48 @@ func (c *refCheck) findPushedCommits(candidates []workcopy.KeptRef) {
 	}
 }
 
+// listLandedCommits returns the missing commits of other users that reached branch by a push of this clone. Their authors
+// resend them only to their own branches. Unless isTrunk, it leaves out the default branch's, which the next merge brings.
+func (c *refCheck) listLandedCommits(branch string, isTrunk bool) (landed []oid.ID) {
+	isExcluded := map[oid.ID]bool{}
+	if !isTrunk {
+		for _, commit := range c.visitMissingAncestors(api.DefaultBranch, c.trackingTips[api.DefaultBranch], map[branchCommit]bool{}) {
+			isExcluded[commit.ID] = true
+		}
+	}
+	isVisited := map[branchCommit]bool{}
+	visit := func(tip oid.ID, isPushed bool) {
+		for _, commit := range c.visitMissingAncestors(branch, tip, isVisited) {
+			if isPushed && !isExcluded[commit.ID] && commit.CommitterEmail != c.ownEmail {
+				landed = append(landed, commit.ID)
+			}
+		}
+	}
+	for _, update := range slices.Backward(c.reflogs[branch]) {
+		// The server has rebuilt a recorded push that the clone then fetched. In its merge, the first parent is the branch.
+		parents := c.missingCommits[c.getCommitKey(branch, update.Tip)].Parents
+		if !update.IsPush && len(parents) == 2 && slices.Contains(c.pushedTips[branch], update.Tip) {
+			visit(parents[0], false)
+			visit(parents[1], true)
+		}
+		visit(update.Tip, update.IsPush)
+	}
+	return landed
+}
+
+// claimStoredLandings makes each landed commit the user's own once another branch has it again.
+func (c *refCheck) claimStoredLandings(ctx context.Context) error {
+	landed := slices.Concat(slices.Collect(maps.Values(c.record.LandedCommits))...)
+	queries := mapSlice(landed, func(commit oid.ID) api.BranchRevision { return api.BranchRevision{Revision: commit.String()} })
+	isMissing, err := findMissingRevisions(ctx, c.server, queries)
+	for index, query := range queries {
+		if !isMissing[query] {
+			c.record.LostCommits = append(c.record.LostCommits, landed[index])
+		}
+	}
+	return err
+}
+
 func getCommitID(commit workcopy.CommitSummary) oid.ID { return commit.ID }
 
 // markLostUpdates stores what the check after a restore has found, before the reflogs are cleared.
@@ -202,6 +244,10 @@ func (c *refCheck) markLostUpdates(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	scopes, isStale, err := c.server.ListScopes(ctx)
+	if err := requireCurrent(isStale, err); err != nil {
+		return err
+	}
 	return c.store.UpdatePushRecord(func(record *lockview.PushRecord) {
 		record.Updates = slices.Concat(c.forcedUpdates, record.Updates)
 		for index, query := range buildUpdateQueries(record.Updates) {
@@ -211,6 +257,16 @@ func (c *refCheck) markLostUpdates(ctx context.Context) error {
 				c.isMissingTip[branchCommit{strings.TrimPrefix(update.Ref, api.BranchRefPrefix), update.NewTip}]
 		}
 		record.LostCommits = slices.AppendSeq(record.LostCommits, maps.Keys(c.isPushedCommit))
+		for branch := range c.pushedTips {
+			isTrunk := slices.ContainsFunc(scopes.Scopes, func(scope api.Scope) bool { return scope.Trunk == branch }) ||
+				record.FindLastUpdate(api.BranchRefPrefix+branch).CreatesScope
+			if landed := c.listLandedCommits(branch, isTrunk); len(landed) > 0 {
+				if record.LandedCommits == nil {
+					record.LandedCommits = map[string][]oid.ID{}
+				}
+				record.LandedCommits[branch] = append(record.LandedCommits[branch], landed...)
+			}
+		}
 		c.record = *record
 	})
 }

@@ -88,6 +88,9 @@ func (c *refCheck) run(
 			return nil, err
 		}
 	}
+	if err := c.claimStoredLandings(ctx); err != nil {
+		return nil, err
+	}
 	missing = c.selectWork(c.listNewestTips(slices.DeleteFunc(slices.Clone(candidates), func(ref workcopy.KeptRef) bool {
 		return isSuperseded[branchCommit{ref.Branch, ref.Commit}] && !slices.Contains(kept, ref)
 	})))

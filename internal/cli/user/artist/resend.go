@@ -139,10 +139,10 @@ func (r *resender) resendAll(ctx context.Context, missing []missingWork) error {
 	maps.DeleteFunc(r.hasUnsentWork, func(ref string, _ bool) bool { return isDeferred[ref] })
 	clear(r.replacements)
 	firstError = cmp.Or(firstError, r.repeatUpdates(ctx, func(ref string) bool { return !r.hasUnsentWork[ref] }))
-	if firstError != nil || len(r.record.LostCommits) == 0 {
+	if firstError != nil || len(r.record.LostCommits)+len(r.record.LandedCommits) == 0 {
 		return firstError
 	}
-	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) { record.LostCommits = nil })
+	return r.store.UpdatePushRecord(func(record *lockview.PushRecord) { record.LostCommits, record.LandedCommits = nil, nil })
 }
 
 func (r *resender) resendWork(ctx context.Context, work missingWork) error {
@@ -200,6 +200,12 @@ func (r *resender) sendWork(
 	if !r.options.IncludesOthers && !r.options.Discards {
 		result.pendingCommits = omitted
 	}
+	if landed := r.selectLandedCommits(work.Branch, result.pendingCommits); err == nil && len(landed) > 0 {
+		if pending == nil {
+			err = r.pushIndependentPrefix(ctx, branch, tip, work, sent, omitted)
+		}
+		return result, branch, tip, cmp.Or(err, refuseMissingLanding(work, landed))
+	}
 	isRefMissing := len(work.commits) == 0 || (branch.Tip == "" && len(omitted) == 0)
 	if err != nil || r.options.Discards || (len(sent) == 0 && !isRefMissing) {
 		return result, branch, tip, err
@@ -221,6 +227,9 @@ func (r *resender) selectResentCommits(
 	if err := work.classifyCommits(ctx, r.workingCopy, tip); err != nil {
 		return nil, nil, err
 	}
+	if err := r.prefetchLandedBlobs(ctx, work); err != nil {
+		return nil, nil, err
+	}
 	isIncomplete, err := r.workingCopy.ListCommitsWithAbsentBlobs(ctx, work.Commit)
 	for _, commit := range slices.Concat(work.own, work.foreign) {
 		if r.options.Discards || isIncomplete[commit.ID] || (!work.isOwn(commit) && !r.options.IncludesOthers) {
@@ -236,6 +245,41 @@ func (r *resender) selectResentCommits(
 		})
 	}
 	return sent, omitted, err
+}
+
+// selectLandedCommits returns those of commits that a push of this clone brought to branch.
+func (r *resender) selectLandedCommits(branch string, commits []workcopy.CommitSummary) []workcopy.CommitSummary {
+	isLanded := map[oid.ID]bool{}
+	for _, id := range r.record.LandedCommits[branch] {
+		isLanded[id] = true
+	}
+	return slices.DeleteFunc(slices.Clone(commits), func(commit workcopy.CommitSummary) bool { return !isLanded[commit.ID] })
+}
+
+// prefetchLandedBlobs downloads the blobs of the landed commits in work, if their authors have sent them again.
+func (r *resender) prefetchLandedBlobs(ctx context.Context, work *missingWork) error {
+	var files []workcopy.File
+	for _, commit := range r.selectLandedCommits(work.Branch, slices.Concat(work.own, work.foreign)) {
+		differences, err := r.workingCopy.DiffWithParent(ctx, commit.ID)
+		if err != nil {
+			return err
+		}
+		for _, difference := range differences {
+			if difference.New.Mode.IsBlob() {
+				files = append(files, difference.New)
+			}
+		}
+	}
+	_ = r.workingCopy.FetchFiles(ctx, files) // A commit whose blobs stay absent is omitted.
+	return nil
+}
+
+func refuseMissingLanding(work missingWork, landed []workcopy.CommitSummary) error {
+	return refuse(CodeMergeConflict,
+		fmt.Sprintf("Your push had landed missing commits of %s on %s, and only this clone can repeat that. It is kept at %s",
+			formatAuthors(landed), explain.FormatName(work.Branch), work.GetName()),
+		"Repeat the command after their resend. If that does not help, or they cannot resend, send them too:  git causal resend --all",
+		"Or leave them in this clone only:  git causal resend --discard")
 }
 
 func formatDependencyAdvice(omitted []workcopy.CommitSummary) string {
@@ -260,6 +304,9 @@ func explainResendConflict(err error, work missingWork, omitted []workcopy.Commi
 			explain.QuotePaths(conflict.Paths[:min(len(conflict.Paths), maxListedCommits)]...),
 			work.GetName(),
 		),
+	}
+	if _, isShared := errors.AsType[*workcopy.SharedChangeError](err); isShared {
+		lines = append(lines, "They undo or replace a change of theirs that another commit there has made too. Check which version should stay.")
 	}
 	if len(omitted) > 0 && !options.IncludesOthers {
 		lines = append(lines, formatDependencyAdvice(omitted))

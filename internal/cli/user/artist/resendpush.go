@@ -59,25 +59,25 @@ func isCopyConflict(err error) bool {
 }
 
 // pushIndependentPrefix pushes the longest prefix of sent that applies to tip and precedes a commit of omitted, whose
-// author may need it. It pushes nothing if work has a merge or a retract, or if the prefix has a lost LFS object.
+// author may need it. It pushes nothing if work has a retract, or if the prefix has a lost LFS object.
 func (r *resender) pushIndependentPrefix(
 	ctx context.Context, branch api.Branch, tip oid.ID, work missingWork, sent, omitted []workcopy.CommitSummary,
 ) error {
-	isMerge := func(commit workcopy.CommitSummary) bool { return len(commit.Parents) > 1 }
-	if slices.ContainsFunc(work.commits, isMerge) || len(r.listRetractsIn(work.commits)) > 0 {
+	if len(r.listRetractsIn(work.commits)) > 0 {
 		return nil
 	}
 	isUnsent, isMissing := findUnsentCommits(work.commits, sent), findUnsentCommits(omitted, nil)
 	var prefixTips []oid.ID
 	lastSentIndex := -1
 	for index, commit := range slices.Backward(work.commits) {
-		if !isUnsent[commit.ID] {
+		if !isUnsent[commit.ID] && len(commit.Parents) < 2 {
 			lastSentIndex = index
 		} else if isMissing[commit.ID] && lastSentIndex >= 0 {
 			prefixTips, lastSentIndex = append(prefixTips, work.commits[lastSentIndex].ID), -1
 		}
 	}
-	// Each prefix contains the earlier ones, and fails if they do. The caller reports the conflict of the whole.
+	// Without merges, each prefix contains the earlier ones, and fails if they do. In any case the result is valid.
+	// The caller reports the conflict of the whole.
 	validCount := sort.Search(len(prefixTips), func(index int) bool {
 		return !r.canPushCopy(ctx, branch, prefixTips[index], tip, isUnsent, omitted)
 	})
@@ -133,6 +133,9 @@ func (r *resender) pushAvailableVersions(
 		return oid.Zero, err
 	}
 	revision, err := r.pushInSteps(ctx, branch, work, commit)
+	if api.GetCode(err) == api.CodeBehind {
+		revision, err = r.pushWithoutDrafts(ctx, branch, work, commit, err)
+	}
 	if err != nil {
 		return oid.Zero, err
 	}

@@ -28,6 +28,8 @@ type PushRecord struct {
 	Retracts []Retract   `json:"retracts"`
 	// LostCommits are missing commits that this clone pushed, although they have another committer address.
 	LostCommits []oid.ID `json:"lost_commits,omitempty"`
+	// LandedCommits has, by branch, the missing commits of other users that this clone brought from another branch.
+	LandedCommits map[string][]oid.ID `json:"landed_commits,omitempty"`
 }
 
 // RefUpdate is the push of one ref.

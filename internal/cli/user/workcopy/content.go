@@ -70,7 +70,15 @@ func (c *Copy) downloadLFSObject(ctx context.Context, pointer lfspointer.Pointer
 
 // PrefetchFiles downloads the blobs of files in one request, if this is a partial clone. Git would send one each.
 func (c *Copy) PrefetchFiles(ctx context.Context, files []File) error {
-	if len(files) < 2 || c.Config.Get("remote."+c.Remote+".promisor") != "true" {
+	if len(files) < 2 {
+		return nil
+	}
+	return c.FetchFiles(ctx, files)
+}
+
+// FetchFiles is PrefetchFiles for a caller that needs the blobs without reading them.
+func (c *Copy) FetchFiles(ctx context.Context, files []File) error {
+	if len(files) == 0 || c.Config.Get("remote."+c.Remote+".promisor") != "true" {
 		return nil
 	}
 	return c.fetchMissingBlobs(ctx, files)

@@ -2,13 +2,23 @@ package workcopy
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"causal.example/causal/internal/git/oid"
 )
 
-// verifySharedChanges returns a *ConflictError if copiedTip undoes or replaces a change that both Onto and a copied
+// SharedChangeError is a conflict that Git does not report: commits undo or replace a change that both sides made.
+type SharedChangeError struct{ conflict *ConflictError }
+
+// Error lists the paths.
+func (e *SharedChangeError) Error() string {
+	return e.conflict.Error() + ", where they undo or replace a change that both sides made"
+}
+
+// Unwrap returns the *ConflictError.
+func (e *SharedChangeError) Unwrap() error { return e.conflict }
+
+// verifySharedChanges returns a *SharedChangeError if copiedTip undoes or replaces a change that both Onto and a copied
 // commit made. The copy of that commit lacks the change, so the copy of its revert would remove that of Onto.
 func (r rewriter) verifySharedChanges(ctx context.Context, copiedTip oid.ID) error {
 	c := r.workingCopy
@@ -45,8 +55,7 @@ func (r rewriter) verifySharedChanges(ctx context.Context, copiedTip oid.ID) err
 		}
 		paths = slices.DeleteFunc(append(paths, merge.Conflicts...), func(path string) bool { return isUnmergeable[path] })
 		if len(paths) > 0 {
-			conflict := &ConflictError{Paths: slices.Compact(slices.Sorted(slices.Values(paths)))}
-			return fmt.Errorf("%w, where they undo or replace a change that both sides made", conflict)
+			return &SharedChangeError{&ConflictError{Paths: slices.Compact(slices.Sorted(slices.Values(paths)))}}
 		}
 	}
 	return nil
