@@ -43,7 +43,7 @@ file in a clone without `git causal setup`. The third remains once the trunk has
 - 280198 is not explained. It passes on ca1eb86 and on 697aad8. The commit on which it failed no longer exists, and its steps are not in the repository.
   Steps depend on the programs' earlier answers, so the seed alone need not reproduce them.
   With 120 steps it also passes on 3b1b894, and with the test of ca1eb86 against the programs of 697aad8. The test of 697aad8 against the programs of
-  ca1eb86 stops at step 16, in a `lock --wait` that does not end. No run reports `undo-lost`.
+  ca1eb86 stops at step 16, where the old test does not release the lock for which `lock --wait` rightly waits. No run reports `undo-lost`.
 
 ## Wrong guesses
 
