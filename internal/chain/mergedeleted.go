@@ -12,6 +12,7 @@ import (
 // Both sides lack the source, so the destination alone looks like a new file.
 func (p *mergePlanner) markMovesOfDeletedAssets() error {
 	for _, group := range p.groups.partition(p.keys.values) {
+		p.markEditsOfVoidMove(group)
 		hasRestoredSource, err := containsMatch(group, p.isRestoredOnlyInBase)
 		if err != nil {
 			return err
@@ -31,6 +32,24 @@ func (p *mergePlanner) markMovesOfDeletedAssets() error {
 		}
 	}
 	return nil
+}
+
+// markEditsOfVoidMove marks as refused each unpushed edit at a destination of a retracted move in group, if the chains
+// put the source back. After a retracted delete of that destination, the push check takes the edit for a new file.
+func (p *mergePlanner) markEditsOfVoidMove(group []filekey.Key) {
+	if !slices.ContainsFunc(group, func(key filekey.Key) bool { return p.files[key].isVoidReplacedByFile() }) {
+		return
+	}
+	for _, key := range group {
+		if file := p.files[key]; file.ours.position.IsEdit && file.isChangedByOurs() && file.base.at.isAbsent() {
+			p.isRefused[key] = true
+		}
+	}
+}
+
+// isVoidReplacedByFile reports that the chains replace a retracted version in Ours with a live file.
+func (f *mergedFile) isVoidReplacedByFile() bool {
+	return !f.isMergeable && f.ours.position.IsVoid && !f.ordered.at.isAbsent() && !f.ordered.at.hasSameContent(f.ours.at)
 }
 
 // isRestoredOnlyInBase reports whether a cherry-pick removes a file that an unpushed commit had put back above the

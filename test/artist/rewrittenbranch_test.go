@@ -74,11 +74,14 @@ func TestRewriteRefusalLandsAnAmendedAssetAsANewCommit(t *testing.T) {
 			alice.runCausal("edit", harbor)
 			alice.WriteFile(harbor, "harbor v2")
 			alice.RunGit("commit", "--all", "--amend", "--no-edit")
+			alice.WriteFile(junkPath, "unfinished\n")
+			alice.RunGit("add", junkPath)
 
 			cures := alice.expectRewriteRefusal()
 
 			require.Len(t, cures, 1)
 			alice.Run("sh", "-c", cures[0])
+			require.Equal(t, junkPath, alice.RunGit("diff", "--cached", "--name-only"))
 			require.Equal(t, pushed, alice.RunGit("rev-parse", "HEAD^@"))
 			s.expectPushed(branch, harbor, "harbor v2")
 			s.expectLocks()

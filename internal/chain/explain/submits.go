@@ -69,8 +69,9 @@ func RefuseAmendedReplay(pushedRevision, landedRevision string, isPushedNewer bo
 }
 
 // FormatFollowUpCommand returns the command that commits the tree of HEAD as a child of revision.
+// "git commit" would add the user's staged changes to it.
 func FormatFollowUpCommand(revision string) string {
-	return fmt.Sprintf(`git reset --soft %.12s && git commit --allow-empty -m "Describe the change"`, revision)
+	return fmt.Sprintf(`git reset --soft "$(git commit-tree -p %.12s -m "Describe the change" HEAD:)"`, revision)
 }
 
 // RefuseUnconfirmedChange is RefuseOverlap at a replica without a majority, whose tip has the submitted version of path.

@@ -237,11 +237,13 @@ func (g versionGraph) findRelatedContents(trace assetTrace) map[string]bool {
 			pending = append(pending, link.Content)
 		}
 	}
-	// A version that creates its file may put back an asset that the origin or a later link deleted.
+	// A version that creates its file may put back an asset that the origin or a later link deleted, even if that
+	// delete has been retracted since.
 	originLinks := g.links[filekey.FromPath(trace.originPath)]
 	for index, link := range originLinks {
-		if trace.isAncestor[oid.Zero] && link.Index >= trace.originIndex && link.Content == "" && !link.Void {
-			pending = append(pending, listLastContents(originLinks[:index+1], false)...)
+		isRemoval := link.Content == "" && (!link.Void || link.Move == nil)
+		if trace.isAncestor[oid.Zero] && link.Index >= trace.originIndex && isRemoval {
+			pending = append(pending, listLastContents(originLinks[:index+1], link.Void)...)
 		}
 	}
 	isRelated := map[string]bool{}

@@ -45,9 +45,8 @@ func (s *Session) refuseRewrittenBranch(
 		return err
 	case len(paths) > 0:
 		return refuse(CodeLocalEdits, summary, "No push can replace the pushed edit of "+summarizePaths(paths)+" unless it is retracted.",
-			fmt.Sprintf(`Keep the pushed commits, and add your result as a new one:  git reset --soft %.12s && `+
-				`git commit -m "Describe the change" && git causal lock %s && %s`,
-				dropped.Tip, explain.QuotePaths(paths...), options.formatCommand()))
+			fmt.Sprintf("Keep the pushed commits, and add your result as a new one:  %s && git causal lock %s && %s",
+				explain.FormatFollowUpCommand(dropped.Tip.String()), explain.QuotePaths(paths...), options.formatCommand()))
 	case isTrunk:
 		return refuse(CodeLocalEdits, summary, name+" is a trunk, so its commits cannot be replaced, only reverted.", mergeCure)
 	case tip != dropped.Tip:
