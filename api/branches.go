@@ -70,6 +70,10 @@ type DivergedRef struct {
 	Author   string    `json:"author"`
 	Cause    string    `json:"cause"`
 	Time     time.Time `json:"time"`
+	// IsRewritten reports that the branch was deleted, forced, or created in another scope before the replay.
+	IsRewritten bool `json:"is_rewritten,omitempty"`
+	// BaseRevision is the tip that the push built on. It is "" if the branch was deleted, or created provisionally.
+	BaseRevision string `json:"base_revision,omitempty"`
 }
 
 // DivergedList is the reply to GET {R}/diverged?author=.

@@ -10,9 +10,20 @@ import (
 // be replayed. The commands work whether or not the clone has the push's commits.
 func DescribeDiverged(diverged api.DivergedRef, remoteName string) string {
 	const pull = "git pull --no-rebase --no-edit"
-	return fmt.Sprintf("Your provisional push to %[1]s diverged and is not on the branch. %[2]s\n"+
-		"Its commits are kept at %[3]s\n"+
-		"On that branch, merge them:  "+pull+" %[4]s %[3]s && "+pull+" %[4]s %[5]s\n"+
-		"Then push and dismiss this:  git push --atomic %[4]s %[5]s :%[3]s",
-		FormatName(diverged.Branch), diverged.Cause, diverged.Ref, QuotePaths(remoteName), QuotePaths(diverged.Branch))
+	advice := "On that branch, merge them:  " + pull + " %[4]s %[3]s && " + pull + " %[4]s %[5]s\n" +
+		"Then push and dismiss this:  git push --atomic %[4]s %[5]s :%[3]s"
+	switch {
+	case diverged.IsRewritten && diverged.BaseRevision != "":
+		advice = "Do not merge them: that could bring back commits that were removed from the branch.\n" +
+			"Rebase them:  git fetch %[4]s %[5]s %[3]s && git rebase --onto %[4]s/%[5]s %.12[7]s %.12[6]s\n" +
+			"Then push and dismiss this:  git push --atomic %[4]s HEAD:%[5]s :%[3]s\n" +
+			"If your local branch has them, rebase its later commits too:  git rebase --onto %[4]s/%[5]s %.12[6]s %[5]s"
+	case diverged.IsRewritten:
+		advice = "To keep them, push them to a new branch, which dismisses this:  " +
+			"git fetch %[4]s %[3]s && git push --atomic %[4]s %.12[6]s:refs/heads/%[5]s-%.7[6]s :%[3]s\n" +
+			"Or discard them with git push %[4]s :%[3]s"
+	}
+	return fmt.Sprintf("Your provisional push to %[1]s diverged and is not on the branch. %[2]s\nIts commits are kept at %[3]s\n"+advice,
+		FormatName(diverged.Branch), diverged.Cause, diverged.Ref, QuotePaths(remoteName), QuotePaths(diverged.Branch),
+		diverged.Revision, diverged.BaseRevision)
 }

@@ -2,12 +2,14 @@ package repo
 
 import (
 	"context"
+	"slices"
 
 	"causal.example/causal/api"
 	"causal.example/causal/internal/git/gitproto"
 	"causal.example/causal/internal/git/oid"
 	"causal.example/causal/internal/git/reflist"
 	"causal.example/causal/internal/server/objectsync"
+	"causal.example/causal/internal/storage/pushjournal"
 	"causal.example/causal/internal/storage/state"
 )
 
@@ -20,8 +22,8 @@ type Advertisement struct {
 	gitproto.Listing
 }
 
-// AdvertiseRefs returns the refs for a fetch or for a push. A fetch that is not stale
-// counts as contact for the test of stale working copies. isSelected, unless it is nil, accepts the
+// AdvertiseRefs returns the refs for a fetch or for a push. A fetch that has every committed
+// tip counts as contact for the test of stale working copies. isSelected, unless it is nil, accepts the
 // refs that the reply will have; any other may be out of date.
 func (s *Service) AdvertiseRefs(
 	ctx context.Context, request Request, service gitproto.Service, isSelected func(refName string) bool,
@@ -34,7 +36,8 @@ func (s *Service) AdvertiseRefs(
 		s.restoreJournaledCommits(ctx, request.Repository)
 	}
 	// Reading the journal first cannot miss a push that is replayed in between.
-	provisional := collectTips(s.listServableEntries(request.Repository))
+	entries := s.listServableEntries(request.Repository)
+	provisional, isReplayBlocked := collectTips(entries), s.isReplayBlocked(entries)
 	advertisement := &Advertisement{IsStale: len(provisional) > 0}
 	listRefs := func() (*objectsync.RefList, error) {
 		return s.objects.ListSelectedRefs(ctx, request.Repository, func(refName string) bool {
@@ -43,7 +46,7 @@ func (s *Service) AdvertiseRefs(
 		})
 	}
 	// The reply must have every edit before the contact, so it is listed afterwards. This tells whether it will.
-	isContact := service == gitproto.UploadPack && !advertisement.IsStale
+	isContact := service == gitproto.UploadPack && (!advertisement.IsStale || isReplayBlocked)
 	if isContact {
 		earlier, err := listRefs()
 		if err != nil {
@@ -59,7 +62,7 @@ func (s *Service) AdvertiseRefs(
 		return nil
 	})
 	if code := api.GetCode(err); code == api.CodeNoQuorum || code == api.CodeOutcomeUnknown {
-		advertisement.IsStale = true
+		advertisement.IsStale, isContact = true, false
 		err = s.authorize(ctx, request, required)
 	}
 	if err != nil {
@@ -74,11 +77,16 @@ func (s *Service) AdvertiseRefs(
 	if err != nil {
 		return nil, convertError(err)
 	}
-	if committed.IsStale && isContact && !advertisement.IsStale {
+	if committed.IsStale && isContact {
 		return nil, api.Refusef(api.CodeUnavailable,
 			"Replica %s could not get the commits of the latest push, so nothing was fetched. Fetch again.", s.getStatus().Name)
 	}
 	advertisement.IsStale = advertisement.IsStale || committed.IsStale
+	if isReplayBlocked {
+		if err := s.omitOutdatedTips(request.Repository, committed.List, provisional); err != nil {
+			return nil, convertError(err)
+		}
+	}
 	advertisement.Refs, err = s.addProvisionalTips(request.Repository, committed.List, provisional)
 	advertisement.Refs = advertisement.Refs.RemovePrefix(privateRefPrefix)
 	head, _ := advertisement.Refs.Get(defaultBranchRef)
@@ -94,6 +102,36 @@ func (s *session) recordFetch() {
 	if sequence == 0 || s.role >= state.RoleWrite && sequence < s.keys.LastEdit().GetVersion(s.view) {
 		contact.Put(s.txn, state.Marker{})
 	}
+}
+
+// isReplayBlocked reports that the replay of one of entries has failed although there is a majority, so it may wait indefinitely.
+func (s *Service) isReplayBlocked(entries []*pushjournal.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry *pushjournal.Entry) bool {
+		_, hasFailed := s.replay.getFailure(entry)
+		return hasFailed
+	}) && s.canReplay()
+}
+
+// omitOutdatedTips deletes from tips those that lack the committed tip of their branch.
+func (s *Service) omitOutdatedTips(name string, committed reflist.List, tips map[string]oid.ID) error {
+	repository, err := s.objects.GetRepository(name)
+	if err != nil {
+		return err
+	}
+	for refName, tip := range tips {
+		ref, exists := committed.Get(refName)
+		if !exists {
+			continue
+		}
+		hasCommittedTip, err := repository.IsAncestor(ref.ID, tip)
+		if err != nil {
+			return err
+		}
+		if !hasCommittedTip {
+			delete(tips, refName)
+		}
+	}
+	return nil
 }
 
 // addProvisionalTips returns committed with the tips that their branch does not contain yet.

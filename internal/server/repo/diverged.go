@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -15,8 +16,31 @@ const maxNotices = 5
 // ListDiverged returns the diverged refs of author, or of everyone if author is empty.
 func (s *Service) ListDiverged(ctx context.Context, request Request, author string) (list api.DivergedList, isStale bool, err error) {
 	return query(ctx, s, request, func(current *session) (api.DivergedList, error) {
-		return api.DivergedList{Refs: slices.AppendSeq([]api.DivergedRef{}, current.keys.DivergedRefs(author).Scan(current.view))}, nil
+		return api.DivergedList{Refs: listDivergedRefs(current.view, current.keys, author)}, nil
 	})
+}
+
+// listDivergedRefs returns the oldest first, because the advice for a push may need the one that it builds on.
+func listDivergedRefs(view *state.View, keys state.RepositoryKeys, author string) []api.DivergedRef {
+	refs := slices.AppendSeq([]api.DivergedRef{}, keys.DivergedRefs(author).Scan(view))
+	baseByRevision := map[string]string{}
+	for _, ref := range refs {
+		baseByRevision[ref.Revision] = ref.BaseRevision
+	}
+	// The state keeps whole seconds, so the number of diverged predecessors breaks ties.
+	predecessorCounts := map[string]int{}
+	var countPredecessors func(revision string) int
+	countPredecessors = func(revision string) int {
+		if _, isCounted := predecessorCounts[revision]; !isCounted && baseByRevision[revision] != "" {
+			predecessorCounts[revision] = 0 // An empty update is its own base.
+			predecessorCounts[revision] = 1 + countPredecessors(baseByRevision[revision])
+		}
+		return predecessorCounts[revision]
+	}
+	slices.SortStableFunc(refs, func(left, right api.DivergedRef) int {
+		return cmp.Or(left.Time.Compare(right.Time), countPredecessors(left.Revision)-countPredecessors(right.Revision))
+	})
+	return refs
 }
 
 // ListNotices tells an authorized caller of their diverged refs and failing replays, from the
@@ -24,7 +48,7 @@ func (s *Service) ListDiverged(ctx context.Context, request Request, author stri
 func (s *Service) ListNotices(request Request) []string {
 	var notices []string
 	_ = s.database.Read(func(view *state.View) error { // A failed read delays the notice to the next contact.
-		for diverged := range request.getKeys().DivergedRefs(request.Caller.Name).Scan(view) {
+		for _, diverged := range listDivergedRefs(view, request.getKeys(), request.Caller.Name) {
 			notices = append(notices, explain.DescribeDiverged(diverged, "origin"))
 			if len(notices) == maxNotices {
 				break

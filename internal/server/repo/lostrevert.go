@@ -17,7 +17,7 @@ import (
 
 // refuseLostReverts returns nil unless a new merge in plan drops such a revert of a mergeable file.
 func (p *pushAttempt) refuseLostReverts(objects *history, plan *chain.Plan) error {
-	if p.isServerMade || p.options.overwrite || p.options.isImport {
+	if p.isServerMade && !p.hasUncheckedMerges || p.options.overwrite || p.options.isImport {
 		return nil
 	}
 	var merges []oid.ID

@@ -46,7 +46,7 @@ func (s *Service) journalPush(ctx context.Context, request Request, attempt *pus
 	}
 	push := provisionalPush{Entry: pushjournal.Entry{
 		ID: strings.ToLower(rand.Text()), Repository: request.Repository, User: request.Caller.Name,
-		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.options.scope,
+		TokenID: request.Caller.TokenID, Time: time.Now(), Scope: attempt.options.scope, IsOverwrite: attempt.options.overwrite,
 	}}
 	// This check is outside journalMutex, so that a refusal never waits for the disk writes of another push.
 	err = s.readLocally(ctx, request, func(current *session) error { return current.checkProvisionalPush(attempt, &push) })

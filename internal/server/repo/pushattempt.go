@@ -29,6 +29,8 @@ type pushAttempt struct {
 	incoming *gitstore.Incoming
 	// isServerMade marks a replay, which is no contact with its author's working copy.
 	isServerMade bool
+	// hasUncheckedMerges marks a replay whose merges were checked for lost reverts only against a cut-off replica's state.
+	hasUncheckedMerges bool
 	// submittedCommits, submittedParents and authorships are set for a provisional submit. See pushjournal.Update.
 	submittedCommits, submittedParents []oid.ID
 	authorships                        [][]byte

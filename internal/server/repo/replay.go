@@ -107,6 +107,7 @@ func (s *session) replayPush(entry *pushjournal.Entry, workspace *gitstore.Incom
 	}
 	attempt := &pushAttempt{options: pushOptions{scope: entry.Scope}, incoming: workspace, isServerMade: true}
 	attempt.journaledScopes = map[string]string{}
+	attempt.hasUncheckedMerges = !entry.IsOverwrite
 	for index, update := range entry.Updates {
 		attempt.journaledScopes[string(update.Ref)] = update.NewBranchScope
 		ref, _ := s.keys.Ref(string(update.Ref)).Get(s.txn)
@@ -293,12 +294,23 @@ func (r updateReplay) mergeCommits(isSeries bool) (oid.ID, error) {
 func (s *session) keepDiverged(entry *pushjournal.Entry, workspace *gitstore.Incoming, cause error) (*pushAttempt, error) {
 	attempt := &pushAttempt{options: pushOptions{allowsMissingLFS: true}, incoming: workspace, isServerMade: true}
 	firstLine, _, _ := strings.Cut(cause.Error(), "\n")
+	_, objects, err := s.openRules(workspace)
+	if err != nil {
+		return nil, err
+	}
 	for index, update := range entry.Updates {
 		name := s.formatKeptRef(DivergedPrefix, entry, index)
 		attempt.commands = append(attempt.commands, gitproto.Command{Ref: name, New: update.NewTip})
 		diverged := api.DivergedRef{
 			Ref: name, Revision: update.NewTip.String(), Branch: state.GetBranchName(string(update.Ref)),
-			Author: entry.User, Cause: firstLine, Time: entry.Time,
+			Author: entry.User, Cause: firstLine, Time: entry.Time, IsRewritten: objects.isRewritten(update),
+		}
+		// A branch that the journal created only shares its name with the existing one.
+		if _, exists := s.keys.Ref(string(update.Ref)).Get(s.txn); exists && !update.OldTip.IsZero() && update.NewBranchScope == "" {
+			diverged.BaseRevision = update.OldTip.String()
+		}
+		if err := objects.recordDivergedSubmit(update); err != nil {
+			return nil, err
 		}
 		s.keys.DivergedRef(entry.User, name).Put(s.txn, diverged)
 		if _, err := checkRole(s.txn, s.request, state.RoleWrite); err != nil {

@@ -79,6 +79,21 @@ func (h *history) recordReplayedSubmit(update pushjournal.Update, tip, newTip oi
 	return nil
 }
 
+// recordDivergedSubmit records the copies that a provisional submit made, which its author may merge with their originals.
+func (h *history) recordDivergedSubmit(update pushjournal.Update) error {
+	if len(update.SubmittedCommits) == 0 {
+		return nil
+	}
+	commits, err := h.listExclusiveCommits(h.git, update.NewTip, update.OldTip)
+	if err != nil || len(commits) != len(update.SubmittedCommits) {
+		return err
+	}
+	for index, submitted := range update.SubmittedCommits {
+		h.recordCopy(submitted, commits[index])
+	}
+	return nil
+}
+
 // copyCommits rebases the unlanded commits. A merge would repeat the copied ones, or make the
 // diverged push that update builds on an ancestor of the branch, so that its author could no longer merge it.
 func (r updateReplay) copyCommits() (oid.ID, error) {

@@ -80,6 +80,9 @@ func TestFailingReplayDelaysOnlyItsBranchAndReportsItsCause(t *testing.T) {
 	require.Contains(t, alice.RunGit("ls-remote", "origin", "side"), side)
 	carol.RunGit("switch", "main")
 	carol.CommitFile("third.txt", "third\n")
+	// The waiting push does not hide the committed tip.
+	carol.RunGit("pull", "--no-rebase", "--no-edit")
+	requireContent(t, carol, script, "one\n2\n3\n4\n5\n6\n7\n8\nnine\n")
 	refusal := carol.RunExpectingFailure("failed to replay the provisional push of carol to main", "git", "push")
 	require.NotContains(t, refusal, "has moved")
 	require.Contains(t, cluster.GetReplica("c").ReadLog(), temporaryDirectory)

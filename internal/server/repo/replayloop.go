@@ -206,8 +206,8 @@ func (s *Service) waitForShortReplay(ctx context.Context, repository string) {
 // waitForEarlierPushes orders a push after this office's provisional pushes to its branches.
 // A new branch also waits for those that name a scope, which it may inherit, or whose name it clashes with.
 //
-// It refuses the push if one to the same branch cannot be replayed. This replica advertises
-// that push's tip, so the client could never name the committed one.
+// It refuses the push if one to the same branch cannot be replayed. This replica may advertise
+// that push's tip, and the client could then not name the committed one.
 func (s *Service) waitForEarlierPushes(ctx context.Context, repository string, commands []gitproto.Command) error {
 	if s.CountProvisionalPushes() > 0 {
 		// Without a majority the push becomes provisional, which keeps the order too.

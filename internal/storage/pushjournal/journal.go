@@ -44,6 +44,8 @@ type Entry struct {
 	// Scope is the value of the push option "scope".
 	Scope   string   `json:"scope,omitempty"`
 	Updates []Update `json:"updates"`
+	// IsOverwrite reports the push option "overwrite". In a replay it allows only a merge that drops a revert.
+	IsOverwrite bool `json:"is_overwrite,omitempty"`
 	// LFSObjects are referenced by neither the replicated state nor an earlier entry.
 	LFSObjects []blobstore.Object `json:"lfs_objects,omitempty"`
 }
