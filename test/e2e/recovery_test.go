@@ -14,6 +14,7 @@ import (
 
 	"causal.example/causal/api"
 	"causal.example/causal/client"
+	"causal.example/causal/internal/server/config"
 	"causal.example/causal/internal/testing/testcluster"
 )
 
@@ -255,4 +256,29 @@ func TestStateFromBeforeARecoveryIsNotUsedWithTheNewLog(t *testing.T) {
 	cluster.Restart("a")
 	w.Clone("carol", "a").RunExpectingFailure("alice", "git", "lfs", "lock", skyPath)
 	runVerify(t, cluster)
+}
+
+func TestRecoverAsksASeedThatJoinedWhileTheReplicaWasDown(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	w, a := startWorkload(t, cluster, "b"), cluster.GetReplica("a")
+	require.NoError(t, a.Stop())
+	cluster.WaitForReplicas("b", "c")
+	addReplica(t, cluster, newAdminShell(t, cluster, "b"))
+	settings, err := config.Load(a.ConfigPath)
+	require.NoError(t, err)
+	settings.Peer.Seeds["d"] = cluster.GetReplica("d").PeerAddress
+	require.NoError(t, settings.Save(a.ConfigPath))
+	w.pushEdit("unknown to a")
+	w.requireIntact("d")
+	for _, name := range []string{"b", "c"} {
+		require.NoError(t, cluster.GetReplica(name).Wipe())
+	}
+	cluster.WaitForQuorumLoss("d")
+
+	testcluster.NewShell(t).RunExpectingFailure("replica d has a later log", "causald", getRecoverArguments(cluster, "a")...)
+
+	runRecover(t, cluster, "d")
+	cluster.Restart("d", "a", "b", "c")
+	w.requireIntact("a")
 }

@@ -58,7 +58,9 @@ func (c *Core) answerReplacedCluster(senderName string, ping *wire.Ping, replace
 	}
 	// A delayed ping that still echoes the survivor describes the leader from before the recovery.
 	hasOwnLeader := isLeaderActive(ping) && time.Duration(ping.EchoDelay) > quorumTimeout
-	if (isLater || hasOwnLeader) && slices.Contains(replaced.PendingMemberNames, senderName) {
+	// A sender that the survivor's table has never listed was added after the end of its log.
+	wasMember := slices.Contains(replaced.PendingMemberNames, senderName) || !isRemoved(c.knownTable, senderName)
+	if (isLater || hasOwnLeader) && wasMember && len(replaced.PendingMemberNames) > 0 {
 		c.membership.isContested = true
 	}
 	if ping.Address != "" {

@@ -94,3 +94,25 @@ func TestRepeatedRecoveryReplacesAContestedOne(t *testing.T) {
 		w.replicas[0].commitCommands(1)
 	})
 }
+
+func TestMemberThatTheSurvivorNeverKnewContestsItsRecovery(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b", "c", "d")
+	a, b, c, d := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3]
+	if err := runWorld(w, func() {
+		w.formCluster(w.replicas[:3])
+		w.checker.isForkExpected = true // Both clusters have a leader, and may use the same term.
+		a.cutPower()
+		w.runFor(3 * time.Second)
+		b.addMember(d, core.RoleReader)
+		w.requireWithin(time.Minute, "d serves", func() bool { return d.getStatus().IsCaughtUp && d.getStatus().HasQuorum })
+		d.commitCommands(1)
+		b.cutPower()
+		c.cutPower()
+		a.startSuccessor(0, a)
+		a.startProcess()
+		a.waitUntilContested()
+	}); err != nil {
+		t.Error(err)
+	}
+}

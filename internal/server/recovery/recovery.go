@@ -108,7 +108,7 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 	}
 	j.report = Report{
 		LastIndex: survivor.LastIndex, LastTerm: survivor.LastTerm, LastWrittenAt: survivor.LastWrittenAt,
-		Peers: askPeers(ctx, j.network, previous), Members: replaceVoters(previous, j.Voters),
+		Peers: askPeers(ctx, j.network, addSeeds(previous, j.Settings.Peer.GetSeeds())), Members: replaceVoters(previous, j.Voters),
 	}
 	if err := errors.Join(ctx.Err(), checkPeers(survivor, j.report.Peers)); err != nil || j.IsDryRun {
 		return err
@@ -123,6 +123,18 @@ func (j *job) replaceCluster(ctx context.Context) (err error) {
 		}
 		return accounts.SuspendTokens(j.store)
 	})
+}
+
+// addSeeds returns members and, without a role, the seeds that have another name or address. Those may have joined or
+// moved after the end of the survivor's log.
+func addSeeds(members []consensus.Member, seeds []peer.Address) []consensus.Member {
+	extended := slices.Clone(members)
+	for _, seed := range seeds {
+		if !slices.ContainsFunc(members, func(member consensus.Member) bool { return member.Name == seed.Name && member.Address == seed.HostPort }) {
+			extended = append(extended, consensus.Member{Name: seed.Name, Address: seed.HostPort})
+		}
+	}
+	return extended
 }
 
 // replaceVoters returns voters and the other read replicas of previous, or previous if voters is empty.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/google/renameio/v2"
@@ -66,6 +67,8 @@ type abandonedGrants struct {
 	path string
 	// saveMutex orders the writes of path.
 	saveMutex sync.Mutex
+	// isSaveFailing keeps the retries of a save from filling the log.
+	isSaveFailing atomic.Bool
 
 	mutex           sync.Mutex
 	grantsByOwner   map[lockOwner][]*proposedGrant
@@ -154,7 +157,7 @@ func (a *abandonedGrants) recordListing(owner lockOwner, sequence uint64) (isRec
 }
 
 // saveChanges returns once all earlier changes are on disk. Concurrent calls share one write.
-func (a *abandonedGrants) saveChanges() error {
+func (a *abandonedGrants) saveChanges() (err error) {
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
 	a.mutex.Lock()
@@ -164,6 +167,11 @@ func (a *abandonedGrants) saveChanges() error {
 	if !isDirty {
 		return nil
 	}
+	defer func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.isDirty = a.isDirty || err != nil
+	}()
 	encoded, err := cbor.Marshal(a.listGrants())
 	if err != nil {
 		return err

@@ -95,6 +95,17 @@ func (s *Service) KeepShownLocks(ctx context.Context, request Request) error {
 	return s.rewriteMarkers(ctx, request.getKeys().LastListing(request.Caller.Name))
 }
 
+// keepShownLock is KeepShownLocks for the reply of a write, which cannot be refused any more. The reply
+// must omit lock unless the result is true, which means that it is live and safe from withdrawal.
+func (s *Service) keepShownLock(ctx context.Context, request Request, lock *api.Lock) (isKept bool) {
+	id := state.FileID{Repository: request.Repository, Scope: lock.Scope, Key: filekey.FromPath(lock.Path)}
+	return s.KeepShownLocks(ctx, request) == nil && s.database.Read(func(view *state.View) error {
+		file, _ := id.Record().Get(view)
+		isKept = file.Lock != nil && file.Lock.ID == lock.ID
+		return nil
+	}) == nil && isKept
+}
+
 // RefuseWithdrawableLocks replaces KeepShownLocks for a stale reply that cannot omit a lock.
 // It refuses with api.CodeNoQuorum if isShown is true for a lock that the caller could lose.
 func (s *Service) RefuseWithdrawableLocks(ctx context.Context, request Request, isShown func(lockID string) bool) error {

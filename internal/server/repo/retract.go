@@ -36,7 +36,7 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 	}
 	pauser := s.newSubmitPauser(ctx, request.Repository)
 	defer pauser.resume()
-	return updateOnce(ctx, s, request.omitIDIf(body.DryRun), state.RoleWrite, body, func(current *session) (api.Chain, error) {
+	reply, err := updateOnce(ctx, s, request.omitIDIf(body.DryRun), state.RoleWrite, body, func(current *session) (api.Chain, error) {
 		id, err := current.resolveFile(ChainQuery{Scope: body.Scope, Branch: body.Branch, Path: body.Path})
 		if err != nil {
 			return api.Chain{}, err
@@ -59,6 +59,10 @@ func (s *Service) Retract(ctx context.Context, request Request, body api.Retract
 		reply.Voided = voided
 		return reply, err
 	})
+	if err == nil && reply.Lock != nil && reply.Lock.Owner.Name == request.Caller.Name && !s.keepShownLock(ctx, request, reply.Lock) {
+		reply.Lock = nil
+	}
+	return reply, err
 }
 
 // RetractUnlanded voids the selected unlanded edits that the caller may void, in one command.

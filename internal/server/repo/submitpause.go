@@ -2,10 +2,13 @@ package repo
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"causal.example/causal/internal/consensus"
 	"causal.example/causal/internal/consensus/peer"
 	"causal.example/causal/internal/git/gitproto"
+	"causal.example/causal/internal/timing"
 )
 
 // A replay, or the retract of a revert, expects a branch's tip and does not go through the leader's sequencer, which can
@@ -18,14 +21,22 @@ const submitPausePath = "/v1/submit-pause"
 const (
 	// unpausedAttemptCount is the number of attempts that a request makes before it asks for a pause.
 	unpausedAttemptCount = 2
-	// maxSubmitPause bounds one pause. The same request's next one follows after as long again.
+	// maxSubmitPause bounds one pause of a request with short attempts. The same request's next one follows after as long again.
 	maxSubmitPause = 3 * time.Second
+	// A pause must cover the rest of the running attempt and a whole one. So it may last as long as pausedAttemptCount
+	// of the previous attempt, up to maxExtendedSubmitPause.
+	pausedAttemptCount     = 3
+	maxExtendedSubmitPause = time.Minute
+	// pauseCallerCheckInterval is how often an extended pause checks that its requester is reachable.
+	pauseCallerCheckInterval = 250 * time.Millisecond
 )
 
 type submitPause struct {
 	Repository string `json:"repository"`
 	// RefNames holds bytes because a ref name need not be UTF-8.
 	RefNames [][]byte `json:"ref_names"`
+	// Extension is added to maxSubmitPause.
+	Extension time.Duration `json:"extension,omitempty"`
 }
 
 // submitPauser asks for the pauses of one request, which calls resume when it ends.
@@ -35,7 +46,8 @@ type submitPauser struct {
 	ctx          context.Context
 	resume       context.CancelFunc
 	attemptCount int
-	pausedAt     time.Time
+	// countedAt is the time of the last countAttempt, and nextPauseAt the earliest start of another pause.
+	countedAt, nextPauseAt time.Time
 }
 
 func (s *Service) newSubmitPauser(ctx context.Context, repository string) *submitPauser {
@@ -47,9 +59,12 @@ func (s *Service) newSubmitPauser(ctx context.Context, repository string) *submi
 // countAttempt precedes each command, which expects the tips of refNames, and returns its number. It does not wait.
 func (p *submitPauser) countAttempt(refNames []string) int {
 	p.attemptCount++
-	if p.attemptCount > unpausedAttemptCount && len(refNames) > 0 && time.Since(p.pausedAt) > 2*maxSubmitPause {
-		p.pausedAt = time.Now()
-		pause := submitPause{Repository: p.repository}
+	previousCountedAt := p.countedAt
+	p.countedAt = time.Now()
+	if p.attemptCount > unpausedAttemptCount && len(refNames) > 0 && p.countedAt.After(p.nextPauseAt) {
+		duration := min(max(maxSubmitPause, pausedAttemptCount*p.countedAt.Sub(previousCountedAt)), maxExtendedSubmitPause)
+		p.nextPauseAt = p.countedAt.Add(2 * duration)
+		pause := submitPause{Repository: p.repository, Extension: duration - maxSubmitPause}
 		for _, name := range refNames {
 			pause.RefNames = append(pause.RefNames, []byte(name))
 		}
@@ -71,14 +86,24 @@ func (s *Service) requestSubmitPause(ctx context.Context, pause submitPause) {
 	s.pauseSubmits(ctx, pause)
 }
 
-func (s *Service) handleSubmitPauseCall(ctx context.Context, _ string, pause submitPause) (struct{}, error) {
+func (s *Service) handleSubmitPauseCall(ctx context.Context, callerName string, pause submitPause) (struct{}, error) {
+	// The call of a replica that is cut off does not end.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		isReachableCaller := func(member consensus.MemberStatus) bool { return member.Name == callerName && member.IsReachable }
+		for delay := maxSubmitPause; timing.Sleep(ctx, delay) && slices.ContainsFunc(s.getStatus().Members, isReachableCaller); {
+			delay = pauseCallerCheckInterval
+		}
+	}()
 	s.pauseSubmits(ctx, pause)
 	return struct{}{}, nil
 }
 
-// pauseSubmits starts no batch and no plain push on the branches of pause until ctx ends, or for maxSubmitPause.
+// pauseSubmits starts no batch and no plain push on the branches of pause until ctx ends, or for maxSubmitPause and pause.Extension.
 func (s *Service) pauseSubmits(ctx context.Context, pause submitPause) {
-	ctx, cancel := context.WithTimeout(ctx, maxSubmitPause)
+	ctx, cancel := context.WithTimeout(ctx, min(maxSubmitPause+pause.Extension, maxExtendedSubmitPause))
 	defer cancel()
 	for _, name := range pause.RefNames {
 		s.sequencers.pauses.Store(branchID{pause.Repository, string(name)}, ctx.Done())

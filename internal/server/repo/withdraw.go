@@ -51,7 +51,8 @@ func (s *Service) abandonUnreportedGrant(ctx context.Context, grant *proposedGra
 
 // saveAbandonedGrants only logs a failure, because the grants are withdrawn from memory all the same.
 func (s *Service) saveAbandonedGrants() {
-	if err := s.abandoned.saveChanges(); err != nil {
+	err := s.abandoned.saveChanges()
+	if wasFailing := s.abandoned.isSaveFailing.Swap(err != nil); err != nil && !wasFailing {
 		s.logger.Error("cannot save the abandoned grants; a restart would leave their locks held", "error", err)
 	}
 }

@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -45,4 +46,30 @@ func TestGarbageCollectionWaitsForTheRunningReplay(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, getEpoch())
 	require.Equal(t, provisional, replica.getTip(defaultBranchRef))
+}
+
+func TestPauseOutlastsAReplayWhoseAttemptsAreSlow(t *testing.T) {
+	t.Parallel()
+	const attemptDuration, maxConflictCount = maxSubmitPause + 500*time.Millisecond, 7
+	replica, base := startSeededReplica(t, contentsByPath{"a.txt": "a"})
+	provisional := replica.pushFiles("side", base, contentsByPath{"b.txt": "b"})
+	require.NoError(t, replica.objects.EnsureObjects(t.Context(), singleRepository, provisional))
+	tip, conflictCount := base, 0
+	var moveMain func()
+	moveMain = func() {
+		time.Sleep(attemptDuration) // This stands for the replication of a large push.
+		if _, isPaused := replica.sequencers.pauses.Load(branchID{singleRepository, defaultBranchRef}); !isPaused && conflictCount < maxConflictCount {
+			conflictCount++
+			tip = replica.pushFiles("main", tip, contentsByPath{"a.txt": strconv.Itoa(conflictCount)})
+			replica.beforePropose.Store(&moveMain)
+		}
+	}
+	replica.beforePropose.Store(&moveMain)
+
+	require.NoError(t, replica.replayEntry(t.Context(), &pushjournal.Entry{
+		ID: "push", Repository: singleRepository, User: "alice",
+		Updates: []pushjournal.Update{{Ref: []byte(defaultBranchRef), OldTip: base, NewTip: provisional}},
+	}))
+
+	require.Less(t, conflictCount, maxConflictCount)
 }

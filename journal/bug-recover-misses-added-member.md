@@ -1,0 +1,14 @@
+# `recover` ignored a survivor that had joined while its replica was down
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** Voter a was down while d was added and Alice edited a file. Then b and c lost their disks. `recover` at a succeeded although d was
+running with the edit, and d halted at the first write.
+
+**Cause.** The command asked only the members in its own log, and only those could contest a pending recovery.
+
+**Fix.** It also asks each seed with another name or address. Any sender of the old cluster that the survivor does not know as removed can contest, which
+covers a replica that is missing from the seeds too.
+
+**Tests.** `TestRecoverAsksASeedThatJoinedWhileTheReplicaWasDown`, which follows the advice to recover at d, and
+`TestMemberThatTheSurvivorNeverKnewContestsItsRecovery`.
