@@ -10,5 +10,8 @@ running with the edit, and d halted at the first write.
 **Fix.** It also asks each seed with another name or address. Any sender of the old cluster that the survivor does not know as removed can contest, which
 covers a replica that is missing from the seeds too.
 
-**Tests.** `TestRecoverAsksASeedThatJoinedWhileTheReplicaWasDown`, which follows the advice to recover at d, and
+**A second bug behind it.** Following the advice, a recovery at d then hung in 2 of about 20 runs. The empty b and c had taken a's table, which lacks d, and
+an old member learned of a successor only from a replica that it pings. It now answers the ping of an unknown replica of another cluster with a ping of its own.
+
+**Tests.** `TestOldMembersJoinASuccessorWhoseSurvivorTheyNeverKnew`, `TestRecoverAsksASeedThatJoinedWhileTheReplicaWasDown`, which follows the advice to recover at d, and
 `TestMemberThatTheSurvivorNeverKnewContestsItsRecovery`.

@@ -195,6 +195,7 @@ func (c *Core) receivePing(senderName string, ping *wire.Ping) {
 		return
 	}
 	if c.isForeign(senderName, ping) {
+		c.probeForSuccessor(senderName, ping)
 		c.leaveClusterWithoutLogs()
 		return
 	}

@@ -70,6 +70,19 @@ func (c *Core) answerReplacedCluster(senderName string, ping *wire.Ping, replace
 	}
 }
 
+// probeForSuccessor answers a ping of another cluster from a replica that this one does not ping. That may be a
+// successor whose survivor joined after the end of this replica's log. The answer has no Sender, so any other cluster drops it.
+func (c *Core) probeForSuccessor(senderName string, ping *wire.Ping) {
+	if c.getPeer(senderName) != nil || ping.Address == "" || isRemoved(c.knownTable, senderName) {
+		return
+	}
+	stranger := &peerState{name: senderName, address: ping.Address}
+	probe := c.buildPing(stranger)
+	probe.Sender, probe.Marks = nil, nil
+	envelope := &wire.Envelope{Body: &wire.Envelope_Ping{Ping: probe}}
+	c.output.Messages = append(c.output.Messages, Message{Destination: stranger.getDestination(), Envelope: envelope})
+}
+
 func (c *Core) receiveSuccessor(senderName string, successor *wire.MemberTable) {
 	replaced := FindReplacedCluster(successor, c.knownTable.GetClusterId())
 	if replaced == nil || isRemoved(c.knownTable, senderName) {

@@ -116,3 +116,32 @@ func TestMemberThatTheSurvivorNeverKnewContestsItsRecovery(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOldMembersJoinASuccessorWhoseSurvivorTheyNeverKnew(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, getLogOutput(t), "a", "b", "c", "d")
+	a, b, c, d := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3]
+	if err := runWorld(w, func() {
+		w.formCluster(w.replicas[:3])
+		a.killProcess()
+		w.runFor(3 * time.Second)
+		b.addMember(d, core.RoleVoter)
+		w.requireWithin(time.Minute, "d serves", func() bool { return d.getStatus().IsCaughtUp && d.getStatus().HasQuorum })
+		d.commitCommands(1)
+		for _, r := range w.replicas[1:] {
+			r.killProcess()
+		}
+		b.disk, c.disk = newDisk(), newDisk()
+		// b and c learn the old table from a, which lacks d.
+		for _, r := range w.replicas[:3] {
+			r.startProcess()
+		}
+		w.runFor(15 * time.Second)
+		d.startSuccessor(0, w.replicas...)
+		d.startProcess()
+		w.waitUntilReady(w.replicas)
+		a.commitCommands(1)
+	}); err != nil {
+		t.Error(err)
+	}
+}
