@@ -173,3 +173,40 @@ func TestFetchCountsAsContactWhileAReplayKeepsFailing(t *testing.T) {
 	requireContent(t, bob, harborMap, "harbor 1")
 	bob.RunGit("lfs", "lock", harborMap)
 }
+
+func TestReplayDivergesIfOneOfficeAddsAFileToADirectoryThatTheOtherMoved(t *testing.T) {
+	t.Parallel()
+	cluster := startPartitionableCluster(t)
+	repository, base := seedRepository(cluster)
+	const move, add, remove = "git mv Source Code", "mkdir Source/ai && echo new >Source/ai/new.txt", "git rm -r Source"
+	changesByBranch := map[string][2]string{
+		"moved-by-majority": {move, add}, "moved-by-minority": {add, move}, "removed": {remove, add}, "unrelated": {move, "echo new >new.txt"},
+	}
+	alice := repository.Clone("alice", "a")
+	for branch := range changesByBranch {
+		alice.RunGit("push", "origin", "main:refs/heads/"+branch)
+	}
+	bob := repository.Clone("bob", "c")
+	cutOffReplicaC(cluster)
+	for branch, changes := range changesByBranch {
+		for index, clone := range []*testcluster.Shell{alice, bob} {
+			clone.RunGit("reset", "--hard", base)
+			clone.Run("sh", "-c", changes[index]+" && git add --all && git commit --message "+branch)
+			clone.RunGit("push", "origin", "HEAD:"+branch)
+		}
+	}
+	last := bob.CommitFile("last.txt", "last\n")
+	pushProvisionally(t, bob, "HEAD:refs/heads/last")
+
+	healAndReplay(cluster, bob)
+
+	testcluster.WaitUntil(t, "the last push has been replayed", func() bool {
+		return strings.HasPrefix(alice.RunGit("ls-remote", "origin", "last"), last)
+	})
+	var branches []string
+	for _, diverged := range listDiverged(t, repository, "bob") {
+		require.Contains(t, diverged.Cause, `directory "Source"`)
+		branches = append(branches, diverged.Branch)
+	}
+	require.ElementsMatch(t, []string{"moved-by-majority", "moved-by-minority"}, branches)
+}

@@ -202,7 +202,8 @@ func (h *history) buildReplayedTip(
 	}
 	newTip, isCopy, err = replay.applyCommits()
 	_, isOverlap := errors.AsType[*treemerge.OverlapError](err)
-	if isOverlap || errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
+	_, isDirectoryMove := errors.AsType[*treemerge.DirectoryMoveError](err)
+	if isOverlap || isDirectoryMove || errors.Is(err, treemerge.ErrNoMergeBase) || errors.Is(err, gitstore.ErrPathConflict) {
 		err = api.Refusef(api.CodeRefMoved, "It conflicts with work from another office: %v.", err)
 	}
 	return newTip, isCopy, err
@@ -253,6 +254,7 @@ func (r updateReplay) applyCommits() (newTip oid.ID, isCopy bool, err error) {
 
 // checkLaterPushes refuses newTip if the replay of a later push would undo a change that both update and tip make.
 // That replay could no longer tell that the change is also another office's.
+// It also refuses a newTip that has a new file in a directory that either side has moved.
 func (r updateReplay) checkLaterPushes(newTip oid.ID, isLinear bool) error {
 	base := r.update.OldTip
 	if isLinear {
@@ -274,6 +276,9 @@ func (r updateReplay) checkLaterPushes(newTip oid.ID, isLinear bool) error {
 		return slices.DeleteFunc(tips, func(tip oid.ID) bool { return !r.git.HasObject(tip) })
 	})
 	merge := treemerge.CompletedMerge{Base: base, Tip: r.tip, Other: r.update.NewTip, Result: newTip}
+	if err := r.merger.CheckDirectoryMoves(r.ctx, merge); err != nil {
+		return err
+	}
 	return r.merger.CheckLaterChanges(r.ctx, merge, listLaterTips)
 }
 
