@@ -13,3 +13,6 @@
 **Rejected.** Checking branches first: a fork drops a suffix of the new links, so the trunk's must come first.
 
 **Left.** If the source has deleted the squashed branch, nothing connects the edits, and the import needs `--overwrite`.
+
+After a fork of an adopted edit, the trunk lacks a committed edit, so its lock must be refused. Dropping the stored link would lose an edit of the chain.
+`trunk_locks_a_forked_file_after_the_retract_of_its_adopted_edit` follows the documented cure.

@@ -16,6 +16,8 @@ type evaluation struct {
 	isImport bool
 	// landedEdits has, in an import, whether the trunk has had an edit. One that it has had cannot become a link.
 	landedEdits map[importedEdit]bool
+	// hiddenDestinations has, in an import, where each file went that is linked as a delete although another commit shows its move.
+	hiddenDestinations map[FileID][]departure
 	// squashedEdits has, in an import, the edits that a landed edit was made on top of. They cannot become links either.
 	squashedEdits orderedSet[importedEdit]
 	// splitMoves has, in an import, the moves whose destination became a link although their source was refused.

@@ -47,7 +47,7 @@ func (r Rules) PlanImport(push Push, assignments ...ScopePattern) (*ImportPlan, 
 	}
 	push.Pusher = importPusher
 	run := &importer{evaluation: newEvaluation(r, push)}
-	run.isImport, run.landedEdits = true, map[importedEdit]bool{}
+	run.isImport, run.landedEdits, run.hiddenDestinations = true, map[importedEdit]bool{}, map[FileID][]departure{}
 	batches, err := run.groupBranches(branches)
 	if err != nil {
 		return nil, err
@@ -245,6 +245,10 @@ func (i *importer) settleForks() ([]Fork, error) {
 		if _, isListed := indexes[found.file]; !isListed {
 			if err := i.addBrokenMoveDepartures(found); err != nil {
 				return nil, err
+			}
+			for _, destination := range i.hiddenDestinations[found.file] {
+				destination.branches = slices.Concat(destination.branches, found.branches)
+				i.departures = append(i.departures, destination)
 			}
 			branches := i.dropUnlandedLinks(found.file)
 			headBranch, err := i.findHeadBranch(found.file)

@@ -206,14 +206,21 @@ func (i *importer) findEditCommit(tip oid.ID, version fileContent) (oid.ID, erro
 	}
 }
 
-// inheritsOffChainVersion reports whether an imported merge or fast-forward of a branch takes a parent's off-chain version
+// inheritsOffChainVersion reports whether an imported merge or fast-forward of a branch takes or edits a parent's off-chain version
 // of this scope only because the other parents have not changed the file since their merge base with it. Such a parent
 // can have the head's content from before that version, so the result is no edit on top of the head.
 func (e *evaluation) inheritsOffChainVersion(step *step, file *pendingFile) (bool, error) {
 	change := file.change
 	index := slices.IndexFunc(change.parents, change.result.hasSameContent)
 	// A merge plan sets isImport too, but has no landedEdits.
-	if e.landedEdits == nil || !step.isMerge || step.branch.IsTrunk || !file.isOnHead || index < 0 {
+	if e.landedEdits == nil || !step.isMerge || step.branch.IsTrunk || !file.isOnHead {
+		return false, nil
+	}
+	if index < 0 && !change.result.isAbsent() {
+		// Git has followed a rename, and applied another path's edit to the only parent that has this one.
+		index = slices.IndexFunc(change.parents, func(parent snapshot) bool { return !parent.isAbsent() })
+	}
+	if index < 0 {
 		return false, nil
 	}
 	supplier := change.parents[index]
@@ -223,7 +230,11 @@ func (e *evaluation) inheritsOffChainVersion(step *step, file *pendingFile) (boo
 	if isAhead, err := e.isAheadOfBase(file.chain, supplier); err != nil || isAhead {
 		return false, err
 	}
-	if isExternal, err := e.takesExternalContent(step, file.chain, change); err != nil || isExternal {
+	inherited := change
+	if !supplier.hasSameContent(change.result) {
+		inherited.result = supplier
+	}
+	if isExternal, err := e.takesExternalContent(step, file.chain, inherited); err != nil || isExternal {
 		return false, err
 	}
 	isChosen, err := containsMatch(change.parents, func(parent snapshot) (bool, error) {

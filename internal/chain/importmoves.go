@@ -26,15 +26,14 @@ func (e *evaluation) noteSplitMoves(step *step, move []movedFile, isAppended map
 	}
 }
 
-// noteCarriedMoves records each move of step whose destination another commit has just linked as a file without moves, and
-// whose source no branch has deleted. That commit may be a squash that changed the name and the bytes, and so shows no move.
+// noteCarriedMoves records each move of step whose destination another commit has just linked as a file without moves.
+// That commit may be a squash that changed the name and the bytes, and so shows no move.
 func (e *evaluation) noteCarriedMoves(step *step) error {
 	isPlainBranchEdit := func(link Link) bool { return !link.IsBase() && !link.IsMoved() && link.Branch != step.scope.Trunk }
 	var chains []*fileChain
 	var candidates []Change
 	for _, file := range step.pending {
-		head := file.chain.record.Head
-		if file.change.result.isAbsent() && (!head.Content.IsZero() || !isPlainBranchEdit(head)) {
+		if file.change.result.isAbsent() {
 			chains = append(chains, file.chain)
 			candidates = append(candidates, Change{Path: file.change.getPath(), OldBlob: file.change.parents[0].getContent()})
 		}
@@ -63,8 +62,14 @@ func (e *evaluation) noteCarriedMoves(step *step) error {
 			}
 		}
 		for _, member := range members {
-			if source := sources[member.NewAsset]; source != nil {
-				e.addSplitMove(step, source, chains[member.Index], candidates[member.Index].Path)
+			source, destination, path := sources[member.NewAsset], chains[member.Index], candidates[member.Index].Path
+			switch {
+			case source == nil:
+			case source.record.Head.Content.IsZero() && isPlainBranchEdit(source.record.Head):
+				found := departure{file: destination.file, path: path, branches: []string{step.branch.Branch}}
+				e.hiddenDestinations[source.file] = append(e.hiddenDestinations[source.file], found)
+			default:
+				e.addSplitMove(step, source, destination, path)
 			}
 		}
 	}
@@ -81,7 +86,7 @@ func (e *evaluation) addSplitMove(step *step, source, destination *fileChain, de
 func (i *importer) addSplitMoveDepartures() {
 	for _, split := range i.splitMoves {
 		head := i.chains[split.destination.file].record.Head
-		if !head.Content.IsZero() || head.Move.IsSource() {
+		if !head.Content.IsZero() || head.Move.IsSource() || len(i.hiddenDestinations[split.destination.file]) > 0 {
 			i.departures = append(i.departures, split.destination)
 		}
 	}

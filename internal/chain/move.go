@@ -51,7 +51,8 @@ func (e *evaluation) checkPendingFiles(step *step) error {
 			e.noteSplitMoves(step, move, isAppended)
 		}
 	}
-	if e.isImport && !step.isMerge && !step.branch.IsTrunk {
+	// A merge plan sets isImport too, but has no hiddenDestinations.
+	if e.hiddenDestinations != nil && !step.isMerge && !step.branch.IsTrunk {
 		return e.noteCarriedMoves(step)
 	}
 	return nil

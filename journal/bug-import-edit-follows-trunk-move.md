@@ -1,0 +1,15 @@
+# An import adopted an edit at a path that the trunk had left
+
+**Found by** a model tester of the operator's tools, with random histories.
+
+**Symptom.** A branch edits an asset and merges the trunk's move of it. The trunk then moves or deletes it. No fork was reported, and two users locked the two paths.
+
+**Cause.** Git applied the edit at the new path, so the merge has a version that no parent has. The branch's parent lacks that path, as the trunk's tip does, so the version counted as a create on top of the head.
+
+**Fix.** Such a version counts as an edit of the parent that has the path. If that parent is off the chain, the file is a fork.
+
+**Failed attempt.** The test for content from another scope takes a version that no parent has for external. It now gets the parent's version.
+
+**Left.** A branch that deletes an asset and creates it again, while the trunk moves it, has a new file at the old path. A first import has no links for the trunk's history, which could tell the two apart.
+
+**Tests.** `import_reports_an_edit_that_followed_the_first_of_two_trunk_moves` in `imports.txtar`. `known_issue_import_adopts_a_recreated_file_that_the_trunk_has_moved` fails once the rest is fixed.
